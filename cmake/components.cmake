@@ -1,0 +1,31 @@
+# One directory is one component: its CMakeLists.txt names the target and its dependencies.
+
+function(syntick_add_subdirectories parent)
+  file(GLOB lists CONFIGURE_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/${parent}/*/CMakeLists.txt)
+  foreach(list IN LISTS lists)
+    cmake_path(GET list PARENT_PATH directory)
+    add_subdirectory(${directory})
+  endforeach()
+endfunction()
+
+# syntick_add_library(NAME DEPENDENCY...): a static library of the directory's sources.
+function(syntick_add_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_library(${name} STATIC ${sources})
+  target_link_libraries(${name} PUBLIC ${ARGN})
+endfunction()
+
+# syntick_add_executable(NAME DEPENDENCY...): a program of the directory's sources.
+function(syntick_add_executable name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name} ${sources})
+  target_link_libraries(${name} PRIVATE ${ARGN})
+endfunction()
+
+# syntick_add_test(NAME DEPENDENCY...): a GoogleTest program of the directory's sources, run by CTest.
+function(syntick_add_test name)
+  syntick_add_executable(${name} GTest::gtest_main GTest::gmock ${ARGN})
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests/bin)
+  add_test(NAME ${name} COMMAND ${name})
+endfunction()

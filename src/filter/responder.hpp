@@ -1,0 +1,60 @@
+// Classifies batches of packets and answers their SYNs. Filters and servers run the same code.
+#pragma once
+
+#include <array>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "cookie/cookie.hpp"
+#include "filter/outcome.hpp"
+
+namespace syntick {
+
+inline constexpr uint32_t kMaxBatchSize = 256;
+inline constexpr uint32_t kMaxReplySize = 80;
+// Vector loads ignore a packet's size: this many bytes must be readable from the start of every packet.
+inline constexpr uint32_t kPacketReadSize = 128;
+
+enum class InstructionSet : uint8_t { kScalar, kAvx2, kAvx512 };
+
+// Those that this CPU supports, fastest last.
+std::vector<InstructionSet> get_supported_instruction_sets();
+std::string_view get_name(InstructionSet instruction_set);
+
+// The arrays are indexed like the batch. Replies are valid where the outcome is kSynAnswered.
+struct BatchResult {
+  alignas(64) uint8_t replies[kMaxBatchSize][kMaxReplySize];
+  uint8_t reply_sizes[kMaxBatchSize];
+  Outcome outcomes[kMaxBatchSize];
+  uint32_t reply_count;
+  // Ascending indexes of the packets that were neither answered nor shed; few during a SYN flood.
+  uint16_t other_indexes[kMaxBatchSize];
+  uint32_t other_count;
+  uint32_t shed_count;
+
+  PacketView get_reply(uint32_t index) const { return {replies[index], reply_sizes[index]}; }
+};
+
+class Responder {
+ public:
+  explicit Responder(const ServiceSet& services,
+                     InstructionSet instruction_set = get_supported_instruction_sets().back());
+
+  // Takes up to kMaxBatchSize packets and answers at most `reply_budget` SYNs; the others are kShed.
+  void process_batch(std::span<const PacketView> packets, const LiveKeys& keys, uint32_t reply_budget,
+                     BatchResult& result) const;
+
+  // True if `segment` would validate with its sequence number lowered by any offset in
+  // [first_offset, last_offset]. Costs keys.count hashes for each offset, on vector lanes.
+  bool search_cookie(const LiveKeys& keys, const Segment& segment, int32_t first_offset,
+                     int32_t last_offset) const;
+
+  InstructionSet get_instruction_set() const { return instruction_set_; }
+
+ private:
+  ServiceSet services_;
+  InstructionSet instruction_set_;
+};
+
+}  // namespace syntick
