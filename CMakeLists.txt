@@ -22,6 +22,7 @@ endif()
 include_directories(src)
 
 include(GNUInstallDirs)
+include(cmake/bpf.cmake)
 include(cmake/components.cmake)
 find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)

@@ -1,0 +1,69 @@
+// Kernel helpers and maps for BPF programs in C++; libbpf's own headers compile only as C.
+// Clang writes invalid BTF for member functions, so no class that has one may appear in the type of a global
+// variable or of a non-inlined function's parameter. Map keys and values are exempt.
+#pragma once
+
+#include <linux/bpf.h>
+
+#include "packet/bytes.hpp"
+
+// Declares a program, map or variable in the ELF section `name`, under the unmangled name that libbpf needs.
+#define SYNTICK_BPF_SECTION(name) extern "C" __attribute__((section(name), used))
+#define SYNTICK_BPF_MAP SYNTICK_BPF_SECTION(".maps")
+// The kernel restricts some helpers and all kfuncs to GPL-compatible programs.
+#define SYNTICK_BPF_LICENSE SYNTICK_BPF_SECTION("license") const char kLicense[] = "Dual MIT/GPL"
+
+namespace syntick::bpf {
+
+// Calls a kernel helper: call_helper<BPF_FUNC_ktime_get_ns, uint64_t>().
+template <bpf_func_id kHelper, class Result = long, class... Arguments>
+SYNTICK_INLINE Result call_helper(Arguments... arguments) {
+  return reinterpret_cast<Result (*)(Arguments...)>(kHelper)(arguments...);
+}
+
+// CLOCK_MONOTONIC.
+SYNTICK_INLINE uint64_t get_monotonic_ns() { return call_helper<BPF_FUNC_ktime_get_ns, uint64_t>(); }
+
+// Converts the `data` or `data_end` field of a program's context.
+SYNTICK_INLINE uint8_t* get_packet_pointer(uint32_t field) {
+  return reinterpret_cast<uint8_t*>(static_cast<uintptr_t>(field));
+}
+
+// Hides how `value` was computed, so that the compiler keeps a following check that the verifier needs.
+template <class Value>
+SYNTICK_INLINE Value make_opaque(Value value) {
+  asm volatile("" : "+r"(value));
+  return value;
+}
+
+// A map definition. libbpf reads each attribute from the array length in the type of its member.
+//   SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, Settings, 1> settings{};
+template <bpf_map_type kType, class KeyType, class ValueType, uint32_t kMaxEntries, uint32_t kFlags = 0>
+struct Map {
+  using Key = KeyType;
+  using Value = ValueType;
+
+  int (*type)[kType];
+  int (*key_size)[sizeof(Key)];
+  int (*value_size)[sizeof(Value)];
+  int (*max_entries)[kMaxEntries];
+  int (*map_flags)[kFlags];
+};
+
+template <class MapType>
+SYNTICK_INLINE auto* find_value(MapType& map, const typename MapType::Key& key) {
+  return call_helper<BPF_FUNC_map_lookup_elem, typename MapType::Value*>(&map, &key);
+}
+
+template <class MapType>
+SYNTICK_INLINE long update_value(MapType& map, const typename MapType::Key& key,
+                                 const typename MapType::Value& value, uint64_t flags = BPF_ANY) {
+  return call_helper<BPF_FUNC_map_update_elem>(&map, &key, &value, flags);
+}
+
+template <class MapType>
+SYNTICK_INLINE long delete_value(MapType& map, const typename MapType::Key& key) {
+  return call_helper<BPF_FUNC_map_delete_elem>(&map, &key);
+}
+
+}  // namespace syntick::bpf
