@@ -1,0 +1,22 @@
+// Wall-clock time selects cookie slots; every timer uses the monotonic clock.
+#pragma once
+
+#include <cstdint>
+#include <ctime>
+
+namespace syntick {
+
+inline constexpr int64_t kNanosecondsPerMillisecond = 1'000'000;
+inline constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
+
+inline int64_t read_clock_ns(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return time.tv_sec * kNanosecondsPerSecond + time.tv_nsec;
+}
+
+inline int64_t get_unix_time_ms() { return read_clock_ns(CLOCK_REALTIME) / kNanosecondsPerMillisecond; }
+inline int64_t get_monotonic_ns() { return read_clock_ns(CLOCK_MONOTONIC); }
+inline int64_t get_monotonic_ms() { return get_monotonic_ns() / kNanosecondsPerMillisecond; }
+
+}  // namespace syntick

@@ -1,0 +1,19 @@
+// Parsing of short values from flags and files.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace syntick {
+
+std::string_view trim_whitespace(std::string_view text);
+
+// A decimal integer in [minimum, maximum]. Throws InputError.
+int64_t parse_integer(std::string_view text, int64_t minimum, int64_t maximum);
+
+// For an error about the unknown name `text`: suggests the closest of `names`, or lists them all.
+std::string suggest_name(std::string_view text, const std::vector<std::string_view>& names);
+
+}  // namespace syntick
