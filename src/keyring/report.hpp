@@ -1,0 +1,40 @@
+// What a node says about its keyring: the "keyring" object of /status. Holds no secret.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "keyring/keyring.hpp"
+
+namespace syntick {
+
+struct KeyReport {
+  Fingerprint fingerprint{};
+  KeyRole role = KeyRole::kActive;
+  FleetParameters parameters{};
+  std::optional<int64_t> expiry_unix_time_ms{};
+  bool is_expired = false;
+};
+
+struct KeyringReport {
+  std::string fleet_id;
+  int64_t generation = 0;  // 0 until the first successful read
+  std::vector<KeyReport> keys;
+  int64_t unix_time_ms = 0;  // the node's clock at the instant to which the ages refer
+  // Since the node first held the present active key. Ages are measured on the monotonic clock.
+  int64_t activation_age_ms = 0;
+  int64_t last_read_age_ms = 0;  // since the last successful read
+  std::string read_error;        // empty if the last read succeeded
+  uint64_t read_error_count = 0;
+  uint64_t clock_step_count = 0;
+
+  bool is_loaded() const { return generation != 0; }
+};
+
+KeyReport make_key_report(const BaseKey& key);
+
+void to_json(nlohmann::json& json, const KeyReport& report);
+void from_json(const nlohmann::json& json, KeyReport& report);
+void to_json(nlohmann::json& json, const KeyringReport& report);
+void from_json(const nlohmann::json& json, KeyringReport& report);
+
+}  // namespace syntick

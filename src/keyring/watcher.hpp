@@ -1,0 +1,50 @@
+// Keeps a running node's keys current: rereads the source and derives slot keys, off the packet path.
+#pragma once
+
+#include <mutex>
+#include <thread>
+
+#include "keyring/reader.hpp"
+#include "keyring/source.hpp"
+#include "keyring/state.hpp"
+#include "keyring/status_mac.hpp"
+
+namespace syntick {
+
+// Taken at one instant, so that a status reply is signed with the keys that it reports.
+struct KeyringSnapshot {
+  KeyringReport report;                // converts to nlohmann::json
+  std::vector<StatusKey> status_keys;  // for sign_status
+};
+
+class KeyringWatcher {
+ public:
+  // Starts two threads. Throws if `options` are inconsistent, but not if the source is unavailable.
+  explicit KeyringWatcher(const KeyringSourceOptions& options);
+
+  // The reader must not outlive the watcher.
+  KeyReader make_reader() { return KeyReader(shared_schedule_); }
+  // True once the source has been read.
+  bool is_ready() const;
+  KeyringSnapshot get_snapshot();
+
+ private:
+  void run_source_loop(const std::stop_token& stop_token);
+  void run_clock_loop(const std::stop_token& stop_token);
+  void read_source(const std::stop_token& stop_token);
+  // Applies `update` to the state under the lock, and hands any new schedule to the readers.
+  template <class Update>
+  void update_state(Update update);
+
+  SharedSchedule shared_schedule_;
+  std::unique_ptr<KeyringSource> source_;
+  mutable std::mutex mutex_;
+  KeyringState state_;
+  std::vector<StatusKey> status_keys_;
+  uint64_t stored_version_ = 0;
+  // Separate, so that a slow source cannot delay slot keys.
+  std::jthread source_thread_;
+  std::jthread clock_thread_;
+};
+
+}  // namespace syntick
