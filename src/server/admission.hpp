@@ -1,0 +1,92 @@
+// Decides which segments open a connection (docs/admission.md). Shared by the kernel backend and the
+// simulated server. It has no sockets or clocks, does not allocate after construction, and serves one thread.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "filter/responder.hpp"
+#include "server/replay_set.hpp"
+
+namespace syntick {
+
+// The backend's connection on a segment's tuple.
+struct TupleState {
+  enum Kind : uint8_t { kUnused, kOpen, kTimeWait };
+
+  Kind kind = kUnused;
+  // The segment's sequence and acknowledgement numbers are both plausible for that connection.
+  bool is_in_window = false;
+  // Monotonic time of the connection's last in-window segment. Only read for kOpen.
+  int64_t last_receive_ms = 0;
+};
+
+enum class Action : uint8_t {
+  kDeliver,  // give the segment to the existing connection
+  kAccept,   // open a connection, give it the segment, then call record_connection()
+  kReplace,  // discard the existing connection silently, then as kAccept
+  kProbe,    // drop the segment and send a keepalive on the existing connection
+  kReset,    // send make_reset(segment)
+  kDrop,
+};
+
+// Why. Each reason has one action.
+enum class Reason : uint8_t {
+  kExistingConnection,
+  kAccepted,
+  kReplacedTimeWait,
+  kReplacedAbandoned,
+  kProbeStarted,
+  kProbePending,
+  kServerFull,
+  kDeadSession,
+  kReplay,
+  kEarlySegment,  // a later segment of a handshake whose completion has not arrived
+  kSearchBudgetExhausted,
+  kNotCompletion,  // an RST, a SYN-ACK, no ACK flag, or a source that cannot be answered
+  kNoKeyring,
+};
+inline constexpr uint32_t kReasonCount = static_cast<uint32_t>(Reason::kNoKeyring) + 1;
+
+// The metric label of each Reason.
+inline constexpr const char* kReasonNames[kReasonCount] = {
+    "existing_connection", "accepted", "replaced_time_wait", "replaced_abandoned", "probe_started",
+    "probe_pending", "server_full", "dead_session", "replay", "early_segment", "search_budget_exhausted",
+    "not_completion", "no_keyring"};
+
+struct Decision {
+  Action action;
+  Reason reason;
+  Handshake handshake;  // for kAccept and kReplace
+};
+
+struct AdmissionConfig {
+  uint32_t max_connections = UINT32_MAX;
+  // Dead-session searches per second. Each costs one hash per live key and byte of the announced window.
+  uint32_t max_search_rate = 4000;
+  SipKey hash_key{};  // random; keys the internal tables
+};
+
+class Admission {
+ public:
+  // Keeps references to `responder` and `replay_set`.
+  Admission(const AdmissionConfig& config, const Responder& responder, ReplaySet& replay_set);
+  ~Admission();
+
+  // False near the connection limit: the headroom is kept for cookies that are already issued.
+  bool should_answer_syns(uint32_t connection_count) const;
+
+  // `segment` has Outcome::kSegment. `connection_count` excludes TIME_WAIT. `now_ms` is monotonic.
+  Decision decide(const Segment& segment, const TupleState& tuple, uint32_t connection_count,
+                  const LiveKeys& keys, int64_t now_ms);
+
+  // Call only once the connection exists, so that a retransmitted completion is never taken for a replay.
+  void record_connection(const Segment& completion);
+
+  // The incoming flow of a connection whose next keepalive probe is due, if any. Call it until it returns
+  // nothing, at least every 100 ms while has_pending_probes().
+  std::optional<Flow> pop_due_probe(int64_t now_ms);
+  bool has_pending_probes() const;
+};
+
+}  // namespace syntick
