@@ -1,0 +1,41 @@
+// `syntick-lab router`: stands in for the customer's ECMP router.
+//
+// Flags:
+//   --service ADDR:PORT (repeats)   packets to these addresses are inbound; all others go to the clients
+//   --listen-address ADDR           of every socket; default 127.0.0.1
+//   --workers N                     default 1; each has its own edge socket
+//   --packets-per-datagram N, --datagrams-per-send N, --bundle-size BYTES   default 1, 128, 1472
+//   --failover-ms N                 a silent filter leaves the path within this time; default 300
+//   --tun NAME --tun-prefix PREFIX (repeats)   attaches a TUN device, for clients in these prefixes
+//   --max-duration-s N              default 3600
+//
+// Commands. Each is answered by {"event":"done","command":NAME,"monotonic_ns":N} once every worker has
+// applied it, or by {"event":"error","message":TEXT}:
+//   {"command":"set_servers","endpoints":["ADDR:PORT",...]}   a flow's server is fixed by the list's length
+//   {"command":"set_filters","endpoints":[...]}               an index stays inserted if it was
+//   {"command":"set_clients","endpoints":[...]}               indexed by get_address_shard()
+//   {"command":"insert","indexes":[0,...]}, and "remove"
+//   {"command":"partition","role":"filter"|"server","indexes":[...]}, and "heal"   drops both directions
+//   {"command":"stats"}                                       prints a stats event before "done"
+//   {"command":"start","monotonic_ns":N}                      has no effect
+// An inserted filter that stops answering leaves the path, and returns when it answers again. Send "remove"
+// before restarting a killed filter on its old port.
+//
+// Events:
+//   {"event":"listening","edges":["ADDR:PORT",...]}   generators may send to any edge; keep a flow on one
+//   {"event":"path","filter":INDEX,"is_in_path":BOOL,"monotonic_ns":N}
+//   {"event":"stats","monotonic_ns":N,"cpu_seconds":S,"counters":{...}}   also printed at exit
+// Counters, in packets: from_edge, to_filters, from_filters, to_servers, from_servers, to_clients,
+// malformed, unroutable, partitioned. In sends that a full socket dropped: edge_drops, filter_side_drops,
+// server_side_drops. In datagrams: send_errors.
+#pragma once
+
+namespace CLI {
+class App;
+}
+
+namespace syntick::lab {
+
+void add_router_command(CLI::App& app);
+
+}  // namespace syntick::lab

@@ -1,0 +1,44 @@
+// One filter worker's verdicts and counters. Has no socket or clock, and never allocates.
+#pragma once
+
+#include "base/counter.hpp"
+#include "filter/responder.hpp"
+#include "filter/shedder.hpp"
+
+namespace syntick {
+
+// Written by one worker; any thread may read them.
+struct FilterCounters {
+  Counter packets[kOutcomeCount];
+  // Segments whose flags could complete a handshake. Those of established sessions count as invalid.
+  Counter valid_completions;
+  Counter invalid_completions;
+  Counter skipped_completions;  // segments passed without validation, under overload
+  Counter queue_overflows;
+};
+
+class Filter {
+ public:
+  // `max_reply_rate` is in SYN-ACKs per second for this worker; 0 means no limit.
+  explicit Filter(const ServiceSet& services, double max_reply_rate = 0,
+                  InstructionSet instruction_set = get_supported_instruction_sets().back());
+
+  // Call before the batches of each receive call.
+  void update_load(int64_t monotonic_ns, const QueueState& queue);
+
+  // Takes up to kMaxBatchSize packets. For packet i, the caller sends get_reply(i), passes the packet or
+  // drops it, as get_verdict(outcomes[i]) says. The result is valid until the next call.
+  const BatchResult& process_batch(std::span<const PacketView> packets, const LiveKeys& keys);
+
+  const FilterCounters& get_counters() const { return counters_; }
+
+ private:
+  void count_completion(PacketView packet, const LiveKeys& keys);
+
+  Responder responder_;
+  Shedder shedder_;
+  BatchResult result_{};
+  FilterCounters counters_;
+};
+
+}  // namespace syntick

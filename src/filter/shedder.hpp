@@ -1,0 +1,37 @@
+// Decides how many SYNs a worker may answer. Has no clock or socket: the caller supplies both readings.
+#pragma once
+
+#include <cstdint>
+
+namespace syntick {
+
+// The state of a worker's receive queue.
+struct QueueState {
+  int64_t delay_ns = 0;         // how long the packets in hand were queued
+  uint32_t overflow_count = 0;  // drops that the kernel reported since the last reading
+  bool is_drained = true;       // nothing is queued behind the packets in hand
+};
+
+// Usage: update_load() once per receive call; then, for each batch, get_reply_budget() and charge_replies().
+class Shedder {
+ public:
+  // `max_reply_rate` is in SYN-ACKs per second for this worker; 0 means no limit.
+  explicit Shedder(double max_reply_rate = 0);
+
+  void update_load(int64_t monotonic_ns, const QueueState& queue);
+  uint32_t get_reply_budget(uint32_t packet_count) const;
+  void charge_replies(uint32_t reply_count);
+
+  // True while SYNs are shed because of the queue, as opposed to max_reply_rate.
+  bool is_overloaded() const { return reply_share_ < 1; }
+
+ private:
+  double replies_per_ns_;
+  double max_tokens_;
+  double tokens_;
+  double reply_share_ = 1;
+  int64_t last_update_ns_ = 0;
+  int64_t overflow_end_ns_ = 0;
+};
+
+}  // namespace syntick

@@ -1,0 +1,61 @@
+// One worker's end of the tunnel on a filter or server: serves allowed peers, each in its own format.
+#pragma once
+
+#include <vector>
+
+#include "base/address_text.hpp"
+#include "io/tunnel_reader.hpp"
+#include "io/tunnel_writer.hpp"
+
+namespace syntick {
+
+struct TunnelOptions {
+  Endpoint listen{};
+  std::vector<Prefix> peers;  // empty: loopback only
+  uint32_t datagrams_per_send = kMaxDatagramsPerSend;
+};
+
+// Used like a TunnelReader and a TunnelWriter. Allocates only in its constructor.
+class TunnelPort {
+ public:
+  // `socket` must outlive the port.
+  TunnelPort(const UdpSocket& socket, const TunnelOptions& options);
+
+  bool receive_datagrams() { return reader_.receive_datagrams(); }
+  // Skips and counts the batches of peers that are not allowed.
+  const TunnelBatch* read_batch();
+
+  // The writer's destination index for `peer`, valid until the next call of this function or read_batch().
+  uint32_t find_destination(const Endpoint& peer);
+  void write_packet(const Endpoint& peer, PacketView packet) {
+    writer_.write_packet(find_destination(peer), packet);
+  }
+  void flush_packets() { writer_.flush_packets(); }
+
+  TunnelReader& get_reader() { return reader_; }
+  TunnelWriter& get_writer() { return writer_; }
+  // Packets from peers that are not allowed.
+  uint64_t get_refused_count() const { return refused_count_; }
+
+ private:
+  // More peers than this still work: they replace each other, at the cost of smaller sends.
+  static constexpr uint32_t kMaxPeers = 64;
+
+  struct Peer {
+    Endpoint endpoint;
+    DatagramFormat format;
+  };
+
+  bool is_allowed(const Address& address) const;
+  void adopt_format(const TunnelBatch& batch);
+
+  std::vector<Prefix> allowed_prefixes_;
+  TunnelReader reader_;
+  TunnelWriter writer_;
+  std::vector<Peer> peers_;
+  uint32_t last_index_ = 0;
+  uint32_t eviction_index_ = 0;
+  uint64_t refused_count_ = 0;
+};
+
+}  // namespace syntick

@@ -1,0 +1,81 @@
+// Receives tunnel datagrams and splits them into batches of packets.
+#pragma once
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <memory>
+#include <span>
+
+#include "filter/responder.hpp"
+#include "filter/shedder.hpp"
+#include "io/framing.hpp"
+#include "io/udp_socket.hpp"
+
+namespace syntick {
+
+// Up to kMaxBatchSize packets from one peer, in arrival order. kPacketReadSize bytes are readable from the
+// start of each. A packet may be malformed: check is_whole_packet() before forwarding it.
+struct TunnelBatch {
+  std::span<const PacketView> packets;
+  Endpoint peer;
+  DatagramFormat format;  // as observed in this batch
+  uint32_t datagram_count;
+};
+
+// Allocates only in its constructor. Usage:
+//   if (!reader.receive_datagrams()) wait_for_input(socket, timeout);
+//   while (const TunnelBatch* batch = reader.read_batch()) { ... }
+class TunnelReader {
+ public:
+  // `socket` must outlive the reader.
+  explicit TunnelReader(const UdpSocket& socket);
+
+  // One nonblocking recvmmsg() of a bounded size. Returns false if nothing was queued. Invalidates the
+  // packets of earlier batches.
+  bool receive_datagrams();
+  // The next batch of the last receive_datagrams(), or nullptr.
+  const TunnelBatch* read_batch();
+
+  // True if the last receive_datagrams() emptied the socket's queue.
+  bool is_drained() const { return message_count_ < requested_count_; }
+  // The state of the socket's queue. Call once after each receive_datagrams() that returned true.
+  QueueState measure_queue(int64_t monotonic_ns);
+
+ private:
+  static constexpr uint32_t kMaxMessages = 32;
+
+  // One datagram, or several of one size that UDP_GRO coalesced.
+  struct Message {
+    iovec buffer;
+    sockaddr_in6 source;
+    alignas(cmsghdr) uint8_t control[96];
+    uint32_t datagram_size;
+    uint32_t drop_count;
+    int64_t arrival_ns;  // on the kernel's wall clock
+  };
+
+  void parse_control_messages(uint32_t index);
+  bool split_message(uint32_t& packet_count);
+
+  int descriptor_;
+  std::unique_ptr<uint8_t[]> buffers_;
+  std::unique_ptr<Message[]> messages_;
+  std::array<mmsghdr, kMaxMessages> headers_{};
+  uint32_t next_request_count_ = kMaxMessages;
+  uint32_t requested_count_ = kMaxMessages;
+  uint32_t message_count_ = 0;
+
+  // The position of read_batch().
+  uint32_t message_index_ = 0;
+  uint32_t message_offset_ = 0;
+  DatagramCursor cursor_;
+  std::array<PacketView, kMaxBatchSize> packets_{};
+  TunnelBatch batch_{};
+
+  int64_t clock_offset_ns_ = INT64_MAX;
+  uint32_t drop_count_ = 0;
+};
+
+}  // namespace syntick
