@@ -2,11 +2,14 @@
 // simulated server. It has no sockets or clocks, does not allocate after construction, and serves one thread.
 #pragma once
 
+#include <array>
 #include <optional>
-#include <vector>
 
+#include "base/counter.hpp"
 #include "filter/responder.hpp"
+#include "server/probe_tracker.hpp"
 #include "server/replay_set.hpp"
+#include "server/search_budget.hpp"
 
 namespace syntick {
 
@@ -49,10 +52,19 @@ enum class Reason : uint8_t {
 inline constexpr uint32_t kReasonCount = static_cast<uint32_t>(Reason::kNoKeyring) + 1;
 
 // The metric label of each Reason.
-inline constexpr const char* kReasonNames[kReasonCount] = {
-    "existing_connection", "accepted", "replaced_time_wait", "replaced_abandoned", "probe_started",
-    "probe_pending", "server_full", "dead_session", "replay", "early_segment", "search_budget_exhausted",
-    "not_completion", "no_keyring"};
+inline constexpr const char* kReasonNames[kReasonCount] = {"existing_connection",
+                                                           "accepted",
+                                                           "replaced_time_wait",
+                                                           "replaced_abandoned",
+                                                           "probe_started",
+                                                           "probe_pending",
+                                                           "server_full",
+                                                           "dead_session",
+                                                           "replay",
+                                                           "early_segment",
+                                                           "search_budget_exhausted",
+                                                           "not_completion",
+                                                           "no_keyring"};
 
 struct Decision {
   Action action;
@@ -67,11 +79,19 @@ struct AdmissionConfig {
   SipKey hash_key{};  // random; keys the internal tables
 };
 
+// Written by the Admission's thread, read by any.
+struct AdmissionCounters {
+  std::array<Counter, kReasonCount> decisions;
+  Counter valid_completions;
+  Counter invalid_completions;
+  Counter connections_accepted;
+  Counter searches;
+};
+
 class Admission {
  public:
   // Keeps references to `responder` and `replay_set`.
   Admission(const AdmissionConfig& config, const Responder& responder, ReplaySet& replay_set);
-  ~Admission();
 
   // False near the connection limit: the headroom is kept for cookies that are already issued.
   bool should_answer_syns(uint32_t connection_count) const;
@@ -85,8 +105,22 @@ class Admission {
 
   // The incoming flow of a connection whose next keepalive probe is due, if any. Call it until it returns
   // nothing, at least every 100 ms while has_pending_probes().
-  std::optional<Flow> pop_due_probe(int64_t now_ms);
-  bool has_pending_probes() const;
+  std::optional<Flow> pop_due_probe(int64_t now_ms) { return probe_tracker_.pop_due_probe(now_ms); }
+  bool has_pending_probes() const { return !probe_tracker_.is_empty(); }
+
+  const AdmissionCounters& get_counters() const { return counters_; }
+
+ private:
+  Reason find_reason(const Segment& segment, const TupleState& tuple, uint32_t connection_count,
+                     const LiveKeys& keys, int64_t now_ms, Handshake& handshake);
+  Reason classify_unknown_segment(const Segment& segment, const LiveKeys& keys, int64_t now_ms);
+
+  uint32_t max_connections_;
+  const Responder& responder_;
+  ReplaySet& replay_set_;
+  SearchBudget search_budget_;
+  ProbeTracker probe_tracker_;
+  AdmissionCounters counters_;
 };
 
 }  // namespace syntick

@@ -18,11 +18,11 @@ struct TcpConfig {
   uint32_t receive_window = 256 * 1024;  // at most 65,535 takes effect without window scaling
   // The receive window stops advancing while more than this is queued for sending. 0: no limit.
   uint32_t max_send_queue_size = 0;
-  uint32_t min_rto_ms = 200;            // the RTO is max(min_rto_ms, 2 RTT) and doubles
-  uint32_t initial_rto_ms = 400;        // until the RTT is known
-  uint32_t user_timeout_ms = 60'000;    // without any acceptable segment, while data is unacknowledged
+  uint32_t min_rto_ms = 200;          // the RTO is max(min_rto_ms, 2 RTT) and doubles
+  uint32_t initial_rto_ms = 400;      // until the RTT is known
+  uint32_t user_timeout_ms = 60'000;  // without any acceptable segment, while data is unacknowledged
   uint32_t time_wait_ms = 60'000;
-  uint32_t keepalive_idle_ms = 0;       // 0: no keepalives
+  uint32_t keepalive_idle_ms = 0;             // 0: no keepalives
   uint32_t first_keepalive_idle_ms = 10'000;  // until the peer acknowledges data or answers a keepalive
   uint32_t keepalive_interval_ms = 5'000;
   uint32_t keepalive_probe_count = 4;
@@ -72,14 +72,14 @@ class TcpHost {
 
 // What one call observed.
 struct TcpEvents {
-  bool was_reset : 1 = false;          // by an RST with the exact sequence number; now closed
-  bool timed_out : 1 = false;          // now closed
+  bool was_reset : 1 = false;  // by an RST with the exact sequence number; now closed
+  bool timed_out : 1 = false;  // now closed
   bool retransmitted : 1 = false;
-  bool failed_paws : 1 = false;        // dropped; also happens to reordered segments
+  bool failed_paws : 1 = false;  // dropped; also happens to reordered segments
   // Protocol violations by the peer, in a segment that belongs to this connection:
-  bool exceeded_mss : 1 = false;       // dropped
-  bool exceeded_window : 1 = false;    // dropped
-  bool lacked_timestamps : 1 = false;  // dropped
+  bool exceeded_mss : 1 = false;
+  bool exceeded_window : 1 = false;  // dropped
+  bool lacked_timestamps : 1 = false;
 
   bool has_violation() const { return exceeded_mss || exceeded_window || lacked_timestamps; }
 };
@@ -124,11 +124,25 @@ class TcpConnection {
  private:
   enum class State : uint8_t { kClosed, kOpen, kTimeWait };
 
+  // Large enough that typical requests and responses take one round trip.
+  static constexpr uint32_t kInitialCongestionWindow = 64 * 1024;
+  static constexpr uint32_t kMaxCongestionWindow = 512 * 1024;
+  static constexpr uint32_t kMinCongestionWindow = 8 * 1024;
+  // How far a delayed segment's sequence and acknowledgement numbers may lag.
+  static constexpr uint32_t kMaxSequenceLag = 1024 * 1024;
+  static constexpr uint32_t kChallengeAckIntervalMs = 500;
+  static constexpr uint32_t kTimestampOptionSize = 12;
+  static constexpr uint8_t kEcnCapable = 2;
+  static constexpr uint8_t kCongestionExperienced = 3;
+
   bool check_segment(TcpHost& host, const Segment& segment, TcpEvents& events);
   void receive_reset(TcpHost& host, const Segment& segment, TcpEvents& events);
   void receive_ack(TcpHost& host, const Segment& segment, TcpEvents& events);
   void receive_payload(TcpHost& host, const Segment& segment, const uint8_t* payload);
   void advance_send_window(TcpHost& host, uint32_t acknowledgement, TcpEvents& events);
+  void consume_bytes(TcpHost& host, uint32_t sequence, std::span<const uint8_t> bytes, bool has_fin);
+  void handle_retransmit_timeout(TcpHost& host, TcpEvents& events);
+  void retransmit_first_segment(TcpHost& host, TcpEvents& events);
   void answer_duplicate(TcpHost& host);
   void send_challenge_ack(TcpHost& host);
   void send_segment(TcpHost& host, uint32_t sequence, uint8_t flags, uint32_t payload_size);
@@ -136,8 +150,10 @@ class TcpConnection {
   void reduce_congestion_window();
   void release(State state);
   bool is_ack_plausible(uint32_t acknowledgement) const;
-  uint32_t get_window_limit(const TcpConfig& config) const;
+  bool is_send_queue_full(const TcpConfig& config) const;
+  uint16_t update_receive_window(const TcpConfig& config);
   uint32_t get_max_payload_size() const;
+  uint32_t get_base_rto_ms(const TcpConfig& config) const;
   uint32_t get_rto_ms(const TcpConfig& config) const;
 
   SendQueue send_queue_;  // starts at send_unacknowledged_
@@ -177,6 +193,7 @@ class TcpConnection {
   bool is_recovering_ : 1 = false;
   bool is_peer_confirmed_ : 1 = false;
   bool is_ack_pending_ : 1 = false;
+  bool is_window_stalled_ : 1 = false;  // by max_send_queue_size
   bool is_ece_pending_ : 1 = false;
   bool is_cwr_pending_ : 1 = false;
   bool is_close_requested_ : 1 = false;

@@ -47,7 +47,8 @@ class ConnectionTable {
     size_t hole = wrap(compute_hash(get_flow(index)));
     while (slots_[hole].index != index) hole = wrap(hole + 1);
     // Backward-shift deletion leaves no tombstones.
-    for (size_t position = wrap(hole + 1); slots_[position].index != kNoIndex; position = wrap(position + 1)) {
+    for (size_t position = wrap(hole + 1); slots_[position].index != kNoIndex;
+         position = wrap(position + 1)) {
       if (wrap(position - slots_[position].hash) >= wrap(position - hole)) {
         slots_[hole] = slots_[position];
         hole = position;

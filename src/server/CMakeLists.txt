@@ -1,0 +1,1 @@
+syntick_add_library(syntick_server syntick_admin syntick_filter)
