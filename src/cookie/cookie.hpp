@@ -28,56 +28,115 @@ struct Handshake {
   uint8_t live_key_index;  // in LiveKeys::keys
 };
 
-SYNTICK_INLINE uint64_t join_words(uint32_t low, uint32_t high) { return uint64_t{high} << 32 | low; }
+// The hashed words of a SYN, in wire order: source, destination, ports and sequence number.
+template <class Word, bool kIsIpv4>
+struct SynIdentity {
+  static constexpr int kAddressWords = kIsIpv4 ? 1 : 4;
+  static constexpr int kPorts = 2 * kAddressWords;
+  static constexpr int kSequence = kPorts + 1;
+  static constexpr int kWordCount = kSequence + 1;
+
+  Word words[kWordCount];
+};
+
+// What a SYN offers, with the defaults of absent options filled in. Flags are nonzero for true.
+template <class Word>
+struct SynOffer {
+  Word mss;
+  Word window_scale;  // kNoWindowScale if absent
+  Word sack_permitted;
+  Word has_timestamps;
+  Word timestamp_value;  // in wire order
+  Word tcp_flags;
+};
+
+template <class Word>
+struct Cookie {
+  Word sequence;
+  Word timestamp;
+  Word profile_index;
+  Word has_ecn;  // 0 or 1
+};
+
+SYNTICK_INLINE constexpr uint16_t get_min_mss(bool is_ipv4) { return is_ipv4 ? kMinMssIpv4 : kMinMssIpv6; }
 
 // `flow` goes from the client to the server.
-SYNTICK_INLINE uint64_t hash_flow(const SipKey& key, const Flow& flow, uint32_t client_sequence) {
-  SipHasher<uint64_t> hasher(key);
-  const bool is_ipv4 = flow.is_ipv4();
-  if (is_ipv4) {
-    hasher.add_word(join_words(flow.source.words[3], flow.destination.words[3]));
-  } else {
-    hasher.add_word(join_words(flow.source.words[0], flow.source.words[1]));
-    hasher.add_word(join_words(flow.source.words[2], flow.source.words[3]));
-    hasher.add_word(join_words(flow.destination.words[0], flow.destination.words[1]));
-    hasher.add_word(join_words(flow.destination.words[2], flow.destination.words[3]));
+template <bool kIsIpv4>
+SYNTICK_INLINE SynIdentity<uint32_t, kIsIpv4> get_identity(const Flow& flow, uint32_t client_sequence) {
+  using Identity = SynIdentity<uint32_t, kIsIpv4>;
+  Identity identity;
+  SYNTICK_UNROLL
+  for (int index = 0; index < Identity::kAddressWords; ++index) {
+    identity.words[index] = flow.source.words[4 - Identity::kAddressWords + index];
+    identity.words[Identity::kAddressWords + index] = flow.destination.words[4 - Identity::kAddressWords + index];
   }
-  const uint32_t ports = uint32_t{flow.source_port} << 16 | flow.destination_port;
-  hasher.add_word(__builtin_bswap64(join_words(client_sequence, ports)));
-  return hasher.finish_hash(is_ipv4 ? 16 : 40);
+  identity.words[Identity::kPorts] = to_wire(uint32_t{flow.source_port} << 16 | flow.destination_port);
+  identity.words[Identity::kSequence] = to_wire(client_sequence);
+  return identity;
 }
 
-SYNTICK_INLINE uint16_t get_min_mss(bool is_ipv4) { return is_ipv4 ? kMinMssIpv4 : kMinMssIpv6; }
+SYNTICK_INLINE SynOffer<uint32_t> get_offer(const Segment& syn) {
+  const TcpOptions& options = syn.options;
+  return {.mss = options.has_mss ? options.mss : get_min_mss(syn.flow.is_ipv4()),
+          .window_scale = options.has_window_scale ? options.window_scale : kNoWindowScale,
+          .sack_permitted = options.sack_permitted,
+          .has_timestamps = options.has_timestamps,
+          .timestamp_value = to_wire(options.timestamp_value),
+          .tcp_flags = syn.flags};
+}
 
-// Builds the SYN-ACK for `syn`. Returns false if its MSS is below the minimum.
+SYNTICK_INLINE uint64_t join_words(uint32_t low, uint32_t high) { return uint64_t{high} << 32 | low; }
+
+// Vector word types supply their own join_words().
+template <class Word, bool kIsIpv4>
+SYNTICK_INLINE auto hash_identity(const SipKey& key, const SynIdentity<Word, kIsIpv4>& identity) {
+  constexpr int kWordCount = SynIdentity<Word, kIsIpv4>::kWordCount;
+  SipHasher<decltype(join_words(identity.words[0], identity.words[1]))> hasher(key);
+  SYNTICK_UNROLL
+  for (int index = 0; index < kWordCount; index += 2) {
+    hasher.add_word(join_words(identity.words[index], identity.words[index + 1]));
+  }
+  return hasher.finish_hash(kWordCount * sizeof(uint32_t));
+}
+
+SYNTICK_INLINE uint64_t hash_flow(const SipKey& key, const Flow& flow, uint32_t client_sequence) {
+  return flow.is_ipv4() ? hash_identity(key, get_identity<true>(flow, client_sequence))
+                        : hash_identity(key, get_identity<false>(flow, client_sequence));
+}
+
+template <class Lanes, class Word>
+SYNTICK_INLINE Cookie<Word> encode_cookie(Word hash_low, Word hash_high, const SynOffer<Word>& offer, uint32_t server_mss) {
+  const Word mss = get_min(offer.mss, broadcast<Word>(server_mss));
+  const Word profile_index = select_profile<Lanes>(mss, offer.window_scale, offer.sack_permitted);
+  // A SYN requests ECN with ECE and CWR, and only the timestamp has a bit to remember it.
+  const Word has_ecn = offer.has_timestamps != 0 ? offer.tcp_flags >> 6 & offer.tcp_flags >> 7 & 1 : Word{};
+  return {.sequence = hash_low ^ profile_index << kSequenceTagBits,
+          .timestamp = hash_high ^ (mss << kTimestampMssShift | has_ecn << kTimestampTagBits),
+          .profile_index = profile_index,
+          .has_ecn = has_ecn};
+}
+
+// Builds the SYN-ACK for `syn` in parsed form. Returns false if its MSS is below the minimum.
 SYNTICK_INLINE bool make_syn_ack(const SlotKey& key, const Segment& syn, Segment& reply) {
-  const bool is_ipv4 = syn.flow.is_ipv4();
-  const TcpOptions& offered = syn.options;
-  const uint16_t server_mss = key.server.get_mss(is_ipv4);
-  uint32_t mss = offered.has_mss ? offered.mss : get_min_mss(is_ipv4);
-  if (mss < get_min_mss(is_ipv4)) return false;
-  if (mss > server_mss) mss = server_mss;
-  const uint32_t profile_index = select_profile(
-      mss, offered.has_window_scale ? offered.window_scale : kNoWindowScale, offered.sack_permitted);
-  const bool has_window_scale = kProfiles[profile_index].window_scale != kNoWindowScale;
-  const bool has_ecn = offered.has_timestamps && (syn.flags & (kEce | kCwr)) == (kEce | kCwr);
+  const SynOffer<uint32_t> offer = get_offer(syn);
+  if (offer.mss < get_min_mss(syn.flow.is_ipv4())) return false;
+  const uint16_t server_mss = key.server.get_mss(syn.flow.is_ipv4());
   const uint64_t hash = hash_flow(key.hash_key, syn.flow, syn.sequence);
-
+  const auto cookie = encode_cookie<ScalarLanes, uint32_t>(hash, hash >> 32, offer, server_mss);
   reply = {};
   reply.flow = syn.flow.get_reverse();
-  reply.sequence = static_cast<uint32_t>(hash) ^ profile_index << kSequenceTagBits;
+  reply.sequence = cookie.sequence;
   reply.acknowledgement = syn.sequence + 1;
-  reply.flags = kSyn | kAck | (has_ecn ? kEce : 0);
+  reply.flags = kSyn | kAck | cookie.has_ecn * kEce;
   reply.window = key.server.window;
-  reply.options = {.timestamp_value = static_cast<uint32_t>(hash >> 32) ^
-                                      (mss << kTimestampMssShift | uint32_t{has_ecn} << kTimestampTagBits),
-                   .timestamp_echo = offered.timestamp_value,
+  reply.options = {.timestamp_value = cookie.timestamp,
+                   .timestamp_echo = syn.options.timestamp_value,
                    .mss = server_mss,
                    .window_scale = key.server.window_scale,
                    .has_mss = true,
-                   .has_window_scale = has_window_scale,
-                   .sack_permitted = offered.sack_permitted,
-                   .has_timestamps = offered.has_timestamps};
+                   .has_window_scale = cookie.profile_index >= kFirstScaledProfile,
+                   .sack_permitted = syn.options.sack_permitted,
+                   .has_timestamps = syn.options.has_timestamps};
   return true;
 }
 

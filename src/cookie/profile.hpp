@@ -1,7 +1,7 @@
 // The client options that five bits of a cookie can name. Freestanding: also compiled to BPF.
 #pragma once
 
-#include "packet/bytes.hpp"
+#include "packet/lanes.hpp"
 
 namespace syntick {
 
@@ -48,8 +48,12 @@ inline constexpr Profile kProfiles[] = {
 };
 inline constexpr uint32_t kProfileCount = sizeof(kProfiles) / sizeof(Profile);
 
+inline constexpr uint32_t kFirstScaledProfile = 8;
+static_assert(kProfiles[kFirstScaledProfile - 1].window_scale == kNoWindowScale &&
+              kProfiles[kFirstScaledProfile].window_scale != kNoWindowScale);
+
 // The last matching profile: the client's scale if a profile has it, with the highest floor up to `mss`.
-SYNTICK_INLINE constexpr uint32_t select_profile(uint32_t mss, uint32_t window_scale, bool sack_permitted) {
+constexpr uint32_t find_profile(uint32_t mss, uint32_t window_scale, bool sack_permitted) {
   uint32_t selected = 0;
   for (uint32_t index = 0; index < kProfileCount; ++index) {
     const Profile& profile = kProfiles[index];
@@ -59,6 +63,34 @@ SYNTICK_INLINE constexpr uint32_t select_profile(uint32_t mss, uint32_t window_s
     }
   }
   return selected;
+}
+
+// find_profile() for every input. A row is a window scale with SACK, and the last row is for clients without
+// SACK. A column is a step of 4 in the MSS, which separates all floors.
+struct ProfileTable {
+  static constexpr uint32_t kFirstMss = 1216;
+  static constexpr uint32_t kColumnCount = 64;
+  static constexpr uint32_t kNoSackRow = kNoWindowScale + 1;
+  static constexpr uint32_t kSize = (kNoSackRow + 1) * kColumnCount;
+
+  uint8_t indexes[kSize + 3]{};  // a vector gather reads 4 bytes at an index
+
+  constexpr ProfileTable() {
+    for (uint32_t index = 0; index < kSize; ++index) {
+      const uint32_t row = index / kColumnCount;
+      indexes[index] = static_cast<uint8_t>(find_profile(kFirstMss + index % kColumnCount * 4, row, row != kNoSackRow));
+    }
+  }
+};
+inline constexpr ProfileTable kProfileTable;
+
+template <class Lanes, class Word>
+SYNTICK_INLINE Word select_profile(Word mss, Word window_scale, Word sack_permitted) {
+  const Word row = sack_permitted != 0 ? get_min(window_scale, broadcast<Word>(uint32_t{kNoWindowScale}))
+                                       : broadcast<Word>(ProfileTable::kNoSackRow);
+  const Word step = (get_max(mss, broadcast<Word>(ProfileTable::kFirstMss)) - ProfileTable::kFirstMss) >> 2;
+  const Word column = get_min(step, broadcast<Word>(ProfileTable::kColumnCount - 1));
+  return Lanes::look_up(kProfileTable.indexes, row * ProfileTable::kColumnCount + column);
 }
 
 }  // namespace syntick

@@ -1,1 +1,1 @@
-syntick_add_library(syntick_filter)
+syntick_add_library(syntick_filter syntick_lanes)

@@ -1,20 +1,17 @@
 // Classifies batches of packets and answers their SYNs. Filters and servers run the same code.
 #pragma once
 
-#include <array>
 #include <span>
 #include <string_view>
 #include <vector>
 
 #include "cookie/cookie.hpp"
 #include "filter/outcome.hpp"
+#include "lanes/kernels.hpp"
 
 namespace syntick {
 
 inline constexpr uint32_t kMaxBatchSize = 256;
-inline constexpr uint32_t kMaxReplySize = 80;
-// Vector loads ignore a packet's size: this many bytes must be readable from the start of every packet.
-inline constexpr uint32_t kPacketReadSize = 128;
 
 enum class InstructionSet : uint8_t { kScalar, kAvx2, kAvx512 };
 
@@ -41,7 +38,8 @@ class Responder {
   explicit Responder(const ServiceSet& services,
                      InstructionSet instruction_set = get_supported_instruction_sets().back());
 
-  // Takes up to kMaxBatchSize packets and answers at most `reply_budget` SYNs; the others are kShed.
+  // Takes up to kMaxBatchSize packets and answers at most `reply_budget` SYNs; the others are kShed, and
+  // are not checked in full. kPacketReadSize bytes must be readable at each packet.
   void process_batch(std::span<const PacketView> packets, const LiveKeys& keys, uint32_t reply_budget,
                      BatchResult& result) const;
 
@@ -53,8 +51,13 @@ class Responder {
   InstructionSet get_instruction_set() const { return instruction_set_; }
 
  private:
+  void process_range(std::span<const PacketView> packets, uint32_t first, uint32_t end, const LiveKeys& keys,
+                     bool is_shedding, BatchResult& result) const;
+  Outcome process_packet(PacketView packet, const LiveKeys& keys, bool is_shedding, uint8_t* reply, uint8_t& reply_size) const;
+
   ServiceSet services_;
   InstructionSet instruction_set_;
+  const LaneKernels* kernels_;  // nullptr for kScalar
 };
 
 }  // namespace syntick

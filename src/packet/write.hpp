@@ -8,6 +8,13 @@ namespace syntick {
 
 inline constexpr uint32_t kMaxHeadersSize = kIpv6HeaderSize + kTcpHeaderSize + kMaxTcpOptionsSize;
 
+// The first word of each option with its NOP padding, big-endian. MSS and scale go in the low bits.
+inline constexpr uint32_t kMssWord = 0x02040000;
+inline constexpr uint32_t kWindowScaleWord = 0x01030300;
+inline constexpr uint32_t kSackWord = 0x01010402;
+inline constexpr uint32_t kTimestampsWord = 0x0101080a;
+inline constexpr uint32_t kSackAndTimestampsWord = 0x0402080a;
+
 struct EncodedOptions {
   uint8_t bytes[kMaxTcpOptionsSize];
   uint32_t size;  // a multiple of 4
@@ -20,14 +27,14 @@ struct EncodedOptions {
 
 SYNTICK_INLINE EncodedOptions encode_options(const TcpOptions& options) {
   EncodedOptions encoded{};
-  if (options.has_mss) encoded.append_word(0x02040000U | options.mss);
-  if (options.has_window_scale) encoded.append_word(0x01030300U | options.window_scale);
+  if (options.has_mss) encoded.append_word(kMssWord | options.mss);
+  if (options.has_window_scale) encoded.append_word(kWindowScaleWord | options.window_scale);
   if (options.has_timestamps) {
-    encoded.append_word(options.sack_permitted ? 0x0402080aU : 0x0101080aU);
+    encoded.append_word(options.sack_permitted ? kSackAndTimestampsWord : kTimestampsWord);
     encoded.append_word(options.timestamp_value);
     encoded.append_word(options.timestamp_echo);
   } else if (options.sack_permitted) {
-    encoded.append_word(0x01010402U);
+    encoded.append_word(kSackWord);
   }
   return encoded;
 }

@@ -1,0 +1,65 @@
+// Moves data between packets, word lanes and byte lanes.
+#pragma once
+
+#include "packet/lanes.hpp"
+
+namespace syntick {
+
+// Transposes 4 x 4 words in each 128-bit block. It is its own inverse.
+template <class Lanes>
+SYNTICK_INLINE void transpose_words(typename Lanes::Word* words) {
+  const auto first = Lanes::interleave_low(words[0], words[1]);
+  const auto second = Lanes::interleave_high(words[0], words[1]);
+  const auto third = Lanes::interleave_low(words[2], words[3]);
+  const auto fourth = Lanes::interleave_high(words[2], words[3]);
+  words[0] = Lanes::interleave_low_wide(first, third);
+  words[1] = Lanes::interleave_high_wide(first, third);
+  words[2] = Lanes::interleave_low_wide(second, fourth);
+  words[3] = Lanes::interleave_high_wide(second, fourth);
+}
+
+// Loads words [kFirst, kFirst + kCount) of each lane's packet, rounded up to a multiple of 4 words.
+template <class Lanes, int kFirst, int kCount>
+SYNTICK_INLINE void load_words(const uint8_t* const* packets, typename Lanes::Word* words) {
+  SYNTICK_UNROLL
+  for (int index = kFirst; index < kFirst + kCount; index += 4) {
+    SYNTICK_UNROLL
+    for (int row = 0; row < 4; ++row) words[index + row] = Lanes::load_blocks(packets + row, 4 * index);
+    transpose_words<Lanes>(words + index);
+  }
+}
+
+// Stores kCount words to each lane's packet, padded with zeros to a multiple of 4 words.
+template <class Lanes, int kCount>
+SYNTICK_INLINE void store_words(const typename Lanes::Word* words, uint8_t* const* packets) {
+  SYNTICK_UNROLL
+  for (int index = 0; index < kCount; index += 4) {
+    typename Lanes::Word rows[4]{};
+    SYNTICK_UNROLL
+    for (int row = 0; row < 4; ++row) {
+      if (index + row < kCount) rows[row] = words[index + row];
+    }
+    transpose_words<Lanes>(rows);
+    SYNTICK_UNROLL
+    for (int row = 0; row < 4; ++row) Lanes::store_blocks(rows[row], packets + row, 4 * index);
+  }
+}
+
+template <int kShift, uint32_t kMask, class Word>
+SYNTICK_INLINE void exchange_fields(Word& low, Word& high) {
+  const Word new_low = (low & kMask) | (high << kShift & ~kMask);
+  high = (low >> kShift & kMask) | (high & ~kMask);
+  low = new_low;
+}
+
+// Transposes 4 x 4 bytes in each lane: one word of four vectors of packets becomes four byte positions of all
+// those packets. It is its own inverse.
+template <class Word>
+SYNTICK_INLINE void transpose_bytes(Word (&words)[4]) {
+  exchange_fields<16, 0x0000ffff>(words[0], words[2]);
+  exchange_fields<16, 0x0000ffff>(words[1], words[3]);
+  exchange_fields<8, 0x00ff00ff>(words[0], words[1]);
+  exchange_fields<8, 0x00ff00ff>(words[2], words[3]);
+}
+
+}  // namespace syntick
