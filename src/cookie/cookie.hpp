@@ -68,7 +68,8 @@ SYNTICK_INLINE SynIdentity<uint32_t, kIsIpv4> get_identity(const Flow& flow, uin
   SYNTICK_UNROLL
   for (int index = 0; index < Identity::kAddressWords; ++index) {
     identity.words[index] = flow.source.words[4 - Identity::kAddressWords + index];
-    identity.words[Identity::kAddressWords + index] = flow.destination.words[4 - Identity::kAddressWords + index];
+    identity.words[Identity::kAddressWords + index] =
+        flow.destination.words[4 - Identity::kAddressWords + index];
   }
   identity.words[Identity::kPorts] = to_wire(uint32_t{flow.source_port} << 16 | flow.destination_port);
   identity.words[Identity::kSequence] = to_wire(client_sequence);
@@ -105,7 +106,8 @@ SYNTICK_INLINE uint64_t hash_flow(const SipKey& key, const Flow& flow, uint32_t 
 }
 
 template <class Lanes, class Word>
-SYNTICK_INLINE Cookie<Word> encode_cookie(Word hash_low, Word hash_high, const SynOffer<Word>& offer, uint32_t server_mss) {
+SYNTICK_INLINE Cookie<Word> encode_cookie(Word hash_low, Word hash_high, const SynOffer<Word>& offer,
+                                          uint32_t server_mss) {
   const Word mss = get_min(offer.mss, broadcast<Word>(server_mss));
   const Word profile_index = select_profile<Lanes>(mss, offer.window_scale, offer.sack_permitted);
   // A SYN requests ECN with ECE and CWR, and only the timestamp has a bit to remember it.

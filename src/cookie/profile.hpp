@@ -78,7 +78,8 @@ struct ProfileTable {
   constexpr ProfileTable() {
     for (uint32_t index = 0; index < kSize; ++index) {
       const uint32_t row = index / kColumnCount;
-      indexes[index] = static_cast<uint8_t>(find_profile(kFirstMss + index % kColumnCount * 4, row, row != kNoSackRow));
+      indexes[index] =
+          static_cast<uint8_t>(find_profile(kFirstMss + index % kColumnCount * 4, row, row != kNoSackRow));
     }
   }
 };

@@ -19,10 +19,11 @@ struct SynAck {
 
 // Writes five words in the layout of encode_options(), and returns how many are in use.
 template <class Lanes, class Word>
-SYNTICK_INLINE Word build_syn_ack_options(const SynOffer<Word>& offer, const Cookie<Word>& cookie, uint32_t mss,
-                                          uint32_t window_scale, Word* words) {
+SYNTICK_INLINE Word build_syn_ack_options(const SynOffer<Word>& offer, const Cookie<Word>& cookie,
+                                          uint32_t mss, uint32_t window_scale, Word* words) {
   const Word zero{};
-  const Word with_timestamps = offer.sack_permitted != 0 ? zero + to_wire(kSackAndTimestampsWord) : zero + to_wire(kTimestampsWord);
+  const Word with_timestamps =
+      offer.sack_permitted != 0 ? zero + to_wire(kSackAndTimestampsWord) : zero + to_wire(kTimestampsWord);
   const Word without_timestamps = offer.sack_permitted != 0 ? zero + to_wire(kSackWord) : zero;
   const Word kinds = offer.has_timestamps != 0 ? with_timestamps : without_timestamps;
   const Word value = offer.has_timestamps != 0 ? Lanes::swap_bytes(cookie.timestamp) : zero;
@@ -39,7 +40,8 @@ SYNTICK_INLINE Word build_syn_ack_options(const SynOffer<Word>& offer, const Coo
 
 template <class Lanes, class Word, bool kIsIpv4>
 SYNTICK_INLINE void build_syn_ack(const ServerOptions& server, const SynIdentity<Word, kIsIpv4>& identity,
-                                  const SynOffer<Word>& offer, Word hash_low, Word hash_high, SynAck<Word, kIsIpv4>& reply) {
+                                  const SynOffer<Word>& offer, Word hash_low, Word hash_high,
+                                  SynAck<Word, kIsIpv4>& reply) {
   using Identity = SynIdentity<Word, kIsIpv4>;
   using Reply = SynAck<Word, kIsIpv4>;
   const uint32_t mss = server.get_mss(kIsIpv4);
@@ -55,13 +57,15 @@ SYNTICK_INLINE void build_syn_ack(const ServerOptions& server, const SynIdentity
     address_sum.add_word(addresses[index]);
   }
 
-  const Word tcp_size = kTcpHeaderSize + 4 * build_syn_ack_options<Lanes>(offer, cookie, mss, server.window_scale, tcp + 5);
+  const Word tcp_size =
+      kTcpHeaderSize + 4 * build_syn_ack_options<Lanes>(offer, cookie, mss, server.window_scale, tcp + 5);
   const Word ports = identity.words[Identity::kPorts];
   tcp[0] = ports << 16 | ports >> 16;
   tcp[1] = Lanes::swap_bytes(cookie.sequence);
   tcp[2] = Lanes::swap_bytes(Lanes::swap_bytes(identity.words[Identity::kSequence]) + 1);
   tcp[3] = tcp_size << 2 | cookie.has_ecn * (kEce << 8) | to_wire((kSyn | kAck) << 16 | server.window);
-  tcp[4] = tcp_size << 24 | to_wire(kProtocolTcp << 16);  // the rest of the pseudo-header, until the sum is known
+  tcp[4] =
+      tcp_size << 24 | to_wire(kProtocolTcp << 16);  // the rest of the pseudo-header, until the sum is known
   WordSum<Word> tcp_sum = address_sum;
   SYNTICK_UNROLL
   for (int index = 0; index < Reply::kWordCount - Reply::kTcpIndex; ++index) tcp_sum.add_word(tcp[index]);

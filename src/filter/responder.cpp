@@ -26,12 +26,14 @@ const InstructionSetInfo& get_info(InstructionSet instruction_set) {
 constexpr uint32_t kMinLanePackets = 6;
 
 template <bool kIsIpv4>
-uint8_t write_reply(const SlotKey& key, const Segment& syn, const SynOffer<uint32_t>& offer, uint8_t* output) {
+uint8_t write_reply(const SlotKey& key, const Segment& syn, const SynOffer<uint32_t>& offer,
+                    uint8_t* output) {
   SynAck<uint32_t, kIsIpv4> reply;
   static_assert(sizeof(reply.words) <= kMaxReplySize);
   answer_syn(key, get_identity<kIsIpv4>(syn.flow, syn.sequence), offer, reply);
   SYNTICK_UNROLL
-  for (int index = 0; index < SynAck<uint32_t, kIsIpv4>::kWordCount; ++index) store_raw(output + 4 * index, reply.words[index]);
+  for (int index = 0; index < SynAck<uint32_t, kIsIpv4>::kWordCount; ++index)
+    store_raw(output + 4 * index, reply.words[index]);
   return static_cast<uint8_t>(reply.size);
 }
 
@@ -61,7 +63,8 @@ void run_kernels(const LaneKernels& kernels, LaneJob job, uint32_t first, uint32
 std::vector<InstructionSet> get_supported_instruction_sets() {
   std::vector<InstructionSet> supported = {InstructionSet::kScalar};
   if (__builtin_cpu_supports("avx2")) supported.push_back(InstructionSet::kAvx2);
-  if (__builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("avx512dq")) {
+  if (__builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl") &&
+      __builtin_cpu_supports("avx512dq")) {
     supported.push_back(InstructionSet::kAvx512);
   }
   return supported;
@@ -72,8 +75,8 @@ std::string_view get_name(InstructionSet instruction_set) { return get_info(inst
 Responder::Responder(const ServiceSet& services, InstructionSet instruction_set)
     : services_(services), instruction_set_(instruction_set), kernels_(get_info(instruction_set).kernels) {}
 
-void Responder::process_batch(std::span<const PacketView> packets, const LiveKeys& keys, uint32_t reply_budget,
-                              BatchResult& result) const {
+void Responder::process_batch(std::span<const PacketView> packets, const LiveKeys& keys,
+                              uint32_t reply_budget, BatchResult& result) const {
   result.reply_count = result.other_count = result.shed_count = 0;
   const auto packet_count = static_cast<uint32_t>(packets.size());
   // The budget goes to the earliest SYNs, so that neither address family is preferred.
@@ -93,14 +96,19 @@ void Responder::process_batch(std::span<const PacketView> packets, const LiveKey
   if (end < packet_count) process_range(packets, end, packet_count, keys, true, result);
 }
 
-void Responder::process_range(std::span<const PacketView> packets, uint32_t first, uint32_t end, const LiveKeys& keys,
-                              bool is_shedding, BatchResult& result) const {
+void Responder::process_range(std::span<const PacketView> packets, uint32_t first, uint32_t end,
+                              const LiveKeys& keys, bool is_shedding, BatchResult& result) const {
   std::array<uint64_t, kMaxBatchSize / 64> unhandled_bits{};
   if (kernels_ != nullptr && keys.count != 0) {
     run_kernels(*kernels_,
-                {.packets = packets.data(), .indexes = nullptr, .count = 0, .services = &services_,
-                 .key = is_shedding ? nullptr : keys.keys, .replies = result.replies,
-                 .reply_sizes = result.reply_sizes, .unhandled_bits = unhandled_bits.data()},
+                {.packets = packets.data(),
+                 .indexes = nullptr,
+                 .count = 0,
+                 .services = &services_,
+                 .key = is_shedding ? nullptr : keys.keys,
+                 .replies = result.replies,
+                 .reply_sizes = result.reply_sizes,
+                 .unhandled_bits = unhandled_bits.data()},
                 first, end);
   } else {
     for (uint32_t index = first; index < end; ++index) mark_unhandled(unhandled_bits.data(), index);
@@ -112,12 +120,14 @@ void Responder::process_range(std::span<const PacketView> packets, uint32_t firs
   for (uint32_t word_index = 0; word_index < unhandled_bits.size(); ++word_index) {
     for (uint64_t bits = unhandled_bits[word_index]; bits != 0; bits &= bits - 1) {
       const uint32_t index = word_index * 64 + std::countr_zero(bits);
-      const Outcome outcome = process_packet(packets[index], keys, is_shedding, result.replies[index], result.reply_sizes[index]);
+      const Outcome outcome =
+          process_packet(packets[index], keys, is_shedding, result.replies[index], result.reply_sizes[index]);
       result.outcomes[index] = outcome;
       if (outcome != syn_outcome) result.other_indexes[result.other_count++] = static_cast<uint16_t>(index);
     }
   }
-  (is_shedding ? result.shed_count : result.reply_count) += end - first - (result.other_count - earlier_other_count);
+  (is_shedding ? result.shed_count : result.reply_count) +=
+      end - first - (result.other_count - earlier_other_count);
 }
 
 Outcome Responder::process_packet(PacketView packet, const LiveKeys& keys, bool is_shedding, uint8_t* reply,
@@ -130,7 +140,8 @@ Outcome Responder::process_packet(PacketView packet, const LiveKeys& keys, bool 
   const bool is_ipv4 = syn.flow.is_ipv4();
   const SynOffer<uint32_t> offer = get_offer(syn);
   if (offer.mss < get_min_mss(is_ipv4)) return Outcome::kMssTooSmall;
-  reply_size = is_ipv4 ? write_reply<true>(keys.keys[0], syn, offer, reply) : write_reply<false>(keys.keys[0], syn, offer, reply);
+  reply_size = is_ipv4 ? write_reply<true>(keys.keys[0], syn, offer, reply)
+                       : write_reply<false>(keys.keys[0], syn, offer, reply);
   return Outcome::kSynAnswered;
 }
 
@@ -139,7 +150,8 @@ bool Responder::search_cookie(const LiveKeys& keys, const Segment& segment, int3
   for (const SlotKey& key : std::span(keys.keys, keys.count)) {
     for (int32_t offset = first_offset; offset <= last_offset; ++offset) {
       if (kernels_ != nullptr) offset = kernels_->find_offset(key.hash_key, segment, offset, last_offset);
-      const uint64_t hash = hash_flow(key.hash_key, segment.flow, segment.sequence - 1 - static_cast<uint32_t>(offset));
+      const uint64_t hash =
+          hash_flow(key.hash_key, segment.flow, segment.sequence - 1 - static_cast<uint32_t>(offset));
       Handshake handshake;
       if (offset <= last_offset && decode_cookie(hash, key.server, segment, handshake)) return true;
     }

@@ -53,7 +53,8 @@ class Responder {
  private:
   void process_range(std::span<const PacketView> packets, uint32_t first, uint32_t end, const LiveKeys& keys,
                      bool is_shedding, BatchResult& result) const;
-  Outcome process_packet(PacketView packet, const LiveKeys& keys, bool is_shedding, uint8_t* reply, uint8_t& reply_size) const;
+  Outcome process_packet(PacketView packet, const LiveKeys& keys, bool is_shedding, uint8_t* reply,
+                         uint8_t& reply_size) const;
 
   ServiceSet services_;
   InstructionSet instruction_set_;

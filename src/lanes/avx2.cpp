@@ -25,25 +25,41 @@ struct Avx2Lanes {
   template <int kBits>
   static SYNTICK_INLINE Wide rotate_left(Wide wide) {
     if constexpr (kBits % 8 == 0) {
-      constexpr Wide kIdentity = {0x0706050403020100, 0x0f0e0d0c0b0a0908, 0x0706050403020100, 0x0f0e0d0c0b0a0908};
-      return Wide(_mm256_shuffle_epi8(__m256i(wide), __m256i(kIdentity << kBits | kIdentity >> (64 - kBits))));
+      constexpr Wide kIdentity = {0x0706050403020100, 0x0f0e0d0c0b0a0908, 0x0706050403020100,
+                                  0x0f0e0d0c0b0a0908};
+      return Wide(
+          _mm256_shuffle_epi8(__m256i(wide), __m256i(kIdentity << kBits | kIdentity >> (64 - kBits))));
     } else {
       return wide << kBits | wide >> (64 - kBits);
     }
   }
 
-  static SYNTICK_INLINE Wide interleave_low(Word left, Word right) { return Wide(_mm256_unpacklo_epi32(__m256i(left), __m256i(right))); }
-  static SYNTICK_INLINE Wide interleave_high(Word left, Word right) { return Wide(_mm256_unpackhi_epi32(__m256i(left), __m256i(right))); }
-  static SYNTICK_INLINE Word interleave_low_wide(Wide left, Wide right) { return Word(_mm256_unpacklo_epi64(__m256i(left), __m256i(right))); }
-  static SYNTICK_INLINE Word interleave_high_wide(Wide left, Wide right) { return Word(_mm256_unpackhi_epi64(__m256i(left), __m256i(right))); }
-  static SYNTICK_INLINE Word pack_low_words(Wide left, Wide right) { return Word(_mm256_shuffle_ps(__m256(left), __m256(right), 0x88)); }
-  static SYNTICK_INLINE Word pack_high_words(Wide left, Wide right) { return Word(_mm256_shuffle_ps(__m256(left), __m256(right), 0xdd)); }
+  static SYNTICK_INLINE Wide interleave_low(Word left, Word right) {
+    return Wide(_mm256_unpacklo_epi32(__m256i(left), __m256i(right)));
+  }
+  static SYNTICK_INLINE Wide interleave_high(Word left, Word right) {
+    return Wide(_mm256_unpackhi_epi32(__m256i(left), __m256i(right)));
+  }
+  static SYNTICK_INLINE Word interleave_low_wide(Wide left, Wide right) {
+    return Word(_mm256_unpacklo_epi64(__m256i(left), __m256i(right)));
+  }
+  static SYNTICK_INLINE Word interleave_high_wide(Wide left, Wide right) {
+    return Word(_mm256_unpackhi_epi64(__m256i(left), __m256i(right)));
+  }
+  static SYNTICK_INLINE Word pack_low_words(Wide left, Wide right) {
+    return Word(_mm256_shuffle_ps(__m256(left), __m256(right), 0x88));
+  }
+  static SYNTICK_INLINE Word pack_high_words(Wide left, Wide right) {
+    return Word(_mm256_shuffle_ps(__m256(left), __m256(right), 0xdd));
+  }
 
   static SYNTICK_INLINE Word load_blocks(const uint8_t* const* packets, int offset) {
-    return Word(_mm256_loadu2_m128i(reinterpret_cast<const __m128i*>(packets[4] + offset), reinterpret_cast<const __m128i*>(packets[0] + offset)));
+    return Word(_mm256_loadu2_m128i(reinterpret_cast<const __m128i*>(packets[4] + offset),
+                                    reinterpret_cast<const __m128i*>(packets[0] + offset)));
   }
   static SYNTICK_INLINE void store_blocks(Word word, uint8_t* const* packets, int offset) {
-    _mm256_storeu2_m128i(reinterpret_cast<__m128i*>(packets[4] + offset), reinterpret_cast<__m128i*>(packets[0] + offset), __m256i(word));
+    _mm256_storeu2_m128i(reinterpret_cast<__m128i*>(packets[4] + offset),
+                         reinterpret_cast<__m128i*>(packets[0] + offset), __m256i(word));
   }
 };
 

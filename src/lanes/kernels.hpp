@@ -18,7 +18,7 @@ struct LaneJob {
   uint32_t* indexes;  // in `packets`
   uint32_t count;
   const ServiceSet* services;
-  const SlotKey* key;  // nullptr: recognize SYNs, but write no reply
+  const SlotKey* key;                 // nullptr: recognize SYNs, but write no reply
   uint8_t (*replies)[kMaxReplySize];  // indexed like `packets`
   uint8_t* reply_sizes;
   // Lanes handle well-formed SYNs for a service that have no IP options and no payload. The bits of all other
@@ -26,8 +26,10 @@ struct LaneJob {
   uint64_t* unhandled_bits;
 };
 
-// The first offset in [first_offset, last_offset] at which the cookie's 27 zero bits check, or a larger value.
-using OffsetSearch = int32_t(const SipKey& key, const Segment& segment, int32_t first_offset, int32_t last_offset);
+// The first offset in [first_offset, last_offset] at which the cookie's 27 zero bits check, or a larger
+// value.
+using OffsetSearch = int32_t(const SipKey& key, const Segment& segment, int32_t first_offset,
+                             int32_t last_offset);
 
 struct LaneKernels {
   void (*answer_ipv4)(const LaneJob& job);

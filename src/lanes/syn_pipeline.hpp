@@ -15,7 +15,8 @@ class SynPipeline {
  public:
   static void answer_syns(const LaneJob& job) {
     // Unused lanes repeat the last packet, and so write the same reply again.
-    for (uint32_t index = job.count; index % Lanes::kCount != 0; ++index) job.indexes[index] = job.indexes[index - 1];
+    for (uint32_t index = job.count; index % Lanes::kCount != 0; ++index)
+      job.indexes[index] = job.indexes[index - 1];
     SynPipeline pipeline(job);
     for (uint32_t first = 0; first < job.count; first += kChunkSize) {
       pipeline.process_chunk(job.indexes + first, get_min(job.count - first, kChunkSize));
@@ -38,7 +39,8 @@ class SynPipeline {
   static constexpr int kMaxOptionWords = kMaxTcpOptionsSize / 4;
   // Real clients send at most 24 bytes of options. Longer lists take one more load.
   static constexpr int kUsualWords = kIsIpv4 ? 16 : 24;
-  static_assert(kUsualWords + 4 >= kOptionIndex + kMaxOptionWords && 4 * (kUsualWords + 4) <= kPacketReadSize);
+  static_assert(kUsualWords + 4 >= kOptionIndex + kMaxOptionWords &&
+                4 * (kUsualWords + 4) <= kPacketReadSize);
 
   struct Group {
     Identity identity;
@@ -62,11 +64,14 @@ class SynPipeline {
     if (job_.key != nullptr && syn_lanes != 0) {
       for (uint32_t index = group_count; index < kGroupCount; ++index) groups_[index] = groups_[0];
       scan_options();
-      for (uint32_t index = 0; index < group_count; index += 2) hash_groups(groups_[index], groups_[index + 1]);
-      for (uint32_t index = 0; index < group_count; ++index) write_replies(groups_[index], indexes + index * Lanes::kCount);
+      for (uint32_t index = 0; index < group_count; index += 2)
+        hash_groups(groups_[index], groups_[index + 1]);
+      for (uint32_t index = 0; index < group_count; ++index)
+        write_replies(groups_[index], indexes + index * Lanes::kCount);
     }
     for (uint32_t index = 0; index < group_count; ++index) {
-      for (uint32_t lanes = Lanes::find_zeros(groups_[index].errors) ^ kAllLanes; lanes != 0; lanes &= lanes - 1) {
+      for (uint32_t lanes = Lanes::find_zeros(groups_[index].errors) ^ kAllLanes; lanes != 0;
+           lanes &= lanes - 1) {
         const uint32_t packet_index = indexes[index * Lanes::kCount + __builtin_ctz(lanes)];
         job_.unhandled_bits[packet_index / 64] |= uint64_t{1} << packet_index % 64;
       }
@@ -86,7 +91,8 @@ class SynPipeline {
     const Word tcp_size = words[kTcpIndex + 3] >> 2 & 0x3c;
     Word errors = check_headers(words, tcp_size, sizes) | check_endpoints(words);
     const Word option_word_count = errors == 0 ? (tcp_size - kTcpHeaderSize) >> 2 : Word{};
-    if (has_more_than(option_word_count, kUsualWords - kOptionIndex)) load_words<Lanes, kUsualWords, 4>(packets, words);
+    if (has_more_than(option_word_count, kUsualWords - kOptionIndex))
+      load_words<Lanes, kUsualWords, 4>(packets, words);
 
     WordSum<Word> sum;
     sum.add_word((tcp_size + kProtocolTcp) << 8);
@@ -98,7 +104,8 @@ class SynPipeline {
       sum.add_word(group.options[index]);
     }
     SYNTICK_UNROLL
-    for (int index = 0; index < Identity::kWordCount; ++index) group.identity.words[index] = words[kAddressIndex + index];
+    for (int index = 0; index < Identity::kWordCount; ++index)
+      group.identity.words[index] = words[kAddressIndex + index];
     group.offer.tcp_flags = words[kTcpIndex + 3] >> 8;
     group.option_word_count = option_word_count;
     group.errors = errors | sum.finish_checksum();
@@ -145,7 +152,7 @@ class SynPipeline {
       const Endpoint& service = job_.services->endpoints[service_index];
       if (service.address.is_ipv4() != kIsIpv4) continue;
       Word source_difference{};
-      Word destination_difference = words[kTcpIndex] >> 16 ^ uint32_t{__builtin_bswap16(service.port)};
+      Word destination_difference = words[kTcpIndex] >> 16 ^ uint32_t { __builtin_bswap16(service.port) };
       SYNTICK_UNROLL
       for (int index = 0; index < kAddressWords; ++index) {
         source_difference |= source[index] ^ service.address.words[4 - kAddressWords + index];
@@ -184,7 +191,8 @@ class SynPipeline {
     scanner.window_scale = broadcast<Bytes>(kNoWindowScale);
     for (uint32_t position = 0; position < size; ++position) scanner.scan_position(bytes + position);
 
-    Word values[4] = {Word(scanner.mss[1]), Word(scanner.mss[0]), Word(scanner.window_scale), Word(scanner.is_malformed)};
+    Word values[4] = {Word(scanner.mss[1]), Word(scanner.mss[0]), Word(scanner.window_scale),
+                      Word(scanner.is_malformed)};
     Word timestamps[4] = {Word(scanner.timestamp_value[0]), Word(scanner.timestamp_value[1]),
                           Word(scanner.timestamp_value[2]), Word(scanner.timestamp_value[3])};
     transpose_bytes(values);
@@ -197,7 +205,8 @@ class SynPipeline {
       offer.sack_permitted = Word(scanner.sack_permitted) & 0xffU << 8 * index;
       offer.has_timestamps = Word(scanner.has_timestamps) & 0xffU << 8 * index;
       offer.timestamp_value = timestamps[index];
-      groups_[index].errors |= values[index] >> 24 | (get_max(offer.mss, broadcast<Word>(kMinMss)) ^ offer.mss);
+      groups_[index].errors |=
+          values[index] >> 24 | (get_max(offer.mss, broadcast<Word>(kMinMss)) ^ offer.mss);
     }
   }
 
@@ -217,7 +226,8 @@ class SynPipeline {
   // Lanes with errors are written too; nothing reads their replies.
   SYNTICK_INLINE void write_replies(const Group& group, const uint32_t* indexes) const {
     Reply reply;
-    build_syn_ack<Lanes>(job_.key->server, group.identity, group.offer, group.hash_low, group.hash_high, reply);
+    build_syn_ack<Lanes>(job_.key->server, group.identity, group.offer, group.hash_low, group.hash_high,
+                         reply);
     uint8_t* outputs[Lanes::kCount];
     SYNTICK_UNROLL
     for (uint32_t lane = 0; lane < Lanes::kCount; ++lane) {

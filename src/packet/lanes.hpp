@@ -1,6 +1,6 @@
-// Packet code is written once over a `Lanes` type, whose `Word` holds one 32-bit header word of each of several
-// packets. Operators and `?:` apply to every lane; `Lanes` supplies the rest. This header has the one-packet
-// case. Freestanding: also compiled to BPF.
+// Packet code is written once over a `Lanes` type, whose `Word` holds one 32-bit header word of each of
+// several packets. Operators and `?:` apply to every lane; `Lanes` supplies the rest. This header has the
+// one-packet case. Freestanding: also compiled to BPF.
 #pragma once
 
 #include "packet/bytes.hpp"

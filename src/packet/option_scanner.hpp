@@ -43,7 +43,8 @@ class OptionScanner {
     sack_permitted = is_sack ? kind : sack_permitted;
     has_timestamps = is_timestamps ? kind : has_timestamps;
     SYNTICK_UNROLL
-    for (int index = 0; index < 4; ++index) timestamp_value[index] = is_timestamps ? bytes[2 + index] : timestamp_value[index];
+    for (int index = 0; index < 4; ++index)
+      timestamp_value[index] = is_timestamps ? bytes[2 + index] : timestamp_value[index];
 
     Bytes expected_length = get_max(length, zero + 2);
     expected_length = is_mss ? zero + 4 : expected_length;

@@ -1,0 +1,1 @@
+syntick_add_test(cookie_test)

@@ -1,0 +1,265 @@
+// Every instruction set against the general parser, the packet writer and libsodium.
+#include "filter/responder.hpp"
+
+#include <gtest/gtest.h>
+#include <sodium.h>
+
+#include <cstring>
+#include <memory>
+
+#include "filter/classify.hpp"
+#include "support/random_syns.hpp"
+
+namespace syntick::test {
+namespace {
+
+using Packet = std::vector<uint8_t>;
+
+Packet serialize_segment(const Segment& segment, const EncodedOptions& options) {
+  const Packet payload(segment.payload_size, 'x');
+  Packet packet(kMaxHeadersSize + payload.size());
+  packet.resize(write_segment(segment, options, payload.data(), packet.data()));
+  return packet;
+}
+
+Packet serialize_segment(const Segment& segment) {
+  return serialize_segment(segment, encode_options(segment.options));
+}
+
+// Recomputes both checksums, so that an altered field is what the packet is judged on.
+void repair_checksums(Packet& packet, bool is_ipv4) {
+  const uint32_t header_size = is_ipv4 ? kIpv4HeaderSize : kIpv6HeaderSize;
+  const uint32_t address_size = is_ipv4 ? 8 : 32;
+  const auto tcp_size = static_cast<uint32_t>(packet.size() - header_size);
+  uint8_t* tcp = packet.data() + header_size;
+  store_be16(tcp + 16, 0);
+  store_raw(tcp + 16, finish_checksum(sum_pseudo_header({}, tcp_size) +
+                                      sum_bytes(tcp - address_size, address_size + tcp_size)));
+  if (!is_ipv4) return;
+  store_be16(&packet[10], 0);
+  store_raw(&packet[10], finish_checksum(sum_bytes(packet.data(), header_size)));
+}
+
+class ResponderTest : public testing::TestWithParam<InstructionSet> {
+ protected:
+  void process_packets(const std::vector<Packet>& packets, uint32_t reply_budget = kMaxBatchSize) {
+    buffers_ = packets;
+    std::vector<PacketView> views;
+    for (Packet& buffer : buffers_) {
+      const auto size = static_cast<uint32_t>(buffer.size());
+      buffer.resize(std::max(size, kPacketReadSize), 0xa5);
+      views.push_back({buffer.data(), size});
+    }
+    responder_.process_batch(views, keys_, reply_budget, *result_);
+  }
+
+  Outcome get_outcome(const Packet& packet) {
+    process_packets(std::vector<Packet>(20, packet));
+    return result_->outcomes[0];
+  }
+
+  Packet get_reply(uint32_t index) const {
+    const PacketView reply = result_->get_reply(index);
+    return {reply.data, reply.data + reply.size};
+  }
+
+  // Options in any order and of any kind, most of them well-formed.
+  EncodedOptions draw_options() {
+    constexpr uint8_t kKinds[][2] = {{1, 1},  {1, 1},  {2, 4},  {3, 3},   {4, 2},
+                                     {8, 10}, {30, 4}, {34, 2}, {254, 6}, {0, 1}};
+    EncodedOptions options{{}, 4 * generator_.draw_below(11)};
+    for (uint32_t offset = 0; offset < options.size;) {
+      const auto& [kind, length] = kKinds[generator_.draw_below(generator_.draw_below(8) == 0 ? 10 : 9)];
+      if (offset + length > options.size && generator_.draw_below(40) != 0) continue;
+      for (uint32_t index = 0; index < length && offset + index < options.size; ++index) {
+        options.bytes[offset + index] = index == 0   ? kind
+                                        : index == 1 ? length
+                                                     : static_cast<uint8_t>(generator_.draw_word());
+      }
+      offset += length;
+    }
+    return options;
+  }
+
+  Packet draw_packet(bool is_ipv4) {
+    Segment syn = generator_.draw_syn(is_ipv4);
+    if (generator_.draw_below(30) == 0) syn.payload_size = static_cast<uint16_t>(generator_.draw_below(600));
+    Packet packet = generator_.draw_flag() ? serialize_segment(syn) : serialize_segment(syn, draw_options());
+    if (generator_.draw_below(3) == 0) {
+      constexpr uint8_t kValues[] = {0, 1, 2, 4, 6, 8, 0x10, 0x40, 0x46, 0x50, 0x60, 0x7f, 0xe0, 0xf0, 0xff};
+      uint8_t& byte = packet[generator_.draw_below(static_cast<uint32_t>(packet.size()))];
+      byte = generator_.draw_flag() ? byte ^ 1U << generator_.draw_below(8)
+                                    : kValues[generator_.draw_below(sizeof(kValues))];
+      if (generator_.draw_below(4) != 0) repair_checksums(packet, is_ipv4);
+    }
+    if (generator_.draw_below(20) == 0)
+      packet.resize(generator_.draw_below(static_cast<uint32_t>(packet.size()) + 8), 0x5a);
+    return packet;
+  }
+
+  SynGenerator generator_{7};
+  LiveKeys keys_ = generator_.draw_keys(kMaxLiveKeys);
+  Responder responder_{kServices, GetParam()};
+  std::unique_ptr<BatchResult> result_ = std::make_unique<BatchResult>();
+  std::vector<Packet> buffers_;
+};
+
+TEST_P(ResponderTest, AgreesWithTheGeneralParserOnMutatedPackets) {
+  for (int batch = 0; batch < 3000; ++batch) {
+    std::vector<Packet> packets(generator_.draw_below(kMaxBatchSize + 1));
+    const uint32_t ipv6_percent = generator_.draw_below(101);
+    for (Packet& packet : packets) packet = draw_packet(generator_.draw_below(100) >= ipv6_percent);
+    process_packets(packets);
+
+    std::vector<uint16_t> other_indexes;
+    for (uint16_t index = 0; index < packets.size(); ++index) {
+      const Packet& packet = packets[index];
+      Segment syn;
+      Segment syn_ack;
+      Outcome expected =
+          classify_packet({packet.data(), static_cast<uint32_t>(packet.size())}, kServices, syn);
+      if (expected == Outcome::kSynAnswered && !make_syn_ack(keys_.keys[0], syn, syn_ack))
+        expected = Outcome::kMssTooSmall;
+      ASSERT_EQ(result_->outcomes[index], expected) << testing::PrintToString(packet);
+      if (expected == Outcome::kSynAnswered) {
+        ASSERT_EQ(get_reply(index), serialize_segment(syn_ack));
+      } else {
+        other_indexes.push_back(index);
+      }
+    }
+    ASSERT_EQ(std::vector(result_->other_indexes, result_->other_indexes + result_->other_count),
+              other_indexes);
+    ASSERT_EQ(result_->reply_count, packets.size() - other_indexes.size());
+  }
+}
+
+TEST_P(ResponderTest, HashAgreesWithLibsodium) {
+  std::vector<Packet> packets(kMaxBatchSize);
+  for (Packet& packet : packets) {
+    Segment syn = generator_.draw_syn(generator_.draw_flag());
+    syn.flags = kSyn;
+    syn.options = {1, 0, 1220, 0, true, false, false, true};  // profile 1
+    packet = serialize_segment(syn);
+  }
+  process_packets(packets);
+  for (uint32_t index = 0; index < packets.size(); ++index) {
+    const bool is_ipv4 = packets[index][0] == 0x45;
+    uint8_t hash[crypto_shorthash_siphash24_BYTES];
+    crypto_shorthash_siphash24(hash, &packets[index][is_ipv4 ? 12 : 8], is_ipv4 ? 16 : 40,
+                               reinterpret_cast<const uint8_t*>(&keys_.keys[0].hash_key));
+    Segment reply;
+    ASSERT_EQ(parse_segment(result_->get_reply(index), reply), ParseStatus::kOk);
+    ASSERT_EQ(reply.sequence, load_raw<uint32_t>(hash) ^ 1U << 27);
+    ASSERT_EQ(reply.options.timestamp_value, load_raw<uint32_t>(hash + 4) ^ 1220U << 21);
+  }
+}
+
+TEST_P(ResponderTest, GivesTheBudgetToTheEarliestSyns) {
+  std::vector<Packet> packets(kMaxBatchSize);
+  for (uint32_t index = 0; index < packets.size(); ++index) {
+    Segment segment = generator_.draw_syn(generator_.draw_flag());
+    if (index % 4 == 3) segment.flags = kAck;
+    packets[index] = serialize_segment(segment);
+  }
+  for (uint32_t budget = 0; budget <= 200; ++budget) {
+    process_packets(packets, budget);
+    for (uint32_t index = 0; index < packets.size(); ++index) {
+      const Outcome syn_outcome = index - index / 4 < budget ? Outcome::kSynAnswered : Outcome::kShed;
+      ASSERT_EQ(result_->outcomes[index], index % 4 == 3 ? Outcome::kSegment : syn_outcome);
+    }
+    ASSERT_EQ(result_->reply_count, std::min(budget, 192U));
+    ASSERT_EQ(result_->shed_count, 192 - result_->reply_count);
+    ASSERT_EQ(result_->other_count, 64U);
+  }
+}
+
+TEST_P(ResponderTest, PassesSynsWithoutKeys) {
+  keys_.count = 0;
+  EXPECT_EQ(get_outcome(serialize_segment(generator_.draw_syn(true))), Outcome::kNoKeyring);
+}
+
+TEST_P(ResponderTest, NamesTheReasonForEachAlteredIpv4Header) {
+  const struct {
+    uint32_t offset;
+    Packet bytes;
+    Outcome expected;
+  } cases[] = {
+      {0, {0x44}, Outcome::kBadIpHeader},
+      {0, {0x55}, Outcome::kBadIpHeader},
+      {2, {0x01}, Outcome::kTruncated},
+      {6, {0x20}, Outcome::kBadFragment},
+      {6, {0x00, 0x01}, Outcome::kBadFragment},
+      {6, {0x00, 0x10}, Outcome::kFragment},
+      {9, {17}, Outcome::kOtherTraffic},
+      {12, {224}, Outcome::kBadSource},
+      {12, {127}, Outcome::kBadSource},
+      {12, {0, 0, 0, 0}, Outcome::kBadSource},
+      {12, {255, 255, 255, 255}, Outcome::kBadSource},
+      {12, {192, 0, 2, 1}, Outcome::kBadSource},
+      {19, {2}, Outcome::kOtherTraffic},
+      {23, {22}, Outcome::kOtherTraffic},
+      {32, {0x40}, Outcome::kBadTcpHeader},
+      {32, {0xf0}, Outcome::kBadTcpHeader},
+      {32, {0x61, 0xc2}, Outcome::kSynAnswered},
+      {33, {kSyn | kFin}, Outcome::kBadFlags},
+      {33, {kSyn | kRst}, Outcome::kBadFlags},
+      {33, {kSyn | kAck}, Outcome::kSegment},
+      {33, {kRst}, Outcome::kSegment},
+      {40, {1, 1, 1, 2}, Outcome::kBadOptions},
+      {40, {2, 3, 5, 1}, Outcome::kBadOptions},
+      {40, {30, 0}, Outcome::kBadOptions},
+      {40, {30, 5}, Outcome::kBadOptions},
+      {42, {2, 23}, Outcome::kMssTooSmall},
+  };
+  Segment syn = generator_.draw_syn(true);
+  syn.options = {0, 0, 1460, 0, true, false, false, false};
+  for (const auto& [offset, bytes, expected] : cases) {
+    Packet packet = serialize_segment(syn);
+    std::ranges::copy(bytes, packet.begin() + offset);
+    repair_checksums(packet, true);
+    EXPECT_EQ(get_outcome(packet), expected) << "offset " << offset << " " << testing::PrintToString(bytes);
+  }
+  for (const uint32_t checksum_offset : {10, 36}) {
+    Packet packet = serialize_segment(syn);
+    packet[checksum_offset] ^= 1;
+    EXPECT_EQ(get_outcome(packet), Outcome::kBadChecksum);
+  }
+}
+
+TEST_P(ResponderTest, AnswersSynsBehindIpOptionsAndExtensionHeaders) {
+  for (const bool is_ipv4 : {true, false}) {
+    Packet packet = serialize_segment(generator_.draw_syn(is_ipv4));
+    ASSERT_EQ(get_outcome(packet), Outcome::kSynAnswered);
+    const Packet expected_reply = get_reply(0);
+    if (is_ipv4) {
+      packet.insert(packet.begin() + kIpv4HeaderSize, 8, 1);
+      packet[0] += 2;
+      packet[3] += 8;
+      store_be16(&packet[10], 0);
+      store_raw(&packet[10], finish_checksum(sum_bytes(packet.data(), kIpv4HeaderSize + 8)));
+    } else {
+      packet.insert(packet.begin() + kIpv6HeaderSize, {kProtocolTcp, 0, 1, 4, 0, 0, 0, 0});
+      packet[5] += 8;
+      packet[6] = 60;
+    }
+    ASSERT_EQ(get_outcome(packet), Outcome::kSynAnswered);
+    EXPECT_EQ(get_reply(0), expected_reply);
+  }
+}
+
+TEST_P(ResponderTest, SearchFindsExactlyTheOffsetsInRange) {
+  for (const bool is_ipv4 : {true, false}) {
+    const Segment completion = complete_handshake(keys_.keys[4], generator_.draw_syn(is_ipv4));
+    for (int32_t offset = -40; offset < 140; ++offset) {
+      Segment later = completion;
+      later.sequence += offset;
+      ASSERT_EQ(responder_.search_cookie(keys_, later, -1, 100), offset >= -1 && offset <= 100) << offset;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(InstructionSets, ResponderTest, testing::ValuesIn(get_supported_instruction_sets()),
+                         [](const auto& test) { return std::string(get_name(test.param)); });
+
+}  // namespace
+}  // namespace syntick::test
