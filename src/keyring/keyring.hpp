@@ -66,10 +66,13 @@ struct Keyring {
 
 // Uses the operating system's random number generator.
 Secret generate_secret();
+// 128 random bits in hexadecimal.
+std::string generate_identifier();
 // Generation 1 with a random fleet id and one random key.
 Keyring generate_keyring(const FleetParameters& parameters = {});
 
 std::string_view get_name(KeyRole role);
+std::optional<KeyRole> find_key_role(std::string_view name);
 std::string_view get_name(RotationPhase phase);
 std::string format_fingerprint(Fingerprint fingerprint);
 

@@ -1,0 +1,156 @@
+#include "keyring/file.hpp"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <cctype>
+#include <limits>
+
+#include "base/file.hpp"
+#include "base/file_descriptor.hpp"
+#include "base/system_call.hpp"
+#include "base/toml.hpp"
+#include "keyring/hex.hpp"
+
+namespace syntick {
+namespace {
+
+constexpr int64_t kMaxJsonInteger = (int64_t{1} << 53) - 1;
+constexpr size_t kMaxFleetIdLength = 40;  // too short for a misplaced secret
+
+template <class Integer>
+Integer get_integer(const TomlValue& table, std::string_view key, int64_t minimum,
+                    int64_t maximum = std::numeric_limits<Integer>::max()) {
+  return static_cast<Integer>(table.get_member(key).get_integer(minimum, maximum));
+}
+
+FleetParameters parse_parameters(const TomlValue& table) {
+  return {.server = {.mss = get_integer<uint16_t>(table, "mss", kMinFleetMss, kMaxFleetMss),
+                     .window = get_integer<uint16_t>(table, "window", kMinFleetWindow),
+                     .window_scale = get_integer<uint8_t>(table, "window_scale", 0, kMaxFleetWindowScale)},
+          .validity_s = get_integer<uint32_t>(table, "validity_s", 1, kMaxValiditySeconds),
+          .max_clock_skew_s = get_integer<uint32_t>(table, "max_clock_skew_s", 1, kMaxClockSkewSeconds)};
+}
+
+BaseKey parse_key(const TomlValue& table) {
+  table.reject_unknown_keys({"role", "expiry_unix_time_ms", "mss", "window", "window_scale", "validity_s",
+                             "max_clock_skew_s", "secret"});
+  const TomlValue& role_value = table.get_member("role");
+  const std::optional<KeyRole> role = find_key_role(role_value.get_string());
+  if (!role) role_value.throw_error(R"(expected "active", "staged" or "previous")");
+  BaseKey key{.parameters = parse_parameters(table), .role = *role};
+  if (const TomlValue* expiry = table.find_member("expiry_unix_time_ms")) {
+    if (key.role != KeyRole::kPrevious) expiry->throw_error(R"(only a key with role "previous" can expire)");
+    key.expiry_unix_time_ms = expiry->get_integer(0, kMaxJsonInteger);
+  }
+  const TomlValue& secret = table.get_member("secret");
+  if (!parse_hex(secret.get_string(), key.secret)) secret.throw_error("expected 64 hexadecimal digits");
+  return key;
+}
+
+std::vector<BaseKey> parse_keys(const TomlValue& array) {
+  std::vector<BaseKey> keys;
+  for (const TomlValue& table : array.get_elements()) keys.push_back(parse_key(table));
+  if (keys.size() > kMaxBaseKeys || std::ranges::count(keys, KeyRole::kActive, &BaseKey::role) != 1) {
+    array.throw_error(R"(expected one key with role "active" and at most one other key)");
+  }
+  if (keys.size() == 2 && keys.front().secret == keys.back().secret) {
+    array.throw_error("both keys have the same secret; add keys with `syntick keys stage`");
+  }
+  if (keys.front().role == KeyRole::kStaged || keys.back().role == KeyRole::kPrevious) {
+    std::swap(keys.front(), keys.back());
+  }
+  return keys;
+}
+
+std::string parse_fleet_id(const TomlValue& value) {
+  const std::string& text = value.get_string();
+  const auto is_allowed = [](unsigned char character) { return std::isalnum(character) || character == '-'; };
+  if (text.empty() || text.size() > kMaxFleetIdLength || !std::ranges::all_of(text, is_allowed)) {
+    value.throw_error(fmt::format("expected 1 to {} letters, digits or hyphens", kMaxFleetIdLength));
+  }
+  return text;
+}
+
+// The quoted secret comes last, so that a truncated key does not parse.
+std::string format_key(const BaseKey& key) {
+  std::string text = fmt::format("\n[[key]]\nrole = \"{}\"\n", get_name(key.role));
+  if (key.expiry_unix_time_ms) text += fmt::format("expiry_unix_time_ms = {}\n", *key.expiry_unix_time_ms);
+  const FleetParameters& parameters = key.parameters;
+  return text + fmt::format(
+                    "mss = {}\nwindow = {}\nwindow_scale = {}\nvalidity_s = {}\nmax_clock_skew_s = {}\n"
+                    "secret = \"{}\"\n",
+                    parameters.server.mss, parameters.server.window, parameters.server.window_scale,
+                    parameters.validity_s, parameters.max_clock_skew_s, format_hex(key.secret));
+}
+
+void write_and_sync(int descriptor, std::string_view text, const std::string& path) {
+  while (!text.empty()) {
+    const ssize_t size = write(descriptor, text.data(), text.size());
+    text.remove_prefix(static_cast<size_t>(check_system_call(size, "cannot write {}", path)));
+  }
+  check_system_call(fsync(descriptor), "cannot sync {}", path);
+}
+
+void sync_directory(const std::string& path) {
+  const FileDescriptor directory(
+      check_system_call(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), "cannot open {}", path));
+  check_system_call(fsync(directory.get()), "cannot sync {}", path);
+}
+
+}  // namespace
+
+Keyring parse_keyring(std::string_view text, const std::string& source_name) {
+  const TomlValue root =
+      parse_toml(text, source_name, {.max_size = kMaxKeyringSize, .contains_secrets = true});
+  const TomlValue& version = root.get_member("version");
+  if (const int64_t number = version.get_integer(1, 9999); number != kCookieFormatVersion) {
+    version.throw_error(
+        fmt::format("this program reads version {}, not {}; upgrade syntick", kCookieFormatVersion, number));
+  }
+  root.reject_unknown_keys({"version", "fleet_id", "generation", "phase", "key"});
+  Keyring keyring{.fleet_id = parse_fleet_id(root.get_member("fleet_id")),
+                  .generation = root.get_member("generation").get_integer(1, kMaxJsonInteger),
+                  .keys = parse_keys(root.get_member("key"))};
+  // Redundant, to detect a copy that ends between the two keys.
+  const TomlValue& phase = root.get_member("phase");
+  if (phase.get_string() != get_name(keyring.get_phase())) {
+    phase.throw_error(
+        fmt::format("the keys are those of phase \"{}\"; if the file is truncated, copy it again",
+                    get_name(keyring.get_phase())));
+  }
+  return keyring;
+}
+
+std::string format_keyring(const Keyring& keyring) {
+  std::string text = fmt::format(
+      "# Secret. Change this file only with `syntick keys`.\n"
+      "version = {}\nfleet_id = \"{}\"\ngeneration = {}\nphase = \"{}\"\n",
+      kCookieFormatVersion, keyring.fleet_id, keyring.generation, get_name(keyring.get_phase()));
+  for (const BaseKey& key : keyring.keys) text += format_key(key);
+  return text;
+}
+
+Keyring read_keyring_file(const std::filesystem::path& path) {
+  return parse_keyring(read_file(path, kMaxKeyringSize), path);
+}
+
+void write_private_file(const std::filesystem::path& path, std::string_view text, WriteMode mode) {
+  const std::string name = path;
+  std::string temporary_name = name + ".XXXXXX";
+  const FileDescriptor file(
+      check_system_call(mkostemp(temporary_name.data(), O_CLOEXEC), "cannot create {}", name));
+  try {
+    write_and_sync(file.get(), text, name);
+    // Unlike rename, link refuses to replace a file.
+    const auto install_file = mode == WriteMode::kCreate ? link : rename;
+    check_system_call(install_file(temporary_name.c_str(), name.c_str()), "cannot create {}", name);
+  } catch (const std::system_error&) {
+    unlink(temporary_name.c_str());
+    throw;
+  }
+  if (mode == WriteMode::kCreate) unlink(temporary_name.c_str());
+  sync_directory(std::filesystem::absolute(path).parent_path());
+}
+
+}  // namespace syntick

@@ -1,0 +1,116 @@
+#include "keyring/source.hpp"
+
+#include <algorithm>
+#include <cctype>
+
+#include <fmt/core.h>
+
+#include "base/errors.hpp"
+#include "base/file.hpp"
+#include "base/text.hpp"
+#include "keyring/file.hpp"
+#include "keyring/http_request.hpp"
+
+namespace syntick {
+namespace {
+
+constexpr long kHttpsTimeoutMs = 5000;
+constexpr size_t kMaxTokenSize = 8192;
+
+class FileSource final : public KeyringSource {
+ public:
+  explicit FileSource(std::string path) : path_(std::move(path)) {}
+
+  Keyring read_keyring(const std::stop_token& /*stop_token*/) override { return read_keyring_file(path_); }
+
+ private:
+  std::string path_;
+};
+
+std::string read_token(const std::string& path) {
+  std::string token(trim_whitespace(read_file(path, kMaxTokenSize)));
+  const auto is_visible = [](unsigned char character) { return std::isgraph(character) != 0; };
+  if (token.empty() || !std::ranges::all_of(token, is_visible)) {
+    throw InputError(fmt::format("{}: expected one token of printable ASCII characters", path));
+  }
+  return token;
+}
+
+class HttpsSource final : public KeyringSource {
+ public:
+  explicit HttpsSource(const KeyringSourceOptions& options)
+      : options_(options), request_(options.location, "https", kHttpsTimeoutMs, kMaxKeyringSize) {
+    request_.set_option(CURLOPT_SSLVERSION, long{CURL_SSLVERSION_TLSv1_2});
+    request_.set_option(CURLOPT_XFERINFOFUNCTION, check_stop_token);
+    request_.set_option(CURLOPT_NOPROGRESS, 0L);
+    if (!options.ca_file.empty()) {
+      request_.set_option(CURLOPT_CAINFO, options.ca_file.c_str());
+      request_.set_option(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
+      request_.set_option(CURLOPT_CA_CACHE_TIMEOUT, 0L);
+    }
+    if (!options.certificate_file.empty())
+      request_.set_option(CURLOPT_SSLCERT, options.certificate_file.c_str());
+    if (!options.private_key_file.empty())
+      request_.set_option(CURLOPT_SSLKEY, options.private_key_file.c_str());
+    if (!options.token_file.empty()) request_.set_option(CURLOPT_HTTPAUTH, CURLAUTH_BEARER);
+  }
+
+  Keyring read_keyring(const std::stop_token& stop_token) override {
+    if (!options_.token_file.empty()) {
+      request_.set_option(CURLOPT_XOAUTH2_BEARER, read_token(options_.token_file).c_str());
+    }
+    request_.set_option(CURLOPT_XFERINFODATA, &stop_token);
+    return parse_keyring(download_text(), options_.location);
+  }
+
+ private:
+  static int check_stop_token(void* stop_token, curl_off_t, curl_off_t, curl_off_t, curl_off_t) {
+    return static_cast<const std::stop_token*>(stop_token)->stop_requested() ? 1 : 0;
+  }
+
+  std::string download_text() {
+    try {
+      std::string text = request_.take_body(curl_easy_perform(request_.get_handle()));
+      request_.set_option(CURLOPT_FRESH_CONNECT, 0L);
+      return text;
+    } catch (const std::runtime_error& error) {
+      request_.set_option(CURLOPT_FRESH_CONNECT, 1L);  // to present a renewed certificate
+      throw std::runtime_error(fmt::format("cannot read {}: {}", options_.location, error.what()));
+    }
+  }
+
+  KeyringSourceOptions options_;
+  HttpRequest request_;
+};
+
+// The URL appears in logs and status, so neither it nor these messages may hold a credential.
+void check_https_options(const KeyringSourceOptions& options) {
+  if (options.location.find_first_of("@?") != std::string::npos) {
+    throw InputError("--keyring: the URL must have no user name or query; use --keyring-token-file");
+  }
+  if (options.certificate_file.empty() && options.token_file.empty()) {
+    throw InputError("--keyring: an HTTPS source needs --keyring-certificate or --keyring-token-file");
+  }
+  if (options.certificate_file.empty() && !options.private_key_file.empty()) {
+    throw InputError("--keyring-private-key needs --keyring-certificate");
+  }
+}
+
+}  // namespace
+
+std::unique_ptr<KeyringSource> open_keyring_source(const KeyringSourceOptions& options) {
+  if (options.location.starts_with("https://")) {
+    check_https_options(options);
+    return std::make_unique<HttpsSource>(options);
+  }
+  if (options.location.empty() || options.location.find("://") != std::string::npos) {
+    throw InputError("--keyring: expected a file path or an https:// URL");
+  }
+  if (!(options.ca_file + options.certificate_file + options.private_key_file + options.token_file).empty()) {
+    throw InputError(fmt::format(
+        "--keyring {} is a file; remove the --keyring-* options, which are for HTTPS", options.location));
+  }
+  return std::make_unique<FileSource>(options.location);
+}
+
+}  // namespace syntick

@@ -1,0 +1,147 @@
+#include "keyring/state.hpp"
+
+#include <algorithm>
+#include <cstdlib>
+
+#include <fmt/core.h>
+
+#include "keyring/derive.hpp"
+
+namespace syntick {
+namespace {
+
+constexpr int64_t kMinClockStepMs = 500;
+
+int64_t get_first_window_slot(const FleetParameters& parameters, int64_t unix_time_ms) {
+  return get_first_live_slot(parameters, unix_time_ms) - SlotWindow::kMarginSlotCount;
+}
+
+}  // namespace
+
+bool KeyringState::accept_keyring(const Keyring& keyring, ClockReading now) {
+  advance_clock(now);
+  if (keyring != keyring_) {
+    if (std::optional<std::string> reason = find_refusal_reason(keyring)) {
+      record_read_error(std::move(*reason));
+      return false;
+    }
+    replace_keyring(keyring, now);
+    advance_clock(now);
+  }
+  last_read_monotonic_ms_ = now.monotonic_ms;
+  read_error_.clear();
+  return true;
+}
+
+void KeyringState::record_read_error(std::string message) {
+  read_error_ = std::move(message);
+  ++read_error_count_;
+}
+
+void KeyringState::advance_clock(ClockReading now) {
+  if (last_reading_) {
+    const int64_t elapsed_ms = now.monotonic_ms - last_reading_->monotonic_ms;
+    const int64_t step_ms = now.unix_time_ms - last_reading_->unix_time_ms - elapsed_ms;
+    if (std::abs(step_ms) >= kMinClockStepMs) ++clock_step_count_;
+  }
+  last_reading_ = now;
+  for (const KeyReport& key : key_reports_) {
+    if (now.unix_time_ms >= key.expiry_unix_time_ms.value_or(kNoExpiry)) drop_key(key.fingerprint);
+  }
+  if (!is_schedule_current(now.unix_time_ms)) derive_schedule(now.unix_time_ms);
+}
+
+void KeyringState::drop_key(Fingerprint fingerprint) {
+  if (dropped_keys_.insert(fingerprint).second) is_schedule_stale_ = true;
+}
+
+const LiveKeys& KeyringState::get_live_keys(ClockReading now) {
+  advance_clock(now);
+  if (!selection_.covers(now.unix_time_ms)) selection_ = select_live_keys(schedule_, now.unix_time_ms);
+  return selection_.keys;
+}
+
+KeyringReport KeyringState::get_report(ClockReading now) {
+  advance_clock(now);
+  KeyringReport report{.fleet_id = keyring_ ? keyring_->fleet_id : "",
+                       .generation = keyring_ ? keyring_->generation : 0,
+                       .keys = key_reports_,
+                       .unix_time_ms = now.unix_time_ms,
+                       .activation_age_ms = keyring_ ? now.monotonic_ms - activation_monotonic_ms_ : 0,
+                       .last_read_age_ms = keyring_ ? now.monotonic_ms - last_read_monotonic_ms_ : 0,
+                       .read_error = read_error_,
+                       .read_error_count = read_error_count_,
+                       .clock_step_count = clock_step_count_};
+  for (KeyReport& key : report.keys) key.is_expired = dropped_keys_.contains(key.fingerprint);
+  return report;
+}
+
+std::optional<std::string> KeyringState::find_refusal_reason(const Keyring& keyring) const {
+  if (!keyring_) return std::nullopt;
+  if (keyring.fleet_id != keyring_->fleet_id) {
+    return fmt::format("the source has fleet id {}, expected {}; restart the node to change its fleet",
+                       keyring.fleet_id, keyring_->fleet_id);
+  }
+  if (keyring.generation < keyring_->generation) {
+    return fmt::format("the source has generation {}, lower than this node's {}; publish the master copy",
+                       keyring.generation, keyring_->generation);
+  }
+  if (keyring.generation == keyring_->generation) {
+    return fmt::format("the source's keys changed within generation {}; change keys only with `syntick keys`",
+                       keyring.generation);
+  }
+  const Fingerprint fingerprint = derive_fingerprint(keyring.get_active_key());
+  if (dropped_keys_.contains(fingerprint)) {
+    return fmt::format("generation {} reactivates the dropped key {}; run `syntick keys rotate --emergency`",
+                       keyring.generation, format_fingerprint(fingerprint));
+  }
+  return std::nullopt;
+}
+
+void KeyringState::replace_keyring(const Keyring& keyring, ClockReading now) {
+  if (!keyring_ || keyring_->get_active_key() != keyring.get_active_key()) {
+    activation_monotonic_ms_ = now.monotonic_ms;
+  }
+  std::vector<KeyReport> reports;
+  std::ranges::transform(keyring.keys, std::back_inserter(reports), make_key_report);
+  for (const KeyReport& key : key_reports_) {
+    if (std::ranges::count(reports, key.fingerprint, &KeyReport::fingerprint) == 0) drop_key(key.fingerprint);
+  }
+  keyring_ = keyring;
+  key_reports_ = std::move(reports);
+  is_schedule_stale_ = true;
+}
+
+bool KeyringState::is_schedule_current(int64_t unix_time_ms) const {
+  const auto is_current = [&](const SlotWindow& window) {
+    return window.first_slot == get_first_window_slot(window.parameters, unix_time_ms);
+  };
+  return !is_schedule_stale_ &&
+         std::all_of(schedule_.windows, schedule_.windows + schedule_.window_count, is_current);
+}
+
+void KeyringState::derive_schedule(int64_t unix_time_ms) {
+  KeySchedule schedule{};
+  for (size_t key_index = 0; key_index < key_reports_.size(); ++key_index) {
+    const BaseKey& key = keyring_->keys[key_index];
+    const Fingerprint fingerprint = key_reports_[key_index].fingerprint;
+    if (dropped_keys_.contains(fingerprint)) continue;
+    SlotWindow& window = schedule.windows[key.role == KeyRole::kActive ? 0 : 1];
+    window = {.hash_keys = {},
+              .first_slot = get_first_window_slot(key.parameters, unix_time_ms),
+              .expiry_unix_time_ms = key.expiry_unix_time_ms.value_or(kNoExpiry),
+              .fingerprint = fingerprint,
+              .parameters = key.parameters,
+              .base_key_index = static_cast<uint8_t>(key_index)};
+    for (int64_t index = 0; index < SlotWindow::kSlotCount; ++index) {
+      window.hash_keys[index] = derive_slot_key(key, window.first_slot + index);
+    }
+    ++schedule.window_count;
+  }
+  schedule_ = schedule;
+  ++schedule_version_;
+  is_schedule_stale_ = false;
+  selection_ = {};
+}
+
+}  // namespace syntick
