@@ -9,6 +9,7 @@ namespace syntick {
 struct QueueState {
   int64_t delay_ns = 0;         // how long the packets in hand were queued
   uint32_t overflow_count = 0;  // drops that the kernel reported since the last reading
+  double fill_ratio = 0;        // of the queue's capacity
   bool is_drained = true;       // nothing is queued behind the packets in hand
 };
 
@@ -24,6 +25,8 @@ class Shedder {
 
   // True while SYNs are shed because of the queue, as opposed to max_reply_rate.
   bool is_overloaded() const { return reply_share_ < 1; }
+  // True well before is_overloaded(): the time to skip optional work.
+  bool is_backlogged() const { return is_backlogged_; }
 
  private:
   double replies_per_ns_;
@@ -31,7 +34,8 @@ class Shedder {
   double tokens_;
   double reply_share_ = 1;
   int64_t last_update_ns_ = 0;
-  int64_t overflow_end_ns_ = 0;
+  int64_t last_short_queue_ns_ = 0;
+  bool is_backlogged_ = false;
 };
 
 }  // namespace syntick

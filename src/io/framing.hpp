@@ -15,7 +15,7 @@ inline constexpr uint32_t kSmallPacketSize = 96;
 // How a sender packs datagrams.
 struct DatagramFormat {
   uint32_t packets_per_datagram = 1;
-  // A datagram with several packets is at most this large.
+  // Only a packet larger than this makes datagrams larger than this.
   uint32_t bundle_size = kDefaultBundleSize;
 
   bool operator==(const DatagramFormat&) const = default;

@@ -14,7 +14,7 @@ class SendBuffer {
   SendBuffer();
 
   // The buffer must be empty.
-  void set_format(DatagramFormat format, uint32_t max_datagram_count);
+  void set_format(DatagramFormat format);
 
   // Takes a packet of at most kSmallPacketSize bytes, and reads that many. Returns false if it does not fit.
   bool append_small_packet(PacketView packet) {
@@ -22,7 +22,7 @@ class SendBuffer {
     uint8_t* output = data_.get() + size_;
     // Fixed-size copies avoid a branch on the packet's size. The zeros become padding or are overwritten.
     std::memcpy(output, packet.data, kSmallPacketSize);
-    std::memset(output + packet.size, 0, kSmallPacketSize - kIpv4HeaderSize);
+    std::memset(output + packet.size, 0, kSmallPacketSize);
     size_ += packet.size;
     --packet_allowance_;
     return true;
@@ -61,7 +61,6 @@ class SendBuffer {
   uint32_t capacity_ = 0;
   uint32_t packets_per_datagram_ = 1;
   uint32_t initial_datagram_size_ = 0;
-  uint32_t max_datagram_count_ = 0;
 };
 
 }  // namespace syntick

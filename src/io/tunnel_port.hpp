@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "base/address_text.hpp"
+#include "base/endpoint.hpp"
 #include "io/tunnel_reader.hpp"
 #include "io/tunnel_writer.hpp"
 
@@ -40,6 +40,8 @@ class TunnelPort {
  private:
   // More peers than this still work: they replace each other, at the cost of smaller sends.
   static constexpr uint32_t kMaxPeers = 64;
+  // The UDP payload that fits the minimum IPv6 MTU.
+  static constexpr uint32_t kMinBundleSize = 1232;
 
   struct Peer {
     Endpoint endpoint;

@@ -1,13 +1,13 @@
 // Receives tunnel datagrams and splits them into batches of packets.
 #pragma once
 
-#include <netinet/in.h>
 #include <sys/socket.h>
 
 #include <array>
 #include <memory>
 #include <span>
 
+#include "base/endpoint.hpp"
 #include "filter/responder.hpp"
 #include "filter/shedder.hpp"
 #include "io/framing.hpp"
@@ -49,17 +49,16 @@ class TunnelReader {
   // One datagram, or several of one size that UDP_GRO coalesced.
   struct Message {
     iovec buffer;
-    sockaddr_in6 source;
+    SocketAddress source;
     alignas(cmsghdr) uint8_t control[96];
     uint32_t datagram_size;
-    uint32_t drop_count;
     int64_t arrival_ns;  // on the kernel's wall clock
   };
 
   void parse_control_messages(uint32_t index);
-  bool split_message(uint32_t& packet_count);
+  uint32_t split_message(uint32_t packet_count);
 
-  int descriptor_;
+  const UdpSocket* socket_;
   std::unique_ptr<uint8_t[]> buffers_;
   std::unique_ptr<Message[]> messages_;
   std::array<mmsghdr, kMaxMessages> headers_{};
@@ -70,7 +69,7 @@ class TunnelReader {
   // The position of read_batch().
   uint32_t message_index_ = 0;
   uint32_t message_offset_ = 0;
-  DatagramCursor cursor_;
+  DatagramCursor cursor_;  // within a datagram that did not fit the last batch
   std::array<PacketView, kMaxBatchSize> packets_{};
   TunnelBatch batch_{};
 

@@ -1,12 +1,12 @@
 // Packs packets into tunnel datagrams and sends them with UDP_SEGMENT and sendmmsg().
 #pragma once
 
-#include <netinet/in.h>
 #include <sys/socket.h>
 
 #include <array>
 #include <vector>
 
+#include "base/endpoint.hpp"
 #include "io/send_buffer.hpp"
 #include "io/udp_socket.hpp"
 
@@ -24,12 +24,7 @@ class TunnelWriter {
   void set_destination(uint32_t index, const Endpoint& endpoint, DatagramFormat format = {});
 
   // Copies `packet`. If it is not is_whole_packet(), call end_datagram() next.
-  void write_packet(uint32_t index, PacketView packet) {
-    if (packet.size > kSmallPacketSize) return write_general_packet(index, packet);
-    uint8_t readable[kSmallPacketSize] = {};
-    std::memcpy(readable, packet.data, packet.size);
-    forward_packet(index, {readable, packet.size});
-  }
+  void write_packet(uint32_t index, PacketView packet);
 
   // A faster write_packet() for a packet from whose start kSmallPacketSize bytes are readable, such as one
   // from a TunnelReader or a BatchResult.
@@ -37,7 +32,7 @@ class TunnelWriter {
     Destination& destination = destinations_[index];
     if (packet.size > kSmallPacketSize || destination.may_follow_large_packet(packet) ||
         !destination.is_queued || !destination.small_packets.append_small_packet(packet)) [[unlikely]] {
-      write_general_packet(index, packet);
+      write_packet(index, packet);
     }
   }
 
@@ -59,7 +54,7 @@ class TunnelWriter {
     bool is_queued = false;  // in queued_indexes_
     SendBuffer large_packets;
     std::array<uint64_t, 16> large_packet_hashes{};  // a bitmap of hash_addresses()
-    sockaddr_in6 address{};
+    SocketAddress address;
 
     bool may_follow_large_packet(PacketView packet) const {
       if (large_packets.is_empty()) return false;
@@ -72,6 +67,7 @@ class TunnelWriter {
     iovec data;
     alignas(cmsghdr) uint8_t control[CMSG_SPACE(sizeof(uint16_t))];
     uint32_t datagram_size;
+    uint32_t datagram_count;
   };
   static constexpr uint32_t kMaxMessages = 128;
 
@@ -84,16 +80,13 @@ class TunnelWriter {
     return (source ^ destination) * 0x9e3779b1U >> 22;
   }
 
-  void write_general_packet(uint32_t index, PacketView packet);
-  void add_small_messages(Destination& destination);
   void add_all_messages(Destination& destination);
-  void add_messages(SendBuffer& buffer, sockaddr_in6& address);
+  void add_messages(SendBuffer& buffer, SocketAddress& address);
   void send_messages();
-  void send_unsegmented(const msghdr& header, uint32_t datagram_size);
+  void recover_from_error(uint32_t message_index, int error);
 
   int descriptor_;
-  bool is_ipv4_;
-  uint32_t datagrams_per_send_;
+  uint32_t datagrams_per_send_;  // lowered if the kernel refuses this many
   std::vector<Destination> destinations_;
   std::vector<uint32_t> queued_indexes_;
   std::vector<Message> messages_;

@@ -25,9 +25,14 @@ class UdpSocket {
 
   int get_descriptor() const { return descriptor_.get(); }
   const Endpoint& get_local_endpoint() const { return local_; }
-  // Sends that the kernel dropped because the receive buffer was full. A segmented send counts once.
-  uint32_t read_drop_count() const;
-  uint32_t read_receive_buffer_size() const;
+
+  struct BufferState {
+    uint32_t used_size;
+    uint32_t capacity;
+    uint32_t drop_count;  // sends that found the buffer full; a segmented send counts once
+  };
+  BufferState read_receive_buffer() const;
+  uint32_t read_drop_count() const { return read_receive_buffer().drop_count; }
 
  private:
   UdpSocket(const Endpoint& local, bool is_shared);

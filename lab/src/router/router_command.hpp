@@ -4,9 +4,12 @@
 //   --service ADDR:PORT (repeats)   packets to these addresses are inbound; all others go to the clients
 //   --listen-address ADDR           of every socket; default 127.0.0.1
 //   --workers N                     default 1; each has its own edge socket
+//   --filter-ports N                source ports of each worker towards the filters; default 1. A filter's
+//                                   workers are loaded evenly if their count divides --workers times N
+//   --inventory-host ADDR (repeats) a test machine; every other tunnel peer must be on loopback
 //   --packets-per-datagram N, --datagrams-per-send N, --bundle-size BYTES   default 1, 128, 1472
 //   --failover-ms N                 a silent filter leaves the path within this time; default 300
-//   --tun NAME --tun-prefix PREFIX (repeats)   attaches a TUN device, for clients in these prefixes
+//   --tun NAME --tun-prefix PREFIX (repeats)   creates a TUN device, for clients in these prefixes
 //   --max-duration-s N              default 3600
 //
 // Commands. Each is answered by {"event":"done","command":NAME,"monotonic_ns":N} once every worker has
@@ -18,8 +21,8 @@
 //   {"command":"partition","role":"filter"|"server","indexes":[...]}, and "heal"   drops both directions
 //   {"command":"stats"}                                       prints a stats event before "done"
 //   {"command":"start","monotonic_ns":N}                      has no effect
-// An inserted filter that stops answering leaves the path, and returns when it answers again. Send "remove"
-// before restarting a killed filter on its old port.
+// An inserted filter that stops answering leaves the path, and returns when it answers again. A filter whose
+// port is closed (ICMP port unreachable) is removed at once, and returns only by "insert".
 //
 // Events:
 //   {"event":"listening","edges":["ADDR:PORT",...]}   generators may send to any edge; keep a flow on one

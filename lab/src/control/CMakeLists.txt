@@ -1,0 +1,1 @@
+syntick_add_library(syntick_lab_control nlohmann_json::nlohmann_json syntick_io)

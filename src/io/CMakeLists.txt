@@ -1,0 +1,1 @@
+syntick_add_library(syntick_io syntick_base syntick_filter)
