@@ -9,7 +9,7 @@
 #include "base/file.hpp"
 #include "base/text.hpp"
 #include "keyring/file.hpp"
-#include "keyring/http_request.hpp"
+#include "keyring/http_transfer.hpp"
 
 namespace syntick {
 namespace {
@@ -39,27 +39,27 @@ std::string read_token(const std::string& path) {
 class HttpsSource final : public KeyringSource {
  public:
   explicit HttpsSource(const KeyringSourceOptions& options)
-      : options_(options), request_(options.location, "https", kHttpsTimeoutMs, kMaxKeyringSize) {
-    request_.set_option(CURLOPT_SSLVERSION, long{CURL_SSLVERSION_TLSv1_2});
-    request_.set_option(CURLOPT_XFERINFOFUNCTION, check_stop_token);
-    request_.set_option(CURLOPT_NOPROGRESS, 0L);
+      : options_(options), transfer_(options.location, "https", kHttpsTimeoutMs, kMaxKeyringSize) {
+    transfer_.set_option(CURLOPT_SSLVERSION, long{CURL_SSLVERSION_TLSv1_2});
+    transfer_.set_option(CURLOPT_XFERINFOFUNCTION, check_stop_token);
+    transfer_.set_option(CURLOPT_NOPROGRESS, 0L);
     if (!options.ca_file.empty()) {
-      request_.set_option(CURLOPT_CAINFO, options.ca_file.c_str());
-      request_.set_option(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
-      request_.set_option(CURLOPT_CA_CACHE_TIMEOUT, 0L);
+      transfer_.set_option(CURLOPT_CAINFO, options.ca_file.c_str());
+      transfer_.set_option(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
+      transfer_.set_option(CURLOPT_CA_CACHE_TIMEOUT, 0L);
     }
     if (!options.certificate_file.empty())
-      request_.set_option(CURLOPT_SSLCERT, options.certificate_file.c_str());
+      transfer_.set_option(CURLOPT_SSLCERT, options.certificate_file.c_str());
     if (!options.private_key_file.empty())
-      request_.set_option(CURLOPT_SSLKEY, options.private_key_file.c_str());
-    if (!options.token_file.empty()) request_.set_option(CURLOPT_HTTPAUTH, CURLAUTH_BEARER);
+      transfer_.set_option(CURLOPT_SSLKEY, options.private_key_file.c_str());
+    if (!options.token_file.empty()) transfer_.set_option(CURLOPT_HTTPAUTH, CURLAUTH_BEARER);
   }
 
   Keyring read_keyring(const std::stop_token& stop_token) override {
     if (!options_.token_file.empty()) {
-      request_.set_option(CURLOPT_XOAUTH2_BEARER, read_token(options_.token_file).c_str());
+      transfer_.set_option(CURLOPT_XOAUTH2_BEARER, read_token(options_.token_file).c_str());
     }
-    request_.set_option(CURLOPT_XFERINFODATA, &stop_token);
+    transfer_.set_option(CURLOPT_XFERINFODATA, &stop_token);
     return parse_keyring(download_text(), options_.location);
   }
 
@@ -70,17 +70,17 @@ class HttpsSource final : public KeyringSource {
 
   std::string download_text() {
     try {
-      std::string text = request_.take_body(curl_easy_perform(request_.get_handle()));
-      request_.set_option(CURLOPT_FRESH_CONNECT, 0L);
+      std::string text = transfer_.take_body(curl_easy_perform(transfer_.get_handle()));
+      transfer_.set_option(CURLOPT_FRESH_CONNECT, 0L);
       return text;
     } catch (const std::runtime_error& error) {
-      request_.set_option(CURLOPT_FRESH_CONNECT, 1L);  // to present a renewed certificate
+      transfer_.set_option(CURLOPT_FRESH_CONNECT, 1L);  // to present a renewed certificate
       throw std::runtime_error(fmt::format("cannot read {}: {}", options_.location, error.what()));
     }
   }
 
   KeyringSourceOptions options_;
-  HttpRequest request_;
+  HttpTransfer transfer_;
 };
 
 // The URL appears in logs and status, so neither it nor these messages may hold a credential.

@@ -1,4 +1,4 @@
-#include "keyring/http_request.hpp"
+#include "keyring/http_transfer.hpp"
 
 #include <system_error>
 #include <utility>
@@ -7,7 +7,8 @@
 
 namespace syntick {
 
-HttpRequest::HttpRequest(const std::string& url, const char* protocol, long timeout_ms, size_t max_body_size)
+HttpTransfer::HttpTransfer(const std::string& url, const char* protocol, long timeout_ms,
+                           size_t max_body_size)
     : max_body_size_(max_body_size) {
   set_option(CURLOPT_URL, url.c_str());
   set_option(CURLOPT_PROTOCOLS_STR, protocol);
@@ -19,7 +20,7 @@ HttpRequest::HttpRequest(const std::string& url, const char* protocol, long time
   set_option(CURLOPT_WRITEDATA, this);
 }
 
-std::string HttpRequest::take_body(CURLcode result) {
+std::string HttpTransfer::take_body(CURLcode result) {
   std::string body = std::exchange(body_, {});
   long status_code = 0;
   long system_error = 0;
@@ -40,14 +41,14 @@ std::string HttpRequest::take_body(CURLcode result) {
   return body;
 }
 
-std::string HttpRequest::get_header(const char* name) const {
+std::string HttpTransfer::get_header(const char* name) const {
   curl_header* header = nullptr;
   return curl_easy_header(handle_.get(), name, 0, CURLH_HEADER, -1, &header) == CURLHE_OK ? header->value
                                                                                           : "";
 }
 
-size_t HttpRequest::append_body(char* data, size_t size, size_t count, void* request) {
-  auto& self = *static_cast<HttpRequest*>(request);
+size_t HttpTransfer::append_body(char* data, size_t size, size_t count, void* transfer) {
+  auto& self = *static_cast<HttpTransfer*>(transfer);
   if (self.body_.size() + size * count > self.max_body_size_) return 0;
   self.body_.append(data, size * count);
   return size * count;

@@ -9,13 +9,13 @@
 
 namespace syntick {
 
-// Follows no redirect and uses no proxy. A new request may reuse the previous one's connection.
-class HttpRequest {
+// Follows no redirect and uses no proxy. A repeated transfer may reuse the previous one's connection.
+class HttpTransfer {
  public:
   // `protocol` is "http" or "https".
-  HttpRequest(const std::string& url, const char* protocol, long timeout_ms, size_t max_body_size);
-  HttpRequest(const HttpRequest&) = delete;
-  HttpRequest& operator=(const HttpRequest&) = delete;
+  HttpTransfer(const std::string& url, const char* protocol, long timeout_ms, size_t max_body_size);
+  HttpTransfer(const HttpTransfer&) = delete;
+  HttpTransfer& operator=(const HttpTransfer&) = delete;
 
   template <class Value>
   void set_option(CURLoption option, Value value) {
@@ -31,7 +31,7 @@ class HttpRequest {
   std::string get_header(const char* name) const;
 
  private:
-  static size_t append_body(char* data, size_t size, size_t count, void* request);
+  static size_t append_body(char* data, size_t size, size_t count, void* transfer);
 
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle_{curl_easy_init(), curl_easy_cleanup};
   size_t max_body_size_;
