@@ -1,7 +1,18 @@
-#include <CLI/CLI.hpp>
+#include "config/daemon_command.hpp"
+#include "config/program.hpp"
+
+namespace syntick::lab {
+namespace {
+
+void add_commands(CLI::App& app) {
+  add_check_command(app);  // after the daemons
+}
+
+}  // namespace
+}  // namespace syntick::lab
 
 int main(int argument_count, char** arguments) {
-  CLI::App app("Router, load generators and simulated server for testing syntick", "syntick-lab");
-  app.require_subcommand(1);
-  CLI11_PARSE(app, argument_count, arguments);
+  return syntick::run_program("syntick-lab",
+                              "Router, load generators and simulated server for testing syntick",
+                              syntick::lab::add_commands, argument_count, arguments);
 }

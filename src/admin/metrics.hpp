@@ -11,7 +11,10 @@
 
 namespace syntick {
 
-// Register before Node::run. The read functions run on the admin thread, so they read only atomics such as
+// The HELP and TYPE lines of the Prometheus text format.
+std::string format_metric_header(std::string_view name, std::string_view type, std::string_view help);
+
+// Register before Node::run. The read functions run on the main thread, so they read only atomics such as
 // Counter. The counter "packets" is exported as syntick_packets_total, the gauge "connections_open" as
 // syntick_connections_open.
 class MetricRegistry {

@@ -17,11 +17,12 @@ namespace syntick {
 
 class KeyringWatcher;
 
-// Construct it before any other thread starts, register everything, then call run. No callback is called
-// outside run, so callbacks may refer to objects that are declared after the node.
+// Construct it before any other thread starts, register everything, then call run. Callbacks other than
+// workers run on the thread that calls run, and only during it, so they may refer to objects that are
+// declared after the node.
 class Node {
  public:
-  // Disables core dumps, blocks SIGINT and SIGTERM, binds the admin address and starts the keyring watcher.
+  // Blocks SIGINT and SIGTERM, binds the admin address and starts the keyring watcher.
   Node(std::string role, const NodeConfig& config);
   ~Node();
 
@@ -30,10 +31,9 @@ class Node {
 
   // Adds "name": "ADDR:PORT" to the "listening" line.
   void add_listening_endpoint(const std::string& name, const Endpoint& endpoint);
-  // `get_problem` returns why the node is not ready, or nothing. It is called from the admin thread and the
-  // main thread, never concurrently.
+  // `get_problem` returns why the node is not ready, or nothing.
   void add_readiness_check(std::function<std::optional<std::string>()> get_problem);
-  // Adds "name": get_section() to /status. Called from the admin thread.
+  // Adds "name": get_section() to /status.
   void add_status_section(std::string name, std::function<nlohmann::json()> get_section);
   // `run_worker` gets its own thread. If it returns or throws, the node stops.
   void add_worker(std::string name, std::function<void(WorkerContext&)> run_worker);

@@ -1,5 +1,5 @@
 syntick_add_executable(syntick
-  CLI11::CLI11
+  syntick_admin
   syntick_filter
 )
 install(TARGETS syntick COMPONENT syntick)

@@ -1,7 +1,17 @@
-#include <CLI/CLI.hpp>
+#include "config/daemon_command.hpp"
+#include "config/program.hpp"
+
+namespace syntick {
+namespace {
+
+void add_commands(CLI::App& app) {
+  add_check_command(app);  // after the daemons
+}
+
+}  // namespace
+}  // namespace syntick
 
 int main(int argument_count, char** arguments) {
-  CLI::App app("Stateless inline SYN-flood filter", "syntick");
-  app.require_subcommand(1);
-  CLI11_PARSE(app, argument_count, arguments);
+  return syntick::run_program("syntick", "Stateless inline SYN-flood filter", syntick::add_commands,
+                              argument_count, arguments);
 }

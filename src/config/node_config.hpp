@@ -2,18 +2,19 @@
 #pragma once
 
 #include "config/option_set.hpp"
+#include "keyring/source.hpp"
 #include "packet/address.hpp"
 
 namespace syntick {
 
 struct NodeConfig {
-  std::string keyring_source;
+  KeyringSourceOptions keyring;
   ServiceSet services{};
   Endpoint admin_listen{};  // loopback unless configured
   uint32_t worker_count = 1;
 };
 
-// Declares --keyring, --service, --admin-listen and --workers.
+// Declares --keyring and its HTTPS options, --service, --admin-listen and --workers.
 void declare_node_options(OptionSet& options, NodeConfig& config);
 
 }  // namespace syntick

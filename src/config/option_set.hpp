@@ -74,6 +74,7 @@ class OptionSet {
  private:
   struct Entry {
     Option option;
+    std::string key;
     std::vector<std::string> flag_values{};
     bool is_in_config = false;
   };

@@ -1,0 +1,58 @@
+# Entry points. Each installs its missing Debian packages (packaging/packages.txt) and says so.
+#   make build        build/bin/syntick and build/bin/syntick-lab
+#   make demo         a fleet under a SYN flood, over UDP tunnels; needs no root
+#   make demo-linux   the same with unmodified Linux servers in network namespaces; needs root
+#   make test         unit tests, then tests on real processes
+#   make lint         clang-format, clang-tidy, flake8 and mypy
+#   make package      Debian packages in dist/
+
+BUILD_DIRECTORY ?= build
+JOBS ?= $(shell nproc)
+CMAKE_OPTIONS ?=
+PYTEST_OPTIONS ?=
+
+PYTHON := /usr/bin/python3
+INSTALL_PACKAGES := packaging/install-packages
+CONFIGURE := cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
+COMPILE := cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
+# A test on real processes keeps about two cores busy.
+TEST_JOBS = $(shell expr \( $(JOBS) + 1 \) / 2)
+
+export SYNTICK_BIN_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/bin
+
+.PHONY: build demo demo-linux build-tests test lint package clean
+.NOTPARALLEL:
+
+build:
+	@$(INSTALL_PACKAGES) build
+	@test -f $(BUILD_DIRECTORY)/build.ninja || $(CONFIGURE) -DBUILD_TESTING=OFF
+	$(COMPILE) --target syntick syntick-lab
+
+demo: build
+	@$(INSTALL_PACKAGES) demo
+	lab/demo
+
+demo-linux: build
+	@$(INSTALL_PACKAGES) demo demo-linux
+	lab/linux/demo
+
+build-tests:
+	@$(INSTALL_PACKAGES) build demo demo-linux test
+	@$(CONFIGURE) -DBUILD_TESTING=ON
+	$(COMPILE)
+
+test: build-tests
+	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure --no-tests=error
+	$(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m 'not slow' $(PYTEST_OPTIONS)
+
+lint:
+	@$(INSTALL_PACKAGES) build demo test lint
+	@$(CONFIGURE) -DBUILD_TESTING=ON
+	.ci/lint $(BUILD_DIRECTORY) $(JOBS)
+
+package:
+	@$(INSTALL_PACKAGES) build package
+	packaging/build-packages
+
+clean:
+	rm -rf $(BUILD_DIRECTORY) dist

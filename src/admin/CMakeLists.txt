@@ -1,0 +1,2 @@
+pkg_check_modules(ADMIN_LIBRARIES REQUIRED IMPORTED_TARGET GLOBAL libmicrohttpd libsystemd)
+syntick_add_library(syntick_admin syntick_config syntick_keyring PkgConfig::ADMIN_LIBRARIES)

@@ -1,0 +1,2 @@
+syntick_add_library(syntick_config syntick_base syntick_keyring CLI11::CLI11 spdlog::spdlog)
+target_compile_definitions(syntick_config PUBLIC SYNTICK_VERSION="${PROJECT_VERSION}")

@@ -1,0 +1,139 @@
+"""Runs the binaries: one-shot commands, and nodes with their admin endpoints."""
+
+import collections
+import http.client
+import json
+import os
+import pathlib
+import select
+import signal
+import subprocess
+
+from support.waiting import TIMEOUT_S, wait_until
+
+REPOSITORY_DIRECTORY = pathlib.Path(__file__).resolve().parents[2]
+BIN_DIRECTORY = pathlib.Path(os.environ.get("SYNTICK_BIN_DIRECTORY", REPOSITORY_DIRECTORY / "build/bin"))
+SYNTICK = BIN_DIRECTORY / "syntick"
+SYNTICK_LAB = BIN_DIRECTORY / "syntick-lab"
+
+HttpResponse = collections.namedtuple("HttpResponse", "status headers body")
+
+
+def parse_endpoint(text):
+    """Convert "ADDR:PORT" or "[ADDR]:PORT" to (address, port)."""
+    address, _, port = text.rpartition(":")
+    return address.strip("[]"), int(port)
+
+
+def run_command(*arguments, expected_code=0, timeout_s=TIMEOUT_S, **options):
+    """Run a command to completion and check its exit code, unless `expected_code` is None."""
+    result = subprocess.run([str(argument) for argument in arguments], capture_output=True, text=True,
+                            timeout=timeout_s, **options)
+    assert expected_code in (None, result.returncode), f"exit code {result.returncode}: {result.stderr}"
+    return result
+
+
+def run_syntick(*arguments, **options):
+    return run_command(SYNTICK, *arguments, **options)
+
+
+class Node:
+    """A running daemon. `listening` is its "listening" event."""
+
+    def __init__(self, command, log_path, environment=None):
+        self.log_path = log_path
+        self.listening = None
+        with open(log_path, "wb") as log:
+            self.process = subprocess.Popen([str(argument) for argument in command], stdin=subprocess.DEVNULL,
+                                            stdout=subprocess.PIPE, stderr=log,
+                                            env=os.environ | (environment or {}))
+
+    @property
+    def admin(self):
+        return self.listening["admin"]
+
+    @property
+    def tunnel(self):
+        return self.listening["tunnel"]
+
+    def wait_until_listening(self):
+        is_readable = select.select([self.process.stdout], [], [], TIMEOUT_S)[0]
+        line = self.process.stdout.readline() if is_readable else b""
+        assert line, f"no listening event from {self.process.args}: {self.read_log()}"
+        self.listening = json.loads(line)
+
+    def wait_until_ready(self):
+        wait_until(self.is_ready, f"{self.admin} to be ready")
+
+    def request_path(self, path, method="GET"):
+        connection = http.client.HTTPConnection(*parse_endpoint(self.admin), timeout=TIMEOUT_S)
+        try:
+            connection.request(method, path)
+            response = connection.getresponse()
+            return HttpResponse(response.status, response.headers, response.read().decode())
+        finally:
+            connection.close()
+
+    def is_ready(self):
+        return self.request_path("/ready").status == 200
+
+    def get_status(self):
+        return json.loads(self.request_path("/status").body)
+
+    def get_counters(self):
+        return self.get_status()["counters"]
+
+    def read_log(self):
+        return self.log_path.read_text(errors="replace")
+
+    def stop(self, signal_number=signal.SIGTERM):
+        """Signal the process, even if it is paused, and return its exit code."""
+        self.process.send_signal(signal_number)
+        self.process.send_signal(signal.SIGCONT)
+        try:
+            return self.process.wait(TIMEOUT_S)
+        finally:
+            self.process.kill()
+            self.process.wait()
+            self.process.stdout.close()
+
+
+class NodeLauncher:
+    """Starts nodes on free loopback ports, by default with one shared keyring and SERVICES."""
+
+    SERVICES = ("192.0.2.1:443", "[2001:db8::1]:443")
+
+    def __init__(self, directory, keyring_path):
+        self._directory = directory
+        self._keyring_path = keyring_path
+        self._nodes = []
+
+    def start_command(self, *command, environment=None, wait_for_ready=True):
+        node = Node(command, self._directory / f"node-{len(self._nodes)}.log", environment)
+        self._nodes.append(node)
+        node.wait_until_listening()
+        if wait_for_ready:
+            node.wait_until_ready()
+        return node
+
+    def start_filter(self, *arguments, **options):
+        return self._start_tunnel_node([SYNTICK, "filter", *arguments], **options)
+
+    def start_server(self, *arguments, app="echo", **options):
+        """Start a simulated server."""
+        return self._start_tunnel_node([SYNTICK_LAB, "server", "--app", app, *arguments], **options)
+
+    def stop_nodes(self):
+        """Fail if a node crashed, or if a sanitizer reported an error at its exit."""
+        exit_codes = [node.stop() for node in self._nodes]
+        for node, exit_code in zip(self._nodes, exit_codes):
+            assert exit_code in (0, -signal.SIGKILL), f"exit code {exit_code}: {node.read_log()}"
+
+    def _start_tunnel_node(self, command, keyring=None, services=SERVICES, **options):
+        command += ["--keyring", keyring or self._keyring_path]
+        for service in services:
+            command += ["--service", service]
+        for flag in ("--tunnel-listen", "--admin-listen"):
+            if flag not in command:
+                command += [flag, "127.0.0.1:0"]
+        return self.start_command(*command, **options)
