@@ -4,5 +4,6 @@ syntick_add_subdirectories(.)
 syntick_add_executable(syntick-lab
   syntick_admin
   syntick_filter
+  syntick_lab_router
 )
 install(TARGETS syntick-lab COMPONENT syntick-lab)

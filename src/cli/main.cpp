@@ -1,10 +1,12 @@
 #include "config/daemon_command.hpp"
 #include "config/program.hpp"
+#include "filter_daemon/filter_command.hpp"
 
 namespace syntick {
 namespace {
 
 void add_commands(CLI::App& app) {
+  add_filter_command(app);
   add_check_command(app);  // after the daemons
 }
 

@@ -29,12 +29,14 @@ const BatchResult& Filter::process_batch(std::span<const PacketView> packets, co
 
 // The result is only counted: a forged ACK looks like a segment of a session that predates the filter.
 void Filter::count_completion(PacketView packet, const LiveKeys& keys) {
-  if (shedder_.is_backlogged()) return counters_.skipped_completions.add();
+  const auto count = [&](Validation validation) {
+    counters_.completions[static_cast<size_t>(validation)].add();
+  };
+  if (shedder_.is_backlogged()) return count(Validation::kSkipped);
   Segment segment;
   if (parse_segment(packet, segment) != ParseStatus::kOk || !segment.is_completion_candidate()) return;
   Handshake handshake{};
-  const bool is_valid = validate_completion(keys, segment, handshake);
-  (is_valid ? counters_.valid_completions : counters_.invalid_completions).add();
+  count(validate_completion(keys, segment, handshake) ? Validation::kValid : Validation::kInvalid);
 }
 
 }  // namespace syntick

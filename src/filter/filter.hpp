@@ -7,13 +7,16 @@
 
 namespace syntick {
 
+// The result for a segment whose flags could complete a handshake. An established connection's segments are
+// kInvalid. Under load, every segment is kSkipped.
+enum class Validation : uint8_t { kValid, kInvalid, kSkipped };
+inline constexpr uint32_t kValidationCount = 3;
+inline constexpr const char* kValidationNames[kValidationCount] = {"valid", "invalid", "skipped"};
+
 // Written by one worker; any thread may read them.
 struct FilterCounters {
   Counter packets[kOutcomeCount];
-  // Segments whose flags could complete a handshake. Those of established sessions count as invalid.
-  Counter valid_completions;
-  Counter invalid_completions;
-  Counter skipped_completions;  // segments passed without validation, under overload
+  Counter completions[kValidationCount];
   Counter queue_overflows;
 };
 

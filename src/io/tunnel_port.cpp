@@ -5,7 +5,8 @@
 namespace syntick {
 
 TunnelPort::TunnelPort(const UdpSocket& socket, const TunnelOptions& options)
-    : allowed_prefixes_(options.peers),
+    : descriptor_(socket.get_descriptor()),
+      allowed_prefixes_(options.peers),
       reader_(socket),
       writer_(socket, kMaxPeers, options.datagrams_per_send) {
   peers_.reserve(kMaxPeers);
@@ -14,12 +15,20 @@ TunnelPort::TunnelPort(const UdpSocket& socket, const TunnelOptions& options)
 const TunnelBatch* TunnelPort::read_batch() {
   while (const TunnelBatch* batch = reader_.read_batch()) {
     if (is_allowed(batch->peer.address)) {
+      counters_.datagrams_received.add(batch->datagram_count);
       adopt_format(*batch);
       return batch;
     }
-    refused_count_ += batch->packets.size();
+    counters_.datagrams_refused.add(batch->datagram_count);
   }
   return nullptr;
+}
+
+void TunnelPort::flush_packets() {
+  writer_.flush_packets();
+  counters_.datagrams_sent.set(writer_.get_datagram_count());
+  counters_.sends.set(writer_.get_send_count());
+  counters_.send_errors.set(writer_.get_error_count());
 }
 
 bool TunnelPort::is_allowed(const Address& address) const {

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "base/counter.hpp"
 #include "base/endpoint.hpp"
 #include "io/tunnel_reader.hpp"
 #include "io/tunnel_writer.hpp"
@@ -10,13 +11,20 @@
 namespace syntick {
 
 struct TunnelOptions {
-  Endpoint listen{};
   std::vector<Prefix> peers;  // empty: loopback only
   uint32_t datagrams_per_send = kMaxDatagramsPerSend;
 };
 
+struct TunnelCounters {
+  Counter datagrams_received;
+  Counter datagrams_refused;  // from peers that are not allowed
+  Counter datagrams_sent;
+  Counter sends;
+  Counter send_errors;
+};
+
 // Used like a TunnelReader and a TunnelWriter. Allocates only in its constructor.
-class TunnelPort {
+class alignas(64) TunnelPort {
  public:
   // `socket` must outlive the port.
   TunnelPort(const UdpSocket& socket, const TunnelOptions& options);
@@ -30,12 +38,13 @@ class TunnelPort {
   void write_packet(const Endpoint& peer, PacketView packet) {
     writer_.write_packet(find_destination(peer), packet);
   }
-  void flush_packets() { writer_.flush_packets(); }
+  void flush_packets();
 
   TunnelReader& get_reader() { return reader_; }
   TunnelWriter& get_writer() { return writer_; }
-  // Packets from peers that are not allowed.
-  uint64_t get_refused_count() const { return refused_count_; }
+  int get_descriptor() const { return descriptor_; }
+  // Any thread may read these.
+  const TunnelCounters& get_counters() const { return counters_; }
 
  private:
   // More peers than this still work: they replace each other, at the cost of smaller sends.
@@ -51,13 +60,14 @@ class TunnelPort {
   bool is_allowed(const Address& address) const;
   void adopt_format(const TunnelBatch& batch);
 
+  int descriptor_;
   std::vector<Prefix> allowed_prefixes_;
   TunnelReader reader_;
   TunnelWriter writer_;
   std::vector<Peer> peers_;
   uint32_t last_index_ = 0;
   uint32_t eviction_index_ = 0;
-  uint64_t refused_count_ = 0;
+  TunnelCounters counters_;
 };
 
 }  // namespace syntick

@@ -1,0 +1,159 @@
+#include "router/router.hpp"
+
+#include <pthread.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+
+#include "base/errors.hpp"
+#include "base/system_call.hpp"
+
+namespace syntick::lab {
+
+Router::Router(const RouterConfig& config) : config_(config) {
+  if (!config.tun_name.empty()) tun_.emplace(config.tun_name);
+  std::vector<UdpSocket> sockets =
+      UdpSocket::bind_consecutive(config.listen_address, config.worker_count * config.filter_port_count);
+  for (auto first = std::make_move_iterator(sockets.begin()); first.base() != sockets.end();
+       first += config.filter_port_count) {
+    WorkerThread& thread = threads_.emplace_back();
+    thread.worker = std::make_unique<RouterWorker>(config.forwarding,
+                                                   std::vector(first, first + config.filter_port_count),
+                                                   tun_ ? &*tun_ : nullptr, threads_.size() == 1);
+    thread.wakeup_event = FileDescriptor(
+        check_system_call(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot create a router worker's eventfd"));
+    thread.thread = std::jthread([this, &thread](const std::stop_token& stop) { run_worker(stop, thread); });
+  }
+}
+
+void Router::run_worker(const std::stop_token& stop, WorkerThread& thread) {
+  pthread_setname_np(pthread_self(), "router-worker");
+  const int wakeup_event = thread.wakeup_event.get();
+  const std::stop_callback wake_on_stop(stop, [=] { eventfd_write(wakeup_event, 1); });
+  std::vector<pollfd> inputs = thread.worker->get_poll_entries();
+  inputs.push_back({wakeup_event, POLLIN, 0});
+  while (!stop.stop_requested()) {
+    if (const uint64_t version = routes_version_; version != thread.applied_version) {
+      thread.worker->set_routes(routes_);
+      thread.applied_version = version;
+      thread.applied_version.notify_one();
+    }
+    if (thread.worker->forward_packets()) continue;
+    wait_for_input(inputs, std::chrono::hours(1));
+    eventfd_t wakeup_count = 0;
+    if (inputs.back().revents != 0) eventfd_read(wakeup_event, &wakeup_count);
+  }
+}
+
+void Router::set_endpoints(Role role, const std::vector<Endpoint>& endpoints) {
+  if (role == Role::kFilter && endpoints.size() > kMaxFilters)
+    throw InputError(fmt::format("{} filters exceed the limit of {}", endpoints.size(), kMaxFilters));
+  std::vector<NextHop>& next_hops = get_next_hops(role);
+  next_hops.resize(endpoints.size());
+  for (uint32_t index = 0; index < endpoints.size(); ++index) {
+    const bool has_moved = std::exchange(next_hops[index].endpoint, endpoints[index]) != endpoints[index];
+    if (role == Role::kFilter && has_moved && inserted_filters_.erase(index) != 0) set_inserted(index, true);
+  }
+  if (role == Role::kFilter)
+    std::erase_if(inserted_filters_, [&](const auto& entry) { return entry.first >= endpoints.size(); });
+  has_changes_ = true;
+}
+
+void Router::set_inserted(uint32_t filter_index, bool is_inserted) {
+  const Endpoint& endpoint = get_next_hop(Role::kFilter, filter_index).endpoint;
+  if (!is_inserted) {
+    inserted_filters_.erase(filter_index);
+    return;
+  }
+  // Half of the failover time is slack for scheduling delays.
+  const int64_t timeout_ns = config_.failover_ms * kNanosecondsPerMillisecond / 2;
+  // A new probe socket cannot report the closed port of the filter's previous process.
+  inserted_filters_.insert_or_assign(
+      filter_index,
+      InsertedFilter{FilterProbe(config_.listen_address, endpoint, timeout_ns), count_batches(filter_index)});
+}
+
+void Router::set_partitioned(Role role, uint32_t index, bool is_partitioned) {
+  get_next_hop(role, index).is_partitioned = is_partitioned;
+  has_changes_ = true;
+}
+
+void Router::probe_filters(int64_t monotonic_ns) {
+  for (auto entry = inserted_filters_.begin(); entry != inserted_filters_.end();) {
+    auto& [index, filter] = *entry;
+    const uint64_t batch_count = count_batches(index);
+    const bool has_forwarded = std::exchange(filter.batch_count, batch_count) != batch_count;
+    const FilterHealth health =
+        filter.probe.check_health(monotonic_ns, has_forwarded, routes_.filters[index].is_partitioned);
+    filter.is_alive = health == FilterHealth::kAlive;
+    entry = health == FilterHealth::kPortClosed ? inserted_filters_.erase(entry) : std::next(entry);
+  }
+}
+
+std::vector<PathChange> Router::apply_routes() {
+  std::vector<uint32_t> path;
+  for (const auto& [index, filter] : inserted_filters_) {
+    if (filter.is_alive) path.push_back(index);
+  }
+  if (!std::exchange(has_changes_, false) && path == routes_.path) return {};
+
+  std::vector<PathChange> changes;
+  for (uint32_t index = 0; index < kMaxFilters; ++index) {
+    const bool is_in_path = std::ranges::binary_search(path, index);
+    if (is_in_path != std::ranges::binary_search(routes_.path, index)) changes.push_back({index, is_in_path});
+  }
+  routes_.path = path;
+  const uint64_t old_version = routes_version_++;
+  for (const WorkerThread& thread : threads_) eventfd_write(thread.wakeup_event.get(), 1);
+  for (const WorkerThread& thread : threads_) thread.applied_version.wait(old_version);
+  return changes;
+}
+
+std::vector<NextHop>& Router::get_next_hops(Role role) {
+  if (role == Role::kServer) return routes_.servers;
+  return role == Role::kFilter ? routes_.filters : routes_.clients;
+}
+
+NextHop& Router::get_next_hop(Role role, uint32_t index) {
+  std::vector<NextHop>& next_hops = get_next_hops(role);
+  if (index >= next_hops.size())
+    throw InputError(fmt::format("index {} is out of range: {} endpoints are set", index, next_hops.size()));
+  return next_hops[index];
+}
+
+uint64_t Router::count_batches(uint32_t filter_index) const {
+  uint64_t count = 0;
+  for (const WorkerThread& thread : threads_)
+    count += thread.worker->get_counters().batches_by_filter[filter_index].get();
+  return count;
+}
+
+std::vector<Endpoint> Router::get_edge_endpoints() const {
+  std::vector<Endpoint> endpoints;
+  for (const WorkerThread& thread : threads_) endpoints.push_back(thread.worker->get_edge_endpoint());
+  return endpoints;
+}
+
+std::map<std::string, uint64_t> Router::read_counters() const {
+  std::map<std::string, uint64_t> totals;
+  for (const WorkerThread& thread : threads_) {
+    const RouterCounters& counters = thread.worker->get_counters();
+    totals["from_edge"] += counters.from_edge.get();
+    totals["to_filters"] += counters.to_filters.get();
+    totals["from_filters"] += counters.from_filters.get();
+    totals["to_servers"] += counters.to_servers.get();
+    totals["from_servers"] += counters.from_servers.get();
+    totals["to_clients"] += counters.to_clients.get();
+    totals["malformed"] += counters.malformed.get();
+    totals["unroutable"] += counters.unroutable.get();
+    totals["partitioned"] += counters.partitioned.get();
+    totals["send_errors"] += counters.send_errors.get();
+    const SocketDrops drops = thread.worker->read_socket_drops();
+    totals["edge_drops"] += drops.edge;
+    totals["filter_side_drops"] += drops.filter_side;
+    totals["server_side_drops"] += drops.server_side;
+  }
+  return totals;
+}
+
+}  // namespace syntick::lab

@@ -1,0 +1,32 @@
+// What the router's control thread tells its workers.
+#pragma once
+
+#include <vector>
+
+#include "base/endpoint.hpp"
+#include "io/framing.hpp"
+
+namespace syntick::lab {
+
+inline constexpr uint32_t kMaxFilters = 64;
+
+struct RouterOptions {
+  ServiceSet services{};
+  DatagramFormat format;
+  uint32_t datagrams_per_send = kMaxDatagramsPerSend;
+  std::vector<Prefix> tun_prefixes;
+};
+
+struct NextHop {
+  Endpoint endpoint;
+  bool is_partitioned = false;
+};
+
+struct Routes {
+  std::vector<NextHop> servers;
+  std::vector<NextHop> filters;
+  std::vector<NextHop> clients;
+  std::vector<uint32_t> path;  // indexes of the filters that receive inbound traffic
+};
+
+}  // namespace syntick::lab

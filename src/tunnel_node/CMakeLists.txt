@@ -1,0 +1,1 @@
+syntick_add_library(syntick_tunnel_node syntick_admin syntick_io)
