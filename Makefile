@@ -20,7 +20,7 @@ TEST_JOBS = $(shell expr \( $(JOBS) + 1 \) / 2)
 
 export SYNTICK_BIN_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/bin
 
-.PHONY: build demo demo-linux build-tests test lint package clean
+.PHONY: build demo demo-linux build-benchmark build-tests test lint package clean
 .NOTPARALLEL:
 
 build:
@@ -35,6 +35,13 @@ demo: build
 demo-linux: build
 	@$(INSTALL_PACKAGES) demo demo-linux
 	lab/linux/demo
+
+# Called by bench/run. A benchmark that is a script measures the product's binaries.
+build-benchmark:
+	@$(INSTALL_PACKAGES) build
+	@test -f $(BUILD_DIRECTORY)/build.ninja || $(CONFIGURE) -DBUILD_TESTING=OFF
+	$(COMPILE) --target $(if $(wildcard bench/$(BENCHMARK)/run),syntick syntick-lab) \
+	  $(if $(wildcard bench/$(BENCHMARK)/CMakeLists.txt),bench-$(BENCHMARK))
 
 build-tests:
 	@$(INSTALL_PACKAGES) build demo demo-linux test
