@@ -73,17 +73,22 @@ struct ProfileTable {
   static constexpr uint32_t kNoSackRow = kNoWindowScale + 1;
   static constexpr uint32_t kSize = (kNoSackRow + 1) * kColumnCount;
 
-  uint8_t indexes[kSize + 3]{};  // a vector gather reads 4 bytes at an index
+  // A plain struct: clang writes invalid BTF for a global whose type has static or function members.
+  struct Entries {
+    uint8_t indexes[kSize + 3];  // a vector gather reads 4 bytes at an index
+  };
 
-  constexpr ProfileTable() {
+  static constexpr Entries make_entries() {
+    Entries entries{};
     for (uint32_t index = 0; index < kSize; ++index) {
       const uint32_t row = index / kColumnCount;
-      indexes[index] =
+      entries.indexes[index] =
           static_cast<uint8_t>(find_profile(kFirstMss + index % kColumnCount * 4, row, row != kNoSackRow));
     }
+    return entries;
   }
 };
-inline constexpr ProfileTable kProfileTable;
+inline constexpr ProfileTable::Entries kProfileTable = ProfileTable::make_entries();
 
 template <class Lanes, class Word>
 SYNTICK_INLINE Word select_profile(Word mss, Word window_scale, Word sack_permitted) {

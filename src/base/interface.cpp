@@ -1,0 +1,36 @@
+#include "base/interface.hpp"
+
+#include <net/if_arp.h>
+#include <sys/ioctl.h>
+
+#include "base/errors.hpp"
+#include "base/file_descriptor.hpp"
+#include "base/system_call.hpp"
+
+namespace syntick {
+
+Interface find_interface(const std::string& name) {
+  const uint32_t index = if_nametoindex(name.c_str());
+  if (index == 0) {
+    throw InputError(
+        fmt::format("interface '{}' does not exist; set --interface to a name from `ip link`", name));
+  }
+  if (control_interface(name, SIOCGIFHWADDR).ifr_hwaddr.sa_family != ARPHRD_ETHER) {
+    throw InputError(
+        fmt::format("interface '{}' is not Ethernet; set --interface to the Ethernet, bond or VLAN "
+                    "device that receives the services' packets",
+                    name));
+  }
+  return {name, index};
+}
+
+uint32_t get_mtu(const Interface& interface) { return control_interface(interface.name, SIOCGIFMTU).ifr_mtu; }
+
+ifreq control_interface(const std::string& name, unsigned long request, ifreq arguments) {
+  const FileDescriptor control(check_system_call(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
+  name.copy(arguments.ifr_name, IFNAMSIZ - 1);
+  check_system_call(ioctl(control.get(), request, &arguments), "ioctl {:#x} on interface {}", request, name);
+  return arguments;
+}
+
+}  // namespace syntick
