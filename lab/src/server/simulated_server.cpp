@@ -1,0 +1,206 @@
+#include "server/simulated_server.hpp"
+
+#include "packet/parse.hpp"
+#include "packet/write.hpp"
+#include "server/packet_too_big.hpp"
+#include "server/reset.hpp"
+
+namespace syntick::lab {
+namespace {
+
+constexpr uint32_t kChallengeAckRate = 1000;  // per second; bounds the replies to forged segments
+constexpr int64_t kProbePollIntervalMs = 20;
+
+uint64_t* allocate_zeroed_words(size_t count) {
+  void* memory = std::calloc(count, sizeof(uint64_t));
+  if (memory == nullptr) throw std::bad_alloc();
+  return static_cast<uint64_t*>(memory);
+}
+
+TcpParameters make_tcp_parameters(const Segment& completion, const Handshake& handshake) {
+  const bool has_window_scale = handshake.client_window_scale != kNoWindowScale;
+  const uint8_t send_window_scale = has_window_scale ? handshake.client_window_scale : 0;
+  return {.send_sequence = completion.acknowledgement,
+          .receive_sequence = completion.sequence,
+          .send_window = uint32_t{completion.window} << send_window_scale,
+          .receive_window = handshake.server.window,
+          .send_mss = handshake.client_mss,
+          .receive_mss = handshake.server.get_mss(completion.flow.is_ipv4()),
+          .send_window_scale = send_window_scale,
+          .receive_window_scale = has_window_scale ? handshake.server.window_scale : uint8_t{0},
+          .has_timestamps = handshake.has_timestamps,
+          .has_ecn = handshake.has_ecn,
+          .timestamp_value = completion.options.timestamp_echo,
+          .peer_timestamp_value = completion.options.timestamp_value};
+}
+
+TupleState get_tuple_state(const TcpConnection& connection, const Segment& segment) {
+  return {.kind = connection.is_time_wait() ? TupleState::kTimeWait : TupleState::kOpen,
+          .is_in_window = connection.is_in_window(segment),
+          .last_receive_ms = connection.get_last_receive_ms()};
+}
+
+}  // namespace
+
+// Connects one session's TCP to its application and to the sink, for the duration of a call.
+class SimulatedServer::SessionHost final : public TcpHost {
+ public:
+  SessionHost(SimulatedServer& server, uint32_t index, int64_t time_ms)
+      : TcpHost(server.config_.tcp, server.sessions_.get_flow(index), time_ms),
+        server_(server),
+        session_(server.sessions_[index]) {}
+
+  void send_segment(const Segment& segment, const uint8_t* payload) override {
+    server_.send_segment(session_.peer, segment, payload);
+  }
+
+  void deliver_bytes(std::span<const uint8_t> bytes) override {
+    if (!session_.has_received_data) server_.counters_.connections_with_data.add();
+    session_.has_received_data = true;
+    session_.application.receive_bytes(server_.config_.application, bytes, session_.connection);
+  }
+
+  void deliver_end_of_stream() override { session_.connection.close(); }
+  bool allow_challenge_ack() override { return server_.challenge_ack_bucket_.take_token(now_ms); }
+
+ private:
+  SimulatedServer& server_;
+  Session& session_;
+};
+
+SimulatedServer::SimulatedServer(const ServerConfig& config, PacketSink& sink, int64_t now_ms)
+    : config_(config),
+      sink_(sink),
+      responder_(config.services),
+      replay_storage_(allocate_zeroed_words(config.replay_capacity), &std::free),
+      replay_set_({replay_storage_.get(), config.replay_capacity}, config.admission.hash_key),
+      admission_(config.admission, responder_, replay_set_),
+      challenge_ack_bucket_(kChallengeAckRate, kChallengeAckRate),
+      timers_(now_ms) {}
+
+void SimulatedServer::update_load(int64_t monotonic_ns, const QueueState& queue) {
+  shedder_.update_load(monotonic_ns, queue);
+  counters_.queue_overflows.add(queue.overflow_count);
+}
+
+const BatchResult& SimulatedServer::process_batch(std::span<const PacketView> packets, const Endpoint& peer,
+                                                  const LiveKeys& keys, int64_t now_ms) {
+  const uint32_t reply_budget = admission_.should_answer_syns(get_open_count())
+                                    ? shedder_.get_reply_budget(static_cast<uint32_t>(packets.size()))
+                                    : 0;
+  responder_.process_batch(packets, keys, reply_budget, result_);
+  counters_.packets[static_cast<size_t>(Outcome::kSynAnswered)].add(result_.reply_count);
+  counters_.packets[static_cast<size_t>(Outcome::kShed)].add(result_.shed_count);
+  for (const uint16_t index : std::span(result_.other_indexes, result_.other_count)) {
+    const Outcome outcome = result_.outcomes[index];
+    counters_.packets[static_cast<size_t>(outcome)].add();
+    if (outcome == Outcome::kSegment) process_segment(packets[index], peer, keys, now_ms);
+    if (outcome == Outcome::kOtherTraffic) process_other_traffic(packets[index], now_ms);
+  }
+  return result_;
+}
+
+void SimulatedServer::run_timers(int64_t now_ms) {
+  for (uint32_t index = 0; (index = timers_.pop_expired(now_ms)) != kNoIndex;) {
+    SessionHost host(*this, index, now_ms);
+    update_session(index, sessions_[index].connection.handle_timer(host));
+  }
+  while (const std::optional<Flow> flow = admission_.pop_due_probe(now_ms)) {
+    if (const uint32_t index = sessions_.find(*flow); index != kNoIndex) send_probe(index, now_ms);
+  }
+}
+
+int64_t SimulatedServer::get_next_deadline_ms(int64_t now_ms) const {
+  return timers_.get_next_deadline_ms(
+      now_ms + (admission_.has_pending_probes() ? kProbePollIntervalMs : kMaxTimerIntervalMs));
+}
+
+void SimulatedServer::process_segment(PacketView packet, const Endpoint& peer, const LiveKeys& keys,
+                                      int64_t now_ms) {
+  Segment segment;
+  if (parse_segment(packet, segment) != ParseStatus::kOk) return;
+  uint32_t index = sessions_.find(segment.flow);
+  const TupleState tuple =
+      index == kNoIndex ? TupleState{} : get_tuple_state(sessions_[index].connection, segment);
+  const Decision decision = admission_.decide(segment, tuple, get_open_count(), keys, now_ms);
+  switch (decision.action) {
+    case Action::kDrop:
+      return;
+    case Action::kReset:
+      return send_segment(peer, make_reset(segment), nullptr);
+    case Action::kProbe:
+      return send_probe(index, now_ms);
+    case Action::kReplace:
+      count_close(sessions_[index], CloseReason::kReplaced);
+      erase_session(index);
+      [[fallthrough]];
+    case Action::kAccept:
+      index = open_session(segment, decision.handshake, peer, now_ms);
+      break;
+    case Action::kDeliver:
+      if (tuple.is_in_window) sessions_[index].peer = peer;
+      break;
+  }
+  SessionHost host(*this, index, now_ms);
+  update_session(index,
+                 sessions_[index].connection.receive_segment(host, segment, packet.data + segment.payload_offset));
+}
+
+void SimulatedServer::process_other_traffic(PacketView packet, int64_t now_ms) {
+  const std::optional<PacketTooBig> error = parse_packet_too_big(packet);
+  const uint32_t index = error ? sessions_.find(error->quoted_flow.get_reverse()) : kNoIndex;
+  if (!error || index == kNoIndex) return;
+  SessionHost host(*this, index, now_ms);
+  const bool was_applied =
+      sessions_[index].connection.handle_packet_too_big(host, error->quoted_sequence, error->mtu);
+  update_session(index, {.retransmitted = was_applied});
+}
+
+uint32_t SimulatedServer::open_session(const Segment& completion, const Handshake& handshake,
+                                       const Endpoint& peer, int64_t now_ms) {
+  const uint32_t index = sessions_.insert(completion.flow);
+  Session& session = sessions_[index];
+  session.peer = peer;
+  session.is_counted_open = true;
+  session.connection.open(make_tcp_parameters(completion, handshake), now_ms);
+  Application::start(config_.application, session.connection);
+  counters_.connections_open.add();
+  admission_.record_connection(completion);
+  return index;
+}
+
+void SimulatedServer::send_probe(uint32_t index, int64_t now_ms) {
+  SessionHost host(*this, index, now_ms);
+  sessions_[index].connection.send_keepalive(host);
+}
+
+void SimulatedServer::update_session(uint32_t index, TcpEvents events) {
+  Session& session = sessions_[index];
+  if (events.retransmitted) counters_.retransmissions.add();
+  if (events.has_violation()) counters_.protocol_violations.add();
+  if (session.connection.is_closed() || session.connection.is_time_wait()) {
+    const CloseReason failure = events.was_reset ? CloseReason::kReset : CloseReason::kTimeout;
+    count_close(session, events.was_reset || events.timed_out ? failure : CloseReason::kFin);
+  }
+  if (session.connection.is_closed()) return erase_session(index);
+  timers_.schedule(index, session.connection.get_deadline_ms(config_.tcp));
+}
+
+void SimulatedServer::count_close(Session& session, CloseReason reason) {
+  if (!session.is_counted_open) return;
+  session.is_counted_open = false;
+  counters_.connections_open.set(get_open_count() - 1);
+  counters_.connections_closed[static_cast<size_t>(reason)].add();
+}
+
+void SimulatedServer::erase_session(uint32_t index) {
+  timers_.cancel(index);
+  sessions_.erase(index);
+}
+
+void SimulatedServer::send_segment(const Endpoint& peer, const Segment& segment, const uint8_t* payload) {
+  uint8_t packet[kMaxHeadersSize + kMaxFleetMss];
+  sink_.send_packet(peer, {packet, write_segment(segment, payload, packet)});
+}
+
+}  // namespace syntick::lab

@@ -1,0 +1,105 @@
+// A whole server: SYN cookies, admission, TCP and an application. It has no sockets or clocks, so the daemon
+// and the deterministic simulation run the same code. Not thread-safe, except for reading the counters.
+#pragma once
+
+#include <cstdlib>
+#include <memory>
+
+#include "filter/shedder.hpp"
+#include "server/admission.hpp"
+#include "server/application.hpp"
+#include "tcp/connection_table.hpp"
+#include "tcp/timer_wheel.hpp"
+
+namespace syntick::lab {
+
+struct ServerConfig {
+  ServiceSet services{};
+  ApplicationKind application = ApplicationKind::kEcho;
+  AdmissionConfig admission{};
+  uint32_t replay_capacity = 1 << 20;  // completions remembered, 8 bytes each
+  TcpConfig tcp{.max_send_queue_size = 1 << 20, .keepalive_idle_ms = 300'000};
+};
+
+enum class CloseReason : uint8_t { kFin, kReset, kTimeout, kReplaced };
+inline constexpr const char* kCloseReasonNames[] = {"fin", "reset", "timeout", "replaced"};
+
+struct ServerCounters {
+  Counter packets[kOutcomeCount];
+  Counter connections_open;  // excludes TIME_WAIT
+  Counter connections_with_data;
+  Counter connections_closed[std::size(kCloseReasonNames)];
+  Counter retransmissions;
+  Counter protocol_violations;
+  Counter queue_overflows;
+};
+
+// Takes every packet that the server sends, except SYN-ACKs.
+class PacketSink {
+ public:
+  // `packet` is valid during the call. `peer` is the tunnel peer that last carried the connection.
+  virtual void send_packet(const Endpoint& peer, PacketView packet) = 0;
+
+ protected:
+  ~PacketSink() = default;
+};
+
+// All times are monotonic.
+class SimulatedServer {
+ public:
+  SimulatedServer(const ServerConfig& config, PacketSink& sink, int64_t now_ms);
+
+  // Optional. Call before the batches of each receive call, so that SYNs are shed under overload.
+  void update_load(int64_t monotonic_ns, const QueueState& queue);
+
+  // Takes up to kMaxBatchSize packets, with kPacketReadSize readable bytes each. The caller sends
+  // get_reply(i) to `peer` wherever the outcome is kSynAnswered. The result is valid until the next call.
+  const BatchResult& process_batch(std::span<const PacketView> packets, const Endpoint& peer,
+                                   const LiveKeys& keys, int64_t now_ms);
+
+  void run_timers(int64_t now_ms);
+  // When to call run_timers() next; at most kMaxTimerIntervalMs after `now_ms`.
+  int64_t get_next_deadline_ms(int64_t now_ms) const;
+
+  const ServerCounters& get_counters() const { return counters_; }
+  const AdmissionCounters& get_admission_counters() const { return admission_.get_counters(); }
+
+  static constexpr int64_t kMaxTimerIntervalMs = 1000;
+
+ private:
+  struct Session {
+    TcpConnection connection;
+    Application application;
+    Endpoint peer{};
+    bool is_counted_open = false;
+    bool has_received_data = false;
+  };
+  class SessionHost;
+
+  void process_segment(PacketView packet, const Endpoint& peer, const LiveKeys& keys, int64_t now_ms);
+  void process_other_traffic(PacketView packet, int64_t now_ms);
+  uint32_t open_session(const Segment& completion, const Handshake& handshake, const Endpoint& peer,
+                        int64_t now_ms);
+  void send_probe(uint32_t index, int64_t now_ms);
+  // Call after every operation on a connection. May erase it.
+  void update_session(uint32_t index, TcpEvents events);
+  void count_close(Session& session, CloseReason reason);
+  void erase_session(uint32_t index);
+  void send_segment(const Endpoint& peer, const Segment& segment, const uint8_t* payload);
+  uint32_t get_open_count() const { return static_cast<uint32_t>(counters_.connections_open.get()); }
+
+  ServerConfig config_;
+  PacketSink& sink_;
+  Responder responder_;
+  Shedder shedder_;
+  std::unique_ptr<uint64_t, decltype(&std::free)> replay_storage_;  // calloc leaves unused pages unmapped
+  ReplaySet replay_set_;
+  Admission admission_;
+  TokenBucket challenge_ack_bucket_;
+  ConnectionTable<Session> sessions_;
+  TimerWheel timers_;
+  BatchResult result_{};
+  ServerCounters counters_;
+};
+
+}  // namespace syntick::lab
