@@ -5,5 +5,6 @@ syntick_add_executable(syntick-lab
   syntick_admin
   syntick_filter
   syntick_lab_router
+  syntick_lab_server
 )
 install(TARGETS syntick-lab COMPONENT syntick-lab)

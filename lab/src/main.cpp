@@ -1,12 +1,14 @@
 #include "config/daemon_command.hpp"
 #include "config/program.hpp"
 #include "router/router_command.hpp"
+#include "server/server_command.hpp"
 
 namespace syntick::lab {
 namespace {
 
 void add_commands(CLI::App& app) {
   add_router_command(app);
+  add_server_command(app);
   add_check_command(app);  // after the daemons
 }
 

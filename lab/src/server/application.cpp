@@ -23,7 +23,11 @@ void Application::start(ApplicationKind kind, TcpConnection& connection) {
 
 void Application::receive_bytes(ApplicationKind kind, std::span<const uint8_t> bytes,
                                 TcpConnection& connection) {
-  if (kind != ApplicationKind::kGame) return connection.write(bytes);
+  if (kind != ApplicationKind::kGame) {
+    connection.write(bytes);
+    if (kind == ApplicationKind::kEchoOnce) connection.close();
+    return;
+  }
   while (!bytes.empty()) {
     if (const auto response = parser_.parse_request(bytes)) write_response(*response, connection);
   }

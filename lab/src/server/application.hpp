@@ -10,6 +10,7 @@ namespace syntick::lab {
 
 enum class ApplicationKind : uint8_t {
   kEcho,
+  kEchoOnce,  // closes after its first echo, so that the server enters TIME_WAIT
   kGreeting,  // sends kGreeting first, then echoes
   kGame,      // model/game_protocol.hpp
 };

@@ -20,7 +20,8 @@ uint32_t parse_mtu(const IpHeader& header, const uint8_t* icmp, uint32_t size) {
         header.protocol == IPPROTO_ICMP && icmp[0] == ICMP_DEST_UNREACH && icmp[1] == ICMP_FRAG_NEEDED;
     return is_match && finish_checksum(sum) == 0 ? load_be16(icmp + 6) : 0;
   }
-  const uint64_t pseudo_sum = sum_pseudo_header({header.source, header.destination, 0, 0}, size, IPPROTO_ICMPV6);
+  const uint64_t pseudo_sum =
+      sum_pseudo_header({header.source, header.destination, 0, 0}, size, IPPROTO_ICMPV6);
   const bool is_match = header.protocol == IPPROTO_ICMPV6 && icmp[0] == ICMP6_PACKET_TOO_BIG;
   return is_match && finish_checksum(pseudo_sum + sum) == 0 ? load_be32(icmp + 4) : 0;
 }
@@ -40,7 +41,8 @@ std::optional<PacketTooBig> parse_packet_too_big(PacketView packet) {
   const uint8_t* quote = icmp + kIcmpHeaderSize;
   IpHeader quoted{};
   if (mtu == 0 || parse_ip_header(quote, icmp + icmp_size, quoted) != ParseStatus::kOk ||
-      quoted.protocol != kProtocolTcp || kIcmpHeaderSize + quoted.header_size + kMinQuotedTcpSize > icmp_size) {
+      quoted.protocol != kProtocolTcp ||
+      kIcmpHeaderSize + quoted.header_size + kMinQuotedTcpSize > icmp_size) {
     return std::nullopt;
   }
   const uint8_t* tcp = quote + quoted.header_size;

@@ -142,8 +142,8 @@ void SimulatedServer::process_segment(PacketView packet, const Endpoint& peer, c
       break;
   }
   SessionHost host(*this, index, now_ms);
-  update_session(index,
-                 sessions_[index].connection.receive_segment(host, segment, packet.data + segment.payload_offset));
+  update_session(index, sessions_[index].connection.receive_segment(host, segment,
+                                                                    packet.data + segment.payload_offset));
 }
 
 void SimulatedServer::process_other_traffic(PacketView packet, int64_t now_ms) {

@@ -1,0 +1,1 @@
+syntick_add_library(syntick_lab_server syntick_lab_tcp syntick_server syntick_tunnel_node)

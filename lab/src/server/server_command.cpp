@@ -1,0 +1,131 @@
+#include "server/server_command.hpp"
+
+#include <fmt/core.h>
+
+#include "base/errors.hpp"
+#include "config/daemon_command.hpp"
+#include "keyring/watcher.hpp"
+#include "server/metrics.hpp"
+#include "server/random_key.hpp"
+#include "server/simulated_server.hpp"
+#include "tunnel_node/tunnel_listener.hpp"
+
+namespace syntick::lab {
+namespace {
+
+ApplicationKind parse_application(const std::string& name) {
+  if (name == "echo") return ApplicationKind::kEcho;
+  if (name == "echo-once") return ApplicationKind::kEchoOnce;
+  if (name == "greeting") return ApplicationKind::kGreeting;
+  if (name == "game") return ApplicationKind::kGame;
+  throw InputError(fmt::format("\"{}\" is not an application; use echo, echo-once, greeting or game", name));
+}
+
+void add_server_metrics(MetricRegistry& metrics, const SimulatedServer& server) {
+  add_admission_metrics(metrics, {&server.get_admission_counters()});
+  const ServerCounters& counters = server.get_counters();
+  const auto add_counter = [&](const char* name, const char* help, const Counter& counter) {
+    metrics.add_counter(name, help, [&counter] { return counter.get(); });
+  };
+  metrics.add_labeled_counter("packets", "Packets received, by outcome.", "outcome", kOutcomeNames,
+                              [&](size_t index) { return counters.packets[index].get(); });
+  metrics.add_labeled_counter("connections_closed", "Connections that ended, by reason.", "reason",
+                              kCloseReasonNames,
+                              [&](size_t index) { return counters.connections_closed[index].get(); });
+  metrics.add_gauge("connections_open", "Connections, except those in TIME_WAIT.",
+                    [&] { return static_cast<double>(counters.connections_open.get()); });
+  add_counter("connections_with_data", "Connections that delivered at least one byte.",
+              counters.connections_with_data);
+  add_counter("retransmissions", "Retransmission episodes.", counters.retransmissions);
+  add_counter("protocol_violations", "Segments over the MSS or window, or without agreed timestamps.",
+              counters.protocol_violations);
+  add_counter("queue_overflows", "Drops that the kernel reported for a full receive queue.",
+              counters.queue_overflows);
+}
+
+class ServerWorker final : PacketSink {
+ public:
+  ServerWorker(const ServerConfig& config, TunnelPort& port)
+      : port_(port), server_(config, *this, get_monotonic_ms()) {}
+
+  void run(WorkerContext& context, KeyReader keys) {
+    while (context.continue_running()) {
+      const bool has_input = port_.receive_datagrams();
+      const int64_t now_ns = get_monotonic_ns();
+      const int64_t now_ms = now_ns / kNanosecondsPerMillisecond;
+      if (has_input) process_batches(keys.get_live_keys(get_unix_time_ms()), now_ns);
+      server_.run_timers(now_ms);
+      port_.flush_packets();
+      if (has_input && !port_.get_reader().is_drained()) continue;
+      context.wait_for_input(port_.get_descriptor(),
+                             (server_.get_next_deadline_ms(now_ms) - now_ms) * kNanosecondsPerMillisecond);
+    }
+  }
+
+  const SimulatedServer& get_server() const { return server_; }
+
+ private:
+  void process_batches(const LiveKeys& keys, int64_t now_ns) {
+    server_.update_load(now_ns, port_.get_reader().measure_queue(now_ns));
+    while (const TunnelBatch* batch = port_.read_batch()) {
+      const BatchResult& result =
+          server_.process_batch(batch->packets, batch->peer, keys, now_ns / kNanosecondsPerMillisecond);
+      if (result.reply_count == 0) continue;
+      const uint32_t destination = port_.find_destination(batch->peer);
+      for (uint32_t index = 0; index < batch->packets.size(); ++index) {
+        if (result.outcomes[index] != Outcome::kSynAnswered) continue;
+        port_.get_writer().forward_packet(destination, result.get_reply(index));
+      }
+    }
+  }
+
+  void send_packet(const Endpoint& peer, PacketView packet) override { port_.write_packet(peer, packet); }
+
+  TunnelPort& port_;
+  SimulatedServer server_;
+};
+
+class ServerDaemon final : public Daemon {
+ public:
+  void declare_options(OptionSet& options) override {
+    declare_node_options(options, node_config_);
+    listener_.declare_options(options).set_required();
+    options
+        .add_option("app", "NAME", "Application: echo, echo-once, greeting or game",
+                    [this](const std::string& name) { config_.application = parse_application(name); })
+        .default_text = "echo";
+    options.add_integer("max-connections", "Connection limit; SYNs are shed from 7/8 of it",
+                        config_.admission.max_connections, 1, UINT32_MAX);
+    options.add_validator([this] {
+      if (node_config_.worker_count == 1) return;
+      throw InputError("a simulated server has one worker; remove --workers and start more servers");
+    });
+  }
+
+  void run() override {
+    Node node("server", node_config_);
+    listener_.open_ports(node, 1);
+    config_.services = node_config_.services;
+    config_.admission.hash_key = generate_random_key();
+    ServerWorker worker(config_, listener_.get_port(0));
+    add_server_metrics(node.get_metrics(), worker.get_server());
+    node.add_worker("server", [&](WorkerContext& context) {
+      worker.run(context, node.get_keyring_watcher().make_reader());
+    });
+    node.run();
+  }
+
+ private:
+  NodeConfig node_config_;
+  ServerConfig config_;
+  TunnelListener listener_;
+};
+
+}  // namespace
+
+void add_server_command(CLI::App& app) {
+  add_daemon_command(app, "server", "Run a simulated server on a UDP tunnel",
+                     std::make_shared<ServerDaemon>());
+}
+
+}  // namespace syntick::lab
