@@ -1,0 +1,1 @@
+"""Labs of real Linux hosts in network namespaces."""
