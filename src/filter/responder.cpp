@@ -23,7 +23,7 @@ const InstructionSetInfo& get_info(InstructionSet instruction_set) {
 }
 
 // Below this, filling a chunk of lanes costs more than the general parser.
-constexpr uint32_t kMinLanePackets = 6;
+constexpr uint32_t kMinLanePackets = 4;
 
 template <bool kIsIpv4>
 uint8_t write_reply(const SlotKey& key, const Segment& syn, const SynOffer<uint32_t>& offer,
@@ -37,25 +37,46 @@ uint8_t write_reply(const SlotKey& key, const Segment& syn, const SynOffer<uint3
   return static_cast<uint8_t>(reply.size);
 }
 
-void mark_unhandled(uint64_t* bits, uint32_t index) { bits[index / 64] |= uint64_t{1} << index % 64; }
+using PacketBits = std::array<uint64_t, kMaxBatchSize / 64>;
 
-// Runs each address family of packets [first, end) through its kernel.
-void run_kernels(const LaneKernels& kernels, LaneJob job, uint32_t first, uint32_t end) {
-  uint32_t ipv4_indexes[kMaxBatchSize + kIndexListSlack];
-  uint32_t ipv6_indexes[kMaxBatchSize + kIndexListSlack];
-  uint32_t ipv4_count = 0;
-  for (uint32_t index = first; index < end; ++index) {
-    ipv4_indexes[ipv4_count] = ipv6_indexes[index - first - ipv4_count] = index;
-    ipv4_count += job.packets[index].data[0] < 0x60 ? 1 : 0;
+template <class Visitor>
+void visit_bits(PacketBits bits, const Visitor& visit_index) {
+  for (uint32_t word_index = 0; word_index < bits.size(); ++word_index) {
+    for (uint64_t word = bits[word_index]; word != 0; word &= word - 1)
+      visit_index(word_index * 64 + std::countr_zero(word));
   }
-  const auto run_kernel = [&job](auto* kernel, uint32_t* indexes, uint32_t count) {
-    job.indexes = indexes;
-    job.count = count;
-    if (count >= kMinLanePackets) return kernel(job);
-    for (const uint32_t index : std::span(indexes, count)) mark_unhandled(job.unhandled_bits, index);
-  };
-  run_kernel(kernels.answer_ipv4, ipv4_indexes, ipv4_count);
-  run_kernel(kernels.answer_ipv6, ipv6_indexes, end - first - ipv4_count);
+}
+
+bool is_ipv6_packet(PacketView packet) { return packet.data[0] >> 4 == 6; }
+
+// Runs the kernel of the more common address family over all packets in place, which needs no index lists.
+// The other family's packets are then gathered for theirs.
+void run_kernels(const LaneKernels& kernels, const LaneJob& job, PacketBits& other_bits) {
+  const std::span sample(job.packets, std::min(job.count, 16U));
+  const bool is_mostly_ipv6 =
+      2 * static_cast<size_t>(std::ranges::count_if(sample, is_ipv6_packet)) > sample.size();
+  (is_mostly_ipv6 ? kernels.process_ipv6 : kernels.process_ipv4)(job);
+
+  PacketBits minority_bits{};
+  visit_bits(other_bits, [&](uint32_t index) {
+    minority_bits[index / 64] |= uint64_t{is_ipv6_packet(job.packets[index]) != is_mostly_ipv6} << index % 64;
+  });
+  PacketView packets[kMaxBatchSize];
+  uint32_t count = 0;
+  visit_bits(minority_bits, [&](uint32_t index) { packets[count++] = job.packets[index]; });
+  if (count < kMinLanePackets) return;
+
+  BatchResult result;
+  PacketBits unused_bits{};
+  (is_mostly_ipv6 ? kernels.process_ipv4
+                  : kernels.process_ipv6)({packets, count, job.services, job.key, result.replies,
+                                           result.reply_sizes, result.outcomes, unused_bits.data()});
+  count = 0;
+  visit_bits(minority_bits, [&](uint32_t index) {
+    job.outcomes[index] = result.outcomes[count];
+    std::memcpy(job.reply_sizes + index, result.reply_sizes + count, 1);
+    std::memcpy(job.replies[index], result.replies[count++], kMaxReplySize);
+  });
 }
 
 }  // namespace
@@ -82,9 +103,9 @@ void Responder::process_batch(std::span<const PacketView> packets, const LiveKey
   // The budget goes to the earliest SYNs, so that neither address family is preferred.
   uint32_t end = 0;
   while (end < packet_count && result.reply_count < reply_budget) {
-    constexpr uint32_t kMinRangeSize = 32;
     const uint32_t first = end;
-    end += std::min(packet_count - first, std::max(reply_budget - result.reply_count, kMinRangeSize));
+    const uint32_t budget_left = std::min(reply_budget - result.reply_count, kMaxBatchSize);
+    end = std::min(packet_count, first + (budget_left + kMaxChunkSize - 1) / kMaxChunkSize * kMaxChunkSize);
     process_range(packets, first, end, keys, false, result);
   }
   for (uint32_t index = end; result.reply_count > reply_budget;) {
@@ -98,36 +119,32 @@ void Responder::process_batch(std::span<const PacketView> packets, const LiveKey
 
 void Responder::process_range(std::span<const PacketView> packets, uint32_t first, uint32_t end,
                               const LiveKeys& keys, bool is_shedding, BatchResult& result) const {
-  std::array<uint64_t, kMaxBatchSize / 64> unhandled_bits{};
-  if (kernels_ != nullptr && keys.count != 0) {
-    run_kernels(*kernels_,
-                {.packets = packets.data(),
-                 .indexes = nullptr,
-                 .count = 0,
-                 .services = &services_,
-                 .key = is_shedding ? nullptr : keys.keys,
-                 .replies = result.replies,
-                 .reply_sizes = result.reply_sizes,
-                 .unhandled_bits = unhandled_bits.data()},
-                first, end);
+  const uint32_t count = end - first;
+  PacketBits other_bits{};
+  if (kernels_ != nullptr && keys.count != 0 && count >= kMinLanePackets) {
+    run_kernels(
+        *kernels_,
+        {&packets[first], count, &services_, is_shedding ? nullptr : keys.keys, result.replies + first,
+         result.reply_sizes + first, result.outcomes + first, other_bits.data()},
+        other_bits);
   } else {
-    for (uint32_t index = first; index < end; ++index) mark_unhandled(unhandled_bits.data(), index);
+    std::fill_n(result.outcomes + first, count, kUndecided);
+    for (uint32_t index = 0; index < count; ++index) other_bits[index / 64] |= uint64_t{1} << index % 64;
   }
 
   const Outcome syn_outcome = is_shedding ? Outcome::kShed : Outcome::kSynAnswered;
-  std::memset(result.outcomes + first, static_cast<int>(syn_outcome), end - first);
-  const uint32_t earlier_other_count = result.other_count;
-  for (uint32_t word_index = 0; word_index < unhandled_bits.size(); ++word_index) {
-    for (uint64_t bits = unhandled_bits[word_index]; bits != 0; bits &= bits - 1) {
-      const uint32_t index = word_index * 64 + std::countr_zero(bits);
-      const Outcome outcome =
+  uint32_t other_count = result.other_count;
+  visit_bits(other_bits, [&](uint32_t offset) {
+    const uint32_t index = first + offset;
+    Outcome& outcome = result.outcomes[index];
+    if (outcome == kUndecided) {
+      outcome =
           process_packet(packets[index], keys, is_shedding, result.replies[index], result.reply_sizes[index]);
-      result.outcomes[index] = outcome;
-      if (outcome != syn_outcome) result.other_indexes[result.other_count++] = static_cast<uint16_t>(index);
     }
-  }
-  (is_shedding ? result.shed_count : result.reply_count) +=
-      end - first - (result.other_count - earlier_other_count);
+    if (outcome != syn_outcome) result.other_indexes[other_count++] = static_cast<uint16_t>(index);
+  });
+  (is_shedding ? result.shed_count : result.reply_count) += count - (other_count - result.other_count);
+  result.other_count = other_count;
 }
 
 Outcome Responder::process_packet(PacketView packet, const LiveKeys& keys, bool is_shedding, uint8_t* reply,

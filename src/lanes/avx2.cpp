@@ -1,7 +1,7 @@
 // The lane operations that vector operators cannot express, for AVX2. avx512.cpp describes them.
 #include <immintrin.h>
 
-#include "lanes/syn_pipeline.hpp"
+#include "lanes/pipeline.hpp"
 
 namespace syntick {
 namespace {
@@ -20,6 +20,16 @@ struct Avx2Lanes {
     return Word(_mm256_i32gather_epi32(reinterpret_cast<const int*>(table), __m256i(index), 1)) & 0xff;
   }
   static SYNTICK_INLINE uint32_t find_zeros(Word word) { return _mm256_movemask_ps(__m256(word == 0)); }
+
+  static SYNTICK_INLINE Word load_sizes(const PacketView* packets) {
+    return Word{packets[0].size, packets[1].size, packets[2].size, packets[3].size,
+                packets[4].size, packets[5].size, packets[6].size, packets[7].size};
+  }
+  static SYNTICK_INLINE void store_bytes(Word word, void* output) {
+    const __m128i halves =
+        _mm_packus_epi32(_mm256_castsi256_si128(__m256i(word)), _mm256_extracti128_si256(__m256i(word), 1));
+    _mm_storeu_si64(output, _mm_packus_epi16(halves, halves));
+  }
 
   // AVX2 has no rotation, but whole bytes move with one shuffle.
   template <int kBits>
@@ -53,11 +63,11 @@ struct Avx2Lanes {
     return Word(_mm256_shuffle_ps(__m256(left), __m256(right), 0xdd));
   }
 
-  static SYNTICK_INLINE Word load_blocks(const uint8_t* const* packets, int offset) {
-    return Word(_mm256_loadu2_m128i(reinterpret_cast<const __m128i*>(packets[4] + offset),
-                                    reinterpret_cast<const __m128i*>(packets[0] + offset)));
+  static SYNTICK_INLINE Word load_blocks(const PacketView* packets, int offset) {
+    return Word(_mm256_loadu2_m128i(reinterpret_cast<const __m128i*>(packets[4].data + offset),
+                                    reinterpret_cast<const __m128i*>(packets[0].data + offset)));
   }
-  static SYNTICK_INLINE void store_blocks(Word word, uint8_t* const* packets, int offset) {
+  static SYNTICK_INLINE void store_blocks(Word word, uint8_t (*packets)[kMaxReplySize], int offset) {
     _mm256_storeu2_m128i(reinterpret_cast<__m128i*>(packets[4] + offset),
                          reinterpret_cast<__m128i*>(packets[0] + offset), __m256i(word));
   }

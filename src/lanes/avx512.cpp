@@ -1,7 +1,7 @@
 // The lane operations that vector operators cannot express, for AVX-512 F and BW.
 #include <immintrin.h>
 
-#include "lanes/syn_pipeline.hpp"
+#include "lanes/pipeline.hpp"
 
 namespace syntick {
 namespace {
@@ -22,6 +22,19 @@ struct Avx512Lanes {
   // One bit for each lane that is zero.
   static SYNTICK_INLINE uint32_t find_zeros(Word word) {
     return _mm512_testn_epi32_mask(__m512i(word), __m512i(word));
+  }
+
+  static SYNTICK_INLINE Word load_sizes(const PacketView* packets) {
+    constexpr Word kSizeWords = {2, 6, 10, 14, 18, 22, 26, 30};
+    const __m512i low = _mm512_permutex2var_epi32(_mm512_loadu_si512(packets), __m512i(kSizeWords),
+                                                  _mm512_loadu_si512(packets + 4));
+    const __m512i high = _mm512_permutex2var_epi32(_mm512_loadu_si512(packets + 8), __m512i(kSizeWords),
+                                                   _mm512_loadu_si512(packets + 12));
+    return Word(_mm512_shuffle_i64x2(low, high, 0x44));
+  }
+  // Every lane must be below 256.
+  static SYNTICK_INLINE void store_bytes(Word word, void* output) {
+    _mm_storeu_si128(static_cast<__m128i*>(output), _mm512_cvtepi32_epi8(__m512i(word)));
   }
 
   template <int kBits>
@@ -49,18 +62,18 @@ struct Avx512Lanes {
     return Word(_mm512_shuffle_ps(__m512(left), __m512(right), 0xdd));
   }
 
-  // Block i of the vector is at packets[4 * i] + offset.
-  static SYNTICK_INLINE Word load_blocks(const uint8_t* const* packets, int offset) {
+  // Block i of the vector is at `offset` in packets[4 * i].
+  static SYNTICK_INLINE Word load_blocks(const PacketView* packets, int offset) {
     __m512i blocks =
-        _mm512_castsi128_si512(_mm_loadu_si128(reinterpret_cast<const __m128i*>(packets[0] + offset)));
-    blocks =
-        _mm512_inserti32x4(blocks, _mm_loadu_si128(reinterpret_cast<const __m128i*>(packets[4] + offset)), 1);
-    blocks =
-        _mm512_inserti32x4(blocks, _mm_loadu_si128(reinterpret_cast<const __m128i*>(packets[8] + offset)), 2);
+        _mm512_castsi128_si512(_mm_loadu_si128(reinterpret_cast<const __m128i*>(packets[0].data + offset)));
+    blocks = _mm512_inserti32x4(
+        blocks, _mm_loadu_si128(reinterpret_cast<const __m128i*>(packets[4].data + offset)), 1);
+    blocks = _mm512_inserti32x4(
+        blocks, _mm_loadu_si128(reinterpret_cast<const __m128i*>(packets[8].data + offset)), 2);
     return Word(_mm512_inserti32x4(
-        blocks, _mm_loadu_si128(reinterpret_cast<const __m128i*>(packets[12] + offset)), 3));
+        blocks, _mm_loadu_si128(reinterpret_cast<const __m128i*>(packets[12].data + offset)), 3));
   }
-  static SYNTICK_INLINE void store_blocks(Word word, uint8_t* const* packets, int offset) {
+  static SYNTICK_INLINE void store_blocks(Word word, uint8_t (*packets)[kMaxReplySize], int offset) {
     _mm_storeu_si128(reinterpret_cast<__m128i*>(packets[0] + offset), _mm512_castsi512_si128(__m512i(word)));
     _mm_storeu_si128(reinterpret_cast<__m128i*>(packets[4] + offset),
                      _mm512_extracti32x4_epi32(__m512i(word), 1));

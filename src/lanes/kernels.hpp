@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cookie/keys.hpp"
+#include "filter/outcome.hpp"
 #include "packet/segment.hpp"
 
 namespace syntick {
@@ -9,21 +10,21 @@ namespace syntick {
 inline constexpr uint32_t kMaxReplySize = 80;
 // Vector loads ignore a packet's size: this many bytes must be readable from the start of every packet.
 inline constexpr uint32_t kPacketReadSize = 128;
-// An index list must have room for this many entries past its end.
-inline constexpr uint32_t kIndexListSlack = 64;
+// Lanes decide unfragmented TCP packets of one address family that go to a service and have a minimal IP
+// header. All other packets get this outcome, for the general parser to replace.
+inline constexpr Outcome kUndecided = Outcome::kOtherTraffic;
+inline constexpr uint32_t kMaxChunkSize = 64;
 
-// The packets of one address family in a batch.
+// The output arrays are indexed like `packets`, and are written up to the next multiple of kMaxChunkSize.
 struct LaneJob {
   const PacketView* packets;
-  uint32_t* indexes;  // in `packets`
   uint32_t count;
   const ServiceSet* services;
-  const SlotKey* key;                 // nullptr: recognize SYNs, but write no reply
-  uint8_t (*replies)[kMaxReplySize];  // indexed like `packets`
+  const SlotKey* key;  // nullptr: SYNs are shed
+  uint8_t (*replies)[kMaxReplySize];
   uint8_t* reply_sizes;
-  // Lanes handle well-formed SYNs for a service that have no IP options and no payload. The bits of all other
-  // packets are set here, for the general parser.
-  uint64_t* unhandled_bits;
+  Outcome* outcomes;
+  uint64_t* other_bits;  // zero on entry; a bit for each packet that is neither answered nor shed
 };
 
 // The first offset in [first_offset, last_offset] at which the cookie's 27 zero bits check, or a larger
@@ -32,8 +33,8 @@ using OffsetSearch = int32_t(const SipKey& key, const Segment& segment, int32_t 
                              int32_t last_offset);
 
 struct LaneKernels {
-  void (*answer_ipv4)(const LaneJob& job);
-  void (*answer_ipv6)(const LaneJob& job);
+  void (*process_ipv4)(const LaneJob& job);
+  void (*process_ipv6)(const LaneJob& job);
   OffsetSearch* find_offset;
 };
 

@@ -1,6 +1,7 @@
 // Moves data between packets, word lanes and byte lanes.
 #pragma once
 
+#include "lanes/kernels.hpp"
 #include "packet/lanes.hpp"
 
 namespace syntick {
@@ -20,7 +21,7 @@ SYNTICK_INLINE void transpose_words(typename Lanes::Word* words) {
 
 // Loads words [kFirst, kFirst + kCount) of each lane's packet, rounded up to a multiple of 4 words.
 template <class Lanes, int kFirst, int kCount>
-SYNTICK_INLINE void load_words(const uint8_t* const* packets, typename Lanes::Word* words) {
+SYNTICK_INLINE void load_words(const PacketView* packets, typename Lanes::Word* words) {
   SYNTICK_UNROLL
   for (int index = kFirst; index < kFirst + kCount; index += 4) {
     SYNTICK_UNROLL
@@ -31,7 +32,7 @@ SYNTICK_INLINE void load_words(const uint8_t* const* packets, typename Lanes::Wo
 
 // Stores kCount words to each lane's packet, padded with zeros to a multiple of 4 words.
 template <class Lanes, int kCount>
-SYNTICK_INLINE void store_words(const typename Lanes::Word* words, uint8_t* const* packets) {
+SYNTICK_INLINE void store_words(const typename Lanes::Word* words, uint8_t (*packets)[kMaxReplySize]) {
   SYNTICK_UNROLL
   for (int index = 0; index < kCount; index += 4) {
     typename Lanes::Word rows[4]{};

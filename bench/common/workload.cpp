@@ -1,0 +1,90 @@
+#include "common/workload.hpp"
+
+#include <algorithm>
+
+#include "base/endpoint.hpp"
+#include "lanes/kernels.hpp"
+#include "model/syn_layout.hpp"
+#include "packet/lanes.hpp"
+
+namespace syntick::bench {
+namespace {
+
+constexpr uint32_t kPacketCount = 65536;
+constexpr uint8_t kPayload[4] = {};
+
+Flow draw_flow(lab::Random& random, const Endpoint& service) {
+  Address source = service.address;
+  const auto bits = static_cast<uint32_t>(random.draw_bits());
+  source.words[3] = service.address.is_ipv4() ? to_wire(0xf0000000 | bits >> 5) : bits;
+  return {source, service.address, static_cast<uint16_t>(1024 + random.draw_below(64512)), service.port};
+}
+
+}  // namespace
+
+ServiceSet get_services() {
+  return {2, {parse_endpoint("192.0.2.1:443"), parse_endpoint("[2001:db8::1]:443")}};
+}
+
+Workload make_workload(uint64_t seed, double ipv6_fraction, const SynEditor& edit_syn) {
+  constexpr uint16_t kMssValues[] = {1460, 1460, 1460, 1452, 1440, 1412, 1400, 1380, 1360, 1240};
+  const ServiceSet services = get_services();
+  lab::Random random(seed);
+  Workload workload;
+  workload.bytes.resize(kPacketCount * (kMaxHeadersSize + sizeof(kPayload)) + kPacketReadSize);
+  uint8_t* output = workload.bytes.data();
+  for (uint32_t index = 0; index < kPacketCount; ++index) {
+    const lab::SynFields fields = {
+        .flow = draw_flow(random, services.endpoints[random.draw_bernoulli(ipv6_fraction) ? 1 : 0]),
+        .sequence = static_cast<uint32_t>(random.draw_bits()),
+        .timestamp = static_cast<uint32_t>(random.draw_bits()),
+        .mss = kMssValues[random.draw_below(std::size(kMssValues))],
+        .stack = static_cast<lab::Stack>(random.draw_below(lab::kStackCount)),
+        .hop_count = lab::kMinHopCount};
+    Segment syn = lab::make_syn_segment(fields);
+    uint32_t size = 0;
+    if (edit_syn) {
+      EncodedOptions options = encode_options(syn.options);
+      edit_syn(random, syn, options);
+      size = write_segment(syn, options, kPayload, output);
+    } else {
+      size = lab::write_syn(fields, output);
+    }
+    workload.packets.push_back({output, size});
+    workload.segments.push_back(syn);
+    output += size;
+  }
+  return workload;
+}
+
+void use_random_options(lab::Random& random, Segment& /*syn*/, EncodedOptions& options) {
+  constexpr uint8_t kOptions[][10] = {{1}, {2, 4, 5, 0xb4}, {3, 3, 8}, {4, 2}, {8, 10, 1}, {34, 2}, {30, 3}};
+  for (options.size = 0; options.size < kMaxTcpOptionsSize;) {
+    const uint8_t* option = kOptions[random.draw_below(std::size(kOptions))];
+    const uint32_t length = std::max<uint32_t>(option[1], 1);
+    if (options.size + length > kMaxTcpOptionsSize) continue;
+    std::copy_n(option, length, options.bytes + options.size);
+    options.size += length;
+  }
+}
+
+void use_nop_options(lab::Random& /*random*/, Segment& /*syn*/, EncodedOptions& options) {
+  std::ranges::fill(options.bytes, kOptionNop);
+  options.size = kMaxTcpOptionsSize;
+}
+
+void use_malformed_options(lab::Random& random, Segment& syn, EncodedOptions& options) {
+  use_random_options(random, syn, options);
+  if (random.draw_bernoulli(0.5)) options.bytes[kMaxTcpOptionsSize - 1] = kOptionTimestamps;
+}
+
+void use_refused_mss(lab::Random& random, Segment& syn, EncodedOptions& options) {
+  use_nop_options(random, syn, options);
+  store_be32(options.bytes + kMaxTcpOptionsSize - 4, kMssWord | 100);
+}
+
+void use_payload(lab::Random& /*random*/, Segment& syn, EncodedOptions& /*options*/) {
+  syn.payload_size = sizeof(kPayload);
+}
+
+}  // namespace syntick::bench

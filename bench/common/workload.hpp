@@ -1,0 +1,33 @@
+// The SYNs that the benchmarks send.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "model/random.hpp"
+#include "packet/write.hpp"
+
+namespace syntick::bench {
+
+// Packets back to back, as a tunnel datagram holds them.
+struct Workload {
+  std::vector<uint8_t> bytes;
+  std::vector<PacketView> packets;
+  std::vector<Segment> segments;
+};
+
+// Replaces a SYN's options or adds a payload.
+using SynEditor = std::function<void(lab::Random&, Segment&, EncodedOptions&)>;
+
+ServiceSet get_services();
+
+// Mixed client stacks and a new tuple for each SYN.
+Workload make_workload(uint64_t seed, double ipv6_fraction, const SynEditor& edit_syn = {});
+
+void use_random_options(lab::Random& random, Segment& syn, EncodedOptions& options);
+void use_nop_options(lab::Random& random, Segment& syn, EncodedOptions& options);
+void use_malformed_options(lab::Random& random, Segment& syn, EncodedOptions& options);
+void use_refused_mss(lab::Random& random, Segment& syn, EncodedOptions& options);
+void use_payload(lab::Random& random, Segment& syn, EncodedOptions& options);
+
+}  // namespace syntick::bench

@@ -1,0 +1,1 @@
+syntick_add_executable(bench-core syntick_bench syntick_filter)

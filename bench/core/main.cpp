@@ -1,0 +1,134 @@
+// SYNs parsed and answered in memory on one core, against bare scalar SipHash-2-4 on the same inputs.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <chrono>
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "common/comparison.hpp"
+#include "common/workload.hpp"
+#include "filter/classify.hpp"
+#include "filter/responder.hpp"
+
+namespace syntick::bench {
+namespace {
+
+constexpr double kIpv6Fraction = 0.1;
+constexpr uint32_t kRoundCount = 21;
+constexpr std::chrono::milliseconds kSampleDuration{40};
+
+LiveKeys make_keys() {
+  LiveKeys keys{.keys = {}, .count = 1};
+  keys.keys[0] = {{0x0706050403020100, 0x0f0e0d0c0b0a0908}, 0, {1460, 16384, 7}, 0};
+  return keys;
+}
+
+double measure_passes(size_t packet_count, const std::function<void()>& run_pass) {
+  using Clock = std::chrono::steady_clock;
+  run_pass();
+  const Clock::time_point start = Clock::now();
+  size_t processed_count = 0;
+  for (; Clock::now() - start < kSampleDuration; processed_count += packet_count) run_pass();
+  return static_cast<double>(processed_count) / std::chrono::duration<double>(Clock::now() - start).count();
+}
+
+// The inputs are packed words of one family at a time, so the baseline has no parsing and no branch to
+// predict.
+template <bool kIsIpv4>
+std::function<void()> make_hash_pass(const Workload& workload) {
+  std::vector<SynIdentity<uint32_t, kIsIpv4>> identities;
+  for (const Segment& syn : workload.segments) {
+    if (syn.flow.is_ipv4() == kIsIpv4) identities.push_back(get_identity<kIsIpv4>(syn.flow, syn.sequence));
+  }
+  return [identities, key = make_keys().keys[0].hash_key] {
+    for (const auto& identity : identities) asm volatile("" : : "r"(hash_identity(key, identity)));
+  };
+}
+
+std::function<double()> make_hash_measurement(const Workload& workload) {
+  return [count = workload.packets.size(), ipv4 = make_hash_pass<true>(workload),
+          ipv6 = make_hash_pass<false>(workload)] {
+    return measure_passes(count, [&] {
+      ipv4();
+      ipv6();
+    });
+  };
+}
+
+void check_reply(PacketView packet, const LiveKeys& keys, const BatchResult& result, uint32_t index) {
+  Segment syn;
+  Segment syn_ack;
+  const bool is_answered = classify_packet(packet, get_services(), syn) == Outcome::kSynAnswered &&
+                           make_syn_ack(keys.keys[0], syn, syn_ack);
+  uint8_t expected[kMaxHeadersSize];
+  if (is_answered != (result.outcomes[index] == Outcome::kSynAnswered) ||
+      (is_answered && !std::ranges::equal(std::span(expected, write_segment(syn_ack, nullptr, expected)),
+                                          std::span(result.replies[index], result.reply_sizes[index])))) {
+    throw std::runtime_error(fmt::format("wrong reply to the SYN with sequence number {}", syn.sequence));
+  }
+}
+
+// Checks every reply once, outside the timed passes.
+std::function<double()> make_measurement(
+    const Workload& workload, InstructionSet instruction_set = get_supported_instruction_sets().back()) {
+  const Responder responder(get_services(), instruction_set);
+  const LiveKeys keys = make_keys();
+  const auto result = std::make_shared<BatchResult>();
+  const std::span packets(workload.packets);
+  for (size_t first = 0; first < packets.size(); first += kMaxBatchSize) {
+    responder.process_batch(packets.subspan(first, kMaxBatchSize), keys, kMaxBatchSize, *result);
+    for (uint32_t index = 0; index < kMaxBatchSize; ++index)
+      check_reply(packets[first + index], keys, *result, index);
+  }
+  return [=] {
+    return measure_passes(packets.size(), [&] {
+      for (size_t first = 0; first < packets.size(); first += kMaxBatchSize) {
+        responder.process_batch(packets.subspan(first, kMaxBatchSize), keys, kMaxBatchSize, *result);
+      }
+    });
+  };
+}
+
+void run_benchmark() {
+  const Workload ordinary = make_workload(1, kIpv6Fraction);
+  const Workload ipv4 = make_workload(2, 0);
+  const Workload ipv6 = make_workload(3, 1);
+  const Workload with_payload = make_workload(4, kIpv6Fraction, use_payload);
+  std::vector<Workload> hostile_workloads;
+  for (const auto edit_syn : {use_random_options, use_nop_options, use_malformed_options, use_refused_mss}) {
+    hostile_workloads.push_back(make_workload(5, kIpv6Fraction, edit_syn));
+  }
+  std::vector<std::function<double()>> hostile_measurements;
+  hostile_measurements.reserve(hostile_workloads.size());
+  for (const Workload& workload : hostile_workloads)
+    hostile_measurements.push_back(make_measurement(workload));
+  const auto measure_worst_layout = [&] {
+    double lowest_rate = std::numeric_limits<double>::infinity();
+    for (const auto& measure_rate : hostile_measurements) lowest_rate = std::min(lowest_rate, measure_rate());
+    return lowest_rate;
+  };
+
+  std::vector<Variant> variants = {{"scalar_siphash", make_hash_measurement(ordinary)},
+                                   {"ordinary", make_measurement(ordinary)},
+                                   {"hostile", measure_worst_layout},
+                                   {"ipv4_only", make_measurement(ipv4)},
+                                   {"ipv6_only", make_measurement(ipv6)},
+                                   {"with_payload", make_measurement(with_payload)}};
+  const std::vector<InstructionSet> instruction_sets = get_supported_instruction_sets();
+  for (const InstructionSet slower : std::span(instruction_sets).first(instruction_sets.size() - 1)) {
+    variants.push_back({fmt::format("ordinary_{}", get_name(slower)), make_measurement(ordinary, slower)});
+  }
+  print_settings({{"transport", "in memory"},
+                  {"instruction_set", get_name(instruction_sets.back())},
+                  {"ipv6_fraction", kIpv6Fraction},
+                  {"packets_per_batch", kMaxBatchSize}});
+  run_rounds(variants, kRoundCount);
+  print_ratio("vs_scalar_siphash", "ordinary", "scalar_siphash", 1.5);
+  print_ratio("hostile_vs_ordinary", "hostile", "ordinary", 0.5);
+}
+
+}  // namespace
+}  // namespace syntick::bench
+
+int main() { syntick::bench::run_benchmark(); }
