@@ -13,8 +13,6 @@ namespace {
 constexpr uint32_t kMessageCapacity = 65536;
 // Leaves room for vector loads past the end, and starts each buffer in another cache set.
 constexpr uint32_t kBufferStride = kMessageCapacity + kPacketReadSize + 192;
-// A receive call aims at this many bytes, so that they are still in the L2 cache when they are parsed.
-constexpr uint32_t kTargetReceiveSize = 256 * 1024;
 
 }  // namespace
 

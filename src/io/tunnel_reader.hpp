@@ -29,6 +29,9 @@ struct TunnelBatch {
 //   while (const TunnelBatch* batch = reader.read_batch()) { ... }
 class TunnelReader {
  public:
+  // A receive call aims at this many bytes, so that they are still in the L2 cache when they are parsed.
+  static constexpr uint32_t kTargetReceiveSize = 256 * 1024;
+
   // `socket` must outlive the reader.
   explicit TunnelReader(const UdpSocket& socket);
 

@@ -3,9 +3,8 @@
 #include <unistd.h>
 
 #include <array>
-#include <cstdio>
-#include <mutex>
 
+#include "base/json.hpp"
 #include "io/udp_socket.hpp"
 
 namespace syntick::lab {
@@ -39,12 +38,8 @@ std::optional<nlohmann::json> CommandReader::read_command(std::chrono::nanosecon
 }
 
 void write_event(std::string_view name, nlohmann::json fields) {
-  static std::mutex mutex;
   fields["event"] = name;
-  const std::string line = fields.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + '\n';
-  const std::lock_guard lock(mutex);
-  std::fputs(line.c_str(), stdout);
-  std::fflush(stdout);
+  print_json_line(fields);
 }
 
 }  // namespace syntick::lab
