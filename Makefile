@@ -3,6 +3,7 @@
 #   make demo         a fleet under a SYN flood, over UDP tunnels; needs no root
 #   make demo-linux   the same with unmodified Linux servers in network namespaces; needs root
 #   make test         unit tests, then tests on real processes
+#   make test-slow    the exhaustive tests that `make test` leaves out
 #   make lint         clang-format, clang-tidy, flake8 and mypy
 #   make package      Debian packages in dist/
 
@@ -20,7 +21,7 @@ TEST_JOBS = $(shell expr \( $(JOBS) + 1 \) / 2)
 
 export SYNTICK_BIN_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/bin
 
-.PHONY: build demo demo-linux build-benchmark build-tests test lint package clean
+.PHONY: build demo demo-linux build-benchmark build-tests test test-slow lint package clean
 .NOTPARALLEL:
 
 build:
@@ -51,6 +52,10 @@ build-tests:
 test: build-tests
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure --no-tests=error
 	$(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m 'not slow' $(PYTEST_OPTIONS)
+
+test-slow: build-tests
+	$(BUILD_DIRECTORY)/tests/bin/forgery_test
+	$(PYTHON) -m pytest -m slow $(PYTEST_OPTIONS)
 
 lint:
 	@$(INSTALL_PACKAGES) build demo test lint

@@ -30,10 +30,14 @@ size_t get_edit_distance(std::string_view left, std::string_view right) {
 }  // namespace
 
 std::string_view trim_whitespace(std::string_view text) {
-  constexpr std::string_view kWhitespace = " \t\r\n";
-  const size_t first = text.find_first_not_of(kWhitespace);
-  if (first == std::string_view::npos) return {};
-  return text.substr(first, text.find_last_not_of(kWhitespace) - first + 1);
+  constexpr std::string_view kSpaces[] = {" ", "\t", "\r", "\n", kNoBreakSpace};
+  for (size_t previous_size = 0; std::exchange(previous_size, text.size()) != text.size();) {
+    for (const std::string_view space : kSpaces) {
+      if (text.starts_with(space)) text.remove_prefix(space.size());
+      if (text.ends_with(space)) text.remove_suffix(space.size());
+    }
+  }
+  return text;
 }
 
 int64_t parse_integer(std::string_view text, int64_t minimum, int64_t maximum) {

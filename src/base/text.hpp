@@ -8,6 +8,8 @@
 
 namespace syntick {
 
+inline constexpr std::string_view kNoBreakSpace = "\u00a0";  // common in text copied from a web page
+
 std::string_view trim_whitespace(std::string_view text);
 
 // A decimal integer in [minimum, maximum]. Throws InputError.

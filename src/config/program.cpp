@@ -36,6 +36,11 @@ int run_subcommand(CLI::App& app, int argument_count, char** arguments) {
       std::cerr << app.help();
       return kExitInvalidInput;
     }
+    // CLI11 would report a misspelled word only as a missing subcommand or option.
+    if (error.get_exit_code() != 0 && app.remaining_size(true) > 0) {
+      app.exit(CLI::ExtrasError(app.remaining_for_passthrough(true)));
+      return kExitInvalidInput;
+    }
     return app.exit(error) == 0 ? kExitSuccess : kExitInvalidInput;
   }
 }

@@ -1,0 +1,1 @@
+syntick_add_test(base_test syntick_base)

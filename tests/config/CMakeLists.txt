@@ -1,0 +1,1 @@
+syntick_add_test(config_test syntick_config)
