@@ -29,6 +29,7 @@ struct ParserAssertion : std::exception {};
 namespace syntick {
 namespace {
 
+constexpr std::string_view kByteOrderMark = "\ufeff";
 constexpr int kMaxDepth = 16;
 constexpr size_t kMaxQuotedLength = 120;
 
@@ -51,10 +52,18 @@ size_t get_literal_size(std::string_view text) {
   return text.size();
 }
 
+std::string normalize_line_ends(std::string_view text) {
+  std::string normalized;
+  for (size_t index = 0; index < text.size(); ++index) {
+    if (!text.substr(index).starts_with("\r\n")) normalized += text[index] == '\r' ? '\n' : text[index];
+  }
+  return normalized;
+}
+
 class Document {
  public:
   Document(std::string_view text, std::string_view source_name, const TomlLimits& limits)
-      : text_(text), source_name_(source_name), limits_(limits) {}
+      : text_(normalize_line_ends(text)), source_name_(source_name), limits_(limits) {}
 
   toml::table parse() const {
     try {
@@ -85,7 +94,8 @@ class Document {
     const auto get_line_number = [&] { return 1 + std::ranges::count(screened, '\n'); };
     int bracket_depth = 0;
     int dot_count = 0;  // in the current key or value
-    std::string_view rest = text_.substr(text_.starts_with("\xef\xbb\xbf") ? 3 : 0);
+    std::string_view rest = text_;
+    if (rest.starts_with(kByteOrderMark)) rest.remove_prefix(kByteOrderMark.size());
     while (!rest.empty()) {
       const char character = rest.front();
       if (rest.starts_with(kNoBreakSpace)) {
@@ -113,7 +123,7 @@ class Document {
   [[noreturn]] void throw_error(size_t line_number, std::string_view problem) const {
     std::string message = fmt::format("{}:{}: {}", source_name_, line_number, problem);
     if (!limits_.contains_secrets) {
-      std::istringstream lines{std::string(text_)};
+      std::istringstream lines(text_);
       std::string line;
       for (size_t index = 0; index < line_number; ++index) std::getline(lines, line);
       message += fmt::format("\n  {}", trim_whitespace(line).substr(0, kMaxQuotedLength));
@@ -121,7 +131,7 @@ class Document {
     throw InputError(message);
   }
 
-  std::string_view text_;
+  std::string text_;
   std::string_view source_name_;
   TomlLimits limits_;
 };

@@ -27,7 +27,7 @@ std::string repeat_text(const std::string& text, size_t count) {
 
 TEST(Toml, ReadsUntidyFilesLikeCleanOnes) {
   for (const char* text :
-       {"name = \"é\"\ncount = 3\n", "name = \"é\"\r\ncount = 3\r\n", "name = 'é' # \xe9\r\ncount = 3",
+       {"name = \"é\"\ncount = 3\n", "name = \"é\"\r\ncount = 3\r\n", "name = 'é' # \xe9\rcount = 3",
         "\ufeffname = 'é'\ncount = 3", "\t name=\" é \"  \n\n count\u00a0=\u00a03\u00a0 # déjà\n",
         "name = \"\u00a0é\u00a0\"\ncount = 3"}) {
     const TomlValue root = parse_toml(text, "a.toml");

@@ -71,7 +71,8 @@ class TunnelClient:
 
     def __init__(self, tunnel):
         endpoint = parse_endpoint(tunnel)
-        self.socket = socket.socket(socket.AF_INET6 if ":" in endpoint[0] else socket.AF_INET, socket.SOCK_DGRAM)
+        family = socket.AF_INET6 if ":" in endpoint[0] else socket.AF_INET
+        self.socket = socket.socket(family, socket.SOCK_DGRAM)
         self.socket.connect(endpoint)
         self._pending_packets = []
 

@@ -20,7 +20,8 @@ def connect_admin(node):
 
 def get_samples(node):
     lines = node.request_path("/metrics").body.splitlines()
-    return {name: float(value) for name, value in (line.split() for line in lines if not line.startswith("#"))}
+    samples = (line.split() for line in lines if not line.startswith("#"))
+    return {name: float(value) for name, value in samples}
 
 
 @pytest.fixture
@@ -126,6 +127,6 @@ def test_node_stops_cleanly_and_restarts_on_the_same_address(nodes, signal_numbe
 
 def test_admin_address_in_use_is_an_error(nodes, keyring_path):
     admin = nodes.start_filter().admin
-    result = run_syntick("filter", "--keyring", keyring_path, "--service", nodes.SERVICES[0], "--tunnel-listen",
-                         "127.0.0.1:0", "--admin-listen", admin, expected_code=1)
+    result = run_syntick("filter", "--keyring", keyring_path, "--service", nodes.SERVICES[0],
+                         "--tunnel-listen", "127.0.0.1:0", "--admin-listen", admin, expected_code=1)
     assert f"cannot listen on admin address {admin}: Address already in use" in result.stderr

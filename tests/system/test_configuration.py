@@ -24,7 +24,8 @@ def test_filter_starts_from_a_file_saved_on_windows(nodes, keyring_path, config_
 
 def test_check_accepts_the_addresses_of_a_running_node(nodes, config_path):
     node = nodes.start_filter()
-    config_path.write_text(f'service = "192.0.2.1:443"\ntunnel_listen = "{node.tunnel}"\nadmin_listen = "{node.admin}"')
+    config_path.write_text(f'service = "192.0.2.1:443"\ntunnel_listen = "{node.tunnel}"\n'
+                           f'admin_listen = "{node.admin}"')
     assert run_syntick("check", config_path).stdout == f"{config_path}: valid filter configuration\n"
     result = run_syntick("check", "--role", "filter", "--config", config_path, "--json")
     assert json.loads(result.stdout) == {"file": str(config_path), "role": "filter", "valid": True}
