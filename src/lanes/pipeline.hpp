@@ -12,6 +12,7 @@ template <class Lanes, bool kIsIpv4>
 class Pipeline {
  public:
   static void process_packets(const LaneJob& job) {
+    prefetch_packets(job, 0, kChunkSize);
     Pipeline pipeline(job);
     for (uint32_t first = 0; first < job.count; first += kChunkSize) pipeline.process_chunk(first);
   }
@@ -24,9 +25,17 @@ class Pipeline {
 
   static constexpr uint32_t kGroupCount = 4;
   static constexpr uint32_t kChunkSize = kGroupCount * Lanes::kCount;
+  static constexpr uint32_t kPrefetchOffset = 32;
   static_assert(kMaxChunkSize % kChunkSize == 0);
 
   SYNTICK_INLINE explicit Pipeline(const LaneJob& job) : job_(job) {}
+
+  // The transposing loads touch packets out of order, which the hardware prefetcher does not follow.
+  static SYNTICK_INLINE void prefetch_packets(const LaneJob& job, uint32_t first, uint32_t count) {
+    if (first + count > job.count) return;
+    SYNTICK_UNROLL
+    for (uint32_t index = 0; index < count; ++index) __builtin_prefetch(job.packets[first + index].data + kPrefetchOffset);
+  }
 
   SYNTICK_INLINE void process_chunk(uint32_t first) {
     const uint32_t count = get_min(job_.count - first, kChunkSize);
@@ -35,6 +44,7 @@ class Pipeline {
     uint32_t segment_lanes = 0;
     for (uint32_t index = 0; index < group_count; ++index) {
       read_group(first + index * Lanes::kCount, groups_[index]);
+      prefetch_packets(job_, first + kChunkSize + index * Lanes::kCount, Lanes::kCount);
       syn_lanes |= groups_[index].find_outcome(Outcome::kSynAnswered);
       segment_lanes |= groups_[index].find_outcome(Outcome::kSegment);
     }
