@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <cstring>
+#include <numeric>
 
 #include "cookie/syn_ack.hpp"
 #include "filter/classify.hpp"
@@ -37,46 +37,38 @@ uint8_t write_reply(const SlotKey& key, const Segment& syn, const SynOffer<uint3
   return static_cast<uint8_t>(reply.size);
 }
 
-using PacketBits = std::array<uint64_t, kMaxBatchSize / 64>;
-
-template <class Visitor>
-void visit_bits(PacketBits bits, const Visitor& visit_index) {
-  for (uint32_t word_index = 0; word_index < bits.size(); ++word_index) {
-    for (uint64_t word = bits[word_index]; word != 0; word &= word - 1)
-      visit_index(word_index * 64 + std::countr_zero(word));
-  }
-}
-
 bool is_ipv6_packet(PacketView packet) { return packet.data[0] >> 4 == 6; }
 
 // Runs the kernel of the more common address family over all packets in place, which needs no index lists.
 // The other family's packets are then gathered for theirs.
-void run_kernels(const LaneKernels& kernels, const LaneJob& job, PacketBits& other_bits) {
+uint32_t run_kernels(const LaneKernels& kernels, const LaneJob& job) {
   const std::span sample(job.packets, std::min(job.count, 16U));
   const bool is_mostly_ipv6 =
       2 * static_cast<size_t>(std::ranges::count_if(sample, is_ipv6_packet)) > sample.size();
-  (is_mostly_ipv6 ? kernels.process_ipv6 : kernels.process_ipv4)(job);
+  const uint32_t other_count = (is_mostly_ipv6 ? kernels.process_ipv6 : kernels.process_ipv4)(job);
+  if (other_count < kMinLanePackets) return other_count;
 
-  PacketBits minority_bits{};
-  visit_bits(other_bits, [&](uint32_t index) {
-    minority_bits[index / 64] |= uint64_t{is_ipv6_packet(job.packets[index]) != is_mostly_ipv6} << index % 64;
-  });
   PacketView packets[kMaxBatchSize];
+  uint16_t indexes[kMaxBatchSize];
   uint32_t count = 0;
-  visit_bits(minority_bits, [&](uint32_t index) { packets[count++] = job.packets[index]; });
-  if (count < kMinLanePackets) return;
+  for (const uint16_t index : std::span(job.other_indexes, other_count)) {
+    if (is_ipv6_packet(job.packets[index]) == is_mostly_ipv6) continue;
+    packets[count] = job.packets[index];
+    indexes[count++] = index;
+  }
+  if (count < kMinLanePackets) return other_count;
 
   BatchResult result;
-  PacketBits unused_bits{};
   (is_mostly_ipv6 ? kernels.process_ipv4
                   : kernels.process_ipv6)({packets, count, job.services, job.key, result.replies,
-                                           result.reply_sizes, result.outcomes, unused_bits.data()});
-  count = 0;
-  visit_bits(minority_bits, [&](uint32_t index) {
-    job.outcomes[index] = result.outcomes[count];
-    std::memcpy(job.reply_sizes + index, result.reply_sizes + count, 1);
-    std::memcpy(job.replies[index], result.replies[count++], kMaxReplySize);
-  });
+                                           result.reply_sizes, result.outcomes, result.other_indexes});
+  for (uint32_t position = 0; position < count; ++position) {
+    const uint16_t index = indexes[position];
+    job.outcomes[index] = result.outcomes[position];
+    std::memcpy(job.reply_sizes + index, result.reply_sizes + position, 1);
+    std::memcpy(job.replies[index], result.replies[position], sizeof(SynAck<uint32_t, false>::words));
+  }
+  return other_count;
 }
 
 }  // namespace
@@ -120,21 +112,20 @@ void Responder::process_batch(std::span<const PacketView> packets, const LiveKey
 void Responder::process_range(std::span<const PacketView> packets, uint32_t first, uint32_t end,
                               const LiveKeys& keys, bool is_shedding, BatchResult& result) const {
   const uint32_t count = end - first;
-  PacketBits other_bits{};
+  uint16_t offsets[kMaxBatchSize];
+  uint32_t offset_count = count;
   if (kernels_ != nullptr && keys.count != 0 && count >= kMinLanePackets) {
-    run_kernels(
-        *kernels_,
-        {&packets[first], count, &services_, is_shedding ? nullptr : keys.keys, result.replies + first,
-         result.reply_sizes + first, result.outcomes + first, other_bits.data()},
-        other_bits);
+    offset_count = run_kernels(
+        *kernels_, {&packets[first], count, &services_, is_shedding ? nullptr : keys.keys,
+                    result.replies + first, result.reply_sizes + first, result.outcomes + first, offsets});
   } else {
     std::fill_n(result.outcomes + first, count, kUndecided);
-    for (uint32_t index = 0; index < count; ++index) other_bits[index / 64] |= uint64_t{1} << index % 64;
+    std::iota(offsets, offsets + count, 0);
   }
 
   const Outcome syn_outcome = is_shedding ? Outcome::kShed : Outcome::kSynAnswered;
   uint32_t other_count = result.other_count;
-  visit_bits(other_bits, [&](uint32_t offset) {
+  for (const uint16_t offset : std::span(offsets, offset_count)) {
     const uint32_t index = first + offset;
     Outcome& outcome = result.outcomes[index];
     if (outcome == kUndecided) {
@@ -142,7 +133,7 @@ void Responder::process_range(std::span<const PacketView> packets, uint32_t firs
           process_packet(packets[index], keys, is_shedding, result.replies[index], result.reply_sizes[index]);
     }
     if (outcome != syn_outcome) result.other_indexes[other_count++] = static_cast<uint16_t>(index);
-  });
+  }
   (is_shedding ? result.shed_count : result.reply_count) += count - (other_count - result.other_count);
   result.other_count = other_count;
 }

@@ -63,13 +63,19 @@ struct Avx2Lanes {
     return Word(_mm256_shuffle_ps(__m256(left), __m256(right), 0xdd));
   }
 
-  static SYNTICK_INLINE Word load_blocks(const PacketView* packets, int offset) {
-    return Word(_mm256_loadu2_m128i(reinterpret_cast<const __m128i*>(packets[4].data + offset),
-                                    reinterpret_cast<const __m128i*>(packets[0].data + offset)));
+  static SYNTICK_INLINE void load_blocks(const PacketView* packets, int offset, Word (&blocks)[4]) {
+    const auto* low = reinterpret_cast<const __m128i*>(packets[0].data + offset);
+    const auto* high = reinterpret_cast<const __m128i*>(packets[4].data + offset);
+    SYNTICK_UNROLL
+    for (int index = 0; index < 4; ++index)
+      blocks[index] = Word(_mm256_loadu2_m128i(high + index, low + index));
   }
-  static SYNTICK_INLINE void store_blocks(Word word, uint8_t (*packets)[kMaxReplySize], int offset) {
-    _mm256_storeu2_m128i(reinterpret_cast<__m128i*>(packets[4] + offset),
-                         reinterpret_cast<__m128i*>(packets[0] + offset), __m256i(word));
+  static SYNTICK_INLINE void store_blocks(Word (&blocks)[4], uint8_t (*packets)[kMaxReplySize], int offset) {
+    auto* low = reinterpret_cast<__m128i*>(packets[0] + offset);
+    auto* high = reinterpret_cast<__m128i*>(packets[4] + offset);
+    SYNTICK_UNROLL
+    for (int index = 0; index < 4; ++index)
+      _mm256_storeu2_m128i(high + index, low + index, __m256i(blocks[index]));
   }
 };
 

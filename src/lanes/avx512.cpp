@@ -62,25 +62,29 @@ struct Avx512Lanes {
     return Word(_mm512_shuffle_ps(__m512(left), __m512(right), 0xdd));
   }
 
-  // Block i of the vector is at `offset` in packets[4 * i].
-  static SYNTICK_INLINE Word load_blocks(const PacketView* packets, int offset) {
-    __m512i blocks =
-        _mm512_castsi128_si512(_mm_loadu_si128(reinterpret_cast<const __m128i*>(packets[0].data + offset)));
-    blocks = _mm512_inserti32x4(
-        blocks, _mm_loadu_si128(reinterpret_cast<const __m128i*>(packets[4].data + offset)), 1);
-    blocks = _mm512_inserti32x4(
-        blocks, _mm_loadu_si128(reinterpret_cast<const __m128i*>(packets[8].data + offset)), 2);
-    return Word(_mm512_inserti32x4(
-        blocks, _mm_loadu_si128(reinterpret_cast<const __m128i*>(packets[12].data + offset)), 3));
+  static SYNTICK_INLINE void transpose_blocks(Word (&words)[4]) {
+    const __m512i first = _mm512_shuffle_i32x4(__m512i(words[0]), __m512i(words[1]), 0x44);
+    const __m512i second = _mm512_shuffle_i32x4(__m512i(words[0]), __m512i(words[1]), 0xee);
+    const __m512i third = _mm512_shuffle_i32x4(__m512i(words[2]), __m512i(words[3]), 0x44);
+    const __m512i fourth = _mm512_shuffle_i32x4(__m512i(words[2]), __m512i(words[3]), 0xee);
+    words[0] = Word(_mm512_shuffle_i32x4(first, third, 0x88));
+    words[1] = Word(_mm512_shuffle_i32x4(first, third, 0xdd));
+    words[2] = Word(_mm512_shuffle_i32x4(second, fourth, 0x88));
+    words[3] = Word(_mm512_shuffle_i32x4(second, fourth, 0xdd));
   }
-  static SYNTICK_INLINE void store_blocks(Word word, uint8_t (*packets)[kMaxReplySize], int offset) {
-    _mm_storeu_si128(reinterpret_cast<__m128i*>(packets[0] + offset), _mm512_castsi512_si128(__m512i(word)));
-    _mm_storeu_si128(reinterpret_cast<__m128i*>(packets[4] + offset),
-                     _mm512_extracti32x4_epi32(__m512i(word), 1));
-    _mm_storeu_si128(reinterpret_cast<__m128i*>(packets[8] + offset),
-                     _mm512_extracti32x4_epi32(__m512i(word), 2));
-    _mm_storeu_si128(reinterpret_cast<__m128i*>(packets[12] + offset),
-                     _mm512_extracti32x4_epi32(__m512i(word), 3));
+
+  // Block i of blocks[j] is the 16 bytes at `offset` + 16 * j in packets[4 * i].
+  static SYNTICK_INLINE void load_blocks(const PacketView* packets, int offset, Word (&blocks)[4]) {
+    SYNTICK_UNROLL
+    for (int index = 0; index < 4; ++index)
+      blocks[index] = Word(_mm512_loadu_si512(packets[4 * index].data + offset));
+    transpose_blocks(blocks);
+  }
+  static SYNTICK_INLINE void store_blocks(Word (&blocks)[4], uint8_t (*packets)[kMaxReplySize], int offset) {
+    transpose_blocks(blocks);
+    SYNTICK_UNROLL
+    for (int index = 0; index < 4; ++index)
+      _mm512_storeu_si512(packets[4 * index] + offset, __m512i(blocks[index]));
   }
 };
 

@@ -1,6 +1,7 @@
 // Reads one vector of packets into lanes, and checks everything in them but the TCP options.
 #pragma once
 
+#include "cookie/common_layouts.hpp"
 #include "cookie/syn_ack.hpp"
 #include "lanes/transpose.hpp"
 
@@ -12,11 +13,8 @@ class Group {
   using Word = typename Lanes::Word;
   using Identity = SynIdentity<Word, kIsIpv4>;
 
-  static constexpr int kMaxOptionWords = kMaxTcpOptionsSize / 4;
-
   Identity identity;
   SynOffer<Word> offer;
-  Word options[kMaxOptionWords];  // zero past the packet's own
   Word option_word_count;
   Word outcome;
   Word hash_low;
@@ -33,27 +31,43 @@ class Group {
     return Lanes::find_zeros(get_max(counts, broadcast<Word>(limit)) - limit) != kAllLanes;
   }
 
+  // Zero past each packet's own options.
+  SYNTICK_INLINE Word get_option_word(uint32_t index) const {
+    return index < kUsualOptionWords || has_long_options_ ? options_[index] : Word{};
+  }
+
+  // True if all options that matter have a common layout, which makes `offer` complete.
+  SYNTICK_INLINE bool match_layouts() {
+    const Word syn_mismatch =
+        match_syn_layout<Lanes>(options_, option_word_count, offer) |
+        (get_max(offer.mss, broadcast<Word>(uint32_t{get_min_mss(kIsIpv4)})) ^ offer.mss);
+    const Word mismatch =
+        outcome == to_word(Outcome::kSegment) ? match_segment_layout(options_, option_word_count) : Word{};
+    return Lanes::find_zeros(outcome == to_word(Outcome::kSynAnswered) ? syn_mismatch : mismatch) ==
+           kAllLanes;
+  }
+
   SYNTICK_INLINE void read_packets(const PacketView* packets, const ServiceSet& services) {
-    Word words[kUsualWords + 4];
-    load_words<Lanes, 0, kUsualWords>(packets, words);
+    Word words[32];
+    load_words<Lanes>(packets, 0, words);
+    if constexpr (!kIsIpv4) load_words<Lanes>(packets, 16, words);
     const Word header_size = words[kTcpIndex + 3] >> 2 & 0x3c;
     const Word tcp_size = kIsIpv4 ? (Lanes::swap_bytes(words[0]) & 0xffff) - kIpv4HeaderSize
                                   : Lanes::swap_bytes(words[1]) >> 16;
     const Word errors = check_sizes(header_size, tcp_size, Lanes::load_sizes(packets)) |
                         check_ip_header(words) | check_endpoints(words, services);
     option_word_count = errors == 0 ? (header_size - kTcpHeaderSize) >> 2 : Word{};
-    words[kUsualWords] = words[kUsualWords + 1] = words[kUsualWords + 2] = words[kUsualWords + 3] = Word{};
-    if (has_more_than(option_word_count, kUsualWords - kOptionIndex))
-      load_words<Lanes, kUsualWords, 4>(packets, words);
 
     WordSum<Word> sum;
     sum.add_word(Lanes::swap_bytes(tcp_size + kProtocolTcp));
     SYNTICK_UNROLL
     for (int index = kAddressIndex; index < kOptionIndex; ++index) sum.add_word(words[index]);
-    SYNTICK_UNROLL
-    for (uint32_t index = 0; index < kMaxOptionWords; ++index) {
-      options[index] = option_word_count > index ? words[kOptionIndex + index] : Word{};
-      sum.add_word(options[index]);
+    keep_options<0, kUsualOptionWords>(words, sum);
+    has_long_options_ = has_more_than(option_word_count, kUsualOptionWords);
+    if (has_long_options_) {
+      Word later_words[32];
+      load_words<Lanes>(packets, 16, later_words);
+      keep_options<kUsualOptionWords, kMaxOptionWords>(later_words, sum);
     }
     SYNTICK_UNROLL
     for (int index = 0; index < Identity::kWordCount; ++index)
@@ -74,14 +88,23 @@ class Group {
 
  private:
   static constexpr uint32_t kAllLanes = (1U << Lanes::kCount) - 1;
+  static constexpr int kMaxOptionWords = kMaxTcpOptionsSize / 4;
+  static constexpr int kUsualOptionWords = 6;  // real clients send no more
   static constexpr int kAddressWords = Identity::kAddressWords;
   static constexpr int kTcpIndex = SynAck<Word, kIsIpv4>::kTcpIndex;
   static constexpr int kAddressIndex = kTcpIndex - 2 * kAddressWords;
   static constexpr int kOptionIndex = kTcpIndex + kTcpHeaderSize / 4;
-  // Real clients send at most 24 bytes of options. Longer lists take one more load.
-  static constexpr int kUsualWords = kIsIpv4 ? 16 : 24;
-  static_assert(kUsualWords + 4 >= kOptionIndex + kMaxOptionWords &&
-                4 * (kUsualWords + 4) <= kPacketReadSize);
+  static_assert(kOptionIndex + kUsualOptionWords >= 16 &&
+                kOptionIndex + kMaxOptionWords <= kPacketReadSize / 4);
+
+  template <uint32_t kFirst, uint32_t kEnd>
+  SYNTICK_INLINE void keep_options(const Word* words, WordSum<Word>& sum) {
+    SYNTICK_UNROLL
+    for (uint32_t index = kFirst; index < kEnd; ++index) {
+      options_[index] = option_word_count > index ? words[kOptionIndex + index] : Word{};
+      sum.add_word(options_[index]);
+    }
+  }
 
   // Zero if the TCP header lies in the segment and the segment in the packet.
   static SYNTICK_INLINE Word check_sizes(Word header_size, Word tcp_size, Word packet_size) {
@@ -140,6 +163,9 @@ class Group {
     }
     return sums;
   }
+
+  Word options_[kMaxOptionWords];
+  bool has_long_options_;
 };
 
 }  // namespace syntick

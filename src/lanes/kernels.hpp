@@ -7,7 +7,8 @@
 
 namespace syntick {
 
-inline constexpr uint32_t kMaxReplySize = 80;
+// The space for one reply: two whole vector stores. A reply has at most 80 bytes.
+inline constexpr uint32_t kMaxReplySize = 128;
 // Vector loads ignore a packet's size: this many bytes must be readable from the start of every packet.
 inline constexpr uint32_t kPacketReadSize = 128;
 // Lanes decide unfragmented TCP packets of one address family that go to a service and have a minimal IP
@@ -24,7 +25,7 @@ struct LaneJob {
   uint8_t (*replies)[kMaxReplySize];
   uint8_t* reply_sizes;
   Outcome* outcomes;
-  uint64_t* other_bits;  // zero on entry; a bit for each packet that is neither answered nor shed
+  uint16_t* other_indexes;  // receives those of the packets that are neither answered nor shed
 };
 
 // The first offset in [first_offset, last_offset] at which the cookie's 27 zero bits check, or a larger
@@ -33,8 +34,9 @@ using OffsetSearch = int32_t(const SipKey& key, const Segment& segment, int32_t 
                              int32_t last_offset);
 
 struct LaneKernels {
-  void (*process_ipv4)(const LaneJob& job);
-  void (*process_ipv6)(const LaneJob& job);
+  // Both return the number of `other_indexes`.
+  uint32_t (*process_ipv4)(const LaneJob& job);
+  uint32_t (*process_ipv6)(const LaneJob& job);
   OffsetSearch* find_offset;
 };
 

@@ -11,10 +11,11 @@ namespace syntick {
 template <class Lanes, bool kIsIpv4>
 class Pipeline {
  public:
-  static void process_packets(const LaneJob& job) {
+  static uint32_t process_packets(const LaneJob& job) {
     prefetch_packets(job, 0, kChunkSize);
     Pipeline pipeline(job);
     for (uint32_t first = 0; first < job.count; first += kChunkSize) pipeline.process_chunk(first);
+    return pipeline.other_count_;
   }
 
  private:
@@ -34,25 +35,29 @@ class Pipeline {
   static SYNTICK_INLINE void prefetch_packets(const LaneJob& job, uint32_t first, uint32_t count) {
     if (first + count > job.count) return;
     SYNTICK_UNROLL
-    for (uint32_t index = 0; index < count; ++index) __builtin_prefetch(job.packets[first + index].data + kPrefetchOffset);
+    for (uint32_t index = 0; index < count; ++index)
+      __builtin_prefetch(job.packets[first + index].data + kPrefetchOffset);
   }
 
   SYNTICK_INLINE void process_chunk(uint32_t first) {
     const uint32_t count = get_min(job_.count - first, kChunkSize);
     const uint32_t group_count = (count + Lanes::kCount - 1) / Lanes::kCount;
     uint32_t syn_lanes = 0;
-    uint32_t segment_lanes = 0;
+    bool has_common_layouts = true;
     for (uint32_t index = 0; index < group_count; ++index) {
       read_group(first + index * Lanes::kCount, groups_[index]);
       prefetch_packets(job_, first + kChunkSize + index * Lanes::kCount, Lanes::kCount);
       syn_lanes |= groups_[index].find_outcome(Outcome::kSynAnswered);
-      segment_lanes |= groups_[index].find_outcome(Outcome::kSegment);
+      has_common_layouts &= groups_[index].match_layouts();
     }
-    const bool is_answering = job_.key != nullptr && syn_lanes != 0;
-    if (is_answering || segment_lanes != 0) scan_options();
-    if (is_answering) {
+    // A short chunk repeats its last group.
+    PacketGroup* groups[kGroupCount];
+    for (uint32_t index = 0; index < kGroupCount; ++index)
+      groups[index] = groups_ + get_min(index, group_count - 1);
+    if (!has_common_layouts) scan_options(groups);
+    if (job_.key != nullptr && syn_lanes != 0) {
       for (uint32_t index = 0; index < group_count; index += 2)
-        hash_groups(groups_[index], groups_[index + 1]);
+        hash_groups(*groups[index], *groups[index + 1]);
       for (uint32_t index = 0; index < group_count; ++index)
         write_replies(groups_[index], first + index * Lanes::kCount);
     }
@@ -66,7 +71,9 @@ class Pipeline {
                          job_.outcomes + first + index * Lanes::kCount);
       syn_bits |= uint64_t{groups_[index].find_outcome(Outcome::kSynAnswered)} << index * Lanes::kCount;
     }
-    job_.other_bits[first / 64] |= (~syn_bits & ~uint64_t{0} >> (64 - count)) << first % 64;
+    for (uint64_t bits = ~syn_bits & ~uint64_t{0} >> (64 - count); bits != 0; bits &= bits - 1) {
+      job_.other_indexes[other_count_++] = static_cast<uint16_t>(first + __builtin_ctzll(bits));
+    }
   }
 
   SYNTICK_INLINE void read_group(uint32_t first, PacketGroup& group) const {
@@ -80,19 +87,19 @@ class Pipeline {
     group.read_packets(packets, *job_.services);
   }
 
-  __attribute__((noinline)) void scan_options() {
+  __attribute__((noinline)) static void scan_options(PacketGroup* const* groups) {
     Word word_counts{};
     Word longest{};
     for (uint32_t index = 0; index < kGroupCount; ++index) {
-      word_counts |= groups_[index].option_word_count << 8 * index;
-      longest = get_max(longest, groups_[index].option_word_count);
+      word_counts |= groups[index]->option_word_count << 8 * index;
+      longest = get_max(longest, groups[index]->option_word_count);
     }
     Bytes bytes[kMaxTcpOptionsSize + OptionScanner<Bytes>::kLookahead];
     uint32_t size = 0;
     for (; PacketGroup::has_more_than(longest, size / 4); size += 4) {
       Word words[4];
       SYNTICK_UNROLL
-      for (int index = 0; index < 4; ++index) words[index] = groups_[index].options[size / 4];
+      for (int index = 0; index < 4; ++index) words[index] = groups[index]->get_option_word(size / 4);
       transpose_bytes(words);
       SYNTICK_UNROLL
       for (int index = 0; index < 4; ++index) bytes[size + index] = Bytes(words[index]);
@@ -115,13 +122,13 @@ class Pipeline {
     transpose_bytes(timestamps);
     SYNTICK_UNROLL
     for (int index = 0; index < 4; ++index) {
-      SynOffer<Word>& offer = groups_[index].offer;
+      SynOffer<Word>& offer = groups[index]->offer;
       offer.mss = values[index] & 0xffff;
       offer.window_scale = values[index] >> 16 & 0xff;
       offer.sack_permitted = Word(scanner.sack_permitted) & 0xffU << 8 * index;
       offer.has_timestamps = Word(scanner.has_timestamps) & 0xffU << 8 * index;
       offer.timestamp_value = timestamps[index];
-      Word& outcome = groups_[index].outcome;
+      Word& outcome = groups[index]->outcome;
       const Word syn_outcome = offer.mss < kMinMss ? PacketGroup::to_word(Outcome::kMssTooSmall) : outcome;
       const Word with_options =
           outcome == PacketGroup::to_word(Outcome::kSynAnswered) ? syn_outcome : outcome;
@@ -156,7 +163,8 @@ class Pipeline {
   }
 
   const LaneJob job_;
-  PacketGroup groups_[kGroupCount]{};  // a short chunk also scans and hashes the groups that it did not read
+  uint32_t other_count_ = 0;
+  PacketGroup groups_[kGroupCount];
 };
 
 template <class Lanes>

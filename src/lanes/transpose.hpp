@@ -19,30 +19,37 @@ SYNTICK_INLINE void transpose_words(typename Lanes::Word* words) {
   words[3] = Lanes::interleave_high_wide(second, fourth);
 }
 
-// Loads words [kFirst, kFirst + kCount) of each lane's packet, rounded up to a multiple of 4 words.
-template <class Lanes, int kFirst, int kCount>
-SYNTICK_INLINE void load_words(const PacketView* packets, typename Lanes::Word* words) {
+// Loads words [first, first + 16) of each lane's packet. The compiler omits the work for unused words.
+template <class Lanes>
+SYNTICK_INLINE void load_words(const PacketView* packets, int first, typename Lanes::Word* words) {
   SYNTICK_UNROLL
-  for (int index = kFirst; index < kFirst + kCount; index += 4) {
+  for (int row = 0; row < 4; ++row) {
+    typename Lanes::Word blocks[4];
+    Lanes::load_blocks(packets + row, 4 * first, blocks);
     SYNTICK_UNROLL
-    for (int row = 0; row < 4; ++row) words[index + row] = Lanes::load_blocks(packets + row, 4 * index);
-    transpose_words<Lanes>(words + index);
+    for (int block = 0; block < 4; ++block) words[first + 4 * block + row] = blocks[block];
   }
+  SYNTICK_UNROLL
+  for (int block = 0; block < 4; ++block) transpose_words<Lanes>(words + first + 4 * block);
 }
 
-// Stores kCount words to each lane's packet, padded with zeros to a multiple of 4 words.
+// Stores kCount words to each lane's packet, padded with zeros to a multiple of 16 words.
 template <class Lanes, int kCount>
 SYNTICK_INLINE void store_words(const typename Lanes::Word* words, uint8_t (*packets)[kMaxReplySize]) {
+  using Word = typename Lanes::Word;
   SYNTICK_UNROLL
-  for (int index = 0; index < kCount; index += 4) {
-    typename Lanes::Word rows[4]{};
+  for (int first = 0; first < kCount; first += 16) {
+    Word rows[16];
+    SYNTICK_UNROLL
+    for (int index = 0; index < 16; ++index)
+      rows[index] = first + index < kCount ? words[first + index] : Word{};
+    SYNTICK_UNROLL
+    for (int block = 0; block < 4; ++block) transpose_words<Lanes>(rows + 4 * block);
     SYNTICK_UNROLL
     for (int row = 0; row < 4; ++row) {
-      if (index + row < kCount) rows[row] = words[index + row];
+      Word blocks[4] = {rows[row], rows[4 + row], rows[8 + row], rows[12 + row]};
+      Lanes::store_blocks(blocks, packets + row, 4 * first);
     }
-    transpose_words<Lanes>(rows);
-    SYNTICK_UNROLL
-    for (int row = 0; row < 4; ++row) Lanes::store_blocks(rows[row], packets + row, 4 * index);
   }
 }
 
