@@ -70,7 +70,8 @@ class Namespace:
             result = subprocess.run([str(word) for word in command], input=standard_input, text=True,
                                     capture_output=True, timeout=timeout_s)
         if result.returncode != 0:
-            raise RuntimeError(f"{result.args} exited with {result.returncode}: {result.stderr}{standard_input}")
+            raise RuntimeError(
+                f"{result.args} exited with {result.returncode}: {result.stderr}{standard_input}")
         return result.stdout
 
     def run_ip(self, *commands: str) -> str:

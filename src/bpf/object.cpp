@@ -69,9 +69,9 @@ void BpfObject::set_section(const char* section, const void* data, size_t size) 
                    fmt::format("set the BPF section {} to {} bytes", section, size));
 }
 
-std::shared_ptr<void> BpfObject::map_memory(const char* name, size_t size) const {
-  void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, get_map_descriptor(name), 0);
-  if (memory == MAP_FAILED) check_bpf_result(-errno, fmt::format("mmap the BPF map {}", name));
+std::shared_ptr<void> map_bpf_array(int descriptor, size_t size) {
+  void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+  if (memory == MAP_FAILED) check_bpf_result(-errno, "mmap a BPF array");
   madvise(memory, size, MADV_DONTDUMP);
   return {memory, [size](void* address) { munmap(address, size); }};
 }

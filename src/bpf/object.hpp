@@ -14,6 +14,9 @@ namespace syntick {
 // Returns `result`, or throws std::system_error if it is a negative libbpf error code.
 int check_bpf_result(int result, std::string_view operation);
 
+// Maps a BPF_F_MMAPABLE array into this process, excluded from core dumps.
+std::shared_ptr<void> map_bpf_array(int descriptor, size_t size);
+
 // Owns the programs and maps of one object. Attached programs and their maps outlive it.
 class BpfObject {
  public:
@@ -33,10 +36,10 @@ class BpfObject {
   int get_program_descriptor(const char* name) const;
   int get_map_descriptor(const char* name) const;
 
-  // Maps the first value of a BPF_F_MMAPABLE array into this process, excluded from core dumps.
+  // Maps the first value of a BPF_F_MMAPABLE array.
   template <class Value>
   std::shared_ptr<Value> map_value(const char* name) const {
-    return std::static_pointer_cast<Value>(map_memory(name, sizeof(Value)));
+    return std::static_pointer_cast<Value>(map_bpf_array(get_map_descriptor(name), sizeof(Value)));
   }
 
   bpf_map* get_map(const char* name) const;
@@ -44,7 +47,6 @@ class BpfObject {
 
  private:
   void set_section(const char* section, const void* data, size_t size);
-  std::shared_ptr<void> map_memory(const char* name, size_t size) const;
 
   std::unique_ptr<bpf_object, void (*)(bpf_object*)> object_;
 };

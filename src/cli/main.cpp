@@ -1,12 +1,14 @@
 #include "config/daemon_command.hpp"
 #include "config/program.hpp"
 #include "filter_daemon/filter_command.hpp"
+#include "kernel/server_command.hpp"
 
 namespace syntick {
 namespace {
 
 void add_commands(CLI::App& app) {
   add_filter_command(app);
+  add_server_command(app);
   add_check_command(app);  // after the daemons
 }
 

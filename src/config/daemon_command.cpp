@@ -76,6 +76,7 @@ CLI::App& add_daemon_command(CLI::App& app, const std::string& name, const std::
       ->type_name("FILE");
   command.options.add_flags(subcommand);
   subcommand.callback([&command, &subcommand] {
+    if (!subcommand.get_subcommands().empty()) return;  // such as `server detach`
     std::optional<TomlValue> config;
     if (subcommand.count("--config") > 0) config = read_toml_file(command.config_path);
     command.options.load(config ? &*config : nullptr);

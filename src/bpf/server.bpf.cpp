@@ -1,0 +1,232 @@
+// The tc ingress programs of `syntick server` (docs/kernel-backend.md). `steer_packet` runs on the service
+// interface, and `inject_frame` on the TAP device through which the process returns segments.
+#include <linux/if_packet.h>
+#include <linux/pkt_cls.h>
+
+#include "bpf/server_sockets.hpp"
+#include "filter/classify.hpp"
+#include "packet/ethernet.hpp"
+
+namespace syntick::kernel {
+
+using bpf::call_helper;
+using bpf::find_value;
+using bpf::Map;
+
+template <uint32_t kSize>
+struct RingBuffer {
+  int (*type)[BPF_MAP_TYPE_RINGBUF];
+  int (*max_entries)[kSize];
+};
+
+struct QueuedFrame {
+  FrameHeader header;
+  uint8_t bytes[kMaxFrameSize];
+};
+
+SYNTICK_BPF_LICENSE;
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, Settings, 1> settings{};
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, SharedState, 1, BPF_F_MMAPABLE> state_v1{};
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY_OF_MAPS, uint32_t, uint32_t, kMaxSynWorkers> syn_queues{};
+SYNTICK_BPF_MAP RingBuffer<kSegmentQueueSize> segment_queue{};
+SYNTICK_BPF_MAP RingBuffer<kResultQueueSize> result_queue{};
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, QueuedFrame, 1> frame_buffer{};
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, uint64_t, kSteeringCount> counters{};
+
+namespace {
+
+constexpr int kPass = TC_ACT_UNSPEC;  // the interface's other filters still run
+constexpr int kDrop = TC_ACT_SHOT;
+// The mark of an injected frame is this value plus its Operation. Frames from the wire have no mark.
+constexpr uint32_t kInjectedMark = 0x5359'4e00;
+constexpr uint32_t kVlanIdMask = 0x0fff;
+
+SYNTICK_INLINE int count_steering(Steering steering, int verdict) {
+  if (uint64_t* counter = find_value(counters, static_cast<uint32_t>(steering))) ++*counter;
+  return verdict;
+}
+
+SYNTICK_INLINE bool is_for_this_interface(const __sk_buff* packet) {
+  return packet->pkt_type == PACKET_HOST &&
+         (!packet->vlan_present || (packet->vlan_tci & kVlanIdMask) == 0) &&
+         (packet->protocol == __builtin_bswap16(kEtherTypeIpv4) ||
+          packet->protocol == __builtin_bswap16(kEtherTypeIpv6));
+}
+
+SYNTICK_INLINE Outcome classify_linear_data(__sk_buff* packet, const ServiceSet& services, Segment& segment) {
+  return classify_headers(bpf::get_packet_pointer(packet->data) + kEthernetHeaderSize,
+                          bpf::get_packet_pointer(packet->data_end), services, segment);
+}
+
+// Linearizing copies data, so it is done only if the headers are not already contiguous.
+SYNTICK_INLINE Outcome classify_frame(__sk_buff* packet, const ServiceSet& services, Segment& segment) {
+  constexpr uint32_t kMaxSize = kEthernetHeaderSize + kMaxIpHeaderSize + kTcpHeaderSize;
+  const Outcome outcome = classify_linear_data(packet, services, segment);
+  if (outcome != Outcome::kTruncated) return outcome;
+  call_helper<BPF_FUNC_skb_pull_data>(packet, packet->len < kMaxSize ? packet->len : kMaxSize);
+  return classify_linear_data(packet, services, segment);
+}
+
+// The frame's size without the Command of an injected frame.
+SYNTICK_INLINE uint64_t get_frame_size(const __sk_buff* packet, const FrameHeader& header) {
+  return packet->len - (header.is_retry ? sizeof(Command) : 0);
+}
+
+// Returns this CPU's copy of the frame, or null if the frame is too large.
+SYNTICK_INLINE QueuedFrame* copy_frame(__sk_buff* packet, const FrameHeader& header) {
+  QueuedFrame* frame = find_value(frame_buffer, 0);
+  const uint64_t size = bpf::make_opaque(get_frame_size(packet, header));
+  if (frame == nullptr || size < 1 || size > kMaxFrameSize) return nullptr;
+  frame->header = header;
+  return call_helper<BPF_FUNC_skb_load_bytes>(packet, 0, frame->bytes, size) == 0 ? frame : nullptr;
+}
+
+SYNTICK_INLINE bool enqueue_frame(void* queue, const __sk_buff* packet, const QueuedFrame* frame) {
+  if (queue == nullptr || frame == nullptr) return false;
+  const uint64_t size = bpf::make_opaque(get_frame_size(packet, frame->header));
+  return size <= kMaxFrameSize &&
+         call_helper<BPF_FUNC_ringbuf_output>(queue, frame, sizeof(FrameHeader) + size, 0) == 0;
+}
+
+// The queue is random, so that no choice of tuples can overload one worker.
+SYNTICK_INLINE int enqueue_syn(__sk_buff* packet, const Settings& configuration) {
+  const uint32_t worker_index =
+      call_helper<BPF_FUNC_get_prandom_u32, uint32_t>() % configuration.syn_worker_count;
+  const bool is_queued = enqueue_frame(find_value(syn_queues, worker_index), packet, copy_frame(packet, {}));
+  return count_steering(is_queued ? Steering::kSynQueued : Steering::kSynQueueFull, kDrop);
+}
+
+SYNTICK_INLINE int enqueue_segment(__sk_buff* packet, const QueuedFrame* frame, int verdict) {
+  const bool is_queued = enqueue_frame(&segment_queue, packet, frame);
+  return count_steering(is_queued ? Steering::kSegmentQueued : Steering::kSegmentQueueFull, verdict);
+}
+
+SYNTICK_INLINE bool is_draining() {
+  const SharedState* state = find_value(state_v1, 0);
+  return state != nullptr && state->drain_deadline_ns != 0 &&
+         bpf::get_monotonic_ns() < state->drain_deadline_ns;
+}
+
+SYNTICK_INLINE int steer_syn(__sk_buff* packet, const Settings& configuration, bpf_sock* socket) {
+  const sock* listener = get_listener(socket);
+  // Linux repeats its own SYN-ACK, or sends the challenge ACK that ends a half-open connection.
+  if (listener == nullptr && socket->state != BPF_TCP_TIME_WAIT) {
+    return count_steering(Steering::kExistingSocket, kPass);
+  }
+  if (is_draining()) return count_steering(Steering::kLinuxHandshake, kPass);
+  if (listener != nullptr && !has_accept_queue_headroom(listener)) {
+    return count_steering(Steering::kSynAcceptQueueFull, kDrop);
+  }
+  return enqueue_syn(packet, configuration);
+}
+
+// Linux checks its own cookies only for two minutes after it last issued one.
+SYNTICK_INLINE bool has_linux_cookie(bpf_sock* listener, QueuedFrame* frame, const Segment& segment) {
+  const uint64_t tcp_offset = bpf::make_opaque<uint64_t>(segment.tcp_offset);
+  if (frame == nullptr || tcp_offset > kMaxIpHeaderSize) return false;
+  uint8_t* ip_header = frame->bytes + kEthernetHeaderSize;
+  return call_helper<BPF_FUNC_tcp_check_syncookie>(listener, ip_header, kIpv6HeaderSize,
+                                                   ip_header + tcp_offset, kTcpHeaderSize) == 0;
+}
+
+SYNTICK_INLINE int steer_segment(__sk_buff* packet, const Segment& segment, bpf_sock* socket, bool is_retry) {
+  if (socket->state == BPF_TCP_LISTEN) {
+    if (!segment.is_completion_candidate()) return count_steering(Steering::kNotCompletion, kDrop);
+    QueuedFrame* frame = copy_frame(packet, {.socket = {}, .is_retry = is_retry});
+    if (has_linux_cookie(socket, frame, segment)) return count_steering(Steering::kLinuxHandshake, kPass);
+    return enqueue_segment(packet, frame, kDrop);
+  }
+  SocketSnapshot snapshot = take_snapshot(socket);
+  if (!segment.is_completion_candidate() || is_in_window(snapshot, segment)) {
+    return count_steering(Steering::kExistingSocket, kPass);
+  }
+  add_probe_state(socket, snapshot);
+  // A live connection gets every segment, and the process only a copy. Any other socket would answer a new
+  // connection's completion with an RST or a stale ACK.
+  return enqueue_segment(packet, copy_frame(packet, {.socket = snapshot, .is_retry = is_retry}),
+                         snapshot.kind == SocketKind::kFull ? kPass : kDrop);
+}
+
+SYNTICK_INLINE bool load_command(__sk_buff* packet, Command& command) {
+  return call_helper<BPF_FUNC_skb_load_bytes>(packet, packet->len - sizeof(Command), &command,
+                                              sizeof(Command)) == 0;
+}
+
+SYNTICK_INLINE int open_connection(__sk_buff* packet, bpf_sock* socket) {
+  sock* listener = get_listener(socket);
+  Command command;
+  if (listener == nullptr || !load_command(packet, command))
+    return count_steering(Steering::kOpenFailed, kDrop);
+  // Linux would drop an assigned completion silently, but it resets an unassigned one.
+  if (is_accept_queue_full(listener)) return count_steering(Steering::kOpenAcceptQueueFull, kPass);
+  if (bpf_sk_assign_tcp_reqsk(packet, listener, &command.attributes, sizeof(ConnectionAttributes)) != 0) {
+    return count_steering(Steering::kOpenFailed, kDrop);
+  }
+  return kPass;
+}
+
+// Linux may still drop an assigned completion, for example in netfilter, and its retransmission must then
+// not be taken for a replay. So only a connection that exists is reported.
+SYNTICK_INLINE int confirm_connection(const Segment& segment, bpf_sock* socket) {
+  if (socket->state == BPF_TCP_LISTEN || !is_in_window(take_snapshot(socket), segment)) return kDrop;
+  const OpenResult result{segment.flow, segment.sequence, segment.acknowledgement};
+  call_helper<BPF_FUNC_ringbuf_output>(&result_queue, &result, sizeof(result), BPF_RB_NO_WAKEUP);
+  if (SharedState* state = find_value(state_v1, 0)) __sync_fetch_and_add(&state->opened_count, 1);
+  return count_steering(Steering::kOpened, kDrop);
+}
+
+SYNTICK_INLINE uint32_t get_mark(Operation operation) {
+  return kInjectedMark + static_cast<uint32_t>(operation);
+}
+
+}  // namespace
+
+SYNTICK_BPF_SECTION("tc") int steer_packet(__sk_buff* packet) {
+  const Settings* configuration = find_value(settings, 0);
+  if (configuration == nullptr || !is_for_this_interface(packet)) return kPass;
+  const uint32_t mark = packet->mark;
+  if (mark >= get_mark(Operation::kDeliver) && mark <= get_mark(Operation::kConfirm)) packet->mark = 0;
+  if (mark == get_mark(Operation::kDeliver)) return kPass;
+
+  Segment segment;
+  const Outcome outcome = classify_frame(packet, configuration->services, segment);
+  if (outcome != Outcome::kSynAnswered && outcome != Outcome::kSegment) {
+    // A GRO aggregate above 64 KiB has no length in its IP header.
+    if (get_verdict(outcome) == Verdict::kPass || packet->gso_size != 0) return kPass;
+    return enqueue_syn(packet, *configuration);  // the SYN workers count malformed packets by reason
+  }
+
+  bpf_sock* socket = find_socket(packet, segment.flow);
+  if (socket == nullptr) {
+    return mark == get_mark(Operation::kConfirm) ? kDrop : count_steering(Steering::kNoListener, kPass);
+  }
+  int verdict = kDrop;
+  if (outcome == Outcome::kSynAnswered) {
+    verdict = steer_syn(packet, *configuration, socket);
+  } else if (mark == get_mark(Operation::kOpen)) {
+    verdict = open_connection(packet, socket);
+  } else if (mark == get_mark(Operation::kConfirm)) {
+    verdict = confirm_connection(segment, socket);
+  } else {
+    verdict = steer_segment(packet, segment, socket, mark == get_mark(Operation::kRetry));
+  }
+  release_socket(socket);
+  return verdict;
+}
+
+// Moves the frame to the service interface, so that reverse-path filters, netfilter rules and listeners that
+// are bound to a device see it there.
+SYNTICK_BPF_SECTION("tc") int inject_frame(__sk_buff* packet) {
+  const Settings* configuration = find_value(settings, 0);
+  Command command;
+  if (configuration == nullptr || !load_command(packet, command)) return kDrop;
+  packet->mark = get_mark(command.operation);
+  if (command.operation == Operation::kOpen) {
+    // Both copies join one CPU's backlog in order, so the second sees the effect of the first.
+    call_helper<BPF_FUNC_clone_redirect>(packet, configuration->interface_index, BPF_F_INGRESS);
+    packet->mark = get_mark(Operation::kConfirm);
+  }
+  return call_helper<BPF_FUNC_redirect, int>(configuration->interface_index, BPF_F_INGRESS);
+}
+
+}  // namespace syntick::kernel

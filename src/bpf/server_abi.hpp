@@ -1,0 +1,116 @@
+// The data that the server's BPF programs exchange with its process. Freestanding.
+// Queues and SharedState outlive the process: rename kStateMapName whenever one of their layouts changes.
+#pragma once
+
+#include "cookie/siphash.hpp"
+#include "packet/address.hpp"
+
+namespace syntick::kernel {
+
+inline constexpr char kStateMapName[] = "state_v1";
+
+inline constexpr uint32_t kMaxSynWorkers = 256;
+// A full SYN queue drains in tens of milliseconds, so overload is shed instead of delayed.
+inline constexpr uint32_t kSynQueueSize = 2 << 20;
+inline constexpr uint32_t kSegmentQueueSize = 8 << 20;
+inline constexpr uint32_t kResultQueueSize = 256 << 10;
+// Covers a GRO aggregate of a first flight; a per-CPU map value is limited to 32 KiB.
+inline constexpr uint32_t kMaxFrameSize = 32'000;
+inline constexpr uint32_t kReplayCapacity = 1 << 20;
+
+struct Settings {
+  ServiceSet services;
+  uint32_t interface_index;
+  uint32_t syn_worker_count;
+};
+
+// Memory-mapped by the process and by `syntick server detach`. Times are CLOCK_MONOTONIC.
+struct SharedState {
+  uint64_t drain_deadline_ns;  // until then, Linux answers SYNs
+  uint64_t heartbeat_ns;       // when the process could last validate completions
+  uint64_t opened_count;
+  uint64_t is_detached;
+  SipKey replay_hash_key;
+  alignas(64) uint64_t replay_entries[kReplayCapacity];
+};
+
+enum class SocketKind : uint8_t { kNone, kRequest, kTimeWait, kFull };
+
+// The socket on a segment's tuple when the segment arrived.
+struct SocketSnapshot {
+  uint32_t receive_next;
+  uint32_t send_unacknowledged;
+  uint32_t send_next;
+  SocketKind kind;
+  // For kFull only.
+  bool has_timestamps = false;
+  uint32_t timestamp_value = 0;
+  uint32_t timestamp_echo = 0;
+  uint32_t idle_jiffies = 0;  // since the last in-window segment
+};
+
+// Precedes each Ethernet frame in the SYN and segment queues.
+struct FrameHeader {
+  SocketSnapshot socket;
+  bool is_retry;
+};
+
+// What the process asks for when it injects a frame.
+enum class Operation : uint8_t {
+  kDeliver,  // give the segment to Linux, which resets it if it has no connection
+  kRetry,    // steer the segment again, because its snapshot may be stale
+  kOpen,     // create the connection
+  kConfirm,  // internal: follows each kOpen and reports whether the connection exists
+};
+
+// The kernel's struct bpf_tcp_req_attrs.
+struct ConnectionAttributes {
+  uint32_t timestamp_value;
+  uint32_t timestamp_echo;
+  uint16_t client_mss;
+  uint8_t server_window_scale;
+  uint8_t client_window_scale;
+  uint8_t has_ecn;
+  uint8_t has_window_scale;
+  uint8_t sack_permitted;
+  uint8_t has_timestamps;
+  uint8_t reserved[4];
+};
+
+// Follows the IP packet in an injected frame, where the IP layer discards it as padding.
+struct Command {
+  ConnectionAttributes attributes;  // kOpen only
+  Operation operation;
+};
+
+// An entry of the result queue: this completion has opened a connection.
+struct OpenResult {
+  Flow flow;
+  uint32_t sequence;
+  uint32_t acknowledgement;
+};
+
+// What the steering program did with a service's packet.
+enum class Steering : uint8_t {
+  kExistingSocket,
+  kNoListener,
+  kLinuxHandshake,  // a SYN while draining, or the completion of a Linux SYN cookie
+  kSynQueued,
+  kSynQueueFull,
+  kSynAcceptQueueFull,
+  kSegmentQueued,
+  kSegmentQueueFull,
+  kNotCompletion,
+  kOpened,
+  kOpenAcceptQueueFull,
+  kOpenFailed,
+};
+inline constexpr uint32_t kSteeringCount = static_cast<uint32_t>(Steering::kOpenFailed) + 1;
+
+// The metric label of each Steering.
+inline constexpr const char* kSteeringNames[kSteeringCount] = {
+    "existing_socket",        "no_listener",    "linux_handshake",    "syn_queued",     "syn_queue_full",
+    "syn_accept_queue_full",  "segment_queued", "segment_queue_full", "not_completion", "opened",
+    "open_accept_queue_full", "open_failed"};
+
+}  // namespace syntick::kernel

@@ -1,0 +1,150 @@
+#include "kernel/admission_worker.hpp"
+
+#include <atomic>
+
+#include "filter/classify.hpp"
+#include "kernel/syn_worker.hpp"
+#include "packet/write.hpp"
+
+namespace syntick::kernel {
+namespace {
+
+constexpr size_t kRecentFlowCapacity = 1 << 14;
+constexpr int64_t kRecentFlowLifetimeMs = 1000;  // longer than a segment waits in the queue
+constexpr int64_t kTimerIntervalNs = 100 * kNanosecondsPerMillisecond;
+
+// The socket's timestamp clock continues from the echo, so Linux would measure a first RTT of 1 ms on any
+// path, and BBR would keep that as its minimum. Linux discards a sample above 2^31 microseconds.
+constexpr uint32_t kTimestampAdvanceMs = 3'000'000;
+
+int64_t get_jiffy_ns() {
+  timespec resolution{};
+  clock_getres(CLOCK_MONOTONIC_COARSE, &resolution);
+  return resolution.tv_nsec;
+}
+
+Command make_open_command(const Segment& completion, const Handshake& handshake) {
+  const bool has_window_scale = handshake.client_window_scale != kNoWindowScale;
+  return {{.timestamp_value = completion.options.timestamp_value,
+           .timestamp_echo = completion.options.timestamp_echo + kTimestampAdvanceMs,
+           .client_mss = handshake.client_mss,
+           .server_window_scale = has_window_scale ? handshake.server.window_scale : uint8_t{0},
+           .client_window_scale = has_window_scale ? handshake.client_window_scale : uint8_t{0},
+           .has_ecn = handshake.has_ecn,
+           .has_window_scale = has_window_scale,
+           .sack_permitted = handshake.sack_permitted,
+           .has_timestamps = handshake.has_timestamps,
+           .reserved = {}},
+          Operation::kOpen};
+}
+
+}  // namespace
+
+AdmissionWorker::AdmissionWorker(const Programs& programs, const Injector& injector, const Settings& settings,
+                                 const AdmissionConfig& config, const Responder& responder,
+                                 const KeyReader& key_reader)
+    : services_(settings.services),
+      state_(programs.get_state()),
+      injector_(injector),
+      key_reader_(key_reader),
+      segment_queue_(programs.get_segment_queue()),
+      result_queue_(programs.get_result_queue(),
+                    [this](std::span<const uint8_t> record) { return record_result(record); }),
+      prober_(settings.interface_index),
+      replay_set_(state_.replay_entries, state_.replay_hash_key),
+      admission_(config, responder, replay_set_),
+      hash_key_(config.hash_key),
+      recent_flows_(kRecentFlowCapacity),
+      jiffy_ns_(get_jiffy_ns()) {}
+
+void AdmissionWorker::run(WorkerContext& context) {
+  while (context.continue_running()) {
+    const LiveKeys& keys = key_reader_.get_live_keys(get_unix_time_ms());
+    if (keys.count == 0) {
+      context.wait_for_input(std::span<const int>(), kKeyPollIntervalNs);
+      continue;
+    }
+    const int64_t now_ns = get_monotonic_ns();
+    const int64_t now_ms = now_ns / kNanosecondsPerMillisecond;
+    std::atomic_ref(state_.heartbeat_ns).store(now_ns, std::memory_order_relaxed);
+    result_queue_.read_records();
+
+    const std::span<const PacketView> packets = segment_queue_.read_batch();
+    for (size_t index = 0; index < packets.size(); ++index) {
+      admit_packet(packets[index], segment_queue_.get_header(index), keys, now_ms);
+    }
+    while (const std::optional<Flow> flow = admission_.pop_due_probe(now_ms)) prober_.send_probe(*flow);
+    if (packets.empty()) context.wait_for_input(segment_queue_.get_descriptor(), kTimerIntervalNs);
+  }
+}
+
+void AdmissionWorker::admit_packet(PacketView packet, const FrameHeader& header, const LiveKeys& keys,
+                                   int64_t now_ms) {
+  Segment segment;
+  const Outcome outcome = classify_packet(packet, services_, segment);
+  outcome_counts_[static_cast<size_t>(outcome)].add();
+  if (outcome != Outcome::kSegment) return;
+
+  // A client's first segments arrive before its connection is opened, so their snapshots are stale.
+  const EthernetHeader ethernet_header = get_ethernet_header(packet);
+  const uint64_t flow_hash = hash_flow(hash_key_, segment.flow, 0);
+  RecentFlow& recent_flow = recent_flows_[flow_hash % kRecentFlowCapacity];
+  if (recent_flow.hash == flow_hash && now_ms < recent_flow.expiry_ms && !header.is_retry) {
+    inject_frame(ethernet_header, packet, {{}, Operation::kRetry});
+    return;
+  }
+
+  // The BPF program enforces the listener's backlog, so the core gets no connection count.
+  const Decision decision =
+      admission_.decide(segment, get_tuple_state(header.socket, now_ms), 0, keys, now_ms);
+  switch (decision.action) {
+    case Action::kReplace:
+      discard_socket(ethernet_header, segment.flow, header.socket);
+      [[fallthrough]];
+    case Action::kAccept:
+      inject_frame(ethernet_header, packet, make_open_command(segment, decision.handshake));
+      recent_flow = {flow_hash, now_ms + kRecentFlowLifetimeMs};
+      result_queue_.read_records();
+      break;
+    case Action::kReset:  // by Linux, which repeats the lookup and so never resets a live connection
+      inject_frame(ethernet_header, packet, {{}, Operation::kDeliver});
+      break;
+    case Action::kProbe:
+      prober_.add_connection(segment.flow, ethernet_header, header.socket);
+      prober_.send_probe(segment.flow);
+      break;
+    case Action::kDeliver:  // a live connection already has the original
+    case Action::kDrop:
+      break;
+  }
+}
+
+// Queued segments are never in the window. A half-open socket has no data, so it yields like TIME_WAIT.
+TupleState AdmissionWorker::get_tuple_state(const SocketSnapshot& socket, int64_t now_ms) const {
+  if (socket.kind == SocketKind::kNone) return {};
+  if (socket.kind != SocketKind::kFull) return {.kind = TupleState::kTimeWait};
+  const int64_t idle_ms = socket.idle_jiffies * jiffy_ns_ / kNanosecondsPerMillisecond;
+  return {.kind = TupleState::kOpen, .last_receive_ms = now_ms - idle_ms};
+}
+
+// The RST has the exact sequence number, so it has no effect if the socket has received data since.
+void AdmissionWorker::discard_socket(const EthernetHeader& header, const Flow& flow,
+                                     const SocketSnapshot& socket) {
+  uint8_t reset[kMaxHeadersSize];
+  const uint32_t size =
+      write_segment({.flow = flow, .sequence = socket.receive_next, .flags = kRst}, nullptr, reset);
+  inject_frame(header, {reset, size}, {{}, Operation::kDeliver});
+}
+
+void AdmissionWorker::inject_frame(const EthernetHeader& header, PacketView packet, const Command& command) {
+  if (!injector_.inject_frame(header, packet, command)) injection_failure_count_.add();
+}
+
+bool AdmissionWorker::record_result(std::span<const uint8_t> record) {
+  const auto result = load_raw<OpenResult>(record.data());
+  admission_.record_connection(
+      {.flow = result.flow, .sequence = result.sequence, .acknowledgement = result.acknowledgement});
+  return true;
+}
+
+}  // namespace syntick::kernel

@@ -1,0 +1,55 @@
+// Runs the admission core on the segments that Linux has no connection for, and carries out its decisions.
+#pragma once
+
+#include "admin/worker_context.hpp"
+#include "kernel/injector.hpp"
+#include "kernel/prober.hpp"
+#include "kernel/programs.hpp"
+#include "keyring/reader.hpp"
+#include "server/admission.hpp"
+
+namespace syntick::kernel {
+
+class AdmissionWorker {
+ public:
+  AdmissionWorker(const Programs& programs, const Injector& injector, const Settings& settings,
+                  const AdmissionConfig& config, const Responder& responder, const KeyReader& key_reader);
+
+  void run(WorkerContext& context);
+
+  const AdmissionCounters& get_counters() const { return admission_.get_counters(); }
+  uint64_t get_outcome_count(Outcome outcome) const {
+    return outcome_counts_[static_cast<size_t>(outcome)].get();
+  }
+  uint64_t get_injection_failure_count() const { return injection_failure_count_.get(); }
+
+ private:
+  // A flow whose connection was opened a moment ago.
+  struct RecentFlow {
+    uint64_t hash = 0;
+    int64_t expiry_ms = 0;
+  };
+
+  void admit_packet(PacketView packet, const FrameHeader& header, const LiveKeys& keys, int64_t now_ms);
+  TupleState get_tuple_state(const SocketSnapshot& socket, int64_t now_ms) const;
+  void discard_socket(const EthernetHeader& header, const Flow& flow, const SocketSnapshot& socket);
+  void inject_frame(const EthernetHeader& header, PacketView packet, const Command& command);
+  bool record_result(std::span<const uint8_t> record);
+
+  ServiceSet services_;
+  SharedState& state_;
+  const Injector& injector_;
+  KeyReader key_reader_;
+  FrameQueue segment_queue_;
+  RingReader result_queue_;
+  Prober prober_;
+  ReplaySet replay_set_;
+  Admission admission_;
+  SipKey hash_key_;
+  std::vector<RecentFlow> recent_flows_;  // direct-mapped; a collision costs the client a retransmission
+  int64_t jiffy_ns_;
+  std::array<Counter, kOutcomeCount> outcome_counts_;
+  Counter injection_failure_count_;
+};
+
+}  // namespace syntick::kernel

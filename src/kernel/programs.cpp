@@ -1,0 +1,80 @@
+#include "kernel/programs.hpp"
+
+#include <bpf/bpf.h>
+#include <bpf/libbpf.h>
+
+#include <numeric>
+
+#include "kernel/tc_filter.hpp"
+#include "server/random_key.hpp"
+
+namespace syntick {
+
+std::span<const uint8_t> get_server_bpf_object();
+
+namespace kernel {
+namespace {
+
+FileDescriptor create_syn_queue() {
+  return FileDescriptor(check_bpf_result(
+      bpf_map_create(BPF_MAP_TYPE_RINGBUF, "syn_queue", 0, 0, kSynQueueSize, nullptr), "create a SYN queue"));
+}
+
+}  // namespace
+
+Programs::Programs(const Settings& settings)
+    : interface_index_(settings.interface_index), object_(get_server_bpf_object()) {
+  const FileDescriptor queue_template = create_syn_queue();
+  check_bpf_result(bpf_map__set_inner_map_fd(object_.get_map("syn_queues"), queue_template.get()),
+                   "define the SYN queues");
+  const auto attached_maps = open_tc_filter_maps(interface_index_);
+  const bool is_restart = attached_maps.contains(kStateMapName);
+  if (is_restart) {
+    for (const char* name : {kStateMapName, "syn_queues", "segment_queue", "result_queue"}) {
+      object_.reuse_map(name, attached_maps.at(name).get());
+    }
+  }
+  object_.load();
+
+  const uint32_t key = 0;
+  check_bpf_result(bpf_map_update_elem(object_.get_map_descriptor("settings"), &key, &settings, BPF_ANY),
+                   "configure the BPF programs");
+  open_syn_queues(settings.syn_worker_count);
+  state_ = object_.map_value<SharedState>(kStateMapName);
+  if (!is_restart) state_->replay_hash_key = generate_random_key();
+}
+
+void Programs::open_syn_queues(uint32_t worker_count) {
+  const int queues = object_.get_map_descriptor("syn_queues");
+  for (uint32_t index = 0; index < worker_count; ++index) {
+    uint32_t map_id = 0;
+    if (bpf_map_lookup_elem(queues, &index, &map_id) == 0) {
+      syn_queues_.emplace_back(check_bpf_result(bpf_map_get_fd_by_id(map_id), "open a SYN queue"));
+      continue;
+    }
+    const int queue = syn_queues_.emplace_back(create_syn_queue()).get();
+    check_bpf_result(bpf_map_update_elem(queues, &index, &queue, BPF_ANY), "register a SYN queue");
+  }
+}
+
+void Programs::attach_steering() const {
+  attach_tc_filter(interface_index_, object_.get_program_descriptor("steer_packet"));
+}
+
+uint64_t Programs::get_count(Steering steering) const {
+  std::vector<uint64_t> counts(check_bpf_result(libbpf_num_possible_cpus(), "count the CPUs"));
+  const auto key = static_cast<uint32_t>(steering);
+  check_bpf_result(bpf_map_lookup_elem(object_.get_map_descriptor("counters"), &key, counts.data()),
+                   "read the BPF counters");
+  return std::accumulate(counts.begin(), counts.end(), uint64_t{0});
+}
+
+std::shared_ptr<SharedState> map_attached_state(uint32_t interface_index) {
+  const auto maps = open_tc_filter_maps(interface_index);
+  const auto state = maps.find(kStateMapName);
+  if (state == maps.end()) return nullptr;
+  return std::static_pointer_cast<SharedState>(map_bpf_array(state->second.get(), sizeof(SharedState)));
+}
+
+}  // namespace kernel
+}  // namespace syntick
