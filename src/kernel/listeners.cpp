@@ -14,7 +14,9 @@ namespace syntick::kernel {
 namespace {
 
 int parse_protocol_attribute(const nlattr* attribute, void* listener) {
-  if (mnl_attr_get_type(attribute) == INET_ULP_INFO_MPTCP) static_cast<Listener*>(listener)->is_mptcp = true;
+  if (mnl_attr_get_type(attribute) == INET_ULP_INFO_NAME) {
+    static_cast<Listener*>(listener)->is_mptcp = std::string_view(mnl_attr_get_str(attribute)) == "mptcp";
+  }
   return MNL_CB_OK;
 }
 

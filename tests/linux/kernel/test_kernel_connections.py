@@ -1,0 +1,267 @@
+"""Unmodified Linux clients and listeners get the connection that they negotiated."""
+
+import concurrent.futures
+import os
+import socket
+import subprocess
+import time
+
+import pytest
+from scapy.layers.inet import TCP
+from scapy.layers.l2 import Dot1Q, Ether
+
+from support.kernel_host import (GATEWAY_IPV4, INTERFACE, SERVICE_IPV4, SERVICE_PORT, SERVICES, Application,
+                                 receive_exactly)
+from support.tunnel import make_reply, make_syn
+from support.waiting import wait_until
+
+pytestmark = pytest.mark.root
+each_service = pytest.mark.parametrize("service", SERVICES)
+
+NGINX_CONFIGURATION = """
+daemon off; master_process off; pid nginx.pid; error_log stderr;
+events {{}}
+http {{
+  access_log off;
+  server {{ listen {port}; listen [::]:{port}; root .; add_header Client $remote_addr; }}
+}}
+"""
+
+
+def check_echo(client, data=b"hello"):
+    client.sendall(data)
+    assert receive_exactly(client, len(data)) == data
+
+
+def wait_for_accepts(node, expected_count):
+    wait_until(lambda: node.get_counters()["connections_accepted"] == expected_count, f"{expected_count} accepts")
+
+
+@pytest.mark.parametrize("timestamps", [0, 1])
+def test_curl_fetches_from_nginx(host, tmp_path, timestamps):
+    host.gateway.set_sysctl("net.ipv4.tcp_timestamps", timestamps)
+    content = os.urandom(1 << 20)
+    (tmp_path / "content").write_bytes(content)
+    (tmp_path / "nginx.conf").write_text(NGINX_CONFIGURATION.format(port=SERVICE_PORT))
+    with subprocess.Popen(["nginx", "-p", tmp_path, "-c", "nginx.conf", "-e", "stderr"]) as nginx:
+        try:
+            node = host.start_server()
+            for service, client_address in zip(SERVICES, (GATEWAY_IPV4, "2001:db8::fe")):
+                headers = host.gateway.run_command("curl", "--noproxy", "*", "-fsS", "-D", "-", "-o",
+                                                   tmp_path / "download", f"http://{service}/content")
+                assert f"Client: {client_address}" in headers
+                assert (tmp_path / "download").read_bytes() == content
+        finally:
+            nginx.terminate()
+    wait_for_accepts(node, 2)
+
+
+@each_service
+@pytest.mark.parametrize("options, flags, expected", [
+    ([("MSS", 1412), ("WScale", 8), ("SAckOK", b"")], "S", {"mss": "1412", "scale": "8", "sack": ""}),
+    ([("MSS", 1333), ("SAckOK", b""), ("Timestamp", (7, 0)), ("WScale", 6)], "SEC",
+     {"mss": "1321", "scale": "6", "sack": "", "ts": "", "ecn": ""}),
+    ([("MSS", 1370)], "S", {"mss": "1360"}),
+], ids=["windows", "apple", "minimal"])
+def test_socket_has_the_negotiated_options(host, service, options, flags, expected):
+    application = host.start_application()
+    host.start_server()
+    link = host.open_link()
+    syn = make_syn(service, options=options)
+    syn[TCP].flags = flags
+    syn_ack = link.exchange_packet(syn)
+    link.send_packets(make_reply(syn_ack))
+    wait_until(lambda: application.peers)
+
+    details = host.get_socket_details()
+    if "wscale" in details:
+        details["scale"], server_scale = details["wscale"].split(",")
+        assert int(server_scale) == dict(syn_ack[TCP].options)["WScale"]
+    assert {name: details[name] for name in ("mss", "scale", "sack", "ts", "ecn") if name in details} == expected
+    assert application.peers == [(syn.src, syn.sport)]
+
+
+@each_service
+def test_first_rtt_sample_is_the_true_one(host, service):
+    round_trip_ms = 80
+    host.start_application("greeting")
+    host.start_server()
+    link = host.open_link()
+    syn_ack = link.exchange_packet(make_syn(service))
+    time.sleep(round_trip_ms / 1000)
+    greeting = link.exchange_packet(make_reply(syn_ack))
+    time.sleep(round_trip_ms / 1000)
+    link.send_packets(make_reply(greeting))
+
+    wait_until(lambda: "bytes_acked" in host.get_socket_details())
+    details = host.get_socket_details()
+    assert round_trip_ms <= float(details["minrtt"]) <= float(details["rtt"].split("/")[0]) < 3000
+
+
+@each_service
+@pytest.mark.parametrize("offloads", ["on", "off"])
+def test_large_first_flight_needs_no_retransmission(host, service, offloads):
+    """Segments that arrive before the connection exists are kept, whole GSO aggregates included."""
+    host.gateway.run_command("ethtool", "--offload", INTERFACE, "tx", offloads)
+    host.start_application()
+    node = host.start_server()
+    for _ in range(20):
+        with host.connect(service) as client:
+            check_echo(client, os.urandom(10_000))
+    timeout_counts = host.gateway.run_command("nstat", "-asz", "TcpExtTCPTimeouts", "TcpExtTCPLossProbes")
+    assert [line.split()[1] for line in timeout_counts.splitlines()[1:]] == ["0", "0"]
+    wait_for_accepts(node, 20)
+
+
+@each_service
+def test_transfer_is_intact_with_default_offloads(host, service):
+    host.start_application()
+    node = host.start_server()
+    data = os.urandom(20 << 20)
+    with host.connect(service) as client, concurrent.futures.ThreadPoolExecutor() as executor:
+        executor.submit(client.sendall, data)
+        assert receive_exactly(client, len(data)) == data
+    assert node.get_counters()["packets"]["segment"] < 100, "established traffic went through the process"
+
+
+def test_listener_bound_to_the_device_accepts_under_strict_reverse_path_filtering(host):
+    host.server.set_sysctl("net.ipv4.conf.all.rp_filter", 1)
+    host.start_application(options=[(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, INTERFACE.encode())])
+    node = host.start_server()
+    with host.connect() as client:
+        check_echo(client)
+    wait_for_accepts(node, 1)
+
+
+def test_reuseport_listeners_share_the_connections(host):
+    options = [(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)]
+    applications = [host.start_application(options=options) for _ in range(3)]
+    node = host.start_server("--workers", 3)
+    for _ in range(90):
+        with host.connect() as client:
+            check_echo(client)
+    assert all(application.peers for application in applications)
+    wait_for_accepts(node, 90)
+
+
+def test_stateful_firewall_sees_a_new_unmarked_connection(host):
+    host.server.run_command("nft", "-f", "-", standard_input=f"""
+        table inet firewall {{ chain input {{
+          type filter hook input priority 0; policy drop;
+          iif lo accept; meta mark != 0 drop; ct state established accept
+          iif {INTERFACE} tcp dport {SERVICE_PORT} ct state new accept
+        }}; }}""")
+    host.start_application()
+    host.start_server()
+    for service in SERVICES:
+        with host.connect(service) as client:
+            check_echo(client, os.urandom(100_000))
+
+
+def test_completion_that_netfilter_dropped_is_not_a_replay(host):
+    application = host.start_application()
+    node = host.start_server()
+    link = host.open_link()
+    completion = make_reply(link.exchange_packet(make_syn(SERVICE_IPV4)))
+    host.server.run_command("nft", f"table inet firewall {{ chain input {{ type filter hook input priority 0; "
+                                   f"tcp dport {SERVICE_PORT} drop; }}; }}")
+    link.send_packets(completion)
+    assert link.receive_packet(0.3) is None
+    assert node.get_counters()["completions"]["valid"] == 1 and not application.peers
+
+    host.server.run_command("nft", "flush ruleset")
+    link.send_packets(completion)
+    wait_until(lambda: application.peers)
+
+
+def test_full_accept_queue_refuses_syns_first_and_then_resets_completions(host):
+    backlog = 8
+    listener = host.create_listener(backlog=backlog)
+    node = host.start_server()
+    link = host.open_link()
+    syn_acks = [link.exchange_packet(make_syn(SERVICE_IPV4, source_port=40000 + index))
+                for index in range(backlog + 2)]
+
+    link.send_packets(*map(make_reply, syn_acks[:backlog - 1]))
+    wait_for_accepts(node, backlog - 1)
+    link.send_packets(make_syn(SERVICE_IPV4, source_port=50000))
+    assert link.receive_packet(0.3) is None
+    link.send_packets(*map(make_reply, syn_acks[backlog - 1:-1]))
+    wait_for_accepts(node, backlog + 1)
+
+    refused = make_reply(syn_acks[-1], b"request")
+    reset = link.exchange_packet(refused)
+    assert (reset[TCP].flags, reset.seq) == ("R", refused.ack)
+    counters = node.get_counters()
+    assert counters["steering"]["open_accept_queue_full"] == counters["packets"]["shed"] == 1
+
+    application = Application(listener, "echo")
+    wait_until(lambda: len(application.peers) == backlog + 1)
+    with host.connect() as client:
+        check_echo(client)
+
+
+def test_other_traffic_is_untouched_even_without_the_process(host):
+    host.start_application()
+    host.start_application(port=8080)
+    host.server.add_addresses(INTERFACE, "192.0.2.2/24")
+    host.start_server().stop()
+
+    for other_service in ("192.0.2.1:8080", "[2001:db8::1]:8080", f"192.0.2.2:{SERVICE_PORT}"):
+        with host.connect(other_service) as client:
+            check_echo(client)
+    with pytest.raises(ConnectionRefusedError):
+        host.connect("192.0.2.1:8081")
+    with socket.socket(type=socket.SOCK_DGRAM) as receiver:
+        receiver.bind(("192.0.2.1", SERVICE_PORT))
+        receiver.settimeout(5)
+        with host.gateway.create_socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
+            sender.sendto(b"datagram", receiver.getsockname())
+        assert receiver.recv(100) == b"datagram"
+    with pytest.raises(TimeoutError):
+        host.connect(timeout_s=0.3)
+
+
+def test_syn_without_a_listener_is_refused(host):
+    node = host.start_server(wait_for_ready=False)
+    wait_until(host.is_attached)
+    with pytest.raises(ConnectionRefusedError):
+        host.connect()
+    assert node.get_counters()["packets"]["syn_answered"] == 0
+
+
+def test_syns_create_no_sockets_and_malformed_ones_are_counted(host):
+    host.start_application()
+    node = host.start_server()
+    link = host.open_link()
+    link.send_packets(*(make_syn(SERVICE_IPV4, source_port=1024 + index) for index in range(100)))
+    bad_checksum, bad_flags = make_syn(SERVICE_IPV4), make_syn(SERVICE_IPV4)
+    bad_checksum[TCP].chksum = 1
+    bad_flags[TCP].flags = "SF"
+    link.send_packets(bad_checksum, bad_flags, make_syn(SERVICE_IPV4, source="192.0.2.1"),
+                      bytes(make_syn(SERVICE_IPV4))[:30])
+
+    expected = {"syn_answered": 100, "bad_checksum": 1, "bad_flags": 1, "bad_source": 1, "truncated": 1}
+    wait_until(lambda: {name: count for name, count in node.get_counters()["packets"].items() if count} == expected)
+    assert host.get_socket_details("syn-recv") == {}
+
+
+def test_frame_of_another_vlan_is_not_answered(host):
+    host.start_application()
+    host.start_server()
+    link = host.open_link()
+    untagged = Ether(link.make_frame(make_syn(SERVICE_IPV4)))
+    link.socket.send(bytes(Ether(src=untagged.src, dst=untagged.dst) / Dot1Q(vlan=7) / untagged.payload))
+    assert link.receive_packet(0.3) is None
+
+
+def test_padding_cannot_pose_as_a_command_from_the_process(host):
+    application = host.start_application()
+    node = host.start_server()
+    link = host.open_link()
+    invalid = make_reply(link.exchange_packet(make_syn(SERVICE_IPV4)))
+    invalid[TCP].ack ^= 1
+    open_command = bytes(8) + (1460).to_bytes(2, "little") + bytes(10) + b"\x02\0\0\0"
+    link.send_packets(bytes(invalid) + open_command)
+    wait_until(lambda: node.get_counters()["completions"]["invalid"] == 1)
+    assert not application.peers

@@ -1,0 +1,218 @@
+"""Attaching, killing, restarting and detaching the server disturbs no connection and no handshake."""
+
+import concurrent.futures
+import contextlib
+import itertools
+import os
+import signal
+import subprocess
+import threading
+import time
+
+import pytest
+from scapy.layers.inet import TCP
+
+from support.kernel_host import INTERFACE, SERVICE_IPV4, SERVICES, receive_exactly
+from support.processes import SYNTICK, run_syntick
+from support.tunnel import make_reply, make_syn
+from support.waiting import TIMEOUT_S, wait_until
+
+pytestmark = pytest.mark.root
+DETACH_ARGUMENTS = ("server", "detach", "--interface", INTERFACE)
+
+
+def check_echo(client, size=100):
+    data = os.urandom(size)
+    client.sendall(data)
+    assert receive_exactly(client, size) == data
+
+
+def check_completion(link, syn_ack):
+    link.send_packets(make_reply(syn_ack, b"request"))
+    while not (reply := link.receive_packet())[TCP].payload:
+        assert not reply[TCP].flags.R
+    assert bytes(reply[TCP].payload) == b"request"
+    link.send_packets(make_reply(reply))
+
+
+class Load:
+    """Long transfers, an idle session and a stream of new connections, all of them verified."""
+
+    def __init__(self, host):
+        self._host = host
+        self._is_stopping = threading.Event()
+        self._progress = [0] * (2 * len(SERVICES))
+
+    @contextlib.contextmanager
+    def run(self):
+        with self._host.connect() as idle_client, concurrent.futures.ThreadPoolExecutor(8) as executor:
+            check_echo(idle_client)
+            tasks = itertools.product((self._run_transfer, self._run_connections), SERVICES)
+            self._futures = [executor.submit(task, index, service) for index, (task, service) in enumerate(tasks)]
+            try:
+                self.wait_for_progress()
+                yield self
+                self.wait_for_progress()
+            finally:
+                self._is_stopping.set()
+            for future in self._futures:
+                future.result()
+            check_echo(idle_client)
+
+    def wait_for_progress(self, transfers_only=False):
+        expected = [count + 20 for count in self._progress[:len(SERVICES) if transfers_only else None]]
+
+        def has_progressed():
+            for future in self._futures:
+                assert not future.done(), repr(future.exception())
+            return all(count >= minimum for count, minimum in zip(self._progress, expected))
+
+        wait_until(has_progressed, "the load to progress")
+
+    def _run_transfer(self, index, service):
+        with self._host.connect(service) as client:
+            while not self._is_stopping.wait(0.001):
+                check_echo(client, 50_000)
+                self._progress[index] += 1
+
+    def _run_connections(self, index, service):
+        while not self._is_stopping.wait(0.001):
+            with self._host.connect(service) as client:
+                check_echo(client)
+            self._progress[index] += 1
+
+
+@contextlib.contextmanager
+def start_detach(node, drain_time_s):
+    """Run `detach` in the background, and yield once Linux answers the SYNs."""
+    command = [SYNTICK, *DETACH_ARGUMENTS, "--drain-time-s", str(drain_time_s)]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            wait_until(lambda: node.get_status()["kernel"]["draining"], "the drain to start")
+            yield process
+        finally:
+            process.kill()
+
+
+def test_attach_restart_and_detach_under_load(host):
+    host.start_application()
+    with Load(host).run() as load:
+        node = host.start_server()
+        for signal_number, worker_count in ((signal.SIGTERM, 3), (signal.SIGKILL, 1), (signal.SIGKILL, 2)):
+            load.wait_for_progress()
+            assert node.get_counters()["connections_accepted"] > 0
+            node.stop(signal_number)
+            load.wait_for_progress(transfers_only=True)
+            assert host.is_attached()
+            node = host.start_server("--workers", worker_count)
+        node.process.send_signal(signal.SIGSTOP)
+        load.wait_for_progress(transfers_only=True)
+        node.process.send_signal(signal.SIGCONT)
+        load.wait_for_progress()
+
+        run_syntick(*DETACH_ARGUMENTS, "--drain-time-s", 3)
+        assert node.process.wait(TIMEOUT_S) == 0
+        assert not host.is_attached()
+    assert "not attached" in run_syntick(*DETACH_ARGUMENTS).stdout
+
+
+@pytest.mark.parametrize("service", SERVICES)
+@pytest.mark.parametrize("syncookies", [1, 2], ids=["request_socket", "linux_cookie"])
+def test_handshake_that_linux_answered_completes_after_attach(host, service, syncookies):
+    host.server.set_sysctl("net.ipv4.tcp_syncookies", syncookies)
+    host.start_application()
+    link = host.open_link()
+    syn_ack = link.exchange_packet(make_syn(service))
+    node = host.start_server()
+    check_completion(link, syn_ack)
+    assert node.get_counters()["connections_accepted"] == 0
+
+
+def test_handshakes_wait_in_the_queues_while_the_process_is_down(host):
+    """Neither the bare completion nor the SYN is retransmitted."""
+    application = host.start_application()
+    node = host.start_server()
+    link = host.open_link()
+    syn_ack = link.exchange_packet(make_syn(SERVICE_IPV4))
+    node.stop(signal.SIGKILL)
+    link.send_packets(make_reply(syn_ack), make_syn(SERVICE_IPV4, source_port=40001))
+    assert link.receive_packet(0.3) is None
+
+    host.start_server()
+    check_completion(link, link.receive_packet())
+    wait_until(lambda: sorted(port for _, port in application.peers) == [40000, 40001])
+
+
+@pytest.mark.parametrize("service", SERVICES)
+def test_replay_is_refused_after_a_restart(host, service):
+    application = host.start_application()
+    node = host.start_server()
+    link = host.open_link()
+    syn_ack = link.exchange_packet(make_syn(service))
+    check_completion(link, syn_ack)
+    reset = make_reply(syn_ack, flags="R")
+    reset[TCP].seq += len(b"request")
+    link.send_packets(reset)
+    wait_until(lambda: host.get_socket_details("connected") == {})
+
+    node.stop(signal.SIGKILL)
+    node = host.start_server("--workers", 2)
+    link.send_packets(make_reply(syn_ack, b"request"))
+    wait_until(lambda: node.get_counters()["admission_decisions"]["replay"] == 1)
+    assert len(application.peers) == 1
+
+
+def test_interface_stays_stock_until_the_keyring_is_read(host, keyring_path, tmp_path):
+    host.start_application()
+    node = host.start_server(keyring=tmp_path / "late.toml", wait_for_ready=False)
+    with host.connect() as client:
+        check_echo(client)
+    assert not node.is_ready() and not host.is_attached()
+    keyring_path.rename(tmp_path / "late.toml")
+    node.wait_until_ready()
+    assert host.is_attached()
+
+
+@pytest.mark.parametrize("service", SERVICES)
+def test_cookie_completes_after_linux_answered_the_retransmitted_syn(host, service):
+    host.start_application()
+    node = host.start_server()
+    link = host.open_link()
+    cookie_syn_ack = link.exchange_packet(make_syn(service))
+    with start_detach(node, 60):
+        assert link.exchange_packet(make_syn(service)).seq != cookie_syn_ack.seq
+        check_completion(link, cookie_syn_ack)
+
+
+def test_detach_refuses_while_filter_cookies_arrive(host, nodes, connect_tunnel):
+    host.start_application()
+    node = host.start_server()
+    link = host.open_link()
+    issuer = connect_tunnel(nodes.start_filter())
+    with start_detach(node, 2) as detach:
+        for port in itertools.takewhile(lambda _: detach.poll() is None, itertools.count(40000)):
+            check_completion(link, issuer.exchange_packet(make_syn(SERVICE_IPV4, source_port=port)))
+            time.sleep(0.05)
+        assert detach.returncode == 1 and "syntick remove" in detach.stderr.read()
+    assert host.is_attached() and not node.get_status()["kernel"]["draining"]
+
+
+def test_killed_detach_leaves_the_server_protected(host):
+    host.start_application()
+    node = host.start_server()
+    with start_detach(node, 60):
+        pass
+    wait_until(lambda: not node.get_status()["kernel"]["draining"])
+    with host.connect() as client:
+        check_echo(client)
+    assert node.get_counters()["packets"]["syn_answered"] == 1
+
+
+def test_detach_without_the_process_needs_force(host):
+    host.start_application()
+    host.start_server().stop()
+    assert "--force" in run_syntick(*DETACH_ARGUMENTS, expected_code=1).stderr
+    assert host.is_attached()
+    run_syntick(*DETACH_ARGUMENTS, "--force")
+    with host.connect() as client:
+        check_echo(client)

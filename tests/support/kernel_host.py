@@ -1,0 +1,168 @@
+"""A Linux server with an unmodified listener, and a gateway that also plays its clients.
+
+    gateway namespace                          server namespace
+    eth0 192.0.2.254, 2001:db8::fe --- veth --- eth0 192.0.2.1, 2001:db8::1
+"""
+
+import contextlib
+import socket
+import threading
+import time
+
+from linux.namespace import add_veth
+from support.processes import SYNTICK, NodeLauncher, parse_endpoint
+from support.tunnel import parse_packet
+from support.waiting import TIMEOUT_S
+
+INTERFACE = "eth0"
+SERVICES = NodeLauncher.SERVICES
+SERVICE_IPV4, SERVICE_IPV6 = SERVICES
+SERVICE_PORT = parse_endpoint(SERVICE_IPV4)[1]
+GATEWAY_IPV4, GATEWAY_IPV6 = "192.0.2.254", "2001:db8::fe"
+GREETING = b"220 syntick ready\r\n"
+
+ETH_P_ALL = 3
+ETHER_TYPES = {4: b"\x08\x00", 6: b"\x86\xdd"}
+
+
+def get_family(address):
+    return socket.AF_INET6 if ":" in address else socket.AF_INET
+
+
+def receive_exactly(connection, size):
+    data = bytearray()
+    while len(data) < size and (chunk := connection.recv(size - len(data))):
+        data += chunk
+    return bytes(data)
+
+
+class Application:
+    """Serves a listener with a thread per connection: "echo", "echo-once" or "greeting"."""
+
+    def __init__(self, listener, kind):
+        self.peers = []
+        self._listener = listener
+        self._kind = kind
+        threading.Thread(target=self._accept_connections, daemon=True).start()
+
+    def _accept_connections(self):
+        with contextlib.suppress(OSError):
+            while True:
+                connection, peer = self._listener.accept()
+                self.peers.append((peer[0].removeprefix("::ffff:"), peer[1]))
+                threading.Thread(target=self._serve_connection, args=[connection], daemon=True).start()
+
+    def _serve_connection(self, connection):
+        with connection, contextlib.suppress(OSError):
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            connection.settimeout(2 * TIMEOUT_S)
+            if self._kind == "greeting":
+                connection.sendall(GREETING)
+            while data := connection.recv(1 << 16):
+                connection.sendall(data)
+                if self._kind == "echo-once":
+                    break
+
+
+class FrameLink:
+    """Exchanges scripted IP packets with the server, like a TunnelClient."""
+
+    def __init__(self, host):
+        # Without offloads every frame is one segment with a finished checksum.
+        host.server.run_command("ethtool", "--offload", INTERFACE, "tx", "off")
+        self.socket = host.gateway.create_socket(socket.AF_PACKET, socket.SOCK_RAW)
+        self.socket.bind((INTERFACE, ETH_P_ALL))
+        self._addresses = bytes.fromhex("".join(
+            namespace.get_mac_address(INTERFACE).replace(":", "") for namespace in (host.server, host.gateway)))
+
+    def make_frame(self, packet):
+        data = bytes(packet)
+        return self._addresses + ETHER_TYPES[data[0] >> 4] + data
+
+    def send_packets(self, *packets):
+        for frame in [self.make_frame(packet) for packet in packets]:
+            self.socket.send(frame)
+
+    def receive_packet(self, timeout_s=TIMEOUT_S):
+        """The next TCP packet from the server, or None after `timeout_s`."""
+        deadline = time.monotonic() + timeout_s
+        with contextlib.suppress(TimeoutError):
+            while True:
+                self.socket.settimeout(max(deadline - time.monotonic(), 1e-3))
+                frame, (_, _, packet_type, _, _) = self.socket.recvfrom(1 << 16)
+                if packet_type == socket.PACKET_HOST and frame[12:14] in ETHER_TYPES.values():
+                    if (packet := parse_packet(frame[14:])).haslayer("TCP"):
+                        return packet
+        return None
+
+    def exchange_packet(self, packet):
+        self.send_packets(packet)
+        reply = self.receive_packet()
+        assert reply is not None, f"no reply to {packet!r}"
+        return reply
+
+
+class KernelHost:
+    """The test's thread runs in the server's namespace, so its nodes and admin requests do too."""
+
+    def __init__(self, gateway, server, nodes, keyring_path, exit_stack, queue_count=1):
+        self.gateway, self.server = gateway, server
+        self._nodes = nodes
+        self._keyring_path = keyring_path
+        self._exit_stack = exit_stack
+        add_veth(gateway, INTERFACE, server, INTERFACE, queue_count)
+        gateway.add_addresses(INTERFACE, f"{GATEWAY_IPV4}/24", f"{GATEWAY_IPV6}/64")
+        server.add_addresses(INTERFACE, "192.0.2.1/24", "2001:db8::1/64")
+        server.run_ip(f"route add default via {GATEWAY_IPV4}", f"route add default via {GATEWAY_IPV6}")
+        # Static neighbours keep address resolution out of the timing of a test.
+        for local, remote, addresses in ((server, gateway, (GATEWAY_IPV4, GATEWAY_IPV6)),
+                                         (gateway, server, ("192.0.2.1", "2001:db8::1"))):
+            mac_address = remote.get_mac_address(INTERFACE)
+            local.run_ip(*(f"neighbour replace {address} lladdr {mac_address} dev {INTERFACE}"
+                           for address in addresses))
+
+    def create_listener(self, port=SERVICE_PORT, backlog=1024, protocol=0, options=()):
+        """A dual-stack listener. `options` are (level, name, value) for setsockopt."""
+        listener = self._exit_stack.enter_context(
+            self.server.create_socket(socket.AF_INET6, socket.SOCK_STREAM, protocol))
+        for option in options:
+            listener.setsockopt(*option)
+        listener.bind(("::", port))
+        listener.listen(backlog)
+        self._exit_stack.callback(listener.shutdown, socket.SHUT_RDWR)  # wakes a blocked accept()
+        return listener
+
+    def start_application(self, kind="echo", **listener_options):
+        return Application(self.create_listener(**listener_options), kind)
+
+    def get_server_command(self, *arguments, keyring=None):
+        return [SYNTICK, "server", "--interface", INTERFACE, "--keyring", keyring or self._keyring_path,
+                "--admin-listen", "127.0.0.1:0", *(f"--service={service}" for service in SERVICES), *arguments]
+
+    def start_server(self, *arguments, keyring=None, **options):
+        return self._nodes.start_command(*self.get_server_command(*arguments, keyring=keyring), **options)
+
+    def open_link(self):
+        link = FrameLink(self)
+        self._exit_stack.enter_context(link.socket)
+        return link
+
+    def connect(self, service=SERVICE_IPV4, timeout_s=TIMEOUT_S, options=()):
+        """A Linux client's connection from the gateway."""
+        endpoint = parse_endpoint(service)
+        with contextlib.ExitStack() as cleanup:
+            client = cleanup.enter_context(self.gateway.create_socket(get_family(endpoint[0])))
+            for option in options:
+                client.setsockopt(*option)
+            client.settimeout(timeout_s)
+            client.connect(endpoint)
+            cleanup.pop_all()
+        return client
+
+    def is_attached(self):
+        return "steer_packet" in self.server.run_command("tc", "filter", "show", "dev", INTERFACE, "ingress")
+
+    def get_socket_details(self, state="established"):
+        """The words that `ss -ti` prints for the service's one connection, as {name: value}."""
+        output = self.server.run_command("ss", "-tinoH", "state", state, f"sport = :{SERVICE_PORT}")
+        return dict(word.partition(":")[::2] for word in output.split())
