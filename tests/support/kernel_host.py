@@ -72,8 +72,8 @@ class FrameLink:
         host.server.run_command("ethtool", "--offload", INTERFACE, "tx", "off")
         self.socket = host.gateway.create_socket(socket.AF_PACKET, socket.SOCK_RAW)
         self.socket.bind((INTERFACE, ETH_P_ALL))
-        self._addresses = bytes.fromhex("".join(
-            namespace.get_mac_address(INTERFACE).replace(":", "") for namespace in (host.server, host.gateway)))
+        addresses = host.server.get_mac_address(INTERFACE) + host.gateway.get_mac_address(INTERFACE)
+        self._addresses = bytes.fromhex(addresses.replace(":", ""))
 
     def make_frame(self, packet):
         data = bytes(packet)
@@ -137,7 +137,8 @@ class KernelHost:
 
     def get_server_command(self, *arguments, keyring=None):
         return [SYNTICK, "server", "--interface", INTERFACE, "--keyring", keyring or self._keyring_path,
-                "--admin-listen", "127.0.0.1:0", *(f"--service={service}" for service in SERVICES), *arguments]
+                "--admin-listen", "127.0.0.1:0", *(f"--service={service}" for service in SERVICES),
+                *arguments]
 
     def start_server(self, *arguments, keyring=None, **options):
         return self._nodes.start_command(*self.get_server_command(*arguments, keyring=keyring), **options)

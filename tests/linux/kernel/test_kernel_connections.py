@@ -1,5 +1,6 @@
 """Unmodified Linux clients and listeners get the connection that they negotiated."""
 
+import collections
 import concurrent.futures
 import os
 import socket
@@ -34,7 +35,7 @@ def check_echo(client, data=b"hello"):
 
 
 def wait_for_accepts(node, expected_count):
-    wait_until(lambda: node.get_counters()["connections_accepted"] == expected_count, f"{expected_count} accepts")
+    wait_until(lambda: node.get_counters()["connections_accepted"] == expected_count, "the accepts")
 
 
 @pytest.mark.parametrize("timestamps", [0, 1])
@@ -77,7 +78,8 @@ def test_socket_has_the_negotiated_options(host, service, options, flags, expect
     if "wscale" in details:
         details["scale"], server_scale = details["wscale"].split(",")
         assert int(server_scale) == dict(syn_ack[TCP].options)["WScale"]
-    assert {name: details[name] for name in ("mss", "scale", "sack", "ts", "ecn") if name in details} == expected
+    option_names = details.keys() & {"mss", "scale", "sack", "ts", "ecn"}
+    assert {name: details[name] for name in option_names} == expected
     assert application.peers == [(syn.src, syn.sport)]
 
 
@@ -163,7 +165,7 @@ def test_completion_that_netfilter_dropped_is_not_a_replay(host):
     node = host.start_server()
     link = host.open_link()
     completion = make_reply(link.exchange_packet(make_syn(SERVICE_IPV4)))
-    host.server.run_command("nft", f"table inet firewall {{ chain input {{ type filter hook input priority 0; "
+    host.server.run_command("nft", "table inet firewall { chain input { type filter hook input priority 0; "
                                    f"tcp dport {SERVICE_PORT} drop; }}; }}")
     link.send_packets(completion)
     assert link.receive_packet(0.3) is None
@@ -242,7 +244,7 @@ def test_syns_create_no_sockets_and_malformed_ones_are_counted(host):
                       bytes(make_syn(SERVICE_IPV4))[:30])
 
     expected = {"syn_answered": 100, "bad_checksum": 1, "bad_flags": 1, "bad_source": 1, "truncated": 1}
-    wait_until(lambda: {name: count for name, count in node.get_counters()["packets"].items() if count} == expected)
+    wait_until(lambda: collections.Counter(node.get_counters()["packets"]) == collections.Counter(expected))
     assert host.get_socket_details("syn-recv") == {}
 
 

@@ -42,7 +42,8 @@ def test_old_kernel_is_named(host):
 
 @pytest.mark.parametrize("capability", ["net_admin", "net_raw", "sys_admin"])
 def test_missing_capability_is_named(host, capability):
-    assert f"CAP_{capability.upper()} is needed" in get_startup_error(host, "setpriv", f"--bounding-set=-{capability}")
+    error = get_startup_error(host, "setpriv", f"--bounding-set=-{capability}")
+    assert f"CAP_{capability.upper()} is needed" in error
 
 
 def test_documented_capabilities_suffice(host, nodes):

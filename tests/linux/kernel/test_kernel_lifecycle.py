@@ -48,7 +48,8 @@ class Load:
         with self._host.connect() as idle_client, concurrent.futures.ThreadPoolExecutor(8) as executor:
             check_echo(idle_client)
             tasks = itertools.product((self._run_transfer, self._run_connections), SERVICES)
-            self._futures = [executor.submit(task, index, service) for index, (task, service) in enumerate(tasks)]
+            self._futures = [executor.submit(task, index, service)
+                             for index, (task, service) in enumerate(tasks)]
             try:
                 self.wait_for_progress()
                 yield self
