@@ -1,20 +1,10 @@
 #include "filter_daemon/transport.hpp"
-#include "io/tunnel_filter.hpp"
+#include "filter_daemon/tunnel_worker.hpp"
 #include "keyring/watcher.hpp"
 #include "tunnel_node/tunnel_listener.hpp"
 
 namespace syntick {
 namespace {
-
-void run_worker(WorkerContext& context, TunnelPort& port, Filter& filter, KeyReader keys) {
-  while (context.continue_running()) {
-    if (port.receive_datagrams()) {
-      filter_received_packets(port, filter, keys.get_live_keys(get_unix_time_ms()), get_monotonic_ns());
-    } else {
-      context.wait_for_input(port.get_descriptor());
-    }
-  }
-}
 
 class TunnelTransport final : public FilterTransport {
  public:
@@ -26,7 +16,7 @@ class TunnelTransport final : public FilterTransport {
     listener_.open_ports(node, config.worker_count);
     for (uint32_t index = 0; index < config.worker_count; ++index) {
       node.add_worker("filter-" + std::to_string(index), [&, index](WorkerContext& context) {
-        run_worker(context, listener_.get_port(index), filters[index],
+        run_tunnel_worker(context, listener_.get_port(index), filters[index],
                    node.get_keyring_watcher().make_reader());
       });
     }

@@ -26,32 +26,20 @@ inline bool is_whole_packet(PacketView packet) {
   return packet.size >= kIpv4HeaderSize && get_declared_size(packet.data) == packet.size;
 }
 
-// Splits a datagram into packets. Bytes that are neither a whole packet nor padding are returned as one
-// last packet, for the caller to count as malformed. Reads up to 5 bytes past the datagram's end.
-class DatagramCursor {
- public:
-  DatagramCursor() = default;
-  DatagramCursor(const uint8_t* data, uint32_t size) : position_(data), end_(data + size) {}
-
-  bool has_packet() const { return position_ < end_ && *position_ != 0; }
-
-  PacketView read_packet() {
-    // Branch-free, because the IP version of consecutive packets is unpredictable.
-    const uint32_t version = position_[0] >> 4;
-    const uint32_t declared_size = (load_be16(position_ + 2) & -uint32_t{version == 4}) |
-                                   ((kIpv6HeaderSize + load_be16(position_ + 4)) & -uint32_t{version == 6});
-    const auto remaining_size = static_cast<uint32_t>(end_ - position_);
-    PacketView packet{position_, declared_size};
-    if (declared_size < kIpv4HeaderSize || declared_size > remaining_size) [[unlikely]] {
-      packet.size = remaining_size;
+// Writes the packets of a datagram to `output`, and returns the end of those written: at most one for each
+// kIpv4HeaderSize bytes, rounded up. Bytes that are neither a whole packet nor padding become one last
+// packet, for the caller to count as malformed. Reads up to 5 bytes past `end`.
+inline PacketView* split_datagram(const uint8_t* position, const uint8_t* end, PacketView* output) {
+  while (position != end && *position != 0) {
+    const uint32_t size = get_declared_size(position);
+    if (size < kIpv4HeaderSize || size > end - position) [[unlikely]] {
+      *output++ = {position, static_cast<uint32_t>(end - position)};
+      break;
     }
-    position_ += packet.size;
-    return packet;
+    *output++ = {position, size};
+    position += size;
   }
-
- private:
-  const uint8_t* position_ = nullptr;
-  const uint8_t* end_ = nullptr;
-};
+  return output;
+}
 
 }  // namespace syntick

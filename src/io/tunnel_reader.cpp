@@ -13,13 +13,15 @@ namespace {
 constexpr uint32_t kMessageCapacity = 65536;
 // Leaves room for vector loads past the end, and starts each buffer in another cache set.
 constexpr uint32_t kBufferStride = kMessageCapacity + kPacketReadSize + 192;
+// A message adds at most one packet for each byte, if its datagrams are that small.
+constexpr uint32_t kPacketCapacity = kMaxBatchSize + kMessageCapacity;
 
 }  // namespace
 
 TunnelReader::TunnelReader(const UdpSocket& socket)
     : socket_(&socket),
       buffers_(std::make_unique_for_overwrite<uint8_t[]>(size_t{kMaxMessages} * kBufferStride)),
-      messages_(std::make_unique<Message[]>(kMaxMessages)) {
+      messages_(std::make_unique<Message[]>(kMaxMessages)), packets_(std::make_unique_for_overwrite<PacketView[]>(kPacketCapacity)) {
   for (uint32_t index = 0; index < kMaxMessages; ++index) {
     Message& message = messages_[index];
     message.buffer = {&buffers_[size_t{index} * kBufferStride], kMessageCapacity};
@@ -37,8 +39,7 @@ bool TunnelReader::receive_datagrams() {
   requested_count_ = next_request_count_;
   const int result = recvmmsg(socket_->get_descriptor(), headers_.data(), requested_count_, 0, nullptr);
   message_count_ = static_cast<uint32_t>(std::max(result, 0));
-  message_index_ = message_offset_ = 0;
-  cursor_ = {};
+  message_index_ = packet_index_ = packet_count_ = 0;
   if (message_count_ == 0) return false;
 
   uint32_t total_size = 1;
@@ -53,7 +54,7 @@ bool TunnelReader::receive_datagrams() {
 void TunnelReader::parse_control_messages(uint32_t index) {
   Message& message = messages_[index];
   msghdr& header = headers_[index].msg_hdr;
-  message.datagram_size = headers_[index].msg_len;
+  message.datagram_size = std::max(headers_[index].msg_len, 1U);
   for (cmsghdr* entry = CMSG_FIRSTHDR(&header); entry != nullptr; entry = CMSG_NXTHDR(&header, entry)) {
     if (entry->cmsg_level == SOL_UDP && entry->cmsg_type == UDP_GRO) {
       message.datagram_size = std::max(load_raw<uint32_t>(CMSG_DATA(entry)), 1U);
@@ -67,52 +68,45 @@ void TunnelReader::parse_control_messages(uint32_t index) {
 }
 
 const TunnelBatch* TunnelReader::read_batch() {
-  uint32_t packet_count = 0;
-  while (message_index_ < message_count_ && packet_count < kMaxBatchSize) {
-    const Endpoint peer = messages_[message_index_].source.to_endpoint();
-    if (packet_count == 0) {
-      batch_ = {.packets = {}, .peer = peer, .format = {1, 0}, .datagram_count = 0};
-    } else if (peer != batch_.peer) {
-      break;
-    }
-    packet_count = split_message(packet_count);
-  }
-  batch_.packets = {packets_.data(), packet_count};
-  return packet_count == 0 ? nullptr : &batch_;
+  batch_.datagram_count = 0;
+  if (packet_count_ - packet_index_ < kMaxBatchSize) split_messages();
+  batch_.packets = {&packets_[packet_index_], std::min(packet_count_ - packet_index_, kMaxBatchSize)};
+  packet_index_ += static_cast<uint32_t>(batch_.packets.size());
+  return batch_.packets.empty() ? nullptr : &batch_;
 }
 
-// Appends the current message's packets to the `packet_count` in the batch, and returns the new count.
-uint32_t TunnelReader::split_message(uint32_t packet_count) {
-  const auto* data = static_cast<const uint8_t*>(messages_[message_index_].buffer.iov_base);
-  const uint32_t size = headers_[message_index_].msg_len;
-  const uint32_t datagram_size = messages_[message_index_].datagram_size;
-  // Local copies, because the compiler must assume that a store to packets_ changes any member.
-  DatagramCursor cursor = cursor_;
-  uint32_t offset = message_offset_;
-  uint32_t datagram_count = 0;
-  uint32_t max_packets_per_datagram = batch_.format.packets_per_datagram;
-  while (true) {
-    const uint32_t first_index = packet_count;
-    while (cursor.has_packet() && packet_count < kMaxBatchSize)
-      packets_[packet_count++] = cursor.read_packet();
-    if (packet_count - first_index > max_packets_per_datagram) [[unlikely]] {
-      // Trailing garbage does not show that the peer understands bundles.
-      max_packets_per_datagram = packet_count - first_index - !is_whole_packet(packets_[packet_count - 1]);
+// Adds packets to the remaining ones until they fill a batch or the peer changes.
+void TunnelReader::split_messages() {
+  packet_count_ -= packet_index_;
+  std::memmove(packets_.get(), &packets_[std::exchange(packet_index_, 0)], packet_count_ * sizeof(PacketView));
+  for (; message_index_ < message_count_ && packet_count_ < kMaxBatchSize; ++message_index_) {
+    const Endpoint peer = messages_[message_index_].source.to_endpoint();
+    if (packet_count_ == 0) {
+      batch_ = {.packets = {}, .peer = peer, .format = {1, 0}, .datagram_count = 0};
+    } else if (peer != batch_.peer) {
+      return;
     }
-    if (offset >= size || packet_count == kMaxBatchSize) break;
-    cursor = DatagramCursor(data + offset, std::min(datagram_size, size - offset));
-    offset += datagram_size;
-    ++datagram_count;
+    split_message(message_index_);
   }
-  cursor_ = cursor;
-  message_offset_ = offset;
-  if (offset >= size && !cursor.has_packet()) {
-    ++message_index_;
-    message_offset_ = 0;
+}
+
+void TunnelReader::split_message(uint32_t index) {
+  const auto* datagram = static_cast<const uint8_t*>(messages_[index].buffer.iov_base);
+  const uint8_t* const end = datagram + headers_[index].msg_len;
+  const uint32_t datagram_size = messages_[index].datagram_size;
+  PacketView* output = &packets_[packet_count_];
+  ptrdiff_t packets_per_datagram = batch_.format.packets_per_datagram;
+  while (datagram != end) {
+    const uint8_t* datagram_end = datagram + std::min<ptrdiff_t>(datagram_size, end - datagram);
+    const PacketView* first = std::exchange(output, split_datagram(datagram, datagram_end, output));
+    // Trailing garbage does not show that the peer understands bundles.
+    if (output - first > packets_per_datagram) [[unlikely]]
+      packets_per_datagram = output - first - (is_whole_packet(output[-1]) ? 0 : 1);
+    datagram = datagram_end;
   }
-  batch_.datagram_count += datagram_count;
-  batch_.format = {max_packets_per_datagram, std::max(batch_.format.bundle_size, datagram_size)};
-  return packet_count;
+  packet_count_ = static_cast<uint32_t>(output - packets_.get());
+  batch_.datagram_count += (headers_[index].msg_len + datagram_size - 1) / datagram_size;
+  batch_.format = {static_cast<uint32_t>(packets_per_datagram), std::max(batch_.format.bundle_size, datagram_size)};
 }
 
 QueueState TunnelReader::measure_queue(int64_t monotonic_ns) {

@@ -20,8 +20,8 @@ namespace syntick {
 struct TunnelBatch {
   std::span<const PacketView> packets;
   Endpoint peer;
-  DatagramFormat format;  // as observed in this batch
-  uint32_t datagram_count;
+  DatagramFormat format;  // as observed in the datagrams that were split last
+  uint32_t datagram_count;  // that were split for this batch; may be 0 or include later batches' packets
 };
 
 // Allocates only in its constructor. Usage:
@@ -59,7 +59,8 @@ class TunnelReader {
   };
 
   void parse_control_messages(uint32_t index);
-  uint32_t split_message(uint32_t packet_count);
+  void split_messages();
+  void split_message(uint32_t index);
 
   const UdpSocket* socket_;
   std::unique_ptr<uint8_t[]> buffers_;
@@ -69,11 +70,11 @@ class TunnelReader {
   uint32_t requested_count_ = kMaxMessages;
   uint32_t message_count_ = 0;
 
-  // The position of read_batch().
+  // read_batch() splits messages of one peer into packets_, and then returns those in parts.
   uint32_t message_index_ = 0;
-  uint32_t message_offset_ = 0;
-  DatagramCursor cursor_;  // within a datagram that did not fit the last batch
-  std::array<PacketView, kMaxBatchSize> packets_{};
+  std::unique_ptr<PacketView[]> packets_;
+  uint32_t packet_count_ = 0;
+  uint32_t packet_index_ = 0;
   TunnelBatch batch_{};
 
   int64_t clock_offset_ns_ = INT64_MAX;

@@ -31,12 +31,26 @@ void TunnelWriter::set_destination(uint32_t index, const Endpoint& endpoint, Dat
   destination.large_packets.set_format(format);
 }
 
-void TunnelWriter::write_packet(uint32_t index, PacketView packet) {
+TunnelWriter::Destination& TunnelWriter::queue_destination(uint32_t index) {
   Destination& destination = destinations_[index];
   if (!destination.is_queued) {
     destination.is_queued = true;
     queued_indexes_.push_back(index);
   }
+  return destination;
+}
+
+void TunnelWriter::write_replies(uint32_t index, const BatchResult& result, uint32_t first, uint32_t end) {
+  Destination& destination = queue_destination(index);
+  const auto get_reply = [&](uint32_t reply_index) { return result.get_reply(reply_index); };
+  while ((first = destination.small_packets.append_small_packets<kMaxReplySize>(first, end, get_reply)) != end) {
+    add_messages(destination.small_packets, destination.address);
+    send_messages();
+  }
+}
+
+void TunnelWriter::write_packet(uint32_t index, PacketView packet) {
+  Destination& destination = queue_destination(index);
   if (packet.size > destination.small_packets.get_datagram_size() ||
       destination.may_follow_large_packet(packet)) {
     if (!destination.large_packets.append_packet(packet)) {

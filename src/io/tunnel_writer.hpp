@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/endpoint.hpp"
+#include "filter/responder.hpp"
 #include "io/send_buffer.hpp"
 #include "io/udp_socket.hpp"
 
@@ -28,13 +29,17 @@ class TunnelWriter {
 
   // A faster write_packet() for a packet from whose start kSmallPacketSize bytes are readable, such as one
   // from a TunnelReader or a BatchResult.
-  void forward_packet(uint32_t index, PacketView packet) {
+  SYNTICK_INLINE void forward_packet(uint32_t index, PacketView packet) {
     Destination& destination = destinations_[index];
-    if (packet.size > kSmallPacketSize || destination.may_follow_large_packet(packet) ||
-        !destination.is_queued || !destination.small_packets.append_small_packet(packet)) [[unlikely]] {
+    if (packet.size > kSmallPacketSize || destination.may_follow_large_packet(packet) || !destination.is_queued ||
+        destination.small_packets.append_small_packets<kSmallPacketSize>(0, 1, [=](uint32_t) { return packet; }) == 0) [[unlikely]] {
       write_packet(index, packet);
     }
   }
+
+  // Copies the replies of packets [first, end), which must all be answered SYNs. They may overtake queued
+  // packets, since a SYN-ACK is the first packet of its connection.
+  void write_replies(uint32_t index, const BatchResult& result, uint32_t first, uint32_t end);
 
   // Makes the next packet for this destination start a new datagram.
   void end_datagram(uint32_t index);
@@ -53,7 +58,7 @@ class TunnelWriter {
     SendBuffer small_packets;
     bool is_queued = false;  // in queued_indexes_
     SendBuffer large_packets;
-    std::array<uint64_t, 16> large_packet_hashes{};  // a bitmap of hash_addresses()
+    std::array<uint64_t, 64> large_packet_hashes{};  // a bitmap of hash_addresses()
     SocketAddress address;
 
     bool may_follow_large_packet(PacketView packet) const {
@@ -71,15 +76,16 @@ class TunnelWriter {
   };
   static constexpr uint32_t kMaxMessages = 128;
 
-  // Returns 10 bits.
+  // Returns 12 bits.
   static uint32_t hash_addresses(PacketView packet) {
     if (packet.size < kIpv6HeaderSize) return 0;
     const bool is_ipv6 = packet.data[0] >> 4 == 6;
     const uint32_t source = load_raw<uint32_t>(packet.data + (is_ipv6 ? 20 : 12));
     const uint32_t destination = load_raw<uint32_t>(packet.data + (is_ipv6 ? 36 : 16));
-    return (source ^ destination) * 0x9e3779b1U >> 22;
+    return (source ^ destination) * 0x9e3779b1U >> 20;
   }
 
+  Destination& queue_destination(uint32_t index);
   void add_all_messages(Destination& destination);
   void add_messages(SendBuffer& buffer, SocketAddress& address);
   void send_messages();

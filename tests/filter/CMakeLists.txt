@@ -1,0 +1,1 @@
+syntick_add_test(filter_test syntick_filter)
