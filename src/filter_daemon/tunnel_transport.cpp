@@ -17,7 +17,7 @@ class TunnelTransport final : public FilterTransport {
     for (uint32_t index = 0; index < config.worker_count; ++index) {
       node.add_worker("filter-" + std::to_string(index), [&, index](WorkerContext& context) {
         run_tunnel_worker(context, listener_.get_port(index), filters[index],
-                   node.get_keyring_watcher().make_reader());
+                          node.get_keyring_watcher().make_reader());
       });
     }
   }

@@ -21,7 +21,8 @@ constexpr uint32_t kPacketCapacity = kMaxBatchSize + kMessageCapacity;
 TunnelReader::TunnelReader(const UdpSocket& socket)
     : socket_(&socket),
       buffers_(std::make_unique_for_overwrite<uint8_t[]>(size_t{kMaxMessages} * kBufferStride)),
-      messages_(std::make_unique<Message[]>(kMaxMessages)), packets_(std::make_unique_for_overwrite<PacketView[]>(kPacketCapacity)) {
+      messages_(std::make_unique<Message[]>(kMaxMessages)),
+      packets_(std::make_unique_for_overwrite<PacketView[]>(kPacketCapacity)) {
   for (uint32_t index = 0; index < kMaxMessages; ++index) {
     Message& message = messages_[index];
     message.buffer = {&buffers_[size_t{index} * kBufferStride], kMessageCapacity};
@@ -78,7 +79,8 @@ const TunnelBatch* TunnelReader::read_batch() {
 // Adds packets to the remaining ones until they fill a batch or the peer changes.
 void TunnelReader::split_messages() {
   packet_count_ -= packet_index_;
-  std::memmove(packets_.get(), &packets_[std::exchange(packet_index_, 0)], packet_count_ * sizeof(PacketView));
+  std::memmove(packets_.get(), &packets_[std::exchange(packet_index_, 0)],
+               packet_count_ * sizeof(PacketView));
   for (; message_index_ < message_count_ && packet_count_ < kMaxBatchSize; ++message_index_) {
     const Endpoint peer = messages_[message_index_].source.to_endpoint();
     if (packet_count_ == 0) {
@@ -106,7 +108,8 @@ void TunnelReader::split_message(uint32_t index) {
   }
   packet_count_ = static_cast<uint32_t>(output - packets_.get());
   batch_.datagram_count += (headers_[index].msg_len + datagram_size - 1) / datagram_size;
-  batch_.format = {static_cast<uint32_t>(packets_per_datagram), std::max(batch_.format.bundle_size, datagram_size)};
+  batch_.format = {static_cast<uint32_t>(packets_per_datagram),
+                   std::max(batch_.format.bundle_size, datagram_size)};
 }
 
 QueueState TunnelReader::measure_queue(int64_t monotonic_ns) {

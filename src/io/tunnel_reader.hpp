@@ -20,7 +20,7 @@ namespace syntick {
 struct TunnelBatch {
   std::span<const PacketView> packets;
   Endpoint peer;
-  DatagramFormat format;  // as observed in the datagrams that were split last
+  DatagramFormat format;    // as observed in the datagrams that were split last
   uint32_t datagram_count;  // that were split for this batch; may be 0 or include later batches' packets
 };
 

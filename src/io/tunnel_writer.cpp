@@ -5,11 +5,15 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "cookie/syn_ack.hpp"
+
 namespace syntick {
 namespace {
 
 // UDP_MAX_SEGMENTS before Linux 6.9.
 constexpr uint32_t kOldKernelDatagramsPerSend = 64;
+// The largest: IPv6, with 20 bytes of options.
+constexpr uint32_t kSynAckSize = sizeof(SynAck<uint32_t, false>::words);
 
 }  // namespace
 
@@ -43,7 +47,8 @@ TunnelWriter::Destination& TunnelWriter::queue_destination(uint32_t index) {
 void TunnelWriter::write_replies(uint32_t index, const BatchResult& result, uint32_t first, uint32_t end) {
   Destination& destination = queue_destination(index);
   const auto get_reply = [&](uint32_t reply_index) { return result.get_reply(reply_index); };
-  while ((first = destination.small_packets.append_small_packets<kMaxReplySize>(first, end, get_reply)) != end) {
+  while ((first = destination.small_packets.append_small_packets<kSynAckSize>(first, end, get_reply)) !=
+         end) {
     add_messages(destination.small_packets, destination.address);
     send_messages();
   }

@@ -31,8 +31,10 @@ class TunnelWriter {
   // from a TunnelReader or a BatchResult.
   SYNTICK_INLINE void forward_packet(uint32_t index, PacketView packet) {
     Destination& destination = destinations_[index];
-    if (packet.size > kSmallPacketSize || destination.may_follow_large_packet(packet) || !destination.is_queued ||
-        destination.small_packets.append_small_packets<kSmallPacketSize>(0, 1, [=](uint32_t) { return packet; }) == 0) [[unlikely]] {
+    if (packet.size > kSmallPacketSize || destination.may_follow_large_packet(packet) ||
+        !destination.is_queued ||
+        destination.small_packets.append_small_packets<kSmallPacketSize>(
+            0, 1, [=](uint32_t) { return packet; }) == 0) [[unlikely]] {
       write_packet(index, packet);
     }
   }

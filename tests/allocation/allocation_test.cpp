@@ -28,7 +28,9 @@ void* __libc_memalign(size_t alignment, size_t size);
 void* malloc(size_t size) { return ++allocation_count, __libc_malloc(size); }
 void* calloc(size_t count, size_t size) { return ++allocation_count, __libc_calloc(count, size); }
 void* realloc(void* pointer, size_t size) { return ++allocation_count, __libc_realloc(pointer, size); }
-void* aligned_alloc(size_t alignment, size_t size) { return ++allocation_count, __libc_memalign(alignment, size); }
+void* aligned_alloc(size_t alignment, size_t size) {
+  return ++allocation_count, __libc_memalign(alignment, size);
+}
 #endif
 }
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
@@ -78,7 +80,7 @@ TEST(AllocationTest, CounterSeesAllocations) {
 
 TEST(AllocationTest, WorkerAllocatesNothingForAMillionSyns) {
   const std::string keyring_path = testing::TempDir() + "allocation-keyring-" + std::to_string(getpid());
-  write_private_file(keyring_path, format_keyring(MAKE_KEYRING), WriteMode::kReplace);
+  write_private_file(keyring_path, format_keyring(generate_keyring()), WriteMode::kReplace);
   KeyringWatcher watcher({.location = keyring_path});
   while (!watcher.is_ready()) std::this_thread::yield();
 

@@ -38,7 +38,8 @@ class WorkerModel {
       const auto count = static_cast<uint32_t>(std::min<double>(queued_ - overflowed, kReceiveSize));
       queued_ -= overflowed + count;
       delay_ns_ = queued_ / syn_rate * 1e9;
-      shedder_.update_load(static_cast<int64_t>(now_ns_), {.delay_ns = static_cast<int64_t>(delay_ns_),
+      shedder_.update_load(static_cast<int64_t>(now_ns_),
+                           {.delay_ns = static_cast<int64_t>(delay_ns_),
                             .overflow_count = static_cast<uint32_t>(std::ceil(overflowed)),
                             .fill_ratio = queued_ / queue_capacity_,
                             .is_drained = count < kReceiveSize});

@@ -13,7 +13,9 @@ using Bytes = std::vector<uint8_t>;
 
 inline constexpr std::chrono::seconds kReceiveTimeout{30};
 
-inline UdpSocket open_socket(const char* address = "127.0.0.1") { return UdpSocket({parse_address(address), 0}); }
+inline UdpSocket open_socket(const char* address = "127.0.0.1") {
+  return UdpSocket({parse_address(address), 0});
+}
 
 inline PacketView get_view(const Bytes& bytes) { return {bytes.data(), static_cast<uint32_t>(bytes.size())}; }
 
@@ -37,8 +39,9 @@ inline Bytes join_bytes(std::initializer_list<Bytes> parts) {
 
 inline void send_datagram(const UdpSocket& from, const UdpSocket& to, const Bytes& datagram) {
   const SocketAddress address(to.get_local_endpoint());
-  ASSERT_EQ(sendto(from.get_descriptor(), datagram.data(), datagram.size(), 0, address.get(), address.get_size()),
-            std::ssize(datagram));
+  ASSERT_EQ(
+      sendto(from.get_descriptor(), datagram.data(), datagram.size(), 0, address.get(), address.get_size()),
+      std::ssize(datagram));
 }
 
 // Makes `socket` receive datagrams one by one, as a peer that knows nothing of UDP_GRO does.
@@ -50,7 +53,8 @@ inline void disable_coalescing(const UdpSocket& socket) {
 inline Bytes receive_datagram(const UdpSocket& socket) {
   wait_for_input(socket, kReceiveTimeout);
   Bytes datagram(kMaxUdpPayloadSize);
-  datagram.resize(static_cast<size_t>(std::max<ssize_t>(recv(socket.get_descriptor(), datagram.data(), datagram.size(), 0), 0)));
+  datagram.resize(static_cast<size_t>(
+      std::max<ssize_t>(recv(socket.get_descriptor(), datagram.data(), datagram.size(), 0), 0)));
   return datagram;
 }
 
@@ -63,7 +67,8 @@ inline std::vector<Bytes> receive_packets(const UdpSocket& socket, size_t count)
     if (!reader.receive_datagrams()) break;
     while (const TunnelBatch* batch = reader.read_batch()) {
       EXPECT_LE(batch->packets.size(), kMaxBatchSize);
-      for (const PacketView packet : batch->packets) packets.emplace_back(packet.data, packet.data + packet.size);
+      for (const PacketView packet : batch->packets)
+        packets.emplace_back(packet.data, packet.data + packet.size);
     }
   }
   return packets;

@@ -57,7 +57,8 @@ TEST_F(TunnelPortTest, AnswersMorePeersThanItsTableHolds) {
   for (uint32_t index = 0; index < kPeerCount; ++index)
     send_datagram(peers.emplace_back(open_socket()), socket_, make_packet(60, index));
   echo_datagrams(port, kPeerCount);
-  for (uint32_t index = 0; index < kPeerCount; ++index) EXPECT_EQ(receive_datagram(peers[index]), make_packet(60, index));
+  for (uint32_t index = 0; index < kPeerCount; ++index)
+    EXPECT_EQ(receive_datagram(peers[index]), make_packet(60, index));
 }
 
 }  // namespace

@@ -21,7 +21,8 @@ TEST_F(TunnelReaderTest, SplitsBundlesAndIgnoresPadding) {
   send_datagram(sender_, receiver_, {});
   send_datagram(sender_, receiver_, Bytes(100));
   send_datagram(sender_, receiver_, ipv6_packet_);
-  EXPECT_THAT(receive_packets(receiver_, 4), ElementsAre(ipv4_packet_, ipv6_packet_, ipv4_packet_, ipv6_packet_));
+  EXPECT_THAT(receive_packets(receiver_, 4),
+              ElementsAre(ipv4_packet_, ipv6_packet_, ipv4_packet_, ipv6_packet_));
 }
 
 TEST_F(TunnelReaderTest, MalformedBytesAffectOnlyTheRestOfTheirDatagram) {
@@ -79,7 +80,8 @@ TEST_F(TunnelReaderTest, ReportsQueueDelay) {
 
 TEST_F(TunnelReaderTest, ReportsEachOverflowOnce) {
   const int buffer_size = 4096;
-  ASSERT_EQ(setsockopt(receiver_.get_descriptor(), SOL_SOCKET, SO_RCVBUF, &buffer_size, sizeof(buffer_size)), 0);
+  ASSERT_EQ(setsockopt(receiver_.get_descriptor(), SOL_SOCKET, SO_RCVBUF, &buffer_size, sizeof(buffer_size)),
+            0);
   TunnelReader reader(receiver_);
   for (int index = 0; index < 100; ++index) send_datagram(sender_, receiver_, ipv4_packet_);
   const QueueState queue = reader.measure_queue(get_monotonic_ns());

@@ -41,12 +41,14 @@ TEST_F(TunnelWriterTest, KeepsEveryByteAndEachFlowsOrderInAnyFormat) {
       packets.clear();
       for (uint32_t count = 1 + draw_below(140); packets.size() < count;) {
         const uint32_t size = 40 + draw_below(draw_below(100) < large_percent ? 1461 : 57);
-        Bytes readable = packets.emplace_back(make_packet(size, draw_below(flow_count), static_cast<uint8_t>(1 + packets.size())));
+        Bytes readable = packets.emplace_back(
+            make_packet(size, draw_below(flow_count), static_cast<uint8_t>(1 + packets.size())));
         readable.resize(size + kSmallPacketSize, 0xee);
         writer.forward_packet(0, {readable.data(), size});
       }
       writer.flush_packets();
-      ASSERT_EQ(group_by_source(receive_packets(receiver_, packets.size())), group_by_source(packets)) << round;
+      ASSERT_EQ(group_by_source(receive_packets(receiver_, packets.size())), group_by_source(packets))
+          << round;
     }
     EXPECT_EQ(writer.get_error_count(), 0);
   }
@@ -69,7 +71,8 @@ TEST_F(TunnelWriterTest, BundlesRespectBothLimits) {
   TunnelWriter writer = make_writer({3, 200});
   const Bytes small = make_packet(40);
   const Bytes medium = make_packet(90);
-  for (const Bytes& packet : {small, small, small, small, medium, medium}) writer.write_packet(0, get_view(packet));
+  for (const Bytes& packet : {small, small, small, small, medium, medium})
+    writer.write_packet(0, get_view(packet));
   writer.flush_packets();
   EXPECT_EQ(receive_datagram(receiver_), join_bytes({small, small, small, Bytes(80)}));
   EXPECT_EQ(receive_datagram(receiver_), join_bytes({small, medium, Bytes(70)}));
