@@ -59,12 +59,12 @@ test-slow: build-tests
 
 lint:
 	@$(INSTALL_PACKAGES) build demo test lint
-	@$(CONFIGURE) -DBUILD_TESTING=ON
-	.ci/lint $(BUILD_DIRECTORY) $(JOBS)
+	@$(CONFIGURE) -B $(BUILD_DIRECTORY)-lint -DSYNTICK_UNITY_BUILD=OFF
+	.ci/lint $(BUILD_DIRECTORY)-lint $(JOBS)
 
 package:
 	@$(INSTALL_PACKAGES) build package
 	packaging/build-packages
 
 clean:
-	rm -rf $(BUILD_DIRECTORY) dist
+	rm -rf $(BUILD_DIRECTORY) $(addprefix $(BUILD_DIRECTORY)-,address thread lint) dist

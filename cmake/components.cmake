@@ -29,3 +29,11 @@ function(syntick_add_test name)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests/bin)
   add_test(NAME ${name} COMMAND ${name})
 endfunction()
+
+# syntick_mark_control_plane(NAME): trades run-time speed for build time in a component that no packet passes
+# through. Its sources compile as one unit, so CLI11, nlohmann and spdlog are instantiated once, and names in
+# their anonymous namespaces must differ.
+function(syntick_mark_control_plane name)
+  set_target_properties(${name} PROPERTIES UNITY_BUILD ${SYNTICK_UNITY_BUILD} UNITY_BUILD_BATCH_SIZE 0)
+  target_compile_options(${name} PRIVATE $<$<CONFIG:Release>:-O1>)
+endfunction()

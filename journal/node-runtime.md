@@ -1,0 +1,46 @@
+# Node runtime, input files and build time
+
+Figures are from a 32-core machine that other builds shared, with g++ 12.
+
+## Reading TOML safely
+
+A node rereads its keyring every second, so a parser crash would take down a running fleet. Debian's toml++ 3.3 recurses
+without a bound on dotted keys and has known undefined behaviour on malformed input.
+
+| Option | Result |
+|---|---|
+| Parse in a child process | Not built: a fork every second in 600 threaded processes, and the result still has to be passed back. |
+| Screen the text: size, depth, non-ASCII only in strings; failed assertions throw | libFuzzer with ASan and UBSan found 17 crashes in 25 s, all in one whitespace test that toml++ declares unreachable. My guess that it never sees the inside of a string was wrong: `a = 1'λ'` gets there. |
+| The same, and that branch compiled as `return false` (chosen) | No crash in 40 s on 3 cores from the same corpus. |
+
+Dropping comments before parsing makes their encoding irrelevant. It also introduced a silent misread, which rewriting a
+sample file in 25 ways exposed: after a lone CR, a comment swallowed the following keys. Line ends are now normalized first.
+
+## Options
+
+CLI11 reads configuration files itself, but its errors have no line numbers and its format is only close to TOML.
+`OptionSet` holds one parser for each option and feeds it from either source, so `check` cannot differ from the daemon.
+
+## Admin endpoint
+
+libmicrohttpd runs in the main thread's poll loop, not in its own thread. Status callbacks then need no locks, and a hung
+admin path stops the systemd watchdog too. Its timeout counts only idle time, so clients that trickle bytes could hold
+every connection; a new connection therefore displaces the oldest.
+
+## Build time
+
+The demo must build and run on 2 cores in 5 minutes, and most compile time goes to header-only libraries.
+
+| User CPU seconds, one run each | CLI11 + nlohmann file | spdlog + nlohmann file |
+|---|---|---|
+| -O2 -g1 | 20.0 | 11.1 |
+| -O2 | 19.2 | 11.4 |
+| -O1 | 14.6 | 7.9 |
+| -Og | 13.8 | 7.6 |
+| -O0 | 11.4 | 8.2 |
+| clang 19, -O2 -g1 | 19.6 | 11.8 |
+| -Og with a precompiled header (15 s to make) | 8.5 | 8.1 |
+
+One unit for each component, alone, took the whole build from 214 to 135 CPU seconds. The precompiled header slowed files
+that need only part of it. Chosen: one unit and -O1 for control-plane components (`syntick_mark_control_plane`). -O0 was
+rejected because the linker may pick its copy of an inline function for packet code too.
