@@ -29,6 +29,12 @@ Action get_action(Reason reason) {
   }
 }
 
+// Measured in journal/dead-session-search.md.
+uint32_t get_default_search_hash_rate(const Responder& responder) {
+  if (responder.get_instruction_set() == InstructionSet::kAvx512) return 160'000'000;
+  return responder.get_instruction_set() == InstructionSet::kAvx2 ? 60'000'000 : 20'000'000;
+}
+
 int32_t get_max_announced_window(const LiveKeys& keys) {
   uint16_t window = 0;
   for (const SlotKey& key : std::span(keys.keys, keys.count)) window = std::max(window, key.server.window);
@@ -41,7 +47,8 @@ Admission::Admission(const AdmissionConfig& config, const Responder& responder, 
     : max_connections_(config.max_connections),
       responder_(responder),
       replay_set_(replay_set),
-      search_budget_(config.max_search_rate, config.hash_key) {}
+      search_budget_(config.max_search_hash_rate.value_or(get_default_search_hash_rate(responder)),
+                     config.hash_key) {}
 
 bool Admission::should_answer_syns(uint32_t connection_count) const {
   return connection_count < max_connections_ - max_connections_ / kHeadroomDivisor;
@@ -92,11 +99,13 @@ Reason Admission::find_reason(const Segment& segment, const TupleState& tuple, u
 // A client that has only the SYN-ACK can send from offset -1 (a keepalive) to the end of the announced
 // window.
 Reason Admission::classify_unknown_segment(const Segment& segment, const LiveKeys& keys, int64_t now_ms) {
-  if (!search_budget_.charge_search(segment, now_ms)) return Reason::kSearchBudgetExhausted;
+  const int32_t first_offset = -1;
+  const int32_t last_offset = get_max_announced_window(keys) + 1;
+  const uint32_t hash_count = keys.count * static_cast<uint32_t>(last_offset - first_offset + 1);
+  if (!search_budget_.charge_search(segment, hash_count, now_ms)) return Reason::kSearchBudgetExhausted;
   counters_.searches.add();
-  return responder_.search_cookie(keys, segment, -1, get_max_announced_window(keys) + 1)
-             ? Reason::kEarlySegment
-             : Reason::kDeadSession;
+  return responder_.search_cookie(keys, segment, first_offset, last_offset) ? Reason::kEarlySegment
+                                                                            : Reason::kDeadSession;
 }
 
 }  // namespace syntick

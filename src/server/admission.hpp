@@ -74,8 +74,9 @@ struct Decision {
 
 struct AdmissionConfig {
   uint32_t max_connections = UINT32_MAX;
-  // Dead-session searches per second. Each costs one hash per live key and byte of the announced window.
-  uint32_t max_search_rate = 4000;
+  // Hashes per second for dead-session searches, each of which costs one per live key and byte of the
+  // announced window. The default is about a third of a core on the responder's instruction set.
+  std::optional<uint32_t> max_search_hash_rate{};
   SipKey hash_key{};  // random; keys the internal tables
 };
 

@@ -10,21 +10,21 @@ namespace {
 // At 250,000 forged ACKs/s, 68% of the entries survive the 200 ms until a first retransmission.
 constexpr size_t kFingerprintCount = 1 << 17;
 constexpr uint32_t kFirstSegmentDivisor = 64;
-// Bounds the time for which searches can delay other packets.
-constexpr uint32_t kBurstSize = 64;
-
-TokenBucket make_bucket(uint32_t rate) { return {rate, rate == 0 ? 0 : kBurstSize}; }
+// A burst is 40 ms of the budget, which bounds the time for which searches delay other packets.
+constexpr uint32_t kBurstDivisor = 25;
 
 }  // namespace
 
-SearchBudget::SearchBudget(uint32_t max_search_rate, const SipKey& hash_key)
+SearchBudget::SearchBudget(uint32_t max_hash_rate, const SipKey& hash_key)
     : hash_key_(hash_key),
-      first_segment_bucket_(make_bucket(max_search_rate / kFirstSegmentDivisor)),
-      repeated_segment_bucket_(make_bucket(max_search_rate - max_search_rate / kFirstSegmentDivisor)),
+      first_segment_bucket_(max_hash_rate / kFirstSegmentDivisor, max_hash_rate / kBurstDivisor),
+      repeated_segment_bucket_(max_hash_rate - max_hash_rate / kFirstSegmentDivisor,
+                               max_hash_rate / kBurstDivisor),
       fingerprints_(kFingerprintCount) {}
 
-bool SearchBudget::charge_search(const Segment& segment, int64_t now_ms) {
-  return (record_segment(segment) ? repeated_segment_bucket_ : first_segment_bucket_).take_token(now_ms);
+bool SearchBudget::charge_search(const Segment& segment, uint32_t hash_count, int64_t now_ms) {
+  TokenBucket& bucket = record_segment(segment) ? repeated_segment_bucket_ : first_segment_bucket_;
+  return bucket.take_tokens(now_ms, hash_count);
 }
 
 bool SearchBudget::record_segment(const Segment& segment) {

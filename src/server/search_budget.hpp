@@ -14,10 +14,10 @@ namespace syntick {
 // consumes it nor keeps dead sessions from being reset (journal/dead-session-search.md).
 class SearchBudget {
  public:
-  SearchBudget(uint32_t max_search_rate, const SipKey& hash_key);
+  SearchBudget(uint32_t max_hash_rate, const SipKey& hash_key);
 
   // Charges one search, whatever its result will be. Returns false if the budget is exhausted.
-  bool charge_search(const Segment& segment, int64_t now_ms);
+  bool charge_search(const Segment& segment, uint32_t hash_count, int64_t now_ms);
 
  private:
   // Records the segment and returns whether it was recorded already.

@@ -43,7 +43,7 @@ class AdmissionTest : public testing::Test {
   Responder responder{kServices};
   std::vector<uint64_t> storage = std::vector<uint64_t>(1 << 14);
   ReplaySet replay_set{storage, {1, 2}};
-  Admission admission{{kMaxConnections, kSearchRate, {3, 4}}, responder, replay_set};
+  Admission admission{{kMaxConnections, kSearchRate * 3 * (kWindow + 3), {3, 4}}, responder, replay_set};
   int64_t now_ms = 100'000;
   const TupleState silent_connection{TupleState::kOpen, false, now_ms - 1};
 };
@@ -123,7 +123,14 @@ TEST_F(AdmissionTest, SearchesStayWithinTheBudgetWhateverTheirResult) {
   for (int step = 0; step < 10'000; ++step, ++now_ms) {
     for (const Segment& segment : {early_segment, dead_segment, draw_forged_ack()}) decide(segment);
   }
-  EXPECT_NEAR(admission.get_counters().searches.get(), 10 * kSearchRate, 130);
+  EXPECT_NEAR(admission.get_counters().searches.get(), 10 * kSearchRate, 60);
+}
+
+TEST_F(AdmissionTest, MoreKeysAndALargerWindowMeanFewerSearches) {
+  keys = generator.draw_keys(6, {1460, 10 * kWindow, 7});
+  const Segment segment = draw_forged_ack();
+  for (int step = 0; step < 10'000; ++step, ++now_ms) decide(segment);
+  EXPECT_NEAR(admission.get_counters().searches.get(), 10 * kSearchRate / 20, 10);
 }
 
 TEST_F(AdmissionTest, AckFloodDoesNotStarveRetransmittingDeadSessions) {

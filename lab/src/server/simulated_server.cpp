@@ -61,7 +61,7 @@ class SimulatedServer::SessionHost final : public TcpHost {
   }
 
   void deliver_end_of_stream() override { session_.connection.close(); }
-  bool allow_challenge_ack() override { return server_.challenge_ack_bucket_.take_token(now_ms); }
+  bool allow_challenge_ack() override { return server_.challenge_ack_bucket_.take_tokens(now_ms); }
 
  private:
   SimulatedServer& server_;
