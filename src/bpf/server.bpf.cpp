@@ -152,13 +152,21 @@ SYNTICK_INLINE bool load_command(__sk_buff* packet, Command& command) {
                                               sizeof(Command)) == 0;
 }
 
-SYNTICK_INLINE int open_connection(__sk_buff* packet, bpf_sock* socket) {
+SYNTICK_INLINE void report_result(const Segment& completion, bool is_refused) {
+  const OpenResult result{completion.flow, completion.sequence, completion.acknowledgement, is_refused};
+  call_helper<BPF_FUNC_ringbuf_output>(&result_queue, &result, sizeof(result), BPF_RB_NO_WAKEUP);
+}
+
+SYNTICK_INLINE int open_connection(__sk_buff* packet, const Segment& completion, bpf_sock* socket) {
   sock* listener = get_listener(socket);
   Command command;
   if (listener == nullptr || !load_command(packet, command))
     return count_steering(Steering::kOpenFailed, kDrop);
   // Linux would drop an assigned completion silently, but it resets an unassigned one.
-  if (is_accept_queue_full(listener)) return count_steering(Steering::kOpenAcceptQueueFull, kPass);
+  if (is_accept_queue_full(listener)) {
+    report_result(completion, true);
+    return kPass;
+  }
   if (bpf_sk_assign_tcp_reqsk(packet, listener, &command.attributes, sizeof(ConnectionAttributes)) != 0) {
     return count_steering(Steering::kOpenFailed, kDrop);
   }
@@ -169,10 +177,9 @@ SYNTICK_INLINE int open_connection(__sk_buff* packet, bpf_sock* socket) {
 // not be taken for a replay. So only a connection that exists is reported.
 SYNTICK_INLINE int confirm_connection(const Segment& segment, bpf_sock* socket) {
   if (socket->state == BPF_TCP_LISTEN || !is_in_window(take_snapshot(socket), segment)) return kDrop;
-  const OpenResult result{segment.flow, segment.sequence, segment.acknowledgement};
-  call_helper<BPF_FUNC_ringbuf_output>(&result_queue, &result, sizeof(result), BPF_RB_NO_WAKEUP);
+  report_result(segment, false);
   if (SharedState* state = find_value(state_v1, 0)) __sync_fetch_and_add(&state->opened_count, 1);
-  return count_steering(Steering::kOpened, kDrop);
+  return kDrop;
 }
 
 SYNTICK_INLINE uint32_t get_mark(Operation operation) {
@@ -204,7 +211,7 @@ SYNTICK_BPF_SECTION("tc") int steer_packet(__sk_buff* packet) {
   if (outcome == Outcome::kSynAnswered) {
     verdict = steer_syn(packet, *configuration, socket);
   } else if (mark == get_mark(Operation::kOpen)) {
-    verdict = open_connection(packet, socket);
+    verdict = open_connection(packet, segment, socket);
   } else if (mark == get_mark(Operation::kConfirm)) {
     verdict = confirm_connection(segment, socket);
   } else {

@@ -83,11 +83,12 @@ struct Command {
   Operation operation;
 };
 
-// An entry of the result queue: this completion has opened a connection.
+// An entry of the result queue: this completion has opened a connection, or met a full accept queue.
 struct OpenResult {
   Flow flow;
   uint32_t sequence;
   uint32_t acknowledgement;
+  uint32_t is_refused;
 };
 
 // What the steering program did with a service's packet.
@@ -101,16 +102,13 @@ enum class Steering : uint8_t {
   kSegmentQueued,
   kSegmentQueueFull,
   kNotCompletion,
-  kOpened,
-  kOpenAcceptQueueFull,
   kOpenFailed,
 };
 inline constexpr uint32_t kSteeringCount = static_cast<uint32_t>(Steering::kOpenFailed) + 1;
 
 // The metric label of each Steering.
 inline constexpr const char* kSteeringNames[kSteeringCount] = {
-    "existing_socket",        "no_listener",    "linux_handshake",    "syn_queued",     "syn_queue_full",
-    "syn_accept_queue_full",  "segment_queued", "segment_queue_full", "not_completion", "opened",
-    "open_accept_queue_full", "open_failed"};
+    "existing_socket",       "no_listener",    "linux_handshake",    "syn_queued",     "syn_queue_full",
+    "syn_accept_queue_full", "segment_queued", "segment_queue_full", "not_completion", "open_failed"};
 
 }  // namespace syntick::kernel

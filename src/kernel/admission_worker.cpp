@@ -142,8 +142,12 @@ void AdmissionWorker::inject_frame(const EthernetHeader& header, PacketView pack
 
 bool AdmissionWorker::record_result(std::span<const uint8_t> record) {
   const auto result = load_raw<OpenResult>(record.data());
-  admission_.record_connection(
-      {.flow = result.flow, .sequence = result.sequence, .acknowledgement = result.acknowledgement});
+  if (result.is_refused != 0) {
+    admission_.record_refusal();
+  } else {
+    admission_.record_connection(
+        {.flow = result.flow, .sequence = result.sequence, .acknowledgement = result.acknowledgement});
+  }
   return true;
 }
 

@@ -103,6 +103,8 @@ class Admission {
 
   // Call only once the connection exists, so that a retransmitted completion is never taken for a replay.
   void record_connection(const Segment& completion);
+  // For a backend that finds itself full only when it carries out kAccept, and resets the completion.
+  void record_refusal() { counters_.decisions[static_cast<size_t>(Reason::kServerFull)].add(); }
 
   // The incoming flow of a connection whose next keepalive probe is due, if any. Call it until it returns
   // nothing, at least every 100 ms while has_pending_probes().

@@ -10,6 +10,7 @@ import threading
 import time
 
 from linux.namespace import add_veth
+from support.admission_suite import GREETING
 from support.processes import SYNTICK, NodeLauncher, parse_endpoint
 from support.tunnel import parse_packet
 from support.waiting import TIMEOUT_S
@@ -19,7 +20,6 @@ SERVICES = NodeLauncher.SERVICES
 SERVICE_IPV4, SERVICE_IPV6 = SERVICES
 SERVICE_PORT = parse_endpoint(SERVICE_IPV4)[1]
 GATEWAY_IPV4, GATEWAY_IPV6 = "192.0.2.254", "2001:db8::fe"
-GREETING = b"220 syntick ready\r\n"
 
 ETH_P_ALL = 3
 ETHER_TYPES = {4: b"\x08\x00", 6: b"\x86\xdd"}

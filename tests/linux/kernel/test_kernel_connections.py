@@ -194,8 +194,8 @@ def test_full_accept_queue_refuses_syns_first_and_then_resets_completions(host):
     refused = make_reply(syn_acks[-1], b"request")
     reset = link.exchange_packet(refused)
     assert (reset[TCP].flags, reset.seq) == ("R", refused.ack)
-    counters = node.get_counters()
-    assert counters["steering"]["open_accept_queue_full"] == counters["packets"]["shed"] == 1
+    wait_until(lambda: node.get_counters()["admission_decisions"]["server_full"] == 1)
+    assert node.get_counters()["packets"]["shed"] == 1
 
     application = Application(listener, "echo")
     wait_until(lambda: len(application.peers) == backlog + 1)
