@@ -108,12 +108,12 @@ SYNTICK_INLINE bool is_draining() {
 }
 
 SYNTICK_INLINE int steer_syn(__sk_buff* packet, const Settings& configuration, bpf_sock* socket) {
-  const sock* listener = get_listener(socket);
-  // Linux repeats its own SYN-ACK, or sends the challenge ACK that ends a half-open connection.
-  if (listener == nullptr && socket->state != BPF_TCP_TIME_WAIT) {
+  // A handshake that Linux began stays with Linux: two issuers could reset it.
+  if (socket->state == BPF_TCP_NEW_SYN_RECV || socket->state == BPF_TCP_SYN_RECV) {
     return count_steering(Steering::kExistingSocket, kPass);
   }
   if (is_draining()) return count_steering(Steering::kLinuxHandshake, kPass);
+  const sock* listener = get_listener(socket);
   if (listener != nullptr && !has_accept_queue_headroom(listener)) {
     return count_steering(Steering::kSynAcceptQueueFull, kDrop);
   }
