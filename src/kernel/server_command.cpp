@@ -20,8 +20,6 @@ class ServerDaemon : public Daemon {
         .add_string("interface", "NAME", "Interface that receives the services' packets",
                     config_.interface_name)
         .set_required();
-    options.add_integer("max-search-rate", "Segments of unknown connections examined for a reset, per second",
-                        config_.admission.max_search_rate, 0, 1'000'000);
   }
 
   void run() override { kernel::run_backend(config_); }
