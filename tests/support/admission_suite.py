@@ -19,7 +19,7 @@ from scapy.layers.inet import ICMP, IP, TCP
 from scapy.layers.inet6 import ICMPv6PacketTooBig, IPv6
 from scapy.packet import Padding
 
-from support.clock import make_clock_environment
+from support.clock import FakeClock
 from support.processes import NodeLauncher
 from support.scripted_tcp import (SILENCE_S, WINDOWS_SYN_OPTIONS, Connector, PortDemultiplexer,
                                   ScriptedConnection, get_option, get_payload, subtract_sequences)
@@ -73,13 +73,14 @@ class AdmissionSuite:
         return request.param
 
     @pytest.fixture
-    def start_fleet(self, start_server, nodes, connect_tunnel, issuer):
+    def start_fleet(self, start_server, nodes, connect_tunnel, issuer, tmp_path):
         """A function that starts a server and the issuer, and returns the Server and a Connector."""
         def start(service=IPV4_SERVICE, filter_clock_offset_s=0, **server_options):
             server = start_server(**server_options)
             issuer_link = server_link = PortDemultiplexer(server.link)
             if issuer == "filter":
-                environment = make_clock_environment(filter_clock_offset_s) if filter_clock_offset_s else None
+                clock = FakeClock(tmp_path / "filter-clock", filter_clock_offset_s)
+                environment = clock.environment if filter_clock_offset_s else None
                 issuer_link = PortDemultiplexer(connect_tunnel(nodes.start_filter(environment=environment)))
             return server, Connector(issuer_link, server_link, service)
         return start

@@ -1,12 +1,22 @@
-"""Offsets a node's wall clock from outside, with libfaketime."""
+"""Offsets and steps a node's wall clock from outside, with libfaketime."""
 
 import os
 import pathlib
 
 
-def make_clock_environment(offset_s):
-    """The environment variables that shift CLOCK_REALTIME, and no other clock, by `offset_s`."""
-    library = next(pathlib.Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
-    return {"LD_PRELOAD": str(library), "FAKETIME": f"{offset_s:+}", "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-            "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+class FakeClock:
+    """`environment` shifts a process's CLOCK_REALTIME, and no other clock, by the offset stored in `path`."""
+
+    def __init__(self, path, offset_s=0):
+        self._path = path
+        self.set_offset(offset_s)
+        self.environment = {
+            "LD_PRELOAD": str(next(pathlib.Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
+            "FAKETIME_TIMESTAMP_FILE": str(path), "FAKETIME_NO_CACHE": "1", "NO_FAKE_STAT": "1",
+            "FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0",
             "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"}
+
+    def set_offset(self, offset_s):
+        temporary_path = self._path.with_suffix(".new")
+        temporary_path.write_text(f"{offset_s:+}\n")
+        temporary_path.replace(self._path)
