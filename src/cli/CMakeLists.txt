@@ -2,5 +2,6 @@ syntick_add_executable(syntick
   syntick_admin
   syntick_filter_daemon
   syntick_kernel
+  syntick_fleet
 )
 install(TARGETS syntick COMPONENT syntick)

@@ -1,3 +1,4 @@
+#include "cli/fleet_commands.hpp"
 #include "config/daemon_command.hpp"
 #include "config/program.hpp"
 #include "filter_daemon/filter_command.hpp"
@@ -9,6 +10,10 @@ namespace {
 void add_commands(CLI::App& app) {
   add_filter_command(app);
   add_server_command(app);
+  add_keys_command(app);
+  add_status_command(app);
+  add_insert_command(app);
+  add_remove_command(app);
   add_check_command(app);  // after the daemons
 }
 

@@ -1,6 +1,7 @@
 #include "keyring/file.hpp"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <cctype>
@@ -92,6 +93,13 @@ void write_and_sync(int descriptor, std::string_view text, const std::string& pa
   check_system_call(fsync(descriptor), "cannot sync {}", path);
 }
 
+// When root replaces a service user's file, that user must still be able to read it.
+void copy_owner(const std::string& path, int descriptor) {
+  struct stat status{};
+  if (geteuid() != 0 || stat(path.c_str(), &status) != 0) return;
+  check_system_call(fchown(descriptor, status.st_uid, status.st_gid), "cannot keep the owner of {}", path);
+}
+
 void sync_directory(const std::string& path) {
   const FileDescriptor directory(
       check_system_call(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), "cannot open {}", path));
@@ -135,13 +143,16 @@ Keyring read_keyring_file(const std::filesystem::path& path) {
   return parse_keyring(read_file(path, kMaxKeyringSize), path);
 }
 
-void write_private_file(const std::filesystem::path& path, std::string_view text, WriteMode mode) {
+void write_keyring_file(const std::filesystem::path& path, const Keyring& keyring, WriteMode mode) {
   const std::string name = path;
+  const std::string text = format_keyring(keyring);
+  parse_keyring(text, name);  // never store what a node would refuse
   std::string temporary_name = name + ".XXXXXX";
   const FileDescriptor file(
       check_system_call(mkostemp(temporary_name.data(), O_CLOEXEC), "cannot create {}", name));
   try {
     write_and_sync(file.get(), text, name);
+    copy_owner(name, file.get());
     // Unlike rename, link refuses to replace a file.
     const auto install_file = mode == WriteMode::kCreate ? link : rename;
     check_system_call(install_file(temporary_name.c_str(), name.c_str()), "cannot create {}", name);

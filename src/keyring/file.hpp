@@ -18,6 +18,6 @@ Keyring read_keyring_file(const std::filesystem::path& path);
 enum class WriteMode : uint8_t { kCreate, kReplace };
 
 // Atomic, synced and mode 0600. kCreate throws if `path` exists.
-void write_private_file(const std::filesystem::path& path, std::string_view text, WriteMode mode);
+void write_keyring_file(const std::filesystem::path& path, const Keyring& keyring, WriteMode mode);
 
 }  // namespace syntick

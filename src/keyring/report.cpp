@@ -1,10 +1,17 @@
 #include "keyring/report.hpp"
 
+#include <algorithm>
+
 #include <nlohmann/json.hpp>
 
 #include "keyring/derive.hpp"
 
 namespace syntick {
+
+const KeyReport* KeyringReport::find_active_key() const {
+  const auto key = std::ranges::find(keys, KeyRole::kActive, &KeyReport::role);
+  return key == keys.end() ? nullptr : &*key;
+}
 
 KeyReport make_key_report(const BaseKey& key) {
   return {.fingerprint = derive_fingerprint(key),

@@ -28,6 +28,7 @@ struct KeyringReport {
   uint64_t clock_step_count = 0;
 
   bool is_loaded() const { return generation != 0; }
+  const KeyReport* find_active_key() const;
 };
 
 KeyReport make_key_report(const BaseKey& key);

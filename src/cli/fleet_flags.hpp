@@ -1,0 +1,37 @@
+// Flags and output that the fleet commands share.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "fleet/inventory.hpp"
+#include "keyring/node_report.hpp"
+
+namespace syntick {
+
+struct FleetFlags {
+  std::string keyring_path = "/etc/syntick/master-keyring.toml";
+  std::string inventory_path = "/etc/syntick/inventory.toml";
+  std::vector<std::string> excluded_names;
+  bool prints_json = false;
+
+  void add_keyring_flag(CLI::App& command);
+  // Returns --inventory.
+  CLI::Option* add_inventory_flags(CLI::App& command);
+  void add_json_flag(CLI::App& command);
+
+  // Warns if other users can access the file.
+  Keyring read_master_copy() const;
+  Inventory read_inventory() const;
+};
+
+// Decimal only: CLI11 would read 0120 as octal.
+CLI::Option* add_integer_flag(CLI::App& command, const std::string& name, std::optional<int64_t>& value,
+                              const std::string& description, int64_t minimum, int64_t maximum);
+void add_timeout_flag(CLI::App& command, std::optional<int64_t>& timeout_s, const std::string& description);
+
+void to_json(nlohmann::json& json, const NodeProblem& problem);
+
+// One indented line for each reason, with all of its nodes or the first `max_name_count`.
+std::string format_problems(std::span<const NodeProblem> problems, size_t max_name_count = SIZE_MAX);
+
+}  // namespace syntick

@@ -1,0 +1,161 @@
+#include <spdlog/spdlog.h>
+
+#include "cli/fleet_commands.hpp"
+#include "cli/fleet_flags.hpp"
+#include "cli/keyring_printer.hpp"
+#include "keyring/file.hpp"
+
+namespace syntick {
+namespace {
+
+// Fleet parameters that override those of the present key, or the defaults.
+struct ParameterFlags {
+  std::optional<int64_t> mss;
+  std::optional<int64_t> window;
+  std::optional<int64_t> window_scale;
+  std::optional<int64_t> validity_s;
+  std::optional<int64_t> max_clock_skew_s;
+
+  void add_flags(CLI::App& command) {
+    const auto add_flag = [&](const char* name, std::optional<int64_t>& value, const char* description,
+                              int64_t minimum, int64_t maximum) {
+      add_integer_flag(command, name, value, description, minimum, maximum)->group("Fleet parameters");
+    };
+    add_flag("--mss", mss, "Servers' MSS for IPv4; IPv6 is 20 less (initially 1460)", kMinFleetMss,
+             kMaxFleetMss);
+    add_flag("--window", window, "Window in a SYN-ACK, in bytes (initially 16384)", kMinFleetWindow,
+             UINT16_MAX);
+    add_flag("--window-scale", window_scale, "Servers' window scale (initially 7)", 0, kMaxFleetWindowScale);
+    add_flag("--validity-s", validity_s, "Minimum lifetime of a cookie (initially 120)", 1,
+             kMaxValiditySeconds);
+    add_flag("--max-clock-skew-s", max_clock_skew_s,
+             "Largest difference between two nodes' clocks (initially 5)", 1, kMaxClockSkewSeconds);
+  }
+
+  FleetParameters apply_to(const FleetParameters& base) const {
+    return {.server = {.mss = static_cast<uint16_t>(mss.value_or(base.server.mss)),
+                       .window = static_cast<uint16_t>(window.value_or(base.server.window)),
+                       .window_scale = static_cast<uint8_t>(window_scale.value_or(base.server.window_scale))},
+            .validity_s = static_cast<uint32_t>(validity_s.value_or(base.validity_s)),
+            .max_clock_skew_s = static_cast<uint32_t>(max_clock_skew_s.value_or(base.max_clock_skew_s))};
+  }
+};
+
+struct KeysFlags {
+  FleetFlags fleet;
+  ParameterFlags parameters;
+  std::string fleet_id;
+  std::optional<int64_t> generation;
+  std::string publish_command;
+  std::optional<int64_t> timeout_s;
+  std::optional<int64_t> rotation_time_ms;
+  bool is_emergency = false;
+};
+
+constexpr int64_t kDefaultTimeoutSeconds = 300;
+
+void run_init(const KeysFlags& flags) {
+  const std::string& path = flags.fleet.keyring_path;
+  if (std::filesystem::exists(std::filesystem::symlink_status(path))) {
+    throw std::runtime_error(
+        fmt::format("{} already exists; change its key with `syntick keys rotate`", path));
+  }
+  Keyring keyring = generate_keyring(flags.parameters.apply_to({}));
+  if (!flags.fleet_id.empty()) keyring.fleet_id = flags.fleet_id;
+  keyring.generation = flags.generation.value_or(1);
+  write_keyring_file(path, keyring, WriteMode::kCreate);
+  KeyringPrinter(flags.fleet.prints_json).report_keyring("init", keyring);
+}
+
+RotationOptions make_rotation_options(const KeysFlags& flags, bool uses_inventory) {
+  flags.fleet.read_master_copy();
+  Inventory inventory = uses_inventory ? flags.fleet.read_inventory() : Inventory{};
+  if (!flags.publish_command.empty()) inventory.publish_command = flags.publish_command;
+  if (!uses_inventory) {
+    spdlog::warn("without --inventory no node is checked; each must hold this keyring before the next step");
+  }
+  return {
+      .keyring_path = flags.fleet.keyring_path,
+      .inventory = std::move(inventory),
+      .timeout_ms = flags.timeout_s.value_or(kDefaultTimeoutSeconds) * 1000,
+      .change_parameters = [&flags](const FleetParameters& base) { return flags.parameters.apply_to(base); },
+      .rotation_time_ms = flags.rotation_time_ms};
+}
+
+CLI::App& add_subcommand(CLI::App& keys, std::string_view name, const char* description, KeysFlags& flags) {
+  CLI::App& command = *keys.add_subcommand(std::string(name), description);
+  flags.fleet.add_keyring_flag(command);
+  flags.fleet.add_json_flag(command);
+  return command;
+}
+
+// Returns --inventory.
+CLI::Option* add_rollout_flags(CLI::App& command, KeysFlags& flags) {
+  CLI::Option* inventory = flags.fleet.add_inventory_flags(command);
+  command
+      .add_option("--publish-command", flags.publish_command, "Copies $SYNTICK_KEYRING to the nodes' sources")
+      ->type_name("COMMAND");
+  add_timeout_flag(command, flags.timeout_s, "Seconds to wait for the nodes at each step (default 300)");
+  return inventory;
+}
+
+void add_init_command(CLI::App& keys, KeysFlags& flags) {
+  CLI::App& command = add_subcommand(keys, "init", "Create a keyring; never overwrites", flags);
+  command.add_option("--fleet-id", flags.fleet_id, "To replace a lost master copy: the running fleet's id");
+  add_integer_flag(command, "--generation", flags.generation,
+                   "To replace a lost master copy: a generation above every node's", 1, INT32_MAX);
+  flags.parameters.add_flags(command);
+  command.callback([&flags] { run_init(flags); });
+}
+
+void add_step_command(CLI::App& keys, RotationStep step, const char* description, KeysFlags& flags) {
+  CLI::App& command = add_subcommand(keys, get_name(step), description, flags);
+  CLI::Option* inventory = add_rollout_flags(command, flags)->default_str("");
+  if (step == RotationStep::kStage) flags.parameters.add_flags(command);
+  if (step == RotationStep::kRetire) {
+    add_integer_flag(command, "--rotation-time-ms", flags.rotation_time_ms,
+                     "Unix time at which the old key's last window starts (default: now plus the skew)", 0,
+                     int64_t{1} << 52)
+        ->excludes(inventory);
+  }
+  command.callback([&flags, step, inventory] {
+    KeyringPrinter printer(flags.fleet.prints_json);
+    Rotator(make_rotation_options(flags, inventory->count() > 0), printer).run_step(step);
+  });
+}
+
+void add_rotate_command(CLI::App& keys, KeysFlags& flags) {
+  CLI::App& command = add_subcommand(keys, "rotate", "Run or resume all four steps across the fleet", flags);
+  CLI::Option* inventory = add_rollout_flags(command, flags);
+  command.add_flag("--emergency", flags.is_emergency,
+                   "For a leaked secret: replace all keys at once, failing the handshakes in flight");
+  flags.parameters.add_flags(command);
+  command.callback([&flags, inventory] {
+    // A missing inventory must not delay the replacement of a leaked key.
+    const bool uses_inventory =
+        !flags.is_emergency || inventory->count() > 0 || std::filesystem::exists(flags.fleet.inventory_path);
+    KeyringPrinter printer(flags.fleet.prints_json);
+    Rotator rotator(make_rotation_options(flags, uses_inventory), printer);
+    flags.is_emergency ? rotator.run_emergency_rotation() : rotator.run_rotation();
+  });
+}
+
+}  // namespace
+
+void add_keys_command(CLI::App& app) {
+  const auto flags = std::make_shared<KeysFlags>();
+  CLI::App& keys = *app.add_subcommand("keys", "Create, show and rotate the fleet's keyring");
+  keys.require_subcommand(1);
+  add_init_command(keys, *flags);
+  add_subcommand(keys, "show", "Print the generation, fingerprints and fleet parameters", *flags)
+      .callback([flags] {
+        KeyringPrinter(flags->fleet.prints_json).report_keyring("show", flags->fleet.read_master_copy());
+      });
+  add_rotate_command(keys, *flags);
+  add_step_command(keys, RotationStep::kStage, "Step 1: add a new key that only validates", *flags);
+  add_step_command(keys, RotationStep::kActivate, "Step 2: issue cookies with the new key", *flags);
+  add_step_command(keys, RotationStep::kRetire, "Step 3: set the old key's expiry", *flags);
+  add_step_command(keys, RotationStep::kPurge, "Step 4: delete the expired key", *flags);
+}
+
+}  // namespace syntick

@@ -1,0 +1,1 @@
+syntick_add_library(syntick_fleet syntick_keyring)

@@ -1,0 +1,170 @@
+#include "fleet/health.hpp"
+
+#include <algorithm>
+#include <limits>
+#include <map>
+#include <set>
+
+#include <fmt/format.h>
+
+namespace syntick {
+namespace {
+
+using Services = std::vector<std::string>;
+
+bool accepts_key(const NodeReport& report, Fingerprint fingerprint) {
+  return report.is_authenticated_by(fingerprint) &&
+         std::ranges::any_of(report.keyring.keys, [&](const KeyReport& key) {
+           return key.fingerprint == fingerprint && !key.is_expired;
+         });
+}
+
+// What the authenticated nodes have in common, against which each node is compared.
+class FleetBaseline {
+ public:
+  FleetBaseline(const Keyring& master, std::span<const NodeStatus> statuses) : master_(master) {
+    std::map<Services, size_t> service_counts;
+    for (const NodeStatus& status : statuses) {
+      if (!status.report.is_authenticated()) continue;
+      ++service_counts[status.services];
+      if (service_counts[status.services] > service_counts[services_]) services_ = status.services;
+      const KeyReport* key = status.report.keyring.find_active_key();
+      if (key != nullptr && accepts_key(status.report, key->fingerprint))
+        issuing_keys_.insert(key->fingerprint);
+    }
+    for (NodeProblem& outlier : find_clock_outliers(get_reports(statuses), master.get_max_clock_skew_ms())) {
+      clock_problems_[outlier.name] = std::move(outlier.reason);
+    }
+  }
+
+  std::vector<Finding> assess_node(const NodeStatus& status) const {
+    std::vector<Finding> findings;
+    const auto add_finding = [&](Severity severity, std::optional<std::string> reason) {
+      if (reason) findings.push_back({{status.node.name, std::move(*reason)}, severity});
+    };
+    add_finding(Severity::kPlayersAtRisk, find_authentication_problem(master_, status.report));
+    if (!findings.empty()) return findings;
+    add_finding(Severity::kPlayersAtRisk, find_configuration_problem(status));
+    add_finding(Severity::kPlayersAtRisk, find_key_problem(status.report));
+    if (const auto clock = clock_problems_.find(status.node.name); clock != clock_problems_.end()) {
+      add_finding(Severity::kPlayersAtRisk, clock->second);
+    }
+    const KeyringReport& keyring = status.report.keyring;
+    if (keyring.generation != master_.generation) {
+      const bool is_stale = keeps_retired_key(keyring);
+      add_finding(
+          is_stale ? Severity::kPromiseAtRisk : Severity::kWarning,
+          fmt::format("has generation {}, the master copy has {}{}", keyring.generation, master_.generation,
+                      is_stale ? "; it accepts the retired key without expiry" : ""));
+    }
+    if (!keyring.read_error.empty()) {
+      add_finding(Severity::kWarning, fmt::format("last read its keyring source {} s ago: {}",
+                                                  keyring.last_read_age_ms / 1000, keyring.read_error));
+    }
+    return findings;
+  }
+
+ private:
+  std::optional<std::string> find_configuration_problem(const NodeStatus& status) const {
+    if (status.is_filter != status.node.is_filter) {
+      return fmt::format("is not a {}, as the inventory says", status.node.get_role_name());
+    }
+    if (!status.is_ready) return fmt::format("is not ready: {}", fmt::join(status.readiness_problems, "; "));
+    if (status.services == services_) return std::nullopt;
+    return fmt::format("protects {}, but most nodes protect {}", fmt::join(status.services, " "),
+                       fmt::join(services_, " "));
+  }
+
+  // Nodes one rotation step apart pass, so a stalled rotation does not prevent an insertion.
+  std::optional<std::string> find_key_problem(const NodeReport& report) const {
+    const KeyReport* active_key = report.keyring.find_active_key();
+    if (active_key == nullptr || !accepts_key(report, active_key->fingerprint)) {
+      return "issues cookies with a key that is not in the master copy";
+    }
+    for (const Fingerprint fingerprint : issuing_keys_) {
+      if (accepts_key(report, fingerprint)) continue;
+      return fmt::format("refuses key {}, with which other nodes issue cookies",
+                         format_fingerprint(fingerprint));
+    }
+    return std::nullopt;
+  }
+
+  bool keeps_retired_key(const KeyringReport& keyring) const {
+    const RotationPhase phase = master_.get_phase();
+    return keyring.generation < master_.generation &&
+           (phase == RotationPhase::kRetired || phase == RotationPhase::kStable) &&
+           std::ranges::any_of(
+               keyring.keys,
+               [](const KeyReport& key) {
+                 return key.role == KeyRole::kPrevious && !key.expiry_unix_time_ms;
+               });
+  }
+
+  const Keyring& master_;
+  Services services_;
+  std::set<Fingerprint> issuing_keys_;
+  std::map<std::string, std::string> clock_problems_;
+};
+
+std::vector<std::optional<int64_t>> compute_clock_margins(std::span<const NodeStatus> statuses,
+                                                          int64_t max_skew_ms) {
+  int64_t min_offset_ms = std::numeric_limits<int64_t>::max();
+  int64_t max_offset_ms = std::numeric_limits<int64_t>::min();
+  for (const NodeStatus& status : statuses) {
+    if (!status.report.is_authenticated()) continue;
+    min_offset_ms = std::min(min_offset_ms, status.report.get_clock_offset_ms());
+    max_offset_ms = std::max(max_offset_ms, status.report.get_clock_offset_ms());
+  }
+  std::vector<std::optional<int64_t>> margins(statuses.size());
+  for (size_t index = 0; index < statuses.size(); ++index) {
+    if (!statuses[index].report.is_authenticated()) continue;
+    const int64_t offset_ms = statuses[index].report.get_clock_offset_ms();
+    margins[index] = max_skew_ms - std::max(max_offset_ms - offset_ms, offset_ms - min_offset_ms);
+  }
+  return margins;
+}
+
+struct RoleTally {
+  double node_count = 0;
+  double sound_node_count = 0;
+
+  double get_sound_share() const { return node_count == 0 ? 1 : sound_node_count / node_count; }
+};
+
+}  // namespace
+
+std::vector<NodeProblem> FleetHealth::get_problems(Severity min_severity) const {
+  std::vector<NodeProblem> problems;
+  for (const Finding& finding : findings) {
+    if (finding.severity >= min_severity) problems.push_back(finding.problem);
+  }
+  return problems;
+}
+
+std::vector<NodeProblem> FleetHealth::get_warnings() const {
+  std::vector<NodeProblem> warnings;
+  for (const Finding& finding : findings) {
+    if (finding.severity == Severity::kWarning) warnings.push_back(finding.problem);
+  }
+  return warnings;
+}
+
+FleetHealth assess_fleet(const Keyring& master, std::span<const NodeStatus> statuses) {
+  const FleetBaseline baseline(master, statuses);
+  FleetHealth health;
+  RoleTally filters;
+  RoleTally servers;
+  for (const NodeStatus& status : statuses) {
+    const std::vector<Finding> findings = baseline.assess_node(status);
+    RoleTally& tally = status.node.is_filter ? filters : servers;
+    ++tally.node_count;
+    if (std::ranges::count(findings, Severity::kPlayersAtRisk, &Finding::severity) == 0)
+      ++tally.sound_node_count;
+    std::ranges::copy(findings, std::back_inserter(health.findings));
+  }
+  health.share_at_risk = 1 - filters.get_sound_share() * servers.get_sound_share();
+  health.clock_margins_ms = compute_clock_margins(statuses, master.get_max_clock_skew_ms());
+  return health;
+}
+
+}  // namespace syntick

@@ -1,0 +1,99 @@
+#include "fleet/inventory.hpp"
+
+#include <algorithm>
+#include <cctype>
+#include <set>
+
+#include <fmt/core.h>
+
+#include "base/endpoint.hpp"
+#include "base/toml.hpp"
+
+namespace syntick {
+namespace {
+
+constexpr size_t kMaxInventorySize = size_t{1024} * 1024;
+
+std::string parse_node_name(const std::string& text) {
+  const auto is_allowed = [](unsigned char character) {
+    return std::isalnum(character) != 0 || std::string_view("-_.:").find(character) != std::string_view::npos;
+  };
+  if (text.empty() || !std::ranges::all_of(text, is_allowed)) {
+    throw InputError(fmt::format(R"(expected ASCII letters, digits and "-_.:", got "{}")", text));
+  }
+  return text;
+}
+
+std::string parse_admin_endpoint(const std::string& text) {
+  const Endpoint endpoint = parse_endpoint(text);
+  if (endpoint.port == 0 || is_unspecified(endpoint.address)) {
+    throw InputError(fmt::format("\"{}\" is a wildcard; give the node's management address and port", text));
+  }
+  return format_endpoint(endpoint);
+}
+
+bool parse_is_filter(const std::string& role) {
+  if (role != "filter" && role != "server") {
+    throw InputError(fmt::format(R"(expected "filter" or "server", got "{}")", role));
+  }
+  return role == "filter";
+}
+
+InventoryNode parse_node(const TomlValue& table) {
+  table.reject_unknown_keys({"name", "role", "admin", "local_admin"});
+  const TomlValue& admin = table.get_member("admin");
+  const TomlValue* local_admin = table.find_member("local_admin");
+  return {.name = table.get_member("name").parse_string(parse_node_name),
+          .admin = admin.parse_string(parse_admin_endpoint),
+          .local_admin = (local_admin != nullptr ? *local_admin : admin).parse_string(parse_admin_endpoint),
+          .is_filter = table.get_member("role").parse_string(parse_is_filter)};
+}
+
+// Unique addresses ensure that one node's reply cannot count for two entries.
+std::vector<InventoryNode> parse_nodes(const TomlValue& array) {
+  std::vector<InventoryNode> nodes;
+  std::set<std::string> names;
+  std::set<std::string> endpoints;
+  for (const TomlValue& table : array.get_elements()) {
+    const InventoryNode& node = nodes.emplace_back(parse_node(table));
+    if (!names.insert(node.name).second) {
+      table.throw_error(fmt::format("the name \"{}\" is listed twice; rename one node", node.name));
+    }
+    if (!endpoints.insert(node.local_admin).second) {
+      table.throw_error(
+          fmt::format("the address {} is listed twice; give each node its own", node.local_admin));
+    }
+  }
+  return nodes;
+}
+
+std::string get_optional_string(const TomlValue& table, std::string_view key) {
+  const TomlValue* value = table.find_member(key);
+  return value != nullptr ? value->get_string() : "";
+}
+
+}  // namespace
+
+Inventory read_inventory(const std::string& path, const std::vector<std::string>& excluded_names) {
+  const TomlValue root = read_toml_file(path, {.max_size = kMaxInventorySize});
+  root.reject_unknown_keys({"node", "publish_command", "insert_command", "remove_command"});
+  if (root.find_member("node") == nullptr)
+    root.throw_error("no node is listed; add a [[node]] table for each");
+  Inventory inventory{.nodes = parse_nodes(root.get_member("node")),
+                      .excluded_nodes = {},
+                      .publish_command = get_optional_string(root, "publish_command"),
+                      .insert_command = get_optional_string(root, "insert_command"),
+                      .remove_command = get_optional_string(root, "remove_command")};
+  for (const std::string& name : std::set(excluded_names.begin(), excluded_names.end())) {
+    const auto node = std::ranges::find(inventory.nodes, name, &InventoryNode::name);
+    if (node == inventory.nodes.end()) {
+      throw InputError(fmt::format("--exclude {}: {} has no node of that name", name, path));
+    }
+    inventory.excluded_nodes.push_back(*node);
+    inventory.nodes.erase(node);
+  }
+  if (inventory.nodes.empty()) throw InputError(fmt::format("{} has no node that is not excluded", path));
+  return inventory;
+}
+
+}  // namespace syntick

@@ -1,0 +1,29 @@
+// The operator's list of nodes and commands. docs/commands.md describes the file.
+#pragma once
+
+#include <string>
+#include <vector>
+
+namespace syntick {
+
+struct InventoryNode {
+  std::string name;
+  std::string admin;          // the ADDR:PORT to connect to
+  std::string local_admin{};  // the same endpoint as the node sees it; differs behind NAT
+  bool is_filter = false;
+
+  const char* get_role_name() const { return is_filter ? "filter" : "server"; }
+};
+
+struct Inventory {
+  std::vector<InventoryNode> nodes;
+  std::vector<InventoryNode> excluded_nodes;
+  std::string publish_command;
+  std::string insert_command;
+  std::string remove_command;
+};
+
+// Moves the nodes in `excluded_names` to `excluded_nodes`. Throws InputError.
+Inventory read_inventory(const std::string& path, const std::vector<std::string>& excluded_names = {});
+
+}  // namespace syntick

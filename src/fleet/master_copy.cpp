@@ -1,0 +1,81 @@
+#include "fleet/master_copy.hpp"
+
+#include <fcntl.h>
+
+#include "base/file.hpp"
+#include "base/system_call.hpp"
+#include "keyring/file.hpp"
+
+namespace syntick {
+namespace {
+
+constexpr off_t kRotationLockOffset = 0;
+constexpr off_t kWriteLockOffset = 1;
+
+int lock_byte(const FileDescriptor& file, int command, off_t offset) {
+  const struct flock range = {
+      .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = offset, .l_len = 1, .l_pid = 0};
+  return fcntl(file.get(), command, &range);
+}
+
+// Of fixed size, so that one write replaces it.
+std::string format_record(int64_t generation) { return fmt::format("{:020}\n", generation); }
+
+// Resolves symbolic links, so that every name of the file has the same lock and a write keeps the link.
+std::filesystem::path resolve_keyring_path(const std::string& path) {
+  read_keyring_file(path);  // fails with a clear message before a lock file is created
+  return std::filesystem::canonical(path);
+}
+
+}  // namespace
+
+MasterCopy::MasterCopy(const std::string& path)
+    : path_(resolve_keyring_path(path)), lock_path_(path_.string() + ".lock"), lock_file_(open_lock_file()) {}
+
+Keyring MasterCopy::read_keyring() const { return read_keyring_file(path_); }
+
+void MasterCopy::check_unchanged(const Keyring& expected) const {
+  if (const Keyring actual = read_keyring(); actual != expected) {
+    throw std::runtime_error(fmt::format("stopping: another command changed {} from generation {} to {}",
+                                         path_.string(), expected.generation, actual.generation));
+  }
+}
+
+bool MasterCopy::try_lock_rotation() {
+  const int result = lock_byte(lock_file_, F_OFD_SETLK, kRotationLockOffset);
+  if (result < 0 && (errno == EAGAIN || errno == EACCES)) return false;
+  check_system_call(result, "cannot lock {}", lock_path_);
+  return true;
+}
+
+void MasterCopy::set_unconfirmed_generation(int64_t generation) {
+  const std::string record = format_record(generation);
+  check_system_call(pwrite(lock_file_.get(), record.data(), record.size(), 0), "cannot write {}", lock_path_);
+  check_system_call(fsync(lock_file_.get()), "cannot sync {}", lock_path_);
+}
+
+bool MasterCopy::is_unconfirmed_generation(int64_t generation) const {
+  return read_file(lock_path_, kMaxKeyringSize) == format_record(generation);
+}
+
+void MasterCopy::clear_unconfirmed_generation(int64_t generation) {
+  const FileDescriptor write_lock = lock_writes();
+  if (is_unconfirmed_generation(generation)) set_unconfirmed_generation(0);
+}
+
+FileDescriptor MasterCopy::open_lock_file() const {
+  const int descriptor = open(lock_path_.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600);
+  return FileDescriptor(check_system_call(descriptor, "cannot open {}", lock_path_));
+}
+
+FileDescriptor MasterCopy::lock_writes() const {
+  FileDescriptor file = open_lock_file();
+  check_system_call(lock_byte(file, F_OFD_SETLKW, kWriteLockOffset), "cannot lock {}", lock_path_);
+  return file;
+}
+
+void MasterCopy::write_keyring(const Keyring& keyring) const {
+  write_keyring_file(path_, keyring, WriteMode::kReplace);
+}
+
+}  // namespace syntick

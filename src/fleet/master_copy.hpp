@@ -1,0 +1,48 @@
+// The operator's keyring file, and FILE.lock beside it, which coordinates the commands that change it.
+#pragma once
+
+#include <filesystem>
+
+#include "base/file_descriptor.hpp"
+#include "keyring/keyring.hpp"
+
+namespace syntick {
+
+class MasterCopy {
+ public:
+  explicit MasterCopy(const std::string& path);
+
+  const std::filesystem::path& get_path() const { return path_; }
+  Keyring read_keyring() const;
+  // Throws if the file no longer holds `expected`, which means that an emergency rotation took over.
+  void check_unchanged(const Keyring& expected) const;
+
+  // Held until the process ends. False if another process holds it.
+  bool try_lock_rotation();
+  // Replaces the keyring with update(keyring) and returns that. Updates exclude each other, but do not need
+  // the rotation lock, so an emergency rotation never waits for a planned one.
+  template <class Update>
+  Keyring update_keyring(Update update) {
+    const FileDescriptor write_lock = lock_writes();
+    Keyring keyring = update(read_keyring());
+    write_keyring(keyring);
+    return keyring;
+  }
+
+  // A rotation's last generation looks like that of a fleet at rest. This record tells a resumed run to
+  // finish it instead of starting another rotation.
+  void set_unconfirmed_generation(int64_t generation);
+  bool is_unconfirmed_generation(int64_t generation) const;
+  void clear_unconfirmed_generation(int64_t generation);
+
+ private:
+  FileDescriptor open_lock_file() const;
+  FileDescriptor lock_writes() const;
+  void write_keyring(const Keyring& keyring) const;
+
+  std::filesystem::path path_;
+  std::string lock_path_;
+  FileDescriptor lock_file_;
+};
+
+}  // namespace syntick

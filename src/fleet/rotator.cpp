@@ -1,0 +1,191 @@
+#include "fleet/rotator.hpp"
+
+#include <algorithm>
+#include <chrono>
+#include <thread>
+
+#include <spdlog/spdlog.h>
+
+#include "base/clock.hpp"
+#include "base/errors.hpp"
+#include "fleet/shell_command.hpp"
+#include "fleet/status_client.hpp"
+
+namespace syntick {
+namespace {
+
+constexpr int64_t kMinPollIntervalMs = 100;
+constexpr int64_t kMaxPollIntervalMs = 1000;
+constexpr int64_t kPublishRetryIntervalMs = 5000;
+constexpr int64_t kTrafficSampleMs = 500;
+
+void sleep_ms(int64_t duration_ms) { std::this_thread::sleep_for(std::chrono::milliseconds(duration_ms)); }
+
+// From now until the retired key has expired on every node, by this machine's clock.
+int64_t get_remaining_window_ms(const Keyring& keyring) {
+  const std::optional<int64_t> expiry_ms = keyring.keys.front().expiry_unix_time_ms;
+  return expiry_ms ? std::max<int64_t>(*expiry_ms + keyring.get_max_clock_skew_ms() - get_unix_time_ms(), 0)
+                   : 0;
+}
+
+}  // namespace
+
+Rotator::Rotator(RotationOptions options, RotationObserver& observer)
+    : options_(std::move(options)), observer_(observer), master_(options_.keyring_path) {}
+
+void Rotator::run_step(RotationStep step) {
+  begin_planned_change();
+  const RotationStep next_step = get_next_step(keyring_);
+  const bool is_repeated = (static_cast<int>(step) + 1) % 4 == static_cast<int>(next_step);
+  if (is_repeated) {
+    resume_rotation();
+  } else if (step == next_step) {
+    take_next_step();
+  } else {
+    throw std::runtime_error(fmt::format("cannot {} in phase {}; the next step is `syntick keys {}`",
+                                         get_name(step), get_name(keyring_.get_phase()),
+                                         get_name(next_step)));
+  }
+  confirm_keyring();
+}
+
+void Rotator::run_rotation() {
+  begin_planned_change();
+  if (keyring_.get_phase() != RotationPhase::kStable ||
+      master_.is_unconfirmed_generation(keyring_.generation)) {
+    resume_rotation();
+  } else {
+    take_next_step();
+  }
+  while (keyring_.get_phase() != RotationPhase::kStable) take_next_step();
+  confirm_keyring();
+}
+
+void Rotator::run_emergency_rotation() {
+  master_.try_lock_rotation();  // if a planned rotation holds it, that one stops when it sees the new keyring
+  keyring_ = master_.update_keyring([&](const Keyring& keyring) {
+    if (has_nodes()) master_.set_unconfirmed_generation(keyring.generation + 1);
+    return replace_all_keys(keyring, generate_key(keyring));
+  });
+  observer_.report_keyring("emergency", keyring_);
+  publish_keyring();
+  confirm_keyring();
+}
+
+void Rotator::begin_planned_change() {
+  if (!master_.try_lock_rotation()) {
+    throw std::runtime_error(
+        fmt::format("another `syntick keys` command is changing {}; wait for it or stop it",
+                    master_.get_path().string()));
+  }
+  keyring_ = master_.read_keyring();
+  check_excluded_nodes();
+}
+
+// An excluded node that still receives traffic would issue or refuse cookies with the wrong keys.
+void Rotator::check_excluded_nodes() const {
+  const std::vector<InventoryNode>& nodes = options_.inventory.excluded_nodes;
+  const std::vector<NodeStatus> earlier = fetch_statuses(nodes);
+  if (std::ranges::none_of(earlier, &NodeStatus::has_reply)) return;
+  sleep_ms(kTrafficSampleMs);
+  const std::vector<NodeStatus> later = fetch_statuses(nodes);
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    const auto rates = compute_rates(earlier[index], later[index]);
+    if (!rates || rates->service_packets == 0) continue;
+    throw std::runtime_error(
+        fmt::format("cannot exclude {}: it receives {:.0f} packets/s; withdraw its route first",
+                    nodes[index].name, rates->service_packets));
+  }
+}
+
+void Rotator::resume_rotation() {
+  const FleetParameters& parameters = keyring_.keys.back().parameters;
+  if (options_.change_parameters(parameters) != parameters) {
+    throw InputError(
+        "the rotation in progress has other fleet parameters; finish it without these flags first");
+  }
+  observer_.report_keyring("resume", keyring_);
+  publish_keyring();
+}
+
+void Rotator::take_next_step() {
+  const RotationStep step = get_next_step(keyring_);
+  std::vector<NodeReport> reports;
+  if (has_nodes()) {
+    reports = wait_for_nodes(find_step_blockers, options_.timeout_ms + get_remaining_window_ms(keyring_));
+  } else if (const int64_t remaining_ms = get_remaining_window_ms(keyring_); remaining_ms > 0) {
+    throw std::runtime_error(fmt::format("cannot purge: the previous key may be valid for {} s more",
+                                         (remaining_ms + 999) / 1000));
+  }
+  keyring_ = master_.update_keyring([&](const Keyring& keyring) {
+    master_.check_unchanged(keyring_);
+    if (step == RotationStep::kPurge && has_nodes())
+      master_.set_unconfirmed_generation(keyring.generation + 1);
+    return apply_next_step(keyring, make_step_inputs(reports));
+  });
+  observer_.report_keyring(get_name(step), keyring_);
+  publish_keyring();
+}
+
+StepInputs Rotator::make_step_inputs(std::span<const NodeReport> reports) const {
+  const int64_t local_time_ms = get_unix_time_ms() + keyring_.get_max_clock_skew_ms();
+  return {.new_key = generate_key(keyring_),
+          .rotation_time_ms = reports.empty() ? options_.rotation_time_ms.value_or(local_time_ms)
+                                              : compute_rotation_time_ms(keyring_, reports)};
+}
+
+BaseKey Rotator::generate_key(const Keyring& keyring) const {
+  return {.secret = generate_secret(),
+          .parameters = options_.change_parameters(keyring.get_active_key().parameters)};
+}
+
+// With nodes, their reports decide whether the keyring arrived, and a failed command is only retried.
+void Rotator::publish_keyring() {
+  next_publish_monotonic_ms_.reset();
+  if (options_.inventory.publish_command.empty()) return;
+  try {
+    // Repeats if an emergency rotation came in between, so that an older copy is never the last published.
+    for (Keyring published; published != master_.read_keyring();) {
+      published = master_.read_keyring();
+      run_shell_command("the publish command", options_.inventory.publish_command,
+                        {{"SYNTICK_KEYRING", master_.get_path()},
+                         {"SYNTICK_GENERATION", std::to_string(published.generation)}});
+    }
+  } catch (const std::runtime_error& error) {
+    if (!has_nodes()) throw;
+    spdlog::warn("{}; retrying until the nodes confirm generation {}", error.what(), keyring_.generation);
+    next_publish_monotonic_ms_ = get_monotonic_ms() + kPublishRetryIntervalMs;
+  }
+}
+
+void Rotator::confirm_keyring() {
+  if (!has_nodes()) return;
+  wait_for_nodes(find_unconfirmed_nodes, options_.timeout_ms);
+  master_.clear_unconfirmed_generation(keyring_.generation);
+  observer_.report_confirmation(keyring_, options_.inventory.nodes.size());
+}
+
+// Polls all nodes each time: a node that confirmed earlier may since have restarted with another keyring.
+std::vector<NodeReport> Rotator::wait_for_nodes(FindProblems& find_problems, int64_t timeout_ms) {
+  const std::vector<StatusKey> keys = derive_status_keys(keyring_);
+  const int64_t start_ms = get_monotonic_ms();
+  while (true) {
+    std::vector<NodeReport> reports = get_reports(fetch_statuses(options_.inventory.nodes, keys));
+    master_.check_unchanged(keyring_);
+    const std::vector<NodeProblem> problems = find_problems(keyring_, reports);
+    if (problems.empty()) return reports;
+    const int64_t elapsed_ms = get_monotonic_ms() - start_ms;
+    if (elapsed_ms >= timeout_ms) {
+      observer_.report_timeout(keyring_, problems);
+      throw std::runtime_error(
+          fmt::format("timed out at generation {} waiting for {} of {} nodes; repair them, or withdraw their "
+                      "routes and pass --exclude, then run the command again",
+                      keyring_.generation, problems.size(), reports.size()));
+    }
+    observer_.report_waiting(keyring_, problems);
+    if (next_publish_monotonic_ms_ && get_monotonic_ms() >= *next_publish_monotonic_ms_) publish_keyring();
+    sleep_ms(std::clamp(elapsed_ms / 10, kMinPollIntervalMs, kMaxPollIntervalMs));
+  }
+}
+
+}  // namespace syntick

@@ -1,0 +1,63 @@
+// Carries out the steps of keyring/rotation.hpp on a master copy and a fleet.
+#pragma once
+
+#include <functional>
+
+#include "fleet/inventory.hpp"
+#include "fleet/master_copy.hpp"
+#include "keyring/rotation.hpp"
+
+namespace syntick {
+
+class RotationObserver {
+ public:
+  virtual ~RotationObserver() = default;
+
+  // `action` is a step's name, "emergency", or "resume" if the master copy already held `keyring`.
+  virtual void report_keyring(std::string_view action, const Keyring& keyring) = 0;
+  // Called after every poll that does not end the wait.
+  virtual void report_waiting(const Keyring& keyring, std::span<const NodeProblem> nodes) = 0;
+  virtual void report_timeout(const Keyring& keyring, std::span<const NodeProblem> nodes) = 0;
+  virtual void report_confirmation(const Keyring& keyring, size_t node_count) = 0;
+};
+
+struct RotationOptions {
+  std::string keyring_path;
+  Inventory inventory;  // without nodes, no step is checked or confirmed
+  int64_t timeout_ms;   // of each wait, not counting the validity window
+  // Gives the new key's parameters from the present ones.
+  std::function<FleetParameters(FleetParameters)> change_parameters;
+  std::optional<int64_t> rotation_time_ms;  // for kRetire without nodes
+};
+
+// Every operation throws if it cannot finish, and can then be run again.
+class Rotator {
+ public:
+  Rotator(RotationOptions options, RotationObserver& observer);
+
+  void run_step(RotationStep step);
+  void run_rotation();
+  void run_emergency_rotation();
+
+ private:
+  using FindProblems = std::vector<NodeProblem>(const Keyring&, std::span<const NodeReport>);
+
+  bool has_nodes() const { return !options_.inventory.nodes.empty(); }
+  void begin_planned_change();
+  void check_excluded_nodes() const;
+  void resume_rotation();
+  void take_next_step();
+  StepInputs make_step_inputs(std::span<const NodeReport> reports) const;
+  BaseKey generate_key(const Keyring& keyring) const;
+  void publish_keyring();
+  void confirm_keyring();
+  std::vector<NodeReport> wait_for_nodes(FindProblems& find_problems, int64_t timeout_ms);
+
+  RotationOptions options_;
+  RotationObserver& observer_;
+  MasterCopy master_;
+  Keyring keyring_;
+  std::optional<int64_t> next_publish_monotonic_ms_;  // set while the publish command is due
+};
+
+}  // namespace syntick

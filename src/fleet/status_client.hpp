@@ -1,0 +1,16 @@
+// Reads many nodes' /status in parallel.
+#pragma once
+
+#include "fleet/node_status.hpp"
+#include "keyring/status_mac.hpp"
+
+namespace syntick {
+
+// Long enough for one retransmitted SYN, short enough for `insert` to decide within 2 s.
+inline constexpr long kStatusTimeoutMs = 1500;
+
+// One result for each node, in order; a failure is in its `report.error`. Replies are checked against `keys`.
+std::vector<NodeStatus> fetch_statuses(std::span<const InventoryNode> nodes,
+                                       std::span<const StatusKey> keys = {});
+
+}  // namespace syntick
