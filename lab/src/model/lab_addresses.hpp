@@ -1,10 +1,11 @@
-// The address ranges that generated packets may carry: 198.18.0.0/15, 240.0.0.0/4, 192.0.2.0/24 and
-// 2001:db8::/32. None is routed on the Internet.
+// The address ranges that generated packets may carry. None is routed on the Internet.
 #pragma once
 
 #include "packet/address.hpp"
 
 namespace syntick::lab {
+
+inline constexpr const char* kLabRangesText = "198.18.0.0/15, 240.0.0.0/4, 192.0.2.0/24 and 2001:db8::/32";
 
 // True if every address that shares the first `prefix_length` bits of `address` is a lab address.
 // `prefix_length` counts bits of the address's own family.

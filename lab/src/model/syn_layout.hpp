@@ -4,6 +4,7 @@
 #include <array>
 #include <string_view>
 
+#include "model/random.hpp"
 #include "packet/write.hpp"
 
 namespace syntick::lab {
@@ -14,6 +15,10 @@ inline constexpr uint32_t kStackCount = 5;
 // A SYN arrives with its stack's initial TTL minus this many hops.
 inline constexpr uint8_t kMinHopCount = 5;
 inline constexpr uint8_t kMaxHopCount = 25;
+
+inline uint8_t draw_hop_count(Random& random) {
+  return static_cast<uint8_t>(kMinHopCount + random.draw_below(kMaxHopCount - kMinHopCount + 1));
+}
 
 struct SynLayout {
   std::string_view name;

@@ -1,0 +1,1 @@
+syntick_add_library(syntick_lab_model syntick_base nlohmann_json::nlohmann_json)
