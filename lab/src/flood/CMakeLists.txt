@@ -1,0 +1,1 @@
+syntick_add_library(syntick_lab_flood syntick_lab_generator)

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <algorithm>
+
+#include "model/plan.hpp"
+
+namespace syntick::lab {
+
+// Paces one worker's share of a flood entry, open loop.
+class Pacer {
+ public:
+  // Packets that are later than this are skipped.
+  static constexpr double kMaxLatenessS = 0.1;
+
+  Pacer(const FloodPlan& flood, double share) : flood_(flood), share_(share) {}
+
+  uint64_t count_scheduled_packets(double time_s) const {
+    return static_cast<uint64_t>(flood_.count_due_packets(time_s) * share_);
+  }
+
+  // The number of packets to send now.
+  uint64_t take_due_packets(double time_s) {
+    handled_count_ = std::max(handled_count_, count_scheduled_packets(time_s - kMaxLatenessS));
+    const double allowance = kCatchUpFactor * flood_.rate_pps * share_ * std::min(time_s - last_time_s_, kMaxBurstS);
+    const uint64_t count = std::min(count_scheduled_packets(time_s) - handled_count_, static_cast<uint64_t>(allowance) + 1);
+    handled_count_ += count;
+    last_time_s_ = time_s;
+    return count;
+  }
+
+  bool is_finished(double time_s) const {
+    return time_s >= flood_.interval.end_s && handled_count_ == count_scheduled_packets(time_s);
+  }
+
+ private:
+  // A worker that was descheduled must not turn its backlog into a burst far above the entry's rate.
+  static constexpr double kCatchUpFactor = 1.5;
+  static constexpr double kMaxBurstS = 0.002;
+
+  const FloodPlan& flood_;
+  double share_;
+  uint64_t handled_count_ = 0;  // sent or skipped
+  double last_time_s_ = 0;
+};
+
+}  // namespace syntick::lab

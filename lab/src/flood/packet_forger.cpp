@@ -1,0 +1,117 @@
+#include "flood/packet_forger.hpp"
+
+#include "flood/malformed.hpp"
+
+namespace syntick::lab {
+namespace {
+
+constexpr uint64_t kFirstFieldMask = 0xffffffff;
+constexpr uint64_t kBothFieldsMask = ~uint64_t{0};
+// In an ACK, after two NOPs and the option's kind and length.
+constexpr uint32_t kAckTimestampOffset = 4;
+
+bool is_syn_kind(FloodKind kind) { return kind == FloodKind::kSyn || kind == FloodKind::kMalformed; }
+
+uint64_t sum_halves(uint64_t value) { return (value & 0xffffffff) + (value >> 32); }
+
+// The sum that a checksum field was computed from.
+uint32_t recover_sum(const uint8_t* checksum_field) { return load_raw<uint16_t>(checksum_field) ^ 0xffffU; }
+
+}  // namespace
+
+PacketForger::PacketForger(const Population& population, uint32_t flood_index)
+    : flood_(population.get_plan().floods[flood_index]),
+      tuple_source_(population, flood_index),
+      sequence_mask_(is_syn_kind(flood_.kind) ? kFirstFieldMask : kBothFieldsMask) {
+  const ClientsPlan& clients = population.get_plan().clients;
+  std::vector<double> weights;
+  for (uint32_t stack = 0; stack < kStackCount; ++stack) {
+    for (const auto [mss, mss_weight] : clients.mss_mix) {
+      weights.push_back(clients.stack_mix[stack] * mss_weight);
+      for (const Family family : {Family::kIpv4, Family::kIpv6}) {
+        templates_[static_cast<size_t>(family)].push_back(make_template(family, static_cast<Stack>(stack), mss));
+      }
+    }
+  }
+  template_sampler_ = WeightedSampler(weights);
+}
+
+PacketForger::Template PacketForger::make_template(Family family, Stack stack, uint16_t mss) const {
+  const bool is_ipv4 = family == Family::kIpv4;
+  const Address zero_address{{0, 0, is_ipv4 ? Address::kIpv4Marker : 0, 0}};
+  const SynLayout& layout = get_syn_layout(stack);
+  const SynFields fields{{zero_address, zero_address, 0, 0}, 0, 0, mss, stack, layout.initial_ttl};
+  const bool is_syn = is_syn_kind(flood_.kind);
+  const bool has_options = flood_.layout == FloodLayout::kClientMix;
+  const bool has_timestamps = has_options && layout.timestamp_offset != 0;
+
+  Template result{};
+  uint8_t* bytes = result.packet.bytes.data();
+  if (is_syn && has_options) {
+    result.packet.size = write_syn(fields, bytes);
+  } else {
+    Segment segment = make_syn_segment(fields);
+    segment.flags = is_syn ? kSyn : flood_.kind == FloodKind::kAck ? kAck : kRst | kAck;
+    segment.options = {};
+    segment.options.has_timestamps = has_timestamps;
+    result.packet.size = write_segment(segment, nullptr, bytes);
+  }
+  // Without timestamps, zeros are stored past the packet's end.
+  const uint32_t tcp_offset = is_ipv4 ? kIpv4HeaderSize : kIpv6HeaderSize;
+  const uint32_t option_offset = is_syn ? layout.timestamp_offset : kAckTimestampOffset;
+  result.timestamp_offset = has_timestamps ? tcp_offset + kTcpHeaderSize + option_offset : result.packet.size;
+  result.timestamp_mask = has_timestamps ? sequence_mask_ : 0;
+  result.ip_sum = recover_sum(bytes + 10);
+  result.tcp_sum = recover_sum(bytes + tcp_offset + 16);
+  result.initial_ttl = layout.initial_ttl;
+  return result;
+}
+
+template <Family kFamily>
+void PacketForger::fill_template(const Flow& flow, Random& random, ForgedPacket& packet) const {
+  const Template& source = templates_[static_cast<size_t>(kFamily)][template_sampler_.draw_index(random)];
+  packet = source.packet;
+  uint8_t* bytes = packet.bytes.data();
+  const auto ttl = static_cast<uint8_t>(source.initial_ttl - draw_hop_count(random));
+  uint64_t address_sum = 0;
+  if constexpr (kFamily == Family::kIpv4) {
+    address_sum = uint64_t{flow.source.words[3]} + flow.destination.words[3];
+    bytes[8] = ttl;
+    store_raw(bytes + 10, finish_checksum(source.ip_sum + ttl + address_sum));
+    store_raw(bytes + 12, flow.source.words[3]);
+    store_raw(bytes + 16, flow.destination.words[3]);
+  } else {
+    address_sum = sum_pseudo_header(flow, 0, 0);
+    bytes[7] = ttl;
+    std::memcpy(bytes + 8, &flow.source, sizeof(Address));
+    std::memcpy(bytes + 24, &flow.destination, sizeof(Address));
+  }
+
+  uint8_t* tcp = bytes + (kFamily == Family::kIpv4 ? kIpv4HeaderSize : kIpv6HeaderSize);
+  const uint32_t ports = __builtin_bswap32(uint32_t{flow.source_port} << 16 | flow.destination_port);
+  const uint64_t sequences = random.draw_bits() & sequence_mask_;
+  const uint64_t timestamps = random.draw_bits() & source.timestamp_mask;
+  store_raw(tcp, ports);
+  store_raw(tcp + 4, sequences);
+  store_raw(bytes + source.timestamp_offset, timestamps);
+  store_raw(tcp + 16,
+            finish_checksum(source.tcp_sum + address_sum + ports + sum_halves(sequences) + sum_halves(timestamps)));
+}
+
+void PacketForger::forge_packets(Random& random, std::span<ForgedPacket> packets) const {
+  std::array<Flow, kMaxPacketCount> flows;
+  tuple_source_.draw_flows(random, std::span(flows).first(packets.size()));
+  Random local_random = random;  // stays in a register, although packet stores may alias anything
+  for (size_t index = 0; index < packets.size(); ++index) {
+    if (flows[index].is_ipv4()) {
+      fill_template<Family::kIpv4>(flows[index], local_random, packets[index]);
+    } else {
+      fill_template<Family::kIpv6>(flows[index], local_random, packets[index]);
+    }
+  }
+  random = local_random;
+  if (flood_.kind != FloodKind::kMalformed) return;
+  for (ForgedPacket& packet : packets) corrupt_syn(static_cast<Defect>(random.draw_below(kDefectCount)), packet);
+}
+
+}  // namespace syntick::lab

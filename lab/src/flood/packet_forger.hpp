@@ -1,0 +1,52 @@
+#pragma once
+
+#include <array>
+#include <span>
+#include <vector>
+
+#include "flood/tuple_source.hpp"
+#include "io/framing.hpp"
+
+namespace syntick::lab {
+
+struct alignas(64) ForgedPacket {
+  std::array<uint8_t, kSmallPacketSize> bytes;
+  uint32_t size;
+
+  PacketView get_view() const { return {bytes.data(), size}; }
+};
+
+// Builds the packets of one flood entry of any kind but "replay". Immutable, so workers share it.
+class PacketForger {
+ public:
+  static constexpr size_t kMaxPacketCount = 64;
+
+  // `population` must outlive the forger.
+  PacketForger(const Population& population, uint32_t flood_index);
+
+  // Fills up to kMaxPacketCount `packets`.
+  void forge_packets(Random& random, std::span<ForgedPacket> packets) const;
+
+ private:
+  // A packet of one stack, MSS and family whose varying fields are zero, with the checksum of the rest.
+  struct Template {
+    ForgedPacket packet;
+    uint64_t timestamp_mask;  // over TSval and TSecr
+    uint32_t timestamp_offset;
+    uint32_t ip_sum;
+    uint32_t tcp_sum;
+    uint8_t initial_ttl;
+  };
+
+  Template make_template(Family family, Stack stack, uint16_t mss) const;
+  template <Family kFamily>
+  void fill_template(const Flow& flow, Random& random, ForgedPacket& packet) const;
+
+  const FloodPlan& flood_;
+  TupleSource tuple_source_;
+  uint64_t sequence_mask_;                          // over the sequence and acknowledgement numbers
+  std::array<std::vector<Template>, 2> templates_;  // by Family
+  WeightedSampler template_sampler_;
+};
+
+}  // namespace syntick::lab

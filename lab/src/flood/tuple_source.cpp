@@ -1,0 +1,64 @@
+#include "flood/tuple_source.hpp"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "router/ecmp.hpp"
+
+namespace syntick::lab {
+namespace {
+
+// A larger tuple_count is not stored: tuple i is drawn again from seed i, so a few tuples may coincide.
+constexpr uint64_t kMaxStoredTupleCount = 1 << 22;
+
+}  // namespace
+
+TupleSource::TupleSource(const Population& population, uint32_t flood_index)
+    : population_(population), flood_(population.get_plan().floods[flood_index]) {
+  Random random = make_random(population.get_plan(), RandomStream::kFloodTuples, flood_index);
+  tuple_seed_ = random.draw_bits();
+  for (const Family family : {Family::kIpv4, Family::kIpv6}) {
+    if (population.has_family(family) && flood_.source == FloodSource::kRandom) {
+      prefix_samplers_[static_cast<size_t>(family)] = PrefixSampler(flood_.source_prefixes, family);
+    }
+  }
+  if (flood_.source == FloodSource::kSessionTuples) {
+    for (const SessionTuple& session : population.make_session_tuples()) fixed_flows_.push_back(session.flow);
+    if (flood_.tuple_count != 0) fixed_flows_.resize(std::min(flood_.tuple_count, fixed_flows_.size()));
+  } else if (flood_.tuple_count <= kMaxStoredTupleCount) {
+    collect_distinct_flows(random);
+  }
+}
+
+inline Flow TupleSource::draw_new_flow(Random& random) const {
+  const Family family = population_.draw_family(random);
+  const Address source = flood_.source == FloodSource::kRandom
+                             ? prefix_samplers_[static_cast<size_t>(family)].draw_address(random)
+                             : population_.get_address(population_.draw_address_index(family, random));
+  const uint32_t port = kFirstClientPort + random.draw_below(kClientPortCount);
+  return make_flow(source, port, population_.draw_service(family, random));
+}
+
+void TupleSource::draw_flows(Random& random, std::span<Flow> flows) const {
+  if (!fixed_flows_.empty()) {
+    for (Flow& flow : flows) flow = fixed_flows_[random.draw_below(static_cast<uint32_t>(fixed_flows_.size()))];
+  } else if (flood_.tuple_count != 0) {
+    for (Flow& flow : flows) {
+      Random tuple_random(derive_seed(tuple_seed_, random.draw_bits() % flood_.tuple_count));
+      flow = draw_new_flow(tuple_random);
+    }
+  } else {
+    for (Flow& flow : flows) flow = draw_new_flow(random);
+  }
+}
+
+void TupleSource::collect_distinct_flows(Random& random) {
+  // Bounded, because the source may have fewer tuples than tuple_count.
+  uint64_t remaining_draw_count = 32 * flood_.tuple_count;
+  absl::flat_hash_set<uint64_t> hashes;
+  while (fixed_flows_.size() < flood_.tuple_count && remaining_draw_count-- != 0) {
+    const Flow flow = draw_new_flow(random);
+    if (hashes.insert(hash_tuple(flow)).second) fixed_flows_.push_back(flow);
+  }
+}
+
+}  // namespace syntick::lab

@@ -1,0 +1,1 @@
+syntick_add_library(syntick_lab_generator CLI11::CLI11 syntick_lab_control syntick_lab_model)

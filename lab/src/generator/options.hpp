@@ -1,0 +1,28 @@
+// The flags that `syntick-lab flood` and `syntick-lab clients` share, and the guard on their targets.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "io/framing.hpp"
+
+namespace CLI {
+class App;
+}
+
+namespace syntick::lab {
+
+struct GeneratorOptions {
+  std::string plan_path;
+  uint32_t worker_count = 1;
+  DatagramFormat format;
+  uint32_t datagrams_per_send = kMaxDatagramsPerSend;
+  std::vector<std::string> inventory_hosts;
+
+  // Throws InputError unless `text` is an endpoint on loopback or on one of `inventory_hosts`.
+  Endpoint parse_target(std::string_view text) const;
+};
+
+void add_generator_options(CLI::App& command, GeneratorOptions& options);
+
+}  // namespace syntick::lab
