@@ -1,5 +1,7 @@
+#include "clients/command.hpp"
 #include "config/daemon_command.hpp"
 #include "config/program.hpp"
+#include "flood/command.hpp"
 #include "router/router_command.hpp"
 #include "server/server_command.hpp"
 
@@ -7,6 +9,8 @@ namespace syntick::lab {
 namespace {
 
 void add_commands(CLI::App& app) {
+  add_clients_command(app);
+  add_flood_command(app);
   add_router_command(app);
   add_server_command(app);
   add_check_command(app);  // after the daemons

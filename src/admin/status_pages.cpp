@@ -19,10 +19,6 @@ constexpr size_t kMaxNonceLength = 128;
 
 double to_seconds(int64_t milliseconds) { return static_cast<double>(milliseconds) / 1000; }
 
-double get_cpu_seconds() {
-  return static_cast<double>(read_clock_ns(CLOCK_PROCESS_CPUTIME_ID)) / kNanosecondsPerSecond;
-}
-
 int64_t get_resident_bytes() {
   int64_t total_page_count = 0;
   int64_t resident_page_count = 0;

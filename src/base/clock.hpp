@@ -19,4 +19,10 @@ inline int64_t get_unix_time_ms() { return read_clock_ns(CLOCK_REALTIME) / kNano
 inline int64_t get_monotonic_ns() { return read_clock_ns(CLOCK_MONOTONIC); }
 inline int64_t get_monotonic_ms() { return get_monotonic_ns() / kNanosecondsPerMillisecond; }
 
+inline double convert_to_seconds(int64_t nanoseconds) { return static_cast<double>(nanoseconds) * 1e-9; }
+inline int64_t convert_to_nanoseconds(double seconds) { return static_cast<int64_t>(seconds * 1e9); }
+
+// User and system time of all threads.
+inline double get_cpu_seconds() { return convert_to_seconds(read_clock_ns(CLOCK_PROCESS_CPUTIME_ID)); }
+
 }  // namespace syntick

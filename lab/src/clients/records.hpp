@@ -37,11 +37,11 @@ struct ConnectionRecord {
   double first_syn_s = kNever;     // when it was sent; retransmissions follow at 1, 3 and 7 s
   double syn_ack_s = kNever;       // first acceptable SYN-ACK
   double completion_s = kNever;    // final ACK and first request sent; later than syn_ack_s if held
-  double acknowledged_s = kNever;  // first segment after that, other than a reset: a server has accepted
+  double acknowledged_s = kNever;  // first request byte acknowledged: a server has accepted
   double response_s = kNever;      // last byte of the correct first response
   double end_s = kNever;           // when `outcome` was decided
+  uint64_t tuple_hash = 0;         // the router's ECMP hash of `flow`
   Flow flow{};                     // client to service: 16 + 16 address bytes, 2 + 2 port bytes
-  uint32_t flow_hash = 0;          // the router's ECMP hash of `flow`
   uint32_t index = 0;              // of the session, the probe entry or the flood entry
   uint32_t address_index = 0;      // in the address pool
   float rtt_s = 0;
@@ -53,8 +53,9 @@ struct ConnectionRecord {
   uint8_t syn_count = 0;
   bool is_impaired = false;     // the client path lost or reordered a packet before the first response
   uint8_t paws_drop_count = 0;  // saturates
+  uint32_t reserved = 0;
 };
-static_assert(sizeof(ConnectionRecord) == 120);
+static_assert(sizeof(ConnectionRecord) == 128);
 
 // One for every session request from t = 0 on.
 struct RequestRecord {

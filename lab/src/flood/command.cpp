@@ -37,7 +37,9 @@ nlohmann::json sum_progress(const std::deque<FloodWorker>& workers, size_t entry
 nlohmann::json sum_results(const std::deque<FloodWorker>& workers, size_t entry_count) {
   nlohmann::json results = sum_progress(workers, entry_count);
   for (const FloodWorker& worker : workers) {
-    const auto add_count = [&](const char* name, uint64_t count) { results[name] = results.value(name, uint64_t{0}) + count; };
+    const auto add_count = [&](const char* name, uint64_t count) {
+      results[name] = results.value(name, uint64_t{0}) + count;
+    };
     add_count("datagrams_sent", worker.get_writer().get_datagram_count());
     add_count("send_calls", worker.get_writer().get_send_count());
     add_count("send_errors", worker.get_writer().get_error_count());
@@ -47,8 +49,8 @@ nlohmann::json sum_results(const std::deque<FloodWorker>& workers, size_t entry_
 
 void run_flood(const FloodOptions& options) {
   if (options.generator_index >= options.generator_count) {
-    throw InputError(fmt::format("--generator-index {} must be below --generator-count {}", options.generator_index,
-                                 options.generator_count));
+    throw InputError(fmt::format("--generator-index {} must be below --generator-count {}",
+                                 options.generator_index, options.generator_count));
   }
   std::vector<Endpoint> routers;
   for (const std::string& router : options.routers) routers.push_back(options.parse_target(router));
@@ -58,11 +60,13 @@ void run_flood(const FloodOptions& options) {
   for (uint32_t index = 0; index < plan.floods.size(); ++index) entries.emplace_back(population, index);
 
   StartSignal start_signal;
-  const FloodContext context{options, plan, entries, routers, start_signal, options.generator_count * options.worker_count};
+  const FloodContext context{options, plan,         entries,
+                             routers, start_signal, options.generator_count * options.worker_count};
   std::deque<FloodWorker> workers;
   Supervisor supervisor(start_signal);
   for (uint32_t index = 0; index < options.worker_count; ++index) {
-    FloodWorker& worker = workers.emplace_back(context, options.generator_index * options.worker_count + index);
+    FloodWorker& worker =
+        workers.emplace_back(context, options.generator_index * options.worker_count + index);
     supervisor.start_worker([&worker](const std::stop_token& stop_token) { worker.run(stop_token); });
   }
   write_event("listening");
@@ -85,7 +89,8 @@ void add_flood_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("flood", "Send a scenario's forged traffic to the lab's routers");
   add_generator_options(command, *options);
   command.add_option("--router", options->routers, "ADDR:PORT of a router's edge socket")->required();
-  command.add_option("--generator-index", options->generator_index, "Index of this process among the generators");
+  command.add_option("--generator-index", options->generator_index,
+                     "Index of this process among the generators");
   command.add_option("--generator-count", options->generator_count, "Processes that share the plan's rates");
   command.callback([options] { run_flood(*options); });
 }

@@ -61,10 +61,12 @@ void FloodWorker::run(const std::stop_token& stop_token) {
     const std::optional<int64_t> start_ns = context_.start_signal.get_start_ns();
     uint64_t sent_count = 0;
     if (start_ns && now_ns >= *start_ns) {
-      const double time_s = to_seconds(now_ns - *start_ns);
+      const double time_s = convert_to_seconds(now_ns - *start_ns);
       for (Stream& stream : streams_) sent_count += send_due_packets(stream, time_s);
       select_next_router();
-      if (std::ranges::all_of(streams_, [&](const Stream& stream) { return stream.pacer.is_finished(time_s); })) return;
+      if (std::ranges::all_of(streams_,
+                              [&](const Stream& stream) { return stream.pacer.is_finished(time_s); }))
+        return;
     }
     std::this_thread::sleep_until(burst_start + (sent_count == 0 ? kIdleInterval : kBurstInterval));
   }

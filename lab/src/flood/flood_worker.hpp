@@ -49,7 +49,9 @@ class FloodWorker {
   // Returns after the last entry has ended.
   void run(const std::stop_token& stop_token);
 
-  uint64_t get_scheduled_count(size_t flood_index) const { return streams_[flood_index].scheduled_count.get(); }
+  uint64_t get_scheduled_count(size_t flood_index) const {
+    return streams_[flood_index].scheduled_count.get();
+  }
   uint64_t get_sent_count(size_t flood_index) const { return streams_[flood_index].sent_count.get(); }
   // Valid after run().
   const TunnelWriter& get_writer() const { return writer_; }

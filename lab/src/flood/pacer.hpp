@@ -21,8 +21,10 @@ class Pacer {
   // The number of packets to send now.
   uint64_t take_due_packets(double time_s) {
     handled_count_ = std::max(handled_count_, count_scheduled_packets(time_s - kMaxLatenessS));
-    const double allowance = kCatchUpFactor * flood_.rate_pps * share_ * std::min(time_s - last_time_s_, kMaxBurstS);
-    const uint64_t count = std::min(count_scheduled_packets(time_s) - handled_count_, static_cast<uint64_t>(allowance) + 1);
+    const double allowance =
+        kCatchUpFactor * flood_.rate_pps * share_ * std::min(time_s - last_time_s_, kMaxBurstS);
+    const uint64_t count =
+        std::min(count_scheduled_packets(time_s) - handled_count_, static_cast<uint64_t>(allowance) + 1);
     handled_count_ += count;
     last_time_s_ = time_s;
     return count;

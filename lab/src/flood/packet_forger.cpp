@@ -29,7 +29,8 @@ PacketForger::PacketForger(const Population& population, uint32_t flood_index)
     for (const auto [mss, mss_weight] : clients.mss_mix) {
       weights.push_back(clients.stack_mix[stack] * mss_weight);
       for (const Family family : {Family::kIpv4, Family::kIpv6}) {
-        templates_[static_cast<size_t>(family)].push_back(make_template(family, static_cast<Stack>(stack), mss));
+        templates_[static_cast<size_t>(family)].push_back(
+            make_template(family, static_cast<Stack>(stack), mss));
       }
     }
   }
@@ -94,8 +95,8 @@ void PacketForger::fill_template(const Flow& flow, Random& random, ForgedPacket&
   store_raw(tcp, ports);
   store_raw(tcp + 4, sequences);
   store_raw(bytes + source.timestamp_offset, timestamps);
-  store_raw(tcp + 16,
-            finish_checksum(source.tcp_sum + address_sum + ports + sum_halves(sequences) + sum_halves(timestamps)));
+  store_raw(tcp + 16, finish_checksum(source.tcp_sum + address_sum + ports + sum_halves(sequences) +
+                                      sum_halves(timestamps)));
 }
 
 void PacketForger::forge_packets(Random& random, std::span<ForgedPacket> packets) const {
@@ -111,7 +112,8 @@ void PacketForger::forge_packets(Random& random, std::span<ForgedPacket> packets
   }
   random = local_random;
   if (flood_.kind != FloodKind::kMalformed) return;
-  for (ForgedPacket& packet : packets) corrupt_syn(static_cast<Defect>(random.draw_below(kDefectCount)), packet);
+  for (ForgedPacket& packet : packets)
+    corrupt_syn(static_cast<Defect>(random.draw_below(kDefectCount)), packet);
 }
 
 }  // namespace syntick::lab

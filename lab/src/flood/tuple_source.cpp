@@ -40,7 +40,8 @@ inline Flow TupleSource::draw_new_flow(Random& random) const {
 
 void TupleSource::draw_flows(Random& random, std::span<Flow> flows) const {
   if (!fixed_flows_.empty()) {
-    for (Flow& flow : flows) flow = fixed_flows_[random.draw_below(static_cast<uint32_t>(fixed_flows_.size()))];
+    for (Flow& flow : flows)
+      flow = fixed_flows_[random.draw_below(static_cast<uint32_t>(fixed_flows_.size()))];
   } else if (flood_.tuple_count != 0) {
     for (Flow& flow : flows) {
       Random tuple_random(derive_seed(tuple_seed_, random.draw_bits() % flood_.tuple_count));

@@ -23,7 +23,8 @@ bool Supervisor::run(const Callbacks& callbacks) {
   const int64_t start_deadline_ns = get_monotonic_ns() + kStartTimeoutNs;
   next_progress_ns_ = get_monotonic_ns() + kNanosecondsPerSecond;
   while (!have_workers_finished()) {
-    const int64_t timeout_ns = std::clamp<int64_t>(next_progress_ns_ - get_monotonic_ns(), 0, kPollIntervalNs);
+    const int64_t timeout_ns =
+        std::clamp<int64_t>(next_progress_ns_ - get_monotonic_ns(), 0, kPollIntervalNs);
     if (const auto command = reader.read_command(std::chrono::nanoseconds(timeout_ns))) {
       dispatch_command(*command, callbacks);
     }
@@ -42,7 +43,8 @@ bool Supervisor::run(const Callbacks& callbacks) {
 
 void Supervisor::write_timed_event(std::string_view name, nlohmann::json fields) const {
   fields["time_s"] = nullptr;
-  if (const auto start_ns = start_signal_.get_start_ns()) fields["time_s"] = to_seconds(get_monotonic_ns() - *start_ns);
+  if (const auto start_ns = start_signal_.get_start_ns())
+    fields["time_s"] = convert_to_seconds(get_monotonic_ns() - *start_ns);
   fields["cpu_seconds"] = get_cpu_seconds();
   write_event(name, std::move(fields));
 }

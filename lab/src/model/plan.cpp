@@ -24,7 +24,8 @@ constexpr double kMaxWeight = 1e18;
 template <class Number>
 Number check_range(const Json& value, std::string_view key, double minimum, double maximum) {
   if (!value.is_number() || value.get<double>() < minimum || value.get<double>() > maximum) {
-    throw InputError(fmt::format("{} is {}; expected a number from {} to {}", key, value.dump(), minimum, maximum));
+    throw InputError(
+        fmt::format("{} is {}; expected a number from {} to {}", key, value.dump(), minimum, maximum));
   }
   return value.get<Number>();
 }
@@ -50,7 +51,8 @@ void read_array(const Json& table, const char* key, std::vector<Element>& target
 
 // `names` is in the order of the enumerators.
 template <class Enum>
-void read_enum(const Json& table, const char* key, std::initializer_list<std::string_view> names, Enum& target) {
+void read_enum(const Json& table, const char* key, std::initializer_list<std::string_view> names,
+               Enum& target) {
   if (!has_key(table, key)) return;
   const auto name = table.at(key).get<std::string>();
   const auto* match = std::ranges::find(names, name);
@@ -69,7 +71,8 @@ Interval read_interval(const Json& table) {
 Prefix parse_source_prefix(const Json& text) {
   const Prefix prefix = parse_prefix(text.get<std::string>());
   if (!is_lab_prefix(prefix.address, prefix.length - (prefix.address.is_ipv4() ? 96 : 0))) {
-    throw InputError(fmt::format("source prefix {} is outside the lab ranges {}", text.dump(), kLabRangesText));
+    throw InputError(
+        fmt::format("source prefix {} is outside the lab ranges {}", text.dump(), kLabRangesText));
   }
   return prefix;
 }
@@ -77,7 +80,8 @@ Prefix parse_source_prefix(const Json& text) {
 Endpoint parse_service_endpoint(const Json& text) {
   const Endpoint endpoint = parse_endpoint(text.get<std::string>());
   if (!is_lab_address(endpoint.address)) {
-    throw InputError(fmt::format("service endpoint {} is outside the lab ranges {}", text.dump(), kLabRangesText));
+    throw InputError(
+        fmt::format("service endpoint {} is outside the lab ranges {}", text.dump(), kLabRangesText));
   }
   return endpoint;
 }
@@ -87,7 +91,8 @@ void read_stack_mix(const Json& weights, ClientsPlan& clients) {
   clients.stack_mix = {};
   for (const auto& [name, weight] : weights.items()) {
     const auto* layout = std::ranges::find(kSynLayouts, name, &SynLayout::name);
-    if (layout == kSynLayouts.end()) throw InputError(fmt::format("stack_mix has the unknown stack {}", name));
+    if (layout == kSynLayouts.end())
+      throw InputError(fmt::format("stack_mix has the unknown stack {}", name));
     clients.stack_mix[layout - kSynLayouts.begin()] = check_range<double>(weight, name, 0, kMaxWeight);
   }
 }
@@ -158,9 +163,10 @@ ProbePlan parse_probe(const Json& table) {
   ProbePlan probe{.interval = read_interval(table)};
   read_number(table, "count", 0, kMaxCount, probe.count);
   read_number(table, "delay_s", 0, kMaxPlanTimeS, probe.delay_s);
-  read_enum(table, "mode",
-            {"delay_completion", "drop_first_segment", "other_server", "reuse_tuple", "wrong_tuple", "old_secret"},
-            probe.mode);
+  read_enum(
+      table, "mode",
+      {"delay_completion", "drop_first_segment", "other_server", "reuse_tuple", "wrong_tuple", "old_secret"},
+      probe.mode);
   read_enum(table, "expected", {"accept", "reject", "report"}, probe.expected);
   return probe;
 }

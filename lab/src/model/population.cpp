@@ -40,7 +40,8 @@ void Population::add_family(Family family, double share) {
   Random random = make_random(plan_, RandomStream::kAddressPool, static_cast<uint64_t>(family));
   used_addresses.reserve(target_count);
   pool.first_index = get_address_count();
-  for (uint32_t duplicates = 0; pool.address_count < target_count && duplicates < kMaxConsecutiveDuplicates;) {
+  for (uint32_t duplicates = 0;
+       pool.address_count < target_count && duplicates < kMaxConsecutiveDuplicates;) {
     const Address address = prefixes.draw_address(random);
     if (!is_unicast_source(address) || !used_addresses.insert(std::bit_cast<AddressKey>(address)).second) {
       ++duplicates;
@@ -59,7 +60,8 @@ double Population::get_rtt_ms(double quantile) const {
   if (upper == points.begin()) return points.front().rtt_ms;
   if (upper == points.end()) return points.back().rtt_ms;
   const auto lower = upper - 1;
-  return std::lerp(lower->rtt_ms, upper->rtt_ms, (quantile - lower->quantile) / (upper->quantile - lower->quantile));
+  return std::lerp(lower->rtt_ms, upper->rtt_ms,
+                   (quantile - lower->quantile) / (upper->quantile - lower->quantile));
 }
 
 SynFields Population::draw_syn_fields(const Flow& flow, Random& random) const {
@@ -90,8 +92,8 @@ std::vector<SessionTuple> Population::make_session_tuples() const {
       uint32_t& rank = exhausted_counts[static_cast<size_t>(family)];
       if (used_port_counts[get_pool(family).first_index + rank] == kClientPortCount) ++rank;
       if (rank == get_pool(family).address_count) {
-        throw InputError(fmt::format("{} {} addresses have too few ports for {} sessions; raise source_count", rank,
-                                     get_family_name(family), plan_.sessions.count));
+        throw InputError(fmt::format("{} {} addresses have too few ports for {} sessions; raise source_count",
+                                     rank, get_family_name(family), plan_.sessions.count));
       }
       index = get_pool(family).first_index + rank;
     }

@@ -13,7 +13,15 @@ inline constexpr uint32_t kFirstClientPort = 1024;
 inline constexpr uint32_t kClientPortCount = 65536 - kFirstClientPort;
 
 // The independent random streams of a plan's seed.
-enum class RandomStream : uint8_t { kAddressPool, kSessions, kArrivals, kProbes, kClientWorker, kFlood, kFloodTuples };
+enum class RandomStream : uint8_t {
+  kAddressPool,
+  kSessions,
+  kConnections,
+  kRequests,
+  kClientHost,
+  kFlood,
+  kFloodTuples
+};
 
 inline Random make_random(const Plan& plan, RandomStream stream, uint64_t index = 0) {
   return Random(derive_seed(derive_seed(plan.seed, static_cast<uint64_t>(stream)), index));

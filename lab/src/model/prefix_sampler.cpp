@@ -15,15 +15,16 @@ PrefixSampler::PrefixSampler(std::span<const Prefix> prefixes, Family family) {
     Range& range = ranges_.emplace_back();
     for (int index = 0; index < 4; ++index) {
       const int network_bit_count = std::clamp(static_cast<int>(prefix.length) - 32 * index, 0, 32);
-      range.host_mask.words[index] = __builtin_bswap32(static_cast<uint32_t>(0xffffffffULL >> network_bit_count));
+      range.host_mask.words[index] =
+          __builtin_bswap32(static_cast<uint32_t>(0xffffffffULL >> network_bit_count));
       range.network.words[index] = prefix.address.words[index] & ~range.host_mask.words[index];
     }
     sizes.push_back(std::ldexp(1, 128 - static_cast<int>(prefix.length)));
     address_count_ += sizes.back();
   }
   if (ranges_.empty()) {
-    throw InputError(
-        fmt::format("source_prefixes has no {} prefix; add one or change ipv6_fraction", get_family_name(family)));
+    throw InputError(fmt::format("source_prefixes has no {} prefix; add one or change ipv6_fraction",
+                                 get_family_name(family)));
   }
   range_sampler_ = WeightedSampler(sizes);
 }

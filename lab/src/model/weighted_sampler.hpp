@@ -16,7 +16,8 @@ class WeightedSampler {
 
   uint32_t draw_index(Random& random) const {
     const uint64_t bits = random.draw_bits();
-    const uint32_t index = scale_to_range(static_cast<uint32_t>(bits), static_cast<uint32_t>(buckets_.size()));
+    const uint32_t index =
+        scale_to_range(static_cast<uint32_t>(bits), static_cast<uint32_t>(buckets_.size()));
     const Bucket bucket = buckets_[index];
     const uint32_t alias_mask = -static_cast<uint32_t>(bits >> 32 >= bucket.threshold);
     return index ^ ((index ^ bucket.alias) & alias_mask);

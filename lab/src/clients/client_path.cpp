@@ -1,0 +1,152 @@
+// Packets between the connections and the tunnel: the emulated path, and the discarding of forged traffic.
+#include "base/clock.hpp"
+#include "clients/client_host.hpp"
+#include "filter/responder.hpp"
+#include "packet/parse.hpp"
+
+namespace syntick::lab {
+namespace {
+
+constexpr int64_t kReorderDelayNs = 10 * kNanosecondsPerMillisecond;
+// One forged SYN-ACK is verified in this many batches.
+constexpr uint32_t kBatchesPerCheck = 4;
+
+bool is_syn_ack(uint8_t flags) { return (flags & (kSyn | kAck | kRst | kFin)) == (kSyn | kAck); }
+
+// Replies have no IP options or extension headers, so these two read at fixed offsets, without a branch.
+uint32_t count_extra_ipv6_bytes(PacketView packet) {
+  return (packet.data[0] >> 5 & 1) * (kIpv6HeaderSize - kIpv4HeaderSize);
+}
+uint32_t load_last_destination_word(PacketView packet) {
+  return load_raw<uint32_t>(packet.data + 16 + count_extra_ipv6_bytes(packet));
+}
+bool is_syn_ack(PacketView packet) {
+  return is_syn_ack(packet.data[kIpv4HeaderSize + 13 + count_extra_ipv6_bytes(packet)]);
+}
+
+}  // namespace
+
+void ClientHost::receive_packets(std::span<const PacketView> packets) {
+  std::array<PacketView, kMaxBatchSize> candidates;
+  uint32_t candidate_count = 0;
+  uint32_t discarded_syn_ack_count = 0;
+  for (const PacketView packet : packets) {
+    const auto is_candidate =
+        static_cast<uint32_t>(shard_.may_own_address(load_last_destination_word(packet)));
+    candidates[candidate_count] = packet;
+    candidate_count += is_candidate;
+    discarded_syn_ack_count += static_cast<uint32_t>(is_syn_ack(packet)) & ~is_candidate;
+  }
+  counters_.packets_received.add(packets.size());
+  counters_.forged_syn_acks.add(discarded_syn_ack_count);
+  if (!packets.empty() && batches_until_check_-- == 0) {
+    batches_until_check_ = kBatchesPerCheck - 1;
+    check_forged_syn_ack(packets[random_.draw_below(static_cast<uint32_t>(packets.size()))]);
+  }
+
+  // Two passes, so that the cache misses of the lookups overlap.
+  uint32_t parsed_count = 0;
+  for (const PacketView packet : std::span(candidates).first(candidate_count)) {
+    if (parse_segment(packet, candidate_segments_[parsed_count]) != ParseStatus::kOk) {
+      counters_.invalid_packets.add();
+      continue;
+    }
+    table_.prefetch(candidate_segments_[parsed_count].flow);
+    candidates[parsed_count++] = packet;
+  }
+  for (uint32_t index = 0; index < parsed_count; ++index)
+    receive_candidate(candidates[index], candidate_segments_[index]);
+}
+
+void ClientHost::receive_candidate(PacketView packet, const Segment& segment) {
+  const uint32_t index = table_.find(segment.flow);
+  const bool is_forged = is_syn_ack(segment.flags) &&
+                         (index == kNoIndex || segment.acknowledgement != table_[index].initial_sequence + 1);
+  if (is_forged) counters_.forged_syn_acks.add();
+  if (index == kNoIndex) return;
+  if (!is_forged) return put_on_path(table_[index], Route::kToClient, packet);
+  // It bypasses the path, where its loss would exempt the connection's latency samples. At most it draws a
+  // reset or a challenge ACK.
+  if (unsolicited_reply_tokens_ != 0) deliver_packet(packet);
+}
+
+void ClientHost::check_forged_syn_ack(PacketView packet) {
+  if (!is_syn_ack(packet)) return;
+  Segment segment;
+  const bool is_parsed = parse_segment(packet, segment) == ParseStatus::kOk;
+  if (is_parsed && table_.find(segment.flow) != kNoIndex) return;
+  counters_.forged_syn_acks_checked.add();
+  const Endpoint source{segment.flow.source, segment.flow.source_port};
+  if (!is_parsed || !has_valid_checksums(packet.data, segment) || !segment.options.has_mss ||
+      std::ranges::count(plan_.service_endpoints, source) == 0) {
+    counters_.invalid_packets.add();
+  }
+}
+
+void ClientHost::deliver_packet(PacketView packet) {
+  Segment segment;
+  if (parse_segment(packet, segment) != ParseStatus::kOk || !has_valid_checksums(packet.data, segment)) {
+    return counters_.invalid_packets.add();
+  }
+  const uint32_t index = table_.find(segment.flow);
+  if (index == kNoIndex) return;
+  Connection& connection = table_[index];
+  if (connection.state == State::kSynSent) return receive_in_syn_sent(index, segment);
+  if (connection.state == State::kHoldingCompletion || connection.state == State::kAbandoned) return;
+
+  const uint32_t unacknowledged_size = connection.tcp.get_send_queue_size();
+  TcpAdapter adapter(*this, index);
+  const TcpEvents events =
+      connection.tcp.receive_segment(adapter, segment, packet.data + segment.payload_offset);
+  const bool is_acknowledged =
+      !events.was_reset && connection.tcp.get_send_queue_size() < unacknowledged_size;
+  if (is_acknowledged && std::isnan(connection.record.acknowledged_s))
+    connection.record.acknowledged_s = now_s_;
+  settle_connection(index, events);
+}
+
+void ClientHost::send_segment(Connection& connection, const Segment& segment, const uint8_t* payload) {
+  const PacketView packet{packet_buffer_.data(), write_segment(segment, payload, packet_buffer_.data())};
+  const bool is_first_data = segment.payload_size != 0 && segment.sequence == connection.initial_sequence + 1;
+  if (connection.purpose == Purpose::kReplaySource && is_first_data)
+    sink_.write_completion(connection.record.index, packet);
+  ++connection.record.sent_segment_count;
+  put_on_path(connection, connection.route, packet);
+}
+
+void ClientHost::put_on_path(Connection& connection, Route route, PacketView packet) {
+  int64_t due_ns = now_ns_ + convert_to_nanoseconds(connection.record.rtt_s / 2);
+  const PathImpairments& impairments = plan_.clients.impairments;
+  if (!std::isnan(start_s_)) {
+    const bool is_player = connection.purpose == Purpose::kAttempt || connection.purpose == Purpose::kSession;
+    if (is_player && random_.draw_bernoulli(impairments.loss)) {
+      connection.last_impairment_s = now_s_;
+      return;
+    }
+    if (random_.draw_bernoulli(impairments.reorder)) {
+      connection.last_impairment_s = now_s_;
+      due_ns += kReorderDelayNs;
+    }
+    if (random_.draw_bernoulli(impairments.duplicate)) delay_queue_.push_packet(due_ns, route, packet);
+  }
+  delay_queue_.push_packet(due_ns, route, packet);
+}
+
+bool ClientHost::take_unsolicited_reply_token() {
+  if (unsolicited_reply_tokens_ == 0) return false;
+  --unsolicited_reply_tokens_;
+  return true;
+}
+
+ClientHost::TcpAdapter::TcpAdapter(ClientHost& host, uint32_t index)
+    : TcpHost(host.tcp_config_, host.table_.get_flow(index), host.now_ms_),
+      host_(host),
+      connection_(host.table_[index]) {}
+
+void ClientHost::TcpAdapter::send_segment(const Segment& segment, const uint8_t* payload) {
+  if (!is_muted) host_.send_segment(connection_, segment, payload);
+}
+
+bool ClientHost::TcpAdapter::allow_challenge_ack() { return host_.take_unsolicited_reply_token(); }
+
+}  // namespace syntick::lab

@@ -1,0 +1,184 @@
+#include "clients/client_worker.hpp"
+
+#include <thread>
+
+#include "base/clock.hpp"
+#include "router/ecmp.hpp"
+
+namespace syntick::lab {
+namespace {
+
+constexpr int64_t kMaxSleepNs = 5 * kNanosecondsPerMillisecond;
+constexpr int64_t kDropPollIntervalNs = 100 * kNanosecondsPerMillisecond;
+// Keeps a backlog of scheduled traffic from starving the receive path.
+constexpr uint32_t kMaxStartsPerIteration = 1024;
+
+std::vector<uint32_t> select_sessions(const std::vector<SessionTuple>& sessions, const Shard& shard) {
+  std::vector<uint32_t> indexes;
+  for (uint32_t index = 0; index < sessions.size(); ++index) {
+    if (shard.owns_address(sessions[index].flow.source)) indexes.push_back(index);
+  }
+  return indexes;
+}
+
+// A generous estimate for one shard, so that the connection table does not pause the worker to grow.
+size_t estimate_transient_connection_count(const Plan& plan, uint32_t shard_count) {
+  constexpr double kOverheadS = 3;  // handshake and TIME_WAIT
+  constexpr double kShardImbalance = 1.5;
+  constexpr double kMaxCount = 1 << 24;
+  double count = 0;
+  for (const RateStep& step : plan.clients.arrival_rate) {
+    count = std::max(count, step.rate * std::min(plan.clients.lifetime_s + kOverheadS, plan.duration_s));
+  }
+  for (const ProbePlan& probe : plan.probes) count += probe.count;
+  return static_cast<size_t>(std::min(count * kShardImbalance / shard_count, kMaxCount));
+}
+
+}  // namespace
+
+ClientWorker::ClientWorker(const ClientContext& context, const UdpSocket& socket, uint32_t shard_index,
+                           ClientCounters& counters)
+    : context_(context),
+      plan_(context.population.get_plan()),
+      socket_(socket),
+      counters_(counters),
+      shard_(context.population, shard_index, context.shard_count),
+      session_indexes_(select_sessions(context.sessions, shard_)),
+      connection_schedule_(context.population),
+      request_schedule_(plan_, session_indexes_, make_random(plan_, RandomStream::kRequests, shard_index)),
+      sink_(context.output_directory, shard_index),
+      delay_queue_(get_monotonic_ns()),
+      host_(context.population, shard_, delay_queue_, sink_, counters, get_monotonic_ns(),
+            session_indexes_.size() + estimate_transient_connection_count(plan_, context.shard_count)),
+      reader_(socket) {}
+
+void ClientWorker::run(const std::stop_token& stop_token) {
+  while (context_.targets.wait_for(std::chrono::nanoseconds(kMaxSleepNs)) != std::future_status::ready) {
+    if (stop_token.stop_requested()) return;
+  }
+  connect_targets(context_.targets.get());
+  sweep_ = SessionSweep(session_indexes_.size(), get_monotonic_ns());
+  int64_t next_drop_poll_ns = 0;
+  while (phase_ != Phase::kFinished) {
+    if (stop_token.stop_requested()) return;
+    const int64_t now_ns = get_monotonic_ns();
+    host_.advance_time(now_ns);
+    const bool has_received = receive_packets();
+    const int64_t phase_deadline_ns = advance_phase(now_ns);
+    delay_queue_.release_due_packets(now_ns,
+                                     [this](Route route, PacketView packet) { send_packet(route, packet); });
+    writer_->flush_packets();
+    if (now_ns >= next_drop_poll_ns) {
+      counters_.socket_drops.set(socket_.read_drop_count());
+      next_drop_poll_ns = now_ns + kDropPollIntervalNs;
+    }
+
+    if (has_received && !reader_.is_drained()) continue;
+    const int64_t next_tick_ns = (now_ns / DelayQueue::kTickNs + 1) * DelayQueue::kTickNs;
+    const int64_t deadline_ns = delay_queue_.get_next_due_ns(host_.get_next_deadline_ns(phase_deadline_ns));
+    if (has_received || deadline_ns <= next_tick_ns) {
+      // A busy worker batches by tick, because waking for each datagram would cost more than the datagram.
+      std::this_thread::sleep_for(std::chrono::nanoseconds(next_tick_ns - get_monotonic_ns()));
+    } else {
+      wait_for_input(socket_,
+                     std::chrono::nanoseconds(std::max<int64_t>(deadline_ns - get_monotonic_ns(), 0)));
+    }
+  }
+  host_.finish_run();
+  sink_.close_files();
+}
+
+void ClientWorker::connect_targets(const ClientTargets& targets) {
+  router_count_ = static_cast<uint32_t>(targets.routers.size());
+  std::vector<Endpoint> endpoints = targets.routers;
+  endpoints.push_back(targets.other_server_router.value_or(endpoints.front()));
+  endpoints.push_back(targets.old_secret_filter.value_or(endpoints.front()));
+  writer_.emplace(socket_, static_cast<uint32_t>(endpoints.size()), context_.options.datagrams_per_send);
+  for (uint32_t index = 0; index < endpoints.size(); ++index) {
+    writer_->set_destination(index, endpoints[index], context_.options.format);
+  }
+}
+
+bool ClientWorker::receive_packets() {
+  if (!reader_.receive_datagrams()) return false;
+  while (const TunnelBatch* batch = reader_.read_batch()) host_.receive_packets(batch->packets);
+  return true;
+}
+
+void ClientWorker::send_packet(Route route, PacketView packet) {
+  if (route == Route::kToClient) return host_.deliver_packet(packet);
+  // Mixed again, so that the edge is independent of the router's choices of filter and server.
+  const auto edge_hash = static_cast<uint32_t>(mix_bits(hash_inbound_packet(packet)));
+  const uint32_t probe_destination = router_count_ + (route == Route::kToOldSecretFilter ? 1 : 0);
+  writer_->write_packet(
+      route == Route::kToRouter ? scale_to_range(edge_hash, router_count_) : probe_destination, packet);
+  counters_.packets_sent.add();
+}
+
+int64_t ClientWorker::advance_phase(int64_t now_ns) {
+  const double time_s = convert_to_seconds(now_ns - start_ns_);
+  const int64_t idle_deadline_ns = now_ns + kMaxSleepNs;
+  switch (phase_) {
+    case Phase::kOpeningSessions:
+    case Phase::kSendingFinalRequests:
+      return advance_sweep(now_ns) ? idle_deadline_ns : now_ns;
+    case Phase::kAwaitingStart:
+      if (const std::optional<int64_t> start_ns = context_.start_signal.get_start_ns()) {
+        start_ns_ = *start_ns;
+        host_.start_run(start_ns_);
+        phase_ = Phase::kRunning;
+        return now_ns;
+      }
+      break;
+    case Phase::kRunning: {
+      const double next_time_s = start_due_traffic(time_s);
+      if (next_time_s == kEndOfSchedule && time_s >= plan_.duration_s) {
+        sweep_ = SessionSweep(session_indexes_.size(), now_ns);
+        phase_ = Phase::kSendingFinalRequests;
+      }
+      return now_ns + convert_to_nanoseconds(std::min(next_time_s - time_s, convert_to_seconds(kMaxSleepNs)));
+    }
+    case Phase::kFinished:
+      break;
+  }
+  return idle_deadline_ns;
+}
+
+// Returns true once every session has had its turn.
+bool ClientWorker::advance_sweep(int64_t now_ns) {
+  const bool is_opening = phase_ == Phase::kOpeningSessions;
+  while (const std::optional<size_t> position = sweep_.pop_position(now_ns, host_.get_outstanding_count())) {
+    const uint32_t index = session_indexes_[*position];
+    if (is_opening) {
+      host_.open_session(index, context_.sessions[index]);
+    } else {
+      host_.send_session_request(index, context_.sessions[index], convert_to_seconds(now_ns - start_ns_),
+                                 true);
+    }
+  }
+  if (sweep_.is_finished() && host_.get_outstanding_count() == 0) {
+    phase_ = is_opening ? Phase::kAwaitingStart : Phase::kFinished;
+    if (is_opening) context_.report_ready();
+  }
+  return sweep_.is_finished();
+}
+
+// Returns the time of the next scheduled connection or request.
+double ClientWorker::start_due_traffic(double time_s) {
+  for (uint32_t count = 0;
+       count < kMaxStartsPerIteration && connection_schedule_.get_next_time_s() <= time_s;) {
+    const ScheduledConnection scheduled = connection_schedule_.pop_connection();
+    if (!shard_.owns_address(context_.population.get_address(scheduled.address_index))) continue;
+    host_.open_connection(scheduled);
+    ++count;
+  }
+  for (uint32_t count = 0; count < kMaxStartsPerIteration && request_schedule_.get_next_time_s() <= time_s;
+       ++count) {
+    const double scheduled_s = request_schedule_.get_next_time_s();
+    const uint32_t index = request_schedule_.pop_session_index();
+    host_.send_session_request(index, context_.sessions[index], scheduled_s, false);
+  }
+  return std::min(connection_schedule_.get_next_time_s(), request_schedule_.get_next_time_s());
+}
+
+}  // namespace syntick::lab

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <filesystem>
+#include <fstream>
+
+#include "clients/records.hpp"
+
+namespace syntick::lab {
+
+class RecordSink {
+ public:
+  virtual ~RecordSink() = default;
+
+  virtual void write_connection(const ConnectionRecord& record) = 0;
+  virtual void write_request(const RequestRecord& record) = 0;
+  // The first data segment of a connection opened for the replay flood `flood_index`.
+  virtual void write_completion(uint32_t flood_index, PacketView packet) = 0;
+};
+
+// Writes one shard's record files, and completions as events. Throws if a write fails.
+class FileRecordSink final : public RecordSink {
+ public:
+  FileRecordSink(const std::filesystem::path& output_directory, uint32_t shard_index);
+
+  void write_connection(const ConnectionRecord& record) override;
+  void write_request(const RequestRecord& record) override;
+  void write_completion(uint32_t flood_index, PacketView packet) override;
+  void close_files();
+
+ private:
+  std::ofstream connection_file_;
+  std::ofstream request_file_;
+};
+
+}  // namespace syntick::lab
