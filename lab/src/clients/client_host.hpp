@@ -75,7 +75,7 @@ class ClientHost {
   struct PendingRequest {
     GameResponse response{};
     int64_t deadline_ms = 0;
-    RequestRecord record;
+    RequestRecord record{};
     bool is_first = false;  // of its connection, so it has no RequestRecord
   };
 

@@ -1,5 +1,7 @@
 #include "flood/malformed.hpp"
 
+#include <cstring>
+
 #include "packet/write.hpp"
 
 namespace syntick::lab {

@@ -1,5 +1,7 @@
 #include "flood/packet_forger.hpp"
 
+#include <cstring>
+
 #include "flood/malformed.hpp"
 
 namespace syntick::lab {

@@ -109,10 +109,8 @@ class RouterProcess {
   }
 
   void write_stats() const {
-    const double cpu_seconds =
-        static_cast<double>(read_clock_ns(CLOCK_PROCESS_CPUTIME_ID)) / kNanosecondsPerSecond;
     write_event("stats", {{"monotonic_ns", get_monotonic_ns()},
-                          {"cpu_seconds", cpu_seconds},
+                          {"cpu_seconds", get_cpu_seconds()},
                           {"counters", router_.read_counters()}});
   }
 
