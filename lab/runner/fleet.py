@@ -1,0 +1,124 @@
+"""This machine's share of the filters and servers."""
+import asyncio
+import time
+from collections.abc import Iterable
+
+from runner.clock import NodeClock, RunClock
+from runner.keyrings import MasterKeyring
+from runner.nodes import Node, fetch_status
+from runner.placement import Machine, NodePlacement, place_nodes
+from runner.process import START_TIMEOUT_S, LabError, Supervisor
+from runner.records import MachineRecord, NodeSample, NodeTotals, flatten_counters
+from runner.scenario import Event, Role
+
+# Bounds the work between two turns of the event loop, which also keeps the timeline.
+MAX_CONCURRENT_OPERATIONS = 16
+SYN_OUTCOMES = ("syn_answered", "shed", "no_keyring", "mss_too_small")
+
+
+class LocalFleet:
+    def __init__(
+        self, record: MachineRecord, machine: Machine, supervisor: Supervisor, clock: RunClock, master: MasterKeyring
+    ) -> None:
+        self._record = record
+        self._scenario = record.settings.scenario
+        self._machine = machine
+        self._supervisor = supervisor
+        self._clock = clock
+        self._master = master
+        self._placements = place_nodes(record.settings.inventory)
+        self._slots = asyncio.Semaphore(MAX_CONCURRENT_OPERATIONS)
+        self._totals_by_pid: dict[int, NodeTotals] = {}
+        self.nodes = {
+            (placement.role, placement.index): self._make_fleet_node(placement)
+            for placement in self._placements
+            if placement.machine_name == machine.name
+        }
+        self.old_secret_filter: Node | None = None
+        if machine.client_workers and self._scenario.has_probe("old_secret"):
+            any_port = machine.format_endpoint(0)
+            placement = NodePlacement("filter", 0, machine.name, any_port, any_port)
+            self.old_secret_filter = self._make_node("old-secret-filter", placement, 0, is_clock_cached=True)
+
+    async def start(self) -> None:
+        """Returns once the nodes of every machine are ready."""
+        await self.start_nodes(self.nodes.values())
+        endpoints = [self._locate_node(placement).admin_endpoint for placement in self._placements]
+        if self.old_secret_filter:
+            await self.old_secret_filter.start(self._supervisor, "old_secret_filter")
+            endpoints.append(self.old_secret_filter.admin_endpoint)
+        deadline = max(time.time() + START_TIMEOUT_S, self._clock.start_time)
+        for endpoint in endpoints:
+            while not (await fetch_status(endpoint) or {}).get("ready"):
+                if time.time() > deadline:
+                    raise LabError(f"the node with admin address {endpoint} did not become ready")
+                await asyncio.sleep(0.1)
+
+    async def start_nodes(self, nodes: Iterable[Node]) -> None:
+        async def start_node(node: Node) -> None:
+            async with self._slots:
+                await node.start(self._supervisor)
+
+        await asyncio.gather(*map(start_node, nodes))
+
+    def select_nodes(self, event: Event) -> list[Node]:
+        return [self.nodes[key] for key in event.get_nodes() if key in self.nodes]
+
+    def get_tunnel_endpoints(self, role: Role) -> list[str]:
+        """Of every machine's nodes, by index."""
+        return [self._locate_node(item).tunnel_endpoint for item in self._placements if item.role == role]
+
+    def update_clocks(self) -> None:
+        """Call after the run clock's start time has changed."""
+        nodes = filter(None, [*self.nodes.values(), self.old_secret_filter])
+        for clock in [self._master.clock, *(node.clock for node in nodes)]:
+            clock.set_offset(clock.offset_ms)
+
+    async def sample_nodes(self, nodes: Iterable[Node] | None = None) -> None:
+        await asyncio.gather(*map(self._sample_node, self.nodes.values() if nodes is None else nodes))
+
+    async def _sample_node(self, node: Node) -> None:
+        async with self._slots:
+            process = node.process
+            request_time_s = self._clock.get_time_s()
+            is_reachable = process.is_running() and not process.is_paused
+            status = await fetch_status(node.admin_endpoint) if is_reachable else None
+        if status is None or process is not node.process:
+            return
+        counters = flatten_counters(status["counters"])
+        if process.pid not in self._totals_by_pid:
+            self._totals_by_pid[process.pid] = NodeTotals(node.role, node.index, {})
+            self._record.node_totals.append(self._totals_by_pid[process.pid])
+        self._totals_by_pid[process.pid].counters = counters
+        self._record.node_samples.append(NodeSample(
+            node.role, node.index, process.pid, request_time_s, self._clock.get_time_s(), status["ready"],
+            status["resident_bytes"],
+            syns=int(sum(counters.get(f"packets.{outcome}", 0) for outcome in SYN_OUTCOMES)),
+            syns_answered=int(counters.get("packets.syn_answered", 0)),
+            connections_accepted=int(counters.get("connections_accepted", 0)),
+        ))
+
+    def _locate_node(self, placement: NodePlacement) -> Node | NodePlacement:
+        return self.nodes.get((placement.role, placement.index), placement)
+
+    def _make_fleet_node(self, placement: NodePlacement) -> Node:
+        key = (placement.role, placement.index)
+        has_fractional_step = any(
+            event.action == "step_clock" and event.at_s % 1 and key in event.get_nodes()
+            for event in self._scenario.event
+        )
+        offset_ms = self._scenario.fleet.get_clock_offset_ms(*key)
+        return self._make_node(f"{placement.role}-{placement.index}", placement, offset_ms, not has_fractional_step)
+
+    def _make_node(self, name: str, placement: NodePlacement, offset_ms: float, is_clock_cached: bool) -> Node:
+        options: dict[str, object] = {
+            "service": self._scenario.fleet.service_endpoints,
+            "tunnel-peer": sorted({machine.address for machine in self._record.settings.inventory.machine}),
+            "datagrams-per-send": self._scenario.lab.datagrams_per_send,
+        }
+        if placement.role == "filter":
+            options["workers"] = self._machine.filter_workers
+        else:
+            options |= {"app": "game", "max-connections": self._scenario.fleet.max_connections}
+        clock = NodeClock(self._master.directory / f"{name}.clock", self._clock, offset_ms, is_clock_cached)
+        return Node(name, placement, options, clock, self._master.make_source(name))

@@ -1,0 +1,231 @@
+"""Applies the pass criteria to a run, and gives a verdict on each promise."""
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Literal
+
+from runner.figures import Analysis, Attempts, Failures, Forgeries, Latency, ProbeCounts, compute_poisson_quantile
+from runner.leaks import count_leaked_syns
+from runner.outages import list_faults
+from runner.resources import Usage, measure_memory_growth, measure_usage
+from runner.results import Results
+from runner.scenario import Event, PassCriteria, Probe, Scenario
+from runner.validity import list_shortfalls
+
+Verdict = Literal["passed", "failed", "invalid"]
+PROMISES = {
+    "P1": "a genuine cookie is accepted by any server",
+    "P2": "filter changes never disturb a connection",
+    "P3": "forged completions stay within the bound",
+    "P4": "players get in, or are refused outright",
+    "P5": "the old secret lasts exactly one window",
+    "P6": "an uncompleted handshake leaves no state",
+}
+MIN_PROBE_SYN_ACK_SHARE = 0.99
+# P6 is exercised by this many SYNs, which must add less than one byte each to a filter's memory.
+MIN_STATELESS_SYN_COUNT = 1_000_000
+PATH_ACTIONS = ("insert", "remove", "kill", "pause", "partition")
+
+
+@dataclass
+class Check:
+    """`promises` are those for which this check is evidence in this scenario."""
+
+    name: str
+    has_passed: bool
+    detail: str
+    promises: tuple[str, ...] = ()
+
+
+@dataclass
+class PromiseVerdict:
+    summary: str
+    verdict: Literal["held", "violated", "not exercised"]
+    evidence: list[str]
+
+
+@dataclass
+class Figures:
+    attempts: Attempts
+    handshake_excess: Latency
+    session_excess: Latency
+    failures: Failures
+    forgeries: Forgeries
+    probes: list[ProbeCounts]
+    handshakes_in_flight: dict[str, int]
+    leaked_syns: int | None
+    usage: dict[str, Usage]
+
+
+@dataclass
+class Judgement:
+    verdict: Verdict
+    invalid_reasons: list[str]
+    checks: list[Check]
+    promises: dict[str, PromiseVerdict]
+    figures: Figures
+
+
+def judge_run(analysis: Analysis) -> Judgement:
+    results = analysis.results
+    scenario = results.scenario
+    figures = Figures(
+        analysis.measure_attempts(),
+        analysis.measure_handshake_latency(),
+        analysis.measure_session_latency(),
+        analysis.count_failures(),
+        analysis.count_forgeries(),
+        [analysis.count_probes(index) for index in range(len(scenario.probe))],
+        {
+            f"{event.format_label()} at {event.at_s:g} s": analysis.count_handshakes_in_flight(event.at_s)
+            for event in _list_path_changes(scenario)
+        },
+        count_leaked_syns(results),
+        measure_usage(results),
+    )
+    crashes = [crash for machine in results.machines for crash in machine.node_crashes]
+    checks = [
+        *_check_success(scenario, figures.attempts),
+        *_check_counts(scenario, figures),
+        *_check_costs(scenario.pass_, figures),
+        *(_check_probe(scenario, index, counts) for index, counts in enumerate(figures.probes)),
+        *_check_rotations(results),
+        Check("crashes", not crashes, "; ".join(crashes) or "none"),
+    ]
+    invalid_reasons = list_shortfalls(results)
+    verdict: Verdict = "passed" if all(check.has_passed for check in checks) else "failed"
+    if invalid_reasons and not crashes:
+        verdict = "invalid"
+    promises = _judge_promises([*checks, *_check_memory(results)])
+    return Judgement(verdict, invalid_reasons, checks, promises, figures)
+
+
+def _list_path_changes(scenario: Scenario) -> list[Event]:
+    return [event for event in scenario.event if event.role == "filter" and event.action in PATH_ACTIONS and event.at_s]
+
+
+def _select_promises(**conditions: object) -> tuple[str, ...]:
+    return tuple(promise for promise, condition in conditions.items() if condition)
+
+
+def _check_share(name: str, share: float | None, minimum: float | None, promises: tuple[str, ...] = ()) -> Iterator[Check]:
+    if share is not None and minimum is not None:
+        yield Check(name, share >= minimum, f"{share:.4%}, at least {100 * minimum:g}% required", promises)
+
+
+def _check_maximum(name: str, value: float | None, maximum: float | None, promises: tuple[str, ...] = ()) -> Iterator[Check]:
+    if value is not None and maximum is not None:
+        yield Check(name, value <= maximum, f"{round(value, 2):,}, at most {round(maximum, 2):,} allowed", promises)
+
+
+def _check_minimum(name: str, count: int, minimum: int | None) -> Iterator[Check]:
+    if minimum is not None:
+        yield Check(name, count >= minimum, f"{count:,}, at least {minimum:,} required")
+
+
+def _has_syn_flood(scenario: Scenario) -> bool:
+    return any(flood.kind == "syn" and flood.rate_pps for flood in scenario.flood)
+
+
+def _check_success(scenario: Scenario, attempts: Attempts) -> Iterator[Check]:
+    criteria = scenario.pass_
+    promises = _select_promises(P4=_has_syn_flood(scenario))
+    yield from _check_share("success", attempts.success, criteria.min_success, promises)
+    worst_stack = min(attempts.success_by_stack.values(), default=None)
+    yield from _check_share("success of the worst stack", worst_stack, criteria.min_success)
+    yield from _check_share("success of the busiest addresses", attempts.busiest_addresses_success, criteria.min_success)
+    yield from _check_share("success in the worst window", attempts.worst_window_success, criteria.min_window_success)
+    yield from _check_share("first-SYN success", attempts.first_syn_success, criteria.min_first_syn_success)
+    yield from _check_minimum("refused attempts", attempts.refused_count, criteria.min_refused_attempts)
+
+
+def _check_counts(scenario: Scenario, figures: Figures) -> Iterator[Check]:
+    criteria, failures, forgeries = scenario.pass_, figures.failures, figures.forgeries
+    has_attempts = figures.attempts.count + figures.attempts.exempt_count
+    changes_path = _list_path_changes(scenario) and (has_attempts or scenario.sessions.count)
+    yield from _check_maximum(
+        "broken sessions", failures.broken_sessions, criteria.max_broken_sessions, _select_promises(P2=changes_path)
+    )
+    # An emergency rotation gives up P1 knowingly.
+    keeps_cookies = has_attempts and all(event.action != "rotate_emergency" for event in scenario.event)
+    yield from _check_maximum(
+        "half-accepted connections", failures.half_accepted, criteria.max_half_accepted,
+        _select_promises(P1=keeps_cookies, P2=changes_path, P4=keeps_cookies and _has_syn_flood(scenario)),
+    )
+    yield Check(
+        "forged accepts", forgeries.accepts <= forgeries.accept_limit,
+        f"{forgeries.accepts:,} of {forgeries.acks_delivered:,} forged ACKs, at most {forgeries.accept_limit:,} allowed",
+        _select_promises(P3=forgeries.acks_delivered or forgeries.accepts),
+    )
+    yield from _check_maximum("SYNs past healthy filters", figures.leaked_syns, 0)
+    fewest_in_flight = min(figures.handshakes_in_flight.values(), default=0)
+    yield from _check_minimum("handshakes in flight at each change", fewest_in_flight, criteria.min_handshakes_in_flight)
+    yield from _check_share(
+        "killed servers' players reset", failures.killed_reset_share or 0, criteria.min_killed_sessions_reset
+    )
+
+
+def _check_costs(criteria: PassCriteria, figures: Figures) -> Iterator[Check]:
+    yield from _check_maximum(
+        "handshake excess p99 (ms)", figures.handshake_excess.p99_ms, criteria.max_handshake_excess_p99_ms
+    )
+    yield from _check_maximum("session excess p99 (ms)", figures.session_excess.p99_ms, criteria.max_session_excess_p99_ms)
+    if usage := figures.usage.get("filter"):
+        yield from _check_maximum("filter cores", usage.peak_cores, criteria.max_filter_cores)
+        yield from _check_maximum("filter memory (MiB)", usage.peak_resident_mib, criteria.max_filter_memory_mib)
+
+
+def _check_probe(scenario: Scenario, index: int, counts: ProbeCounts) -> Check:
+    probe: Probe = scenario.probe[index]
+    name = f"probe[{index}] {probe.mode}"
+    is_accept = probe.expected == "accept"
+    promises = ("P5",) if probe.mode == "old_secret" else ("P1",) if is_accept else ("P3",)
+    if probe.expected == "reject":
+        limit = compute_poisson_quantile(counts.syn_acks * 2**scenario.pass_.max_forged_accept_log2)
+        detail = f"{counts.accepted:,} of {counts.syn_acks:,} accepted, at most {limit:,} allowed"
+        return Check(name, counts.accepted <= limit, detail, promises if counts.syn_acks else ())
+    detail = f"{counts.correct:,} correct responses and {counts.syn_acks:,} SYN-ACKs for {counts.started:,} probes"
+    if not is_accept:
+        return Check(name, True, f"{detail}, not scored")
+    has_passed = counts.correct == counts.syn_acks >= MIN_PROBE_SYN_ACK_SHARE * counts.started
+    return Check(name, has_passed, detail, promises if counts.syn_acks else ())
+
+
+def _check_rotations(results: Results) -> Iterator[Check]:
+    for record in (record for machine in results.machines for record in machine.events):
+        event = results.scenario.event[record.index]
+        if event.expected_step:
+            detail = f"ended at step {record.step}, expected {event.expected_step}"
+            yield Check(f"{event.action} at {event.at_s:g} s", record.step == event.expected_step, detail)
+    for fault in list_faults(results, "stop_source"):
+        samples = [sample for sample in results.get_node_samples(fault.role) if sample.index == fault.index]
+        earlier_pids = {sample.pid for sample in samples if sample.time_s < fault.start_s}
+        new_samples = [sample for sample in samples if sample.pid not in earlier_pids and sample.time_s < fault.end_s]
+        if earlier_pids and new_samples:
+            last = new_samples[-1]
+            yield Check(
+                f"{fault.role} {fault.index} without a keyring",
+                not (last.is_ready or last.syns_answered or last.connections_accepted),
+                f"{'ready' if last.is_ready else 'not ready'}, {last.syns_answered:,} of {last.syns:,} SYNs answered, "
+                f"{last.connections_accepted:,} connections accepted",
+            )
+
+
+def _check_memory(results: Results) -> Iterator[Check]:
+    """Evidence for P6. It is no pass criterion, because a scenario cannot set its limit."""
+    syn_count, growth_bytes = measure_memory_growth(results)
+    if syn_count >= MIN_STATELESS_SYN_COUNT:
+        detail = f"{growth_bytes:,} bytes over {syn_count:,} SYNs"
+        yield Check("filter memory growth", growth_bytes < syn_count, detail, ("P6",))
+
+
+def _judge_promises(checks: list[Check]) -> dict[str, PromiseVerdict]:
+    verdicts = {}
+    for promise, summary in PROMISES.items():
+        relevant = [check for check in checks if promise in check.promises]
+        failed = [check for check in relevant if not check.has_passed]
+        verdicts[promise] = PromiseVerdict(
+            summary,
+            "violated" if failed else "held" if relevant else "not exercised",
+            [f"{check.name}: {check.detail}" for check in failed or relevant],
+        )
+    return verdicts

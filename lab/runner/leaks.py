@@ -1,0 +1,72 @@
+"""Counts the SYNs that reached servers while healthy filters were in the path."""
+import itertools
+import math
+
+from runner.outages import list_faults, list_outages
+from runner.results import Results
+from runner.series import group_by_process
+
+# A node rereads its keyring source once a second.
+SOURCE_READ_DELAY_S = 1.5
+# The unprotected intervals start this early, because machines' clocks differ slightly.
+MARGIN_S = 0.02
+
+
+def _list_inserted_intervals(results: Results, filter_index: int) -> list[tuple[float, float]]:
+    intervals = []
+    start_s = math.inf
+    for event, applied_s in results.list_events():
+        if ("filter", filter_index) in event.get_nodes():
+            if event.action == "insert":
+                start_s = min(start_s, applied_s)
+            elif event.action in ("remove", "kill", "restart"):
+                intervals.append((start_s, event.at_s))
+                start_s = math.inf
+    return [*intervals, (start_s, math.inf)]
+
+
+def list_unprotected_intervals(results: Results) -> list[tuple[float, float]]:
+    """When SYNs may reach servers, by the scenario's events alone: an ejected healthy filter is a leak."""
+    fleet = results.scenario.fleet
+    failover_s = fleet.failover_ms / 1000
+    inserted = [_list_inserted_intervals(results, index) for index in range(fleet.filters)]
+    outages = [outage for outage in list_outages(results) if outage.role == "filter"]
+
+    def is_in_path(index: int, time_s: float) -> bool:
+        is_down = any(outage.index == index and outage.start_s <= time_s < outage.end_s for outage in outages)
+        return not is_down and any(start_s <= time_s < end_s for start_s, end_s in inserted[index])
+
+    changes_s = {time_s for intervals in inserted for interval in intervals for time_s in interval}
+    changes_s |= {time_s for outage in outages for time_s in (outage.start_s, outage.end_s)}
+    boundaries_s = sorted(changes_s | {-math.inf, math.inf})
+    intervals = [(time_s, time_s) for time_s in changes_s if time_s < math.inf]
+    intervals += [
+        (start_s, end_s) for start_s, end_s in itertools.pairwise(boundaries_s)
+        if not any(is_in_path(index, start_s) for index in range(fleet.filters))
+    ]
+    # A filter that started without its keyring passes SYNs.
+    intervals += [
+        (restart.start_s, fault.end_s + SOURCE_READ_DELAY_S)
+        for fault, restart in itertools.product(list_faults(results, "stop_source"), outages)
+        if restart.action == "restart" and (fault.role, fault.index) == ("filter", restart.index)
+        and fault.start_s <= restart.start_s < fault.end_s
+    ]
+    return [(start_s - MARGIN_S, end_s + failover_s) for start_s, end_s in intervals]
+
+
+def count_leaked_syns(results: Results) -> int | None:
+    """None if no two samples of a server lie within one protected interval."""
+    failover_s = results.scenario.fleet.failover_ms / 1000
+    unprotected = list_unprotected_intervals(results)
+    pauses = [pause for pause in list_faults(results, "pause") if pause.role == "server"]
+    increments = []
+    for samples in group_by_process(results.get_node_samples("server")):
+        # A resumed server first reads what was queued before the pause.
+        excluded = unprotected + [
+            (pause.start_s, pause.end_s + failover_s) for pause in pauses if pause.index == samples[0].index
+        ]
+        increments += [
+            later.syns - earlier.syns for earlier, later in itertools.pairwise(samples)
+            if not any(earlier.request_time_s < end_s and start_s < later.time_s for start_s, end_s in excluded)
+        ]
+    return sum(increments) if increments else None

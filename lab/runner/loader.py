@@ -1,0 +1,170 @@
+"""Reads, overrides, validates and scales scenarios."""
+import copy
+import ipaddress
+import itertools
+import tomllib
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+from runner.scenario import Event, Scenario
+from runner.schema import InputError, parse_document, read_toml, require
+
+LAB_NETWORKS = ("198.18.0.0/15", "240.0.0.0/4", "192.0.2.0/24", "2001:db8::/32")
+# Scaling keeps enough probes for "at least 99%" to say something, and enough CPU for a node to start.
+MIN_SCALED_PROBE_COUNT = 20
+MIN_SCALED_CORES = 0.01
+
+
+def load_scenario(path: Path, overrides: Sequence[str] = ()) -> Scenario:
+    document = read_toml(path)
+    for override in overrides:
+        _apply_override(document, override)
+    try:
+        return parse_scenario(document)
+    except InputError as error:
+        raise InputError(f"{path}: {error}") from error
+
+
+def parse_scenario(document: dict[str, Any]) -> Scenario:
+    scenario = parse_document(Scenario, document)
+    _check_addresses(scenario)
+    _check_traffic(scenario)
+    for index, event in enumerate(scenario.event):
+        _check_event(scenario, event, f"event[{index}]")
+    scenario.event.sort(key=lambda event: event.at_s)
+    after_rotate = itertools.dropwhile(lambda event: not event.action.startswith("rotate"), scenario.event)
+    for event in after_rotate:
+        require(not event.action.endswith("_secret"), f"{event.action} at {event.at_s} s follows a rotate event")
+    return scenario
+
+
+def scale_scenario(original: Scenario, factor: float) -> Scenario:
+    """Multiplies rates, counts and resource limits by `factor`. Times and node counts stay."""
+    def scale_count(count: int, minimum: int = 1) -> int:
+        return max(round(count * factor), min(count, minimum))
+
+    scenario = copy.deepcopy(original)
+    scenario.clients.arrival_rate = [(start, rate * factor) for start, rate in scenario.clients.arrival_rate]
+    scenario.sessions.count = scale_count(scenario.sessions.count)
+    scenario.sessions.request_rate *= factor
+    if scenario.fleet.max_connections is not None:
+        scenario.fleet.max_connections = scale_count(scenario.fleet.max_connections)
+    for flood in scenario.flood:
+        flood.rate_pps *= factor
+    for probe in scenario.probe:
+        probe.count = scale_count(probe.count, MIN_SCALED_PROBE_COUNT)
+    for event in scenario.event:
+        if event.action == "limit_cpu" and event.value:
+            event.value = max(event.value * factor, min(event.value, MIN_SCALED_CORES))
+    criteria = scenario.pass_
+    criteria.max_broken_sessions = scale_count(criteria.max_broken_sessions)
+    criteria.max_half_accepted = scale_count(criteria.max_half_accepted)
+    if criteria.min_handshakes_in_flight is not None:
+        criteria.min_handshakes_in_flight = scale_count(criteria.min_handshakes_in_flight)
+    if criteria.min_refused_attempts is not None:
+        criteria.min_refused_attempts = scale_count(criteria.min_refused_attempts)
+    return scenario
+
+
+def _apply_override(document: dict[str, Any], override: str) -> None:
+    """`override` is KEY=VALUE with a dotted KEY, in which a number selects an array element."""
+    key, _, text = override.partition("=")
+    *parents, name = key.strip().split(".")
+    try:
+        container: Any = document
+        for parent in parents:
+            container = container[int(parent)] if isinstance(container, list) else container.setdefault(parent, {})
+        container[int(name) if isinstance(container, list) else name] = tomllib.loads(f"value = {text}")["value"]
+    except (ValueError, IndexError, TypeError, AttributeError) as error:
+        raise InputError(f"--set {override}: expected KEY=TOML_VALUE, such as fleet.servers=4 ({error})") from error
+
+
+def _check_prefix(text: str, key: str) -> int:
+    """Returns the IP version."""
+    try:
+        network: Any = ipaddress.ip_network(text, strict=False)
+    except ValueError as error:
+        raise InputError(f"{key}: {error}") from error
+    allowed = [ipaddress.ip_network(prefix) for prefix in LAB_NETWORKS]
+    require(
+        any(network.version == other.version and network.subnet_of(other) for other in allowed),
+        f"{key} has {text}; lab addresses must be within {', '.join(LAB_NETWORKS)}",
+    )
+    return int(network.version)
+
+
+def _check_addresses(scenario: Scenario) -> None:
+    versions = {"fleet.service_endpoints": set[int]()}
+    for endpoint in scenario.fleet.service_endpoints:
+        address, _, port = endpoint.rpartition(":")
+        require(
+            port.isdecimal() and 0 < int(port) < 65536 and (":" in address) == address.startswith("["),
+            f"fleet.service_endpoints has {endpoint!r}; expected ADDR:PORT or [ADDR]:PORT",
+        )
+        versions["fleet.service_endpoints"].add(_check_prefix(address.strip("[]"), "fleet.service_endpoints"))
+    prefix_lists = {"clients.source_prefixes": scenario.clients.source_prefixes}
+    for index, flood in enumerate(scenario.flood):
+        if flood.source_prefixes is not None:
+            prefix_lists[f"flood[{index}].source_prefixes"] = flood.source_prefixes
+    for key, prefixes in prefix_lists.items():
+        versions[key] = {_check_prefix(prefix, key) for prefix in prefixes}
+    fraction = scenario.clients.ipv6_fraction
+    for key, present in versions.items():
+        for version, share in ((4, 1 - fraction), (6, fraction)):
+            require(
+                share == 0 or version in present,
+                f"clients.ipv6_fraction is {fraction}, but {key} has no IPv{version} entry",
+            )
+
+
+def _check_traffic(scenario: Scenario) -> None:
+    clients = scenario.clients
+    for key, steps in (("arrival_rate", clients.arrival_rate), ("rtt_ms", clients.rtt_ms)):
+        positions = [position for position, _ in steps]
+        require(positions == sorted(positions), f"clients.{key} is {steps}; its first column must ascend")
+    require(sum(clients.stack_mix.values()), "clients.stack_mix needs a positive weight")
+    require(sum(weight for _, weight in clients.mss_mix), "clients.mss_mix needs a positive weight")
+    sessions = scenario.sessions
+    require(sessions.count or not sessions.request_rate, "sessions.request_rate needs a positive sessions.count")
+    intervals = {f"pass.exempt_intervals_s[{index}]": interval
+                 for index, interval in enumerate(scenario.pass_.exempt_intervals_s)}
+    for index, flood in enumerate(scenario.flood):
+        intervals[f"flood[{index}].interval_s"] = flood.interval_s
+        require(not flood.pulse_s or flood.pulse_s[0] > 0, f"flood[{index}].pulse_s needs a positive on time")
+        require(
+            flood.source != "session_tuples" or sessions.count,
+            f"flood[{index}].source is session_tuples, but sessions.count is 0",
+        )
+        require(
+            flood.capacity_multiple is None or (flood.kind == "syn" and scenario.fleet.filters),
+            f"flood[{index}].capacity_multiple needs kind = \"syn\" and a filter",
+        )
+    for index, probe in enumerate(scenario.probe):
+        intervals[f"probe[{index}].interval_s"] = probe.interval_s
+    for key, (start, end) in intervals.items():
+        require(start <= end, f"{key} is [{start}, {end}]; the start must not follow the end")
+
+
+def _check_event(scenario: Scenario, event: Event, key: str) -> None:
+    require(event.at_s <= scenario.duration_s, f"{key}.at_s is {event.at_s}, after duration_s")
+    is_rotation = event.action in ("rotate", "rotate_emergency")
+    if is_rotation or event.action in ("limit_cpu", "step_clock"):
+        require(event.value is not None, f"missing key {key}.value, which {event.action} needs")
+        require(event.action == "step_clock" or (event.value or 0) >= 0, f"{key}.value must not be negative")
+    require(is_rotation or event.expected_step is None, f"{key}.expected_step does not apply to {event.action}")
+    if is_rotation:
+        require(event.role is None and event.index_range is None, f"{key}: {event.action} takes no nodes")
+        return
+    if event.role is None or event.index_range is None:
+        raise InputError(f"{key} needs role and index_range")
+    first, last = event.index_range
+    node_count = scenario.fleet.get_node_count(event.role)
+    require(
+        first <= last < node_count,
+        f"{key}.index_range is [{first}, {last}], but the {node_count} {event.role}s are indexed from 0",
+    )
+    require(
+        event.role == "filter" or event.action not in ("insert", "remove"),
+        f"{key}: {event.action} applies only to filters",
+    )

@@ -1,0 +1,108 @@
+"""Runs one machine's share of a scenario, and records what happened."""
+import asyncio
+import math
+import resource
+import shutil
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from runner.clock import RunClock
+from runner.fleet import LocalFleet
+from runner.keyrings import MasterKeyring, make_shared_keyrings
+from runner.placement import Machine
+from runner.process import LabError, Process, Supervisor
+from runner.progress import Monitor
+from runner.records import RECORD_FILE_NAME, MachineRecord, RunSettings, read_hardware, write_machine_record
+from runner.timeline import Timeline
+from runner.traffic import DRAIN_TIMEOUT_S, Traffic
+
+# Time for the events at t = 0.
+START_MARGIN_S = 0.5
+
+
+def list_errors(group: BaseExceptionGroup[BaseException]) -> Iterator[BaseException]:
+    for error in group.exceptions:
+        yield from list_errors(error) if isinstance(error, BaseExceptionGroup) else [error]
+
+
+class MachineRun:
+    """With `start_time` and `shared_keyrings`, this is one of several machines, which do not communicate."""
+
+    def __init__(
+        self, settings: RunSettings, machine: Machine, directory: Path,
+        start_time: int | None = None, shared_keyrings: Path | None = None,
+    ) -> None:
+        self._record = MachineRecord(machine.name, settings, read_hardware())
+        self._scenario = settings.scenario
+        self._machine = machine
+        self._directory = directory.resolve()
+        self._start_time = start_time
+        self._shared_keyrings = shared_keyrings
+        self._supervisor = Supervisor(self._directory, self._record_crash)
+        self._clock = RunClock(start_time or math.ceil(time.time()), self._scenario.start_unix_time_s)
+
+    def run(self) -> MachineRecord:
+        _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
+        for pattern in (RECORD_FILE_NAME, "*.log", "connections-*.bin", "requests-*.bin"):
+            for path in self._directory.glob(pattern):
+                path.unlink()
+        state_directory = self._directory / "state"
+        state_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        try:
+            if not self._shared_keyrings:
+                make_shared_keyrings(state_directory)
+            master = MasterKeyring(state_directory, self._shared_keyrings or state_directory, self._clock)
+            asyncio.run(self._supervise(master))
+        finally:
+            shutil.rmtree(state_directory)
+        self._record.start_time = self._clock.start_time
+        write_machine_record(self._record, self._directory)
+        return self._record
+
+    async def _supervise(self, master: MasterKeyring) -> None:
+        try:
+            await self._run_scenario(master)
+        except* LabError as group:
+            self._record.lab_errors += map(str, list_errors(group))
+        finally:
+            await self._supervisor.kill_all()
+
+    async def _run_scenario(self, master: MasterKeyring) -> None:
+        record, supervisor, clock = self._record, self._supervisor, self._clock
+        fleet = LocalFleet(record, self._machine, supervisor, clock, master)
+        traffic = Traffic(record, self._machine, supervisor, clock, self._directory)
+        monitor = Monitor(record, supervisor, clock, fleet, traffic)
+        await fleet.start()
+        await traffic.start(fleet)
+        self._fix_start_time(fleet)
+        traffic.start_load()
+        async with asyncio.TaskGroup() as tasks:
+            monitor_task = tasks.create_task(monitor.run())
+            await Timeline(record, supervisor, clock, master, fleet, traffic).run()
+            await traffic.wait_until_finished()
+            await clock.sleep_until(self._scenario.duration_s)
+            if len(record.settings.inventory.machine) > 1 and fleet.nodes:
+                await self._wait_for_remote_clients()
+            monitor_task.cancel()
+        await monitor.take_samples()
+
+    def _fix_start_time(self, fleet: LocalFleet) -> None:
+        if self._start_time is None:
+            # Moving t = 0 steps the nodes' clocks if the scenario sets its own, which takes another second.
+            margin_s = START_MARGIN_S + (self._scenario.start_unix_time_s is not None)
+            self._clock.set_start_time(math.ceil(time.time() + margin_s))
+            fleet.update_clocks()
+        elif self._clock.get_time_s() > -START_MARGIN_S:
+            late_s = self._clock.get_time_s() + START_MARGIN_S
+            raise LabError(f"machine {self._machine.name} was ready {late_s:.1f} s too late for --start-time")
+
+    async def _wait_for_remote_clients(self) -> None:
+        """Nothing reports that the other machines have finished, so nodes run for as long as clients can."""
+        await self._clock.sleep_until(self._scenario.get_last_send_time_s() + DRAIN_TIMEOUT_S)
+
+    def _record_crash(self, process: Process) -> None:
+        is_node = process.role in ("filter", "server")
+        (self._record.node_crashes if is_node else self._record.lab_errors).append(process.describe_exit())
+        print(process.describe_exit(), flush=True)

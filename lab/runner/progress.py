@@ -1,0 +1,76 @@
+"""Samples this machine's processes and prints a line per second."""
+import asyncio
+import collections
+import itertools
+
+import numpy
+
+from runner.clock import RunClock
+from runner.fleet import LocalFleet
+from runner.process import Supervisor
+from runner.records import MachineRecord, UsageSample
+from runner.series import compute_counter_rates, compute_node_rates, format_count
+from runner.traffic import Traffic
+
+COLUMNS = ("time", "flood/s", "filter SYN/s", "server SYN/s", "attempts/s", "answered/s", "failed", "broken")
+# The generators report on the whole second. Their lines are awaited this long.
+REPORT_DELAY_S = 0.05
+
+
+def format_row(cells: tuple[str, ...], note: str) -> str:
+    return "  ".join([*(cell.rjust(max(len(column), 6)) for cell, column in zip(cells, COLUMNS)), note]).rstrip()
+
+
+class Monitor:
+    def __init__(
+        self, record: MachineRecord, supervisor: Supervisor, clock: RunClock, fleet: LocalFleet, traffic: Traffic
+    ) -> None:
+        self._record = record
+        self._supervisor = supervisor
+        self._clock = clock
+        self._fleet = fleet
+        self._traffic = traffic
+
+    async def run(self) -> None:
+        """Runs until it is cancelled."""
+        print(format_row(COLUMNS, "events"), flush=True)
+        sample_offsets = collections.deque([0], maxlen=3)
+        for second in itertools.count():
+            await self._clock.sleep_until(second)
+            sample_offsets.append(len(self._record.node_samples))
+            if self._clock.get_time_s() < second + 1:
+                await self.take_samples()
+            await self._clock.sleep_until(second + REPORT_DELAY_S)
+            if second:
+                print(self._format_progress(second, sample_offsets[0]), flush=True)
+
+    async def take_samples(self) -> None:
+        usage = UsageSample(self._clock.get_time_s(), {}, {})
+        for process in self._supervisor.processes:
+            role = process.role
+            usage.cpu_seconds[role] = usage.cpu_seconds.get(role, 0) + process.read_cpu_seconds()
+            usage.resident_bytes[role] = usage.resident_bytes.get(role, 0) + process.read_resident_bytes()
+        self._record.usage_samples.append(usage)
+        await asyncio.gather(self._traffic.command_routers("stats"), self._fleet.sample_nodes())
+
+    def _format_progress(self, second: int, first_sample_index: int) -> str:
+        record = self._record
+        edges_s = numpy.array([second - 1.0, second])
+        samples = record.node_samples[first_sample_index:]
+        rates = [
+            compute_counter_rates(record.flood_samples[-3:], "packets_sent", edges_s),
+            compute_node_rates(
+                (sample for sample in samples if sample.role == "filter"), lambda sample: sample.syns_answered, edges_s
+            ),
+            compute_node_rates((sample for sample in samples if sample.role == "server"), lambda sample: sample.syns, edges_s),
+            compute_counter_rates(record.client_samples[-3:], "attempts", edges_s),
+            compute_counter_rates(record.client_samples[-3:], "attempts_succeeded", edges_s),
+        ]
+        totals = record.client_samples[-1].counters if record.client_samples else {}
+        counts = [totals.get("attempts_late", 0) + totals.get("attempts_failed", 0), totals.get("broken_connections", 0)]
+        scenario = record.settings.scenario
+        labels = [event.format_label() for event in scenario.event if second - 1 <= event.at_s < second]
+        return format_row(
+            (f"{second} s", *(format_count(rate[0]) for rate in rates), *(f"{count:.0f}" for count in counts)),
+            ", ".join(labels) if second - 1 < scenario.duration_s else "waiting for responses",
+        )

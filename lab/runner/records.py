@@ -1,0 +1,138 @@
+"""What a machine observed during its share of a run. The judge reads nothing else."""
+import json
+import platform
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from runner.placement import Inventory, get_usable_core_count
+from runner.scenario import Role, RotationStep, Scenario
+from runner.schema import InputError, make_document, parse_document
+
+RECORD_FILE_NAME = "machine.json"
+
+
+@dataclass
+class NodeSample:
+    """One /status reply. Counts are totals of the process `pid`."""
+
+    role: Role
+    index: int
+    pid: int
+    request_time_s: float
+    time_s: float
+    is_ready: bool
+    resident_bytes: int
+    syns: int
+    syns_answered: int
+    connections_accepted: int
+
+
+@dataclass
+class NodeTotals:
+    """The last counters of one process. A labeled counter is named COUNTER.LABEL."""
+
+    role: Role
+    index: int
+    counters: dict[str, float]
+
+
+@dataclass
+class UsageSample:
+    """CPU time so far and resident memory, summed over a role's processes."""
+
+    time_s: float
+    cpu_seconds: dict[str, float]
+    resident_bytes: dict[str, int]
+
+
+@dataclass
+class CounterSample:
+    time_s: float
+    counters: dict[str, float]
+
+
+@dataclass
+class PathChange:
+    time_s: float
+    filter_index: int
+    is_in_path: bool
+
+
+@dataclass
+class EventRecord:
+    """When this machine finished applying scenario.event[index]. `step` is where a rotate event ended."""
+
+    index: int
+    time_s: float
+    step: RotationStep | None = None
+
+
+@dataclass
+class FloodTotals:
+    scheduled: int
+    sent: int
+
+
+@dataclass
+class Hardware:
+    cpu_model: str
+    usable_cores: int
+    kernel: str
+
+
+@dataclass
+class RunSettings:
+    """What all machines of a run agree on. `scenario` is already scaled."""
+
+    name: str
+    scenario: Scenario
+    scale: float
+    inventory: Inventory
+    filter_capacity_pps: float | None = None
+
+
+@dataclass
+class MachineRecord:
+    name: str
+    settings: RunSettings
+    hardware: Hardware
+    start_time: int = 0
+    node_samples: list[NodeSample] = field(default_factory=list)
+    node_totals: list[NodeTotals] = field(default_factory=list)
+    usage_samples: list[UsageSample] = field(default_factory=list)
+    client_samples: list[CounterSample] = field(default_factory=list)
+    flood_samples: list[CounterSample] = field(default_factory=list)
+    router_samples: list[CounterSample] = field(default_factory=list)
+    flood_totals: list[FloodTotals] = field(default_factory=list)
+    path_changes: list[PathChange] = field(default_factory=list)
+    events: list[EventRecord] = field(default_factory=list)
+    node_crashes: list[str] = field(default_factory=list)
+    lab_errors: list[str] = field(default_factory=list)
+
+
+def flatten_counters(counters: dict[str, Any]) -> dict[str, float]:
+    """The non-zero numbers in `counters` and in its direct sub-objects."""
+    flat = {}
+    for name, value in counters.items():
+        items = {f"{name}.{label}": item for label, item in value.items()} if type(value) is dict else {name: value}
+        flat.update({key: item for key, item in items.items() if type(item) in (int, float) and item})
+    return flat
+
+
+def read_hardware() -> Hardware:
+    lines = Path("/proc/cpuinfo").read_text().splitlines()
+    models = (line.partition(":")[2].strip() for line in lines if line.startswith("model name"))
+    return Hardware(next(models, platform.machine()), get_usable_core_count(), platform.release())
+
+
+def write_machine_record(record: MachineRecord, directory: Path) -> None:
+    (directory / RECORD_FILE_NAME).write_text(json.dumps(make_document(record)))
+
+
+def read_machine_record(directory: Path) -> MachineRecord:
+    path = directory / RECORD_FILE_NAME
+    try:
+        return parse_document(MachineRecord, json.loads(path.read_text()))
+    except (OSError, ValueError, InputError) as error:
+        raise InputError(f"cannot read {path}: {error}") from error

@@ -1,0 +1,161 @@
+"""Assembles a run's report, and prints its summary."""
+import dataclasses
+import json
+import math
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy
+
+from runner.client_records import Mask, Records, has_happened
+from runner.figures import Analysis, compute_quantile_ms, compute_share
+from runner.judge import Judgement, judge_run
+from runner.records import Hardware, RunSettings
+from runner.resources import Transport, measure_transport
+from runner.results import Results
+from runner.schema import make_document
+from runner.series import compute_counter_rates, compute_node_rates, format_count
+
+EXIT_CODES = {"passed": 0, "failed": 1, "invalid": 2}
+
+
+@dataclass
+class TimeSeries:
+    """One value for each second from t = 0, by scheduled time. Exempt intervals are included."""
+
+    flood_pps: list[float]
+    filter_answered_pps: list[float]
+    server_syns_pps: list[float]
+    success: list[float | None]
+    first_syn_success: list[float | None]
+    handshake_excess_p99_ms: list[float | None]
+    session_excess_p99_ms: list[float | None]
+
+
+@dataclass
+class Report(Judgement):
+    settings: RunSettings
+    transport: Transport
+    hardware: dict[str, Hardware]
+    per_second: TimeSeries
+    counters: dict[str, dict[str, int]]
+
+
+def _split_by_second(records: Records, is_selected: Mask, values: Records, second_count: int) -> list[Records]:
+    times_s = records["scheduled_s"][is_selected]
+    order = numpy.argsort(times_s)
+    boundaries = numpy.searchsorted(times_s[order], numpy.arange(1, second_count + 1))
+    return numpy.split(values[is_selected][order], boundaries)[:second_count]
+
+
+def _make_time_series(analysis: Analysis) -> TimeSeries:
+    results = analysis.results
+    connections, requests = results.clients.connections, results.clients.requests
+    second_count = math.ceil(results.scenario.duration_s)
+    edges_s = numpy.arange(second_count + 1.0)
+
+    def compute_shares(mask: Mask) -> list[float | None]:
+        return list(map(compute_share, _split_by_second(connections, analysis.is_attempt, mask, second_count)))
+
+    def compute_p99s(records: Records, is_selected: Mask, excess_s: Records) -> list[float | None]:
+        groups = _split_by_second(records, is_selected & has_happened(excess_s), excess_s, second_count)
+        return [compute_quantile_ms(group, 0.99) for group in groups]
+
+    flood_rates = [compute_counter_rates(machine.flood_samples, "packets_sent", edges_s) for machine in results.machines]
+    return TimeSeries(
+        numpy.sum(flood_rates, axis=0).tolist(),
+        compute_node_rates(results.get_node_samples("filter"), lambda sample: sample.syns_answered, edges_s).tolist(),
+        compute_node_rates(results.get_node_samples("server"), lambda sample: sample.syns, edges_s).tolist(),
+        compute_shares(analysis.is_success),
+        compute_shares(analysis.is_success & (connections["syn_count"] == 1)),
+        compute_p99s(connections, analysis.is_attempt, analysis.handshake_excess_s),
+        compute_p99s(requests, ~requests["is_final"], analysis.request_excess_s),
+    )
+
+
+def make_report(results: Results) -> Report:
+    analysis = Analysis(results)
+    counters = {
+        "filter": results.sum_node_counters("filter"),
+        "server": results.sum_node_counters("server"),
+        "router": results.sum_router_counters(),
+        "clients": results.sum_client_counters(),
+        "flood": results.sum_flood_counters(),
+    }
+    return Report(
+        **vars(judge_run(analysis)),
+        settings=results.settings,
+        transport=measure_transport(results),
+        hardware={machine.name: machine.hardware for machine in results.machines},
+        per_second=_make_time_series(analysis),
+        counters={role: dict(values) for role, values in counters.items()},
+    )
+
+
+def write_json_report(report: Report, path: Path) -> None:
+    document = dataclasses.asdict(report) | {"settings": make_document(report.settings)}
+    path.write_text(json.dumps(document, indent=1, allow_nan=False) + "\n")
+
+
+def _format_optional(value: float | None, format_spec: str) -> str:
+    return "n/a" if value is None else format(value, format_spec)
+
+
+def list_key_figures(report: Report) -> dict[str, str]:
+    """The flood rate, and everything that must be read beside it."""
+    figures, transport, settings = report.figures, report.transport, report.settings
+    attempts, failures = figures.attempts, figures.failures
+    rows = {
+        "flood": f"{format_count(settings.scenario.get_peak_flood_rate())} packets/s at the peak; filters answered up to "
+                 f"{format_count(max(report.per_second.filter_answered_pps))} SYN/s",
+        "transport": f"{transport.name}; packets per datagram: {transport.packets_per_datagram}; datagrams per send: "
+                     f"{_format_optional(transport.flood_datagrams_per_send, '.0f')} (flood), "
+                     f"{_format_optional(transport.filter_datagrams_per_send, '.0f')} (filter)",
+        "answered within 3 s": f"{_format_optional(attempts.success, '.4%')} of {attempts.count:,} attempts; first SYN "
+                               f"{_format_optional(attempts.first_syn_success, '.4%')}; worst second "
+                               f"{_format_optional(attempts.worst_window_success, '.4%')}",
+    }
+    if settings.filter_capacity_pps:
+        rows["filter capacity"] = f"{format_count(settings.filter_capacity_pps)} SYN/s, measured before the run"
+    if attempts.exempt_count:
+        rows["exempt attempts"] = f"{attempts.exempt_success:.4%} of {attempts.exempt_count:,} answered within 3 s"
+    for name, latency in (("handshake", figures.handshake_excess), ("session", figures.session_excess)):
+        if latency.sample_count:
+            rows[f"{name} net of RTT"] = (
+                f"p50 {latency.p50_ms:.2f} ms, p99 {latency.p99_ms:.2f} ms, p99.9 {latency.p999_ms:.2f} ms "
+                f"({latency.sample_count:,} samples, {latency.omitted_count:,} omitted)"
+            )
+    apart = {
+        "resets by full servers": failures.full_server_resets,
+        "exact RST hits": failures.exact_rst_hits,
+        "failures on killed servers": failures.on_killed_servers,
+        "failures on exempt servers": failures.on_exempt_servers,
+    }
+    if any(apart.values()):
+        rows["counted apart"] = ", ".join(f"{count:,} {name}" for name, count in apart.items() if count)
+    rows["peak cores"] = ", ".join(f"{role} {usage.peak_cores:.2f}" for role, usage in figures.usage.items())
+    rows["peak memory (MiB)"] = ", ".join(f"{role} {usage.peak_resident_mib:,.0f}" for role, usage in figures.usage.items())
+    rows["hardware"] = "; ".join(sorted({
+        f"{hardware.cpu_model}, {hardware.usable_cores} usable cores, Linux {hardware.kernel}"
+        for hardware in report.hardware.values()
+    }))
+    return rows
+
+
+def format_title(settings: RunSettings) -> str:
+    return settings.name if settings.scale == 1 else f"{settings.name} (scaled by {settings.scale:g})"
+
+
+def print_summary(report: Report) -> None:
+    print()
+    for name, text in list_key_figures(report).items():
+        print(f"{name:<22}{text}")
+    print()
+    for check in report.checks:
+        print(f"{'ok' if check.has_passed else 'FAILED':<8}{check.name}: {check.detail}")
+    for reason in report.invalid_reasons:
+        print(f"INVALID {reason}")
+    print()
+    for name, promise in report.promises.items():
+        print(f"{name}  {promise.verdict:<15}{promise.summary}")
+    print(f"\n{format_title(report.settings)}: {report.verdict.upper()}", flush=True)

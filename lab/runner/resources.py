@@ -1,0 +1,62 @@
+"""The CPU, memory and transport figures of a run."""
+from dataclasses import dataclass
+
+import numpy
+
+from runner.results import Results
+from runner.series import compute_rates, group_by_process
+
+
+@dataclass
+class Usage:
+    """Cores are user plus kernel time over [0, duration_s]. The peak is that of a whole second."""
+
+    mean_cores: float
+    peak_cores: float
+    peak_resident_mib: float
+
+
+@dataclass
+class Transport:
+    name: str
+    packets_per_datagram: int
+    max_datagrams_per_send: int
+    flood_datagrams_per_send: float | None
+    filter_datagrams_per_send: float | None
+
+
+def measure_usage(results: Results) -> dict[str, Usage]:
+    edges_s = numpy.arange(max(1, int(results.scenario.duration_s)) + 1.0)
+    sample_lists = [machine.usage_samples for machine in results.machines if machine.usage_samples]
+    usage = {}
+    for role in sorted({role for samples in sample_lists for role in samples[-1].cpu_seconds}):
+        cores = numpy.sum([
+            compute_rates([(sample.time_s, sample.cpu_seconds.get(role, 0)) for sample in samples], edges_s)
+            for samples in sample_lists
+        ], axis=0)
+        resident_bytes = sum(max(sample.resident_bytes.get(role, 0) for sample in samples) for samples in sample_lists)
+        usage[role] = Usage(float(cores.mean()), float(cores.max()), resident_bytes / 2**20)
+    return usage
+
+
+def measure_transport(results: Results) -> Transport:
+    flood, filters = results.sum_flood_counters(), results.sum_node_counters("filter")
+    machine_count = len(results.settings.inventory.machine)
+    return Transport(
+        "UDP tunnel on loopback" if machine_count == 1 else f"UDP tunnel between {machine_count} machines",
+        results.scenario.lab.packets_per_datagram,
+        results.scenario.lab.datagrams_per_send,
+        flood["datagrams_sent"] / flood["send_calls"] if flood["send_calls"] else None,
+        filters["tunnel_datagrams_sent"] / filters["tunnel_sends"] if filters["tunnel_sends"] else None,
+    )
+
+
+def measure_memory_growth(results: Results) -> tuple[int, int]:
+    """The SYNs that nodes answered once warm, and the largest growth of a filter's memory meanwhile."""
+    syn_count = growth_bytes = 0
+    for samples in group_by_process(results.get_node_samples("filter")):
+        # Buffers become resident on first use, so the first tenth of the SYNs is left out.
+        warm = next(sample for sample in samples if sample.syns_answered >= samples[-1].syns_answered / 10)
+        syn_count += samples[-1].syns_answered - warm.syns_answered
+        growth_bytes = max(growth_bytes, samples[-1].resident_bytes - warm.resident_bytes)
+    return syn_count, growth_bytes

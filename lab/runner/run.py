@@ -1,0 +1,80 @@
+"""Whole runs on this machine, and the files that a judged run leaves."""
+import copy
+import dataclasses
+from pathlib import Path
+
+from runner.html_report import render_html_report
+from runner.machine import MachineRun
+from runner.placement import get_usable_core_count, make_local_inventory
+from runner.plot import render_plot
+from runner.process import LabError
+from runner.records import RunSettings
+from runner.report import Report, format_title, make_report, print_summary, write_json_report
+from runner.results import read_results
+from runner.scenario import Flood, Scenario, Sessions
+from runner.series import format_count
+
+REPORT_FILE_NAMES = ("report.json", "report.html", "plot.svg")
+CALIBRATION_DURATION_S = 4
+# The calibration flood must exceed what the filters answer by this factor, or they were not saturated.
+MIN_CALIBRATION_OVERLOAD = 1.1
+
+
+def judge_directories(directories: list[Path], output_directory: Path) -> Report:
+    report = make_report(read_results(directories))
+    output_directory.mkdir(parents=True, exist_ok=True)
+    json_path, html_path, plot_path = (output_directory / name for name in REPORT_FILE_NAMES)
+    write_json_report(report, json_path)
+    html_path.write_text(render_html_report(report), encoding="utf-8")
+    plot_path.write_text(render_plot(report), encoding="utf-8")
+    print_summary(report)
+    print(f"Report: {html_path}", flush=True)
+    return report
+
+
+def run_locally(name: str, scenario: Scenario, scale: float, output_directory: Path) -> Report:
+    """`scenario` is already scaled; `scale` labels the run."""
+    for file_name in REPORT_FILE_NAMES:
+        (output_directory / file_name).unlink(missing_ok=True)
+    capacity_pps = None
+    if relative_floods := [flood for flood in scenario.flood if flood.capacity_multiple is not None]:
+        capacity_pps = _measure_filter_capacity(scenario, relative_floods[0], output_directory / "calibration")
+        for flood in relative_floods:
+            flood.rate_pps = capacity_pps * (flood.capacity_multiple or 0)
+    inventory = make_local_inventory(scenario, get_usable_core_count())
+    settings = RunSettings(name, scenario, scale, inventory, capacity_pps)
+    return judge_directories([_run_machine(settings, output_directory)], output_directory)
+
+
+def _run_machine(settings: RunSettings, output_directory: Path) -> Path:
+    scenario, machine = settings.scenario, settings.inventory.machine[0]
+    print(
+        f"{format_title(settings)}: {machine.servers} servers, {machine.filters} filters, "
+        f"{scenario.sessions.count:,} sessions, {scenario.duration_s:g} s. Workers: {machine.filter_workers} per filter, "
+        f"{machine.router_workers} router, {machine.flood_workers} flood, {machine.client_workers} client.",
+        flush=True,
+    )
+    directory = output_directory / machine.name
+    MachineRun(settings, machine, directory).run()
+    return directory
+
+
+def _measure_filter_capacity(original: Scenario, flood: Flood, output_directory: Path) -> float:
+    """The most SYNs that the filters of t = 0 answer in a second, under `flood` at its own rate_pps."""
+    scenario = copy.deepcopy(original)
+    scenario.duration_s = CALIBRATION_DURATION_S
+    scenario.flood = [dataclasses.replace(flood, interval_s=(0, CALIBRATION_DURATION_S), pulse_s=None)]
+    scenario.event = [event for event in scenario.event if event.at_s == 0]
+    scenario.clients.arrival_rate, scenario.sessions, scenario.probe = [], Sessions(), []
+    settings = RunSettings("capacity calibration", scenario, 1, make_local_inventory(scenario, get_usable_core_count()))
+    original.lab.filter_workers = settings.inventory.machine[0].filter_workers
+    report = make_report(read_results([_run_machine(settings, output_directory)]))
+    capacity_pps = max(report.per_second.filter_answered_pps)
+    offered_pps = report.counters["router"].get("to_filters", 0) / CALIBRATION_DURATION_S
+    if not 0 < MIN_CALIBRATION_OVERLOAD * capacity_pps <= offered_pps:
+        raise LabError(
+            f"cannot measure the capacity: the filters answered {format_count(capacity_pps)} of "
+            f"{format_count(offered_pps)} SYN/s; insert them at t = 0, and raise rate_pps until it saturates them"
+        )
+    print(f"Measured capacity: {format_count(capacity_pps)} SYN/s\n", flush=True)
+    return capacity_pps

@@ -1,0 +1,199 @@
+"""The scenario format (docs/lab.md): keys, types and defaults."""
+from dataclasses import dataclass, field
+from typing import Annotated, Any, Literal
+
+from runner.schema import Range
+
+Role = Literal["filter", "server"]
+Stack = Literal["windows", "linux", "apple", "freebsd", "mss_only"]
+RotationStep = Literal["initial", "stage", "activate", "retire", "purge"]
+Action = Literal[
+    "insert", "remove", "kill", "pause", "resume", "restart", "limit_cpu", "step_clock", "partition", "heal",
+    "stage_secret", "activate_secret", "retire_secret", "purge_secret", "stop_source", "start_source",
+    "rotate", "rotate_emergency",
+]
+ProbeMode = Literal[
+    "delay_completion", "drop_first_segment", "other_server", "reuse_tuple", "wrong_tuple", "old_secret"
+]
+
+Count = Annotated[int, Range(0)]
+PositiveCount = Annotated[int, Range(1)]
+NonNegative = Annotated[float, Range(0)]
+Probability = Annotated[float, Range(0, 1)]
+Interval = tuple[NonNegative, NonNegative]
+NOT_EMPTY = Range(1)
+
+
+def default_to(value: Any) -> Any:
+    """A dataclass default that is a copy of the list or dict `value`."""
+    return field(default_factory=value.copy)
+
+
+@dataclass
+class Fleet:
+    servers: Annotated[int, Range(1, 4096)] = 1
+    filters: Annotated[int, Range(0, 64)] = 1
+    service_endpoints: Annotated[list[str], NOT_EMPTY] = default_to(["192.0.2.1:443", "[2001:db8::1]:443"])
+    server_clock_offsets_ms: list[float] = default_to([0])
+    filter_clock_offsets_ms: list[float] = default_to([0])
+    max_connections: PositiveCount | None = None
+    failover_ms: PositiveCount = 300
+
+    def get_node_count(self, role: Role) -> int:
+        return self.servers if role == "server" else self.filters
+
+    def get_clock_offset_ms(self, role: Role, index: int) -> float:
+        offsets = self.server_clock_offsets_ms if role == "server" else self.filter_clock_offsets_ms
+        return offsets[index % len(offsets)] if offsets else 0
+
+
+@dataclass
+class Clients:
+    arrival_rate: list[tuple[NonNegative, NonNegative]] = default_to([])
+    burst_size: Annotated[float, Range(1)] = 4
+    source_prefixes: Annotated[list[str], NOT_EMPTY] = default_to(["240.0.0.0/5", "2001:db8:1000::/36"])
+    source_count: PositiveCount = 1_000_000
+    source_zipf: NonNegative = 0.8
+    ipv6_fraction: Probability = 0.1
+    stack_mix: dict[Stack, NonNegative] = default_to(
+        {"windows": 60, "linux": 20, "apple": 14, "freebsd": 5, "mss_only": 1}
+    )
+    mss_mix: Annotated[list[tuple[Annotated[int, Range(1, 65535)], NonNegative]], NOT_EMPTY] = default_to(
+        [(1460, 60), (1452, 12), (1440, 10), (1400, 8), (1360, 6), (1220, 4)]
+    )
+    rtt_ms: Annotated[list[tuple[Probability, NonNegative]], NOT_EMPTY] = default_to(
+        [(0, 5), (0.5, 35), (0.9, 110), (0.99, 220), (1, 300)]
+    )
+    loss: Probability = 0
+    reorder: Probability = 0
+    duplicate: Probability = 0
+    request_segments: Annotated[list[PositiveCount], NOT_EMPTY] = default_to([64, 200])
+    response_bytes: PositiveCount = 300
+    lifetime_s: NonNegative = 1
+
+
+@dataclass
+class Sessions:
+    count: Count = 0
+    request_rate: NonNegative = 0
+    message_bytes: PositiveCount = 64
+    request_zipf: NonNegative = 0.8
+
+
+@dataclass
+class Flood:
+    kind: Literal["syn", "replay", "ack", "rst", "malformed"]
+    interval_s: Interval
+    rate_pps: NonNegative
+    pulse_s: Interval | None = None
+    layout: Literal["client_mix", "no_options"] = "client_mix"
+    source: Literal["random", "client_addresses", "session_tuples"] = "random"
+    source_prefixes: list[str] | None = None
+    tuple_count: PositiveCount | None = None
+    capacity_multiple: NonNegative | None = None
+
+
+@dataclass
+class Probe:
+    mode: ProbeMode
+    interval_s: Interval
+    count: Count
+    expected: Literal["accept", "reject", "report"]
+    delay_s: NonNegative = 0
+
+
+@dataclass
+class Event:
+    at_s: NonNegative
+    action: Action
+    role: Role | None = None
+    index_range: tuple[Count, Count] | None = None
+    value: float | None = None
+    expected_step: RotationStep | None = None
+
+    def get_nodes(self) -> list[tuple[Role, int]]:
+        if self.role is None or self.index_range is None:
+            return []
+        return [(self.role, index) for index in range(self.index_range[0], self.index_range[1] + 1)]
+
+    def format_label(self) -> str:
+        label: str = self.action
+        if self.index_range is not None:
+            first, last = self.index_range
+            label += f" {self.role} {first}" if first == last else f" {self.role}s {first}-{last}"
+        return label if self.value is None else f"{label} ({self.value:.10g})"
+
+
+@dataclass
+class PassCriteria:
+    min_success: Probability = 0.99
+    min_window_success: Probability | None = None
+    min_first_syn_success: Probability | None = None
+    max_handshake_excess_p99_ms: NonNegative | None = None
+    max_session_excess_p99_ms: NonNegative | None = None
+    max_broken_sessions: Count = 0
+    max_half_accepted: Count = 0
+    max_forged_accept_log2: Annotated[float, Range(-128, 0)] = -24
+    exempt_intervals_s: list[Interval] = default_to([])
+    exempt_servers: list[Count] = default_to([])
+    min_handshakes_in_flight: Count | None = None
+    min_refused_attempts: Count | None = None
+    min_killed_sessions_reset: Probability | None = None
+    max_filter_cores: NonNegative | None = None
+    max_filter_memory_mib: NonNegative | None = None
+
+
+@dataclass
+class LabSettings:
+    """Worker counts that are None are sized from the load."""
+
+    packets_per_datagram: Annotated[int, Range(1, 1000)] = 1
+    datagrams_per_send: Annotated[int, Range(1, 128)] = 128
+    filter_workers: PositiveCount | None = None
+    router_workers: PositiveCount | None = None
+    flood_workers: PositiveCount | None = None
+    client_workers: PositiveCount | None = None
+
+
+@dataclass
+class Scenario:
+    duration_s: Annotated[float, Range(0.1, 3000)]
+    description: str = ""
+    seed: Count = 1
+    start_unix_time_s: NonNegative | None = None
+    fleet: Fleet = field(default_factory=Fleet)
+    clients: Clients = field(default_factory=Clients)
+    sessions: Sessions = field(default_factory=Sessions)
+    flood: list[Flood] = default_to([])
+    probe: list[Probe] = default_to([])
+    event: list[Event] = default_to([])
+    pass_: PassCriteria = field(default_factory=PassCriteria)
+    lab: LabSettings = field(default_factory=LabSettings)
+
+    def has_probe(self, mode: ProbeMode) -> bool:
+        return any(probe.mode == mode for probe in self.probe)
+
+    def get_peak_flood_rate(self) -> float:
+        return max(
+            (
+                sum(other.rate_pps for other in self.flood if other.interval_s[0] <= start < other.interval_s[1])
+                for start in (flood.interval_s[0] for flood in self.flood)
+            ),
+            default=0,
+        )
+
+    def get_peak_arrival_rate(self) -> float:
+        return max((rate for _, rate in self.clients.arrival_rate), default=0)
+
+    def get_expected_attempt_count(self) -> float:
+        steps = self.clients.arrival_rate
+        ends = [min(start, self.duration_s) for start, _ in steps[1:]] + [self.duration_s]
+        return sum(rate * max(0, end - start) for (start, rate), end in zip(steps, ends))
+
+    def get_last_send_time_s(self) -> float:
+        """When the last scheduled packet is due. Floods and held completions may outlast duration_s."""
+        return max([
+            self.duration_s,
+            *(flood.interval_s[1] for flood in self.flood),
+            *(probe.interval_s[1] + probe.delay_s for probe in self.probe),
+        ])

@@ -1,0 +1,145 @@
+"""Applies the scenario's events to this machine's nodes and routers."""
+import asyncio
+
+from runner.clock import RunClock
+from runner.cpu_limit import CpuLimiter
+from runner.fleet import LocalFleet
+from runner.keyrings import MasterKeyring, compute_rotation_time_ms
+from runner.nodes import Node
+from runner.process import Supervisor
+from runner.records import EventRecord, MachineRecord
+from runner.rotation import run_rotation
+from runner.scenario import Action, Event, Role, RotationStep, Scenario
+from runner.traffic import Traffic
+
+# A cached clock offset is written this early, so that it applies exactly on the whole second.
+CLOCK_STEP_LEAD_S = 0.5
+# Counters are read this long before an event that ends a process or changes the path.
+SAMPLE_LEAD_S = 0.1
+SECRET_STEPS: dict[Action, RotationStep] = {
+    "stage_secret": "stage", "activate_secret": "activate", "retire_secret": "retire", "purge_secret": "purge",
+}
+
+
+def get_clock_offsets_ms(scenario: Scenario, time_s: float) -> list[float]:
+    roles: tuple[Role, ...] = ("server", "filter")
+    fleet = scenario.fleet
+    offsets = {
+        (role, index): fleet.get_clock_offset_ms(role, index)
+        for role in roles for index in range(fleet.get_node_count(role))
+    }
+    for event in scenario.event:
+        if event.action == "step_clock" and event.at_s <= time_s:
+            offsets.update(dict.fromkeys(event.get_nodes(), event.value or 0))
+    return list(offsets.values())
+
+
+class Timeline:
+    def __init__(
+        self, record: MachineRecord, supervisor: Supervisor, clock: RunClock, master: MasterKeyring,
+        fleet: LocalFleet, traffic: Traffic,
+    ) -> None:
+        self._record = record
+        self._scenario = record.settings.scenario
+        self._supervisor = supervisor
+        self._clock = clock
+        self._master = master
+        self._fleet = fleet
+        self._traffic = traffic
+        self._limiter = CpuLimiter()
+        events = self._scenario.event
+        self._last_activation = next((event for event in events[::-1] if event.action == "activate_secret"), None)
+        self._retires_itself = any(event.action in ("retire_secret", "rotate", "rotate_emergency") for event in events)
+
+    async def run(self) -> None:
+        """Events at t = 0 are applied at once, so that they hold when the load starts."""
+        async with asyncio.TaskGroup() as tasks:
+            for index, event in enumerate(self._scenario.event):
+                if event.action == "step_clock":
+                    tasks.create_task(self._step_clocks(index, event))
+            for time_s in self._get_sample_times():
+                tasks.create_task(self._sample_nodes_at(time_s))
+            for index, event in enumerate(self._scenario.event):
+                if event.at_s:
+                    await self._clock.sleep_until(event.at_s)
+                if event.action in ("rotate", "rotate_emergency"):
+                    tasks.create_task(self._rotate_secret(index, event))
+                elif event.action != "step_clock":
+                    await self._apply_event(event)
+                    self._record_event(index)
+
+    def _record_event(self, index: int, step: RotationStep | None = None) -> None:
+        self._record.events.append(EventRecord(index, self._clock.get_time_s(), step))
+
+    def _get_sample_times(self) -> set[float]:
+        """The ends of the intervals in which no SYN may reach a server, and the last moments of processes."""
+        failover_s = self._scenario.fleet.failover_ms / 1000
+        return {
+            time_s
+            for event in self._scenario.event
+            if event.action in ("insert", "remove", "kill", "restart", "pause", "resume")
+            for time_s in (event.at_s - SAMPLE_LEAD_S, event.at_s + failover_s + SAMPLE_LEAD_S)
+            if 0 < time_s < self._scenario.duration_s
+        }
+
+    async def _sample_nodes_at(self, time_s: float) -> None:
+        await self._clock.sleep_until(time_s)
+        await self._fleet.sample_nodes()
+
+    async def _step_clocks(self, index: int, event: Event) -> None:
+        nodes = self._fleet.select_nodes(event)
+        for is_cached, lead_s in ((True, CLOCK_STEP_LEAD_S), (False, 0)):
+            await self._clock.sleep_until(event.at_s - lead_s)
+            for node in nodes:
+                if node.clock.is_cached == is_cached:
+                    node.clock.set_offset(event.value or 0)
+        self._record_event(index)
+
+    async def _rotate_secret(self, index: int, event: Event) -> None:
+        nodes = list(self._fleet.nodes.values())
+        self._record_event(index, await run_rotation(event, self._master, nodes, self._supervisor))
+
+    async def _apply_event(self, event: Event) -> None:
+        nodes = self._fleet.select_nodes(event)
+        indexes = [index for _, index in event.get_nodes()]
+        match event.action:
+            case "insert" | "remove":
+                await self._traffic.command_routers(event.action, indexes=indexes)
+            case "kill":
+                await asyncio.gather(*(node.process.kill() for node in nodes))
+            case "restart":
+                if event.role == "filter":
+                    await self._traffic.command_routers("remove", indexes=indexes)
+                await self._restart_nodes(nodes)
+            case "pause" | "resume":
+                for node in nodes:
+                    self._limiter.set_paused(node.process, event.action == "pause")
+            case "limit_cpu":
+                for node in nodes:
+                    node.cpu_limit = event.value or 0
+                    self._limiter.set_limit(node.process, node.cpu_limit)
+            case "partition" | "heal":
+                await self._traffic.command_routers(event.action, role=event.role, indexes=indexes)
+                for node in nodes:
+                    node.source.set_partitioned(event.action == "partition")
+            case "stop_source" | "start_source":
+                for node in nodes:
+                    node.source.set_stopped(event.action == "stop_source")
+            case _:
+                await self._publish_secret(event, nodes)
+
+    async def _restart_nodes(self, nodes: list[Node]) -> None:
+        await asyncio.gather(*(node.process.kill() for node in nodes))
+        await self._fleet.start_nodes(nodes)
+        for node in nodes:
+            self._limiter.set_limit(node.process, node.cpu_limit)
+
+    async def _publish_secret(self, event: Event, nodes: list[Node]) -> None:
+        if event.action == "activate_secret":
+            self._master.rotation_time_ms = compute_rotation_time_ms(
+                1000 * (self._clock.get_start_unix_time_s() + event.at_s),
+                get_clock_offsets_ms(self._scenario, event.at_s),
+            )
+        await self._master.publish_step(SECRET_STEPS[event.action], [node.source for node in nodes])
+        if event is self._last_activation and not self._retires_itself:
+            await self._master.publish_step("retire", [node.source for node in self._fleet.nodes.values()])

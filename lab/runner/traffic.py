@@ -1,0 +1,160 @@
+"""This machine's routers, client generator and flood generator."""
+import asyncio
+import json
+import math
+from pathlib import Path
+
+from runner.clock import RunClock
+from runner.fleet import LocalFleet
+from runner.placement import Machine
+from runner.process import START_TIMEOUT_S, LabError, Message, Process, Supervisor, format_options, get_binary
+from runner.records import CounterSample, FloodTotals, MachineRecord, PathChange, flatten_counters
+from runner.schema import make_document
+
+MIN_SESSION_RATE = 5000
+# The clients' 10 s connect timeout and 30 s response timeout.
+DRAIN_TIMEOUT_S = 40
+
+
+class Traffic:
+    """Does nothing on a machine without client workers."""
+
+    def __init__(
+        self, record: MachineRecord, machine: Machine, supervisor: Supervisor, clock: RunClock, directory: Path
+    ) -> None:
+        self._record = record
+        self._scenario = record.settings.scenario
+        self._machine = machine
+        self._supervisor = supervisor
+        self._clock = clock
+        self._directory = directory
+        self._routers: list[Process] = []
+        self._generators: dict[str, Process] = {}
+        self._router_lock = asyncio.Lock()
+
+    async def start(self, fleet: LocalFleet) -> None:
+        """Returns once the sessions are open."""
+        if not self._machine.client_workers:
+            return
+        (self._directory / "plan.json").write_text(json.dumps(make_document(self._scenario), indent=1))
+        servers = fleet.get_tunnel_endpoints("server")
+        edges = await self._start_router("router", self._machine.router_workers, servers)
+        self._routers[0].handle_event = self._handle_router_event
+        targets: dict[str, object] = {"routers": edges}
+        if self._scenario.has_probe("other_server"):
+            other_edges = await self._start_router("other-server-router", 1, servers[1:] + servers[:1])
+            targets["other_server_router"] = other_edges[0]
+        if fleet.old_secret_filter:
+            targets["old_secret_filter"] = fleet.old_secret_filter.tunnel_endpoint
+        await self.command_routers("set_filters", endpoints=fleet.get_tunnel_endpoints("filter"))
+        if self._machine.flood_workers:
+            await self._start_flood(edges)
+        clients = await self._start_clients()
+        clients.send_command("open_sessions", **targets)
+        await clients.wait_for_event("ready", self._get_session_timeout_s())
+
+    def start_load(self) -> None:
+        for generator in self._generators.values():
+            generator.send_command("start", monotonic_ns=self._clock.start_monotonic_ns)
+
+    async def command_routers(self, command: str, **fields: object) -> None:
+        async with self._router_lock:
+            for router in self._routers:
+                router.send_command(command, **fields)
+            for router in self._routers:
+                await router.wait_for_event("done")
+
+    async def wait_until_finished(self) -> None:
+        deadline_s = self._scenario.get_last_send_time_s() + DRAIN_TIMEOUT_S + self._get_session_timeout_s()
+        for generator in self._generators.values():
+            await generator.wait_for_event("finished", max(1, deadline_s - self._clock.get_time_s()))
+
+    def _get_session_timeout_s(self) -> float:
+        """For opening every session, and again for the final request on each."""
+        return START_TIMEOUT_S + self._scenario.sessions.count / MIN_SESSION_RATE
+
+    async def _start_program(self, name: str, subcommand: str, options: dict[str, object]) -> Process:
+        options = options | {
+            "packets-per-datagram": self._scenario.lab.packets_per_datagram,
+            "inventory-host": sorted({machine.address for machine in self._record.settings.inventory.machine}),
+        }
+        command = [get_binary("syntick-lab"), subcommand, *format_options(options)]
+        return await self._supervisor.start_process(name, subcommand, command)
+
+    async def _start_router(self, name: str, worker_count: int, servers: list[str]) -> list[str]:
+        """Returns its edge endpoints."""
+        # A filter's workers are loaded evenly if their count divides the router's number of source ports.
+        filter_workers = max(machine.filter_workers for machine in self._record.settings.inventory.machine)
+        router = await self._start_program(name, "router", {
+            "service": self._scenario.fleet.service_endpoints,
+            "listen-address": self._machine.address,
+            "workers": worker_count,
+            "filter-ports": filter_workers // math.gcd(filter_workers, worker_count),
+            "datagrams-per-send": self._scenario.lab.datagrams_per_send,
+            "failover-ms": self._scenario.fleet.failover_ms,
+        })
+        self._routers.append(router)
+        edges: list[str] = (await router.wait_for_event("listening"))["edges"]
+        router.send_command("set_servers", endpoints=servers)
+        await router.wait_for_event("done")
+        return edges
+
+    async def _start_flood(self, edges: list[str]) -> None:
+        machines = [machine for machine in self._record.settings.inventory.machine if machine.flood_workers]
+        flood = self._generators["flood"] = await self._start_program("flood", "flood", {
+            "plan": self._directory / "plan.json",
+            "router": edges,
+            "workers": self._machine.flood_workers,
+            "datagrams-per-send": self._scenario.lab.datagrams_per_send,
+            "generator-index": machines.index(self._machine),
+            "generator-count": len(machines),
+        })
+        flood.handle_event = self._handle_flood_event
+        await flood.wait_for_event("listening")
+
+    async def _start_clients(self) -> Process:
+        machines = self._record.settings.inventory.machine
+        first_shard = sum(machine.client_workers for machine in machines[:machines.index(self._machine)])
+        shard_count = sum(machine.client_workers for machine in machines)
+        clients = self._generators["clients"] = await self._start_program("clients", "clients", {
+            "plan": self._directory / "plan.json",
+            "output": self._directory,
+            "listen": self._machine.address,
+            "workers": self._machine.client_workers,
+            "first-shard": first_shard,
+            "shard-count": shard_count,
+        })
+        clients.handle_event = self._handle_client_event
+        workers = (await clients.wait_for_event("listening"))["workers"]
+        # Other machines' shards get only replies to forged packets here, which any worker can discard.
+        endpoints = [workers[(shard - first_shard) % len(workers)] for shard in range(shard_count)]
+        await self.command_routers("set_clients", endpoints=endpoints)
+        return clients
+
+    def _handle_router_event(self, event: Message) -> None:
+        if event["event"] == "error":
+            raise LabError(f"the router refused a command: {event['message']}")
+        time_s = self._clock.convert_monotonic_ns(event["monotonic_ns"])
+        if event["event"] == "path":
+            self._record.path_changes.append(PathChange(time_s, event["filter"], event["is_in_path"]))
+        elif event["event"] == "stats":
+            self._record.router_samples.append(CounterSample(time_s, flatten_counters(event["counters"])))
+
+    def _handle_flood_event(self, event: Message) -> None:
+        if event["event"] in ("progress", "finished"):
+            self._record_progress(self._generators["flood"], event, self._record.flood_samples)
+            self._record.flood_totals = [FloodTotals(item["scheduled"], item["sent"]) for item in event["entries"]]
+
+    def _handle_client_event(self, event: Message) -> None:
+        if event["event"] in ("progress", "finished"):
+            self._record_progress(self._generators["clients"], event, self._record.client_samples)
+        elif event["event"] == "completion" and "flood" in self._generators:
+            self._generators["flood"].send_command("replay", flood_index=event["flood_index"], packet=event["packet"])
+
+    def _record_progress(self, generator: Process, event: Message, samples: list[CounterSample]) -> None:
+        if event["event"] == "finished":
+            generator.is_exit_expected = True
+            generator.read_cpu_seconds()
+        time_s = event.get("time_s", self._clock.get_time_s())
+        if time_s is not None:
+            samples.append(CounterSample(time_s, flatten_counters(event)))

@@ -1,0 +1,63 @@
+"""Whether the lab delivered the load that the scenario asks for."""
+import math
+from collections.abc import Iterator
+
+from runner.client_records import Kind, Outcome, has_happened
+from runner.outages import list_faults
+from runner.placement import place_nodes
+from runner.results import Results
+
+MIN_DELIVERED_SHARE = 0.98
+MAX_START_DELAY_S = 0.1
+# Random arrivals may fall this many standard deviations short of their mean.
+MAX_DEVIATIONS = 5
+
+
+def list_shortfalls(results: Results) -> list[str]:
+    """The reasons why the run is invalid."""
+    errors = [error for machine in results.machines for error in machine.lab_errors]
+    return [*errors, *_list_missing_machines(results)] or [
+        f"{subject}: {delivered:,.0f} of {expected:,.0f} ({delivered / expected:.1%}); a valid run needs 98%"
+        for subject, delivered, expected in _list_deliveries(results)
+        if delivered < MIN_DELIVERED_SHARE * expected
+    ]
+
+
+def _list_missing_machines(results: Results) -> Iterator[str]:
+    """A machine may be lost if it holds only filters, and the scenario kills them for good."""
+    inventory = results.settings.inventory
+    dead = {(fault.role, fault.index) for fault in list_faults(results, "kill") if fault.end_s == math.inf}
+    needed = {node.machine_name for node in place_nodes(inventory) if (node.role, node.index) not in dead}
+    needed |= {machine.name for machine in inventory.machine if machine.client_workers or machine.servers}
+    for name in sorted(needed - {machine.name for machine in results.machines}):
+        yield f"the records of machine {name} are missing"
+
+
+def _subtract_noise(mean: float, burst_size: float = 1) -> float:
+    return max(0, mean - MAX_DEVIATIONS * math.sqrt(mean * (2 * burst_size - 1)))
+
+
+def _list_deliveries(results: Results) -> Iterator[tuple[str, float, float]]:
+    scenario, connections = results.scenario, results.clients.connections
+    for index in range(len(scenario.flood)):
+        scheduled, sent = results.count_flood_packets(index)
+        yield f"packets of flood[{index}] sent", sent, scheduled
+    sent_count = results.sum_flood_counters()["packets_sent"] + results.sum_client_counters()["packets_sent"]
+    if scenario.flood:
+        yield "packets received by the routers", results.sum_router_counters()["from_edge"], sent_count
+
+    kinds = connections["kind"]
+    is_on_time = connections["first_syn_s"] - connections["scheduled_s"] <= MAX_START_DELAY_S
+    attempt_count = int((kinds == Kind.ATTEMPT).sum())
+    expected_count = _subtract_noise(scenario.get_expected_attempt_count(), scenario.clients.burst_size)
+    yield "attempts started on time", (is_on_time & (kinds == Kind.ATTEMPT)).sum(), max(attempt_count, expected_count)
+    is_started = connections["outcome"] != Outcome.NO_FREE_PORT
+    is_connected = has_happened(connections["syn_ack_s"])
+    yield "sessions opened", (is_connected & (kinds == Kind.SESSION)).sum(), scenario.sessions.count
+    for index, probe in enumerate(scenario.probe):
+        is_selected = (kinds == Kind.PROBE) & (connections["index"] == index)
+        yield f"connections of probe[{index}] started", (is_started & is_selected).sum(), probe.count
+    # A session that has ended sends no more requests, which is no fault of the generator.
+    if (connections["outcome"][kinds == Kind.SESSION] == Outcome.OK).all():
+        expected_count = _subtract_noise(scenario.sessions.request_rate * scenario.duration_s)
+        yield "session requests sent", (~results.clients.requests["is_final"]).sum(), expected_count
