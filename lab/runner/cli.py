@@ -46,17 +46,31 @@ def parse_scale(text: str) -> float:
 
 def _parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
-        prog="lab/run", usage=USAGE, description="Runs a scenario on real processes (docs/lab.md).",
+        prog="lab/run",
+        usage=USAGE,
+        description="Runs a scenario on real processes (docs/lab.md).",
         epilog="Exit status: 0 passed, 1 failed, 2 invalid.",
     )
     mode = parser.add_mutually_exclusive_group(required=True)
     mode.add_argument("scenario", nargs="?", type=Path, metavar="SCENARIO", help="TOML file")
-    mode.add_argument("--make-keyrings", type=Path, metavar="DIR", help="create the secrets that machines share")
-    mode.add_argument("--judge", type=Path, nargs="+", metavar="DIR", help="judge the machines' collected outputs")
-    parser.add_argument("--output", type=Path, metavar="DIR", help="receives report.json, report.html and the logs")
-    parser.add_argument("--scale", type=parse_scale, default=1, metavar="F", help="multiplies rates and counts")
-    parser.add_argument("--packets-per-datagram", type=int, metavar="N", help="bundles packets (default: the scenario's)")
-    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="such as flood.0.rate_pps=5e6")
+    mode.add_argument(
+        "--make-keyrings", type=Path, metavar="DIR", help="create the secrets that machines share"
+    )
+    mode.add_argument(
+        "--judge", type=Path, nargs="+", metavar="DIR", help="judge the machines' collected outputs"
+    )
+    parser.add_argument(
+        "--output", type=Path, metavar="DIR", help="receives report.json, report.html and the logs"
+    )
+    parser.add_argument(
+        "--scale", type=parse_scale, default=1, metavar="F", help="multiplies rates and counts"
+    )
+    parser.add_argument(
+        "--packets-per-datagram", type=int, metavar="N", help="bundles packets (default: the scenario's)"
+    )
+    parser.add_argument(
+        "--set", action="append", default=[], metavar="KEY=VALUE", help="such as flood.0.rate_pps=5e6"
+    )
     group = parser.add_argument_group("one machine of several")
     group.add_argument("--inventory", type=Path, metavar="FILE", help="the machines and what each runs")
     group.add_argument("--machine", metavar="NAME", help="this machine's name in the inventory")
@@ -74,10 +88,14 @@ def _parse_arguments() -> argparse.Namespace:
 def _run_share(arguments: argparse.Namespace, scenario: Scenario) -> int:
     inventory = load_inventory(arguments.inventory, scenario)
     machines = {machine.name: machine for machine in inventory.machine}
-    require(arguments.machine in machines, f"--machine {arguments.machine} is not one of {', '.join(machines)}")
+    require(
+        arguments.machine in machines, f"--machine {arguments.machine} is not one of {', '.join(machines)}"
+    )
     settings = RunSettings(arguments.scenario.stem, scenario, arguments.scale, inventory)
     directory = arguments.output / arguments.machine
-    record = MachineRun(settings, machines[arguments.machine], directory, arguments.start_time, arguments.keyrings).run()
+    record = MachineRun(
+        settings, machines[arguments.machine], directory, arguments.start_time, arguments.keyrings
+    ).run()
     if record.lab_errors:
         raise LabError("; ".join(record.lab_errors))
     print(f"Wrote {directory}. Collect every machine's directory, then run lab/run --judge.")
@@ -96,7 +114,9 @@ def _run_command() -> int:
     scenario = scale_scenario(load_scenario(arguments.scenario, arguments.set), arguments.scale)
     if arguments.inventory:
         return _run_share(arguments, scenario)
-    return EXIT_CODES[run_locally(arguments.scenario.stem, scenario, arguments.scale, arguments.output).verdict]
+    return EXIT_CODES[
+        run_locally(arguments.scenario.stem, scenario, arguments.scale, arguments.output).verdict
+    ]
 
 
 def main() -> int:

@@ -30,17 +30,44 @@ class Outcome(enum.IntEnum):
     SEGMENT_OVER_WINDOW = 7
 
 
-CONNECTION_TIMES = ("scheduled_s", "first_syn_s", "syn_ack_s", "completion_s", "acknowledged_s", "response_s", "end_s")
-CONNECTION_LAYOUT = numpy.dtype([
-    *((name, "<f8") for name in CONNECTION_TIMES),
-    ("tuple_hash", "<u8"), ("flow", "V36"), ("index", "<u4"), ("address_index", "<u4"), ("rtt_s", "<f4"),
-    ("sent_segment_count", "<u4"), ("mss", "<u2"), ("kind", "u1"), ("outcome", "u1"), ("stack", "u1"),
-    ("syn_count", "u1"), ("is_impaired", "?"), ("paws_drop_count", "u1"), ("reserved", "<u4"),
-])
-REQUEST_LAYOUT = numpy.dtype([
-    ("scheduled_s", "<f8"), ("response_s", "<f8"), ("session_index", "<u4"), ("is_impaired", "?"),
-    ("is_final", "?"), ("reserved", "<u2"),
-])
+CONNECTION_TIMES = (
+    "scheduled_s",
+    "first_syn_s",
+    "syn_ack_s",
+    "completion_s",
+    "acknowledged_s",
+    "response_s",
+    "end_s",
+)
+CONNECTION_LAYOUT = numpy.dtype(
+    [
+        *((name, "<f8") for name in CONNECTION_TIMES),
+        ("tuple_hash", "<u8"),
+        ("flow", "V36"),
+        ("index", "<u4"),
+        ("address_index", "<u4"),
+        ("rtt_s", "<f4"),
+        ("sent_segment_count", "<u4"),
+        ("mss", "<u2"),
+        ("kind", "u1"),
+        ("outcome", "u1"),
+        ("stack", "u1"),
+        ("syn_count", "u1"),
+        ("is_impaired", "?"),
+        ("paws_drop_count", "u1"),
+        ("reserved", "<u4"),
+    ]
+)
+REQUEST_LAYOUT = numpy.dtype(
+    [
+        ("scheduled_s", "<f8"),
+        ("response_s", "<f8"),
+        ("session_index", "<u4"),
+        ("is_impaired", "?"),
+        ("is_final", "?"),
+        ("reserved", "<u2"),
+    ]
+)
 
 
 @dataclass
@@ -59,13 +86,17 @@ def read_client_records(directories: list[Path]) -> ClientRecords:
     for path in (path for directory in directories for path in directory.glob("connections-*.bin")):
         first_row = sum(map(len, connections))
         connections.append(numpy.fromfile(path, CONNECTION_LAYOUT))
-        requests.append(numpy.fromfile(path.with_name(path.name.replace("connections", "requests")), REQUEST_LAYOUT))
+        requests.append(
+            numpy.fromfile(path.with_name(path.name.replace("connections", "requests")), REQUEST_LAYOUT)
+        )
         session_rows = numpy.flatnonzero(connections[-1]["kind"] == Kind.SESSION)
         session_indexes = connections[-1]["index"][session_rows]
         rows_by_index = numpy.zeros(session_indexes.max(initial=0) + 1, numpy.int64)
         rows_by_index[session_indexes] = first_row + session_rows
         request_rows.append(rows_by_index[requests[-1]["session_index"]])
-    return ClientRecords(numpy.concatenate(connections), numpy.concatenate(requests), numpy.concatenate(request_rows))
+    return ClientRecords(
+        numpy.concatenate(connections), numpy.concatenate(requests), numpy.concatenate(request_rows)
+    )
 
 
 def select_servers(tuple_hashes: Records, server_count: int) -> Indexes:

@@ -53,7 +53,9 @@ class CpuLimiter:
             with self._lock:
                 elapsed_s = time.monotonic() - start_s
                 self._allowances = {
-                    process: allowance for process, allowance in self._allowances.items() if process.is_running()
+                    process: allowance
+                    for process, allowance in self._allowances.items()
+                    if process.is_running()
                 }
                 for process, allowance in self._allowances.items():
                     self._charge_process(process, allowance, elapsed_s)

@@ -34,7 +34,6 @@ class Attempts:
     success: float | None
     first_syn_success: float | None
     worst_window_success: float | None
-    worst_window_start_s: int | None
     success_by_stack: dict[str, float]
     busiest_addresses_success: float | None
     exempt_count: int
@@ -98,27 +97,30 @@ class Analysis:
         self._is_on_exempt_server = numpy.isin(results.server_indexes, self._criteria.exempt_servers)
         self.is_attempt = connections["kind"] == Kind.ATTEMPT
         self.is_scored = self.is_attempt & ~self._is_exempt(connections) & ~self._is_on_exempt_server
-        self.is_request_scored = ~requests["is_final"] & ~self._is_exempt(requests) & ~self._is_on_exempt_server[rows]
+        self.is_request_scored = (
+            ~requests["is_final"] & ~self._is_exempt(requests) & ~self._is_on_exempt_server[rows]
+        )
         self._is_answered = has_happened(connections["response_s"])
         self._is_accepted = has_happened(connections["acknowledged_s"]) | self._is_answered
         response_time_s = connections["response_s"] - connections["scheduled_s"]
         self.is_success = response_time_s <= SUCCESS_TIMEOUT_S
         # An excess is NaN if there was no response or the sample is omitted.
         is_omitted, is_request_omitted = find_omitted_samples(results)
-        self.handshake_excess_s = numpy.where(is_omitted, math.nan, response_time_s - 2 * connections["rtt_s"])
+        self.handshake_excess_s = numpy.where(
+            is_omitted, math.nan, response_time_s - 2 * connections["rtt_s"]
+        )
         self.request_excess_s = numpy.where(
-            is_request_omitted, math.nan, requests["response_s"] - requests["scheduled_s"] - connections["rtt_s"][rows]
+            is_request_omitted,
+            math.nan,
+            requests["response_s"] - requests["scheduled_s"] - connections["rtt_s"][rows],
         )
 
     def measure_attempts(self) -> Attempts:
         connections = self._connections
         is_success = self.is_success[self.is_scored]
         windows = connections["scheduled_s"][self.is_scored].astype(int)
-        window_sizes = numpy.bincount(windows)
-        window_success = {
-            int(window): float(success_count / window_sizes[window])
-            for window, success_count in enumerate(numpy.bincount(windows, is_success)) if window_sizes[window]
-        }
+        window_totals = zip(numpy.bincount(windows, is_success), numpy.bincount(windows))
+        window_success = [float(success_count / size) for success_count, size in window_totals if size]
         stacks = connections["stack"][self.is_scored]
         addresses = connections["address_index"][self.is_scored]
         unique_addresses, attempt_counts = numpy.unique(addresses, return_counts=True)
@@ -129,11 +131,13 @@ class Analysis:
         return Attempts(
             count=len(is_success),
             success=compute_share(is_success),
-            first_syn_success=compute_share((self.is_success & ~needed_second_syn)[self.is_scored & is_unimpaired]),
-            worst_window_success=min(window_success.values(), default=None),
-            worst_window_start_s=min(window_success, key=window_success.__getitem__, default=None),
+            first_syn_success=compute_share(
+                (self.is_success & ~needed_second_syn)[self.is_scored & is_unimpaired]
+            ),
+            worst_window_success=min(window_success, default=None),
             success_by_stack={
-                name: share for index, name in enumerate(get_args(Stack))
+                name: share
+                for index, name in enumerate(get_args(Stack))
                 if (share := compute_share(is_success[stacks == index])) is not None
             },
             busiest_addresses_success=compute_share(is_success[numpy.isin(addresses, busiest_addresses)]),
@@ -157,14 +161,17 @@ class Analysis:
         is_counted = has_failed & ~is_killed & ~is_exempt
         is_reset = is_counted & (outcomes == Outcome.RESET)
         full_server_resets = self._count_full_server_resets(is_reset & ~self._is_accepted)
-        exact_rst_hits = self._count_exact_rst_hits(is_counted & self._is_answered & (outcomes < Outcome.WRONG_BYTE))
+        exact_rst_hits = self._count_exact_rst_hits(
+            is_counted & self._is_answered & (outcomes < Outcome.WRONG_BYTE)
+        )
         is_broken = is_counted & (self._is_answered | (outcomes >= Outcome.WRONG_BYTE))
         return Failures(
             broken_sessions=int(is_broken.sum()) - exact_rst_hits,
             half_accepted=int((is_counted & ~self._is_answered).sum()) - full_server_resets,
             by_outcome={
                 Outcome(outcome).name.lower(): int(count)
-                for outcome, count in enumerate(numpy.bincount(outcomes[is_counted])) if count
+                for outcome, count in enumerate(numpy.bincount(outcomes[is_counted]))
+                if count
             },
             full_server_resets=full_server_resets,
             exact_rst_hits=exact_rst_hits,
@@ -179,11 +186,15 @@ class Analysis:
         killed = {fault.index for fault in list_faults(results, "kill", "restart") if fault.role == "server"}
         is_on_surviving_server = ~numpy.isin(results.server_indexes, list(killed))
         totals = [
-            node.counters for machine in results.machines for node in machine.node_totals
+            node.counters
+            for machine in results.machines
+            for node in machine.node_totals
             if node.role == "server" and node.index not in killed
         ]
         # A connection that timed out may have been accepted without the client hearing of it.
-        is_unknown = (connections["outcome"] == Outcome.RESPONSE_TIMEOUT) & (connections["kind"] != Kind.PROBE)
+        is_unknown = (connections["outcome"] == Outcome.RESPONSE_TIMEOUT) & (
+            connections["kind"] != Kind.PROBE
+        )
         genuine_count = int((is_on_surviving_server & (self._is_accepted | is_unknown)).sum())
         accepts = int(sum(counters.get("connections_accepted", 0) for counters in totals)) - genuine_count
         segment_count = int(sum(counters.get("packets.segment", 0) for counters in totals))
@@ -207,7 +218,9 @@ class Analysis:
         """Cookies that had been issued at `time_s`, and whose completion had not reached the fleet."""
         connections = self._connections
         one_way_s = connections["rtt_s"] / 2
-        is_in_flight = (connections["syn_ack_s"] - one_way_s <= time_s) & (time_s < connections["completion_s"] + one_way_s)
+        is_in_flight = (connections["syn_ack_s"] - one_way_s <= time_s) & (
+            time_s < connections["completion_s"] + one_way_s
+        )
         return int(is_in_flight.sum())
 
     def _is_exempt(self, records: Records) -> Mask:
@@ -218,7 +231,9 @@ class Analysis:
 
     def _count_sent_packets(self, kind: str) -> int:
         floods = enumerate(self.results.scenario.flood)
-        return sum(self.results.count_flood_packets(index)[1] for index, flood in floods if flood.kind == kind)
+        return sum(
+            self.results.count_flood_packets(index)[1] for index, flood in floods if flood.kind == kind
+        )
 
     def _count_full_server_resets(self, is_immediate_reset: Mask) -> int:
         """Resets that acknowledged nothing, as far as their server says that it was full."""

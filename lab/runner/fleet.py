@@ -18,7 +18,12 @@ SYN_OUTCOMES = ("syn_answered", "shed", "no_keyring", "mss_too_small")
 
 class LocalFleet:
     def __init__(
-        self, record: MachineRecord, machine: Machine, supervisor: Supervisor, clock: RunClock, master: MasterKeyring
+        self,
+        record: MachineRecord,
+        machine: Machine,
+        supervisor: Supervisor,
+        clock: RunClock,
+        master: MasterKeyring,
     ) -> None:
         self._record = record
         self._scenario = record.settings.scenario
@@ -90,13 +95,20 @@ class LocalFleet:
             self._totals_by_pid[process.pid] = NodeTotals(node.role, node.index, {})
             self._record.node_totals.append(self._totals_by_pid[process.pid])
         self._totals_by_pid[process.pid].counters = counters
-        self._record.node_samples.append(NodeSample(
-            node.role, node.index, process.pid, request_time_s, self._clock.get_time_s(), status["ready"],
-            status["resident_bytes"],
-            syns=int(sum(counters.get(f"packets.{outcome}", 0) for outcome in SYN_OUTCOMES)),
-            syns_answered=int(counters.get("packets.syn_answered", 0)),
-            connections_accepted=int(counters.get("connections_accepted", 0)),
-        ))
+        self._record.node_samples.append(
+            NodeSample(
+                node.role,
+                node.index,
+                process.pid,
+                request_time_s,
+                self._clock.get_time_s(),
+                status["ready"],
+                status["resident_bytes"],
+                syns=int(sum(counters.get(f"packets.{outcome}", 0) for outcome in SYN_OUTCOMES)),
+                syns_answered=int(counters.get("packets.syn_answered", 0)),
+                connections_accepted=int(counters.get("connections_accepted", 0)),
+            )
+        )
 
     def _locate_node(self, placement: NodePlacement) -> Node | NodePlacement:
         return self.nodes.get((placement.role, placement.index), placement)
@@ -108,9 +120,13 @@ class LocalFleet:
             for event in self._scenario.event
         )
         offset_ms = self._scenario.fleet.get_clock_offset_ms(*key)
-        return self._make_node(f"{placement.role}-{placement.index}", placement, offset_ms, not has_fractional_step)
+        return self._make_node(
+            f"{placement.role}-{placement.index}", placement, offset_ms, not has_fractional_step
+        )
 
-    def _make_node(self, name: str, placement: NodePlacement, offset_ms: float, is_clock_cached: bool) -> Node:
+    def _make_node(
+        self, name: str, placement: NodePlacement, offset_ms: float, is_clock_cached: bool
+    ) -> Node:
         options: dict[str, object] = {
             "service": self._scenario.fleet.service_endpoints,
             "tunnel-peer": sorted({machine.address for machine in self._record.settings.inventory.machine}),

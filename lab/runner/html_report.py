@@ -31,25 +31,45 @@ def _render_table(title: str, rows: Iterable[Iterable[str]]) -> str:
 
 def render_html_report(report: Report) -> str:
     title = escape(format_title(report.settings))
-    return "\n".join([
-        '<!DOCTYPE html>\n<html lang="en">\n<meta charset="utf-8">',
-        '<meta name="viewport" content="width=device-width">',
-        f"<title>{title}: {report.verdict}</title>\n<style>{STYLE}</style>",
-        f"<h1>{title}: {_render_status(report.verdict)}</h1>",
-        f"<p>{escape(report.settings.scenario.description)}</p>",
-        *(f'<p class="invalid">{escape(reason)}</p>' for reason in report.invalid_reasons),
-        render_plot(report),
-        _render_table("Promises", (
-            (f"{name}: {promise.summary}", _render_status(promise.verdict), "<br>".join(map(escape, promise.evidence)))
-            for name, promise in report.promises.items()
-        )),
-        _render_table("Figures", (map(escape, row) for row in list_key_figures(report).items())),
-        _render_table("Pass criteria", (
-            (escape(check.name), _render_status("ok" if check.has_passed else "failed"), escape(check.detail))
-            for check in report.checks
-        )),
-        _render_table("Handshakes in flight", (
-            (escape(label), f"{count:,}") for label, count in report.figures.handshakes_in_flight.items()
-        )),
-        "</html>\n",
-    ])
+    return "\n".join(
+        [
+            '<!DOCTYPE html>\n<html lang="en">\n<meta charset="utf-8">',
+            '<meta name="viewport" content="width=device-width">',
+            f"<title>{title}: {report.verdict}</title>\n<style>{STYLE}</style>",
+            f"<h1>{title}: {_render_status(report.verdict)}</h1>",
+            f"<p>{escape(report.settings.scenario.description)}</p>",
+            *(f'<p class="invalid">{escape(reason)}</p>' for reason in report.invalid_reasons),
+            render_plot(report),
+            _render_table(
+                "Promises",
+                (
+                    (
+                        f"{name}: {promise.summary}",
+                        _render_status(promise.verdict),
+                        "<br>".join(map(escape, promise.evidence)),
+                    )
+                    for name, promise in report.promises.items()
+                ),
+            ),
+            _render_table("Figures", (map(escape, row) for row in list_key_figures(report).items())),
+            _render_table(
+                "Pass criteria",
+                (
+                    (
+                        escape(check.name),
+                        _render_status("ok" if check.has_passed else "failed"),
+                        escape(check.detail),
+                    )
+                    for check in report.checks
+                ),
+            ),
+            _render_table(
+                "Handshakes in flight",
+                (
+                    (escape(label), f"{count:,}")
+                    for label, count in report.figures.handshakes_in_flight.items()
+                ),
+            ),
+            "</html>\n",
+        ]
+    )

@@ -3,7 +3,15 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Literal
 
-from runner.figures import Analysis, Attempts, Failures, Forgeries, Latency, ProbeCounts, compute_poisson_quantile
+from runner.figures import (
+    Analysis,
+    Attempts,
+    Failures,
+    Forgeries,
+    Latency,
+    ProbeCounts,
+    compute_poisson_quantile,
+)
 from runner.leaks import count_leaked_syns
 from runner.outages import list_faults
 from runner.resources import Usage, measure_memory_growth, measure_usage
@@ -100,21 +108,31 @@ def judge_run(analysis: Analysis) -> Judgement:
 
 
 def _list_path_changes(scenario: Scenario) -> list[Event]:
-    return [event for event in scenario.event if event.role == "filter" and event.action in PATH_ACTIONS and event.at_s]
+    return [
+        event
+        for event in scenario.event
+        if event.role == "filter" and event.action in PATH_ACTIONS and event.at_s
+    ]
 
 
 def _select_promises(**conditions: object) -> tuple[str, ...]:
     return tuple(promise for promise, condition in conditions.items() if condition)
 
 
-def _check_share(name: str, share: float | None, minimum: float | None, promises: tuple[str, ...] = ()) -> Iterator[Check]:
+def _check_share(
+    name: str, share: float | None, minimum: float | None, promises: tuple[str, ...] = ()
+) -> Iterator[Check]:
     if share is not None and minimum is not None:
         yield Check(name, share >= minimum, f"{share:.4%}, at least {100 * minimum:g}% required", promises)
 
 
-def _check_maximum(name: str, value: float | None, maximum: float | None, promises: tuple[str, ...] = ()) -> Iterator[Check]:
+def _check_maximum(
+    name: str, value: float | None, maximum: float | None, promises: tuple[str, ...] = ()
+) -> Iterator[Check]:
     if value is not None and maximum is not None:
-        yield Check(name, value <= maximum, f"{round(value, 2):,}, at most {round(maximum, 2):,} allowed", promises)
+        yield Check(
+            name, value <= maximum, f"{round(value, 2):,}, at most {round(maximum, 2):,} allowed", promises
+        )
 
 
 def _check_minimum(name: str, count: int, minimum: int | None) -> Iterator[Check]:
@@ -132,8 +150,12 @@ def _check_success(scenario: Scenario, attempts: Attempts) -> Iterator[Check]:
     yield from _check_share("success", attempts.success, criteria.min_success, promises)
     worst_stack = min(attempts.success_by_stack.values(), default=None)
     yield from _check_share("success of the worst stack", worst_stack, criteria.min_success)
-    yield from _check_share("success of the busiest addresses", attempts.busiest_addresses_success, criteria.min_success)
-    yield from _check_share("success in the worst window", attempts.worst_window_success, criteria.min_window_success)
+    yield from _check_share(
+        "success of the busiest addresses", attempts.busiest_addresses_success, criteria.min_success
+    )
+    yield from _check_share(
+        "success in the worst window", attempts.worst_window_success, criteria.min_window_success
+    )
     yield from _check_share("first-SYN success", attempts.first_syn_success, criteria.min_first_syn_success)
     yield from _check_minimum("refused attempts", attempts.refused_count, criteria.min_refused_attempts)
 
@@ -143,22 +165,30 @@ def _check_counts(scenario: Scenario, figures: Figures) -> Iterator[Check]:
     has_attempts = figures.attempts.count + figures.attempts.exempt_count
     changes_path = _list_path_changes(scenario) and (has_attempts or scenario.sessions.count)
     yield from _check_maximum(
-        "broken sessions", failures.broken_sessions, criteria.max_broken_sessions, _select_promises(P2=changes_path)
+        "broken sessions",
+        failures.broken_sessions,
+        criteria.max_broken_sessions,
+        _select_promises(P2=changes_path),
     )
     # An emergency rotation gives up P1 knowingly.
     keeps_cookies = has_attempts and all(event.action != "rotate_emergency" for event in scenario.event)
     yield from _check_maximum(
-        "half-accepted connections", failures.half_accepted, criteria.max_half_accepted,
+        "half-accepted connections",
+        failures.half_accepted,
+        criteria.max_half_accepted,
         _select_promises(P1=keeps_cookies, P2=changes_path, P4=keeps_cookies and _has_syn_flood(scenario)),
     )
     yield Check(
-        "forged accepts", forgeries.accepts <= forgeries.accept_limit,
+        "forged accepts",
+        forgeries.accepts <= forgeries.accept_limit,
         f"{forgeries.accepts:,} of {forgeries.acks_delivered:,} forged ACKs, at most {forgeries.accept_limit:,} allowed",
         _select_promises(P3=forgeries.acks_delivered or forgeries.accepts),
     )
     yield from _check_maximum("SYNs past healthy filters", figures.leaked_syns, 0)
     fewest_in_flight = min(figures.handshakes_in_flight.values(), default=0)
-    yield from _check_minimum("handshakes in flight at each change", fewest_in_flight, criteria.min_handshakes_in_flight)
+    yield from _check_minimum(
+        "handshakes in flight at each change", fewest_in_flight, criteria.min_handshakes_in_flight
+    )
     yield from _check_share(
         "killed servers' players reset", failures.killed_reset_share or 0, criteria.min_killed_sessions_reset
     )
@@ -168,10 +198,14 @@ def _check_costs(criteria: PassCriteria, figures: Figures) -> Iterator[Check]:
     yield from _check_maximum(
         "handshake excess p99 (ms)", figures.handshake_excess.p99_ms, criteria.max_handshake_excess_p99_ms
     )
-    yield from _check_maximum("session excess p99 (ms)", figures.session_excess.p99_ms, criteria.max_session_excess_p99_ms)
+    yield from _check_maximum(
+        "session excess p99 (ms)", figures.session_excess.p99_ms, criteria.max_session_excess_p99_ms
+    )
     if usage := figures.usage.get("filter"):
         yield from _check_maximum("filter cores", usage.peak_cores, criteria.max_filter_cores)
-        yield from _check_maximum("filter memory (MiB)", usage.peak_resident_mib, criteria.max_filter_memory_mib)
+        yield from _check_maximum(
+            "filter memory (MiB)", usage.peak_resident_mib, criteria.max_filter_memory_mib
+        )
 
 
 def _check_probe(scenario: Scenario, index: int, counts: ProbeCounts) -> Check:
@@ -183,7 +217,9 @@ def _check_probe(scenario: Scenario, index: int, counts: ProbeCounts) -> Check:
         limit = compute_poisson_quantile(counts.syn_acks * 2**scenario.pass_.max_forged_accept_log2)
         detail = f"{counts.accepted:,} of {counts.syn_acks:,} accepted, at most {limit:,} allowed"
         return Check(name, counts.accepted <= limit, detail, promises if counts.syn_acks else ())
-    detail = f"{counts.correct:,} correct responses and {counts.syn_acks:,} SYN-ACKs for {counts.started:,} probes"
+    detail = (
+        f"{counts.correct:,} correct responses and {counts.syn_acks:,} SYN-ACKs for {counts.started:,} probes"
+    )
     if not is_accept:
         return Check(name, True, f"{detail}, not scored")
     has_passed = counts.correct == counts.syn_acks >= MIN_PROBE_SYN_ACK_SHARE * counts.started
@@ -199,7 +235,9 @@ def _check_rotations(results: Results) -> Iterator[Check]:
     for fault in list_faults(results, "stop_source"):
         samples = [sample for sample in results.get_node_samples(fault.role) if sample.index == fault.index]
         earlier_pids = {sample.pid for sample in samples if sample.time_s < fault.start_s}
-        new_samples = [sample for sample in samples if sample.pid not in earlier_pids and sample.time_s < fault.end_s]
+        new_samples = [
+            sample for sample in samples if sample.pid not in earlier_pids and sample.time_s < fault.end_s
+        ]
         if earlier_pids and new_samples:
             last = new_samples[-1]
             yield Check(

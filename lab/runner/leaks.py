@@ -41,14 +41,16 @@ def list_unprotected_intervals(results: Results) -> list[tuple[float, float]]:
     boundaries_s = sorted(changes_s | {-math.inf, math.inf})
     intervals = [(time_s, time_s) for time_s in changes_s if time_s < math.inf]
     intervals += [
-        (start_s, end_s) for start_s, end_s in itertools.pairwise(boundaries_s)
+        (start_s, end_s)
+        for start_s, end_s in itertools.pairwise(boundaries_s)
         if not any(is_in_path(index, start_s) for index in range(fleet.filters))
     ]
     # A filter that started without its keyring passes SYNs.
     intervals += [
         (restart.start_s, fault.end_s + SOURCE_READ_DELAY_S)
         for fault, restart in itertools.product(list_faults(results, "stop_source"), outages)
-        if restart.action == "restart" and (fault.role, fault.index) == ("filter", restart.index)
+        if restart.action == "restart"
+        and (fault.role, fault.index) == ("filter", restart.index)
         and fault.start_s <= restart.start_s < fault.end_s
     ]
     return [(start_s - MARGIN_S, end_s + failover_s) for start_s, end_s in intervals]
@@ -66,7 +68,10 @@ def count_leaked_syns(results: Results) -> int | None:
             (pause.start_s, pause.end_s + failover_s) for pause in pauses if pause.index == samples[0].index
         ]
         increments += [
-            later.syns - earlier.syns for earlier, later in itertools.pairwise(samples)
-            if not any(earlier.request_time_s < end_s and start_s < later.time_s for start_s, end_s in excluded)
+            later.syns - earlier.syns
+            for earlier, later in itertools.pairwise(samples)
+            if not any(
+                earlier.request_time_s < end_s and start_s < later.time_s for start_s, end_s in excluded
+            )
         ]
     return sum(increments) if increments else None

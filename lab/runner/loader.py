@@ -10,6 +10,7 @@ from typing import Any
 from runner.scenario import Event, Scenario
 from runner.schema import InputError, parse_document, read_toml, require
 
+SCENARIO_DIRECTORY = Path(__file__).resolve().parents[1] / "scenarios"
 LAB_NETWORKS = ("198.18.0.0/15", "240.0.0.0/4", "192.0.2.0/24", "2001:db8::/32")
 # Scaling keeps enough probes for "at least 99%" to say something, and enough CPU for a node to start.
 MIN_SCALED_PROBE_COUNT = 20
@@ -35,12 +36,15 @@ def parse_scenario(document: dict[str, Any]) -> Scenario:
     scenario.event.sort(key=lambda event: event.at_s)
     after_rotate = itertools.dropwhile(lambda event: not event.action.startswith("rotate"), scenario.event)
     for event in after_rotate:
-        require(not event.action.endswith("_secret"), f"{event.action} at {event.at_s} s follows a rotate event")
+        require(
+            not event.action.endswith("_secret"), f"{event.action} at {event.at_s} s follows a rotate event"
+        )
     return scenario
 
 
 def scale_scenario(original: Scenario, factor: float) -> Scenario:
     """Multiplies rates, counts and resource limits by `factor`. Times and node counts stay."""
+
     def scale_count(count: int, minimum: int = 1) -> int:
         return max(round(count * factor), min(count, minimum))
 
@@ -74,10 +78,16 @@ def _apply_override(document: dict[str, Any], override: str) -> None:
     try:
         container: Any = document
         for parent in parents:
-            container = container[int(parent)] if isinstance(container, list) else container.setdefault(parent, {})
-        container[int(name) if isinstance(container, list) else name] = tomllib.loads(f"value = {text}")["value"]
+            container = (
+                container[int(parent)] if isinstance(container, list) else container.setdefault(parent, {})
+            )
+        container[int(name) if isinstance(container, list) else name] = tomllib.loads(f"value = {text}")[
+            "value"
+        ]
     except (ValueError, IndexError, TypeError, AttributeError) as error:
-        raise InputError(f"--set {override}: expected KEY=TOML_VALUE, such as fleet.servers=4 ({error})") from error
+        raise InputError(
+            f"--set {override}: expected KEY=TOML_VALUE, such as fleet.servers=4 ({error})"
+        ) from error
 
 
 def _check_prefix(text: str, key: str) -> int:
@@ -126,9 +136,13 @@ def _check_traffic(scenario: Scenario) -> None:
     require(sum(clients.stack_mix.values()), "clients.stack_mix needs a positive weight")
     require(sum(weight for _, weight in clients.mss_mix), "clients.mss_mix needs a positive weight")
     sessions = scenario.sessions
-    require(sessions.count or not sessions.request_rate, "sessions.request_rate needs a positive sessions.count")
-    intervals = {f"pass.exempt_intervals_s[{index}]": interval
-                 for index, interval in enumerate(scenario.pass_.exempt_intervals_s)}
+    require(
+        sessions.count or not sessions.request_rate, "sessions.request_rate needs a positive sessions.count"
+    )
+    intervals = {
+        f"pass.exempt_intervals_s[{index}]": interval
+        for index, interval in enumerate(scenario.pass_.exempt_intervals_s)
+    }
     for index, flood in enumerate(scenario.flood):
         intervals[f"flood[{index}].interval_s"] = flood.interval_s
         require(not flood.pulse_s or flood.pulse_s[0] > 0, f"flood[{index}].pulse_s needs a positive on time")
@@ -138,7 +152,7 @@ def _check_traffic(scenario: Scenario) -> None:
         )
         require(
             flood.capacity_multiple is None or (flood.kind == "syn" and scenario.fleet.filters),
-            f"flood[{index}].capacity_multiple needs kind = \"syn\" and a filter",
+            f'flood[{index}].capacity_multiple needs kind = "syn" and a filter',
         )
     for index, probe in enumerate(scenario.probe):
         intervals[f"probe[{index}].interval_s"] = probe.interval_s
@@ -152,7 +166,9 @@ def _check_event(scenario: Scenario, event: Event, key: str) -> None:
     if is_rotation or event.action in ("limit_cpu", "step_clock"):
         require(event.value is not None, f"missing key {key}.value, which {event.action} needs")
         require(event.action == "step_clock" or (event.value or 0) >= 0, f"{key}.value must not be negative")
-    require(is_rotation or event.expected_step is None, f"{key}.expected_step does not apply to {event.action}")
+    require(
+        is_rotation or event.expected_step is None, f"{key}.expected_step does not apply to {event.action}"
+    )
     if is_rotation:
         require(event.role is None and event.index_range is None, f"{key}: {event.action} takes no nodes")
         return

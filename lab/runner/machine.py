@@ -30,8 +30,12 @@ class MachineRun:
     """With `start_time` and `shared_keyrings`, this is one of several machines, which do not communicate."""
 
     def __init__(
-        self, settings: RunSettings, machine: Machine, directory: Path,
-        start_time: int | None = None, shared_keyrings: Path | None = None,
+        self,
+        settings: RunSettings,
+        machine: Machine,
+        directory: Path,
+        start_time: int | None = None,
+        shared_keyrings: Path | None = None,
     ) -> None:
         self._record = MachineRecord(machine.name, settings, read_hardware())
         self._scenario = settings.scenario

@@ -32,7 +32,12 @@ class Node:
     process: Process
 
     def __init__(
-        self, name: str, placement: NodePlacement, options: dict[str, object], clock: NodeClock, source: KeyringSource
+        self,
+        name: str,
+        placement: NodePlacement,
+        options: dict[str, object],
+        clock: NodeClock,
+        source: KeyringSource,
     ) -> None:
         self.name = name
         self.role = placement.role

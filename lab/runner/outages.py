@@ -41,7 +41,8 @@ def list_faults(results: Results, *actions: Action) -> list[Fault]:
     for position, (event, applied_s) in enumerate(events):
         for node in event.get_nodes() if event.action in actions else []:
             end_times_s = (
-                time_s for other, time_s in events[position:]
+                time_s
+                for other, time_s in events[position:]
                 if other.action in ENDING_ACTIONS[event.action] and node in other.get_nodes()
             )
             faults.append(Fault(event.action, *node, event.at_s, applied_s, next(end_times_s, math.inf)))
@@ -53,8 +54,8 @@ def list_outages(results: Results) -> list[Fault]:
 
 
 def list_paths(results: Results) -> Iterator[tuple[float, float, list[int]]]:
-    """The intervals between the first router's path changes, each with the filters that were in the path."""
-    changes = next((machine.path_changes for machine in results.machines if machine.path_changes), [])
+    """The intervals between one router's path changes, each with the filters that were in the path."""
+    changes = max((machine.path_changes for machine in results.machines), key=len)
     path: set[int] = set()
     for change, end_s in zip(changes, [change.time_s for change in changes[1:]] + [math.inf]):
         (path.add if change.is_in_path else path.discard)(change.filter_index)
@@ -66,7 +67,9 @@ def _list_lossy_intervals(results: Results) -> Iterator[tuple[Mask, float, float
     failover_s = results.scenario.fleet.failover_ms / 1000
     outages = list_outages(results)
     server_outages = (outage for outage in outages if outage.role == "server")
-    for (start_s, end_s), group in itertools.groupby(server_outages, lambda outage: (outage.start_s, outage.end_s)):
+    for (start_s, end_s), group in itertools.groupby(
+        server_outages, lambda outage: (outage.start_s, outage.end_s)
+    ):
         yield numpy.isin(results.server_indexes, [outage.index for outage in group]), start_s, end_s
     for outage, (path_start_s, path_end_s, path) in itertools.product(outages, list(list_paths(results))):
         # A router that takes longer than failover_ms earns no omission for the excess.
@@ -79,23 +82,35 @@ def _list_lossy_intervals(results: Results) -> Iterator[tuple[Mask, float, float
 
 def find_omitted_samples(results: Results) -> tuple[Mask, Mask]:
     """The connections and the requests whose latency is explained by a lost or reordered packet."""
-    connections, requests, rows = results.clients.connections, results.clients.requests, results.clients.request_rows
-    is_connection_omitted, is_request_omitted = connections["is_impaired"].copy(), requests["is_impaired"].copy()
+    connections, requests, rows = (
+        results.clients.connections,
+        results.clients.requests,
+        results.clients.request_rows,
+    )
+    is_connection_omitted, is_request_omitted = (
+        connections["is_impaired"].copy(),
+        requests["is_impaired"].copy(),
+    )
     one_way_s = connections["rtt_s"] / 2
     for is_routed, start_s, end_s in _list_lossy_intervals(results):
+
         def is_lost(arrival_s: Records) -> Mask:
             return is_within(arrival_s, start_s - QUEUE_DELAY_S, end_s + QUEUE_DELAY_S)
 
         is_connection_omitted |= is_routed & is_lost(connections["completion_s"] + one_way_s)
         for syn_index, offset_s in enumerate(SYN_OFFSETS_S):
             was_sent = connections["syn_count"] > syn_index
-            is_connection_omitted |= is_routed & was_sent & is_lost(connections["first_syn_s"] + offset_s + one_way_s)
+            is_connection_omitted |= (
+                is_routed & was_sent & is_lost(connections["first_syn_s"] + offset_s + one_way_s)
+            )
         # A session sends each request, and an acknowledgement of each response.
         is_session_hit = numpy.zeros(len(connections), bool)
         for column in ("scheduled_s", "response_s"):
             is_session_hit[rows[is_routed[rows] & is_lost(requests[column] + one_way_s[rows])]] = True
         is_request_omitted |= (
-            is_session_hit[rows] & (requests["response_s"] >= start_s) & (requests["scheduled_s"] <= end_s + LOOKBACK_S)
+            is_session_hit[rows]
+            & (requests["response_s"] >= start_s)
+            & (requests["scheduled_s"] <= end_s + LOOKBACK_S)
         )
     return is_connection_omitted, is_request_omitted
 
@@ -109,5 +124,7 @@ def find_killed_connections(results: Results) -> Mask:
         if outage.role == "server":
             rows = numpy.flatnonzero(results.server_indexes == outage.index)
             # With a lost acknowledgement, the client cannot tell; a completion that arrived in time counts.
-            is_killed[rows] |= (arrival_s[rows] <= outage.applied_s) & (connections["end_s"][rows] >= outage.start_s)
+            is_killed[rows] |= (arrival_s[rows] <= outage.applied_s) & (
+                connections["end_s"][rows] >= outage.start_s
+            )
     return is_killed

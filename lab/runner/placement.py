@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated
 
-from runner.scenario import NOT_EMPTY, Count, PositiveCount, Role, Scenario
+from runner.scenario import NOT_EMPTY, ROLES, Count, PositiveCount, Role, Scenario
 from runner.schema import InputError, Range, parse_document, read_toml, require
 
 # The load that one worker is given, about half of what it can carry, so that queues stay short.
@@ -81,7 +81,9 @@ def make_local_inventory(scenario: Scenario, core_count: int) -> Inventory:
         scenario.get_peak_arrival_rate() / CONNECTIONS_PER_CLIENT_WORKER
         + scenario.sessions.request_rate / REQUESTS_PER_CLIENT_WORKER
     )
-    inserted_count = len({node for event in scenario.event if event.action == "insert" for node in event.get_nodes()})
+    inserted_count = len(
+        {node for event in scenario.event if event.action == "insert" for node in event.get_nodes()}
+    )
     flood_demand = compute_flood_demand(FLOOD_PACKETS_PER_WORKER)
     router_demand = compute_flood_demand(ROUTER_PACKETS_PER_WORKER) + player_demand / 2
     filter_demand = compute_flood_demand(FILTER_PACKETS_PER_WORKER)
@@ -121,9 +123,9 @@ def load_inventory(path: Path, scenario: Scenario) -> Inventory:
 def place_nodes(inventory: Inventory) -> list[NodePlacement]:
     """Numbers nodes in inventory order. Each takes two consecutive ports from its machine's base_port."""
     placements = []
-    next_index: dict[Role, int] = {"server": 0, "filter": 0}
+    next_index = dict.fromkeys(ROLES, 0)
     for machine in inventory.machine:
-        roles = [role for role in next_index for _ in range(machine.get_node_count(role))]
+        roles = [role for role in ROLES for _ in range(machine.get_node_count(role))]
         for position, role in enumerate(roles):
             tunnel, admin = (
                 machine.format_endpoint(machine.base_port + 2 * position + offset if machine.base_port else 0)
@@ -147,18 +149,24 @@ def _check_inventory(machines: list[Machine], scenario: Scenario) -> None:
             not port_count or (machine.base_port and machine.base_port + port_count <= 65536),
             f"machine {machine.name} needs a base_port that starts a range of {port_count} ports",
         )
-    for role in ("server", "filter"):
+    for role in ROLES:
         placed_count = sum(machine.get_node_count(role) for machine in machines)
         expected_count = scenario.fleet.get_node_count(role)
-        require(placed_count == expected_count, f"{placed_count} {role}s, but the scenario has {expected_count}")
+        require(
+            placed_count == expected_count, f"{placed_count} {role}s, but the scenario has {expected_count}"
+        )
     require(any(machine.client_workers for machine in machines), "no machine has client_workers")
-    require(not scenario.flood or any(machine.flood_workers for machine in machines), "no machine has flood_workers")
+    require(
+        not scenario.flood or any(machine.flood_workers for machine in machines),
+        "no machine has flood_workers",
+    )
     for machine in machines:
         require(
             machine.client_workers or not machine.flood_workers,
             f"machine {machine.name} needs client_workers, so that its flood shares a router with players",
         )
     require(
-        all(event.role for event in scenario.event) and not any(flood.capacity_multiple for flood in scenario.flood),
+        all(event.role for event in scenario.event)
+        and not any(flood.capacity_multiple for flood in scenario.flood),
         "the scenario uses rotate, rotate_emergency or capacity_multiple, which need a single machine",
     )

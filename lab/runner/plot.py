@@ -48,19 +48,32 @@ def _make_panels(report: Report) -> list[Panel]:
     series = report.per_second
     red, green, blue = COLORS
     return [
-        Panel("Packets/s", {
-            "flood": (red, series.flood_pps),
-            "SYNs at servers": (blue, series.server_syns_pps),
-            "answered by filters": (green, series.filter_answered_pps),
-        }, format_count),
-        Panel("Real attempts answered", {
-            "on the first SYN": (blue, series.first_syn_success),
-            "within 3 s": (green, series.success),
-        }, lambda share: f"{100 * share:g}%", is_share=True),
-        Panel("p99 latency net of RTT", {
-            "new connections": (green, series.handshake_excess_p99_ms),
-            "sessions": (blue, series.session_excess_p99_ms),
-        }, lambda value: f"{value:g} ms"),
+        Panel(
+            "Packets/s",
+            {
+                "flood": (red, series.flood_pps),
+                "SYNs at servers": (blue, series.server_syns_pps),
+                "answered by filters": (green, series.filter_answered_pps),
+            },
+            format_count,
+        ),
+        Panel(
+            "Real attempts answered",
+            {
+                "on the first SYN": (blue, series.first_syn_success),
+                "within 3 s": (green, series.success),
+            },
+            lambda share: f"{100 * share:g}%",
+            is_share=True,
+        ),
+        Panel(
+            "p99 latency net of RTT",
+            {
+                "new connections": (green, series.handshake_excess_p99_ms),
+                "sessions": (blue, series.session_excess_p99_ms),
+            },
+            lambda value: f"{value:g} ms",
+        ),
     ]
 
 
@@ -78,7 +91,8 @@ def _render_panel(panel: Panel, top: float, get_x: Callable[[float], float]) -> 
     for position, (label, (color, values)) in enumerate(panel.lines.items()):
         commands = [
             f"{'M' if previous is None else 'L'}{get_x(second):.1f} {get_y(value):.1f}H{get_x(second + 1):.1f}"
-            for second, (previous, value) in enumerate(itertools.pairwise([None, *values])) if value is not None
+            for second, (previous, value) in enumerate(itertools.pairwise([None, *values]))
+            if value is not None
         ]
         # Earlier lines are wider, so that lines that coincide all stay visible.
         style = f'fill="none" stroke="{color}" stroke-width="{1.6 * (len(panel.lines) - position):.1f}"'
@@ -89,7 +103,9 @@ def _render_panel(panel: Panel, top: float, get_x: Callable[[float], float]) -> 
             legend_x += 40 + CHARACTER_WIDTH * len(label)
 
 
-def _place_event_labels(report: Report, get_x: Callable[[float], float]) -> list[tuple[float, float, int, str]]:
+def _place_event_labels(
+    report: Report, get_x: Callable[[float], float]
+) -> list[tuple[float, float, int, str]]:
     """The event's x, the label's x, the label's row and its text. No two labels in a row overlap."""
     labels = []
     row_ends: list[float] = []
@@ -98,7 +114,7 @@ def _place_event_labels(report: Report, get_x: Callable[[float], float]) -> list
         width = CHARACTER_WIDTH * len(text)
         label_x = max(0, min(get_x(time_s) + 4, WIDTH - width))
         row = next((row for row, end in enumerate(row_ends) if end + 8 < label_x), len(row_ends))
-        row_ends[row:row + 1] = [label_x + width]
+        row_ends[row : row + 1] = [label_x + width]
         labels.append((get_x(time_s), label_x, row, text))
     return labels
 
@@ -122,10 +138,14 @@ def render_plot(report: Report) -> str:
     ]
     for top, (start_s, end_s) in itertools.product(tops, report.settings.scenario.pass_.exempt_intervals_s):
         width = get_x(end_s) - get_x(start_s)
-        parts.append(f'<rect x="{get_x(start_s):.1f}" y="{top}" width="{width:.1f}" height="{PANEL_HEIGHT}" fill="#f3f0e4"/>')
+        parts.append(
+            f'<rect x="{get_x(start_s):.1f}" y="{top}" width="{width:.1f}" height="{PANEL_HEIGHT}" fill="#f3f0e4"/>'
+        )
     for x, label_x, row, text in labels:
         y = bottom + 38 + LABEL_ROW_HEIGHT * row
-        segments = "".join(f"M{x:.1f} {top}v{PANEL_HEIGHT}" for top in tops) + f"M{x:.1f} {bottom + 22}V{y + 2}"
+        segments = (
+            "".join(f"M{x:.1f} {top}v{PANEL_HEIGHT}" for top in tops) + f"M{x:.1f} {bottom + 22}V{y + 2}"
+        )
         parts.append(f'<path d="{segments}" stroke="#667085" stroke-dasharray="3 3"/>')
         parts.append(_render_text(label_x, y, text))
     for panel, top in zip(panels, tops):

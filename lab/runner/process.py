@@ -65,7 +65,9 @@ class Process:
         """Returns the oldest event called `name` that has not been returned yet."""
         getter = asyncio.create_task(self._events[name].get())
         try:
-            await asyncio.wait([getter, self.exit_task], timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+            await asyncio.wait(
+                [getter, self.exit_task], timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED
+            )
             if getter.done():
                 return getter.result()
         finally:
@@ -126,8 +128,14 @@ class Supervisor:
             # The parent-death signal ends the child even if the runner is killed. The new session keeps a
             # terminal's SIGINT away from it, so that it is not taken for a crash.
             child = await asyncio.create_subprocess_exec(
-                "setpriv", "--pdeathsig", "KILL", *command,
-                stdin=asyncio.subprocess.PIPE, stdout=asyncio.subprocess.PIPE, stderr=log, start_new_session=True,
+                "setpriv",
+                "--pdeathsig",
+                "KILL",
+                *command,
+                stdin=asyncio.subprocess.PIPE,
+                stdout=asyncio.subprocess.PIPE,
+                stderr=log,
+                start_new_session=True,
             )
         process = Process(name, role, child, log_path)
         process.exit_task.add_done_callback(lambda task: self._check_exit(process))

@@ -18,12 +18,19 @@ REPORT_DELAY_S = 0.05
 
 
 def format_row(cells: tuple[str, ...], note: str) -> str:
-    return "  ".join([*(cell.rjust(max(len(column), 6)) for cell, column in zip(cells, COLUMNS)), note]).rstrip()
+    return "  ".join(
+        [*(cell.rjust(max(len(column), 6)) for cell, column in zip(cells, COLUMNS)), note]
+    ).rstrip()
 
 
 class Monitor:
     def __init__(
-        self, record: MachineRecord, supervisor: Supervisor, clock: RunClock, fleet: LocalFleet, traffic: Traffic
+        self,
+        record: MachineRecord,
+        supervisor: Supervisor,
+        clock: RunClock,
+        fleet: LocalFleet,
+        traffic: Traffic,
     ) -> None:
         self._record = record
         self._supervisor = supervisor
@@ -60,17 +67,28 @@ class Monitor:
         rates = [
             compute_counter_rates(record.flood_samples[-3:], "packets_sent", edges_s),
             compute_node_rates(
-                (sample for sample in samples if sample.role == "filter"), lambda sample: sample.syns_answered, edges_s
+                (sample for sample in samples if sample.role == "filter"),
+                lambda sample: sample.syns_answered,
+                edges_s,
             ),
-            compute_node_rates((sample for sample in samples if sample.role == "server"), lambda sample: sample.syns, edges_s),
+            compute_node_rates(
+                (sample for sample in samples if sample.role == "server"), lambda sample: sample.syns, edges_s
+            ),
             compute_counter_rates(record.client_samples[-3:], "attempts", edges_s),
             compute_counter_rates(record.client_samples[-3:], "attempts_succeeded", edges_s),
         ]
         totals = record.client_samples[-1].counters if record.client_samples else {}
-        counts = [totals.get("attempts_late", 0) + totals.get("attempts_failed", 0), totals.get("broken_connections", 0)]
+        counts = [
+            totals.get("attempts_late", 0) + totals.get("attempts_failed", 0),
+            totals.get("broken_connections", 0),
+        ]
         scenario = record.settings.scenario
         labels = [event.format_label() for event in scenario.event if second - 1 <= event.at_s < second]
         return format_row(
-            (f"{second} s", *(format_count(rate[0]) for rate in rates), *(f"{count:.0f}" for count in counts)),
+            (
+                f"{second} s",
+                *(format_count(rate[0]) for rate in rates),
+                *(f"{count:.0f}" for count in counts),
+            ),
             ", ".join(labels) if second - 1 < scenario.duration_s else "waiting for responses",
         )

@@ -115,7 +115,11 @@ def flatten_counters(counters: dict[str, Any]) -> dict[str, float]:
     """The non-zero numbers in `counters` and in its direct sub-objects."""
     flat = {}
     for name, value in counters.items():
-        items = {f"{name}.{label}": item for label, item in value.items()} if type(value) is dict else {name: value}
+        items = (
+            {f"{name}.{label}": item for label, item in value.items()}
+            if type(value) is dict
+            else {name: value}
+        )
         flat.update({key: item for key, item in items.items() if type(item) in (int, float) and item})
     return flat
 

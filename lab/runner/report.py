@@ -41,7 +41,9 @@ class Report(Judgement):
     counters: dict[str, dict[str, int]]
 
 
-def _split_by_second(records: Records, is_selected: Mask, values: Records, second_count: int) -> list[Records]:
+def _split_by_second(
+    records: Records, is_selected: Mask, values: Records, second_count: int
+) -> list[Records]:
     times_s = records["scheduled_s"][is_selected]
     order = numpy.argsort(times_s)
     boundaries = numpy.searchsorted(times_s[order], numpy.arange(1, second_count + 1))
@@ -55,16 +57,22 @@ def _make_time_series(analysis: Analysis) -> TimeSeries:
     edges_s = numpy.arange(second_count + 1.0)
 
     def compute_shares(mask: Mask) -> list[float | None]:
-        return list(map(compute_share, _split_by_second(connections, analysis.is_attempt, mask, second_count)))
+        return list(
+            map(compute_share, _split_by_second(connections, analysis.is_attempt, mask, second_count))
+        )
 
     def compute_p99s(records: Records, is_selected: Mask, excess_s: Records) -> list[float | None]:
         groups = _split_by_second(records, is_selected & has_happened(excess_s), excess_s, second_count)
         return [compute_quantile_ms(group, 0.99) for group in groups]
 
-    flood_rates = [compute_counter_rates(machine.flood_samples, "packets_sent", edges_s) for machine in results.machines]
+    flood_rates = [
+        compute_counter_rates(machine.flood_samples, "packets_sent", edges_s) for machine in results.machines
+    ]
     return TimeSeries(
         numpy.sum(flood_rates, axis=0).tolist(),
-        compute_node_rates(results.get_node_samples("filter"), lambda sample: sample.syns_answered, edges_s).tolist(),
+        compute_node_rates(
+            results.get_node_samples("filter"), lambda sample: sample.syns_answered, edges_s
+        ).tolist(),
         compute_node_rates(results.get_node_samples("server"), lambda sample: sample.syns, edges_s).tolist(),
         compute_shares(analysis.is_success),
         compute_shares(analysis.is_success & (connections["syn_count"] == 1)),
@@ -97,7 +105,7 @@ def write_json_report(report: Report, path: Path) -> None:
     path.write_text(json.dumps(document, indent=1, allow_nan=False) + "\n")
 
 
-def _format_optional(value: float | None, format_spec: str) -> str:
+def format_optional(value: float | None, format_spec: str) -> str:
     return "n/a" if value is None else format(value, format_spec)
 
 
@@ -107,18 +115,22 @@ def list_key_figures(report: Report) -> dict[str, str]:
     attempts, failures = figures.attempts, figures.failures
     rows = {
         "flood": f"{format_count(settings.scenario.get_peak_flood_rate())} packets/s at the peak; filters answered up to "
-                 f"{format_count(max(report.per_second.filter_answered_pps))} SYN/s",
+        f"{format_count(max(report.per_second.filter_answered_pps))} SYN/s",
         "transport": f"{transport.name}; packets per datagram: {transport.packets_per_datagram}; datagrams per send: "
-                     f"{_format_optional(transport.flood_datagrams_per_send, '.0f')} (flood), "
-                     f"{_format_optional(transport.filter_datagrams_per_send, '.0f')} (filter)",
-        "answered within 3 s": f"{_format_optional(attempts.success, '.4%')} of {attempts.count:,} attempts; first SYN "
-                               f"{_format_optional(attempts.first_syn_success, '.4%')}; worst second "
-                               f"{_format_optional(attempts.worst_window_success, '.4%')}",
+        f"{format_optional(transport.flood_datagrams_per_send, '.0f')} (flood), "
+        f"{format_optional(transport.filter_datagrams_per_send, '.0f')} (filter)",
+        "answered within 3 s": f"{format_optional(attempts.success, '.4%')} of {attempts.count:,} attempts; first SYN "
+        f"{format_optional(attempts.first_syn_success, '.4%')}; worst second "
+        f"{format_optional(attempts.worst_window_success, '.4%')}",
     }
     if settings.filter_capacity_pps:
-        rows["filter capacity"] = f"{format_count(settings.filter_capacity_pps)} SYN/s, measured before the run"
+        rows[
+            "filter capacity"
+        ] = f"{format_count(settings.filter_capacity_pps)} SYN/s, measured before the run"
     if attempts.exempt_count:
-        rows["exempt attempts"] = f"{attempts.exempt_success:.4%} of {attempts.exempt_count:,} answered within 3 s"
+        rows[
+            "exempt attempts"
+        ] = f"{attempts.exempt_success:.4%} of {attempts.exempt_count:,} answered within 3 s"
     for name, latency in (("handshake", figures.handshake_excess), ("session", figures.session_excess)):
         if latency.sample_count:
             rows[f"{name} net of RTT"] = (
@@ -134,16 +146,27 @@ def list_key_figures(report: Report) -> dict[str, str]:
     if any(apart.values()):
         rows["counted apart"] = ", ".join(f"{count:,} {name}" for name, count in apart.items() if count)
     rows["peak cores"] = ", ".join(f"{role} {usage.peak_cores:.2f}" for role, usage in figures.usage.items())
-    rows["peak memory (MiB)"] = ", ".join(f"{role} {usage.peak_resident_mib:,.0f}" for role, usage in figures.usage.items())
-    rows["hardware"] = "; ".join(sorted({
-        f"{hardware.cpu_model}, {hardware.usable_cores} usable cores, Linux {hardware.kernel}"
-        for hardware in report.hardware.values()
-    }))
+    rows["peak memory (MiB)"] = ", ".join(
+        f"{role} {usage.peak_resident_mib:,.0f}" for role, usage in figures.usage.items()
+    )
+    rows["hardware"] = "; ".join(
+        sorted(
+            {
+                f"{hardware.cpu_model}, {hardware.usable_cores} usable cores, Linux {hardware.kernel}"
+                for hardware in report.hardware.values()
+            }
+        )
+    )
     return rows
 
 
 def format_title(settings: RunSettings) -> str:
     return settings.name if settings.scale == 1 else f"{settings.name} (scaled by {settings.scale:g})"
+
+
+def print_promises(report: Report) -> None:
+    for name, promise in report.promises.items():
+        print(f"{name}  {promise.verdict:<15}{promise.summary}")
 
 
 def print_summary(report: Report) -> None:
@@ -156,6 +179,5 @@ def print_summary(report: Report) -> None:
     for reason in report.invalid_reasons:
         print(f"INVALID {reason}")
     print()
-    for name, promise in report.promises.items():
-        print(f"{name}  {promise.verdict:<15}{promise.summary}")
+    print_promises(report)
     print(f"\n{format_title(report.settings)}: {report.verdict.upper()}", flush=True)

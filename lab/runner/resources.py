@@ -30,11 +30,18 @@ def measure_usage(results: Results) -> dict[str, Usage]:
     sample_lists = [machine.usage_samples for machine in results.machines if machine.usage_samples]
     usage = {}
     for role in sorted({role for samples in sample_lists for role in samples[-1].cpu_seconds}):
-        cores = numpy.sum([
-            compute_rates([(sample.time_s, sample.cpu_seconds.get(role, 0)) for sample in samples], edges_s)
-            for samples in sample_lists
-        ], axis=0)
-        resident_bytes = sum(max(sample.resident_bytes.get(role, 0) for sample in samples) for samples in sample_lists)
+        cores = numpy.sum(
+            [
+                compute_rates(
+                    [(sample.time_s, sample.cpu_seconds.get(role, 0)) for sample in samples], edges_s
+                )
+                for samples in sample_lists
+            ],
+            axis=0,
+        )
+        resident_bytes = sum(
+            max(sample.resident_bytes.get(role, 0) for sample in samples) for samples in sample_lists
+        )
         usage[role] = Usage(float(cores.mean()), float(cores.max()), resident_bytes / 2**20)
     return usage
 

@@ -5,7 +5,14 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from runner.client_records import ClientRecords, Indexes, Kind, read_client_records, select_servers
-from runner.records import RECORD_FILE_NAME, CounterSample, MachineRecord, NodeSample, RunSettings, read_machine_record
+from runner.records import (
+    RECORD_FILE_NAME,
+    CounterSample,
+    MachineRecord,
+    NodeSample,
+    RunSettings,
+    read_machine_record,
+)
 from runner.scenario import Event, Role, Scenario
 from runner.schema import require
 
@@ -81,5 +88,7 @@ def read_results(directories: list[Path]) -> Results:
             (machine.settings, machine.start_time) == (machines[0].settings, machines[0].start_time),
             f"{path} and {paths[0]} are from different runs",
         )
-    require(len({machine.name for machine in machines}) == len(machines), "a machine's directory occurs twice")
+    require(
+        len({machine.name for machine in machines}) == len(machines), "a machine's directory occurs twice"
+    )
     return Results(machines, read_client_records(paths))

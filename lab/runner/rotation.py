@@ -9,7 +9,10 @@ from runner.process import Supervisor
 from runner.scenario import Event, RotationStep
 
 STEPS_BY_PHASE: dict[str, RotationStep] = {
-    "stable": "initial", "staged": "stage", "activated": "activate", "retired": "retire",
+    "stable": "initial",
+    "staged": "stage",
+    "activated": "activate",
+    "retired": "retire",
 }
 
 
@@ -17,16 +20,23 @@ async def run_rotation(
     event: Event, master: MasterKeyring, nodes: list[Node], supervisor: Supervisor
 ) -> RotationStep:
     """Kills the command after `event.value` seconds. Returns its last step; "purge" if it completed."""
+
     def publish_master_copy() -> None:
         content = master.path.read_bytes()
         for node in nodes:
             node.source.publish_content(content)
 
     inventory_path = master.directory / "inventory.toml"
-    inventory_path.write_text("".join(
-        f'[[node]]\nname = "{node.name}"\nrole = "{node.role}"\nadmin = "{node.admin_endpoint}"\n' for node in nodes
-    ))
-    options = [f"--inventory={inventory_path}", *(["--emergency"] if event.action == "rotate_emergency" else [])]
+    inventory_path.write_text(
+        "".join(
+            f'[[node]]\nname = "{node.name}"\nrole = "{node.role}"\nadmin = "{node.admin_endpoint}"\n'
+            for node in nodes
+        )
+    )
+    options = [
+        f"--inventory={inventory_path}",
+        *(["--emergency"] if event.action == "rotate_emergency" else []),
+    ]
     process = await supervisor.start_process("keys-rotate", "keys", master.make_command("rotate", *options))
     process.is_exit_expected = True
     process.handle_event = lambda message: publish_master_copy() if "phase" in message else None

@@ -38,7 +38,9 @@ def run_locally(name: str, scenario: Scenario, scale: float, output_directory: P
         (output_directory / file_name).unlink(missing_ok=True)
     capacity_pps = None
     if relative_floods := [flood for flood in scenario.flood if flood.capacity_multiple is not None]:
-        capacity_pps = _measure_filter_capacity(scenario, relative_floods[0], output_directory / "calibration")
+        capacity_pps = _measure_filter_capacity(
+            scenario, relative_floods[0], output_directory / "calibration"
+        )
         for flood in relative_floods:
             flood.rate_pps = capacity_pps * (flood.capacity_multiple or 0)
     inventory = make_local_inventory(scenario, get_usable_core_count())
@@ -66,7 +68,9 @@ def _measure_filter_capacity(original: Scenario, flood: Flood, output_directory:
     scenario.flood = [dataclasses.replace(flood, interval_s=(0, CALIBRATION_DURATION_S), pulse_s=None)]
     scenario.event = [event for event in scenario.event if event.at_s == 0]
     scenario.clients.arrival_rate, scenario.sessions, scenario.probe = [], Sessions(), []
-    settings = RunSettings("capacity calibration", scenario, 1, make_local_inventory(scenario, get_usable_core_count()))
+    settings = RunSettings(
+        "capacity calibration", scenario, 1, make_local_inventory(scenario, get_usable_core_count())
+    )
     original.lab.filter_workers = settings.inventory.machine[0].filter_workers
     report = make_report(read_results([_run_machine(settings, output_directory)]))
     capacity_pps = max(report.per_second.filter_answered_pps)

@@ -5,12 +5,28 @@ from typing import Annotated, Any, Literal
 from runner.schema import Range
 
 Role = Literal["filter", "server"]
+ROLES: tuple[Role, ...] = ("server", "filter")
 Stack = Literal["windows", "linux", "apple", "freebsd", "mss_only"]
 RotationStep = Literal["initial", "stage", "activate", "retire", "purge"]
 Action = Literal[
-    "insert", "remove", "kill", "pause", "resume", "restart", "limit_cpu", "step_clock", "partition", "heal",
-    "stage_secret", "activate_secret", "retire_secret", "purge_secret", "stop_source", "start_source",
-    "rotate", "rotate_emergency",
+    "insert",
+    "remove",
+    "kill",
+    "pause",
+    "resume",
+    "restart",
+    "limit_cpu",
+    "step_clock",
+    "partition",
+    "heal",
+    "stage_secret",
+    "activate_secret",
+    "retire_secret",
+    "purge_secret",
+    "stop_source",
+    "start_source",
+    "rotate",
+    "rotate_emergency",
 ]
 ProbeMode = Literal[
     "delay_completion", "drop_first_segment", "other_server", "reuse_tuple", "wrong_tuple", "old_secret"
@@ -176,7 +192,11 @@ class Scenario:
     def get_peak_flood_rate(self) -> float:
         return max(
             (
-                sum(other.rate_pps for other in self.flood if other.interval_s[0] <= start < other.interval_s[1])
+                sum(
+                    other.rate_pps
+                    for other in self.flood
+                    if other.interval_s[0] <= start < other.interval_s[1]
+                )
                 for start in (flood.interval_s[0] for flood in self.flood)
             ),
             default=0,
@@ -192,8 +212,10 @@ class Scenario:
 
     def get_last_send_time_s(self) -> float:
         """When the last scheduled packet is due. Floods and held completions may outlast duration_s."""
-        return max([
-            self.duration_s,
-            *(flood.interval_s[1] for flood in self.flood),
-            *(probe.interval_s[1] + probe.delay_s for probe in self.probe),
-        ])
+        return max(
+            [
+                self.duration_s,
+                *(flood.interval_s[1] for flood in self.flood),
+                *(probe.interval_s[1] + probe.delay_s for probe in self.probe),
+            ]
+        )

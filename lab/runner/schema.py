@@ -105,10 +105,14 @@ def _parse_value(annotation: Any, value: Any, key: str) -> Any:
     if origin is dict:
         require(isinstance(value, dict), f"{key} is {value!r}; it must be a table")
         return {
-            _parse_value(arguments[0], name, f"a key of {key}"): _parse_value(arguments[1], item, f"{key}.{name}")
+            _parse_value(arguments[0], name, f"a key of {key}"): _parse_value(
+                arguments[1], item, f"{key}.{name}"
+            )
             for name, item in value.items()
         }
     require(isinstance(value, (list, tuple)), f"{key} is {value!r}; it must be an array")
     item_types = arguments if origin is tuple else arguments * len(value)
     require(len(value) == len(item_types), f"{key} is {value!r}; it must have {len(item_types)} elements")
-    return origin(_parse_value(item_types[index], item, f"{key}[{index}]") for index, item in enumerate(value))
+    return origin(
+        _parse_value(item_types[index], item, f"{key}[{index}]") for index, item in enumerate(value)
+    )

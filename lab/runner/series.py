@@ -22,7 +22,7 @@ def compute_rates(points: list[tuple[float, float]], edges_s: Floats) -> Floats:
     if not points:
         return numpy.zeros(len(edges_s) - 1)
     times_s, totals = zip(*points)
-    return numpy.diff(numpy.interp(edges_s, times_s, totals)) / numpy.diff(edges_s)
+    return numpy.asarray(numpy.diff(numpy.interp(edges_s, times_s, totals)) / numpy.diff(edges_s))
 
 
 def compute_counter_rates(samples: list[CounterSample], name: str, edges_s: Floats) -> Floats:
@@ -30,7 +30,9 @@ def compute_counter_rates(samples: list[CounterSample], name: str, edges_s: Floa
     return compute_rates(points if points and points[0][0] <= 0 else [(0, 0), *points], edges_s)
 
 
-def compute_node_rates(samples: Iterable[NodeSample], get_total: Callable[[NodeSample], int], edges_s: Floats) -> Floats:
+def compute_node_rates(
+    samples: Iterable[NodeSample], get_total: Callable[[NodeSample], int], edges_s: Floats
+) -> Floats:
     rates = numpy.zeros(len(edges_s) - 1)
     for group in group_by_process(samples):
         rates += compute_rates([(sample.time_s, get_total(sample)) for sample in group], edges_s)

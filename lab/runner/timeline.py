@@ -9,7 +9,7 @@ from runner.nodes import Node
 from runner.process import Supervisor
 from runner.records import EventRecord, MachineRecord
 from runner.rotation import run_rotation
-from runner.scenario import Action, Event, Role, RotationStep, Scenario
+from runner.scenario import ROLES, Action, Event, RotationStep, Scenario
 from runner.traffic import Traffic
 
 # A cached clock offset is written this early, so that it applies exactly on the whole second.
@@ -17,16 +17,19 @@ CLOCK_STEP_LEAD_S = 0.5
 # Counters are read this long before an event that ends a process or changes the path.
 SAMPLE_LEAD_S = 0.1
 SECRET_STEPS: dict[Action, RotationStep] = {
-    "stage_secret": "stage", "activate_secret": "activate", "retire_secret": "retire", "purge_secret": "purge",
+    "stage_secret": "stage",
+    "activate_secret": "activate",
+    "retire_secret": "retire",
+    "purge_secret": "purge",
 }
 
 
 def get_clock_offsets_ms(scenario: Scenario, time_s: float) -> list[float]:
-    roles: tuple[Role, ...] = ("server", "filter")
     fleet = scenario.fleet
     offsets = {
         (role, index): fleet.get_clock_offset_ms(role, index)
-        for role in roles for index in range(fleet.get_node_count(role))
+        for role in ROLES
+        for index in range(fleet.get_node_count(role))
     }
     for event in scenario.event:
         if event.action == "step_clock" and event.at_s <= time_s:
@@ -36,8 +39,13 @@ def get_clock_offsets_ms(scenario: Scenario, time_s: float) -> list[float]:
 
 class Timeline:
     def __init__(
-        self, record: MachineRecord, supervisor: Supervisor, clock: RunClock, master: MasterKeyring,
-        fleet: LocalFleet, traffic: Traffic,
+        self,
+        record: MachineRecord,
+        supervisor: Supervisor,
+        clock: RunClock,
+        master: MasterKeyring,
+        fleet: LocalFleet,
+        traffic: Traffic,
     ) -> None:
         self._record = record
         self._scenario = record.settings.scenario
@@ -48,8 +56,12 @@ class Timeline:
         self._traffic = traffic
         self._limiter = CpuLimiter()
         events = self._scenario.event
-        self._last_activation = next((event for event in events[::-1] if event.action == "activate_secret"), None)
-        self._retires_itself = any(event.action in ("retire_secret", "rotate", "rotate_emergency") for event in events)
+        self._last_activation = next(
+            (event for event in events[::-1] if event.action == "activate_secret"), None
+        )
+        self._retires_itself = any(
+            event.action in ("retire_secret", "rotate", "rotate_emergency") for event in events
+        )
 
     async def run(self) -> None:
         """Events at t = 0 are applied at once, so that they hold when the load starts."""

@@ -20,7 +20,12 @@ class Traffic:
     """Does nothing on a machine without client workers."""
 
     def __init__(
-        self, record: MachineRecord, machine: Machine, supervisor: Supervisor, clock: RunClock, directory: Path
+        self,
+        record: MachineRecord,
+        machine: Machine,
+        supervisor: Supervisor,
+        clock: RunClock,
+        directory: Path,
     ) -> None:
         self._record = record
         self._scenario = record.settings.scenario
@@ -76,7 +81,9 @@ class Traffic:
     async def _start_program(self, name: str, subcommand: str, options: dict[str, object]) -> Process:
         options = options | {
             "packets-per-datagram": self._scenario.lab.packets_per_datagram,
-            "inventory-host": sorted({machine.address for machine in self._record.settings.inventory.machine}),
+            "inventory-host": sorted(
+                {machine.address for machine in self._record.settings.inventory.machine}
+            ),
         }
         command = [get_binary("syntick-lab"), subcommand, *format_options(options)]
         return await self._supervisor.start_process(name, subcommand, command)
@@ -85,14 +92,18 @@ class Traffic:
         """Returns its edge endpoints."""
         # A filter's workers are loaded evenly if their count divides the router's number of source ports.
         filter_workers = max(machine.filter_workers for machine in self._record.settings.inventory.machine)
-        router = await self._start_program(name, "router", {
-            "service": self._scenario.fleet.service_endpoints,
-            "listen-address": self._machine.address,
-            "workers": worker_count,
-            "filter-ports": filter_workers // math.gcd(filter_workers, worker_count),
-            "datagrams-per-send": self._scenario.lab.datagrams_per_send,
-            "failover-ms": self._scenario.fleet.failover_ms,
-        })
+        router = await self._start_program(
+            name,
+            "router",
+            {
+                "service": self._scenario.fleet.service_endpoints,
+                "listen-address": self._machine.address,
+                "workers": worker_count,
+                "filter-ports": filter_workers // math.gcd(filter_workers, worker_count),
+                "datagrams-per-send": self._scenario.lab.datagrams_per_send,
+                "failover-ms": self._scenario.fleet.failover_ms,
+            },
+        )
         self._routers.append(router)
         edges: list[str] = (await router.wait_for_event("listening"))["edges"]
         router.send_command("set_servers", endpoints=servers)
@@ -101,29 +112,37 @@ class Traffic:
 
     async def _start_flood(self, edges: list[str]) -> None:
         machines = [machine for machine in self._record.settings.inventory.machine if machine.flood_workers]
-        flood = self._generators["flood"] = await self._start_program("flood", "flood", {
-            "plan": self._directory / "plan.json",
-            "router": edges,
-            "workers": self._machine.flood_workers,
-            "datagrams-per-send": self._scenario.lab.datagrams_per_send,
-            "generator-index": machines.index(self._machine),
-            "generator-count": len(machines),
-        })
+        flood = self._generators["flood"] = await self._start_program(
+            "flood",
+            "flood",
+            {
+                "plan": self._directory / "plan.json",
+                "router": edges,
+                "workers": self._machine.flood_workers,
+                "datagrams-per-send": self._scenario.lab.datagrams_per_send,
+                "generator-index": machines.index(self._machine),
+                "generator-count": len(machines),
+            },
+        )
         flood.handle_event = self._handle_flood_event
         await flood.wait_for_event("listening")
 
     async def _start_clients(self) -> Process:
         machines = self._record.settings.inventory.machine
-        first_shard = sum(machine.client_workers for machine in machines[:machines.index(self._machine)])
+        first_shard = sum(machine.client_workers for machine in machines[: machines.index(self._machine)])
         shard_count = sum(machine.client_workers for machine in machines)
-        clients = self._generators["clients"] = await self._start_program("clients", "clients", {
-            "plan": self._directory / "plan.json",
-            "output": self._directory,
-            "listen": self._machine.address,
-            "workers": self._machine.client_workers,
-            "first-shard": first_shard,
-            "shard-count": shard_count,
-        })
+        clients = self._generators["clients"] = await self._start_program(
+            "clients",
+            "clients",
+            {
+                "plan": self._directory / "plan.json",
+                "output": self._directory,
+                "listen": self._machine.address,
+                "workers": self._machine.client_workers,
+                "first-shard": first_shard,
+                "shard-count": shard_count,
+            },
+        )
         clients.handle_event = self._handle_client_event
         workers = (await clients.wait_for_event("listening"))["workers"]
         # Other machines' shards get only replies to forged packets here, which any worker can discard.
@@ -143,13 +162,17 @@ class Traffic:
     def _handle_flood_event(self, event: Message) -> None:
         if event["event"] in ("progress", "finished"):
             self._record_progress(self._generators["flood"], event, self._record.flood_samples)
-            self._record.flood_totals = [FloodTotals(item["scheduled"], item["sent"]) for item in event["entries"]]
+            self._record.flood_totals = [
+                FloodTotals(item["scheduled"], item["sent"]) for item in event["entries"]
+            ]
 
     def _handle_client_event(self, event: Message) -> None:
         if event["event"] in ("progress", "finished"):
             self._record_progress(self._generators["clients"], event, self._record.client_samples)
         elif event["event"] == "completion" and "flood" in self._generators:
-            self._generators["flood"].send_command("replay", flood_index=event["flood_index"], packet=event["packet"])
+            self._generators["flood"].send_command(
+                "replay", flood_index=event["flood_index"], packet=event["packet"]
+            )
 
     def _record_progress(self, generator: Process, event: Message, samples: list[CounterSample]) -> None:
         if event["event"] == "finished":

@@ -50,7 +50,9 @@ def _list_deliveries(results: Results) -> Iterator[tuple[str, float, float]]:
     is_on_time = connections["first_syn_s"] - connections["scheduled_s"] <= MAX_START_DELAY_S
     attempt_count = int((kinds == Kind.ATTEMPT).sum())
     expected_count = _subtract_noise(scenario.get_expected_attempt_count(), scenario.clients.burst_size)
-    yield "attempts started on time", (is_on_time & (kinds == Kind.ATTEMPT)).sum(), max(attempt_count, expected_count)
+    yield "attempts started on time", (is_on_time & (kinds == Kind.ATTEMPT)).sum(), max(
+        attempt_count, expected_count
+    )
     is_started = connections["outcome"] != Outcome.NO_FREE_PORT
     is_connected = has_happened(connections["syn_ack_s"])
     yield "sessions opened", (is_connected & (kinds == Kind.SESSION)).sum(), scenario.sessions.count
