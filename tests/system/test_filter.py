@@ -1,0 +1,179 @@
+"""`syntick filter` on a UDP tunnel, as its router sees it."""
+
+import collections
+import random
+import signal
+import time
+
+import pytest
+from scapy.layers.inet import ICMP, IP, TCP, UDP
+
+from support.lab_programs import SynFlood
+from support.processes import NodeLauncher, parse_endpoint
+from support.tunnel import CLIENT_IPV4, make_reply, make_syn, split_datagram
+from support.waiting import wait_until
+
+IPV4_SERVICE, IPV6_SERVICE = NodeLauncher.SERVICES
+SERVICE_ADDRESS, SERVICE_PORT = parse_endpoint(IPV4_SERVICE)
+
+
+def edit_syn(layer, service=IPV4_SERVICE, **fields):
+    syn = make_syn(service)
+    for name, value in fields.items():
+        setattr(syn[layer], name, value)
+    return bytes(syn)
+
+
+def make_syn_with_raw_options(options):
+    return bytes(IP(src=CLIENT_IPV4, dst=SERVICE_ADDRESS)
+                 / TCP(dport=SERVICE_PORT, flags="S", dataofs=5 + len(options) // 4) / options)
+
+
+# Each is a whole IP packet, so a bundle continues after it.
+REFUSED_PACKETS = [
+    ("bad_checksum", edit_syn(TCP, chksum=1)),
+    ("bad_checksum", edit_syn(TCP, IPV6_SERVICE, chksum=1)),
+    ("bad_checksum", edit_syn(IP, chksum=1)),
+    ("bad_ip_header", edit_syn(IP, ihl=4)),
+    ("bad_tcp_header", edit_syn(TCP, dataofs=4)),
+    ("bad_tcp_header", edit_syn(TCP, dataofs=15)),
+    ("bad_flags", edit_syn(TCP, flags="SF")),
+    ("bad_flags", edit_syn(TCP, IPV6_SERVICE, flags="SR")),
+    ("bad_fragment", edit_syn(IP, flags="MF")),
+    ("bad_options", make_syn_with_raw_options(b"\x02\x00\x05\xb4")),
+    ("bad_options", make_syn_with_raw_options(b"\x01\x01\x01\x08")),
+    ("bad_source", edit_syn(IP, src=SERVICE_ADDRESS)),
+    ("mss_too_small", edit_syn(TCP, options=[("MSS", 535)])),
+    ("truncated", bytes(IP(src=CLIENT_IPV4, dst=SERVICE_ADDRESS, proto=6) / bytes(10))),
+]
+
+
+def count_outcomes(node):
+    return {name: count for name, count in node.get_counters()["packets"].items() if count}
+
+
+@pytest.mark.parametrize("is_bundled", [False, True])
+def test_refused_packets_are_counted_and_do_not_affect_their_batch(nodes, connect_tunnel, is_bundled):
+    node = nodes.start_filter()
+    tunnel = connect_tunnel(node)
+    ports = range(2000, 2000 + len(REFUSED_PACKETS))
+    packets = []
+    for port, (_, refused_packet) in zip(ports, REFUSED_PACKETS):
+        packets += [refused_packet, make_syn(NodeLauncher.SERVICES[port % 2], source_port=port)]
+
+    node.process.send_signal(signal.SIGSTOP)  # so that one receive call gets them all
+    for datagram in [packets] if is_bundled else [[packet] for packet in packets]:
+        tunnel.send_packets(*datagram)
+    node.process.send_signal(signal.SIGCONT)
+
+    assert [tunnel.receive_packet()[TCP].dport for _ in ports] == list(ports)
+    expected = collections.Counter(reason for reason, _ in REFUSED_PACKETS)
+    assert count_outcomes(node) == {"syn_answered": len(ports), **expected}
+
+
+@pytest.mark.parametrize("service", NodeLauncher.SERVICES)
+def test_syn_truncated_at_any_length_is_dropped(nodes, connect_tunnel, service):
+    node = nodes.start_filter()
+    tunnel = connect_tunnel(node)
+    syn = bytes(make_syn(service))
+    for size in range(1, len(syn)):
+        tunnel.send_packets(make_syn(service, source_port=size), syn[:size])
+        assert tunnel.receive_packet()[TCP].dport == size
+    assert count_outcomes(node) == {"syn_answered": len(syn) - 1, "truncated": len(syn) - 1}
+
+
+def test_corrupted_bundles_never_stop_the_filter(nodes, connect_tunnel):
+    node = nodes.start_filter()
+    noise, tunnel = connect_tunnel(node), connect_tunnel(node)
+    generator = random.Random(1)
+    bundle = b"".join(bytes(make_syn(service)) for service in NodeLauncher.SERVICES * 10)
+    for port in range(1, 100):
+        for _ in range(20):
+            corrupted = bytearray(bundle[:generator.randrange(len(bundle)) + 1])
+            for _ in range(10):
+                corrupted[generator.randrange(len(corrupted))] = generator.randrange(256)
+            noise.send_packets(corrupted)
+        assert tunnel.exchange_packet(make_syn(IPV4_SERVICE, source_port=port))[TCP].dport == port
+
+
+def test_everything_but_protected_syns_passes_unchanged(nodes, connect_tunnel):
+    node = nodes.start_filter()
+    tunnel = connect_tunnel(node)
+    syn_ack = tunnel.exchange_packet(make_syn(IPV4_SERVICE))
+    header = IP(src=CLIENT_IPV4, dst=SERVICE_ADDRESS)
+    forged_completion = make_reply(syn_ack)
+    forged_completion[TCP].ack ^= 1
+    for packet in [make_reply(syn_ack, b"x" * 1448), forged_completion, make_reply(syn_ack, flags="R"),
+                   make_reply(syn_ack, flags="SA"), make_syn(f"{SERVICE_ADDRESS}:22"),
+                   make_syn("192.0.2.9:443"), header / UDP(sport=2000, dport=SERVICE_PORT) / b"x",
+                   header / ICMP(type=3, code=4) / syn_ack]:
+        assert bytes(tunnel.exchange_packet(packet)) == bytes(packet)
+    assert node.get_counters()["completions"] == {"valid": 1, "invalid": 1, "skipped": 0}
+
+
+def test_syns_pass_while_there_is_no_keyring(nodes, connect_tunnel, tmp_path):
+    node = nodes.start_filter(keyring=tmp_path / "absent.toml", wait_for_ready=False)
+    syn = make_syn(IPV4_SERVICE)
+    assert bytes(connect_tunnel(node).exchange_packet(syn)) == bytes(syn)
+
+
+def test_plain_ip_in_udp_gets_one_packet_per_datagram(nodes, connect_tunnel):
+    node = nodes.start_filter()
+    tunnel = connect_tunnel(node)
+    node.process.send_signal(signal.SIGSTOP)
+    for service in NodeLauncher.SERVICES * 10:
+        tunnel.send_packets(make_syn(service))
+    node.process.send_signal(signal.SIGCONT)
+    tunnel.socket.settimeout(30)
+    assert [len(split_datagram(tunnel.socket.recv(65535))) for _ in range(20)] == [1] * 20
+
+
+@pytest.mark.parametrize("listen", ["127.0.0.1:0", "[::1]:0"])
+def test_every_worker_answers(nodes, connect_tunnel, listen):
+    node = nodes.start_filter("--workers", 3, "--tunnel-listen", listen)
+    for _ in range(30):
+        assert connect_tunnel(node).exchange_packet(make_syn(IPV6_SERVICE))[TCP].flags == "SA"
+    assert count_outcomes(node) == {"syn_answered": 30}
+
+
+def test_unlisted_peer_gets_no_answer(nodes, connect_tunnel):
+    node = nodes.start_filter("--tunnel-peer", "127.0.1.0/24")
+    connect_tunnel(node).send_packets(make_syn(IPV4_SERVICE))
+    wait_until(lambda: node.get_counters()["tunnel_datagrams_refused"] == 1, "the refusal")
+    assert count_outcomes(node) == {}
+
+
+def test_max_reply_rate_sheds_syns_but_no_segment(nodes, connect_tunnel):
+    node = nodes.start_filter("--max-reply-rate", 100)
+    flood, tunnel = connect_tunnel(node), connect_tunnel(node)
+    start_s = time.monotonic()
+    segment = make_reply(tunnel.exchange_packet(make_syn(IPV4_SERVICE)))
+    syns = bytes(make_syn(IPV4_SERVICE)) * 200
+    for _ in range(50):
+        flood.send_packets(syns)
+        assert bytes(tunnel.exchange_packet(segment)) == bytes(segment)
+    outcomes = count_outcomes(node)
+    assert outcomes["syn_answered"] + outcomes["shed"] == 1 + 50 * 200
+    assert 5 <= outcomes["syn_answered"] <= 5 + 100 * (time.monotonic() - start_s)
+
+
+def test_idle_workers_sleep(nodes):
+    node = nodes.start_filter("--workers", 2)
+    initial_cpu_s = node.get_status()["cpu_seconds"]
+    time.sleep(1)
+    assert node.get_status()["cpu_seconds"] - initial_cpu_s < 0.2
+
+
+@pytest.mark.slow
+def test_memory_is_the_same_after_a_billion_syns_as_after_a_million(nodes, tmp_path):
+    node = nodes.start_filter()
+
+    def measure_memory_after(syn_count):
+        wait_until(lambda: count_outcomes(node).get("syn_answered", 0) >= syn_count or time.sleep(1),
+                   f"{syn_count} answered SYNs", timeout_s=1800)
+        return node.get_status()["resident_bytes"]
+
+    with SynFlood(tmp_path, node.tunnel, 10_000_000, 1800, "--packets-per-datagram", 24):
+        initial_size = measure_memory_after(10**6)
+        final_size = measure_memory_after(10**9)
+    assert final_size == initial_size
