@@ -8,7 +8,7 @@
 namespace syntick::lab {
 
 // `flow` goes from the client to the service.
-inline uint64_t hash_tuple(const Flow& flow) {
+SYNTICK_INLINE uint64_t hash_tuple(const Flow& flow) {
   const auto fold = [](const Address& address) {
     return (address.words[0] | uint64_t{address.words[1]} << 32) * kGoldenRatio +
            (address.words[3] | uint64_t{address.words[2]} << 32);
@@ -24,9 +24,6 @@ inline uint32_t select_server(uint64_t tuple_hash, uint32_t server_count) {
 inline uint32_t select_filter(uint64_t tuple_hash, uint32_t filter_count) {
   return scale_to_range(static_cast<uint32_t>(tuple_hash), filter_count);
 }
-inline uint32_t select_filter_port(uint64_t tuple_hash, uint32_t port_count) {
-  return scale_to_range(static_cast<uint32_t>(tuple_hash << 16), port_count);
-}
 
 // `packet` must be is_whole_packet().
 inline Address get_destination(PacketView packet) {
@@ -39,7 +36,7 @@ inline Address get_destination(PacketView packet) {
 uint64_t hash_unusual_packet(PacketView packet);
 
 // `packet` must be is_whole_packet().
-inline uint64_t hash_inbound_packet(PacketView packet) {
+SYNTICK_INLINE uint64_t hash_inbound_packet(PacketView packet) {
   const uint8_t* data = packet.data;
   if (data[0] == 0x45 && packet.size >= 24 && data[9] == kProtocolTcp &&
       (load_be16(data + 6) & 0x3fff) == 0) {

@@ -29,8 +29,16 @@ void RouterWorker::set_routes(const Routes& routes) {
   set_destinations(edge_, routes.clients);
   set_destinations(server_side_, routes.servers);
   for (Interface& side : filter_sides_) set_destinations(side, routes.filters);
+
+  filter_outputs_.clear();
+  for (const uint32_t index : routes.path) {
+    for (Interface& side : filter_sides_)
+      filter_outputs_.push_back({routes.filters[index].is_partitioned ? nullptr : &side.writer, index});
+  }
+  server_outputs_.clear();
   partitioned_servers_.clear();
-  for (const NextHop& server : routes.servers) {
+  for (uint32_t index = 0; const NextHop& server : routes.servers) {
+    server_outputs_.push_back({server.is_partitioned ? nullptr : &server_side_.writer, index++});
     if (server.is_partitioned) partitioned_servers_.push_back(server.endpoint);
   }
 }
@@ -104,13 +112,51 @@ void RouterWorker::flush_packets() {
   counters_.send_errors.set(error_count);
 }
 
+SYNTICK_INLINE bool RouterWorker::check_framing(PacketView packet) {
+  if (is_whole_packet(packet)) [[likely]]
+    return true;
+  counters_.malformed.add();
+  return false;
+}
+
+SYNTICK_INLINE void RouterWorker::send_to_output(const Output& output, PacketView packet, Counter& counter) {
+  if (output.writer == nullptr) return counters_.partitioned.add();
+  output.writer->forward_packet(output.index, packet);
+  counter.add();
+}
+
+SYNTICK_INLINE void RouterWorker::send_to_filter(PacketView packet) {
+  const auto count = static_cast<uint32_t>(filter_outputs_.size());
+  const uint32_t index = count == 1 ? 0 : select_filter(hash_inbound_packet(packet), count);
+  send_to_output(filter_outputs_[index], packet, counters_.to_filters);
+}
+
+SYNTICK_INLINE void RouterWorker::send_to_server(PacketView packet) {
+  const auto count = static_cast<uint32_t>(server_outputs_.size());
+  if (count == 0) return counters_.unroutable.add();
+  send_to_output(server_outputs_[select_server(hash_inbound_packet(packet), count)], packet, counters_.to_servers);
+}
+
+SYNTICK_INLINE void RouterWorker::send_to_client(PacketView packet, const Address& destination) {
+  const auto contains_destination = [&](const Prefix& prefix) { return prefix.contains(destination); };
+  if (tun_ != nullptr && std::ranges::any_of(options_.tun_prefixes, contains_destination)) {
+    tun_->write_packet(packet);
+  } else if (routes_.clients.empty()) {
+    return counters_.unroutable.add();
+  } else {
+    edge_.writer.forward_packet(get_address_shard(destination, static_cast<uint32_t>(routes_.clients.size())),
+                                packet);
+  }
+  counters_.to_clients.add();
+}
+
 void RouterWorker::route_from_edge(std::span<const PacketView> packets) {
   counters_.from_edge.add(packets.size());
   for (const PacketView packet : packets) {
     if (!check_framing(packet)) continue;
     if (!options_.services.contains_address(get_destination(packet))) {
       counters_.unroutable.add();
-    } else if (routes_.path.empty()) {
+    } else if (filter_outputs_.empty()) {
       send_to_server(packet);
     } else {
       send_to_filter(packet);
@@ -143,44 +189,6 @@ void RouterWorker::route_from_server(const TunnelBatch& batch) {
   for (const PacketView packet : batch.packets) {
     if (check_framing(packet)) send_to_client(packet, get_destination(packet));
   }
-}
-
-inline bool RouterWorker::check_framing(PacketView packet) {
-  if (is_whole_packet(packet)) [[likely]]
-    return true;
-  counters_.malformed.add();
-  return false;
-}
-
-inline void RouterWorker::send_to_filter(PacketView packet) {
-  const uint64_t hash = hash_inbound_packet(packet);
-  const uint32_t index = routes_.path[select_filter(hash, static_cast<uint32_t>(routes_.path.size()))];
-  if (routes_.filters[index].is_partitioned) return counters_.partitioned.add();
-  const uint32_t side_index = select_filter_port(hash, static_cast<uint32_t>(filter_sides_.size()));
-  filter_sides_[side_index].writer.forward_packet(index, packet);
-  counters_.to_filters.add();
-}
-
-inline void RouterWorker::send_to_server(PacketView packet) {
-  if (routes_.servers.empty()) return counters_.unroutable.add();
-  const uint32_t index =
-      select_server(hash_inbound_packet(packet), static_cast<uint32_t>(routes_.servers.size()));
-  if (routes_.servers[index].is_partitioned) return counters_.partitioned.add();
-  server_side_.writer.forward_packet(index, packet);
-  counters_.to_servers.add();
-}
-
-inline void RouterWorker::send_to_client(PacketView packet, const Address& destination) {
-  const auto contains_destination = [&](const Prefix& prefix) { return prefix.contains(destination); };
-  if (tun_ != nullptr && std::ranges::any_of(options_.tun_prefixes, contains_destination)) {
-    tun_->write_packet(packet);
-  } else if (routes_.clients.empty()) {
-    return counters_.unroutable.add();
-  } else {
-    edge_.writer.forward_packet(get_address_shard(destination, static_cast<uint32_t>(routes_.clients.size())),
-                                packet);
-  }
-  counters_.to_clients.add();
 }
 
 }  // namespace syntick::lab

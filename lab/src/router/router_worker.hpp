@@ -32,7 +32,7 @@ struct SocketDrops {
   uint64_t server_side = 0;
 };
 
-class RouterWorker {
+class alignas(64) RouterWorker {
  public:
   // Packets for the options' TUN prefixes are written to `tun`. One worker also reads it.
   RouterWorker(const RouterOptions& options, std::vector<UdpSocket> filter_sockets, const TunDevice* tun,
@@ -59,6 +59,12 @@ class RouterWorker {
     std::vector<Endpoint> destinations;
   };
 
+  // One of the equal-cost next hops.
+  struct Output {
+    TunnelWriter* writer;  // nullptr while the next hop is partitioned
+    uint32_t index;
+  };
+
   void set_destinations(Interface& interface, const std::vector<NextHop>& next_hops) const;
   template <class Handler>
   bool receive_batches(Interface& interface, Handler&& handle_batch);
@@ -69,6 +75,7 @@ class RouterWorker {
   void route_from_filter(const TunnelBatch& batch);
   void route_from_server(const TunnelBatch& batch);
   bool check_framing(PacketView packet);
+  void send_to_output(const Output& output, PacketView packet, Counter& counter);
   void send_to_filter(PacketView packet);
   void send_to_server(PacketView packet);
   void send_to_client(PacketView packet, const Address& destination);
@@ -80,6 +87,8 @@ class RouterWorker {
   Interface edge_;
   Interface server_side_;
   Routes routes_;
+  std::vector<Output> filter_outputs_;  // each filter in the path, through each socket
+  std::vector<Output> server_outputs_;
   std::vector<Endpoint> partitioned_servers_;
   RouterCounters counters_;
 };
