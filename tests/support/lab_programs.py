@@ -33,6 +33,7 @@ class LabProgram(contextlib.AbstractContextManager):
     def _read_lines(self):
         for line in self.process.stdout:
             self._lines.put(line)
+        self._lines.put("")
 
     def send_command(self, name, **fields):
         print(json.dumps({"command": name, **fields}), file=self.process.stdin, flush=True)
@@ -40,7 +41,9 @@ class LabProgram(contextlib.AbstractContextManager):
     def read_event(self, *names):
         """The next event with one of `names`."""
         while True:
-            self.events.append(json.loads(self._lines.get(timeout=TIMEOUT_S)))
+            line = self._lines.get(timeout=TIMEOUT_S)
+            assert line, f"{self.process.args} exited before any of the events {names}"
+            self.events.append(json.loads(line))
             if self.events[-1]["event"] in names:
                 return self.events[-1]
 
