@@ -147,6 +147,12 @@ SYNTICK_INLINE int steer_segment(__sk_buff* packet, const Segment& segment, bpf_
                          snapshot.kind == SocketKind::kFull ? kPass : kDrop);
 }
 
+// The process does not reassemble, and the listener would reset data that is ahead of its connection.
+SYNTICK_INLINE int steer_first_fragment(const bpf_sock* socket) {
+  return socket->state == BPF_TCP_LISTEN ? count_steering(Steering::kNotCompletion, kDrop)
+                                         : count_steering(Steering::kExistingSocket, kPass);
+}
+
 SYNTICK_INLINE bool load_command(__sk_buff* packet, Command& command) {
   return call_helper<BPF_FUNC_skb_load_bytes>(packet, packet->len - sizeof(Command), &command,
                                               sizeof(Command)) == 0;
@@ -197,7 +203,8 @@ SYNTICK_BPF_SECTION("tc") int steer_packet(__sk_buff* packet) {
 
   Segment segment;
   const Outcome outcome = classify_frame(packet, configuration->services, segment);
-  if (outcome != Outcome::kSynAnswered && outcome != Outcome::kSegment) {
+  const bool is_first_fragment = outcome == Outcome::kFragment && segment.flow.destination_port != 0;
+  if (outcome != Outcome::kSynAnswered && outcome != Outcome::kSegment && !is_first_fragment) {
     // A GRO aggregate above 64 KiB has no length in its IP header.
     if (get_verdict(outcome) == Verdict::kPass || packet->gso_size != 0) return kPass;
     return enqueue_syn(packet, *configuration);  // the SYN workers count malformed packets by reason
@@ -210,6 +217,8 @@ SYNTICK_BPF_SECTION("tc") int steer_packet(__sk_buff* packet) {
   int verdict = kDrop;
   if (outcome == Outcome::kSynAnswered) {
     verdict = steer_syn(packet, *configuration, socket);
+  } else if (is_first_fragment) {
+    verdict = steer_first_fragment(socket);
   } else if (mark == get_mark(Operation::kOpen)) {
     verdict = open_connection(packet, segment, socket);
   } else if (mark == get_mark(Operation::kConfirm)) {

@@ -1,8 +1,8 @@
 #include "cli/fleet_commands.hpp"
+#include "cli/server_command.hpp"
 #include "config/daemon_command.hpp"
 #include "config/program.hpp"
 #include "filter_daemon/filter_command.hpp"
-#include "kernel/server_command.hpp"
 
 namespace syntick {
 namespace {

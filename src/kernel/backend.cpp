@@ -30,7 +30,8 @@ class Backend {
   void add_metrics(MetricRegistry& metrics);
   uint64_t get_outcome_count(Outcome outcome) const;
   void supervise_attachment(WorkerContext& context);
-  void update_readiness(const LiveKeys& keys);
+  Problems check_host(const LiveKeys& keys) const;
+  void update_readiness(const Problems& problems);
 
   Interface interface_;
   Settings settings_;
@@ -111,19 +112,26 @@ void Backend::supervise_attachment(WorkerContext& context) {
       is_attached = true;
       spdlog::info("attached to interface {}", interface_.name);
     }
-    if (is_attached) update_readiness(keys);
+    if (is_attached) update_readiness(check_host(keys));
     context.wait_for_input(std::span<const int>(), is_attached ? kHostCheckIntervalNs : kKeyPollIntervalNs);
   }
 }
 
-void Backend::update_readiness(const LiveKeys& keys) {
-  Problems problems = check_tcp_settings(settings_.services);
-  append_problems(problems, check_listeners_exist(settings_.services));
-  append_problems(problems, check_mtu(interface_, keys));
+Problems Backend::check_host(const LiveKeys& keys) const {
   if (!has_tc_filter(interface_.index)) {
-    problems.push_back(
-        fmt::format("the tc filter was removed from interface {}; restart the process", interface_.name));
+    return {fmt::format("the tc filter was removed from interface {}; restart the process", interface_.name)};
   }
+  try {
+    Problems problems = check_tcp_settings(settings_.services);
+    append_problems(problems, check_listeners_exist(settings_.services));
+    append_problems(problems, check_mtu(interface_, keys));
+    return problems;
+  } catch (const std::system_error& error) {  // a failed check must not stop a working server
+    return {error.what()};
+  }
+}
+
+void Backend::update_readiness(const Problems& problems) {
   const std::scoped_lock lock(problem_mutex_);
   problem_ = problems.empty() ? std::nullopt : std::optional(fmt::to_string(fmt::join(problems, "; ")));
 }

@@ -35,8 +35,9 @@ class Drain {
     }
     const auto previous_deadline_ns =
         static_cast<int64_t>(std::atomic_ref(state_.drain_deadline_ns).exchange(now_ns + kLeaseNs));
-    if (previous_deadline_ns != 0 && previous_deadline_ns < now_ns && has_started_) {
-      throw std::runtime_error("not detached: this command was paused, so cookies were issued; run it again");
+    if (has_started_ && previous_deadline_ns < now_ns) {
+      throw std::runtime_error(
+          "not detached: the drain was interrupted, so cookies were issued; run it again");
     }
     has_started_ = true;
     std::this_thread::sleep_for(kPollInterval);

@@ -5,6 +5,7 @@
 """
 
 import contextlib
+import os
 import socket
 import threading
 import time
@@ -34,6 +35,12 @@ def receive_exactly(connection, size):
     while len(data) < size and (chunk := connection.recv(size - len(data))):
         data += chunk
     return bytes(data)
+
+
+def check_echo(client, size=100):
+    data = os.urandom(size)
+    client.sendall(data)
+    assert receive_exactly(client, size) == data
 
 
 class Application:
@@ -105,12 +112,12 @@ class FrameLink:
 class KernelHost:
     """The test's thread runs in the server's namespace, so its nodes and admin requests do too."""
 
-    def __init__(self, gateway, server, nodes, keyring_path, exit_stack, queue_count=1):
+    def __init__(self, gateway, server, nodes, keyring_path, exit_stack):
         self.gateway, self.server = gateway, server
         self._nodes = nodes
         self._keyring_path = keyring_path
         self._exit_stack = exit_stack
-        add_veth(gateway, INTERFACE, server, INTERFACE, queue_count)
+        add_veth(gateway, INTERFACE, server, INTERFACE)
         gateway.add_addresses(INTERFACE, f"{GATEWAY_IPV4}/24", f"{GATEWAY_IPV6}/64")
         server.add_addresses(INTERFACE, "192.0.2.1/24", "2001:db8::1/64")
         server.run_ip(f"route add default via {GATEWAY_IPV4}", f"route add default via {GATEWAY_IPV6}")
@@ -135,13 +142,14 @@ class KernelHost:
     def start_application(self, kind="echo", **listener_options):
         return Application(self.create_listener(**listener_options), kind)
 
-    def get_server_command(self, *arguments, keyring=None):
-        return [SYNTICK, "server", "--interface", INTERFACE, "--keyring", keyring or self._keyring_path,
+    def get_server_command(self, *arguments, keyring=None, interface=INTERFACE):
+        return [SYNTICK, "server", "--interface", interface, "--keyring", keyring or self._keyring_path,
                 "--admin-listen", "127.0.0.1:0", *(f"--service={service}" for service in SERVICES),
                 *arguments]
 
-    def start_server(self, *arguments, keyring=None, **options):
-        return self._nodes.start_command(*self.get_server_command(*arguments, keyring=keyring), **options)
+    def start_server(self, *arguments, wait_for_ready=True, **options):
+        command = self.get_server_command(*arguments, **options)
+        return self._nodes.start_command(*command, wait_for_ready=wait_for_ready)
 
     def open_link(self):
         link = FrameLink(self)

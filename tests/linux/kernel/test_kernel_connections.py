@@ -8,11 +8,11 @@ import subprocess
 import time
 
 import pytest
-from scapy.layers.inet import TCP
+from scapy.layers.inet import TCP, fragment
 from scapy.layers.l2 import Dot1Q, Ether
 
 from support.kernel_host import (GATEWAY_IPV4, INTERFACE, SERVICE_IPV4, SERVICE_PORT, SERVICES, Application,
-                                 receive_exactly)
+                                 check_echo, receive_exactly)
 from support.tunnel import make_reply, make_syn
 from support.waiting import wait_until
 
@@ -27,11 +27,6 @@ http {{
   server {{ listen {port}; listen [::]:{port}; root .; add_header Client $remote_addr; }}
 }}
 """
-
-
-def check_echo(client, data=b"hello"):
-    client.sendall(data)
-    assert receive_exactly(client, len(data)) == data
 
 
 def wait_for_accepts(node, expected_count):
@@ -109,7 +104,7 @@ def test_large_first_flight_needs_no_retransmission(host, service, offloads):
     node = host.start_server()
     for _ in range(20):
         with host.connect(service) as client:
-            check_echo(client, os.urandom(10_000))
+            check_echo(client, 10_000)
     timeout_counts = host.gateway.run_command("nstat", "-asz", "TcpExtTCPTimeouts", "TcpExtTCPLossProbes")
     assert [line.split()[1] for line in timeout_counts.splitlines()[1:]] == ["0", "0"]
     wait_for_accepts(node, 20)
@@ -157,7 +152,7 @@ def test_stateful_firewall_sees_a_new_unmarked_connection(host):
     host.start_server()
     for service in SERVICES:
         with host.connect(service) as client:
-            check_echo(client, os.urandom(100_000))
+            check_echo(client, 100_000)
 
 
 def test_completion_that_netfilter_dropped_is_not_a_replay(host):
@@ -201,6 +196,22 @@ def test_full_accept_queue_refuses_syns_first_and_then_resets_completions(host):
     wait_until(lambda: len(application.peers) == backlog + 1)
     with host.connect() as client:
         check_echo(client)
+
+
+def test_fragmented_data_that_overtakes_the_completion_is_not_reset(host):
+    application = host.start_application()
+    host.start_server()
+    link = host.open_link()
+    syn_ack = link.exchange_packet(make_syn(SERVICE_IPV4))
+    data = os.urandom(1000)
+    fragments = fragment(make_reply(syn_ack, data), 600)
+    link.send_packets(*fragments)
+    assert link.receive_packet(0.3) is None
+
+    link.send_packets(make_reply(syn_ack))
+    wait_until(lambda: application.peers)
+    link.send_packets(*fragments)
+    assert wait_until(lambda: bytes(link.receive_packet()[TCP].payload)) == data
 
 
 def test_other_traffic_is_untouched_even_without_the_process(host):

@@ -4,7 +4,7 @@ import socket
 
 import pytest
 
-from support.kernel_host import INTERFACE, SERVICE_IPV4, SERVICE_IPV6
+from support.kernel_host import INTERFACE, SERVICE_IPV4, SERVICE_IPV6, check_echo
 from support.processes import run_command
 from support.waiting import wait_until
 
@@ -52,8 +52,7 @@ def test_documented_capabilities_suffice(host, nodes):
     nodes.start_command(*wrapper, *host.get_server_command()).stop()
     nodes.start_command(*wrapper, *host.get_server_command())
     with host.connect() as client:
-        client.sendall(b"x")
-        assert client.recv(1) == b"x"
+        check_echo(client)
 
 
 def test_mptcp_listener_is_named(host):
@@ -67,8 +66,7 @@ def test_mss_that_exceeds_the_mtu_is_refused(host):
 
 
 def test_unknown_interface_is_invalid_input(host):
-    command = host.get_server_command()
-    command[command.index(INTERFACE)] = "eth9"
+    command = host.get_server_command(interface="eth9")
     assert "'eth9' does not exist" in run_command(*command, expected_code=2).stderr
 
 

@@ -3,7 +3,6 @@
 import concurrent.futures
 import contextlib
 import itertools
-import os
 import signal
 import subprocess
 import threading
@@ -12,19 +11,13 @@ import time
 import pytest
 from scapy.layers.inet import TCP
 
-from support.kernel_host import INTERFACE, SERVICE_IPV4, SERVICES, receive_exactly
+from support.kernel_host import INTERFACE, SERVICE_IPV4, SERVICES, check_echo
 from support.processes import SYNTICK, run_syntick
 from support.tunnel import make_reply, make_syn
 from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.root
 DETACH_ARGUMENTS = ("server", "detach", "--interface", INTERFACE)
-
-
-def check_echo(client, size=100):
-    data = os.urandom(size)
-    client.sendall(data)
-    assert receive_exactly(client, size) == data
 
 
 def check_completion(link, syn_ack):
@@ -161,6 +154,26 @@ def test_replay_is_refused_after_a_restart(host, service):
     link.send_packets(make_reply(syn_ack, b"request"))
     wait_until(lambda: node.get_counters()["admission_decisions"]["replay"] == 1)
     assert len(application.peers) == 1
+
+
+def test_service_resumes_after_the_link_was_down(host):
+    host.start_application()
+    node = host.start_server()
+    host.server.run_ip(f"link set {INTERFACE} down", f"link set {INTERFACE} up")
+    with host.connect() as client:
+        check_echo(client)
+    assert node.get_counters()["packets"]["syn_answered"] > 0
+
+
+def test_each_interface_has_its_own_server(host):
+    host.start_application()
+    host.server.run_ip("link add eth1 type veth peer name eth2")
+    node, other_node = host.start_server(), host.start_server(interface="eth1")
+    run_syntick("server", "detach", "--interface", "eth1", "--force")
+    assert other_node.process.wait(TIMEOUT_S) == 0
+    with host.connect() as client:
+        check_echo(client)
+    assert node.get_counters()["packets"]["syn_answered"] == 1
 
 
 def test_interface_stays_stock_until_the_keyring_is_read(host, keyring_path, tmp_path):

@@ -1,4 +1,4 @@
-#include "kernel/server_command.hpp"
+#include "cli/server_command.hpp"
 
 #include <fmt/core.h>
 #include <CLI/CLI.hpp>
