@@ -142,7 +142,6 @@ SessionsPlan parse_sessions(const Json& table) {
 
 FloodPlan parse_flood(const Json& table, const Plan& plan) {
   FloodPlan flood{.interval = read_interval(table), .source_prefixes = plan.clients.source_prefixes};
-  flood.interval.end_s = std::max(flood.interval.start_s, std::min(flood.interval.end_s, plan.duration_s));
   read_enum(table, "kind", {"syn", "replay", "ack", "rst", "malformed"}, flood.kind);
   read_number(table, "rate_pps", 0, kMaxRate, flood.rate_pps);
   if (const Json pulse = get_member(table, "pulse_s"); !pulse.empty()) {
