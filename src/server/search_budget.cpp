@@ -7,8 +7,8 @@
 namespace syntick {
 namespace {
 
-// At 250,000 forged ACKs/s, 68% of the entries survive the 200 ms until a first retransmission.
-constexpr size_t kFingerprintCount = 1 << 17;
+// At 250,000 forged ACKs/s, 91% of the entries survive the 200 ms until a first retransmission.
+constexpr size_t kFingerprintCount = 1 << 19;
 constexpr uint32_t kFirstSegmentDivisor = 64;
 // A burst is 40 ms of the budget, which bounds the time for which searches delay other packets.
 constexpr uint32_t kBurstDivisor = 25;
@@ -29,7 +29,7 @@ bool SearchBudget::charge_search(const Segment& segment, uint32_t hash_count, in
 
 bool SearchBudget::record_segment(const Segment& segment) {
   const uint64_t hash = hash_flow(hash_key_, segment.flow, segment.acknowledgement);
-  const auto fingerprint = static_cast<uint32_t>(hash >> 32);
+  const auto fingerprint = static_cast<uint16_t>(hash >> 48);
   return std::exchange(fingerprints_[hash % kFingerprintCount], fingerprint) == fingerprint;
 }
 

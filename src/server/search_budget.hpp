@@ -26,7 +26,7 @@ class SearchBudget {
   SipKey hash_key_;
   TokenBucket first_segment_bucket_;
   TokenBucket repeated_segment_bucket_;
-  std::vector<uint32_t> fingerprints_;  // direct-mapped
+  std::vector<uint16_t> fingerprints_;  // direct-mapped
 };
 
 }  // namespace syntick
