@@ -43,7 +43,7 @@ class Node {
   void run();
 
  private:
-  class Runtime;
+  struct Runtime;
   std::unique_ptr<Runtime> runtime_;
 };
 

@@ -42,9 +42,8 @@ std::string_view trim_whitespace(std::string_view text) {
 
 int64_t parse_integer(std::string_view text, int64_t minimum, int64_t maximum) {
   int64_t value = 0;
-  const char* end = text.data() + text.size();
-  const auto [position, error] = std::from_chars(text.data(), end, value);
-  if (error != std::errc() || position != end || value < minimum || value > maximum) {
+  const auto [position, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error != std::errc() || position != text.end() || value < minimum || value > maximum) {
     throw InputError(fmt::format("expected an integer from {} to {}, got \"{}\"", minimum, maximum, text));
   }
   return value;

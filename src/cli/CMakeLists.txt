@@ -5,3 +5,4 @@ syntick_add_executable(syntick
   syntick_fleet
 )
 install(TARGETS syntick COMPONENT syntick)
+syntick_mark_control_plane(syntick)

@@ -44,7 +44,7 @@ Option& OptionSet::add_option(std::string name, std::string value_name, std::str
   return entries_.back().option;
 }
 
-Option& OptionSet::add_string(std::string name, std::string value_name, std::string help,
+Option& OptionSet::add_string(std::string name, const std::string& value_name, std::string help,
                               std::string& target) {
   Option& option = add_option(
       std::move(name), value_name, std::move(help), [value_name, &target](const std::string& text) {

@@ -45,7 +45,7 @@ struct Option {
 class OptionSet {
  public:
   Option& add_option(std::string name, std::string value_name, std::string help, Option::Parser parse);
-  Option& add_string(std::string name, std::string value_name, std::string help, std::string& target);
+  Option& add_string(std::string name, const std::string& value_name, std::string help, std::string& target);
   Option& add_endpoint(std::string name, std::string help, Endpoint& target);
   Option& add_endpoint(std::string name, std::string help, std::optional<Endpoint>& target);
   Option& add_flag(std::string name, std::string help, bool& target);

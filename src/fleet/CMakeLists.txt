@@ -1,1 +1,2 @@
 syntick_add_library(syntick_fleet syntick_keyring)
+syntick_mark_control_plane(syntick_fleet)
