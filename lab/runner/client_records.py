@@ -105,7 +105,7 @@ def select_servers(tuple_hashes: Records, server_count: int) -> Indexes:
 
 
 def select_filters(tuple_hashes: Records, filter_count: int) -> Indexes:
-    """As select_filter in lab/src/router/ecmp.hpp: a position in the ascending list of filters in the path."""
+    """As select_filter in lab/src/router/ecmp.hpp: an index into the sorted filters of the path."""
     return select_servers(tuple_hashes << 32, filter_count)
 
 

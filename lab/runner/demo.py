@@ -26,7 +26,7 @@ def _run_step(title: str, name: str, scenario: Scenario, scale: float, output_di
         if reduction_count:
             scale /= 2
             print(
-                f"\nThis machine could not generate the load. Scaling it down to {scale:g} of the full size.\n"
+                f"\nThis machine could not generate the load. Scaling down to {scale:g} of the full size.\n"
             )
         report = run_locally(name, scale_scenario(scenario, scale), scale, output_directory / name)
         if report.verdict != "invalid":
@@ -43,8 +43,8 @@ def _run_demo() -> int:
     scale = arguments.scale or compute_scale(core_count)
     if scale < 1:
         print(
-            f"Rates and counts are scaled to {scale:g} of the full size, which needs {FULL_SCALE_CORE_COUNT} cores. "
-            f"This machine has {core_count}."
+            f"Rates and counts are scaled to {scale:g} of the full size, "
+            f"which needs {FULL_SCALE_CORE_COUNT} cores. This machine has {core_count}."
         )
 
     scenario = load_scenario(SCENARIO_DIRECTORY / "demo.toml")
@@ -69,7 +69,8 @@ def _run_demo() -> int:
     runs = ((main_report, "passed"), (protected, "passed"), (unprotected, "failed"))
     for report, expected_verdict in runs:
         print(
-            f"{report.settings.name:<16}{report.verdict} (expected: {expected_verdict}) at scale {report.settings.scale:g}, "
+            f"{report.settings.name:<16}{report.verdict} (expected: {expected_verdict}) "
+            f"at scale {report.settings.scale:g}, "
             f"{format_optional(report.figures.attempts.success, '.4%')} answered within 3 s"
         )
     has_passed = all(report.verdict == expected_verdict for report, expected_verdict in runs) and all(

@@ -211,7 +211,9 @@ class Analysis:
             started=len(rows),
             syn_acks=int(has_happened(connections["syn_ack_s"][rows]).sum()),
             accepted=int(self._is_accepted[rows].sum()),
-            correct=int((self._is_answered[rows] & (connections["outcome"][rows] < Outcome.WRONG_BYTE)).sum()),
+            correct=int(
+                (self._is_answered[rows] & (connections["outcome"][rows] < Outcome.WRONG_BYTE)).sum()
+            ),
         )
 
     def count_handshakes_in_flight(self, time_s: float) -> int:

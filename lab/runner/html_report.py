@@ -6,11 +6,13 @@ from runner.plot import render_plot
 from runner.report import Report, format_title, list_key_figures
 
 STYLE = """
-body { font: 15px/1.45 system-ui, sans-serif; color: #1c2430; max-width: 60rem; margin: 2rem auto; padding: 0 1rem }
+body { font: 15px/1.45 system-ui, sans-serif; color: #1c2430; max-width: 60rem;
+       margin: 2rem auto; padding: 0 1rem }
 h2 { font-size: 1.1rem; margin: 2rem 0 .4rem }
 svg { width: 100%; height: auto }
 table { border-collapse: collapse; width: 100% }
-td { border-top: 1px solid #dde1e6; padding: .3rem .8rem .3rem 0; vertical-align: top; overflow-wrap: anywhere }
+td { border-top: 1px solid #dde1e6; padding: .3rem .8rem .3rem 0; vertical-align: top;
+     overflow-wrap: anywhere }
 td:first-child { width: 17rem }
 b { white-space: nowrap; color: #667085 }
 .passed, .held, .ok { color: #157347 }

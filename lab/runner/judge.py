@@ -181,7 +181,8 @@ def _check_counts(scenario: Scenario, figures: Figures) -> Iterator[Check]:
     yield Check(
         "forged accepts",
         forgeries.accepts <= forgeries.accept_limit,
-        f"{forgeries.accepts:,} of {forgeries.acks_delivered:,} forged ACKs, at most {forgeries.accept_limit:,} allowed",
+        f"{forgeries.accepts:,} of {forgeries.acks_delivered:,} forged ACKs, "
+        f"at most {forgeries.accept_limit:,} allowed",
         _select_promises(P3=forgeries.acks_delivered or forgeries.accepts),
     )
     yield from _check_maximum("SYNs past healthy filters", figures.leaked_syns, 0)
@@ -243,7 +244,8 @@ def _check_rotations(results: Results) -> Iterator[Check]:
             yield Check(
                 f"{fault.role} {fault.index} without a keyring",
                 not (last.is_ready or last.syns_answered or last.connections_accepted),
-                f"{'ready' if last.is_ready else 'not ready'}, {last.syns_answered:,} of {last.syns:,} SYNs answered, "
+                f"{'ready' if last.is_ready else 'not ready'}, "
+                f"{last.syns_answered:,} of {last.syns:,} SYNs answered, "
                 f"{last.connections_accepted:,} connections accepted",
             )
 

@@ -99,7 +99,7 @@ class MasterKeyring:
     async def publish_step(self, step: RotationStep, sources: Iterable[KeyringSource]) -> None:
         """Advances the master copy to `step` if it is behind, and delivers it to the sources that are."""
         position = ROTATION_STEPS.index(step)
-        for next_step in ROTATION_STEPS[1 : position + 1]:
+        for next_step in ROTATION_STEPS[1:][:position]:
             await self._apply_step(next_step)
         for source in sources:
             if ROTATION_STEPS.index(source.step) < position:

@@ -90,7 +90,8 @@ def _render_panel(panel: Panel, top: float, get_x: Callable[[float], float]) -> 
     legend_x = LEFT + 190.0
     for position, (label, (color, values)) in enumerate(panel.lines.items()):
         commands = [
-            f"{'M' if previous is None else 'L'}{get_x(second):.1f} {get_y(value):.1f}H{get_x(second + 1):.1f}"
+            f"{'M' if previous is None else 'L'}{get_x(second):.1f} {get_y(value):.1f}"
+            f"H{get_x(second + 1):.1f}"
             for second, (previous, value) in enumerate(itertools.pairwise([None, *values]))
             if value is not None
         ]
@@ -108,13 +109,13 @@ def _place_event_labels(
 ) -> list[tuple[float, float, int, str]]:
     """The event's x, the label's x, the label's row and its text. No two labels in a row overlap."""
     labels = []
-    row_ends: list[float] = []
+    row_ends: dict[int, float] = {}
     for time_s, events in itertools.groupby(report.settings.scenario.event, lambda event: event.at_s):
         text = ", ".join(event.format_label() for event in events)
         width = CHARACTER_WIDTH * len(text)
         label_x = max(0, min(get_x(time_s) + 4, WIDTH - width))
-        row = next((row for row, end in enumerate(row_ends) if end + 8 < label_x), len(row_ends))
-        row_ends[row : row + 1] = [label_x + width]
+        row = next(row for row in itertools.count() if row_ends.get(row, -math.inf) + 8 < label_x)
+        row_ends[row] = label_x + width
         labels.append((get_x(time_s), label_x, row, text))
     return labels
 
@@ -137,10 +138,8 @@ def render_plot(report: Report) -> str:
         f'<rect width="{WIDTH}" height="{height}" fill="white"/>',
     ]
     for top, (start_s, end_s) in itertools.product(tops, report.settings.scenario.pass_.exempt_intervals_s):
-        width = get_x(end_s) - get_x(start_s)
-        parts.append(
-            f'<rect x="{get_x(start_s):.1f}" y="{top}" width="{width:.1f}" height="{PANEL_HEIGHT}" fill="#f3f0e4"/>'
-        )
+        outline = f"M{get_x(start_s):.1f} {top}v{PANEL_HEIGHT}H{get_x(end_s):.1f}V{top}"
+        parts.append(f'<path d="{outline}" fill="#f3f0e4"/>')
     for x, label_x, row, text in labels:
         y = bottom + 38 + LABEL_ROW_HEIGHT * row
         segments = (

@@ -78,7 +78,8 @@ class Process:
 
     def describe_exit(self) -> str:
         last_lines = self.log_path.read_text(errors="replace").strip().splitlines()[-2:]
-        return f"{self.name} exited with status {self._child.returncode} ({self.log_path}): {' '.join(last_lines)}"
+        status = self._child.returncode
+        return f"{self.name} exited with status {status} ({self.log_path}): {' '.join(last_lines)}"
 
     def send_signal(self, number: signal.Signals) -> None:
         if self.is_running():

@@ -114,14 +114,14 @@ def list_key_figures(report: Report) -> dict[str, str]:
     figures, transport, settings = report.figures, report.transport, report.settings
     attempts, failures = figures.attempts, figures.failures
     rows = {
-        "flood": f"{format_count(settings.scenario.get_peak_flood_rate())} packets/s at the peak; filters answered up to "
-        f"{format_count(max(report.per_second.filter_answered_pps))} SYN/s",
-        "transport": f"{transport.name}; packets per datagram: {transport.packets_per_datagram}; datagrams per send: "
-        f"{format_optional(transport.flood_datagrams_per_send, '.0f')} (flood), "
+        "flood": f"{format_count(settings.scenario.get_peak_flood_rate())} packets/s at the peak; "
+        f"filters answered up to {format_count(max(report.per_second.filter_answered_pps))} SYN/s",
+        "transport": f"{transport.name}; packets per datagram: {transport.packets_per_datagram}; "
+        f"datagrams per send: {format_optional(transport.flood_datagrams_per_send, '.0f')} (flood), "
         f"{format_optional(transport.filter_datagrams_per_send, '.0f')} (filter)",
-        "answered within 3 s": f"{format_optional(attempts.success, '.4%')} of {attempts.count:,} attempts; first SYN "
-        f"{format_optional(attempts.first_syn_success, '.4%')}; worst second "
-        f"{format_optional(attempts.worst_window_success, '.4%')}",
+        "answered within 3 s": f"{format_optional(attempts.success, '.4%')} of {attempts.count:,} attempts; "
+        f"first SYN {format_optional(attempts.first_syn_success, '.4%')}; "
+        f"worst second {format_optional(attempts.worst_window_success, '.4%')}",
     }
     if settings.filter_capacity_pps:
         rows[

@@ -52,8 +52,9 @@ def _run_machine(settings: RunSettings, output_directory: Path) -> Path:
     scenario, machine = settings.scenario, settings.inventory.machine[0]
     print(
         f"{format_title(settings)}: {machine.servers} servers, {machine.filters} filters, "
-        f"{scenario.sessions.count:,} sessions, {scenario.duration_s:g} s. Workers: {machine.filter_workers} per filter, "
-        f"{machine.router_workers} router, {machine.flood_workers} flood, {machine.client_workers} client.",
+        f"{scenario.sessions.count:,} sessions, {scenario.duration_s:g} s.\n"
+        f"Workers: {machine.filter_workers} per filter, {machine.router_workers} router, "
+        f"{machine.flood_workers} flood, {machine.client_workers} client.",
         flush=True,
     )
     directory = output_directory / machine.name
@@ -78,7 +79,7 @@ def _measure_filter_capacity(original: Scenario, flood: Flood, output_directory:
     if not 0 < MIN_CALIBRATION_OVERLOAD * capacity_pps <= offered_pps:
         raise LabError(
             f"cannot measure the capacity: the filters answered {format_count(capacity_pps)} of "
-            f"{format_count(offered_pps)} SYN/s; insert them at t = 0, and raise rate_pps until it saturates them"
+            f"{format_count(offered_pps)} SYN/s; insert them at t = 0, with a rate_pps that saturates them"
         )
     print(f"Measured capacity: {format_count(capacity_pps)} SYN/s\n", flush=True)
     return capacity_pps
