@@ -6,6 +6,7 @@ syntick_add_executable(syntick-lab
   syntick_filter
   syntick_lab_clients
   syntick_lab_flood
+  syntick_lab_frame_flood
   syntick_lab_router
   syntick_lab_server
 )

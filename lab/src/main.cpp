@@ -2,6 +2,7 @@
 #include "config/daemon_command.hpp"
 #include "config/program.hpp"
 #include "flood/command.hpp"
+#include "frame_flood/command.hpp"
 #include "router/router_command.hpp"
 #include "server/server_command.hpp"
 
@@ -11,6 +12,7 @@ namespace {
 void add_commands(CLI::App& app) {
   add_clients_command(app);
   add_flood_command(app);
+  add_frame_flood_command(app);
   add_router_command(app);
   add_server_command(app);
   add_check_command(app);  // after the daemons

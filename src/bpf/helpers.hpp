@@ -1,6 +1,7 @@
 // Kernel helpers and maps for BPF programs in C++; libbpf's own headers compile only as C.
 // Clang writes invalid BTF for member functions, so no class that has one may appear in the type of a global
-// variable or of a non-inlined function's parameter. Map keys and values are exempt.
+// variable or of a non-inlined function's parameter. Map keys and values are exempt. A program's parameters
+// must have names.
 #pragma once
 
 #include <linux/bpf.h>
@@ -34,6 +35,13 @@ template <class Value>
 SYNTICK_INLINE Value make_opaque(Value value) {
   asm volatile("" : "+r"(value));
   return value;
+}
+
+// Reads a constant whose class has member functions from `words`, a `const volatile` array in a .rodata
+// section.
+template <class Value, class Word>
+SYNTICK_INLINE const Value& read_constant(const volatile Word* words) {
+  return *reinterpret_cast<const Value*>(const_cast<const Word*>(make_opaque(words)));
 }
 
 // A map definition. libbpf reads each attribute from the array length in the type of its member.

@@ -7,12 +7,6 @@
 
 namespace syntick {
 
-// The result for a segment whose flags could complete a handshake. An established connection's segments are
-// kInvalid. Under load, every segment is kSkipped.
-enum class Validation : uint8_t { kValid, kInvalid, kSkipped };
-inline constexpr uint32_t kValidationCount = 3;
-inline constexpr const char* kValidationNames[kValidationCount] = {"valid", "invalid", "skipped"};
-
 // Written by one worker; any thread may read them.
 struct FilterCounters {
   Counter packets[kOutcomeCount];

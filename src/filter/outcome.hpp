@@ -40,4 +40,10 @@ SYNTICK_INLINE constexpr Verdict get_verdict(Outcome outcome) {
   return outcome < Outcome::kTruncated ? Verdict::kPass : Verdict::kDrop;
 }
 
+// The result for a segment whose flags could complete a handshake. An established connection's segments are
+// kInvalid. Under load, every segment is kSkipped.
+enum class Validation : uint8_t { kValid, kInvalid, kSkipped };
+inline constexpr uint32_t kValidationCount = 3;
+inline constexpr const char* kValidationNames[kValidationCount] = {"valid", "invalid", "skipped"};
+
 }  // namespace syntick

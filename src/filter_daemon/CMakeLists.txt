@@ -1,1 +1,1 @@
-syntick_add_library(syntick_filter_daemon syntick_tunnel_node)
+syntick_add_library(syntick_filter_daemon syntick_tunnel_node syntick_xdp)

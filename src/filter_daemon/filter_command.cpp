@@ -5,13 +5,17 @@
 #include "base/errors.hpp"
 #include "config/daemon_command.hpp"
 #include "filter_daemon/transport.hpp"
+#include "xdp/detach_command.hpp"
 
 namespace syntick {
 namespace {
 
 class FilterDaemon final : public Daemon {
  public:
-  FilterDaemon() { transports_.push_back(make_tunnel_transport()); }
+  FilterDaemon() {
+    transports_.push_back(make_tunnel_transport());
+    transports_.push_back(make_xdp_transport());
+  }
 
   void declare_options(OptionSet& options) override {
     declare_node_options(options, config_);
@@ -25,8 +29,9 @@ class FilterDaemon final : public Daemon {
 
   void run() override {
     Node node("filter", config_);
+    const double reply_rate = transport_->reserve_reply_rate(static_cast<double>(max_reply_rate_));
     for (uint32_t index = 0; index < config_.worker_count; ++index)
-      filters_.emplace_back(config_.services, static_cast<double>(max_reply_rate_) / config_.worker_count);
+      filters_.emplace_back(config_.services, reply_rate / config_.worker_count);
     add_metrics(node.get_metrics());
     transport_->add_workers(node, config_, filters_);
     node.run();
@@ -85,8 +90,9 @@ class FilterDaemon final : public Daemon {
 }  // namespace
 
 void add_filter_command(CLI::App& app) {
-  add_daemon_command(app, "filter", "Answer SYNs with cookies and pass all other traffic",
-                     std::make_shared<FilterDaemon>());
+  CLI::App& filter = add_daemon_command(app, "filter", "Answer SYNs with cookies and pass all other traffic",
+                                        std::make_shared<FilterDaemon>());
+  add_filter_detach_command(filter);
 }
 
 }  // namespace syntick

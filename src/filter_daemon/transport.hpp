@@ -18,6 +18,9 @@ class FilterTransport {
   virtual std::string get_selecting_flag() const = 0;
   virtual bool is_selected() const = 0;
 
+  // Takes the part of `max_reply_rate` that the transport uses without a Filter, and returns the rest.
+  virtual double reserve_reply_rate(double max_reply_rate) { return max_reply_rate; }
+
   // Opens the sockets, and adds to `node` one worker for each of `filters` and any metrics of its own.
   virtual void add_workers(Node& node, const NodeConfig& config, std::deque<Filter>& filters) = 0;
 
@@ -27,5 +30,6 @@ class FilterTransport {
 };
 
 std::unique_ptr<FilterTransport> make_tunnel_transport();
+std::unique_ptr<FilterTransport> make_xdp_transport();
 
 }  // namespace syntick

@@ -1,0 +1,126 @@
+"""One core of a responder between a generator and a reply checker, all on their own cores.
+
+  generator cores                              responder core           checker core
+  lab-flood ==> lab-relay --> lab-link ==> lab-filter --> responder ==> lab-link
+
+The generator sends more than any responder can take. The excess is dropped on the generator's cores, when the
+ring of lab-filter is full.
+"""
+
+import contextlib
+import os
+import pathlib
+import subprocess
+import tempfile
+from collections.abc import Iterator
+
+from linux.namespace import Namespace
+from linux.napi import start_busy_polling
+from linux.xdp import FrameFlood, prepare_filter_link
+
+LINK_INTERFACE_INDEX = 100  # kLinkInterfaceIndex in programs.bpf.cpp
+SERVICES = ("192.0.2.1:443", "[2001:db8::1]:443")
+IPV6_FRACTION = 0.1
+MAX_DURATION_S = 600
+
+SYNPROXY_RULES = """
+table inet bench {
+  chain untrack {
+    type filter hook prerouting priority raw
+    tcp dport 443 tcp flags syn notrack
+  }
+  chain input {
+    type filter hook input priority filter
+    tcp dport 443 ct state invalid,untracked synproxy mss 1460 wscale 7 timestamp sack-perm
+  }
+}
+"""
+
+
+def make_plan(rate_pps: float) -> dict[str, object]:
+    return {"seed": int.from_bytes(os.urandom(4), "little"), "duration_s": MAX_DURATION_S,
+            "fleet": {"service_endpoints": SERVICES},
+            "clients": {"ipv6_fraction": IPV6_FRACTION,
+                        "stack_mix": {"windows": 55, "linux": 25, "apple": 12, "freebsd": 6, "mss_only": 2},
+                        "mss_mix": [[1460, 60], [1440, 15], [1400, 10], [1360, 10], [1240, 5]]},
+            "flood": [{"kind": "syn", "interval_s": [0, MAX_DURATION_S], "rate_pps": rate_pps}]}
+
+
+class Testbed(contextlib.ExitStack):
+    def __init__(self, bin_directory: pathlib.Path, responder_cpu: int, checker_cpu: int,
+                 generator_cpus: list[int]) -> None:
+        super().__init__()
+        self._bin_directory = bin_directory
+        self._responder_cpu = responder_cpu
+        self._keyring_path = pathlib.Path(self.enter_context(tempfile.TemporaryDirectory()), "keyring.toml")
+        subprocess.run([bin_directory / "syntick", "keys", "init", "--keyring", self._keyring_path],
+                       stdout=subprocess.DEVNULL, check=True)
+        self._generator = self.enter_context(Namespace())
+        self._responder = self.enter_context(Namespace())
+        self._create_links(len(generator_cpus))
+        self._configure_synproxy()
+        self.flood = self.enter_context(FrameFlood(
+            self._generator, bin_directory / "syntick-lab", make_plan(1e6 * len(generator_cpus)),
+            "--interface", "lab-flood", "--reply-interface", "lab-link", "--keyring", self._keyring_path,
+            "--gateway-mac", self._responder.get_mac_address("lab-filter"),
+            "--workers", len(generator_cpus), "--cpu", *generator_cpus))
+        # A sleeping NAPI thread loses frames, and waking it would be charged to the sender.
+        self.callback(self._generator.run_ip, "link delete lab-link")
+        [self._responder_thread_id] = start_busy_polling(self._responder, "lab-filter")
+        [checker_thread_id] = start_busy_polling(self._generator, "lab-link")
+        os.sched_setaffinity(self._responder_thread_id, [responder_cpu])
+        os.sched_setaffinity(checker_thread_id, [checker_cpu])
+        self.flood.start_flood()
+
+    @contextlib.contextmanager
+    def run_baseline(self, program_name: str) -> Iterator[None]:
+        self._attach_program(self._responder, "lab-filter", program_name)
+        yield
+        self._responder.run_ip("link set lab-filter xdpdrv off")
+
+    @contextlib.contextmanager
+    def run_filter(self, is_offload: bool) -> Iterator[None]:
+        command = self._responder.wrap_command(
+            "taskset", "--cpu-list", self._responder_cpu, self._bin_directory / "syntick", "filter",
+            "--interface", "lab-filter", "--keyring", self._keyring_path, "--admin-listen", "127.0.0.1:0",
+            *(f"--service={service}" for service in SERVICES), *(["--offload"] if is_offload else []))
+        # The worker and the NAPI thread share the core. At equal priority, the NAPI thread would spend half
+        # of it on frames that the worker has no time for, which the other responders never see.
+        self._set_napi_policy(os.SCHED_OTHER if is_offload else os.SCHED_IDLE)
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
+            try:
+                if not (process.stdout and process.stdout.readline()):
+                    raise RuntimeError(f"the filter did not start: {process.communicate()[1]}")
+                yield
+            finally:
+                process.terminate()
+        self._set_napi_policy(os.SCHED_OTHER)
+        self._responder.run_ip("link set lab-filter xdpdrv off")
+
+    def _set_napi_policy(self, policy: int) -> None:
+        os.sched_setscheduler(self._responder_thread_id, policy, os.sched_param(0))
+
+    def _attach_program(self, namespace: Namespace, interface: str, program_name: str) -> None:
+        namespace.run_command("ip", "link", "set", interface, "xdpdrv", "object",
+                              self._bin_directory / "bench-veth.bpf.o", "program", program_name)
+
+    def _create_links(self, generator_count: int) -> None:
+        queues, one_queue = (f"numtxqueues {count} numrxqueues {count}" for count in (generator_count, 1))
+        self._generator.run_ip(
+            f"link add lab-flood {queues} type veth peer name lab-relay {queues}",
+            f"link add lab-link index {LINK_INTERFACE_INDEX} {one_queue} type veth "
+            f"peer name lab-filter {one_queue} netns {self._responder.path}",
+            *(f"link set {name} up" for name in ("lab-flood", "lab-relay", "lab-link")))
+        self._responder.run_ip("link set lab-filter up")
+        prepare_filter_link(self._generator, "lab-link", self._responder, "lab-filter")
+        self._responder.run_command("ethtool", "-K", "lab-filter", "gro", "on")  # NAPI without a program
+        self._attach_program(self._generator, "lab-relay", "relay")
+
+    def _configure_synproxy(self) -> None:
+        """Make synproxy answer whenever no XDP program is attached."""
+        self._responder.add_addresses("lab-filter", "192.0.2.1/24", "2001:db8::1/64")
+        link_mac = self._generator.get_mac_address("lab-link")
+        for gateway in ("192.0.2.2", "2001:db8::2"):
+            self._responder.run_ip(f"neighbour add {gateway} lladdr {link_mac} dev lab-filter")
+            self._responder.run_ip(f"route add default via {gateway}")
+        self._responder.run_command("nft", "--file", "-", standard_input=SYNPROXY_RULES)

@@ -1,0 +1,61 @@
+"""Moves the receive processing of a lab veth to kernel threads, which can then be pinned to CPUs."""
+
+import os
+import socket
+import struct
+
+from linux.namespace import Namespace
+
+_NETLINK_GENERIC = 16
+_REQUEST, _ACKNOWLEDGE, _DUMP = 0x1, 0x4, 0x300
+_MESSAGE_ERROR, _MESSAGE_DONE = 2, 3
+_CONTROL_FAMILY, _GET_FAMILY, _FAMILY_ID, _FAMILY_NAME = 0x10, 3, 1, 2
+_NAPI_GET, _NAPI_SET = 11, 14
+_NAPI_INTERFACE_INDEX, _NAPI_ID, _NAPI_THREAD_ID, _NAPI_THREADED = 1, 2, 4, 8
+_THREADED_BUSY_POLL = 2
+
+Attributes = dict[int, bytes]
+
+
+def _parse_attributes(data: bytes) -> Attributes:
+    attributes = {}
+    while data:
+        size, kind = struct.unpack_from("HH", data)
+        attributes[kind] = data[4:size]
+        data = data[size + -size % 4:]
+    return attributes
+
+
+def _send_request(channel: socket.socket, family: int, command: int, attributes: Attributes,
+                  flags: int = _ACKNOWLEDGE) -> list[Attributes]:
+    body = struct.pack("BBxx", command, 1)
+    for kind, value in attributes.items():
+        body += struct.pack("HH", 4 + len(value), kind) + value + bytes(-len(value) % 4)
+    channel.send(struct.pack("IHH8x", 16 + len(body), family, _REQUEST | flags) + body)
+    replies: list[Attributes] = []
+    while True:
+        data = channel.recv(65536)
+        while data:
+            size, kind = struct.unpack_from("IH", data)
+            if kind in (_MESSAGE_ERROR, _MESSAGE_DONE):
+                if error := -struct.unpack_from("i", data, 16)[0]:
+                    raise OSError(error, f"generic netlink command {command}: {os.strerror(error)}")
+                return replies
+            replies.append(_parse_attributes(data[20:size]))
+            data = data[size:]
+
+
+def start_busy_polling(namespace: Namespace, interface: str) -> list[int]:
+    """Give each NAPI instance of `interface` a thread that never sleeps, and return the thread ids.
+
+    Needs Linux 6.19 or newer. The threads end with the interface.
+    """
+    with namespace.enter(), socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, _NETLINK_GENERIC) as channel:
+        [reply] = _send_request(channel, _CONTROL_FAMILY, _GET_FAMILY, {_FAMILY_NAME: b"netdev\0"})
+        [family] = struct.unpack("H", reply[_FAMILY_ID])
+        selector = {_NAPI_INTERFACE_INDEX: struct.pack("I", socket.if_nametoindex(interface))}
+        for napi in _send_request(channel, family, _NAPI_GET, selector, _DUMP):
+            _send_request(channel, family, _NAPI_SET,
+                          {_NAPI_ID: napi[_NAPI_ID], _NAPI_THREADED: struct.pack("I", _THREADED_BUSY_POLL)})
+        return [struct.unpack("I", napi[_NAPI_THREAD_ID])[0]
+                for napi in _send_request(channel, family, _NAPI_GET, selector, _DUMP)]

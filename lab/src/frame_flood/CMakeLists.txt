@@ -1,0 +1,3 @@
+add_library(syntick_lab_frame_flood STATIC command.cpp frame_sender.cpp interface_guard.cpp reply_checker.cpp)
+target_link_libraries(syntick_lab_frame_flood PUBLIC syntick_lab_flood syntick_xdp)
+syntick_embed_bpf_object(syntick_lab_frame_flood replies replies.bpf.cpp)

@@ -1,0 +1,47 @@
+#include "frame_flood/interface_guard.hpp"
+
+#include <ifaddrs.h>
+
+#include <cstring>
+#include <memory>
+
+#include "base/endpoint.hpp"
+#include "base/errors.hpp"
+#include "base/system_call.hpp"
+#include "model/lab_addresses.hpp"
+#include "xdp/device.hpp"
+
+namespace syntick::lab {
+namespace {
+
+void require_lab_namespace() {
+  ifaddrs* entries = nullptr;
+  check_system_call(getifaddrs(&entries), "getifaddrs");
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(entries, freeifaddrs);
+  const Prefix link_local = parse_prefix("fe80::/10");
+  for (const ifaddrs* entry = entries; entry != nullptr; entry = entry->ifa_next) {
+    const int family = entry->ifa_addr == nullptr ? AF_UNSPEC : entry->ifa_addr->sa_family;
+    if (family != AF_INET && family != AF_INET6) continue;
+    SocketAddress socket_address;
+    std::memcpy(socket_address.get(), entry->ifa_addr,
+                family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6));
+    const Address address = socket_address.to_endpoint().address;
+    if (is_lab_address(address) || is_loopback(address) || link_local.contains(address)) continue;
+    throw InputError(fmt::format("this is not a lab namespace: {} has the address {}, outside {}",
+                                 entry->ifa_name, format_address(address), kLabRangesText));
+  }
+}
+
+}  // namespace
+
+Interface find_lab_interface(const std::string& name) {
+  Interface interface = find_interface(name);
+  if (!name.starts_with("lab") || get_driver_name(interface) != "veth") {
+    throw InputError(
+        fmt::format("interface '{}' is not the lab's: expected a veth whose name starts with \"lab\"", name));
+  }
+  require_lab_namespace();
+  return interface;
+}
+
+}  // namespace syntick::lab

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "base/interface.hpp"
+#include "xdp/socket.hpp"
+
+namespace syntick {
+
+// Opens a socket with every frame in its fill ring, in zero-copy mode if the driver has it.
+std::unique_ptr<XdpSocket> open_receive_socket(const Interface& interface, uint32_t queue_index);
+
+}  // namespace syntick

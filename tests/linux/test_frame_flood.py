@@ -1,0 +1,66 @@
+"""`syntick-lab frame-flood` against a filter, and its guards."""
+
+import json
+
+import pytest
+
+from linux.namespace import Namespace, add_veth
+from linux.xdp import FrameFlood
+from support.frames import ROUTER_INTERFACE, FilterLink
+from support.processes import SYNTICK_LAB, NodeLauncher, run_command, run_syntick
+
+pytestmark = pytest.mark.root
+
+
+def make_plan(kind="syn"):
+    return {"duration_s": 1, "fleet": {"service_endpoints": NodeLauncher.SERVICES},
+            "clients": {"ipv6_fraction": 0.3},
+            "flood": [{"kind": kind, "interval_s": [0, 1], "rate_pps": 4000}]}
+
+
+def run_flood(link, plan, keyring_path):
+    with FrameFlood(link.router, SYNTICK_LAB, plan, "--interface", ROUTER_INTERFACE, "--workers", 4,
+                    "--gateway-mac", link.filter_mac, "--keyring", keyring_path) as flood:
+        flood.start_flood()
+        return flood.wait_for_event("finished")
+
+
+@pytest.mark.parametrize("arguments", [(), ("--offload",)], ids=["af_xdp", "offload"])
+def test_the_flood_and_the_filter_agree_on_every_packet(nodes, keyring_path, arguments):
+    with FilterLink(nodes, keyring_path, arguments) as link:
+        node = link.start_filter("--workers", 3)
+        result = run_flood(link, make_plan(), keyring_path)
+        counters = node.get_counters()
+        answered_count, bypassed_count = counters["packets"]["syn_answered"], counters["bypassed_syns"]
+        assert 0 < result["packets_sent"] == answered_count + bypassed_count <= result["packets_scheduled"]
+        assert result["replies"] == {"syn_ack": answered_count, "returned": bypassed_count,
+                                     "reset": 0, "wrong": 0}
+        assert result["cookies"]["valid"] > 0 == result["cookies"]["invalid"]
+
+        result = run_flood(link, make_plan("ack"), keyring_path)
+        assert 0 < result["packets_sent"] == result["replies"]["returned"]
+        assert node.get_counters()["packets"]["segment"] == result["packets_sent"]
+
+
+def test_cookies_of_another_keyring_are_reported(nodes, keyring_path, tmp_path):
+    run_syntick("keys", "init", "--keyring", tmp_path / "other.toml")
+    with FilterLink(nodes, keyring_path) as link:
+        link.start_filter()
+        cookies = run_flood(link, make_plan(), tmp_path / "other.toml")["cookies"]
+    assert cookies["invalid"] > 0 == cookies["valid"]
+
+
+@pytest.mark.parametrize("interface, command, expected_error", [
+    ("uplink", "link set lo up", "not the lab's"),
+    ("lab-bridge", "link add lab-bridge type bridge", "not the lab's"),
+    ("lab0", "address add 203.0.113.1/32 dev lo", "not a lab namespace")])
+def test_the_flood_refuses_interfaces_that_are_not_the_labs(tmp_path, interface, command, expected_error):
+    plan_path = tmp_path / "plan.json"
+    plan_path.write_text(json.dumps(make_plan()))
+    with Namespace() as namespace:
+        add_veth(namespace, "lab0", namespace, "uplink")
+        namespace.run_ip(command)
+        result = run_command(*namespace.wrap_command(
+            SYNTICK_LAB, "frame-flood", "--plan", plan_path, "--interface", interface,
+            "--gateway-mac", "02:00:00:00:00:01"), input="", expected_code=2)
+    assert expected_error in result.stderr

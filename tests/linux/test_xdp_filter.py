@@ -1,0 +1,379 @@
+"""`syntick filter --interface` on a veth, with and without offload."""
+
+import collections
+import concurrent.futures
+import os
+import random
+import signal
+import socket
+import threading
+import time
+
+import pytest
+from scapy.layers.inet import ICMP, IP, TCP, UDP, fragment
+from scapy.layers.inet6 import ICMPv6PacketTooBig, IPv6, IPv6ExtHdrDestOpt
+from scapy.packet import Raw
+
+from support.frames import FILTER_INTERFACE, ROUTER_INTERFACE, FilterLink, strip_padding
+from support.processes import NodeLauncher, run_command, run_syntick
+from support.tunnel import CLIENT_IPV4, CLIENT_IPV6, make_reply, make_syn, parse_packet, split_datagram
+from support.waiting import TIMEOUT_S, wait_until
+
+pytestmark = pytest.mark.root
+
+IPV4_SERVICE, IPV6_SERVICE = SERVICES = NodeLauncher.SERVICES
+TAG_STACKS = [bytes.fromhex(tags) for tags in ("", "81000064", "88a8a00581000fa0", "8100000781000008")]
+FAIL_OPEN_TIMEOUT_S = 0.1
+SETTLE_TIME_S = 0.2
+
+# What follows the MSS option.
+COMMON_LAYOUTS = ["", "010303{scale}01010402", "0402080a{clock}010303{scale}", "010303{scale}0402080a{clock}",
+                  "010303{scale}0101080a{clock}04020000"]
+RARE_LAYOUTS = ["01010402", "010303{scale}", "0101080a{clock}", "0402010303{scale}0000",
+                "04020000010303{scale}", "010303ff010303{scale}01010402",
+                "0402080a{clock}010303{scale}1e040101", "0101080a{clock}0101080a{clock}0101080a{clock}"]
+
+
+@pytest.fixture(params=[(), ("--offload",)], ids=["af_xdp", "offload"])
+def link(request, nodes, keyring_path):
+    with FilterLink(nodes, keyring_path, request.param) as filter_link:
+        yield filter_link
+
+
+def request_cookie(link, syn):
+    """Retransmit `syn` as a client would if a stalled worker let it bypass the filter."""
+    def exchange_syn():
+        reply = link.exchange_packet(syn)
+        return reply != bytes(syn) and parse_packet(reply)
+
+    syn_ack = wait_until(exchange_syn, "a SYN-ACK")
+    assert syn_ack[TCP].flags == "SA" and syn_ack[TCP].ack == syn[TCP].seq + 1
+    return syn_ack
+
+
+def make_segment(service, sequence=1, payload=b"data"):
+    segment = make_syn(service, sequence=sequence, options=()) / payload
+    segment[TCP].flags = "PA"
+    return segment
+
+
+def draw_options(generator):
+    mss = generator.choice([1460, 1440, 1220, 536, generator.randrange(1500), generator.randrange(65536)])
+    layout = generator.choice(COMMON_LAYOUTS * 3 + RARE_LAYOUTS).format(
+        scale=f"{generator.randrange(17):02x}", clock=generator.randbytes(8).hex())
+    options = bytearray.fromhex((f"0204{mss:04x}" if generator.random() < 0.95 else "") + layout)
+    if options and generator.random() < 0.2:
+        options[generator.randrange(len(options))] = generator.choice([0, 1, 2, 3, 4, 8, 10, 255])
+    return bytes(options[:-4] if generator.random() < 0.05 else options)
+
+
+def draw_syn(generator):
+    """A SYN with random options. About one in four also has a defect or a rare feature."""
+    syn = make_syn(generator.choice(SERVICES), source_port=generator.randrange(65536),
+                   sequence=generator.getrandbits(32), options=())
+    is_ipv4 = IP in syn
+    options = draw_options(generator)
+    syn[TCP].dataofs = 5 + len(options) // 4
+    syn[TCP].flags = generator.choice([0x002, 0x002, 0x0c2, 0x1c2, 0x042, 0x00a])
+    syn /= Raw(options)
+    match generator.randrange(40):
+        case 0:
+            syn[TCP].chksum = generator.getrandbits(16)
+        case 1 if is_ipv4:
+            syn.chksum = generator.getrandbits(16)
+        case 2:
+            syn[TCP].flags |= generator.choice([0x01, 0x04])
+        case 3:
+            syn[TCP].dport += 1
+        case 4:
+            syn.src = syn.dst
+        case 5 if is_ipv4:
+            syn.src = "255.255.255.255"  # within 240.0.0.0/4
+        case 6:
+            syn /= Raw(generator.randbytes(517))
+        case 7 if is_ipv4:
+            syn.options = [b"\x01\x01\x01\x00"]
+        case 7:
+            syn = IPv6(src=syn.src, dst=syn.dst) / IPv6ExtHdrDestOpt() / syn[TCP]
+        case 8 if is_ipv4:
+            syn.flags = "MF"
+        case 9:
+            syn[TCP].dataofs = generator.randrange(16)
+    return bytes(syn)
+
+
+def count_packets(node):
+    counters = node.get_counters()
+    return collections.Counter(counters["packets"], bypassed=counters.get("bypassed_syns", 0))
+
+
+def get_reference_replies(client, packets):
+    """What the tunnel filter sends for each of `packets`; None for a drop."""
+    marker = bytes(make_segment(IPV4_SERVICE))
+    replies = []
+    for packet in packets:
+        client.send_packets(packet)
+        output = []
+        for _ in range(2):  # the first marker may share the packet's batch, and overtake its reply
+            client.send_packets(marker)
+            while marker not in output:
+                output += split_datagram(client.socket.recv(65535))
+            output.remove(marker)
+        replies.append(output[0] if output else None)
+    return replies
+
+
+def test_output_equals_the_tunnel_filters_byte_for_byte(link, nodes, connect_tunnel):
+    node = link.start_filter("--workers", 2)
+    reference = nodes.start_filter()
+    client = connect_tunnel(reference)
+    client.socket.settimeout(TIMEOUT_S)
+    generator = random.Random(1)
+
+    def compare_batch(packets, tag_stacks, paddings):
+        """Return False if a slot boundary or a stalled worker made the comparison meaningless."""
+        counts_before, reference_counts_before = count_packets(node), count_packets(reference)
+        replies = get_reference_replies(client, packets)
+        expected_counts = count_packets(reference) - reference_counts_before
+        del expected_counts["segment"]
+        time.sleep(FAIL_OPEN_TIMEOUT_S)  # the program's keys lag by up to one heartbeat timeout
+        for packet, tags, padding in zip(packets, tag_stacks, paddings):
+            link.send_frame(link.make_frame(packet, tags) + padding)
+        wait_until(lambda: (count_packets(node) - counts_before).total() == len(packets), "every verdict")
+        frames = [strip_padding(frame) for frame in iter(lambda: link.receive_frame(SETTLE_TIME_S), None)]
+        counts = count_packets(node) - counts_before
+        if counts["bypassed"] or replies != get_reference_replies(client, packets):
+            return False
+        assert counts == expected_counts
+        assert sorted(frames) == sorted(link.make_frame(reply, tags, is_returned=True)
+                                        for reply, tags in zip(replies, tag_stacks) if reply)
+        return True
+
+    for _ in range(10):
+        batch = ([draw_syn(generator) for _ in range(200)], generator.choices(TAG_STACKS, k=200),
+                 generator.choices([b"", b"", bytes(6), b"\x01\x03\x03\x07\xff\xff"], k=200))
+        wait_until(lambda: compare_batch(*batch), "an undisturbed comparison")
+    status = node.get_status()
+    assert status["counters"]["packets"]["syn_answered"] > 1000
+    assert (status["counters"]["offloaded_syns"] > 500) == status["xdp"]["offload"]
+
+
+@pytest.mark.parametrize("service", SERVICES)
+def test_completions_are_counted_and_returned_unchanged(link, service):
+    node = link.start_filter()
+    for options in ([("MSS", 1460)], [("MSS", 1460), ("Timestamp", (7, 0))]):
+        syn_ack = request_cookie(link, make_syn(service, options=options))
+        genuine, forged = make_reply(syn_ack), make_reply(syn_ack)
+        if len(options) == 1:
+            forged[TCP].ack ^= 1
+        else:
+            forged[TCP].options[2] = ("Timestamp", (8, dict(syn_ack[TCP].options)["Timestamp"][0] ^ 1))
+        for packet, result in ((genuine, "valid"), (forged, "invalid")):
+            def find_result():
+                before = collections.Counter(node.get_counters()["completions"])
+                assert link.exchange_packet(packet) == bytes(packet)
+                [counted_result] = collections.Counter(node.get_counters()["completions"]) - before
+                return counted_result != "skipped" and counted_result
+
+            assert wait_until(find_result, "a validation") == result
+
+
+def test_other_traffic_for_a_service_address_is_returned_unchanged(link):
+    link.start_filter()
+    to_ipv4, to_ipv6 = IP(src=CLIENT_IPV4, dst="192.0.2.1"), IPv6(src=CLIENT_IPV6, dst="2001:db8::1")
+    packets = [make_segment(IPV4_SERVICE, payload=bytes(1460)), make_segment(IPV6_SERVICE, payload=b""),
+               make_segment(IPV4_SERVICE, payload=b""), make_syn("192.0.2.1:22"), to_ipv4 / UDP(dport=443),
+               to_ipv4 / ICMP(type=3, code=4, nexthopmtu=1280), to_ipv6 / ICMPv6PacketTooBig(mtu=1280),
+               *fragment(make_segment(IPV4_SERVICE, payload=bytes(1000)), 600)]
+    for packet in packets:
+        for tags in TAG_STACKS[:2] if len(packet) == 1500 else TAG_STACKS:
+            padding = b"\xa5" * max(0, 46 - len(packet))
+            link.send_frame(link.make_frame(packet, tags) + padding)
+            assert link.receive_frame() == link.make_frame(packet, tags, is_returned=True) + padding
+
+
+def test_jumbo_frames_are_returned_unchanged(link):
+    link.router.run_ip(f"link set {ROUTER_INTERFACE} mtu 9000")
+    link.host.run_ip(f"link set {FILTER_INTERFACE} mtu 9000")
+    link.start_filter()
+    segment = make_segment(IPV4_SERVICE, payload=random.Random(1).randbytes(8960))
+    assert link.exchange_packet(segment) == bytes(segment)
+
+
+@pytest.mark.parametrize("service", SERVICES)
+def test_truncated_packets_are_dropped_and_counted(link, service):
+    node = link.start_filter()
+    header_size = 20 if service == IPV4_SERVICE else 40
+    packets = [bytes(packet)[:size] for packet in (make_syn(service), make_segment(service))
+               for size in range(header_size, len(packet))]
+
+    def send_packets():
+        before = count_packets(node)
+        for packet in packets:
+            link.send_frame(link.make_frame(packet))
+        wait_until(lambda: (count_packets(node) - before).total() == len(packets), "every verdict")
+        frames = list(iter(lambda: link.receive_frame(SETTLE_TIME_S), None))
+        counts = count_packets(node) - before
+        return not counts["bypassed"] and (counts, frames)
+
+    assert wait_until(send_packets) == ({"truncated": len(packets)}, [])
+
+
+def test_frames_for_another_station_are_not_returned(link):
+    node = link.start_filter()
+    link.send_frame(bytes.fromhex("020000000099") + link.make_frame(make_syn(IPV4_SERVICE))[6:])
+    assert link.receive_frame(SETTLE_TIME_S) is None
+    assert count_packets(node).total() == 0
+
+
+@pytest.mark.parametrize("family, router_address, host_address", [
+    (socket.AF_INET, "198.18.255.1/24", "198.18.255.2/24"),
+    (socket.AF_INET6, "2001:db8:ff::1/64", "2001:db8:ff::2/64")])
+def test_the_host_keeps_neighbour_resolution_and_its_own_traffic(link, family, router_address, host_address):
+    link.start_filter()
+    link.router.add_addresses(ROUTER_INTERFACE, router_address)
+    link.host.add_addresses(FILTER_INTERFACE, host_address)
+    bgp_endpoint = (host_address.split("/")[0], 179)
+    with (socket.create_server(bgp_endpoint, family=family) as listener,
+          link.router.create_socket(family) as peer):
+        peer.settimeout(TIMEOUT_S)
+        peer.connect(bgp_endpoint)
+        peer.sendall(b"open")
+        with listener.accept()[0] as connection:
+            assert connection.recv(4) == b"open"
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM])
+def test_the_program_fails_open(link, signal_number):
+    node = link.start_filter("--workers", 2)
+    syns = [make_syn(service, source_port=port) for service in SERVICES for port in range(2000, 2016)]
+    request_cookie(link, syns[0])
+    node.process.send_signal(signal_number)
+    os.waitid(os.P_PID, node.process.pid, os.WEXITED | os.WSTOPPED | os.WNOWAIT)
+    time.sleep(FAIL_OPEN_TIMEOUT_S)
+    for packet in [*syns, make_segment(IPV4_SERVICE)]:
+        assert link.exchange_packet(packet) == bytes(packet)
+
+    if signal_number == signal.SIGSTOP:
+        node.process.send_signal(signal.SIGCONT)
+        assert node.get_counters()["bypassed_syns"] >= len(syns)
+    else:
+        link.start_filter()
+    for syn in syns:
+        request_cookie(link, syn)
+
+
+def test_restarts_replace_the_program_without_losing_a_session_packet(link):
+    node = link.start_filter()
+    segment = bytes(make_segment(IPV4_SERVICE))
+    is_finished = threading.Event()
+
+    def exchange_segments():
+        while not is_finished.is_set():
+            assert link.exchange_packet(segment) == segment
+
+    program_ids = {link.get_program_id()}
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        session = executor.submit(exchange_segments)
+        try:
+            for signal_number in (signal.SIGKILL, signal.SIGTERM, signal.SIGKILL):
+                node.stop(signal_number)
+                node = link.start_filter()
+                program_ids.add(link.get_program_id())
+                wait_until(lambda: count_packets(node)["segment"] > 0, "a session packet")
+        finally:
+            is_finished.set()
+        session.result()
+    assert len(program_ids) == 4
+
+
+def test_a_second_filter_fails_and_leaves_the_first_in_place(link):
+    node = link.start_filter()
+    assert "stop the process" in run_command(*link.make_filter_command(), expected_code=1).stderr
+    assert node.is_ready()
+    request_cookie(link, make_syn(IPV4_SERVICE))
+
+
+def test_syns_pass_until_the_keyring_is_read(link, keyring_path, tmp_path):
+    late_keyring_path = tmp_path / "late.toml"
+    node = link.start_filter(keyring=late_keyring_path, wait_for_ready=False)
+    syn = make_syn(IPV4_SERVICE)
+    assert link.exchange_packet(syn) == bytes(syn)
+    assert not node.is_ready()
+    keyring_path.rename(late_keyring_path)
+    node.wait_until_ready()
+    request_cookie(link, syn)
+
+
+def test_the_program_follows_a_rotation(link, keyring_path):
+    node = link.start_filter()
+    syn = make_syn(IPV4_SERVICE)
+    old_completion = make_reply(request_cookie(link, syn))
+    for step in ("stage", "activate"):
+        run_syntick("keys", step, "--keyring", keyring_path)
+    run_syntick("keys", "retire", "--keyring", keyring_path, "--rotation-time-ms",
+                int(time.time() - 3600) * 1000)
+
+    def is_counted_as(result, completion):
+        count = node.get_counters()["completions"][result]
+        link.exchange_packet(completion)
+        return node.get_counters()["completions"][result] > count
+
+    wait_until(lambda: is_counted_as("invalid", old_completion), "the old key to expire")
+    new_completion = make_reply(request_cookie(link, syn))
+    wait_until(lambda: is_counted_as("valid", new_completion), "a cookie of the new key to validate")
+
+
+def test_max_reply_rate_sheds_syns_but_not_segments(link):
+    node = link.start_filter("--max-reply-rate", 200)
+    syn, segment = link.make_frame(make_syn(IPV4_SERVICE)), link.make_frame(make_segment(IPV4_SERVICE))
+    start_s = time.monotonic()
+    for _ in range(2000):
+        link.send_frame(syn)
+        link.send_frame(segment)
+        time.sleep(0.0002)
+    wait_until(lambda: count_packets(node).total() == 4000, "every verdict")
+    counts = count_packets(node)
+    assert 0 < counts["syn_answered"] <= 200 * (time.monotonic() - start_s + 0.1)
+    assert counts["shed"] == 2000 - counts["syn_answered"] - counts["bypassed"]
+    assert counts["segment"] == 2000
+
+
+def test_detach_refuses_while_the_program_is_in_use(link):
+    def run_detach(*arguments, **options):
+        return run_syntick("filter", "detach", "--interface", FILTER_INTERFACE, *arguments, **options)
+
+    node = link.start_filter()
+    assert "stop it first" in run_detach(expected_code=1).stderr
+    node.stop()
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        refusal = executor.submit(run_detach, expected_code=1)
+        while not refusal.done():
+            link.exchange_packet(make_segment(IPV4_SERVICE))
+    assert "syntick remove" in refusal.result().stderr
+    assert link.get_program_id() is not None
+
+    assert "detached" in run_detach().stdout
+    assert link.get_program_id() is None
+    assert "no program" in run_detach().stdout
+
+    node = link.start_filter()
+    run_detach("--force")
+    wait_until(lambda: not node.is_ready(), "the filter to notice")
+
+
+def test_readiness_follows_the_link(link):
+    node = link.start_filter()
+    link.router.run_ip(f"link set {ROUTER_INTERFACE} down")
+    wait_until(lambda: not node.is_ready(), "the filter to notice")
+    link.router.run_ip(f"link set {ROUTER_INTERFACE} up")
+    node.wait_until_ready()
+    request_cookie(link, make_syn(IPV4_SERVICE))
+
+
+def test_start_up_names_the_setting_to_change(link):
+    assert "--workers (5)" in run_command(*link.make_filter_command("--workers", 5), expected_code=2).stderr
+    link.host.run_command("ethtool", "-K", FILTER_INTERFACE, "tx", "on")
+    error = run_command(*link.make_filter_command(), expected_code=2).stderr
+    assert f"ethtool -K {FILTER_INTERFACE} tx off" in error
+    assert link.get_program_id() is None
