@@ -59,7 +59,7 @@ test-slow: build-tests
 
 lint:
 	@$(INSTALL_PACKAGES) build demo test lint
-	@$(CONFIGURE) -B $(BUILD_DIRECTORY)-lint -DSYNTICK_UNITY_BUILD=OFF
+	@$(CONFIGURE) -B $(BUILD_DIRECTORY)-lint --fresh -DCMAKE_CXX_COMPILER=clang++-19 -DSYNTICK_UNITY_BUILD=OFF
 	.ci/lint $(BUILD_DIRECTORY)-lint $(JOBS)
 
 package:
