@@ -26,7 +26,7 @@ struct QueuedFrame {
 
 SYNTICK_BPF_LICENSE;
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, Settings, 1> settings{};
-SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, SharedState, 1, BPF_F_MMAPABLE> state_v1{};
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, SharedState, 1, BPF_F_MMAPABLE> state_v2{};
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY_OF_MAPS, uint32_t, uint32_t, kMaxSynWorkers> syn_queues{};
 SYNTICK_BPF_MAP RingBuffer<kSegmentQueueSize> segment_queue{};
 SYNTICK_BPF_MAP RingBuffer<kResultQueueSize> result_queue{};
@@ -102,9 +102,14 @@ SYNTICK_INLINE int enqueue_segment(__sk_buff* packet, const QueuedFrame* frame, 
 }
 
 SYNTICK_INLINE bool is_draining() {
-  const SharedState* state = find_value(state_v1, 0);
+  const SharedState* state = find_value(state_v2, 0);
   return state != nullptr && state->drain_deadline_ns != 0 &&
          bpf::get_monotonic_ns() < state->drain_deadline_ns;
+}
+
+SYNTICK_INLINE uint64_t get_opened_count() {
+  const SharedState* state = find_value(state_v2, 0);
+  return state == nullptr ? 0 : state->opened_count;
 }
 
 SYNTICK_INLINE int steer_syn(__sk_buff* packet, const Settings& configuration, bpf_sock* socket) {
@@ -132,7 +137,7 @@ SYNTICK_INLINE bool has_linux_cookie(bpf_sock* listener, QueuedFrame* frame, con
 SYNTICK_INLINE int steer_segment(__sk_buff* packet, const Segment& segment, bpf_sock* socket, bool is_retry) {
   if (socket->state == BPF_TCP_LISTEN) {
     if (!segment.is_completion_candidate()) return count_steering(Steering::kNotCompletion, kDrop);
-    QueuedFrame* frame = copy_frame(packet, {.socket = {}, .is_retry = is_retry});
+    QueuedFrame* frame = copy_frame(packet, {{}, is_retry, get_opened_count()});
     if (has_linux_cookie(socket, frame, segment)) return count_steering(Steering::kLinuxHandshake, kPass);
     return enqueue_segment(packet, frame, kDrop);
   }
@@ -143,7 +148,7 @@ SYNTICK_INLINE int steer_segment(__sk_buff* packet, const Segment& segment, bpf_
   add_probe_state(socket, snapshot);
   // A live connection gets every segment, and the process only a copy. Any other socket would answer a new
   // connection's completion with an RST or a stale ACK.
-  return enqueue_segment(packet, copy_frame(packet, {.socket = snapshot, .is_retry = is_retry}),
+  return enqueue_segment(packet, copy_frame(packet, {snapshot, is_retry, get_opened_count()}),
                          snapshot.kind == SocketKind::kFull ? kPass : kDrop);
 }
 
@@ -158,8 +163,8 @@ SYNTICK_INLINE bool load_command(__sk_buff* packet, Command& command) {
                                               sizeof(Command)) == 0;
 }
 
-SYNTICK_INLINE void report_result(const Segment& completion, bool is_refused) {
-  const OpenResult result{completion.flow, completion.sequence, completion.acknowledgement, is_refused};
+SYNTICK_INLINE void report_result(const Segment& completion, uint64_t opened_count) {
+  const OpenResult result{completion.flow, completion.sequence, completion.acknowledgement, opened_count};
   call_helper<BPF_FUNC_ringbuf_output>(&result_queue, &result, sizeof(result), BPF_RB_NO_WAKEUP);
 }
 
@@ -170,7 +175,7 @@ SYNTICK_INLINE int open_connection(__sk_buff* packet, const Segment& completion,
     return count_steering(Steering::kOpenFailed, kDrop);
   // Linux would drop an assigned completion silently, but it resets an unassigned one.
   if (is_accept_queue_full(listener)) {
-    report_result(completion, true);
+    report_result(completion, OpenResult::kRefused);
     return kPass;
   }
   if (bpf_sk_assign_tcp_reqsk(packet, listener, &command.attributes, sizeof(ConnectionAttributes)) != 0) {
@@ -183,8 +188,8 @@ SYNTICK_INLINE int open_connection(__sk_buff* packet, const Segment& completion,
 // not be taken for a replay. So only a connection that exists is reported.
 SYNTICK_INLINE int confirm_connection(const Segment& segment, bpf_sock* socket) {
   if (socket->state == BPF_TCP_LISTEN || !is_in_window(take_snapshot(socket), segment)) return kDrop;
-  report_result(segment, false);
-  if (SharedState* state = find_value(state_v1, 0)) __sync_fetch_and_add(&state->opened_count, 1);
+  if (SharedState* state = find_value(state_v2, 0))
+    report_result(segment, __sync_add_and_fetch(&state->opened_count, 1));
   return kDrop;
 }
 

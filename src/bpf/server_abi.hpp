@@ -7,7 +7,7 @@
 
 namespace syntick::kernel {
 
-inline constexpr char kStateMapName[] = "state_v1";
+inline constexpr char kStateMapName[] = "state_v2";
 
 inline constexpr uint32_t kMaxSynWorkers = 256;
 // A full SYN queue drains in tens of milliseconds, so overload is shed instead of delayed.
@@ -53,6 +53,7 @@ struct SocketSnapshot {
 struct FrameHeader {
   SocketSnapshot socket;
   bool is_retry;
+  uint64_t opened_count;  // of SharedState, when the snapshot was taken
 };
 
 // What the process asks for when it injects a frame.
@@ -85,10 +86,12 @@ struct Command {
 
 // An entry of the result queue: this completion has opened a connection, or met a full accept queue.
 struct OpenResult {
+  static constexpr uint64_t kRefused = 0;
+
   Flow flow;
   uint32_t sequence;
   uint32_t acknowledgement;
-  uint32_t is_refused;
+  uint64_t opened_count;  // of SharedState, with this connection; kRefused if there is none
 };
 
 // What the steering program did with a service's packet.

@@ -9,8 +9,6 @@
 namespace syntick::kernel {
 namespace {
 
-constexpr size_t kRecentFlowCapacity = 1 << 14;
-constexpr int64_t kRecentFlowLifetimeMs = 1000;  // longer than a segment waits in the queue
 constexpr int64_t kTimerIntervalNs = 100 * kNanosecondsPerMillisecond;
 
 // The socket's timestamp clock continues from the echo, so Linux would measure a first RTT of 1 ms on any
@@ -53,8 +51,7 @@ AdmissionWorker::AdmissionWorker(const Programs& programs, const Injector& injec
       prober_(settings.interface_index),
       replay_set_(state_.replay_entries, state_.replay_hash_key),
       admission_(config, responder, replay_set_),
-      hash_key_(config.hash_key),
-      recent_flows_(kRecentFlowCapacity),
+      recent_opens_(config.hash_key),
       jiffy_ns_(get_jiffy_ns()) {}
 
 void AdmissionWorker::run(WorkerContext& context) {
@@ -67,9 +64,9 @@ void AdmissionWorker::run(WorkerContext& context) {
     const int64_t now_ns = get_monotonic_ns();
     const int64_t now_ms = now_ns / kNanosecondsPerMillisecond;
     std::atomic_ref(state_.heartbeat_ns).store(now_ns, std::memory_order_relaxed);
-    result_queue_.read_records();
 
     const std::span<const PacketView> packets = segment_queue_.read_batch();
+    result_queue_.read_records();  // second, so that it has every result that precedes these segments
     for (size_t index = 0; index < packets.size(); ++index) {
       admit_packet(packets[index], segment_queue_.get_header(index), keys, now_ms);
     }
@@ -85,11 +82,8 @@ void AdmissionWorker::admit_packet(PacketView packet, const FrameHeader& header,
   outcome_counts_[static_cast<size_t>(outcome)].add();
   if (outcome != Outcome::kSegment) return;
 
-  // A client's first segments arrive before its connection is opened, so their snapshots are stale.
   const EthernetHeader ethernet_header = get_ethernet_header(packet);
-  const uint64_t flow_hash = hash_flow(hash_key_, segment.flow, 0);
-  RecentFlow& recent_flow = recent_flows_[flow_hash % kRecentFlowCapacity];
-  if (recent_flow.hash == flow_hash && now_ms < recent_flow.expiry_ms && !header.is_retry) {
+  if (recent_opens_.is_snapshot_stale(segment.flow, header)) {
     inject_frame(ethernet_header, packet, {{}, Operation::kRetry});
     return;
   }
@@ -103,7 +97,7 @@ void AdmissionWorker::admit_packet(PacketView packet, const FrameHeader& header,
       [[fallthrough]];
     case Action::kAccept:
       inject_frame(ethernet_header, packet, make_open_command(segment, decision.handshake));
-      recent_flow = {flow_hash, now_ms + kRecentFlowLifetimeMs};
+      recent_opens_.record_request(segment.flow);
       result_queue_.read_records();
       break;
     case Action::kReset:  // by Linux, which repeats the lookup and so never resets a live connection
@@ -142,7 +136,8 @@ void AdmissionWorker::inject_frame(const EthernetHeader& header, PacketView pack
 
 bool AdmissionWorker::record_result(std::span<const uint8_t> record) {
   const auto result = load_raw<OpenResult>(record.data());
-  if (result.is_refused != 0) {
+  recent_opens_.record_result(result);
+  if (result.opened_count == OpenResult::kRefused) {
     admission_.record_refusal();
   } else {
     admission_.record_connection(

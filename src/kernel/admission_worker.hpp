@@ -5,6 +5,7 @@
 #include "kernel/injector.hpp"
 #include "kernel/prober.hpp"
 #include "kernel/programs.hpp"
+#include "kernel/recent_opens.hpp"
 #include "keyring/reader.hpp"
 #include "server/admission.hpp"
 
@@ -24,12 +25,6 @@ class AdmissionWorker {
   uint64_t get_injection_failure_count() const { return injection_failure_count_.get(); }
 
  private:
-  // A flow whose connection was opened a moment ago.
-  struct RecentFlow {
-    uint64_t hash = 0;
-    int64_t expiry_ms = 0;
-  };
-
   void admit_packet(PacketView packet, const FrameHeader& header, const LiveKeys& keys, int64_t now_ms);
   TupleState get_tuple_state(const SocketSnapshot& socket, int64_t now_ms) const;
   void discard_socket(const EthernetHeader& header, const Flow& flow, const SocketSnapshot& socket);
@@ -45,8 +40,7 @@ class AdmissionWorker {
   Prober prober_;
   ReplaySet replay_set_;
   Admission admission_;
-  SipKey hash_key_;
-  std::vector<RecentFlow> recent_flows_;  // direct-mapped; a collision costs the client a retransmission
+  RecentOpens recent_opens_;
   int64_t jiffy_ns_;
   std::array<Counter, kOutcomeCount> outcome_counts_;
   Counter injection_failure_count_;

@@ -3,6 +3,7 @@
 import collections
 import concurrent.futures
 import os
+import signal
 import socket
 import subprocess
 import time
@@ -13,6 +14,7 @@ from scapy.layers.l2 import Dot1Q, Ether
 
 from support.kernel_host import (GATEWAY_IPV4, INTERFACE, SERVICE_IPV4, SERVICE_PORT, SERVICES, Application,
                                  check_echo, receive_exactly)
+from support.scripted_tcp import Connector, PortDemultiplexer
 from support.tunnel import make_reply, make_syn
 from support.waiting import wait_until
 
@@ -196,6 +198,21 @@ def test_full_accept_queue_refuses_syns_first_and_then_resets_completions(host):
     wait_until(lambda: len(application.peers) == backlog + 1)
     with host.connect() as client:
         check_echo(client)
+
+
+def test_queued_first_flights_need_no_retransmission_on_a_reused_tuple(host):
+    host.start_application()
+    node = host.start_server()
+    link = PortDemultiplexer(host.open_link())
+    connector = Connector(link, link, SERVICE_IPV4)
+    for _ in range(3):
+        connection = connector.request_cookie(port=40000)
+        node.process.send_signal(signal.SIGSTOP)
+        for payload in (b"", b"one", b"two"):
+            connection.send_segment(payload)
+        node.process.send_signal(signal.SIGCONT)
+        connection.expect_stream(b"onetwo")
+        connection.send_segment(flags="R")
 
 
 def test_fragmented_data_that_overtakes_the_completion_is_not_reset(host):
