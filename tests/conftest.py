@@ -9,6 +9,7 @@ import pytest
 
 pytest.register_assert_rewrite("support")
 
+from support.fleet import Fleet  # noqa: E402
 from support.processes import NodeLauncher, run_syntick  # noqa: E402
 from support.tunnel import TunnelClient  # noqa: E402
 
@@ -29,6 +30,15 @@ def nodes(tmp_path, keyring_path):
     launcher = NodeLauncher(tmp_path, keyring_path)
     yield launcher
     launcher.stop_nodes()
+
+
+@pytest.fixture
+def fleet(tmp_path, nodes):
+    """A Fleet of one filter and two servers, whose keys have a 2 s window."""
+    fleet = Fleet(tmp_path, nodes)
+    for name in ("filter1", "server1", "server2"):
+        fleet.start_node(name)
+    return fleet
 
 
 @pytest.fixture

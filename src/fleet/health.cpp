@@ -28,9 +28,7 @@ class FleetBaseline {
       if (!status.report.is_authenticated()) continue;
       ++service_counts[status.services];
       if (service_counts[status.services] > service_counts[services_]) services_ = status.services;
-      const KeyReport* key = status.report.keyring.find_active_key();
-      if (key != nullptr && accepts_key(status.report, key->fingerprint))
-        issuing_keys_.insert(key->fingerprint);
+      if (const auto key = find_issuing_key(status.report)) issuing_keys_.insert(*key);
     }
     for (NodeProblem& outlier : find_clock_outliers(get_reports(statuses), master.get_max_clock_skew_ms())) {
       clock_problems_[outlier.name] = std::move(outlier.reason);
@@ -75,12 +73,18 @@ class FleetBaseline {
                        fmt::join(services_, " "));
   }
 
+  // The node's active key, if the master copy allows issuing with it.
+  std::optional<Fingerprint> find_issuing_key(const NodeReport& report) const {
+    const KeyReport* key = report.keyring.find_active_key();
+    if (key == nullptr || !accepts_key(report, key->fingerprint)) return std::nullopt;
+    if (oldest_key_.expiry_unix_time_ms && key->fingerprint == oldest_key_.fingerprint) return std::nullopt;
+    return key->fingerprint;
+  }
+
   // Nodes one rotation step apart pass, so a stalled rotation does not prevent an insertion.
   std::optional<std::string> find_key_problem(const NodeReport& report) const {
-    const KeyReport* active_key = report.keyring.find_active_key();
-    if (active_key == nullptr || !accepts_key(report, active_key->fingerprint)) {
-      return "issues cookies with a key that is not in the master copy";
-    }
+    if (!find_issuing_key(report))
+      return "issues cookies with a key that the master copy has retired or lacks";
     for (const Fingerprint fingerprint : issuing_keys_) {
       if (accepts_key(report, fingerprint)) continue;
       return fmt::format("refuses key {}, with which other nodes issue cookies",
@@ -101,6 +105,7 @@ class FleetBaseline {
   }
 
   const Keyring& master_;
+  const KeyReport oldest_key_ = make_key_report(master_.keys.front());
   Services services_;
   std::set<Fingerprint> issuing_keys_;
   std::map<std::string, std::string> clock_problems_;

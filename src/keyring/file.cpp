@@ -123,9 +123,8 @@ Keyring parse_keyring(std::string_view text, const std::string& source_name) {
   // Redundant, to detect a copy that ends between the two keys.
   const TomlValue& phase = root.get_member("phase");
   if (phase.get_string() != get_name(keyring.get_phase())) {
-    phase.throw_error(
-        fmt::format("the keys are those of phase \"{}\"; if the file is truncated, copy it again",
-                    get_name(keyring.get_phase())));
+    phase.throw_error(fmt::format("expected \"{}\" for these keys; if the file is truncated, copy it again",
+                                  get_name(keyring.get_phase())));
   }
   return keyring;
 }

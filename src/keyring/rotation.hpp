@@ -1,9 +1,5 @@
-// The rotation's steps and the conditions between them. Pure, so that a simulation can drive them:
-//
-//   if (find_step_blockers(master, reports).empty()) {
-//     master = apply_next_step(master, {.new_key = key, .rotation_time_ms = compute_rotation_time_ms(master,
-//     reports)});
-//   }
+// The rotation's steps and the conditions between them. Pure, so that a simulation can drive them: once
+// find_step_blockers returns no node, apply_next_step gives the keyring to publish next.
 #pragma once
 
 #include "keyring/node_report.hpp"

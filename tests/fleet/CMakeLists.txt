@@ -1,0 +1,1 @@
+syntick_add_test(fleet_test syntick_fleet)

@@ -1,0 +1,87 @@
+#include "fleet/health.hpp"
+
+#include <gmock/gmock.h>
+
+#include "support/keyrings.hpp"
+
+namespace syntick::test {
+namespace {
+
+using testing::HasSubstr;
+
+// One filter and four servers, which hold `keyrings` in turn.
+std::vector<NodeStatus> make_statuses(const Keyring& master, const std::vector<Keyring>& keyrings) {
+  std::vector<NodeStatus> statuses;
+  for (size_t index = 0; index < 5; ++index) {
+    KeyringState state = make_state(keyrings[index % keyrings.size()]);
+    const std::string name = std::to_string(index);
+    statuses.push_back({.node = {.name = name, .admin = "", .is_filter = index == 0},
+                        .report = make_report(name, state, master, read_clock(kSlotStartMs)),
+                        .is_filter = index == 0,
+                        .is_ready = true,
+                        .services = {"192.0.2.1:443"}});
+  }
+  return statuses;
+}
+
+TEST(FleetHealth, HalfDeliveredStepPutsNoPlayerAtRisk) {
+  for (int step_count = 1; step_count <= 4; ++step_count) {
+    const Keyring master = make_keyring(step_count);
+    const FleetHealth health =
+        assess_fleet(master, make_statuses(master, {master, make_keyring(step_count - 1)}));
+    EXPECT_EQ(health.share_at_risk, 0) << "step " << step_count;
+    // A node that misses the retirement keeps the old key past its window.
+    EXPECT_EQ(health.get_problems(Severity::kPromiseAtRisk).size(), step_count == 3 ? 2U : 0U);
+    EXPECT_EQ(health.findings.size(), 2U);
+  }
+}
+
+TEST(FleetHealth, NodeTwoStepsBehindRefusesTheNewKey) {
+  const Keyring master = make_keyring(2);
+  const FleetHealth health =
+      assess_fleet(master, make_statuses(master, {master, master, master, make_keyring()}));
+  const std::vector<NodeProblem> problems = health.get_problems(Severity::kPlayersAtRisk);
+  ASSERT_EQ(problems.size(), 1U);
+  EXPECT_EQ(problems[0].name, "3");
+  EXPECT_THAT(problems[0].reason, HasSubstr("refuses key"));
+  EXPECT_DOUBLE_EQ(health.share_at_risk, 0.25);
+}
+
+TEST(FleetHealth, BlamesTheNodeThatIssuesWithARetiredKey) {
+  const Keyring master = make_keyring(3, kSlotStartMs - 600'000);
+  const FleetHealth health =
+      assess_fleet(master, make_statuses(master, {master, master, master, make_keyring(1)}));
+  const std::vector<NodeProblem> problems = health.get_problems(Severity::kPlayersAtRisk);
+  ASSERT_EQ(problems.size(), 1U);
+  EXPECT_EQ(problems[0].name, "3");
+}
+
+TEST(FleetHealth, OnlyFilterPutsEveryPlayerAtRisk) {
+  const Keyring master = make_keyring();
+  std::vector<NodeStatus> statuses = make_statuses(master, {master});
+  statuses[0].services = {"192.0.2.1:80"};
+  const FleetHealth health = assess_fleet(master, statuses);
+  ASSERT_EQ(health.findings.size(), 1U);
+  EXPECT_EQ(health.findings[0].problem.reason, "protects 192.0.2.1:80, but most nodes protect 192.0.2.1:443");
+  EXPECT_DOUBLE_EQ(health.share_at_risk, 1);
+}
+
+TEST(FleetHealth, MarginIsTheSkewLessTheFarthestClock) {
+  const Keyring master = make_keyring();
+  std::vector<NodeStatus> statuses = make_statuses(master, {master});
+  statuses[1].report.keyring.unix_time_ms += 3000;
+  statuses[2].report.keyring.unix_time_ms -= 1000;
+  statuses[4].report = {.name = "4", .error = "request timed out"};
+  EXPECT_THAT(assess_fleet(master, statuses).clock_margins_ms,
+              testing::ElementsAre(2000, 1000, 1000, 2000, std::nullopt));
+}
+
+TEST(NodeStatus, RefusesOtherDocuments) {
+  for (const std::string& body : {std::string("<html>"), std::string("{}"), std::string(100'000, '[')}) {
+    NodeStatus status;
+    EXPECT_THROW(parse_status_body(body, status), std::runtime_error);
+  }
+}
+
+}  // namespace
+}  // namespace syntick::test

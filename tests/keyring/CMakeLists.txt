@@ -1,0 +1,1 @@
+syntick_add_test(keyring_test syntick_keyring syntick_filter)

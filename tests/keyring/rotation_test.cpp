@@ -1,0 +1,152 @@
+#include <gmock/gmock.h>
+
+#include "keyring/status_mac.hpp"
+#include "support/keyrings.hpp"
+
+namespace syntick::test {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::Field;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+auto match_problem(const std::string& name, const std::string& reason) {
+  return AllOf(Field(&NodeProblem::name, name), Field(&NodeProblem::reason, HasSubstr(reason)));
+}
+
+// Nodes "0", "1", ... with fixed clock offsets.
+class Fleet {
+ public:
+  Fleet(const Keyring& keyring, std::vector<int64_t> offsets_ms)
+      : offsets_ms_(std::move(offsets_ms)), states_(offsets_ms_.size()) {
+    for (size_t index = 0; index < states_.size(); ++index) deliver_keyring(index, keyring, kSlotStartMs);
+  }
+
+  void deliver_keyring(size_t index, const Keyring& keyring, int64_t time_ms) {
+    states_[index].accept_keyring(keyring, read_clock(time_ms, offsets_ms_[index]));
+  }
+  void restart_node(size_t index) { states_[index] = {}; }
+
+  std::vector<NodeReport> get_reports(const Keyring& master, int64_t time_ms = kSlotStartMs) {
+    std::vector<NodeReport> reports;
+    for (size_t index = 0; index < states_.size(); ++index) {
+      reports.push_back(make_report(std::to_string(index), states_[index], master,
+                                    read_clock(time_ms, offsets_ms_[index])));
+    }
+    return reports;
+  }
+  std::vector<NodeProblem> find_blockers(const Keyring& master, int64_t time_ms = kSlotStartMs) {
+    return find_step_blockers(master, get_reports(master, time_ms));
+  }
+
+ private:
+  std::vector<int64_t> offsets_ms_;
+  std::vector<KeyringState> states_;
+};
+
+TEST(Rotation, EachStepWaitsForTheLastNode) {
+  Fleet fleet(make_keyring(), {0, 0});
+  for (int step_count = 1; step_count <= 4; ++step_count) {
+    const Keyring master = make_keyring(step_count);
+    fleet.deliver_keyring(0, master, kSlotStartMs);
+    EXPECT_THAT(fleet.find_blockers(master), ElementsAre(match_problem("1", "has generation")));
+    fleet.deliver_keyring(1, master, kSlotStartMs);
+    EXPECT_THAT(find_unconfirmed_nodes(master, fleet.get_reports(master)), IsEmpty());
+  }
+}
+
+TEST(Rotation, RotationTimeIsTheEarliestReadingAtTheLastActivationPlusTheSkew) {
+  Fleet fleet(make_keyring(1), {-2000, 0, 3000});
+  const Keyring master = make_keyring(2);
+  fleet.deliver_keyring(0, master, kSlotStartMs + 1000);
+  fleet.deliver_keyring(2, master, kSlotStartMs + 2000);
+  fleet.deliver_keyring(1, master, kSlotStartMs + 9000);
+  for (const int64_t run_time_ms : {kSlotStartMs + 9000, kSlotStartMs + 600'000}) {
+    EXPECT_THAT(fleet.find_blockers(master, run_time_ms), IsEmpty());
+    EXPECT_EQ(compute_rotation_time_ms(master, fleet.get_reports(master, run_time_ms)),
+              kSlotStartMs + 9000 - 2000 + 5000);
+  }
+}
+
+// Its previous process may have issued old cookies until it ended.
+TEST(Rotation, RestartBeforeRetirementCountsAsAnActivation) {
+  const Keyring master = make_keyring(2);
+  Fleet fleet(master, {0, 0});
+  fleet.restart_node(1);
+  EXPECT_THAT(fleet.find_blockers(master), ElementsAre(match_problem("1", "has no keyring")));
+  fleet.deliver_keyring(1, master, kSlotStartMs + 30'000);
+  EXPECT_EQ(compute_rotation_time_ms(master, fleet.get_reports(master, kSlotStartMs + 40'000)),
+            kSlotStartMs + 35'000);
+}
+
+TEST(Rotation, SlowRepliesNeverShortenTheWindow) {
+  const Keyring master = make_keyring(2);
+  std::vector<NodeReport> reports = Fleet(master, {0, 5000}).get_reports(master);
+  reports[0].reply_time_ms += 300;
+  reports[1].request_time_ms -= 200;
+  EXPECT_THAT(find_step_blockers(master, reports), IsEmpty());
+  EXPECT_GE(compute_rotation_time_ms(master, reports), kSlotStartMs + 5000);
+}
+
+TEST(Rotation, NamesOnlyTheClockOutliers) {
+  for (int step_count = 0; step_count <= 2; ++step_count) {
+    const Keyring master = make_keyring(step_count);
+    EXPECT_THAT(Fleet(master, {-2500, 2500, 0}).find_blockers(master), IsEmpty());
+    EXPECT_THAT(Fleet(master, {-5001, 0, 0}).find_blockers(master),
+                ElementsAre(match_problem("0", "-5.0 s")));
+    EXPECT_THAT(Fleet(master, {3'600'000, 0}).find_blockers(master),
+                ElementsAre(match_problem("0", "+3600.0 s")));
+    EXPECT_THAT(Fleet(master, {60'000, 0, 61'000}).find_blockers(master),
+                ElementsAre(match_problem("1", "clock")));
+  }
+}
+
+TEST(Rotation, PurgeWaitsForTheSlowestClock) {
+  const Keyring master = make_keyring(3);
+  Fleet fleet(master, {0, -4000});
+  EXPECT_THAT(fleet.find_blockers(master, kSlotStartMs + 123'999),
+              ElementsAre(match_problem("1", "expires in 1 s")));
+  EXPECT_THAT(fleet.find_blockers(master, kSlotStartMs + 124'000), IsEmpty());
+}
+
+TEST(Rotation, OldKeyAloneCannotConfirmAStagedKey) {
+  const Keyring master = make_keyring(1);
+  std::vector<NodeReport> reports = Fleet(master, {0}).get_reports(master);
+  reports[0].authenticated_keys = {derive_fingerprint(make_key(1))};
+  EXPECT_THAT(find_step_blockers(master, reports), ElementsAre(match_problem("0", "no correct MAC")));
+}
+
+TEST(Rotation, EmergencyLeavesOnlyAFreshKeyFromEveryPhase) {
+  for (int step_count = 0; step_count <= 3; ++step_count) {
+    const Keyring master = replace_all_keys(make_keyring(step_count), make_key(3));
+    EXPECT_THAT(master.keys, ElementsAre(make_key(3)));
+    Fleet fleet(make_keyring(step_count), {0, 3'600'000});
+    fleet.deliver_keyring(1, master, kSlotStartMs);
+    EXPECT_THAT(
+        find_unconfirmed_nodes(master, fleet.get_reports(master)),
+        ElementsAre(match_problem("0", "holds key " + format_fingerprint(derive_fingerprint(make_key(1))))));
+  }
+}
+
+TEST(StatusMac, CoversTheNonceTheAddressAndTheBody) {
+  const std::vector<StatusKey> keys = derive_status_keys(make_keyring(1));
+  const std::string header = sign_status(keys, {"aa", "192.0.2.1:9765", "{}"});
+  EXPECT_THAT(verify_status(keys, {"aa", "192.0.2.1:9765", "{}"}, header),
+              ElementsAre(keys[0].fingerprint, keys[1].fingerprint));
+  EXPECT_THAT(verify_status(keys, {"ab", "192.0.2.1:9765", "{}"}, header), IsEmpty());
+  EXPECT_THAT(verify_status(keys, {"aa", "192.0.2.2:9765", "{}"}, header), IsEmpty());
+  EXPECT_THAT(verify_status(keys, {"aa", "192.0.2.1:9765", "[]"}, header), IsEmpty());
+  EXPECT_THAT(verify_status(keys, {"aa", "192.0.2.1:9765", "{}"}, header.substr(0, 80)), IsEmpty());
+}
+
+TEST(StatusMac, LeakedKeyCannotAuthenticateItsReplacement) {
+  const std::vector<StatusKey> keys = derive_status_keys(replace_all_keys(make_keyring(), make_key(3)));
+  const StatusKey relabelled{keys[0].fingerprint, derive_status_key(make_key(1))};
+  const StatusMessage message{"aa", "192.0.2.1:9765", "{}"};
+  EXPECT_THAT(verify_status(keys, message, sign_status({&relabelled, 1}, message)), IsEmpty());
+}
+
+}  // namespace
+}  // namespace syntick::test

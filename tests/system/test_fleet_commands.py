@@ -1,0 +1,167 @@
+"""`syntick status`, `insert` and `remove` on real nodes."""
+
+import contextlib
+import http.server
+import json
+import re
+import signal
+import subprocess
+import threading
+
+import pytest
+
+from support.processes import SYNTICK, NodeLauncher, run_syntick
+from support.tunnel import make_syn
+
+MAC_HEADER = "Syntick-Status-Mac"
+
+
+@contextlib.contextmanager
+def run_in_thread(run, stop):
+    thread = threading.Thread(target=run)
+    thread.start()
+    try:
+        yield
+    finally:
+        stop()
+        thread.join()
+
+
+def send_syns(client):
+    """A context in which `client` sends about 100 SYN/s."""
+    syn, stopped = bytes(make_syn(NodeLauncher.SERVICES[0])), threading.Event()
+
+    def run():
+        while not stopped.wait(0.01):
+            client.send_packets(syn)
+
+    return run_in_thread(run, stopped.set)
+
+
+@contextlib.contextmanager
+def serve_responses(get_response):
+    """Yield the address of a proxy that answers each path with `get_response(path)`."""
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            response = get_response(self.path)
+            self.send_response(200)
+            self.send_header(MAC_HEADER, response.headers[MAC_HEADER])
+            self.end_headers()
+            self.wfile.write(response.body.encode())
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Handler) as server:
+        with run_in_thread(server.serve_forever, server.shutdown):
+            yield f"127.0.0.1:{server.server_port}"
+
+
+def get_reasons(result):
+    return {problem["node"]: problem["reason"] for problem in result["problems"]}
+
+
+def test_status_shows_rates_and_passes_a_healthy_fleet(fleet, connect_tunnel):
+    with send_syns(connect_tunnel(fleet.nodes["filter1"])):
+        status, = fleet.run_json("status")
+    assert status["healthy"] and not status["problems"] and not status["warnings"]
+    assert [node["rates"]["syns"] > 0 for node in status["nodes"]] == [True, False, False]
+    table = run_syntick("status", *fleet.get_flags()).stdout
+    fingerprint = status["nodes"][0]["keyring"]["keys"][0]["fingerprint"]
+    assert re.search(rf"^server2 +server +yes +{fingerprint} +1 ", table, re.MULTILINE)
+    assert "OK: all 3 nodes" in table
+
+
+def test_watch_follows_the_fleet(fleet):
+    with subprocess.Popen([SYNTICK, "status", *fleet.get_flags(), "--watch", "--json"],
+                          stdout=subprocess.PIPE) as watch:
+        try:
+            assert json.loads(watch.stdout.readline())["healthy"]
+            fleet.nodes["server1"].stop(signal.SIGKILL)
+            assert any(not json.loads(watch.stdout.readline())["healthy"] for _ in range(30))
+        finally:
+            watch.kill()
+
+
+@pytest.mark.parametrize("pattern, replacement", [(r'secret = "\w+"', f'secret = "{"ab" * 32}"'),
+                                                  ("mss = 1460", "mss = 1400")], ids=["secret", "mss"])
+def test_wrong_key_is_visible_before_insertion(fleet, tmp_path, pattern, replacement):
+    wrong_path, route_path = tmp_path / "wrong.toml", tmp_path / "route"
+    wrong_path.write_text(re.sub(pattern, replacement, fleet.master_path.read_text()))
+    node = fleet.start_node("server3", keyring=wrong_path)
+    assert not fleet.is_cookie_accepted(fleet.nodes["filter1"], node)
+    assert "not in the master copy" in get_reasons(fleet.run_json("status", expected_code=1)[0])["server3"]
+
+    insert = ["insert", *fleet.get_flags(), "--route-command", f'echo "$SYNTICK_FILTERS" > {route_path}']
+    refusal = run_syntick(*insert, expected_code=1).stdout
+    assert "33.3% of players" in refusal and "server3: holds key" in refusal and "ababab" not in refusal
+    run_syntick(*insert, "--exclude", "server3", "--dry-run")
+    assert not route_path.exists()
+    for _ in range(2):
+        run_syntick(*insert, "--exclude", "server3")
+        assert route_path.read_text() == "filter1\n"
+
+
+def test_insert_names_each_node_and_reason(fleet, tmp_path):
+    fleet.start_node("server3", services=["192.0.2.1:80"])
+    fleet.start_node("server4", keyring=tmp_path / "missing.toml", wait_for_ready=False)
+    fleet.nodes["server1"].stop(signal.SIGKILL)
+    result, = fleet.run_json("insert", "--dry-run", expected_code=1)
+    reasons = get_reasons(result)
+    assert list(reasons) == ["server1", "server3", "server4"]
+    assert "cannot connect" in reasons["server1"]
+    assert "protects 192.0.2.1:80" in reasons["server3"]
+    assert "has no keyring" in reasons["server4"]
+    assert result["share_at_risk"] == 0.75
+
+
+def test_failed_route_command_fails_the_insertion(fleet):
+    result = run_syntick("insert", *fleet.get_flags(), "--route-command", "exit 7", expected_code=1)
+    assert "the route command exited with status 7" in result.stderr
+
+
+def test_remove_waits_for_the_drain(fleet, connect_tunnel):
+    fleet.inventory_path.write_text('remove_command = "true"\n' + fleet.inventory_path.read_text())
+    with send_syns(connect_tunnel(fleet.nodes["filter1"])):
+        result, = fleet.run_json("remove", "--timeout", 1, expected_code=1)
+    assert "still receives" in get_reasons(result)["filter1"]
+    assert fleet.run_json("remove")[0]["drained"]
+    fleet.nodes["filter1"].stop(signal.SIGKILL)
+    assert fleet.run_json("remove")[0]["warnings"][0]["node"] == "filter1"
+
+
+def test_node_with_traffic_cannot_be_excluded_from_a_rotation(fleet, connect_tunnel):
+    with send_syns(connect_tunnel(fleet.nodes["server1"])):
+        result = run_syntick("keys", "rotate", *fleet.get_flags(), "--exclude", "server1", expected_code=1)
+    assert "withdraw its route first" in result.stderr
+    assert fleet.read_master()["generation"] == 1
+
+
+def test_reply_from_another_node_is_refused(fleet):
+    with serve_responses(fleet.nodes["server1"].request_path) as address:
+        fleet.write_inventory(server2=address)
+        result, = fleet.run_json("insert", "--dry-run", expected_code=1)
+    assert "wrong MAC" in get_reasons(result)["server2"]
+
+
+@pytest.mark.parametrize("is_replayed", [False, True])
+def test_reply_passes_through_a_proxy_unless_it_is_replayed(fleet, is_replayed):
+    node = fleet.nodes["server2"]
+    recorded = node.request_path("/status?nonce=00")
+    with serve_responses(lambda path: recorded if is_replayed else node.request_path(path)) as address:
+        fleet.write_inventory(server2=address)
+        fleet.inventory_path.write_text(fleet.inventory_path.read_text() + f'local_admin = "{node.admin}"\n')
+        result, = fleet.run_json("insert", "--dry-run", expected_code=int(is_replayed))
+    assert list(get_reasons(result)) == (["server2"] if is_replayed else [])
+
+
+@pytest.mark.parametrize("old, new, message", [
+    ('"server2"', '"server1"', 'inventory.toml:9: node: the name "server1" is listed twice'),
+    ('"filter"', '"router"', 'inventory.toml:3: role: expected "filter" or "server", got "router"'),
+    ("admin =", "admn =", "inventory.toml:4: admn: unknown key"),
+])
+def test_inventory_errors_name_the_line(fleet, old, new, message):
+    fleet.inventory_path.write_text(fleet.inventory_path.read_text().replace(old, new))
+    assert message in run_syntick("status", *fleet.get_flags(), expected_code=2).stderr
+
+
+def test_inventory_cannot_list_one_node_twice(fleet):
+    fleet.write_inventory(server2=fleet.nodes["server1"].admin)
+    assert "is listed twice" in run_syntick("status", *fleet.get_flags(), expected_code=2).stderr

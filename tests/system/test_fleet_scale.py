@@ -1,0 +1,35 @@
+"""The operator's commands on large fleets. With `-s`, prints how long each takes."""
+
+import statistics
+import time
+
+import pytest
+
+from support.fleet import Fleet
+
+
+def print_durations(name, run, repeat_count):
+    durations_ms = []
+    for _ in range(repeat_count):
+        start = time.monotonic()
+        run()
+        durations_ms.append((time.monotonic() - start) * 1000)
+    median_ms = statistics.median(durations_ms)
+    print(f"{name}: {median_ms:.0f} ms ({min(durations_ms):.0f} to {max(durations_ms):.0f})")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("node_count", [60, 600])
+def test_commands_cover_every_node(tmp_path, nodes, node_count):
+    fleet = Fleet(tmp_path, nodes)
+    names = (f"filter{index}" for index in range(node_count))
+    print(f"\n{node_count} nodes")
+    print_durations("start-up", lambda: fleet.start_node(next(names), keyring=fleet.master_path), node_count)
+    print_durations("insert --dry-run", lambda: fleet.run_json("insert", "--dry-run"), 5)
+    print_durations("status", lambda: fleet.run_json("status"), 5)
+    print_durations("rotate", lambda: fleet.run_json("keys", "rotate"), 3)
+    print_durations("rotate --emergency", lambda: fleet.run_json("keys", "rotate", "--emergency"), 3)
+
+    status, = fleet.run_json("status")
+    print(f"largest clock offset error: {max(abs(node['clock_offset_ms']) for node in status['nodes'])} ms")
+    assert [node["keyring"]["generation"] for node in status["nodes"]] == [1 + 3 * 4 + 3] * node_count

@@ -1,0 +1,181 @@
+"""File and HTTPS keyring sources. The HTTPS server is Debian's nginx."""
+
+import hmac
+import shutil
+import socket
+import subprocess
+import tomllib
+
+import pytest
+from scapy.layers.inet import TCP
+
+from support.fleet import wait_for_generation
+from support.processes import SYNTICK, NodeLauncher, run_command, run_syntick
+from support.tunnel import make_syn
+from support.waiting import wait_until
+
+TOKEN = "test-token-5f1c9a"
+NGINX_CONFIGURATION = """
+daemon off;
+master_process off;
+pid nginx.pid;
+events {{}}
+http {{
+  access_log off;
+  client_body_temp_path temporary; proxy_temp_path temporary; fastcgi_temp_path temporary;
+  uwsgi_temp_path temporary; scgi_temp_path temporary;
+  server {{
+    listen 127.0.0.1:{port} ssl reuseport;
+    ssl_certificate server.pem;
+    ssl_certificate_key server.key;
+    ssl_client_certificate client.pem;
+    ssl_verify_client optional;
+    location = /certificate {{
+      if ($ssl_client_verify != SUCCESS) {{ return 403; }}
+      alias {keyring_path};
+    }}
+    location = /token {{
+      if ($http_authorization != "Bearer {token}") {{ return 401; }}
+      alias {keyring_path};
+    }}
+    location = /redirect {{ return 302 /certificate; }}
+  }}
+}}
+"""
+
+
+class HttpsServer:
+    """Serves `keyring_path`. The self-signed certificates are "server", "client" and "untrusted"."""
+
+    def __init__(self, directory, keyring_path):
+        self.directory = directory
+        self._process = None
+        # Holds the port while nginx is down.
+        self.reservation = socket.socket()
+        self.reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+        self.reservation.bind(("127.0.0.1", 0))
+        self._port = self.reservation.getsockname()[1]
+        for name in ("server", "client", "untrusted"):
+            run_command("openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", f"/CN={name}",
+                        "-addext", "subjectAltName=IP:127.0.0.1", "-keyout", directory / f"{name}.key",
+                        "-out", directory / f"{name}.pem")
+        (directory / "nginx.conf").write_text(
+            NGINX_CONFIGURATION.format(port=self._port, keyring_path=keyring_path, token=TOKEN))
+
+    def start(self):
+        self._process = subprocess.Popen(["/usr/sbin/nginx", "-p", self.directory, "-c", "nginx.conf",
+                                          "-e", "stderr"])
+        wait_until((self.directory / "nginx.pid").exists, "nginx to listen")
+
+    def stop(self):
+        self._process.terminate()
+        self._process.wait()
+
+    def start_node(self, nodes, path, ca="server", certificate=None, token=None, host="127.0.0.1", **options):
+        flags = ["--keyring-ca", self.directory / f"{ca}.pem"]
+        if certificate:
+            flags += ["--keyring-certificate", self.directory / f"{certificate}.pem",
+                      "--keyring-private-key", self.directory / f"{certificate}.key"]
+        if token:
+            (self.directory / "token").write_text(token + "\r\n")
+            flags += ["--keyring-token-file", self.directory / "token"]
+        return nodes.start_filter(*flags, keyring=f"https://{host}:{self._port}{path}", **options)
+
+
+@pytest.fixture
+def https_server(tmp_path, keyring_path):
+    server = HttpsServer(tmp_path, keyring_path)
+    with server.reservation:
+        server.start()
+        yield server
+        server.stop()
+
+
+def wait_for_read_error(node, text):
+    wait_until(lambda: text in node.get_status()["keyring"]["read_error"], f'the read error "{text}"')
+
+
+def is_syn_answered(client):
+    return client.exchange_packet(make_syn(NodeLauncher.SERVICES[0]))[TCP].flags == "SA"
+
+
+@pytest.mark.parametrize("path, credential", [("/certificate", {"certificate": "client"}),
+                                              ("/token", {"token": TOKEN})])
+def test_node_follows_an_https_source(nodes, https_server, keyring_path, path, credential):
+    node = https_server.start_node(nodes, path, **credential)
+    run_syntick("keys", "stage", "--keyring", keyring_path)
+    wait_for_generation(node, 2)
+    assert TOKEN not in node.read_log() + node.request_path("/status").body
+
+
+@pytest.mark.parametrize("path, options, error", [
+    ("/certificate", {"certificate": "untrusted"}, "HTTP status 400"),
+    ("/certificate", {"token": TOKEN}, "HTTP status 403"),
+    ("/certificate", {"certificate": "client", "ca": "untrusted"}, "SSL certificate problem"),
+    ("/certificate", {"certificate": "client", "host": "localhost"}, "target host name"),
+    ("/redirect", {"certificate": "client"}, "HTTP status 302"),
+])
+def test_both_sides_must_authenticate(nodes, https_server, path, options, error):
+    node = https_server.start_node(nodes, path, wait_for_ready=False, **options)
+    wait_for_read_error(node, error)
+    assert not node.is_ready()
+
+
+def test_renewed_token_is_used_without_a_restart(nodes, https_server):
+    node = https_server.start_node(nodes, "/token", token="expired", wait_for_ready=False)
+    wait_for_read_error(node, "HTTP status 401")
+    (https_server.directory / "token").write_text(TOKEN)
+    node.wait_until_ready()
+
+
+def test_source_outage_stops_only_a_starting_node(nodes, https_server, keyring_path, connect_tunnel):
+    running = https_server.start_node(nodes, "/token", token=TOKEN)
+    https_server.stop()
+    run_syntick("keys", "stage", "--keyring", keyring_path)
+    starting = https_server.start_node(nodes, "/token", token=TOKEN, wait_for_ready=False)
+    for node in (running, starting):
+        wait_for_read_error(node, "cannot connect")
+    assert running.is_ready() and is_syn_answered(connect_tunnel(running))
+    assert not starting.is_ready() and not is_syn_answered(connect_tunnel(starting))
+
+    https_server.start()
+    for node in (running, starting):
+        wait_for_generation(node, 2)
+        assert is_syn_answered(connect_tunnel(node))
+
+
+def test_running_node_survives_bad_files(nodes, keyring_path, tmp_path, connect_tunnel):
+    first_generation = keyring_path.read_text()
+    run_syntick("keys", "stage", "--keyring", keyring_path)
+    source_path = shutil.copy(keyring_path, tmp_path / "source.toml")
+    node = nodes.start_filter(keyring=source_path)
+    for text, error in [(first_generation, "lower than this node's"),
+                        ("a = " + "[" * 10_000, "nested deeper"),
+                        ("#" * 10**6, "larger than")]:
+        source_path.write_text(text)
+        wait_for_read_error(node, error)
+        assert node.get_status()["keyring"]["generation"] == 2 and is_syn_answered(connect_tunnel(node))
+    shutil.copy(keyring_path, source_path)
+    wait_until(lambda: not node.get_status()["keyring"]["read_error"], "a successful read")
+
+
+@pytest.mark.parametrize("source, message", [("http://127.0.0.1/keyring", "https:// URL"),
+                                             ("https://127.0.0.1/keyring", "needs --keyring-certificate"),
+                                             ("https://user:password@127.0.0.1/", "no user name")])
+def test_unsafe_source_is_refused(source, message):
+    result = run_command(SYNTICK, "filter", "--keyring", source, "--service", NodeLauncher.SERVICES[0],
+                         "--tunnel-listen", "127.0.0.1:0", "--admin-listen", "127.0.0.1:0", expected_code=2)
+    assert message in result.stderr and "password" not in result.stderr
+
+
+def test_fingerprint_and_status_mac_match_the_documentation(nodes, keyring_path):
+    secret = bytes.fromhex(tomllib.loads(keyring_path.read_text())["key"][0]["secret"])
+
+    def derive_bytes(purpose):
+        info = f"syntick v1 mss=1460 window=16384 window_scale=7 validity_s=120 max_clock_skew_s=5 {purpose}"
+        return hmac.digest(hmac.digest(bytes(32), secret, "sha256"), info.encode() + b"\x01", "sha256")
+
+    node = nodes.start_filter()
+    response = node.request_path("/status?nonce=c0ffee")
+    mac = hmac.digest(derive_bytes("status"), f"6\nc0ffee\n{node.admin}\n{response.body}".encode(), "sha256")
+    assert response.headers["Syntick-Status-Mac"] == f"{derive_bytes('fingerprint')[:8].hex()}={mac.hex()}"
