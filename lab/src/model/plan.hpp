@@ -70,14 +70,14 @@ enum class FloodSource : uint8_t { kRandom, kClientAddresses, kSessionTuples };
 
 struct FloodPlan {
   FloodKind kind = FloodKind::kSyn;
-  Interval interval;
+  Interval interval{};
   double rate_pps = 0;
   double pulse_on_s = 1;
   double pulse_off_s = 0;
   FloodLayout layout = FloodLayout::kClientMix;
   FloodSource source = FloodSource::kRandom;
-  std::vector<Prefix> source_prefixes;  // defaults to those of the clients
-  uint64_t tuple_count = 0;             // 0: each packet draws a new tuple
+  std::vector<Prefix> source_prefixes{};  // defaults to those of the clients
+  uint64_t tuple_count = 0;               // 0: each packet draws a new tuple
 
   // The number of packets due in [0, time_s].
   double count_due_packets(double time_s) const;
@@ -94,7 +94,7 @@ enum class ProbeMode : uint8_t {
 enum class ProbeExpectation : uint8_t { kAccept, kReject, kReport };
 
 struct ProbePlan {
-  Interval interval;
+  Interval interval{};
   uint32_t count = 0;
   double delay_s = 0;
   ProbeMode mode = ProbeMode::kDelayCompletion;
