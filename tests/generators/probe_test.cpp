@@ -21,7 +21,7 @@ TEST_F(ProbeTest, DelayedCompletionArrivesDelayAfterTheCookie) {
   EXPECT_EQ(counters_.handshakes_in_flight.get(), 1U);
   const std::vector<SentPacket> packets = exchange_packets();
   ASSERT_EQ(packets.size(), 3U);
-  EXPECT_NEAR(packets[0].time_s - syn.time_s, 5, 0.001);
+  EXPECT_NEAR(packets[0].time_s - syn.time_s, 5, 0.002);
   EXPECT_EQ(counters_.handshakes_in_flight.get(), 0U);
 }
 

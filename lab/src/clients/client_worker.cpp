@@ -3,7 +3,6 @@
 #include <thread>
 
 #include "base/clock.hpp"
-#include "router/ecmp.hpp"
 
 namespace syntick::lab {
 namespace {
@@ -50,7 +49,8 @@ ClientWorker::ClientWorker(const ClientContext& context, const UdpSocket& socket
       delay_queue_(get_monotonic_ns()),
       host_(context.population, shard_, delay_queue_, sink_, counters, get_monotonic_ns(),
             session_indexes_.size() + estimate_transient_connection_count(plan_, context.shard_count)),
-      reader_(socket) {}
+      reader_(socket),
+      writer_(socket, static_cast<uint32_t>(Route::kToClient), context.options.datagrams_per_send) {}
 
 void ClientWorker::run(const std::stop_token& stop_token) {
   while (context_.targets.wait_for(std::chrono::nanoseconds(kMaxSleepNs)) != std::future_status::ready) {
@@ -67,7 +67,7 @@ void ClientWorker::run(const std::stop_token& stop_token) {
     const int64_t phase_deadline_ns = advance_phase(now_ns);
     delay_queue_.release_due_packets(now_ns,
                                      [this](Route route, PacketView packet) { send_packet(route, packet); });
-    writer_->flush_packets();
+    writer_.flush_packets();
     if (now_ns >= next_drop_poll_ns) {
       counters_.socket_drops.set(socket_.read_drop_count());
       next_drop_poll_ns = now_ns + kDropPollIntervalNs;
@@ -88,15 +88,15 @@ void ClientWorker::run(const std::stop_token& stop_token) {
   sink_.close_files();
 }
 
+// A worker uses one router, because a send costs as much as some twenty packets.
 void ClientWorker::connect_targets(const ClientTargets& targets) {
-  router_count_ = static_cast<uint32_t>(targets.routers.size());
-  std::vector<Endpoint> endpoints = targets.routers;
-  endpoints.push_back(targets.other_server_router.value_or(endpoints.front()));
-  endpoints.push_back(targets.old_secret_filter.value_or(endpoints.front()));
-  writer_.emplace(socket_, static_cast<uint32_t>(endpoints.size()), context_.options.datagrams_per_send);
-  for (uint32_t index = 0; index < endpoints.size(); ++index) {
-    writer_->set_destination(index, endpoints[index], context_.options.format);
-  }
+  const Endpoint& router = targets.routers[shard_.get_index() % targets.routers.size()];
+  const auto set_route = [&](Route route, const Endpoint& endpoint) {
+    writer_.set_destination(static_cast<uint32_t>(route), endpoint, context_.options.format);
+  };
+  set_route(Route::kToRouter, router);
+  set_route(Route::kToOtherServerRouter, targets.other_server_router.value_or(router));
+  set_route(Route::kToOldSecretFilter, targets.old_secret_filter.value_or(router));
 }
 
 bool ClientWorker::receive_packets() {
@@ -107,11 +107,7 @@ bool ClientWorker::receive_packets() {
 
 void ClientWorker::send_packet(Route route, PacketView packet) {
   if (route == Route::kToClient) return host_.deliver_packet(packet);
-  // Mixed again, so that the edge is independent of the router's choices of filter and server.
-  const auto edge_hash = static_cast<uint32_t>(mix_bits(hash_inbound_packet(packet)));
-  const uint32_t probe_destination = router_count_ + (route == Route::kToOldSecretFilter ? 1 : 0);
-  writer_->write_packet(
-      route == Route::kToRouter ? scale_to_range(edge_hash, router_count_) : probe_destination, packet);
+  writer_.write_packet(static_cast<uint32_t>(route), packet);
   counters_.packets_sent.add();
 }
 

@@ -63,8 +63,7 @@ class ClientWorker {
   DelayQueue delay_queue_;
   ClientHost host_;
   TunnelReader reader_;
-  std::optional<TunnelWriter> writer_;
-  uint32_t router_count_ = 0;
+  TunnelWriter writer_;  // indexed by Route
   Phase phase_ = Phase::kOpeningSessions;
   SessionSweep sweep_{0, 0};
   int64_t start_ns_ = 0;

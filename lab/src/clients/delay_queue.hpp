@@ -9,12 +9,12 @@
 namespace syntick::lab {
 
 // Where a packet goes when its delay ends.
-enum class Route : uint8_t { kToClient, kToRouter, kToOtherServerRouter, kToOldSecretFilter };
+enum class Route : uint8_t { kToRouter, kToOtherServerRouter, kToOldSecretFilter, kToClient };
 
 // Holds packets for the emulated path delay. Packets that are due in the same tick keep their order.
 class DelayQueue {
  public:
-  static constexpr int64_t kTickNs = 1 << 17;
+  static constexpr int64_t kTickNs = 1 << 18;
 
   explicit DelayQueue(int64_t now_ns) : first_tick_(now_ns / kTickNs) {}
 
