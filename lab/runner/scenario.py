@@ -164,6 +164,7 @@ class LabSettings:
     """Worker counts that are None are sized from the load."""
 
     packets_per_datagram: Annotated[int, Range(1, 1000)] = 1
+    bundle_size: Annotated[int, Range(1472, 65507)] = 1472
     datagrams_per_send: Annotated[int, Range(1, 128)] = 128
     filter_workers: PositiveCount | None = None
     router_workers: PositiveCount | None = None

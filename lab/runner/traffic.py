@@ -81,6 +81,8 @@ class Traffic:
     async def _start_program(self, name: str, subcommand: str, options: dict[str, object]) -> Process:
         options = options | {
             "packets-per-datagram": self._scenario.lab.packets_per_datagram,
+            "bundle-size": self._scenario.lab.bundle_size,
+            "datagrams-per-send": self._scenario.lab.datagrams_per_send,
             "inventory-host": sorted(
                 {machine.address for machine in self._record.settings.inventory.machine}
             ),
@@ -100,7 +102,6 @@ class Traffic:
                 "listen-address": self._machine.address,
                 "workers": worker_count,
                 "filter-ports": filter_workers // math.gcd(filter_workers, worker_count),
-                "datagrams-per-send": self._scenario.lab.datagrams_per_send,
                 "failover-ms": self._scenario.fleet.failover_ms,
             },
         )
@@ -119,7 +120,6 @@ class Traffic:
                 "plan": self._directory / "plan.json",
                 "router": edges,
                 "workers": self._machine.flood_workers,
-                "datagrams-per-send": self._scenario.lab.datagrams_per_send,
                 "generator-index": machines.index(self._machine),
                 "generator-count": len(machines),
             },

@@ -1,0 +1,368 @@
+"""Each criterion fails on records that break it. All cases start from the records of a flawless run."""
+
+import json
+import math
+import xml.etree.ElementTree
+
+import numpy
+import pytest
+
+from runner.client_records import CONNECTION_LAYOUT, REQUEST_LAYOUT, ClientRecords, Kind, Outcome
+from runner.figures import compute_poisson_quantile
+from runner.html_report import render_html_report
+from runner.loader import parse_scenario
+from runner.placement import make_local_inventory
+from runner.plot import render_plot
+from runner.records import (
+    CounterSample,
+    EventRecord,
+    FloodTotals,
+    Hardware,
+    MachineRecord,
+    NodeSample,
+    NodeTotals,
+    PathChange,
+    RunSettings,
+    UsageSample,
+)
+from runner.report import make_report, write_json_report
+from runner.results import Results
+from runner.scenario import Event
+
+DURATION_S = 10
+RTT_S = 0.05
+ATTEMPT_COUNT, SESSION_COUNT, PROBE_COUNT, REQUEST_COUNT = 10_000, 100, 200, 1000
+# Rows of the connection table. Even rows are on server 0, odd rows on server 1.
+FIRST_SESSION = ATTEMPT_COUNT
+FIRST_PROBE = FIRST_SESSION + SESSION_COUNT
+PROBES = slice(FIRST_PROBE, None)
+FLOOD_PACKET_COUNT = 10**7
+SCENARIO = {
+    "duration_s": DURATION_S,
+    "fleet": {"servers": 2},
+    "clients": {"arrival_rate": [[0, ATTEMPT_COUNT / DURATION_S]]},
+    "sessions": {"count": SESSION_COUNT, "request_rate": REQUEST_COUNT / DURATION_S},
+    "flood": [{"kind": kind, "interval_s": [0, DURATION_S], "rate_pps": 10**6} for kind in ("syn", "ack")],
+    "probe": [{"mode": "delay_completion", "interval_s": [0, 9], "count": PROBE_COUNT, "expected": "accept"}],
+    "event": [{"at_s": 2, "action": "insert", "role": "filter", "index_range": [0, 0]}],
+    "pass": {
+        "min_success": 0.99,
+        "min_window_success": 0.95,
+        "max_handshake_excess_p99_ms": 5,
+        "max_session_excess_p99_ms": 5,
+    },
+}
+
+
+def make_client_records():
+    counts = {Kind.ATTEMPT: ATTEMPT_COUNT, Kind.SESSION: SESSION_COUNT, Kind.PROBE: PROBE_COUNT}
+    connections = numpy.zeros(sum(counts.values()), CONNECTION_LAYOUT)
+    rows = numpy.arange(len(connections))
+    connections["kind"] = numpy.repeat(list(counts), list(counts.values()))
+    start_s = numpy.concatenate(
+        [numpy.linspace(0, DURATION_S, count, endpoint=False) for count in counts.values()]
+    )
+    start_s[connections["kind"] == Kind.SESSION] = -1
+    round_trips = {
+        "scheduled_s": 0,
+        "first_syn_s": 0,
+        "syn_ack_s": 1,
+        "completion_s": 1,
+        "acknowledged_s": 2,
+        "response_s": 2,
+        "end_s": 3,
+    }
+    for column, count in round_trips.items():
+        connections[column] = start_s + count * RTT_S
+    connections["rtt_s"], connections["syn_count"] = RTT_S, 1
+    connections["tuple_hash"] = (rows % 2).astype(numpy.uint64) << 63
+    connections["address_index"] = rows
+    requests = numpy.zeros(REQUEST_COUNT, REQUEST_LAYOUT)
+    requests["scheduled_s"] = numpy.linspace(0, DURATION_S, REQUEST_COUNT, endpoint=False)
+    requests["response_s"] = requests["scheduled_s"] + RTT_S
+    return ClientRecords(connections, requests, FIRST_SESSION + numpy.arange(REQUEST_COUNT) % SESSION_COUNT)
+
+
+class Run:
+    """Records that a test edits before it calls judge."""
+
+    def __init__(self):
+        self.scenario = parse_scenario(SCENARIO)
+        self.criteria = self.scenario.pass_
+        self.clients = make_client_records()
+        self.connections, self.requests = self.clients.connections, self.clients.requests
+        self.server_counters = {
+            "connections_accepted": len(self.connections) // 2,
+            "packets.segment": 10**7,
+        }
+        other_server_counters = {"connections_accepted": len(self.connections) // 2}
+        settings = RunSettings("test", self.scenario, 1, make_local_inventory(self.scenario, 2))
+        seconds = range(DURATION_S + 1)
+        self.server_samples = [NodeSample("server", 0, 1, s, s, True, 0, min(s, 2), 0, 0) for s in seconds]
+        self.filter_samples = [NodeSample("filter", 0, 2, s, s, True, 0, 0, s * 10**6, 0) for s in seconds]
+        self.machine = MachineRecord(
+            "local",
+            settings,
+            Hardware("model", 2, "kernel"),
+            node_samples=self.server_samples + self.filter_samples,
+            node_totals=[
+                NodeTotals("server", 0, self.server_counters),
+                NodeTotals("server", 1, other_server_counters),
+            ],
+            usage_samples=[UsageSample(s, {"filter": 2 * s}, {"filter": 100 << 20}) for s in seconds],
+            flood_samples=[CounterSample(DURATION_S, {"packets_sent": 2 * FLOOD_PACKET_COUNT})],
+            router_samples=[CounterSample(DURATION_S, {"from_edge": 2 * FLOOD_PACKET_COUNT})],
+            flood_totals=[FloodTotals(FLOOD_PACKET_COUNT, FLOOD_PACKET_COUNT) for _ in range(2)],
+            path_changes=[PathChange(2, 0, True)],
+        )
+
+    def add_event(self, time_s, action, role, index=0):
+        self.scenario.event.append(Event(time_s, action, role, (index, index)))
+
+    def delay_responses(self, rows, delay_s=5, is_impaired=True):
+        self.connections["response_s"][rows] += delay_s
+        self.connections["is_impaired"][rows] = is_impaired
+
+    def refuse_completions(self, rows, outcome=Outcome.RESET):
+        self.connections["response_s"][rows] = self.connections["acknowledged_s"][rows] = math.nan
+        self.connections["outcome"][rows] = outcome
+        self.server_counters["connections_accepted"] -= self.connections[rows].size
+
+    def judge(self):
+        return make_report(Results([self.machine], self.clients))
+
+    def check_failures(self, *names, violated=""):
+        report = self.judge()
+        assert [check.name for check in report.checks if not check.has_passed] == list(names)
+        assert report.verdict == ("failed" if names else "passed")
+        assert [
+            name for name, item in report.promises.items() if item.verdict == "violated"
+        ] == violated.split()
+        return report
+
+    def check_invalid(self, reason):
+        report = self.judge()
+        assert report.verdict == "invalid"
+        assert reason in report.invalid_reasons[0]
+
+
+@pytest.fixture
+def run():
+    return Run()
+
+
+def test_flawless_run_passes_and_names_the_promise_it_did_not_exercise(run):
+    verdicts = [promise.verdict for promise in run.check_failures().promises.values()]
+    assert verdicts == ["held"] * 4 + ["not exercised", "held"]
+
+
+def test_late_responses_fail_the_success_share_unless_exempt(run):
+    run.delay_responses(slice(0, 5000, 40))
+    run.check_failures("success", "success of the worst stack", violated="P4")
+    run.criteria.exempt_intervals_s = [(0, 5)]
+    assert run.check_failures().figures.attempts.exempt_success == 0.975
+
+
+@pytest.mark.parametrize(
+    "column, name",
+    [("stack", "success of the worst stack"), ("address_index", "success of the busiest addresses")],
+)
+def test_failures_of_a_small_group_are_not_averaged_away(run, column, name):
+    run.connections[column][:20] = 3
+    run.delay_responses(slice(0, 20))
+    run.check_failures(name)
+
+
+def test_one_bad_second_fails_the_worst_window(run):
+    run.delay_responses(slice(3010, 3070))
+    run.check_failures("success in the worst window")
+
+
+def test_first_syn_success_and_refusals(run):
+    run.criteria.min_first_syn_success, run.criteria.min_refused_attempts = 0.999, 11
+    run.check_failures("refused attempts")
+    run.connections["syn_count"][:11] = 2
+    run.check_failures("first-SYN success")
+
+
+def test_handshake_latency_omits_only_impaired_connections(run):
+    run.delay_responses(slice(0, 200), 0.006, is_impaired=False)
+    run.check_failures("handshake excess p99 (ms)")
+    run.connections["is_impaired"][:200] = True
+    run.check_failures()
+
+
+def test_latency_is_omitted_while_a_killed_filter_is_in_the_path_for_at_most_failover_ms(run):
+    run.add_event(5, "kill", "filter")
+    run.machine.path_changes.append(PathChange(7, 0, False))
+    run.delay_responses(slice(5000, 5250), 1, is_impaired=False)
+    run.requests["response_s"][500:525] += 0.2
+    run.check_failures()
+    run.delay_responses(slice(5400, 5600), 1, is_impaired=False)
+    run.requests["response_s"][550:575] += 0.2
+    run.check_failures("handshake excess p99 (ms)", "session excess p99 (ms)")
+
+
+def test_a_paused_server_explains_only_its_own_latency(run):
+    run.add_event(5, "pause", "server", 1)
+    run.add_event(6, "resume", "server", 1)
+    run.delay_responses(slice(5001, 5900, 2), 1, is_impaired=False)
+    run.check_failures()
+    run.delay_responses(slice(5000, 5900, 2), 1, is_impaired=False)
+    run.check_failures("handshake excess p99 (ms)")
+
+
+@pytest.mark.parametrize("outcome", [outcome for outcome in Outcome if outcome >= Outcome.RESET])
+def test_broken_session_counts_even_in_an_exempt_interval(run, outcome):
+    run.criteria.exempt_intervals_s = [(0, DURATION_S)]
+    run.connections["outcome"][FIRST_SESSION] = outcome
+    run.check_failures("broken sessions", violated="P2")
+
+
+@pytest.mark.parametrize("outcome", [Outcome.RESET, Outcome.RESPONSE_TIMEOUT])
+def test_half_accepted_connection(run, outcome):
+    run.refuse_completions(0, outcome)
+    run.check_failures("half-accepted connections", violated="P1 P2 P4")
+
+
+def test_reset_is_counted_apart_only_if_its_server_was_full(run):
+    run.scenario.fleet.max_connections = 10
+    run.server_counters["admission_decisions.server_full"] = 5
+    run.refuse_completions(0)
+    assert run.check_failures().figures.failures.full_server_resets == 1
+    run.refuse_completions(1)
+    run.check_failures("half-accepted connections", violated="P1 P2 P4")
+
+
+def test_killed_server_explains_only_connections_that_it_had_accepted(run):
+    run.add_event(5, "restart", "server", 1)
+    run.criteria.min_killed_sessions_reset = 0.99
+    run.connections[["outcome", "end_s"]][FIRST_SESSION + 1] = (Outcome.RESET, 6)
+    run.check_failures()
+    run.connections[["outcome", "end_s"]][FIRST_SESSION + 3] = (Outcome.RESPONSE_TIMEOUT, 36)
+    run.check_failures("killed servers' players reset")
+    run.criteria.min_killed_sessions_reset = None
+    run.connections["outcome"][6001] = Outcome.RESET
+    run.check_failures("broken sessions", violated="P2")
+
+
+def test_exact_rst_hits_are_bounded_by_chance(run):
+    run.scenario.flood[1].kind = "rst"
+    run.server_counters["connections_closed.reset"] = 100
+    run.connections["outcome"][FIRST_SESSION] = Outcome.RESET
+    assert run.check_failures().figures.failures.exact_rst_hits == 1
+    run.connections["outcome"][FIRST_SESSION + 1] = Outcome.RESET
+    run.check_failures("broken sessions", violated="P2")
+
+
+@pytest.mark.parametrize("mean, quantile", [(0, 0), (0.0009, 0), (0.002, 1), (1, 5), (10, 21), (1000, 1099)])
+def test_poisson_quantile(mean, quantile):
+    assert compute_poisson_quantile(mean) == quantile
+
+
+def test_forged_accepts_may_reach_the_quantile_but_not_exceed_it(run):
+    run.server_counters["connections_accepted"] += 4  # the mean is 10^7 / 2^24 = 0.6
+    run.check_failures()
+    run.server_counters["connections_accepted"] += 1
+    run.check_failures("forged accepts", violated="P3")
+
+
+def test_syn_at_a_server_is_a_leak_while_a_healthy_filter_is_inserted(run):
+    for sample in run.server_samples[7:]:
+        sample.syns += 1
+    run.check_failures("SYNs past healthy filters")
+    run.add_event(6, "pause", "filter")
+    run.add_event(7, "resume", "filter")
+    run.check_failures()
+    run.server_samples[-1].syns += 1
+    run.check_failures("SYNs past healthy filters")
+
+
+def test_accept_probe_needs_every_response(run):
+    run.refuse_completions(FIRST_PROBE)
+    run.check_failures("probe[0] delay_completion", violated="P1")
+    run.scenario.probe[0].expected = "report"
+    run.check_failures()
+
+
+@pytest.mark.parametrize("count, failures", [(2, []), (3, ["probe[0] delay_completion"])])
+def test_accept_probe_needs_99_percent_syn_acks(run, count, failures):
+    rows = slice(FIRST_PROBE, FIRST_PROBE + count)
+    run.refuse_completions(rows, Outcome.CONNECT_TIMEOUT)
+    run.connections["syn_ack_s"][rows] = math.nan
+    run.check_failures(*failures, violated="P1" if failures else "")
+
+
+@pytest.mark.parametrize("mode, promise", [("old_secret", "P5"), ("wrong_tuple", "P3")])
+def test_one_accepted_reject_probe_fails(run, mode, promise):
+    run.scenario.probe[0].mode, run.scenario.probe[0].expected = mode, "reject"
+    run.refuse_completions(slice(FIRST_PROBE + 1, None))
+    run.check_failures(f"probe[0] {mode}", violated=promise)
+    run.refuse_completions(FIRST_PROBE)
+    assert run.check_failures().promises[promise].verdict == "held"
+
+
+def test_filter_memory_that_grows_with_syns_violates_p6(run):
+    for sample in run.filter_samples:
+        sample.resident_bytes = sample.syns_answered
+    run.check_failures(violated="P6")
+
+
+@pytest.mark.parametrize(
+    "key, value, name",
+    [
+        ("min_handshakes_in_flight", 60, "handshakes in flight at each change"),
+        ("max_filter_cores", 1.9, "filter cores"),
+        ("max_filter_memory_mib", 99, "filter memory (MiB)"),
+    ],
+)
+def test_optional_criterion(run, key, value, name):
+    setattr(run.criteria, key, value)
+    run.check_failures(name)
+
+
+def test_rotation_must_end_at_the_expected_step(run):
+    run.scenario.event.append(Event(3, "rotate", value=1, expected_step="stage"))
+    run.machine.events.append(EventRecord(1, 4, "retire"))
+    run.check_failures("rotate at 3 s")
+
+
+def test_node_that_restarts_without_its_source_must_issue_nothing(run):
+    run.add_event(8, "stop_source", "server")
+    run.machine.node_samples.append(NodeSample("server", 0, 3, 9, 9, False, 0, 1, 1, 0))
+    run.check_failures("server 0 without a keyring")
+
+
+def test_crash_fails_even_an_invalid_run(run):
+    run.machine.flood_totals[0].sent = 0
+    run.machine.node_crashes.append("server-0 exited with status -11")
+    run.check_failures("crashes")
+
+
+def test_flood_shortfall_is_invalid(run):
+    run.machine.flood_totals[1].sent = int(0.979 * FLOOD_PACKET_COUNT)
+    run.check_invalid("flood[1]")
+
+
+def test_flood_that_the_router_dropped_is_invalid(run):
+    run.machine.router_samples[0].counters["from_edge"] *= 0.979
+    run.check_invalid("received by the routers")
+
+
+def test_late_attempts_are_invalid(run):
+    run.connections["first_syn_s"][:201] += 0.2
+    run.check_invalid("attempts started on time")
+
+
+def test_missing_requests_are_invalid(run):
+    run.scenario.sessions.request_rate *= 1.5
+    run.check_invalid("session requests")
+
+
+def test_reports_are_well_formed_and_escape_scenario_text(run, tmp_path):
+    run.scenario.description = run.machine.settings.name = "<script>alert(1)</script>"
+    report = run.judge()
+    assert "<script>" not in render_html_report(report)
+    assert "insert filter 0" in xml.etree.ElementTree.fromstring(render_plot(report)).itertext()
+    write_json_report(report, tmp_path / "report.json")
+    assert json.loads((tmp_path / "report.json").read_text())["per_second"]["success"] == [1] * DURATION_S

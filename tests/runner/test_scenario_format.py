@@ -1,0 +1,103 @@
+"""Scenario and inventory files: validation, overrides, scaling and worker sizing."""
+
+import re
+
+import pytest
+
+from runner.loader import SCENARIO_DIRECTORY, load_scenario, parse_scenario, scale_scenario
+from runner.placement import load_inventory, make_local_inventory, place_nodes
+from runner.schema import InputError, make_document
+
+DEMO_PATH = SCENARIO_DIRECTORY / "demo.toml"
+INVENTORY = """
+machine = [
+    { name = "a", address = "127.0.0.2", base_port = 20000, servers = 59, filters = 1 },
+    { name = "b", address = "127.0.0.3", base_port = 21000, servers = 1 },
+    { name = "c", address = "127.0.0.4", client_workers = 1, flood_workers = 1 },
+]
+"""
+
+
+@pytest.mark.parametrize("path", sorted(SCENARIO_DIRECTORY.glob("*.toml")), ids=lambda path: path.stem)
+def test_shipped_scenario_survives_a_round_trip(path):
+    scenario = load_scenario(path)
+    assert parse_scenario(make_document(scenario)) == scenario
+
+
+@pytest.mark.parametrize(
+    "override, message",
+    [
+        ("durations=3", "unknown key durations; did you mean duration_s?"),
+        ("flood.1.rate=3", "unknown key flood[1].rate"),
+        ("pass.min_success=99", "pass.min_success is 99; it must be at least 0 and at most 1"),
+        ("fleet.servers=true", "fleet.servers is True; it must be an integer"),
+        ("fleet.servers=1.5", "must be an integer"),
+        ("duration_s=nan", "must be finite"),
+        ("fleet=3", "fleet is 3; it must be a table"),
+        ("flood.0.kind='fin'", "must be one of syn, replay"),
+        ("flood.0.interval_s=[1]", "must have 2 elements"),
+        ("flood.0.interval_s=[2, 1]", "the start must not follow the end"),
+        ("flood=[{kind = 'syn'}]", "missing key flood[0].interval_s"),
+        ("clients.stack_mix.solaris=1", "a key of clients.stack_mix is 'solaris'"),
+        ("clients.arrival_rate=[[2, 1], [1, 1]]", "must ascend"),
+        ("flood.0.source_prefixes=['198.18.0.0/14']", "lab addresses must be within"),
+        ("fleet.service_endpoints=['127.0.0.1:80']", "lab addresses must be within"),
+        ("fleet.service_endpoints=['192.0.2.1']", "expected ADDR:PORT"),
+        ("fleet.service_endpoints=['192.0.2.1:80']", "has no IPv6 entry"),
+        ("event.0.index_range=[0, 1]", "the 1 filters are indexed from 0"),
+        ("event.0.role='server'", "insert applies only to filters"),
+        ("event.0.action='limit_cpu'", "missing key event[0].value"),
+        ("event.0.at_s=1000", "after duration_s"),
+        ("event.99.at_s=1", "expected KEY=TOML_VALUE"),
+    ],
+)
+def test_error_names_the_key_and_the_value(override, message):
+    with pytest.raises(InputError, match=re.escape(message)):
+        load_scenario(DEMO_PATH, [override])
+
+
+def test_scaling_changes_rates_and_counts_but_not_times():
+    overrides = ["fleet.max_connections=1000", "event.0.action='limit_cpu'", "event.0.value=2"]
+    original = load_scenario(DEMO_PATH, overrides)
+    scaled = scale_scenario(original, 0.1)
+    assert scaled.get_peak_flood_rate() == pytest.approx(original.get_peak_flood_rate() / 10)
+    assert scaled.get_expected_attempt_count() == pytest.approx(original.get_expected_attempt_count() / 10)
+    assert scaled.sessions.count == original.sessions.count // 10
+    assert scaled.probe[0].count == original.probe[0].count // 10
+    assert (scaled.fleet.max_connections, scaled.event[0].value) == (100, 0.2)
+    assert (scaled.duration_s, scaled.fleet.servers) == (original.duration_s, original.fleet.servers)
+    assert scale_scenario(original, 1) == original
+
+
+def test_workers_fit_the_cores_and_yield_to_the_scenario():
+    scenario = load_scenario(DEMO_PATH, ["lab.filter_workers=5"])
+    small, large = (make_local_inventory(scenario, core_count).machine[0] for core_count in (2, 64))
+    assert (small.router_workers, small.flood_workers, small.client_workers) == (1, 1, 1)
+    assert large.router_workers > 1
+    assert small.filter_workers == large.filter_workers == 5
+
+
+def test_nodes_are_numbered_in_inventory_order(tmp_path):
+    (tmp_path / "inventory.toml").write_text(INVENTORY)
+    nodes = place_nodes(load_inventory(tmp_path / "inventory.toml", load_scenario(DEMO_PATH)))
+    assert [(node.role, node.index, node.tunnel_endpoint) for node in nodes[-3:]] == [
+        ("server", 58, "127.0.0.2:20116"),
+        ("filter", 0, "127.0.0.2:20118"),
+        ("server", 59, "127.0.0.3:21000"),
+    ]
+
+
+@pytest.mark.parametrize(
+    "old, new, message",
+    [
+        ("servers = 59", "servers = 58", "59 servers, but the scenario has 60"),
+        ("base_port = 20000, ", "", "needs a base_port"),
+        ('name = "b"', 'name = "../b"', "is not a file name"),
+        ("127.0.0.2", "localhost", "does not appear to be an IPv4 or IPv6 address"),
+        (", flood_workers = 1", "", "no machine has flood_workers"),
+    ],
+)
+def test_inventory_errors(tmp_path, old, new, message):
+    (tmp_path / "inventory.toml").write_text(INVENTORY.replace(old, new))
+    with pytest.raises(InputError, match=message):
+        load_inventory(tmp_path / "inventory.toml", load_scenario(DEMO_PATH))

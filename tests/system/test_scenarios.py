@@ -1,0 +1,206 @@
+"""lab/run on real processes: every shipped scenario scaled down, and the runner's own guarantees."""
+
+import json
+import os
+import pathlib
+import signal
+import subprocess
+import time
+
+import pytest
+
+from runner.loader import SCENARIO_DIRECTORY, load_scenario
+from support.processes import run_command
+from support.waiting import wait_until
+
+LAB_RUN = SCENARIO_DIRECTORY.parent / "run"
+TIMEOUT_S = 600
+IS_SANITIZED = bool(os.environ.get("SYNTICK_SANITIZERS"))
+# Sanitized binaries are too large and too slow for the long runs and the large fleets.
+SCENARIO_NAMES = (
+    ["demo", "rotation-blocked"]
+    if IS_SANITIZED
+    else [
+        path.stem
+        for path in sorted(
+            SCENARIO_DIRECTORY.glob("*.toml"), key=lambda path: -load_scenario(path).duration_s
+        )
+    ]
+)
+SCALE = 0.001 if IS_SANITIZED else 0.004
+# Tests share their cores, so they assert nothing about speed.
+SPEED_CRITERIA = ("max_handshake_excess_p99_ms", "max_session_excess_p99_ms", "max_filter_cores")
+EXTRA_OVERRIDES = {
+    # A scaled-down flood cannot saturate a whole core. The limit is 5 x SCALE cores.
+    "overload": [
+        'event=[{at_s=0, action="insert", role="filter", index_range=[0, 0]}, '
+        '{at_s=0, action="limit_cpu", role="filter", index_range=[0, 0], value=5}]'
+    ],
+}
+SMALL_SCENARIO = """
+duration_s = 4
+fleet = { servers = 2, filters = 1 }
+clients = { arrival_rate = [[0, 200]], lifetime_s = 0.1 }
+sessions = { count = 20, request_rate = 100 }
+flood = [{ kind = "syn", interval_s = [0, 4], rate_pps = 5000 }]
+"""
+
+
+def make_event(time_s, action, role, index=0, value=0):
+    return (
+        f'[[event]]\nat_s = {time_s}\naction = "{action}"\nrole = "{role}"\n'
+        f"index_range = [{index}, {index}]\nvalue = {value}\n"
+    )
+
+
+def write_scenario(directory, *tables, top_level=""):
+    path = directory / "scenario.toml"
+    path.write_text(top_level + SMALL_SCENARIO + "".join(tables))
+    return path
+
+
+def run_lab(output_directory, *arguments, expected_code=0):
+    result = run_command(
+        LAB_RUN, *arguments, "--output", output_directory, expected_code=None, timeout_s=TIMEOUT_S
+    )
+    assert result.returncode == expected_code, result.stdout + result.stderr
+    return json.loads((output_directory / "report.json").read_text())
+
+
+def list_live_processes(pids):
+    def is_alive(pid):
+        try:
+            return pathlib.Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+        except OSError:
+            return False
+
+    return list(filter(is_alive, pids))
+
+
+@pytest.fixture
+def start_lab(tmp_path):
+    """A function that starts lab/run, and returns it with its children's ids once the load is running."""
+    processes = []
+
+    def start(*arguments):
+        process = subprocess.Popen(
+            [LAB_RUN, *arguments, "--output", tmp_path], stdout=subprocess.PIPE, text=True
+        )
+        processes.append(process)
+        assert any(line.split()[:2] == ["1", "s"] for line in process.stdout)
+        children = run_command("ps", "-o", "pid=", "--sort=start_time", "--ppid", process.pid).stdout
+        return process, list(map(int, children.split()))
+
+    yield start
+    for process in processes:
+        process.kill()
+        process.communicate()
+
+
+@pytest.mark.parametrize("name", SCENARIO_NAMES)
+def test_shipped_scenario_passes_scaled_down(tmp_path, name):
+    overrides = [f"pass.{key}=1e9" for key in SPEED_CRITERIA] + EXTRA_OVERRIDES.get(name, [])
+    report = run_lab(
+        tmp_path,
+        SCENARIO_DIRECTORY / f"{name}.toml",
+        f"--scale={SCALE}",
+        *(f"--set={override}" for override in overrides),
+    )
+    assert report["settings"]["scale"] == SCALE
+    assert "violated" not in [promise["verdict"] for promise in report["promises"].values()]
+
+
+@pytest.mark.parametrize("time_s", [2, 1.5])
+def test_clock_step_beyond_the_skew_fails_the_run(tmp_path, time_s):
+    events = make_event(0, "insert", "filter"), make_event(time_s, "step_clock", "server", value=3_600_000)
+    path = write_scenario(tmp_path, *events, top_level="start_unix_time_s = 1_000_000_000")
+    report = run_lab(tmp_path, path, expected_code=1)
+    assert report["promises"]["P1"]["verdict"] == "violated"
+    success = report["per_second"]["success"]
+    assert success[0] == 1 and 0.2 < success[2] < 0.8
+
+
+def test_pause_partition_and_cpu_limit_delay_but_break_nothing(tmp_path):
+    path = write_scenario(
+        tmp_path,
+        make_event(0, "insert", "filter"),
+        make_event(0, "limit_cpu", "server", 1, value=0.5),
+        make_event(1, "pause", "filter"),
+        make_event(2, "resume", "filter"),
+        make_event(3, "partition", "server"),
+        make_event(3.3, "heal", "server"),
+    )
+    report = run_lab(tmp_path, path)
+    assert report["figures"]["attempts"]["refused_count"] > 0
+    assert report["counters"]["router"]["partitioned"] > 0
+
+
+def test_crash_that_no_event_caused_fails_the_run(tmp_path, start_lab):
+    process, children = start_lab(write_scenario(tmp_path))
+    filter_pid = next(
+        pid for pid in children if b"\0filter\0" in pathlib.Path(f"/proc/{pid}/cmdline").read_bytes()
+    )
+    os.kill(filter_pid, signal.SIGKILL)
+    assert "FAILED  crashes: filter-0 exited with status -9" in process.stdout.read()
+    assert process.wait() == 1
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
+def test_no_process_outlives_the_runner(tmp_path, start_lab, signal_number):
+    process, children = start_lab(write_scenario(tmp_path, make_event(0, "pause", "filter")))
+    assert len(list_live_processes(children)) == 6
+    process.send_signal(signal_number)
+    assert process.wait(TIMEOUT_S) != 0
+    wait_until(lambda: not list_live_processes(children), "the children's exit")
+    assert not any(pathlib.Path(f"/dev/shm/faketime_shm_{pid}").exists() for pid in children)
+
+
+def test_unknown_key_is_invalid(tmp_path):
+    path = write_scenario(tmp_path, top_level="sead = 1")
+    result = run_command(LAB_RUN, path, "--output", tmp_path, expected_code=2)
+    assert "unknown key sead; did you mean seed?" in result.stderr
+
+
+def test_machines_that_run_apart_are_judged_together(tmp_path):
+    # Loopback addresses that depend on the process id keep the fixed ports apart from other runs.
+    network = f"127.{1 + os.getpid() // 256 % 250}.{os.getpid() % 256}"
+    shares = {
+        "servers": "servers = 2",
+        "filters": "filters = 1",
+        "load-a": "client_workers = 1\nflood_workers = 1",
+        "load-b": "client_workers = 2\nflood_workers = 1",
+    }
+    (tmp_path / "inventory.toml").write_text(
+        "".join(
+            f'[[machine]]\nname = "{name}"\naddress = "{network}.{index + 1}"\nbase_port = 20000\n{share}\n'
+            for index, (name, share) in enumerate(shares.items())
+        )
+    )
+    nodes = [("server", 0), ("server", 1), ("filter", 0)]
+    path = write_scenario(
+        tmp_path,
+        make_event(1, "insert", "filter"),
+        *(make_event(0, "stage_secret", *node) for node in nodes),
+        *(make_event(2, "activate_secret", *node) for node in nodes),
+    )
+    run_command(LAB_RUN, "--make-keyrings", tmp_path / "keyrings")
+    command = [
+        LAB_RUN,
+        path,
+        "--inventory",
+        tmp_path / "inventory.toml",
+        "--keyrings",
+        tmp_path / "keyrings",
+        f"--start-time={int(time.time()) + 15}",
+        "--output",
+        tmp_path / "machines",
+    ]
+    processes = [subprocess.Popen([*command, "--machine", name]) for name in shares]
+    assert [process.wait(TIMEOUT_S) for process in processes] == [0] * len(shares)
+
+    report = run_lab(tmp_path, "--judge", tmp_path / "machines")
+    assert report["counters"]["flood"]["packets_sent"] == pytest.approx(20_000, rel=0.02)
+    assert report["figures"]["leaked_syns"] == 0
+    directories = [tmp_path / "machines" / name for name in shares if name != "load-b"]
+    report = run_lab(tmp_path, "--judge", *directories, expected_code=2)
+    assert report["invalid_reasons"] == ["the records of machine load-b are missing"]
