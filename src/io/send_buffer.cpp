@@ -30,9 +30,23 @@ bool SendBuffer::append_packet(PacketView packet) {
   return true;
 }
 
+void SendBuffer::absorb_if_cheap(SendBuffer& other) {
+  constexpr size_t kBytesPerSendCost = 8192;
+  const uint32_t datagram_size = other.datagram_size_;
+  const size_t total_count = count_datagrams() + other.count_datagrams();
+  if (is_empty() || count_datagrams() * (datagram_size - datagram_size_) > kBytesPerSendCost ||
+      total_count > kMaxDatagramsPerSend || total_count * datagram_size > kMaxUdpPayloadSize) {
+    return;
+  }
+  enlarge_datagrams(datagram_size);
+  std::fill(cursor_.output, cursor_.datagram_end, 0);
+  uint8_t* output = std::ranges::copy(other.take_datagrams(), cursor_.datagram_end).out;
+  cursor_ = {output, &data_[total_count * datagram_size], 0};
+}
+
 // Moves the datagrams apart. Fails unless one more of the new size would fit after them.
 bool SendBuffer::enlarge_datagrams(uint32_t datagram_size) {
-  const auto datagram_count = static_cast<size_t>(cursor_.datagram_end - data_.get()) / datagram_size_;
+  const size_t datagram_count = count_datagrams();
   if (datagram_count == kMaxDatagramsPerSend || (datagram_count + 1) * datagram_size > kMaxUdpPayloadSize)
     return false;
   const size_t growth = datagram_size - datagram_size_;

@@ -38,6 +38,10 @@ class SendBuffer {
     return index;
   }
 
+  // Moves the datagrams of `other`, which are no smaller, to the end of this buffer, if padding all to one
+  // size costs less than a second send.
+  void absorb_if_cheap(SendBuffer& other);
+
   void end_datagram() { cursor_.packet_allowance = 0; }
   bool is_empty() const { return cursor_.output == data_.get(); }
   uint32_t get_datagram_size() const { return datagram_size_; }
@@ -62,6 +66,9 @@ class SendBuffer {
     return true;
   }
 
+  size_t count_datagrams() const {
+    return static_cast<size_t>(cursor_.datagram_end - data_.get()) / datagram_size_;
+  }
   void set_datagram_size(uint32_t datagram_size);
   bool enlarge_datagrams(uint32_t datagram_size);
 

@@ -87,8 +87,10 @@ void TunnelWriter::flush_packets() {
 }
 
 void TunnelWriter::add_all_messages(Destination& destination) {
+  const bool has_large_packets = !destination.large_packets.is_empty();
+  if (has_large_packets) destination.small_packets.absorb_if_cheap(destination.large_packets);
   add_messages(destination.small_packets, destination.address);
-  if (destination.large_packets.is_empty()) return;
+  if (!has_large_packets) return;
   add_messages(destination.large_packets, destination.address);
   destination.large_packet_hashes = {};
 }

@@ -47,6 +47,7 @@ class TunnelWriter {
   void end_datagram(uint32_t index);
   void flush_packets();
 
+  bool has_queued_packets() const { return !queued_indexes_.empty(); }
   bool has_queued_packets(uint32_t index) const { return destinations_[index].is_queued; }
   // Datagrams that the kernel accepted, in how many sends, and datagrams that it refused.
   uint64_t get_datagram_count() const { return datagram_count_; }

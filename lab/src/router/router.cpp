@@ -1,47 +1,40 @@
 #include "router/router.hpp"
 
+#include <fmt/core.h>
 #include <pthread.h>
-#include <sys/eventfd.h>
 
 #include <algorithm>
 
 #include "base/errors.hpp"
-#include "base/system_call.hpp"
 
 namespace syntick::lab {
 
-Router::Router(const RouterConfig& config) : config_(config) {
+Router::Router(const RouterConfig& config) : config_(config), mailboxes_(config.worker_count) {
   if (!config.tun_name.empty()) tun_.emplace(config.tun_name);
+  const uint32_t port_count = config.filter_port_count;
   std::vector<UdpSocket> sockets =
-      UdpSocket::bind_consecutive(config.listen_address, config.worker_count * config.filter_port_count);
-  for (auto first = std::make_move_iterator(sockets.begin()); first.base() != sockets.end();
-       first += config.filter_port_count) {
+      UdpSocket::bind_consecutive(config.listen_address, config.worker_count * port_count);
+  auto next_socket = std::make_move_iterator(sockets.begin());
+  for (uint32_t index = 0; index < config.worker_count; ++index, next_socket += port_count) {
     WorkerThread& thread = threads_.emplace_back();
-    thread.worker = std::make_unique<RouterWorker>(config.forwarding,
-                                                   std::vector(first, first + config.filter_port_count),
-                                                   tun_ ? &*tun_ : nullptr, threads_.size() == 1);
-    thread.wakeup_event = FileDescriptor(
-        check_system_call(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot create a router worker's eventfd"));
-    thread.thread = std::jthread([this, &thread](const std::stop_token& stop) { run_worker(stop, thread); });
+    thread.worker =
+        std::make_unique<RouterWorker>(config_.forwarding, std::vector(next_socket, next_socket + port_count),
+                                       mailboxes_, index, tun_ ? &*tun_ : nullptr);
+    thread.thread = std::jthread(
+        [this, index, &thread](const std::stop_token& stop) { run_worker(stop, index, thread); });
   }
 }
 
-void Router::run_worker(const std::stop_token& stop, WorkerThread& thread) {
+void Router::run_worker(const std::stop_token& stop, uint32_t index, WorkerThread& thread) {
   pthread_setname_np(pthread_self(), "router-worker");
-  const int wakeup_event = thread.wakeup_event.get();
-  const std::stop_callback wake_on_stop(stop, [=] { eventfd_write(wakeup_event, 1); });
-  std::vector<pollfd> inputs = thread.worker->get_poll_entries();
-  inputs.push_back({wakeup_event, POLLIN, 0});
+  const std::stop_callback wake_on_stop(stop, [&] { mailboxes_[index].wake_owner(); });
   while (!stop.stop_requested()) {
     if (const uint64_t version = routes_version_; version != thread.applied_version) {
       thread.worker->set_routes(routes_);
       thread.applied_version = version;
       thread.applied_version.notify_one();
     }
-    if (thread.worker->forward_packets()) continue;
-    wait_for_input(inputs, std::chrono::hours(1));
-    eventfd_t wakeup_count = 0;
-    if (inputs.back().revents != 0) eventfd_read(wakeup_event, &wakeup_count);
+    thread.worker->run_round();
   }
 }
 
@@ -104,7 +97,7 @@ std::vector<PathChange> Router::apply_routes() {
   }
   routes_.path = path;
   const uint64_t old_version = routes_version_++;
-  for (const WorkerThread& thread : threads_) eventfd_write(thread.wakeup_event.get(), 1);
+  for (const Mailbox& mailbox : mailboxes_) mailbox.wake_owner();
   for (const WorkerThread& thread : threads_) thread.applied_version.wait(old_version);
   return changes;
 }

@@ -48,7 +48,6 @@ class Router {
  private:
   struct WorkerThread {
     std::unique_ptr<RouterWorker> worker;
-    FileDescriptor wakeup_event;
     std::atomic<uint64_t> applied_version = 0;
     std::jthread thread;
   };
@@ -59,13 +58,14 @@ class Router {
     bool is_alive = true;
   };
 
-  void run_worker(const std::stop_token& stop, WorkerThread& thread);
+  void run_worker(const std::stop_token& stop, uint32_t index, WorkerThread& thread);
   std::vector<NextHop>& get_next_hops(Role role);
   NextHop& get_next_hop(Role role, uint32_t index);
   uint64_t count_batches(uint32_t filter_index) const;
 
   RouterConfig config_;
   std::optional<TunDevice> tun_;
+  std::vector<Mailbox> mailboxes_;
   std::map<uint32_t, InsertedFilter> inserted_filters_;
   // Workers read routes_ only during apply_routes(), between the version's change and their confirmation.
   Routes routes_;

@@ -1,6 +1,7 @@
 #include "router/router_worker.hpp"
 
 #include <algorithm>
+#include <thread>
 
 #include "model/address_shard.hpp"
 #include "router/ecmp.hpp"
@@ -8,20 +9,30 @@
 namespace syntick::lab {
 namespace {
 
-// Receive calls on one socket before the other sockets get their turn and partial sends are flushed.
-constexpr int kMaxReceivesPerTurn = 4;
-constexpr int kMaxTunPacketsPerTurn = 256;
+// Limits on one socket in one round, so that the other sockets get their turn.
+constexpr int kMaxReceivesPerRound = 16;
+constexpr size_t kMaxPacketsPerRound = 16384;
+constexpr int kMaxTunPacketsPerRound = 256;
+constexpr int kRoundsPerServerFlush = 4;
 
 }  // namespace
 
 RouterWorker::RouterWorker(const RouterOptions& options, std::vector<UdpSocket> filter_sockets,
-                           const TunDevice* tun, bool is_tun_reader)
+                           std::span<Mailbox> mailboxes, uint32_t worker_index, const TunDevice* tun)
     : options_(options),
+      mailboxes_(mailboxes),
+      worker_index_(worker_index),
       tun_(tun),
-      tun_buffer_(tun != nullptr && is_tun_reader ? kMaxUdpPayloadSize : 0),
+      tun_buffer_(tun != nullptr && worker_index == 0 ? kMaxUdpPayloadSize : 0),
       edge_(UdpSocket({filter_sockets.at(0).get_local_endpoint().address, 0})),
-      server_side_(UdpSocket({get_edge_endpoint().address, 0})) {
-  for (UdpSocket& socket : filter_sockets) filter_sides_.emplace_back(std::move(socket));
+      server_side_(UdpSocket({get_edge_endpoint().address, 0})),
+      outboxes_(mailboxes.size()) {
+  const auto add_input = [&](const auto& source) { inputs_.push_back({source.get_descriptor(), POLLIN, 0}); };
+  add_input(mailboxes[worker_index]);
+  add_input(edge_.socket);
+  add_input(server_side_.socket);
+  for (UdpSocket& socket : filter_sockets) add_input(filter_sides_.emplace_back(std::move(socket)).socket);
+  if (!tun_buffer_.empty()) add_input(*tun);
 }
 
 void RouterWorker::set_routes(const Routes& routes) {
@@ -35,18 +46,16 @@ void RouterWorker::set_routes(const Routes& routes) {
     for (Interface& side : filter_sides_)
       filter_outputs_.push_back({routes.filters[index].is_partitioned ? nullptr : &side.writer, index});
   }
-  server_outputs_.clear();
   partitioned_servers_.clear();
-  for (uint32_t index = 0; const NextHop& server : routes.servers) {
-    server_outputs_.push_back({server.is_partitioned ? nullptr : &server_side_.writer, index++});
+  for (const NextHop& server : routes.servers) {
     if (server.is_partitioned) partitioned_servers_.push_back(server.endpoint);
   }
 }
 
-// Nothing is queued between calls of forward_packets(), so the writer can be replaced.
 void RouterWorker::set_destinations(Interface& interface, const std::vector<NextHop>& next_hops) const {
   if (std::ranges::equal(interface.destinations, next_hops, {}, {}, &NextHop::endpoint)) return;
   const auto count = static_cast<uint32_t>(next_hops.size());
+  interface.writer.flush_packets();
   interface.writer = TunnelWriter(interface.socket, count, options_.datagrams_per_send);
   interface.destinations.clear();
   for (uint32_t index = 0; index < count; ++index) {
@@ -55,61 +64,73 @@ void RouterWorker::set_destinations(Interface& interface, const std::vector<Next
   }
 }
 
-std::vector<pollfd> RouterWorker::get_poll_entries() const {
-  std::vector<pollfd> entries = {{edge_.socket.get_descriptor(), POLLIN, 0},
-                                 {server_side_.socket.get_descriptor(), POLLIN, 0}};
-  for (const Interface& side : filter_sides_) entries.push_back({side.socket.get_descriptor(), POLLIN, 0});
-  if (!tun_buffer_.empty()) entries.push_back({tun_->get_descriptor(), POLLIN, 0});
-  return entries;
-}
-
 SocketDrops RouterWorker::read_socket_drops() const {
   SocketDrops drops{.edge = edge_.socket.read_drop_count(),
                     .server_side = server_side_.socket.read_drop_count()};
+  drops.server_side += mailboxes_[worker_index_].get_drop_count();
   for (const Interface& side : filter_sides_) drops.filter_side += side.socket.read_drop_count();
   return drops;
 }
 
 template <class Handler>
-bool RouterWorker::receive_batches(Interface& interface, Handler&& handle_batch) {
-  for (int receive_count = 0; receive_count < kMaxReceivesPerTurn; ++receive_count) {
-    if (!interface.reader.receive_datagrams()) return receive_count != 0;
-    while (const TunnelBatch* batch = interface.reader.read_batch()) handle_batch(*batch);
-    if (interface.reader.is_drained()) break;
+void RouterWorker::receive_batches(Interface& interface, Handler&& handle_batch) {
+  size_t packet_count = 0;
+  for (int count = 0; count < kMaxReceivesPerRound && packet_count < kMaxPacketsPerRound; ++count) {
+    has_received_ |= interface.reader.receive_datagrams();
+    while (const TunnelBatch* batch = interface.reader.read_batch()) {
+      handle_batch(*batch);
+      packet_count += batch->packets.size();
+    }
+    if (interface.reader.is_drained()) return;
   }
-  return true;
+  has_backlog_ = true;
 }
 
-bool RouterWorker::forward_packets() {
-  bool has_received = receive_from_tun();
-  has_received |= receive_batches(edge_, [&](const TunnelBatch& batch) { route_from_edge(batch.packets); });
+void RouterWorker::run_round() {
+  const Clock::time_point start = Clock::now();
+  has_received_ = has_backlog_ = false;
+  receive_from_tun();
+  receive_batches(edge_, [&](const TunnelBatch& batch) { route_from_edge(batch.packets); });
+  for (Interface& side : filter_sides_) side.writer.flush_packets();
   for (Interface& side : filter_sides_)
-    has_received |= receive_batches(side, [&](const TunnelBatch& batch) { route_from_filter(batch); });
-  has_received |= receive_batches(server_side_, [&](const TunnelBatch& batch) { route_from_server(batch); });
-  if (has_received) flush_packets();
-  return has_received;
+    receive_batches(side, [&](const TunnelBatch& batch) { route_from_filter(batch); });
+  receive_batches(server_side_, [&](const TunnelBatch& batch) { route_from_server(batch); });
+  receive_from_mailbox();
+  flush_packets(start);
+  if (!has_backlog_) wait_for_next_round(start);
 }
 
-bool RouterWorker::receive_from_tun() {
-  if (tun_buffer_.empty()) return false;
-  for (int packet_count = 0; packet_count < kMaxTunPacketsPerTurn; ++packet_count) {
+void RouterWorker::receive_from_tun() {
+  if (tun_buffer_.empty()) return;
+  for (int count = 0; count < kMaxTunPacketsPerRound; ++count) {
     const PacketView packet = tun_->read_packet(tun_buffer_);
-    if (packet.size == 0) return packet_count != 0;
+    if (packet.size == 0) return;
+    has_received_ = true;
     route_from_edge({&packet, 1});
   }
-  return true;
+  has_backlog_ = true;
 }
 
-void RouterWorker::flush_packets() {
-  uint64_t error_count = 0;
-  const auto flush_interface = [&](Interface& interface) {
-    interface.writer.flush_packets();
-    error_count += interface.writer.get_error_count();
-  };
-  for (Interface& side : filter_sides_) flush_interface(side);
-  flush_interface(server_side_);
-  flush_interface(edge_);
+void RouterWorker::flush_packets(Clock::time_point round_start) {
+  for (size_t index = 0; index < outboxes_.size(); ++index) {
+    if (!outboxes_[index].empty()) mailboxes_[index].post_packets(outboxes_[index]);
+    outboxes_[index].clear();
+  }
+  edge_.writer.flush_packets();
+  if (server_side_.writer.has_queued_packets() && round_start >= next_server_flush_) {
+    server_side_.writer.flush_packets();
+    next_server_flush_ = round_start + kRoundsPerServerFlush * options_.round_interval;
+  }
+  uint64_t error_count = edge_.writer.get_error_count() + server_side_.writer.get_error_count();
+  for (const Interface& side : filter_sides_) error_count += side.writer.get_error_count();
   counters_.send_errors.set(error_count);
+}
+
+void RouterWorker::wait_for_next_round(Clock::time_point round_start) {
+  if (has_received_) return std::this_thread::sleep_until(round_start + options_.round_interval);
+  wait_for_input(inputs_, server_side_.writer.has_queued_packets() ? next_server_flush_ - Clock::now()
+                                                                   : std::chrono::hours(1));
+  if (inputs_.front().revents != 0) mailboxes_[worker_index_].clear_wakeup();
 }
 
 SYNTICK_INLINE bool RouterWorker::check_framing(PacketView packet) {
@@ -119,22 +140,27 @@ SYNTICK_INLINE bool RouterWorker::check_framing(PacketView packet) {
   return false;
 }
 
-SYNTICK_INLINE void RouterWorker::send_to_output(const Output& output, PacketView packet, Counter& counter) {
-  if (output.writer == nullptr) return counters_.partitioned.add();
-  output.writer->forward_packet(output.index, packet);
-  counter.add();
-}
-
 SYNTICK_INLINE void RouterWorker::send_to_filter(PacketView packet) {
   const auto count = static_cast<uint32_t>(filter_outputs_.size());
-  const uint32_t index = count == 1 ? 0 : select_filter(hash_inbound_packet(packet), count);
-  send_to_output(filter_outputs_[index], packet, counters_.to_filters);
+  const FilterOutput& output =
+      filter_outputs_[count == 1 ? 0 : select_filter(hash_inbound_packet(packet), count)];
+  if (output.writer == nullptr) return counters_.partitioned.add();
+  output.writer->forward_packet(output.filter_index, packet);
+  counters_.to_filters.add();
 }
 
 SYNTICK_INLINE void RouterWorker::send_to_server(PacketView packet) {
-  const auto count = static_cast<uint32_t>(server_outputs_.size());
-  if (count == 0) return counters_.unroutable.add();
-  send_to_output(server_outputs_[select_server(hash_inbound_packet(packet), count)], packet, counters_.to_servers);
+  if (routes_.servers.empty()) return counters_.unroutable.add();
+  const uint32_t index =
+      select_server(hash_inbound_packet(packet), static_cast<uint32_t>(routes_.servers.size()));
+  if (const uint32_t owner = index % static_cast<uint32_t>(mailboxes_.size()); owner != worker_index_) {
+    outboxes_[owner].insert(outboxes_[owner].end(), packet.data, packet.data + packet.size);
+  } else if (routes_.servers[index].is_partitioned) {
+    counters_.partitioned.add();
+  } else {
+    server_side_.writer.forward_packet(index, packet);
+    counters_.to_servers.add();
+  }
 }
 
 SYNTICK_INLINE void RouterWorker::send_to_client(PacketView packet, const Address& destination) {
@@ -148,6 +174,18 @@ SYNTICK_INLINE void RouterWorker::send_to_client(PacketView packet, const Addres
                                 packet);
   }
   counters_.to_clients.add();
+}
+
+void RouterWorker::receive_from_mailbox() {
+  mailboxes_[worker_index_].take_packets(inbox_);
+  const size_t size = inbox_.size();
+  has_received_ |= size != 0;
+  inbox_.resize(size + kSmallPacketSize);  // for forward_packet()
+  for (size_t offset = 0; offset < size;) {
+    const PacketView packet = {&inbox_[offset], get_declared_size(&inbox_[offset])};
+    send_to_server(packet);
+    offset += packet.size;
+  }
 }
 
 void RouterWorker::route_from_edge(std::span<const PacketView> packets) {

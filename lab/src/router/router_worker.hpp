@@ -1,4 +1,7 @@
 // One thread's forwarding between the clients, the filters and the servers. Keeps no state about flows.
+//
+// A send costs as much as forwarding about 100 packets, so the worker forwards in rounds. Real traffic is
+// thin on each server, so all packets for one server are sent by one worker, at a longer interval.
 #pragma once
 
 #include <array>
@@ -7,6 +10,7 @@
 #include "base/counter.hpp"
 #include "io/tunnel_reader.hpp"
 #include "io/tunnel_writer.hpp"
+#include "router/mailbox.hpp"
 #include "router/routes.hpp"
 #include "router/tun_device.hpp"
 
@@ -34,14 +38,13 @@ struct SocketDrops {
 
 class alignas(64) RouterWorker {
  public:
-  // Packets for the options' TUN prefixes are written to `tun`. One worker also reads it.
-  RouterWorker(const RouterOptions& options, std::vector<UdpSocket> filter_sockets, const TunDevice* tun,
-               bool is_tun_reader);
+  // `mailboxes` has one for each worker. All workers write to `tun`, if there is one, and worker 0 reads it.
+  RouterWorker(const RouterOptions& options, std::vector<UdpSocket> filter_sockets,
+               std::span<Mailbox> mailboxes, uint32_t worker_index, const TunDevice* tun);
 
   void set_routes(const Routes& routes);
-  // Forwards a bounded number of queued packets. Returns false if there were none.
-  bool forward_packets();
-  std::vector<pollfd> get_poll_entries() const;
+  // Forwards a bounded number of packets, then sleeps until the next round is due or its mailbox wakes it.
+  void run_round();
 
   // Any thread may call these.
   const Endpoint& get_edge_endpoint() const { return edge_.socket.get_local_endpoint(); }
@@ -49,6 +52,8 @@ class alignas(64) RouterWorker {
   SocketDrops read_socket_drops() const;
 
  private:
+  using Clock = std::chrono::steady_clock;
+
   // A socket towards one kind of next hop.
   struct Interface {
     explicit Interface(UdpSocket bound_socket) : socket(std::move(bound_socket)) {}
@@ -59,37 +64,45 @@ class alignas(64) RouterWorker {
     std::vector<Endpoint> destinations;
   };
 
-  // One of the equal-cost next hops.
-  struct Output {
-    TunnelWriter* writer;  // nullptr while the next hop is partitioned
-    uint32_t index;
+  struct FilterOutput {
+    TunnelWriter* writer;  // nullptr while the filter is partitioned
+    uint32_t filter_index;
   };
 
   void set_destinations(Interface& interface, const std::vector<NextHop>& next_hops) const;
   template <class Handler>
-  bool receive_batches(Interface& interface, Handler&& handle_batch);
-  bool receive_from_tun();
-  void flush_packets();
+  void receive_batches(Interface& interface, Handler&& handle_batch);
+  void receive_from_tun();
+  void receive_from_mailbox();
+  void flush_packets(Clock::time_point round_start);
+  void wait_for_next_round(Clock::time_point round_start);
 
   void route_from_edge(std::span<const PacketView> packets);
   void route_from_filter(const TunnelBatch& batch);
   void route_from_server(const TunnelBatch& batch);
   bool check_framing(PacketView packet);
-  void send_to_output(const Output& output, PacketView packet, Counter& counter);
   void send_to_filter(PacketView packet);
   void send_to_server(PacketView packet);
   void send_to_client(PacketView packet, const Address& destination);
 
   RouterOptions options_;
+  std::span<Mailbox> mailboxes_;
+  uint32_t worker_index_;
   const TunDevice* tun_;
   std::vector<uint8_t> tun_buffer_;  // empty unless this worker reads the device
   std::deque<Interface> filter_sides_;
   Interface edge_;
   Interface server_side_;
   Routes routes_;
-  std::vector<Output> filter_outputs_;  // each filter in the path, through each socket
-  std::vector<Output> server_outputs_;
+  std::vector<FilterOutput> filter_outputs_;  // each filter in the path, through each socket
   std::vector<Endpoint> partitioned_servers_;
+  std::vector<pollfd> inputs_;
+
+  std::vector<std::vector<uint8_t>> outboxes_;  // for each worker's mailbox
+  std::vector<uint8_t> inbox_;
+  Clock::time_point next_server_flush_;
+  bool has_received_ = false;  // in this round
+  bool has_backlog_ = false;   // after this round
   RouterCounters counters_;
 };
 

@@ -1,6 +1,7 @@
 // What the router's control thread tells its workers.
 #pragma once
 
+#include <chrono>
 #include <vector>
 
 #include "base/endpoint.hpp"
@@ -14,6 +15,7 @@ struct RouterOptions {
   ServiceSet services{};
   DatagramFormat format;
   uint32_t datagrams_per_send = kMaxDatagramsPerSend;
+  std::chrono::microseconds round_interval{250};
   std::vector<Prefix> tun_prefixes;
 };
 
