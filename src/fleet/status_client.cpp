@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <deque>
 
 #include <fmt/core.h>
@@ -13,6 +14,7 @@ namespace syntick {
 namespace {
 
 constexpr size_t kMaxStatusSize = size_t{256} * 1024;
+constexpr size_t kStartGroupSize = 16;
 
 // Every node may need a socket at the same time.
 void raise_file_limit() {
@@ -42,12 +44,16 @@ class StatusRound {
     for (const InventoryNode& node : nodes) queries_.emplace_back(node, nonce_);
   }
 
+  // Starts the requests in small groups. A reply that waits for this thread to handle hundreds of others
+  // would widen the bounds on its node's clock offset (journal/fleet-status.md).
   void run_transfers() {
-    for (StatusQuery& query : queries_) {
-      query.status.report.request_time_ms = get_time_ms();
-      check_result(curl_multi_add_handle(multi_.get(), query.transfer.get_handle()));
+    size_t started_count = 0;
+    while (started_count < queries_.size()) {
+      const size_t end_index = std::min(started_count + kStartGroupSize, queries_.size());
+      while (started_count < end_index) start_transfer(queries_[started_count++]);
+      if (advance_transfers() > 0) wait_for_sockets(1);
     }
-    while (advance_transfers() > 0) check_result(curl_multi_poll(multi_.get(), nullptr, 0, 100, nullptr));
+    while (advance_transfers() > 0) wait_for_sockets(100);
   }
 
   // Runs after all transfers, so that parsing does not widen the bounds on clock offsets.
@@ -75,6 +81,15 @@ class StatusRound {
   }
 
   int64_t get_time_ms() const { return get_monotonic_ms() + wall_clock_offset_ms_; }
+
+  void start_transfer(StatusQuery& query) {
+    query.status.report.request_time_ms = get_time_ms();
+    check_result(curl_multi_add_handle(multi_.get(), query.transfer.get_handle()));
+  }
+
+  void wait_for_sockets(int timeout_ms) {
+    check_result(curl_multi_poll(multi_.get(), nullptr, 0, timeout_ms, nullptr));
+  }
 
   // Returns the number of unfinished transfers.
   int advance_transfers() {

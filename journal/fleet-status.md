@@ -1,0 +1,38 @@
+# Polling 600 nodes
+
+`insert` must decide within 2 s, and rotation derives T from the clock offsets that a poll measures.
+
+All figures: idle `syntick filter` processes on loopback, on 10 cores of a shared AMD EPYC machine with other load; median
+(range). `python3 -m pytest -s -m slow tests/system/test_fleet_scale.py` repeats the first table.
+
+## First version: every request at once, on one libcurl multi handle (commit "Add key rotation and the fleet commands")
+
+| | 60 nodes | 600 nodes |
+|---|---|---|
+| One node, from start to ready | 24 ms (18 to 48) | 23 ms (14 to 117) |
+| `insert --dry-run`, 5 runs | 46 ms (35 to 51) | 229 ms (142 to 281) |
+| `status`, 5 runs; includes 250 ms between two samples | 295 ms (289 to 313) | 429 ms (416 to 465) |
+| `rotate` with a 2 s window and 1 s skew, 3 runs | 6.2 s (6.1 to 6.4) | 7.0 s (6.8 to 7.3) |
+| `rotate --emergency`, 3 runs | 1.07 s (1.05 to 1.10) | 1.27 s (1.25 to 1.32) |
+| Largest error in a clock offset, 1 run | 3 ms | 69 ms |
+
+Run time was the expected problem, and was not one: a rotation is its window plus up to 1 s a step for nodes to reread their
+source. The worst gap was accuracy. All nodes shared one clock, yet offsets were up to 69 ms, because a reply waited while the
+one thread handled hundreds of other connections. That error goes into T and into the clock margin.
+
+## Starting 16 requests at a time
+
+The next group starts after one pass over the sockets and a wait of at most 1 ms. A fixed limit on open requests was not built:
+unreachable nodes would hold its slots for the whole timeout. Five alternating runs, at a busier time than the table above:
+
+| | All at once | Groups of 16 |
+|---|---|---|
+| Largest offset error, 60 nodes | 12 ms (8 to 15) | 3 ms (3 to 7) |
+| Largest offset error, 600 nodes | 73 ms (62 to 109) | 6 ms (5 to 8) |
+| `insert --dry-run`, 60 nodes | 53 ms (35 to 61) | 62 ms (39 to 78) |
+| `insert --dry-run`, 600 nodes | 310 ms (274 to 406) | 273 ms (216 to 362) |
+| `status`, 60 nodes | 317 ms (304 to 324) | 302 ms (290 to 317) |
+| `status`, 600 nodes | 563 ms (481 to 745) | 632 ms (507 to 664) |
+
+The error fell twelvefold at 600 nodes; the run times' ranges overlap. With all 600 nodes paused, `insert` refuses after 1.68 s
+(1.62 to 1.73, 3 runs).

@@ -1,0 +1,45 @@
+# Rotation
+
+A secret must change on hundreds of nodes that read their source at different times, without refusing a genuine cookie, and
+the old one must then last exactly one window. The options that were not chosen were argued, not built.
+
+| Question | Set aside | Why | Chosen |
+|---|---|---|---|
+| Steps | One step with a scheduled switch time | A node that misses it refuses genuine cookies and issues ones that others refuse. | Four steps, each safe when half delivered. |
+| Progress | Remember which nodes confirmed | One may have restarted with another keyring since. | One poll must confirm all nodes. |
+| Activation time | Nodes report it on their wall clock | Wrong after a clock step, which is when a rotation stalls. | An age on the monotonic clock. |
+| Restart before `retire` | Ignore a node that started with the new key active | Its previous process may have issued old cookies until it ended. | The restart counts as its activation. |
+| Wrong clock | Check only before `retire` | Leaves two keys live until the clock is repaired. | Check before `stage` and `activate` too. |
+| `insert` in a rotation | Require equal generations | A stalled rotation would prevent protection during a flood. | Require that every node accepts every issuing key. |
+
+## Resuming
+
+The master copy's phase gives the next step, so there is no progress file. That fails for the last step: a run killed after
+writing `purge` leaves a file that looks like a fleet at rest, and the next run would start a second rotation. The lock
+file therefore records a last generation that is not confirmed yet.
+
+## Emergency
+
+With a single lock, an emergency would be refused for the two minutes in which a planned rotation waits for the expiry. So
+the lock file has two ranges: one that a planned run holds throughout, and one that is held only around a write. An
+emergency needs only the second, and the planned run stops at its next poll. Publishing is outside both locks, because a
+hung publish command would block the emergency; a publisher repeats its command if the master copy changed meanwhile.
+
+An emergency drops a staged key too. It was in the same file as the leaked one.
+
+## Status authentication
+
+| Option | Why not |
+|---|---|
+| One MAC, under the active key | The old key alone could confirm `stage`. |
+| A separate long-lived status secret in the keyring | It leaks with the file, and would then confirm the emergency rotation. |
+| A MAC over nonce and body only | One healthy node can answer for any other, through a wrong port forward for example. |
+| Host names in the MAC | They are not unique when nodes share a machine. |
+
+Chosen: one MAC for each key, over the nonce, the connection's local address and the body.
+
+## Measurement error in T
+
+A status reply bounds a node's clock offset only to within its round trip. Clocks count as too far apart only if the bounds
+prove it, so a fleet exactly 5 s apart can rotate. T uses the lower bounds, so that the key is gone by 125 s, unless that could
+cut some node's 120 s short. [fleet-status.md](fleet-status.md) has the size of the error.
