@@ -1,5 +1,6 @@
 syntick_add_executable(syntick
   syntick_admin
+  syntick_explain
   syntick_filter_daemon
   syntick_kernel
   syntick_fleet

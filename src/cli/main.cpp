@@ -1,3 +1,4 @@
+#include "cli/explain_command.hpp"
 #include "cli/fleet_commands.hpp"
 #include "cli/server_command.hpp"
 #include "config/daemon_command.hpp"
@@ -14,6 +15,7 @@ void add_commands(CLI::App& app) {
   add_status_command(app);
   add_insert_command(app);
   add_remove_command(app);
+  add_explain_command(app);
   add_check_command(app);  // after the daemons
 }
 

@@ -12,21 +12,6 @@ constexpr const char* kDefaultKeyringPath = "/run/syntick/keyring.toml";
 constexpr const char* kDefaultAdminEndpoint = "127.0.0.1:9765";
 constexpr int64_t kMaxWorkerCount = 256;
 
-void add_service(ServiceSet& services, const std::string& text) {
-  const Endpoint service = parse_endpoint(text);
-  if (service.port == 0 || is_unspecified(service.address)) {
-    throw InputError(
-        fmt::format("\"{}\" is a wildcard; give the address and port that clients connect to", text));
-  }
-  if (services.contains(service.address, service.port)) {
-    throw InputError(fmt::format("\"{}\" is listed twice; remove one", text));
-  }
-  if (services.count == kMaxServices) {
-    throw InputError(fmt::format("\"{}\" exceeds the limit of {} services on one node", text, kMaxServices));
-  }
-  services.endpoints[services.count++] = service;
-}
-
 void declare_keyring_options(OptionSet& options, KeyringSourceOptions& source) {
   source.location = kDefaultKeyringPath;
   options.add_string("keyring", "SOURCE", "Keyring file or https:// URL, reread every second",
@@ -42,6 +27,21 @@ void declare_keyring_options(OptionSet& options, KeyringSourceOptions& source) {
 }
 
 }  // namespace
+
+void add_service(ServiceSet& services, const std::string& text) {
+  const Endpoint service = parse_endpoint(text);
+  if (service.port == 0 || is_unspecified(service.address)) {
+    throw InputError(
+        fmt::format("\"{}\" is a wildcard; give the address and port that clients connect to", text));
+  }
+  if (services.contains(service.address, service.port)) {
+    throw InputError(fmt::format("\"{}\" is listed twice; remove one", text));
+  }
+  if (services.count == kMaxServices) {
+    throw InputError(fmt::format("\"{}\" exceeds the limit of {} services on one node", text, kMaxServices));
+  }
+  services.endpoints[services.count++] = service;
+}
 
 void declare_node_options(OptionSet& options, NodeConfig& config) {
   config.admin_listen = parse_endpoint(kDefaultAdminEndpoint);

@@ -14,6 +14,9 @@ struct NodeConfig {
   uint32_t worker_count = 1;
 };
 
+// Adds one --service value. Throws InputError.
+void add_service(ServiceSet& services, const std::string& text);
+
 // Declares --keyring and its HTTPS options, --service, --admin-listen and --workers.
 void declare_node_options(OptionSet& options, NodeConfig& config);
 

@@ -58,6 +58,18 @@ struct Segment {
   SYNTICK_INLINE bool is_completion_candidate() const { return (flags & (kSyn | kAck | kRst)) == kAck; }
 };
 
+// The ACK with which a client answers `syn_ack`.
+SYNTICK_INLINE Segment make_completion(const Segment& syn_ack) {
+  Segment completion;
+  completion.flow = syn_ack.flow.get_reverse();
+  completion.sequence = syn_ack.acknowledgement;
+  completion.acknowledgement = syn_ack.sequence + 1;
+  completion.flags = kAck;
+  completion.options.has_timestamps = syn_ack.options.has_timestamps;
+  completion.options.timestamp_echo = syn_ack.options.has_timestamps ? syn_ack.options.timestamp_value : 0;
+  return completion;
+}
+
 // Compares sequence numbers or timestamps modulo 2^32.
 SYNTICK_INLINE bool is_before(uint32_t left, uint32_t right) {
   return static_cast<int32_t>(left - right) < 0;

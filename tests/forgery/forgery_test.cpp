@@ -78,7 +78,8 @@ TEST(Forgery, NeighbouringCookiesDoNotHelp) {
   const uint64_t accepted_count = count_accepted(keys, [&](uint32_t index) {
     Segment target = first_syn;
     target.sequence = index;
-    const auto get_cookie = [&target](const SlotKey& key, uint32_t address_bit, uint16_t port_bit, uint32_t step) {
+    const auto get_cookie = [&target](const SlotKey& key, uint32_t address_bit, uint16_t port_bit,
+                                      uint32_t step) {
       Segment syn = target;
       syn.flow.source.words[3] ^= to_wire(address_bit);
       syn.flow.source_port ^= port_bit;
@@ -88,17 +89,26 @@ TEST(Forgery, NeighbouringCookiesDoNotHelp) {
     const SlotKey& key = keys.keys[0];
     const auto guess_cookie = [&] {
       switch (index % 8) {
-        case 0: return get_cookie(key, 1, 0, 0);
-        case 1: return get_cookie(key, 0, 1, 0);
-        case 2: return get_cookie(key, 0, 0, 1);
-        case 3: return get_cookie(key, 0, 0, 1) - 1;  // would pass if the sequence number were added
-        case 4: return get_cookie(key, 1, 0, 0) ^ get_cookie(key, 0, 1, 0) ^ get_cookie(key, 1, 1, 0);
-        case 5: return get_cookie(expired_keys[0], 0, 0, 0);
-        case 6: return get_cookie(expired_keys[0], 0, 0, 0) + (1U << 24);  // would pass with a slot field
-        default: return 2 * get_cookie(expired_keys[0], 0, 0, 0) - get_cookie(expired_keys[1], 0, 0, 0);
+        case 0:
+          return get_cookie(key, 1, 0, 0);
+        case 1:
+          return get_cookie(key, 0, 1, 0);
+        case 2:
+          return get_cookie(key, 0, 0, 1);
+        case 3:
+          return get_cookie(key, 0, 0, 1) - 1;  // would pass if the sequence number were added
+        case 4:
+          return get_cookie(key, 1, 0, 0) ^ get_cookie(key, 0, 1, 0) ^ get_cookie(key, 1, 1, 0);
+        case 5:
+          return get_cookie(expired_keys[0], 0, 0, 0);
+        case 6:
+          return get_cookie(expired_keys[0], 0, 0, 0) + (1U << 24);  // would pass with a slot field
+        default:
+          return 2 * get_cookie(expired_keys[0], 0, 0, 0) - get_cookie(expired_keys[1], 0, 0, 0);
       }
     };
-    return Segment{.flow = target.flow, .sequence = index + 1, .acknowledgement = guess_cookie() + 1, .flags = kAck};
+    return Segment{
+        .flow = target.flow, .sequence = index + 1, .acknowledgement = guess_cookie() + 1, .flags = kAck};
   });
   EXPECT_GT(accepted_count, 0U);
   EXPECT_LE(accepted_count, kGuessCount >> 24);

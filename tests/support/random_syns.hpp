@@ -57,18 +57,6 @@ class SynGenerator {
   std::mt19937_64 engine_;
 };
 
-// The ACK with which a client answers `syn_ack`.
-inline Segment make_completion(const Segment& syn_ack) {
-  Segment completion;
-  completion.flow = syn_ack.flow.get_reverse();
-  completion.sequence = syn_ack.acknowledgement;
-  completion.acknowledgement = syn_ack.sequence + 1;
-  completion.flags = kAck;
-  completion.options.has_timestamps = syn_ack.options.has_timestamps;
-  completion.options.timestamp_echo = syn_ack.options.has_timestamps ? syn_ack.options.timestamp_value : 0;
-  return completion;
-}
-
 inline Segment complete_handshake(const SlotKey& key, const Segment& syn) {
   Segment syn_ack;
   make_syn_ack(key, syn, syn_ack);

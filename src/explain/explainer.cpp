@@ -1,0 +1,71 @@
+#include "explain/explainer.hpp"
+
+#include <bit>
+
+#include "filter/classify.hpp"
+
+namespace syntick {
+namespace {
+
+std::string_view get_verdict_name(Outcome outcome) {
+  constexpr std::array<std::string_view, 3> kNames = {"reply", "pass", "drop"};
+  return kNames.at(static_cast<size_t>(get_verdict(outcome)));
+}
+
+}  // namespace
+
+Explainer::Explainer(Keyring keyring, const ServiceSet& services)
+    : services_(services), responder_(services), diagnoser_(std::move(keyring), responder_) {}
+
+Explanation Explainer::explain_packet(const CapturedPacket& captured) {
+  const int64_t unix_time_ms = captured.unix_time_us / 1000;
+  Segment segment;
+  const ParseStatus status = parse_segment(captured.packet, segment);
+  if (status == ParseStatus::kOk && services_.contains(segment.flow.source, segment.flow.source_port) &&
+      !services_.contains_address(segment.flow.destination)) {
+    return explain_outbound(segment, unix_time_ms);
+  }
+
+  const Outcome outcome = get_outcome(captured, unix_time_ms);
+  Explanation explanation = {.verdict = get_verdict_name(outcome),
+                             .reason = kOutcomeNames[static_cast<size_t>(outcome)]};
+  if (status == ParseStatus::kOk || status == ParseStatus::kBadOptions) explanation.segment = segment;
+  // Checksum offload makes good packets look bad in a capture, so those are diagnosed too.
+  if (status != ParseStatus::kOk || (get_verdict(outcome) != Verdict::kReply &&
+                                     outcome != Outcome::kSegment && outcome != Outcome::kBadChecksum)) {
+    return explanation;
+  }
+  const auto flow_key = std::bit_cast<FlowKey>(segment.flow);
+  if (segment.is_syn()) completed_flows_.erase(flow_key);
+  if (segment.is_completion_candidate() && !completed_flows_.contains(flow_key)) {
+    explanation.cookie = diagnoser_.diagnose_completion(segment, unix_time_ms);
+    if (explanation.cookie->status == CookieStatus::kValid) completed_flows_.insert(flow_key);
+  }
+  return explanation;
+}
+
+Outcome Explainer::get_outcome(const CapturedPacket& captured, int64_t unix_time_ms) {
+  const PacketView packet = captured.packet;
+  if (packet.size == 0) return Outcome::kOtherTraffic;
+  // The checksum of bytes that were not captured is unknown.
+  Segment segment;
+  if (captured.is_partial)
+    return classify_headers(packet.data, packet.data + packet.size, services_, segment);
+  responder_.process_batch({&packet, 1}, diagnoser_.get_live_keys(unix_time_ms), 1, *result_);
+  return result_->outcomes[0];
+}
+
+// A SYN-ACK is diagnosed as the completion that it asks for, which shows whether its issuer has the right key
+// and time.
+Explanation Explainer::explain_outbound(const Segment& segment, int64_t unix_time_ms) {
+  Explanation explanation = {.segment = segment, .verdict = "outbound", .reason = "segment"};
+  if ((segment.flags & kRst) != 0) {
+    explanation.reason = "reset";
+  } else if ((segment.flags & kSyn) != 0) {
+    explanation.reason = "syn_ack";
+    explanation.cookie = diagnoser_.diagnose_completion(make_completion(segment), unix_time_ms);
+  }
+  return explanation;
+}
+
+}  // namespace syntick
