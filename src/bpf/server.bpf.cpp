@@ -26,7 +26,7 @@ struct QueuedFrame {
 
 SYNTICK_BPF_LICENSE;
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, Settings, 1> settings{};
-SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, SharedState, 1, BPF_F_MMAPABLE> state_v2{};
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, SharedState, 1, BPF_F_MMAPABLE> state_v3{};
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY_OF_MAPS, uint32_t, uint32_t, kMaxSynWorkers> syn_queues{};
 SYNTICK_BPF_MAP RingBuffer<kSegmentQueueSize> segment_queue{};
 SYNTICK_BPF_MAP RingBuffer<kResultQueueSize> result_queue{};
@@ -81,48 +81,46 @@ SYNTICK_INLINE QueuedFrame* copy_frame(__sk_buff* packet, const FrameHeader& hea
   return call_helper<BPF_FUNC_skb_load_bytes>(packet, 0, frame->bytes, size) == 0 ? frame : nullptr;
 }
 
-SYNTICK_INLINE bool enqueue_frame(void* queue, const __sk_buff* packet, const QueuedFrame* frame) {
+SYNTICK_INLINE bool enqueue_frame(void* queue, const PollingFlag& polling, const __sk_buff* packet,
+                                  const QueuedFrame* frame) {
   if (queue == nullptr || frame == nullptr) return false;
   const uint64_t size = bpf::make_opaque(get_frame_size(packet, frame->header));
+  const uint64_t flags = polling.is_set != 0 ? BPF_RB_NO_WAKEUP : 0;
   return size <= kMaxFrameSize &&
-         call_helper<BPF_FUNC_ringbuf_output>(queue, frame, sizeof(FrameHeader) + size, 0) == 0;
+         call_helper<BPF_FUNC_ringbuf_output>(queue, frame, sizeof(FrameHeader) + size, flags) == 0;
 }
 
 // The queue is random, so that no choice of tuples can overload one worker.
-SYNTICK_INLINE int enqueue_syn(__sk_buff* packet, const Settings& configuration) {
-  const uint32_t worker_index =
-      call_helper<BPF_FUNC_get_prandom_u32, uint32_t>() % configuration.syn_worker_count;
-  const bool is_queued = enqueue_frame(find_value(syn_queues, worker_index), packet, copy_frame(packet, {}));
+SYNTICK_INLINE int enqueue_syn(__sk_buff* packet, const Settings& configuration, const SharedState& state) {
+  const uint32_t index = call_helper<BPF_FUNC_get_prandom_u32, uint32_t>() % configuration.syn_worker_count;
+  const bool is_queued =
+      enqueue_frame(find_value(syn_queues, index), state.syn_polling[index % kMaxSynWorkers], packet,
+                    copy_frame(packet, {}));
   return count_steering(is_queued ? Steering::kSynQueued : Steering::kSynQueueFull, kDrop);
 }
 
-SYNTICK_INLINE int enqueue_segment(__sk_buff* packet, const QueuedFrame* frame, int verdict) {
-  const bool is_queued = enqueue_frame(&segment_queue, packet, frame);
+SYNTICK_INLINE int enqueue_segment(__sk_buff* packet, const SharedState& state, const QueuedFrame* frame,
+                                   int verdict) {
+  const bool is_queued = enqueue_frame(&segment_queue, state.segment_polling, packet, frame);
   return count_steering(is_queued ? Steering::kSegmentQueued : Steering::kSegmentQueueFull, verdict);
 }
 
-SYNTICK_INLINE bool is_draining() {
-  const SharedState* state = find_value(state_v2, 0);
-  return state != nullptr && state->drain_deadline_ns != 0 &&
-         bpf::get_monotonic_ns() < state->drain_deadline_ns;
+SYNTICK_INLINE bool is_draining(const SharedState& state) {
+  return state.drain_deadline_ns != 0 && bpf::get_monotonic_ns() < state.drain_deadline_ns;
 }
 
-SYNTICK_INLINE uint64_t get_opened_count() {
-  const SharedState* state = find_value(state_v2, 0);
-  return state == nullptr ? 0 : state->opened_count;
-}
-
-SYNTICK_INLINE int steer_syn(__sk_buff* packet, const Settings& configuration, bpf_sock* socket) {
+SYNTICK_INLINE int steer_syn(__sk_buff* packet, const Settings& configuration, const SharedState& state,
+                             bpf_sock* socket) {
   // A handshake that Linux began stays with Linux: two issuers could reset it.
   if (socket->state == BPF_TCP_NEW_SYN_RECV || socket->state == BPF_TCP_SYN_RECV) {
     return count_steering(Steering::kExistingSocket, kPass);
   }
-  if (is_draining()) return count_steering(Steering::kLinuxHandshake, kPass);
+  if (is_draining(state)) return count_steering(Steering::kLinuxHandshake, kPass);
   const sock* listener = get_listener(socket);
   if (listener != nullptr && !has_accept_queue_headroom(listener)) {
     return count_steering(Steering::kSynAcceptQueueFull, kDrop);
   }
-  return enqueue_syn(packet, configuration);
+  return enqueue_syn(packet, configuration, state);
 }
 
 // Linux checks its own cookies only for two minutes after it last issued one.
@@ -134,12 +132,13 @@ SYNTICK_INLINE bool has_linux_cookie(bpf_sock* listener, QueuedFrame* frame, con
                                                    ip_header + tcp_offset, kTcpHeaderSize) == 0;
 }
 
-SYNTICK_INLINE int steer_segment(__sk_buff* packet, const Segment& segment, bpf_sock* socket, bool is_retry) {
+SYNTICK_INLINE int steer_segment(__sk_buff* packet, const SharedState& state, const Segment& segment,
+                                 bpf_sock* socket, bool is_retry) {
   if (socket->state == BPF_TCP_LISTEN) {
     if (!segment.is_completion_candidate()) return count_steering(Steering::kNotCompletion, kDrop);
-    QueuedFrame* frame = copy_frame(packet, {{}, is_retry, get_opened_count()});
+    QueuedFrame* frame = copy_frame(packet, {{}, is_retry, state.opened_count});
     if (has_linux_cookie(socket, frame, segment)) return count_steering(Steering::kLinuxHandshake, kPass);
-    return enqueue_segment(packet, frame, kDrop);
+    return enqueue_segment(packet, state, frame, kDrop);
   }
   SocketSnapshot snapshot = take_snapshot(socket);
   if (!segment.is_completion_candidate() || is_in_window(snapshot, segment)) {
@@ -148,7 +147,7 @@ SYNTICK_INLINE int steer_segment(__sk_buff* packet, const Segment& segment, bpf_
   add_probe_state(socket, snapshot);
   // A live connection gets every segment, and the process only a copy. Any other socket would answer a new
   // connection's completion with an RST or a stale ACK.
-  return enqueue_segment(packet, copy_frame(packet, {snapshot, is_retry, get_opened_count()}),
+  return enqueue_segment(packet, state, copy_frame(packet, {snapshot, is_retry, state.opened_count}),
                          snapshot.kind == SocketKind::kFull ? kPass : kDrop);
 }
 
@@ -186,10 +185,9 @@ SYNTICK_INLINE int open_connection(__sk_buff* packet, const Segment& completion,
 
 // Linux may still drop an assigned completion, for example in netfilter, and its retransmission must then
 // not be taken for a replay. So only a connection that exists is reported.
-SYNTICK_INLINE int confirm_connection(const Segment& segment, bpf_sock* socket) {
+SYNTICK_INLINE int confirm_connection(SharedState& state, const Segment& segment, bpf_sock* socket) {
   if (socket->state == BPF_TCP_LISTEN || !is_in_window(take_snapshot(socket), segment)) return kDrop;
-  if (SharedState* state = find_value(state_v2, 0))
-    report_result(segment, __sync_add_and_fetch(&state->opened_count, 1));
+  report_result(segment, __sync_add_and_fetch(&state.opened_count, 1));
   return kDrop;
 }
 
@@ -201,7 +199,8 @@ SYNTICK_INLINE uint32_t get_mark(Operation operation) {
 
 SYNTICK_BPF_SECTION("tc") int steer_packet(__sk_buff* packet) {
   const Settings* configuration = find_value(settings, 0);
-  if (configuration == nullptr || !is_for_this_interface(packet)) return kPass;
+  SharedState* state = find_value(state_v3, 0);
+  if (configuration == nullptr || state == nullptr || !is_for_this_interface(packet)) return kPass;
   const uint32_t mark = packet->mark;
   if (mark >= get_mark(Operation::kDeliver) && mark <= get_mark(Operation::kConfirm)) packet->mark = 0;
   if (mark == get_mark(Operation::kDeliver)) return kPass;
@@ -212,7 +211,7 @@ SYNTICK_BPF_SECTION("tc") int steer_packet(__sk_buff* packet) {
   if (outcome != Outcome::kSynAnswered && outcome != Outcome::kSegment && !is_first_fragment) {
     // A GRO aggregate above 64 KiB has no length in its IP header.
     if (get_verdict(outcome) == Verdict::kPass || packet->gso_size != 0) return kPass;
-    return enqueue_syn(packet, *configuration);  // the SYN workers count malformed packets by reason
+    return enqueue_syn(packet, *configuration, *state);  // the SYN workers count malformed packets by reason
   }
 
   bpf_sock* socket = find_socket(packet, segment.flow);
@@ -221,15 +220,15 @@ SYNTICK_BPF_SECTION("tc") int steer_packet(__sk_buff* packet) {
   }
   int verdict = kDrop;
   if (outcome == Outcome::kSynAnswered) {
-    verdict = steer_syn(packet, *configuration, socket);
+    verdict = steer_syn(packet, *configuration, *state, socket);
   } else if (is_first_fragment) {
     verdict = steer_first_fragment(socket);
   } else if (mark == get_mark(Operation::kOpen)) {
     verdict = open_connection(packet, segment, socket);
   } else if (mark == get_mark(Operation::kConfirm)) {
-    verdict = confirm_connection(segment, socket);
+    verdict = confirm_connection(*state, segment, socket);
   } else {
-    verdict = steer_segment(packet, segment, socket, mark == get_mark(Operation::kRetry));
+    verdict = steer_segment(packet, *state, segment, socket, mark == get_mark(Operation::kRetry));
   }
   release_socket(socket);
   return verdict;

@@ -7,7 +7,7 @@
 
 namespace syntick::kernel {
 
-inline constexpr char kStateMapName[] = "state_v2";
+inline constexpr char kStateMapName[] = "state_v3";
 
 inline constexpr uint32_t kMaxSynWorkers = 256;
 // A full SYN queue drains in tens of milliseconds, so overload is shed instead of delayed.
@@ -24,6 +24,12 @@ struct Settings {
   uint32_t syn_worker_count;
 };
 
+// Set while a queue's reader polls it. Waking the reader costs an interrupt, which is as expensive as all
+// other work on a packet.
+struct alignas(64) PollingFlag {
+  uint32_t is_set;
+};
+
 // Memory-mapped by the process and by `syntick server detach`. Times are CLOCK_MONOTONIC.
 struct SharedState {
   uint64_t drain_deadline_ns;  // until then, Linux answers SYNs
@@ -31,7 +37,9 @@ struct SharedState {
   uint64_t opened_count;
   uint64_t is_detached;
   SipKey replay_hash_key;
-  alignas(64) uint64_t replay_entries[kReplayCapacity];
+  PollingFlag segment_polling;
+  PollingFlag syn_polling[kMaxSynWorkers];
+  uint64_t replay_entries[kReplayCapacity];
 };
 
 enum class SocketKind : uint8_t { kNone, kRequest, kTimeWait, kFull };

@@ -9,8 +9,6 @@
 namespace syntick::kernel {
 namespace {
 
-constexpr int64_t kTimerIntervalNs = 100 * kNanosecondsPerMillisecond;
-
 // The socket's timestamp clock continues from the echo, so Linux would measure a first RTT of 1 ms on any
 // path, and BBR would keep that as its minimum. Linux discards a sample above 2^31 microseconds.
 constexpr uint32_t kTimestampAdvanceMs = 3'000'000;
@@ -45,7 +43,7 @@ AdmissionWorker::AdmissionWorker(const Programs& programs, const Injector& injec
       state_(programs.get_state()),
       injector_(injector),
       key_reader_(key_reader),
-      segment_queue_(programs.get_segment_queue()),
+      segment_queue_(programs.get_segment_queue(), state_.segment_polling),
       result_queue_(programs.get_result_queue(),
                     [this](std::span<const uint8_t> record) { return record_result(record); }),
       prober_(settings.interface_index),
@@ -71,7 +69,7 @@ void AdmissionWorker::run(WorkerContext& context) {
       admit_packet(packets[index], segment_queue_.get_header(index), keys, now_ms);
     }
     while (const std::optional<Flow> flow = admission_.pop_due_probe(now_ms)) prober_.send_probe(*flow);
-    if (packets.empty()) context.wait_for_input(segment_queue_.get_descriptor(), kTimerIntervalNs);
+    if (packets.empty()) segment_queue_.wait_for_frames(context);
   }
 }
 

@@ -57,8 +57,7 @@ Backend::Backend(Node& node, const BackendConfig& config, const Interface& inter
   node.add_worker("attachment", [this](WorkerContext& context) { supervise_attachment(context); });
   node.add_worker("admission", [this](WorkerContext& context) { admission_worker_.run(context); });
   for (uint32_t index = 0; index < settings_.syn_worker_count; ++index) {
-    SynWorker& worker =
-        syn_workers_.emplace_back(programs_.get_syn_queue(index), interface.index, responder_, key_reader_);
+    SynWorker& worker = syn_workers_.emplace_back(programs_, index, interface.index, responder_, key_reader_);
     node.add_worker(fmt::format("syn-{}", index), [&worker](WorkerContext& context) { worker.run(context); });
   }
   node.add_readiness_check([this] {

@@ -1,12 +1,16 @@
 #include "kernel/frame_queue.hpp"
 
+#include <atomic>
 #include <cstring>
+#include <utility>
 
 #include "packet/parse.hpp"
 
 namespace syntick::kernel {
 namespace {
 
+// A queue is polled while it gets more than one frame in this time.
+constexpr int64_t kPollIntervalNs = 100'000;
 constexpr size_t kStorageSize = 4 * size_t{kMaxFrameSize};
 
 // After GRO, or from a veth or virtio peer with checksum offload, the TCP checksum field holds only the sum
@@ -27,15 +31,30 @@ void finish_offloaded_checksum(uint8_t* data, uint32_t size) {
 
 }  // namespace
 
-FrameQueue::FrameQueue(int descriptor)
+FrameQueue::FrameQueue(int descriptor, PollingFlag& polling)
     : reader_(descriptor, [this](std::span<const uint8_t> record) { return append_record(record); }),
+      polling_(polling),
       storage_(kStorageSize + kPacketReadSize) {}
 
 std::span<const PacketView> FrameQueue::read_batch() {
   packet_count_ = 0;
   storage_size_ = 0;
   reader_.read_records();
+  frame_count_since_wait_ += packet_count_;
   return {packets_.data(), packet_count_};
+}
+
+void FrameQueue::wait_for_frames(WorkerContext& context) {
+  const int64_t now_ns = get_monotonic_ns();
+  const bool is_busy = std::exchange(frame_count_since_wait_, 0) * kPollIntervalNs >
+                       now_ns - std::exchange(last_wait_ns_, now_ns);
+  const bool was_polling = std::atomic_ref(polling_.is_set).exchange(is_busy) != 0;
+  if (is_busy) {
+    context.wait_for_input(std::span<const int>(), kPollIntervalNs);
+  } else {
+    // The BPF program may have read the flag just before it was cleared.
+    context.wait_for_input(reader_.get_descriptor(), was_polling ? kPollIntervalNs : kMaxWaitNs);
+  }
 }
 
 bool FrameQueue::append_record(std::span<const uint8_t> record) {

@@ -4,6 +4,7 @@
 #include <array>
 #include <vector>
 
+#include "admin/worker_context.hpp"
 #include "bpf/server_abi.hpp"
 #include "filter/responder.hpp"
 #include "kernel/ring_reader.hpp"
@@ -14,18 +15,23 @@ namespace syntick::kernel {
 class FrameQueue {
  public:
   static constexpr uint32_t kBatchSize = 64;
+  static constexpr int64_t kMaxWaitNs = 100 * kNanosecondsPerMillisecond;
 
-  explicit FrameQueue(int descriptor);
+  FrameQueue(int descriptor, PollingFlag& polling);
 
   // The IP packets of the next frames, valid until the next call. Each is preceded by its Ethernet header.
   std::span<const PacketView> read_batch();
   const FrameHeader& get_header(size_t index) const { return headers_[index]; }
-  int get_descriptor() const { return reader_.get_descriptor(); }
+  // Call when read_batch() returned nothing. Returns after about kMaxWaitNs at the latest.
+  void wait_for_frames(WorkerContext& context);
 
  private:
   bool append_record(std::span<const uint8_t> record);
 
   RingReader reader_;
+  PollingFlag& polling_;
+  int64_t last_wait_ns_ = 0;
+  int64_t frame_count_since_wait_ = 0;
   std::vector<uint8_t> storage_;
   size_t storage_size_ = 0;
   std::array<PacketView, kBatchSize> packets_{};

@@ -2,9 +2,12 @@
 
 namespace syntick::kernel {
 
-SynWorker::SynWorker(int queue, uint32_t interface_index, const Responder& responder,
-                     const KeyReader& key_reader)
-    : queue_(queue), sender_(interface_index), responder_(responder), key_reader_(key_reader) {}
+SynWorker::SynWorker(const Programs& programs, uint32_t worker_index, uint32_t interface_index,
+                     const Responder& responder, const KeyReader& key_reader)
+    : queue_(programs.get_syn_queue(worker_index), programs.get_state().syn_polling[worker_index]),
+      sender_(interface_index),
+      responder_(responder),
+      key_reader_(key_reader) {}
 
 void SynWorker::run(WorkerContext& context) {
   while (context.continue_running()) {
@@ -14,7 +17,7 @@ void SynWorker::run(WorkerContext& context) {
     } else if (const std::span<const PacketView> packets = queue_.read_batch(); !packets.empty()) {
       answer_batch(packets, keys);
     } else {
-      context.wait_for_input(queue_.get_descriptor());
+      queue_.wait_for_frames(context);
     }
   }
 }

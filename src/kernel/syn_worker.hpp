@@ -2,6 +2,7 @@
 #pragma once
 
 #include "admin/worker_context.hpp"
+#include "kernel/programs.hpp"
 #include "kernel/reply_sender.hpp"
 #include "keyring/reader.hpp"
 
@@ -12,7 +13,8 @@ inline constexpr int64_t kKeyPollIntervalNs = 5 * kNanosecondsPerMillisecond;
 
 class SynWorker {
  public:
-  SynWorker(int queue, uint32_t interface_index, const Responder& responder, const KeyReader& key_reader);
+  SynWorker(const Programs& programs, uint32_t worker_index, uint32_t interface_index,
+            const Responder& responder, const KeyReader& key_reader);
 
   void run(WorkerContext& context);
 
