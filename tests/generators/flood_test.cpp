@@ -30,8 +30,8 @@ class FloodTest : public testing::Test {
     const PacketForger forger(population, 0);
     Random random(1);
     std::vector<ForgedPacket> packets(kPacketCount);
-    for (size_t offset = 0; offset < kPacketCount; offset += PacketForger::kMaxPacketCount) {
-      forger.forge_packets(random, std::span(packets).subspan(offset, PacketForger::kMaxPacketCount));
+    for (size_t offset = 0; offset < kPacketCount; offset += kForgeBatchSize) {
+      forger.forge_packets(random.draw_bits(), std::span(packets).subspan(offset, kForgeBatchSize));
     }
     return packets;
   }

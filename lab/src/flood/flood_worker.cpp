@@ -88,10 +88,10 @@ uint64_t FloodWorker::send_due_packets(Stream& stream, double time_s) {
 }
 
 void FloodWorker::send_forged_packets(const PacketForger& forger, uint64_t count) {
-  std::array<ForgedPacket, PacketForger::kMaxPacketCount> storage;
+  std::array<ForgedPacket, kForgeBatchSize> storage;
   while (count != 0) {
     const std::span packets = std::span(storage).first(std::min(count, storage.size()));
-    forger.forge_packets(random_, packets);
+    forger.forge_packets(random_.draw_bits(), packets);
     for (const ForgedPacket& packet : packets) writer_.forward_packet(router_index_, packet.get_view());
     count -= packets.size();
     turn_packet_count_ += static_cast<uint32_t>(packets.size());

@@ -71,9 +71,11 @@ PacketForger::Template PacketForger::make_template(Family family, Stack stack, u
 }
 
 template <Family kFamily>
-void PacketForger::fill_template(const Flow& flow, Random& random, ForgedPacket& packet) const {
+SYNTICK_INLINE void PacketForger::fill_template(const Flow& flow, Random& random,
+                                                ForgedPacket& packet) const {
   const Template& source = templates_[static_cast<size_t>(kFamily)][template_sampler_.draw_index(random)];
-  packet = source.packet;
+  packet.bytes = source.packet.bytes;
+  packet.size = source.packet.size;
   uint8_t* bytes = packet.bytes.data();
   const auto ttl = static_cast<uint8_t>(source.initial_ttl - draw_hop_count(random));
   uint64_t address_sum = 0;
@@ -101,18 +103,17 @@ void PacketForger::fill_template(const Flow& flow, Random& random, ForgedPacket&
                                       sum_halves(timestamps)));
 }
 
-void PacketForger::forge_packets(Random& random, std::span<ForgedPacket> packets) const {
-  std::array<Flow, kMaxPacketCount> flows;
-  tuple_source_.draw_flows(random, std::span(flows).first(packets.size()));
-  Random local_random = random;  // stays in a register, although packet stores may alias anything
-  for (size_t index = 0; index < packets.size(); ++index) {
-    if (flows[index].is_ipv4()) {
-      fill_template<Family::kIpv4>(flows[index], local_random, packets[index]);
-    } else {
-      fill_template<Family::kIpv6>(flows[index], local_random, packets[index]);
-    }
-  }
-  random = local_random;
+void PacketForger::forge_packets(uint64_t seed, std::span<ForgedPacket> packets) const {
+  // A local generator stays in a register, although packet stores may alias anything.
+  Random random(seed);
+  std::array<Flow, kForgeBatchSize> flows;
+  tuple_source_.draw_flows(Random(random.draw_bits()), std::span(flows).first(packets.size()));
+  const FamilyPartition partition(packets.size(),
+                                  [&](size_t index) { return get_family(flows[index].source); });
+  for (const size_t index : partition.get_indexes(Family::kIpv4))
+    fill_template<Family::kIpv4>(flows[index], random, packets[index]);
+  for (const size_t index : partition.get_indexes(Family::kIpv6))
+    fill_template<Family::kIpv6>(flows[index], random, packets[index]);
   if (flood_.kind != FloodKind::kMalformed) return;
   for (ForgedPacket& packet : packets)
     corrupt_syn(static_cast<Defect>(random.draw_below(kDefectCount)), packet);

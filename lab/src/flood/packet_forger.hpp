@@ -19,13 +19,11 @@ struct alignas(64) ForgedPacket {
 // Builds the packets of one flood entry of any kind but "replay". Immutable, so workers share it.
 class PacketForger {
  public:
-  static constexpr size_t kMaxPacketCount = 64;
-
   // `population` must outlive the forger.
   PacketForger(const Population& population, uint32_t flood_index);
 
-  // Fills up to kMaxPacketCount `packets`.
-  void forge_packets(Random& random, std::span<ForgedPacket> packets) const;
+  // Fills up to kForgeBatchSize `packets`.
+  void forge_packets(uint64_t seed, std::span<ForgedPacket> packets) const;
 
  private:
   // A packet of one stack, MSS and family whose varying fields are zero, with the checksum of the rest.

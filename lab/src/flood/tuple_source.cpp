@@ -29,26 +29,33 @@ TupleSource::TupleSource(const Population& population, uint32_t flood_index)
   }
 }
 
-inline Flow TupleSource::draw_new_flow(Random& random) const {
-  const Family family = population_.draw_family(random);
-  const Address source = flood_.source == FloodSource::kRandom
-                             ? prefix_samplers_[static_cast<size_t>(family)].draw_address(random)
-                             : population_.get_address(population_.draw_address_index(family, random));
-  const uint32_t port = kFirstClientPort + random.draw_below(kClientPortCount);
-  return make_flow(source, port, population_.draw_service(family, random));
+// Writes the fields one by one: copying a Flow that was just built stalls on store forwarding.
+SYNTICK_INLINE void TupleSource::draw_new_flow(Family family, Random& random, Flow& flow) const {
+  if (flood_.source == FloodSource::kRandom) {
+    flow.source = prefix_samplers_[static_cast<size_t>(family)].draw_address(random);
+  } else {
+    flow.source = population_.get_address(population_.draw_address_index(family, random));
+  }
+  const Endpoint& service = population_.draw_service(family, random);
+  flow.destination = service.address;
+  flow.source_port = static_cast<uint16_t>(kFirstClientPort + random.draw_below(kClientPortCount));
+  flow.destination_port = service.port;
 }
 
-void TupleSource::draw_flows(Random& random, std::span<Flow> flows) const {
+void TupleSource::draw_flows(Random random, std::span<Flow> flows) const {
   if (!fixed_flows_.empty()) {
     for (Flow& flow : flows)
       flow = fixed_flows_[random.draw_below(static_cast<uint32_t>(fixed_flows_.size()))];
   } else if (flood_.tuple_count != 0) {
     for (Flow& flow : flows) {
       Random tuple_random(derive_seed(tuple_seed_, random.draw_bits() % flood_.tuple_count));
-      flow = draw_new_flow(tuple_random);
+      draw_new_flow(population_.draw_family(tuple_random), tuple_random, flow);
     }
   } else {
-    for (Flow& flow : flows) flow = draw_new_flow(random);
+    const FamilyPartition partition(flows.size(), [&](size_t) { return population_.draw_family(random); });
+    for (const Family family : {Family::kIpv4, Family::kIpv6}) {
+      for (const size_t index : partition.get_indexes(family)) draw_new_flow(family, random, flows[index]);
+    }
   }
 }
 
@@ -57,7 +64,8 @@ void TupleSource::collect_distinct_flows(Random& random) {
   uint64_t remaining_draw_count = 32 * flood_.tuple_count;
   absl::flat_hash_set<uint64_t> hashes;
   while (fixed_flows_.size() < flood_.tuple_count && remaining_draw_count-- != 0) {
-    const Flow flow = draw_new_flow(random);
+    Flow flow{};
+    draw_new_flow(population_.draw_family(random), random, flow);
     if (hashes.insert(hash_tuple(flow)).second) fixed_flows_.push_back(flow);
   }
 }

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "flood/family_partition.hpp"
 #include "model/population.hpp"
 
 namespace syntick::lab {
@@ -14,11 +15,12 @@ class TupleSource {
   // `population` must outlive the source.
   TupleSource(const Population& population, uint32_t flood_index);
 
-  // Drawing a batch ahead of its packets lets the cache misses of a large pool overlap.
-  void draw_flows(Random& random, std::span<Flow> flows) const;
+  // Fills up to kForgeBatchSize `flows`. Drawing them ahead of the packets lets the cache misses of a large
+  // pool overlap.
+  void draw_flows(Random random, std::span<Flow> flows) const;
 
  private:
-  Flow draw_new_flow(Random& random) const;
+  void draw_new_flow(Family family, Random& random, Flow& flow) const;
   void collect_distinct_flows(Random& random);
 
   const Population& population_;

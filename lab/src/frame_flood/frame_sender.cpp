@@ -11,7 +11,7 @@ namespace syntick::lab {
 namespace {
 
 constexpr uint32_t kFrameCount = 256;
-constexpr uint32_t kBatchSize = PacketForger::kMaxPacketCount;
+constexpr uint32_t kBatchSize = kForgeBatchSize;
 constexpr auto kBurstInterval = std::chrono::microseconds(200);
 
 // Replaces a SYN's random sequence number with the one that the reply checker expects (RFC 1624).
@@ -63,7 +63,7 @@ void FrameSender::send_batch(const PacketForger& forger, uint32_t count) {
   std::array<ForgedPacket, kBatchSize> packets;
   std::array<xdp_desc, kBatchSize> frames;
   count = std::min<size_t>(count, free_offsets_.size());
-  forger.forge_packets(random_, std::span(packets).first(count));
+  forger.forge_packets(random_.draw_bits(), std::span(packets).first(count));
   for (uint32_t index = 0; index < count; ++index) frames[index] = write_frame(packets[index]);
   socket_.queue_frames(std::span(frames).first(count));
   socket_.flush_frames();

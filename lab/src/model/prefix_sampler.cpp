@@ -12,13 +12,14 @@ PrefixSampler::PrefixSampler(std::span<const Prefix> prefixes, Family family) {
   std::vector<double> sizes;
   for (const Prefix& prefix : prefixes) {
     if (get_family(prefix.address) != family) continue;
-    Range& range = ranges_.emplace_back();
+    Address network{};
+    Address host_mask{};
     for (int index = 0; index < 4; ++index) {
       const int network_bit_count = std::clamp(static_cast<int>(prefix.length) - 32 * index, 0, 32);
-      range.host_mask.words[index] =
-          __builtin_bswap32(static_cast<uint32_t>(0xffffffffULL >> network_bit_count));
-      range.network.words[index] = prefix.address.words[index] & ~range.host_mask.words[index];
+      host_mask.words[index] = __builtin_bswap32(static_cast<uint32_t>(0xffffffffULL >> network_bit_count));
+      network.words[index] = prefix.address.words[index] & ~host_mask.words[index];
     }
+    ranges_.push_back({std::bit_cast<Halves>(network), std::bit_cast<Halves>(host_mask)});
     sizes.push_back(std::ldexp(1, 128 - static_cast<int>(prefix.length)));
     address_count_ += sizes.back();
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+#include <bit>
 #include <span>
 #include <vector>
 
@@ -24,20 +26,16 @@ class PrefixSampler {
 
   Address draw_address(Random& random) const {
     const Range& range = ranges_[ranges_.size() == 1 ? 0 : range_sampler_.draw_index(random)];
-    Address address = range.network;
-    const uint64_t bits = random.draw_bits();
-    address.words[3] |= static_cast<uint32_t>(bits) & range.host_mask.words[3];
-    if (range.host_mask.words[2] == 0) return address;
-    // A lab prefix fixes the first word.
-    address.words[2] |= static_cast<uint32_t>(bits >> 32) & range.host_mask.words[2];
-    address.words[1] |= static_cast<uint32_t>(random.draw_bits()) & range.host_mask.words[1];
-    return address;
+    return std::bit_cast<Address>(Halves{range.network[0] | (random.draw_bits() & range.host_mask[0]),
+                                         range.network[1] | (random.draw_bits() & range.host_mask[1])});
   }
 
  private:
+  using Halves = std::array<uint64_t, 2>;
+
   struct Range {
-    Address network;
-    Address host_mask;
+    Halves network;
+    Halves host_mask;
   };
 
   std::vector<Range> ranges_;

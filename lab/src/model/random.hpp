@@ -27,11 +27,16 @@ class Random {
  public:
   explicit Random(uint64_t seed) : state_(seed) {}
 
-  uint64_t draw_bits() { return mix_bits(state_ += kGoldenRatio); }
+  // A counter through one folded multiplication, as in wyrand. A forged packet takes eight draws.
+  uint64_t draw_bits() {
+    state_ += kGoldenRatio;
+    const __uint128_t product = static_cast<__uint128_t>(state_) * (state_ ^ 0xe7037ed1a0b428db);
+    return static_cast<uint64_t>(product >> 64) ^ static_cast<uint64_t>(product);
+  }
   uint32_t draw_below(uint32_t count) { return scale_to_range(static_cast<uint32_t>(draw_bits()), count); }
   // Uniform in [0, 1).
   double draw_fraction() { return static_cast<double>(draw_bits() >> 11) * 0x1p-53; }
-  bool draw_bernoulli(double probability) { return probability > 0 && draw_fraction() < probability; }
+  bool draw_bernoulli(double probability) { return draw_fraction() < probability; }
   double draw_exponential(double mean) { return -mean * std::log1p(-draw_fraction()); }
   // Geometric on 1, 2, 3, ... with the given mean.
   uint32_t draw_geometric(double mean) {
