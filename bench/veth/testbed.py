@@ -15,13 +15,14 @@ import tempfile
 from collections.abc import Iterator
 
 from linux.namespace import Namespace
-from linux.napi import start_busy_polling
+from linux.napi import defer_polling, start_busy_polling
 from linux.xdp import FrameFlood, prepare_filter_link
 
 LINK_INTERFACE_INDEX = 100  # kLinkInterfaceIndex in programs.bpf.cpp
 SERVICES = ("192.0.2.1:443", "[2001:db8::1]:443")
 IPV6_FRACTION = 0.1
 MAX_DURATION_S = 600
+RELAY_INTERVAL_NS = 100_000
 
 SYNPROXY_RULES = """
 table inet bench {
@@ -115,6 +116,8 @@ class Testbed(contextlib.ExitStack):
         prepare_filter_link(self._generator, "lab-link", self._responder, "lab-filter")
         self._responder.run_command("ethtool", "-K", "lab-filter", "gro", "on")  # NAPI without a program
         self._attach_program(self._generator, "lab-relay", "relay")
+        # Frame by frame, the generator cores would contend for the lock of the responder's ring.
+        defer_polling(self._generator, "lab-relay", RELAY_INTERVAL_NS)
 
     def _configure_synproxy(self) -> None:
         """Make synproxy answer whenever no XDP program is attached."""

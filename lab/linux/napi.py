@@ -1,4 +1,4 @@
-"""Moves the receive processing of a lab veth to kernel threads, which can then be pinned to CPUs."""
+"""Controls where and when the kernel polls the receive queues of a lab veth. Needs Linux 6.19 or newer."""
 
 import os
 import socket
@@ -12,6 +12,7 @@ _MESSAGE_ERROR, _MESSAGE_DONE = 2, 3
 _CONTROL_FAMILY, _GET_FAMILY, _FAMILY_ID, _FAMILY_NAME = 0x10, 3, 1, 2
 _NAPI_GET, _NAPI_SET = 11, 14
 _NAPI_INTERFACE_INDEX, _NAPI_ID, _NAPI_THREAD_ID, _NAPI_THREADED = 1, 2, 4, 8
+_NAPI_DEFER_HARD_IRQS, _NAPI_GRO_FLUSH_TIMEOUT = 5, 6
 _THREADED_BUSY_POLL = 2
 
 Attributes = dict[int, bytes]
@@ -45,17 +46,24 @@ def _send_request(channel: socket.socket, family: int, command: int, attributes:
             data = data[size:]
 
 
-def start_busy_polling(namespace: Namespace, interface: str) -> list[int]:
-    """Give each NAPI instance of `interface` a thread that never sleeps, and return the thread ids.
-
-    Needs Linux 6.19 or newer. The threads end with the interface.
-    """
+def _configure_napis(namespace: Namespace, interface: str, settings: dict[int, int]) -> list[Attributes]:
+    """Apply `settings` to each NAPI instance of `interface`, and return the instances' attributes."""
+    values = {kind: struct.pack("I", value) for kind, value in settings.items()}
     with namespace.enter(), socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, _NETLINK_GENERIC) as channel:
         [reply] = _send_request(channel, _CONTROL_FAMILY, _GET_FAMILY, {_FAMILY_NAME: b"netdev\0"})
         [family] = struct.unpack("H", reply[_FAMILY_ID])
         selector = {_NAPI_INTERFACE_INDEX: struct.pack("I", socket.if_nametoindex(interface))}
         for napi in _send_request(channel, family, _NAPI_GET, selector, _DUMP):
-            _send_request(channel, family, _NAPI_SET,
-                          {_NAPI_ID: napi[_NAPI_ID], _NAPI_THREADED: struct.pack("I", _THREADED_BUSY_POLL)})
-        return [struct.unpack("I", napi[_NAPI_THREAD_ID])[0]
-                for napi in _send_request(channel, family, _NAPI_GET, selector, _DUMP)]
+            _send_request(channel, family, _NAPI_SET, {_NAPI_ID: napi[_NAPI_ID]} | values)
+        return _send_request(channel, family, _NAPI_GET, selector, _DUMP)
+
+
+def start_busy_polling(namespace: Namespace, interface: str) -> list[int]:
+    """Give each NAPI instance a thread that never sleeps and ends with `interface`. Return the thread ids."""
+    napis = _configure_napis(namespace, interface, {_NAPI_THREADED: _THREADED_BUSY_POLL})
+    return [struct.unpack("I", napi[_NAPI_THREAD_ID])[0] for napi in napis]
+
+
+def defer_polling(namespace: Namespace, interface: str, interval_ns: int) -> None:
+    """Under load, process the frames of `interface` in one batch per `interval_ns`, instead of one by one."""
+    _configure_napis(namespace, interface, {_NAPI_DEFER_HARD_IRQS: 2, _NAPI_GRO_FLUSH_TIMEOUT: interval_ns})
