@@ -28,10 +28,13 @@ class FrameHandler {
   SYNTICK_INLINE xdp_action try_offload(uint8_t* packet) {
     if (!is_worker_alive() || get_keys().count == 0) return XDP_PASS;
     OffloadedSyn<kIsIpv4> syn(packet, end_);
-    if (!syn.parse_packet(get_settings().services)) return XDP_PASS;
+    if (!syn.check_headers(get_settings().services)) return XDP_PASS;
     if (!queue_.reply_budget.try_charge(get_settings().reply_interval_ns))
       return apply_outcome(Outcome::kShed);
-    syn.write_reply(get_keys().keys[0]);
+    if (!syn.write_reply(get_keys().keys[0])) {
+      queue_.reply_budget.balance_ns += get_settings().reply_interval_ns;
+      return XDP_PASS;
+    }
     return apply_outcome(Outcome::kSynAnswered);
   }
 
@@ -123,6 +126,13 @@ SYNTICK_INLINE void update_clock(XdpQueueState& queue) {
   queue.monotonic_ns = now_ns;
 }
 
+// Overlaps the miss on the second cache line of the headers with that on the first. BPF has no prefetch.
+SYNTICK_INLINE void prefetch_headers(const uint8_t* frame, const uint8_t* end) {
+  constexpr uint32_t kCacheLineSize = 64;
+  if (frame + kCacheLineSize + 1 <= end)
+    static_cast<void>(*static_cast<const volatile uint8_t*>(frame + kCacheLineSize));
+}
+
 }  // namespace
 
 SYNTICK_BPF_SECTION("xdp.frags") int syntick_filter(xdp_md* context) {
@@ -133,6 +143,7 @@ SYNTICK_BPF_SECTION("xdp.frags") int syntick_filter(xdp_md* context) {
 
   uint8_t* frame = get_packet_pointer(context->data);
   const uint8_t* end = get_packet_pointer(context->data_end);
+  prefetch_headers(frame, end);
   const uint32_t ip_offset = find_ip_header(frame, end);
   // A switch floods frames for unknown hosts; returning one would teach it a wrong port.
   if (ip_offset == 0 || load_mac_address(frame) != get_settings().mac_address) return XDP_PASS;

@@ -13,44 +13,28 @@ class OffloadedSyn {
  public:
   SYNTICK_INLINE OffloadedSyn(uint8_t* packet, const uint8_t* end) : packet_(packet), end_(end) {}
 
-  // True only for a packet that Responder would answer.
-  SYNTICK_INLINE bool parse_packet(const ServiceSet& services) {
-    if (!has_words(kOptionIndex + 1)) return false;
-    const uint32_t control = load_word(kTcpIndex + 3);
-    const uint32_t tcp_size = control >> 2 & 0x3c;
-    const uint32_t option_word_count = (tcp_size - kTcpHeaderSize) / 4;
-    offer_.tcp_flags = control >> 8;
-    if ((offer_.tcp_flags & (kSyn | kAck | kRst | kFin)) != kSyn || !check_ip_header(tcp_size) ||
-        !check_endpoints(services)) {
-      return false;
-    }
-    uint64_t sum = (tcp_size + kProtocolTcp) << 8;
-    SYNTICK_UNROLL
-    for (int index = kAddressIndex; index < kOptionIndex; ++index) sum += load_word(index);
-    uint32_t options[kMaxOptionWords]{};
-    SYNTICK_UNROLL
-    for (uint32_t index = 0; index < kMaxOptionWords && index < option_word_count; ++index) {
-      if (!has_words(kOptionIndex + index + 1)) return false;
-      options[index] = load_word(kOptionIndex + index);
-      sum += options[index];
-    }
-    return match_syn_layout<ScalarLanes>(options, option_word_count, offer_) == 0 &&
-           finish_checksum(sum) == 0 && offer_.mss >= get_min_mss(kIsIpv4);
+  // True for a SYN to a service whose fixed headers are valid, apart from the TCP checksum.
+  SYNTICK_INLINE bool check_headers(const ServiceSet& services) const {
+    return has_words(kOptionIndex + 1) && (get_tcp_flags() & (kSyn | kAck | kRst | kFin)) == kSyn &&
+           check_ip_header(get_tcp_size()) && check_endpoints(services);
   }
 
-  // The reply is never longer than the SYN. The frame keeps its size, with zeros as link-layer padding,
-  // which saves a call to bpf_xdp_adjust_tail().
-  SYNTICK_INLINE void write_reply(const SlotKey& key) {
-    Identity identity;
-    SYNTICK_UNROLL
-    for (int index = 0; index < Identity::kWordCount; ++index)
-      identity.words[index] = load_word(kAddressIndex + index);
-    Reply reply;
-    answer_syn(key, identity, offer_, reply);
-    SYNTICK_UNROLL
-    for (int index = 0; index <= Reply::kWordCount; ++index) {
-      if (index > kOptionIndex && !has_words(index + 1)) break;
-      store_raw(packet_ + 4 * index, index < Reply::kWordCount ? reply.words[index] : 0);
+  // Call after check_headers(). Returns false and leaves the packet unchanged, unless Responder would answer
+  // it.
+  SYNTICK_INLINE bool write_reply(const SlotKey& key) {
+    const uint64_t hash = hash_identity(key.hash_key, load_identity());
+    // BPF has no conditional move. With a constant size, the selections of the lane code fold away.
+    switch (get_tcp_size()) {
+      case kTcpHeaderSize + 12:
+        return write_reply<3>(key.server, hash);
+      case kTcpHeaderSize + 20:
+        return write_reply<5>(key.server, hash);
+      case kTcpHeaderSize + 24:
+        return write_reply<6>(key.server, hash);
+      case kTcpHeaderSize + 4:
+        return write_reply<1>(key.server, hash);
+      default:
+        return false;
     }
   }
 
@@ -61,8 +45,45 @@ class OffloadedSyn {
   static constexpr int kTcpIndex = Reply::kTcpIndex;
   static constexpr int kAddressIndex = kTcpIndex - 2 * Identity::kAddressWords;
   static constexpr int kOptionIndex = kTcpIndex + kTcpHeaderSize / 4;
-  static constexpr uint32_t kMaxOptionWords = 6;
+  static constexpr int kMaxOptionWords = 6;
 
+  // The reply is never longer than the SYN. The frame keeps its size, with zeros as link-layer padding, which
+  // saves a call to bpf_xdp_adjust_tail().
+  template <int kOptionWords>
+  SYNTICK_INLINE bool write_reply(const ServerOptions& server, uint64_t hash) {
+    constexpr int kWordCount = kOptionIndex + kOptionWords;
+    if (!has_words(kWordCount)) return false;
+    uint64_t sum = (4 * (kWordCount - kTcpIndex) + kProtocolTcp) << 8;
+    SYNTICK_UNROLL
+    for (int index = kAddressIndex; index < kWordCount; ++index) sum += load_word(index);
+    uint32_t options[kMaxOptionWords]{};
+    SYNTICK_UNROLL
+    for (int index = 0; index < kOptionWords; ++index) options[index] = load_word(kOptionIndex + index);
+    SynOffer<uint32_t> offer{};
+    offer.tcp_flags = get_tcp_flags();
+    if (finish_checksum(sum) != 0 ||
+        match_syn_layout<ScalarLanes, uint32_t>(options, kOptionWords, offer) != 0 ||
+        offer.mss < get_min_mss(kIsIpv4)) {
+      return false;
+    }
+    Reply reply;
+    build_syn_ack<ScalarLanes, uint32_t>(server, load_identity(), offer, hash, hash >> 32, reply);
+    SYNTICK_UNROLL
+    for (int index = 0; index < kWordCount; ++index)
+      store_raw(packet_ + 4 * index, index < Reply::kWordCount ? reply.words[index] : 0);
+    return true;
+  }
+
+  SYNTICK_INLINE Identity load_identity() const {
+    Identity identity;
+    SYNTICK_UNROLL
+    for (int index = 0; index < Identity::kWordCount; ++index)
+      identity.words[index] = load_word(kAddressIndex + index);
+    return identity;
+  }
+
+  SYNTICK_INLINE uint32_t get_tcp_size() const { return packet_[4 * kTcpIndex + 12] >> 4 << 2; }
+  SYNTICK_INLINE uint32_t get_tcp_flags() const { return packet_[4 * kTcpIndex + 13]; }
   SYNTICK_INLINE bool has_words(int count) const { return packet_ + 4 * count <= end_; }
   SYNTICK_INLINE uint32_t load_word(int index) const { return load_raw<uint32_t>(packet_ + 4 * index); }
 
@@ -87,7 +108,6 @@ class OffloadedSyn {
 
   uint8_t* packet_;
   const uint8_t* end_;
-  SynOffer<uint32_t> offer_{};
 };
 
 }  // namespace syntick::bpf

@@ -12,9 +12,17 @@ namespace syntick {
 
 static_assert(__BYTE_ORDER__ == __ORDER_LITTLE_ENDIAN__, "wire words are handled as little-endian loads");
 
+#ifdef __bpf__
+// Clang would split a packed access into single bytes. The verifier allows unaligned accesses to packets and
+// map values on x86-64 and arm64, but not to the stack.
+#define SYNTICK_UNALIGNED __attribute__((may_alias))
+#else
+#define SYNTICK_UNALIGNED __attribute__((packed, may_alias))
+#endif
+
 template <class Value>
 SYNTICK_INLINE Value load_raw(const uint8_t* source) {
-  struct __attribute__((packed, may_alias)) Unaligned {
+  struct SYNTICK_UNALIGNED Unaligned {
     Value value;
   };
   return reinterpret_cast<const Unaligned*>(source)->value;
@@ -22,7 +30,7 @@ SYNTICK_INLINE Value load_raw(const uint8_t* source) {
 
 template <class Value>
 SYNTICK_INLINE void store_raw(uint8_t* destination, Value value) {
-  struct __attribute__((packed, may_alias)) Unaligned {
+  struct SYNTICK_UNALIGNED Unaligned {
     Value value;
   };
   reinterpret_cast<Unaligned*>(destination)->value = value;
