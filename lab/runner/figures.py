@@ -191,10 +191,8 @@ class Analysis:
             for node in machine.node_totals
             if node.role == "server" and node.index not in killed
         ]
-        # A connection that timed out may have been accepted without the client hearing of it.
-        is_unknown = (connections["outcome"] == Outcome.RESPONSE_TIMEOUT) & (
-            connections["kind"] != Kind.PROBE
-        )
+        # A completion may have been accepted although its client timed out, or had a reset first.
+        is_unknown = (connections["outcome"] >= Outcome.RESET) & (connections["kind"] != Kind.PROBE)
         genuine_count = int((is_on_surviving_server & (self._is_accepted | is_unknown)).sum())
         accepts = int(sum(counters.get("connections_accepted", 0) for counters in totals)) - genuine_count
         segment_count = int(sum(counters.get("packets.segment", 0) for counters in totals))

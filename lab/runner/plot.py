@@ -72,7 +72,7 @@ def _make_panels(report: Report) -> list[Panel]:
                 "new connections": (green, series.handshake_excess_p99_ms),
                 "sessions": (blue, series.session_excess_p99_ms),
             },
-            lambda value: f"{value:g} ms",
+            lambda value: f"{value:g} ms" if value < 1000 else f"{value / 1000:g} s",
         ),
     ]
 

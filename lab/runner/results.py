@@ -91,4 +91,6 @@ def read_results(directories: list[Path]) -> Results:
     require(
         len({machine.name for machine in machines}) == len(machines), "a machine's directory occurs twice"
     )
-    return Results(machines, read_client_records(paths))
+    # A run that was cut short leaves incomplete client records.
+    complete_paths = [path for path, machine in zip(paths, machines) if not machine.lab_errors]
+    return Results(machines, read_client_records(complete_paths))

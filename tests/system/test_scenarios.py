@@ -31,6 +31,8 @@ SCALE = 0.001 if IS_SANITIZED else 0.004
 # Tests share their cores, so they assert nothing about speed.
 SPEED_CRITERIA = ("max_handshake_excess_p99_ms", "max_session_excess_p99_ms", "max_filter_cores")
 EXTRA_OVERRIDES = {
+    # The same total limit on fewer servers, because a handful of connections does not hash evenly.
+    "full-servers": ["fleet.servers=2", "fleet.max_connections=108_000"],
     # A scaled-down flood cannot saturate a whole core. The limit is 5 x SCALE cores.
     "overload": [
         'event=[{at_s=0, action="insert", role="filter", index_range=[0, 0]}, '
