@@ -48,7 +48,7 @@ CLI::Option* add_integer_flag(CLI::App& command, const std::string& name, std::o
       throw InputError(fmt::format("{}: {}", name, error.what()));
     }
   };
-  return command.add_option_function<std::string>(name, parse_value, description)->type_name("N");
+  return command.add_option(name)->description(description)->type_name("N")->each(parse_value);
 }
 
 void add_timeout_flag(CLI::App& command, std::optional<int64_t>& timeout_s, const std::string& description) {
