@@ -143,6 +143,8 @@ void add_router_command(CLI::App& app) {
              "Most bytes in a datagram of several packets");
   add_number("--datagrams-per-send", config.forwarding.datagrams_per_send, kMaxDatagramsPerSend,
              "Most datagrams in a segmented send");
+  add_number("--round-interval-us", config.forwarding.round_interval_us, 100'000,
+             "Time for which a busy worker collects packets");
   add_number("--failover-ms", config.failover_ms, 3'600'000,
              "Time within which a silent filter leaves the path");
   add_number("--max-duration-s", flags->max_duration_s, 86'400, "Time after which the router exits");

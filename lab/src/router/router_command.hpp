@@ -8,6 +8,8 @@
 //                                   workers are loaded evenly if their count divides --workers times N
 //   --inventory-host ADDR (repeats) a test machine; every other tunnel peer must be on loopback
 //   --packets-per-datagram N, --datagrams-per-send N, --bundle-size BYTES   default 1, 128, 1472
+//   --round-interval-us N           a busy worker forwards this often, to servers a quarter as often; default
+//   250
 //   --failover-ms N                 a silent filter leaves the path within this time; default 300
 //   --tun NAME --tun-prefix PREFIX (repeats)   creates a TUN device, for clients in these prefixes
 //   --max-duration-s N              default 3600

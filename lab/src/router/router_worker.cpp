@@ -119,7 +119,8 @@ void RouterWorker::flush_packets(Clock::time_point round_start) {
   edge_.writer.flush_packets();
   if (server_side_.writer.has_queued_packets() && round_start >= next_server_flush_) {
     server_side_.writer.flush_packets();
-    next_server_flush_ = round_start + kRoundsPerServerFlush * options_.round_interval;
+    next_server_flush_ =
+        round_start + kRoundsPerServerFlush * std::chrono::microseconds(options_.round_interval_us);
   }
   uint64_t error_count = edge_.writer.get_error_count() + server_side_.writer.get_error_count();
   for (const Interface& side : filter_sides_) error_count += side.writer.get_error_count();
@@ -127,7 +128,8 @@ void RouterWorker::flush_packets(Clock::time_point round_start) {
 }
 
 void RouterWorker::wait_for_next_round(Clock::time_point round_start) {
-  if (has_received_) return std::this_thread::sleep_until(round_start + options_.round_interval);
+  if (has_received_)
+    return std::this_thread::sleep_until(round_start + std::chrono::microseconds(options_.round_interval_us));
   wait_for_input(inputs_, server_side_.writer.has_queued_packets() ? next_server_flush_ - Clock::now()
                                                                    : std::chrono::hours(1));
   if (inputs_.front().revents != 0) mailboxes_[worker_index_].clear_wakeup();

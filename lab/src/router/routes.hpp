@@ -1,7 +1,6 @@
 // What the router's control thread tells its workers.
 #pragma once
 
-#include <chrono>
 #include <vector>
 
 #include "base/endpoint.hpp"
@@ -15,7 +14,7 @@ struct RouterOptions {
   ServiceSet services{};
   DatagramFormat format;
   uint32_t datagrams_per_send = kMaxDatagramsPerSend;
-  std::chrono::microseconds round_interval{250};
+  uint32_t round_interval_us = 250;
   std::vector<Prefix> tun_prefixes;
 };
 
