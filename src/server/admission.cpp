@@ -87,7 +87,11 @@ Reason Admission::find_reason(const Segment& segment, const TupleState& tuple, u
   counters_.valid_completions.add();
   if (replay_set_.contains(segment)) return Reason::kReplay;
   if (tuple.kind != TupleState::kOpen) {
-    if (connection_count >= max_connections_) return Reason::kServerFull;
+    if (recent_refusals_.contains(segment, now_ms)) return Reason::kServerFull;
+    if (connection_count >= max_connections_) {
+      recent_refusals_.insert(segment, now_ms);
+      return Reason::kServerFull;
+    }
     return is_in_use ? Reason::kReplacedTimeWait : Reason::kAccepted;
   }
   const ProbeTracker::Status status =

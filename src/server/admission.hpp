@@ -8,6 +8,7 @@
 #include "base/counter.hpp"
 #include "filter/responder.hpp"
 #include "server/probe_tracker.hpp"
+#include "server/recent_refusals.hpp"
 #include "server/replay_set.hpp"
 #include "server/search_budget.hpp"
 
@@ -123,6 +124,7 @@ class Admission {
   ReplaySet& replay_set_;
   SearchBudget search_budget_;
   ProbeTracker probe_tracker_;
+  RecentRefusals recent_refusals_;
   AdmissionCounters counters_;
 };
 

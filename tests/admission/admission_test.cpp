@@ -149,9 +149,18 @@ TEST_F(AdmissionTest, AckFloodDoesNotStarveRetransmittingDeadSessions) {
 TEST_F(AdmissionTest, HeadroomIsKeptForIssuedCookies) {
   EXPECT_TRUE(admission.should_answer_syns(699));
   EXPECT_FALSE(admission.should_answer_syns(700));
-  const Segment completion = draw_completion();
+  EXPECT_EQ(decide(draw_completion(), {}, kMaxConnections), Reason::kServerFull);
+  EXPECT_EQ(decide(draw_completion(), {TupleState::kTimeWait}, kMaxConnections), Reason::kServerFull);
+  EXPECT_EQ(decide(draw_completion(), {}, kMaxConnections - 1), Reason::kAccepted);
+}
+
+TEST_F(AdmissionTest, RefusalCoversTheSegmentsSentWithItButNoRetransmission) {
+  Segment completion = draw_completion();
   EXPECT_EQ(decide(completion, {}, kMaxConnections), Reason::kServerFull);
-  EXPECT_EQ(decide(completion, {TupleState::kTimeWait}, kMaxConnections), Reason::kServerFull);
+  completion.payload_size = 100;
+  now_ms += 10;
+  EXPECT_EQ(decide(completion, {}, kMaxConnections - 1), Reason::kServerFull);
+  now_ms += 190;
   EXPECT_EQ(decide(completion, {}, kMaxConnections - 1), Reason::kAccepted);
 }
 
