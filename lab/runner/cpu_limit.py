@@ -9,6 +9,8 @@ from dataclasses import dataclass
 from runner.process import Process
 
 PERIOD_S = 0.01
+# Stopping and continuing costs the process about 0.1 ms, so shorter slices are saved up.
+MIN_SLICE_S = 0.001
 # Unused CPU time is kept this long, like the period of a cgroup quota.
 MAX_CREDIT_S = 0.1
 # Excess CPU time is repaid for at most this long, so that a limited filter never looks paused to the router.
@@ -85,7 +87,8 @@ class CpuLimiter:
         stop_times = []
         for process, allowance in allowances:
             allowance.update_credit(process.read_cpu_seconds(), elapsed_s)
-            self._set_stopped(process, allowance.credit_s <= 0)
-            if 0 < allowance.credit_s < PERIOD_S:
+            has_slice = allowance.credit_s >= min(MIN_SLICE_S, allowance.cores * MAX_DEBT_S)
+            self._set_stopped(process, not has_slice)
+            if has_slice and allowance.credit_s < PERIOD_S:
                 stop_times.append((time.monotonic() + allowance.credit_s, process))
         return stop_times

@@ -12,6 +12,8 @@ from runner.scenario import Scenario
 
 FULL_SCALE_CORE_COUNT = 16
 MAX_SCALE_REDUCTIONS = 2
+# The control runs are light, and below this scale their CPU limit is too small to enforce.
+MIN_CONTROL_SCALE = 0.1
 
 
 def compute_scale(core_count: int) -> float:
@@ -49,7 +51,7 @@ def _run_demo() -> int:
 
     scenario = load_scenario(SCENARIO_DIRECTORY / "demo.toml")
     main_report = _run_step(scenario.description, "demo", scenario, scale, arguments.output)
-    scale = main_report.settings.scale
+    scale = max(main_report.settings.scale, MIN_CONTROL_SCALE)
     control = load_scenario(SCENARIO_DIRECTORY / "limited-servers.toml")
     protected = _run_step(
         "Control: CPU-limited servers behind the filter", "with-filter", control, scale, arguments.output

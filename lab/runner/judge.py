@@ -224,7 +224,9 @@ def _check_probe(scenario: Scenario, index: int, counts: ProbeCounts) -> Check:
     if not is_accept:
         return Check(name, True, f"{detail}, not scored")
     has_passed = counts.correct == counts.syn_acks >= MIN_PROBE_SYN_ACK_SHARE * counts.started
-    return Check(name, has_passed, detail, promises if counts.syn_acks else ())
+    # A SYN without an answer fails the probe, but says nothing about cookies.
+    is_evidence = counts.syn_acks and (has_passed or counts.correct < counts.syn_acks)
+    return Check(name, has_passed, detail, promises if is_evidence else ())
 
 
 def _check_rotations(results: Results) -> Iterator[Check]:

@@ -5,7 +5,7 @@ from typing import Annotated, Any, Literal
 from runner.schema import Range
 
 Role = Literal["filter", "server"]
-ROLES: tuple[Role, ...] = ("server", "filter")
+ROLES: tuple[Role, ...] = ("filter", "server")
 Stack = Literal["windows", "linux", "apple", "freebsd", "mss_only"]
 RotationStep = Literal["initial", "stage", "activate", "retire", "purge"]
 Action = Literal[

@@ -290,7 +290,7 @@ def test_accept_probe_needs_99_percent_syn_acks(run, count, failures):
     rows = slice(FIRST_PROBE, FIRST_PROBE + count)
     run.refuse_completions(rows, Outcome.CONNECT_TIMEOUT)
     run.connections["syn_ack_s"][rows] = math.nan
-    run.check_failures(*failures, violated="P1" if failures else "")
+    run.check_failures(*failures)
 
 
 @pytest.mark.parametrize("mode, promise", [("old_secret", "P5"), ("wrong_tuple", "P3")])

@@ -81,8 +81,8 @@ def test_nodes_are_numbered_in_inventory_order(tmp_path):
     (tmp_path / "inventory.toml").write_text(INVENTORY)
     nodes = place_nodes(load_inventory(tmp_path / "inventory.toml", load_scenario(DEMO_PATH)))
     assert [(node.role, node.index, node.tunnel_endpoint) for node in nodes[-3:]] == [
-        ("server", 58, "127.0.0.2:20116"),
-        ("filter", 0, "127.0.0.2:20118"),
+        ("server", 57, "127.0.0.2:20116"),
+        ("server", 58, "127.0.0.2:20118"),
         ("server", 59, "127.0.0.3:21000"),
     ]
 
