@@ -4,8 +4,8 @@
                                 bridge --- port-server --- lab-server
   lab-clients --- port-clients /
 
-The server's receive path and the bridge's return path each have a NAPI thread on their own core, so that no
-core of the server is charged for another host's work.
+The server's receive path and the bridge's return path have NAPI threads on their own cores, so that no core
+of the server is charged for another host's work.
 """
 
 import contextlib
@@ -25,7 +25,6 @@ from linux.xdp import FrameFlood
 PORT = 443
 SERVICES = (f"192.0.2.1:{PORT}", f"[2001:db8::1]:{PORT}")
 IPV6_FRACTION = 0.1
-GENERATOR_COUNT = 3
 NGINX_CONFIGURATION = f"""
 daemon off; pid nginx.pid; worker_processes 2;
 events {{ worker_connections 8192; }}
@@ -47,10 +46,14 @@ def run_process(namespace: Namespace, cpus: list[int], *command: object) -> Iter
 
 
 class Testbed(contextlib.ExitStack):
-    def __init__(self, bin_directory: pathlib.Path, cpus: list[int]) -> None:
+    def __init__(self, bin_directory: pathlib.Path, cpus: list[int], queue_count: int,
+                 generator_count: int) -> None:
+        """`queue_count` is the number of receive queues of the server, each with a core."""
         super().__init__()
-        self.receive_cpu, self.process_cpu, bridge_cpu, *self.load_cpus = cpus
-        os.sched_setaffinity(0, self.load_cpus[GENERATOR_COUNT:])
+        self.receive_cpus, bridge_cpus = cpus[:queue_count], cpus[queue_count:2 * queue_count]
+        self.process_cpu, *self.load_cpus = cpus[2 * queue_count:]
+        self._generator_cpus = self.load_cpus[:generator_count]
+        os.sched_setaffinity(0, self.load_cpus[generator_count:])
         self._bin_directory = bin_directory
         self._directory = pathlib.Path(self.enter_context(tempfile.TemporaryDirectory()))
         self._keyring_path = self._directory / "keyring.toml"
@@ -58,9 +61,9 @@ class Testbed(contextlib.ExitStack):
                        stdout=subprocess.DEVNULL, check=True)
         self.server, self.clients, self._generator, self._switch = (
             self.enter_context(Namespace()) for _ in range(4))
-        self._create_links()
-        self._receive_thread_id = self._pin_napi(self.server, "lab-server", self.receive_cpu)
-        self._pin_napi(self._switch, "port-server", bridge_cpu)
+        self._create_links(queue_count)
+        self._receive_thread_ids = self._pin_napi(self.server, "lab-server", self.receive_cpus)
+        self._pin_napi(self._switch, "port-server", bridge_cpus)
         (self._directory / "nginx.conf").write_text(NGINX_CONFIGURATION)
         self.enter_context(run_process(self.server, self.load_cpus[-2:], "nginx", "-p", self._directory,
                                        "-c", "nginx.conf", "-e", "stderr"))
@@ -78,9 +81,10 @@ class Testbed(contextlib.ExitStack):
     @contextlib.contextmanager
     def lower_receive_priority(self) -> Iterator[None]:
         """On a shared core, leave the receive path only the time that the process does not use."""
-        os.sched_setscheduler(self._receive_thread_id, os.SCHED_IDLE, os.sched_param(0))
+        [thread_id] = self._receive_thread_ids
+        os.sched_setscheduler(thread_id, os.SCHED_IDLE, os.sched_param(0))
         yield
-        os.sched_setscheduler(self._receive_thread_id, os.SCHED_OTHER, os.sched_param(0))
+        os.sched_setscheduler(thread_id, os.SCHED_OTHER, os.sched_param(0))
 
     def get_status(self) -> Any:
         return json.loads(self.server.run_command("curl", "--noproxy", "*", "-s", "127.0.0.1:9765/status"))
@@ -93,23 +97,25 @@ class Testbed(contextlib.ExitStack):
         with FrameFlood(self._generator, self._bin_directory / "syntick-lab", plan,
                         "--interface", "lab-flood", "--keyring", self._keyring_path,
                         "--gateway-mac", self.server.get_mac_address("lab-server"),
-                        "--workers", GENERATOR_COUNT, "--cpu", *self.load_cpus[:GENERATOR_COUNT]) as flood:
+                        "--workers", len(self._generator_cpus), "--cpu", *self._generator_cpus) as flood:
             flood.start_flood()
             time.sleep(0.3)
             yield flood
 
-    def _pin_napi(self, namespace: Namespace, interface: str, cpu: int) -> int:
+    def _pin_napi(self, namespace: Namespace, interface: str, cpus: list[int]) -> list[int]:
         namespace.run_command("ethtool", "-K", interface, "gro", "on")  # gives a veth a NAPI instance
-        [thread_id] = start_busy_polling(namespace, interface)
-        os.sched_setaffinity(thread_id, [cpu])
-        return thread_id
+        thread_ids = start_busy_polling(namespace, interface)
+        for thread_id, cpu in zip(thread_ids, cpus, strict=True):
+            os.sched_setaffinity(thread_id, [cpu])
+            os.setpriority(os.PRIO_PROCESS, thread_id, -10)  # like a softirq, ahead of ordinary tasks
+        return thread_ids
 
-    def _create_links(self) -> None:
+    def _create_links(self, queue_count: int) -> None:
         self._switch.run_ip("link add bridge type bridge", "link set bridge up")
-        hosts = {"server": self.server, "clients": self.clients, "flood": self._generator}
-        for name, namespace in hosts.items():
-            add_veth(namespace, f"lab-{name}", self._switch, f"port-{name}",
-                     GENERATOR_COUNT if name == "flood" else 1)
+        hosts = [("server", self.server, queue_count), ("clients", self.clients, 1),
+                 ("flood", self._generator, len(self._generator_cpus))]
+        for name, namespace, link_queue_count in hosts:
+            add_veth(namespace, f"lab-{name}", self._switch, f"port-{name}", link_queue_count)
             self._switch.run_ip(f"link set port-{name} master bridge")
             self.callback(self._switch.run_ip, f"link delete port-{name}")  # ends its NAPI threads
             namespace.run_command("ethtool", "-K", f"lab-{name}", "tx", "off")
