@@ -46,18 +46,25 @@ class ClientFixture : public testing::Test, public RecordSink {
     for (const int64_t end_ns = now_ns_ + convert_to_nanoseconds(duration_s); now_ns_ < end_ns;) {
       now_ns_ += kNanosecondsPerMillisecond / 4;
       host_->advance_time(now_ns_);
-      delay_queue_.release_due_packets(now_ns_, [&](Route route, PacketView packet) {
-        if (route == Route::kToClient) return host_->deliver_packet(packet);
-        Segment segment;
-        ASSERT_EQ(parse_segment(packet, segment), ParseStatus::kOk);
-        ASSERT_TRUE(has_valid_checksums(packet.data, segment));
-        sent.push_back({convert_to_seconds(now_ns_),
-                        route,
-                        segment,
-                        {packet.data + segment.payload_offset, packet.data + packet.size}});
-      });
+      for (std::span<const DelayedPacket> packets;
+           !(packets = delay_queue_.pop_due_packets(now_ns_)).empty();) {
+        host_->deliver_packets(packets);
+        for (const auto [route, packet] : packets) {
+          if (route != Route::kToClient) sent.push_back(parse_sent_packet(route, packet));
+        }
+      }
     }
     return sent;
+  }
+
+  SentPacket parse_sent_packet(Route route, PacketView packet) const {
+    Segment segment;
+    EXPECT_TRUE(parse_segment(packet, segment) == ParseStatus::kOk &&
+                has_valid_checksums(packet.data, segment));
+    return {convert_to_seconds(now_ns_),
+            route,
+            segment,
+            {packet.data + segment.payload_offset, packet.data + packet.size}};
   }
 
   // One RTT and a little more.

@@ -165,13 +165,13 @@ TEST_F(ClientTest, RecordsPipelinedSessionRequestsAndThoseOfABrokenSession) {
   const std::vector<uint8_t> first_response = accept_connection(Purpose::kSession);
   send_to_client(make_reply(kAck), first_response);
   exchange_packets();
-  const SessionTuple tuple = population_->make_session_tuples().at(0);
-  for (int count = 0; count < 3; ++count) host_->send_session_request(0, tuple, 0, false);
+  const SessionRequest session_request{syn_.flow, {.scheduled_s = 0}};
+  host_->send_session_requests(std::vector(3, session_request));
   const std::vector<uint8_t> responses = answer_requests(exchange_packets());
   send_to_client(make_reply(kAck, 64), std::span(responses).first(150));
   send_to_client(make_reply(kRst, 64 + 150));
   exchange_packets();
-  host_->send_session_request(0, tuple, 1, true);
+  host_->send_session_requests({&session_request, 1});
 
   std::vector<bool> is_answered;
   for (const RequestRecord& request : requests_) is_answered.push_back(!std::isnan(request.response_s));

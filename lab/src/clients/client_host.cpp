@@ -2,7 +2,6 @@
 #include "clients/client_host.hpp"
 
 #include "base/clock.hpp"
-#include "filter/responder.hpp"
 #include "router/ecmp.hpp"
 
 namespace syntick::lab {
@@ -45,7 +44,6 @@ ClientHost::ClientHost(const Population& population, const Shard& shard, DelayQu
       table_(expected_connection_count),
       timers_(now_ns / kNanosecondsPerMillisecond),
       ports_(population.get_address_count()),
-      candidate_segments_(kMaxBatchSize),
       expected_bytes_(UINT16_MAX),
       packet_buffer_(kMaxHeadersSize + UINT16_MAX) {
   advance_time(now_ns);
@@ -56,7 +54,14 @@ void ClientHost::advance_time(int64_t now_ns) {
   now_ns_ = now_ns;
   now_ms_ = now_ns / kNanosecondsPerMillisecond;
   now_s_ = convert_to_seconds(now_ns);
-  for (uint32_t index = 0; (index = timers_.pop_expired(now_ms_)) != kNoIndex;) handle_timer(index);
+  for (size_t count = kPrefetchCount; count == kPrefetchCount;) {
+    std::array<uint32_t, kPrefetchCount> indexes{};
+    for (count = 0; count < kPrefetchCount && (indexes[count] = timers_.pop_expired(now_ms_)) != kNoIndex;
+         ++count) {
+      table_.prefetch_entry(indexes[count]);
+    }
+    for (const uint32_t index : std::span(indexes).first(count)) handle_timer(index);
+  }
   counters_.connections_open.set(table_.get_size());
 }
 
@@ -204,6 +209,7 @@ void ClientHost::settle_connection(uint32_t index, TcpEvents events) {
   if (!connection.pending_requests.is_empty()) {
     deadline_ms = std::min(deadline_ms, requests_.get_front(connection.pending_requests).deadline_ms);
   }
+  if (deadline_ms == kNoDeadline) return timers_.cancel(index);
   timers_.schedule(index, deadline_ms);
 }
 

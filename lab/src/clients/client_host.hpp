@@ -17,6 +17,11 @@
 
 namespace syntick::lab {
 
+struct SessionRequest {
+  Flow flow;  // from the client to the service
+  RequestRecord record;
+};
+
 class ClientHost {
  public:
   // The references must outlive the host.
@@ -31,14 +36,13 @@ class ClientHost {
   // The shard's sessions must be opened in ascending order, before any other connection.
   void open_session(uint32_t session_index, const SessionTuple& tuple);
   void open_connection(const ScheduledConnection& scheduled);
-  void send_session_request(uint32_t session_index, const SessionTuple& tuple, double scheduled_s,
-                            bool is_final);
+  void send_session_requests(std::span<const SessionRequest> requests);
 
   // Takes up to kMaxBatchSize packets from the tunnel, with kSmallPacketSize readable bytes each. Discards
   // those for forged sources, and puts the others on the path.
   void receive_packets(std::span<const PacketView> packets);
-  // Takes a packet of Route::kToClient that has crossed the path.
-  void deliver_packet(PacketView packet);
+  // Takes packets that have crossed the path, and handles those of Route::kToClient.
+  void deliver_packets(std::span<const DelayedPacket> packets);
 
   // A time up to `limit_ns` before which no timer expires.
   int64_t get_next_deadline_ns(int64_t limit_ns) const;
@@ -96,6 +100,24 @@ class ClientHost {
     Connection& connection_;
   };
 
+  struct ParsedPacket {
+    PacketView packet{};
+    Segment segment;
+  };
+
+  // With a million connections, every access is a cache miss. Calls `handle(item)` for each item after
+  // prefetching the connection of `get_flow(item)`, so that the misses of several items overlap.
+  template <class Items, class GetFlow, class Handle>
+  void handle_with_prefetch(const Items& items, GetFlow get_flow, Handle handle) {
+    for (size_t first = 0; first < items.size(); first += kPrefetchCount) {
+      const auto group = std::span(items).subspan(first, std::min(kPrefetchCount, items.size() - first));
+      for (const auto& item : group) table_.prefetch(get_flow(item));
+      for (const auto& item : group) timers_.prefetch(table_.prefetch_match(get_flow(item)));
+      for (const auto& item : group) handle(item);
+    }
+  }
+  static constexpr size_t kPrefetchCount = 16;
+
   // client_host.cpp
   std::optional<uint32_t> find_free_address(uint32_t address_index);
   uint32_t add_connection(const Flow& flow, const ScheduledConnection& scheduled, double rtt_quantile);
@@ -121,6 +143,7 @@ class ClientHost {
   SynFields get_syn_fields(const Connection& connection) const;
 
   // client_requests.cpp
+  void send_session_request(const SessionRequest& request);
   std::span<const uint8_t> create_request(Connection& connection, uint32_t request_size,
                                           uint32_t response_size, PendingRequest request);
   void verify_response_bytes(Connection& connection, std::span<const uint8_t> bytes);
@@ -130,7 +153,9 @@ class ClientHost {
   // client_path.cpp
   void send_segment(Connection& connection, const Segment& segment, const uint8_t* payload);
   void put_on_path(Connection& connection, Route route, PacketView packet);
+  void parse_packet(PacketView packet);
   void receive_candidate(PacketView packet, const Segment& segment);
+  void deliver_segment(PacketView packet, const Segment& segment);
   void check_forged_syn_ack(PacketView packet);
   bool take_unsolicited_reply_token();
 
@@ -158,7 +183,7 @@ class ClientHost {
 
   uint32_t batches_until_check_ = 0;
   uint32_t unsolicited_reply_tokens_ = 0;
-  std::vector<Segment> candidate_segments_;
+  std::vector<ParsedPacket> parsed_packets_;
   std::vector<uint8_t> request_buffer_;
   std::vector<uint8_t> expected_bytes_;
   std::vector<uint8_t> packet_buffer_;

@@ -44,18 +44,30 @@ void ClientHost::receive_packets(std::span<const PacketView> packets) {
     check_forged_syn_ack(packets[random_.draw_below(static_cast<uint32_t>(packets.size()))]);
   }
 
-  // Two passes, so that the cache misses of the lookups overlap.
-  uint32_t parsed_count = 0;
-  for (const PacketView packet : std::span(candidates).first(candidate_count)) {
-    if (parse_segment(packet, candidate_segments_[parsed_count]) != ParseStatus::kOk) {
-      counters_.invalid_packets.add();
-      continue;
-    }
-    table_.prefetch(candidate_segments_[parsed_count].flow);
-    candidates[parsed_count++] = packet;
+  parsed_packets_.clear();
+  for (const PacketView packet : std::span(candidates).first(candidate_count)) parse_packet(packet);
+  handle_with_prefetch(
+      parsed_packets_, [](const ParsedPacket& parsed) -> const Flow& { return parsed.segment.flow; },
+      [this](const ParsedPacket& parsed) { receive_candidate(parsed.packet, parsed.segment); });
+}
+
+void ClientHost::deliver_packets(std::span<const DelayedPacket> packets) {
+  parsed_packets_.clear();
+  for (const auto [route, packet] : packets) {
+    if (route == Route::kToClient) parse_packet(packet);
   }
-  for (uint32_t index = 0; index < parsed_count; ++index)
-    receive_candidate(candidates[index], candidate_segments_[index]);
+  handle_with_prefetch(
+      parsed_packets_, [](const ParsedPacket& parsed) -> const Flow& { return parsed.segment.flow; },
+      [this](const ParsedPacket& parsed) { deliver_segment(parsed.packet, parsed.segment); });
+}
+
+// Appends `packet` to `parsed_packets_` if it is a TCP segment.
+void ClientHost::parse_packet(PacketView packet) {
+  ParsedPacket& parsed = parsed_packets_.emplace_back();
+  parsed.packet = packet;
+  if (parse_segment(packet, parsed.segment) == ParseStatus::kOk) return;
+  parsed_packets_.pop_back();
+  counters_.invalid_packets.add();
 }
 
 void ClientHost::receive_candidate(PacketView packet, const Segment& segment) {
@@ -67,7 +79,7 @@ void ClientHost::receive_candidate(PacketView packet, const Segment& segment) {
   if (!is_forged) return put_on_path(table_[index], Route::kToClient, packet);
   // It bypasses the path, where its loss would exempt the connection's latency samples. At most it draws a
   // reset or a challenge ACK.
-  if (unsolicited_reply_tokens_ != 0) deliver_packet(packet);
+  if (unsolicited_reply_tokens_ != 0) deliver_segment(packet, segment);
 }
 
 void ClientHost::check_forged_syn_ack(PacketView packet) {
@@ -83,11 +95,8 @@ void ClientHost::check_forged_syn_ack(PacketView packet) {
   }
 }
 
-void ClientHost::deliver_packet(PacketView packet) {
-  Segment segment;
-  if (parse_segment(packet, segment) != ParseStatus::kOk || !has_valid_checksums(packet.data, segment)) {
-    return counters_.invalid_packets.add();
-  }
+void ClientHost::deliver_segment(PacketView packet, const Segment& segment) {
+  if (!has_valid_checksums(packet.data, segment)) return counters_.invalid_packets.add();
   const uint32_t index = table_.find(segment.flow);
   if (index == kNoIndex) return;
   Connection& connection = table_[index];

@@ -14,12 +14,16 @@ constexpr int64_t kRejectionTimeoutMs = 5000;
 
 }  // namespace
 
-void ClientHost::send_session_request(uint32_t session_index, const SessionTuple& tuple, double scheduled_s,
-                                      bool is_final) {
-  counters_.requests.add();
-  const RequestRecord record{
-      .scheduled_s = scheduled_s, .session_index = session_index, .is_final = is_final};
-  const uint32_t index = table_.find(tuple.flow.get_reverse());
+void ClientHost::send_session_requests(std::span<const SessionRequest> requests) {
+  counters_.requests.add(requests.size());
+  handle_with_prefetch(
+      requests, [](const SessionRequest& request) { return request.flow.get_reverse(); },
+      [this](const SessionRequest& request) { send_session_request(request); });
+}
+
+void ClientHost::send_session_request(const SessionRequest& request) {
+  const RequestRecord& record = request.record;
+  const uint32_t index = table_.find(request.flow.get_reverse());
   if (index == kNoIndex || table_[index].purpose != Purpose::kSession) return sink_.write_request(record);
 
   Connection& connection = table_[index];

@@ -12,8 +12,8 @@ constexpr int64_t kDropPollIntervalNs = 100 * kNanosecondsPerMillisecond;
 // Keeps a backlog of scheduled traffic from starving the receive path.
 constexpr uint32_t kMaxStartsPerIteration = 1024;
 
-std::vector<uint32_t> select_sessions(const std::vector<SessionTuple>& sessions, const Shard& shard) {
-  std::vector<uint32_t> indexes;
+HugePageVector<uint32_t> select_sessions(const HugePageVector<SessionTuple>& sessions, const Shard& shard) {
+  HugePageVector<uint32_t> indexes;
   for (uint32_t index = 0; index < sessions.size(); ++index) {
     if (shard.owns_address(sessions[index].flow.source)) indexes.push_back(index);
   }
@@ -65,8 +65,7 @@ void ClientWorker::run(const std::stop_token& stop_token) {
     host_.advance_time(now_ns);
     const bool has_received = receive_packets();
     const int64_t phase_deadline_ns = advance_phase(now_ns);
-    delay_queue_.release_due_packets(now_ns,
-                                     [this](Route route, PacketView packet) { send_packet(route, packet); });
+    release_due_packets(now_ns);
     writer_.flush_packets();
     if (now_ns >= next_drop_poll_ns) {
       counters_.socket_drops.set(socket_.read_drop_count());
@@ -105,10 +104,15 @@ bool ClientWorker::receive_packets() {
   return true;
 }
 
-void ClientWorker::send_packet(Route route, PacketView packet) {
-  if (route == Route::kToClient) return host_.deliver_packet(packet);
-  writer_.write_packet(static_cast<uint32_t>(route), packet);
-  counters_.packets_sent.add();
+void ClientWorker::release_due_packets(int64_t now_ns) {
+  for (std::span<const DelayedPacket> packets; !(packets = delay_queue_.pop_due_packets(now_ns)).empty();) {
+    host_.deliver_packets(packets);
+    for (const auto [route, packet] : packets) {
+      if (route == Route::kToClient) continue;
+      writer_.write_packet(static_cast<uint32_t>(route), packet);
+      counters_.packets_sent.add();
+    }
+  }
 }
 
 int64_t ClientWorker::advance_phase(int64_t now_ns) {
@@ -143,15 +147,20 @@ int64_t ClientWorker::advance_phase(int64_t now_ns) {
 // Returns true once every session has had its turn.
 bool ClientWorker::advance_sweep(int64_t now_ns) {
   const bool is_opening = phase_ == Phase::kOpeningSessions;
-  while (const std::optional<size_t> position = sweep_.pop_position(now_ns, host_.get_outstanding_count())) {
+  due_requests_.clear();
+  while (const auto position =
+             sweep_.pop_position(now_ns, host_.get_outstanding_count() + due_requests_.size())) {
     const uint32_t index = session_indexes_[*position];
     if (is_opening) {
       host_.open_session(index, context_.sessions[index]);
     } else {
-      host_.send_session_request(index, context_.sessions[index], convert_to_seconds(now_ns - start_ns_),
-                                 true);
+      due_requests_.push_back({context_.sessions[index].flow,
+                               {.scheduled_s = convert_to_seconds(now_ns - start_ns_),
+                                .session_index = index,
+                                .is_final = true}});
     }
   }
+  host_.send_session_requests(due_requests_);
   if (sweep_.is_finished() && host_.get_outstanding_count() == 0) {
     phase_ = is_opening ? Phase::kAwaitingStart : Phase::kFinished;
     if (is_opening) context_.report_ready();
@@ -168,12 +177,15 @@ double ClientWorker::start_due_traffic(double time_s) {
     host_.open_connection(scheduled);
     ++count;
   }
-  for (uint32_t count = 0; count < kMaxStartsPerIteration && request_schedule_.get_next_time_s() <= time_s;
-       ++count) {
-    const double scheduled_s = request_schedule_.get_next_time_s();
-    const uint32_t index = request_schedule_.pop_session_index();
-    host_.send_session_request(index, context_.sessions[index], scheduled_s, false);
+  due_requests_.clear();
+  while (due_requests_.size() < kMaxStartsPerIteration && request_schedule_.get_next_time_s() <= time_s) {
+    RequestRecord& record = due_requests_.emplace_back().record;
+    record.scheduled_s = request_schedule_.get_next_time_s();
+    record.session_index = request_schedule_.pop_session_index();
   }
+  for (SessionRequest& request : due_requests_)
+    request.flow = context_.sessions[request.record.session_index].flow;
+  host_.send_session_requests(due_requests_);
   return std::min(connection_schedule_.get_next_time_s(), request_schedule_.get_next_time_s());
 }
 

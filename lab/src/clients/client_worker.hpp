@@ -22,7 +22,7 @@ struct ClientTargets {
 struct ClientContext {
   const GeneratorOptions& options;
   const Population& population;
-  const std::vector<SessionTuple>& sessions;
+  const HugePageVector<SessionTuple>& sessions;
   const StartSignal& start_signal;
   std::filesystem::path output_directory;
   uint32_t shard_count;
@@ -45,7 +45,7 @@ class ClientWorker {
 
   void connect_targets(const ClientTargets& targets);
   bool receive_packets();
-  void send_packet(Route route, PacketView packet);
+  void release_due_packets(int64_t now_ns);
   // Returns when it next needs a call, unless a packet arrives.
   int64_t advance_phase(int64_t now_ns);
   bool advance_sweep(int64_t now_ns);
@@ -56,7 +56,7 @@ class ClientWorker {
   const UdpSocket& socket_;
   ClientCounters& counters_;
   Shard shard_;
-  std::vector<uint32_t> session_indexes_;
+  HugePageVector<uint32_t> session_indexes_;
   ConnectionSchedule connection_schedule_;
   RequestSchedule request_schedule_;
   FileRecordSink sink_;
@@ -64,6 +64,7 @@ class ClientWorker {
   ClientHost host_;
   TunnelReader reader_;
   TunnelWriter writer_;  // indexed by Route
+  std::vector<SessionRequest> due_requests_;
   Phase phase_ = Phase::kOpeningSessions;
   SessionSweep sweep_{0, 0};
   int64_t start_ns_ = 0;

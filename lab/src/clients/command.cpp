@@ -52,7 +52,7 @@ void run_clients(const ClientOptions& options) {
                                  options.first_shard, options.worker_count, shard_count));
   }
   const Population population(read_plan(options.plan_path));
-  const std::vector<SessionTuple> sessions = population.make_session_tuples();
+  const HugePageVector<SessionTuple> sessions = population.make_session_tuples();
   const std::vector<UdpSocket> sockets =
       UdpSocket::bind_consecutive(parse_address(options.listen_address), options.worker_count);
   std::filesystem::create_directories(options.output_directory);

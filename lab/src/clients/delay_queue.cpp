@@ -1,8 +1,14 @@
 #include "clients/delay_queue.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace syntick::lab {
+namespace {
+
+constexpr uint32_t kRouteBitCount = 8;
+
+}  // namespace
 
 void DelayQueue::push_packet(int64_t due_ns, Route route, PacketView packet) {
   // Rounds up, so that no packet is early.
@@ -29,18 +35,24 @@ int64_t DelayQueue::get_next_due_ns(int64_t limit_ns) const {
   return limit_ns;
 }
 
-DelayQueue::Bucket DelayQueue::take_first_bucket() {
-  ++first_tick_;
-  if (buckets_.empty()) return {};
-  Bucket bucket = std::move(buckets_.front());
-  buckets_.pop_front();
-  return bucket;
-}
-
-void DelayQueue::recycle_bucket(Bucket bucket) {
-  if (bucket.capacity() == 0) return;
-  bucket.clear();
-  spare_buckets_.push_back(std::move(bucket));
+std::span<const DelayedPacket> DelayQueue::pop_due_packets(int64_t now_ns) {
+  popped_packets_.clear();
+  popped_bucket_.clear();
+  if (popped_bucket_.capacity() != 0) spare_buckets_.push_back(std::exchange(popped_bucket_, {}));
+  for (; popped_bucket_.empty() && first_tick_ * kTickNs <= now_ns; ++first_tick_) {
+    if (buckets_.empty()) continue;
+    popped_bucket_ = std::move(buckets_.front());
+    buckets_.pop_front();
+  }
+  for (size_t offset = 0; offset < popped_bucket_.size(); offset += 64)
+    __builtin_prefetch(&popped_bucket_[offset]);
+  for (size_t offset = 0; offset < popped_bucket_.size();) {
+    const auto header = load_raw<uint32_t>(&popped_bucket_[offset]);
+    const PacketView packet{&popped_bucket_[offset + sizeof(header)], header >> kRouteBitCount};
+    popped_packets_.push_back({static_cast<Route>(header & 0xff), packet});
+    offset += sizeof(header) + packet.size;
+  }
+  return popped_packets_;
 }
 
 }  // namespace syntick::lab

@@ -36,7 +36,7 @@ class PortAllocator {
     PooledQueue released;
   };
 
-  std::vector<AddressPorts> addresses_;
+  HugePageVector<AddressPorts> addresses_;
   QueuePool<uint16_t> released_ports_;
 };
 

@@ -2,7 +2,8 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
+
+#include "base/huge_pages.hpp"
 
 namespace syntick::lab {
 
@@ -46,7 +47,7 @@ class QueuePool {
     uint32_t next = PooledQueue::kEnd;
   };
 
-  std::deque<Node> nodes_;  // grows without a pause for copying
+  ChunkedArray<Node> nodes_;
   uint32_t free_index_ = PooledQueue::kEnd;
 };
 

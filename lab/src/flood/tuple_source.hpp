@@ -27,7 +27,7 @@ class TupleSource {
   const FloodPlan& flood_;
   uint64_t tuple_seed_;
   std::array<PrefixSampler, 2> prefix_samplers_;  // by Family
-  std::vector<Flow> fixed_flows_;                 // if not empty, the only tuples
+  HugePageVector<Flow> fixed_flows_;              // if not empty, the only tuples
 };
 
 }  // namespace syntick::lab

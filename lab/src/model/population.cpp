@@ -73,12 +73,12 @@ SynFields Population::draw_syn_fields(const Flow& flow, Random& random) const {
           .hop_count = draw_hop_count(random)};
 }
 
-std::vector<SessionTuple> Population::make_session_tuples() const {
+HugePageVector<SessionTuple> Population::make_session_tuples() const {
   // After this many draws of exhausted addresses, the busiest address with a free port is taken.
   constexpr uint32_t kMaxDrawCount = 64;
   std::vector<uint16_t> used_port_counts(addresses_.size());
   std::array<uint32_t, 2> exhausted_counts{};
-  std::vector<SessionTuple> tuples;
+  HugePageVector<SessionTuple> tuples;
   tuples.reserve(plan_.sessions.count);
   Random random = make_random(plan_, RandomStream::kSessions);
   while (tuples.size() < plan_.sessions.count) {

@@ -61,7 +61,7 @@ class Population {
 
   // The tuples of all sessions, by session index. Each address uses its ports in ascending order.
   // Throws InputError if the pool has too few ports.
-  std::vector<SessionTuple> make_session_tuples() const;
+  HugePageVector<SessionTuple> make_session_tuples() const;
 
  private:
   // The pool is split by family, each part with its own Zipf ranks, so that ipv6_fraction holds exactly.
@@ -76,7 +76,7 @@ class Population {
   void add_family(Family family, double share);
 
   Plan plan_;
-  std::vector<Address> addresses_;
+  HugePageVector<Address> addresses_;
   std::array<FamilyPool, 2> pools_;
   WeightedSampler stack_sampler_;
   WeightedSampler mss_sampler_;

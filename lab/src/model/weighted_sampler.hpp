@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "base/huge_pages.hpp"
 #include "model/random.hpp"
 
 namespace syntick::lab {
@@ -29,7 +30,7 @@ class WeightedSampler {
     uint32_t alias;
   };
 
-  std::vector<Bucket> buckets_;
+  HugePageVector<Bucket> buckets_;
 };
 
 // The weights 1 / rank^exponent for the ranks 1 to `count`.

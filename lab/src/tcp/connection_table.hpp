@@ -2,12 +2,11 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
 #include <bit>
 #include <cstdint>
-#include <memory>
 #include <vector>
 
+#include "base/huge_pages.hpp"
 #include "packet/address.hpp"
 
 namespace syntick::lab {
@@ -34,11 +33,27 @@ class ConnectionTable {
   // Starts loading the cache line that find() reads first.
   void prefetch(const Flow& flow) const { __builtin_prefetch(&slots_[wrap(compute_hash(flow))]); }
 
+  // The second step after prefetch(): starts loading the entry that find() will probably return, and returns
+  // its index, or kNoIndex.
+  uint32_t prefetch_match(const Flow& flow) const {
+    const uint32_t hash = compute_hash(flow);
+    size_t position = wrap(hash);
+    while (slots_[position].index != kNoIndex && slots_[position].hash != hash) position = wrap(position + 1);
+    if (slots_[position].index != kNoIndex) prefetch_entry(slots_[position].index);
+    return slots_[position].index;
+  }
+
+  void prefetch_entry(uint32_t index) const {
+    const auto* bytes = reinterpret_cast<const char*>(&nodes_[index]);
+    for (size_t offset = 0; offset < sizeof(Node); offset += kCacheLineSize)
+      __builtin_prefetch(bytes + offset);
+  }
+
   // Adds a default-constructed entry for `flow`, which must be absent. Indexes are reused after erase().
   uint32_t insert(const Flow& flow) {
     if (2 * (get_size() + 1) > slots_.size()) grow_slots();
     const uint32_t index = allocate_index();
-    get_node(index).flow = flow;
+    nodes_[index].flow = flow;
     insert_slot({compute_hash(flow), index});
     return index;
   }
@@ -55,14 +70,14 @@ class ConnectionTable {
       }
     }
     slots_[hole] = {};
-    get_node(index).entry = Entry{};
+    nodes_[index].entry = Entry{};
     free_indexes_.push_back(index);
   }
 
-  Entry& operator[](uint32_t index) { return get_node(index).entry; }
-  const Entry& operator[](uint32_t index) const { return get_node(index).entry; }
-  const Flow& get_flow(uint32_t index) const { return get_node(index).flow; }
-  size_t get_size() const { return index_count_ - free_indexes_.size(); }
+  Entry& operator[](uint32_t index) { return nodes_[index].entry; }
+  const Entry& operator[](uint32_t index) const { return nodes_[index].entry; }
+  const Flow& get_flow(uint32_t index) const { return nodes_[index].flow; }
+  size_t get_size() const { return nodes_.size() - free_indexes_.size(); }
 
   // Calls `visit(index)` for every entry. It must not insert or erase.
   template <class Visitor>
@@ -73,13 +88,13 @@ class ConnectionTable {
   }
 
  private:
-  static constexpr uint32_t kChunkSize = 1024;
+  static constexpr size_t kCacheLineSize = 64;
 
   struct Slot {
     uint32_t hash = 0;
     uint32_t index = kNoIndex;
   };
-  struct Node {
+  struct alignas(kCacheLineSize) Node {
     Flow flow{};
     Entry entry{};
   };
@@ -95,7 +110,6 @@ class ConnectionTable {
   }
 
   size_t wrap(size_t position) const { return position & (slots_.size() - 1); }
-  Node& get_node(uint32_t index) const { return (*chunks_[index / kChunkSize])[index % kChunkSize]; }
 
   uint32_t allocate_index() {
     if (!free_indexes_.empty()) {
@@ -103,8 +117,8 @@ class ConnectionTable {
       free_indexes_.pop_back();
       return index;
     }
-    if (index_count_ % kChunkSize == 0) chunks_.push_back(std::make_unique<std::array<Node, kChunkSize>>());
-    return index_count_++;
+    nodes_.emplace_back();
+    return static_cast<uint32_t>(nodes_.size() - 1);
   }
 
   void insert_slot(Slot slot) {
@@ -114,17 +128,16 @@ class ConnectionTable {
   }
 
   void grow_slots() {
-    std::vector<Slot> old_slots(2 * slots_.size());
+    HugePageVector<Slot> old_slots(2 * slots_.size());
     old_slots.swap(slots_);
     for (const Slot& slot : old_slots) {
       if (slot.index != kNoIndex) insert_slot(slot);
     }
   }
 
-  std::vector<Slot> slots_;
-  std::vector<std::unique_ptr<std::array<Node, kChunkSize>>> chunks_;
+  HugePageVector<Slot> slots_;
+  ChunkedArray<Node> nodes_;
   std::vector<uint32_t> free_indexes_;
-  uint32_t index_count_ = 0;
 };
 
 }  // namespace syntick::lab

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <vector>
 
 #include "tcp/connection_table.hpp"
@@ -22,21 +21,27 @@ class TimerWheel {
   uint32_t pop_expired(int64_t now_ms);
   // A time up to `limit_ms` before which no timer expires.
   int64_t get_next_deadline_ms(int64_t limit_ms) const;
+  void prefetch(uint32_t index) const {
+    if (index < deadlines_ms_.size()) __builtin_prefetch(&deadlines_ms_[index]);
+  }
 
  private:
   // A timer beyond the wheel's span is put in its last bucket, and moves on when that bucket is reached.
   static constexpr int64_t kBucketCount = 1 << 15;
+  static constexpr int64_t kNotScheduled = INT64_MAX;
 
-  struct Timer {
-    int64_t deadline_ms = INT64_MAX;  // INT64_MAX: not scheduled
-    uint32_t next = kNoIndex;
-    uint32_t previous = kNoIndex;  // a timer's index, or kBucketFlag and a bucket's
+  // Unlinking a timer from a list would cost two cache misses, so a cancelled or moved timer leaves its entry
+  // behind. An entry whose deadline is no longer the timer's is skipped.
+  struct Entry {
+    uint32_t index;
+    uint32_t truncated_deadline_ms;
   };
+  using Bucket = std::vector<Entry>;
 
-  void link_timer(uint32_t index, int64_t deadline_ms);
+  void add_entry(uint32_t index, int64_t deadline_ms);
 
-  std::deque<Timer> timers_;
-  std::vector<uint32_t> buckets_;
+  ChunkedArray<int64_t> deadlines_ms_;
+  std::vector<Bucket> buckets_;
   int64_t current_ms_;  // the buckets of all earlier times are empty
 };
 
