@@ -91,6 +91,7 @@ const BatchResult& SimulatedServer::process_batch(std::span<const PacketView> pa
   responder_.process_batch(packets, keys, reply_budget, result_);
   counters_.packets[static_cast<size_t>(Outcome::kSynAnswered)].add(result_.reply_count);
   counters_.packets[static_cast<size_t>(Outcome::kShed)].add(result_.shed_count);
+  prefetch_sessions(packets);
   for (const uint16_t index : std::span(result_.other_indexes, result_.other_count)) {
     const Outcome outcome = result_.outcomes[index];
     counters_.packets[static_cast<size_t>(outcome)].add();
@@ -98,6 +99,19 @@ const BatchResult& SimulatedServer::process_batch(std::span<const PacketView> pa
     if (outcome == Outcome::kOtherTraffic) process_other_traffic(packets[index], now_ms);
   }
   return result_;
+}
+
+// Lets the cache misses of a batch's lookups overlap.
+void SimulatedServer::prefetch_sessions(std::span<const PacketView> packets) const {
+  std::array<Flow, kMaxBatchSize> flows;
+  size_t flow_count = 0;
+  Segment segment;
+  for (const uint16_t index : std::span(result_.other_indexes, result_.other_count)) {
+    if (parse_segment(packets[index], segment) != ParseStatus::kOk) continue;
+    sessions_.prefetch(flows[flow_count++] = segment.flow);
+  }
+  for (const Flow& flow : std::span(flows).first(flow_count))
+    timers_.prefetch(sessions_.prefetch_match(flow));
 }
 
 void SimulatedServer::run_timers(int64_t now_ms) {

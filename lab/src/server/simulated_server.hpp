@@ -76,6 +76,7 @@ class SimulatedServer {
   };
   class SessionHost;
 
+  void prefetch_sessions(std::span<const PacketView> packets) const;
   void process_segment(PacketView packet, const Endpoint& peer, const LiveKeys& keys, int64_t now_ms);
   void process_other_traffic(PacketView packet, int64_t now_ms);
   uint32_t open_session(const Segment& completion, const Handshake& handshake, const Endpoint& peer,

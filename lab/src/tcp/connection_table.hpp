@@ -30,12 +30,15 @@ class ConnectionTable {
     }
   }
 
-  // Starts loading the cache line that find() reads first.
-  void prefetch(const Flow& flow) const { __builtin_prefetch(&slots_[wrap(compute_hash(flow))]); }
+  // Starts loading the cache line that find() reads first. The prefetch functions must be inlined, or
+  // g++ deletes the calls as having no effect.
+  SYNTICK_INLINE void prefetch(const Flow& flow) const {
+    __builtin_prefetch(&slots_[wrap(compute_hash(flow))]);
+  }
 
   // The second step after prefetch(): starts loading the entry that find() will probably return, and returns
   // its index, or kNoIndex.
-  uint32_t prefetch_match(const Flow& flow) const {
+  SYNTICK_INLINE uint32_t prefetch_match(const Flow& flow) const {
     const uint32_t hash = compute_hash(flow);
     size_t position = wrap(hash);
     while (slots_[position].index != kNoIndex && slots_[position].hash != hash) position = wrap(position + 1);
@@ -43,7 +46,7 @@ class ConnectionTable {
     return slots_[position].index;
   }
 
-  void prefetch_entry(uint32_t index) const {
+  SYNTICK_INLINE void prefetch_entry(uint32_t index) const {
     const auto* bytes = reinterpret_cast<const char*>(&nodes_[index]);
     for (size_t offset = 0; offset < sizeof(Node); offset += kCacheLineSize)
       __builtin_prefetch(bytes + offset);

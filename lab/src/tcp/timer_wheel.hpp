@@ -21,7 +21,7 @@ class TimerWheel {
   uint32_t pop_expired(int64_t now_ms);
   // A time up to `limit_ms` before which no timer expires.
   int64_t get_next_deadline_ms(int64_t limit_ms) const;
-  void prefetch(uint32_t index) const {
+  SYNTICK_INLINE void prefetch(uint32_t index) const {
     if (index < deadlines_ms_.size()) __builtin_prefetch(&deadlines_ms_[index]);
   }
 
