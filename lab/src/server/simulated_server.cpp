@@ -91,27 +91,24 @@ const BatchResult& SimulatedServer::process_batch(std::span<const PacketView> pa
   responder_.process_batch(packets, keys, reply_budget, result_);
   counters_.packets[static_cast<size_t>(Outcome::kSynAnswered)].add(result_.reply_count);
   counters_.packets[static_cast<size_t>(Outcome::kShed)].add(result_.shed_count);
-  prefetch_sessions(packets);
+
+  // Three passes overlap the cache misses of a batch: table slots, then sessions, then the work.
+  size_t segment_count = 0;
   for (const uint16_t index : std::span(result_.other_indexes, result_.other_count)) {
     const Outcome outcome = result_.outcomes[index];
     counters_.packets[static_cast<size_t>(outcome)].add();
-    if (outcome == Outcome::kSegment) process_segment(packets[index], peer, keys, now_ms);
     if (outcome == Outcome::kOtherTraffic) process_other_traffic(packets[index], now_ms);
+    auto& [segment, payload] = segments_[segment_count];
+    if (outcome != Outcome::kSegment || parse_segment(packets[index], segment) != ParseStatus::kOk) continue;
+    payload = packets[index].data + segment.payload_offset;
+    sessions_.prefetch(segment.flow);
+    ++segment_count;
   }
+  const std::span segments(segments_.data(), segment_count);
+  for (const ParsedSegment& parsed : segments)
+    timers_.prefetch(sessions_.prefetch_match(parsed.segment.flow));
+  for (const auto& [segment, payload] : segments) process_segment(segment, payload, peer, keys, now_ms);
   return result_;
-}
-
-// Lets the cache misses of a batch's lookups overlap.
-void SimulatedServer::prefetch_sessions(std::span<const PacketView> packets) const {
-  std::array<Flow, kMaxBatchSize> flows;
-  size_t flow_count = 0;
-  Segment segment;
-  for (const uint16_t index : std::span(result_.other_indexes, result_.other_count)) {
-    if (parse_segment(packets[index], segment) != ParseStatus::kOk) continue;
-    sessions_.prefetch(flows[flow_count++] = segment.flow);
-  }
-  for (const Flow& flow : std::span(flows).first(flow_count))
-    timers_.prefetch(sessions_.prefetch_match(flow));
 }
 
 void SimulatedServer::run_timers(int64_t now_ms) {
@@ -129,10 +126,8 @@ int64_t SimulatedServer::get_next_deadline_ms(int64_t now_ms) const {
       now_ms + (admission_.has_pending_probes() ? kProbePollIntervalMs : kMaxTimerIntervalMs));
 }
 
-void SimulatedServer::process_segment(PacketView packet, const Endpoint& peer, const LiveKeys& keys,
-                                      int64_t now_ms) {
-  Segment segment;
-  if (parse_segment(packet, segment) != ParseStatus::kOk) return;
+void SimulatedServer::process_segment(const Segment& segment, const uint8_t* payload, const Endpoint& peer,
+                                      const LiveKeys& keys, int64_t now_ms) {
   uint32_t index = sessions_.find(segment.flow);
   const TupleState tuple =
       index == kNoIndex ? TupleState{} : get_tuple_state(sessions_[index].connection, segment);
@@ -156,8 +151,7 @@ void SimulatedServer::process_segment(PacketView packet, const Endpoint& peer, c
       break;
   }
   SessionHost host(*this, index, now_ms);
-  update_session(index, sessions_[index].connection.receive_segment(host, segment,
-                                                                    packet.data + segment.payload_offset));
+  update_session(index, sessions_[index].connection.receive_segment(host, segment, payload));
 }
 
 void SimulatedServer::process_other_traffic(PacketView packet, int64_t now_ms) {

@@ -74,10 +74,14 @@ class SimulatedServer {
     bool is_counted_open = false;
     bool has_received_data = false;
   };
+  struct ParsedSegment {
+    Segment segment;
+    const uint8_t* payload;
+  };
   class SessionHost;
 
-  void prefetch_sessions(std::span<const PacketView> packets) const;
-  void process_segment(PacketView packet, const Endpoint& peer, const LiveKeys& keys, int64_t now_ms);
+  void process_segment(const Segment& segment, const uint8_t* payload, const Endpoint& peer,
+                       const LiveKeys& keys, int64_t now_ms);
   void process_other_traffic(PacketView packet, int64_t now_ms);
   uint32_t open_session(const Segment& completion, const Handshake& handshake, const Endpoint& peer,
                         int64_t now_ms);
@@ -100,6 +104,7 @@ class SimulatedServer {
   ConnectionTable<Session> sessions_;
   TimerWheel timers_;
   BatchResult result_{};
+  std::array<ParsedSegment, kMaxBatchSize> segments_{};  // of the current batch
   ServerCounters counters_;
 };
 
