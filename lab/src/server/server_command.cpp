@@ -13,6 +13,9 @@
 namespace syntick::lab {
 namespace {
 
+// A busy server has a timer due every millisecond. Letting input trigger them halves its wakeups.
+constexpr int64_t kTimerSlackMs = 10;
+
 ApplicationKind parse_application(const std::string& name) {
   if (name == "echo") return ApplicationKind::kEcho;
   if (name == "echo-once") return ApplicationKind::kEchoOnce;
@@ -57,8 +60,8 @@ class ServerWorker final : PacketSink {
       server_.run_timers(now_ms);
       port_.flush_packets();
       if (has_input && !port_.get_reader().is_drained()) continue;
-      context.wait_for_input(port_.get_descriptor(),
-                             (server_.get_next_deadline_ms(now_ms) - now_ms) * kNanosecondsPerMillisecond);
+      const int64_t timeout_ms = std::max(server_.get_next_deadline_ms(now_ms) - now_ms, kTimerSlackMs);
+      context.wait_for_input(port_.get_descriptor(), timeout_ms * kNanosecondsPerMillisecond);
     }
   }
 
