@@ -16,8 +16,6 @@ ReplySender::ReplySender(uint32_t interface_index)
   address.sll_ifindex = static_cast<int>(interface_index);
   check_system_call(bind(socket_.get(), reinterpret_cast<sockaddr*>(&address), sizeof(address)),
                     "cannot bind the packet socket");
-  const int one = 1;
-  setsockopt(socket_.get(), SOL_PACKET, PACKET_QDISC_BYPASS, &one, sizeof(one));
   const int buffer_size = 4 << 20;
   check_system_call(setsockopt(socket_.get(), SOL_SOCKET, SO_SNDBUFFORCE, &buffer_size, sizeof(buffer_size)),
                     "cannot size the packet socket's buffer");
