@@ -5,6 +5,7 @@
 #include "kernel/programs.hpp"
 #include "kernel/reply_sender.hpp"
 #include "keyring/reader.hpp"
+#include "xdp/socket.hpp"
 
 namespace syntick::kernel {
 
@@ -27,7 +28,8 @@ class SynWorker {
   void answer_batch(std::span<const PacketView> packets, const LiveKeys& keys);
 
   FrameQueue queue_;
-  ReplySender sender_;
+  XdpSocket socket_;
+  std::vector<uint64_t> free_frames_;
   const Responder& responder_;
   KeyReader key_reader_;
   BatchResult result_{};
