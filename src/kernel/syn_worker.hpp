@@ -5,7 +5,6 @@
 #include "kernel/programs.hpp"
 #include "kernel/reply_sender.hpp"
 #include "keyring/reader.hpp"
-#include "xdp/socket.hpp"
 
 namespace syntick::kernel {
 
@@ -28,8 +27,7 @@ class SynWorker {
   void answer_batch(std::span<const PacketView> packets, const LiveKeys& keys);
 
   FrameQueue queue_;
-  XdpSocket socket_;
-  std::vector<uint64_t> free_frames_;
+  ReplySender sender_;
   const Responder& responder_;
   KeyReader key_reader_;
   BatchResult result_{};
