@@ -1,7 +1,6 @@
 #include "kernel/reply_sender.hpp"
 
 #include <linux/if_packet.h>
-#include <sys/mman.h>
 
 #include <algorithm>
 
@@ -12,14 +11,6 @@ namespace syntick::kernel {
 ReplySender::ReplySender(uint32_t interface_index)
     : socket_(check_system_call(socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
                                 "cannot create a packet socket")) {
-  const int version = TPACKET_V2;
-  const tpacket_req ring{kSlotSize * kSlotCount, 1, kSlotSize, kSlotCount};
-  check_system_call(setsockopt(socket_.get(), SOL_PACKET, PACKET_VERSION, &version, sizeof(version)),
-                    "PACKET_VERSION");
-  check_system_call(setsockopt(socket_.get(), SOL_PACKET, PACKET_TX_RING, &ring, sizeof(ring)),
-                    "PACKET_TX_RING");
-  ring_ = static_cast<uint8_t*>(
-      mmap(nullptr, ring.tp_block_size, PROT_READ | PROT_WRITE, MAP_SHARED, socket_.get(), 0));
   sockaddr_ll address{};  // protocol 0 receives nothing
   address.sll_family = AF_PACKET;
   address.sll_ifindex = static_cast<int>(interface_index);
@@ -31,17 +22,25 @@ ReplySender::ReplySender(uint32_t interface_index)
 }
 
 void ReplySender::add_reply(const EthernetHeader& request_header, PacketView reply) {
-  auto* slot = reinterpret_cast<tpacket2_hdr*>(ring_ + next_index_ % kSlotCount * kSlotSize);
-  if (__atomic_load_n(&slot->tp_status, __ATOMIC_ACQUIRE) != TP_STATUS_AVAILABLE) return;
-  ++next_index_;
-  uint8_t* frame = reinterpret_cast<uint8_t*>(slot) + TPACKET_ALIGN(sizeof(tpacket2_hdr));
+  uint8_t* frame = frames_[reply_count_].data();
   std::ranges::copy(request_header, frame);
   swap_mac_addresses(frame);
   std::copy_n(reply.data, reply.size, frame + kEthernetHeaderSize);
-  slot->tp_len = kEthernetHeaderSize + reply.size;
-  __atomic_store_n(&slot->tp_status, TP_STATUS_SEND_REQUEST, __ATOMIC_RELEASE);
+  vectors_[reply_count_] = {frame, kEthernetHeaderSize + reply.size};
+  messages_[reply_count_].msg_hdr.msg_iov = &vectors_[reply_count_];
+  messages_[reply_count_].msg_hdr.msg_iovlen = 1;
+  ++reply_count_;
 }
 
-uint32_t ReplySender::flush() { return send(socket_.get(), nullptr, 0, MSG_DONTWAIT) < 0 ? 1 : 0; }
+uint32_t ReplySender::flush() {
+  uint32_t failure_count = 0;
+  for (uint32_t index = 0; index < reply_count_;) {
+    const int sent_count = sendmmsg(socket_.get(), &messages_[index], reply_count_ - index, 0);
+    if (sent_count <= 0) ++failure_count;
+    index += std::max(sent_count, 1);
+  }
+  reply_count_ = 0;
+  return failure_count;
+}
 
 }  // namespace syntick::kernel

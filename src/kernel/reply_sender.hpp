@@ -21,9 +21,10 @@ class ReplySender {
 
  private:
   FileDescriptor socket_;
-  static constexpr uint32_t kSlotSize = 128, kSlotCount = 4096;
-  uint8_t* ring_ = nullptr;
-  uint32_t next_index_ = 0;
+  std::array<std::array<uint8_t, kEthernetHeaderSize + kMaxReplySize>, FrameQueue::kBatchSize> frames_{};
+  std::array<iovec, FrameQueue::kBatchSize> vectors_{};
+  std::array<mmsghdr, FrameQueue::kBatchSize> messages_{};
+  uint32_t reply_count_ = 0;
 };
 
 }  // namespace syntick::kernel
