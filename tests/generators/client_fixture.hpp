@@ -35,8 +35,7 @@ class ClientFixture : public testing::Test, public RecordSink {
   // Creates the host from `plan_`.
   void start_host() {
     population_ = std::make_unique<Population>(plan_);
-    shard_ = std::make_unique<Shard>(*population_, 0, 1);
-    host_ = std::make_unique<ClientHost>(*population_, *shard_, delay_queue_, *this, counters_, now_ns_);
+    host_ = std::make_unique<ClientHost>(*population_, Shard{}, delay_queue_, *this, counters_, now_ns_);
     host_->start_run(0);
   }
 
@@ -141,7 +140,6 @@ class ClientFixture : public testing::Test, public RecordSink {
 
   Plan plan_ = make_test_plan();
   std::unique_ptr<Population> population_;
-  std::unique_ptr<Shard> shard_;
   int64_t now_ns_ = 0;
   DelayQueue delay_queue_{0};
   ClientCounters counters_;

@@ -102,6 +102,18 @@ TEST(Population, UsesAllOfASmallPrefixExceptServiceAddresses) {
   EXPECT_EQ(Population(plan).get_address_count(), 254U);
 }
 
+TEST(Population, HashTestPassesThePoolAndFewOtherAddresses) {
+  const Population population(make_test_plan());
+  ASSERT_EQ(population.get_address_count(), 1000U);
+  for (uint32_t index = 0; index < 1000; ++index) {
+    ASSERT_TRUE(population.may_contain_address(population.get_address(index).words[3]));
+  }
+  int passed_count = 0;
+  for (uint32_t word = 0; word < 100'000; ++word)
+    passed_count += population.may_contain_address(word) ? 1 : 0;
+  EXPECT_LT(passed_count, 2000);
+}
+
 TEST(Population, SessionTuplesAreDistinctWhenBusyAddressesRunOutOfPorts) {
   Plan plan = make_test_plan();
   plan.service_endpoints.resize(1);

@@ -30,9 +30,8 @@ ConnectionOutcome get_outcome(TcpEvents events) {
 
 }  // namespace
 
-ClientHost::ClientHost(const Population& population, const Shard& shard, DelayQueue& delay_queue,
-                       RecordSink& sink, ClientCounters& counters, int64_t now_ns,
-                       size_t expected_connection_count)
+ClientHost::ClientHost(const Population& population, Shard shard, DelayQueue& delay_queue, RecordSink& sink,
+                       ClientCounters& counters, int64_t now_ns, size_t expected_connection_count)
     : population_(population),
       plan_(population.get_plan()),
       shard_(shard),
@@ -40,7 +39,7 @@ ClientHost::ClientHost(const Population& population, const Shard& shard, DelayQu
       sink_(sink),
       counters_(counters),
       tcp_config_{.time_wait_ms = kTimeWaitMs},
-      random_(make_random(plan_, RandomStream::kClientHost, shard.get_index())),
+      random_(make_random(plan_, RandomStream::kClientHost, shard.index)),
       table_(expected_connection_count),
       timers_(now_ns / kNanosecondsPerMillisecond),
       ports_(population.get_address_count()),

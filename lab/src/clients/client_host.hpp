@@ -10,6 +10,7 @@
 #include "clients/port_allocator.hpp"
 #include "clients/record_sink.hpp"
 #include "clients/schedule.hpp"
+#include "clients/shard.hpp"
 #include "model/game_protocol.hpp"
 #include "tcp/connection.hpp"
 #include "tcp/connection_table.hpp"
@@ -25,7 +26,7 @@ struct SessionRequest {
 class ClientHost {
  public:
   // The references must outlive the host.
-  ClientHost(const Population& population, const Shard& shard, DelayQueue& delay_queue, RecordSink& sink,
+  ClientHost(const Population& population, Shard shard, DelayQueue& delay_queue, RecordSink& sink,
              ClientCounters& counters, int64_t now_ns, size_t expected_connection_count = 0);
 
   // Sets the monotonic time of the following calls, and runs the timers that have expired.
@@ -161,7 +162,7 @@ class ClientHost {
 
   const Population& population_;
   const Plan& plan_;
-  const Shard& shard_;
+  Shard shard_;
   DelayQueue& delay_queue_;
   RecordSink& sink_;
   ClientCounters& counters_;

@@ -27,15 +27,11 @@ bool is_syn_ack(PacketView packet) {
 }  // namespace
 
 void ClientHost::receive_packets(std::span<const PacketView> packets) {
-  std::array<PacketView, kMaxBatchSize> candidates;
-  uint32_t candidate_count = 0;
+  std::array<bool, kMaxBatchSize> is_candidate;
   uint32_t discarded_syn_ack_count = 0;
-  for (const PacketView packet : packets) {
-    const auto is_candidate =
-        static_cast<uint32_t>(shard_.may_own_address(load_last_destination_word(packet)));
-    candidates[candidate_count] = packet;
-    candidate_count += is_candidate;
-    discarded_syn_ack_count += static_cast<uint32_t>(is_syn_ack(packet)) & ~is_candidate;
+  for (size_t index = 0; index < packets.size(); ++index) {
+    is_candidate[index] = population_.may_contain_address(load_last_destination_word(packets[index]));
+    discarded_syn_ack_count += static_cast<uint32_t>(is_syn_ack(packets[index]) > is_candidate[index]);
   }
   counters_.packets_received.add(packets.size());
   counters_.forged_syn_acks.add(discarded_syn_ack_count);
@@ -45,7 +41,9 @@ void ClientHost::receive_packets(std::span<const PacketView> packets) {
   }
 
   parsed_packets_.clear();
-  for (const PacketView packet : std::span(candidates).first(candidate_count)) parse_packet(packet);
+  for (size_t index = 0; index < packets.size(); ++index) {
+    if (is_candidate[index]) parse_packet(packets[index]);
+  }
   handle_with_prefetch(
       parsed_packets_, [](const ParsedPacket& parsed) -> const Flow& { return parsed.segment.flow; },
       [this](const ParsedPacket& parsed) { receive_candidate(parsed.packet, parsed.segment); });

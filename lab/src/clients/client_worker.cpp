@@ -41,7 +41,7 @@ ClientWorker::ClientWorker(const ClientContext& context, const UdpSocket& socket
       plan_(context.population.get_plan()),
       socket_(socket),
       counters_(counters),
-      shard_(context.population, shard_index, context.shard_count),
+      shard_{shard_index, context.shard_count},
       session_indexes_(select_sessions(context.sessions, shard_)),
       connection_schedule_(context.population),
       request_schedule_(plan_, session_indexes_, make_random(plan_, RandomStream::kRequests, shard_index)),
@@ -89,7 +89,7 @@ void ClientWorker::run(const std::stop_token& stop_token) {
 
 // A worker uses one router, because a send costs as much as some twenty packets.
 void ClientWorker::connect_targets(const ClientTargets& targets) {
-  const Endpoint& router = targets.routers[shard_.get_index() % targets.routers.size()];
+  const Endpoint& router = targets.routers[shard_.index % targets.routers.size()];
   const auto set_route = [&](Route route, const Endpoint& endpoint) {
     writer_.set_destination(static_cast<uint32_t>(route), endpoint, context_.options.format);
   };

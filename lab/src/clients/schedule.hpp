@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "clients/records.hpp"
-#include "clients/shard.hpp"
+#include "model/population.hpp"
 
 namespace syntick::lab {
 

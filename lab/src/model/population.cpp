@@ -10,16 +10,42 @@
 #include "filter/classify.hpp"
 
 namespace syntick::lab {
+namespace {
 
-Population::Population(const Plan& plan) : plan_(plan), stack_sampler_(plan.clients.stack_mix) {
+// The addresses that pass may_contain_address() are twice the pool plus a margin, and at least a share that
+// keeps drawing the pool fast.
+constexpr double kSpareAddressCount = 256;
+constexpr double kMinEligibleShare = 1.0 / 64;
+constexpr uint32_t kMaxConsecutiveRejections = 1 << 20;
+
+}  // namespace
+
+Population::Population(const Plan& plan)
+    : plan_(plan),
+      hash_seed_(make_random(plan, RandomStream::kAddressHash).draw_bits()),
+      stack_sampler_(plan.clients.stack_mix) {
   std::vector<double> mss_weights;
   for (const MssWeight& entry : plan.clients.mss_mix) mss_weights.push_back(entry.weight);
   mss_sampler_ = WeightedSampler(mss_weights);
-  if (plan.clients.ipv6_fraction < 1) add_family(Family::kIpv4, 1 - plan.clients.ipv6_fraction);
-  if (plan.clients.ipv6_fraction > 0) add_family(Family::kIpv6, plan.clients.ipv6_fraction);
+
+  std::vector<std::tuple<Family, PrefixSampler, uint32_t>> parts;
+  for (const Family family : {Family::kIpv4, Family::kIpv6}) {
+    const double share =
+        family == Family::kIpv6 ? plan.clients.ipv6_fraction : 1 - plan.clients.ipv6_fraction;
+    if (share == 0) continue;
+    // Prefixes that hold fewer addresses than source_count contribute all that they have.
+    const PrefixSampler prefixes(plan.clients.source_prefixes, family);
+    const double count =
+        std::clamp(std::round(plan.clients.source_count * share), 1.0, prefixes.get_address_count());
+    parts.emplace_back(family, prefixes, static_cast<uint32_t>(count));
+    const double eligible_share =
+        std::clamp((2 * count + kSpareAddressCount) / prefixes.get_address_count(), kMinEligibleShare, 1.0);
+    hash_limit_ = std::max(hash_limit_, static_cast<uint64_t>(eligible_share * 0x1p32));
+  }
+  for (const auto& [family, prefixes, count] : parts) add_family(family, prefixes, count);
 }
 
-void Population::add_family(Family family, double share) {
+void Population::add_family(Family family, const PrefixSampler& prefixes, uint32_t target_count) {
   FamilyPool& pool = pools_[static_cast<size_t>(family)];
   using AddressKey = std::array<uint64_t, 2>;
   absl::flat_hash_set<AddressKey> used_addresses;
@@ -32,22 +58,18 @@ void Population::add_family(Family family, double share) {
                                  get_family_name(family)));
   }
 
-  // Prefixes that hold fewer addresses than source_count contribute all that they have.
-  constexpr uint32_t kMaxConsecutiveDuplicates = 1 << 20;
-  const PrefixSampler prefixes(plan_.clients.source_prefixes, family);
-  const auto target_count = static_cast<uint32_t>(
-      std::clamp(std::round(plan_.clients.source_count * share), 1.0, prefixes.get_address_count()));
   Random random = make_random(plan_, RandomStream::kAddressPool, static_cast<uint64_t>(family));
   used_addresses.reserve(target_count);
   pool.first_index = get_address_count();
-  for (uint32_t duplicates = 0;
-       pool.address_count < target_count && duplicates < kMaxConsecutiveDuplicates;) {
+  for (uint32_t rejections = 0;
+       pool.address_count < target_count && rejections < kMaxConsecutiveRejections;) {
     const Address address = prefixes.draw_address(random);
-    if (!is_unicast_source(address) || !used_addresses.insert(std::bit_cast<AddressKey>(address)).second) {
-      ++duplicates;
+    if (!may_contain_address(address.words[3]) || !is_unicast_source(address) ||
+        !used_addresses.insert(std::bit_cast<AddressKey>(address)).second) {
+      ++rejections;
       continue;
     }
-    duplicates = 0;
+    rejections = 0;
     addresses_.push_back(address);
     ++pool.address_count;
   }

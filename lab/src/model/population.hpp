@@ -15,6 +15,7 @@ inline constexpr uint32_t kClientPortCount = 65536 - kFirstClientPort;
 // The independent random streams of a plan's seed.
 enum class RandomStream : uint8_t {
   kAddressPool,
+  kAddressHash,
   kSessions,
   kConnections,
   kRequests,
@@ -47,6 +48,12 @@ class Population {
   const Address& get_address(uint32_t index) const { return addresses_[index]; }
   double get_rtt_ms(double quantile) const;
 
+  // True for every address of the pool, and for few others unless the pool fills its prefixes. The pool is
+  // drawn from the addresses whose seeded hash is small, so that this test reads no memory.
+  bool may_contain_address(uint32_t last_address_word) const {
+    return mix_bits(last_address_word ^ hash_seed_) >> 32 < hash_limit_;
+  }
+
   Family draw_family(Random& random) const {
     return random.draw_bernoulli(plan_.clients.ipv6_fraction) ? Family::kIpv6 : Family::kIpv4;
   }
@@ -73,9 +80,11 @@ class Population {
   };
 
   const FamilyPool& get_pool(Family family) const { return pools_[static_cast<size_t>(family)]; }
-  void add_family(Family family, double share);
+  void add_family(Family family, const PrefixSampler& prefixes, uint32_t target_count);
 
   Plan plan_;
+  uint64_t hash_seed_;
+  uint64_t hash_limit_ = 0;
   HugePageVector<Address> addresses_;
   std::array<FamilyPool, 2> pools_;
   WeightedSampler stack_sampler_;
