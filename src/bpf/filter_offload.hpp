@@ -2,11 +2,20 @@
 // options have a common layout. Other SYNs go to a worker.
 #pragma once
 
+#include "bpf/helpers.hpp"
 #include "cookie/common_layouts.hpp"
 #include "cookie/syn_ack.hpp"
 #include "filter/classify.hpp"
 
 namespace syntick::bpf {
+
+struct BpfLanes : ScalarLanes {
+  // The verifier of Linux 6.1 loses track of the index's range.
+  static SYNTICK_INLINE Word look_up(const uint8_t* table, uint64_t index) {
+    index = make_opaque(index);
+    return index < ProfileTable::kSize ? table[index] : 0;
+  }
+};
 
 template <bool kIsIpv4>
 class OffloadedSyn {
@@ -62,12 +71,12 @@ class OffloadedSyn {
     SynOffer<uint32_t> offer{};
     offer.tcp_flags = get_tcp_flags();
     if (finish_checksum(sum) != 0 ||
-        match_syn_layout<ScalarLanes, uint32_t>(options, kOptionWords, offer) != 0 ||
+        match_syn_layout<BpfLanes, uint32_t>(options, kOptionWords, offer) != 0 ||
         offer.mss < get_min_mss(kIsIpv4)) {
       return false;
     }
     Reply reply;
-    build_syn_ack<ScalarLanes, uint32_t>(server, load_identity(), offer, hash, hash >> 32, reply);
+    build_syn_ack<BpfLanes, uint32_t>(server, load_identity(), offer, hash, hash >> 32, reply);
     SYNTICK_UNROLL
     for (int index = 0; index < kWordCount; ++index)
       store_raw(packet_ + 4 * index, index < Reply::kWordCount ? reply.words[index] : 0);

@@ -11,6 +11,8 @@
 // Declares a program, map or variable in the ELF section `name`, under the unmangled name that libbpf needs.
 #define SYNTICK_BPF_SECTION(name) extern "C" __attribute__((section(name), used))
 #define SYNTICK_BPF_MAP SYNTICK_BPF_SECTION(".maps")
+// A function that the verifier checks once, instead of once for each path that reaches a call.
+#define SYNTICK_BPF_FUNCTION extern "C" __attribute__((noinline))
 // The kernel restricts some helpers and all kfuncs to GPL-compatible programs.
 #define SYNTICK_BPF_LICENSE SYNTICK_BPF_SECTION("license") const char kLicense[] = "Dual MIT/GPL"
 

@@ -47,7 +47,8 @@ class XdpTransport final : public FilterTransport {
     for (Filter& filter : filters) workers_.emplace_back(filter, node.get_keyring_watcher().make_reader());
     // The sockets come first: if another filter holds the queues, its program stays in place.
     for (uint32_t index = 0; index < queue_count; ++index) {
-      XdpSocket& socket = *sockets_.emplace_back(open_receive_socket(interface_, index));
+      // In zero-copy mode, XDP_TX would copy every offloaded reply.
+      XdpSocket& socket = *sockets_.emplace_back(open_receive_socket(interface_, index, !is_offload_));
       program_->register_socket(index, socket.get_descriptor());
       workers_[index % workers_.size()].add_queue(socket, program_->get_queue_state(index).heartbeat);
     }

@@ -19,10 +19,12 @@ struct Address {
              load_raw<uint32_t>(source + 12)}};
   }
   SYNTICK_INLINE bool is_ipv4() const { return (words[0] | words[1] | (words[2] ^ kIpv4Marker)) == 0; }
-  SYNTICK_INLINE bool operator==(const Address& other) const {
-    return ((words[0] ^ other.words[0]) | (words[1] ^ other.words[1]) | (words[2] ^ other.words[2]) |
-            (words[3] ^ other.words[3])) == 0;
+  // Zero if the addresses are equal.
+  SYNTICK_INLINE uint32_t get_difference(const Address& other) const {
+    return (words[0] ^ other.words[0]) | (words[1] ^ other.words[1]) | (words[2] ^ other.words[2]) |
+           (words[3] ^ other.words[3]);
   }
+  SYNTICK_INLINE bool operator==(const Address& other) const { return get_difference(other) == 0; }
 };
 
 // Ports are in host order throughout.
@@ -53,16 +55,18 @@ struct ServiceSet {
   Endpoint endpoints[kMaxServices];
 
   SYNTICK_INLINE bool contains(const Address& address, uint16_t port) const {
-    for (uint32_t index = 0; index < kMaxServices && index < count; ++index) {
-      if (endpoints[index].port == port && endpoints[index].address == address) return true;
-    }
-    return false;
+    return has_match(address, port, 0xffff);
   }
-  SYNTICK_INLINE bool contains_address(const Address& address) const {
+  SYNTICK_INLINE bool contains_address(const Address& address) const { return has_match(address, 0, 0); }
+
+  // Has no early exit: with one, the BPF verifier of Linux 6.12 exceeds its limit at kMaxServices.
+  SYNTICK_INLINE bool has_match(const Address& address, uint32_t port, uint32_t port_mask) const {
+    int64_t signs = 0;
     for (uint32_t index = 0; index < kMaxServices && index < count; ++index) {
-      if (endpoints[index].address == address) return true;
+      const Endpoint& endpoint = endpoints[index];
+      signs |= int64_t{endpoint.address.get_difference(address) | ((endpoint.port ^ port) & port_mask)} - 1;
     }
-    return false;
+    return signs < 0;
   }
 };
 

@@ -30,12 +30,13 @@ std::unique_ptr<XdpSocket> open_socket(const Interface& interface, uint32_t queu
 
 }  // namespace
 
-std::unique_ptr<XdpSocket> open_receive_socket(const Interface& interface, uint32_t queue_index) {
+std::unique_ptr<XdpSocket> open_receive_socket(const Interface& interface, uint32_t queue_index,
+                                               bool prefers_zero_copy) {
   std::unique_ptr<XdpSocket> socket;
   try {
-    socket = open_socket(interface, queue_index, true);
+    socket = open_socket(interface, queue_index, prefers_zero_copy);
   } catch (const std::system_error& error) {
-    if (error.code() == std::errc::device_or_resource_busy) throw;
+    if (!prefers_zero_copy || error.code() == std::errc::device_or_resource_busy) throw;
     if (queue_index == 0)
       spdlog::info("{} uses copy mode; zero-copy gave: {}", interface.name, error.code().message());
     socket = open_socket(interface, queue_index, false);

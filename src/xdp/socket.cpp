@@ -78,7 +78,7 @@ void XdpSocket::refill_frames(std::span<const uint64_t> offsets) {
   const uint32_t count = xsk_ring_prod__reserve(&fill_ring_, offsets.size(), &index);
   for (const uint64_t offset : offsets.first(count)) *xsk_ring_prod__fill_addr(&fill_ring_, index++) = offset;
   xsk_ring_prod__submit(&fill_ring_, count);
-  if (count != 0 && xsk_ring_prod__needs_wakeup(&fill_ring_) != 0) {
+  if (xsk_ring_prod__needs_wakeup(&fill_ring_) != 0) {
     recv(get_descriptor(), nullptr, 0, MSG_DONTWAIT);
   }
 }

@@ -192,6 +192,16 @@ def test_other_traffic_for_a_service_address_is_returned_unchanged(link):
             assert link.receive_frame() == link.make_frame(packet, tags, is_returned=True) + padding
 
 
+def test_the_program_loads_with_sixteen_services(link):
+    services = [f"192.0.2.{index}:80" for index in range(2, 9)] + [
+        f"[2001:db8::{index}]:80" for index in range(2, 9)]
+    link.start_filter(*(f"--service={service}" for service in services))
+    for service in [*SERVICES, *services]:
+        request_cookie(link, make_syn(service))
+    other_syn = make_syn("192.0.2.8:443")
+    assert link.exchange_packet(other_syn) == bytes(other_syn)
+
+
 def test_jumbo_frames_are_returned_unchanged(link):
     link.router.run_ip(f"link set {ROUTER_INTERFACE} mtu 9000")
     link.host.run_ip(f"link set {FILTER_INTERFACE} mtu 9000")
