@@ -172,6 +172,18 @@ TEST(Pacer, SendsOnlyWhileAPulseIsOn) {
   EXPECT_TRUE(pacer.is_finished(7));
 }
 
+TEST(Pacer, FinishesWhenTheIntervalEndsOnAPulseEdge) {
+  for (int period_count = 1; period_count <= 50; ++period_count) {
+    const double end_s = period_count * (0.1 + 0.2);
+    const FloodPlan flood{.interval = {0, end_s}, .rate_pps = 1e6, .pulse_on_s = 0.1, .pulse_off_s = 0.2};
+    Pacer pacer(flood, 1);
+    uint64_t sent_count = 0;
+    for (int tick = 1; tick <= 16'000; ++tick) sent_count += pacer.take_due_packets(tick / 1e3);
+    EXPECT_NEAR(sent_count, period_count * 100'000, 1);
+    EXPECT_TRUE(pacer.is_finished(16));
+  }
+}
+
 TEST(Pacer, SkipsPacketsAfterAStallAndCatchesUpWithoutABurst) {
   const FloodPlan flood{.interval = {0, 2}, .rate_pps = 1e6};
   Pacer pacer(flood, 1);

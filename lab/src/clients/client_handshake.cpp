@@ -79,7 +79,14 @@ bool ClientHost::is_valid_syn_ack(const Connection& connection, const Segment& s
 }
 
 void ClientHost::accept_syn_ack(uint32_t index, const Segment& syn_ack) {
-  if (has_probe_mode(table_[index], ProbeMode::kWrongTuple)) index = move_to_other_port(index);
+  if (has_probe_mode(table_[index], ProbeMode::kWrongTuple)) {
+    const std::optional<uint32_t> address_index = find_free_address(table_[index].record.address_index);
+    if (!address_index) {
+      table_[index].record.outcome = ConnectionOutcome::kNoFreePort;
+      return end_connection(index);
+    }
+    index = move_to_other_port(index, *address_index);
+  }
   Connection& connection = table_[index];
   ConnectionRecord& record = connection.record;
   const Segment syn = make_syn_segment(get_syn_fields(connection));
@@ -116,22 +123,17 @@ void ClientHost::accept_syn_ack(uint32_t index, const Segment& syn_ack) {
   settle_connection(index);
 }
 
-// Returns the connection's new index.
-uint32_t ClientHost::move_to_other_port(uint32_t index) {
+// `address_index` is the connection's own unless that has no free port. Returns the connection's new index.
+uint32_t ClientHost::move_to_other_port(uint32_t index, uint32_t address_index) {
   Connection connection = std::move(table_[index]);
   timers_.cancel(index);
   table_.erase(index);
-  // An address without a free port has no other tuple to offer, so the probe moves to another address.
   ConnectionRecord& record = connection.record;
-  if (const std::optional<uint32_t> address_index = find_free_address(record.address_index)) {
-    const uint16_t port = ports_.allocate_port(*address_index);
-    ports_.release_port(record.address_index, record.flow.source_port);
-    record.address_index = *address_index;
-    record.flow.source = population_.get_address(*address_index);
-    record.flow.source_port = port;
-  } else {
-    record.outcome = ConnectionOutcome::kNoFreePort;
-  }
+  const uint16_t port = ports_.allocate_port(address_index);
+  ports_.release_port(record.address_index, record.flow.source_port);
+  record.address_index = address_index;
+  record.flow.source = population_.get_address(address_index);
+  record.flow.source_port = port;
   const uint32_t new_index = table_.insert(record.flow.get_reverse());
   table_[new_index] = std::move(connection);
   return new_index;

@@ -139,7 +139,7 @@ class ClientHost {
   void receive_in_syn_sent(uint32_t index, const Segment& segment);
   bool is_valid_syn_ack(const Connection& connection, const Segment& syn_ack) const;
   void accept_syn_ack(uint32_t index, const Segment& syn_ack);
-  uint32_t move_to_other_port(uint32_t index);
+  uint32_t move_to_other_port(uint32_t index, uint32_t address_index);
   void send_completion(uint32_t index);
   SynFields get_syn_fields(const Connection& connection) const;
 

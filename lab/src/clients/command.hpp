@@ -2,7 +2,8 @@
 //                     [--listen ADDRESS] [--first-shard I --shard-count N] [--inventory-host ADDRESS]...
 //
 // Runs the plan's [clients], [sessions] and probe entries, and writes clients/records.hpp to DIRECTORY.
-// Worker i owns the addresses of shard first-shard + i. The shard flags split the clients over processes.
+// It takes the flags of generator/options.hpp. Worker i owns the addresses of shard first-shard + i. The
+// shard flags split the clients over processes.
 //
 // Commands, in this order:
 //   {"command":"open_sessions","routers":["ADDR:PORT",...],  edge sockets; also sent if there is no session
@@ -10,14 +11,14 @@
 //   {"command":"start","monotonic_ns":N}
 // Events:
 //   {"event":"listening","workers":["ADDR:PORT",...]}  in shard order
-//   {"event":"ready","sessions_open":N,"sessions_failed":N}  answers open_sessions
+//   {"event":"ready",COUNTERS}  answers open_sessions
 //   {"event":"progress","time_s":T,COUNTERS}  every second; time_s is null before the start
 //   {"event":"completion","flood_index":I,"packet":"HEX"}  forward to each flood generator as "replay"
 //   {"event":"finished","cpu_seconds":S,COUNTERS}  all records are written; the process exits
 // COUNTERS are totals: attempts, attempts_succeeded (within 3 s), attempts_late, attempts_failed, probes,
 // probes_succeeded, requests, responses, broken_connections, half_accepted, packets_sent, packets_received,
-// forged_syn_acks, forged_syn_acks_checked, invalid_packets, socket_drops; and the gauges sessions_open,
-// connections_open and handshakes_in_flight (cookie issued, completion not yet sent).
+// forged_syn_acks, forged_syn_acks_checked, invalid_packets, socket_drops, sessions_failed; and the gauges
+// sessions_open, connections_open and handshakes_in_flight (cookie issued, completion not yet sent).
 #pragma once
 
 namespace CLI {

@@ -1,5 +1,5 @@
 // syntick-lab flood --plan FILE --router ADDR:PORT... [--workers N] [--packets-per-datagram N]
-//                   [--datagrams-per-send N] [--generator-index I --generator-count N]
+//                   [--bundle-size BYTES] [--datagrams-per-send N] [--generator-index I --generator-count N]
 //                   [--inventory-host ADDRESS]...
 //
 // Sends the plan's flood entries, spread evenly over the routers' edge sockets, and exits after the last.

@@ -23,21 +23,25 @@ class Pacer {
     handled_count_ = std::max(handled_count_, count_scheduled_packets(time_s - kMaxLatenessS));
     const double allowance =
         kCatchUpFactor * flood_.rate_pps * share_ * std::min(time_s - last_time_s_, kMaxBurstS);
-    const uint64_t count =
-        std::min(count_scheduled_packets(time_s) - handled_count_, static_cast<uint64_t>(allowance) + 1);
+    const uint64_t count = std::min(count_backlog(time_s), static_cast<uint64_t>(allowance) + 1);
     handled_count_ += count;
     last_time_s_ = time_s;
     return count;
   }
 
   bool is_finished(double time_s) const {
-    return time_s >= flood_.interval.end_s && handled_count_ == count_scheduled_packets(time_s);
+    return time_s >= flood_.interval.end_s && count_backlog(time_s) == 0;
   }
 
  private:
   // A worker that was descheduled must not turn its backlog into a burst far above the entry's rate.
   static constexpr double kCatchUpFactor = 1.5;
   static constexpr double kMaxBurstS = 0.002;
+
+  // Rounding can lower the scheduled count by one at the edge of a pulse.
+  uint64_t count_backlog(double time_s) const {
+    return std::max(count_scheduled_packets(time_s), handled_count_) - handled_count_;
+  }
 
   const FloodPlan& flood_;
   double share_;
