@@ -9,5 +9,6 @@ syntick_add_executable(syntick-lab
   syntick_lab_frame_flood
   syntick_lab_router
   syntick_lab_server
+  syntick_lab_socket_clients
 )
 install(TARGETS syntick-lab COMPONENT syntick-lab)

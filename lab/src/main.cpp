@@ -5,6 +5,7 @@
 #include "frame_flood/command.hpp"
 #include "router/router_command.hpp"
 #include "server/server_command.hpp"
+#include "socket_clients/command.hpp"
 
 namespace syntick::lab {
 namespace {
@@ -15,6 +16,7 @@ void add_commands(CLI::App& app) {
   add_frame_flood_command(app);
   add_router_command(app);
   add_server_command(app);
+  add_socket_clients_command(app);
   add_check_command(app);  // after the daemons
 }
 

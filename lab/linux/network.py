@@ -1,0 +1,117 @@
+"""The lab's hosts and links.
+
+    workstation --- clients --- router --- filter
+                      flood ---/      \\--- bridge --- server 1..N
+
+The clients' host also routes for the workstation, and has a 1280-byte path to its NARROW_PATH_ADDRESSES.
+Addresses and interface names match packaging/examples/routing.
+"""
+
+import contextlib
+import dataclasses
+
+from linux.namespace import Namespace, add_veth
+from linux.xdp import prepare_filter_link
+
+SERVICE_ADDRESSES = ("192.0.2.1", "2001:db8::1")
+SERVICE_PORT = 80
+SERVICES = (f"{SERVICE_ADDRESSES[0]}:{SERVICE_PORT}", f"[{SERVICE_ADDRESSES[1]}]:{SERVICE_PORT}")
+CLIENT_PREFIXES = ("198.19.0.0/16", "2001:db8:4000::/48")
+FLOOD_PREFIXES = ("240.0.0.0/4", "2001:db8:8000::/33")
+
+SERVER_LINK, FILTER_LINK, CLIENT_LINK, WORKSTATION_LINK, FLOOD_LINK = range(1, 6)
+GATEWAY_NUMBER = 254
+MAX_SERVER_COUNT = 250
+NODE_INTERFACE = "eth0"
+GENERATOR_INTERFACE = "lab0"
+NARROW_PATH_MTU = 1280
+
+
+def get_addresses(link: int, host_number: int) -> tuple[str, str]:
+    return f"198.18.{link}.{host_number}", f"2001:db8:{link}::{host_number:x}"
+
+
+def get_prefixes(link: int, host_number: int = 0) -> tuple[str, str]:
+    ipv4_address, ipv6_address = get_addresses(link, host_number)
+    return f"{ipv4_address}/24", f"{ipv6_address}/64"
+
+
+WORKSTATION_ADDRESSES = get_addresses(WORKSTATION_LINK, 1)
+NARROW_PATH_ADDRESSES = get_addresses(WORKSTATION_LINK, 2)
+
+
+@dataclasses.dataclass(frozen=True)
+class Host:
+    namespace: Namespace
+    addresses: tuple[str, str]
+    gateways: tuple[str, str]
+
+
+def _configure_host(namespace: Namespace, interface: str, link: int, host_number: int = 1) -> Host:
+    host = Host(namespace, get_addresses(link, host_number), get_addresses(link, GATEWAY_NUMBER))
+    namespace.add_addresses(interface, *get_prefixes(link, host_number))
+    namespace.run_ip(*(f"route add default via {gateway}" for gateway in host.gateways))
+    return host
+
+
+class Network(contextlib.ExitStack):
+    """`queue_count` is that of the flood's and the filter's links."""
+
+    def __init__(self, server_count: int, queue_count: int) -> None:
+        super().__init__()
+        self.router = self.enter_context(Namespace())
+        self.filter = self._add_host(self.router, "filters", NODE_INTERFACE, FILTER_LINK, queue_count)
+        prepare_filter_link(self.router, "filters", self.filter.namespace, NODE_INTERFACE)
+        self.flood = self._add_host(self.router, "flood", GENERATOR_INTERFACE, FLOOD_LINK, queue_count)
+        self.router.run_command("ethtool", "-K", "flood", "tx", "off")  # the flood checks reply checksums
+        self._add_routes(FLOOD_PREFIXES, self.flood)
+        self._add_clients()
+
+        self.router.run_ip("link add servers address 02:00:00:00:01:fe type bridge mcast_snooping 0",
+                           "link set servers up")
+        with contextlib.suppress(FileNotFoundError):  # br_netfilter is not loaded
+            for table in ("iptables", "ip6tables"):
+                self.router.set_sysctl(f"net.bridge.bridge-nf-call-{table}", 0)  # the bridge is only a switch
+        self.router.add_addresses("servers", *get_prefixes(SERVER_LINK, GATEWAY_NUMBER))
+        self.servers = [self._add_server(number) for number in range(1, server_count + 1)]
+
+    def set_filter_carrier(self, is_up: bool) -> None:
+        self.filter.namespace.run_ip(f"link set {NODE_INTERFACE} {'up' if is_up else 'down'}")
+
+    def set_filter_link_loss(self, drops_frames: bool) -> None:
+        """Drop every frame while the carrier stays up, as a dead host behind a switch does."""
+        for namespace, interface in ((self.router, "filters"), (self.filter.namespace, NODE_INTERFACE)):
+            action = "add dev {} root pfifo limit 0" if drops_frames else "delete dev {} root"
+            namespace.run_command("tc", "qdisc", *action.format(interface).split())
+
+    def _add_host(self, gateway: Namespace, gateway_interface: str, interface: str, link: int,
+                  queue_count: int = 1) -> Host:
+        namespace = self.enter_context(Namespace())
+        namespace.set_sysctl("net.ipv6.conf.all.keep_addr_on_down", 1)
+        add_veth(gateway, gateway_interface, namespace, interface, queue_count)
+        gateway.add_addresses(gateway_interface, *get_prefixes(link, GATEWAY_NUMBER))
+        return _configure_host(namespace, interface, link)
+
+    def _add_routes(self, prefixes: tuple[str, str], host: Host) -> None:
+        self.router.run_ip(*(f"route add {prefix} via {address}"
+                             for prefix, address in zip(prefixes, host.addresses)))
+
+    def _add_clients(self) -> None:
+        self.clients = self._add_host(self.router, "clients", GENERATOR_INTERFACE, CLIENT_LINK)
+        clients = self.clients.namespace
+        clients.run_ip(*(f"route add local {prefix} dev {GENERATOR_INTERFACE}" for prefix in CLIENT_PREFIXES))
+        self._add_routes(CLIENT_PREFIXES, self.clients)
+
+        self.workstation = self._add_host(clients, "workstation", NODE_INTERFACE, WORKSTATION_LINK)
+        self.workstation.namespace.add_addresses(NODE_INTERFACE, *get_prefixes(WORKSTATION_LINK, 2))
+        self._add_routes(get_prefixes(WORKSTATION_LINK), self.clients)
+        for family in ("ipv4", "ipv6"):
+            clients.set_sysctl(f"net.{family}.conf.all.forwarding", 1)
+        clients.run_ip(*(f"route add {address} dev workstation mtu lock {NARROW_PATH_MTU}"
+                         for address in NARROW_PATH_ADDRESSES))
+
+    def _add_server(self, number: int) -> Host:
+        namespace = self.enter_context(Namespace())
+        add_veth(self.router, f"port{number}", namespace, NODE_INTERFACE)
+        self.router.run_ip(f"link set port{number} master servers")
+        return _configure_host(namespace, NODE_INTERFACE, SERVER_LINK, number)

@@ -1,0 +1,114 @@
+"""A running fleet, and the load that is applied to it."""
+
+import contextlib
+import dataclasses
+import os
+import pathlib
+import secrets
+import tempfile
+import time
+from collections.abc import Iterator
+
+from linux.attempts import (IPV6_FRACTION, MAX_DURATION_S, MIN_GENERATED_SHARE, AttemptSummary, Records,
+                            SocketClients, summarize_attempts)
+from linux.fleet import Fleet
+from linux.network import FLOOD_PREFIXES, GENERATOR_INTERFACE, SERVICES, Network
+from linux.processes import Launcher
+from linux.results import Results
+from linux.xdp import Event, FrameFlood
+from runner.process import get_binary
+
+
+@dataclasses.dataclass
+class Settings:
+    server_count: int
+    connection_rate: float
+    flood_rate: float  # 0 until it has been measured
+    flood_cpus: list[int]
+    filter_worker_count: int
+    is_offload: bool
+    duration_s: float
+
+
+@dataclasses.dataclass(frozen=True)
+class FloodSummary:
+    sent_rate: float
+    sent_share: float  # of the scheduled frames
+    syn_ack_rate: float
+    wrong_count: int  # replies with a bad field, checksum or cookie
+
+    @staticmethod
+    def parse_event(event: Event) -> "FloodSummary":
+        return FloodSummary(event["packets_sent"] / event["time_s"],
+                            event["packets_sent"] / max(1, event["packets_scheduled"]),
+                            event["replies"]["syn_ack"] / event["time_s"],
+                            event["replies"]["wrong"] + event["cookies"]["invalid"])
+
+    def __str__(self) -> str:
+        return (f"{self.sent_rate:,.0f} frames/s ({self.sent_share:.1%} of the schedule), "
+                f"{self.syn_ack_rate:,.0f} SYN-ACKs/s back")
+
+
+class Load:
+    """Has its attributes once the load has ended."""
+
+    flood: FloodSummary
+    records: Records
+    attempts: AttemptSummary
+
+    def is_generated(self) -> bool:
+        return self.flood.sent_share >= MIN_GENERATED_SHARE and self.attempts.is_on_schedule()
+
+
+class Testbed(contextlib.ExitStack):
+    def __init__(self, settings: Settings, log_directory: pathlib.Path) -> None:
+        super().__init__()
+        self.settings = settings
+        self.results = Results()
+        self._log_directory = log_directory
+
+    def start_hosts(self) -> None:
+        settings = self.settings
+        # The flood's cores also forward its frames, as a router's hardware would, so nothing shares them.
+        other_cpus = os.sched_getaffinity(0) - set(settings.flood_cpus)
+        if len(other_cpus) > 1:
+            os.sched_setaffinity(0, other_cpus)
+        self._directory = pathlib.Path(self.enter_context(tempfile.TemporaryDirectory(prefix="syntick-")))
+        self.network = self.enter_context(Network(settings.server_count, len(settings.flood_cpus)))
+        self.launcher = self.enter_context(Launcher(self._log_directory))
+        filter_arguments = ("--workers", settings.filter_worker_count, *["--offload"] * settings.is_offload)
+        self.fleet = Fleet(self.network, self.launcher, self._directory, filter_arguments)
+
+    def start_flood(self, rate: float, kind: str = "syn", validates_cookies: bool = True) -> FrameFlood:
+        plan = {"seed": secrets.randbits(63), "duration_s": MAX_DURATION_S,
+                "fleet": {"service_endpoints": SERVICES},
+                "clients": {"ipv6_fraction": IPV6_FRACTION, "source_prefixes": FLOOD_PREFIXES},
+                "flood": [{"kind": kind, "interval_s": [0, MAX_DURATION_S], "rate_pps": rate}]}
+        cpus = self.settings.flood_cpus
+        flood = FrameFlood(self.network.flood.namespace, pathlib.Path(get_binary("syntick-lab")), plan,
+                           "--interface", GENERATOR_INTERFACE, "--workers", len(cpus), "--cpu", *cpus,
+                           "--gateway-mac", self.network.router.get_mac_address("flood"),
+                           *("--keyring", self.fleet.keyring_path) * validates_cookies)
+        flood.start_flood()
+        return flood
+
+    @contextlib.contextmanager
+    def apply_load(self, flood_rate: float | None = None, connection_rate: float | None = None,
+                   flood_kind: str = "syn", validates_cookies: bool = True) -> Iterator[Load]:
+        """Run the flood and the socket clients, by default at the rates of the settings."""
+        load = Load()
+        flood_rate = self.settings.flood_rate if flood_rate is None else flood_rate
+        with self.start_flood(flood_rate, flood_kind, validates_cookies) as flood:
+            clients = SocketClients(self.launcher, self.network.clients, self._directory,
+                                    connection_rate or self.settings.connection_rate)
+            yield load
+            load.records = clients.finish_attempts()
+            load.flood = FloodSummary.parse_event(flood.request_report())
+        load.attempts = summarize_attempts(load.records)
+        self.launcher.check_processes()
+
+    def measure_load(self, duration_s: float, flood_rate: float | None = None,
+                     connection_rate: float | None = None, flood_kind: str = "syn") -> Load:
+        with self.apply_load(flood_rate, connection_rate, flood_kind) as load:
+            time.sleep(duration_s)
+        return load

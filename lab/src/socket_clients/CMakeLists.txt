@@ -1,0 +1,1 @@
+syntick_add_library(syntick_lab_socket_clients syntick_lab_frame_flood)

@@ -1,0 +1,79 @@
+"""lab/linux/demo at a small scale, and its outage measurement."""
+
+import contextlib
+import json
+import os
+import pathlib
+import signal
+import subprocess
+
+import numpy as np
+import pytest
+
+from linux.attempts import RECORD_TYPE, measure_outage_ms, summarize_attempts
+from runner.process import REPOSITORY_ROOT
+from support.waiting import wait_until
+
+DEMO = [REPOSITORY_ROOT / "lab/linux/demo", "--servers=3", "--connection-rate=200", "--flood-rate=2000",
+        "--duration-s=1"]
+
+
+@pytest.mark.root
+@pytest.mark.parametrize("stages", [("curl", "connections", "faults"), ("maintenance",),
+                                    ("rollout", "overload", "one-server")], ids="+".join)
+def test_every_check_passes_that_does_not_depend_on_speed(tmp_path, stages):
+    subprocess.run([*DEMO, "--output", tmp_path, *(f"--stage={stage}" for stage in stages)], timeout=600)
+    checks = json.loads((tmp_path / "report.json").read_text())["checks"]
+    assert [check for check in checks if check["verdict"] != "passed" and not check["is_speed"]] == []
+    assert {check["stage"] for check in checks} == {"start", *stages}
+
+
+def find_processes(marker):
+    """The command lines of the live processes whose environment contains `marker`."""
+    commands = []
+    for directory in pathlib.Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if marker.encode() in (directory / "environ").read_bytes():
+                commands.append((directory / "cmdline").read_text())
+    return commands
+
+
+@pytest.mark.root
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL], ids=["SIGINT", "SIGKILL"])
+def test_no_process_outlives_the_demo(tmp_path, signal_number):
+    temporary_directory = tmp_path / "temporary"
+    temporary_directory.mkdir()
+    marker = f"TMPDIR={temporary_directory}"
+    with subprocess.Popen([*DEMO, "--output", tmp_path, "--stage=faults"], stdout=subprocess.PIPE, text=True,
+                          env=os.environ | {"TMPDIR": str(temporary_directory)}) as demo:
+        assert any("SIGSTOP" in line for line in demo.stdout)
+        assert any("frame-flood" in command for command in find_processes(marker))
+        demo.send_signal(signal_number)
+        demo.wait()
+    wait_until(lambda: not find_processes(marker), "the lab's processes to exit")
+    if signal_number == signal.SIGINT:
+        assert demo.returncode == 128 + signal.SIGINT
+        assert list(temporary_directory.iterdir()) == []
+
+
+def make_records(lost_indexes):
+    """One attempt per millisecond for a second. Those at `lost_indexes` are answered after 1 s."""
+    records = np.zeros(1000, RECORD_TYPE)
+    records["scheduled_ns"] = np.arange(1000) * 1_000_000
+    records["end_delay_s"][list(lost_indexes)] = 1
+    return records
+
+
+@pytest.mark.parametrize("lost_indexes, expected_ms", [
+    ([], 0), ([500], 0), (range(100, 181), 80), ([10, *range(100, 181), 400, 900], 80),
+    ([index for index in range(100, 301) if index % 10 != 5], 200), ([*range(0, 21), *range(500, 551)], 50)])
+def test_the_outage_is_the_longest_interval_of_losses(lost_indexes, expected_ms):
+    assert measure_outage_ms(make_records(lost_indexes), 0, 10**9) == expected_ms
+
+
+def test_late_and_failed_attempts_are_not_successes():
+    records = make_records([])
+    records["end_delay_s"][:10] = 3.1
+    records["outcome"][10:15] = 4
+    summary = summarize_attempts(records)
+    assert (summary.success_share, summary.failures) == (0.985, {"reset": 5})
