@@ -13,7 +13,7 @@ from runner.schema import InputError, Range, parse_document, read_toml, require
 # The load that one worker is given, about half of what it can carry, so that queues stay short.
 # Each pair is for one packet per datagram and for full bundles (journal/lab-runner.md).
 FLOOD_PACKETS_PER_WORKER = (6e6, 20e6)
-ROUTER_PACKETS_PER_WORKER = (3e6, 15e6)
+ROUTER_PACKETS_PER_WORKER = (2e6, 15e6)
 FILTER_PACKETS_PER_WORKER = (5e6, 25e6)
 FULL_BUNDLE_PACKET_COUNT = 24
 CONNECTIONS_PER_CLIENT_WORKER = 30_000
@@ -97,15 +97,18 @@ def make_local_inventory(scenario: Scenario, core_count: int) -> Inventory:
     def count_workers(demand: float) -> int:
         return max(1, math.ceil(demand * supply))
 
+    router_workers = settings.router_workers or count_workers(router_demand)
+    # Each client worker sends through one router worker, so only a multiple loads them evenly.
+    client_workers = router_workers * math.ceil(count_workers(client_demand) / router_workers)
     machine = Machine(
         name="local",
         address="127.0.0.1",
         servers=scenario.fleet.servers,
         filters=scenario.fleet.filters,
         filter_workers=settings.filter_workers or count_workers(filter_demand / max(inserted_count, 1)),
-        router_workers=settings.router_workers or count_workers(router_demand),
+        router_workers=router_workers,
         flood_workers=(settings.flood_workers or count_workers(flood_demand)) if scenario.flood else 0,
-        client_workers=settings.client_workers or count_workers(client_demand),
+        client_workers=settings.client_workers or client_workers,
     )
     return Inventory([machine])
 

@@ -3,6 +3,8 @@ import copy
 import dataclasses
 from pathlib import Path
 
+import numpy
+
 from runner.html_report import render_html_report
 from runner.machine import MachineRun
 from runner.placement import get_usable_core_count, make_local_inventory
@@ -12,10 +14,11 @@ from runner.records import RunSettings
 from runner.report import Report, format_title, make_report, print_summary, write_json_report
 from runner.results import read_results
 from runner.scenario import Flood, Scenario, Sessions
-from runner.series import format_count
+from runner.series import compute_counter_rates, compute_node_rates, format_count
 
 REPORT_FILE_NAMES = ("report.json", "report.html", "plot.svg")
-CALIBRATION_DURATION_S = 4
+# The share of rate_pps in each second. Shedding costs CPU, so a saturated filter answers less than it can.
+CALIBRATION_STEPS = (0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9, 1)
 # The calibration flood must exceed what the filters answer by this factor, or they were not saturated.
 MIN_CALIBRATION_OVERLOAD = 1.1
 
@@ -63,19 +66,26 @@ def _run_machine(settings: RunSettings, output_directory: Path) -> Path:
 
 
 def _measure_filter_capacity(original: Scenario, flood: Flood, output_directory: Path) -> float:
-    """The most SYNs that the filters of t = 0 answer in a second, under `flood` at its own rate_pps."""
+    """The most SYNs that the filters of t = 0 answer in a second, while `flood` rises to its rate_pps."""
     scenario = copy.deepcopy(original)
-    scenario.duration_s = CALIBRATION_DURATION_S
-    scenario.flood = [dataclasses.replace(flood, interval_s=(0, CALIBRATION_DURATION_S), pulse_s=None)]
+    scenario.duration_s = len(CALIBRATION_STEPS)
+    scenario.flood = [
+        dataclasses.replace(
+            flood, interval_s=(second, second + 1), rate_pps=share * flood.rate_pps, pulse_s=None
+        )
+        for second, share in enumerate(CALIBRATION_STEPS)
+    ]
     scenario.event = [event for event in scenario.event if event.at_s == 0]
     scenario.clients.arrival_rate, scenario.sessions, scenario.probe = [], Sessions(), []
     settings = RunSettings(
         "capacity calibration", scenario, 1, make_local_inventory(scenario, get_usable_core_count())
     )
     original.lab.filter_workers = settings.inventory.machine[0].filter_workers
-    report = make_report(read_results([_run_machine(settings, output_directory)]))
-    capacity_pps = max(report.per_second.filter_answered_pps)
-    offered_pps = report.counters["router"].get("to_filters", 0) / CALIBRATION_DURATION_S
+    results = read_results([_run_machine(settings, output_directory)])
+    edges_s = numpy.arange(scenario.duration_s + 1.0)
+    samples = results.get_node_samples("filter")
+    capacity_pps = float(compute_node_rates(samples, lambda sample: sample.syns_answered, edges_s).max())
+    offered_pps = compute_counter_rates(results.machines[0].router_samples, "to_filters", edges_s).max()
     if not 0 < MIN_CALIBRATION_OVERLOAD * capacity_pps <= offered_pps:
         raise LabError(
             f"cannot measure the capacity: the filters answered {format_count(capacity_pps)} of "

@@ -102,6 +102,7 @@ class Traffic:
                 "listen-address": self._machine.address,
                 "workers": worker_count,
                 "filter-ports": filter_workers // math.gcd(filter_workers, worker_count),
+                "round-interval-us": self._scenario.lab.router_round_us,
                 "failover-ms": self._scenario.fleet.failover_ms,
             },
         )
