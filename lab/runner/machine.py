@@ -10,6 +10,7 @@ from pathlib import Path
 from runner.clock import RunClock
 from runner.fleet import LocalFleet
 from runner.keyrings import MasterKeyring, make_shared_keyrings
+from runner.pinning import pin_workers
 from runner.placement import Machine
 from runner.process import LabError, Process, Supervisor
 from runner.progress import Monitor
@@ -80,6 +81,8 @@ class MachineRun:
         monitor = Monitor(record, supervisor, clock, fleet, traffic)
         await fleet.start()
         await traffic.start(fleet)
+        if self._scenario.lab.pin_workers:
+            pin_workers(supervisor.processes)
         self._fix_start_time(fleet)
         traffic.start_load()
         async with asyncio.TaskGroup() as tasks:

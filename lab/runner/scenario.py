@@ -171,6 +171,10 @@ class LabSettings:
     router_workers: PositiveCount | None = None
     flood_workers: PositiveCount | None = None
     client_workers: PositiveCount | None = None
+    router_round_us: Annotated[int, Range(1, 100_000)] = 250
+    # Shortens the latency tail at peak load (journal/whole-system-speed.md). Off by default, because a pinned
+    # worker cannot leave a core that another program uses; turn it on if the run has the machine to itself.
+    pin_workers: bool = False
 
 
 @dataclass

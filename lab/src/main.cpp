@@ -1,3 +1,5 @@
+#include <sys/prctl.h>
+
 #include "clients/command.hpp"
 #include "config/daemon_command.hpp"
 #include "config/program.hpp"
@@ -24,6 +26,8 @@ void add_commands(CLI::App& app) {
 }  // namespace syntick::lab
 
 int main(int argument_count, char** arguments) {
+  // By default each sleep lasts 50 us longer, which the generators and the router would add to every hop.
+  prctl(PR_SET_TIMERSLACK, 1000);
   return syntick::run_program("syntick-lab",
                               "Router, load generators and simulated server for testing syntick",
                               syntick::lab::add_commands, argument_count, arguments);

@@ -9,6 +9,8 @@ namespace {
 
 constexpr int64_t kMaxSleepNs = 5 * kNanosecondsPerMillisecond;
 constexpr int64_t kDropPollIntervalNs = 100 * kNanosecondsPerMillisecond;
+// The final requests saturate the lab, so they wait until the last attempts have been answered.
+constexpr int64_t kFinalRequestDelayNs = kNanosecondsPerSecond;
 // Keeps a backlog of scheduled traffic from starving the receive path.
 constexpr uint32_t kMaxStartsPerIteration = 1024;
 
@@ -133,7 +135,7 @@ int64_t ClientWorker::advance_phase(int64_t now_ns) {
     case Phase::kRunning: {
       const double next_time_s = start_due_traffic(time_s);
       if (next_time_s == kEndOfSchedule && time_s >= plan_.duration_s) {
-        sweep_ = SessionSweep(session_indexes_.size(), now_ns);
+        sweep_ = SessionSweep(session_indexes_.size(), now_ns + kFinalRequestDelayNs);
         phase_ = Phase::kSendingFinalRequests;
       }
       return now_ns + convert_to_nanoseconds(std::min(next_time_s - time_s, convert_to_seconds(kMaxSleepNs)));

@@ -20,7 +20,7 @@ struct DelayedPacket {
 // Holds packets for the emulated path delay. Packets that are due in the same tick keep their order.
 class DelayQueue {
  public:
-  static constexpr int64_t kTickNs = 1 << 18;
+  static constexpr int64_t kTickNs = 1 << 17;
 
   explicit DelayQueue(int64_t now_ns) : first_tick_(now_ns / kTickNs) {}
 

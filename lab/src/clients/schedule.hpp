@@ -75,7 +75,8 @@ class RequestSchedule {
 // so that it adapts to the machine, with a minimum rate, so that dead servers cannot stall it.
 class SessionSweep {
  public:
-  SessionSweep(size_t total_count, int64_t start_ns) : total_count_(total_count), start_ns_(start_ns) {}
+  SessionSweep(size_t total_count, int64_t start_ns)
+      : total_count_(total_count), start_ns_(start_ns), next_start_ns_(start_ns) {}
 
   // The position of the next session, if it is due.
   std::optional<size_t> pop_position(int64_t now_ns, size_t outstanding_count);
@@ -85,7 +86,7 @@ class SessionSweep {
   size_t total_count_;
   int64_t start_ns_;
   size_t started_count_ = 0;
-  int64_t next_start_ns_ = 0;
+  int64_t next_start_ns_;
 };
 
 }  // namespace syntick::lab
