@@ -1,0 +1,47 @@
+# Separate machines
+
+## Problem
+
+On loopback a segmented send is never split, nothing is lost silently, and a dead filter answers with ICMP. The promises
+had to be checked where none of that holds, and scaling measured where filters do not share a CPU.
+
+## Setup
+
+25 VMs on a software network with an MTU of 60,000 and a round trip of 3 ms: 8 filter machines (4 vCPUs, one worker), 4
+server machines (4 vCPUs, 15 servers each), 12 load machines (8 vCPUs; one router, flood and client worker each), and one
+for a real Linux client. The network's own tunnels run on the VMs' CPUs. An earlier bare echo there had reached 0.04 M
+packets/s at one packet per datagram, so all runs are bundled: up to 700 packets in a datagram of up to 56,000 bytes, and 1
+or 2 datagrams per send. Each machine's share was started by `lab/run --inventory`.
+
+## Scaling
+
+One run, 8 s per step, offering 4 M SYN/s for each inserted filter.
+
+| Filters | Answered by filters, M/s | Per filter, against one | Counted at the receivers, M/s |
+|---|---|---|---|
+| 1 | 3.97 | 100% | 2.86 |
+| 2 | 7.91 | 100% | 6.86 |
+| 4 | 16.0 | 101% | 15.3 |
+| 8 | 31.5 | 99% | 30.9 |
+
+The network is the limit, not the filter, which used under half a core. At this rate the network lost replies, most of all
+for the first filter's machine, and only 95.7% of players were answered within 3 s. No session broke and nothing was
+half-accepted. A filter sheds from its own queue and cannot see a loss beyond it; `max_reply_rate` is the setting for that.
+
+## Faults
+
+`lab/scenarios/machines.toml`: 10 M SYN/s, 30,000 connections/s, 200,000 sessions and a rotation. A Linux client behind a
+router's TUN device held 32 connections throughout and verified every 4 KiB response.
+
+| Run | Faults | Answered within 3 s | First SYN | p99; p99.9 net of RTT | Broken; half-accepted | Linux client |
+|---|---|---|---|---|---|---|
+| 1 | The scenario's own: a partition at the routers, and SIGKILL | all 901,632 | 99.92% | 66; 122 ms | 0; 0 | 2,207 exchanges, slowest 50 ms |
+| 2 | Also a real partition for 9 s across the activation, and a filter machine destroyed | all 901,632 | 99.86% | 82; 1,016 ms | 0; 0 | its output was not kept |
+| 3 | The same, repeated for that output | all 901,632 | 99.87% | 53; 1,015 ms | 0; 0 | 2,317 exchanges, slowest 304 ms |
+
+All 12,000 held completions were accepted in each run. The p99.9 of one second is the SYN retransmission of players whose
+filter had just fallen silent. Most of the p99 is the software network.
+
+The judge's verdict on runs 2 and 3 is "failed", on one check: 32 accepts that no generated client explains. They are the
+Linux client's 32 connections, of which the judge knows nothing. Run 1 has the same count, and is also marked invalid
+because the Linux client's machine started its idle runner after the filter had been killed.
