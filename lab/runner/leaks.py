@@ -10,6 +10,8 @@ from runner.series import group_by_process
 SOURCE_READ_DELAY_S = 1.5
 # The unprotected intervals start this early, because machines' clocks differ slightly.
 MARGIN_S = 0.02
+# The CPU time in which a server reads a full receive queue.
+QUEUE_DRAIN_CPU_S = 0.01
 
 
 def _list_inserted_intervals(results: Results, filter_index: int) -> list[tuple[float, float]]:
@@ -56,6 +58,17 @@ def list_unprotected_intervals(results: Results) -> list[tuple[float, float]]:
     return [(start_s - MARGIN_S, end_s + failover_s) for start_s, end_s in intervals]
 
 
+def _compute_drain_time_s(results: Results, server_index: int) -> float:
+    return max(
+        (
+            QUEUE_DRAIN_CPU_S / event.value
+            for event in results.scenario.event
+            if event.action == "limit_cpu" and event.value and ("server", server_index) in event.get_nodes()
+        ),
+        default=0,
+    )
+
+
 def count_leaked_syns(results: Results) -> int | None:
     """None if no two samples of a server lie within one protected interval."""
     failover_s = results.scenario.fleet.failover_ms / 1000
@@ -67,11 +80,14 @@ def count_leaked_syns(results: Results) -> int | None:
         excluded = unprotected + [
             (pause.start_s, pause.end_s + failover_s) for pause in pauses if pause.index == samples[0].index
         ]
+        # A CPU-limited server needs longer to read what was queued before the change.
+        drain_s = _compute_drain_time_s(results, samples[0].index)
         increments += [
             later.syns - earlier.syns
             for earlier, later in itertools.pairwise(samples)
             if not any(
-                earlier.request_time_s < end_s and start_s < later.time_s for start_s, end_s in excluded
+                earlier.request_time_s < end_s + drain_s and start_s < later.time_s
+                for start_s, end_s in excluded
             )
         ]
     return sum(increments) if increments else None

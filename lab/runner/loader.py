@@ -115,7 +115,7 @@ def _check_addresses(scenario: Scenario) -> None:
         versions["fleet.service_endpoints"].add(_check_prefix(address.strip("[]"), "fleet.service_endpoints"))
     prefix_lists = {"clients.source_prefixes": scenario.clients.source_prefixes}
     for index, flood in enumerate(scenario.flood):
-        if flood.source_prefixes is not None:
+        if flood.source == "random" and flood.source_prefixes is not None:
             prefix_lists[f"flood[{index}].source_prefixes"] = flood.source_prefixes
     for key, prefixes in prefix_lists.items():
         versions[key] = {_check_prefix(prefix, key) for prefix in prefixes}
@@ -161,7 +161,6 @@ def _check_traffic(scenario: Scenario) -> None:
 
 
 def _check_event(scenario: Scenario, event: Event, key: str) -> None:
-    require(event.at_s <= scenario.duration_s, f"{key}.at_s is {event.at_s}, after duration_s")
     is_rotation = event.action in ("rotate", "rotate_emergency")
     if is_rotation or event.action in ("limit_cpu", "step_clock"):
         require(event.value is not None, f"missing key {key}.value, which {event.action} needs")

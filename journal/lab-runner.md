@@ -1,0 +1,85 @@
+# The scenario runner
+
+## Problem
+
+The runner must put hundreds of unmodified processes through a timeline of faults, without root, on one machine or
+several, and its verdict must not depend on anything that the system under test says about its own success.
+
+## Judge offline, from per-connection records
+
+The clients write one 128-byte record per connection and one 24-byte record per session request, and the judge reads
+them with numpy after the run. The alternative was mergeable counters and histograms in the generator. Records won
+because the rules that omit a sample (a packet sent to a node that was down) need the times at which events really
+took effect, which the generator does not know, and because a judge that is a pure function of files can be shown to
+fail on each criterion in a unit test. The cost is 512 MB of records for 4 M sessions.
+
+Node counters are used in four places, each bounded by client evidence: leaked SYNs, accepts that no client explains,
+resets by a full server (only as many as clients saw without any acknowledgement), and exact RST hits (also bounded
+by a Poisson quantile).
+
+Wrong guess: a connection that the client saw reset was not accepted. A full server can refuse the final ACK and
+accept the request that follows it, which showed up as "1 forged accept of 0 forged ACKs". Failed connections now count
+as possibly genuine.
+
+## Several machines without a controller
+
+Each machine computes the whole placement from the inventory (fixed ports), follows the timeline on its own clock and
+writes its own directory. A router sits beside each generator, so no ephemeral port has to cross machines. Only the two
+random secrets are shared, as files; the later rotation steps are deterministic and are derived on each machine. The
+price is that node machines cannot know when the clients have finished, so they wait out the 40 s of client timeouts.
+
+## Clocks
+
+Cost of one `clock_gettime(CLOCK_REALTIME)`, 200,000 calls, one run each on a shared Zen 5 guest:
+
+| Configuration | ns |
+|---|---|
+| No libfaketime | 38 |
+| `libfaketime`, offset file, cached for the current second | 88 |
+| `libfaketimeMT`, offset file, cached for the current second | 683 |
+| `libfaketimeMT`, offset file, uncached | 6,119 |
+
+Nodes are multi-threaded and read the clock once per batch, so the runner uses the thread-safe library with the cache.
+The cache expires on whole seconds of the real clock. t = 0 is therefore a whole second, and a step is written half a
+second early, which makes it exact. Only a node that steps at a fractional time runs uncached. libfaketime leaves two
+files in /dev/shm when its process is killed; the runner unlinks them as soon as the node listens.
+
+## CPU limits without root
+
+| Option | Result for a filter limited to 0.02 cores |
+|---|---|
+| Poll CPU time every 2 ms, stop while over the allowance | The overshoot of one poll became a stop so long that the router ejected the filter: 63,802 SYNs leaked in 6 s. |
+| Run for the accumulated credit in every 10 ms, cap the debt at 40 ms | No ejection, but slices of 0.2 ms went mostly to the signals: the filter answered nothing under load. |
+| The same, with credit saved up to slices of about 1 ms | Chosen. Servers limited to 0.02 cores each used 0.08 in total for four, and answered every attempt behind a filter. |
+
+## Sizing the demo
+
+Full-scale demo on 18 cores of a shared 32-core guest, one run each, while other jobs loaded the other cores:
+
+| Router | Router and client workers | Within 3 s | Note |
+|---|---|---|---|
+| A send per batch | 4 and 2 | 54.8% | invalid: the routers dropped 9.5% |
+| A send per batch | 6 and 4 | 96.9% | invalid: 2.4% |
+| Coalescing sends | 4 and 2 | 86.5% | invalid: 3.3%; the clients were saturated too |
+| Coalescing sends | 5 and 5 | 99.76% | valid |
+| Coalescing sends | 5 and 4 | 99.86% | valid |
+
+The filter used under 2 cores in all of these. The lab was the limit: about 5 cores of router and 7 of servers, mostly
+wakeups and system calls for small batches. A router worker is now given 2 M packets/s.
+
+Scheduling did not help. On a 7 s version of the demo, one run each, first-SYN success was 99.8% and 100% with the
+defaults, 99.98% with 1 ms router rounds, 99.4% with the servers under `SCHED_BATCH`, 97.4% with the servers at nice 10
+and 1 ms rounds, and 98.9% with the servers confined to 6 of the 18 cores (which lowered the median from 8 to 5 ms but
+made the servers shed). The runner therefore leaves placement to the kernel.
+
+## Control runs
+
+With 60 servers the flood costs each about as much as its players do, so no CPU limit separates the two cases. The control
+has 2 servers at 0.1 cores and 1,000 connections/s. Below a scale of 0.1 the limit is too small to enforce, so the demo
+does not scale the control further.
+
+## Measuring capacity
+
+The first version flooded the filter far beyond its capacity and took its answer rate. That is too low, because
+receiving and shedding the excess takes CPU: a filter at 0.1 cores under 2 M SYN/s answered almost nothing. The
+calibration now raises the rate every second and takes the best second.
