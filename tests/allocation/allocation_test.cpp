@@ -6,34 +6,9 @@
 #include "filter_daemon/tunnel_worker.hpp"
 #include "keyring/file.hpp"
 #include "keyring/watcher.hpp"
+#include "support/allocation_count.hpp"
 #include "support/random_syns.hpp"
 #include "tunnel/loopback.hpp"
-
-namespace {
-
-thread_local uint64_t allocation_count = 0;
-
-}  // namespace
-
-// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming): the runtimes define these names
-extern "C" {
-#ifdef SYNTICK_HAS_SANITIZER_ALLOCATOR
-void __sanitizer_malloc_hook(const volatile void* /*pointer*/, size_t /*size*/) { ++allocation_count; }
-#else
-void* __libc_malloc(size_t size);
-void* __libc_calloc(size_t count, size_t size);
-void* __libc_realloc(void* pointer, size_t size);
-void* __libc_memalign(size_t alignment, size_t size);
-
-void* malloc(size_t size) { return ++allocation_count, __libc_malloc(size); }
-void* calloc(size_t count, size_t size) { return ++allocation_count, __libc_calloc(count, size); }
-void* realloc(void* pointer, size_t size) { return ++allocation_count, __libc_realloc(pointer, size); }
-void* aligned_alloc(size_t alignment, size_t size) {
-  return ++allocation_count, __libc_memalign(alignment, size);
-}
-#endif
-}
-// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
 
 namespace syntick::test {
 namespace {
@@ -72,15 +47,15 @@ uint64_t exchange_packets(const Endpoint& filter) {
 }
 
 TEST(AllocationTest, CounterSeesAllocations) {
-  const uint64_t count_before = allocation_count;
+  const uint64_t count_before = get_allocation_count();
   const Bytes packet = make_packet(100);
   testing::PrintToString(packet);
-  EXPECT_GT(allocation_count, count_before);
+  EXPECT_GT(get_allocation_count(), count_before);
 }
 
 TEST(AllocationTest, WorkerAllocatesNothingForAMillionSyns) {
   const std::string keyring_path = testing::TempDir() + "allocation-keyring-" + std::to_string(getpid());
-  write_private_file(keyring_path, format_keyring(generate_keyring()), WriteMode::kReplace);
+  write_keyring_file(keyring_path, generate_keyring(), WriteMode::kReplace);
   KeyringWatcher watcher({.location = keyring_path});
   while (!watcher.is_ready()) std::this_thread::yield();
 
@@ -92,9 +67,9 @@ TEST(AllocationTest, WorkerAllocatesNothingForAMillionSyns) {
   WorkerContext context(is_stopping, stop_event.get());
   uint64_t worker_allocation_count = 0;
   std::thread worker([&, keys = watcher.make_reader()] {
-    allocation_count = 0;
+    const uint64_t initial_count = get_allocation_count();
     run_tunnel_worker(context, port, filter, keys);
-    worker_allocation_count = allocation_count;
+    worker_allocation_count = get_allocation_count() - initial_count;
   });
 
   const uint64_t received_count = exchange_packets(socket.get_local_endpoint());

@@ -1,0 +1,85 @@
+#include "simulation/context.hpp"
+
+#include <algorithm>
+#include <stdexcept>
+
+#include "filter/responder.hpp"
+#include "packet/parse.hpp"
+
+namespace syntick::simulation {
+
+Context::Context(const Options& run_options)
+    : options(run_options),
+      random(lab::derive_seed(options.seed, 0)),
+      start_unix_time_ms(1'800'000'000'000 + random.draw_below(1'000'000'000)),
+      syn_generator_(lab::derive_seed(options.seed, 1)) {}
+
+void Context::schedule_after(int64_t delay_ms, Callback callback) {
+  events_.emplace(time_ms_ + delay_ms, std::move(callback));
+}
+
+void Context::schedule_randomly(int64_t mean_interval_ms, const Callback& callback) {
+  schedule_after(draw_between(0, 2 * mean_interval_ms), [=, this] {
+    if (!is_active()) return;
+    callback();
+    schedule_randomly(mean_interval_ms, callback);
+  });
+}
+
+void Context::schedule_periodically(int64_t interval_ms, const Callback& callback) {
+  schedule_after(interval_ms, [=, this] {
+    callback();
+    schedule_periodically(interval_ms, callback);
+  });
+}
+
+void Context::run_until(int64_t end_ms) {
+  while (!events_.empty() && events_.begin()->first <= end_ms) {
+    const auto event = events_.extract(events_.begin());
+    time_ms_ = event.key();
+    event.mapped()();
+  }
+  time_ms_ = end_ms;
+}
+
+int64_t Context::draw_between(int64_t minimum, int64_t maximum) {
+  return minimum + random.draw_below(static_cast<uint32_t>(maximum - minimum + 1));
+}
+
+int64_t Context::draw_with_bounds(int64_t minimum, int64_t maximum) {
+  const int64_t margin = (maximum - minimum) / 2;
+  return std::clamp(draw_between(minimum - margin, maximum + margin), minimum, maximum);
+}
+
+BaseKey Context::draw_key() {
+  BaseKey key;
+  for (uint8_t& byte : key.secret) byte = static_cast<uint8_t>(random.draw_bits());
+  key.parameters.server = {.mss = static_cast<uint16_t>(draw_with_bounds(kMinFleetMss, kMaxFleetMss)),
+                           .window = static_cast<uint16_t>(draw_with_bounds(kMinFleetWindow, 16384)),
+                           .window_scale = static_cast<uint8_t>(draw_between(0, kMaxFleetWindowScale))};
+  return key;
+}
+
+void Context::record_violation(Promise promise, std::string_view description) {
+  report.violations.try_emplace(promise, fmt::format("at {} ms: {}", time_ms_, description));
+}
+
+Packet::Packet(PacketView packet) : bytes_(std::max(packet.size, kPacketReadSize)), size_(packet.size) {
+  std::copy_n(packet.data, packet.size, bytes_.begin());
+}
+
+Packet::Packet(const Segment& segment, const uint8_t* payload)
+    : bytes_(kPacketReadSize + segment.payload_size), size_(write_segment(segment, payload, bytes_.data())) {}
+
+Segment Packet::parse() const {
+  Segment segment;
+  if (parse_segment(get_view(), segment) != ParseStatus::kOk ||
+      !has_valid_checksums(bytes_.data(), segment)) {
+    throw std::runtime_error("a node sent a malformed packet");
+  }
+  return segment;
+}
+
+uint64_t compute_flow_hash(const Flow& flow) { return hash_flow({}, flow, 0); }
+
+}  // namespace syntick::simulation

@@ -1,0 +1,31 @@
+// Rotates the keyring again and again with the production steps, as `syntick keys rotate` does.
+#pragma once
+
+#include "keyring/rotation.hpp"
+#include "simulation/fleet.hpp"
+
+namespace syntick::simulation {
+
+// Half the longest round-trip time of a status request.
+inline constexpr int64_t kMaxStatusDelayMs = 25;
+
+class Operator {
+ public:
+  Operator(Context& context, Fleet& fleet);
+
+  // Called with the previous master copy, before the new one is published.
+  std::function<void(const Keyring&)> on_master_change;
+
+ private:
+  void poll_nodes();
+  void rotate_in_emergency();
+  void replace_master(Keyring keyring);
+  std::vector<NodeReport> fetch_reports();
+
+  Context& context_;
+  Fleet& fleet_;
+  int64_t clock_offset_ms_;
+  int64_t resume_time_ms_;
+};
+
+}  // namespace syntick::simulation

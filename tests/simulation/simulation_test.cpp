@@ -1,0 +1,90 @@
+// To replay seed 17:        SYNTICK_SEEDS=17 simulation_test --gtest_filter='Seeds/*'
+// To run seeds 100 to 399:  SYNTICK_SEEDS=100-399 simulation_test --gtest_filter='Seeds/*'
+#include "simulation/simulation.hpp"
+
+#include <gmock/gmock.h>
+#include <sys/prctl.h>
+
+#include <cstdlib>
+#include <iostream>
+
+namespace syntick::simulation {
+namespace {
+
+using testing::IsEmpty;
+
+// Sanitizers multiply time and memory, and more seeds add no code paths for them.
+#ifdef SYNTICK_HAS_SANITIZERS
+constexpr bool kIsSanitized = true;
+#else
+constexpr bool kIsSanitized = false;
+#endif
+
+auto get_seeds() {
+  const char* text = std::getenv("SYNTICK_SEEDS");  // NOLINT(concurrency-mt-unsafe): no other thread exists
+  if (text == nullptr) text = kIsSanitized ? "3" : "1-3";
+  char* end = nullptr;
+  const uint64_t first = std::strtoull(text, &end, 10);
+  const uint64_t last = *end == '-' ? std::strtoull(end + 1, nullptr, 10) : first;
+  return testing::Range(first, last + 1);
+}
+
+Options make_small_options(Defect defect) {
+  return {.server_count = 8, .duration_ms = 90'000, .defect = defect};
+}
+
+class SeedTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  // Huge pages would add 4 MiB to each of hundreds of nearly empty connection tables.
+  static void SetUpTestSuite() { prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0); }
+};
+
+TEST_P(SeedTest, AllPromisesHold) {
+  Report report = run_simulation({.seed = GetParam(), .server_count = kIsSanitized ? 20U : 200U});
+  for (const auto& [promise, description] : report.violations) {
+    ADD_FAILURE() << "SYNTICK_SEEDS=" << GetParam() << ": P" << static_cast<int>(promise) << " "
+                  << description;
+  }
+  for (const auto& [name, count] : report.event_counts) RecordProperty(name, std::to_string(count));
+  // A run that exercised nothing would also have no violation.
+  for (const char* name : {"client SYNs answered by a filter", "client SYNs answered by a server", "crashes",
+                           "sessions completed", "sessions completed on a reused tuple", "retire steps",
+                           "genuine cookies presented", "forgeries presented", "expired keys presented"}) {
+    EXPECT_GT(report.event_counts[name], 0U) << name;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SeedTest, get_seeds(), testing::PrintToStringParamName());
+
+TEST(Simulation, SeedDeterminesTheRun) {
+  Options options = make_small_options(Defect::kNone);
+  const Report report = run_simulation(options);
+  EXPECT_THAT(report.violations, IsEmpty());
+  EXPECT_EQ(run_simulation(options), report);
+  ++options.seed;
+  EXPECT_NE(run_simulation(options).packet_digest, report.packet_digest);
+}
+
+// Without the defect, SeedDeterminesTheRun finds no violation under the same options.
+class DefectTest : public testing::TestWithParam<std::pair<Promise, Defect>> {};
+
+TEST_P(DefectTest, CheckerDetectsTheDefect) {
+  const auto [promise, defect] = GetParam();
+  Report report = run_simulation(make_small_options(defect));
+  ASSERT_TRUE(report.violations.contains(promise));
+  std::cout << "detected " << report.violations[promise] << "\n";
+}
+
+INSTANTIATE_TEST_SUITE_P(Promises, DefectTest,
+                         testing::Values(std::pair(Promise::kP1, Defect::kUnconfirmedSteps),
+                                         std::pair(Promise::kP2, Defect::kUnstableRouting),
+                                         std::pair(Promise::kP3, Defect::kLeakedSecret),
+                                         std::pair(Promise::kP4, Defect::kRewrittenCookies),
+                                         std::pair(Promise::kP5, Defect::kLateExpiry),
+                                         std::pair(Promise::kP6, Defect::kSynTable)),
+                         [](const auto& test) {
+                           return "P" + std::to_string(static_cast<int>(test.param.first));
+                         });
+
+}  // namespace
+}  // namespace syntick::simulation

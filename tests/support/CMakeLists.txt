@@ -1,0 +1,5 @@
+add_library(syntick_allocation_count OBJECT allocation_count.cpp)
+target_include_directories(syntick_allocation_count PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+if(SYNTICK_SANITIZERS MATCHES "address|thread")
+  target_compile_definitions(syntick_allocation_count PRIVATE SYNTICK_HAS_SANITIZER_ALLOCATOR)
+endif()
