@@ -4,6 +4,7 @@
 #   make demo-linux   the same with unmodified Linux servers in network namespaces; needs root
 #   make test         unit tests, then tests on real processes
 #   make test-slow    the exhaustive tests that `make test` leaves out
+#   make fuzz         each libFuzzer target for FUZZ_SECONDS
 #   make lint         clang-format, clang-tidy, flake8 and mypy
 #   make package      Debian packages in dist/
 
@@ -11,6 +12,7 @@ BUILD_DIRECTORY ?= build
 JOBS ?= $(shell nproc)
 CMAKE_OPTIONS ?=
 PYTEST_OPTIONS ?=
+FUZZ_SECONDS ?= 60
 
 PYTHON := /usr/bin/python3
 INSTALL_PACKAGES := packaging/install-packages
@@ -21,7 +23,7 @@ TEST_JOBS = $(shell expr \( $(JOBS) + 1 \) / 2)
 
 export SYNTICK_BIN_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/bin
 
-.PHONY: build demo demo-linux build-benchmark build-tests test test-slow lint package clean
+.PHONY: build demo demo-linux build-benchmark build-tests test test-slow fuzz lint package clean
 .NOTPARALLEL:
 
 build:
@@ -57,6 +59,13 @@ test-slow: build-tests
 	$(BUILD_DIRECTORY)/tests/bin/forgery_test
 	$(PYTHON) -m pytest -m slow $(PYTEST_OPTIONS)
 
+fuzz:
+	@$(INSTALL_PACKAGES) build test sanitize
+	@$(CONFIGURE) -B $(BUILD_DIRECTORY)-fuzz -DCMAKE_CXX_COMPILER=clang++-19 \
+	  -DSYNTICK_SANITIZERS=fuzzer-no-link,address,undefined
+	cmake --build $(BUILD_DIRECTORY)-fuzz --parallel $(JOBS) --target fuzzers
+	tests/fuzz/run $(BUILD_DIRECTORY)-fuzz $(FUZZ_SECONDS)
+
 lint:
 	@$(INSTALL_PACKAGES) build demo test lint
 	@$(CONFIGURE) -B $(BUILD_DIRECTORY)-lint --fresh -DCMAKE_CXX_COMPILER=clang++-19 -DSYNTICK_UNITY_BUILD=OFF
@@ -67,4 +76,4 @@ package:
 	packaging/build-packages
 
 clean:
-	rm -rf $(BUILD_DIRECTORY) $(addprefix $(BUILD_DIRECTORY)-,address thread lint) dist
+	rm -rf $(BUILD_DIRECTORY) $(addprefix $(BUILD_DIRECTORY)-,address thread fuzz lint) dist

@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "filter/classify.hpp"
+#include "support/checksums.hpp"
 #include "support/random_syns.hpp"
 
 namespace syntick::test {
@@ -24,20 +25,6 @@ Packet serialize_segment(const Segment& segment, const EncodedOptions& options) 
 
 Packet serialize_segment(const Segment& segment) {
   return serialize_segment(segment, encode_options(segment.options));
-}
-
-// Recomputes both checksums, so that an altered field is what the packet is judged on.
-void repair_checksums(Packet& packet, bool is_ipv4) {
-  const uint32_t header_size = is_ipv4 ? kIpv4HeaderSize : kIpv6HeaderSize;
-  const uint32_t address_size = is_ipv4 ? 8 : 32;
-  const auto tcp_size = static_cast<uint32_t>(packet.size() - header_size);
-  uint8_t* tcp = packet.data() + header_size;
-  store_be16(tcp + 16, 0);
-  store_raw(tcp + 16, finish_checksum(sum_pseudo_header({}, tcp_size) +
-                                      sum_bytes(tcp - address_size, address_size + tcp_size)));
-  if (!is_ipv4) return;
-  store_be16(&packet[10], 0);
-  store_raw(&packet[10], finish_checksum(sum_bytes(packet.data(), header_size)));
 }
 
 class ResponderTest : public testing::TestWithParam<InstructionSet> {

@@ -1,0 +1,21 @@
+# `make fuzz` links each target with libFuzzer. In any other build, CTest replays its corpus.
+add_custom_target(fuzzers)
+
+function(syntick_add_fuzzer name)
+  set(target ${name}_fuzzer)
+  add_executable(${target} ${target}.cpp)
+  target_link_libraries(${target} PRIVATE ${ARGN})
+  target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  set_target_properties(${target} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests/bin)
+  add_dependencies(fuzzers ${target})
+  if(SYNTICK_SANITIZERS MATCHES "fuzzer")
+    target_link_options(${target} PRIVATE -fsanitize=fuzzer)
+  else()
+    target_sources(${target} PRIVATE replay_main.cpp)
+    add_test(NAME ${target} COMMAND ${target} ${CMAKE_CURRENT_SOURCE_DIR}/corpus/${name})
+  endif()
+endfunction()
+
+syntick_add_fuzzer(keyring syntick_keyring)
+syntick_add_fuzzer(packet syntick_filter)
+syntick_add_fuzzer(tunnel syntick_filter)
