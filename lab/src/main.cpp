@@ -1,10 +1,10 @@
 #include <sys/prctl.h>
 
-#include "clients/command.hpp"
 #include "config/daemon_command.hpp"
 #include "config/program.hpp"
-#include "flood/command.hpp"
 #include "frame_flood/command.hpp"
+#include "generator_commands/clients_command.hpp"
+#include "generator_commands/flood_command.hpp"
 #include "router/router_command.hpp"
 #include "server/server_command.hpp"
 #include "socket_clients/command.hpp"

@@ -47,7 +47,7 @@ ClientWorker::ClientWorker(const ClientContext& context, const UdpSocket& socket
       session_indexes_(select_sessions(context.sessions, shard_)),
       connection_schedule_(context.population),
       request_schedule_(plan_, session_indexes_, make_random(plan_, RandomStream::kRequests, shard_index)),
-      sink_(context.output_directory, shard_index),
+      sink_(context.output_directory, shard_index, context.report_completion),
       delay_queue_(get_monotonic_ns()),
       host_(context.population, shard_, delay_queue_, sink_, counters, get_monotonic_ns(),
             session_indexes_.size() + estimate_transient_connection_count(plan_, context.shard_count)),

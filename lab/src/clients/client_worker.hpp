@@ -27,6 +27,7 @@ struct ClientContext {
   std::filesystem::path output_directory;
   uint32_t shard_count;
   std::shared_future<ClientTargets> targets;
+  CompletionHandler report_completion;
   std::function<void()> report_ready;  // called by each worker once its sessions are open
 };
 

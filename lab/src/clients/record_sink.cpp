@@ -1,9 +1,6 @@
 #include "clients/record_sink.hpp"
 
-#include <absl/strings/escaping.h>
-
 #include "base/system_call.hpp"
-#include "control/control.hpp"
 
 namespace syntick::lab {
 namespace {
@@ -26,9 +23,11 @@ void write_record(std::ofstream& file, const Record& record) {
 
 }  // namespace
 
-FileRecordSink::FileRecordSink(const std::filesystem::path& output_directory, uint32_t shard_index)
+FileRecordSink::FileRecordSink(const std::filesystem::path& output_directory, uint32_t shard_index,
+                               CompletionHandler handle_completion)
     : connection_file_(create_file(output_directory / fmt::format("connections-{}.bin", shard_index))),
-      request_file_(create_file(output_directory / fmt::format("requests-{}.bin", shard_index))) {}
+      request_file_(create_file(output_directory / fmt::format("requests-{}.bin", shard_index))),
+      handle_completion_(std::move(handle_completion)) {}
 
 void FileRecordSink::write_connection(const ConnectionRecord& record) {
   write_record(connection_file_, record);
@@ -37,8 +36,7 @@ void FileRecordSink::write_connection(const ConnectionRecord& record) {
 void FileRecordSink::write_request(const RequestRecord& record) { write_record(request_file_, record); }
 
 void FileRecordSink::write_completion(uint32_t flood_index, PacketView packet) {
-  const std::string text = absl::BytesToHexString({reinterpret_cast<const char*>(packet.data), packet.size});
-  write_event("completion", {{"flood_index", flood_index}, {"packet", text}});
+  handle_completion_(flood_index, packet);
 }
 
 void FileRecordSink::close_files() {

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <functional>
 
 #include "clients/records.hpp"
 
@@ -17,10 +18,13 @@ class RecordSink {
   virtual void write_completion(uint32_t flood_index, PacketView packet) = 0;
 };
 
-// Writes one shard's record files, and completions as events. Throws if a write fails.
+using CompletionHandler = std::function<void(uint32_t flood_index, PacketView packet)>;
+
+// Writes one shard's record files. Throws if a write fails.
 class FileRecordSink final : public RecordSink {
  public:
-  FileRecordSink(const std::filesystem::path& output_directory, uint32_t shard_index);
+  FileRecordSink(const std::filesystem::path& output_directory, uint32_t shard_index,
+                 CompletionHandler handle_completion);
 
   void write_connection(const ConnectionRecord& record) override;
   void write_request(const RequestRecord& record) override;
@@ -30,6 +34,7 @@ class FileRecordSink final : public RecordSink {
  private:
   std::ofstream connection_file_;
   std::ofstream request_file_;
+  CompletionHandler handle_completion_;
 };
 
 }  // namespace syntick::lab

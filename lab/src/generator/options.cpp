@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <CLI/CLI.hpp>
 #include <algorithm>
 
 #include "base/endpoint.hpp"
@@ -19,23 +18,6 @@ Endpoint GeneratorOptions::parse_target(std::string_view text) const {
         text));
   }
   return target;
-}
-
-void add_generator_options(CLI::App& command, GeneratorOptions& options) {
-  command.option_defaults()->always_capture_default();
-  command.add_option("--plan", options.plan_path, "The scenario as JSON")->required();
-  command.add_option("--workers", options.worker_count, "Worker threads")->check(CLI::Range(1, 256));
-  command
-      .add_option("--packets-per-datagram", options.format.packets_per_datagram, "Most packets in a datagram")
-      ->check(CLI::Range(1, 4096));
-  command
-      .add_option("--bundle-size", options.format.bundle_size, "Most bytes in a datagram of several packets")
-      ->check(CLI::Range(kSmallPacketSize, kMaxUdpPayloadSize));
-  command
-      .add_option("--datagrams-per-send", options.datagrams_per_send, "Most datagrams in a segmented send")
-      ->check(CLI::Range(1U, kMaxDatagramsPerSend));
-  command.add_option("--inventory-host", options.inventory_hosts,
-                     "Address of a test machine that may receive traffic besides loopback");
 }
 
 }  // namespace syntick::lab

@@ -1,14 +1,10 @@
-// The flags that `syntick-lab flood` and `syntick-lab clients` share, and the guard on their targets.
+// The options that `syntick-lab flood` and `syntick-lab clients` share, and the guard on their targets.
 #pragma once
 
 #include <string>
 #include <vector>
 
 #include "io/framing.hpp"
-
-namespace CLI {
-class App;
-}
 
 namespace syntick::lab {
 
@@ -22,7 +18,5 @@ struct GeneratorOptions {
   // Throws InputError unless `text` is an endpoint on loopback or on one of `inventory_hosts`.
   Endpoint parse_target(std::string_view text) const;
 };
-
-void add_generator_options(CLI::App& command, GeneratorOptions& options);
 
 }  // namespace syntick::lab

@@ -1,4 +1,4 @@
-#include "flood/command.hpp"
+#include "generator_commands/flood_command.hpp"
 
 #include <absl/strings/escaping.h>
 #include <fmt/core.h>
@@ -8,6 +8,7 @@
 #include "base/errors.hpp"
 #include "control/control.hpp"
 #include "flood/flood_worker.hpp"
+#include "generator_commands/shared_flags.hpp"
 
 namespace syntick::lab {
 namespace {

@@ -1,5 +1,6 @@
-#include "clients/command.hpp"
+#include "generator_commands/clients_command.hpp"
 
+#include <absl/strings/escaping.h>
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
@@ -8,6 +9,7 @@
 #include "base/errors.hpp"
 #include "clients/client_worker.hpp"
 #include "control/control.hpp"
+#include "generator_commands/shared_flags.hpp"
 
 namespace syntick::lab {
 namespace {
@@ -27,6 +29,11 @@ nlohmann::json sum_counters(const std::deque<ClientCounters>& worker_counters) {
     sums[name] = sum;
   }
   return sums;
+}
+
+void report_completion(uint32_t flood_index, PacketView packet) {
+  const std::string text = absl::BytesToHexString({reinterpret_cast<const char*>(packet.data), packet.size});
+  write_event("completion", {{"flood_index", flood_index}, {"packet", text}});
 }
 
 ClientTargets parse_targets(const nlohmann::json& command, const ClientOptions& options, const Plan& plan) {
@@ -65,8 +72,8 @@ void run_clients(const ClientOptions& options) {
   std::promise<ClientTargets> targets;
   StartSignal start_signal;
   const ClientContext context{
-      options,     population,           sessions,    start_signal, options.output_directory,
-      shard_count, targets.get_future(), report_ready};
+      options,     population,           sessions,          start_signal, options.output_directory,
+      shard_count, targets.get_future(), report_completion, report_ready};
   Supervisor supervisor(start_signal);
   auto endpoints = nlohmann::json::array();
   for (uint32_t index = 0; index < options.worker_count; ++index) {

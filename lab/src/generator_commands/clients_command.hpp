@@ -1,8 +1,9 @@
 // syntick-lab clients --plan FILE --output DIRECTORY [--workers N] [--packets-per-datagram N]
-//                     [--listen ADDRESS] [--first-shard I --shard-count N] [--inventory-host ADDRESS]...
+//                     [--bundle-size BYTES] [--datagrams-per-send N] [--listen ADDRESS]
+//                     [--first-shard I --shard-count N] [--inventory-host ADDRESS]...
 //
 // Runs the plan's [clients], [sessions] and probe entries, and writes clients/records.hpp to DIRECTORY.
-// It takes the flags of generator/options.hpp. Worker i owns the addresses of shard first-shard + i. The
+// Worker i owns the addresses of shard first-shard + i. The
 // shard flags split the clients over processes.
 //
 // Commands, in this order:
