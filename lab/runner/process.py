@@ -126,8 +126,9 @@ class Supervisor:
     async def start_process(self, name: str, role: str, command: Sequence[str]) -> Process:
         log_path = self._log_directory / f"{name}.log"
         with log_path.open("ab") as log:
-            # The parent-death signal ends the child even if the runner is killed. The new session keeps a
-            # terminal's SIGINT away from it, so that it is not taken for a crash.
+            # The parent-death signal ends the child even if the runner is killed. The new process group
+            # keeps a terminal's SIGINT away from it, so that it is not taken for a crash. A new session would
+            # also be a scheduler autogroup, in which all of a router's workers share one server's weight.
             child = await asyncio.create_subprocess_exec(
                 "setpriv",
                 "--pdeathsig",
@@ -136,7 +137,7 @@ class Supervisor:
                 stdin=asyncio.subprocess.PIPE,
                 stdout=asyncio.subprocess.PIPE,
                 stderr=log,
-                start_new_session=True,
+                process_group=0,
             )
         process = Process(name, role, child, log_path)
         process.exit_task.add_done_callback(lambda task: self._check_exit(process))
