@@ -34,6 +34,7 @@ find_package(Threads REQUIRED)
 
 syntick_add_subdirectories(src)
 add_subdirectory(lab/src)
+add_subdirectory(packaging)
 syntick_add_subdirectories(bench)
 if(BUILD_TESTING)
   enable_testing()

@@ -5,7 +5,6 @@ from pathlib import Path
 from runner.cli import parse_scale, run_main
 from runner.loader import SCENARIO_DIRECTORY, load_scenario, scale_scenario
 from runner.placement import get_usable_core_count
-from runner.process import REPOSITORY_ROOT
 from runner.report import EXIT_CODES, Report, format_optional, print_promises
 from runner.run import run_locally
 from runner.scenario import Scenario
@@ -38,7 +37,7 @@ def _run_step(title: str, name: str, scenario: Scenario, scale: float, output_di
 
 def _run_demo() -> int:
     parser = argparse.ArgumentParser(prog="lab/demo", description="Runs a fleet through a SYN flood.")
-    parser.add_argument("--output", type=Path, default=REPOSITORY_ROOT / "out", metavar="DIR")
+    parser.add_argument("--output", type=Path, default=Path("out"), metavar="DIR")
     parser.add_argument("--scale", type=parse_scale, metavar="F", help="default: from the number of cores")
     arguments = parser.parse_args()
     core_count = get_usable_core_count()

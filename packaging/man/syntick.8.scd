@@ -1,0 +1,77 @@
+syntick(8)
+
+# NAME
+
+syntick - stateless inline SYN-flood filter
+
+# SYNOPSIS
+
+*syntick* _command_ [_option_...]
+
+# DESCRIPTION
+
+Filters and servers that share a keyring issue interchangeable SYN cookies. A filter can therefore be inserted in
+front of the servers during a flood, and removed afterwards, without disturbing a session.
+
+*syntick* _command_ *--help* lists a command's options. Every query takes *--json*.
+
+# NODES
+
+*filter* *--config* _file_
+	Answer SYNs and pass all other traffic. Starting a filter does not put it in the path.
+
+*server* *--config* _file_
+	Let this host's listeners accept connections whose SYN any node answered. Needs Linux 6.9.
+
+*filter detach*, *server detach* *--interface* _name_
+	Return an interface to stock Linux.
+
+*check* _file_
+	Validate a configuration file, without binding an address.
+
+# FLEET
+
+*status* [*--watch*]
+	Show every node. Exit with 1 if a promise is at risk.
+
+*insert* [*--dry-run*] [*--exclude* _node_]
+	Check every node, then run the inventory's route command.
+
+*remove*
+	Withdraw the route, and wait until the filters have drained.
+
+*keys init*, *keys show*
+	Create the keyring's master copy, or print its fingerprints.
+
+*keys rotate* [*--emergency*]
+	Replace the secret, or resume doing so. *keys stage*, *activate*, *retire* and *purge* are its steps.
+
+*explain* _capture_ *--service* _address_:_port_
+	Show the verdict and the cookie of each packet in a pcap or pcapng file.
+
+# FILES
+
+_/etc/syntick/filter.toml_, _/etc/syntick/server.toml_
+	Read by the systemd units.
+
+_/run/syntick/keyring.toml_
+	A node's default keyring source. The user *syntick* must be able to read it.
+
+_/etc/syntick/master-keyring.toml_, _/etc/syntick/inventory.toml_
+	Read by the fleet commands on the operator's machine.
+
+# EXIT STATUS
+
+0 for success, 1 if the operation failed or was refused, 2 for an invalid argument or file.
+
+# EXAMPLE
+
+```
+syntick status
+syntick insert
+syntick remove
+```
+
+# SEE ALSO
+
+*syntick.toml*(5), and the manual in _/usr/share/doc/syntick_, starting with _runbook.md_.
