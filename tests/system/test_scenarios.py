@@ -28,11 +28,13 @@ SCENARIO_NAMES = (
     ]
 )
 SCALE = 0.001 if IS_SANITIZED else 0.004
+# Random bursts must stay small beside a connection limit.
+LARGER_SCALES = {"full-servers": 1 / 30}
 # Tests share their cores, so they assert nothing about speed.
 SPEED_CRITERIA = ("max_handshake_excess_p99_ms", "max_session_excess_p99_ms", "max_filter_cores")
 EXTRA_OVERRIDES = {
-    # The same total limit on fewer servers, because a handful of connections does not hash evenly.
-    "full-servers": ["fleet.servers=2", "fleet.max_connections=108_000"],
+    # The same total limit on fewer servers, so that each holds about as many connections as at full size.
+    "full-servers": ["fleet.servers=2", "fleet.max_connections=42_000"],
     # A scaled-down flood cannot saturate a whole core. The limit is 5 x SCALE cores.
     "overload": [
         'event=[{at_s=0, action="insert", role="filter", index_range=[0, 0]}, '
@@ -101,14 +103,15 @@ def start_lab(tmp_path):
 
 @pytest.mark.parametrize("name", SCENARIO_NAMES)
 def test_shipped_scenario_passes_scaled_down(tmp_path, name):
+    scale = LARGER_SCALES.get(name, SCALE)
     overrides = [f"pass.{key}=1e9" for key in SPEED_CRITERIA] + EXTRA_OVERRIDES.get(name, [])
     report = run_lab(
         tmp_path,
         SCENARIO_DIRECTORY / f"{name}.toml",
-        f"--scale={SCALE}",
+        f"--scale={scale}",
         *(f"--set={override}" for override in overrides),
     )
-    assert report["settings"]["scale"] == SCALE
+    assert report["settings"]["scale"] == scale
     assert "violated" not in [promise["verdict"] for promise in report["promises"].values()]
 
 
