@@ -104,7 +104,7 @@ ClientsPlan parse_clients(const Json& table) {
     return RateStep{check_range<double>(pair.at(0), "start_s of arrival_rate", 0, kMaxPlanTimeS),
                     check_range<double>(pair.at(1), "arrival_rate", 0, kMaxRate)};
   });
-  std::ranges::stable_sort(clients.arrival_rate, {}, &RateStep::start_s);
+  std::ranges::sort(clients.arrival_rate, {}, &RateStep::start_s);
   read_number(table, "burst_size", 1, 1e6, clients.burst_size);
   read_array(table, "source_prefixes", clients.source_prefixes, parse_source_prefix);
   read_number(table, "source_count", 1, kMaxCount, clients.source_count);
@@ -119,7 +119,8 @@ ClientsPlan parse_clients(const Json& table) {
     return RttQuantile{check_range<double>(pair.at(0), "quantile of rtt_ms", 0, 1),
                        check_range<double>(pair.at(1), "rtt_ms", 0, 60'000)};
   });
-  std::ranges::stable_sort(clients.rtt_ms, {}, &RttQuantile::quantile);
+  std::ranges::sort(clients.rtt_ms, {},
+                    [](const RttQuantile& point) { return std::pair(point.quantile, point.rtt_ms); });
   read_number(table, "loss", 0, 1, clients.impairments.loss);
   read_number(table, "reorder", 0, 1, clients.impairments.reorder);
   read_number(table, "duplicate", 0, 1, clients.impairments.duplicate);
