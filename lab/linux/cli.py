@@ -50,8 +50,9 @@ def _run_demo() -> int:
     if os.geteuid() != 0:
         raise LabError("the namespace lab needs root; `make demo` does not")
     flood_cpus = sorted(os.sched_getaffinity(0))[:max(1, round(core_count * FLOOD_CORE_SHARE))]
-    settings = Settings(arguments.servers, arguments.connection_rate, arguments.flood_rate, flood_cpus,
-                        len(flood_cpus), arguments.offload, arguments.duration_s)
+    settings = Settings(arguments.servers, arguments.connection_rate, arguments.flood_rate,
+                        arguments.flood_rate, flood_cpus, len(flood_cpus), arguments.offload,
+                        arguments.duration_s)
     print(f"{core_count} cores: {settings.server_count} servers and {settings.connection_rate:,.0f} "
           f"connections/s (full size: {FULL_SERVER_COUNT} and {FULL_CONNECTION_RATE:,}).\n"
           f"The flood has {len(flood_cpus)} of the cores, and sends one frame per SYN over veth.")

@@ -60,6 +60,7 @@ class Network(contextlib.ExitStack):
     def __init__(self, server_count: int, queue_count: int) -> None:
         super().__init__()
         self.router = self.enter_context(Namespace())
+        self.router.set_sysctl("net.ipv4.ip_early_demux", 0)  # saves a socket lookup per forwarded packet
         self.filter = self._add_host(self.router, "filters", NODE_INTERFACE, FILTER_LINK, queue_count)
         prepare_filter_link(self.router, "filters", self.filter.namespace, NODE_INTERFACE)
         self.flood = self._add_host(self.router, "flood", GENERATOR_INTERFACE, FLOOD_LINK, queue_count)

@@ -22,12 +22,14 @@ MAX_HOST_OUTAGE_MS = 300
 SETTLE_TIME_S = 1.5 * COMPLETION_DELAY_S
 SERVER_DOWNTIME_S = 0.5
 DRAIN_TIME_S = 8
+# Over veth, stock Linux answers a SYN on the core that sent it, which slows the flood generator.
+STOCK_FLOOD_SHARE = 0.4
 # One of 60 servers in a flood of 15 M SYN/s with 30,000 connections/s.
 SERVER_FLOOD_RATE = 250_000
 SERVER_CONNECTION_RATE = 500
 
 
-def _check_load(testbed: Testbed, name: str, load: Load, allows_failures: bool = False) -> None:
+def _check_load(testbed: Testbed, name: str, load: Load, allows_refusals: bool = False) -> None:
     results, attempts = testbed.results, load.attempts
     results.add_check(f"{name}, load", load.is_generated(),
                       f"{load.flood}; {attempts.started_share:.1%} of the connections started on time",
@@ -36,7 +38,7 @@ def _check_load(testbed: Testbed, name: str, load: Load, allows_failures: bool =
                       is_speed=True)
     # A timeout of connect() is a refusal. Every other failure breaks a promise at any speed.
     failures = {outcome: count for outcome, count in attempts.failures.items()
-                if not (allows_failures and outcome == "connect_timeout")}
+                if not (allows_refusals and outcome == "connect_timeout")}
     results.add_check(f"{name}, errors", not failures and not load.flood.wrong_count,
                       f"{sum(failures.values())} connections, {load.flood.wrong_count} replies to the flood")
 
@@ -67,7 +69,7 @@ def _restart_daemon(testbed: Testbed, node: Node) -> None:
 def start_fleet(testbed: Testbed) -> None:
     """every node starts without a keyring, and is announced once it has one"""
     testbed.start_hosts()
-    fleet = testbed.fleet
+    fleet, settings = testbed.fleet, testbed.settings
     wait_until(lambda: fleet.count_bgp_sessions() == len(fleet.nodes), "every BGP session is up")
     wait_until(lambda: all(node.fetch_status() for node in fleet.nodes), "every daemon answers")
     time.sleep(SETTLE_TIME_S)
@@ -77,24 +79,25 @@ def start_fleet(testbed: Testbed) -> None:
     fleet.filter.wait_until_ready()
     testbed.results.add_check("servers announced", early_count == 0,
                               f"{early_count} before the keyring existed, {len(fleet.servers)} afterwards")
-    if not testbed.settings.flood_rate:
+    if not settings.filtered_flood_rate:
         with _insert_filter(testbed):
-            testbed.settings.flood_rate = find_flood_rate(testbed)
+            settings.filtered_flood_rate = find_flood_rate(testbed, "with the filter")
+        settings.direct_flood_rate = min(settings.filtered_flood_rate, find_flood_rate(testbed, "without it"))
 
 
 def run_curl(testbed: Testbed) -> None:
     """curl, and the options that the server's kernel reports"""
-    with testbed.start_flood(testbed.settings.flood_rate):
-        with _insert_filter(testbed):
-            check_negotiation(testbed, "with the filter")
+    with _insert_filter(testbed), testbed.start_flood(testbed.settings.filtered_flood_rate):
+        check_negotiation(testbed, "with the filter")
+    with testbed.start_flood(testbed.settings.direct_flood_rate):
         check_negotiation(testbed, "without the filter")
 
 
 def run_connections(testbed: Testbed) -> None:
     """kernel sockets during the flood"""
     with _insert_filter(testbed):
-        _check_load(testbed, "with the filter", testbed.measure_load(testbed.settings.duration_s),
-                    allows_failures=True)
+        load = testbed.measure_load(testbed.settings.duration_s, testbed.settings.filtered_flood_rate)
+    _check_load(testbed, "with the filter", load, allows_refusals=True)
 
 
 def run_faults(testbed: Testbed) -> None:
@@ -126,7 +129,8 @@ def run_faults(testbed: Testbed) -> None:
         server.wait_until_ready()
         time.sleep(SETTLE_TIME_S)
 
-    with testbed.apply_load() as load, _keep_sessions(testbed, "all faults") as sessions:
+    flood_rate = testbed.settings.direct_flood_rate
+    with testbed.apply_load(flood_rate) as load, _keep_sessions(testbed, "all faults") as sessions:
         servers = [server for server in fleet.servers if server.name in sessions.transfer_server_names]
         apply_event("insertion", fleet.insert_filter)
         apply_event("SIGSTOP of the filter", lambda: fleet.filter.daemon.send_signal(signal.SIGSTOP))
@@ -151,7 +155,7 @@ def run_faults(testbed: Testbed) -> None:
 
 def run_maintenance(testbed: Testbed) -> None:
     """a rotation, and a rolling restart that replaces the BPF programs"""
-    fleet = testbed.fleet
+    fleet, flood_rate = testbed.fleet, testbed.settings.filtered_flood_rate
 
     def get_program_ids() -> set[str]:
         outputs = [server.host.namespace.run_command("tc", "filter", "show", "dev", NODE_INTERFACE, "ingress")
@@ -164,7 +168,7 @@ def run_maintenance(testbed: Testbed) -> None:
 
     with _insert_filter(testbed):
         old_generations = get_generations()
-        with testbed.apply_load() as load, _keep_sessions(testbed, "rotation"):
+        with testbed.apply_load(flood_rate) as load, _keep_sessions(testbed, "rotation"):
             fleet.run_syntick("keys", "rotate")
         generations = get_generations()
         testbed.results.add_check("rotation, keyring",
@@ -173,7 +177,7 @@ def run_maintenance(testbed: Testbed) -> None:
         _check_load(testbed, "rotation", load)
 
         old_ids = get_program_ids()
-        with testbed.apply_load() as load, _keep_sessions(testbed, "rolling restart"):
+        with testbed.apply_load(flood_rate) as load, _keep_sessions(testbed, "rolling restart"):
             for node in fleet.nodes:
                 _restart_daemon(testbed, node)
         replaced_count = len(get_program_ids() - old_ids)
@@ -185,8 +189,9 @@ def run_maintenance(testbed: Testbed) -> None:
 def run_rollout(testbed: Testbed) -> None:
     """detaching from loaded servers, and attaching to servers whose sessions predate syntick"""
     fleet = testbed.fleet
+    flood_rate = STOCK_FLOOD_SHARE * testbed.settings.direct_flood_rate
     # Stock Linux answers part of the flood, with its own cookies.
-    with testbed.apply_load(validates_cookies=False) as load, _keep_sessions(testbed, "detach"):
+    with testbed.apply_load(flood_rate, validates_cookies=False) as load, _keep_sessions(testbed, "detach"):
         for server in fleet.servers:
             server.stop_route_watcher()
         commands = [server.start_process("detach", get_binary("syntick"), "server", "detach", "--interface",
@@ -196,7 +201,7 @@ def run_rollout(testbed: Testbed) -> None:
             testbed.launcher.wait_for_exit(process)
     _check_load(testbed, "detach", load)
 
-    with testbed.apply_load(validates_cookies=False) as load, _keep_sessions(testbed, "attach"):
+    with testbed.apply_load(flood_rate, validates_cookies=False) as load, _keep_sessions(testbed, "attach"):
         for server in fleet.servers:
             server.start_daemon()
             server.wait_until_ready()
@@ -234,9 +239,9 @@ def run_one_server(testbed: Testbed) -> None:
         server.host.namespace.run_command(SERVICE_ROUTE, "withdraw")
     fleet.wait_for_group_size(1)
     for kind in ("syn", "ack"):
-        load = testbed.measure_load(settings.duration_s, min(SERVER_FLOOD_RATE, settings.flood_rate),
+        load = testbed.measure_load(settings.duration_s, min(SERVER_FLOOD_RATE, settings.direct_flood_rate),
                                     min(SERVER_CONNECTION_RATE, settings.connection_rate), kind)
-        _check_load(testbed, f"forged {kind.upper()}s", load, allows_failures=True)
+        _check_load(testbed, f"forged {kind.upper()}s", load, allows_refusals=True)
 
 
 # "one-server" is last, because a server that rejoins a resilient group gets only idle buckets.

@@ -23,7 +23,9 @@ from runner.process import get_binary
 class Settings:
     server_count: int
     connection_rate: float
-    flood_rate: float  # 0 until it has been measured
+    # Frames per second with the filter, and when the servers may receive the flood. 0 until measured.
+    filtered_flood_rate: float
+    direct_flood_rate: float
     flood_cpus: list[int]
     filter_worker_count: int
     is_offload: bool
@@ -93,22 +95,21 @@ class Testbed(contextlib.ExitStack):
         return flood
 
     @contextlib.contextmanager
-    def apply_load(self, flood_rate: float | None = None, connection_rate: float | None = None,
-                   flood_kind: str = "syn", validates_cookies: bool = True) -> Iterator[Load]:
-        """Run the flood and the socket clients, by default at the rates of the settings."""
+    def apply_load(self, flood_rate: float, connection_rate: float | None = None, flood_kind: str = "syn",
+                   validates_cookies: bool = True) -> Iterator[Load]:
+        """Run the flood and the socket clients, by default at the settings' connection rate."""
         load = Load()
-        flood_rate = self.settings.flood_rate if flood_rate is None else flood_rate
         with self.start_flood(flood_rate, flood_kind, validates_cookies) as flood:
             clients = SocketClients(self.launcher, self.network.clients, self._directory,
                                     connection_rate or self.settings.connection_rate)
             yield load
-            load.records = clients.finish_attempts()
             load.flood = FloodSummary.parse_event(flood.request_report())
+            load.records = clients.finish_attempts()
         load.attempts = summarize_attempts(load.records)
         self.launcher.check_processes()
 
-    def measure_load(self, duration_s: float, flood_rate: float | None = None,
-                     connection_rate: float | None = None, flood_kind: str = "syn") -> Load:
+    def measure_load(self, duration_s: float, flood_rate: float, connection_rate: float | None = None,
+                     flood_kind: str = "syn") -> Load:
         with self.apply_load(flood_rate, connection_rate, flood_kind) as load:
             time.sleep(duration_s)
         return load
