@@ -80,14 +80,13 @@ class Testbed(contextlib.ExitStack):
         self._responder.run_ip("link set lab-filter xdpdrv off")
 
     @contextlib.contextmanager
-    def run_filter(self, is_offload: bool) -> Iterator[None]:
+    def run_filter(self, is_offload: bool, napi_policy: int = os.SCHED_OTHER) -> Iterator[None]:
+        """Run the whole filter process on the responder's core, beside the NAPI thread."""
         command = self._responder.wrap_command(
             "taskset", "--cpu-list", self._responder_cpu, self._bin_directory / "syntick", "filter",
             "--interface", "lab-filter", "--keyring", self._keyring_path, "--admin-listen", "127.0.0.1:0",
             *(f"--service={service}" for service in SERVICES), *(["--offload"] if is_offload else []))
-        # The worker and the NAPI thread share the core. At equal priority, the NAPI thread would spend half
-        # of it on frames that the worker has no time for, which the other responders never see.
-        self._set_napi_policy(os.SCHED_OTHER if is_offload else os.SCHED_IDLE)
+        self._set_napi_policy(napi_policy)
         with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
             try:
                 if not (process.stdout and process.stdout.readline()):
