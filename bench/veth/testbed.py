@@ -82,7 +82,9 @@ class Testbed(contextlib.ExitStack):
     @contextlib.contextmanager
     def run_filter(self, is_offload: bool, napi_policy: int = os.SCHED_OTHER) -> Iterator[None]:
         """Run the whole filter process on the responder's core, beside the NAPI thread."""
+        # In this session's scheduling group, the filter would share its weight with the generator.
         command = self._responder.wrap_command(
+            "setsid", "setpriv", "--pdeathsig", "TERM",
             "taskset", "--cpu-list", self._responder_cpu, self._bin_directory / "syntick", "filter",
             "--interface", "lab-filter", "--keyring", self._keyring_path, "--admin-listen", "127.0.0.1:0",
             *(f"--service={service}" for service in SERVICES), *(["--offload"] if is_offload else []))

@@ -31,12 +31,16 @@ struct SlotKey {
   int64_t slot;
   ServerOptions server;
   uint8_t base_key_index;  // in the keyring's list of keys
+
+  bool operator==(const SlotKey&) const = default;
 };
 
 // keys[0] issues cookies; all `count` validate, likeliest first. A node without a keyring has count 0.
 struct LiveKeys {
   SlotKey keys[kMaxLiveKeys];
   uint32_t count;
+
+  bool operator==(const LiveKeys&) const = default;
 };
 
 }  // namespace syntick

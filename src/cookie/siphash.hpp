@@ -9,6 +9,8 @@ namespace syntick {
 struct SipKey {
   uint64_t low;   // key bytes 0 to 7, little-endian
   uint64_t high;  // key bytes 8 to 15
+
+  bool operator==(const SipKey&) const = default;
 };
 
 template <int kBits>

@@ -19,7 +19,7 @@ std::span<const uint8_t> get_filter_bpf_object();
 
 namespace {
 
-constexpr std::string_view kProgramName = "syntick_filter";
+constexpr const char* kProgramName = "syntick_filter";
 constexpr auto kTrafficSampleDuration = std::chrono::milliseconds(500);
 
 template <class Info>
@@ -39,7 +39,7 @@ uint32_t get_attached_program_id(const Interface& interface) {
 
 void require_filter_program(const Interface& interface, int program) {
   const auto info = get_object_info<bpf_prog_info>(program);
-  if (info.name == kProgramName) return;
+  if (std::string_view(info.name) == kProgramName) return;
   throw std::runtime_error(
       fmt::format("interface {0} has the XDP program '{1}', which is not syntick's; remove it with "
                   "`ip link set {0} xdp off` or use another interface",
@@ -101,7 +101,7 @@ FilterProgram::FilterProgram(Interface interface, const XdpSettings& settings)
   object_.set_constant(".rodata.settings", settings);
   object_.load();
   queues_ = object_.map_value<decltype(queues_)::element_type>("queues");
-  program_id_ = get_object_info<bpf_prog_info>(object_.get_program_descriptor(kProgramName.data())).id;
+  program_id_ = get_object_info<bpf_prog_info>(object_.get_program_descriptor(kProgramName)).id;
 }
 
 void FilterProgram::register_socket(uint32_t queue_index, int socket) {
@@ -121,7 +121,7 @@ void FilterProgram::attach_program() {
   }
   // Unlike a BPF link, a netlink attachment outlives the process.
   check_bpf_result(
-      bpf_xdp_attach(static_cast<int>(interface_.index), object_.get_program_descriptor(kProgramName.data()),
+      bpf_xdp_attach(static_cast<int>(interface_.index), object_.get_program_descriptor(kProgramName),
                      XDP_FLAGS_DRV_MODE, nullptr),
       fmt::format("attach the XDP program to {} (its driver must support native XDP at this MTU)",
                   interface_.name));

@@ -19,11 +19,9 @@ constexpr int64_t kHeartbeatIntervalNs = 15 * kNanosecondsPerMillisecond;
 constexpr int64_t kTransmitRetryIntervalNs = 100'000;
 
 void write_heartbeat(XdpHeartbeat& heartbeat, const LiveKeys& keys, int64_t deadline_ns) {
-  // A difference in padding bytes only causes a redundant copy.
-  if (std::memcmp(static_cast<void*>(&heartbeat.key_sets[heartbeat.key_set_index]), &keys, sizeof(keys)) !=
-      0) {
+  if (heartbeat.key_sets[heartbeat.key_set_index] != keys) {
     const uint32_t next_index = heartbeat.key_set_index ^ 1;
-    std::memcpy(&heartbeat.key_sets[next_index], &keys, sizeof(keys));
+    heartbeat.key_sets[next_index] = keys;
     std::atomic_ref(heartbeat.key_set_index).store(next_index, std::memory_order_release);
   }
   std::atomic_ref(heartbeat.deadline_ns).store(deadline_ns, std::memory_order_release);
