@@ -83,3 +83,10 @@ does not scale the control further.
 The first version flooded the filter far beyond its capacity and took its answer rate. That is too low, because
 receiving and shedding the excess takes CPU: a filter at 0.1 cores under 2 M SYN/s answered almost nothing. The
 calibration now raises the rate every second and takes the best second.
+
+## Sessions and the scheduler
+
+To keep a terminal's SIGINT from its children, the runner first gave each its own session. With scheduler autogroups,
+each session gets one share of the CPU, so a router with six busy workers weighed as much as one idle server. That was in
+force for every run under "Sizing the demo". Children now get process groups. The first run with that change, 6 router
+and 6 client workers, passed ([baseline.md](baseline.md)); the changes were not measured apart.
