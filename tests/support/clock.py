@@ -1,7 +1,8 @@
 """Offsets and steps a node's wall clock from outside, with libfaketime."""
 
 import os
-import pathlib
+
+from runner.clock import find_libfaketime
 
 
 class FakeClock:
@@ -11,7 +12,7 @@ class FakeClock:
         self._path = path
         self.set_offset(offset_s)
         self.environment = {
-            "LD_PRELOAD": str(next(pathlib.Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
+            "LD_PRELOAD": str(find_libfaketime()),
             "FAKETIME_TIMESTAMP_FILE": str(path), "FAKETIME_NO_CACHE": "1", "NO_FAKE_STAT": "1",
             "FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0",
             "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"}

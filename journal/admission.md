@@ -1,0 +1,52 @@
+# Admission without the SYN
+
+## Reusing an abandoned tuple
+
+The server must tell a new client on an old tuple from a chance validation or a replay aimed at a live connection.
+It probes the old peer and waits for silence.
+
+Sending one probe for each arrival of the cookie needs no timer, but was rejected on paper. A client with an RTT of
+300 ms retransmits at 0.6, 1.8 and 4.2 s, so three answerable probes take until 4.2 s. A client that waits for a
+greeting never retransmits at all. Probes are therefore on a 300 ms timer. They also make such a client repeat its
+completion, because it answers an out-of-window probe with a challenge ACK.
+
+Only probes that were really sent count, so a server that was paused for 5 s does not take the pause for silence.
+An old duplicate does not count as a sign of life, or a replay flood could pin an abandoned connection forever.
+
+## The key of the replay set
+
+The tuple and the client's sequence number alone would refuse a client that repeats both in a later slot, such as a
+device with a fixed initial sequence number. Adding the whole acknowledgement number would let a replay through with
+other profile bits, 29 times. The key adds the 27 tag bits only.
+
+The set is 16-way set-associative with no header, instead of a hash table with a FIFO queue. Eviction order is then
+exact only within a bucket, but the kernel backend can keep the set in a shared mapping, where a process that is
+killed in the middle of an insertion leaves nothing to repair.
+
+## A refusal must hold
+
+In `full-servers.toml` at scale 0.05, servers accepted 224 connections that no client had: 2.7% of 8,378 refusals.
+The bare ACK was reset, another connection closed, and the first data segment, which is a completion too, was
+accepted. The application got a request from a client that had been refused.
+
+Recording refusals in the replay set would turn away a genuine retransmission after a lost reset. A separate ring
+holds them for 100 ms instead, which is less than any retransmission timeout.
+
+## When an overload ends
+
+Wrong guess: service returns 1 s after a surge of new connections ends. It does behind a filter, where a full server
+resets. A server that sheds SYNs gets them again after 1, 3 and 7 s, and these alone exceed its capacity. With
+6 servers at the full per-server load, the share answered within 3 s, by second after the surge:
+
+| | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|---|
+| behind a filter | 99.0% | 100% | 100% | 100% | 100% | 100% | 100% | 100% | 100% |
+| no filter | 61% | 65% | 65% | 72% | 79% | 81% | 95% | 99.1% | 100% |
+
+The scenario first exempted 1 s after both surges. It now counts the resent SYNs as part of the first overload.
+
+## Replies to forged segments on live tuples
+
+RFC 5961 answers each with a challenge ACK. A limit per connection is not enough: 4 M sessions at two per second
+would reflect 8 M packets/s. The simulated server adds a limit of 1,000 per second. Duplicates and keepalives are
+outside that limit, because real peers depend on their answers, and are limited to one per 20 ms and connection.

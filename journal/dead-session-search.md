@@ -1,0 +1,47 @@
+# Resetting dead sessions within a CPU budget
+
+## Problem
+
+A segment without a connection or a valid cookie is either a new client's second segment, which must not be reset,
+or comes from a player whose server rebooted, who must be. Telling them apart takes a search over the announced
+window: 16,387 offsets under 3 keys, or 49,161 hashes. A forged ACK looks like the second kind and costs the whole
+search.
+
+One failed IPv4 search on one core of a shared AMD EPYC machine, three runs of 300 searches:
+
+| Instruction set | Median | Range | With the machine at its busiest |
+|---|---|---|---|
+| AVX-512 | 79 µs | 78 to 79 | 125 µs |
+| AVX2 | 205 µs | 198 to 205 | 293 µs |
+| scalar | 917 µs | 857 to 920 | 845 µs |
+
+A server that takes its share of 10 M forged ACKs/s, 167,000/s, would need 13 cores with AVX-512.
+
+## The unit of the budget
+
+Wrong guess: a search costs about 60 µs, so 4,000 searches per second are a quarter of a core. By the table they are
+3.7 cores without vector instructions, and a rotation (6 keys) with a 64 KB window multiplies that by 8. The budget
+is now counted in hashes, with a default for each instruction set: 160, 60 and 20 M/s, or 0.25 to 0.37 of a core.
+
+Measuring CPU time would need no table, but the core has no clock, and the simulation must be deterministic.
+
+## Who gets the budget
+
+With one token bucket, a flood takes nearly all of it. A real client retransmits with the same tuple and
+acknowledgement number and a random forgery does not, so 63/64 of the budget is reserved for segments found in a
+direct-mapped table of fingerprints. The rest lets a quiet server reset at the first segment.
+
+In memory, on a virtual clock: 40,000 dead sessions send their first segment within 15 s and retransmit after 200 ms,
+doubling. The table shows the share reset within 30 s, with the AVX-512 budget. The runs are deterministic.
+
+| Forged ACKs/s | One bucket | 2^17 fingerprints of 32 bits | 2^19 fingerprints of 16 bits (chosen) |
+|---|---|---|---|
+| 0 | 100% | 100% | 100% |
+| 167,000 | 12.2% | 94.1% | 99.7% |
+| 1,000,000 | 2.3% | 25.5% | 87.3% |
+
+The reservation also saves CPU: at 167,000/s there were 42,163 searches instead of 97,766. It costs 1 MiB, one hash
+for each such segment, and one retransmission timeout before most resets when many sessions die at once.
+
+A flood that repeats its segments defeats the reservation. The result is then the first column: late resets, at the
+same bounded cost.
