@@ -22,10 +22,11 @@ constexpr int64_t kCheckIntervalMs = 1000;
 constexpr int64_t kStartupPollIntervalMs = 20;
 
 // Threads that start later inherit the mask.
-FileDescriptor block_stop_signals() {
+FileDescriptor block_signals() {
   std::signal(SIGPIPE, SIG_IGN);
   sigset_t signals;
   sigemptyset(&signals);
+  sigaddset(&signals, SIGHUP);
   sigaddset(&signals, SIGINT);
   sigaddset(&signals, SIGTERM);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
@@ -36,7 +37,7 @@ FileDescriptor block_stop_signals() {
 
 // The main thread sleeps in one poll call, from which it serves admin requests and supervises the workers.
 struct Node::Runtime {
-  FileDescriptor stop_signals = block_stop_signals();  // before the watcher starts its threads
+  FileDescriptor signals = block_signals();  // before the watcher starts its threads
   KeyringWatcher keyring_watcher;
   StatusPages pages;
   HttpServer http_server;
@@ -51,11 +52,11 @@ struct Node::Runtime {
                     [this](const HttpRequest& request) { return pages.handle_request(request); }) {}
 
   void run_event_loop() {
-    pollfd entries[] = {{stop_signals.get(), POLLIN, 0},
+    pollfd entries[] = {{signals.get(), POLLIN, 0},
                         {workers.get_stop_descriptor(), POLLIN, 0},
                         {http_server.get_descriptor(), POLLIN, 0}};
     int64_t next_check_ms = get_monotonic_ms() + kCheckIntervalMs;
-    while (entries[0].revents == 0 && entries[1].revents == 0) {
+    while ((entries[0].revents == 0 || handle_signal()) && entries[1].revents == 0) {
       http_server.serve_requests();
       const int64_t now_ms = get_monotonic_ms();
       if (now_ms >= next_check_ms) {
@@ -68,6 +69,14 @@ struct Node::Runtime {
       const int64_t timeout_ms = announced_state.empty() ? kStartupPollIntervalMs : next_check_ms - now_ms;
       poll(entries, std::size(entries), static_cast<int>(http_server.get_timeout_ms(timeout_ms)));
     }
+  }
+
+  // Returns false for a signal that stops the node.
+  bool handle_signal() const {
+    signalfd_siginfo information{};
+    check_system_call(read(signals.get(), &information, sizeof(information)), "cannot read a signal");
+    if (information.ssi_signo == SIGHUP) keyring_watcher.request_read();
+    return information.ssi_signo == SIGHUP;
   }
 
   // Tells systemd and the log about a change.

@@ -8,7 +8,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/clock.hpp"
-#include "base/file_descriptor.hpp"
 #include "base/system_call.hpp"
 
 namespace syntick {
@@ -17,27 +16,18 @@ namespace {
 constexpr int kReadIntervalMs = 1000;
 constexpr int kClockIntervalMs = 100;
 
-// A sleep that a stop request interrupts. libfaketime distorts timed waits on condition variables.
-class StoppableTimer {
- public:
-  explicit StoppableTimer(const std::stop_token& stop_token)
-      : callback_(stop_token, Notifier{event_.get()}) {}
+// Returns false if a stop was requested. Not a condition variable, whose timed waits libfaketime distorts.
+bool wait_for_event(const FileDescriptor& event, int timeout_ms, const std::stop_token& stop_token) {
+  const std::stop_callback interrupt_wait(stop_token, [&event] { eventfd_write(event.get(), 1); });
+  pollfd request{.fd = event.get(), .events = POLLIN, .revents = 0};
+  eventfd_t count = 0;
+  if (poll(&request, 1, timeout_ms) > 0) eventfd_read(event.get(), &count);
+  return !stop_token.stop_requested();
+}
 
-  // False if a stop was requested.
-  bool wait_for(int duration_ms) const {
-    pollfd request{.fd = event_.get(), .events = POLLIN, .revents = 0};
-    return poll(&request, 1, duration_ms) <= 0;
-  }
-
- private:
-  struct Notifier {
-    int descriptor;
-    void operator()() const { eventfd_write(descriptor, 1); }
-  };
-
-  FileDescriptor event_{check_system_call(eventfd(0, EFD_CLOEXEC), "cannot create an eventfd")};
-  std::stop_callback<Notifier> callback_;
-};
+FileDescriptor create_event() {
+  return FileDescriptor(check_system_call(eventfd(0, EFD_CLOEXEC), "cannot create an eventfd"));
+}
 
 void log_changes(const KeyringReport& before, const KeyringReport& after) {
   if (after.generation != before.generation) {
@@ -72,8 +62,11 @@ void KeyringWatcher::update_state(Update update) {
 
 KeyringWatcher::KeyringWatcher(const KeyringSourceOptions& options)
     : source_(open_keyring_source(options)),
+      read_event_(create_event()),
       source_thread_(std::bind_front(&KeyringWatcher::run_source_loop, this)),
       clock_thread_(std::bind_front(&KeyringWatcher::run_clock_loop, this)) {}
+
+void KeyringWatcher::request_read() const { eventfd_write(read_event_.get(), 1); }
 
 bool KeyringWatcher::is_ready() const {
   const std::scoped_lock lock(mutex_);
@@ -87,20 +80,19 @@ KeyringSnapshot KeyringWatcher::get_snapshot() {
 }
 
 void KeyringWatcher::run_source_loop(const std::stop_token& stop_token) {
-  const StoppableTimer timer(stop_token);
   KeyringReport logged_report;
   do {
     read_source(stop_token);
     KeyringReport report = get_snapshot().report;
     if (!stop_token.stop_requested()) log_changes(logged_report, report);
     logged_report = std::move(report);
-  } while (timer.wait_for(kReadIntervalMs));
+  } while (wait_for_event(read_event_, kReadIntervalMs, stop_token));
 }
 
 void KeyringWatcher::run_clock_loop(const std::stop_token& stop_token) {
-  const StoppableTimer timer(stop_token);
+  const FileDescriptor stop_event = create_event();
   uint64_t logged_step_count = 0;
-  while (timer.wait_for(kClockIntervalMs)) {
+  while (wait_for_event(stop_event, kClockIntervalMs, stop_token)) {
     const KeyringReport report = get_snapshot().report;
     if (std::exchange(logged_step_count, report.clock_step_count) != report.clock_step_count) {
       spdlog::warn("the wall clock stepped to Unix time {} ms; check the time service", report.unix_time_ms);

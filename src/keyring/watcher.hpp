@@ -4,6 +4,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/file_descriptor.hpp"
 #include "keyring/reader.hpp"
 #include "keyring/source.hpp"
 #include "keyring/state.hpp"
@@ -24,6 +25,8 @@ class KeyringWatcher {
 
   // The reader must not outlive the watcher.
   KeyReader make_reader() { return KeyReader(shared_schedule_); }
+  // Rereads the source now, not at the next interval.
+  void request_read() const;
   // True once the source has been read.
   bool is_ready() const;
   KeyringSnapshot get_snapshot();
@@ -42,6 +45,7 @@ class KeyringWatcher {
   KeyringState state_;
   std::vector<StatusKey> status_keys_;
   uint64_t stored_version_ = 0;
+  FileDescriptor read_event_;
   // Separate, so that a slow source cannot delay slot keys.
   std::jthread source_thread_;
   std::jthread clock_thread_;

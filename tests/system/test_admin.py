@@ -130,3 +130,16 @@ def test_admin_address_in_use_is_an_error(nodes, keyring_path):
     result = run_syntick("filter", "--keyring", keyring_path, "--service", nodes.SERVICES[0],
                          "--tunnel-listen", "127.0.0.1:0", "--admin-listen", admin, expected_code=1)
     assert f"cannot listen on admin address {admin}: Address already in use" in result.stderr
+
+
+def test_sighup_rereads_the_keyring(nodes, keyring_path):
+    node = nodes.start_filter()
+    keyring_path.unlink()
+
+    def request_read():
+        node.process.send_signal(signal.SIGHUP)
+        status = node.get_status()
+        # Without a signal there is one read each second.
+        return status["keyring"]["read_error_count"] > status["uptime_seconds"] + 5
+
+    wait_until(request_read, "more reads than the interval explains")
