@@ -56,7 +56,10 @@ double measure_filter(const PackedSends& sends) {
   const auto serve_datagrams = [&] {
     const Counter& total = port.get_counters().datagrams_received;
     const uint64_t previous_total = total.get();
-    if (port.receive_datagrams()) filter_received_packets(port, filter, kKeys, get_monotonic_ns());
+    if (!port.receive_datagrams()) return 0U;
+    const int64_t now_ns = get_monotonic_ns();
+    filter.update_load(now_ns, port.get_reader().measure_queue(now_ns));
+    filter_received_packets(port, filter, kKeys);
     return static_cast<uint32_t>(total.get() - previous_total);
   };
   return measure_rate({socket, serve_datagrams, is_valid_syn_ack}, sends, kRunDuration);

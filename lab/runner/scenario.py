@@ -166,6 +166,7 @@ class LabSettings:
     packets_per_datagram: Annotated[int, Range(1, 1000)] = 1
     bundle_size: Annotated[int, Range(1472, 65507)] = 1472
     datagrams_per_send: Annotated[int, Range(1, 128)] = 128
+    router_ports: PositiveCount | None = None
     filter_workers: PositiveCount | None = None
     router_workers: PositiveCount | None = None
     flood_workers: PositiveCount | None = None

@@ -94,6 +94,7 @@ class Traffic:
         """Returns its edge endpoints."""
         # A filter's workers are loaded evenly if their count divides the router's number of source ports.
         filter_workers = max(machine.filter_workers for machine in self._record.settings.inventory.machine)
+        port_count = filter_workers // math.gcd(filter_workers, worker_count)
         router = await self._start_program(
             name,
             "router",
@@ -101,7 +102,7 @@ class Traffic:
                 "service": self._scenario.fleet.service_endpoints,
                 "listen-address": self._machine.address,
                 "workers": worker_count,
-                "filter-ports": filter_workers // math.gcd(filter_workers, worker_count),
+                "filter-ports": self._scenario.lab.router_ports or port_count,
                 "round-interval-us": self._scenario.lab.router_round_us,
                 "failover-ms": self._scenario.fleet.failover_ms,
             },

@@ -27,6 +27,7 @@ class Filter {
   // drops it, as get_verdict(outcomes[i]) says. The result is valid until the next call.
   const BatchResult& process_batch(std::span<const PacketView> packets, const LiveKeys& keys);
 
+  bool is_backlogged() const { return shedder_.is_backlogged(); }
   const FilterCounters& get_counters() const { return counters_; }
 
  private:

@@ -14,16 +14,19 @@ class TunnelTransport final : public FilterTransport {
 
   void add_workers(Node& node, const NodeConfig& config, std::deque<Filter>& filters) override {
     listener_.open_ports(node, config.worker_count);
+    backlogs_.emplace(listener_.get_sockets());
     for (uint32_t index = 0; index < config.worker_count; ++index) {
       node.add_worker("filter-" + std::to_string(index), [&, index](WorkerContext& context) {
-        run_tunnel_worker(context, listener_.get_port(index), filters[index],
-                          node.get_keyring_watcher().make_reader());
+        TunnelWorker{index, listener_.get_port(index), filters[index], *backlogs_,
+                     node.get_keyring_watcher().make_reader()}
+            .run(context);
       });
     }
   }
 
  private:
   TunnelListener listener_;
+  std::optional<BacklogSignals> backlogs_;
 };
 
 }  // namespace

@@ -1,20 +1,27 @@
 #pragma once
 
 #include "admin/worker_context.hpp"
-#include "io/tunnel_filter.hpp"
+#include "filter/filter.hpp"
+#include "filter_daemon/backlog_signals.hpp"
+#include "io/tunnel_port.hpp"
 #include "keyring/reader.hpp"
 
 namespace syntick {
 
-// The loop of a filter worker on a UDP tunnel. Returns when the node stops.
-inline void run_tunnel_worker(WorkerContext& context, TunnelPort& port, Filter& filter, KeyReader keys) {
-  while (context.continue_running()) {
-    if (port.receive_datagrams()) {
-      filter_received_packets(port, filter, keys.get_live_keys(get_unix_time_ms()), get_monotonic_ns());
-    } else {
-      context.wait_for_input(port.get_descriptor());
-    }
-  }
-}
+// A filter worker on a UDP tunnel. While its own queue is empty, it serves that of a backlogged worker.
+struct TunnelWorker {
+  uint32_t index;
+  TunnelPort& port;
+  Filter& filter;
+  BacklogSignals& backlogs;
+  KeyReader keys;
+
+  // Returns when the node stops.
+  void run(WorkerContext& context);
+
+ private:
+  bool serve_own_queue();
+  bool serve_backlogged_queue();
+};
 
 }  // namespace syntick

@@ -30,8 +30,7 @@ void write_replies(TunnelWriter& writer, uint32_t destination, const BatchResult
 
 }  // namespace
 
-void filter_received_packets(TunnelPort& port, Filter& filter, const LiveKeys& keys, int64_t monotonic_ns) {
-  filter.update_load(monotonic_ns, port.get_reader().measure_queue(monotonic_ns));
+void filter_received_packets(TunnelPort& port, Filter& filter, const LiveKeys& keys) {
   while (const TunnelBatch* batch = port.read_batch()) {
     const BatchResult& result = filter.process_batch(batch->packets, keys);
     const uint32_t destination = port.find_destination(batch->peer);

@@ -8,6 +8,6 @@ namespace syntick {
 
 // Runs `filter` on the packets of the port's last receive_datagrams(), and sends each reply and passed
 // packet to the peer that it came from. Never allocates, locks or throws.
-void filter_received_packets(TunnelPort& port, Filter& filter, const LiveKeys& keys, int64_t monotonic_ns);
+void filter_received_packets(TunnelPort& port, Filter& filter, const LiveKeys& keys);
 
 }  // namespace syntick

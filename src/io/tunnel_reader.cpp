@@ -36,9 +36,9 @@ TunnelReader::TunnelReader(const UdpSocket& socket)
   }
 }
 
-bool TunnelReader::receive_datagrams() {
+bool TunnelReader::receive_datagrams(const UdpSocket& socket) {
   requested_count_ = next_request_count_;
-  const int result = recvmmsg(socket_->get_descriptor(), headers_.data(), requested_count_, 0, nullptr);
+  const int result = recvmmsg(socket.get_descriptor(), headers_.data(), requested_count_, 0, nullptr);
   message_count_ = static_cast<uint32_t>(std::max(result, 0));
   message_index_ = packet_index_ = packet_count_ = 0;
   if (message_count_ == 0) return false;
@@ -121,7 +121,7 @@ QueueState TunnelReader::measure_queue(int64_t monotonic_ns) {
   const UdpSocket::BufferState buffer = socket_->read_receive_buffer();
   return {.delay_ns = offset_ns - clock_offset_ns_,
           .overflow_count = buffer.drop_count - std::exchange(drop_count_, buffer.drop_count),
-          .fill_ratio = static_cast<double>(buffer.used_size) / std::max(buffer.capacity, 1U),
+          .fill_ratio = buffer.get_fill_ratio(),
           .is_drained = is_drained()};
 }
 

@@ -37,7 +37,9 @@ class TunnelReader {
 
   // One nonblocking recvmmsg() of a bounded size. Returns false if nothing was queued. Invalidates the
   // packets of earlier batches.
-  bool receive_datagrams();
+  bool receive_datagrams() { return receive_datagrams(*socket_); }
+  // The same from another socket, to which measure_queue() does not apply.
+  bool receive_datagrams(const UdpSocket& socket);
   // The next batch of the last receive_datagrams(), or nullptr.
   const TunnelBatch* read_batch();
 

@@ -30,6 +30,8 @@ class UdpSocket {
     uint32_t used_size;
     uint32_t capacity;
     uint32_t drop_count;  // sends that found the buffer full; a segmented send counts once
+
+    double get_fill_ratio() const { return capacity == 0 ? 0 : static_cast<double>(used_size) / capacity; }
   };
   BufferState read_receive_buffer() const;
   uint32_t read_drop_count() const { return read_receive_buffer().drop_count; }

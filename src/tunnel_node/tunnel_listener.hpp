@@ -17,6 +17,7 @@ class TunnelListener {
   // Binds one socket for each worker, and adds the address and the tunnel's metrics to `node`.
   void open_ports(Node& node, uint32_t worker_count);
   TunnelPort& get_port(uint32_t worker_index) { return ports_[worker_index]; }
+  std::span<const UdpSocket> get_sockets() const { return sockets_; }
 
  private:
   void add_metrics(MetricRegistry& metrics) const;

@@ -62,13 +62,14 @@ TEST(AllocationTest, WorkerAllocatesNothingForAMillionSyns) {
   const UdpSocket socket = open_socket();
   TunnelPort port(socket, {});
   Filter filter(kServices);
+  BacklogSignals backlogs({&socket, 1});
   std::atomic<bool> is_stopping = false;
   const FileDescriptor stop_event(eventfd(0, EFD_CLOEXEC));
   WorkerContext context(is_stopping, stop_event.get());
   uint64_t worker_allocation_count = 0;
   std::thread worker([&, keys = watcher.make_reader()] {
     const uint64_t initial_count = get_allocation_count();
-    run_tunnel_worker(context, port, filter, keys);
+    TunnelWorker{0, port, filter, backlogs, keys}.run(context);
     worker_allocation_count = get_allocation_count() - initial_count;
   });
 
