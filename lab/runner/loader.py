@@ -43,7 +43,7 @@ def parse_scenario(document: dict[str, Any]) -> Scenario:
 
 
 def scale_scenario(original: Scenario, factor: float) -> Scenario:
-    """Multiplies rates, counts and resource limits by `factor`. Times and node counts stay."""
+    """Multiplies rates, counts, resource limits and the lab's own workers. Times and node counts stay."""
 
     def scale_count(count: int, minimum: int = 1) -> int:
         return max(round(count * factor), min(count, minimum))
@@ -61,6 +61,10 @@ def scale_scenario(original: Scenario, factor: float) -> Scenario:
     for event in scenario.event:
         if event.action == "limit_cpu" and event.value:
             event.value = max(event.value * factor, min(event.value, MIN_SCALED_CORES))
+    for name in ("router_workers", "flood_workers", "client_workers"):
+        if worker_count := getattr(scenario.lab, name):
+            setattr(scenario.lab, name, scale_count(worker_count))
+    scenario.lab.pin_workers &= factor >= 1  # a scaled-down run is for a small or shared machine
     criteria = scenario.pass_
     criteria.max_broken_sessions = scale_count(criteria.max_broken_sessions)
     criteria.max_half_accepted = scale_count(criteria.max_half_accepted)

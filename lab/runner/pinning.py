@@ -25,6 +25,6 @@ def pin_workers(processes: Iterable[Process]) -> None:
     if len(workers) + MIN_SHARED_CORE_COUNT > len(cores):
         return
     for thread_id in workers:
-        os.sched_setaffinity(thread_id, [cores.pop()])
+        os.sched_setaffinity(thread_id, [cores.pop(0)])
     for thread_id in others:
         os.sched_setaffinity(thread_id, cores)
