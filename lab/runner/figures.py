@@ -58,6 +58,7 @@ class Forgeries:
     acks_delivered: int
     accepts: int
     accept_limit: int
+    server_timeouts: int
 
 
 @dataclass
@@ -199,7 +200,8 @@ class Analysis:
         genuine_segment_count = int(connections["sent_segment_count"][is_on_surviving_server].sum())
         delivered = max(0, min(self._count_sent_packets("ack"), segment_count - genuine_segment_count))
         limit = compute_poisson_quantile(delivered * 2**self._criteria.max_forged_accept_log2)
-        return Forgeries(delivered, max(accepts, 0), limit)
+        timeouts = int(sum(counters.get("connections_closed.timeout", 0) for counters in totals))
+        return Forgeries(delivered, max(accepts, 0), limit, timeouts)
 
     def count_probes(self, entry_index: int) -> ProbeCounts:
         connections = self._connections

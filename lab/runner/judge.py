@@ -185,6 +185,8 @@ def _check_counts(scenario: Scenario, figures: Figures) -> Iterator[Check]:
         f"at most {forgeries.accept_limit:,} allowed",
         _select_promises(P3=forgeries.acks_delivered or forgeries.accepts),
     )
+    if criteria.require_forged_timeouts:
+        yield from _check_minimum("false connections timed out", forgeries.server_timeouts, forgeries.accepts)
     yield from _check_maximum("SYNs past healthy filters", figures.leaked_syns, 0)
     fewest_in_flight = min(figures.handshakes_in_flight.values(), default=0)
     yield from _check_minimum(

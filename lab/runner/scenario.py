@@ -155,6 +155,7 @@ class PassCriteria:
     min_handshakes_in_flight: Count | None = None
     min_refused_attempts: Count | None = None
     min_killed_sessions_reset: Probability | None = None
+    require_forged_timeouts: bool = False
     max_filter_cores: NonNegative | None = None
     max_filter_memory_mib: NonNegative | None = None
 

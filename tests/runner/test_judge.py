@@ -267,6 +267,15 @@ def test_forged_accepts_may_reach_the_quantile_but_not_exceed_it(run):
     run.check_failures("forged accepts", violated="P3")
 
 
+def test_false_connections_must_time_out(run):
+    run.criteria.require_forged_timeouts = True
+    run.server_counters["connections_accepted"] += 2
+    run.server_counters["connections_closed.timeout"] = 1
+    run.check_failures("false connections timed out")
+    run.server_counters["connections_closed.timeout"] = 2
+    run.check_failures()
+
+
 def test_syn_at_a_server_is_a_leak_while_a_healthy_filter_is_inserted(run):
     for sample in run.server_samples[7:]:
         sample.syns += 1
