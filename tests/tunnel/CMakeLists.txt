@@ -1,1 +1,1 @@
-syntick_add_test(tunnel_test syntick_io)
+syntick_add_test(tunnel_test syntick_filter_daemon)
