@@ -7,7 +7,7 @@
 
 namespace syntick::kernel {
 
-inline constexpr char kStateMapName[] = "state_v3";
+inline constexpr char kStateMapName[] = "state_v1";
 
 inline constexpr uint32_t kMaxSynWorkers = 256;
 // A full SYN queue drains in tens of milliseconds, so overload is shed instead of delayed.
@@ -48,7 +48,9 @@ enum class SocketKind : uint8_t { kNone, kRequest, kTimeWait, kFull };
 struct SocketSnapshot {
   uint32_t receive_next;
   uint32_t send_unacknowledged;
-  uint32_t send_next;
+  // The end of the queued data. On a fast path an ACK can arrive before Linux has advanced SND.NXT.
+  uint32_t send_limit;
+  uint32_t acknowledgement_slack;  // how far below send_unacknowledged a delayed segment may acknowledge
   SocketKind kind;
   // For kFull only.
   bool has_timestamps = false;

@@ -26,8 +26,10 @@ struct tcp_sock {
   uint32_t tsoffset;
   uint32_t rcv_nxt;
   uint32_t snd_una;
-  uint32_t snd_nxt;
+  uint32_t write_seq;
   uint32_t rcv_tstamp;
+  uint32_t max_window;
+  uint64_t bytes_acked;
 };
 struct sock_common {
   uint32_t skc_tw_rcv_nxt;
@@ -86,17 +88,23 @@ SYNTICK_INLINE bool has_accept_queue_headroom(const sock* listener) {
 
 // `socket` is not a listener.
 SYNTICK_INLINE SocketSnapshot take_snapshot(bpf_sock* socket) {
+  constexpr uint32_t kTimeWaitSlack = 1 << 12;
   if (const auto* full = bpf::call_helper<BPF_FUNC_skc_to_tcp_sock, tcp_sock*>(socket)) {
+    // Linux's own limit for old acknowledgements (RFC 5961 section 5.2).
+    const uint64_t acknowledged_size = SYNTICK_READ_KERNEL(full->bytes_acked);
+    const uint32_t max_window = SYNTICK_READ_KERNEL(full->max_window);
+    const uint32_t slack = acknowledged_size < max_window ? acknowledged_size : max_window;
     return {SYNTICK_READ_KERNEL(full->rcv_nxt), SYNTICK_READ_KERNEL(full->snd_una),
-            SYNTICK_READ_KERNEL(full->snd_nxt), SocketKind::kFull};
+            SYNTICK_READ_KERNEL(full->write_seq), slack, SocketKind::kFull};
   }
   if (const auto* closed = bpf::call_helper<BPF_FUNC_skc_to_tcp_timewait_sock, sock_common*>(socket)) {
-    const uint32_t send_next = SYNTICK_READ_KERNEL(closed->skc_tw_snd_nxt);
-    return {SYNTICK_READ_KERNEL(closed->skc_tw_rcv_nxt), send_next, send_next, SocketKind::kTimeWait};
+    const uint32_t send_limit = SYNTICK_READ_KERNEL(closed->skc_tw_snd_nxt);
+    return {SYNTICK_READ_KERNEL(closed->skc_tw_rcv_nxt), send_limit, send_limit, kTimeWaitSlack,
+            SocketKind::kTimeWait};
   }
   if (const auto* request = bpf::call_helper<BPF_FUNC_skc_to_tcp_request_sock, tcp_request_sock*>(socket)) {
-    const uint32_t send_next = SYNTICK_READ_KERNEL(request->snt_isn) + 1;
-    return {SYNTICK_READ_KERNEL(request->rcv_nxt), send_next, send_next, SocketKind::kRequest};
+    const uint32_t send_limit = SYNTICK_READ_KERNEL(request->snt_isn) + 1;
+    return {SYNTICK_READ_KERNEL(request->rcv_nxt), send_limit, send_limit, 0, SocketKind::kRequest};
   }
   return {};
 }
@@ -116,14 +124,11 @@ SYNTICK_INLINE void add_probe_state(bpf_sock* socket, SocketSnapshot& snapshot) 
   snapshot.timestamp_echo = SYNTICK_READ_KERNEL(full->rx_opt.ts_recent);
 }
 
-// False if `segment` may belong to a newer connection on the tuple. A new completion is mistaken for one of
-// the socket's segments with probability of about 2^-23; the opposite error only costs a validation.
+// False if `segment` may belong to a newer connection on the tuple, whose cookie is uniformly random.
 SYNTICK_INLINE bool is_in_window(const SocketSnapshot& socket, const Segment& segment) {
-  constexpr uint32_t kAcknowledgementSlack = 1 << 16;
-  constexpr uint32_t kSequenceSlack = 1 << 24;
-  if (socket.kind == SocketKind::kRequest) return segment.acknowledgement == socket.send_next;
-  const uint32_t oldest = socket.send_unacknowledged - kAcknowledgementSlack;
-  return segment.acknowledgement - oldest <= socket.send_next - oldest &&
+  constexpr uint32_t kSequenceSlack = 1 << 26;  // above any default receive buffer
+  const uint32_t oldest = socket.send_unacknowledged - socket.acknowledgement_slack;
+  return segment.acknowledgement - oldest <= socket.send_limit - oldest &&
          segment.sequence - (socket.receive_next - kSequenceSlack) <= 2 * kSequenceSlack;
 }
 
