@@ -1,5 +1,6 @@
 // To replay seed 17:        SYNTICK_SEEDS=17 simulation_test --gtest_filter='Seeds/*'
 // To run seeds 100 to 399:  SYNTICK_SEEDS=100-399 simulation_test --gtest_filter='Seeds/*'
+// A small SYNTICK_SERVER_COUNT concentrates the faults on each server.
 #include "simulation/simulation.hpp"
 
 #include <gmock/gmock.h>
@@ -20,9 +21,13 @@ constexpr bool kIsSanitized = true;
 constexpr bool kIsSanitized = false;
 #endif
 
+const char* get_setting(const char* name, const char* default_value) {
+  const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): no other thread exists
+  return value != nullptr ? value : default_value;
+}
+
 auto get_seeds() {
-  const char* text = std::getenv("SYNTICK_SEEDS");  // NOLINT(concurrency-mt-unsafe): no other thread exists
-  if (text == nullptr) text = kIsSanitized ? "3" : "1-3";
+  const char* text = get_setting("SYNTICK_SEEDS", kIsSanitized ? "3" : "1-3");
   char* end = nullptr;
   const uint64_t first = std::strtoull(text, &end, 10);
   const uint64_t last = *end == '-' ? std::strtoull(end + 1, nullptr, 10) : first;
@@ -40,10 +45,12 @@ class SeedTest : public testing::TestWithParam<uint64_t> {
 };
 
 TEST_P(SeedTest, AllPromisesHold) {
-  Report report = run_simulation({.seed = GetParam(), .server_count = kIsSanitized ? 20U : 200U});
+  const uint32_t server_count = std::stoul(get_setting("SYNTICK_SERVER_COUNT", kIsSanitized ? "20" : "200"));
+  Report report = run_simulation({.seed = GetParam(), .server_count = server_count});
+  RecordProperty("packet digest", std::to_string(report.packet_digest));
   for (const auto& [promise, description] : report.violations) {
-    ADD_FAILURE() << "SYNTICK_SEEDS=" << GetParam() << ": P" << static_cast<int>(promise) << " "
-                  << description;
+    ADD_FAILURE() << "SYNTICK_SEEDS=" << GetParam() << " SYNTICK_SERVER_COUNT=" << server_count << ": P"
+                  << static_cast<int>(promise) << " " << description;
   }
   for (const auto& [name, count] : report.event_counts) RecordProperty(name, std::to_string(count));
   // A run that exercised nothing would also have no violation.
