@@ -39,13 +39,19 @@ void GenuineCookieChecker::check_issuer(Node& issuer) {
     if (!validator.is_healthy_since(context_.get_time_ms()) || fleet_.has_emergency_since(issue_time_ms))
       return;
     context_.count_event("genuine cookies presented");
-    if (validator.test_completion(*completion).value_or(true)) return;
+    if (validator.test_completion(*completion).value_or(true)) return check_replay(validator, *completion);
     context_.record_violation(
         Promise::kP1,
         fmt::format("{} (generation {}, clock offset {} ms) refused a cookie that {} issued {} ms ago",
                     validator.get_name(), validator.get_generation(), validator.get_clock_offset_ms(),
                     issuer.get_name(), age_ms));
   });
+}
+
+// A second connection would deliver the client's first bytes again.
+void GenuineCookieChecker::check_replay(Node& validator, const Segment& completion) {
+  if (!validator.is_server() || !validator.test_completion(completion).value_or(false)) return;
+  context_.record_violation(Promise::kP2, validator.get_name() + " accepted one completion twice");
 }
 
 ForgeryChecker::ForgeryChecker(Context& context, Fleet& fleet) : context_(context), fleet_(fleet) {

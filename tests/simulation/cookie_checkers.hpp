@@ -15,6 +15,8 @@ class GenuineCookieChecker {
   void check_issuer(Node& issuer);
 
  private:
+  void check_replay(Node& validator, const Segment& completion);
+
   Context& context_;
   Fleet& fleet_;
 };

@@ -42,6 +42,7 @@ class Node final : private lab::PacketSink {
   std::optional<bool> test_completion(const Segment& completion);
 
   const std::string& get_name() const { return name_; }
+  bool is_server() const { return role_ == Role::kServer; }
   bool is_running() const { return filter_ || server_; }
   // Of the keyring that the process holds, or 0.
   int64_t get_generation() const { return keyring_.get_keyring() ? keyring_.get_keyring()->generation : 0; }

@@ -21,7 +21,10 @@ Report run_simulation(const Options& options) {
     expiry_checker.observe_master_change(previous);
   };
 
-  context.run_until(options.duration_ms + kSessionTimeoutMs);
+  while (context.get_time_ms() < options.duration_ms + kSessionTimeoutMs) {
+    context.run_until(context.get_time_ms() + 1000);
+    if (options.stop_at_violation && context.report.violations.contains(*options.stop_at_violation)) break;
+  }
   clients.check_success_rate();
   return context.report;
 }

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 
 namespace syntick::simulation {
@@ -27,6 +28,7 @@ struct Options {
   uint32_t filter_count = 4;
   int64_t duration_ms = 400'000;  // of new connections and faults; the run continues until sessions end
   Defect defect = Defect::kNone;
+  std::optional<Promise> stop_at_violation{};  // ends the run early
 };
 
 struct Report {

@@ -77,7 +77,9 @@ class DefectTest : public testing::TestWithParam<std::pair<Promise, Defect>> {};
 
 TEST_P(DefectTest, CheckerDetectsTheDefect) {
   const auto [promise, defect] = GetParam();
-  Report report = run_simulation(make_small_options(defect));
+  Options options = make_small_options(defect);
+  options.stop_at_violation = promise;
+  Report report = run_simulation(options);
   ASSERT_TRUE(report.violations.contains(promise));
   std::cout << "detected " << report.violations[promise] << "\n";
 }
