@@ -15,7 +15,7 @@ import tempfile
 from collections.abc import Iterator
 
 from linux.namespace import Namespace
-from linux.napi import defer_polling, start_busy_polling
+from linux.napi import defer_polling, start_polling_threads
 from linux.xdp import FrameFlood, prepare_filter_link
 
 LINK_INTERFACE_INDEX = 100  # kLinkInterfaceIndex in programs.bpf.cpp
@@ -65,10 +65,9 @@ class Testbed(contextlib.ExitStack):
             "--interface", "lab-flood", "--reply-interface", "lab-link", "--keyring", self._keyring_path,
             "--gateway-mac", self._responder.get_mac_address("lab-filter"),
             "--workers", len(generator_cpus), "--cpu", *generator_cpus))
-        # A sleeping NAPI thread loses frames, and waking it would be charged to the sender.
-        self.callback(self._generator.run_ip, "link delete lab-link")
-        [self._responder_thread_id] = start_busy_polling(self._responder, "lab-filter")
-        [checker_thread_id] = start_busy_polling(self._generator, "lab-link")
+        self.callback(self._generator.run_ip, "link delete lab-link")  # ends the threads at once
+        [self._responder_thread_id], _ = start_polling_threads(self._responder, "lab-filter")
+        [checker_thread_id], self.is_busy_polling = start_polling_threads(self._generator, "lab-link")
         os.sched_setaffinity(self._responder_thread_id, [responder_cpu])
         os.sched_setaffinity(checker_thread_id, [checker_cpu])
         self.flood.start_flood()

@@ -1,5 +1,6 @@
-"""Controls where and when the kernel polls the receive queues of a lab veth. Needs Linux 6.19 or newer."""
+"""Controls where and when the kernel polls the receive queues of a lab veth. Needs Linux 6.17 or newer."""
 
+import errno
 import os
 import socket
 import struct
@@ -13,7 +14,7 @@ _CONTROL_FAMILY, _GET_FAMILY, _FAMILY_ID, _FAMILY_NAME = 0x10, 3, 1, 2
 _NAPI_GET, _NAPI_SET = 11, 14
 _NAPI_INTERFACE_INDEX, _NAPI_ID, _NAPI_THREAD_ID, _NAPI_THREADED = 1, 2, 4, 8
 _NAPI_DEFER_HARD_IRQS, _NAPI_GRO_FLUSH_TIMEOUT = 5, 6
-_THREADED_BUSY_POLL = 2
+_THREADED_ENABLED, _THREADED_BUSY_POLL = 1, 2
 
 Attributes = dict[int, bytes]
 
@@ -58,10 +59,22 @@ def _configure_napis(namespace: Namespace, interface: str, settings: dict[int, i
         return _send_request(channel, family, _NAPI_GET, selector, _DUMP)
 
 
-def start_busy_polling(namespace: Namespace, interface: str) -> list[int]:
-    """Give each NAPI instance a thread that never sleeps and ends with `interface`. Return the thread ids."""
-    napis = _configure_napis(namespace, interface, {_NAPI_THREADED: _THREADED_BUSY_POLL})
-    return [struct.unpack("I", napi[_NAPI_THREAD_ID])[0] for napi in napis]
+def start_polling_threads(namespace: Namespace, interface: str) -> tuple[list[int], bool]:
+    """Give each NAPI instance a thread that ends with `interface` and that no sender has to wake.
+
+    Return the thread ids, and whether they busy-poll. Without kernel support for that, a timer wakes them.
+    """
+    is_busy_polling = True
+    try:
+        napis = _configure_napis(namespace, interface, {_NAPI_THREADED: _THREADED_BUSY_POLL})
+    except OSError as error:
+        if error.errno != errno.ERANGE:
+            raise
+        is_busy_polling = False
+        napis = _configure_napis(namespace, interface, {_NAPI_THREADED: _THREADED_ENABLED,
+                                                        _NAPI_DEFER_HARD_IRQS: 1000,
+                                                        _NAPI_GRO_FLUSH_TIMEOUT: 10_000})
+    return [struct.unpack("I", napi[_NAPI_THREAD_ID])[0] for napi in napis], is_busy_polling
 
 
 def defer_polling(namespace: Namespace, interface: str, interval_ns: int) -> None:
