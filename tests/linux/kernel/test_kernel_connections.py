@@ -99,7 +99,7 @@ def test_first_rtt_sample_is_the_true_one(host, service):
 
 @each_service
 @pytest.mark.parametrize("offloads", ["on", "off"])
-def test_large_first_flight_needs_no_retransmission(host, service, offloads):
+def test_no_segment_of_a_large_first_flight_is_dropped(host, service, offloads):
     """Segments that arrive before the connection exists are kept, whole GSO aggregates included."""
     host.gateway.run_command("ethtool", "--offload", INTERFACE, "tx", offloads)
     host.start_application()
@@ -107,9 +107,11 @@ def test_large_first_flight_needs_no_retransmission(host, service, offloads):
     for _ in range(20):
         with host.connect(service) as client:
             check_echo(client, 10_000)
-    timeout_counts = host.gateway.run_command("nstat", "-asz", "TcpExtTCPTimeouts", "TcpExtTCPLossProbes")
-    assert [line.split()[1] for line in timeout_counts.splitlines()[1:]] == ["0", "0"]
     wait_for_accepts(node, 20)
+    counters = node.get_counters()
+    assert +collections.Counter(counters["admission_decisions"]) == {"accepted": 20}
+    assert set(+collections.Counter(counters["packets"])) == {"syn_answered", "segment"}
+    assert counters["steering"]["segment_queue_full"] == counters["steering"]["open_failed"] == 0
 
 
 @each_service
