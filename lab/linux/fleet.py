@@ -5,6 +5,7 @@ import json
 import pathlib
 import shlex
 import shutil
+import socket
 from typing import Any
 
 from linux.namespace import Namespace
@@ -24,10 +25,10 @@ Status = dict[str, Any]
 
 
 def start_bird(launcher: Launcher, name: str, namespace: Namespace, configuration: pathlib.Path,
-               control_socket: pathlib.Path) -> None:
+               control_socket: pathlib.Path) -> Process:
     # The priority keeps BFD on time while the packet workers use every core.
-    launcher.start_process(f"{name}-bird", namespace, "nice", "-n", -20,
-                           "bird", "-f", "-c", configuration, "-s", control_socket)
+    return launcher.start_process(f"{name}-bird", namespace, "nice", "-n", -20,
+                                  "bird", "-f", "-c", configuration, "-s", control_socket)
 
 
 class Node:
@@ -102,7 +103,8 @@ class Fleet:
         self._router = network.router
         self._launcher = launcher
         self._directory = directory
-        self._start_router()
+        self._router.run_command(EXAMPLE_DIRECTORY / "configure-router")
+        self.start_router_daemons()
         self.filter = Node("filter1", "filter", network.filter, launcher, directory, filter_arguments)
         self.filter.start_daemon()
         self.servers = [Server(f"server{index + 1}", "server", host, launcher, directory)
@@ -114,6 +116,20 @@ class Fleet:
         self.nodes = [self.filter, *self.servers]
         self.keyring_path = directory / "keyring.toml"
         self._write_inventory()
+
+    def start_router_daemons(self) -> None:
+        control_socket = self._directory / "bird.ctl"
+        self.router_bird = start_bird(self._launcher, "router", self._router,
+                                      EXAMPLE_DIRECTORY / "router-bird.conf", control_socket)
+
+        def is_listening() -> bool:
+            self._launcher.check_processes()
+            with socket.socket(socket.AF_UNIX) as connection:
+                return connection.connect_ex(str(control_socket)) == 0
+
+        wait_until(is_listening, "the router's BIRD has started")
+        self.group_synchronizer = self._launcher.start_process(
+            "router-groups", self._router, EXAMPLE_DIRECTORY / "sync-server-groups", control_socket)
 
     def create_keyring(self) -> None:
         self._router.run_command(get_binary("syntick"), "keys", "init", "--keyring", self.keyring_path,
@@ -154,20 +170,6 @@ class Fleet:
 
     def count_bfd_failures(self) -> int:
         return self._launcher.get_log_path("router-bird").read_text().count("from Up to Down")
-
-    def _start_router(self) -> None:
-        control_socket = self._directory / "bird.ctl"
-        self._router.run_command(EXAMPLE_DIRECTORY / "configure-router")
-        start_bird(self._launcher, "router", self._router, EXAMPLE_DIRECTORY / "router-bird.conf",
-                   control_socket)
-
-        def is_listening() -> bool:
-            self._launcher.check_processes()
-            return "Started" in self._launcher.get_log_path("router-bird").read_text()
-
-        wait_until(is_listening, "the router's BIRD has started")
-        self._launcher.start_process("router-groups", self._router, EXAMPLE_DIRECTORY / "sync-server-groups",
-                                     control_socket)
 
     def _write_inventory(self) -> None:
         """As the example's, with nsenter for ssh."""

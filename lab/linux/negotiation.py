@@ -5,7 +5,7 @@ import os
 import socket
 
 from linux.namespace import Namespace
-from linux.network import SERVICES, WORKSTATION_ADDRESSES
+from linux.network import NARROW_PATH_ADDRESSES, NARROW_PATH_MTU, SERVICES, WORKSTATION_ADDRESSES
 from linux.processes import TIMEOUT_S, wait_until
 from linux.sessions import create_client_socket
 from linux.testbed import Testbed
@@ -14,6 +14,7 @@ CLIENT_MSS = 1400
 # Without timestamps, a cookie rounds the MSS down, at worst to this.
 MIN_ROUNDED_MSS = 1220
 TIMESTAMPS_OPTION_BYTES = 12
+LARGE_RESPONSE_BYTES = 4000
 
 SocketDetails = dict[str, str]
 
@@ -58,15 +59,24 @@ def _check_options(testbed: Testbed, address: str, has_timestamps: bool) -> tupl
                         f"{'' if 'sack' in server else 'no '}SACK, RTT sample {server.get('minrtt', 'none')}")
 
 
+def _fetch_echo(workstation: Namespace, address: str, service: str, nonce_size: int = 16) -> bool:
+    nonce = os.urandom(nonce_size // 2).hex()
+    body = workstation.run_command("curl", "--silent", "--show-error", "--noproxy", "*",
+                                   "--interface", address, f"http://{service}/echo/{nonce}")
+    return body == f"{nonce} {address}"
+
+
 def check_negotiation(testbed: Testbed, path_name: str) -> None:
     workstation = testbed.network.workstation.namespace
     for has_timestamps in (False, True):
         workstation.set_sysctl("net.ipv4.tcp_timestamps", int(has_timestamps))
         for family, address, service in zip(("IPv4", "IPv6"), WORKSTATION_ADDRESSES, SERVICES):
-            nonce = os.urandom(8).hex()
-            body = workstation.run_command("curl", "--silent", "--show-error", "--noproxy", "*",
-                                           "--interface", address, f"http://{service}/echo/{nonce}")
             is_correct, details = _check_options(testbed, address, has_timestamps)
             testbed.results.add_check(
                 f"curl {path_name}, {family}, timestamps {'on' if has_timestamps else 'off'}",
-                is_correct and body == f"{nonce} {address}", details)
+                is_correct and _fetch_echo(workstation, address, service), details)
+    # Linux does not probe for the path MTU by default, so only the ICMP error lets these responses through.
+    is_delivered = all(_fetch_echo(workstation, address, service, LARGE_RESPONSE_BYTES)
+                       for address, service in zip(NARROW_PATH_ADDRESSES, SERVICES))
+    testbed.results.add_check(f"packet too big {path_name}", is_delivered,
+                              f"{LARGE_RESPONSE_BYTES} bytes over an MTU of {NARROW_PATH_MTU}, IPv4 and IPv6")

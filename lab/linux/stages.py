@@ -60,6 +60,14 @@ def _insert_filter(testbed: Testbed) -> Iterator[None]:
     testbed.fleet.remove_filter()
 
 
+@contextlib.contextmanager
+def _check_bfd(testbed: Testbed) -> Iterator[None]:
+    old_count = testbed.fleet.count_bfd_failures()
+    yield
+    count = testbed.fleet.count_bfd_failures() - old_count
+    testbed.results.add_check("BFD", count == 0, f"went down {count} times", is_speed=True)
+
+
 def _restart_daemon(testbed: Testbed, node: Node) -> None:
     testbed.launcher.stop_process(node.daemon)
     node.start_daemon()
@@ -95,7 +103,7 @@ def run_curl(testbed: Testbed) -> None:
 
 def run_connections(testbed: Testbed) -> None:
     """kernel sockets during the flood"""
-    with _insert_filter(testbed):
+    with _insert_filter(testbed), _check_bfd(testbed):
         load = testbed.measure_load(testbed.settings.duration_s, testbed.settings.filtered_flood_rate)
     _check_load(testbed, "with the filter", load, allows_refusals=True)
 
@@ -217,16 +225,12 @@ def run_overload(testbed: Testbed) -> None:
     fleet, arguments = testbed.fleet, testbed.fleet.filter.arguments
     fleet.filter.arguments = ("--workers", 1)  # the flood cannot saturate all of the usual workers
     _restart_daemon(testbed, fleet.filter)
-    with _insert_filter(testbed):
-        failure_count = fleet.count_bfd_failures()
-        with testbed.start_flood(get_unlimited_rate(testbed)):
-            time.sleep(testbed.settings.duration_s)
-        failure_count = fleet.count_bfd_failures() - failure_count
+    with _insert_filter(testbed), _check_bfd(testbed), testbed.start_flood(get_unlimited_rate(testbed)):
+        time.sleep(testbed.settings.duration_s)
     packets = fleet.filter.fetch_status()["counters"]["packets"]
     shed_share = packets["shed"] / (packets["shed"] + packets["syn_answered"])
     testbed.results.add_check("saturation", shed_share > 0, f"one worker shed {shed_share:.1%} of the SYNs",
                               is_speed=True, failure_verdict="invalid")
-    testbed.results.add_check("BFD", failure_count == 0, f"went down {failure_count} times", is_speed=True)
     fleet.filter.arguments = arguments
     _restart_daemon(testbed, fleet.filter)
 

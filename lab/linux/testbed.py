@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import os
 import pathlib
+import resource
 import secrets
 import tempfile
 import time
@@ -75,9 +76,12 @@ class Testbed(contextlib.ExitStack):
         other_cpus = os.sched_getaffinity(0) - set(settings.flood_cpus)
         if len(other_cpus) > 1:
             os.sched_setaffinity(0, other_cpus)
+        _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
         self._directory = pathlib.Path(self.enter_context(tempfile.TemporaryDirectory(prefix="syntick-")))
         self.network = self.enter_context(Network(settings.server_count, len(settings.flood_cpus)))
         self.launcher = self.enter_context(Launcher(self._log_directory))
+        self._flood_log = self.enter_context(self.launcher.get_log_path("frame-flood").open("ab"))
         filter_arguments = ("--workers", settings.filter_worker_count, *["--offload"] * settings.is_offload)
         self.fleet = Fleet(self.network, self.launcher, self._directory, filter_arguments)
 
@@ -90,7 +94,8 @@ class Testbed(contextlib.ExitStack):
         flood = FrameFlood(self.network.flood.namespace, pathlib.Path(get_binary("syntick-lab")), plan,
                            "--interface", GENERATOR_INTERFACE, "--workers", len(cpus), "--cpu", *cpus,
                            "--gateway-mac", self.network.router.get_mac_address("flood"),
-                           *("--keyring", self.fleet.keyring_path) * validates_cookies)
+                           *("--keyring", self.fleet.keyring_path) * validates_cookies,
+                           log=self._flood_log)
         flood.start_flood()
         return flood
 

@@ -6,7 +6,7 @@ import pathlib
 import subprocess
 import tempfile
 import time
-from typing import Any
+from typing import IO, Any
 
 from linux.namespace import Namespace
 
@@ -28,13 +28,13 @@ class FrameFlood(contextlib.AbstractContextManager["FrameFlood"]):
     """A `syntick-lab frame-flood` process that is ready for `start_flood`. It ends with the `with` block."""
 
     def __init__(self, namespace: Namespace, syntick_lab: pathlib.Path, plan: Event,
-                 *arguments: object) -> None:
+                 *arguments: object, log: IO[bytes] | None = None) -> None:
         with tempfile.NamedTemporaryFile("w", suffix=".json") as plan_file:
             json.dump(plan, plan_file)
             plan_file.flush()
             command = namespace.wrap_command(syntick_lab, "frame-flood", "--plan", plan_file.name, *arguments)
             self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
-                                             text=True)
+                                             stderr=log, text=True)
             self.wait_for_event("listening")
 
     def __exit__(self, *exception: object) -> None:

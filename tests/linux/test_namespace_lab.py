@@ -11,7 +11,9 @@ import numpy as np
 import pytest
 
 from linux.attempts import RECORD_TYPE, measure_outage_ms, summarize_attempts
+from linux.namespace import Namespace, add_veth
 from runner.process import REPOSITORY_ROOT
+from support.processes import SYNTICK_LAB, run_command
 from support.waiting import wait_until
 
 DEMO = [REPOSITORY_ROOT / "lab/linux/demo", "--servers=3", "--connection-rate=200", "--flood-rate=2000",
@@ -40,9 +42,8 @@ def find_processes(marker):
 
 @pytest.mark.root
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL], ids=["SIGINT", "SIGKILL"])
-def test_no_process_outlives_the_demo(tmp_path, signal_number):
-    temporary_directory = tmp_path / "temporary"
-    temporary_directory.mkdir()
+def test_no_process_outlives_the_demo(tmp_path, tmp_path_factory, signal_number):
+    temporary_directory = tmp_path_factory.mktemp("lab")  # the path of a Unix socket must be short
     marker = f"TMPDIR={temporary_directory}"
     with subprocess.Popen([*DEMO, "--output", tmp_path, "--stage=faults"], stdout=subprocess.PIPE, text=True,
                           env=os.environ | {"TMPDIR": str(temporary_directory)}) as demo:
@@ -54,6 +55,21 @@ def test_no_process_outlives_the_demo(tmp_path, signal_number):
     if signal_number == signal.SIGINT:
         assert demo.returncode == 128 + signal.SIGINT
         assert list(temporary_directory.iterdir()) == []
+
+
+@pytest.mark.root
+@pytest.mark.parametrize("interface, service, expected_error", [
+    ("uplink", "192.0.2.1:80", "not the lab's"), ("lab0", "203.0.113.1:80", "outside the lab ranges")])
+def test_socket_clients_refuse_targets_outside_the_lab(tmp_path, interface, service, expected_error):
+    plan_path = tmp_path / "plan.json"
+    plan_path.write_text(json.dumps({"duration_s": 1, "fleet": {"service_endpoints": [service]},
+                                     "clients": {"arrival_rate": [[0, 10]]}}))
+    with Namespace() as namespace:
+        add_veth(namespace, "lab0", namespace, "uplink")
+        result = run_command(*namespace.wrap_command(
+            SYNTICK_LAB, "socket-clients", "--plan", plan_path, "--interface", interface,
+            "--output", tmp_path / "attempts.bin"), input="", expected_code=2)
+    assert expected_error in result.stderr
 
 
 def make_records(lost_indexes):

@@ -1,7 +1,6 @@
 #include "socket_clients/attempts.hpp"
 
 #include <sys/epoll.h>
-#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -14,13 +13,6 @@ namespace {
 
 // Long enough to tell a late response from none: Linux has repeated the SYN three times or more by then.
 constexpr float kAttemptTimeoutS = 8;
-
-void raise_descriptor_limit() {
-  rlimit limit{};
-  check_system_call(getrlimit(RLIMIT_NOFILE, &limit), "getrlimit");
-  limit.rlim_cur = limit.rlim_max;
-  check_system_call(setrlimit(RLIMIT_NOFILE, &limit), "setrlimit");
-}
 
 bool enable_option(int socket, int option) {
   const int value = 1;
@@ -37,9 +29,7 @@ Attempts::Attempts(const Population& population, std::string interface_name, std
     : population_(population),
       interface_name_(std::move(interface_name)),
       output_(output),
-      poller_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {
-  raise_descriptor_limit();
-}
+      poller_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {}
 
 void Attempts::start_attempt(int64_t scheduled_ns, Random& random) {
   const Family family = population_.draw_family(random);
