@@ -1,5 +1,6 @@
 """Applies the scenario's events to this machine's nodes and routers."""
 import asyncio
+import signal
 
 from runner.clock import RunClock
 from runner.cpu_limit import CpuLimiter
@@ -152,6 +153,11 @@ class Timeline:
                 1000 * (self._clock.get_start_unix_time_s() + event.at_s),
                 get_clock_offsets_ms(self._scenario, event.at_s),
             )
-        await self._master.publish_step(SECRET_STEPS[event.action], [node.source for node in nodes])
+        await self._publish_step(SECRET_STEPS[event.action], nodes)
         if event is self._last_activation and not self._retires_itself:
-            await self._master.publish_step("retire", [node.source for node in self._fleet.nodes.values()])
+            await self._publish_step("retire", list(self._fleet.nodes.values()))
+
+    async def _publish_step(self, step: RotationStep, nodes: list[Node]) -> None:
+        await self._master.publish_step(step, [node.source for node in nodes])
+        for node in nodes:
+            node.process.send_signal(signal.SIGHUP)  # read it now, not within a second

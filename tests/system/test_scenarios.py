@@ -115,6 +115,15 @@ def test_shipped_scenario_passes_scaled_down(tmp_path, name):
     assert "violated" not in [promise["verdict"] for promise in report["promises"].values()]
 
 
+def test_activation_without_staging_fails_the_run_from_that_moment(tmp_path):
+    events = make_event(0, "insert", "filter"), make_event(2, "activate_secret", "filter")
+    # An explicit retire step keeps the runner from delivering the new secret to the servers.
+    path = write_scenario(tmp_path, *events, make_event(4, "retire_secret", "filter"))
+    report = run_lab(tmp_path, path, expected_code=1)
+    assert report["promises"]["P1"]["verdict"] == "violated"
+    assert report["per_second"]["success"][0] == 1 and report["per_second"]["success"][2] < 0.5
+
+
 @pytest.mark.parametrize("time_s", [2, 1.5])
 def test_clock_step_beyond_the_skew_fails_the_run(tmp_path, time_s):
     events = make_event(0, "insert", "filter"), make_event(time_s, "step_clock", "server", value=3_600_000)
