@@ -15,6 +15,7 @@ namespace syntick::bench {
 namespace {
 
 constexpr double kIpv6Fraction = 0.1;
+constexpr uint32_t kInCachePacketCount = 4096;
 constexpr uint32_t kRoundCount = 21;
 constexpr std::chrono::milliseconds kSampleDuration{40};
 
@@ -92,6 +93,10 @@ std::function<double()> make_measurement(
 
 void run_benchmark() {
   const Workload ordinary = make_workload(1, kIpv6Fraction);
+  // 0.25 MB instead of 4 MB of packets: they stay in the L2 cache, like those that a socket has just
+  // delivered.
+  Workload in_cache = make_workload(1, kIpv6Fraction);
+  in_cache.packets.resize(kInCachePacketCount);
   const Workload ipv4 = make_workload(2, 0);
   const Workload ipv6 = make_workload(3, 1);
   const Workload with_payload = make_workload(4, kIpv6Fraction, use_payload);
@@ -111,6 +116,7 @@ void run_benchmark() {
 
   std::vector<Variant> variants = {{"scalar_siphash", make_hash_measurement(ordinary)},
                                    {"ordinary", make_measurement(ordinary)},
+                                   {"ordinary_in_cache", make_measurement(in_cache)},
                                    {"hostile", measure_worst_layout},
                                    {"ipv4_only", make_measurement(ipv4)},
                                    {"ipv6_only", make_measurement(ipv6)},
@@ -125,6 +131,7 @@ void run_benchmark() {
                   {"packets_per_batch", kMaxBatchSize}});
   run_rounds(variants, kRoundCount);
   print_ratio("vs_scalar_siphash", "ordinary", "scalar_siphash", 1.5);
+  print_ratio("in_cache_vs_scalar_siphash", "ordinary_in_cache", "scalar_siphash");
   print_ratio("hostile_vs_ordinary", "hostile", "ordinary", 0.5);
 }
 
