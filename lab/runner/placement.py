@@ -1,5 +1,6 @@
 """Decides which processes run on which machine, and with how many workers."""
 import ipaddress
+import itertools
 import math
 import os
 import re
@@ -14,7 +15,7 @@ from runner.schema import InputError, Range, parse_document, read_toml, require
 # Each pair is for one packet per datagram and for full bundles (journal/lab-runner.md).
 FLOOD_PACKETS_PER_WORKER = (6e6, 20e6)
 ROUTER_PACKETS_PER_WORKER = (2e6, 15e6)
-FILTER_PACKETS_PER_WORKER = (5e6, 25e6)
+FILTER_PACKETS_PER_WORKER = (4e6, 25e6)
 FULL_BUNDLE_PACKET_COUNT = 24
 CONNECTIONS_PER_CLIENT_WORKER = 30_000
 REQUESTS_PER_CLIENT_WORKER = 200_000
@@ -69,6 +70,20 @@ def get_usable_core_count() -> int:
         return core_count
 
 
+def _count_fewest_in_path(scenario: Scenario) -> int:
+    """The smallest number of filters that ever share the flood."""
+    path: set[tuple[Role, int]] = set()
+    sizes = []
+    for _, events in itertools.groupby(scenario.event, lambda event: event.at_s):
+        for event in events:
+            if event.action == "insert":
+                path.update(event.get_nodes())
+            elif event.action in ("remove", "kill", "restart", "pause", "partition"):
+                path.difference_update(event.get_nodes())
+        sizes.append(len(path))
+    return min(filter(None, sizes), default=1)
+
+
 def make_local_inventory(scenario: Scenario, core_count: int) -> Inventory:
     """One machine on loopback, with worker counts sized from the scenario's peak load."""
     settings = scenario.lab
@@ -80,9 +95,6 @@ def make_local_inventory(scenario: Scenario, core_count: int) -> Inventory:
     player_demand = (
         scenario.get_peak_arrival_rate() / CONNECTIONS_PER_CLIENT_WORKER
         + scenario.sessions.request_rate / REQUESTS_PER_CLIENT_WORKER
-    )
-    inserted_count = len(
-        {node for event in scenario.event if event.action == "insert" for node in event.get_nodes()}
     )
     flood_demand = compute_flood_demand(FLOOD_PACKETS_PER_WORKER)
     router_demand = compute_flood_demand(ROUTER_PACKETS_PER_WORKER) + player_demand / 2
@@ -105,7 +117,7 @@ def make_local_inventory(scenario: Scenario, core_count: int) -> Inventory:
         address="127.0.0.1",
         servers=scenario.fleet.servers,
         filters=scenario.fleet.filters,
-        filter_workers=settings.filter_workers or count_workers(filter_demand / max(inserted_count, 1)),
+        filter_workers=settings.filter_workers or count_workers(filter_demand / _count_fewest_in_path(scenario)),
         router_workers=router_workers,
         flood_workers=(settings.flood_workers or count_workers(flood_demand)) if scenario.flood else 0,
         client_workers=settings.client_workers or client_workers,

@@ -77,6 +77,15 @@ def test_workers_fit_the_cores_and_yield_to_the_scenario():
     assert small.filter_workers == large.filter_workers == 5
 
 
+def test_filters_are_sized_for_the_fewest_that_share_the_flood():
+    def count_workers(*overrides):
+        return make_local_inventory(load_scenario(DEMO_PATH, overrides), 64).machine[0].filter_workers
+
+    insert_all = ["fleet.filters=8", "event.0.index_range=[0, 7]"]
+    assert count_workers(*insert_all) == 1
+    assert count_workers(*insert_all, "event.1.index_range=[0, 6]") == count_workers() > 1
+
+
 def test_nodes_are_numbered_in_inventory_order(tmp_path):
     (tmp_path / "inventory.toml").write_text(INVENTORY)
     nodes = place_nodes(load_inventory(tmp_path / "inventory.toml", load_scenario(DEMO_PATH)))
