@@ -16,6 +16,7 @@ class TunnelTransport final : public FilterTransport {
     listener_.open_ports(node, config.worker_count);
     backlogs_.emplace(listener_.get_sockets());
     for (uint32_t index = 0; index < config.worker_count; ++index) {
+      listener_.get_port(index).prefault_memory();
       node.add_worker("filter-" + std::to_string(index), [&, index](WorkerContext& context) {
         TunnelWorker{index, listener_.get_port(index), filters[index], *backlogs_,
                      node.get_keyring_watcher().make_reader()}

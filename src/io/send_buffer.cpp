@@ -5,8 +5,7 @@
 namespace syntick {
 
 SendBuffer::SendBuffer()
-    : data_(std::make_unique_for_overwrite<uint8_t[]>(kMaxUdpPayloadSize + 2 * kSmallPacketSize)),
-      cursor_{data_.get(), data_.get(), 0} {
+    : data_(std::make_unique_for_overwrite<uint8_t[]>(kCapacity)), cursor_{data_.get(), data_.get(), 0} {
   set_format({});
 }
 

@@ -13,8 +13,9 @@ class SendBuffer {
  public:
   SendBuffer();
 
-  // The buffer must be empty.
+  // These two need an empty buffer.
   void set_format(DatagramFormat format);
+  void prefault_memory() { std::memset(data_.get(), 0, kCapacity); }
 
   // Takes a packet of any size, enlarging the datagrams if needed. Returns false if it does not fit.
   bool append_packet(PacketView packet);
@@ -49,6 +50,9 @@ class SendBuffer {
   std::span<uint8_t> take_datagrams();
 
  private:
+  // With room for the fixed-size copies past the last datagram.
+  static constexpr size_t kCapacity = kMaxUdpPayloadSize + 2 * kSmallPacketSize;
+
   struct Cursor {
     uint8_t* output;            // the end of the last packet
     uint8_t* datagram_end;      // of the current datagram

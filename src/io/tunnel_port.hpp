@@ -29,6 +29,12 @@ class alignas(64) TunnelPort {
   // `socket` must outlive the port.
   TunnelPort(const UdpSocket& socket, const TunnelOptions& options);
 
+  // Maps all 11 MiB of buffers now, so that no traffic can raise the process's memory or cause a page fault.
+  void prefault_memory() {
+    reader_.prefault_memory();
+    writer_.prefault_memory();
+  }
+
   bool receive_datagrams() { return reader_.receive_datagrams(); }
   // Skips and counts the batches of peers that are not allowed.
   const TunnelBatch* read_batch();

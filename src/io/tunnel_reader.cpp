@@ -36,6 +36,11 @@ TunnelReader::TunnelReader(const UdpSocket& socket)
   }
 }
 
+void TunnelReader::prefault_memory() {
+  std::fill_n(buffers_.get(), size_t{kMaxMessages} * kBufferStride, 0);
+  std::fill_n(packets_.get(), kPacketCapacity, PacketView{});
+}
+
 bool TunnelReader::receive_datagrams(const UdpSocket& socket) {
   requested_count_ = next_request_count_;
   const int result = recvmmsg(socket.get_descriptor(), headers_.data(), requested_count_, 0, nullptr);

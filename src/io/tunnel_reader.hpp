@@ -35,6 +35,9 @@ class TunnelReader {
   // `socket` must outlive the reader.
   explicit TunnelReader(const UdpSocket& socket);
 
+  // Call before receiving.
+  void prefault_memory();
+
   // One nonblocking recvmmsg() of a bounded size. Returns false if nothing was queued. Invalidates the
   // packets of earlier batches.
   bool receive_datagrams() { return receive_datagrams(*socket_); }

@@ -26,6 +26,13 @@ TunnelWriter::TunnelWriter(const UdpSocket& socket, uint32_t destination_count, 
   queued_indexes_.reserve(destination_count);
 }
 
+void TunnelWriter::prefault_memory() {
+  for (Destination& destination : destinations_) {
+    destination.small_packets.prefault_memory();
+    destination.large_packets.prefault_memory();
+  }
+}
+
 void TunnelWriter::set_destination(uint32_t index, const Endpoint& endpoint, DatagramFormat format) {
   Destination& destination = destinations_[index];
   add_all_messages(destination);

@@ -21,6 +21,9 @@ class TunnelWriter {
   TunnelWriter(const UdpSocket& socket, uint32_t destination_count,
                uint32_t datagrams_per_send = kMaxDatagramsPerSend);
 
+  // Call before writing.
+  void prefault_memory();
+
   // First sends what is queued for the old destination at `index`.
   void set_destination(uint32_t index, const Endpoint& endpoint, DatagramFormat format = {});
 

@@ -23,7 +23,6 @@ RouterWorker::RouterWorker(const RouterOptions& options, std::vector<UdpSocket> 
       mailboxes_(mailboxes),
       worker_index_(worker_index),
       tun_(tun),
-      tun_buffer_(tun != nullptr && worker_index == 0 ? kMaxUdpPayloadSize : 0),
       edge_(UdpSocket({filter_sockets.at(0).get_local_endpoint().address, 0})),
       server_side_(UdpSocket({get_edge_endpoint().address, 0})),
       outboxes_(mailboxes.size()) {
@@ -32,7 +31,10 @@ RouterWorker::RouterWorker(const RouterOptions& options, std::vector<UdpSocket> 
   add_input(edge_.socket);
   add_input(server_side_.socket);
   for (UdpSocket& socket : filter_sockets) add_input(filter_sides_.emplace_back(std::move(socket)).socket);
-  if (!tun_buffer_.empty()) add_input(*tun);
+  if (tun != nullptr && worker_index == 0) {
+    tun_buffer_.resize(kMaxUdpPayloadSize);
+    add_input(*tun);
+  }
 }
 
 void RouterWorker::set_routes(const Routes& routes) {
