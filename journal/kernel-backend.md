@@ -1,0 +1,120 @@
+# Kernel backend: steering, handoff and state
+
+The job: give a completion that was validated in user space to an unmodified Linux listener, while no established
+packet depends on the process.
+
+## Where the state lives
+
+| Option | Result |
+|---|---|
+| Pinned BPF links and maps | Rejected. `ip netns exec` remounts /sys, and pins outlive their interface. |
+| Files under /run | Rejected. Each of 60 namespaces on one machine needs its own path. |
+| A clsact filter, whose maps the next process finds through the program's id | Chosen. The state belongs to the interface, and replacement is atomic. It costs `CAP_SYS_ADMIN`. |
+
+Taking over the ring buffers as well as the replay memory was nearly free, and turns a restart from "clients retransmit"
+into "nothing is lost". That matters for a bare completion, which is never retransmitted. The TAP device is created
+exclusively, so it is also the lock against a second process. 60 instances in 60 namespaces each became ready in 0.15 s
+(median), and used 40 MB and 0.5% of a core when idle.
+
+There is one admission thread. Sharding it would make the replay memory and the probe state depend on the worker count,
+which may change at a restart, and a server's share of a reconnect storm is 5,000 connections/s.
+
+## Knowing that a connection exists
+
+The replay memory may be written only once the socket exists, but the kfunc returns before netfilter and TCP have run.
+A sock_diag query after the write costs a system call and races with RPS. Instead the TAP program sends two copies of
+the completion through one CPU's backlog: the first opens the connection, and the second looks it up and reports. The
+remaining window is an application that accepts, reads and resets within those microseconds; that completion could be
+replayed once.
+
+Resets take the same route. The process passes the segment to Linux rather than building an RST, so a stale lookup can
+never reset a live connection.
+
+## Segments that overtake the handoff
+
+A client's data follows its ACK by microseconds, so it is queued with the snapshot "no connection". The admission core
+then sees a replay, and the client pays a retransmission timeout.
+
+| Option | Dropped as replays, of about 22,000 connections (wrk, 128 clients) |
+|---|---|
+| Steer a segment again, once, if its flow was opened in the last second | 815. A tuple reused within that second spent its one retry before the open. |
+| Steer it again if the count of opened connections at its arrival is below that of its flow's open | 1 |
+
+The second also stops a client from making each forged ACK on its own tuple cost a TAP write.
+
+IP fragments have the same race, with a worse result: the listener resets the reassembled segment. First fragments
+without a connection are therefore dropped.
+
+## Which segments of a live connection the process sees
+
+To replace an abandoned connection, the process needs a copy of out-of-window segments. The first test was "the ACK is
+between SND.UNA - 64 KiB and SND.NXT". It copied about 45 segments of each 20 MB echo, one in eight. I guessed
+reordering, and widened the lower bound to Linux's own limit: no better (75). The cause was the upper bound. On a veth
+the peer's ACK arrives before the sender has advanced SND.NXT. With the end of the queued data as the bound, the process
+sees only the first flight.
+
+A SYN on an open tuple first went to Linux, for a challenge ACK. The shared admission suite showed that the result then
+differs with and without a filter, so it now gets a cookie too, and the probes decide.
+
+## First RTT sample
+
+The socket's timestamp clock continues from the echoed value, so Linux would measure 1 ms. The cookie has no bits for a
+time of issue. Advancing the clock by an assumed RTT gives a false sample in the other direction. Advancing it by 3,000 s
+makes Linux discard the sample, and the first data then gives a true one. The costs: a lost first response is repeated
+only after 1 s, and a firewall that bounds the rate of timestamps may object to the jump (not tested).
+
+## Detaching
+
+A completion does not say who issued its cookie, so "filter cookies still arrive" is inferred: Linux takes over the SYNs,
+and a cookie that opens a connection in the second half of the drain ends it. The drain is a lease of one second, so a
+killed command cannot leave a host unprotected.
+
+During the drain Linux may answer the retransmission of a SYN that already has a cookie, and would reset that cookie's
+completion. Half-open sockets are therefore replaced like TIME_WAIT ones.
+
+## Speed
+
+`bench/run server`: veth, one frame per packet, 10% IPv6, Linux 7.3 in an AMD EPYC virtual machine.
+
+| Measurement (shared machine, median and range of three) | syntick | Linux SYN cookies |
+|---|---|---|
+| SYNs answered per second, one core with the receive path | 270,000 (260,000 to 320,000) | 210,000 (210,000 to 220,000) |
+| Forged ACKs per second, likewise | 480,000 (380,000 to 580,000) | 260,000 (230,000 to 280,000) |
+| Connections per CPU second of the process | 19,300 (17,900 to 20,200) | |
+
+With two receive cores, the process used 0.7 cores under 250,000 SYN/s and 0.35 under as many forged ACKs/s, and 3,000 of
+3,000 connections at 500/s were answered in each case (two runs). At a load average of 57 the one-core figures fell to
+80,000 and 50,000; see the last paragraph.
+
+The tables below were measured while other jobs shared the cores, with the variants alternated three times.
+
+**Wake-ups.** The ring buffer wakes its reader whenever the reader has caught up, which under a flood is for almost every
+packet, and that interrupt is charged to the receive core. Readers now set a flag and poll every 100 µs while they get more
+than 10,000 packets/s. With one receive core under 250,000 SYN/s:
+
+| | SYNs answered | Connections without a retransmission |
+|---|---|---|
+| Always wake | 91% (72 to 92) | 80% (67 to 88) |
+| Poll under load | 94% (91 to 99) | 96% (87 to 99) |
+
+With two receive cores neither loses packets.
+
+**Sending SYN-ACKs** is then nearly all of a SYN worker's time. Cores of the process at 250,000 SYN/s:
+
+| Option | Commit | Cores | Verdict |
+|---|---|---|---|
+| `sendmmsg` on a packet socket | | 0.74 (0.67 to 0.78) | Chosen. |
+| With `PACKET_QDISC_BYPASS` | c5b5795 | 0.60 (0.56 to 0.62) | Hides SYN-ACKs from tcpdump and egress filters. |
+| AF_XDP in copy mode | 3868a16 | 0.47 (0.43 to 0.48) | The same, and each worker takes a device queue. |
+| `PACKET_TX_RING` | fdd2246 | 0.88 (0.78 to 0.94) | Slower. |
+
+A server's share fits in one worker, more workers can be added, and an operator who debugs one client needs to see its
+SYN-ACK.
+
+**Accepts** have no single bottleneck. Of the admission thread's time, half is Linux's TCP input, a third of which is waking
+the application; the BPF programs are 13%, and the process's own code is under 10%.
+
+Wrong guesses about the test bed: a qdisc in front of the veth, to stand in for a NIC's larger ring, moved the sender's work
+to the receive core and made the loss worse. Niceness cannot give the process priority over a NAPI thread, because they are
+in different scheduling groups; `SCHED_IDLE` can, but then any other job on that core starves the receive path, so the
+one-core figures need an idle machine.
