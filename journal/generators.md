@@ -53,3 +53,22 @@ Each row is one run, and includes the rows above it.
   know the seed, the pool is still a random subset of the prefixes.
 - A SYN-ACK that answers a forged SYN on a player's tuple bypasses the emulated path. Otherwise its random loss would
   exempt that connection's latency samples, and a flood on session tuples would exempt them all.
+
+## Scheduling
+
+`filter-changes.toml` at full size, on all 32 vCPUs while builds and tests ran beside it, with 6 router, 6 client and 3
+filter workers. Each row is one run, and includes the rows above it.
+
+| Change | Answered within 3 s | Packets that reached the routers | Verdict |
+|---|---|---|---|
+| Each process in its own session | 87.6% | 82.4% | invalid |
+| One session for the whole lab, with a raised autogroup priority | 90.2% | 86.8% | invalid |
+| `pin_workers` | 99.998% | 100% | passed |
+
+Scheduler autogroups were at most a small part of the cause. In a similar unpinned run, `/proc/PID/task/*/schedstat` showed
+the router's workers waiting for a CPU as long as they ran, while the machine was 15% idle. The invalid runs broke 15 sessions
+and 1 session, all by the 30 s timeout.
+
+In the run that passed, at least 213,937 handshakes were in flight at each change, and all 725,000 held completions were
+accepted. The router dropped the killed filter after 13 ms and the paused one after 155 ms. No SYN was retransmitted around
+an insertion or the removal, other than for loss on the client path. About 1,850 were around the paused filter's return.
