@@ -11,6 +11,8 @@ from runner.scenario import Scenario
 
 FULL_SCALE_CORE_COUNT = 16
 MAX_SCALE_REDUCTIONS = 2
+# Waking 60 servers every millisecond takes over a core at any load, so a small machine wakes them less often.
+SMALL_MACHINE_ROUND_US = 2000
 # The control runs are light, and below this scale their CPU limit is too small to enforce.
 MIN_CONTROL_SCALE = 0.1
 
@@ -49,6 +51,8 @@ def _run_demo() -> int:
         )
 
     scenario = load_scenario(SCENARIO_DIRECTORY / "demo.toml")
+    if core_count < FULL_SCALE_CORE_COUNT:
+        scenario.lab.router_round_us = SMALL_MACHINE_ROUND_US
     main_report = _run_step(scenario.description, "demo", scenario, scale, arguments.output)
     scale = max(main_report.settings.scale, MIN_CONTROL_SCALE)
     control = load_scenario(SCENARIO_DIRECTORY / "limited-servers.toml")
