@@ -19,7 +19,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from linux.namespace import Namespace, add_veth
-from linux.napi import start_busy_polling
+from linux.napi import start_polling_threads
 from linux.xdp import FrameFlood
 
 PORT = 443
@@ -104,7 +104,7 @@ class Testbed(contextlib.ExitStack):
 
     def _pin_napi(self, namespace: Namespace, interface: str, cpus: list[int]) -> list[int]:
         namespace.run_command("ethtool", "-K", interface, "gro", "on")  # gives a veth a NAPI instance
-        thread_ids = start_busy_polling(namespace, interface)
+        thread_ids, _ = start_polling_threads(namespace, interface)
         for thread_id, cpu in zip(thread_ids, cpus, strict=True):
             os.sched_setaffinity(thread_id, [cpu])
             os.setpriority(os.PRIO_PROCESS, thread_id, -10)  # like a softirq, ahead of ordinary tasks

@@ -1,0 +1,68 @@
+# Offload, and the veth benchmark
+
+## Problem
+
+Without zero-copy, AF_XDP copies each SYN and builds a socket buffer for each reply. In a profile of one saturated core,
+the filter's own user-space code took about 4% and its XDP program 4%; the rest was the kernel, with no function above 8%.
+Only answering inside the XDP program avoids that work.
+
+## Result
+
+`bench/run veth`: one frame per SYN, five option layouts, 10% IPv6, one core including softirq time, 14 generator cores.
+Every reply's acknowledgement number and checksums are checked, and the cookie of one in 1024. AMD EPYC virtual machines.
+
+| Million SYN/s | Idle machine, Linux 6.18: median (range) of 6 runs' medians | Busy machine, Linux 7.3: medians of 2 runs |
+|---|---|---|
+| nftables synproxy | 0.25 (0.25 to 0.28) | 0.19, 0.15 |
+| AF_XDP, worker before the NAPI thread | 0.72 (0.68 to 0.89) | 0.47, 0.37 |
+| AF_XDP, equal priority | 0.50 (0.48 to 0.66) | see below |
+| XDP with the kernel's cookie helper | 3.45 (3.27 to 3.61) | 2.25, 2.54 |
+| Offload | 3.65 (3.42 to 3.78) | 2.75, 2.91 |
+| Reflector (the roofline) | 5.02 (4.59 to 5.91) | 3.49, 3.77 |
+
+| Ratio | Goal | Idle | Busy |
+|---|---|---|---|
+| `user_space_vs_synproxy` | 1.5 | 3.05 (2.79 to 3.20); about 2.0 at equal priority | 2.29, 2.44 |
+| `offload_vs_synproxy` | 14 | 14.1 (13.4 to 14.6) | 13.3, 14.3 |
+| `offload_vs_kernel_helper` | 1.3 | 1.04 (1.02 to 1.06) | 1.04, 1.10 |
+
+The second goal is met by the median only. The third is missed. On the idle machine a frame takes 199 ns with the
+reflector, 290 ns with the helper and 274 ns with offload, so 1.3 would leave 24 ns for the whole program. It runs about
+950 instructions per SYN, half of them SipHash, because BPF has no rotate instruction. The helper baseline hashes with
+native code and verifies no checksum, address or option. Offload does all of that.
+
+## What each change gained
+
+Time of one `BPF_PROG_TEST_RUN` on mixed SYNs above the reflector's, and the rate on veth (median and range of 5, alternated),
+both on the busy machine. The helper baseline took 102 to 122 ns in the same test.
+
+| Version | ns above the reflector | Million SYN/s |
+|---|---|---|
+| The lane code as it was | 166 | 1.94 (1.42 to 2.22) |
+| Whole-word accesses: clang had split each packed access into bytes | not timed alone | 2.22 (1.71 to 2.44) |
+| An early load of the second cache line | 106 to 115 | 2.10 (1.61 to 2.74); within the noise |
+| One code path per option size, as BPF turns each selection into a branch | 74 to 79 | 2.77 (2.36 to 3.05) |
+| Forcing the hash before the layout branch; swapping the operands of the MSS clamp | no gain; both reverted | |
+
+The whole-word accesses speed up the helper baseline too, since it uses the same headers. In a profile of the final
+version, 38% of the core waits for the frame's cache lines from the generator's core.
+
+Rare layouts go to the workers. A general option parser in BPF needs a callback for each of up to 40 bytes, and was
+estimated to cost more than the copy to AF_XDP; it was not built.
+
+## Why it is off by default
+
+The program cannot see how full the driver's ring is. Past its capacity the driver drops sessions and BFD along with SYNs,
+unless `--max-reply-rate` is set low enough. With AF_XDP, the excess is dropped at the socket, where only SYNs queue.
+
+## What went wrong in the benchmark
+
+- Eight generator cores delivered 0.9 M frames/s. Each frame took the lock of the responder's ring by itself. Polling the
+  relay every 100 us batches them; 15 us gained nothing, and 30 us left the ring empty at times.
+- AF_XDP at equal priority measured 0.04 M/s on the busy machine, which looked like receive livelock. The filter shared
+  a scheduler autogroup with the 14 generator threads, and got 14% of its core. It now has its own session. The busy machine was
+  not measured again.
+- At equal priority the NAPI thread still spends half of the core on frames that are then dropped, while the other
+  responders' excess is dropped on the generator's cores. The ratio therefore uses the variant in which the worker comes
+  first. The filter does not set that priority itself, so the benchmark prints both.
+- Rates drift by a third within seconds, so rounds are 0.3 s long and a ratio is the median over the rounds.
