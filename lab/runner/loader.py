@@ -64,7 +64,8 @@ def scale_scenario(original: Scenario, factor: float) -> Scenario:
     for name in ("router_workers", "flood_workers", "client_workers"):
         if worker_count := getattr(scenario.lab, name):
             setattr(scenario.lab, name, scale_count(worker_count))
-    scenario.lab.pin_workers &= factor >= 1  # a scaled-down run is for a small or shared machine
+    if scenario.lab.pin_workers and factor < 1:  # a scaled-down run is for a small or shared machine
+        scenario.lab.pin_workers = None
     criteria = scenario.pass_
     criteria.max_broken_sessions = scale_count(criteria.max_broken_sessions)
     criteria.max_half_accepted = scale_count(criteria.max_half_accepted)

@@ -1,6 +1,7 @@
 """Runs one machine's share of a scenario, and records what happened."""
 import asyncio
 import math
+import os
 import resource
 import shutil
 import time
@@ -55,12 +56,14 @@ class MachineRun:
                 path.unlink()
         state_directory = self._directory / "state"
         state_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        cores = os.sched_getaffinity(0)
         try:
             if not self._shared_keyrings:
                 make_shared_keyrings(state_directory)
             master = MasterKeyring(state_directory, self._shared_keyrings or state_directory, self._clock)
             asyncio.run(self._supervise(master))
         finally:
+            os.sched_setaffinity(0, cores)  # pin_workers narrows it
             shutil.rmtree(state_directory)
         self._record.start_time = self._clock.start_time
         write_machine_record(self._record, self._directory)
@@ -81,8 +84,7 @@ class MachineRun:
         monitor = Monitor(record, supervisor, clock, fleet, traffic)
         await fleet.start()
         await traffic.start(fleet)
-        if self._scenario.lab.pin_workers:
-            pin_workers(supervisor.processes)
+        pin_workers(supervisor.processes, self._machine, self._scenario.lab.pin_workers)
         self._fix_start_time(fleet)
         traffic.start_load()
         async with asyncio.TaskGroup() as tasks:

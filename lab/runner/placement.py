@@ -117,7 +117,8 @@ def make_local_inventory(scenario: Scenario, core_count: int) -> Inventory:
         address="127.0.0.1",
         servers=scenario.fleet.servers,
         filters=scenario.fleet.filters,
-        filter_workers=settings.filter_workers or count_workers(filter_demand / _count_fewest_in_path(scenario)),
+        filter_workers=settings.filter_workers
+        or count_workers(filter_demand / _count_fewest_in_path(scenario)),
         router_workers=router_workers,
         flood_workers=(settings.flood_workers or count_workers(flood_demand)) if scenario.flood else 0,
         client_workers=settings.client_workers or client_workers,

@@ -162,7 +162,7 @@ class PassCriteria:
 
 @dataclass
 class LabSettings:
-    """Worker counts that are None are sized from the load."""
+    """Settings that are None follow from the load and the usable cores."""
 
     packets_per_datagram: Annotated[int, Range(1, 1000)] = 1
     bundle_size: Annotated[int, Range(1472, 65507)] = 1472
@@ -173,9 +173,7 @@ class LabSettings:
     flood_workers: PositiveCount | None = None
     client_workers: PositiveCount | None = None
     router_round_us: Annotated[int, Range(1, 100_000)] = 250
-    # Shortens the latency tail at peak load (journal/whole-system-speed.md). Off by default, because a pinned
-    # worker cannot leave a core that another program uses; turn it on if the run has the machine to itself.
-    pin_workers: bool = False
+    pin_workers: bool | None = None
 
 
 @dataclass
