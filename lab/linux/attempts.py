@@ -23,7 +23,8 @@ MAX_START_DELAY_S = 0.1
 MIN_GENERATED_SHARE = 0.98
 # Linux retransmits after 200 ms at the earliest, so an attempt that lost a packet takes longer than this.
 RETRANSMISSION_DELAY_S = 0.19
-RATE_PER_PROCESS = 4000
+# A sender also runs the receive path of every namespace on the way, which costs it about 300 us a connection.
+RATE_PER_PROCESS = 1000
 MAX_DURATION_S = 900
 IPV6_FRACTION = 0.1
 

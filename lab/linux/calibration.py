@@ -1,13 +1,13 @@
 """Finds the highest load that the machine sustains. The clients' success plays no part in the search."""
 
-from linux.testbed import Testbed
+from linux.testbed import Rates, Testbed
 from runner.process import LabError
 
-TRIAL_DURATION_S = 1.5
+TRIAL_DURATION_S = 2
 MAX_TRIAL_COUNT = 16
 # The connection rate is lowered only if this many lower flood rates did not let the clients keep up.
 FLOOD_ONLY_TRIAL_COUNT = 3
-RATE_FACTOR = 0.85
+RATE_FACTOR = 0.8
 MIN_ANSWERED_SHARE = 0.995
 # More than one core can send.
 UNLIMITED_RATE_PER_CPU = 1e6
@@ -17,19 +17,26 @@ def get_unlimited_rate(testbed: Testbed) -> float:
     return UNLIMITED_RATE_PER_CPU * len(testbed.settings.flood_cpus)
 
 
-def find_flood_rate(testbed: Testbed, path_name: str) -> float:
-    """Return the highest rate that is both sent and answered on the current path, beside the connections."""
-    settings, results = testbed.settings, testbed.results
-    load = testbed.measure_load(TRIAL_DURATION_S, get_unlimited_rate(testbed))
-    results.print_progress(f"{path_name}, unlimited: {load.flood}")
-    rate = load.flood.syn_ack_rate
+def _lower_rate(rate: float) -> float:
+    return float(f"{rate * RATE_FACTOR:.2g}")
+
+
+def estimate_rates(testbed: Testbed, connection_rate: float) -> Rates:
+    """Return rates somewhat below what the current path answers of an unlimited flood."""
+    load = testbed.measure_load(TRIAL_DURATION_S, Rates(get_unlimited_rate(testbed), connection_rate))
+    testbed.results.print_progress(f"unlimited flood: {load.flood}")
+    return Rates(_lower_rate(load.flood.syn_ack_rate), connection_rate)
+
+
+def find_sustained_rates(testbed: Testbed, path_name: str, rates: Rates) -> Rates:
+    """Lower `rates` until both generators keep their schedules and the current path answers the flood."""
     for trial_index in range(MAX_TRIAL_COUNT):
-        rate = float(f"{rate * RATE_FACTOR:.2g}")
-        load = testbed.measure_load(TRIAL_DURATION_S, rate)
-        results.print_progress(f"{path_name}: {load.flood}; {load.attempts.started_share:.1%} of "
-                               f"{settings.connection_rate:,.0f} connections/s on time")
+        load = testbed.measure_load(TRIAL_DURATION_S, rates)
+        testbed.results.print_progress(f"{path_name}: {load.flood}; {load.attempts.started_share:.1%} of "
+                                       f"{rates.connection_rate:,.0f} connections/s on time")
         if load.is_generated() and load.flood.syn_ack_rate >= MIN_ANSWERED_SHARE * load.flood.sent_rate:
-            return rate
-        if not load.attempts.is_on_schedule() and trial_index >= FLOOD_ONLY_TRIAL_COUNT:
-            settings.connection_rate = round(settings.connection_rate * RATE_FACTOR)
-    raise LabError(f"this machine does not sustain a flood of {rate:,.0f} frames/s; pass --flood-rate")
+            return rates
+        keeps_connections = load.attempts.is_on_schedule() or trial_index < FLOOD_ONLY_TRIAL_COUNT
+        rates = Rates(_lower_rate(rates.flood_rate),
+                      rates.connection_rate if keeps_connections else _lower_rate(rates.connection_rate))
+    raise LabError(f"this machine does not sustain {rates}; pass --flood-rate and --connection-rate")

@@ -8,7 +8,7 @@ import subprocess
 
 from linux.network import MAX_SERVER_COUNT
 from linux.stages import STAGES, start_fleet
-from linux.testbed import Settings, Testbed
+from linux.testbed import Rates, Settings, Testbed
 from runner.cli import parse_scale, run_main
 from runner.placement import get_usable_core_count
 from runner.process import REPOSITORY_ROOT, LabError
@@ -50,10 +50,10 @@ def _run_demo() -> int:
     if os.geteuid() != 0:
         raise LabError("the namespace lab needs root; `make demo` does not")
     flood_cpus = sorted(os.sched_getaffinity(0))[:max(1, round(core_count * FLOOD_CORE_SHARE))]
-    settings = Settings(arguments.servers, arguments.connection_rate, arguments.flood_rate,
-                        arguments.flood_rate, flood_cpus, len(flood_cpus), arguments.offload,
+    rates = Rates(arguments.flood_rate, arguments.connection_rate)
+    settings = Settings(arguments.servers, rates, rates, flood_cpus, len(flood_cpus), arguments.offload,
                         arguments.duration_s)
-    print(f"{core_count} cores: {settings.server_count} servers and {settings.connection_rate:,.0f} "
+    print(f"{core_count} cores: {settings.server_count} servers and {rates.connection_rate:,.0f} "
           f"connections/s (full size: {FULL_SERVER_COUNT} and {FULL_CONNECTION_RATE:,}).\n"
           f"The flood has {len(flood_cpus)} of the cores, and sends one frame per SYN over veth.")
     arguments.output.mkdir(parents=True, exist_ok=True)

@@ -6,13 +6,13 @@ import time
 from collections.abc import Callable, Iterator
 
 from linux.attempts import measure_outage_ms
-from linux.calibration import find_flood_rate, get_unlimited_rate
+from linux.calibration import estimate_rates, find_sustained_rates, get_unlimited_rate
 from linux.fleet import SERVICE_ROUTE, Node, Server
 from linux.negotiation import check_negotiation
 from linux.network import NODE_INTERFACE
 from linux.processes import wait_until
 from linux.sessions import COMPLETION_DELAY_S, Sessions
-from linux.testbed import Load, Testbed
+from linux.testbed import Load, Rates, Testbed
 from runner.process import get_binary
 
 MIN_SUCCESS_SHARE = 0.999
@@ -87,24 +87,25 @@ def start_fleet(testbed: Testbed) -> None:
     fleet.filter.wait_until_ready()
     testbed.results.add_check("servers announced", early_count == 0,
                               f"{early_count} before the keyring existed, {len(fleet.servers)} afterwards")
-    if not settings.filtered_flood_rate:
+    if not settings.filtered_rates.flood_rate:
         with _insert_filter(testbed):
-            settings.filtered_flood_rate = find_flood_rate(testbed, "with the filter")
-        settings.direct_flood_rate = min(settings.filtered_flood_rate, find_flood_rate(testbed, "without it"))
+            rates = estimate_rates(testbed, settings.filtered_rates.connection_rate)
+            settings.filtered_rates = find_sustained_rates(testbed, "with the filter", rates)
+        settings.direct_rates = find_sustained_rates(testbed, "without it", settings.filtered_rates)
 
 
 def run_curl(testbed: Testbed) -> None:
     """curl, and the options that the server's kernel reports"""
-    with _insert_filter(testbed), testbed.start_flood(testbed.settings.filtered_flood_rate):
+    with _insert_filter(testbed), testbed.start_flood(testbed.settings.filtered_rates.flood_rate):
         check_negotiation(testbed, "with the filter")
-    with testbed.start_flood(testbed.settings.direct_flood_rate):
+    with testbed.start_flood(testbed.settings.direct_rates.flood_rate):
         check_negotiation(testbed, "without the filter")
 
 
 def run_connections(testbed: Testbed) -> None:
     """kernel sockets during the flood"""
     with _insert_filter(testbed), _check_bfd(testbed):
-        load = testbed.measure_load(testbed.settings.duration_s, testbed.settings.filtered_flood_rate)
+        load = testbed.measure_load(testbed.settings.duration_s, testbed.settings.filtered_rates)
     _check_load(testbed, "with the filter", load, allows_refusals=True)
 
 
@@ -137,8 +138,8 @@ def run_faults(testbed: Testbed) -> None:
         server.wait_until_ready()
         time.sleep(SETTLE_TIME_S)
 
-    flood_rate = testbed.settings.direct_flood_rate
-    with testbed.apply_load(flood_rate) as load, _keep_sessions(testbed, "all faults") as sessions:
+    rates = testbed.settings.direct_rates
+    with testbed.apply_load(rates) as load, _keep_sessions(testbed, "all faults") as sessions:
         servers = [server for server in fleet.servers if server.name in sessions.transfer_server_names]
         apply_event("insertion", fleet.insert_filter)
         apply_event("SIGSTOP of the filter", lambda: fleet.filter.daemon.send_signal(signal.SIGSTOP))
@@ -163,7 +164,7 @@ def run_faults(testbed: Testbed) -> None:
 
 def run_maintenance(testbed: Testbed) -> None:
     """a rotation, and a rolling restart that replaces the BPF programs"""
-    fleet, flood_rate = testbed.fleet, testbed.settings.filtered_flood_rate
+    fleet, rates = testbed.fleet, testbed.settings.filtered_rates
 
     def get_program_ids() -> set[str]:
         outputs = [server.host.namespace.run_command("tc", "filter", "show", "dev", NODE_INTERFACE, "ingress")
@@ -176,7 +177,7 @@ def run_maintenance(testbed: Testbed) -> None:
 
     with _insert_filter(testbed):
         old_generations = get_generations()
-        with testbed.apply_load(flood_rate) as load, _keep_sessions(testbed, "rotation"):
+        with testbed.apply_load(rates) as load, _keep_sessions(testbed, "rotation"):
             fleet.run_syntick("keys", "rotate")
         generations = get_generations()
         testbed.results.add_check("rotation, keyring",
@@ -185,7 +186,7 @@ def run_maintenance(testbed: Testbed) -> None:
         _check_load(testbed, "rotation", load)
 
         old_ids = get_program_ids()
-        with testbed.apply_load(flood_rate) as load, _keep_sessions(testbed, "rolling restart"):
+        with testbed.apply_load(rates) as load, _keep_sessions(testbed, "rolling restart"):
             for node in fleet.nodes:
                 _restart_daemon(testbed, node)
         replaced_count = len(get_program_ids() - old_ids)
@@ -197,9 +198,10 @@ def run_maintenance(testbed: Testbed) -> None:
 def run_rollout(testbed: Testbed) -> None:
     """detaching from loaded servers, and attaching to servers whose sessions predate syntick"""
     fleet = testbed.fleet
-    flood_rate = STOCK_FLOOD_SHARE * testbed.settings.direct_flood_rate
+    rates = testbed.settings.direct_rates
+    rates = Rates(STOCK_FLOOD_SHARE * rates.flood_rate, rates.connection_rate)
     # Stock Linux answers part of the flood, with its own cookies.
-    with testbed.apply_load(flood_rate, validates_cookies=False) as load, _keep_sessions(testbed, "detach"):
+    with testbed.apply_load(rates, validates_cookies=False) as load, _keep_sessions(testbed, "detach"):
         for server in fleet.servers:
             server.stop_route_watcher()
         commands = [server.start_process("detach", get_binary("syntick"), "server", "detach", "--interface",
@@ -209,7 +211,7 @@ def run_rollout(testbed: Testbed) -> None:
             testbed.launcher.wait_for_exit(process)
     _check_load(testbed, "detach", load)
 
-    with testbed.apply_load(flood_rate, validates_cookies=False) as load, _keep_sessions(testbed, "attach"):
+    with testbed.apply_load(rates, validates_cookies=False) as load, _keep_sessions(testbed, "attach"):
         for server in fleet.servers:
             server.start_daemon()
             server.wait_until_ready()
@@ -242,9 +244,10 @@ def run_one_server(testbed: Testbed) -> None:
         server.stop_route_watcher()
         server.host.namespace.run_command(SERVICE_ROUTE, "withdraw")
     fleet.wait_for_group_size(1)
+    rates = Rates(min(SERVER_FLOOD_RATE, settings.filtered_rates.flood_rate),
+                  min(SERVER_CONNECTION_RATE, settings.filtered_rates.connection_rate))
     for kind in ("syn", "ack"):
-        load = testbed.measure_load(settings.duration_s, min(SERVER_FLOOD_RATE, settings.direct_flood_rate),
-                                    min(SERVER_CONNECTION_RATE, settings.connection_rate), kind)
+        load = testbed.measure_load(settings.duration_s, rates, kind)
         _check_load(testbed, f"forged {kind.upper()}s", load, allows_refusals=True)
 
 

@@ -20,13 +20,17 @@ from linux.xdp import Event, FrameFlood
 from runner.process import get_binary
 
 
+@dataclasses.dataclass(frozen=True)
+class Rates:
+    flood_rate: float  # 0 until it has been measured
+    connection_rate: float
+
+
 @dataclasses.dataclass
 class Settings:
     server_count: int
-    connection_rate: float
-    # Frames per second with the filter, and when the servers may receive the flood. 0 until measured.
-    filtered_flood_rate: float
-    direct_flood_rate: float
+    filtered_rates: Rates
+    direct_rates: Rates  # for stages in which the servers receive the flood
     flood_cpus: list[int]
     filter_worker_count: int
     is_offload: bool
@@ -100,21 +104,20 @@ class Testbed(contextlib.ExitStack):
         return flood
 
     @contextlib.contextmanager
-    def apply_load(self, flood_rate: float, connection_rate: float | None = None, flood_kind: str = "syn",
+    def apply_load(self, rates: Rates, flood_kind: str = "syn",
                    validates_cookies: bool = True) -> Iterator[Load]:
-        """Run the flood and the socket clients, by default at the settings' connection rate."""
+        """Run the flood and the socket clients."""
         load = Load()
-        with self.start_flood(flood_rate, flood_kind, validates_cookies) as flood:
+        with self.start_flood(rates.flood_rate, flood_kind, validates_cookies) as flood:
             clients = SocketClients(self.launcher, self.network.clients, self._directory,
-                                    connection_rate or self.settings.connection_rate)
+                                    rates.connection_rate)
             yield load
             load.flood = FloodSummary.parse_event(flood.request_report())
             load.records = clients.finish_attempts()
         load.attempts = summarize_attempts(load.records)
         self.launcher.check_processes()
 
-    def measure_load(self, duration_s: float, flood_rate: float, connection_rate: float | None = None,
-                     flood_kind: str = "syn") -> Load:
-        with self.apply_load(flood_rate, connection_rate, flood_kind) as load:
+    def measure_load(self, duration_s: float, rates: Rates, flood_kind: str = "syn") -> Load:
+        with self.apply_load(rates, flood_kind) as load:
             time.sleep(duration_s)
         return load

@@ -18,7 +18,7 @@ namespace syntick::lab {
 namespace {
 
 // Batches the work. A thread that waits in epoll_wait would be woken twice per connection.
-constexpr int64_t kPollIntervalNs = 500'000;
+constexpr int64_t kPollIntervalNs = 1'000'000;
 
 struct SocketClientsOptions {
   std::string plan_path;
