@@ -72,6 +72,11 @@ killed command cannot leave a host unprotected.
 During the drain Linux may answer the retransmission of a SYN that already has a cookie, and would reset that cookie's
 completion. Half-open sockets are therefore replaced like TIME_WAIT ones.
 
+## Older verifiers
+
+Linux 7.3 loaded a program that Debian's 6.12 refused: clang had merged two bounds checks into one on a shifted copy of
+the size. After any change to the programs, boot 6.12 in QEMU and fetch a page through the server.
+
 ## Speed
 
 `bench/run server`: veth, one frame per packet, 10% IPv6, Linux 7.3 in an AMD EPYC virtual machine.

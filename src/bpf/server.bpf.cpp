@@ -75,8 +75,10 @@ SYNTICK_INLINE uint64_t get_frame_size(const __sk_buff* packet, const FrameHeade
 // Returns this CPU's copy of the frame, or null if the frame is too large.
 SYNTICK_INLINE QueuedFrame* copy_frame(__sk_buff* packet, const FrameHeader& header) {
   QueuedFrame* frame = find_value(frame_buffer, 0);
-  const uint64_t size = bpf::make_opaque(get_frame_size(packet, header));
-  if (frame == nullptr || size < 1 || size > kMaxFrameSize) return nullptr;
+  uint64_t size = bpf::make_opaque(get_frame_size(packet, header));
+  if (frame == nullptr || size > kMaxFrameSize) return nullptr;
+  size = bpf::make_opaque(size);  // Linux 6.12 cannot follow the two checks once the compiler merges them
+  if (size == 0) return nullptr;
   frame->header = header;
   return call_helper<BPF_FUNC_skb_load_bytes>(packet, 0, frame->bytes, size) == 0 ? frame : nullptr;
 }
