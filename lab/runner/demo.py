@@ -19,7 +19,7 @@ MIN_CONTROL_SCALE = 0.1
 
 def compute_scale(core_count: int) -> float:
     """Falls faster than the core count, because 60 servers cost something even at a low load."""
-    return float(f"{min(1, core_count / FULL_SCALE_CORE_COUNT) ** 1.5:.1g}")
+    return float(f"{min(1, core_count / FULL_SCALE_CORE_COUNT) ** 1.8:.1g}")
 
 
 def _run_step(title: str, name: str, scenario: Scenario, scale: float, output_directory: Path) -> Report:
