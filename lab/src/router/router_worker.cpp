@@ -14,6 +14,8 @@ constexpr int kMaxReceivesPerRound = 16;
 constexpr size_t kMaxPacketsPerRound = 16384;
 constexpr int kMaxTunPacketsPerRound = 256;
 constexpr int kRoundsPerServerFlush = 4;
+// Each flush wakes every server, so a larger fleet is flushed less often and costs no more wake-ups.
+constexpr size_t kServersPerFlushInterval = 64;
 
 }  // namespace
 
@@ -121,8 +123,9 @@ void RouterWorker::flush_packets(Clock::time_point round_start) {
   edge_.writer.flush_packets();
   if (server_side_.writer.has_queued_packets() && round_start >= next_server_flush_) {
     server_side_.writer.flush_packets();
-    next_server_flush_ =
-        round_start + kRoundsPerServerFlush * std::chrono::microseconds(options_.round_interval_us);
+    const auto multiple = static_cast<int64_t>(1 + routes_.servers.size() / kServersPerFlushInterval);
+    next_server_flush_ = round_start + multiple * kRoundsPerServerFlush *
+                                           std::chrono::microseconds(options_.round_interval_us);
   }
   uint64_t error_count = edge_.writer.get_error_count() + server_side_.writer.get_error_count();
   for (const Interface& side : filter_sides_) error_count += side.writer.get_error_count();
