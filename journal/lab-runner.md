@@ -90,3 +90,22 @@ To keep a terminal's SIGINT from its children, the runner first gave each its ow
 each session gets one share of the CPU, so a router with six busy workers weighed as much as one idle server. That was in
 force for every run under "Sizing the demo". Children now get process groups. The first run with that change, 6 router
 and 6 client workers, passed ([baseline.md](baseline.md)); the changes were not measured apart.
+
+## Full-size rotation and overload runs
+
+One run each on the shared 32-core guest, at one packet per datagram and about 120 datagrams per send.
+
+| Scenario | Cores | Result |
+|---|---|---|
+| `overload` | 32 | Passed. One filter worker answered at most 8.19 M SYN/s. Under 16.4 M it answered about 2.3 M, because receiving and shedding the rest took the core. Nothing broke, session p99 was at most 78 ms, and every first SYN succeeded again in the next second. |
+| `rotation-blocked` | 18 | Passed: 100% of the other servers' 593,792 attempts. |
+| `rotation-emergency` | 18 | Passed. Four emergency rotations half-accepted 5,572 connections and broke no session. |
+| `rotation` | 18 | Failed at 92.1%. The runner had divided the flood by both filters and given each one worker, although only one was in the path for most of the run. Filters are now sized for the fewest that ever share the flood. |
+| `rotation` | 24, beside other tests | Failed on the worst second alone, 97.9% (99.97% overall). The lab's router dropped sends while the flood crossed it twice, through the filter without a keyring; no server shed a SYN. All probes passed. |
+
+Pinning became the default for heavy loads from 24 cores after it decided a full-size run ([generators.md](generators.md)).
+The demo with it, on 32 cores with a load average above 38, reached 99.975% and a p99 of 630 ms: worse than the unpinned
+baseline, as expected when other programs use the pinned cores. The two were not compared on an idle machine.
+
+On 2 cores the demo first ran at a scale of 0.04. That passed once with both cores fully used, and was invalid twice when
+other jobs took part of them, so it now runs at 0.02.

@@ -113,7 +113,7 @@ def _place_event_labels(
     for time_s, events in itertools.groupby(report.settings.scenario.event, lambda event: event.at_s):
         text = ", ".join(event.format_label() for event in events)
         width = CHARACTER_WIDTH * len(text)
-        label_x = max(0, min(get_x(time_s) + 4, WIDTH - width))
+        label_x = get_x(time_s) + 4 if get_x(time_s) + width < WIDTH else max(0, get_x(time_s) - width)
         row = next(row for row in itertools.count() if row_ends.get(row, -math.inf) + 8 < label_x)
         row_ends[row] = label_x + width
         labels.append((get_x(time_s), label_x, row, text))
@@ -140,15 +140,18 @@ def render_plot(report: Report) -> str:
     for top, (start_s, end_s) in itertools.product(tops, report.settings.scenario.pass_.exempt_intervals_s):
         outline = f"M{get_x(start_s):.1f} {top}v{PANEL_HEIGHT}H{get_x(end_s):.1f}V{top}"
         parts.append(f'<path d="{outline}" fill="#f3f0e4"/>')
+    label_parts = []
     for x, label_x, row, text in labels:
         y = bottom + 38 + LABEL_ROW_HEIGHT * row
         segments = (
             "".join(f"M{x:.1f} {top}v{PANEL_HEIGHT}" for top in tops) + f"M{x:.1f} {bottom + 22}V{y + 2}"
         )
         parts.append(f'<path d="{segments}" stroke="#667085" stroke-dasharray="3 3"/>')
-        parts.append(_render_text(label_x, y, text))
+        label_parts.append(
+            _render_text(label_x, y, text, 'stroke="white" stroke-width="5" paint-order="stroke"')
+        )
     for panel, top in zip(panels, tops):
         parts += _render_panel(panel, top, get_x)
     for second in range(0, second_count + 1, round(_round_up(second_count / 12, 1))):
         parts.append(_render_text(get_x(second), bottom + 17, f"{second} s", 'text-anchor="middle"'))
-    return "\n".join([*parts, "</svg>\n"])
+    return "\n".join([*parts, *label_parts, "</svg>\n"])
