@@ -50,3 +50,21 @@ The scenario first exempted 1 s after both surges. It now counts the resent SYNs
 RFC 5961 answers each with a challenge ACK. A limit per connection is not enough: 4 M sessions at two per second
 would reflect 8 M packets/s. The simulated server adds a limit of 1,000 per second. Duplicates and keepalives are
 outside that limit, because real peers depend on their answers, and are limited to one per 20 ms and connection.
+
+## The scenarios at full size
+
+One run each with unpinned lab workers, on a 32-core AMD EPYC machine that other jobs were using (load average 69 to
+179 at the starts). UDP tunnel on loopback, one packet per datagram, 109 to 122 datagrams per flood send.
+
+| Scenario | Verdict | Answered within 3 s | Worst second | Broken, half-accepted | Also |
+|---|---|---|---|---|---|
+| `no-filter` | passed | 99.9995% | 99.99% | 0, 0 | 99.985% of the restarted server's players reset; servers used 7.9 cores |
+| `full-servers` | failed | 99.889% | 98.29% | 0, 0 | at least 99.9% from 1 s after each overload, until a dip 5 s after the second |
+| `forged-completions` | failed | 94.97% | 42.19% | 0, 0 | 23 of 1.019 × 10^9 forged ACKs accepted (limit 86); no replay accepted |
+
+In both failed runs the filter shed SYNs, 7.7 M and 201 M, while it used 1.6 of its 2 and 3.9 of its 5 workers' cores at
+the peak. The likely cause is that its workers waited for a CPU; `lab.pin_workers` has not been tried on these two.
+`full-servers` passes with 6 servers at the full per-server connection load, and `forged-completions` at scale 0.01.
+
+`no-filter` first had 4 M sessions and 400,000 requests/s. Three such runs were invalid, because the client or router
+workers were saturated, so it now has a tenth of both. Those runs predate the lab's scheduling fixes.
