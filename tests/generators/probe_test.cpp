@@ -21,7 +21,8 @@ TEST_F(ProbeTest, DelayedCompletionArrivesDelayAfterTheCookie) {
   EXPECT_EQ(counters_.handshakes_in_flight.get(), 1U);
   const std::vector<SentPacket> packets = exchange_packets();
   ASSERT_EQ(packets.size(), 3U);
-  EXPECT_NEAR(packets[0].time_s - syn.time_s, 5, 0.002);
+  // In whole microseconds, because the timer's rounding can reach the limit of 1 ms exactly.
+  EXPECT_NEAR(std::round((packets[0].time_s - syn.time_s) * 1e6), 5'000'000, 1000);
   EXPECT_EQ(counters_.handshakes_in_flight.get(), 0U);
 }
 

@@ -33,6 +33,8 @@ LARGER_SCALES = {"full-servers": 1 / 30}
 # Tests share their cores, so they assert nothing about speed.
 SPEED_CRITERIA = ("max_handshake_excess_p99_ms", "max_session_excess_p99_ms", "max_filter_cores")
 EXTRA_OVERRIDES = {
+    # Random loss alone makes about 1 attempt in 7,000 late, so min_success needs 6,000 attempts per stack.
+    "difficult-handshakes": ["fleet.servers=6", "clients.arrival_rate=[[0, 375_000]]"],
     # The same total limit on fewer servers, so that each holds about as many connections as at full size.
     "full-servers": ["fleet.servers=2", "fleet.max_connections=42_000"],
     # A scaled-down flood cannot saturate a whole core. The limit is 5 x SCALE cores.
