@@ -192,8 +192,12 @@ class Analysis:
             for node in machine.node_totals
             if node.role == "server" and node.index not in killed
         ]
-        # A completion may have been accepted although its client timed out, or had a reset first.
-        is_unknown = (connections["outcome"] >= Outcome.RESET) & (connections["kind"] != Kind.PROBE)
+        # A completion may have been accepted although its client timed out, or had a reset first. That
+        # does not explain the accept of a probe that expects rejection.
+        probes = enumerate(results.scenario.probe)
+        reject_indexes = [index for index, probe in probes if probe.expected == "reject"]
+        is_reject = (connections["kind"] == Kind.PROBE) & numpy.isin(connections["index"], reject_indexes)
+        is_unknown = (connections["outcome"] >= Outcome.RESET) & ~is_reject
         genuine_count = int((is_on_surviving_server & (self._is_accepted | is_unknown)).sum())
         accepts = int(sum(counters.get("connections_accepted", 0) for counters in totals)) - genuine_count
         segment_count = int(sum(counters.get("packets.segment", 0) for counters in totals))

@@ -267,6 +267,14 @@ def test_forged_accepts_may_reach_the_quantile_but_not_exceed_it(run):
     run.check_failures("forged accepts", violated="P3")
 
 
+def test_accepted_probe_whose_response_was_lost_is_forged_only_if_it_expects_rejection(run):
+    run.refuse_completions(slice(FIRST_PROBE, None), Outcome.RESPONSE_TIMEOUT)
+    run.server_counters["connections_accepted"] += PROBE_COUNT
+    run.check_failures("probe[0] delay_completion", violated="P1")
+    run.scenario.probe[0].expected = "reject"
+    run.check_failures("forged accepts", violated="P3")
+
+
 def test_false_connections_must_time_out(run):
     run.criteria.require_forged_timeouts = True
     run.server_counters["connections_accepted"] += 2
