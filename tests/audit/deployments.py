@@ -1,0 +1,155 @@
+"""The two audited deployments. Both keep the calling thread in the clients' network namespace."""
+
+import contextlib
+import json
+import os
+import signal
+import socket
+import time
+
+from linux.fleet import EXAMPLE_DIRECTORY, FILTER_TABLE
+from linux.namespace import Namespace
+from linux.network import FLOOD_PREFIXES, GENERATOR_INTERFACE, NODE_INTERFACE, SERVICE_ADDRESSES, Network
+from linux.xdp import FrameFlood
+from runner.clock import remove_libfaketime_files
+
+from support.clock import FakeClock
+from support.kernel_host import SERVICE_PORT, Application
+from support.lab_programs import LabProgram, Router
+from support.processes import SYNTICK, SYNTICK_LAB, NodeLauncher
+
+# No host owns this address, so no kernel answers the replies to raw packets.
+RAW_CLIENT_ADDRESS = "198.18.9.1"
+FILTER = "filter1"
+SERVERS = ("server1", "server2", "server3")
+CLOCK_OFFSETS_S = {FILTER: 2.4, "server1": -2.4, "server2": 0, "server3": 2.4}
+SYN_RATE = int(os.environ.get("SYNTICK_TEST_FLOOD_RATE", 100_000))
+MAX_FLOOD_DURATION_S = 600
+BFD_DETECTION_S = 0.15
+
+
+class Deployment(contextlib.ExitStack):
+    def __init__(self, directory, launcher, keyring_path):
+        super().__init__()
+        self.nodes = {}
+        self.clocks = {name: FakeClock(directory / f"{name}.clock", offset_s)
+                       for name, offset_s in CLOCK_OFFSETS_S.items()}
+        self.inventory_path = directory / "inventory.toml"
+        self._directory = directory
+        self._launcher = launcher
+        self._keyring_path = keyring_path
+
+    def start_node(self, name):
+        command = [*self._make_command(name), "--keyring", self._keyring_path,
+                   *(f"--service={service}" for service in NodeLauncher.SERVICES)]
+        self.nodes[name] = self._launcher.start_command(*command)
+        self.callback(remove_libfaketime_files, self.nodes[name].process.pid)
+
+    def kill_node(self, name):
+        self.nodes[name].stop(signal.SIGKILL)
+
+    def _start_nodes(self):
+        for name in CLOCK_OFFSETS_S:
+            self.start_node(name)
+        self.inventory_path.write_text("".join(
+            f'[[node]]\nname = "{name}"\nrole = "{name[:-1]}"\nadmin = "{node.admin}"\n'
+            for name, node in self.nodes.items()))
+
+    def _make_clock_prefix(self, name):
+        return ["env", *(f"{key}={value}" for key, value in self.clocks[name].environment.items())]
+
+    def _make_flood_plan(self):
+        return {"duration_s": MAX_FLOOD_DURATION_S, "fleet": {"service_endpoints": NodeLauncher.SERVICES},
+                "clients": {"ipv6_fraction": 0.2, "source_prefixes": FLOOD_PREFIXES},
+                "flood": [{"kind": kind, "interval_s": [0, MAX_FLOOD_DURATION_S], "rate_pps": rate_pps}
+                          for kind, rate_pps in (("syn", SYN_RATE), ("ack", SYN_RATE // 20))]}
+
+
+class TunnelDeployment(Deployment):
+    """The lab's router with a TUN device, a tunnel filter and simulated servers."""
+
+    SESSIONS_SURVIVE_SERVER_KILL = False
+
+    def start_fleet(self):
+        namespace = self.enter_context(Namespace())
+        self.enter_context(namespace.enter())
+        prefixes = ("198.18.0.0/16", "2001:db8:1::/64")
+        self._router = self.enter_context(
+            Router("--tun", GENERATOR_INTERFACE, *(f"--tun-prefix={prefix}" for prefix in prefixes)))
+        namespace.add_addresses(GENERATOR_INTERFACE, "198.18.0.1/24", "2001:db8:1::1/64")
+        namespace.run_ip(f"link set {GENERATOR_INTERFACE} up",
+                         *(f"route add {address} dev {GENERATOR_INTERFACE}" for address in SERVICE_ADDRESSES))
+        self.callback(lambda: print(f"router: {self._router.get_counters()}"))
+        self._start_nodes()
+        self._router.run_command("set_servers", endpoints=[self.nodes[name].tunnel for name in SERVERS])
+        self._router.run_command("set_filters", endpoints=[self.nodes[FILTER].tunnel])
+
+    def start_flood(self):
+        plan_path = self._directory / "flood-plan.json"
+        plan_path.write_text(json.dumps(self._make_flood_plan()))
+        flood = self.enter_context(LabProgram("flood", "--plan", plan_path, "--router", self._router.edge))
+        flood.send_command("start", monotonic_ns=time.monotonic_ns())
+
+    def set_filter_inserted(self, is_inserted):
+        self._router.run_command("insert" if is_inserted else "remove", indexes=[0])
+
+    def set_partitioned(self, name, is_partitioned):
+        self._router.run_command("partition" if is_partitioned else "heal", role=name[:-1],
+                                 indexes=[int(name[-1]) - 1])
+
+    def _make_command(self, name):
+        program = [SYNTICK, "filter"] if name == FILTER else [SYNTICK_LAB, "server", "--app", "echo"]
+        number = list(CLOCK_OFFSETS_S).index(name)
+        return [*self._make_clock_prefix(name), *program, "--tunnel-listen", f"127.0.0.1:{4000 + number}",
+                "--admin-listen", f"127.0.0.1:{9000 + number}"]
+
+
+class KernelDeployment(Deployment):
+    """A Linux router with static routes, the AF_XDP filter, and the kernel backend on each server."""
+
+    SESSIONS_SURVIVE_SERVER_KILL = True
+
+    def start_fleet(self):
+        network = self._network = self.enter_context(Network(len(SERVERS), queue_count=1))
+        self._hosts = {FILTER: network.filter, **dict(zip(SERVERS, network.servers))}
+        network.router.run_command(EXAMPLE_DIRECTORY / "configure-router")
+        for index, address in enumerate(SERVICE_ADDRESSES):
+            nexthops = " ".join(f"nexthop via {server.addresses[index]}" for server in network.servers)
+            network.router.run_ip(f"route add {address} {nexthops}")
+        network.router.run_ip(f"route add {RAW_CLIENT_ADDRESS} via {network.clients.addresses[0]}")
+        network.clients.namespace.run_ip(f"route add blackhole {RAW_CLIENT_ADDRESS}")
+        for server in network.servers:
+            server.namespace.run_command(EXAMPLE_DIRECTORY / "configure-server")
+            listener = self.enter_context(server.namespace.create_socket(socket.AF_INET6))
+            listener.bind(("::", SERVICE_PORT))
+            listener.listen(1024)
+            self.callback(listener.shutdown, socket.SHUT_RDWR)
+            Application(listener, "echo")
+        self.enter_context(network.clients.namespace.enter())
+        self._start_nodes()
+
+    def start_flood(self):
+        self.enter_context(FrameFlood(
+            self._network.flood.namespace, SYNTICK_LAB, self._make_flood_plan(), "--interface",
+            GENERATOR_INTERFACE, "--gateway-mac", self._network.router.get_mac_address("flood"))
+        ).start_flood()
+
+    def set_filter_inserted(self, is_inserted):
+        action = "replace" if is_inserted else "delete"
+        self._network.router.run_ip(*(
+            f"route {action} {service} via {gateway} table {FILTER_TABLE}"
+            for service, gateway in zip(SERVICE_ADDRESSES, self._network.filter.addresses)))
+
+    def set_partitioned(self, name, is_partitioned):
+        if name == FILTER:
+            self._network.set_filter_link_loss(is_partitioned)
+            time.sleep(BFD_DETECTION_S)
+            self.set_filter_inserted(not is_partitioned)
+            return
+        action = "add dev {} root pfifo limit 0" if is_partitioned else "delete dev {} root"
+        self._network.router.run_command("tc", "qdisc", *action.format(f"port{name[-1]}").split())
+
+    def _make_command(self, name):
+        host = self._hosts[name]
+        return host.namespace.wrap_command(*self._make_clock_prefix(name), SYNTICK, name[:-1], "--interface",
+                                           NODE_INTERFACE, "--admin-listen", f"{host.addresses[0]}:9765")
