@@ -12,7 +12,7 @@ endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 
 option(BUILD_TESTING "Build the tests" ON)
-option(SYNTICK_UNITY_BUILD "Compile each control-plane component as one unit; clang-tidy needs OFF" ON)
+option(SYNTICK_UNITY_BUILD "Compile the marked components as one unit each; clang-tidy needs OFF" ON)
 set(SYNTICK_SANITIZERS "" CACHE STRING "Value for -fsanitize=, such as address,undefined or thread")
 
 add_compile_options(-Wall -Wextra -Wshadow)

@@ -30,10 +30,15 @@ function(syntick_add_test name)
   add_test(NAME ${name} COMMAND ${name})
 endfunction()
 
-# syntick_mark_control_plane(NAME): trades run-time speed for build time in a component that no packet passes
-# through. Its sources compile as one unit, so CLI11, nlohmann and spdlog are instantiated once, and names in
-# their anonymous namespaces must differ.
-function(syntick_mark_control_plane name)
+# syntick_enable_unity_build(NAME): compiles a component's sources as one unit, so that its headers are parsed
+# and instantiated once. Names in the sources' anonymous namespaces must differ.
+function(syntick_enable_unity_build name)
   set_target_properties(${name} PROPERTIES UNITY_BUILD ${SYNTICK_UNITY_BUILD} UNITY_BUILD_BATCH_SIZE 0)
+endfunction()
+
+# syntick_mark_control_plane(NAME): trades run-time speed for build time in a component that no packet passes
+# through.
+function(syntick_mark_control_plane name)
+  syntick_enable_unity_build(${name})
   target_compile_options(${name} PRIVATE $<$<CONFIG:Release>:-O1>)
 endfunction()

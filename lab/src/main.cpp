@@ -1,13 +1,13 @@
 #include <sys/prctl.h>
 
+#include "commands/clients_command.hpp"
+#include "commands/flood_command.hpp"
+#include "commands/frame_flood_command.hpp"
+#include "commands/router_command.hpp"
+#include "commands/socket_clients_command.hpp"
 #include "config/daemon_command.hpp"
 #include "config/program.hpp"
-#include "frame_flood/command.hpp"
-#include "generator_commands/clients_command.hpp"
-#include "generator_commands/flood_command.hpp"
-#include "router/router_command.hpp"
 #include "server/server_command.hpp"
-#include "socket_clients/command.hpp"
 
 namespace syntick::lab {
 namespace {

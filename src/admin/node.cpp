@@ -5,13 +5,13 @@
 #include <csignal>
 
 #include <absl/cleanup/cleanup.h>
-#include <spdlog/spdlog.h>
 #include <systemd/sd-daemon.h>
 
 #include "admin/status_pages.hpp"
 #include "admin/worker_pool.hpp"
 #include "base/endpoint.hpp"
 #include "base/json.hpp"
+#include "base/log.hpp"
 #include "base/system_call.hpp"
 
 namespace syntick {
@@ -84,7 +84,7 @@ struct Node::Runtime {
     const std::vector<std::string> problems = pages.find_readiness_problems();
     const std::string state = format_readiness(problems);
     if (std::exchange(announced_state, state) == state) return;
-    spdlog::log(problems.empty() ? spdlog::level::info : spdlog::level::warn, "{}", state);
+    write_log(problems.empty() ? LogLevel::kInfo : LogLevel::kWarning, state);
     sd_notifyf(0, "%sSTATUS=%s", problems.empty() ? "READY=1\n" : "",
                state.substr(0, state.find('\n')).c_str());
   }
@@ -128,7 +128,7 @@ void Node::run() {
     print_json_line(runtime_->listening_event);
     runtime_->run_event_loop();
     sd_notify(0, "STOPPING=1");
-    spdlog::info("stopping");
+    log_info("stopping");
   }
   runtime_->workers.rethrow_worker_exception();
 }

@@ -1,11 +1,12 @@
 #include "bpf/object.hpp"
 
 #include <bpf/libbpf.h>
-#include <fmt/format.h>
-#include <spdlog/spdlog.h>
+#include <fmt/core.h>
 #include <sys/mman.h>
 
 #include <system_error>
+
+#include "base/log.hpp"
 
 namespace syntick {
 namespace {
@@ -14,7 +15,7 @@ int log_libbpf_message(libbpf_print_level level, const char* format, va_list arg
   char* message = nullptr;
   if (level != LIBBPF_WARN || vasprintf(&message, format, arguments) < 0) return 0;
   const std::string_view text = message;
-  spdlog::warn("{}", text.substr(0, text.find_last_not_of('\n') + 1));
+  log_warning("{}", text.substr(0, text.find_last_not_of('\n') + 1));
   free(message);
   return 0;
 }

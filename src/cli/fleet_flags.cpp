@@ -1,9 +1,9 @@
 #include "cli/fleet_flags.hpp"
 
-#include <spdlog/spdlog.h>
 #include <nlohmann/json.hpp>
 
 #include "base/errors.hpp"
+#include "base/log.hpp"
 #include "base/text.hpp"
 #include "keyring/file.hpp"
 
@@ -30,7 +30,7 @@ Keyring FleetFlags::read_master_copy() const {
   using std::filesystem::perms;
   Keyring keyring = read_keyring_file(keyring_path);
   if ((std::filesystem::status(keyring_path).permissions() & perms::others_all) != perms::none) {
-    spdlog::warn("other users can access the secrets in {0}; run chmod 600 {0}", keyring_path);
+    log_warning("other users can access the secrets in {0}; run chmod 600 {0}", keyring_path);
   }
   return keyring;
 }

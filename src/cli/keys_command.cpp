@@ -1,5 +1,5 @@
-#include <spdlog/spdlog.h>
 
+#include "base/log.hpp"
 #include "cli/fleet_commands.hpp"
 #include "cli/fleet_flags.hpp"
 #include "cli/keyring_printer.hpp"
@@ -72,7 +72,7 @@ RotationOptions make_rotation_options(const KeysFlags& flags, bool uses_inventor
   Inventory inventory = uses_inventory ? flags.fleet.read_inventory() : Inventory{};
   if (!flags.publish_command.empty()) inventory.publish_command = flags.publish_command;
   if (!uses_inventory) {
-    spdlog::warn("without --inventory no node is checked; each must hold this keyring before the next step");
+    log_warning("without --inventory no node is checked; each must hold this keyring before the next step");
   }
   return {
       .keyring_path = flags.fleet.keyring_path,

@@ -1,4 +1,5 @@
 #include "cli/explain_command.hpp"
+#include "cli/filter_detach_command.hpp"
 #include "cli/fleet_commands.hpp"
 #include "cli/server_command.hpp"
 #include "config/daemon_command.hpp"
@@ -9,7 +10,7 @@ namespace syntick {
 namespace {
 
 void add_commands(CLI::App& app) {
-  add_filter_command(app);
+  add_filter_detach_command(add_filter_command(app));
   add_server_command(app);
   add_keys_command(app);
   add_status_command(app);

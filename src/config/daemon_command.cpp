@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <list>
 
-#include <fmt/format.h>
+#include <fmt/core.h>
 #include <CLI/CLI.hpp>
 
 #include "base/json.hpp"

@@ -3,11 +3,10 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
-#include <spdlog/sinks/stdout_color_sinks.h>
-#include <spdlog/spdlog.h>
 #include <CLI/CLI.hpp>
 
 #include "base/errors.hpp"
+#include "base/log.hpp"
 #include "base/system_call.hpp"
 
 namespace syntick {
@@ -18,11 +17,6 @@ void disable_core_dumps() {
   const rlimit limit{0, 0};
   check_system_call(setrlimit(RLIMIT_CORE, &limit), "cannot set RLIMIT_CORE to 0");
   check_system_call(prctl(PR_SET_DUMPABLE, 0), "cannot clear PR_SET_DUMPABLE");
-}
-
-void configure_logging(const char* name) {
-  spdlog::set_default_logger(spdlog::stderr_color_mt(name));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %^%l%$: %v", spdlog::pattern_time_type::utc);
 }
 
 int run_subcommand(CLI::App& app, int argument_count, char** arguments) {

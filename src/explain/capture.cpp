@@ -1,6 +1,6 @@
 #include "explain/capture.hpp"
 
-#include <fmt/format.h>
+#include <fmt/core.h>
 #include <netinet/in.h>
 #include <pcap/pcap.h>
 

@@ -5,7 +5,6 @@
 #include "base/errors.hpp"
 #include "config/daemon_command.hpp"
 #include "filter_daemon/transport.hpp"
-#include "xdp/detach_command.hpp"
 
 namespace syntick {
 namespace {
@@ -89,10 +88,9 @@ class FilterDaemon final : public Daemon {
 
 }  // namespace
 
-void add_filter_command(CLI::App& app) {
-  CLI::App& filter = add_daemon_command(app, "filter", "Answer SYNs with cookies and pass all other traffic",
-                                        std::make_shared<FilterDaemon>());
-  add_filter_detach_command(filter);
+CLI::App& add_filter_command(CLI::App& app) {
+  return add_daemon_command(app, "filter", "Answer SYNs with cookies and pass all other traffic",
+                            std::make_shared<FilterDaemon>());
 }
 
 }  // namespace syntick

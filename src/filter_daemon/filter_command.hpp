@@ -6,6 +6,7 @@ class App;
 
 namespace syntick {
 
-void add_filter_command(CLI::App& app);
+// Returns the subcommand.
+CLI::App& add_filter_command(CLI::App& app);
 
 }  // namespace syntick

@@ -4,10 +4,9 @@
 #include <chrono>
 #include <thread>
 
-#include <spdlog/spdlog.h>
-
 #include "base/clock.hpp"
 #include "base/errors.hpp"
+#include "base/log.hpp"
 #include "fleet/shell_command.hpp"
 #include "fleet/status_client.hpp"
 
@@ -153,7 +152,7 @@ void Rotator::publish_keyring() {
     }
   } catch (const std::runtime_error& error) {
     if (!has_nodes()) throw;
-    spdlog::warn("{}; retrying until the nodes confirm generation {}", error.what(), keyring_.generation);
+    log_warning("{}; retrying until the nodes confirm generation {}", error.what(), keyring_.generation);
     next_publish_monotonic_ms_ = get_monotonic_ms() + kPublishRetryIntervalMs;
   }
 }

@@ -1,7 +1,6 @@
 #include "kernel/backend.hpp"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 #include <sys/utsname.h>
 #include <nlohmann/json.hpp>
 
@@ -9,6 +8,7 @@
 #include <mutex>
 
 #include "admin/node.hpp"
+#include "base/log.hpp"
 #include "kernel/admission_worker.hpp"
 #include "kernel/host_checks.hpp"
 #include "kernel/syn_worker.hpp"
@@ -101,7 +101,7 @@ void Backend::supervise_attachment(WorkerContext& context) {
   bool is_attached = false;
   while (context.continue_running()) {
     if (std::atomic_ref(programs_.get_state().is_detached).load() != 0) {
-      spdlog::info("detached from interface {}", interface_.name);
+      log_info("detached from interface {}", interface_.name);
       return;
     }
     const LiveKeys& keys = key_reader_.get_live_keys(get_unix_time_ms());
@@ -109,7 +109,7 @@ void Backend::supervise_attachment(WorkerContext& context) {
       require_no_problems(check_mtu(interface_, keys));
       programs_.attach_steering();
       is_attached = true;
-      spdlog::info("attached to interface {}", interface_.name);
+      log_info("attached to interface {}", interface_.name);
     }
     if (is_attached) update_readiness(check_host(keys));
     context.wait_for_input(std::span<const int>(), is_attached ? kHostCheckIntervalNs : kKeyPollIntervalNs);

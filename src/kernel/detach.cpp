@@ -1,6 +1,6 @@
 #include "kernel/detach.hpp"
 
-#include <fmt/format.h>
+#include <fmt/core.h>
 
 #include <atomic>
 #include <thread>

@@ -5,9 +5,8 @@
 
 #include <functional>
 
-#include <spdlog/spdlog.h>
-
 #include "base/clock.hpp"
+#include "base/log.hpp"
 #include "base/system_call.hpp"
 
 namespace syntick {
@@ -35,15 +34,15 @@ void log_changes(const KeyringReport& before, const KeyringReport& after) {
     for (const KeyReport& key : after.keys) {
       keys += fmt::format(", {} key {}", get_name(key.role), format_fingerprint(key.fingerprint));
     }
-    spdlog::info("loaded keyring generation {}{}", after.generation, keys);
+    log_info("loaded keyring generation {}{}", after.generation, keys);
   }
   if (after.read_error == before.read_error) return;
   if (after.read_error.empty()) {
-    spdlog::info("the keyring source is valid again");
+    log_info("the keyring source is valid again");
   } else if (after.is_loaded()) {
-    spdlog::warn("keeping keyring generation {}: {}", after.generation, after.read_error);
+    log_warning("keeping keyring generation {}: {}", after.generation, after.read_error);
   } else {
-    spdlog::warn("not ready without a keyring: {}", after.read_error);
+    log_warning("not ready without a keyring: {}", after.read_error);
   }
 }
 
@@ -95,7 +94,7 @@ void KeyringWatcher::run_clock_loop(const std::stop_token& stop_token) {
   while (wait_for_event(stop_event, kClockIntervalMs, stop_token)) {
     const KeyringReport report = get_snapshot().report;
     if (std::exchange(logged_step_count, report.clock_step_count) != report.clock_step_count) {
-      spdlog::warn("the wall clock stepped to Unix time {} ms; check the time service", report.unix_time_ms);
+      log_warning("the wall clock stepped to Unix time {} ms; check the time service", report.unix_time_ms);
     }
   }
 }

@@ -7,9 +7,8 @@
 #include <algorithm>
 #include <system_error>
 
-#include <spdlog/spdlog.h>
-
 #include "base/errors.hpp"
+#include "base/log.hpp"
 
 namespace syntick {
 namespace {
@@ -63,7 +62,7 @@ void check_offload_settings(const Interface& interface) {
         interface.name));
   }
   if ((query_ethtool<ethtool_value>(interface, ETHTOOL_GFLAGS).data & ETH_FLAG_RXVLAN) != 0) {
-    spdlog::warn(
+    log_warning(
         "interface '{0}' removes VLAN tags before XDP sees them; if the router tags diverted traffic, run "
         "`ethtool -K {0} rxvlan off`",
         interface.name);

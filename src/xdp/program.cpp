@@ -8,10 +8,9 @@
 #include <optional>
 #include <thread>
 
-#include <spdlog/spdlog.h>
-
 #include "base/clock.hpp"
 #include "base/file_descriptor.hpp"
+#include "base/log.hpp"
 
 namespace syntick {
 
@@ -115,8 +114,8 @@ void FilterProgram::attach_program() {
     if (previous.is_open()) {
       require_filter_program(interface_, previous.get());
     } else {
-      spdlog::info("replacing XDP program {} on {}; checking its name requires CAP_SYS_ADMIN", id,
-                   interface_.name);
+      log_info("replacing XDP program {} on {}; checking its name requires CAP_SYS_ADMIN", id,
+               interface_.name);
     }
   }
   // Unlike a BPF link, a netlink attachment outlives the process.

@@ -3,8 +3,7 @@
 #include <system_error>
 #include <vector>
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.hpp"
 #include "xdp/device.hpp"
 
 namespace syntick {
@@ -38,7 +37,7 @@ std::unique_ptr<XdpSocket> open_receive_socket(const Interface& interface, uint3
   } catch (const std::system_error& error) {
     if (!prefers_zero_copy || error.code() == std::errc::device_or_resource_busy) throw;
     if (queue_index == 0)
-      spdlog::info("{} uses copy mode; zero-copy gave: {}", interface.name, error.code().message());
+      log_info("{} uses copy mode; zero-copy gave: {}", interface.name, error.code().message());
     socket = open_socket(interface, queue_index, false);
   }
   const XdpSocketOptions& options = socket->get_options();

@@ -1,1 +1,2 @@
 syntick_add_library(syntick_lab_clients syntick_lab_generator syntick_lab_router syntick_lab_tcp)
+syntick_enable_unity_build(syntick_lab_clients)

@@ -1,1 +1,2 @@
-syntick_add_library(syntick_lab_router CLI11::CLI11 syntick_lab_control)
+syntick_add_library(syntick_lab_router syntick_lab_control)
+syntick_enable_unity_build(syntick_lab_router)

@@ -1,4 +1,4 @@
-#include "generator_commands/shared_flags.hpp"
+#include "commands/shared_flags.hpp"
 
 #include <CLI/CLI.hpp>
 

@@ -1,4 +1,4 @@
-#include "xdp/detach_command.hpp"
+#include "cli/filter_detach_command.hpp"
 
 #include <fmt/core.h>
 #include <CLI/CLI.hpp>

@@ -1,4 +1,4 @@
-#include "socket_clients/command.hpp"
+#include "commands/socket_clients_command.hpp"
 
 #include <poll.h>
 

@@ -1,4 +1,4 @@
-#include "generator_commands/flood_command.hpp"
+#include "commands/flood_command.hpp"
 
 #include <absl/strings/escaping.h>
 #include <fmt/core.h>
@@ -6,9 +6,9 @@
 #include <CLI/CLI.hpp>
 
 #include "base/errors.hpp"
+#include "commands/shared_flags.hpp"
 #include "control/control.hpp"
 #include "flood/flood_worker.hpp"
-#include "generator_commands/shared_flags.hpp"
 
 namespace syntick::lab {
 namespace {

@@ -1,4 +1,4 @@
-#include "router/router_command.hpp"
+#include "commands/router_command.hpp"
 
 #include <fmt/core.h>
 

@@ -1,4 +1,4 @@
-#include "generator_commands/clients_command.hpp"
+#include "commands/clients_command.hpp"
 
 #include <absl/strings/escaping.h>
 #include <fmt/core.h>
@@ -8,8 +8,8 @@
 
 #include "base/errors.hpp"
 #include "clients/client_worker.hpp"
+#include "commands/shared_flags.hpp"
 #include "control/control.hpp"
-#include "generator_commands/shared_flags.hpp"
 
 namespace syntick::lab {
 namespace {

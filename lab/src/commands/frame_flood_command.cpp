@@ -1,4 +1,4 @@
-#include "frame_flood/command.hpp"
+#include "commands/frame_flood_command.hpp"
 
 #include <netinet/ether.h>
 #include <sched.h>
