@@ -22,11 +22,6 @@ int64_t TomlValue::get_integer(int64_t minimum, int64_t maximum) const {
   throw_mismatch(fmt::format("an integer from {} to {}", minimum, maximum));
 }
 
-bool TomlValue::get_boolean() const {
-  require_type(Type::kBoolean, "true or false");
-  return text_ == "true";
-}
-
 const std::string& TomlValue::get_scalar_text() const {
   if (type_ == Type::kTable || type_ == Type::kArray) throw_mismatch("a single value");
   return text_;

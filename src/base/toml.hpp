@@ -28,7 +28,6 @@ class TomlValue {
   // Without surrounding whitespace.
   const std::string& get_string() const;
   int64_t get_integer(int64_t minimum, int64_t maximum) const;
-  bool get_boolean() const;
   // Any scalar as a flag would spell it.
   const std::string& get_scalar_text() const;
   const std::vector<TomlValue>& get_elements() const;

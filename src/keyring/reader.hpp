@@ -43,9 +43,6 @@ class KeyReader {
     return selection_.keys;
   }
 
-  // The wall-clock time at which the last result changes, unless the keyring changes first.
-  int64_t get_next_change_unix_time_ms() const noexcept { return selection_.end_unix_time_ms; }
-
  private:
   void refresh_selection(int64_t unix_time_ms) noexcept;
 

@@ -35,7 +35,6 @@ ATTEMPT_COUNT, SESSION_COUNT, PROBE_COUNT, REQUEST_COUNT = 10_000, 100, 200, 100
 # Rows of the connection table. Even rows are on server 0, odd rows on server 1.
 FIRST_SESSION = ATTEMPT_COUNT
 FIRST_PROBE = FIRST_SESSION + SESSION_COUNT
-PROBES = slice(FIRST_PROBE, None)
 FLOOD_PACKET_COUNT = 10**7
 SCENARIO = {
     "duration_s": DURATION_S,

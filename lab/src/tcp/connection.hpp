@@ -114,8 +114,6 @@ class TcpConnection {
   bool has_received_fin() const { return has_received_fin_; }
   // Bytes written and not yet acknowledged.
   uint32_t get_send_queue_size() const { return send_queue_.get_size(); }
-  uint32_t get_receive_sequence() const { return receive_next_; }
-  uint32_t get_send_sequence() const { return send_max_; }
   // When the last acceptable segment arrived.
   int64_t get_last_receive_ms() const { return last_receive_ms_; }
   // True if both the sequence and the acknowledgement number are plausible for this connection.
