@@ -65,7 +65,7 @@ Full-scale demo on 18 cores of a shared 32-core guest, one run each, while other
 | Coalescing sends | 5 and 4 | 99.86% | valid |
 
 The filter used under 2 cores in all of these. The lab was the limit: about 5 cores of router and 7 of servers, mostly
-wakeups and system calls for small batches. A router worker is now given 2 M packets/s.
+wakeups and system calls for small batches. A router worker was then given 2 M packets/s, and 1.5 M after the rotation runs below.
 
 Scheduling did not help. On a 7 s version of the demo, one run each, first-SYN success was 99.8% and 100% with the
 defaults, 99.98% with 1 ms router rounds, 99.4% with the servers under `SCHED_BATCH`, 97.4% with the servers at nice 10
@@ -102,6 +102,8 @@ One run each on the shared 32-core guest, at one packet per datagram and about 1
 | `rotation-emergency` | 18 | Passed. Four emergency rotations half-accepted 5,572 connections and broke no session. |
 | `rotation` | 18 | Failed at 92.1%. The runner had divided the flood by both filters and given each one worker, although only one was in the path for most of the run. Filters are now sized for the fewest that ever share the flood. |
 | `rotation` | 24, beside other tests | Failed on the worst second alone, 97.9% (99.97% overall). The lab's router dropped sends while the flood crossed it twice, through the filter without a keyring; no server shed a SYN. All probes passed. |
+| `rotation` | 32 | Aborted after 3,091 late attempts: six router workers saturated whenever the servers took the flood, so other tests were not the only cause above. |
+| `rotation` | 32, 8 router workers | Passed: 99.9992% of 4.38 M attempts, worst second 99.94%. All 14,000 old-secret cookies before 134 s were accepted, and none of 3,000 from 139 s. The router still dropped about 4% during the four seconds without a keyring. |
 
 Pinning became the default for heavy loads from 24 cores after it decided a full-size run ([generators.md](generators.md)).
 The demo with it, on 32 cores with a load average above 38, reached 99.975% and a p99 of 630 ms: worse than the unpinned

@@ -14,7 +14,7 @@ from runner.schema import InputError, Range, parse_document, read_toml, require
 # The load that one worker is given, about half of what it can carry, so that queues stay short.
 # Each pair is for one packet per datagram and for full bundles (journal/lab-runner.md).
 FLOOD_PACKETS_PER_WORKER = (6e6, 20e6)
-ROUTER_PACKETS_PER_WORKER = (2e6, 15e6)
+ROUTER_PACKETS_PER_WORKER = (1.5e6, 15e6)
 FILTER_PACKETS_PER_WORKER = (4e6, 25e6)
 FULL_BUNDLE_PACKET_COUNT = 24
 CONNECTIONS_PER_CLIENT_WORKER = 30_000
@@ -22,7 +22,7 @@ REQUESTS_PER_CLIENT_WORKER = 200_000
 SESSIONS_PER_CLIENT_WORKER = 1_000_000
 FORGED_REPLIES_PER_CLIENT_WORKER = (15e6, 60e6)
 # The share of the usable cores that these workers may fill. The servers need the rest.
-WORKER_CORE_SHARE = 0.8
+WORKER_CORE_SHARE = 0.6
 
 
 @dataclass
