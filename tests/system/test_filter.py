@@ -176,4 +176,5 @@ def test_memory_is_the_same_after_a_billion_syns_as_after_a_million(nodes, tmp_p
     with SynFlood(tmp_path, node.tunnel, 10_000_000, 1800, "--packets-per-datagram", 24):
         initial_size = measure_memory_after(10**6)
         final_size = measure_memory_after(10**9)
-    assert final_size == initial_size
+    # Status requests and keyring reads move the heaps by a few pages, with or without traffic.
+    assert final_size - initial_size <= 64 * 1024
