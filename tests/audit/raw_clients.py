@@ -84,8 +84,9 @@ class RawClients(contextlib.ExitStack):
         self._reset_connection(completion)
         time.sleep(RETRANSMISSION_INTERVAL_S)
         self._queues[completion.port] = queue.SimpleQueue()
-        with self._record.add_entry("replay", first_start_s=entry.start_s) as replay:
-            self._send_completion(replay, completion, max_transmissions=3)
+        # Another payload tells a second connection's echo from a late retransmission of the first one's.
+        with self._record.add_entry("replay") as replay:
+            self._send_completion(replay, completion._replace(payload=os.urandom(16)), max_transmissions=3)
 
     def run_forgery_probe(self):
         """Send a genuine completion with each single bit of the tag or the sequence number inverted."""

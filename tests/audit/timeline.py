@@ -78,7 +78,9 @@ class Timeline:
         for time_s in (index / PROBE_RATE for index in range(LOAD_END_S * PROBE_RATE)):
             self._record.sleep_until(time_s)
             max_delay_s = max(0, min(VALIDITY_S - 1, LOAD_END_S - time_s - 2))
-            self._start_task(clients.run_held_probe, random.choice([1, random.random()]) * max_delay_s)
+            # Later holds are random, or hundreds of threads would wake together and delay the attempts.
+            hold_s = max_delay_s if max_delay_s == VALIDITY_S - 1 else random.random() * max_delay_s
+            self._start_task(clients.run_held_probe, hold_s)
             self._start_task(clients.run_replay_probe, random.random() * max_delay_s)
             self._start_task(clients.run_forgery_probe)
             self._start_task(clients.run_old_secret_probe)
