@@ -44,3 +44,9 @@ The demo must build and run on 2 cores in 5 minutes, and most compile time goes 
 One unit for each component, alone, took the whole build from 214 to 135 CPU seconds. The precompiled header slowed files
 that need only part of it. Chosen: one unit and -O1 for control-plane components (`syntick_mark_control_plane`). -O0 was
 rejected because the linker may pick its copy of an inline function for packet code too.
+
+With every component present, the two programs had 7 units that included CLI11 and 10 that included spdlog. Three changes
+were made together and not measured alone: the lab's subcommands moved into one unit (`lab/src/commands/`), spdlog moved
+behind `base/log.hpp`, and the lab's libraries, the keyring and the kernel backend became unity builds that keep -O2. The
+filter's packet path (`filter`, `lanes`, `io`, `filter_daemon`) is compiled as before. `make build` then took 356 CPU
+seconds on 6 cores that other jobs shared. The largest units are `cli` (36 s), `commands` (29 s) and `model` (26 s).
