@@ -27,6 +27,8 @@ STOCK_FLOOD_SHARE = 0.4
 # One of 60 servers in a flood of 15 M SYN/s with 30,000 connections/s.
 SERVER_FLOOD_RATE = 250_000
 SERVER_CONNECTION_RATE = 500
+# Over veth a SYN worker also runs the router for its replies, which limits it to about 130,000 a second.
+SERVER_WORKER_COUNT = 4
 
 
 def _check_load(testbed: Testbed, name: str, load: Load, allows_refusals: bool = False) -> None:
@@ -244,6 +246,8 @@ def run_one_server(testbed: Testbed) -> None:
         server.stop_route_watcher()
         server.host.namespace.run_command(SERVICE_ROUTE, "withdraw")
     fleet.wait_for_group_size(1)
+    fleet.servers[0].arguments = ("--workers", SERVER_WORKER_COUNT)
+    _restart_daemon(testbed, fleet.servers[0])
     rates = Rates(min(SERVER_FLOOD_RATE, settings.filtered_rates.flood_rate),
                   min(SERVER_CONNECTION_RATE, settings.filtered_rates.connection_rate))
     for kind in ("syn", "ack"):
