@@ -40,6 +40,19 @@ shared with compilers and other tests at a lower priority, and each figure is a 
 In run 2 the path through a running filter lost most packets for a second at a time, and the filter's BFD session failed 17
 times, two of them intended. The same load passed while the filter was paused, killed or removed.
 
+This is open. The likely cause is in the lab: a veth's NAPI instance stays on the CPU that scheduled it until its 256-frame
+ring is empty, and that CPU also runs every later namespace, so the instances can collect on a few saturated CPUs. A trial on
+ten cores with ten servers, 4 s each, supports this only in part:
+
+| NAPI on the filter's link | 75,000 SYN/s, 6,500 connections/s | 112,500 SYN/s scheduled, 8,450 connections/s |
+|---|---|---|
+| In softirq, as the lab runs | 0.08% slower than 190 ms | 12.6%; BFD failed twice |
+| In `SCHED_FIFO` threads on both ends | 4.7% | 0.04%; BFD stayed up; 89% of the flood sent |
+
+The threads were not adopted: they are untested at full size, and would have to be set up again after a carrier loss.
+
+The single server now runs four SYN workers. That has not been measured at 250,000 SYN/s.
+
 ## Wrong guesses and lessons
 
 - **4,000 connections/s per client process.** Over veth a sender also runs the router and the receiver's TCP, about 250 us a
