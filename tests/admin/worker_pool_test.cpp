@@ -8,7 +8,7 @@ namespace syntick {
 namespace {
 
 void run_idle_worker(WorkerContext& context) {
-  while (context.continue_running()) context.wait_for_input({});
+  while (context.continue_running()) context.wait_for_input(std::span<const int>());
 }
 
 TEST(WorkerPool, BlockedWorkerIsStalledUntilItResumes) {
