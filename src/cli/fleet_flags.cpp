@@ -1,5 +1,6 @@
 #include "cli/fleet_flags.hpp"
 
+#include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
 #include "base/errors.hpp"

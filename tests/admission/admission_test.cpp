@@ -130,7 +130,7 @@ TEST_F(AdmissionTest, MoreKeysAndALargerWindowMeanFewerSearches) {
   keys = generator.draw_keys(6, {1460, 10 * kWindow, 7});
   const Segment segment = draw_forged_ack();
   for (int step = 0; step < 10'000; ++step, ++now_ms) decide(segment);
-  EXPECT_NEAR(admission.get_counters().searches.get(), 10 * kSearchRate / 20, 10);
+  EXPECT_NEAR(admission.get_counters().searches.get(), 10.0 * kSearchRate / 20, 10);
 }
 
 TEST_F(AdmissionTest, AckFloodDoesNotStarveRetransmittingDeadSessions) {

@@ -99,7 +99,7 @@ TEST_P(ResponderTest, AgreesWithTheGeneralParserOnMutatedPackets) {
     process_packets(packets);
 
     std::vector<uint16_t> other_indexes;
-    for (uint16_t index = 0; index < packets.size(); ++index) {
+    for (size_t index = 0; index < packets.size(); ++index) {
       const Packet& packet = packets[index];
       Segment syn;
       Segment syn_ack;
