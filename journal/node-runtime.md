@@ -50,3 +50,5 @@ were made together and not measured alone: the lab's subcommands moved into one 
 behind `base/log.hpp`, and the lab's libraries, the keyring and the kernel backend became unity builds that keep -O2. The
 filter's packet path (`filter`, `lanes`, `io`, `filter_daemon`) is compiled as before. `make build` then took 356 CPU
 seconds on 6 cores that other jobs shared. The largest units are `cli` (36 s), `commands` (29 s) and `model` (26 s).
+From a fresh clone on 2 cores, without a compiler cache and with CI on the other cores, the build took 129 s and
+`make demo` 190 s in all (one run).
