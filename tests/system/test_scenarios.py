@@ -43,6 +43,13 @@ EXTRA_OVERRIDES = {
         '{at_s=0, action="limit_cpu", role="filter", index_range=[0, 0], value=5}]'
     ],
 }
+# At a loss of 0.1%, the emulated path alone makes one attempt in 250,000 late. To tell that from a violation
+# of 99.9% or 99%, each stack and the busiest addresses need thousands of attempts, and each second hundreds.
+LOSSY_PATH_ARRIVAL_RATE = 600
+LOSSY_PATH_OVERRIDES = [
+    "clients.stack_mix={windows=1, linux=1, apple=1, freebsd=1, mss_only=1}",
+    "clients.source_zipf=1.1",
+]
 SMALL_SCENARIO = """
 duration_s = 4
 fleet = { servers = 2, filters = 1 }
@@ -63,6 +70,15 @@ def write_scenario(directory, *tables, top_level=""):
     path = directory / "scenario.toml"
     path.write_text(top_level + SMALL_SCENARIO + "".join(tables))
     return path
+
+
+def list_sample_size_overrides(path, scale):
+    clients = load_scenario(path).clients
+    if clients.loss == 0:
+        return []
+    if max(rate for _, rate in clients.arrival_rate) * scale >= LOSSY_PATH_ARRIVAL_RATE:
+        return LOSSY_PATH_OVERRIDES
+    return [*LOSSY_PATH_OVERRIDES, f"clients.arrival_rate=[[0, {LOSSY_PATH_ARRIVAL_RATE / scale}]]"]
 
 
 def run_lab(output_directory, *arguments, expected_code=0):
@@ -106,13 +122,10 @@ def start_lab(tmp_path):
 @pytest.mark.parametrize("name", SCENARIO_NAMES)
 def test_shipped_scenario_passes_scaled_down(tmp_path, name):
     scale = LARGER_SCALES.get(name, SCALE)
-    overrides = [f"pass.{key}=1e9" for key in SPEED_CRITERIA] + EXTRA_OVERRIDES.get(name, [])
-    report = run_lab(
-        tmp_path,
-        SCENARIO_DIRECTORY / f"{name}.toml",
-        f"--scale={scale}",
-        *(f"--set={override}" for override in overrides),
-    )
+    path = SCENARIO_DIRECTORY / f"{name}.toml"
+    overrides = [f"pass.{key}=1e9" for key in SPEED_CRITERIA]
+    overrides += list_sample_size_overrides(path, scale) + EXTRA_OVERRIDES.get(name, [])  # the last one wins
+    report = run_lab(tmp_path, path, f"--scale={scale}", *(f"--set={override}" for override in overrides))
     assert report["settings"]["scale"] == scale
     assert "violated" not in [promise["verdict"] for promise in report["promises"].values()]
 
