@@ -68,3 +68,16 @@ the peak. The likely cause is that its workers waited for a CPU; `lab.pin_worker
 
 `no-filter` first had 4 M sessions and 400,000 requests/s. Three such runs were invalid, because the client or router
 workers were saturated, so it now has a tenth of both. Those runs predate the lab's scheduling fixes.
+
+## Full-size runs
+
+One run each, 60 servers, one packet per datagram, while other jobs shared the 32-core guest.
+
+| Scenario | Result |
+|---|---|
+| `full-servers`, unpinned; pinned on 26 cores | Failed at 99.889%; passed at 99.990%. |
+| `forged-completions`, unpinned | Failed at 94.97%, with nothing broken or half-accepted. 23 of 1.02 x 10^9 forged ACKs were accepted; the bound allows 86. |
+| The same, routers pinned, on 26 cores | Failed at 44.7%: 31 lab workers and the servers needed more cores than that. The filter's queue overflowed with ACKs, which it cannot shed, and 57 sessions timed out. |
+| The same on 32 idle cores | Invalid: the lab's router dropped 3% of the 20 M packets/s. 98.98% were answered, and 94 sessions timed out. |
+
+An overload of forged ACKs is thus worse than one of SYNs: they look like session traffic, so the loss is blind.

@@ -55,3 +55,6 @@ each byte lane, 64 packets at a time. Its cost depends only on the longest optio
 
 - The gather that looks up the profile is 5% of the time. A chain of comparisons was estimated to save half of that.
 - SYNs behind IPv4 options or IPv6 extension headers take the general parser, at about 100 ns.
+- Final `bench/run core` on the idle guest, 21 rounds: `vs_scalar_siphash` 1.05 (0.72 to 1.58), 1.24 in cache, and
+  `hostile_vs_ordinary` 0.44 (0.36 to 0.53). Both goals are missed. IPv4 alone runs at 95 M/s against 65 M/s for the mix, so the
+  largest remaining cost is the minority family's second pass.
