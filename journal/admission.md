@@ -79,5 +79,7 @@ One run each, 60 servers, one packet per datagram, while other jobs shared the 3
 | `forged-completions`, unpinned | Failed at 94.97%, with nothing broken or half-accepted. 23 of 1.02 x 10^9 forged ACKs were accepted; the bound allows 86. |
 | The same, routers pinned, on 26 cores | Failed at 44.7%: 31 lab workers and the servers needed more cores than that. The filter's queue overflowed with ACKs, which it cannot shed, and 57 sessions timed out. |
 | The same on 32 idle cores | Invalid: the lab's router dropped 3% of the 20 M packets/s. 98.98% were answered, and 94 sessions timed out. |
+| 24 packets per datagram, default workers | Stopped after about a minute: the runner sizes a bundled flood as if it were all SYNs, and its one filter worker shed half of them. |
+| 24 packets per datagram; 4 filter, 6 router, 3 flood and 6 client workers | Passed: 99.9996%, nothing broken. 13 of 1.02 x 10^9 forged ACKs were accepted, and all 13 connections timed out. |
 
 An overload of forged ACKs is thus worse than one of SYNs: they look like session traffic, so the loss is blind.
