@@ -2,7 +2,6 @@
 
 import dataclasses
 import json
-import math
 import pathlib
 import secrets
 
@@ -23,8 +22,6 @@ MAX_START_DELAY_S = 0.1
 MIN_GENERATED_SHARE = 0.98
 # Linux retransmits after 200 ms at the earliest, so an attempt that lost a packet takes longer than this.
 RETRANSMISSION_DELAY_S = 0.19
-# A sender also runs the receive path of every namespace on the way, which costs it about 300 us a connection.
-RATE_PER_PROCESS = 1000
 MAX_DURATION_S = 900
 IPV6_FRACTION = 0.1
 
@@ -84,22 +81,23 @@ def measure_outage_ms(records: Records, start_ns: int, end_ns: int) -> float:
 
 
 class SocketClients:
-    """Opens `rate` connections per second until `finish_attempts`."""
+    """Opens `rate` connections per second until `finish_attempts`, with one process on each CPU of `host`."""
 
     def __init__(self, launcher: Launcher, host: Host, directory: pathlib.Path, rate: float) -> None:
         self._launcher = launcher
-        process_count = math.ceil(rate / RATE_PER_PROCESS)
-        self._record_paths = [directory / f"attempts-{index}.bin" for index in range(process_count)]
+        cpus = host.namespace.cpus
+        self._record_paths = [directory / f"attempts-{cpu}.bin" for cpu in cpus]
         self._processes = []
-        for record_path in self._record_paths:
+        for cpu, record_path in zip(cpus, self._record_paths):
             plan_path = record_path.with_suffix(".json")
             plan_path.write_text(json.dumps({
                 "seed": secrets.randbits(63), "duration_s": MAX_DURATION_S,
                 "fleet": {"service_endpoints": SERVICES},
-                "clients": {"arrival_rate": [[0, rate / process_count]], "source_prefixes": CLIENT_PREFIXES,
+                "clients": {"arrival_rate": [[0, rate / len(cpus)]], "source_prefixes": CLIENT_PREFIXES,
                             "source_count": 10_000, "source_zipf": 0.8, "ipv6_fraction": IPV6_FRACTION}}))
             self._processes.append(launcher.start_process(
-                "socket-clients", host.namespace, get_binary("syntick-lab"), "socket-clients",
+                "socket-clients", host.namespace, "taskset", "--cpu-list", cpu,
+                get_binary("syntick-lab"), "socket-clients",
                 "--plan", plan_path, "--interface", GENERATOR_INTERFACE, "--output", record_path,
                 uses_pipes=True))
         for process in self._processes:

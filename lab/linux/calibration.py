@@ -8,13 +8,14 @@ MAX_TRIAL_COUNT = 16
 # The connection rate is lowered only if this many lower flood rates did not let the clients keep up.
 FLOOD_ONLY_TRIAL_COUNT = 3
 RATE_FACTOR = 0.8
-MIN_ANSWERED_SHARE = 0.995
+# At the end of a trial, so a path whose queues hold more than 2 ms of the flood also falls short.
+MIN_ANSWERED_SHARE = 0.999
 # More than one core can send.
 UNLIMITED_RATE_PER_CPU = 1e6
 
 
 def get_unlimited_rate(testbed: Testbed) -> float:
-    return UNLIMITED_RATE_PER_CPU * len(testbed.settings.flood_cpus)
+    return UNLIMITED_RATE_PER_CPU * len(testbed.settings.placement.router_cpus)
 
 
 def _lower_rate(rate: float) -> float:

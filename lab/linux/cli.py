@@ -7,6 +7,7 @@ import pathlib
 import subprocess
 
 from linux.network import MAX_SERVER_COUNT
+from linux.placement import assign_cpus
 from linux.stages import STAGES, start_fleet
 from linux.testbed import Rates, Settings, Testbed
 from runner.cli import parse_scale, run_main
@@ -17,14 +18,12 @@ from runner.report import EXIT_CODES
 FULL_SERVER_COUNT = 60
 FULL_CONNECTION_RATE = 30_000
 FULL_SCALE_CORE_COUNT = 30
-SERVERS_PER_CORE = 4
-# A frame costs about as much on its way to the filter as in the filter and back.
-FLOOD_CORE_SHARE = 0.3
+SERVERS_PER_CORE = 2
 
 
 def _parse_arguments(core_count: int) -> argparse.Namespace:
     # Falls faster than the core count, because the servers and sessions cost something at any load.
-    scale = min(1, core_count / FULL_SCALE_CORE_COUNT) ** 1.25
+    scale = min(1, core_count / FULL_SCALE_CORE_COUNT) ** 1.4
     parser = argparse.ArgumentParser(prog="lab/linux/demo",
                                      description="Runs nginx in network namespaces through a SYN flood.")
     parser.add_argument("--output", type=pathlib.Path, default=REPOSITORY_ROOT / "out/linux", metavar="DIR")
@@ -49,13 +48,14 @@ def _run_demo() -> int:
     arguments = _parse_arguments(core_count)
     if os.geteuid() != 0:
         raise LabError("the namespace lab needs root; `make demo` does not")
-    flood_cpus = sorted(os.sched_getaffinity(0))[:max(1, round(core_count * FLOOD_CORE_SHARE))]
+    placement = assign_cpus(sorted(os.sched_getaffinity(0))[:core_count], arguments.offload)
     rates = Rates(arguments.flood_rate, arguments.connection_rate)
-    settings = Settings(arguments.servers, rates, rates, flood_cpus, len(flood_cpus), arguments.offload,
-                        arguments.duration_s)
+    settings = Settings(arguments.servers, rates, rates, placement, arguments.offload, arguments.duration_s)
     print(f"{core_count} cores: {settings.server_count} servers and {rates.connection_rate:,.0f} "
           f"connections/s (full size: {FULL_SERVER_COUNT} and {FULL_CONNECTION_RATE:,}).\n"
-          f"The flood has {len(flood_cpus)} of the cores, and sends one frame per SYN over veth.")
+          f"Cores: {len(placement.client_cpus)} for the clients, {len(placement.server_cpus)} for the "
+          f"servers, {len(placement.filter_cpus)} for the filter, {len(placement.router_cpus)} for the "
+          "router and the flood, which sends one frame per SYN over veth.")
     arguments.output.mkdir(parents=True, exist_ok=True)
     for path in (*arguments.output.glob("*.log"), *arguments.output.glob("report.json")):
         path.unlink()

@@ -9,8 +9,10 @@ Addresses and interface names match packaging/examples/routing.
 
 import contextlib
 import dataclasses
+import itertools
 
 from linux.namespace import Namespace, add_veth
+from linux.placement import Placement, set_receive_cpus, set_transmit_cpus
 from linux.xdp import prepare_filter_link
 
 SERVICE_ADDRESSES = ("192.0.2.1", "2001:db8::1")
@@ -43,22 +45,28 @@ NARROW_PATH_ADDRESSES = get_addresses(WORKSTATION_LINK, 2)
 @dataclasses.dataclass(frozen=True)
 class Host:
     namespace: Namespace
+    interface: str
     addresses: tuple[str, str]
     gateways: tuple[str, str]
 
+    def set_cpus(self, cpus: list[int]) -> None:
+        """Run the receive path, and the processes that start from now on, on `cpus`."""
+        self.namespace.cpus = cpus
+        set_receive_cpus(self.namespace, self.interface, cpus)
+
 
 def _configure_host(namespace: Namespace, interface: str, link: int, host_number: int = 1) -> Host:
-    host = Host(namespace, get_addresses(link, host_number), get_addresses(link, GATEWAY_NUMBER))
+    host = Host(namespace, interface, get_addresses(link, host_number), get_addresses(link, GATEWAY_NUMBER))
     namespace.add_addresses(interface, *get_prefixes(link, host_number))
     namespace.run_ip(*(f"route add default via {gateway}" for gateway in host.gateways))
     return host
 
 
 class Network(contextlib.ExitStack):
-    """`queue_count` is that of the flood's and the filter's links."""
-
-    def __init__(self, server_count: int, queue_count: int) -> None:
+    def __init__(self, server_count: int, placement: Placement | None = None) -> None:
+        """Without `placement`, every link has one queue and the hosts share all CPUs."""
         super().__init__()
+        queue_count = max(placement.router_cpus) + 1 if placement else 1
         self.router = self.enter_context(Namespace())
         self.router.set_sysctl("net.ipv4.ip_early_demux", 0)  # saves a socket lookup per forwarded packet
         self.filter = self._add_host(self.router, "filters", NODE_INTERFACE, FILTER_LINK, queue_count)
@@ -75,6 +83,8 @@ class Network(contextlib.ExitStack):
                 self.router.set_sysctl(f"net.bridge.bridge-nf-call-{table}", 0)  # the bridge is only a switch
         self.router.add_addresses("servers", *get_prefixes(SERVER_LINK, GATEWAY_NUMBER))
         self.servers = [self._add_server(number) for number in range(1, server_count + 1)]
+        if placement:
+            self._apply_placement(placement, queue_count)
 
     def set_filter_carrier(self, is_up: bool) -> None:
         self.filter.namespace.run_ip(f"link set {NODE_INTERFACE} {'up' if is_up else 'down'}")
@@ -84,6 +94,26 @@ class Network(contextlib.ExitStack):
         for namespace, interface in ((self.router, "filters"), (self.filter.namespace, NODE_INTERFACE)):
             action = "add dev {} root pfifo limit 0" if drops_frames else "delete dev {} root"
             namespace.run_command("tc", "qdisc", *action.format(interface).split())
+
+    def _apply_placement(self, placement: Placement, cpu_count: int) -> None:
+        """The filter's and the flood's links have a ring of only 256 frames per queue. It cannot overflow
+        while one CPU alone sends on the queue, because that CPU also empties it after each frame."""
+        router_cpus = self.router.cpus = self.flood.namespace.cpus = placement.router_cpus
+        self.filter.namespace.cpus = placement.filter_cpus
+        self.clients.namespace.cpus = placement.client_cpus
+        for server, cpu in zip(self.servers, itertools.cycle(placement.server_cpus)):
+            server.set_cpus([cpu])
+
+        # The router keeps a receive queue for each CPU, because XDP_TX uses the one with its CPU's number.
+        # The filter's workers send on the lowest queues, and the router has the highest CPUs.
+        queue_count = len(router_cpus)
+        self.router.run_command("ethtool", "-L", "filters", "tx", queue_count)
+        self.filter.namespace.run_command("ethtool", "-L", NODE_INTERFACE, "rx", queue_count,
+                                          "tx", queue_count)
+        set_transmit_cpus(self.router, "filters", router_cpus)
+        set_transmit_cpus(self.router, "flood", range(cpu_count))
+        # RPS and the choice of a transmit queue scale the same hash, so these frames follow the same mapping.
+        set_receive_cpus(self.router, "clients", router_cpus)
 
     def _add_host(self, gateway: Namespace, gateway_interface: str, interface: str, link: int,
                   queue_count: int = 1) -> Host:

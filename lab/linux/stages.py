@@ -246,6 +246,7 @@ def run_one_server(testbed: Testbed) -> None:
         server.stop_route_watcher()
         server.host.namespace.run_command(SERVICE_ROUTE, "withdraw")
     fleet.wait_for_group_size(1)
+    fleet.servers[0].host.set_cpus(settings.placement.server_cpus)
     fleet.servers[0].arguments = ("--workers", SERVER_WORKER_COUNT)
     _restart_daemon(testbed, fleet.servers[0])
     rates = Rates(min(SERVER_FLOOD_RATE, settings.filtered_rates.flood_rate),

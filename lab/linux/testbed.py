@@ -14,6 +14,7 @@ from linux.attempts import (IPV6_FRACTION, MAX_DURATION_S, MIN_GENERATED_SHARE, 
                             SocketClients, summarize_attempts)
 from linux.fleet import Fleet
 from linux.network import FLOOD_PREFIXES, GENERATOR_INTERFACE, SERVICES, Network
+from linux.placement import Placement
 from linux.processes import Launcher
 from linux.results import Results
 from linux.xdp import Event, FrameFlood
@@ -31,8 +32,7 @@ class Settings:
     server_count: int
     filtered_rates: Rates
     direct_rates: Rates  # for stages in which the servers receive the flood
-    flood_cpus: list[int]
-    filter_worker_count: int
+    placement: Placement
     is_offload: bool
     duration_s: float
 
@@ -76,25 +76,24 @@ class Testbed(contextlib.ExitStack):
 
     def start_hosts(self) -> None:
         settings = self.settings
-        # The flood's cores also forward its frames, as a router's hardware would, so nothing shares them.
-        other_cpus = os.sched_getaffinity(0) - set(settings.flood_cpus)
-        if len(other_cpus) > 1:
-            os.sched_setaffinity(0, other_cpus)
         _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
         self._directory = pathlib.Path(self.enter_context(tempfile.TemporaryDirectory(prefix="syntick-")))
-        self.network = self.enter_context(Network(settings.server_count, len(settings.flood_cpus)))
+        self.network = self.enter_context(Network(settings.server_count, settings.placement))
         self.launcher = self.enter_context(Launcher(self._log_directory))
         self._flood_log = self.enter_context(self.launcher.get_log_path("frame-flood").open("ab"))
-        filter_arguments = ("--workers", settings.filter_worker_count, *["--offload"] * settings.is_offload)
+        worker_count = len(settings.placement.filter_cpus)
+        filter_arguments = ("--workers", worker_count, *["--offload"] * settings.is_offload)
         self.fleet = Fleet(self.network, self.launcher, self._directory, filter_arguments)
+        self.callback(os.sched_setaffinity, 0, os.sched_getaffinity(0))
+        os.sched_setaffinity(0, settings.placement.control_cpus)
 
     def start_flood(self, rate: float, kind: str = "syn", validates_cookies: bool = True) -> FrameFlood:
         plan = {"seed": secrets.randbits(63), "duration_s": MAX_DURATION_S,
                 "fleet": {"service_endpoints": SERVICES},
                 "clients": {"ipv6_fraction": IPV6_FRACTION, "source_prefixes": FLOOD_PREFIXES},
                 "flood": [{"kind": kind, "interval_s": [0, MAX_DURATION_S], "rate_pps": rate}]}
-        cpus = self.settings.flood_cpus
+        cpus = self.settings.placement.router_cpus
         flood = FrameFlood(self.network.flood.namespace, pathlib.Path(get_binary("syntick-lab")), plan,
                            "--interface", GENERATOR_INTERFACE, "--workers", len(cpus), "--cpu", *cpus,
                            "--gateway-mac", self.network.router.get_mac_address("flood"),

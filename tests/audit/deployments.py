@@ -110,7 +110,7 @@ class KernelDeployment(Deployment):
     SESSIONS_SURVIVE_SERVER_KILL = True
 
     def start_fleet(self):
-        network = self._network = self.enter_context(Network(len(SERVERS), queue_count=1))
+        network = self._network = self.enter_context(Network(len(SERVERS)))
         self._hosts = {FILTER: network.filter, **dict(zip(SERVERS, network.servers))}
         network.router.run_command(EXAMPLE_DIRECTORY / "configure-router")
         for index, address in enumerate(SERVICE_ADDRESSES):

@@ -17,7 +17,7 @@ SERVER_COUNT = 3
 @pytest.fixture
 def lab(tmp_path, tmp_path_factory):
     directory = tmp_path_factory.mktemp("fleet")  # the path of a Unix socket must be short
-    with Network(SERVER_COUNT, queue_count=1) as network, Launcher(tmp_path) as launcher:
+    with Network(SERVER_COUNT) as network, Launcher(tmp_path) as launcher:
         fleet = Fleet(network, launcher, directory, filter_arguments=())
         fleet.create_keyring()
         fleet.wait_for_group_size(SERVER_COUNT)
