@@ -12,6 +12,7 @@ from typing import Any
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 START_TIMEOUT_S = 60
+EXIT_TIMEOUT_S = 60
 PAGE_BYTES = os.sysconf("SC_PAGE_SIZE")
 
 Message = dict[str, Any]
@@ -75,6 +76,14 @@ class Process:
         if self.is_running():
             raise LabError(f"{self.name} printed no {name!r} event within {timeout_s:.0f} s")
         raise LabError(self.describe_exit())
+
+    async def wait_for_exit(self) -> None:
+        """For a process that ends by itself. Raises LabError unless its exit status is 0."""
+        await asyncio.wait([self.exit_task], timeout=EXIT_TIMEOUT_S)
+        if not self.exit_task.done():
+            raise LabError(f"{self.name} did not exit within {EXIT_TIMEOUT_S} s")
+        if self.exit_task.result() != 0:
+            raise LabError(self.describe_exit())
 
     def describe_exit(self) -> str:
         last_lines = self.log_path.read_text(errors="replace").strip().splitlines()[-2:]

@@ -73,6 +73,7 @@ class Traffic:
         deadline_s = self._scenario.get_last_send_time_s() + DRAIN_TIMEOUT_S + self._get_session_timeout_s()
         for generator in self._generators.values():
             await generator.wait_for_event("finished", max(1, deadline_s - self._clock.get_time_s()))
+            await generator.wait_for_exit()
 
     def _get_session_timeout_s(self) -> float:
         """For opening every session, and again for the final request on each."""
