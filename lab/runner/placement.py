@@ -70,6 +70,11 @@ def get_usable_core_count() -> int:
         return core_count
 
 
+def get_own_loopback_address() -> str:
+    """Unique to this process, so that no other program takes the ports of a node while it is down."""
+    return str(ipaddress.IPv4Address("127.64.0.0") + os.getpid())  # process ids have at most 22 bits
+
+
 def _count_fewest_in_path(scenario: Scenario) -> int:
     """The smallest number of filters that ever share the flood."""
     path: set[tuple[Role, int]] = set()
@@ -114,7 +119,7 @@ def make_local_inventory(scenario: Scenario, core_count: int) -> Inventory:
     client_workers = router_workers * math.ceil(count_workers(client_demand) / router_workers)
     machine = Machine(
         name="local",
-        address="127.0.0.1",
+        address=get_own_loopback_address(),
         servers=scenario.fleet.servers,
         filters=scenario.fleet.filters,
         filter_workers=settings.filter_workers

@@ -9,6 +9,7 @@ import select
 import signal
 import subprocess
 
+from runner.placement import get_own_loopback_address
 from support.waiting import TIMEOUT_S, wait_until
 
 REPOSITORY_DIRECTORY = pathlib.Path(__file__).resolve().parents[2]
@@ -88,8 +89,10 @@ class Node:
 
     def stop(self, signal_number=signal.SIGTERM):
         """Signal the process, even if it is paused, and return its exit code."""
+        if signal_number != signal.SIGKILL:
+            # First, because SIGCONT would cancel the SIGSTOP with which LeakSanitizer attaches at the exit.
+            self.process.send_signal(signal.SIGCONT)
         self.process.send_signal(signal_number)
-        self.process.send_signal(signal.SIGCONT)
         try:
             return self.process.wait(TIMEOUT_S)
         finally:
@@ -135,5 +138,5 @@ class NodeLauncher:
             command += ["--service", service]
         for flag in ("--tunnel-listen", "--admin-listen"):
             if flag not in command:
-                command += [flag, "127.0.0.1:0"]
+                command += [flag, f"{get_own_loopback_address()}:0"]
         return self.start_command(*command, **options)
