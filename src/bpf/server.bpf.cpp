@@ -3,6 +3,7 @@
 #include <linux/if_packet.h>
 #include <linux/pkt_cls.h>
 
+#include "bpf/server_passive_opens.hpp"
 #include "bpf/server_sockets.hpp"
 #include "filter/classify.hpp"
 #include "packet/ethernet.hpp"
@@ -182,14 +183,26 @@ SYNTICK_INLINE int open_connection(__sk_buff* packet, const Segment& completion,
   if (bpf_sk_assign_tcp_reqsk(packet, listener, &command.attributes, sizeof(ConnectionAttributes)) != 0) {
     return count_steering(Steering::kOpenFailed, kDrop);
   }
+  sample_passive_opens(listener, completion);
   return kPass;
 }
 
+SYNTICK_INLINE bool has_connection(__sk_buff* packet, const Segment& completion) {
+  bpf_sock* socket = find_socket(packet, completion.flow);
+  if (socket == nullptr) return false;
+  const bool is_found = socket->state != BPF_TCP_LISTEN && is_in_window(take_snapshot(socket), completion);
+  release_socket(socket);
+  return is_found;
+}
+
 // Linux may still drop an assigned completion, for example in netfilter, and its retransmission must then
-// not be taken for a replay. So only a connection that exists is reported.
-SYNTICK_INLINE int confirm_connection(SharedState& state, const Segment& segment, bpf_sock* socket) {
-  if (socket->state == BPF_TCP_LISTEN || !is_in_window(take_snapshot(socket), segment)) return kDrop;
-  report_result(segment, __sync_add_and_fetch(&state.opened_count, 1));
+// not be taken for a replay. So only a connection that was created is reported. The lookup is for a
+// sample that was discarded, or taken on another CPU because RFS has moved the flow.
+SYNTICK_INLINE int confirm_connection(__sk_buff* packet, SharedState& state, const Segment& completion) {
+  if (has_counted_passive_open(completion) || has_connection(packet, completion)) {
+    report_result(completion, __sync_add_and_fetch(&state.opened_count, 1));
+  }
+  discard_passive_open_sample();
   return kDrop;
 }
 
@@ -211,15 +224,15 @@ SYNTICK_BPF_SECTION("tc") int steer_packet(__sk_buff* packet) {
   const Outcome outcome = classify_frame(packet, configuration->services, segment);
   const bool is_first_fragment = outcome == Outcome::kFragment && segment.flow.destination_port != 0;
   if (outcome != Outcome::kSynAnswered && outcome != Outcome::kSegment && !is_first_fragment) {
+    discard_passive_open_sample();  // this packet may open a connection to another port
     // A GRO aggregate above 64 KiB has no length in its IP header.
     if (get_verdict(outcome) == Verdict::kPass || packet->gso_size != 0) return kPass;
     return enqueue_syn(packet, *configuration, *state);  // the SYN workers count malformed packets by reason
   }
+  if (mark == get_mark(Operation::kConfirm)) return confirm_connection(packet, *state, segment);
 
   bpf_sock* socket = find_socket(packet, segment.flow);
-  if (socket == nullptr) {
-    return mark == get_mark(Operation::kConfirm) ? kDrop : count_steering(Steering::kNoListener, kPass);
-  }
+  if (socket == nullptr) return count_steering(Steering::kNoListener, kPass);
   int verdict = kDrop;
   if (outcome == Outcome::kSynAnswered) {
     verdict = steer_syn(packet, *configuration, *state, socket);
@@ -227,8 +240,6 @@ SYNTICK_BPF_SECTION("tc") int steer_packet(__sk_buff* packet) {
     verdict = steer_first_fragment(socket);
   } else if (mark == get_mark(Operation::kOpen)) {
     verdict = open_connection(packet, segment, socket);
-  } else if (mark == get_mark(Operation::kConfirm)) {
-    verdict = confirm_connection(*state, segment, socket);
   } else {
     verdict = steer_segment(packet, *state, segment, socket, mark == get_mark(Operation::kRetry));
   }

@@ -71,7 +71,7 @@ enum class Operation : uint8_t {
   kDeliver,  // give the segment to Linux, which resets it if it has no connection
   kRetry,    // steer the segment again, because its snapshot may be stale
   kOpen,     // create the connection
-  kConfirm,  // internal: follows each kOpen and reports whether the connection exists
+  kConfirm,  // internal: follows each kOpen and reports whether the connection was created
 };
 
 // The kernel's struct bpf_tcp_req_attrs.

@@ -6,7 +6,16 @@
 #include "packet/segment.hpp"
 
 // The members that are read from the kernel's structures. libbpf relocates them by name.
+struct net;
+struct sock_common {
+  struct {
+    struct net* net;
+  } skc_net;
+  uint32_t skc_tw_rcv_nxt;
+  uint32_t skc_tw_snd_nxt;
+};
 struct sock {
+  sock_common __sk_common;
   uint32_t sk_ack_backlog;
   uint32_t sk_max_ack_backlog;
 };
@@ -30,10 +39,6 @@ struct tcp_sock {
   uint32_t rcv_tstamp;
   uint32_t max_window;
   uint64_t bytes_acked;
-};
-struct sock_common {
-  uint32_t skc_tw_rcv_nxt;
-  uint32_t skc_tw_snd_nxt;
 };
 struct tcp_request_sock {
   uint32_t snt_isn;

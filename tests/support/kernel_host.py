@@ -5,8 +5,10 @@
 """
 
 import contextlib
+import ctypes
 import os
 import socket
+import struct
 import threading
 import time
 
@@ -23,6 +25,7 @@ SERVICE_PORT = parse_endpoint(SERVICE_IPV4)[1]
 GATEWAY_IPV4, GATEWAY_IPV6 = "192.0.2.254", "2001:db8::fe"
 
 ETH_P_ALL = 3
+SO_ATTACH_FILTER = 26
 ETHER_TYPES = {4: b"\x08\x00", 6: b"\x86\xdd"}
 
 
@@ -44,7 +47,10 @@ def check_echo(client, size=100):
 
 
 class Application:
-    """Serves a listener with a thread per connection: "echo", "echo-once" or "greeting"."""
+    """Serves a listener with a thread per connection: "echo", "echo-once" or "greeting".
+
+    The kind "close" closes each connection as soon as it is accepted.
+    """
 
     def __init__(self, listener, kind):
         self.peers = []
@@ -57,7 +63,10 @@ class Application:
             while True:
                 connection, peer = self._listener.accept()
                 self.peers.append((peer[0].removeprefix("::ffff:"), peer[1]))
-                threading.Thread(target=self._serve_connection, args=[connection], daemon=True).start()
+                if self._kind == "close":
+                    connection.close()
+                else:
+                    threading.Thread(target=self._serve_connection, args=[connection], daemon=True).start()
 
     def _serve_connection(self, connection):
         with connection, contextlib.suppress(OSError):
@@ -155,6 +164,17 @@ class KernelHost:
         link = FrameLink(self)
         self._exit_stack.enter_context(link.socket)
         return link
+
+    def delay_ingress(self):
+        """Delay each frame before the server's tc hook by some 100 microseconds, with a slow capture filter."""
+        load_payload_offset, reject = struct.pack("HBBi", 0x20, 0, 0, -0x1000 + 52), struct.pack("HBBi", 6, 0, 0, 0)
+        instruction_count = 1000
+        instructions = ctypes.create_string_buffer(load_payload_offset * (instruction_count - 1) + reject)
+        for _ in range(8):
+            capture = self._exit_stack.enter_context(self.server.create_socket(socket.AF_PACKET, socket.SOCK_RAW))
+            capture.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER,
+                               struct.pack("HP", instruction_count, ctypes.addressof(instructions)))
+            capture.bind((INTERFACE, ETH_P_ALL))
 
     def connect(self, service=SERVICE_IPV4, timeout_s=TIMEOUT_S, options=()):
         """A Linux client's connection from the gateway."""

@@ -5,6 +5,7 @@ import concurrent.futures
 import os
 import signal
 import socket
+import struct
 import subprocess
 import time
 
@@ -173,6 +174,25 @@ def test_completion_that_netfilter_dropped_is_not_a_replay(host):
     host.server.run_command("nft", "flush ruleset")
     link.send_packets(completion)
     wait_until(lambda: application.peers)
+
+
+@each_service
+def test_connection_that_the_application_resets_at_once_is_not_replayed(host, service):
+    reset_on_close = (socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    application = host.start_application("close", options=[reset_on_close])
+    node = host.start_server()
+    link = PortDemultiplexer(host.open_link())
+    connector = Connector(link, link, service)
+    connections = [connector.request_cookie() for _ in range(50)]
+    host.delay_ingress()  # the reset then precedes the program's check of the handoff
+    completions = []
+    for connection in connections:
+        completions.append(connection.send_segment())
+        assert link.receive_packet(connection.port)[TCP].flags.R
+
+    link.send_packets(*completions)
+    wait_until(lambda: sum(node.get_counters()["admission_decisions"].values()) == 2 * len(connections))
+    assert node.get_counters()["admission_decisions"]["replay"] == len(application.peers) == len(connections)
 
 
 def test_full_accept_queue_refuses_syns_first_and_then_resets_completions(host):
