@@ -27,7 +27,7 @@ struct QueuedFrame {
 
 SYNTICK_BPF_LICENSE;
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, Settings, 1> settings{};
-SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, SharedState, 1, BPF_F_MMAPABLE> state_v1{};
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, SharedState, 1, BPF_F_MMAPABLE> state_v2{};
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY_OF_MAPS, uint32_t, uint32_t, kMaxSynWorkers> syn_queues{};
 SYNTICK_BPF_MAP RingBuffer<kSegmentQueueSize> segment_queue{};
 SYNTICK_BPF_MAP RingBuffer<kResultQueueSize> result_queue{};
@@ -214,7 +214,7 @@ SYNTICK_INLINE uint32_t get_mark(Operation operation) {
 
 SYNTICK_BPF_SECTION("tc") int steer_packet(__sk_buff* packet) {
   const Settings* configuration = find_value(settings, 0);
-  SharedState* state = find_value(state_v1, 0);
+  SharedState* state = find_value(state_v2, 0);
   if (configuration == nullptr || state == nullptr || !is_for_this_interface(packet)) return kPass;
   const uint32_t mark = packet->mark;
   if (mark >= get_mark(Operation::kDeliver) && mark <= get_mark(Operation::kConfirm)) packet->mark = 0;

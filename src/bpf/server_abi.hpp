@@ -7,7 +7,7 @@
 
 namespace syntick::kernel {
 
-inline constexpr char kStateMapName[] = "state_v1";
+inline constexpr char kStateMapName[] = "state_v2";
 
 inline constexpr uint32_t kMaxSynWorkers = 256;
 // A full SYN queue drains in tens of milliseconds, so overload is shed instead of delayed.
@@ -16,7 +16,8 @@ inline constexpr uint32_t kSegmentQueueSize = 8 << 20;
 inline constexpr uint32_t kResultQueueSize = 256 << 10;
 // Covers a GRO aggregate of a first flight; a per-CPU map value is limited to 32 KiB.
 inline constexpr uint32_t kMaxFrameSize = 32'000;
-inline constexpr uint32_t kReplayCapacity = 1 << 20;
+// Covers a cookie's 200 s at 10,000 connections/s, twice a server's share of a reconnect storm.
+inline constexpr uint32_t kReplayCapacity = 1 << 22;
 
 struct Settings {
   ServiceSet services;

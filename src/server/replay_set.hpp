@@ -10,10 +10,12 @@
 namespace syntick {
 
 // A set-associative table of 64-bit fingerprints; a full bucket evicts its oldest. All state is in the
-// caller's storage, so a shared file mapping carries it across a restart, and threads may share it.
+// caller's storage, so a shared file mapping carries it across a restart.
 class ReplaySet {
  public:
-  static constexpr size_t kBucketSize = 16;
+  // In words. Large buckets fill evenly, so hardly any entry is evicted until the table is half full.
+  static constexpr size_t kBucketSize = 64;
+  static constexpr uint64_t kBucketCapacity = kBucketSize - 1;
 
   // `storage` is zero-filled or was used with the same `hash_key`. Its size is a multiple of kBucketSize.
   // `hash_key` is secret, so that clients cannot choose which entries they evict.
@@ -23,8 +25,13 @@ class ReplaySet {
   void insert(const Segment& completion);
 
  private:
+  struct Bucket {
+    uint64_t& insert_count;
+    std::span<uint64_t> entries;  // a ring
+  };
+
   uint64_t compute_fingerprint(const Segment& completion) const;
-  std::span<uint64_t> get_bucket(uint64_t fingerprint) const;
+  Bucket get_bucket(uint64_t fingerprint) const;
 
   std::span<uint64_t> storage_;
   SipKey hash_key_;
