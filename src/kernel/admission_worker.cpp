@@ -19,10 +19,13 @@ int64_t get_jiffy_ns() {
   return resolution.tv_nsec;
 }
 
-Command make_open_command(const Segment& completion, const Handshake& handshake) {
+Command make_open_command(const Segment& completion, const Decision& decision) {
+  const Handshake& handshake = decision.handshake;
+  // A zero echo gives no RTT sample, and its initial timestamp may already be 2^31 - 2^20 ahead.
+  const uint32_t advance_ms = completion.options.timestamp_echo == 0 ? 0 : kTimestampAdvanceMs;
   const bool has_window_scale = handshake.client_window_scale != kNoWindowScale;
   return {{.timestamp_value = completion.options.timestamp_value,
-           .timestamp_echo = completion.options.timestamp_echo + kTimestampAdvanceMs,
+           .timestamp_echo = decision.initial_timestamp + advance_ms,
            .client_mss = handshake.client_mss,
            .server_window_scale = has_window_scale ? handshake.server.window_scale : uint8_t{0},
            .client_window_scale = has_window_scale ? handshake.client_window_scale : uint8_t{0},
@@ -59,12 +62,12 @@ void AdmissionWorker::run(WorkerContext& context) {
       context.wait_for_input(std::span<const int>(), kKeyPollIntervalNs);
       continue;
     }
+    const std::span<const PacketView> packets = segment_queue_.read_batch();
+    result_queue_.read_records();  // second, so that it has every result that precedes these segments
     const int64_t now_ns = get_monotonic_ns();
     const int64_t now_ms = now_ns / kNanosecondsPerMillisecond;
     std::atomic_ref(state_.heartbeat_ns).store(now_ns, std::memory_order_relaxed);
 
-    const std::span<const PacketView> packets = segment_queue_.read_batch();
-    result_queue_.read_records();  // second, so that it has every result that precedes these segments
     for (size_t index = 0; index < packets.size(); ++index) {
       admit_packet(packets[index], segment_queue_.get_header(index), keys, now_ms);
     }
@@ -94,7 +97,7 @@ void AdmissionWorker::admit_packet(PacketView packet, const FrameHeader& header,
       discard_socket(ethernet_header, segment.flow, header.socket);
       [[fallthrough]];
     case Action::kAccept:
-      inject_frame(ethernet_header, packet, make_open_command(segment, decision.handshake));
+      inject_frame(ethernet_header, packet, make_open_command(segment, decision));
       recent_opens_.record_request(segment.flow);
       result_queue_.read_records();
       break;
@@ -135,11 +138,12 @@ void AdmissionWorker::inject_frame(const EthernetHeader& header, PacketView pack
 bool AdmissionWorker::record_result(std::span<const uint8_t> record) {
   const auto result = load_raw<OpenResult>(record.data());
   recent_opens_.record_result(result);
+  const Segment completion{
+      .flow = result.flow, .sequence = result.sequence, .acknowledgement = result.acknowledgement};
   if (result.opened_count == OpenResult::kRefused) {
-    admission_.record_refusal();
+    admission_.record_refusal(completion, get_monotonic_ns() / kNanosecondsPerMillisecond);
   } else {
-    admission_.record_connection(
-        {.flow = result.flow, .sequence = result.sequence, .acknowledgement = result.acknowledgement});
+    admission_.record_connection(completion);
   }
   return true;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "filter/classify.hpp"
+#include "server/initial_timestamp.hpp"
 
 namespace syntick {
 namespace {
@@ -59,6 +60,9 @@ Decision Admission::decide(const Segment& segment, const TupleState& tuple, uint
   Decision decision{};
   decision.reason = find_reason(segment, tuple, connection_count, keys, now_ms, decision.handshake);
   decision.action = get_action(decision.reason);
+  if (decision.action == Action::kAccept || decision.action == Action::kReplace) {
+    decision.initial_timestamp = find_initial_timestamp(keys, segment, decision.handshake);
+  }
   counters_.decisions[static_cast<size_t>(decision.reason)].add();
   return decision;
 }
@@ -66,6 +70,11 @@ Decision Admission::decide(const Segment& segment, const TupleState& tuple, uint
 void Admission::record_connection(const Segment& completion) {
   replay_set_.insert(completion);
   counters_.connections_accepted.add();
+}
+
+void Admission::record_refusal(const Segment& completion, int64_t now_ms) {
+  recent_refusals_.insert(completion, now_ms);
+  counters_.decisions[static_cast<size_t>(Reason::kServerFull)].add();
 }
 
 // The connection comes first and the cookie second: some mid-stream segments validate by chance.

@@ -70,7 +70,9 @@ inline constexpr const char* kReasonNames[kReasonCount] = {"existing_connection"
 struct Decision {
   Action action;
   Reason reason;
-  Handshake handshake;  // for kAccept and kReplace
+  // For kAccept and kReplace.
+  Handshake handshake;
+  uint32_t initial_timestamp;  // from which the server's timestamps continue
 };
 
 struct AdmissionConfig {
@@ -102,10 +104,11 @@ class Admission {
   Decision decide(const Segment& segment, const TupleState& tuple, uint32_t connection_count,
                   const LiveKeys& keys, int64_t now_ms);
 
-  // Call only once the connection exists, so that a retransmitted completion is never taken for a replay.
+  // Call only once the connection has been created, so that a retransmitted completion is never taken for a
+  // replay.
   void record_connection(const Segment& completion);
   // For a backend that finds itself full only when it carries out kAccept, and resets the completion.
-  void record_refusal() { counters_.decisions[static_cast<size_t>(Reason::kServerFull)].add(); }
+  void record_refusal(const Segment& completion, int64_t now_ms);
 
   // The incoming flow of a connection whose next keepalive probe is due, if any. Call it until it returns
   // nothing, at least every 100 ms while has_pending_probes().

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <utility>
+
+#include "bpf/server_abi.hpp"
 #include "support/random_syns.hpp"
 
 namespace syntick::test {
@@ -81,10 +84,40 @@ TEST_F(AdmissionTest, RepeatedTupleAndSequenceNumberInAnotherSlotIsNoReplay) {
 
 TEST_F(AdmissionTest, ReplaySetEvictsItsOldestEntryAndSurvivesInItsStorage) {
   const std::span bucket(storage.data(), ReplaySet::kBucketSize);
-  std::vector<Segment> completions(ReplaySet::kBucketSize + 2);
+  std::vector<Segment> completions(ReplaySet::kBucketCapacity + 2);
   for (Segment& completion : completions) ReplaySet(bucket, {1, 2}).insert(completion = draw_completion());
   for (size_t index = 0; index < completions.size(); ++index) {
     EXPECT_EQ(ReplaySet(bucket, {1, 2}).contains(completions[index]), index >= 2) << index;
+  }
+}
+
+TEST_F(AdmissionTest, KernelReplaySetCoversACookiesLifeAtTwiceTheTargetRate) {
+  constexpr uint32_t kConnectionCount = 10'000 * 200;
+  storage.resize(kernel::kReplayCapacity);
+  ReplaySet kernel_set(storage, {1, 2});
+  Segment completion = draw_completion();
+  for (completion.sequence = 0; completion.sequence < kConnectionCount; ++completion.sequence) {
+    kernel_set.insert(completion);
+  }
+  // Entries are evicted oldest first, so the first 10 s are those at risk.
+  for (completion.sequence = 0; completion.sequence < kConnectionCount / 20; ++completion.sequence) {
+    ASSERT_TRUE(kernel_set.contains(completion)) << completion.sequence;
+  }
+}
+
+TEST_F(AdmissionTest, TimestampsAfterAZeroEchoAreNotBeforeTheSynAck) {
+  for (const uint16_t server_mss : {uint16_t{1300}, uint16_t{1460}, uint16_t{kMaxFleetMss}}) {
+    keys = generator.draw_keys(3, {server_mss, kWindow, 7});
+    for (int count = 0; count < 2000; ++count) {
+      Segment syn = generator.draw_syn(true);
+      syn.options.has_mss = syn.options.has_timestamps = true;
+      syn.options.mss = kMinMssIpv4 + generator.draw_below(kMaxFleetMss - kMinMssIpv4);
+      Segment completion = complete_handshake(keys.keys[count % keys.count], syn);
+      const uint32_t syn_ack_timestamp = std::exchange(completion.options.timestamp_echo, 0);
+      const Decision decision = admission.decide(completion, {}, 0, keys, now_ms);
+      ASSERT_EQ(decision.reason, Reason::kAccepted);
+      ASSERT_LE(decision.initial_timestamp - syn_ack_timestamp, (1U << 31) - (1U << kTimestampTagBits));
+    }
   }
 }
 

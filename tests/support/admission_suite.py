@@ -8,6 +8,8 @@ GREETING, then echoes). A Server has:
     link             send_packets(*packets) and receive_packet(timeout_s), like TunnelClient
     count_accepts()  the number of connections opened so far
     get_counters()   "counters" of /status
+    release_connection(connection)
+                     with max_connections: makes room for one connection before the next packet is processed
 """
 
 import itertools
@@ -29,6 +31,7 @@ from support.waiting import TIMEOUT_S, wait_until
 GREETING = b"220 syntick ready\r\n"
 IPV4_SERVICE, IPV6_SERVICE = NodeLauncher.SERVICES
 RETRANSMISSION_INTERVAL_S = 0.2
+REFUSAL_LIFETIME_S = 0.1
 
 both_families = pytest.mark.parametrize("service", NodeLauncher.SERVICES, ids=["ipv4", "ipv6"])
 both_layouts = pytest.mark.parametrize("options", [LINUX_SYN_OPTIONS, WINDOWS_SYN_OPTIONS],
@@ -45,6 +48,10 @@ def make_packet_too_big(quoted_packet, mtu):
     if IP in quoted_packet:
         return IP(src="198.18.0.254", dst=quoted_packet.src) / ICMP(type=3, code=4, nexthopmtu=mtu) / quote
     return IPv6(src="2001:db8:1::fe", dst=quoted_packet.src) / ICMPv6PacketTooBig(mtu=mtu) / quote
+
+
+def get_timestamp(packet):
+    return get_option(packet, "Timestamp")[0]
 
 
 def wait_for_accepts(server, count):
@@ -164,6 +171,30 @@ class AdmissionSuite:
         assert connector.server_link.receive_packet(syn[TCP].sport, SILENCE_S) is None
         assert server.count_accepts() == limit
 
+    def test_refusal_also_covers_the_request_that_follows_the_completion(self, start_fleet):
+        server, connector = start_fleet(max_connections=2)
+        first, occupant, *candidates = [connector.request_cookie() for _ in range(30)]
+        for count, connection in enumerate([first, occupant], 1):
+            connection.send_segment()
+            wait_for_accepts(server, count)
+
+        # A trial that outlasts the refusal proves nothing, and its connection fills the server again.
+        for connection in candidates:
+            start_time = time.monotonic()
+            connection.expect_reset(connection.send_segment())
+            server.release_connection(occupant)
+            connection.send_segment(b"request")
+            if connection.link.receive_packet(connection.port)[TCP].flags.R:
+                break
+            assert time.monotonic() - start_time > 0.99 * REFUSAL_LIFETIME_S, "the request was accepted"
+            occupant = connection
+        else:
+            pytest.fail("no trial ended within the refusal's lifetime")
+
+        time.sleep(RETRANSMISSION_INTERVAL_S)  # a retransmission is judged afresh
+        connection.send_segment(b"request", offset=0)
+        assert connection.receive_segment()[TCP].ack == connection.make_segment()[TCP].seq
+
     def test_bare_completion_draws_the_greeting(self, start_fleet):
         _, connector = start_fleet(app="greeting")
         connection = connector.request_cookie()
@@ -211,9 +242,18 @@ class AdmissionSuite:
         _, connector = start_fleet(filter_clock_offset_s=offset_s)
         connection = connector.request_cookie()
         connection.expect_echo(make_data(3000))
-        values = [get_option(packet, "Timestamp")[0]
-                  for packet in [connection.syn_ack, *connection.received_packets]]
+        values = [get_timestamp(packet) for packet in [connection.syn_ack, *connection.received_packets]]
         assert all(subtract_sequences(later, earlier) >= 0 for earlier, later in itertools.pairwise(values))
+
+    @both_families
+    def test_timestamps_after_a_zero_echo_pass_paws(self, start_fleet, service):
+        _, connector = start_fleet(service)
+        for mss, flags in itertools.product(range(1220, 1461, 20), ["S", "SEC"]):
+            connection = connector.request_cookie(options=[("MSS", mss), *LINUX_SYN_OPTIONS[1:]], flags=flags)
+            connection.timestamp_echo = 0
+            connection.expect_echo(b"request")
+            assert all(subtract_sequences(get_timestamp(packet), get_timestamp(connection.syn_ack)) >= 0
+                       for packet in connection.received_packets)
 
     @both_families
     @pytest.mark.parametrize("mss", [1220, 1360, 1460])

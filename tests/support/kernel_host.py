@@ -26,6 +26,9 @@ GATEWAY_IPV4, GATEWAY_IPV6 = "192.0.2.254", "2001:db8::fe"
 
 ETH_P_ALL = 3
 SO_ATTACH_FILTER = 26
+# Classic BPF instructions. The first (SKF_AD_PAY_OFFSET) dissects the whole packet.
+LOAD_PAYLOAD_OFFSET = struct.pack("HBBi", 0x20, 0, 0, -0x1000 + 52)
+REJECT_PACKET = struct.pack("HBBi", 0x06, 0, 0, 0)
 ETHER_TYPES = {4: b"\x08\x00", 6: b"\x86\xdd"}
 
 
@@ -166,14 +169,14 @@ class KernelHost:
         return link
 
     def delay_ingress(self):
-        """Delay each frame before the server's tc hook by some 100 microseconds, with a slow capture filter."""
-        load_payload_offset, reject = struct.pack("HBBi", 0x20, 0, 0, -0x1000 + 52), struct.pack("HBBi", 6, 0, 0, 0)
-        instruction_count = 1000
-        instructions = ctypes.create_string_buffer(load_payload_offset * (instruction_count - 1) + reject)
+        """Delay each frame before the server's tc hook by about 100 microseconds, with slow captures."""
+        instructions = [LOAD_PAYLOAD_OFFSET] * 1000 + [REJECT_PACKET]
+        code = ctypes.create_string_buffer(b"".join(instructions))
+        program = struct.pack("HP", len(instructions), ctypes.addressof(code))
         for _ in range(8):
-            capture = self._exit_stack.enter_context(self.server.create_socket(socket.AF_PACKET, socket.SOCK_RAW))
-            capture.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER,
-                               struct.pack("HP", instruction_count, ctypes.addressof(instructions)))
+            capture = self.server.create_socket(socket.AF_PACKET, socket.SOCK_RAW)
+            self._exit_stack.enter_context(capture)
+            capture.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, program)
             capture.bind((INTERFACE, ETH_P_ALL))
 
     def connect(self, service=SERVICE_IPV4, timeout_s=TIMEOUT_S, options=()):

@@ -60,15 +60,15 @@ class ScriptedConnection:
         self.received_bytes = b""
         self.received_packets = []
         self.has_received_fin = False
-        self._timestamps = get_option(syn_ack, "Timestamp")
+        self.timestamp_echo, self._syn_timestamp = get_option(syn_ack, "Timestamp") or (None, None)
         self._ticks = itertools.count(1)
 
     def make_segment(self, payload=b"", offset=None, flags="A"):
         """By default the segment starts after all sent bytes. It acknowledges all received bytes."""
         server = self.syn_ack[TCP]
         options = []
-        if self._timestamps:
-            timestamps = ((self._timestamps[1] + next(self._ticks)) % 2**32, self._timestamps[0])
+        if self.timestamp_echo is not None:
+            timestamps = ((self._syn_timestamp + next(self._ticks)) % 2**32, self.timestamp_echo)
             options = [("NOP", None), ("NOP", None), ("Timestamp", timestamps)]
         packet = make_ip_header(self.syn_ack.dst, self.syn_ack.src) / TCP(
             sport=self.port, dport=server.sport, flags=flags, window=self.window, options=options,

@@ -16,6 +16,9 @@ class SimulatedServer:
     def count_accepts(self):
         return self.get_counters()["connections_accepted"]
 
+    def release_connection(self, connection):
+        connection.send_segment(flags="R")
+
 
 class TestSimulatedServer(AdmissionSuite):
     @pytest.fixture

@@ -17,7 +17,8 @@ uint64_t* allocate_zeroed_words(size_t count) {
   return static_cast<uint64_t*>(memory);
 }
 
-TcpParameters make_tcp_parameters(const Segment& completion, const Handshake& handshake) {
+TcpParameters make_tcp_parameters(const Segment& completion, const Decision& decision) {
+  const Handshake& handshake = decision.handshake;
   const bool has_window_scale = handshake.client_window_scale != kNoWindowScale;
   const uint8_t send_window_scale = has_window_scale ? handshake.client_window_scale : 0;
   return {.send_sequence = completion.acknowledgement,
@@ -30,7 +31,7 @@ TcpParameters make_tcp_parameters(const Segment& completion, const Handshake& ha
           .receive_window_scale = has_window_scale ? handshake.server.window_scale : uint8_t{0},
           .has_timestamps = handshake.has_timestamps,
           .has_ecn = handshake.has_ecn,
-          .timestamp_value = completion.options.timestamp_echo,
+          .timestamp_value = decision.initial_timestamp,
           .peer_timestamp_value = completion.options.timestamp_value};
 }
 
@@ -144,7 +145,7 @@ void SimulatedServer::process_segment(const Segment& segment, const uint8_t* pay
       erase_session(index);
       [[fallthrough]];
     case Action::kAccept:
-      index = open_session(segment, decision.handshake, peer, now_ms);
+      index = open_session(segment, decision, peer, now_ms);
       break;
     case Action::kDeliver:
       if (tuple.is_in_window) sessions_[index].peer = peer;
@@ -164,13 +165,13 @@ void SimulatedServer::process_other_traffic(PacketView packet, int64_t now_ms) {
   update_session(index, {.retransmitted = was_applied});
 }
 
-uint32_t SimulatedServer::open_session(const Segment& completion, const Handshake& handshake,
+uint32_t SimulatedServer::open_session(const Segment& completion, const Decision& decision,
                                        const Endpoint& peer, int64_t now_ms) {
   const uint32_t index = sessions_.insert(completion.flow);
   Session& session = sessions_[index];
   session.peer = peer;
   session.is_counted_open = true;
-  session.connection.open(make_tcp_parameters(completion, handshake), now_ms);
+  session.connection.open(make_tcp_parameters(completion, decision), now_ms);
   Application::start(config_.application, session.connection);
   counters_.connections_open.add();
   admission_.record_connection(completion);

@@ -83,7 +83,7 @@ class SimulatedServer {
   void process_segment(const Segment& segment, const uint8_t* payload, const Endpoint& peer,
                        const LiveKeys& keys, int64_t now_ms);
   void process_other_traffic(PacketView packet, int64_t now_ms);
-  uint32_t open_session(const Segment& completion, const Handshake& handshake, const Endpoint& peer,
+  uint32_t open_session(const Segment& completion, const Decision& decision, const Endpoint& peer,
                         int64_t now_ms);
   void send_probe(uint32_t index, int64_t now_ms);
   // Call after every operation on a connection. May erase it.
