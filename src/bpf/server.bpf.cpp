@@ -3,6 +3,7 @@
 #include <linux/if_packet.h>
 #include <linux/pkt_cls.h>
 
+#include "bpf/server_first_flights.hpp"
 #include "bpf/server_passive_opens.hpp"
 #include "bpf/server_sockets.hpp"
 #include "filter/classify.hpp"
@@ -102,10 +103,10 @@ SYNTICK_INLINE int enqueue_syn(__sk_buff* packet, const Settings& configuration,
   return count_steering(is_queued ? Steering::kSynQueued : Steering::kSynQueueFull, kDrop);
 }
 
-SYNTICK_INLINE int enqueue_segment(__sk_buff* packet, const SharedState& state, const QueuedFrame* frame,
-                                   int verdict) {
+SYNTICK_INLINE bool enqueue_segment(__sk_buff* packet, const SharedState& state, const QueuedFrame* frame) {
   const bool is_queued = enqueue_frame(&segment_queue, state.segment_polling, packet, frame);
-  return count_steering(is_queued ? Steering::kSegmentQueued : Steering::kSegmentQueueFull, verdict);
+  count_steering(is_queued ? Steering::kSegmentQueued : Steering::kSegmentQueueFull, kDrop);
+  return is_queued;
 }
 
 SYNTICK_INLINE bool is_draining(const SharedState& state) {
@@ -135,23 +136,32 @@ SYNTICK_INLINE bool has_linux_cookie(bpf_sock* listener, QueuedFrame* frame, con
                                                    ip_header + tcp_offset, kTcpHeaderSize) == 0;
 }
 
-SYNTICK_INLINE int steer_segment(__sk_buff* packet, const SharedState& state, const Segment& segment,
-                                 bpf_sock* socket, bool is_retry) {
-  if (socket->state == BPF_TCP_LISTEN) {
-    if (!segment.is_completion_candidate()) return count_steering(Steering::kNotCompletion, kDrop);
-    QueuedFrame* frame = copy_frame(packet, {{}, is_retry, state.opened_count});
-    if (has_linux_cookie(socket, frame, segment)) return count_steering(Steering::kLinuxHandshake, kPass);
-    return enqueue_segment(packet, state, frame, kDrop);
+SYNTICK_INLINE int steer_to_listener(__sk_buff* packet, const SharedState& state, const Segment& segment,
+                                     bpf_sock* listener, const FrameHeader& header) {
+  if (!segment.is_completion_candidate()) return count_steering(Steering::kNotCompletion, kDrop);
+  QueuedFrame* frame = copy_frame(packet, header);
+  if (has_linux_cookie(listener, frame, segment)) return count_steering(Steering::kLinuxHandshake, kPass);
+  if (enqueue_segment(packet, state, frame)) record_first_flight(segment);
+  return kDrop;
+}
+
+SYNTICK_INLINE int steer_to_connection(__sk_buff* packet, const SharedState& state, const Segment& segment,
+                                       bpf_sock* socket, FrameHeader header) {
+  if (!segment.is_completion_candidate()) return count_steering(Steering::kExistingSocket, kPass);
+  header.socket = take_snapshot(socket);
+  header.is_in_window = is_in_window(header.socket, segment);
+  if (header.is_in_window) {
+    const bool is_queued = !header.is_retry && extend_first_flight(segment, header.socket.receive_next) &&
+                           enqueue_segment(packet, state, copy_frame(packet, header));
+    return is_queued ? kDrop : count_steering(Steering::kExistingSocket, kPass);
   }
-  SocketSnapshot snapshot = take_snapshot(socket);
-  if (!segment.is_completion_candidate() || is_in_window(snapshot, segment)) {
-    return count_steering(Steering::kExistingSocket, kPass);
-  }
-  add_probe_state(socket, snapshot);
+  add_probe_state(socket, header.socket);
+  const bool is_queued = enqueue_segment(packet, state, copy_frame(packet, header));
   // A live connection gets every segment, and the process only a copy. Any other socket would answer a new
   // connection's completion with an RST or a stale ACK.
-  return enqueue_segment(packet, state, copy_frame(packet, {snapshot, is_retry, state.opened_count}),
-                         snapshot.kind == SocketKind::kFull ? kPass : kDrop);
+  if (header.socket.kind == SocketKind::kFull) return kPass;
+  if (is_queued) record_first_flight(segment);
+  return kDrop;
 }
 
 // The process does not reassemble, and the listener would reset data that is ahead of its connection.
@@ -231,6 +241,9 @@ SYNTICK_BPF_SECTION("tc") int steer_packet(__sk_buff* packet) {
   }
   if (mark == get_mark(Operation::kConfirm)) return confirm_connection(packet, *state, segment);
 
+  // The count is read before the lookup, so that it never includes a connection that the lookup missed.
+  const FrameHeader header{.opened_count = state->opened_count,
+                           .is_retry = mark == get_mark(Operation::kRetry)};
   bpf_sock* socket = find_socket(packet, segment.flow);
   if (socket == nullptr) return count_steering(Steering::kNoListener, kPass);
   int verdict = kDrop;
@@ -240,8 +253,10 @@ SYNTICK_BPF_SECTION("tc") int steer_packet(__sk_buff* packet) {
     verdict = steer_first_fragment(socket);
   } else if (mark == get_mark(Operation::kOpen)) {
     verdict = open_connection(packet, segment, socket);
+  } else if (socket->state == BPF_TCP_LISTEN) {
+    verdict = steer_to_listener(packet, *state, segment, socket, header);
   } else {
-    verdict = steer_segment(packet, *state, segment, socket, mark == get_mark(Operation::kRetry));
+    verdict = steer_to_connection(packet, *state, segment, socket, header);
   }
   release_socket(socket);
   return verdict;

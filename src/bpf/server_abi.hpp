@@ -62,9 +62,10 @@ struct SocketSnapshot {
 
 // Precedes each Ethernet frame in the SYN and segment queues.
 struct FrameHeader {
-  SocketSnapshot socket;
-  bool is_retry;
-  uint64_t opened_count;  // of SharedState, when the snapshot was taken
+  SocketSnapshot socket{};
+  uint64_t opened_count = 0;  // of SharedState, before the snapshot was taken
+  bool is_retry = false;
+  bool is_in_window = false;  // queued only to stay behind its connection's earlier segments
 };
 
 // What the process asks for when it injects a frame.

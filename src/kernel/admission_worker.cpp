@@ -84,7 +84,7 @@ void AdmissionWorker::admit_packet(PacketView packet, const FrameHeader& header,
   if (outcome != Outcome::kSegment) return;
 
   const EthernetHeader ethernet_header = get_ethernet_header(packet);
-  if (recent_opens_.is_snapshot_stale(segment.flow, header)) {
+  if (header.is_in_window || recent_opens_.is_snapshot_stale(segment.flow, header)) {
     inject_frame(ethernet_header, packet, {{}, Operation::kRetry});
     return;
   }
@@ -114,7 +114,7 @@ void AdmissionWorker::admit_packet(PacketView packet, const FrameHeader& header,
   }
 }
 
-// Queued segments are never in the window. A half-open socket has no data, so it yields like TIME_WAIT.
+// The segment is not in the window. A half-open socket has no data, so it yields like TIME_WAIT.
 TupleState AdmissionWorker::get_tuple_state(const SocketSnapshot& socket, int64_t now_ms) const {
   if (socket.kind == SocketKind::kNone) return {};
   if (socket.kind != SocketKind::kFull) return {.kind = TupleState::kTimeWait};

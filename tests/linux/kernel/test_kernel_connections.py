@@ -2,6 +2,7 @@
 
 import collections
 import concurrent.futures
+import json
 import os
 import signal
 import socket
@@ -15,9 +16,10 @@ from scapy.layers.l2 import Dot1Q, Ether
 
 from support.kernel_host import (GATEWAY_IPV4, INTERFACE, SERVICE_IPV4, SERVICE_PORT, SERVICES, Application,
                                  check_echo, receive_exactly)
+from support.processes import parse_endpoint
 from support.scripted_tcp import Connector, PortDemultiplexer
 from support.tunnel import make_reply, make_syn
-from support.waiting import wait_until
+from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.root
 each_service = pytest.mark.parametrize("service", SERVICES)
@@ -100,17 +102,23 @@ def test_first_rtt_sample_is_the_true_one(host, service):
 
 @each_service
 @pytest.mark.parametrize("offloads", ["on", "off"])
-def test_no_segment_of_a_large_first_flight_is_dropped(host, service, offloads):
-    """Segments that arrive before the connection exists are kept, whole GSO aggregates included."""
+def test_large_first_flight_needs_no_retransmission(host, service, offloads):
+    """Segments that arrive before the connection exists are kept in order, whole GSO aggregates included."""
     host.gateway.run_command("ethtool", "--offload", INTERFACE, "tx", offloads)
+    # The client's timers would measure how soon the process is scheduled. Without them, a loss is a hang.
+    host.gateway.set_sysctl("net.ipv4.tcp_early_retrans", 0)
+    host.gateway.run_ip(f"route add {parse_endpoint(service)[0]} dev {INTERFACE} rto_min {2 * TIMEOUT_S}s")
     host.start_application()
     node = host.start_server()
-    for _ in range(20):
+    connection_count = 200
+    for _ in range(connection_count):
         with host.connect(service) as client:
             check_echo(client, 10_000)
-    wait_for_accepts(node, 20)
+    statistics = json.loads(host.gateway.run_command("nstat", "-asz", "--json"))["kernel"]
+    assert statistics["TcpRetransSegs"] == statistics["TcpExtTCPSynRetrans"]
+    wait_for_accepts(node, connection_count)
     counters = node.get_counters()
-    assert +collections.Counter(counters["admission_decisions"]) == {"accepted": 20}
+    assert +collections.Counter(counters["admission_decisions"]) == {"accepted": connection_count}
     assert set(+collections.Counter(counters["packets"])) == {"syn_answered", "segment"}
     assert counters["steering"]["segment_queue_full"] == counters["steering"]["open_failed"] == 0
 
@@ -235,6 +243,21 @@ def test_queued_first_flights_need_no_retransmission_on_a_reused_tuple(host):
         node.process.send_signal(signal.SIGCONT)
         connection.expect_stream(b"onetwo")
         connection.send_segment(flags="R")
+
+
+def test_connection_with_a_gap_in_its_first_flight_needs_no_process(host):
+    host.start_application()
+    node = host.start_server()
+    link = PortDemultiplexer(host.open_link())
+    connection = Connector(link, link, SERVICE_IPV4).request_cookie()
+    connection.send_segment(b"two", offset=3)  # queued, and dropped as an early segment
+    connection.send_segment()
+    wait_for_accepts(node, 1)
+    node.stop(signal.SIGKILL)
+    connection.send_segment(b"three", offset=6)  # queued behind "two"
+    for payload in (b"one", b"two", b"three"):
+        connection.send_segment(payload)
+    connection.expect_stream(b"onetwothree")
 
 
 def test_fragmented_data_that_overtakes_the_completion_is_not_reset(host):
