@@ -11,7 +11,7 @@ namespace syntick {
 
 enum class LogLevel { kInfo, kWarning };
 
-// Directs the log to stderr, with UTC timestamps.
+// Directs the log to stderr. A line starts with its UTC time and level or, under journald, with its priority.
 void configure_logging(const char* program_name);
 
 void write_log(LogLevel level, std::string_view message);

@@ -9,7 +9,7 @@ import socket
 
 import pytest
 
-from support.processes import parse_endpoint, run_syntick
+from support.processes import SYNTICK, parse_endpoint, run_syntick
 from support.tunnel import make_syn
 from support.waiting import TIMEOUT_S, wait_until
 
@@ -130,6 +130,20 @@ def test_admin_address_in_use_is_an_error(nodes, keyring_path):
     result = run_syntick("filter", "--keyring", keyring_path, "--service", nodes.SERVICES[0],
                          "--tunnel-listen", "127.0.0.1:0", "--admin-listen", admin, expected_code=1)
     assert f"cannot listen on admin address {admin}: Address already in use" in result.stderr
+
+
+@pytest.mark.parametrize("stream, expected", [("$(stat -Lc %d:%i /dev/stderr)", "<{priority}>"),
+                                              ("1:1", r"[-\d]+T[:.\d]+Z {level}: ")], ids=["journal", "file"])
+def test_log_lines_have_a_priority_only_in_the_journal(nodes, tmp_path, stream, expected):
+    node = nodes.start_command(
+        "sh", "-c", f'JOURNAL_STREAM={stream} exec "$@"', "sh",
+        SYNTICK, "filter", "--service", nodes.SERVICES[0], "--keyring", tmp_path / "absent.toml",
+        "--tunnel-listen", "127.0.0.1:0", "--admin-listen", "127.0.0.1:0", wait_for_ready=False)
+    wait_until(node.read_log, "a warning")
+    node.stop()
+    lines = node.read_log().splitlines()
+    assert re.match(expected.format(priority=4, level="warning") + "not ready", lines[0])
+    assert re.fullmatch(expected.format(priority=6, level="info") + "stopping", lines[-1])
 
 
 def test_sighup_rereads_the_keyring(nodes, keyring_path):
