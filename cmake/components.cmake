@@ -22,11 +22,17 @@ function(syntick_add_executable name)
   target_link_libraries(${name} PRIVATE ${ARGN})
 endfunction()
 
+# syntick_configure_test_program(NAME): lets a program include the tests' and the lab's headers, and puts it in
+# tests/bin.
+function(syntick_configure_test_program name)
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests ${PROJECT_SOURCE_DIR}/lab/src)
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests/bin)
+endfunction()
+
 # syntick_add_test(NAME DEPENDENCY...): a GoogleTest program of the directory's sources, run by CTest.
 function(syntick_add_test name)
   syntick_add_executable(${name} GTest::gtest_main GTest::gmock ${ARGN})
-  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests/bin)
+  syntick_configure_test_program(${name})
   add_test(NAME ${name} COMMAND ${name})
 endfunction()
 

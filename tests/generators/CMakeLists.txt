@@ -1,2 +1,1 @@
 syntick_add_test(generators_test syntick_lab_clients syntick_lab_flood)
-target_include_directories(generators_test PRIVATE ${PROJECT_SOURCE_DIR}/lab/src)

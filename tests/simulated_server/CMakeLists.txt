@@ -1,2 +1,1 @@
 syntick_add_test(simulated_server_test syntick_lab_server)
-target_include_directories(simulated_server_test PRIVATE ${PROJECT_SOURCE_DIR}/lab/src)

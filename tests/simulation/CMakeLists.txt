@@ -1,5 +1,4 @@
 syntick_add_test(simulation_test syntick_allocation_count syntick_keyring syntick_lab_server)
-target_include_directories(simulation_test PRIVATE ${PROJECT_SOURCE_DIR}/lab/src)
 if(SYNTICK_SANITIZERS)
   target_compile_definitions(simulation_test PRIVATE SYNTICK_HAS_SANITIZERS)
 endif()
