@@ -22,7 +22,7 @@ class KeyringWatcher;
 // declared after the node.
 class Node {
  public:
-  // Blocks SIGINT and SIGTERM, binds the admin address and starts the keyring watcher.
+  // Blocks SIGHUP, SIGINT and SIGTERM, binds the admin address and starts the keyring watcher.
   Node(std::string role, const NodeConfig& config);
   ~Node();
 

@@ -27,9 +27,11 @@ Interface find_interface(const std::string& name) {
 uint32_t get_mtu(const Interface& interface) { return control_interface(interface.name, SIOCGIFMTU).ifr_mtu; }
 
 ifreq control_interface(const std::string& name, unsigned long request, ifreq arguments) {
-  const FileDescriptor control(check_system_call(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
+  const FileDescriptor control(
+      check_system_call(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot create a socket"));
   name.copy(arguments.ifr_name, IFNAMSIZ - 1);
-  check_system_call(ioctl(control.get(), request, &arguments), "ioctl {:#x} on interface {}", request, name);
+  check_system_call(ioctl(control.get(), request, &arguments), "cannot run ioctl {:#x} on interface {}",
+                    request, name);
   return arguments;
 }
 

@@ -11,7 +11,7 @@
 namespace syntick {
 namespace {
 
-std::string format_prefix(const StatusKey& key) { return format_fingerprint(key.fingerprint) + "="; }
+std::string format_entry_prefix(const StatusKey& key) { return format_fingerprint(key.fingerprint) + "="; }
 
 // The nonce comes from the requester, so its length keeps it from imitating the other fields.
 std::string compute_mac(const StatusKey& key, const StatusMessage& message) {
@@ -35,7 +35,7 @@ std::vector<StatusKey> derive_status_keys(const Keyring& keyring) {
 
 std::string sign_status(std::span<const StatusKey> keys, const StatusMessage& message) {
   std::vector<std::string> entries;
-  for (const StatusKey& key : keys) entries.push_back(format_prefix(key) + compute_mac(key, message));
+  for (const StatusKey& key : keys) entries.push_back(format_entry_prefix(key) + compute_mac(key, message));
   return fmt::format("{}", fmt::join(entries, ","));
 }
 
@@ -43,7 +43,7 @@ std::vector<Fingerprint> verify_status(std::span<const StatusKey> keys, const St
                                        std::string_view header_value) {
   std::vector<Fingerprint> fingerprints;
   for (const StatusKey& key : keys) {
-    const std::string prefix = format_prefix(key);
+    const std::string prefix = format_entry_prefix(key);
     const size_t offset = header_value.find(prefix);
     if (offset == std::string_view::npos) continue;
     const std::string expected = compute_mac(key, message);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/clock.hpp"
 #include "keyring/file.hpp"
 #include "support/allocation_count.hpp"
 
@@ -9,7 +10,6 @@ namespace syntick::simulation {
 namespace {
 
 constexpr uint32_t kMaxFloodSynsPerBatch = 23;
-constexpr int64_t kNanosecondsPerMs = 1'000'000;
 // Fixed, because the default depends on the CPU.
 constexpr uint32_t kSearchHashRate = 4'000'000;
 
@@ -131,13 +131,13 @@ void Node::send_packet(const Endpoint& /*peer*/, PacketView packet) {
 const BatchResult& Node::process_batch(std::span<const PacketView> batch, const LiveKeys& keys) {
   const int64_t now_ms = context_.get_time_ms();
   const QueueState overflowing_queue{
-      .delay_ns = 50 * kNanosecondsPerMs, .overflow_count = 1, .fill_ratio = 1, .is_drained = false};
+      .delay_ns = 50 * kNanosecondsPerMillisecond, .overflow_count = 1, .fill_ratio = 1, .is_drained = false};
   const QueueState queue = now_ms < faults.overload_end_ms ? overflowing_queue : QueueState{};
   if (filter_) {
-    filter_->update_load(now_ms * kNanosecondsPerMs, queue);
+    filter_->update_load(now_ms * kNanosecondsPerMillisecond, queue);
     return filter_->process_batch(batch, keys);
   }
-  server_->update_load(now_ms * kNanosecondsPerMs, queue);
+  server_->update_load(now_ms * kNanosecondsPerMillisecond, queue);
   return server_->process_batch(batch, {}, keys, now_ms);
 }
 

@@ -1,1 +1,1 @@
-"""Helpers for tests that run the real binaries."""
+"""Shared code for tests that run the real binaries."""
