@@ -37,6 +37,9 @@ EXTRA_OVERRIDES = {
     "difficult-handshakes": ["fleet.servers=6", "clients.arrival_rate=[[0, 375_000]]"],
     # The same total limit on fewer servers, so that each holds about as many connections as at full size.
     "full-servers": ["fleet.servers=2", "fleet.max_connections=42_000"],
+    # One dead session in 2,900 matches a live cookie by chance and gets no reset. To tell that from a
+    # violation of 99%, the restarted server needs over 200 sessions.
+    "no-filter": ["sessions.count=3_600_000"],
     # A scaled-down flood cannot saturate a whole core. The limit is 5 x SCALE cores.
     "overload": [
         'event=[{at_s=0, action="insert", role="filter", index_range=[0, 0]}, '
