@@ -81,23 +81,22 @@ def measure_outage_ms(records: Records, start_ns: int, end_ns: int) -> float:
 
 
 class SocketClients:
-    """Opens `rate` connections per second until `finish_attempts`, with one process on each CPU of `host`."""
+    """Opens `rate` connections per second until `finish_attempts`, with a process per CPU of `host`."""
 
     def __init__(self, launcher: Launcher, host: Host, directory: pathlib.Path, rate: float) -> None:
         self._launcher = launcher
-        cpus = host.namespace.cpus
-        self._record_paths = [directory / f"attempts-{cpu}.bin" for cpu in cpus]
+        process_count = len(host.namespace.cpus)
+        self._record_paths = [directory / f"attempts-{index}.bin" for index in range(process_count)]
         self._processes = []
-        for cpu, record_path in zip(cpus, self._record_paths):
+        for record_path in self._record_paths:
             plan_path = record_path.with_suffix(".json")
             plan_path.write_text(json.dumps({
                 "seed": secrets.randbits(63), "duration_s": MAX_DURATION_S,
                 "fleet": {"service_endpoints": SERVICES},
-                "clients": {"arrival_rate": [[0, rate / len(cpus)]], "source_prefixes": CLIENT_PREFIXES,
+                "clients": {"arrival_rate": [[0, rate / process_count]], "source_prefixes": CLIENT_PREFIXES,
                             "source_count": 10_000, "source_zipf": 0.8, "ipv6_fraction": IPV6_FRACTION}}))
             self._processes.append(launcher.start_process(
-                "socket-clients", host.namespace, "taskset", "--cpu-list", cpu,
-                get_binary("syntick-lab"), "socket-clients",
+                "socket-clients", host.namespace, get_binary("syntick-lab"), "socket-clients",
                 "--plan", plan_path, "--interface", GENERATOR_INTERFACE, "--output", record_path,
                 uses_pipes=True))
         for process in self._processes:

@@ -8,7 +8,7 @@ import subprocess
 
 from linux.network import MAX_SERVER_COUNT
 from linux.placement import assign_cpus
-from linux.stages import STAGES, start_fleet
+from linux.stages import FULL_CONNECTION_RATE, STAGES, start_fleet
 from linux.testbed import Rates, Settings, Testbed
 from runner.cli import parse_scale, run_main
 from runner.placement import get_usable_core_count
@@ -16,7 +16,6 @@ from runner.process import REPOSITORY_ROOT, LabError
 from runner.report import EXIT_CODES
 
 FULL_SERVER_COUNT = 60
-FULL_CONNECTION_RATE = 30_000
 FULL_SCALE_CORE_COUNT = 30
 SERVERS_PER_CORE = 2
 

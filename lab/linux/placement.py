@@ -11,14 +11,13 @@ from collections.abc import Sequence
 from linux.namespace import Namespace
 
 # In the order of Placement's fields. With offload, the router's CPUs answer most SYNs.
-CPU_SHARES = (1, 4, 12, 5, 10)
-OFFLOAD_CPU_SHARES = (1, 4, 12, 1, 14)
+CPU_SHARES = (4, 15, 4, 7)
+OFFLOAD_CPU_SHARES = (4, 15, 1, 10)
 
 
 @dataclasses.dataclass(frozen=True)
 class Placement:
-    control_cpus: list[int]  # the lab's own process, its sessions and the operator's commands
-    client_cpus: list[int]
+    client_cpus: list[int]  # also run the lab's own process, with its sessions and the operator's commands
     server_cpus: list[int]
     filter_cpus: list[int]  # one for each worker
     router_cpus: list[int]  # each also sends the flood, and runs the filter's XDP program for one queue

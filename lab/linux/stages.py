@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Iterator
 
 from linux.attempts import measure_outage_ms
-from linux.calibration import estimate_rates, find_sustained_rates, get_unlimited_rate
+from linux.calibration import find_direct_rates, find_filtered_rates, get_unlimited_rate
 from linux.fleet import SERVICE_ROUTE, Node, Server
 from linux.negotiation import check_negotiation
 from linux.network import NODE_INTERFACE
@@ -22,9 +22,10 @@ MAX_HOST_OUTAGE_MS = 300
 SETTLE_TIME_S = 1.5 * COMPLETION_DELAY_S
 SERVER_DOWNTIME_S = 0.5
 DRAIN_TIME_S = 8
-# Over veth, stock Linux answers a SYN on the core that sent it, which slows the flood generator.
+# Stock Linux keeps a request socket for some forged SYNs, and retransmits their SYN-ACKs.
 STOCK_FLOOD_SHARE = 0.4
-# One of 60 servers in a flood of 15 M SYN/s with 30,000 connections/s.
+FULL_CONNECTION_RATE = 30_000
+# One of 60 servers in a flood of 15 M SYN/s at the full connection rate.
 SERVER_FLOOD_RATE = 250_000
 SERVER_CONNECTION_RATE = 500
 # Over veth a SYN worker also runs the router for its replies, which limits it to about 130,000 a second.
@@ -91,9 +92,10 @@ def start_fleet(testbed: Testbed) -> None:
                               f"{early_count} before the keyring existed, {len(fleet.servers)} afterwards")
     if not settings.filtered_rates.flood_rate:
         with _insert_filter(testbed):
-            rates = estimate_rates(testbed, settings.filtered_rates.connection_rate)
-            settings.filtered_rates = find_sustained_rates(testbed, "with the filter", rates)
-        settings.direct_rates = find_sustained_rates(testbed, "without it", settings.filtered_rates)
+            settings.filtered_rates = find_filtered_rates(testbed, settings.filtered_rates.connection_rate)
+        settings.direct_rates = find_direct_rates(testbed, settings.filtered_rates)
+        testbed.results.print_progress(f"the flood is {settings.filtered_rates.flood_rate:,.0f} SYN/s, and "
+                                       f"{settings.direct_rates.flood_rate:,.0f} without the filter")
 
 
 def run_curl(testbed: Testbed) -> None:
@@ -249,8 +251,9 @@ def run_one_server(testbed: Testbed) -> None:
     fleet.servers[0].host.set_cpus(settings.placement.server_cpus)
     fleet.servers[0].arguments = ("--workers", SERVER_WORKER_COUNT)
     _restart_daemon(testbed, fleet.servers[0])
-    rates = Rates(min(SERVER_FLOOD_RATE, settings.filtered_rates.flood_rate),
-                  min(SERVER_CONNECTION_RATE, settings.filtered_rates.connection_rate))
+    connection_rate = settings.filtered_rates.connection_rate
+    rates = Rates(SERVER_FLOOD_RATE * min(1, connection_rate / FULL_CONNECTION_RATE),
+                  min(SERVER_CONNECTION_RATE, connection_rate))
     for kind in ("syn", "ack"):
         load = testbed.measure_load(settings.duration_s, rates, kind)
         _check_load(testbed, f"forged {kind.upper()}s", load, allows_refusals=True)

@@ -86,7 +86,7 @@ class Testbed(contextlib.ExitStack):
         filter_arguments = ("--workers", worker_count, *["--offload"] * settings.is_offload)
         self.fleet = Fleet(self.network, self.launcher, self._directory, filter_arguments)
         self.callback(os.sched_setaffinity, 0, os.sched_getaffinity(0))
-        os.sched_setaffinity(0, settings.placement.control_cpus)
+        os.sched_setaffinity(0, settings.placement.client_cpus)
 
     def start_flood(self, rate: float, kind: str = "syn", validates_cookies: bool = True) -> FrameFlood:
         plan = {"seed": secrets.randbits(63), "duration_s": MAX_DURATION_S,
