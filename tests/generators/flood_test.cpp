@@ -184,6 +184,14 @@ TEST(Pacer, FinishesWhenTheIntervalEndsOnAPulseEdge) {
   }
 }
 
+TEST(Pacer, KeepsALowRateWhenItRunsOnlyEveryTenMilliseconds) {
+  const FloodPlan flood{.interval = {0, 1}, .rate_pps = 40'000};
+  Pacer pacer(flood, 1);
+  uint64_t sent_count = 0;
+  for (int tick = 1; tick <= 100; ++tick) sent_count += pacer.take_due_packets(tick / 100.0);
+  EXPECT_EQ(sent_count, 40'000U);
+}
+
 TEST(Pacer, SkipsPacketsAfterAStallAndCatchesUpWithoutABurst) {
   const FloodPlan flood{.interval = {0, 2}, .rate_pps = 1e6};
   Pacer pacer(flood, 1);

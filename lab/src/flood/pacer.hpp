@@ -21,8 +21,9 @@ class Pacer {
   // The number of packets to send now.
   uint64_t take_due_packets(double time_s) {
     handled_count_ = std::max(handled_count_, count_scheduled_packets(time_s - kMaxLatenessS));
-    const double allowance =
-        kCatchUpFactor * flood_.rate_pps * share_ * std::min(time_s - last_time_s_, kMaxBurstS);
+    const double max_rate = kCatchUpFactor * flood_.rate_pps * share_;
+    const double max_burst_size = std::max(max_rate * kMaxBurstS, kSmallBurstSize);
+    const double allowance = std::min(max_rate * (time_s - last_time_s_), max_burst_size);
     const uint64_t count = std::min(count_backlog(time_s), static_cast<uint64_t>(allowance) + 1);
     handled_count_ += count;
     last_time_s_ = time_s;
@@ -37,6 +38,8 @@ class Pacer {
   // A worker that was descheduled must not turn its backlog into a burst far above the entry's rate.
   static constexpr double kCatchUpFactor = 1.5;
   static constexpr double kMaxBurstS = 0.002;
+  // Fits any socket buffer, and lets a slow flood keep its rate on a core that it shares.
+  static constexpr double kSmallBurstSize = 512;
 
   // Rounding can lower the scheduled count by one at the edge of a pulse.
   uint64_t count_backlog(double time_s) const {
