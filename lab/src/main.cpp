@@ -19,7 +19,7 @@ void add_commands(CLI::App& app) {
   add_router_command(app);
   add_server_command(app);
   add_socket_clients_command(app);
-  add_check_command(app);  // after the daemons
+  add_check_command(app, get_daemon_formats());
 }
 
 }  // namespace

@@ -1,14 +1,15 @@
-#include "cli/explain_command.hpp"
+#include "cli/commands.hpp"
 
-#include <fmt/chrono.h>
+#include <set>
+
 #include <fmt/format.h>
 
 #include "base/endpoint.hpp"
-#include "base/json.hpp"
+#include "base/errors.hpp"
+#include "base/log.hpp"
+#include "cli/explain_output.hpp"
 #include "cli/fleet_flags.hpp"
 #include "config/node_config.hpp"
-#include "explain/explainer.hpp"
-#include "keyring/file.hpp"
 #include "packet/parse.hpp"
 
 namespace syntick {
@@ -17,114 +18,77 @@ namespace {
 struct ExplainFlags {
   FleetFlags fleet;
   std::string capture_path;
-  std::vector<std::string> services;
-  std::string client;
-  uint16_t tunnel_port = 0;
+  ServiceSet services{};
+  std::optional<Prefix> client;
+  std::optional<int64_t> tunnel_port;
+  bool prints_summary = false;
 };
 
-std::string format_tcp_flags(uint8_t flags) {
-  constexpr std::array<std::string_view, 8> kNames = {"FIN", "SYN", "RST", "PSH", "ACK", "URG", "ECE", "CWR"};
-  std::vector<std::string_view> names;
-  for (size_t bit = 0; bit < kNames.size(); ++bit) {
-    if ((flags >> bit & 1) != 0) names.push_back(kNames[bit]);
-  }
-  return fmt::format("{}", fmt::join(names, ","));
+bool involves_client(PacketView packet, const Prefix& client) {
+  IpHeader header;
+  return parse_ip_header(packet.data, packet.data + packet.size, header) == ParseStatus::kOk &&
+         (client.contains(header.source) || client.contains(header.destination));
 }
 
-std::string describe_cookie(const Diagnosis& diagnosis) {
-  if (!diagnosis.origin) {
-    return diagnosis.status == CookieStatus::kLaterSegment
-               ? "a genuine cookie, but not the client's first byte; the connection opens when that arrives"
-               : "no cookie of this keyring: a session older than the capture, a forgery, an issuer with "
-                 "another key, or an address, port or sequence number rewritten on the path";
+// Warns of the packets that a wrong flag or a short snapshot length kept from being explained.
+class CoverageCheck {
+ public:
+  void add_packet(const CapturedPacket& captured, const Explanation& explanation) {
+    if (!captured.has_all_headers) ++cut_packet_count_;
+    if (explanation.direction != Direction::kNone) {
+      has_service_packet_ = true;
+    } else if (const auto& segment = explanation.segment;
+               segment && segment->is_syn() && other_destinations_.size() < kMaxServices) {
+      other_destinations_.insert(
+          format_endpoint({segment->flow.destination, segment->flow.destination_port}));
+    }
   }
-  const auto& [fingerprint, slot, min_age_ms, max_age_ms, handshake] = *diagnosis.origin;
-  const std::string origin = fmt::format("key {}, slot {}", format_fingerprint(fingerprint), slot);
-  switch (diagnosis.status) {
-    case CookieStatus::kExpired:
-      return fmt::format("{}, issued {} to {} s earlier: a late packet, or the issuer's clock is behind",
-                         origin, min_age_ms / 1000, max_age_ms / 1000);
-    case CookieStatus::kFromFuture:
-      return fmt::format("{}, issued {} to {} s later: the issuer's clock is ahead", origin,
-                         -max_age_ms / 1000, -min_age_ms / 1000);
-    case CookieStatus::kRetiredKey:
-      return origin + ", which had expired: the issuer missed a rotation";
-    case CookieStatus::kBadTimestamp:
-      return origin +
-             ", but the timestamp echo is not the SYN-ACK's: rewritten on the path, or a later segment";
-    default:
-      return fmt::format("{}, mss {}, window scale {}{}{}{}", origin, handshake.client_mss,
-                         handshake.client_window_scale == kNoWindowScale
-                             ? "none"
-                             : std::to_string(handshake.client_window_scale),
-                         handshake.sack_permitted ? ", SACK" : "",
-                         handshake.has_timestamps ? ", timestamps" : "", handshake.has_ecn ? ", ECN" : "");
+
+  void log_warnings() const {
+    if (cut_packet_count_ > 0) {
+      log_warning("packets whose headers were not captured: {}; capture with -s 128 or more",
+                  cut_packet_count_);
+    }
+    if (!other_destinations_.empty()) {
+      log_warning("SYNs also went to {}; pass --service for each that is protected",
+                  fmt::to_string(fmt::join(other_destinations_, ", ")));
+    }
+    if (!has_service_packet_) log_warning("no packet is to or from a service");
   }
-}
 
-nlohmann::json build_cookie_json(const Diagnosis& diagnosis) {
-  nlohmann::json json = {{"status", get_name(diagnosis.status)}, {"description", describe_cookie(diagnosis)}};
-  if (!diagnosis.origin) return json;
-  const Handshake& handshake = diagnosis.origin->handshake;
-  json.update({{"key", format_fingerprint(diagnosis.origin->fingerprint)},
-               {"slot", diagnosis.origin->slot},
-               {"mss", handshake.client_mss},
-               {"window_scale", nullptr},
-               {"sack", handshake.sack_permitted},
-               {"timestamps", handshake.has_timestamps},
-               {"ecn", handshake.has_ecn}});
-  if (handshake.client_window_scale != kNoWindowScale) json["window_scale"] = handshake.client_window_scale;
-  return json;
-}
+ private:
+  uint64_t cut_packet_count_ = 0;
+  bool has_service_packet_ = false;
+  std::set<std::string> other_destinations_;
+};
 
-std::string format_source(const Flow& flow) { return format_endpoint({flow.source, flow.source_port}); }
-
-void print_explanation_json(const CapturedPacket& captured, const Explanation& explanation) {
-  nlohmann::json json = {{"frame", captured.frame_number},
-                         {"unix_time_us", captured.unix_time_us},
-                         {"verdict", explanation.verdict},
-                         {"reason", explanation.reason}};
-  if (const auto& segment = explanation.segment) {
-    json.update({{"source", format_source(segment->flow)},
-                 {"destination", format_source(segment->flow.get_reverse())},
-                 {"flags", format_tcp_flags(segment->flags)}});
-  }
-  if (explanation.cookie) json["cookie"] = build_cookie_json(*explanation.cookie);
-  print_json_line(json);
-}
-
-void print_explanation_text(const CapturedPacket& captured, const Explanation& explanation) {
-  fmt::print("{:>5} {:%T}.{:03}Z ", captured.frame_number, fmt::gmtime(captured.unix_time_us / 1'000'000),
-             captured.unix_time_us / 1000 % 1000);
-  if (const auto& segment = explanation.segment) {
-    fmt::print("{} > {} [{}] ", format_source(segment->flow), format_source(segment->flow.get_reverse()),
-               format_tcp_flags(segment->flags));
-  }
-  fmt::print("{}: {}{}\n", explanation.verdict, explanation.reason,
-             explanation.reason == "bad_checksum"
-                 ? " (checksum offload on the capturing host also causes this)"
-                 : "");
-  if (const auto& cookie = explanation.cookie)
-    fmt::print("      cookie {}: {}\n", get_name(cookie->status), describe_cookie(*cookie));
+void print_connections(const ConnectionTracker& tracker, bool prints_json) {
+  std::ranges::for_each(tracker.get_summaries(), prints_json ? print_connection_json : print_connection_text);
 }
 
 void run_explain(const ExplainFlags& flags) {
-  ServiceSet services{};
-  for (const std::string& service : flags.services) add_service(services, service);
-  const auto client = flags.client.empty() ? std::nullopt : std::optional(parse_prefix(flags.client));
-  Explainer explainer(read_keyring_file(flags.fleet.keyring_path), services);
-
-  const auto tunnel_port = flags.tunnel_port == 0 ? std::nullopt : std::optional(flags.tunnel_port);
-  read_capture(flags.capture_path, tunnel_port, [&](const CapturedPacket& captured) {
-    IpHeader header;
-    const PacketView packet = captured.packet;
-    if (client && (parse_ip_header(packet.data, packet.data + packet.size, header) != ParseStatus::kOk ||
-                   !(client->contains(header.source) || client->contains(header.destination)))) {
-      return;
+  Explainer explainer(flags.fleet.read_master_copy(), flags.services);
+  ConnectionTracker tracker;
+  CoverageCheck coverage;
+  const auto visit_packet = [&](const CapturedPacket& captured) {
+    if (flags.client && !involves_client(captured.packet, *flags.client)) return;
+    const Explanation explanation = explainer.explain_packet(captured);
+    coverage.add_packet(captured, explanation);
+    if (flags.prints_summary) {
+      tracker.add_packet(captured.frame_number, explanation);
+    } else {
+      (flags.fleet.prints_json ? print_packet_json : print_packet_text)(captured, explanation);
     }
-    (flags.fleet.prints_json ? print_explanation_json : print_explanation_text)(
-        captured, explainer.explain_packet(captured));
-  });
+  };
+  try {
+    read_capture(flags.capture_path, flags.tunnel_port, visit_packet);
+  } catch (const InputError&) {  // such as the last frame of a capture that is still being written
+    print_connections(tracker, flags.fleet.prints_json);
+    throw;
+  }
+  print_connections(tracker, flags.fleet.prints_json);
+  std::fflush(stdout);
+  coverage.log_warnings();
 }
 
 }  // namespace
@@ -133,14 +97,19 @@ void add_explain_command(CLI::App& app) {
   const auto flags = std::make_shared<ExplainFlags>();
   CLI::App& command =
       *app.add_subcommand("explain", "Show the verdict and the cookie of each packet in a capture");
-  command.add_option("capture", flags->capture_path, "A pcap or pcapng file, or - for stdin")->required();
+  command.add_option("capture", flags->capture_path, "A pcap or pcapng file, or - for stdin")
+      ->type_name("FILE")
+      ->required();
   flags->fleet.add_keyring_flag(command);
-  command.add_option("--service", flags->services, "A protected ADDR:PORT; repeatable")
+  add_parsed_flag(command, "--service", "ADDR:PORT", "A protected service; repeatable",
+                  [flags](const std::string& text) { add_service(flags->services, text); })
       ->required()
-      ->allow_extra_args(false);
-  command.add_option("--client", flags->client, "Show only the packets of this address or prefix");
-  command.add_option("--tunnel-port", flags->tunnel_port,
-                     "Explain the packets inside datagrams of this UDP port");
+      ->take_all();
+  add_parsed_flag(command, "--client", "PREFIX", "Show only the packets of this address or prefix",
+                  [flags](const std::string& text) { flags->client = parse_prefix(text); });
+  add_integer_flag(command, "--tunnel-port", flags->tunnel_port,
+                   "Explain the packets inside datagrams of this UDP port", 1, UINT16_MAX);
+  command.add_flag("--summary", flags->prints_summary, "Show how far each connection got, not its packets");
   flags->fleet.add_json_flag(command);
   command.callback([flags] { run_explain(*flags); });
 }

@@ -9,6 +9,16 @@
 #include "keyring/file.hpp"
 
 namespace syntick {
+namespace {
+
+void require_file(const std::string& path, std::string_view fix) {
+  std::error_code error;  // reading the file reports the other errors
+  if (!std::filesystem::exists(path, error) && !error) {
+    throw InputError(fmt::format("{} does not exist; {}", path, fix));
+  }
+}
+
+}  // namespace
 
 void FleetFlags::add_keyring_flag(CLI::App& command) {
   command.add_option("--keyring", keyring_path, "The keyring's master copy")
@@ -29,6 +39,8 @@ void FleetFlags::add_json_flag(CLI::App& command) {
 
 Keyring FleetFlags::read_master_copy() const {
   using std::filesystem::perms;
+  require_file(keyring_path,
+               "pass --keyring with the master copy, or run `syntick keys init` for a new fleet");
   Keyring keyring = read_keyring_file(keyring_path);
   if ((std::filesystem::status(keyring_path).permissions() & perms::others_all) != perms::none) {
     log_warning("other users can access the secrets in {0}; run chmod 600 {0}", keyring_path);
@@ -37,19 +49,29 @@ Keyring FleetFlags::read_master_copy() const {
 }
 
 Inventory FleetFlags::read_inventory() const {
+  require_file(inventory_path,
+               "pass --inventory, or list the fleet's nodes there as syntick.toml(5) describes");
   return syntick::read_inventory(inventory_path, excluded_names);
 }
 
-CLI::Option* add_integer_flag(CLI::App& command, const std::string& name, std::optional<int64_t>& value,
-                              const std::string& description, int64_t minimum, int64_t maximum) {
-  const auto parse_value = [=, &value](const std::string& text) {
+CLI::Option* add_parsed_flag(CLI::App& command, const std::string& name, const std::string& value_name,
+                             const std::string& description,
+                             const std::function<void(const std::string&)>& parse) {
+  const auto parse_value = [name, parse](const std::string& text) {
     try {
-      value = parse_integer(text, minimum, maximum);
+      parse(text);
     } catch (const InputError& error) {
       throw InputError(fmt::format("{}: {}", name, error.what()));
     }
   };
-  return command.add_option(name)->description(description)->type_name("N")->each(parse_value);
+  return command.add_option(name)->description(description)->type_name(value_name)->each(parse_value);
+}
+
+CLI::Option* add_integer_flag(CLI::App& command, const std::string& name, std::optional<int64_t>& value,
+                              const std::string& description, int64_t minimum, int64_t maximum) {
+  return add_parsed_flag(command, name, "N", description, [=, &value](const std::string& text) {
+    value = parse_integer(text, minimum, maximum);
+  });
 }
 
 void add_timeout_flag(CLI::App& command, std::optional<int64_t>& timeout_s, const std::string& description) {

@@ -24,6 +24,10 @@ struct FleetFlags {
   Inventory read_inventory() const;
 };
 
+// An InputError from `parse` is reported with the flag's name.
+CLI::Option* add_parsed_flag(CLI::App& command, const std::string& name, const std::string& value_name,
+                             const std::string& description,
+                             const std::function<void(const std::string&)>& parse);
 // Decimal only: CLI11 would read 0120 as octal.
 CLI::Option* add_integer_flag(CLI::App& command, const std::string& name, std::optional<int64_t>& value,
                               const std::string& description, int64_t minimum, int64_t maximum);

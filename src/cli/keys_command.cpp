@@ -1,6 +1,6 @@
-
+#include "base/errors.hpp"
 #include "base/log.hpp"
-#include "cli/fleet_commands.hpp"
+#include "cli/commands.hpp"
 #include "cli/fleet_flags.hpp"
 #include "cli/keyring_printer.hpp"
 #include "keyring/file.hpp"
@@ -71,15 +71,33 @@ RotationOptions make_rotation_options(const KeysFlags& flags, bool uses_inventor
   flags.fleet.read_master_copy();
   Inventory inventory = uses_inventory ? flags.fleet.read_inventory() : Inventory{};
   if (!flags.publish_command.empty()) inventory.publish_command = flags.publish_command;
-  if (!uses_inventory) {
-    log_warning("without --inventory no node is checked; each must hold this keyring before the next step");
-  }
   return {
       .keyring_path = flags.fleet.keyring_path,
       .inventory = std::move(inventory),
       .timeout_ms = flags.timeout_s.value_or(kDefaultTimeoutSeconds) * 1000,
       .change_parameters = [&flags](const FleetParameters& base) { return flags.parameters.apply_to(base); },
       .rotation_time_ms = flags.rotation_time_ms};
+}
+
+Rotator make_rotator(const KeysFlags& flags, bool uses_inventory, KeyringPrinter& printer) {
+  RotationOptions options = make_rotation_options(flags, uses_inventory);
+  if (!uses_inventory) {
+    log_warning("without --inventory no node is checked; each must hold this keyring before the next step");
+  } else if (options.inventory.publish_command.empty()) {
+    log_warning("{} has no publish_command; something else must copy each step of {} to the nodes' sources",
+                flags.fleet.inventory_path, flags.fleet.keyring_path);
+  }
+  return {std::move(options), printer};
+}
+
+void run_publish(const KeysFlags& flags) {
+  RotationOptions options = make_rotation_options(flags, true);
+  if (options.inventory.publish_command.empty()) {
+    throw InputError(fmt::format("no publish command; pass --publish-command or set publish_command in {}",
+                                 flags.fleet.inventory_path));
+  }
+  KeyringPrinter printer(flags.fleet.prints_json);
+  Rotator(std::move(options), printer).run_publication();
 }
 
 CLI::App& add_subcommand(CLI::App& keys, std::string_view name, const char* description, KeysFlags& flags) {
@@ -90,20 +108,31 @@ CLI::App& add_subcommand(CLI::App& keys, std::string_view name, const char* desc
 }
 
 // Returns --inventory.
-CLI::Option* add_rollout_flags(CLI::App& command, KeysFlags& flags) {
+CLI::Option* add_publish_flags(CLI::App& command, KeysFlags& flags) {
   CLI::Option* inventory = flags.fleet.add_inventory_flags(command);
   command
       .add_option("--publish-command", flags.publish_command, "Copies $SYNTICK_KEYRING to the nodes' sources")
       ->type_name("COMMAND");
-  add_timeout_flag(command, flags.timeout_s, "Seconds to wait for the nodes at each step (default 300)");
   return inventory;
+}
+
+// Returns --inventory.
+CLI::Option* add_rollout_flags(CLI::App& command, KeysFlags& flags) {
+  add_timeout_flag(command, flags.timeout_s, "Seconds to wait for the nodes at each step (default 300)");
+  return add_publish_flags(command, flags);
+}
+
+void add_publish_command(CLI::App& keys, KeysFlags& flags) {
+  CLI::App& command = add_subcommand(keys, "publish", "Copy the keyring to the nodes' sources", flags);
+  add_publish_flags(command, flags);
+  command.callback([&flags] { run_publish(flags); });
 }
 
 void add_init_command(CLI::App& keys, KeysFlags& flags) {
   CLI::App& command = add_subcommand(keys, "init", "Create a keyring; never overwrites", flags);
   command.add_option("--fleet-id", flags.fleet_id, "To replace a lost master copy: the running fleet's id");
   add_integer_flag(command, "--generation", flags.generation,
-                   "To replace a lost master copy: a generation above every node's", 1, INT32_MAX);
+                   "To replace a lost master copy: the running fleet's generation", 1, INT32_MAX);
   flags.parameters.add_flags(command);
   command.callback([&flags] { run_init(flags); });
 }
@@ -120,7 +149,7 @@ void add_step_command(CLI::App& keys, RotationStep step, const char* description
   }
   command.callback([&flags, step, inventory] {
     KeyringPrinter printer(flags.fleet.prints_json);
-    Rotator(make_rotation_options(flags, inventory->count() > 0), printer).run_step(step);
+    make_rotator(flags, inventory->count() > 0, printer).run_step(step);
   });
 }
 
@@ -131,11 +160,11 @@ void add_rotate_command(CLI::App& keys, KeysFlags& flags) {
                    "For a leaked secret: replace all keys at once, failing the handshakes in flight");
   flags.parameters.add_flags(command);
   command.callback([&flags, inventory] {
-    // A missing inventory must not delay the replacement of a leaked key.
+    // Whoever rotates by single steps has no inventory, and must still be able to replace a leaked key.
     const bool uses_inventory =
         !flags.is_emergency || inventory->count() > 0 || std::filesystem::exists(flags.fleet.inventory_path);
     KeyringPrinter printer(flags.fleet.prints_json);
-    Rotator rotator(make_rotation_options(flags, uses_inventory), printer);
+    Rotator rotator = make_rotator(flags, uses_inventory, printer);
     flags.is_emergency ? rotator.run_emergency_rotation() : rotator.run_rotation();
   });
 }
@@ -144,13 +173,14 @@ void add_rotate_command(CLI::App& keys, KeysFlags& flags) {
 
 void add_keys_command(CLI::App& app) {
   const auto flags = std::make_shared<KeysFlags>();
-  CLI::App& keys = *app.add_subcommand("keys", "Create, show and rotate the fleet's keyring");
+  CLI::App& keys = *app.add_subcommand("keys", "Create, publish and rotate the fleet's keyring");
   keys.require_subcommand(1);
   add_init_command(keys, *flags);
   add_subcommand(keys, "show", "Print the generation, fingerprints and fleet parameters", *flags)
       .callback([flags] {
         KeyringPrinter(flags->fleet.prints_json).report_keyring("show", flags->fleet.read_master_copy());
       });
+  add_publish_command(keys, *flags);
   add_rotate_command(keys, *flags);
   add_step_command(keys, RotationStep::kStage, "Step 1: add a new key that only validates", *flags);
   add_step_command(keys, RotationStep::kActivate, "Step 2: issue cookies with the new key", *flags);

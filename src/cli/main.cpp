@@ -1,13 +1,25 @@
-#include "cli/explain_command.hpp"
-#include "cli/filter_detach_command.hpp"
-#include "cli/fleet_commands.hpp"
-#include "cli/server_command.hpp"
+#include "cli/commands.hpp"
 #include "config/daemon_command.hpp"
 #include "config/program.hpp"
 #include "filter_daemon/filter_command.hpp"
+#include "fleet/inventory.hpp"
+#include "keyring/file.hpp"
 
 namespace syntick {
 namespace {
+
+std::vector<FileFormat> get_file_formats() {
+  std::vector<FileFormat> formats = get_daemon_formats();
+  formats.push_back({.role = "inventory",
+                     .description = "inventory",
+                     .has_key = [](std::string_view key) { return key == "node"; },
+                     .load_file = [](const std::string& path) { read_inventory(path); }});
+  formats.push_back({.role = "keyring",
+                     .description = "keyring",
+                     .has_key = [](std::string_view key) { return key == "fleet_id" || key == "key"; },
+                     .load_file = read_keyring_file});
+  return formats;
+}
 
 void add_commands(CLI::App& app) {
   add_filter_detach_command(add_filter_command(app));
@@ -17,7 +29,7 @@ void add_commands(CLI::App& app) {
   add_insert_command(app);
   add_remove_command(app);
   add_explain_command(app);
-  add_check_command(app);  // after the daemons
+  add_check_command(app, get_file_formats());
 }
 
 }  // namespace

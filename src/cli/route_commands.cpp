@@ -7,7 +7,7 @@
 #include "base/clock.hpp"
 #include "base/errors.hpp"
 #include "base/json.hpp"
-#include "cli/fleet_commands.hpp"
+#include "cli/commands.hpp"
 #include "cli/fleet_flags.hpp"
 #include "fleet/health.hpp"
 #include "fleet/shell_command.hpp"
@@ -45,11 +45,8 @@ RouteChange plan_route_change(const RouteFlags& flags, const Inventory& inventor
     throw InputError(fmt::format("no route command; pass --route-command or set {} in {}", inventory_key,
                                  flags.fleet.inventory_path));
   }
-  for (const InventoryNode& node : inventory.nodes) {
-    if (!node.is_filter) continue;
-    change.filters.push_back(node);
-    change.filter_names.push_back(node.name);
-  }
+  std::ranges::copy_if(inventory.nodes, std::back_inserter(change.filters), &InventoryNode::is_filter);
+  change.filter_names = get_node_names(change.filters);
   if (change.filters.empty()) {
     throw InputError(fmt::format("{} has no filter that is not excluded", flags.fleet.inventory_path));
   }

@@ -6,7 +6,7 @@
 
 #include "base/errors.hpp"
 #include "base/json.hpp"
-#include "cli/fleet_commands.hpp"
+#include "cli/commands.hpp"
 #include "cli/fleet_flags.hpp"
 #include "fleet/health.hpp"
 #include "fleet/status_client.hpp"
@@ -30,10 +30,14 @@ struct FleetView {
 FleetView fetch_view(Keyring master, const Inventory& inventory, std::span<const NodeStatus> earlier) {
   FleetView view;
   view.statuses = fetch_statuses(inventory.nodes, derive_status_keys(master));
-  for (size_t index = 0; index < earlier.size(); ++index) {
-    view.rates.push_back(compute_rates(earlier[index], view.statuses[index]));
-  }
   view.health = assess_fleet(master, view.statuses);
+  for (size_t index = 0; index < earlier.size(); ++index) {
+    const auto& rates = view.rates.emplace_back(compute_rates(earlier[index], view.statuses[index]));
+    if (!rates) continue;
+    if (const auto finding = assess_shedding(inventory.nodes[index], *rates)) {
+      view.health.findings.push_back(*finding);
+    }
+  }
   view.master = std::move(master);
   return view;
 }
@@ -133,8 +137,9 @@ std::string format_verdict(const FleetView& view) {
                               view.statuses.size(), view.master.generation,
                               get_name(view.master.get_phase()));
   }
-  return text + fmt::format("AT RISK ({:.1f}% of players):\n{}", view.health.share_at_risk * 100,
-                            format_problems(view.health.get_problems(Severity::kPromiseAtRisk)));
+  const double share = view.health.share_at_risk;
+  text += share > 0 ? fmt::format("AT RISK ({:.1f}% of players):\n", share * 100) : "AT RISK:\n";
+  return text + format_problems(view.health.get_problems(Severity::kPromiseAtRisk));
 }
 
 void run_status(const FleetFlags& flags, bool is_watching) {
@@ -142,7 +147,7 @@ void run_status(const FleetFlags& flags, bool is_watching) {
   flags.read_master_copy();
   auto sample_time = std::chrono::steady_clock::now() + kRateInterval;
   std::vector<NodeStatus> earlier = fetch_statuses(inventory.nodes);
-  const char* prefix = is_watching && isatty(STDOUT_FILENO) != 0 ? "\x1b[H\x1b[2J" : "";
+  const char* separator = isatty(STDOUT_FILENO) != 0 ? "\x1b[H\x1b[2J" : "\n";
   while (true) {
     std::this_thread::sleep_until(sample_time);
     sample_time = std::chrono::steady_clock::now() + kWatchInterval;
@@ -150,7 +155,7 @@ void run_status(const FleetFlags& flags, bool is_watching) {
     if (flags.prints_json) {
       print_json_line(build_json(view));
     } else {
-      fmt::print("{}{}\n{}", prefix, format_table(view), format_verdict(view));
+      fmt::print("{}{}\n{}", is_watching ? separator : "", format_table(view), format_verdict(view));
       std::fflush(stdout);
     }
     if (!is_watching && !view.is_healthy()) throw CLI::RuntimeError(kExitFailure);

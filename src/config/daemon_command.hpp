@@ -1,8 +1,9 @@
-// Subcommands that run a node, and `check`, which loads their configuration without running it.
+// Subcommands that run a node.
 #pragma once
 
 #include <memory>
 
+#include "config/check_command.hpp"
 #include "config/option_set.hpp"
 
 namespace syntick {
@@ -21,7 +22,7 @@ class Daemon {
 CLI::App& add_daemon_command(CLI::App& app, const std::string& name, const std::string& description,
                              std::shared_ptr<Daemon> daemon);
 
-// Adds `check` for the daemons that were added before it.
-void add_check_command(CLI::App& app);
+// The --config files of the daemons added so far.
+std::vector<FileFormat> get_daemon_formats();
 
 }  // namespace syntick

@@ -4,10 +4,11 @@
 #include <netinet/in.h>
 #include <pcap/pcap.h>
 
-#include <memory>
+#include <algorithm>
 #include <vector>
 
 #include "base/errors.hpp"
+#include "explain/capture_file.hpp"
 #include "io/framing.hpp"
 #include "lanes/kernels.hpp"
 #include "packet/ethernet.hpp"
@@ -17,6 +18,8 @@ namespace {
 
 constexpr uint32_t kMaxFrameSize = 256 * 1024;
 constexpr uint32_t kUdpHeaderSize = 8;
+constexpr uint32_t kTcpChecksumOffset = 16;
+constexpr int kLinkTypeRaw = 101;  // DLT_RAW as a file spells it
 
 // The offset of the IP header, if the frame has one.
 std::optional<uint32_t> find_ip_offset(int link_type, const std::vector<uint8_t>& frame) {
@@ -36,6 +39,7 @@ std::optional<uint32_t> find_ip_offset(int link_type, const std::vector<uint8_t>
     case DLT_NULL:
     case DLT_LOOP:
       return 4;
+    case kLinkTypeRaw:
     case DLT_RAW:
     case DLT_IPV4:
     case DLT_IPV6:
@@ -64,40 +68,71 @@ std::vector<PacketView> unwrap_packet(PacketView packet, uint16_t port) {
   return packets;
 }
 
+// True also for a malformed header, whose verdict does not depend on the omitted bytes.
+bool contains_all_headers(const uint8_t* data, uint32_t captured_size) {
+  IpHeader header;
+  const ParseStatus status = parse_ip_header(data, data + captured_size, header);
+  if (status != ParseStatus::kOk) return status != ParseStatus::kTruncated;
+  if (header.protocol != kProtocolTcp || header.fragment_offset != 0) return true;
+  Segment segment;
+  return parse_tcp_header(data + header.header_size, data + captured_size, header, segment) !=
+             ParseStatus::kTruncated &&
+         segment.payload_offset <= captured_size;
+}
+
+// With checksum offload, and after GRO, Linux captures the sum of the pseudo-header alone.
+void restore_tcp_checksum(std::span<uint8_t> packet, uint32_t captured_size) {
+  Segment segment;
+  const ParseStatus status = parse_segment({packet.data(), static_cast<uint32_t>(packet.size())}, segment);
+  if (status != ParseStatus::kOk && status != ParseStatus::kBadOptions) return;
+  uint8_t* const tcp = &packet[segment.tcp_offset];
+  const uint32_t tcp_size = segment.payload_offset - segment.tcp_offset + segment.payload_size;
+  const uint64_t pseudo_header_sum = sum_pseudo_header(segment.flow, tcp_size);
+  const bool is_offloaded = load_raw<uint16_t>(tcp + kTcpChecksumOffset) ==
+                            static_cast<uint16_t>(~finish_checksum(pseudo_header_sum));
+  if (!is_offloaded && segment.tcp_offset + tcp_size <= captured_size) return;
+  store_raw<uint16_t>(tcp + kTcpChecksumOffset, 0);
+  store_raw(tcp + kTcpChecksumOffset, finish_checksum(pseudo_header_sum + sum_bytes(tcp, tcp_size)));
+}
+
+// `buffer` receives a padded copy of the frame, into which the results point.
+std::vector<CapturedPacket> extract_packets(uint64_t frame_number, const CapturedFrame& frame,
+                                            std::optional<uint16_t> tunnel_port,
+                                            std::vector<uint8_t>& buffer) {
+  const auto captured_size = static_cast<uint32_t>(frame.bytes.size());
+  const uint32_t frame_size = std::max(captured_size, std::min(frame.original_size, kMaxFrameSize));
+  buffer.assign(frame.bytes.begin(), frame.bytes.end());
+  buffer.resize(frame_size + kMaxLinkHeaderSize + kPacketReadSize);
+  const uint32_t ip_offset =
+      std::min(find_ip_offset(frame.link_type, buffer).value_or(frame_size), frame_size);
+  const PacketView outer = {&buffer[ip_offset], frame_size - ip_offset};
+
+  std::vector<CapturedPacket> packets;
+  for (const PacketView packet : tunnel_port ? unwrap_packet(outer, *tunnel_port) : std::vector{outer}) {
+    const auto offset = static_cast<uint32_t>(packet.data - buffer.data());
+    const uint32_t packet_captured_size = captured_size - std::min(offset, captured_size);
+    restore_tcp_checksum(std::span(buffer).subspan(offset, packet.size), packet_captured_size);
+    packets.push_back(
+        {frame_number, frame.unix_time_us, packet,
+         packet_captured_size >= packet.size || contains_all_headers(packet.data, packet_captured_size)});
+  }
+  return packets;
+}
+
 }  // namespace
 
 void read_capture(const std::string& path, std::optional<uint16_t> tunnel_port,
                   const std::function<void(const CapturedPacket&)>& visit_packet) {
-  char error[PCAP_ERRBUF_SIZE];
-  const std::unique_ptr<pcap_t, decltype(&pcap_close)> capture(pcap_open_offline(path.c_str(), error),
-                                                               pcap_close);
-  if (!capture) throw InputError(fmt::format("cannot read {} as a pcap or pcapng file: {}", path, error));
-
-  std::vector<uint8_t> frame;
-  for (uint64_t frame_number = 1;; ++frame_number) {
-    pcap_pkthdr* header = nullptr;
-    const uint8_t* data = nullptr;
-    const int status = pcap_next_ex(capture.get(), &header, &data);
-    if (status == PCAP_ERROR_BREAK) return;
-    if (status != 1)
-      throw InputError(fmt::format("{}: frame {}: {}", path, frame_number, pcap_geterr(capture.get())));
-
-    const uint32_t frame_size = std::max(header->caplen, std::min(header->len, kMaxFrameSize));
-    frame.assign(data, data + header->caplen);
-    frame.resize(frame_size + kMaxLinkHeaderSize + kPacketReadSize);
-    const std::optional<uint32_t> offset = find_ip_offset(pcap_datalink(capture.get()), frame);
-    CapturedPacket captured = {
-        .frame_number = frame_number,
-        .unix_time_us = int64_t{static_cast<uint32_t>(header->ts.tv_sec)} * 1'000'000 + header->ts.tv_usec,
-        .packet = {frame.data(), 0},
-        .is_partial = header->caplen < frame_size};
-    if (offset && *offset < frame_size) captured.packet = {frame.data() + *offset, frame_size - *offset};
-
-    for (const PacketView packet :
-         tunnel_port ? unwrap_packet(captured.packet, *tunnel_port) : std::vector{captured.packet}) {
-      captured.packet = packet;
-      visit_packet(captured);
+  const std::unique_ptr<CaptureFile> file = open_capture_file(path);
+  std::vector<uint8_t> buffer;
+  uint64_t frame_number = 1;
+  try {
+    for (; const std::optional<CapturedFrame> frame = file->read_frame(); ++frame_number) {
+      std::ranges::for_each(extract_packets(frame_number, *frame, tunnel_port, buffer),
+                            std::cref(visit_packet));
     }
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("{}: frame {}: {}", path, frame_number, error.what()));
   }
 }
 

@@ -13,9 +13,10 @@ struct CapturedPacket {
   uint64_t frame_number;  // from 1, as Wireshark counts
   int64_t unix_time_us;
   // Empty if the frame is not IP. Bytes that the capture omitted read as zero, and kPacketReadSize bytes are
-  // readable.
+  // readable. A TCP checksum that says nothing about the packet on the wire, because of checksum offload or
+  // omitted bytes, is replaced by a correct one.
   PacketView packet;
-  bool is_partial;  // cut short by the capture's snapshot length
+  bool has_all_headers;  // false if the capture's snapshot length cut into them
 };
 
 // `path` may be "-" for stdin. UDP datagrams to or from `tunnel_port` are replaced by the packets in them.

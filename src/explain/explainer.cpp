@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "filter/classify.hpp"
+#include "packet/parse.hpp"
 
 namespace syntick {
 namespace {
@@ -18,6 +18,7 @@ Explainer::Explainer(Keyring keyring, const ServiceSet& services)
     : services_(services), responder_(services), diagnoser_(std::move(keyring), responder_) {}
 
 Explanation Explainer::explain_packet(const CapturedPacket& captured) {
+  if (!captured.has_all_headers) return {.verdict = "unknown", .reason = "headers_not_captured"};
   const int64_t unix_time_ms = captured.unix_time_us / 1000;
   Segment segment;
   const ParseStatus status = parse_segment(captured.packet, segment);
@@ -26,11 +27,12 @@ Explanation Explainer::explain_packet(const CapturedPacket& captured) {
     return explain_outbound(segment, unix_time_ms);
   }
 
-  const Outcome outcome = get_outcome(captured, unix_time_ms);
+  const Outcome outcome = get_outcome(captured.packet, unix_time_ms);
   Explanation explanation = {.verdict = get_verdict_name(outcome),
                              .reason = kOutcomeNames[static_cast<size_t>(outcome)]};
   if (status == ParseStatus::kOk || status == ParseStatus::kBadOptions) explanation.segment = segment;
-  // Checksum offload makes good packets look bad in a capture, so those are diagnosed too.
+  if (outcome != Outcome::kOtherTraffic) explanation.direction = Direction::kInbound;
+  // A capture on a Windows client has no checksums yet, so a bad one is diagnosed too.
   if (status != ParseStatus::kOk || (get_verdict(outcome) != Verdict::kReply &&
                                      outcome != Outcome::kSegment && outcome != Outcome::kBadChecksum)) {
     return explanation;
@@ -44,13 +46,8 @@ Explanation Explainer::explain_packet(const CapturedPacket& captured) {
   return explanation;
 }
 
-Outcome Explainer::get_outcome(const CapturedPacket& captured, int64_t unix_time_ms) {
-  const PacketView packet = captured.packet;
+Outcome Explainer::get_outcome(PacketView packet, int64_t unix_time_ms) {
   if (packet.size == 0) return Outcome::kOtherTraffic;
-  // The checksum of bytes that were not captured is unknown.
-  Segment segment;
-  if (captured.is_partial)
-    return classify_headers(packet.data, packet.data + packet.size, services_, segment);
   responder_.process_batch({&packet, 1}, diagnoser_.get_live_keys(unix_time_ms), 1, *result_);
   return result_->outcomes[0];
 }
@@ -58,7 +55,8 @@ Outcome Explainer::get_outcome(const CapturedPacket& captured, int64_t unix_time
 // A SYN-ACK is diagnosed as the completion that it asks for, which shows whether its issuer has the right key
 // and time.
 Explanation Explainer::explain_outbound(const Segment& segment, int64_t unix_time_ms) {
-  Explanation explanation = {.segment = segment, .verdict = "outbound", .reason = "segment"};
+  Explanation explanation = {
+      .segment = segment, .direction = Direction::kOutbound, .verdict = "outbound", .reason = "segment"};
   if ((segment.flags & kRst) != 0) {
     explanation.reason = "reset";
   } else if ((segment.flags & kSyn) != 0) {

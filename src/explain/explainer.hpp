@@ -9,11 +9,20 @@
 
 namespace syntick {
 
+using FlowKey = std::array<uint8_t, sizeof(Flow)>;
+
+// Relative to the services.
+enum class Direction : uint8_t { kNone, kInbound, kOutbound };
+
 struct Explanation {
   std::optional<Segment> segment{};  // if the packet is TCP
-  std::string_view verdict;          // reply, pass or drop; outbound for a packet from a service
+  Direction direction = Direction::kNone;
+  // reply, pass or drop; outbound for a packet from a service; unknown if its headers were not captured
+  std::string_view verdict;
   std::string_view reason;
   std::optional<Diagnosis> cookie{};  // of a possible completion, or of a service's SYN-ACK
+
+  bool is_dropped() const { return verdict == "drop"; }
 };
 
 class Explainer {
@@ -24,9 +33,7 @@ class Explainer {
   Explanation explain_packet(const CapturedPacket& captured);
 
  private:
-  using FlowKey = std::array<uint8_t, sizeof(Flow)>;
-
-  Outcome get_outcome(const CapturedPacket& captured, int64_t unix_time_ms);
+  Outcome get_outcome(PacketView packet, int64_t unix_time_ms);
   Explanation explain_outbound(const Segment& segment, int64_t unix_time_ms);
 
   ServiceSet services_;

@@ -12,6 +12,10 @@ namespace {
 
 using Services = std::vector<std::string>;
 
+constexpr double kMinReportedShedShare = 0.01;
+// A client sends two SYNs in its first 3 s, so beyond this share more than 1% of handshakes take longer.
+constexpr double kMaxSafeShedShare = 0.1;
+
 bool accepts_key(const NodeReport& report, Fingerprint fingerprint) {
   return report.is_authenticated_by(fingerprint) &&
          std::ranges::any_of(report.keyring.keys, [&](const KeyReport& key) {
@@ -131,9 +135,9 @@ std::vector<std::optional<int64_t>> compute_clock_margins(std::span<const NodeSt
 
 struct RoleTally {
   double node_count = 0;
-  double sound_node_count = 0;
+  double healthy_node_count = 0;
 
-  double get_sound_share() const { return node_count == 0 ? 1 : sound_node_count / node_count; }
+  double get_healthy_share() const { return node_count == 0 ? 1 : healthy_node_count / node_count; }
 };
 
 }  // namespace
@@ -164,12 +168,19 @@ FleetHealth assess_fleet(const Keyring& master, std::span<const NodeStatus> stat
     RoleTally& tally = status.node.is_filter ? filters : servers;
     ++tally.node_count;
     if (std::ranges::count(findings, Severity::kPlayersAtRisk, &Finding::severity) == 0)
-      ++tally.sound_node_count;
+      ++tally.healthy_node_count;
     std::ranges::copy(findings, std::back_inserter(health.findings));
   }
-  health.share_at_risk = 1 - filters.get_sound_share() * servers.get_sound_share();
+  health.share_at_risk = 1 - filters.get_healthy_share() * servers.get_healthy_share();
   health.clock_margins_ms = compute_clock_margins(statuses, master.get_max_clock_skew_ms());
   return health;
+}
+
+std::optional<Finding> assess_shedding(const InventoryNode& node, const Traffic<double>& rates) {
+  if (rates.shed_syns <= kMinReportedShedShare * rates.syns) return std::nullopt;
+  const double share = rates.shed_syns / rates.syns;
+  return Finding{{node.name, fmt::format("sheds {:.0f}% of its SYNs, real players' among them", share * 100)},
+                 share > kMaxSafeShedShare ? Severity::kPromiseAtRisk : Severity::kWarning};
 }
 
 }  // namespace syntick

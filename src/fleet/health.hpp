@@ -17,7 +17,7 @@ struct Finding {
 };
 
 struct FleetHealth {
-  std::vector<Finding> findings;  // in inventory order
+  std::vector<Finding> findings;
   // The share of new connections that cross a kPlayersAtRisk node, if the router spreads them evenly.
   double share_at_risk = 0;
   // Of the authenticated nodes; indexed like the statuses. The margin is how far a node's clock can move
@@ -29,5 +29,8 @@ struct FleetHealth {
 };
 
 FleetHealth assess_fleet(const Keyring& master, std::span<const NodeStatus> statuses);
+
+// Never kPlayersAtRisk: inserting a filter is the remedy for a server that sheds.
+std::optional<Finding> assess_shedding(const InventoryNode& node, const Traffic<double>& rates);
 
 }  // namespace syntick

@@ -74,6 +74,12 @@ std::string get_optional_string(const TomlValue& table, std::string_view key) {
 
 }  // namespace
 
+std::vector<std::string> get_node_names(std::span<const InventoryNode> nodes) {
+  std::vector<std::string> names;
+  for (const InventoryNode& node : nodes) names.push_back(node.name);
+  return names;
+}
+
 Inventory read_inventory(const std::string& path, const std::vector<std::string>& excluded_names) {
   const TomlValue root = read_toml_file(path, {.max_size = kMaxInventorySize});
   root.reject_unknown_keys({"node", "publish_command", "insert_command", "remove_command"});

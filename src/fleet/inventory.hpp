@@ -1,6 +1,7 @@
 // The operator's list of nodes and commands. docs/commands.md describes the file.
 #pragma once
 
+#include <span>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,8 @@ struct Inventory {
   std::string insert_command;
   std::string remove_command;
 };
+
+std::vector<std::string> get_node_names(std::span<const InventoryNode> nodes);
 
 // Moves the nodes in `excluded_names` to `excluded_nodes`. Throws InputError.
 Inventory read_inventory(const std::string& path, const std::vector<std::string>& excluded_names = {});

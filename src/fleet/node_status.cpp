@@ -32,6 +32,7 @@ Traffic<uint64_t> parse_counts(const nlohmann::json& counters) {
         outcome == Outcome::kMssTooSmall) {
       counts.syns += count;
     }
+    if (outcome == Outcome::kShed) counts.shed_syns = count;
     if (get_verdict(outcome) == Verdict::kDrop) counts.drops += count;
     if (outcome != Outcome::kOtherTraffic) counts.service_packets += count;
   }
@@ -68,6 +69,7 @@ std::optional<Traffic<double>> compute_rates(const NodeStatus& earlier, const No
            static_cast<double>(interval_ms);
   };
   const Traffic<double> rates{.syns = compute_rate(&Traffic<uint64_t>::syns),
+                              .shed_syns = compute_rate(&Traffic<uint64_t>::shed_syns),
                               .completions = compute_rate(&Traffic<uint64_t>::completions),
                               .drops = compute_rate(&Traffic<uint64_t>::drops),
                               .service_packets = compute_rate(&Traffic<uint64_t>::service_packets)};

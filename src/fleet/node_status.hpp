@@ -9,6 +9,7 @@ namespace syntick {
 template <class Value>
 struct Traffic {
   Value syns{};             // for a protected service, answered or not
+  Value shed_syns{};        // refused under overload
   Value completions{};      // with a valid cookie
   Value drops{};            // shed or malformed
   Value service_packets{};  // all but those for other addresses and ports, such as the router's probes

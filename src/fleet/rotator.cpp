@@ -4,6 +4,8 @@
 #include <chrono>
 #include <thread>
 
+#include <fmt/format.h>
+
 #include "base/clock.hpp"
 #include "base/errors.hpp"
 #include "base/log.hpp"
@@ -70,6 +72,8 @@ void Rotator::run_emergency_rotation() {
   publish_keyring();
   confirm_keyring();
 }
+
+void Rotator::run_publication() { observer_.report_keyring("publish", run_publish_command()); }
 
 void Rotator::begin_planned_change() {
   if (!master_.try_lock_rotation()) {
@@ -138,18 +142,27 @@ BaseKey Rotator::generate_key(const Keyring& keyring) const {
           .parameters = options_.change_parameters(keyring.get_active_key().parameters)};
 }
 
+// Repeats if another command changed the master copy meanwhile, so that an older copy is never the last
+// published.
+Keyring Rotator::run_publish_command() const {
+  const std::string node_names = fmt::to_string(fmt::join(get_node_names(options_.inventory.nodes), " "));
+  Keyring published;
+  while (published != master_.read_keyring()) {
+    published = master_.read_keyring();
+    run_shell_command("the publish command", options_.inventory.publish_command,
+                      {{"SYNTICK_KEYRING", master_.get_path()},
+                       {"SYNTICK_GENERATION", std::to_string(published.generation)},
+                       {"SYNTICK_NODES", node_names}});
+  }
+  return published;
+}
+
 // With nodes, their reports decide whether the keyring arrived, and a failed command is only retried.
 void Rotator::publish_keyring() {
   next_publish_monotonic_ms_.reset();
   if (options_.inventory.publish_command.empty()) return;
   try {
-    // Repeats if an emergency rotation came in between, so that an older copy is never the last published.
-    for (Keyring published; published != master_.read_keyring();) {
-      published = master_.read_keyring();
-      run_shell_command("the publish command", options_.inventory.publish_command,
-                        {{"SYNTICK_KEYRING", master_.get_path()},
-                         {"SYNTICK_GENERATION", std::to_string(published.generation)}});
-    }
+    run_publish_command();
   } catch (const std::runtime_error& error) {
     if (!has_nodes()) throw;
     log_warning("{}; retrying until the nodes confirm generation {}", error.what(), keyring_.generation);

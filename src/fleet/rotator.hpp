@@ -13,7 +13,7 @@ class RotationObserver {
  public:
   virtual ~RotationObserver() = default;
 
-  // `action` is a step's name, "emergency", or "resume" if the master copy already held `keyring`.
+  // `action` is a step's name, "emergency", "publish", or "resume" if the master copy already held `keyring`.
   virtual void report_keyring(std::string_view action, const Keyring& keyring) = 0;
   // Called after every poll that does not end the wait.
   virtual void report_waiting(const Keyring& keyring, std::span<const NodeProblem> nodes) = 0;
@@ -38,6 +38,8 @@ class Rotator {
   void run_step(RotationStep step);
   void run_rotation();
   void run_emergency_rotation();
+  // Publishes the master copy as it is, and waits for no node.
+  void run_publication();
 
  private:
   using FindProblems = std::vector<NodeProblem>(const Keyring&, std::span<const NodeReport>);
@@ -49,6 +51,7 @@ class Rotator {
   void take_next_step();
   StepInputs make_step_inputs(std::span<const NodeReport> reports) const;
   BaseKey generate_key(const Keyring& keyring) const;
+  Keyring run_publish_command() const;
   void publish_keyring();
   void confirm_keyring();
   std::vector<NodeReport> wait_for_nodes(FindProblems& find_problems, int64_t timeout_ms);

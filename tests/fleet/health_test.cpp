@@ -76,6 +76,18 @@ TEST(FleetHealth, MarginIsTheSkewLessTheFarthestClock) {
               testing::ElementsAre(2000, 1000, 1000, 2000, std::nullopt));
 }
 
+TEST(FleetHealth, SheddingWarnsAboveOnePercentAndIsARiskAboveTen) {
+  const InventoryNode node = {.name = "server1", .admin = ""};
+  EXPECT_FALSE(assess_shedding(node, {}));
+  EXPECT_FALSE(assess_shedding(node, {.syns = 1000, .shed_syns = 10}));
+  const std::optional<Finding> warning = assess_shedding(node, {.syns = 1000, .shed_syns = 100});
+  const std::optional<Finding> risk = assess_shedding(node, {.syns = 1000, .shed_syns = 110});
+  ASSERT_TRUE(warning && risk);
+  EXPECT_EQ(warning->severity, Severity::kWarning);
+  EXPECT_EQ(risk->severity, Severity::kPromiseAtRisk);
+  EXPECT_THAT(risk->problem.reason, HasSubstr("sheds 11% of its SYNs"));
+}
+
 TEST(NodeStatus, RefusesOtherDocuments) {
   for (const std::string& body : {std::string("<html>"), std::string("{}"), std::string(100'000, '[')}) {
     NodeStatus status;

@@ -42,12 +42,12 @@ class Fleet:
     def read_master(self):
         return tomllib.loads(self.master_path.read_text())
 
-    def start_node(self, name, **options):
+    def start_node(self, name, *arguments, **options):
         """Start or replace a node. Its source is a copy of the master, unless `keyring` is given."""
         if "keyring" not in options:
             options["keyring"] = shutil.copy(self.master_path, self.get_source_path(name))
         start = self._launcher.start_filter if name.startswith("filter") else self._launcher.start_server
-        self.nodes[name] = start(**options)
+        self.nodes[name] = start(*arguments, **options)
         self.write_inventory()
         return self.nodes[name]
 

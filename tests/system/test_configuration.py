@@ -8,6 +8,7 @@ import pytest
 from support.processes import SYNTICK, run_syntick
 
 VALID_CONFIG = 'service = ["192.0.2.1:443"]\ntunnel_listen = "127.0.0.1:0"\n'
+INTERFACE_CONFIG = 'service = ["192.0.2.1:443"]\ninterface = "eth0"\n'
 
 
 @pytest.fixture
@@ -46,9 +47,49 @@ def test_check_and_daemon_report_the_same_error(config_path, line, expected):
     assert run_syntick("filter", "--config", config_path, expected_code=2).stderr == result.stderr
 
 
-def test_version_and_usage_errors():
+@pytest.mark.parametrize("name, text, expected_role", [
+    ("server.toml", INTERFACE_CONFIG, "server"),
+    ("game-server-1.toml", INTERFACE_CONFIG, "server"),
+    ("filter.toml", INTERFACE_CONFIG, "filter"),
+    ("before-server.toml", VALID_CONFIG, "filter"),
+    ("fleet.toml", '[[node]]\nname = "a"\nrole = "server"\nadmin = "198.18.0.1:9765"', "inventory"),
+])
+def test_check_infers_the_role(tmp_path, name, text, expected_role):
+    (tmp_path / name).write_text(text)
+    assert json.loads(run_syntick("check", "--json", tmp_path / name).stdout)["role"] == expected_role
+
+
+def test_check_refuses_a_filter_key_in_the_server_units_file(tmp_path):
+    (tmp_path / "server.toml").write_text(INTERFACE_CONFIG + "offload = true")
+    assert "offload: unknown key" in run_syntick("check", tmp_path / "server.toml", expected_code=2).stderr
+
+
+def test_check_never_quotes_a_keyring(keyring_path, tmp_path):
+    path, text = tmp_path / "copy.toml", keyring_path.read_text()
+    path.write_text(text)
+    assert run_syntick("check", path).stdout == f"{path}: valid keyring\n"
+    secret = re.search(r'secret = "(\w+)"', text)[1]
+    path.write_text(text.replace(f'{secret}"', secret))
+    result = run_syntick("check", "--json", path, expected_code=2)
+    assert f"{path}:" in result.stderr and secret[:8] not in result.stdout + result.stderr
+
+
+def test_version_and_help():
     assert re.fullmatch(r"syntick \d+\.\d+\.\d+\n", run_syntick("--version").stdout)
     assert "--service" in run_syntick("filter", "--help").stdout
-    assert "Usage" in run_syntick(expected_code=2).stderr
-    assert "filtre" in run_syntick("filtre", expected_code=2).stderr
-    assert "--servcie" in run_syntick("filter", "--servcie", "192.0.2.1:443", expected_code=2).stderr
+
+
+@pytest.mark.parametrize("command_line, expected", [
+    ("", "Usage: syntick [OPTIONS]"),
+    ("keys", "Usage: syntick keys"),
+    ("filtre", 'unknown command "filtre"; did you mean filter?'),
+    ("keys rotat", "did you mean rotate?\nRun `syntick keys --help`"),
+    ("filter --servcie=192.0.2.1:443", 'unknown option "--servcie"; did you mean --service?'),
+    ("check", "a file is required"),
+    ("check a b", 'unexpected argument "b"'),
+    ("explain capture.pcap --service 192.0.2.1", "--service: expected an IP address and port"),
+    ("keys show --keyring missing.toml", "run `syntick keys init` for a new fleet"),
+    ("status --inventory missing.toml", "missing.toml does not exist; pass --inventory"),
+])
+def test_usage_error_names_the_fix(tmp_path, command_line, expected):
+    assert expected in run_syntick(*command_line.split(), expected_code=2, cwd=tmp_path).stderr

@@ -12,6 +12,7 @@ import pytest
 
 from support.processes import SYNTICK, NodeLauncher, run_syntick
 from support.tunnel import make_syn
+from support.waiting import wait_until
 
 MAC_HEADER = "Syntick-Status-Mac"
 
@@ -67,6 +68,30 @@ def test_status_shows_rates_and_passes_a_healthy_fleet(fleet, connect_tunnel):
     fingerprint = status["nodes"][0]["keyring"]["keys"][0]["fingerprint"]
     assert re.search(rf"^server2 +server +yes +{fingerprint} +1 ", table, re.MULTILINE)
     assert "OK: all 3 nodes" in table
+
+
+def test_status_reports_shedding_but_insert_goes_ahead(fleet, connect_tunnel):
+    def is_shedding_reported():
+        return "sheds" in get_reasons(fleet.run_json("status", expected_code=None)[0]).get("filter2", "")
+
+    with send_syns(connect_tunnel(fleet.start_node("filter2", "--max-reply-rate", 1))):
+        wait_until(is_shedding_reported, "the shedding among the problems")
+        assert fleet.run_json("insert", "--dry-run")[0]["safe"]
+
+
+def test_publish_delivers_the_keyring_without_changing_it(fleet, tmp_path):
+    assert "no publish command" in run_syntick("keys", "publish", *fleet.get_flags(), expected_code=2).stderr
+    command = f'for name in $SYNTICK_NODES; do cp "$SYNTICK_KEYRING" {tmp_path}/$name.copy; done'
+    event, = fleet.run_keys("publish", "--publish-command", command, "--exclude", "server1")
+    assert (event["event"], event["generation"]) == ("publish", 1)
+    assert {path.stem: path.read_text() for path in tmp_path.glob("*.copy")} == dict.fromkeys(
+        ["filter1", "server2"], fleet.master_path.read_text())
+    fleet.run_keys("publish", "--publish-command", "false", expected_code=1)
+
+
+def test_rotation_warns_of_a_missing_publish_command(fleet):
+    result = run_syntick("keys", "rotate", *fleet.get_flags(), "--timeout", 0, expected_code=1)
+    assert "has no publish_command" in result.stderr
 
 
 def test_watch_follows_the_fleet(fleet):

@@ -1,4 +1,4 @@
-// The operator's commands for a whole fleet. docs/commands.md gives their flags and output.
+// The subcommands that are defined in this directory. docs/commands.md gives their flags and output.
 #pragma once
 
 namespace CLI {
@@ -7,9 +7,12 @@ class App;
 
 namespace syntick {
 
+void add_filter_detach_command(CLI::App& filter);
+void add_server_command(CLI::App& app);
 void add_keys_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_insert_command(CLI::App& app);
 void add_remove_command(CLI::App& app);
+void add_explain_command(CLI::App& app);
 
 }  // namespace syntick

@@ -1,0 +1,26 @@
+// `check`: validates a file with the loader that uses it.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace CLI {
+class App;
+}
+
+namespace syntick {
+
+struct FileFormat {
+  std::string role;         // the value of --role
+  std::string description;  // such as "filter configuration"
+  // Whether a top-level key is evidence for this format.
+  std::function<bool(std::string_view key)> has_key;
+  // Throws InputError.
+  std::function<void(const std::string& path)> load_file;
+};
+
+void add_check_command(CLI::App& app, std::vector<FileFormat> formats);
+
+}  // namespace syntick
