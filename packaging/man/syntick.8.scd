@@ -27,7 +27,7 @@ front of the servers during a flood, and removed afterwards, without disturbing 
 	Return an interface to stock Linux.
 
 *check* _file_
-	Validate a configuration file, without binding an address.
+	Validate a configuration, inventory or keyring file, without binding an address.
 
 # FLEET
 
@@ -43,11 +43,14 @@ front of the servers during a flood, and removed afterwards, without disturbing 
 *keys init*, *keys show*
 	Create the keyring's master copy, or print its fingerprints.
 
-*keys rotate* [*--emergency*]
-	Replace the secret, or resume doing so. *keys stage*, *activate*, *retire* and *purge* are its steps.
+*keys publish*
+	Run the inventory's publish command, for example after a node has rebooted.
 
-*explain* _capture_ *--service* _address_:_port_
-	Show the verdict and the cookie of each packet in a pcap or pcapng file.
+*keys rotate* [*--emergency*]
+	Replace the secret, or resume doing so. *keys stage*, *keys activate*, *keys retire* and *keys purge* are its steps.
+
+*explain* _capture_ *--service* _address_:_port_ [*--summary*]
+	Show the verdict and the cookie of each packet in a pcap or pcapng file, or how far each connection got.
 
 # FILES
 

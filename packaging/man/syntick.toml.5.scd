@@ -2,7 +2,7 @@ syntick.toml(5)
 
 # NAME
 
-syntick.toml - configuration of a syntick filter or server
+syntick.toml - configuration of a syntick node, and the fleet's inventory
 
 # DESCRIPTION
 
@@ -31,6 +31,9 @@ underscores or dashes. A flag overrides its key. An unknown key is an error. *sy
 *tunnel_listen*, *tunnel_peer*
 	A filter's UDP address, and the prefixes of the routers that it serves. The default peer is loopback.
 
+*datagrams_per_send*
+	The most tunnel datagrams in one segmented send. The default is 128; 1 turns segmentation off.
+
 *max_reply_rate*
 	A filter's limit on SYN-ACKs per second. Real clients are shed in the same proportion as forged ones.
 
@@ -41,10 +44,26 @@ underscores or dashes. A flag overrides its key. An unknown key is an error. *sy
 
 ```
 service = ["192.0.2.1:443", "[2001:db8::1]:443"]
-admin_listen = "198.18.0.21:9765"
+admin_listen = "198.18.1.1:9765"
 interface = "eth0"
+```
+
+# INVENTORY
+
+_/etc/syntick/inventory.toml_, on the operator's machine, has one *[[node]]* table for every filter and server.
+The commands are optional, and run with /bin/sh.
+
+```
+publish_command = 'install -m 600 -o www-data "$SYNTICK_KEYRING" /srv/syntick/keyring.toml'
+insert_command = 'ssh filter1 service-route announce'
+remove_command = 'ssh filter1 service-route withdraw'
+
+[[node]]
+name = "filter1"
+role = "filter"  # or "server"
+admin = "198.18.2.1:9765"
 ```
 
 # SEE ALSO
 
-*syntick*(8), _/usr/share/doc/syntick/configuration.md_
+*syntick*(8), and _configuration.md_, _commands.md_ and _examples/_ in _/usr/share/doc/syntick_.

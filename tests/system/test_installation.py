@@ -1,5 +1,7 @@
 """`cmake --install` into a directory outside the checkout."""
 
+import re
+
 import pytest
 
 from support.processes import BIN_DIRECTORY, run_command
@@ -27,17 +29,32 @@ def test_installed_lab_runs_a_scenario(prefix, tmp_path):
     assert "PASSED" in result.stdout
 
 
-def test_example_configurations_are_valid(prefix):
-    for role in ("filter", "server"):
-        path = prefix / f"share/doc/syntick/examples/{role}.toml"
-        assert role in run_command(prefix / "bin/syntick", "check", "--role", role, path).stdout
+def test_examples_are_valid(prefix):
+    for name in ("filter", "server", "routing/inventory"):
+        path = prefix / f"share/doc/syntick/examples/{name}.toml"
+        assert f"valid {path.stem}" in run_command(prefix / "bin/syntick", "check", path).stdout
+
+
+def test_preset_disables_every_unit(prefix):
+    preset = (prefix / "lib/systemd/system-preset/80-syntick.preset").read_text()
+    pattern = re.search(r"^disable (\S+)$", preset, re.MULTILINE)[1]
+    unit_paths = list(prefix.glob("lib/systemd/system/*.service"))
+    assert [path.match(pattern) for path in unit_paths] == [True] * 3
 
 
 def test_manual_names_every_command(prefix):
     manual = (prefix / "share/man/man8/syntick.8").read_text()
-    commands = complete_words(prefix, "")
-    assert len(commands) >= 8
+    commands = complete_words(prefix, "") + [f"keys {name}" for name in complete_words(prefix, "keys", "")]
+    assert len(commands) >= 16
     assert [command for command in commands if f"\\fB{command}" not in manual] == []
+
+
+@pytest.mark.parametrize("page", ["share/man/man5/syntick.toml.5", "share/doc/syntick/configuration.md"])
+def test_reference_names_every_configuration_key(prefix, page):
+    flags = {*complete_words(prefix, "filter", "--"), *complete_words(prefix, "server", "--")}
+    keys = [flag[2:].replace("-", "_") for flag in flags - {"--help", "--config"}]
+    assert "service" in keys
+    assert [key for key in keys if key not in (prefix / page).read_text()] == []
 
 
 def complete_words(prefix, *words):

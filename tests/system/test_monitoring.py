@@ -68,10 +68,9 @@ def test_prometheus_answers_every_dashboard_query(running_nodes, query_prometheu
 
     panels = json.loads((MONITORING_DIRECTORY / "grafana-dashboard.json").read_text())["panels"]
     assert panels
-    for panel in panels:
-        target = panel["targets"][0]
+    for target in (target for panel in panels for target in panel["targets"]):
         expression = target["expr"].replace("$__rate_interval", "1m")
-        wait_until(lambda: query_prometheus(expression), panel["title"])
+        wait_until(lambda: query_prometheus(expression), expression)
         assert set(re.findall(r"{{(\w+)}}", target["legendFormat"])) <= set(
             query_prometheus(expression)[0]["metric"]
         )
@@ -80,6 +79,7 @@ def test_prometheus_answers_every_dashboard_query(running_nodes, query_prometheu
 def make_series(instance, **changes):
     """Five minutes of a healthy node that is half way through a rotation, in 15 s steps."""
     series = {
+        "up": ("up", "", "1x20"),
         "ready": ("syntick_ready", "", "1x20"),
         "clock": ("syntick_clock_unix_time_seconds", "", "1+15x20" if instance == "a" else "0+15x20"),
         "skew": ("syntick_clock_max_skew_seconds", "", "5x20"),
@@ -108,6 +108,7 @@ def make_series(instance, **changes):
     [
         ({}, None),
         ({"ready": "0x20"}, "SyntickNodeNotReady"),
+        ({"up": "0x20"}, "SyntickNodeNotReady"),
         ({"clock": "4.5+15x20"}, "SyntickClockMarginLow"),
         ({"age": "0+15x20"}, "SyntickKeyringStale"),
         ({"other_key": "_x20"}, "SyntickKeyMismatch"),

@@ -1,0 +1,39 @@
+"""The Debian package cannot be removed while a BPF program needs `syntick ... detach`."""
+
+import contextlib
+import os
+
+import pytest
+
+from linux.namespace import Namespace
+from support.frames import FILTER_INTERFACE, FilterLink
+from support.kernel_host import INTERFACE, KernelHost
+from support.processes import REPOSITORY_DIRECTORY, run_command, run_syntick
+
+pytestmark = pytest.mark.root
+
+
+def check_removal_needs_detach(role, interface, root_directory):
+    def run_prerm(action, **options):
+        # With DPKG_ROOT, the script leaves this machine's units alone.
+        return run_command("sh", REPOSITORY_DIRECTORY / "packaging/debian/syntick.prerm", action,
+                           env={**os.environ, "DPKG_ROOT": str(root_directory)}, **options)
+
+    assert f"syntick {role} detach --interface {interface}`" in run_prerm("remove", expected_code=1).stderr
+    run_prerm("upgrade")
+    run_syntick(role, "detach", "--interface", interface, "--force")
+    run_prerm("remove")
+
+
+def test_stopped_server_blocks_the_removal(nodes, keyring_path, tmp_path):
+    with Namespace() as gateway, Namespace() as server, server.enter(), contextlib.ExitStack() as exit_stack:
+        host = KernelHost(gateway, server, nodes, keyring_path, exit_stack)
+        host.create_listener()
+        host.start_server().stop()
+        check_removal_needs_detach("server", INTERFACE, tmp_path)
+
+
+def test_stopped_filter_blocks_the_removal(nodes, keyring_path, tmp_path):
+    with FilterLink(nodes, keyring_path) as link:
+        link.start_filter().stop()
+        check_removal_needs_detach("filter", FILTER_INTERFACE, tmp_path)
