@@ -42,4 +42,18 @@ inline PacketView* split_datagram(const uint8_t* position, const uint8_t* end, P
   return output;
 }
 
+// A faster split_datagram() for the datagrams from `datagram` on that each hold one packet and padding.
+// Advances `datagram` past them. The address family causes no branch, because a mix would mispredict it.
+inline PacketView* split_single_packets(const uint8_t*& datagram, const uint8_t* end, uint32_t datagram_size,
+                                        PacketView* output) {
+  for (; end - datagram >= datagram_size; datagram += datagram_size) {
+    const uint32_t version = datagram[0] >> 4;
+    const uint32_t is_ipv6 = version >> 1 & 1;
+    const uint32_t size = load_be16(datagram + 2 + 2 * is_ipv6) + is_ipv6 * kIpv6HeaderSize;
+    if ((version | 2) != 6 || size < kIpv4HeaderSize || size >= datagram_size || datagram[size] != 0) break;
+    *output++ = {datagram, size};
+  }
+  return output;
+}
+
 }  // namespace syntick

@@ -101,7 +101,7 @@ void TunnelReader::split_message(uint32_t index) {
   const auto* datagram = static_cast<const uint8_t*>(messages_[index].buffer.iov_base);
   const uint8_t* const end = datagram + headers_[index].msg_len;
   const uint32_t datagram_size = messages_[index].datagram_size;
-  PacketView* output = &packets_[packet_count_];
+  PacketView* output = split_single_packets(datagram, end, datagram_size, &packets_[packet_count_]);
   ptrdiff_t packets_per_datagram = batch_.format.packets_per_datagram;
   while (datagram != end) {
     const uint8_t* datagram_end = datagram + std::min<ptrdiff_t>(datagram_size, end - datagram);

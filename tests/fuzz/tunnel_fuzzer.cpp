@@ -20,6 +20,13 @@ void check_datagram(std::span<const uint8_t> datagram) {
     check_property(is_whole_packet(packet) || position == end, "only the last packet is malformed");
   }
   check_property(position == end || *position == 0, "only padding is skipped");
+  if (!datagram.empty()) {
+    PacketView single{};
+    position = buffer.data();
+    split_single_packets(position, end, static_cast<uint32_t>(datagram.size()), &single);
+    check_property(position == buffer.data() || (packets.size() == 1 && packets[0].size == single.size),
+                   "both splitters find the same packet");
+  }
   compare_instruction_sets(packets.first(std::min<size_t>(packets.size(), kMaxBatchSize)));
 }
 
