@@ -1,6 +1,7 @@
 #include "common/workload.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/endpoint.hpp"
 #include "lanes/kernels.hpp"
@@ -11,7 +12,7 @@ namespace syntick::bench {
 namespace {
 
 constexpr uint32_t kPacketCount = 65536;
-constexpr uint8_t kPayload[4] = {};
+constexpr uint8_t kPayload[1400] = {};
 
 Flow draw_flow(lab::Random& random, const Endpoint& service) {
   Address source = service.address;
@@ -31,8 +32,7 @@ Workload make_workload(uint64_t seed, double ipv6_fraction, const SynEditor& edi
   const ServiceSet services = get_services();
   lab::Random random(seed);
   Workload workload;
-  workload.bytes.resize(kPacketCount * (kMaxHeadersSize + sizeof(kPayload)) + kPacketReadSize);
-  uint8_t* output = workload.bytes.data();
+  uint8_t output[kMaxHeadersSize + sizeof(kPayload)];
   for (uint32_t index = 0; index < kPacketCount; ++index) {
     const lab::SynFields fields = {
         .flow = draw_flow(random, services.endpoints[random.draw_bernoulli(ipv6_fraction) ? 1 : 0]),
@@ -50,10 +50,13 @@ Workload make_workload(uint64_t seed, double ipv6_fraction, const SynEditor& edi
     } else {
       size = lab::write_syn(fields, output);
     }
-    workload.packets.push_back({output, size});
+    workload.bytes.insert(workload.bytes.end(), output, output + size);
+    workload.packets.push_back({nullptr, size});
     workload.segments.push_back(syn);
-    output += size;
   }
+  workload.bytes.resize(workload.bytes.size() + kPacketReadSize);
+  const uint8_t* position = workload.bytes.data();
+  for (PacketView& packet : workload.packets) packet.data = std::exchange(position, position + packet.size);
   return workload;
 }
 
@@ -83,7 +86,19 @@ void use_refused_mss(lab::Random& random, Segment& syn, EncodedOptions& options)
   store_be32(options.bytes + kMaxTcpOptionsSize - 4, kMssWord | 100);
 }
 
-void use_payload(lab::Random& /*random*/, Segment& syn, EncodedOptions& /*options*/) {
+void use_payload(lab::Random& /*random*/, Segment& syn, EncodedOptions& /*options*/) { syn.payload_size = 4; }
+
+void use_forged_ack(lab::Random& random, Segment& syn, EncodedOptions& options) {
+  syn.acknowledgement = static_cast<uint32_t>(random.draw_bits());
+  TcpOptions timestamps{};
+  timestamps.timestamp_echo = static_cast<uint32_t>(random.draw_bits());
+  timestamps.has_timestamps = syn.options.has_timestamps;
+  options = encode_options(timestamps);
+  syn.flags = kAck;
+}
+
+void use_full_size_segment(lab::Random& random, Segment& syn, EncodedOptions& options) {
+  use_forged_ack(random, syn, options);
   syn.payload_size = sizeof(kPayload);
 }
 

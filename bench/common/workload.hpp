@@ -29,5 +29,8 @@ void use_nop_options(lab::Random& random, Segment& syn, EncodedOptions& options)
 void use_malformed_options(lab::Random& random, Segment& syn, EncodedOptions& options);
 void use_refused_mss(lab::Random& random, Segment& syn, EncodedOptions& options);
 void use_payload(lab::Random& random, Segment& syn, EncodedOptions& options);
+// These two turn the SYN into a segment of no connection.
+void use_forged_ack(lab::Random& random, Segment& syn, EncodedOptions& options);
+void use_full_size_segment(lab::Random& random, Segment& syn, EncodedOptions& options);
 
 }  // namespace syntick::bench

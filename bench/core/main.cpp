@@ -9,7 +9,7 @@
 #include "common/comparison.hpp"
 #include "common/workload.hpp"
 #include "filter/classify.hpp"
-#include "filter/responder.hpp"
+#include "filter/filter.hpp"
 
 namespace syntick::bench {
 namespace {
@@ -20,8 +20,9 @@ constexpr uint32_t kRoundCount = 21;
 constexpr std::chrono::milliseconds kSampleDuration{40};
 
 LiveKeys make_keys() {
-  LiveKeys keys{.keys = {}, .count = 1};
-  keys.keys[0] = {{0x0706050403020100, 0x0f0e0d0c0b0a0908}, 0, {1460, 16384, 7}, 0};
+  LiveKeys keys{.keys = {}, .count = kMaxLiveSlots};
+  for (uint32_t slot = 0; slot < keys.count; ++slot)
+    keys.keys[slot] = {{0x0706050403020100U + slot, 0x0f0e0d0c0b0a0908}, slot, {1460, 16384, 7}, 0};
   return keys;
 }
 
@@ -91,6 +92,20 @@ std::function<double()> make_measurement(
   };
 }
 
+// Classifies segments, and validates them against every live slot.
+std::function<double()> make_segment_measurement(std::span<const PacketView> packets) {
+  return [packets, keys = make_keys(), filter = std::make_shared<Filter>(get_services())] {
+    const Counter& invalid = filter->get_counters().completions[static_cast<size_t>(Validation::kInvalid)];
+    return measure_passes(packets.size(), [&] {
+      const uint64_t expected_count = invalid.get() + packets.size();
+      for (size_t first = 0; first < packets.size(); first += kMaxBatchSize)
+        filter->process_batch(packets.subspan(first, kMaxBatchSize), keys);
+      if (invalid.get() != expected_count)
+        throw std::runtime_error("a forged ACK was not counted as invalid");
+    });
+  };
+}
+
 void run_benchmark() {
   const Workload ordinary = make_workload(1, kIpv6Fraction);
   // 0.25 MB instead of 4 MB of packets: they stay in the L2 cache, like those that a socket has just
@@ -100,6 +115,8 @@ void run_benchmark() {
   const Workload ipv4 = make_workload(2, 0);
   const Workload ipv6 = make_workload(3, 1);
   const Workload with_payload = make_workload(4, kIpv6Fraction, use_payload);
+  const Workload forged_acks = make_workload(6, kIpv6Fraction, use_forged_ack);
+  const Workload full_size = make_workload(7, kIpv6Fraction, use_full_size_segment);
   std::vector<Workload> hostile_workloads;
   for (const auto edit_syn : {use_random_options, use_nop_options, use_malformed_options, use_refused_mss}) {
     hostile_workloads.push_back(make_workload(5, kIpv6Fraction, edit_syn));
@@ -114,13 +131,16 @@ void run_benchmark() {
     return lowest_rate;
   };
 
-  std::vector<Variant> variants = {{"scalar_siphash", make_hash_measurement(ordinary)},
-                                   {"ordinary", make_measurement(ordinary)},
-                                   {"ordinary_in_cache", make_measurement(in_cache)},
-                                   {"hostile", measure_worst_layout},
-                                   {"ipv4_only", make_measurement(ipv4)},
-                                   {"ipv6_only", make_measurement(ipv6)},
-                                   {"with_payload", make_measurement(with_payload)}};
+  std::vector<Variant> variants = {
+      {"scalar_siphash", make_hash_measurement(ordinary)},
+      {"ordinary", make_measurement(ordinary)},
+      {"ordinary_in_cache", make_measurement(in_cache)},
+      {"hostile", measure_worst_layout},
+      {"ipv4_only", make_measurement(ipv4)},
+      {"ipv6_only", make_measurement(ipv6)},
+      {"with_payload", make_measurement(with_payload)},
+      {"forged_acks", make_segment_measurement(forged_acks.packets)},
+      {"full_size_in_cache", make_segment_measurement(std::span(full_size.packets).first(kMaxBatchSize))}};
   const std::vector<InstructionSet> instruction_sets = get_supported_instruction_sets();
   for (const InstructionSet slower : std::span(instruction_sets).first(instruction_sets.size() - 1)) {
     variants.push_back({fmt::format("ordinary_{}", get_name(slower)), make_measurement(ordinary, slower)});

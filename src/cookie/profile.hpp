@@ -75,7 +75,7 @@ struct ProfileTable {
 
   // A plain struct: clang writes invalid BTF for a global whose type has static or function members.
   struct Entries {
-    uint8_t indexes[kSize + 3];  // a vector gather reads 4 bytes at an index
+    alignas(64) uint8_t indexes[kSize + 64];  // vector code reads past the last entry
   };
 
   static constexpr Entries make_entries() {

@@ -1,7 +1,5 @@
 #include "filter/filter.hpp"
 
-#include "packet/parse.hpp"
-
 namespace syntick {
 
 Filter::Filter(const ServiceSet& services, double max_reply_rate, InstructionSet instruction_set)
@@ -17,26 +15,33 @@ const BatchResult& Filter::process_batch(std::span<const PacketView> packets, co
                            result_);
   shedder_.charge_replies(result_.reply_count);
 
-  counters_.packets[static_cast<size_t>(Outcome::kSynAnswered)].add(result_.reply_count);
-  counters_.packets[static_cast<size_t>(Outcome::kShed)].add(result_.shed_count);
+  const auto count_packets = [&](Outcome outcome, uint32_t count) {
+    counters_.packets[static_cast<size_t>(outcome)].add(count);
+  };
+  const auto count_completions = [&](Validation validation, uint32_t count) {
+    counters_.completions[static_cast<size_t>(validation)].add(count);
+  };
+  count_packets(Outcome::kSynAnswered, result_.reply_count);
+  count_packets(Outcome::kShed, result_.shed_count);
+  uint32_t segment_count = 0;
   for (const uint16_t index : std::span(result_.other_indexes, result_.other_count)) {
-    const Outcome outcome = result_.outcomes[index];
-    counters_.packets[static_cast<size_t>(outcome)].add();
-    if (outcome == Outcome::kSegment) count_completion(packets[index], keys);
+    if (result_.outcomes[index] == Outcome::kSegment) {
+      ++segment_count;
+    } else {
+      count_packets(result_.outcomes[index], 1);
+    }
+  }
+  count_packets(Outcome::kSegment, segment_count);
+
+  // The result is only counted: a forged ACK looks like a segment of a session that predates the filter.
+  if (shedder_.is_backlogged()) {
+    count_completions(Validation::kSkipped, segment_count);
+  } else {
+    const CompletionCounts counts = responder_.count_completions(packets, result_, keys);
+    count_completions(Validation::kValid, counts.valid);
+    count_completions(Validation::kInvalid, counts.invalid);
   }
   return result_;
-}
-
-// The result is only counted: a forged ACK looks like a segment of a session that predates the filter.
-void Filter::count_completion(PacketView packet, const LiveKeys& keys) {
-  const auto count = [&](Validation validation) {
-    counters_.completions[static_cast<size_t>(validation)].add();
-  };
-  if (shedder_.is_backlogged()) return count(Validation::kSkipped);
-  Segment segment;
-  if (parse_segment(packet, segment) != ParseStatus::kOk || !segment.is_completion_candidate()) return;
-  Handshake handshake{};
-  count(validate_completion(keys, segment, handshake) ? Validation::kValid : Validation::kInvalid);
 }
 
 }  // namespace syntick

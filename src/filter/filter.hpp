@@ -31,8 +31,6 @@ class Filter {
   const FilterCounters& get_counters() const { return counters_; }
 
  private:
-  void count_completion(PacketView packet, const LiveKeys& keys);
-
   Responder responder_;
   Shedder shedder_;
   BatchResult result_{};

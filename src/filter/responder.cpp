@@ -1,9 +1,11 @@
 #include "filter/responder.hpp"
 
+#include <emmintrin.h>
+
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstring>
-#include <numeric>
 
 #include "cookie/syn_ack.hpp"
 #include "filter/classify.hpp"
@@ -39,36 +41,59 @@ uint8_t write_reply(const SlotKey& key, const Segment& syn, const SynOffer<uint3
 
 bool is_ipv6_packet(PacketView packet) { return packet.data[0] >> 4 == 6; }
 
+// Calls visit(index) for each index below `count` whose outcome is `value` or, without kIsEqual, another one.
+// Reads `outcomes` up to the next multiple of kMaxChunkSize.
+template <bool kIsEqual, class Visitor>
+SYNTICK_INLINE void visit_outcomes(const Outcome* outcomes, uint32_t count, Outcome value, Visitor visit) {
+  for (uint32_t first = 0; first < count; first += kMaxChunkSize) {
+    uint64_t bits = 0;
+    SYNTICK_UNROLL
+    for (uint32_t offset = 0; offset < kMaxChunkSize; offset += sizeof(__m128i)) {
+      const __m128i bytes = _mm_loadu_si128(reinterpret_cast<const __m128i*>(outcomes + first + offset));
+      const int matches = _mm_movemask_epi8(_mm_cmpeq_epi8(bytes, _mm_set1_epi8(static_cast<char>(value))));
+      bits |= static_cast<uint64_t>(matches) << offset;
+    }
+    bits = (kIsEqual ? bits : ~bits) & ~uint64_t{0} >> (64 - std::min(count - first, kMaxChunkSize));
+    for (; bits != 0; bits &= bits - 1) visit(first + static_cast<uint32_t>(std::countr_zero(bits)));
+  }
+}
+
 // Runs the kernel of the more common address family over all packets in place, which needs no index lists.
 // The other family's packets are then gathered for theirs.
-uint32_t run_kernels(const LaneKernels& kernels, const LaneJob& job) {
+void run_kernels(const LaneKernels& kernels, const LaneJob& job) {
   const std::span sample(job.packets, std::min(job.count, 16U));
   const bool is_mostly_ipv6 =
       2 * static_cast<size_t>(std::ranges::count_if(sample, is_ipv6_packet)) > sample.size();
-  const uint32_t other_count = (is_mostly_ipv6 ? kernels.process_ipv6 : kernels.process_ipv4)(job);
-  if (other_count < kMinLanePackets) return other_count;
+  kernels.get_family(!is_mostly_ipv6).process_packets(job);
 
   PacketView packets[kMaxBatchSize];
   uint16_t indexes[kMaxBatchSize];
   uint32_t count = 0;
-  for (const uint16_t index : std::span(job.other_indexes, other_count)) {
-    if (is_ipv6_packet(job.packets[index]) == is_mostly_ipv6) continue;
-    packets[count] = job.packets[index];
-    indexes[count++] = index;
-  }
-  if (count < kMinLanePackets) return other_count;
+  visit_outcomes<true>(job.outcomes, job.count, kUndecided, [&, all = job.packets](uint32_t index) {
+    packets[count] = all[index];
+    indexes[count] = static_cast<uint16_t>(index);
+    count += is_ipv6_packet(all[index]) != is_mostly_ipv6;
+  });
+  if (count < kMinLanePackets) return;
 
   BatchResult result;
-  (is_mostly_ipv6 ? kernels.process_ipv4
-                  : kernels.process_ipv6)({packets, count, job.services, job.key, result.replies,
-                                           result.reply_sizes, result.outcomes, result.other_indexes});
+  kernels.get_family(is_mostly_ipv6)
+      .process_packets(
+          {packets, count, job.services, job.key, result.replies, result.reply_sizes, result.outcomes});
+  const LaneJob output = job;  // a copy, which the byte stores cannot alias
   for (uint32_t position = 0; position < count; ++position) {
     const uint16_t index = indexes[position];
-    job.outcomes[index] = result.outcomes[position];
-    std::memcpy(job.reply_sizes + index, result.reply_sizes + position, 1);
-    std::memcpy(job.replies[index], result.replies[position], sizeof(SynAck<uint32_t, false>::words));
+    output.outcomes[index] = result.outcomes[position];
+    std::memcpy(output.reply_sizes + index, result.reply_sizes + position, 1);
+    std::memcpy(output.replies[index], result.replies[position], sizeof(SynAck<uint32_t, false>::words));
   }
-  return other_count;
+}
+
+void count_completion(PacketView packet, const LiveKeys& keys, CompletionCounts& counts) {
+  Segment segment;
+  if (parse_segment(packet, segment) != ParseStatus::kOk || !segment.is_completion_candidate()) return;
+  Handshake handshake{};
+  ++(validate_completion(keys, segment, handshake) ? counts.valid : counts.invalid);
 }
 
 }  // namespace
@@ -112,28 +137,23 @@ void Responder::process_batch(std::span<const PacketView> packets, const LiveKey
 void Responder::process_range(std::span<const PacketView> packets, uint32_t first, uint32_t end,
                               const LiveKeys& keys, bool is_shedding, BatchResult& result) const {
   const uint32_t count = end - first;
-  uint16_t offsets[kMaxBatchSize];
-  uint32_t offset_count = count;
+  Outcome* const outcomes = result.outcomes + first;
   if (kernels_ != nullptr && keys.count != 0 && count >= kMinLanePackets) {
-    offset_count = run_kernels(
-        *kernels_, {&packets[first], count, &services_, is_shedding ? nullptr : keys.keys,
-                    result.replies + first, result.reply_sizes + first, result.outcomes + first, offsets});
+    run_kernels(*kernels_, {&packets[first], count, &services_, is_shedding ? nullptr : keys.keys,
+                            result.replies + first, result.reply_sizes + first, outcomes});
   } else {
-    std::fill_n(result.outcomes + first, count, kUndecided);
-    std::iota(offsets, offsets + count, 0);
+    std::fill_n(outcomes, count, kUndecided);
   }
-
-  const Outcome syn_outcome = is_shedding ? Outcome::kShed : Outcome::kSynAnswered;
-  uint32_t other_count = result.other_count;
-  for (const uint16_t offset : std::span(offsets, offset_count)) {
+  visit_outcomes<true>(outcomes, count, kUndecided, [&](uint32_t offset) {
     const uint32_t index = first + offset;
-    Outcome& outcome = result.outcomes[index];
-    if (outcome == kUndecided) {
-      outcome =
-          process_packet(packets[index], keys, is_shedding, result.replies[index], result.reply_sizes[index]);
-    }
-    if (outcome != syn_outcome) result.other_indexes[other_count++] = static_cast<uint16_t>(index);
-  }
+    outcomes[offset] =
+        process_packet(packets[index], keys, is_shedding, result.replies[index], result.reply_sizes[index]);
+  });
+
+  uint32_t other_count = result.other_count;
+  visit_outcomes<false>(
+      outcomes, count, is_shedding ? Outcome::kShed : Outcome::kSynAnswered,
+      [&](uint32_t offset) { result.other_indexes[other_count++] = static_cast<uint16_t>(first + offset); });
   (is_shedding ? result.shed_count : result.reply_count) += count - (other_count - result.other_count);
   result.other_count = other_count;
 }
@@ -153,11 +173,41 @@ Outcome Responder::process_packet(PacketView packet, const LiveKeys& keys, bool 
   return Outcome::kSynAnswered;
 }
 
+CompletionCounts Responder::count_completions(std::span<const PacketView> packets, const BatchResult& result,
+                                              const LiveKeys& keys) const {
+  CompletionCounts counts;
+  PacketView candidates[2][kMaxBatchSize];  // indexed by is_ipv4
+  uint32_t candidate_counts[2] = {};
+  for (const uint16_t index : std::span(result.other_indexes, result.other_count)) {
+    if (result.outcomes[index] != Outcome::kSegment) continue;
+    const PacketView packet = packets[index];
+    const bool is_ipv4 = !is_ipv6_packet(packet);
+    if (kernels_ != nullptr && (is_ipv4 ? packet.data[0] == 0x45 : packet.data[6] == kProtocolTcp)) {
+      const Segment segment = {.flags = packet.data[(is_ipv4 ? kIpv4HeaderSize : kIpv6HeaderSize) + 13]};
+      candidates[is_ipv4][candidate_counts[is_ipv4]] = packet;
+      candidate_counts[is_ipv4] += segment.is_completion_candidate();
+    } else {
+      count_completion(packet, keys, counts);
+    }
+  }
+  for (const bool is_ipv4 : {false, true}) {
+    uint32_t count = candidate_counts[is_ipv4];
+    if (count >= kMinLanePackets)
+      count = kernels_->get_family(is_ipv4).keep_tag_matches(keys, candidates[is_ipv4], count);
+    counts.invalid += candidate_counts[is_ipv4] - count;
+    for (const PacketView packet : std::span(candidates[is_ipv4], count))
+      count_completion(packet, keys, counts);
+  }
+  return counts;
+}
+
 bool Responder::search_cookie(const LiveKeys& keys, const Segment& segment, int32_t first_offset,
                               int32_t last_offset) const {
   for (const SlotKey& key : std::span(keys.keys, keys.count)) {
     for (int32_t offset = first_offset; offset <= last_offset; ++offset) {
-      if (kernels_ != nullptr) offset = kernels_->find_offset(key.hash_key, segment, offset, last_offset);
+      if (kernels_ != nullptr)
+        offset = kernels_->get_family(segment.flow.is_ipv4())
+                     .find_offset(key.hash_key, segment, offset, last_offset);
       const uint64_t hash =
           hash_flow(key.hash_key, segment.flow, segment.sequence - 1 - static_cast<uint32_t>(offset));
       Handshake handshake;

@@ -11,7 +11,7 @@
 
 namespace syntick {
 
-inline constexpr uint32_t kMaxBatchSize = 256;
+inline constexpr uint32_t kMaxBatchSize = 512;
 
 enum class InstructionSet : uint8_t { kScalar, kAvx2, kAvx512 };
 
@@ -33,6 +33,12 @@ struct BatchResult {
   PacketView get_reply(uint32_t index) const { return {replies[index], reply_sizes[index]}; }
 };
 
+// Of the segments whose flags could complete a handshake.
+struct CompletionCounts {
+  uint32_t valid = 0;
+  uint32_t invalid = 0;
+};
+
 class Responder {
  public:
   explicit Responder(const ServiceSet& services,
@@ -42,6 +48,10 @@ class Responder {
   // are not checked in full. kPacketReadSize bytes must be readable at each packet.
   void process_batch(std::span<const PacketView> packets, const LiveKeys& keys, uint32_t reply_budget,
                      BatchResult& result) const;
+
+  // Validates the kSegment packets of a batch that process_batch() has classified.
+  CompletionCounts count_completions(std::span<const PacketView> packets, const BatchResult& result,
+                                     const LiveKeys& keys) const;
 
   // True if `segment` would validate with its sequence number lowered by any offset in
   // [first_offset, last_offset]. Costs keys.count hashes for each offset, on vector lanes.

@@ -16,8 +16,18 @@ struct Avx512Lanes {
     return Word(_mm512_shuffle_epi8(__m512i(word),
                                     _mm512_set4_epi32(0x0c0d0e0f, 0x08090a0b, 0x04050607, 0x00010203)));
   }
-  static SYNTICK_INLINE Word look_up(const uint8_t* table, Word index) {
-    return Word(_mm512_i32gather_epi32(__m512i(index), table, 1)) & 0xff;
+  // A permutation reads 128 bytes of the table. For the profile table, that is faster than a gather.
+  template <uint32_t kSize>
+  static SYNTICK_INLINE Word look_up(const uint8_t (&table)[kSize], Word index) {
+    static_assert(kSize % 128 == 0);
+    Word words{};
+    SYNTICK_UNROLL
+    for (uint32_t offset = 0; offset < kSize; offset += 128) {
+      const __m512i found = _mm512_permutex2var_epi32(_mm512_loadu_si512(table + offset), __m512i(index >> 2),
+                                                      _mm512_loadu_si512(table + offset + 64));
+      words = index >= offset ? Word(found) : words;
+    }
+    return Word(_mm512_rorv_epi32(__m512i(words), __m512i(index << 3))) & 0xff;
   }
   // One bit for each lane that is zero.
   static SYNTICK_INLINE uint32_t find_zeros(Word word) {
@@ -73,12 +83,20 @@ struct Avx512Lanes {
     words[3] = Word(_mm512_shuffle_i32x4(second, fourth, 0xdd));
   }
 
+  // Inserting from memory is cheaper than the first half of transpose_blocks().
+  static SYNTICK_INLINE __m512i load_halves(const PacketView* packets, int offset) {
+    return _mm512_inserti64x4(_mm512_castsi256_si512(_mm256_loadu_epi8(packets[0].data + offset)),
+                              _mm256_loadu_epi8(packets[4].data + offset), 1);
+  }
   // Block i of blocks[j] is the 16 bytes at `offset` + 16 * j in packets[4 * i].
   static SYNTICK_INLINE void load_blocks(const PacketView* packets, int offset, Word (&blocks)[4]) {
     SYNTICK_UNROLL
-    for (int index = 0; index < 4; ++index)
-      blocks[index] = Word(_mm512_loadu_si512(packets[4 * index].data + offset));
-    transpose_blocks(blocks);
+    for (int index = 0; index < 4; index += 2) {
+      const __m512i first = load_halves(packets, offset + 16 * index);
+      const __m512i second = load_halves(packets + 8, offset + 16 * index);
+      blocks[index] = Word(_mm512_shuffle_i32x4(first, second, 0x88));
+      blocks[index + 1] = Word(_mm512_shuffle_i32x4(first, second, 0xdd));
+    }
   }
   static SYNTICK_INLINE void store_blocks(Word (&blocks)[4], uint8_t (*packets)[kMaxReplySize], int offset) {
     transpose_blocks(blocks);

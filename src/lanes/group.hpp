@@ -155,11 +155,25 @@ class Group {
     return bad_source | no_service;
   }
 
+  static SYNTICK_INLINE uint32_t sum_payload(const uint8_t* data, uint32_t size) {
+    const uint32_t vectors_size = size / sizeof(Word) * sizeof(Word);
+    uint64_t sum = sum_bytes(data + vectors_size, size - vectors_size);
+    if (vectors_size != 0) {
+      WordSum<Word> lane_sums;
+      for (uint32_t offset = 0; offset < vectors_size; offset += sizeof(Word))
+        lane_sums.add_word(load_raw<Word>(data + offset));
+      const Word lanes = lane_sums.finish_checksum() ^ 0xffff;
+      SYNTICK_UNROLL
+      for (uint32_t lane = 0; lane < Lanes::kCount; ++lane) sum += lanes[lane];
+    }
+    return finish_checksum(sum) ^ 0xffffU;
+  }
+
   static SYNTICK_INLINE Word sum_payloads(const PacketView* packets, Word offsets, Word sizes) {
     Word sums{};
     for (uint32_t lanes = Lanes::find_zeros(sizes) ^ kAllLanes; lanes != 0; lanes &= lanes - 1) {
       const int lane = __builtin_ctz(lanes);
-      sums[lane] = finish_checksum(sum_bytes(packets[lane].data + offsets[lane], sizes[lane])) ^ 0xffffU;
+      sums[lane] = sum_payload(packets[lane].data + offsets[lane], sizes[lane]);
     }
     return sums;
   }

@@ -56,42 +56,4 @@ SYNTICK_INLINE HashWords<Lanes> join_words(const WordPair<Lanes>& low, const Wor
           Lanes::interleave_high(low.vectors[1], high.vectors[1])};
 }
 
-template <class Lanes, bool kIsIpv4>
-SYNTICK_INLINE int32_t find_offset_in_family(const SipKey& key, const Segment& segment, int32_t first_offset,
-                                             int32_t last_offset) {
-  using Word = typename Lanes::Word;
-  using Identity = SynIdentity<WordPair<Lanes>, kIsIpv4>;
-  const auto scalar_identity = get_identity<kIsIpv4>(segment.flow, 0);
-  Identity identity;
-  for (int index = 0; index < Identity::kWordCount; ++index) {
-    const auto word = broadcast<Word>(scalar_identity.words[index]);
-    identity.words[index] = {{word, word}};
-  }
-  Word sequences = broadcast<Word>(segment.sequence - 1 - static_cast<uint32_t>(first_offset));
-  for (uint32_t lane = 0; lane < Lanes::kCount; ++lane) sequences[lane] -= lane;
-
-  int32_t offset = first_offset;
-  while (offset <= last_offset) {
-    identity.words[Identity::kSequence] = {
-        {Lanes::swap_bytes(sequences), Lanes::swap_bytes(sequences - Lanes::kCount)}};
-    sequences -= 2 * Lanes::kCount;
-    const HashWords<Lanes> hashes = hash_identity(key, identity);
-    SYNTICK_UNROLL
-    for (int index = 0; index < 2; ++index) {
-      const Word tag = (hashes.get_low_words(index) ^ (segment.acknowledgement - 1))
-                       << (32 - kSequenceTagBits);
-      if (const uint32_t matches = Lanes::find_zeros(tag)) return offset + __builtin_ctz(matches);
-      offset += Lanes::kCount;
-    }
-  }
-  return offset;
-}
-
-template <class Lanes>
-int32_t find_offset(const SipKey& key, const Segment& segment, int32_t first_offset, int32_t last_offset) {
-  return segment.flow.is_ipv4()
-             ? find_offset_in_family<Lanes, true>(key, segment, first_offset, last_offset)
-             : find_offset_in_family<Lanes, false>(key, segment, first_offset, last_offset);
-}
-
 }  // namespace syntick

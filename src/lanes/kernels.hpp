@@ -25,19 +25,23 @@ struct LaneJob {
   uint8_t (*replies)[kMaxReplySize];
   uint8_t* reply_sizes;
   Outcome* outcomes;
-  uint16_t* other_indexes;  // receives those of the packets that are neither answered nor shed
 };
 
-// The first offset in [first_offset, last_offset] at which the cookie's 27 zero bits check, or a larger
-// value.
-using OffsetSearch = int32_t(const SipKey& key, const Segment& segment, int32_t first_offset,
-                             int32_t last_offset);
+struct FamilyKernels {
+  void (*process_packets)(const LaneJob& job);
+  // Moves the segments in which a live key's 27 zero bits check to the front, and returns their number.
+  // `packets` have minimal IP headers, and space up to the next multiple of kMaxChunkSize.
+  uint32_t (*keep_tag_matches)(const LiveKeys& keys, PacketView* packets, uint32_t count);
+  // The first offset in [first_offset, last_offset] at which the 27 zero bits check, or a larger value.
+  int32_t (*find_offset)(const SipKey& key, const Segment& segment, int32_t first_offset,
+                         int32_t last_offset);
+};
 
 struct LaneKernels {
-  // Both return the number of `other_indexes`.
-  uint32_t (*process_ipv4)(const LaneJob& job);
-  uint32_t (*process_ipv6)(const LaneJob& job);
-  OffsetSearch* find_offset;
+  FamilyKernels ipv4;
+  FamilyKernels ipv6;
+
+  const FamilyKernels& get_family(bool is_ipv4) const { return is_ipv4 ? ipv4 : ipv6; }
 };
 
 extern const LaneKernels kAvx2Kernels;

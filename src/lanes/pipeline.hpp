@@ -4,6 +4,7 @@
 
 #include "lanes/group.hpp"
 #include "lanes/hash_lanes.hpp"
+#include "lanes/validation.hpp"
 #include "packet/option_scanner.hpp"
 
 namespace syntick {
@@ -11,11 +12,9 @@ namespace syntick {
 template <class Lanes, bool kIsIpv4>
 class Pipeline {
  public:
-  static uint32_t process_packets(const LaneJob& job) {
-    prefetch_packets(job, 0, kChunkSize);
+  static void process_packets(const LaneJob& job) {
     Pipeline pipeline(job);
     for (uint32_t first = 0; first < job.count; first += kChunkSize) pipeline.process_chunk(first);
-    return pipeline.other_count_;
   }
 
  private:
@@ -26,17 +25,26 @@ class Pipeline {
 
   static constexpr uint32_t kGroupCount = 4;
   static constexpr uint32_t kChunkSize = kGroupCount * Lanes::kCount;
-  static constexpr uint32_t kPrefetchOffset = 32;
+  static constexpr uint32_t kCacheLineSize = 64;
+  static constexpr uint32_t kMaxUsualPacketSize = 88;
+  static constexpr uint32_t kPrefetchDistance = 192;  // in packets
   static_assert(kMaxChunkSize % kChunkSize == 0);
 
   SYNTICK_INLINE explicit Pipeline(const LaneJob& job) : job_(job) {}
 
-  // The transposing loads touch packets out of order, which the hardware prefetcher does not follow.
-  static SYNTICK_INLINE void prefetch_packets(const LaneJob& job, uint32_t first, uint32_t count) {
-    if (first + count > job.count) return;
+  // The transposing loads touch packets out of order, which the hardware prefetcher does not follow. Packets
+  // usually lie back to back, so fixed distances need no pointer loads, and reach into the next batch.
+  static SYNTICK_INLINE void prefetch_later_packets(const PacketView* packets) {
+    prefetch_bytes<Lanes::kCount * kMaxUsualPacketSize>(packets->data, kPrefetchDistance * kCacheLineSize);
+    prefetch_bytes<Lanes::kCount * sizeof(PacketView)>(packets, kPrefetchDistance * sizeof(PacketView));
+  }
+
+  template <uint32_t kSize>
+  static SYNTICK_INLINE void prefetch_bytes(const void* base, uintptr_t distance) {
     SYNTICK_UNROLL
-    for (uint32_t index = 0; index < count; ++index)
-      __builtin_prefetch(job.packets[first + index].data + kPrefetchOffset);
+    for (uint32_t offset = 0; offset < kSize; offset += kCacheLineSize)
+      __builtin_prefetch(
+          reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(base) + distance + offset));
   }
 
   SYNTICK_INLINE void process_chunk(uint32_t first) {
@@ -46,7 +54,6 @@ class Pipeline {
     bool has_common_layouts = true;
     for (uint32_t index = 0; index < group_count; ++index) {
       read_group(first + index * Lanes::kCount, groups_[index]);
-      prefetch_packets(job_, first + kChunkSize + index * Lanes::kCount, Lanes::kCount);
       syn_lanes |= groups_[index].find_outcome(Outcome::kSynAnswered);
       has_common_layouts &= groups_[index].match_layouts();
     }
@@ -64,20 +71,16 @@ class Pipeline {
 
     const Word syn_outcome =
         PacketGroup::to_word(job_.key != nullptr ? Outcome::kSynAnswered : Outcome::kShed);
-    uint64_t syn_bits = 0;
     for (uint32_t index = 0; index < group_count; ++index) {
       const Word outcome = groups_[index].outcome;
       Lanes::store_bytes(outcome == PacketGroup::to_word(Outcome::kSynAnswered) ? syn_outcome : outcome,
                          job_.outcomes + first + index * Lanes::kCount);
-      syn_bits |= uint64_t{groups_[index].find_outcome(Outcome::kSynAnswered)} << index * Lanes::kCount;
-    }
-    for (uint64_t bits = ~syn_bits & ~uint64_t{0} >> (64 - count); bits != 0; bits &= bits - 1) {
-      job_.other_indexes[other_count_++] = static_cast<uint16_t>(first + __builtin_ctzll(bits));
     }
   }
 
   SYNTICK_INLINE void read_group(uint32_t first, PacketGroup& group) const {
     const PacketView* packets = job_.packets + first;
+    prefetch_later_packets(packets);
     PacketView padded[Lanes::kCount];
     if (job_.count - first < Lanes::kCount) {
       for (uint32_t lane = 0; lane < Lanes::kCount; ++lane)
@@ -163,14 +166,16 @@ class Pipeline {
   }
 
   const LaneJob job_;
-  uint32_t other_count_ = 0;
   PacketGroup groups_[kGroupCount];
 };
 
+template <class Lanes, bool kIsIpv4>
+constexpr FamilyKernels kFamilyKernels = {Pipeline<Lanes, kIsIpv4>::process_packets,
+                                          keep_tag_matches<Lanes, kIsIpv4>, find_offset<Lanes, kIsIpv4>};
+
 template <class Lanes>
 constexpr LaneKernels make_kernels() {
-  return {Pipeline<Lanes, true>::process_packets, Pipeline<Lanes, false>::process_packets,
-          find_offset<Lanes>};
+  return {kFamilyKernels<Lanes, true>, kFamilyKernels<Lanes, false>};
 }
 
 }  // namespace syntick

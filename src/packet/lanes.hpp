@@ -45,9 +45,8 @@ class WordSum {
 
   // The value for a checksum field. It is 0 if the words include a correct checksum field.
   SYNTICK_INLINE Word finish_checksum() const {
-    Word sum = wrapped_ - (high_halves_ << 16) + high_halves_;
-    sum = (sum & 0xffff) + (sum >> 16);
-    return ~(sum + (sum >> 16)) & 0xffff;
+    const Word sum = wrapped_ - (high_halves_ << 16) + high_halves_;
+    return ~(sum + (sum << 16 | sum >> 16)) >> 16;
   }
 
  private:

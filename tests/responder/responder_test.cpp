@@ -31,13 +31,13 @@ class ResponderTest : public testing::TestWithParam<InstructionSet> {
  protected:
   void process_packets(const std::vector<Packet>& packets, uint32_t reply_budget = kMaxBatchSize) {
     buffers_ = packets;
-    std::vector<PacketView> views;
+    views_.clear();
     for (Packet& buffer : buffers_) {
       const auto size = static_cast<uint32_t>(buffer.size());
       buffer.resize(std::max(size, kPacketReadSize), 0xa5);
-      views.push_back({buffer.data(), size});
+      views_.push_back({buffer.data(), size});
     }
-    responder_.process_batch(views, keys_, reply_budget, *result_);
+    responder_.process_batch(views_, keys_, reply_budget, *result_);
   }
 
   Outcome get_outcome(const Packet& packet) {
@@ -89,6 +89,7 @@ class ResponderTest : public testing::TestWithParam<InstructionSet> {
   Responder responder_{kServices, GetParam()};
   std::unique_ptr<BatchResult> result_ = std::make_unique<BatchResult>();
   std::vector<Packet> buffers_;
+  std::vector<PacketView> views_;
 };
 
 TEST_P(ResponderTest, AgreesWithTheGeneralParserOnMutatedPackets) {
@@ -148,15 +149,16 @@ TEST_P(ResponderTest, GivesTheBudgetToTheEarliestSyns) {
     if (index % 4 == 3) segment.flags = kAck;
     packets[index] = serialize_segment(segment);
   }
-  for (uint32_t budget = 0; budget <= 200; ++budget) {
+  constexpr uint32_t kSynCount = kMaxBatchSize / 4 * 3;
+  for (uint32_t budget = 0; budget <= kSynCount + 8; ++budget) {
     process_packets(packets, budget);
     for (uint32_t index = 0; index < packets.size(); ++index) {
       const Outcome syn_outcome = index - index / 4 < budget ? Outcome::kSynAnswered : Outcome::kShed;
       ASSERT_EQ(result_->outcomes[index], index % 4 == 3 ? Outcome::kSegment : syn_outcome);
     }
-    ASSERT_EQ(result_->reply_count, std::min(budget, 192U));
-    ASSERT_EQ(result_->shed_count, 192 - result_->reply_count);
-    ASSERT_EQ(result_->other_count, 64U);
+    ASSERT_EQ(result_->reply_count, std::min(budget, kSynCount));
+    ASSERT_EQ(result_->shed_count, kSynCount - result_->reply_count);
+    ASSERT_EQ(result_->other_count, kMaxBatchSize - kSynCount);
   }
 }
 
@@ -231,6 +233,34 @@ TEST_P(ResponderTest, AnswersSynsBehindIpOptionsAndExtensionHeaders) {
     }
     ASSERT_EQ(get_outcome(packet), Outcome::kSynAnswered);
     EXPECT_EQ(get_reply(0), expected_reply);
+  }
+}
+
+TEST_P(ResponderTest, CountsTheCompletionsOfEveryLiveKeyAmongOtherPackets) {
+  const SlotKey unknown_key = generator_.draw_keys(1).keys[0];
+  for (int batch = 0; batch < 300; ++batch) {
+    std::vector<Packet> packets(generator_.draw_below(kMaxBatchSize + 1));
+    const uint32_t ipv6_percent = generator_.draw_below(101);
+    CompletionCounts expected;
+    for (Packet& packet : packets) {
+      Segment syn = generator_.draw_syn(generator_.draw_below(100) >= ipv6_percent);
+      syn.options.has_timestamps = true;
+      const uint32_t key_index = generator_.draw_below(2 * kMaxLiveKeys);
+      Segment segment =
+          complete_handshake(key_index < kMaxLiveKeys ? keys_.keys[key_index] : unknown_key, syn);
+      segment.payload_size = static_cast<uint16_t>(generator_.draw_flag() ? generator_.draw_below(1500) : 0);
+      const uint32_t alteration = generator_.draw_below(8);
+      if (alteration == 0) segment = syn;
+      if (alteration == 1) segment.flags |= kRst;
+      if (alteration == 2) segment.options.timestamp_echo ^= 1;
+      if (alteration >= 2)
+        ++(key_index < kMaxLiveKeys && alteration != 2 ? expected.valid : expected.invalid);
+      packet = serialize_segment(segment);
+    }
+    process_packets(packets);
+    const CompletionCounts counts = responder_.count_completions(views_, *result_, keys_);
+    ASSERT_EQ(counts.valid, expected.valid);
+    ASSERT_EQ(counts.invalid, expected.invalid);
   }
 }
 
