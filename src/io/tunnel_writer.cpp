@@ -61,6 +61,22 @@ void TunnelWriter::write_replies(uint32_t index, const BatchResult& result, uint
   }
 }
 
+void TunnelWriter::forward_packets(uint32_t index, std::span<const PacketView> packets) {
+  Destination& destination = destinations_[index];
+  const auto is_small = [&](PacketView packet) {
+    return packet.size <= kSmallPacketSize && !destination.may_follow_large_packet(packet);
+  };
+  while (!packets.empty()) {
+    const auto run_size =
+        static_cast<uint32_t>(std::ranges::find_if_not(packets, is_small) - packets.begin());
+    packets = packets.subspan(queue_destination(index).small_packets.append_small_packets<kSmallPacketSize>(
+        0, run_size, [=](uint32_t position) { return packets[position]; }));
+    if (packets.empty()) return;
+    write_packet(index, packets.front());
+    packets = packets.subspan(1);
+  }
+}
+
 void TunnelWriter::write_packet(uint32_t index, PacketView packet) {
   Destination& destination = queue_destination(index);
   if (packet.size > destination.small_packets.get_datagram_size() ||

@@ -39,13 +39,18 @@ TEST_F(TunnelWriterTest, KeepsEveryByteAndEachFlowsOrderInAnyFormat) {
     std::vector<Bytes> packets;
     for (int flush_count = 0; flush_count < 2; ++flush_count) {
       packets.clear();
+      std::vector<Bytes> readable_packets;
+      std::vector<PacketView> views;
       for (uint32_t count = 1 + draw_below(140); packets.size() < count;) {
         const uint32_t size = 40 + draw_below(draw_below(100) < large_percent ? 1461 : 57);
-        Bytes readable = packets.emplace_back(
-            make_packet(size, draw_below(flow_count), static_cast<uint8_t>(1 + packets.size())));
+        Bytes& readable = readable_packets.emplace_back(packets.emplace_back(
+            make_packet(size, draw_below(flow_count), static_cast<uint8_t>(1 + packets.size()))));
         readable.resize(size + kSmallPacketSize, 0xee);
-        writer.forward_packet(0, {readable.data(), size});
+        views.push_back({readable.data(), size});
       }
+      const size_t single_count = draw_below(2) * views.size() / (1 + draw_below(2));
+      for (const PacketView packet : std::span(views).first(single_count)) writer.forward_packet(0, packet);
+      writer.forward_packets(0, std::span(views).subspan(single_count));
       writer.flush_packets();
       ASSERT_EQ(group_by_source(receive_packets(receiver_, packets.size())), group_by_source(packets))
           << round;
