@@ -12,7 +12,7 @@ from runner.scenario import Scenario
 FULL_SCALE_CORE_COUNT = 16
 MAX_SCALE_REDUCTIONS = 2
 # Waking 60 servers every millisecond takes over a core at any load, so a small machine wakes them less often.
-SMALL_MACHINE_ROUND_US = 2000
+SMALL_MACHINE_ROUND_US = 4000
 # The control runs are light, and below this scale their CPU limit is too small to enforce.
 MIN_CONTROL_SCALE = 0.1
 

@@ -117,8 +117,8 @@ def list_key_figures(report: Report) -> dict[str, str]:
         "flood": f"{format_count(settings.scenario.get_peak_flood_rate())} packets/s at the peak; "
         f"filters answered up to {format_count(max(report.per_second.filter_answered_pps))} SYN/s",
         "transport": f"{transport.name}; packets per datagram: {transport.packets_per_datagram}; "
-        f"datagrams per send: {format_optional(transport.flood_datagrams_per_send, '.0f')} (flood), "
-        f"{format_optional(transport.filter_datagrams_per_send, '.0f')} (filter)",
+        f"datagrams per send: {format_optional(transport.router_datagrams_per_send, '.0f')} (to filters), "
+        f"{format_optional(transport.filter_datagrams_per_send, '.0f')} (from them)",
         "answered within 3 s": f"{format_optional(attempts.success, '.4%')} of {attempts.count:,} attempts; "
         f"first SYN {format_optional(attempts.first_syn_success, '.4%')}; "
         f"worst second {format_optional(attempts.worst_window_success, '.4%')}",

@@ -21,7 +21,7 @@ class Transport:
     name: str
     packets_per_datagram: int
     max_datagrams_per_send: int
-    flood_datagrams_per_send: float | None
+    router_datagrams_per_send: float | None
     filter_datagrams_per_send: float | None
 
 
@@ -47,13 +47,13 @@ def measure_usage(results: Results) -> dict[str, Usage]:
 
 
 def measure_transport(results: Results) -> Transport:
-    flood, filters = results.sum_flood_counters(), results.sum_node_counters("filter")
+    router, filters = results.sum_router_counters(), results.sum_node_counters("filter")
     machine_count = len(results.settings.inventory.machine)
     return Transport(
         "UDP tunnel on loopback" if machine_count == 1 else f"UDP tunnel between {machine_count} machines",
         results.scenario.lab.packets_per_datagram,
         results.scenario.lab.datagrams_per_send,
-        flood["datagrams_sent"] / flood["send_calls"] if flood["send_calls"] else None,
+        router["datagrams_to_filters"] / router["sends_to_filters"] if router["sends_to_filters"] else None,
         filters["tunnel_datagrams_sent"] / filters["tunnel_sends"] if filters["tunnel_sends"] else None,
     )
 

@@ -14,6 +14,10 @@ from runner.schema import make_document
 MIN_SESSION_RATE = 5000
 # The clients' 10 s connect timeout and 30 s response timeout.
 DRAIN_TIMEOUT_S = 40
+# The links between the generators and their router never leave the machine, and no node sees them. They carry
+# the largest bundles; the scenario's format applies between the router and the nodes.
+EDGE_BUNDLE_SIZE = 65_000
+EDGE_FORMAT_OPTIONS = {"packets-per-datagram": 4096, "bundle-size": EDGE_BUNDLE_SIZE}
 
 
 class Traffic:
@@ -81,9 +85,6 @@ class Traffic:
 
     async def _start_program(self, name: str, subcommand: str, options: dict[str, object]) -> Process:
         options = options | {
-            "packets-per-datagram": self._scenario.lab.packets_per_datagram,
-            "bundle-size": self._scenario.lab.bundle_size,
-            "datagrams-per-send": self._scenario.lab.datagrams_per_send,
             "inventory-host": sorted(
                 {machine.address for machine in self._record.settings.inventory.machine}
             ),
@@ -105,6 +106,10 @@ class Traffic:
                 "workers": worker_count,
                 "filter-ports": self._scenario.lab.router_ports or port_count,
                 "round-interval-us": self._scenario.lab.router_round_us,
+                "packets-per-datagram": self._scenario.lab.packets_per_datagram,
+                "bundle-size": self._scenario.lab.bundle_size,
+                "datagrams-per-send": self._scenario.lab.datagrams_per_send,
+                "client-bundle-size": EDGE_BUNDLE_SIZE,
                 "failover-ms": self._scenario.fleet.failover_ms,
             },
         )
@@ -125,6 +130,7 @@ class Traffic:
                 "workers": self._machine.flood_workers,
                 "generator-index": machines.index(self._machine),
                 "generator-count": len(machines),
+                **EDGE_FORMAT_OPTIONS,
             },
         )
         flood.handle_event = self._handle_flood_event
@@ -144,6 +150,7 @@ class Traffic:
                 "workers": self._machine.client_workers,
                 "first-shard": first_shard,
                 "shard-count": shard_count,
+                **EDGE_FORMAT_OPTIONS,
             },
         )
         clients.handle_event = self._handle_client_event

@@ -13,13 +13,7 @@ constexpr uint32_t kBatchesPerCheck = 4;
 
 bool is_syn_ack(uint8_t flags) { return (flags & (kSyn | kAck | kRst | kFin)) == (kSyn | kAck); }
 
-// Replies have no IP options or extension headers, so these two read at fixed offsets, without a branch.
-uint32_t count_extra_ipv6_bytes(PacketView packet) {
-  return (packet.data[0] >> 5 & 1) * (kIpv6HeaderSize - kIpv4HeaderSize);
-}
-uint32_t load_last_destination_word(PacketView packet) {
-  return load_raw<uint32_t>(packet.data + 16 + count_extra_ipv6_bytes(packet));
-}
+// Replies have no IP options or extension headers, so this reads at a fixed offset.
 bool is_syn_ack(PacketView packet) {
   return is_syn_ack(packet.data[kIpv4HeaderSize + 13 + count_extra_ipv6_bytes(packet)]);
 }
@@ -27,11 +21,15 @@ bool is_syn_ack(PacketView packet) {
 }  // namespace
 
 void ClientHost::receive_packets(std::span<const PacketView> packets) {
-  std::array<bool, kMaxBatchSize> is_candidate;
+  std::array<PacketView, kMaxBatchSize> candidates;
+  size_t candidate_count = 0;
   uint32_t discarded_syn_ack_count = 0;
-  for (size_t index = 0; index < packets.size(); ++index) {
-    is_candidate[index] = population_.may_contain_address(load_last_destination_word(packets[index]));
-    discarded_syn_ack_count += static_cast<uint32_t>(is_syn_ack(packets[index]) > is_candidate[index]);
+  for (const PacketView packet : packets) {
+    if (population_.may_contain_address(load_last_destination_word(packet))) [[unlikely]] {
+      candidates[candidate_count++] = packet;
+    } else {
+      discarded_syn_ack_count += static_cast<uint32_t>(is_syn_ack(packet));
+    }
   }
   counters_.packets_received.add(packets.size());
   counters_.forged_syn_acks.add(discarded_syn_ack_count);
@@ -41,9 +39,7 @@ void ClientHost::receive_packets(std::span<const PacketView> packets) {
   }
 
   parsed_packets_.clear();
-  for (size_t index = 0; index < packets.size(); ++index) {
-    if (is_candidate[index]) parse_packet(packets[index]);
-  }
+  for (const PacketView packet : std::span(candidates).first(candidate_count)) parse_packet(packet);
   handle_with_prefetch(
       parsed_packets_, [](const ParsedPacket& parsed) -> const Flow& { return parsed.segment.flow; },
       [this](const ParsedPacket& parsed) { receive_candidate(parsed.packet, parsed.segment); });

@@ -17,12 +17,15 @@ struct RouterFlags {
   std::vector<std::string> tun_prefixes;
   std::vector<std::string> inventory_hosts;
   std::string listen_address = "127.0.0.1";
+  uint32_t client_bundle_size = 0;
   int64_t max_duration_s = 3600;
 };
 
 RouterConfig make_config(const RouterFlags& flags) {
   RouterConfig config = flags.config;
   config.listen_address = parse_address(flags.listen_address);
+  if (flags.client_bundle_size != 0)
+    config.forwarding.client_format = {kMaxUdpPayloadSize, flags.client_bundle_size};
   ServiceSet& services = config.forwarding.services;
   for (const std::string& text : flags.services) services.endpoints[services.count++] = parse_endpoint(text);
   for (const std::string& text : flags.tun_prefixes)
@@ -137,10 +140,12 @@ void add_router_command(CLI::App& app) {
   add_number("--workers", config.worker_count, 64, "Forwarding threads");
   add_number("--filter-ports", config.filter_port_count, 64,
              "Source ports of each worker towards the filters");
-  add_number("--packets-per-datagram", config.forwarding.format.packets_per_datagram, kMaxUdpPayloadSize,
-             "Most packets in a datagram");
-  add_number("--bundle-size", config.forwarding.format.bundle_size, kMaxUdpPayloadSize,
+  add_number("--packets-per-datagram", config.forwarding.node_format.packets_per_datagram, kMaxUdpPayloadSize,
+             "Most packets in a datagram to a filter or server");
+  add_number("--bundle-size", config.forwarding.node_format.bundle_size, kMaxUdpPayloadSize,
              "Most bytes in a datagram of several packets");
+  add_number("--client-bundle-size", flags->client_bundle_size, kMaxUdpPayloadSize,
+             "Most bytes in a datagram to a client worker; without it, a datagram has one packet");
   add_number("--datagrams-per-send", config.forwarding.datagrams_per_send, kMaxDatagramsPerSend,
              "Most datagrams in a segmented send");
   add_number("--round-interval-us", config.forwarding.round_interval_us, 100'000,

@@ -7,9 +7,11 @@
 //   --filter-ports N                source ports of each worker towards the filters; default 1. A filter's
 //                                   workers are loaded evenly if their count divides --workers times N
 //   --inventory-host ADDR (repeats) a test machine; every other tunnel peer must be on loopback
-//   --packets-per-datagram N, --datagrams-per-send N, --bundle-size BYTES   default 1, 128, 1472
-//   --round-interval-us N           a busy worker forwards this often, to servers a quarter as often; default
-//   250
+//   --packets-per-datagram N, --bundle-size BYTES   towards filters and servers; default 1, 1472
+//   --client-bundle-size BYTES      bundles the packets to the clients; by default a datagram has one
+//   --datagrams-per-send N          default 128
+//   --round-interval-us N           a busy worker forwards this often, and to servers half as often;
+//                                   default 250
 //   --failover-ms N                 a silent filter leaves the path within this time; default 300
 //   --tun NAME --tun-prefix PREFIX (repeats)   creates a TUN device, for clients in these prefixes
 //   --max-duration-s N              default 3600
@@ -32,7 +34,7 @@
 //   {"event":"stats","monotonic_ns":N,"cpu_seconds":S,"counters":{...}}   also printed at exit
 // Counters, in packets: from_edge, to_filters, from_filters, to_servers, from_servers, to_clients,
 // malformed, unroutable, partitioned. In sends that a full socket dropped: edge_drops, filter_side_drops,
-// server_side_drops. In datagrams: send_errors.
+// server_side_drops. In datagrams: send_errors, and datagrams_to_filters, which took sends_to_filters.
 #pragma once
 
 namespace CLI {

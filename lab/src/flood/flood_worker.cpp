@@ -12,6 +12,8 @@ namespace {
 // The interval between bursts, and between polls while no entry is on.
 constexpr auto kBurstInterval = std::chrono::microseconds(100);
 constexpr auto kIdleInterval = std::chrono::milliseconds(1);
+// For one router, before the next takes over: about one send of bundles.
+constexpr uint32_t kPacketsPerTurn = 1024;
 
 // Binding to loopback keeps the kernel from routing a datagram anywhere else.
 Endpoint select_local_endpoint(const std::vector<Endpoint>& routers) {
@@ -44,8 +46,7 @@ FloodWorker::FloodWorker(const FloodContext& context, uint32_t worker_index)
       socket_(select_local_endpoint(context.routers)),
       writer_(socket_, static_cast<uint32_t>(context.routers.size()), context.options.datagrams_per_send),
       random_(make_random(context.plan, RandomStream::kFlood, worker_index)),
-      router_index_(static_cast<uint32_t>(worker_index % context.routers.size())),
-      packets_per_turn_(context.options.format.packets_per_datagram == 1 ? 4 * kMaxDatagramsPerSend : 4096) {
+      router_index_(static_cast<uint32_t>(worker_index % context.routers.size())) {
   for (uint32_t index = 0; index < context.routers.size(); ++index) {
     writer_.set_destination(index, context.routers[index], context.options.format);
   }
@@ -63,7 +64,7 @@ void FloodWorker::run(const std::stop_token& stop_token) {
     if (start_ns && now_ns >= *start_ns) {
       const double time_s = convert_to_seconds(now_ns - *start_ns);
       for (Stream& stream : streams_) sent_count += send_due_packets(stream, time_s);
-      select_next_router();
+      writer_.flush_packets();
       if (std::ranges::all_of(streams_,
                               [&](const Stream& stream) { return stream.pacer.is_finished(time_s); }))
         return;
@@ -89,26 +90,28 @@ uint64_t FloodWorker::send_due_packets(Stream& stream, double time_s) {
 
 void FloodWorker::send_forged_packets(const PacketForger& forger, uint64_t count) {
   std::array<ForgedPacket, kForgeBatchSize> storage;
+  std::array<PacketView, kForgeBatchSize> views;
   while (count != 0) {
-    const std::span packets = std::span(storage).first(std::min(count, storage.size()));
-    forger.forge_packets(random_.draw_bits(), packets);
-    for (const ForgedPacket& packet : packets) writer_.forward_packet(router_index_, packet.get_view());
-    count -= packets.size();
-    turn_packet_count_ += static_cast<uint32_t>(packets.size());
-    if (turn_packet_count_ >= packets_per_turn_) select_next_router();
+    const auto size = std::min<size_t>({count, kForgeBatchSize, kPacketsPerTurn - turn_packet_count_});
+    forger.forge_packets(random_.draw_bits(), std::span(storage).first(size));
+    for (size_t index = 0; index < size; ++index) views[index] = storage[index].get_view();
+    writer_.forward_packets(router_index_, std::span(views).first(size));
+    count -= size;
+    advance_turn(size);
   }
 }
 
 void FloodWorker::send_copies(PacketView packet, uint64_t count) {
   for (; count != 0; --count) {
     writer_.write_packet(router_index_, packet);
-    if (++turn_packet_count_ >= packets_per_turn_) select_next_router();
+    advance_turn(1);
   }
 }
 
-// Sends what is queued. A turn ends with its burst at the latest.
-void FloodWorker::select_next_router() {
-  if (turn_packet_count_ == 0) return;
+// Turns have equal packet counts and outlast bursts, so that all routers get the same load.
+void FloodWorker::advance_turn(size_t packet_count) {
+  turn_packet_count_ += packet_count;
+  if (turn_packet_count_ < kPacketsPerTurn) return;
   writer_.flush_packets();
   turn_packet_count_ = 0;
   router_index_ = static_cast<uint32_t>((router_index_ + 1) % context_.routers.size());

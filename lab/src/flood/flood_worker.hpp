@@ -67,7 +67,7 @@ class FloodWorker {
   uint64_t send_due_packets(Stream& stream, double time_s);
   void send_forged_packets(const PacketForger& forger, uint64_t count);
   void send_copies(PacketView packet, uint64_t count);
-  void select_next_router();
+  void advance_turn(size_t packet_count);
 
   FloodContext context_;
   UdpSocket socket_;
@@ -75,8 +75,7 @@ class FloodWorker {
   Random random_;
   std::deque<Stream> streams_;
   uint32_t router_index_;
-  uint32_t packets_per_turn_;  // for one router, before the next takes over
-  uint32_t turn_packet_count_ = 0;
+  size_t turn_packet_count_ = 0;
 };
 
 }  // namespace syntick::lab

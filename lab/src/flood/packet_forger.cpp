@@ -11,6 +11,8 @@ constexpr uint64_t kFirstFieldMask = 0xffffffff;
 constexpr uint64_t kBothFieldsMask = ~uint64_t{0};
 // In an ACK, after two NOPs and the option's kind and length.
 constexpr uint32_t kAckTimestampOffset = 4;
+// With the longest options in kSynLayouts.
+constexpr uint32_t kMaxIpv4PacketSize = 64;
 
 bool is_syn_kind(FloodKind kind) { return kind == FloodKind::kSyn || kind == FloodKind::kMalformed; }
 
@@ -74,7 +76,8 @@ template <Family kFamily>
 SYNTICK_INLINE void PacketForger::fill_template(const Flow& flow, Random& random,
                                                 ForgedPacket& packet) const {
   const Template& source = templates_[static_cast<size_t>(kFamily)][template_sampler_.draw_index(random)];
-  packet.bytes = source.packet.bytes;
+  std::memcpy(packet.bytes.data(), source.packet.bytes.data(),
+              kFamily == Family::kIpv4 ? kMaxIpv4PacketSize : kSmallPacketSize);
   packet.size = source.packet.size;
   uint8_t* bytes = packet.bytes.data();
   const auto ttl = static_cast<uint8_t>(source.initial_ttl - draw_hop_count(random));
@@ -103,17 +106,30 @@ SYNTICK_INLINE void PacketForger::fill_template(const Flow& flow, Random& random
                                       sum_halves(timestamps)));
 }
 
-void PacketForger::forge_packets(uint64_t seed, std::span<ForgedPacket> packets) const {
+// `get_family(index)` and `get_flow(index, family)` describe the packet at `index`.
+template <class GetFamily, class GetFlow>
+SYNTICK_INLINE void PacketForger::fill_templates(GetFamily get_family, GetFlow get_flow, Random& random,
+                                                 std::span<ForgedPacket> packets) const {
+  const FamilyPartition partition(packets.size(), get_family);
+  for (const size_t index : partition.get_indexes(Family::kIpv4))
+    fill_template<Family::kIpv4>(get_flow(index, Family::kIpv4), random, packets[index]);
+  for (const size_t index : partition.get_indexes(Family::kIpv6))
+    fill_template<Family::kIpv6>(get_flow(index, Family::kIpv6), random, packets[index]);
+}
+
+[[gnu::flatten]] void PacketForger::forge_packets(uint64_t seed, std::span<ForgedPacket> packets) const {
   // A local generator stays in a register, although packet stores may alias anything.
   Random random(seed);
-  std::array<Flow, kForgeBatchSize> flows;
-  tuple_source_.draw_flows(Random(random.draw_bits()), std::span(flows).first(packets.size()));
-  const FamilyPartition partition(packets.size(),
-                                  [&](size_t index) { return get_family(flows[index].source); });
-  for (const size_t index : partition.get_indexes(Family::kIpv4))
-    fill_template<Family::kIpv4>(flows[index], random, packets[index]);
-  for (const size_t index : partition.get_indexes(Family::kIpv6))
-    fill_template<Family::kIpv6>(flows[index], random, packets[index]);
+  if (tuple_source_.is_random()) {
+    fill_templates([&](size_t) { return tuple_source_.draw_family(random); },
+                   [&](size_t, Family family) { return tuple_source_.draw_random_flow(family, random); },
+                   random, packets);
+  } else {
+    std::array<Flow, kForgeBatchSize> flows;
+    tuple_source_.draw_flows(Random(random.draw_bits()), std::span(flows).first(packets.size()));
+    fill_templates([&](size_t index) { return get_family(flows[index].source); },
+                   [&](size_t index, Family) -> const Flow& { return flows[index]; }, random, packets);
+  }
   if (flood_.kind != FloodKind::kMalformed) return;
   for (ForgedPacket& packet : packets)
     corrupt_syn(static_cast<Defect>(random.draw_below(kDefectCount)), packet);

@@ -39,6 +39,9 @@ class PacketForger {
   Template make_template(Family family, Stack stack, uint16_t mss) const;
   template <Family kFamily>
   void fill_template(const Flow& flow, Random& random, ForgedPacket& packet) const;
+  template <class GetFamily, class GetFlow>
+  void fill_templates(GetFamily get_family, GetFlow get_flow, Random& random,
+                      std::span<ForgedPacket> packets) const;
 
   const FloodPlan& flood_;
   TupleSource tuple_source_;

@@ -29,17 +29,10 @@ TupleSource::TupleSource(const Population& population, uint32_t flood_index)
   }
 }
 
-// Writes the fields one by one: copying a Flow that was just built stalls on store forwarding.
-SYNTICK_INLINE void TupleSource::draw_new_flow(Family family, Random& random, Flow& flow) const {
-  if (flood_.source == FloodSource::kRandom) {
-    flow.source = prefix_samplers_[static_cast<size_t>(family)].draw_address(random);
-  } else {
-    flow.source = population_.get_address(population_.draw_address_index(family, random));
-  }
-  const Endpoint& service = population_.draw_service(family, random);
-  flow.destination = service.address;
-  flow.source_port = static_cast<uint16_t>(kFirstClientPort + random.draw_below(kClientPortCount));
-  flow.destination_port = service.port;
+SYNTICK_INLINE Flow TupleSource::draw_new_flow(Family family, Random& random) const {
+  if (flood_.source == FloodSource::kRandom) return draw_random_flow(family, random);
+  return draw_flow_from(population_.get_address(population_.draw_address_index(family, random)), family,
+                        random);
 }
 
 void TupleSource::draw_flows(Random random, std::span<Flow> flows) const {
@@ -49,12 +42,12 @@ void TupleSource::draw_flows(Random random, std::span<Flow> flows) const {
   } else if (flood_.tuple_count != 0) {
     for (Flow& flow : flows) {
       Random tuple_random(derive_seed(tuple_seed_, random.draw_bits() % flood_.tuple_count));
-      draw_new_flow(population_.draw_family(tuple_random), tuple_random, flow);
+      flow = draw_new_flow(draw_family(tuple_random), tuple_random);
     }
   } else {
-    const FamilyPartition partition(flows.size(), [&](size_t) { return population_.draw_family(random); });
+    const FamilyPartition partition(flows.size(), [&](size_t) { return draw_family(random); });
     for (const Family family : {Family::kIpv4, Family::kIpv6}) {
-      for (const size_t index : partition.get_indexes(family)) draw_new_flow(family, random, flows[index]);
+      for (const size_t index : partition.get_indexes(family)) flows[index] = draw_new_flow(family, random);
     }
   }
 }
@@ -64,8 +57,7 @@ void TupleSource::collect_distinct_flows(Random& random) {
   uint64_t remaining_draw_count = 32 * flood_.tuple_count;
   absl::flat_hash_set<uint64_t> hashes;
   while (fixed_flows_.size() < flood_.tuple_count && remaining_draw_count-- != 0) {
-    Flow flow{};
-    draw_new_flow(population_.draw_family(random), random, flow);
+    const Flow flow = draw_new_flow(draw_family(random), random);
     if (hashes.insert(hash_tuple(flow)).second) fixed_flows_.push_back(flow);
   }
 }

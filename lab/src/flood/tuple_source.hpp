@@ -15,12 +15,24 @@ class TupleSource {
   // `population` must outlive the source.
   TupleSource(const Population& population, uint32_t flood_index);
 
+  // True if every packet has a new tuple from source_prefixes, which reads no large table.
+  bool is_random() const { return flood_.source == FloodSource::kRandom && flood_.tuple_count == 0; }
+  Family draw_family(Random& random) const { return population_.draw_family(random); }
+  // Needs is_random(). Inlined for one family, it computes only the words that the caller uses.
+  SYNTICK_INLINE Flow draw_random_flow(Family family, Random& random) const {
+    return draw_flow_from(prefix_samplers_[static_cast<size_t>(family)].draw_address(random), family, random);
+  }
+
   // Fills up to kForgeBatchSize `flows`. Drawing them ahead of the packets lets the cache misses of a large
   // pool overlap.
   void draw_flows(Random random, std::span<Flow> flows) const;
 
  private:
-  void draw_new_flow(Family family, Random& random, Flow& flow) const;
+  SYNTICK_INLINE Flow draw_flow_from(const Address& source, Family family, Random& random) const {
+    const Endpoint& service = population_.draw_service(family, random);
+    return make_flow(source, kFirstClientPort + random.draw_below(kClientPortCount), service);
+  }
+  Flow draw_new_flow(Family family, Random& random) const;
   void collect_distinct_flows(Random& random);
 
   const Population& population_;

@@ -2,6 +2,9 @@
 
 #include <sys/eventfd.h>
 
+#include <cstring>
+#include <utility>
+
 #include "base/system_call.hpp"
 
 namespace syntick::lab {
@@ -37,6 +40,22 @@ void Mailbox::wake_owner() const { eventfd_write(wakeup_event_.get(), 1); }
 void Mailbox::clear_wakeup() const {
   eventfd_t wakeup_count = 0;
   eventfd_read(wakeup_event_.get(), &wakeup_count);
+}
+
+void Outbox::add_packets(std::span<const PacketView> packets) {
+  for (const PacketView packet : packets) {
+    if (packet.size <= kSmallPacketSize) {
+      std::memcpy(&bytes_[size_], packet.data, kSmallPacketSize);  // a fixed size needs no call
+    } else {
+      std::memcpy(&bytes_[size_], packet.data, packet.size);
+    }
+    size_ += packet.size;
+    if (size_ >= kPostSize) post_packets();
+  }
+}
+
+void Outbox::post_packets() {
+  if (size_ != 0) mailbox_->post_packets(std::span(bytes_).first(std::exchange(size_, 0)));
 }
 
 }  // namespace syntick::lab

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/file_descriptor.hpp"
+#include "io/framing.hpp"
 
 namespace syntick::lab {
 
@@ -31,6 +32,23 @@ class alignas(64) Mailbox {
   std::mutex mutex_;
   std::vector<uint8_t> packets_;
   std::atomic<uint64_t> drop_count_ = 0;
+};
+
+// Collects one worker's packets for a mailbox, so that it takes the lock once for many of them.
+class Outbox {
+ public:
+  explicit Outbox(Mailbox& mailbox) : mailbox_(&mailbox), bytes_(kPostSize + kMaxUdpPayloadSize) {}
+
+  // Copies whole packets with kSmallPacketSize readable bytes each.
+  void add_packets(std::span<const PacketView> packets);
+  void post_packets();
+
+ private:
+  static constexpr size_t kPostSize = 32 * 1024;
+
+  Mailbox* mailbox_;
+  std::vector<uint8_t> bytes_;
+  size_t size_ = 0;
 };
 
 }  // namespace syntick::lab

@@ -141,6 +141,8 @@ std::map<std::string, uint64_t> Router::read_counters() const {
     totals["unroutable"] += counters.unroutable.get();
     totals["partitioned"] += counters.partitioned.get();
     totals["send_errors"] += counters.send_errors.get();
+    totals["datagrams_to_filters"] += counters.datagrams_to_filters.get();
+    totals["sends_to_filters"] += counters.sends_to_filters.get();
     const SocketDrops drops = thread.worker->read_socket_drops();
     totals["edge_drops"] += drops.edge;
     totals["filter_side_drops"] += drops.filter_side;

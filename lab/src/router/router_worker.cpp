@@ -3,9 +3,6 @@
 #include <algorithm>
 #include <thread>
 
-#include "model/address_shard.hpp"
-#include "router/ecmp.hpp"
-
 namespace syntick::lab {
 namespace {
 
@@ -13,7 +10,7 @@ namespace {
 constexpr int kMaxReceivesPerRound = 16;
 constexpr size_t kMaxPacketsPerRound = 16384;
 constexpr int kMaxTunPacketsPerRound = 256;
-constexpr int kRoundsPerServerFlush = 4;
+constexpr int kRoundsPerServerFlush = 2;
 // Each flush wakes every server, so a larger fleet is flushed less often and costs no more wake-ups.
 constexpr size_t kServersPerFlushInterval = 64;
 
@@ -22,12 +19,14 @@ constexpr size_t kServersPerFlushInterval = 64;
 RouterWorker::RouterWorker(const RouterOptions& options, std::vector<UdpSocket> filter_sockets,
                            std::span<Mailbox> mailboxes, uint32_t worker_index, const TunDevice* tun)
     : options_(options),
+      services_(options.services),
       mailboxes_(mailboxes),
       worker_index_(worker_index),
       tun_(tun),
       edge_(UdpSocket({filter_sockets.at(0).get_local_endpoint().address, 0})),
       server_side_(UdpSocket({get_edge_endpoint().address, 0})),
-      outboxes_(mailboxes.size()) {
+      owner_groups_(mailboxes.size()),
+      outboxes_(mailboxes.begin(), mailboxes.end()) {
   const auto add_input = [&](const auto& source) { inputs_.push_back({source.get_descriptor(), POLLIN, 0}); };
   add_input(mailboxes[worker_index]);
   add_input(edge_.socket);
@@ -41,29 +40,32 @@ RouterWorker::RouterWorker(const RouterOptions& options, std::vector<UdpSocket> 
 
 void RouterWorker::set_routes(const Routes& routes) {
   routes_ = routes;
-  set_destinations(edge_, routes.clients);
-  set_destinations(server_side_, routes.servers);
-  for (Interface& side : filter_sides_) set_destinations(side, routes.filters);
+  set_destinations(edge_, routes.clients, options_.client_format);
+  set_destinations(server_side_, routes.servers, options_.node_format);
+  for (Interface& side : filter_sides_) set_destinations(side, routes.filters, options_.node_format);
 
   filter_outputs_.clear();
   for (const uint32_t index : routes.path) {
     for (Interface& side : filter_sides_)
       filter_outputs_.push_back({routes.filters[index].is_partitioned ? nullptr : &side.writer, index});
   }
+  filter_groups_ = PacketGroups(filter_outputs_.size());
+  client_groups_ = PacketGroups(routes.clients.size());
   partitioned_servers_.clear();
   for (const NextHop& server : routes.servers) {
     if (server.is_partitioned) partitioned_servers_.push_back(server.endpoint);
   }
 }
 
-void RouterWorker::set_destinations(Interface& interface, const std::vector<NextHop>& next_hops) const {
+void RouterWorker::set_destinations(Interface& interface, const std::vector<NextHop>& next_hops,
+                                    DatagramFormat format) const {
   if (std::ranges::equal(interface.destinations, next_hops, {}, {}, &NextHop::endpoint)) return;
   const auto count = static_cast<uint32_t>(next_hops.size());
   interface.writer.flush_packets();
   interface.writer = TunnelWriter(interface.socket, count, options_.datagrams_per_send);
   interface.destinations.clear();
   for (uint32_t index = 0; index < count; ++index) {
-    interface.writer.set_destination(index, next_hops[index].endpoint, options_.format);
+    interface.writer.set_destination(index, next_hops[index].endpoint, format);
     interface.destinations.push_back(next_hops[index].endpoint);
   }
 }
@@ -116,10 +118,7 @@ void RouterWorker::receive_from_tun() {
 }
 
 void RouterWorker::flush_packets(Clock::time_point round_start) {
-  for (size_t index = 0; index < outboxes_.size(); ++index) {
-    if (!outboxes_[index].empty()) mailboxes_[index].post_packets(outboxes_[index]);
-    outboxes_[index].clear();
-  }
+  for (Outbox& outbox : outboxes_) outbox.post_packets();
   edge_.writer.flush_packets();
   if (server_side_.writer.has_queued_packets() && round_start >= next_server_flush_) {
     server_side_.writer.flush_packets();
@@ -127,9 +126,21 @@ void RouterWorker::flush_packets(Clock::time_point round_start) {
     next_server_flush_ = round_start + multiple * kRoundsPerServerFlush *
                                            std::chrono::microseconds(options_.round_interval_us);
   }
+  update_send_counters();
+}
+
+void RouterWorker::update_send_counters() {
   uint64_t error_count = edge_.writer.get_error_count() + server_side_.writer.get_error_count();
-  for (const Interface& side : filter_sides_) error_count += side.writer.get_error_count();
+  uint64_t datagram_count = 0;
+  uint64_t send_count = 0;
+  for (const Interface& side : filter_sides_) {
+    error_count += side.writer.get_error_count();
+    datagram_count += side.writer.get_datagram_count();
+    send_count += side.writer.get_send_count();
+  }
   counters_.send_errors.set(error_count);
+  counters_.datagrams_to_filters.set(datagram_count);
+  counters_.sends_to_filters.set(send_count);
 }
 
 void RouterWorker::wait_for_next_round(Clock::time_point round_start) {
@@ -147,40 +158,65 @@ SYNTICK_INLINE bool RouterWorker::check_framing(PacketView packet) {
   return false;
 }
 
-SYNTICK_INLINE void RouterWorker::send_to_filter(PacketView packet) {
+void RouterWorker::send_to_filters(std::span<const PacketView> packets) {
+  const auto send_group = [&](uint32_t output_index, std::span<const PacketView> group) {
+    const FilterOutput& output = filter_outputs_[output_index];
+    if (output.writer == nullptr) return counters_.partitioned.add(group.size());
+    output.writer->forward_packets(output.filter_index, group);
+    counters_.to_filters.add(group.size());
+  };
   const auto count = static_cast<uint32_t>(filter_outputs_.size());
-  const FilterOutput& output =
-      filter_outputs_[count == 1 ? 0 : select_filter(hash_inbound_packet(packet), count)];
-  if (output.writer == nullptr) return counters_.partitioned.add();
-  output.writer->forward_packet(output.filter_index, packet);
-  counters_.to_filters.add();
+  if (count == 1) return send_group(0, packets);
+  for (const PacketView packet : packets)
+    filter_groups_.add_packet(select_filter(hash_inbound_packet(packet), count), packet);
+  filter_groups_.drain_groups(send_group);
 }
 
-SYNTICK_INLINE void RouterWorker::send_to_server(PacketView packet) {
+SYNTICK_INLINE void RouterWorker::send_to_own_server(PacketView packet) {
   if (routes_.servers.empty()) return counters_.unroutable.add();
   const uint32_t index =
       select_server(hash_inbound_packet(packet), static_cast<uint32_t>(routes_.servers.size()));
-  if (const uint32_t owner = index % static_cast<uint32_t>(mailboxes_.size()); owner != worker_index_) {
-    outboxes_[owner].insert(outboxes_[owner].end(), packet.data, packet.data + packet.size);
-  } else if (routes_.servers[index].is_partitioned) {
-    counters_.partitioned.add();
-  } else {
-    server_side_.writer.forward_packet(index, packet);
-    counters_.to_servers.add();
-  }
+  if (routes_.servers[index].is_partitioned) return counters_.partitioned.add();
+  server_side_.writer.forward_packet(index, packet);
+  counters_.to_servers.add();
 }
 
-SYNTICK_INLINE void RouterWorker::send_to_client(PacketView packet, const Address& destination) {
-  const auto contains_destination = [&](const Prefix& prefix) { return prefix.contains(destination); };
-  if (tun_ != nullptr && std::ranges::any_of(options_.tun_prefixes, contains_destination)) {
-    tun_->write_packet(packet);
-  } else if (routes_.clients.empty()) {
-    return counters_.unroutable.add();
-  } else {
-    edge_.writer.forward_packet(get_address_shard(destination, static_cast<uint32_t>(routes_.clients.size())),
-                                packet);
+void RouterWorker::send_to_servers(std::span<const PacketView> packets) {
+  const auto server_count = static_cast<uint32_t>(routes_.servers.size());
+  if (server_count == 0) return counters_.unroutable.add(packets.size());
+  const auto worker_count = static_cast<uint32_t>(mailboxes_.size());
+  for (const PacketView packet : packets) {
+    const uint32_t index = select_server(hash_inbound_packet(packet), server_count);
+    owner_groups_.add_packet(index % worker_count, packet);
   }
-  counters_.to_clients.add();
+  owner_groups_.drain_groups([&](uint32_t owner, std::span<const PacketView> group) {
+    if (owner != worker_index_) return outboxes_[owner].add_packets(group);
+    for (const PacketView packet : group) send_to_own_server(packet);
+  });
+}
+
+void RouterWorker::send_to_clients(std::span<const PacketView> packets) {
+  const auto shard_count = static_cast<uint32_t>(routes_.clients.size());
+  for (const PacketView packet : packets) {
+    if (tun_ != nullptr && is_for_tun(packet)) [[unlikely]] {
+      tun_->write_packet(packet);
+      counters_.to_clients.add();
+    } else if (shard_count == 0) [[unlikely]] {
+      counters_.unroutable.add();
+    } else {
+      client_groups_.add_packet(get_address_shard(load_last_destination_word(packet), shard_count), packet);
+    }
+  }
+  client_groups_.drain_groups([&](uint32_t shard, std::span<const PacketView> group) {
+    edge_.writer.forward_packets(shard, group);
+    counters_.to_clients.add(group.size());
+  });
+}
+
+bool RouterWorker::is_for_tun(PacketView packet) const {
+  const Address destination = get_destination(packet);
+  return std::ranges::any_of(options_.tun_prefixes,
+                             [&](const Prefix& prefix) { return prefix.contains(destination); });
 }
 
 void RouterWorker::receive_from_mailbox() {
@@ -190,23 +226,24 @@ void RouterWorker::receive_from_mailbox() {
   inbox_.resize(size + kSmallPacketSize);  // for forward_packet()
   for (size_t offset = 0; offset < size;) {
     const PacketView packet = {&inbox_[offset], get_declared_size(&inbox_[offset])};
-    send_to_server(packet);
+    send_to_own_server(packet);
     offset += packet.size;
   }
 }
 
 void RouterWorker::route_from_edge(std::span<const PacketView> packets) {
   counters_.from_edge.add(packets.size());
+  PacketList inbound;
   for (const PacketView packet : packets) {
     if (!check_framing(packet)) continue;
-    if (!options_.services.contains_address(get_destination(packet))) {
-      counters_.unroutable.add();
-    } else if (filter_outputs_.empty()) {
-      send_to_server(packet);
+    if (services_.contains_destination(packet)) {
+      inbound.add_packet(packet);
     } else {
-      send_to_filter(packet);
+      counters_.unroutable.add();
     }
   }
+  if (filter_outputs_.empty()) return send_to_servers(inbound.get_packets());
+  send_to_filters(inbound.get_packets());
 }
 
 // A filter that has left the path still returns what it had queued, so a removal loses nothing.
@@ -216,24 +253,29 @@ void RouterWorker::route_from_filter(const TunnelBatch& batch) {
   if (filter->is_partitioned) return counters_.partitioned.add(batch.packets.size());
   counters_.batches_by_filter[static_cast<size_t>(filter - routes_.filters.begin())].add();
   counters_.from_filters.add(batch.packets.size());
+  PacketList inbound;
+  PacketList outbound;
   for (const PacketView packet : batch.packets) {
     if (!check_framing(packet)) continue;
-    const Address destination = get_destination(packet);
-    if (options_.services.contains_address(destination)) {
-      send_to_server(packet);
+    if (services_.may_contain_destination(packet) && services_.contains_destination(packet)) {
+      inbound.add_packet(packet);
     } else {
-      send_to_client(packet, destination);
+      outbound.add_packet(packet);
     }
   }
+  send_to_servers(inbound.get_packets());
+  send_to_clients(outbound.get_packets());
 }
 
 void RouterWorker::route_from_server(const TunnelBatch& batch) {
   if (std::ranges::find(partitioned_servers_, batch.peer) != partitioned_servers_.end())
     return counters_.partitioned.add(batch.packets.size());
   counters_.from_servers.add(batch.packets.size());
+  PacketList outbound;
   for (const PacketView packet : batch.packets) {
-    if (check_framing(packet)) send_to_client(packet, get_destination(packet));
+    if (check_framing(packet)) outbound.add_packet(packet);
   }
+  send_to_clients(outbound.get_packets());
 }
 
 }  // namespace syntick::lab

@@ -11,7 +11,9 @@
 #include "io/tunnel_reader.hpp"
 #include "io/tunnel_writer.hpp"
 #include "router/mailbox.hpp"
+#include "router/packet_groups.hpp"
 #include "router/routes.hpp"
+#include "router/service_addresses.hpp"
 #include "router/tun_device.hpp"
 
 namespace syntick::lab {
@@ -27,6 +29,8 @@ struct RouterCounters {
   Counter unroutable;
   Counter partitioned;
   Counter send_errors;
+  Counter datagrams_to_filters;
+  Counter sends_to_filters;
   std::array<Counter, kMaxFilters> batches_by_filter;  // shows that a filter is alive
 };
 
@@ -69,23 +73,28 @@ class alignas(64) RouterWorker {
     uint32_t filter_index;
   };
 
-  void set_destinations(Interface& interface, const std::vector<NextHop>& next_hops) const;
+  void set_destinations(Interface& interface, const std::vector<NextHop>& next_hops,
+                        DatagramFormat format) const;
   template <class Handler>
   void receive_batches(Interface& interface, Handler&& handle_batch);
   void receive_from_tun();
   void receive_from_mailbox();
   void flush_packets(Clock::time_point round_start);
+  void update_send_counters();
   void wait_for_next_round(Clock::time_point round_start);
 
   void route_from_edge(std::span<const PacketView> packets);
   void route_from_filter(const TunnelBatch& batch);
   void route_from_server(const TunnelBatch& batch);
   bool check_framing(PacketView packet);
-  void send_to_filter(PacketView packet);
-  void send_to_server(PacketView packet);
-  void send_to_client(PacketView packet, const Address& destination);
+  void send_to_filters(std::span<const PacketView> packets);
+  void send_to_servers(std::span<const PacketView> packets);
+  void send_to_own_server(PacketView packet);
+  void send_to_clients(std::span<const PacketView> packets);
+  bool is_for_tun(PacketView packet) const;
 
   RouterOptions options_;
+  ServiceAddresses services_;
   std::span<Mailbox> mailboxes_;
   uint32_t worker_index_;
   const TunDevice* tun_;
@@ -98,7 +107,10 @@ class alignas(64) RouterWorker {
   std::vector<Endpoint> partitioned_servers_;
   std::vector<pollfd> inputs_;
 
-  std::vector<std::vector<uint8_t>> outboxes_;  // for each worker's mailbox
+  PacketGroups filter_groups_;  // by index in filter_outputs_
+  PacketGroups owner_groups_;   // by the worker that sends to the packet's server
+  PacketGroups client_groups_;
+  std::vector<Outbox> outboxes_;  // for each worker's mailbox
   std::vector<uint8_t> inbox_;
   Clock::time_point next_server_flush_;
   bool has_received_ = false;  // in this round

@@ -12,7 +12,8 @@ inline constexpr uint32_t kMaxFilters = 64;
 
 struct RouterOptions {
   ServiceSet services{};
-  DatagramFormat format;
+  DatagramFormat node_format;  // towards filters and servers
+  DatagramFormat client_format;
   uint32_t datagrams_per_send = kMaxDatagramsPerSend;
   uint32_t round_interval_us = 250;
   std::vector<Prefix> tun_prefixes;
