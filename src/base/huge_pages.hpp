@@ -4,6 +4,7 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <bit>
 #include <memory>
 #include <new>
@@ -49,12 +50,24 @@ class ChunkedArray {
   size_t size() const { return size_; }
 
   Value& emplace_back() {
-    if (size_++ % kChunkSize == 0) chunks_.emplace_back().reserve(kChunkSize);
-    return chunks_.back().emplace_back();
+    if (size_ == chunks_.size() * kChunkSize) add_chunk();
+    return chunks_[size_++ / kChunkSize].emplace_back();
+  }
+
+  // Maps the memory of `count` elements now. In a virtual machine, the first access to a huge page can take
+  // 10 ms.
+  void prefault_memory(size_t count) {
+    for (size_t first = 0; first < count; first += kChunkSize) {
+      if (first == chunks_.size() * kChunkSize) add_chunk();
+      madvise(chunks_[first / kChunkSize].data(), std::min(count - first, kChunkSize) * sizeof(Value),
+              MADV_POPULATE_WRITE);  // before Linux 5.14, the pages are mapped on first use
+    }
   }
 
  private:
   static constexpr size_t kChunkSize = std::bit_ceil(8 * kHugePageSize / sizeof(Value));
+
+  void add_chunk() { chunks_.emplace_back().reserve(kChunkSize); }
 
   std::vector<HugePageVector<Value>> chunks_;
   size_t size_ = 0;

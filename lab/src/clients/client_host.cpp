@@ -41,7 +41,7 @@ ClientHost::ClientHost(const Population& population, Shard shard, DelayQueue& de
       tcp_config_{.time_wait_ms = kTimeWaitMs},
       random_(make_random(plan_, RandomStream::kClientHost, shard.index)),
       table_(expected_connection_count),
-      timers_(now_ns / kNanosecondsPerMillisecond),
+      timers_(now_ns / kNanosecondsPerMillisecond, expected_connection_count),
       ports_(population.get_address_count()),
       expected_bytes_(UINT16_MAX),
       packet_buffer_(kMaxHeadersSize + UINT16_MAX) {

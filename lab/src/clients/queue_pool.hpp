@@ -19,6 +19,8 @@ struct PooledQueue {
 template <class Value>
 class QueuePool {
  public:
+  QueuePool() { nodes_.prefault_memory(1); }
+
   const Value& get_front(const PooledQueue& queue) const { return nodes_[queue.head].value; }
 
   void push_back(PooledQueue& queue, const Value& value) {

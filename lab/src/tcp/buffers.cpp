@@ -5,16 +5,34 @@
 #include "packet/segment.hpp"
 
 namespace syntick::lab {
+namespace {
+
+// Most queues hold one small message for one round trip. free() would read the block, which by then has left
+// the cache, so blocks of this size are kept for reuse.
+constexpr uint32_t kPooledCapacity = 320;
+constexpr size_t kMaxPooledCount = 1 << 16;
+thread_local std::vector<std::unique_ptr<uint8_t[]>> pooled_blocks;
+
+std::unique_ptr<uint8_t[]> allocate_block(uint32_t capacity) {
+  if (capacity != kPooledCapacity || pooled_blocks.empty())
+    return std::make_unique_for_overwrite<uint8_t[]>(capacity);
+  std::unique_ptr<uint8_t[]> block = std::move(pooled_blocks.back());
+  pooled_blocks.pop_back();
+  return block;
+}
+
+}  // namespace
 
 void SendQueue::append(std::span<const uint8_t> bytes) {
   const auto added_size = static_cast<uint32_t>(bytes.size());
   if (end_ + added_size > capacity_) {
     const uint32_t size = get_size();
-    capacity_ = 2 * size + added_size;
-    auto storage = std::make_unique_for_overwrite<uint8_t[]>(capacity_);
+    const uint32_t capacity = std::max(2 * size + added_size, kPooledCapacity);
+    std::unique_ptr<uint8_t[]> storage = allocate_block(capacity);
     std::copy_n(get_data(), size, storage.get());
+    release_storage();
     storage_ = std::move(storage);
-    begin_ = 0;
+    capacity_ = capacity;
     end_ = size;
   }
   std::ranges::copy(bytes, storage_.get() + end_);
@@ -23,7 +41,13 @@ void SendQueue::append(std::span<const uint8_t> bytes) {
 
 void SendQueue::remove_prefix(uint32_t size) {
   begin_ += size;
-  if (begin_ == end_) *this = {};
+  if (begin_ == end_) release_storage();
+}
+
+void SendQueue::release_storage() {
+  if (capacity_ == kPooledCapacity && pooled_blocks.size() < kMaxPooledCount)
+    pooled_blocks.push_back(std::move(storage_));
+  *this = {};
 }
 
 void ReassemblyQueue::insert(uint32_t sequence, std::span<const uint8_t> bytes, bool has_fin) {

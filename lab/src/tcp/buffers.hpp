@@ -8,7 +8,7 @@
 
 namespace syntick::lab {
 
-// A contiguous FIFO that frees its memory whenever it is empty.
+// A contiguous FIFO that releases its memory whenever it is empty.
 class SendQueue {
  public:
   void append(std::span<const uint8_t> bytes);
@@ -17,6 +17,8 @@ class SendQueue {
   uint32_t get_size() const { return end_ - begin_; }
 
  private:
+  void release_storage();
+
   std::unique_ptr<uint8_t[]> storage_;
   uint32_t capacity_ = 0;
   uint32_t begin_ = 0;

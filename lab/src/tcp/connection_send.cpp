@@ -76,7 +76,7 @@ uint16_t TcpConnection::update_receive_window(const TcpConfig& config) {
 }
 
 void TcpConnection::reduce_congestion_window() {
-  slow_start_threshold_ = std::max((send_max_ - send_unacknowledged_) / 2, kMinCongestionWindow);
+  slow_start_threshold_ = std::max(congestion_window_ / 2, kMinCongestionWindow);
   congestion_window_ = slow_start_threshold_;
   recovery_sequence_ = send_max_;
   is_cwr_pending_ = has_ecn_;

@@ -17,9 +17,11 @@ inline constexpr uint32_t kNoIndex = UINT32_MAX;
 template <class Entry>
 class ConnectionTable {
  public:
-  // Up to `expected_size` entries are inserted without a pause for rehashing.
+  // Up to `expected_size` entries are inserted without a pause for rehashing or page faults.
   explicit ConnectionTable(size_t expected_size = 0)
-      : slots_(std::bit_ceil(std::max<size_t>(2 * expected_size, 1024))) {}
+      : slots_(std::bit_ceil(std::max<size_t>(2 * expected_size, 1024))) {
+    nodes_.prefault_memory(expected_size);
+  }
 
   // Returns kNoIndex if `flow` is absent.
   uint32_t find(const Flow& flow) const {

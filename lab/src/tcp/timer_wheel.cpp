@@ -9,7 +9,9 @@ constexpr size_t kPrefetchDistance = 8;
 
 }  // namespace
 
-TimerWheel::TimerWheel(int64_t now_ms) : buckets_(kBucketCount), current_ms_(now_ms) {}
+TimerWheel::TimerWheel(int64_t now_ms, size_t expected_count) : buckets_(kBucketCount), current_ms_(now_ms) {
+  deadlines_ms_.prefault_memory(expected_count);
+}
 
 void TimerWheel::schedule(uint32_t index, int64_t deadline_ms) {
   while (index >= deadlines_ms_.size()) deadlines_ms_.emplace_back() = kNotScheduled;

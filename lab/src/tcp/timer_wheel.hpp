@@ -10,7 +10,8 @@ namespace syntick::lab {
 
 class TimerWheel {
  public:
-  explicit TimerWheel(int64_t now_ms);
+  // Indexes below `expected_count` cause no page fault.
+  explicit TimerWheel(int64_t now_ms, size_t expected_count = 0);
 
   // Makes the timer expire at `deadline_ms` or earlier: an earlier deadline is kept, because most deadlines
   // move later with every segment. The handler checks its real deadline and schedules the timer again.
