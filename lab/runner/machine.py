@@ -11,7 +11,7 @@ from pathlib import Path
 from runner.clock import RunClock
 from runner.fleet import LocalFleet
 from runner.keyrings import MasterKeyring, make_shared_keyrings
-from runner.pinning import pin_workers
+from runner.pinning import CorePinner
 from runner.placement import Machine
 from runner.process import LabError, Process, Supervisor
 from runner.progress import Monitor
@@ -63,7 +63,7 @@ class MachineRun:
             master = MasterKeyring(state_directory, self._shared_keyrings or state_directory, self._clock)
             asyncio.run(self._supervise(master))
         finally:
-            os.sched_setaffinity(0, cores)  # pin_workers narrows it
+            os.sched_setaffinity(0, cores)  # CorePinner narrows it
             shutil.rmtree(state_directory)
         self._record.start_time = self._clock.start_time
         write_machine_record(self._record, self._directory)
@@ -84,12 +84,13 @@ class MachineRun:
         monitor = Monitor(record, supervisor, clock, fleet, traffic)
         await fleet.start()
         await traffic.start(fleet)
-        pin_workers(supervisor.processes, self._machine, self._scenario.lab.pin_workers)
+        pinner = CorePinner(self._machine, self._scenario.lab.pin_workers)
+        pinner.assign_cores(supervisor.processes)
         self._fix_start_time(fleet)
         traffic.start_load()
         async with asyncio.TaskGroup() as tasks:
             monitor_task = tasks.create_task(monitor.run())
-            await Timeline(record, supervisor, clock, master, fleet, traffic).run()
+            await Timeline(record, supervisor, clock, master, fleet, traffic, pinner).run()
             await traffic.wait_until_finished()
             await clock.sleep_until(self._scenario.duration_s)
             if len(record.settings.inventory.machine) > 1 and fleet.nodes:

@@ -1,53 +1,57 @@
 """Gives each packet worker its own core, so that waking servers neither delay nor migrate it."""
 
+import contextlib
 import os
-from collections.abc import Sequence
+from collections.abc import Iterable
 from pathlib import Path
 
 from runner.placement import Machine, get_usable_core_count
 from runner.process import Process
 
-# Routers gain most from their own cores (journal/whole-system-speed.md).
-ROLES_BY_PRIORITY = ("router", "filter", "flood", "clients")
-# A pinned worker cannot leave a core that another program uses, and leaves its own partly idle. So by default
-# only a heavy load on a large machine is pinned, and the servers keep as many cores as that load needs.
+# A pinned worker cannot leave a core that another program uses, so by default a light load is not pinned.
 MIN_ROUTER_WORKERS = 3
-MIN_CORE_COUNT = 24
-SHARED_CORE_COUNT = 11
-# A scenario that asks for pinning gets it for every worker if this many cores remain.
 MIN_SHARED_CORE_COUNT = 4
 
 
 def _list_threads(process: Process) -> list[int]:
-    return [int(path.name) for path in Path(f"/proc/{process.pid}/task").iterdir()]
+    return sorted(int(path.name) for path in Path(f"/proc/{process.pid}/task").iterdir())
 
 
-def _is_packet_worker(process: Process, thread_id: int) -> bool:
+def _list_packet_workers(process: Process) -> list[int]:
     if process.role == "filter":
-        return Path(f"/proc/{process.pid}/task/{thread_id}/comm").read_text().startswith("filter-")
-    return thread_id != process.pid
+        names = {item: Path(f"/proc/{item}/comm").read_text() for item in _list_threads(process)}
+        return [thread_id for thread_id, name in names.items() if name.startswith("filter-")]
+    if process.role in ("router", "flood", "clients"):
+        return [thread_id for thread_id in _list_threads(process) if thread_id != process.pid]
+    return []
 
 
-def pin_workers(processes: Sequence[Process], machine: Machine, is_enabled: bool | None) -> None:
-    """Pins the roles that fit, and confines all else to the other cores. None decides from the load."""
-    is_heavy = machine.router_workers >= MIN_ROUTER_WORKERS and get_usable_core_count() >= MIN_CORE_COUNT
-    if not (is_heavy if is_enabled is None else is_enabled):
-        return
-    threads = [
-        (process, item)
-        for process in filter(Process.is_running, processes)
-        for item in _list_threads(process)
-    ]
-    workers_by_role = [
-        [item for process, item in threads if process.role == role and _is_packet_worker(process, item)]
-        for role in ROLES_BY_PRIORITY
-    ]
-    cores = sorted(os.sched_getaffinity(0))
-    pins_all = is_enabled and sum(map(len, workers_by_role)) + MIN_SHARED_CORE_COUNT <= len(cores)
-    own_cores: dict[int, list[int]] = {}
-    for workers in workers_by_role:
-        if pins_all or len(workers) + SHARED_CORE_COUNT <= len(cores):
-            own_cores |= {thread_id: [cores.pop()] for thread_id in workers}
-    for _, thread_id in threads:
-        os.sched_setaffinity(thread_id, own_cores.get(thread_id, cores))
-    os.sched_setaffinity(0, cores)  # for restarted nodes
+class CorePinner:
+    """`is_enabled` None decides from the load."""
+
+    def __init__(self, machine: Machine, is_enabled: bool | None) -> None:
+        self._is_enabled = machine.router_workers >= MIN_ROUTER_WORKERS if is_enabled is None else is_enabled
+        self._cores_by_name: dict[str, list[int]] = {}
+
+    def assign_cores(self, processes: list[Process]) -> None:
+        """Pins the workers if they fit, and confines all other threads, the runner too, to the rest."""
+        if not self._is_enabled:
+            return
+        processes = list(filter(Process.is_running, processes))
+        worker_counts = {process.name: len(_list_packet_workers(process)) for process in processes}
+        if sum(worker_counts.values()) + MIN_SHARED_CORE_COUNT > get_usable_core_count():
+            return
+        cores = sorted(os.sched_getaffinity(0))
+        self._cores_by_name = {
+            name: [cores.pop() for _ in range(count)] for name, count in worker_counts.items()
+        }
+        for thread_id in [0, *(item for process in processes for item in _list_threads(process))]:
+            os.sched_setaffinity(thread_id, cores)
+        self.pin_workers(processes)
+
+    def pin_workers(self, processes: Iterable[Process]) -> None:
+        """A restarted process gets the cores of its predecessor."""
+        for process in (process for process in processes if process.name in self._cores_by_name):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # it has exited
+                for thread_id, core in zip(_list_packet_workers(process), self._cores_by_name[process.name]):
+                    os.sched_setaffinity(thread_id, [core])

@@ -1,7 +1,5 @@
-"""Decides which processes run on which machine, and with how many workers."""
+"""Decides which processes run on which machine."""
 import ipaddress
-import itertools
-import math
 import os
 import re
 from dataclasses import dataclass
@@ -10,19 +8,7 @@ from typing import Annotated
 
 from runner.scenario import NOT_EMPTY, ROLES, Count, PositiveCount, Role, Scenario
 from runner.schema import InputError, Range, parse_document, read_toml, require
-
-# The load that one worker is given, about half of what it can carry, so that queues stay short.
-# Each pair is for one packet per datagram and for full bundles (journal/lab-runner.md).
-FLOOD_PACKETS_PER_WORKER = (6e6, 20e6)
-ROUTER_PACKETS_PER_WORKER = (1.5e6, 15e6)
-FILTER_PACKETS_PER_WORKER = (4e6, 25e6)
-FULL_BUNDLE_PACKET_COUNT = 24
-CONNECTIONS_PER_CLIENT_WORKER = 30_000
-REQUESTS_PER_CLIENT_WORKER = 200_000
-SESSIONS_PER_CLIENT_WORKER = 1_000_000
-FORGED_REPLIES_PER_CLIENT_WORKER = (15e6, 60e6)
-# The share of the usable cores that these workers may fill. The servers need the rest.
-WORKER_CORE_SHARE = 0.6
+from runner.sizing import compute_worker_counts
 
 
 @dataclass
@@ -75,58 +61,18 @@ def get_own_loopback_address() -> str:
     return str(ipaddress.IPv4Address("127.64.0.0") + os.getpid())  # process ids have at most 22 bits
 
 
-def _count_fewest_in_path(scenario: Scenario) -> int:
-    """The smallest number of filters that ever share the flood."""
-    path: set[tuple[Role, int]] = set()
-    sizes = []
-    for _, events in itertools.groupby(scenario.event, lambda event: event.at_s):
-        for event in events:
-            if event.action == "insert":
-                path.update(event.get_nodes())
-            elif event.action in ("remove", "kill", "restart", "pause", "partition"):
-                path.difference_update(event.get_nodes())
-        sizes.append(len(path))
-    return min(filter(None, sizes), default=1)
-
-
 def make_local_inventory(scenario: Scenario, core_count: int) -> Inventory:
     """One machine on loopback, with worker counts sized from the scenario's peak load."""
-    settings = scenario.lab
-    bundle_share = min(1, math.log(settings.packets_per_datagram, FULL_BUNDLE_PACKET_COUNT))
-
-    def compute_flood_demand(rates: tuple[float, float]) -> float:
-        return scenario.get_peak_flood_rate() / (rates[0] + bundle_share * (rates[1] - rates[0]))
-
-    player_demand = (
-        scenario.get_peak_arrival_rate() / CONNECTIONS_PER_CLIENT_WORKER
-        + scenario.sessions.request_rate / REQUESTS_PER_CLIENT_WORKER
-    )
-    flood_demand = compute_flood_demand(FLOOD_PACKETS_PER_WORKER)
-    router_demand = compute_flood_demand(ROUTER_PACKETS_PER_WORKER) + player_demand / 2
-    filter_demand = compute_flood_demand(FILTER_PACKETS_PER_WORKER)
-    client_demand = max(
-        player_demand + compute_flood_demand(FORGED_REPLIES_PER_CLIENT_WORKER),
-        scenario.sessions.count / SESSIONS_PER_CLIENT_WORKER,
-    )
-    total_demand = flood_demand + router_demand + filter_demand + client_demand
-    supply = min(1, WORKER_CORE_SHARE * core_count / max(total_demand, 1))
-
-    def count_workers(demand: float) -> int:
-        return max(1, math.ceil(demand * supply))
-
-    router_workers = settings.router_workers or count_workers(router_demand)
-    # Each client worker sends through one router worker, so only a multiple loads them evenly.
-    client_workers = router_workers * math.ceil(count_workers(client_demand) / router_workers)
+    counts = compute_worker_counts(scenario, core_count)
     machine = Machine(
         name="local",
         address=get_own_loopback_address(),
         servers=scenario.fleet.servers,
         filters=scenario.fleet.filters,
-        filter_workers=settings.filter_workers
-        or count_workers(filter_demand / _count_fewest_in_path(scenario)),
-        router_workers=router_workers,
-        flood_workers=(settings.flood_workers or count_workers(flood_demand)) if scenario.flood else 0,
-        client_workers=settings.client_workers or client_workers,
+        filter_workers=counts.per_filter,
+        router_workers=counts.router,
+        flood_workers=counts.flood,
+        client_workers=counts.clients,
     )
     return Inventory([machine])
 

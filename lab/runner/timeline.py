@@ -7,6 +7,7 @@ from runner.cpu_limit import CpuLimiter
 from runner.fleet import LocalFleet
 from runner.keyrings import MasterKeyring, compute_rotation_time_ms
 from runner.nodes import Node
+from runner.pinning import CorePinner
 from runner.process import Supervisor
 from runner.records import EventRecord, MachineRecord
 from runner.rotation import run_rotation
@@ -47,6 +48,7 @@ class Timeline:
         master: MasterKeyring,
         fleet: LocalFleet,
         traffic: Traffic,
+        pinner: CorePinner,
     ) -> None:
         self._record = record
         self._scenario = record.settings.scenario
@@ -55,6 +57,7 @@ class Timeline:
         self._master = master
         self._fleet = fleet
         self._traffic = traffic
+        self._pinner = pinner
         self._limiter = CpuLimiter()
         events = self._scenario.event
         self._last_activation = next(
@@ -117,6 +120,7 @@ class Timeline:
         indexes = [index for _, index in event.get_nodes()]
         match event.action:
             case "insert" | "remove":
+                self._pinner.pin_workers(node.process for node in nodes)
                 await self._traffic.command_routers(event.action, indexes=indexes)
             case "kill":
                 await asyncio.gather(*(node.process.kill() for node in nodes))

@@ -7,6 +7,7 @@ import pytest
 from runner.loader import SCENARIO_DIRECTORY, load_scenario, parse_scenario, scale_scenario
 from runner.placement import load_inventory, make_local_inventory, place_nodes
 from runner.schema import InputError, make_document
+from runner.sizing import estimate_peak_cores
 
 DEMO_PATH = SCENARIO_DIRECTORY / "demo.toml"
 INVENTORY = """
@@ -84,6 +85,25 @@ def test_filters_are_sized_for_the_fewest_that_share_the_flood():
     insert_all = ["fleet.filters=8", "event.0.index_range=[0, 7]"]
     assert count_workers(*insert_all) == 1
     assert count_workers(*insert_all, "event.1.index_range=[0, 6]") == count_workers() > 1
+
+
+@pytest.mark.parametrize("core_count", [16, 24, 32])
+@pytest.mark.parametrize("path", sorted(SCENARIO_DIRECTORY.glob("*.toml")), ids=lambda path: path.stem)
+def test_workers_leave_cores_for_the_servers(path, core_count):
+    machine = make_local_inventory(load_scenario(path), core_count).machine[0]
+    lab_worker_count = machine.router_workers + machine.flood_workers + machine.client_workers
+    assert machine.filters * machine.filter_workers + lab_worker_count <= core_count * 7 / 8
+
+
+def test_floods_that_reach_the_servers_need_more_of_the_router():
+    def estimate_cores(*overrides):
+        return estimate_peak_cores(load_scenario(SCENARIO_DIRECTORY / "line-rate.toml", overrides))
+
+    syns, unfiltered_syns = estimate_cores(), estimate_cores("event=[]")
+    acks = estimate_cores("flood.0.kind='ack'")
+    assert acks.router > syns.router and acks.server > unfiltered_syns.server > syns.server
+    assert unfiltered_syns.filter == 0
+    assert estimate_cores("lab.packets_per_datagram=1").router > syns.router
 
 
 def test_nodes_are_numbered_in_inventory_order(tmp_path):

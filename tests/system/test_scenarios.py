@@ -32,6 +32,8 @@ SCALE = 0.001 if IS_SANITIZED else 0.004
 LARGER_SCALES = {"full-servers": 1 / 30}
 # Tests share their cores, so they assert nothing about speed.
 SPEED_CRITERIA = ("max_handshake_excess_p99_ms", "max_session_excess_p99_ms", "max_filter_cores")
+# Long rounds wake the servers less often, which is most of the CPU of a scaled-down run.
+ROUTER_ROUND_US = 1000
 EXTRA_OVERRIDES = {
     # Random loss alone makes about 1 attempt in 7,000 late, so min_success needs 6,000 attempts per stack.
     "difficult-handshakes": ["fleet.servers=6", "clients.arrival_rate=[[0, 375_000]]"],
@@ -126,7 +128,7 @@ def start_lab(tmp_path):
 def test_shipped_scenario_passes_scaled_down(tmp_path, name):
     scale = LARGER_SCALES.get(name, SCALE)
     path = SCENARIO_DIRECTORY / f"{name}.toml"
-    overrides = [f"pass.{key}=1e9" for key in SPEED_CRITERIA]
+    overrides = [f"pass.{key}=1e9" for key in SPEED_CRITERIA] + [f"lab.router_round_us={ROUTER_ROUND_US}"]
     overrides += list_sample_size_overrides(path, scale) + EXTRA_OVERRIDES.get(name, [])  # the last one wins
     report = run_lab(tmp_path, path, f"--scale={scale}", *(f"--set={override}" for override in overrides))
     assert report["settings"]["scale"] == scale

@@ -1,0 +1,152 @@
+"""Estimates the CPU that a scenario needs on one machine, and derives worker counts from it."""
+import math
+from dataclasses import astuple, dataclass, replace
+
+from runner.scenario import Flood, LabSettings, Scenario
+
+
+@dataclass(frozen=True)
+class RoleCpu:
+    """A CPU cost of each role. `filter` and `server` are totals over their nodes."""
+
+    flood: float = 0
+    router: float = 0
+    filter: float = 0
+    clients: float = 0
+    server: float = 0
+
+    def __add__(self, other: "RoleCpu") -> "RoleCpu":
+        return RoleCpu(*(left + right for left, right in zip(astuple(self), astuple(other))))
+
+    def __mul__(self, factor: float) -> "RoleCpu":
+        return RoleCpu(*(value * factor for value in astuple(self)))
+
+
+@dataclass(frozen=True)
+class WorkerCounts:
+    per_filter: int
+    router: int
+    flood: int
+    clients: int
+
+
+# Nanoseconds for each item, kernel included, on a loaded guest (journal/whole-system-speed.md).
+FORGED_PACKET_NS = RoleCpu(flood=55, router=30)
+TABLE_SOURCE_NS = RoleCpu(flood=60)  # the cache misses of a source other than "random"
+FILTER_PASS_NS = RoleCpu(router=35, filter=40)
+SERVER_PASS_NS = RoleCpu(router=50, server=70)
+SERVER_LOOKUP_NS = RoleCpu(server=150)  # of a forged segment
+FORGED_REPLY_NS = RoleCpu(router=20, clients=25)
+CONNECTION_NS = RoleCpu(router=3000, filter=1500, clients=15_000, server=15_000)
+REQUEST_NS = RoleCpu(router=700, filter=400, clients=4000, server=4000)
+# Nanoseconds for a send and its receive, in each direction between the router and a node.
+FILTER_SEND_NS = RoleCpu(router=12_000, filter=10_000)
+SERVER_SEND_NS = RoleCpu(router=14_000, server=12_000)
+# A server gets few of the players' packets, so each takes a send and a wakeup, up to the router's flush rate.
+PLAYER_SEND_NS = RoleCpu(router=14_000, clients=8000, server=30_000)
+MAX_PLAYER_SEND_RATE = 100_000
+SENDS_PER_CONNECTION = 3
+MAX_PACKETS_PER_SEND = 1000
+MEAN_FORGED_PACKET_SIZE = 60
+
+# Workers are sized to be this busy, so that a core that slows down for a while builds no queue.
+TARGET_UTILIZATION = 0.55
+# Opening the sessions is the slowest part of a large run.
+SESSIONS_PER_CLIENT_WORKER = 1_000_000
+MIN_SERVER_CORE_SHARE = 1 / 8
+
+
+def _count_packets_per_send(settings: LabSettings) -> float:
+    packets_per_datagram = min(settings.packets_per_datagram, settings.bundle_size / MEAN_FORGED_PACKET_SIZE)
+    return min(packets_per_datagram * settings.datagrams_per_send, MAX_PACKETS_PER_SEND)
+
+
+def _estimate_packet_ns(flood: Flood, has_filter: bool, packets_per_send: float) -> RoleCpu:
+    """A filter answers SYNs, drops malformed packets, and passes the other kinds to the servers."""
+    is_segment = flood.kind not in ("syn", "malformed")
+    cost_ns = FORGED_PACKET_NS
+    if flood.source != "random":
+        cost_ns += TABLE_SOURCE_NS
+    if has_filter:
+        cost_ns += FILTER_PASS_NS + FILTER_SEND_NS * (1 / packets_per_send)
+    if is_segment or not has_filter:
+        cost_ns += SERVER_PASS_NS + SERVER_SEND_NS * (1 / packets_per_send)
+    if flood.kind == "syn":
+        cost_ns += FORGED_REPLY_NS
+    return cost_ns + SERVER_LOOKUP_NS if is_segment else cost_ns
+
+
+def _count_filters_in_path(scenario: Scenario, time_s: float) -> int:
+    inserted: set[int] = set()
+    silent: set[int] = set()
+    for event in (event for event in scenario.event if event.at_s <= time_s):
+        indexes = {index for role, index in event.get_nodes() if role == "filter"}
+        if event.action == "insert":
+            inserted |= indexes
+        elif event.action in ("remove", "kill", "restart"):
+            inserted -= indexes
+        if event.action in ("pause", "partition"):
+            silent |= indexes
+        elif event.action in ("resume", "heal", "restart"):
+            silent -= indexes
+    return len(inserted - silent)
+
+
+def _estimate_cores(scenario: Scenario, time_s: float) -> RoleCpu:
+    """At `time_s`. `filter` is for one of the filters in the path."""
+    filter_count = _count_filters_in_path(scenario, time_s)
+    arrival_rate = [0, *(rate for start_s, rate in scenario.clients.arrival_rate if start_s <= time_s)][-1]
+    request_rate = scenario.sessions.request_rate
+    send_rate = min(SENDS_PER_CONNECTION * arrival_rate + request_rate, MAX_PLAYER_SEND_RATE)
+    total_ns = CONNECTION_NS * arrival_rate + REQUEST_NS * request_rate + PLAYER_SEND_NS * send_rate
+    for flood in scenario.flood:
+        if flood.interval_s[0] <= time_s < flood.interval_s[1]:
+            packet_ns = _estimate_packet_ns(flood, filter_count > 0, _count_packets_per_send(scenario.lab))
+            total_ns += packet_ns * flood.rate_pps
+    cores = total_ns * 1e-9
+    return replace(cores, filter=cores.filter / filter_count if filter_count else 0)
+
+
+def estimate_peak_cores(scenario: Scenario) -> RoleCpu:
+    """The busiest moment of each role. `filter` is for one filter."""
+    times_s = {
+        0.0,
+        *(flood.interval_s[0] for flood in scenario.flood),
+        *(event.at_s for event in scenario.event),
+        *(start_s for start_s, _ in scenario.clients.arrival_rate),
+    }
+    estimates = [astuple(_estimate_cores(scenario, time_s)) for time_s in times_s]
+    return RoleCpu(*(max(role_estimates) for role_estimates in zip(*estimates)))
+
+
+def _count_workers(scenario: Scenario, cores: RoleCpu, utilization: float) -> WorkerCounts:
+    def divide_load(load: float) -> int:
+        return max(1, math.ceil(load / utilization))
+
+    settings = scenario.lab
+    per_filter = settings.filter_workers or divide_load(cores.filter)
+    router = divide_load(cores.router)
+    if router > per_filter:
+        # Each router worker then feeds one worker of each filter, which makes fewer and fuller sends.
+        router += -router % per_filter
+    session_cores = TARGET_UTILIZATION * scenario.sessions.count / SESSIONS_PER_CLIENT_WORKER
+    return WorkerCounts(
+        per_filter,
+        settings.router_workers or router,
+        (settings.flood_workers or divide_load(cores.flood)) if scenario.flood else 0,
+        settings.client_workers or divide_load(max(cores.clients, session_cores)),
+    )
+
+
+def compute_worker_counts(scenario: Scenario, core_count: int) -> WorkerCounts:
+    """Loads all roles equally, as little above TARGET_UTILIZATION as fits. Counts in [lab] are kept."""
+    cores = estimate_peak_cores(scenario)
+    utilization = TARGET_UTILIZATION
+    while True:
+        counts = _count_workers(scenario, cores, utilization)
+        filter_worker_count = scenario.fleet.filters * counts.per_filter
+        worker_count = filter_worker_count + counts.router + counts.flood + counts.clients
+        server_cores = max(cores.server / utilization, MIN_SERVER_CORE_SHARE * core_count)
+        if worker_count + server_cores <= core_count or counts == _count_workers(scenario, cores, math.inf):
+            return counts
+        utilization *= 1.02
