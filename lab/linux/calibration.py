@@ -1,5 +1,6 @@
 """Finds the highest load that the machine sustains. The clients' success plays no part in the search."""
 
+from linux.sessions import Sessions
 from linux.testbed import Rates, Testbed
 from runner.process import LabError
 
@@ -8,8 +9,8 @@ MAX_TRIAL_COUNT = 16
 # The connection rate is lowered only if this many lower flood rates did not let the clients keep up.
 FLOOD_ONLY_TRIAL_COUNT = 3
 RATE_FACTOR = 0.8
-# At the end of a trial, so a path whose queues hold more than 2 ms of the flood also falls short.
-MIN_ANSWERED_SHARE = 0.999
+# At the end of a trial, so a path whose queues hold more than 5 ms of the flood also falls short.
+MIN_ANSWERED_SHARE = 0.9975
 # More than one core can send.
 UNLIMITED_RATE_PER_CPU = 1e6
 
@@ -26,7 +27,7 @@ def _find_sustained_rates(testbed: Testbed, path_name: str, rates: Rates) -> Rat
     """Lower `rates` until both generators keep their schedules and the current path answers the flood.
 
     The result is one step lower still. Stages last longer than a trial, a virtual CPU's speed varies during
-    that time, and they also run sessions and restart processes.
+    that time, and they also restart processes.
     """
     for trial_index in range(MAX_TRIAL_COUNT):
         load = testbed.measure_load(TRIAL_DURATION_S, rates)
@@ -40,15 +41,21 @@ def _find_sustained_rates(testbed: Testbed, path_name: str, rates: Rates) -> Rat
     raise LabError(f"this machine does not sustain {rates}; pass --flood-rate and --connection-rate")
 
 
-def find_filtered_rates(testbed: Testbed, connection_rate: float) -> Rates:
-    """Search downwards from what the inserted filter answers of an unlimited flood."""
+def calibrate_rates(testbed: Testbed) -> None:
+    """Set the rates of `testbed.settings`, starting from what the filter answers of an unlimited flood."""
+    settings = testbed.settings
+    connection_rate = settings.filtered_rates.connection_rate
+    testbed.fleet.insert_filter()
     load = testbed.measure_load(TRIAL_DURATION_S, Rates(get_unlimited_rate(testbed), connection_rate))
     testbed.results.print_progress(f"unlimited flood: {load.flood}")
-    first_rates = Rates(_lower_rate(load.flood.syn_ack_rate), connection_rate)
-    return _find_sustained_rates(testbed, "with the filter", first_rates)
-
-
-def find_direct_rates(testbed: Testbed, filtered_rates: Rates) -> Rates:
-    """Search for the rates of the servers alone, up to `filtered_rates`."""
-    first_rates = Rates(filtered_rates.flood_rate / RATE_FACTOR, filtered_rates.connection_rate)
-    return _find_sustained_rates(testbed, "without it", first_rates)
+    # On a small machine the stages' sessions are a large part of the load.
+    sessions = Sessions(testbed.network.workstation.namespace, settings.server_count)
+    rates = settings.filtered_rates = _find_sustained_rates(
+        testbed, "with the filter", Rates(_lower_rate(load.flood.syn_ack_rate), connection_rate))
+    testbed.fleet.remove_filter()
+    settings.direct_rates = _find_sustained_rates(
+        testbed, "without it", Rates(rates.flood_rate / RATE_FACTOR, rates.connection_rate))
+    summary = sessions.finish_sessions()
+    testbed.results.add_check("sessions", not summary.errors, summary)
+    testbed.results.print_progress(f"the flood is {rates.flood_rate:,.0f} SYN/s, and "
+                                   f"{settings.direct_rates.flood_rate:,.0f} without the filter")

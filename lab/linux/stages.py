@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Iterator
 
 from linux.attempts import measure_outage_ms
-from linux.calibration import find_direct_rates, find_filtered_rates, get_unlimited_rate
+from linux.calibration import calibrate_rates, get_unlimited_rate
 from linux.fleet import SERVICE_ROUTE, Node, Server
 from linux.negotiation import check_negotiation
 from linux.network import NODE_INTERFACE
@@ -91,11 +91,7 @@ def start_fleet(testbed: Testbed) -> None:
     testbed.results.add_check("servers announced", early_count == 0,
                               f"{early_count} before the keyring existed, {len(fleet.servers)} afterwards")
     if not settings.filtered_rates.flood_rate:
-        with _insert_filter(testbed):
-            settings.filtered_rates = find_filtered_rates(testbed, settings.filtered_rates.connection_rate)
-        settings.direct_rates = find_direct_rates(testbed, settings.filtered_rates)
-        testbed.results.print_progress(f"the flood is {settings.filtered_rates.flood_rate:,.0f} SYN/s, and "
-                                       f"{settings.direct_rates.flood_rate:,.0f} without the filter")
+        calibrate_rates(testbed)
 
 
 def run_curl(testbed: Testbed) -> None:
@@ -228,8 +224,11 @@ def run_rollout(testbed: Testbed) -> None:
 
 def run_overload(testbed: Testbed) -> None:
     """BFD on a saturated filter"""
-    fleet, arguments = testbed.fleet, testbed.fleet.filter.arguments
+    fleet, placement = testbed.fleet, testbed.settings.placement
+    arguments, namespace = fleet.filter.arguments, fleet.filter.host.namespace
     fleet.filter.arguments = ("--workers", 1)  # the flood cannot saturate all of the usual workers
+    if len(placement.router_cpus) == 1:
+        namespace.cpus = placement.router_cpus  # one sender does not outrun a worker that has a faster CPU
     _restart_daemon(testbed, fleet.filter)
     with _insert_filter(testbed), _check_bfd(testbed), testbed.start_flood(get_unlimited_rate(testbed)):
         time.sleep(testbed.settings.duration_s)
@@ -237,7 +236,7 @@ def run_overload(testbed: Testbed) -> None:
     shed_share = packets["shed"] / (packets["shed"] + packets["syn_answered"])
     testbed.results.add_check("saturation", shed_share > 0, f"one worker shed {shed_share:.1%} of the SYNs",
                               is_speed=True, failure_verdict="invalid")
-    fleet.filter.arguments = arguments
+    fleet.filter.arguments, namespace.cpus = arguments, placement.filter_cpus
     _restart_daemon(testbed, fleet.filter)
 
 
