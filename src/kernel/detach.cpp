@@ -15,6 +15,9 @@ namespace {
 constexpr std::chrono::milliseconds kPollInterval(20);
 // The drain is a lease, so it ends by itself if this command is killed.
 constexpr int64_t kLeaseNs = kNanosecondsPerSecond;
+// Removing the programs waits for the kernel's routing lock. If the lease expired meanwhile, the process
+// would issue cookies that Linux then resets.
+constexpr int64_t kFinalLeaseNs = 60 * kNanosecondsPerSecond;
 constexpr int64_t kMaxHeartbeatAgeNs = kNanosecondsPerSecond;
 
 class Drain {
@@ -25,7 +28,7 @@ class Drain {
   ~Drain() { std::atomic_ref(state_.drain_deadline_ns).store(0); }
 
   // Drains for one poll interval.
-  void renew_lease() {
+  void renew_lease(int64_t lease_ns = kLeaseNs) {
     const int64_t now_ns = get_monotonic_ns();
     if (now_ns - static_cast<int64_t>(std::atomic_ref(state_.heartbeat_ns).load()) > kMaxHeartbeatAgeNs) {
       throw std::runtime_error(
@@ -34,7 +37,7 @@ class Drain {
           "flight would fail; start it, or pass --force");
     }
     const auto previous_deadline_ns =
-        static_cast<int64_t>(std::atomic_ref(state_.drain_deadline_ns).exchange(now_ns + kLeaseNs));
+        static_cast<int64_t>(std::atomic_ref(state_.drain_deadline_ns).exchange(now_ns + lease_ns));
     if (has_started_ && previous_deadline_ns < now_ns) {
       throw std::runtime_error(
           "not detached: the drain was interrupted, so cookies were issued; run it again");
@@ -74,6 +77,7 @@ void drain_and_detach(const Interface& interface, std::chrono::duration<double> 
           std::chrono::duration<double>(get_elapsed_time()).count()));
     }
   }
+  drain.renew_lease(kFinalLeaseNs);
   force_detach(interface);
 }
 
