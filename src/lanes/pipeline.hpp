@@ -4,6 +4,7 @@
 
 #include "lanes/group.hpp"
 #include "lanes/hash_lanes.hpp"
+#include "lanes/prefetcher.hpp"
 #include "lanes/validation.hpp"
 #include "packet/option_scanner.hpp"
 
@@ -25,31 +26,16 @@ class Pipeline {
 
   static constexpr uint32_t kGroupCount = 4;
   static constexpr uint32_t kChunkSize = kGroupCount * Lanes::kCount;
-  static constexpr uint32_t kCacheLineSize = 64;
-  static constexpr uint32_t kMaxUsualPacketSize = 88;
   static constexpr uint32_t kPrefetchDistance = 192;  // in packets
   static_assert(kMaxChunkSize % kChunkSize == 0);
 
   SYNTICK_INLINE explicit Pipeline(const LaneJob& job) : job_(job) {}
 
-  // The transposing loads touch packets out of order, which the hardware prefetcher does not follow. Packets
-  // usually lie back to back, so fixed distances need no pointer loads, and reach into the next batch.
-  static SYNTICK_INLINE void prefetch_later_packets(const PacketView* packets) {
-    prefetch_bytes<Lanes::kCount * kMaxUsualPacketSize>(packets->data, kPrefetchDistance * kCacheLineSize);
-    prefetch_bytes<Lanes::kCount * sizeof(PacketView)>(packets, kPrefetchDistance * sizeof(PacketView));
-  }
-
-  template <uint32_t kSize>
-  static SYNTICK_INLINE void prefetch_bytes(const void* base, uintptr_t distance) {
-    SYNTICK_UNROLL
-    for (uint32_t offset = 0; offset < kSize; offset += kCacheLineSize)
-      __builtin_prefetch(
-          reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(base) + distance + offset));
-  }
-
   SYNTICK_INLINE void process_chunk(uint32_t first) {
     const uint32_t count = get_min(job_.count - first, kChunkSize);
     const uint32_t group_count = (count + Lanes::kCount - 1) / Lanes::kCount;
+    view_prefetcher_.set_position(job_.packets + first, kPrefetchDistance * sizeof(PacketView));
+    packet_prefetcher_.set_position(job_.packets[first].data, kPrefetchDistance * 64);
     uint32_t syn_lanes = 0;
     bool has_common_layouts = true;
     for (uint32_t index = 0; index < group_count; ++index) {
@@ -78,9 +64,10 @@ class Pipeline {
     }
   }
 
-  SYNTICK_INLINE void read_group(uint32_t first, PacketGroup& group) const {
+  SYNTICK_INLINE void read_group(uint32_t first, PacketGroup& group) {
     const PacketView* packets = job_.packets + first;
-    prefetch_later_packets(packets);
+    view_prefetcher_.prefetch_step();
+    packet_prefetcher_.prefetch_step();
     PacketView padded[Lanes::kCount];
     if (job_.count - first < Lanes::kCount) {
       for (uint32_t lane = 0; lane < Lanes::kCount; ++lane)
@@ -142,12 +129,13 @@ class Pipeline {
     }
   }
 
-  SYNTICK_INLINE void hash_groups(PacketGroup& first, PacketGroup& second) const {
+  SYNTICK_INLINE void hash_groups(PacketGroup& first, PacketGroup& second) {
     SynIdentity<WordPair<Lanes>, kIsIpv4> identity;
     SYNTICK_UNROLL
     for (int index = 0; index < Identity::kWordCount; ++index) {
       identity.words[index] = {{first.identity.words[index], second.identity.words[index]}};
     }
+    packet_prefetcher_.prefetch_step();
     const HashWords<Lanes> hashes = hash_identity(job_.key->hash_key, identity);
     first.hash_low = hashes.get_low_words(0);
     first.hash_high = hashes.get_high_words(0);
@@ -156,16 +144,22 @@ class Pipeline {
   }
 
   // Lanes with another outcome are written too; nothing reads their replies.
-  SYNTICK_INLINE void write_replies(const PacketGroup& group, uint32_t first) const {
+  SYNTICK_INLINE void write_replies(const PacketGroup& group, uint32_t first) {
     using Reply = SynAck<Word, kIsIpv4>;
     Reply reply;
     build_syn_ack<Lanes>(job_.key->server, group.identity, group.offer, group.hash_low, group.hash_high,
                          reply);
     Lanes::store_bytes(reply.size, job_.reply_sizes + first);
+    packet_prefetcher_.prefetch_step();
     store_words<Lanes, Reply::kWordCount>(reply.words, job_.replies + first);
   }
 
   const LaneJob job_;
+  // The transposing loads touch packets out of order, which the hardware prefetcher does not follow. Packets
+  // usually lie back to back, so a fixed distance needs no pointer loads and reaches into the next batch. A
+  // chunk has ten steps, which cover 90 bytes for each packet.
+  Prefetcher<kChunkSize * 9> packet_prefetcher_;
+  Prefetcher<Lanes::kCount * sizeof(PacketView)> view_prefetcher_;
   PacketGroup groups_[kGroupCount];
 };
 
