@@ -65,6 +65,7 @@ class Group {
     keep_options<0, kUsualOptionWords>(words, sum);
     has_long_options_ = has_more_than(option_word_count, kUsualOptionWords);
     if (has_long_options_) {
+      asm("" : "+r"(packets));  // or the compiler spills every packet pointer on the usual path
       Word later_words[32];
       load_words<Lanes>(packets, 16, later_words);
       keep_options<kUsualOptionWords, kMaxOptionWords>(later_words, sum);
