@@ -51,10 +51,47 @@ each byte lane, 64 packets at a time. Its cost depends only on the longest optio
   working set that fits L2. The baseline reads 1 MB. A filter's packets have just been copied by the kernel and are in cache,
   but the benchmark keeps the larger set.
 
+## Second pass
+
+The steps above left `vs_scalar_siphash` at 1.05 and `hostile_vs_ordinary` at 0.44. Old and new binaries were alternated 12
+times on two vCPUs. Each figure is the fastest sample, then the median, in ns per SYN; the bare hash took 12, then 14. The
+fastest sample stands for an idle sibling thread. With a busy one the lanes slow by a third and the hash by a sixth.
+
+| Change | Workload | Before | After | Kept |
+|---|---|---|---|---|
+| Prefetch at a fixed distance, packets and their views, into the next batch | mix | 12.8; 20.4 | 9.9; 14.8 | yes |
+| Kernels return only outcomes, and SSE2 comparisons find the exceptions | mix | 9.9; 14.8 | 9.6; 13.7 | yes |
+| Profile table by nine permutations, not a gather | mix | 10.0; 14.6 | 9.8; 13.9 | yes |
+| Checksum folded by one rotation | mix | 9.8; 13.9 | 9.5; 13.5 | yes |
+| Batches of 512, not 256 | mix | 9.5; 13.5 | 9.2; 13.0 | yes |
+| Batches of 1,024 | mix | 9.2; 13.0 | 8.7; 13.6 | no: within the noise, and 128 KiB of replies |
+| Packets loaded in halves, which replaces 16 shuffles with insertions | mix | 8.9; 10.6 | 8.3; 9.3 | yes |
+| Replies stored in halves | mix | 8.3; 9.3 | 8.7; 9.6 | no |
+| Prefetch distance of 192 packets, not 96; 320 was slower | hostile | 12.7; 23.3 | 12.8; 20.2 | yes |
+| Prefetches in ten steps per chunk, not four bursts | hostile | 13.4; 33.4 | 13.0; 22.5 | yes |
+| Prefetch into L2 only | mix | 8.1; 10.8 | 8.5; 12.1 | no |
+| Packet pointers reloaded for long options, not spilled | mix | 8.7; 11.4 | 8.4; 10.3 | yes |
+| `-fschedule-insns`; `-mtune=znver3`; a reply stride of 192 | mix | 9.6; 13.7 | 9.4; 14.4, 9.7; 12.9, 9.4; 13.5 | no |
+
+Wrong guesses: I had blamed the minority family's second pass, which costs 2 ns. The largest cost was cache misses on the
+array of packet views, which nothing prefetched; `perf annotate` showed a stall on every fourth pointer load. And without any
+prefetch the lanes take 25 ns, so the hardware prefetcher does not help at all.
+
+## Segments
+
+Timing forged ACKs showed the filter's worst gap: each took the general parser and three scalar hashes, so an ACK flood cost
+seven times as much as a SYN flood. Validating inside the SYN pipeline would hash a whole chunk for one segment, which loses when
+segments are 3% of the packets (estimated). Candidates are therefore gathered for a kernel of their own, which only looks for
+the 27 zeros; scalar code decodes the rare matches.
+
+| Million packets/s, medians of 21 rounds on a busy host, two runs | Before | After |
+|---|---|---|
+| Forged ACKs, three live slots | 11.6, 11.4 | 40.9, 42.0 |
+| 1,400-byte segments in cache, with the payload also summed on vectors | 3.9, 3.9 | 13.5, 13.3 |
+
 ## Left
 
-- The gather that looks up the profile is 5% of the time. A chain of comparisons was estimated to save half of that.
-- SYNs behind IPv4 options or IPv6 extension headers take the general parser, at about 100 ns.
-- Final `bench/run core` on the idle guest, 21 rounds: `vs_scalar_siphash` 1.05 (0.72 to 1.58), 1.24 in cache, and
-  `hostile_vs_ordinary` 0.44 (0.36 to 0.53). Both goals are missed. IPv4 alone runs at 95 M/s against 65 M/s for the mix, so the
-  largest remaining cost is the minority family's second pass.
+- The minority family costs 1.8 ns per packet of the mix. Partitioning first was estimated to cost as much.
+- SYNs behind IPv4 options or IPv6 extension headers take the general parser, at about 100 ns. Loading their TCP headers
+  into lanes would need more readable bytes after every packet.
+- AVX2 spends 5% in its gather and, having no rotation, a third in the hash.

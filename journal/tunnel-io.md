@@ -30,6 +30,18 @@ Wrong guess: that splitting was bound by the latency of its chain of length load
 datagram, where there is no chain, so the instruction count was the limit. In isolation it takes 2.5 ns. A conditional
 move in place of the branch on the IP version (2.6 ns) and prefetching 256 or 1024 bytes ahead (2.5 and 2.6 ns) gained nothing.
 
+Later trials, in ns per packet on 256 KiB that had just been copied, fastest and median of 60 rounds:
+
+| Splitter | 1 per datagram | 24 per datagram | Kept |
+|---|---|---|---|
+| Plain loop | 3.7; 4.1 | 2.8; 3.3 | for bundles |
+| A loop for datagrams with one packet, without a branch on the IP version | 2.2; 2.7 | | yes |
+| Conditional moves | 3.8; 4.1 | 3.5; 4.3 | no |
+| One-byte lengths, which shorten the dependency chain | 4.4; 4.9 | 2.6; 3.5 | no |
+| Four datagrams in lockstep | 7.7; 8.3 | 2.4; 2.8 | no: 1% of the worker's time, for a second copy of the views |
+
+Packing with 32-byte stores gained nothing, since it waits for the send buffer's cache lines.
+
 ## Distance from the echo
 
 `bench/run tunnel`, one core, 10% IPv6, medians of 9 alternated rounds, in M packets/s.
