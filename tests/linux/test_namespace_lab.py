@@ -1,6 +1,7 @@
 """lab/linux/demo at a small scale, and its outage measurement."""
 
 import contextlib
+import dataclasses
 import json
 import os
 import pathlib
@@ -12,6 +13,7 @@ import pytest
 
 from linux.attempts import RECORD_TYPE, measure_outage_ms, summarize_attempts
 from linux.namespace import Namespace, add_veth
+from linux.placement import assign_cpus
 from runner.process import REPOSITORY_ROOT
 from support.processes import SYNTICK_LAB, run_command
 from support.waiting import wait_until
@@ -70,6 +72,15 @@ def test_socket_clients_refuse_targets_outside_the_lab(tmp_path, interface, serv
             SYNTICK_LAB, "socket-clients", "--plan", plan_path, "--interface", interface,
             "--output", tmp_path / "attempts.bin"), input="", expected_code=2)
     assert expected_error in result.stderr
+
+
+@pytest.mark.parametrize("is_offload", [False, True])
+def test_every_role_has_a_cpu_and_no_cpu_is_unused(is_offload):
+    for cpu_count in range(1, 65):
+        cpus = list(range(3, 3 + cpu_count))
+        roles = dataclasses.astuple(assign_cpus(cpus, is_offload))
+        assert all(roles) and {cpu for role in roles for cpu in role} == set(cpus)
+        assert cpu_count < 30 or sum(map(len, roles)) == cpu_count
 
 
 def make_records(lost_indexes):

@@ -77,9 +77,9 @@ class Load:
 
 
 @contextlib.contextmanager
-def start_detach(node, drain_time_s):
+def start_detach(node, drain_time_s, wrapper=()):
     """Run `detach` in the background, and yield once Linux answers the SYNs."""
-    command = [SYNTICK, *DETACH_ARGUMENTS, "--drain-time-s", str(drain_time_s)]
+    command = [*wrapper, SYNTICK, *DETACH_ARGUMENTS, "--drain-time-s", str(drain_time_s)]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
         try:
             wait_until(lambda: node.get_status()["kernel"]["draining"], "the drain to start")
@@ -209,6 +209,23 @@ def test_detach_refuses_while_filter_cookies_arrive(host, nodes, connect_tunnel)
             time.sleep(0.05)
         assert detach.returncode == 1 and "syntick remove" in detach.stderr.read()
     assert host.is_attached() and not node.get_status()["kernel"]["draining"]
+
+
+def test_detach_keeps_draining_while_the_kernel_delays_the_removal(host):
+    host.start_application()
+    node = host.start_server()
+    link = host.open_link()
+    cookie_window = link.exchange_packet(make_syn(SERVICE_IPV4)).window
+    # Delays each netlink request by more than the drain's lease. LeakSanitizer does not work under ptrace.
+    wrapper = ("strace", "--output=/dev/null", "--inject=sendto:delay_enter=2s",
+               "--env=LSAN_OPTIONS=detect_leaks=0")
+    with start_detach(node, 0.5, wrapper) as detach:
+        for port in itertools.takewhile(lambda _: detach.poll() is None, itertools.count(50000)):
+            syn_ack = link.exchange_packet(make_syn(SERVICE_IPV4, source_port=port))
+            assert syn_ack.window != cookie_window
+            link.send_packets(make_reply(syn_ack, flags="R"))
+            time.sleep(0.05)
+        assert detach.returncode == 0
 
 
 def test_killed_detach_leaves_the_server_protected(host):
