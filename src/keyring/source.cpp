@@ -1,5 +1,7 @@
 #include "keyring/source.hpp"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <cctype>
 
@@ -7,6 +9,7 @@
 
 #include "base/errors.hpp"
 #include "base/file.hpp"
+#include "base/system_call.hpp"
 #include "base/text.hpp"
 #include "keyring/file.hpp"
 #include "keyring/http_transfer.hpp"
@@ -68,6 +71,13 @@ class HttpsSource final : public KeyringSource {
     return static_cast<const std::stop_token*>(stop_token)->stop_requested() ? 1 : 0;
   }
 
+  // libcurl's message for an unreadable file lacks the errno.
+  void check_tls_files() const {
+    for (const std::string& path : {options_.ca_file, options_.certificate_file, options_.private_key_file}) {
+      if (!path.empty()) check_system_call(access(path.c_str(), R_OK), "cannot open {}", path);
+    }
+  }
+
   std::string download_text() {
     try {
       std::string text = transfer_.take_body(curl_easy_perform(transfer_.get_handle()));
@@ -75,6 +85,7 @@ class HttpsSource final : public KeyringSource {
       return text;
     } catch (const std::runtime_error& error) {
       transfer_.set_option(CURLOPT_FRESH_CONNECT, 1L);  // to present a renewed certificate
+      check_tls_files();
       throw std::runtime_error(fmt::format("cannot read {}: {}", options_.location, error.what()));
     }
   }

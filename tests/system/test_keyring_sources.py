@@ -113,6 +113,7 @@ def test_node_follows_an_https_source(nodes, https_server, keyring_path, path, c
     ("/certificate", {"token": TOKEN}, "HTTP status 403"),
     ("/certificate", {"certificate": "client", "ca": "untrusted"}, "SSL certificate problem"),
     ("/certificate", {"certificate": "client", "host": "localhost"}, "target host name"),
+    ("/certificate", {"certificate": "missing"}, "missing.pem: No such file or directory"),
     ("/redirect", {"certificate": "client"}, "HTTP status 302"),
 ])
 def test_both_sides_must_authenticate(nodes, https_server, path, options, error):
