@@ -44,7 +44,9 @@ class Namespace:
             _call_libc("unshare", _CLONE_NEWNET)
             self._descriptor = os.open(_THREAD_NAMESPACE_PATH, os.O_RDONLY)
         self.path = f"/proc/{os.getpid()}/fd/{self._descriptor}"
-        self.cpus: list[int] = []  # of the commands that wrap_command returns; empty: the caller's
+        # Of the commands that wrap_command returns. The defaults leave them as the caller's.
+        self.cpus: list[int] = []
+        self.niceness = 0
         self.run_ip("link set lo up")
         self.set_sysctl("net.ipv6.conf.default.accept_dad", 0)  # addresses are usable at once
 
@@ -64,7 +66,8 @@ class Namespace:
     def wrap_command(self, *command: object) -> list[str]:
         """Return a command line that executes `command` here, in the same process."""
         affinity = ["taskset", "--cpu-list", ",".join(map(str, self.cpus))] if self.cpus else []
-        return [*affinity, "nsenter", f"--net={self.path}", *map(str, command)]
+        priority = ["nice", "-n", str(self.niceness)] if self.niceness else []
+        return [*affinity, *priority, "nsenter", f"--net={self.path}", *map(str, command)]
 
     def run_command(self, *command: object, standard_input: str = "", timeout_s: float = 60) -> str:
         """Return the output of `command`, or raise RuntimeError with its error message."""

@@ -27,6 +27,8 @@ MAX_SERVER_COUNT = 250
 NODE_INTERFACE = "eth0"
 GENERATOR_INTERFACE = "lab0"
 NARROW_PATH_MTU = 1280
+# Keeps a generator on its schedule when it shares a CPU.
+GENERATOR_NICENESS = -5
 
 
 def get_addresses(link: int, host_number: int) -> tuple[str, str]:
@@ -101,6 +103,7 @@ class Network(contextlib.ExitStack):
         router_cpus = self.router.cpus = self.flood.namespace.cpus = placement.router_cpus
         self.filter.namespace.cpus = placement.filter_cpus
         self.clients.namespace.cpus = placement.client_cpus
+        self.clients.namespace.niceness = self.flood.namespace.niceness = GENERATOR_NICENESS
         for server, cpu in zip(self.servers, itertools.cycle(placement.server_cpus)):
             server.set_cpus([cpu])
 

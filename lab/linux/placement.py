@@ -11,23 +11,23 @@ from collections.abc import Sequence
 from linux.namespace import Namespace
 
 # In the order of Placement's fields. With offload, the router's CPUs answer most SYNs.
-CPU_SHARES = (4, 15, 4, 7)
-OFFLOAD_CPU_SHARES = (4, 15, 1, 10)
+CPU_SHARES = (15, 4, 4, 7)
+OFFLOAD_CPU_SHARES = (15, 4, 1, 10)
 
 
 @dataclasses.dataclass(frozen=True)
 class Placement:
-    client_cpus: list[int]  # also run the lab's own process, with its sessions and the operator's commands
     server_cpus: list[int]
+    client_cpus: list[int]  # also run the lab's own process, with its sessions and the operator's commands
     filter_cpus: list[int]  # one for each worker
     router_cpus: list[int]  # each also sends the flood, and runs the filter's XDP program for one queue
 
 
 def assign_cpus(cpus: list[int], is_offload: bool) -> Placement:
-    """Divide `cpus` among the roles. A role whose share rounds to zero uses the previous role's last CPU."""
+    """Divide `cpus` among the roles. A role whose share rounds to zero uses the next role's first CPU."""
     shares = OFFLOAD_CPU_SHARES if is_offload else CPU_SHARES
     bounds = [round(len(cpus) * total / sum(shares)) for total in itertools.accumulate(shares, initial=0)]
-    return Placement(*(cpus[start:end] or [cpus[max(0, start - 1)]]
+    return Placement(*(cpus[start:end] or [cpus[min(start, len(cpus) - 1)]]
                        for start, end in itertools.pairwise(bounds)))
 
 
