@@ -1,8 +1,8 @@
 # The namespace lab and the routing configuration
 
 The lab must run the configuration that operators get, with real kernels at both ends, under as much load as one machine can
-generate. All figures are from one 32-vCPU AMD EPYC guest with Linux 7.3, over veth, one frame per SYN. **The machine was
-shared with compilers and other tests at a lower priority, and each figure is a single run.**
+generate. All figures are from one 32-vCPU AMD EPYC guest with Linux 7.3, over veth, one frame per SYN. Other jobs ran on the
+CPUs that the lab did not use, and **each figure is a single run.**
 
 ## Routing decisions
 
@@ -13,51 +13,56 @@ shared with compilers and other tests at a lower priority, and each figure is a 
 | When to withdraw a server | At once; after a timeout | After 15 s. A withdrawal breaks sessions that a restart of the process does not. |
 | "Packet too big" hashes unlike its connection | Layer-3 hashing, which follows the quoted header but sends a whole NAT to one server; broadcast | Broadcast, rate-limited. Transfers behind an MTU of 1280 complete. |
 
-## Runs with 60 servers
+## Loss on the filter's link
 
-`lab/linux/demo`, ten cores for the flood, ten filter workers on AF_XDP in copy mode. An unlimited flood sent 1.16 to
-1.22 M frames/s, of which the filter answered 0.91 to 0.94 M/s. The 60 servers alone answered 1.05 M/s.
+At first only the flood had its own CPUs. At 240,000 SYN/s and 19,000 connections/s the path through a running filter then lost
+most packets for up to 1.4 s, and its BFD session failed 15 times. The same load passed without the filter.
 
-| | Run 1 | Run 2 |
-|---|---|---|
-| Flood; connections/s | 72,000; 4,270 | 240,000; 19,000 |
-| curl, options, "packet too big" | pass | pass |
-| Constant load, answered within 3 s | 100% of 21,489 | 100% of 95,852; 3.7% retransmitted |
-| Faults, answered within 3 s | 100% of 153,700 | 100% of 693,310; invalid, 93% started on time |
-| Outage: SIGSTOP; SIGKILL | 63 ms; 60 ms | not meaningful, see below |
-| Outage: carrier loss; silent host loss | 3 ms; 129 ms | not meaningful |
-| Outage: insertion; restart; removal | 0; 0; 0 | **1,181 ms; 1,406 ms**; 0 |
-| Rotation | 100% of 81,034 | **98.4%** of 450,200; invalid, 85% started on time |
-| Rolling restart | 100% of 110,096 | 100% of 636,473; invalid, 92% started on time |
-| Detach; attach, at 40% of the flood | 100%; 100% | 100%; 100% |
-| Broken sessions, resets, half-accepts, wrong replies | 0 | 0 |
-| BFD while one worker sheds 89 to 90% | stayed up | stayed up |
-| One server with one SYN worker, 500 connections/s, SYN flood | 100% | **90.0%**; it answered 131,000 SYN/s |
-| The same with forged ACKs | 100% | 100% |
+The device counters showed the cause. A veth with XDP or GRO has a ring of 256 frames per queue, and its NAPI instance stays on
+the CPU that scheduled it until the ring is empty. That CPU also ran the router, the server's TCP and the client's TCP, whose
+packets scheduled more instances on it. In one trial a single CPU spent 88% of its time in softirq, and the others about 20%.
+The filter shed nothing and bypassed nothing, so its sockets and heartbeat were not involved.
 
-30,000 connections/s was not sustained: beside 370,000 SYN/s, 93% of them started within 100 ms.
+Now each ring has one producing CPU, which empties it after each frame. The deep queues are RPS backlogs, in front of the router
+and of each server. Trials of 3 s on 24 CPUs, with 20 and 24 servers:
 
-In run 2 the path through a running filter lost most packets for a second at a time, and the filter's BFD session failed 17
-times, two of them intended. The same load passed while the filter was paused, killed or removed.
+| SYN/s; connections/s | | Frames dropped at the link's rings | Connections that retransmitted | BFD failures |
+|---|---|---|---|---|
+| 200,000; 14,000 | Before | 243,675 | 61% | 1 |
+| | After | 0 | 0 | 0 |
+| 300,000; 19,000 | Before | 95,724 | 14% | 0 |
+| | After | 0 | 0.16%, shed by the workers | 0 |
+| Unlimited (840,000); 19,000 | After | 0 | 43%, shed by the workers | 0 |
 
-This is open. The likely cause is in the lab: a veth's NAPI instance stays on the CPU that scheduled it until its 256-frame
-ring is empty, and that CPU also runs every later namespace, so the instances can collect on a few saturated CPUs. A trial on
-ten cores with ten servers, 4 s each, supports this only in part:
+| Option | Result |
+|---|---|
+| RPS on the clients' link too | Their CPUs were 83% busy instead of 37%, and the servers' no less: an inter-processor interrupt costs about 15 us in this guest. Dropped. |
+| NAPI in `SCHED_FIFO` threads, on ten CPUs | Connections that retransmitted fell from 12.6% to 0.04% at one load, and rose from 0.08% to 4.7% at a lower one. The threads end with the carrier. Dropped. |
+| A filter queue for every CPU, without RPS on the router | Not tried. It saves interrupts, but clients would not share queues with the flood. |
+| 5 router CPUs of 24 | The flood fell short at 170,000 SYN/s: forwarding for 22,000 connections/s takes three CPUs. |
+| 9 server CPUs of 24 | With the flood on the servers, requests waited 1 to 2 s. They now have half of the CPUs. |
 
-| NAPI on the filter's link | 75,000 SYN/s, 6,500 connections/s | 112,500 SYN/s scheduled, 8,450 connections/s |
-|---|---|---|
-| In softirq, as the lab runs | 0.08% slower than 190 ms | 12.6%; BFD failed twice |
-| In `SCHED_FIFO` threads on both ends | 4.7% | 0.04%; BFD stayed up; 89% of the flood sent |
+## Choosing the rates
 
-The threads were not adopted: they are untested at full size, and would have to be set up again after a carrier loss.
+One vCPU can be half as fast as the next for seconds at a time, and each flood worker has a fixed share. At 270,000 SYN/s, which
+a 2 s trial had passed, the generator sent 97.7% during the rolling restart, so the stages run 20% below the trial.
 
-The single server now runs four SYN workers. That has not been measured at 250,000 SYN/s.
+On small machines the roles that share a CPU matter more than the rates. With the clients on the servers' CPU of 2, as few as
+half of the connections started on time. With the filter on a servers' CPU of 4, 12% retransmitted in the rolling restart.
+Running the sessions during the trials did not help alone. With the servers apart and the generators at nice -5, which were
+changed together, two runs on 2 CPUs, two on 4 and one on 8 passed. One on 3 CPUs measured outages of 166 and 105 ms at the
+filter's restart and removal; the cause was not examined.
+
+## A defect that the lab found
+
+Detaching 48 overloaded servers at once reset 17 of 351,623 connections. A capture of a smaller run showed syntick's SYN-ACKs at
+the very end of the drain. The command stopped renewing its 1 s lease while it removed the programs, which needs the kernel's
+routing lock. With each netlink request delayed by 1.5 s, 75 handshakes were reset; with a last lease of 60 s, none.
 
 ## Wrong guesses and lessons
 
-- **4,000 connections/s per client process.** Over veth a sender also runs the router and the receiver's TCP, about 250 us a
-  connection. The clients lagged whatever the flood, and the search lowered both rates for nothing: that is run 1. A process
-  now opens 1,000/s.
+- **Starving the clients.** The first search lowered both rates when the clients lagged for want of processes, and ended at
+  72,000 SYN/s and 4,300 connections/s.
 - **Priorities.** With scheduler autogroups, `nice` in other sessions has no effect. Ten nominally reserved cores sustained
   anything from 5,000 to 200,000 SYN/s.
 - **Batching on the filter's link.** SYN-ACKs/s from three workers, 2 s each: 377,000 as it is; 357,000 with NAPI deferred
