@@ -94,9 +94,20 @@ SYNTICK_INLINE bool enqueue_frame(void* queue, const PollingFlag& polling, const
          call_helper<BPF_FUNC_ringbuf_output>(queue, frame, sizeof(FrameHeader) + size, flags) == 0;
 }
 
-// The queue is random, so that no choice of tuples can overload one worker.
+// The first worker gets every SYN while it keeps up, so that the others sleep. Beyond that the queue is
+// random, so that no choice of tuples can overload one worker.
+SYNTICK_INLINE uint32_t select_syn_worker(const Settings& configuration) {
+  constexpr uint64_t kMaxBacklogSize = 32 << 10;  // about 250 SYNs, or 1 ms of work
+  void* first_queue = find_value(syn_queues, 0);
+  if (first_queue != nullptr && call_helper<BPF_FUNC_ringbuf_query, uint64_t>(
+                                    first_queue, uint64_t{BPF_RB_AVAIL_DATA}) < kMaxBacklogSize) {
+    return 0;
+  }
+  return call_helper<BPF_FUNC_get_prandom_u32, uint32_t>() % configuration.syn_worker_count;
+}
+
 SYNTICK_INLINE int enqueue_syn(__sk_buff* packet, const Settings& configuration, const SharedState& state) {
-  const uint32_t index = call_helper<BPF_FUNC_get_prandom_u32, uint32_t>() % configuration.syn_worker_count;
+  const uint32_t index = select_syn_worker(configuration);
   const bool is_queued =
       enqueue_frame(find_value(syn_queues, index), state.syn_polling[index % kMaxSynWorkers], packet,
                     copy_frame(packet, {}));

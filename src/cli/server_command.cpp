@@ -14,6 +14,8 @@ namespace {
 
 class ServerDaemon : public Daemon {
  public:
+  ServerDaemon() { config_.node.worker_count = kernel::get_default_syn_worker_count(); }
+
   void declare_options(OptionSet& options) override {
     declare_node_options(options, config_.node);
     options

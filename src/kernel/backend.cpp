@@ -1,9 +1,11 @@
 #include "kernel/backend.hpp"
 
 #include <fmt/format.h>
+#include <sched.h>
 #include <sys/utsname.h>
 #include <nlohmann/json.hpp>
 
+#include <algorithm>
 #include <deque>
 #include <mutex>
 
@@ -75,12 +77,12 @@ Backend::Backend(Node& node, const BackendConfig& config, const Interface& inter
 void Backend::add_metrics(MetricRegistry& metrics) {
   add_admission_metrics(metrics, {&admission_worker_.get_counters()});
   metrics.add_labeled_counter(
-      "packets", "Packets that were steered to the process, by outcome", "outcome", kOutcomeNames,
+      "packets", "Packets that were steered to the process, by outcome.", "outcome", kOutcomeNames,
       [this](size_t index) { return get_outcome_count(static_cast<Outcome>(index)); });
   metrics.add_labeled_counter(
-      "steering", "Decisions of the BPF program on the services' packets", "decision", kSteeringNames,
+      "steering", "Decisions of the BPF program on the services' packets.", "decision", kSteeringNames,
       [this](size_t index) { return programs_.get_count(static_cast<Steering>(index)); });
-  metrics.add_counter("send_failures", "SYN-ACKs and segments that a network device refused", [this] {
+  metrics.add_counter("send_failures", "SYN-ACKs and segments that a network device refused.", [this] {
     uint64_t count = admission_worker_.get_injection_failure_count();
     for (const SynWorker& worker : syn_workers_) count += worker.get_send_failure_count();
     return count;
@@ -136,6 +138,13 @@ void Backend::update_readiness(const Problems& problems) {
 }
 
 }  // namespace
+
+uint32_t get_default_syn_worker_count() {
+  constexpr int kMaxCount = 4;
+  cpu_set_t cpus;
+  if (sched_getaffinity(0, sizeof(cpus), &cpus) != 0) return kMaxCount;  // more CPUs than cpu_set_t holds
+  return std::clamp(CPU_COUNT(&cpus) / 2, 1, kMaxCount);
+}
 
 void run_backend(BackendConfig config) {
   const Interface interface = find_interface(config.interface_name);

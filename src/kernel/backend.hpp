@@ -8,6 +8,9 @@
 
 namespace syntick::kernel {
 
+// Up to four, which answer four times a server's share of a flood, on at most half of the process's CPUs.
+uint32_t get_default_syn_worker_count();
+
 struct BackendConfig {
   NodeConfig node;
   std::string interface_name;

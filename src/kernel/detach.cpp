@@ -32,9 +32,8 @@ class Drain {
     const int64_t now_ns = get_monotonic_ns();
     if (now_ns - static_cast<int64_t>(std::atomic_ref(state_.heartbeat_ns).load()) > kMaxHeartbeatAgeNs) {
       throw std::runtime_error(
-          "not detached: no `syntick server` process is accepting cookies on this interface, so handshakes "
-          "in "
-          "flight would fail; start it, or pass --force");
+          "not detached: no `syntick server` process is accepting cookies on this interface, so "
+          "handshakes in flight would fail; start it, or pass --force");
     }
     const auto previous_deadline_ns =
         static_cast<int64_t>(std::atomic_ref(state_.drain_deadline_ns).exchange(now_ns + lease_ns));
