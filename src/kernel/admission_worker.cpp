@@ -1,5 +1,6 @@
 #include "kernel/admission_worker.hpp"
 
+#include <algorithm>
 #include <atomic>
 
 #include "filter/classify.hpp"
@@ -37,6 +38,13 @@ Command make_open_command(const Segment& completion, const Decision& decision) {
           Operation::kOpen};
 }
 
+// True if `next`, the following segment of the flow, tells the server everything that `segment` does.
+bool is_superseded(const Segment& segment, const Segment& next) {
+  return segment.payload_size == 0 && segment.flags == kAck && next.sequence == segment.sequence &&
+         next.acknowledgement == segment.acknowledgement &&
+         next.options.timestamp_echo == segment.options.timestamp_echo;
+}
+
 }  // namespace
 
 AdmissionWorker::AdmissionWorker(const Programs& programs, const Injector& injector, const Settings& settings,
@@ -68,21 +76,36 @@ void AdmissionWorker::run(WorkerContext& context) {
     const int64_t now_ms = now_ns / kNanosecondsPerMillisecond;
     std::atomic_ref(state_.heartbeat_ns).store(now_ns, std::memory_order_relaxed);
 
-    for (size_t index = 0; index < packets.size(); ++index) {
-      admit_packet(packets[index], segment_queue_.get_header(index), keys, now_ms);
+    const std::span<QueuedSegment> batch = parse_batch(packets);
+    for (size_t index = 0; index < batch.size(); ++index) {
+      if (!batch[index].is_handled) admit_segment(batch[index], batch.subspan(index + 1), keys, now_ms);
     }
     while (const std::optional<Flow> flow = admission_.pop_due_probe(now_ms)) prober_.send_probe(*flow);
     if (packets.empty()) segment_queue_.wait_for_frames(context);
   }
 }
 
-void AdmissionWorker::admit_packet(PacketView packet, const FrameHeader& header, const LiveKeys& keys,
-                                   int64_t now_ms) {
-  Segment segment;
-  const Outcome outcome = classify_packet(packet, services_, segment);
-  outcome_counts_[static_cast<size_t>(outcome)].add();
-  if (outcome != Outcome::kSegment) return;
+// A separate pass overlaps the cache misses, which are most of the cost of a forged ACK.
+std::span<AdmissionWorker::QueuedSegment> AdmissionWorker::parse_batch(std::span<const PacketView> packets) {
+  size_t count = 0;
+  for (size_t index = 0; index < packets.size(); ++index) {
+    QueuedSegment& queued = batch_[count];
+    queued = {{}, packets[index], &segment_queue_.get_header(index), false};
+    const Outcome outcome = classify_packet(queued.packet, services_, queued.segment);
+    outcome_counts_[static_cast<size_t>(outcome)].add();
+    if (outcome != Outcome::kSegment) continue;
+    recent_opens_.prefetch(queued.segment.flow);
+    admission_.prefetch(queued.segment);
+    ++count;
+  }
+  return std::span(batch_).first(count);
+}
 
+void AdmissionWorker::admit_segment(const QueuedSegment& queued, std::span<QueuedSegment> later_segments,
+                                    const LiveKeys& keys, int64_t now_ms) {
+  const Segment& segment = queued.segment;
+  const PacketView packet = queued.packet;
+  const FrameHeader& header = *queued.header;
   const EthernetHeader ethernet_header = get_ethernet_header(packet);
   if (header.is_in_window || recent_opens_.is_snapshot_stale(segment.flow, header)) {
     inject_frame(ethernet_header, packet, {{}, Operation::kRetry});
@@ -97,9 +120,7 @@ void AdmissionWorker::admit_packet(PacketView packet, const FrameHeader& header,
       discard_socket(ethernet_header, segment.flow, header.socket);
       [[fallthrough]];
     case Action::kAccept:
-      inject_frame(ethernet_header, packet, make_open_command(segment, decision));
-      recent_opens_.record_request(segment.flow);
-      result_queue_.read_records();
+      open_connection(queued, later_segments, decision);
       break;
     case Action::kReset:  // by Linux, which repeats the lookup and so never resets a live connection
       inject_frame(ethernet_header, packet, {{}, Operation::kDeliver});
@@ -112,6 +133,23 @@ void AdmissionWorker::admit_packet(PacketView packet, const FrameHeader& header,
     case Action::kDrop:
       break;
   }
+}
+
+// A bare ACK is usually followed by data that is a completion too. Opening the connection with the data saves
+// a write, and the application's second wake-up.
+void AdmissionWorker::open_connection(const QueuedSegment& completion,
+                                      std::span<QueuedSegment> later_segments, const Decision& decision) {
+  const Segment& segment = completion.segment;
+  PacketView packet = completion.packet;
+  const auto next = std::ranges::find(later_segments, segment.flow,
+                                      [](const QueuedSegment& later) { return later.segment.flow; });
+  if (next != later_segments.end() && is_superseded(segment, next->segment)) {
+    packet = next->packet;
+    next->is_handled = true;
+  }
+  inject_frame(get_ethernet_header(packet), packet, make_open_command(segment, decision));
+  recent_opens_.record_request(segment.flow);
+  result_queue_.read_records();
 }
 
 // The segment is not in the window. A half-open socket has no data, so it yields like TIME_WAIT.

@@ -25,7 +25,18 @@ class AdmissionWorker {
   uint64_t get_injection_failure_count() const { return injection_failure_count_.get(); }
 
  private:
-  void admit_packet(PacketView packet, const FrameHeader& header, const LiveKeys& keys, int64_t now_ms);
+  struct QueuedSegment {
+    Segment segment;
+    PacketView packet;
+    const FrameHeader* header;
+    bool is_handled;
+  };
+
+  std::span<QueuedSegment> parse_batch(std::span<const PacketView> packets);
+  void admit_segment(const QueuedSegment& queued, std::span<QueuedSegment> later_segments,
+                     const LiveKeys& keys, int64_t now_ms);
+  void open_connection(const QueuedSegment& completion, std::span<QueuedSegment> later_segments,
+                       const Decision& decision);
   TupleState get_tuple_state(const SocketSnapshot& socket, int64_t now_ms) const;
   void discard_socket(const EthernetHeader& header, const Flow& flow, const SocketSnapshot& socket);
   void inject_frame(const EthernetHeader& header, PacketView packet, const Command& command);
@@ -42,6 +53,7 @@ class AdmissionWorker {
   Admission admission_;
   RecentOpens recent_opens_;
   int64_t jiffy_ns_;
+  std::array<QueuedSegment, FrameQueue::kBatchSize> batch_{};
   std::array<Counter, kOutcomeCount> outcome_counts_;
   Counter injection_failure_count_;
 };

@@ -16,6 +16,10 @@ class RecentOpens {
   void record_request(const Flow& flow) { store_entry(flow, kPending); }
   void record_result(const OpenResult& result) { store_entry(result.flow, result.opened_count); }
 
+  void prefetch(const Flow& flow) const {
+    __builtin_prefetch(&entries_[hash_flow(hash_key_, flow, 0) % kCapacity]);
+  }
+
   // A retry follows the request through the kernel, so if that is still pending it has failed.
   bool is_snapshot_stale(const Flow& flow, const FrameHeader& header) const {
     const uint64_t hash = hash_flow(hash_key_, flow, 0);

@@ -34,7 +34,7 @@ enum class Action : uint8_t {
   kDrop,
 };
 
-// Why. Each reason has one action.
+// The cause of a decision. Each reason has one action.
 enum class Reason : uint8_t {
   kExistingConnection,
   kAccepted,
@@ -100,6 +100,8 @@ class Admission {
   // False near the connection limit: the headroom is kept for cookies that are already issued.
   bool should_answer_syns(uint32_t connection_count) const;
 
+  // Optional: starts to load what decide() reads if `segment` has no valid cookie.
+  void prefetch(const Segment& segment) const { search_budget_.prefetch(segment); }
   // `segment` has Outcome::kSegment. `connection_count` excludes TIME_WAIT. `now_ms` is monotonic.
   Decision decide(const Segment& segment, const TupleState& tuple, uint32_t connection_count,
                   const LiveKeys& keys, int64_t now_ms);

@@ -22,13 +22,21 @@ SearchBudget::SearchBudget(uint32_t max_hash_rate, const SipKey& hash_key)
                                max_hash_rate / kBurstDivisor),
       fingerprints_(kFingerprintCount) {}
 
+void SearchBudget::prefetch(const Segment& segment) const {
+  __builtin_prefetch(&fingerprints_[hash_segment(segment) % kFingerprintCount]);
+}
+
 bool SearchBudget::charge_search(const Segment& segment, uint32_t hash_count, int64_t now_ms) {
   TokenBucket& bucket = record_segment(segment) ? repeated_segment_bucket_ : first_segment_bucket_;
   return bucket.take_tokens(now_ms, hash_count);
 }
 
+uint64_t SearchBudget::hash_segment(const Segment& segment) const {
+  return hash_flow(hash_key_, segment.flow, segment.acknowledgement);
+}
+
 bool SearchBudget::record_segment(const Segment& segment) {
-  const uint64_t hash = hash_flow(hash_key_, segment.flow, segment.acknowledgement);
+  const uint64_t hash = hash_segment(segment);
   const auto fingerprint = static_cast<uint16_t>(hash >> 48);
   return std::exchange(fingerprints_[hash % kFingerprintCount], fingerprint) == fingerprint;
 }

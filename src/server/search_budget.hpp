@@ -16,10 +16,12 @@ class SearchBudget {
  public:
   SearchBudget(uint32_t max_hash_rate, const SipKey& hash_key);
 
+  void prefetch(const Segment& segment) const;
   // Charges one search, whatever its result will be. Returns false if the budget is exhausted.
   bool charge_search(const Segment& segment, uint32_t hash_count, int64_t now_ms);
 
  private:
+  uint64_t hash_segment(const Segment& segment) const;
   // Records the segment and returns whether it was recorded already.
   bool record_segment(const Segment& segment);
 
