@@ -5,6 +5,7 @@
 
 #include "bpf/server_first_flights.hpp"
 #include "bpf/server_passive_opens.hpp"
+#include "bpf/server_queues.hpp"
 #include "bpf/server_sockets.hpp"
 #include "filter/classify.hpp"
 #include "packet/ethernet.hpp"
@@ -15,24 +16,9 @@ using bpf::call_helper;
 using bpf::find_value;
 using bpf::Map;
 
-template <uint32_t kSize>
-struct RingBuffer {
-  int (*type)[BPF_MAP_TYPE_RINGBUF];
-  int (*max_entries)[kSize];
-};
-
-struct QueuedFrame {
-  FrameHeader header;
-  uint8_t bytes[kMaxFrameSize];
-};
-
 SYNTICK_BPF_LICENSE;
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, Settings, 1> settings{};
-SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, SharedState, 1, BPF_F_MMAPABLE> state_v2{};
-SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY_OF_MAPS, uint32_t, uint32_t, kMaxSynWorkers> syn_queues{};
-SYNTICK_BPF_MAP RingBuffer<kSegmentQueueSize> segment_queue{};
-SYNTICK_BPF_MAP RingBuffer<kResultQueueSize> result_queue{};
-SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, QueuedFrame, 1> frame_buffer{};
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, SharedState, 1, BPF_F_MMAPABLE> state_v3{};
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, uint64_t, kSteeringCount> counters{};
 
 namespace {
@@ -69,53 +55,16 @@ SYNTICK_INLINE Outcome classify_frame(__sk_buff* packet, const ServiceSet& servi
   return classify_linear_data(packet, services, segment);
 }
 
-// The frame's size without the Command of an injected frame.
-SYNTICK_INLINE uint64_t get_frame_size(const __sk_buff* packet, const FrameHeader& header) {
-  return packet->len - (header.is_retry ? sizeof(Command) : 0);
-}
-
-// Returns this CPU's copy of the frame, or null if the frame is too large.
-SYNTICK_INLINE QueuedFrame* copy_frame(__sk_buff* packet, const FrameHeader& header) {
-  QueuedFrame* frame = find_value(frame_buffer, 0);
-  uint64_t size = bpf::make_opaque(get_frame_size(packet, header));
-  if (frame == nullptr || size > kMaxFrameSize) return nullptr;
-  size = bpf::make_opaque(size);  // Linux 6.12 cannot follow the two checks once the compiler merges them
-  if (size == 0) return nullptr;
-  frame->header = header;
-  return call_helper<BPF_FUNC_skb_load_bytes>(packet, 0, frame->bytes, size) == 0 ? frame : nullptr;
-}
-
-SYNTICK_INLINE bool enqueue_frame(void* queue, const PollingFlag& polling, const __sk_buff* packet,
-                                  const QueuedFrame* frame) {
-  if (queue == nullptr || frame == nullptr) return false;
-  const uint64_t size = bpf::make_opaque(get_frame_size(packet, frame->header));
-  const uint64_t flags = polling.is_set != 0 ? BPF_RB_NO_WAKEUP : 0;
-  return size <= kMaxFrameSize &&
-         call_helper<BPF_FUNC_ringbuf_output>(queue, frame, sizeof(FrameHeader) + size, flags) == 0;
-}
-
-// The first worker gets every SYN while it keeps up, so that the others sleep. Beyond that the queue is
-// random, so that no choice of tuples can overload one worker.
-SYNTICK_INLINE uint32_t select_syn_worker(const Settings& configuration) {
-  constexpr uint64_t kMaxBacklogSize = 32 << 10;  // about 250 SYNs, or 1 ms of work
-  void* first_queue = find_value(syn_queues, 0);
-  if (first_queue != nullptr && call_helper<BPF_FUNC_ringbuf_query, uint64_t>(
-                                    first_queue, uint64_t{BPF_RB_AVAIL_DATA}) < kMaxBacklogSize) {
-    return 0;
-  }
-  return call_helper<BPF_FUNC_get_prandom_u32, uint32_t>() % configuration.syn_worker_count;
-}
-
 SYNTICK_INLINE int enqueue_syn(__sk_buff* packet, const Settings& configuration, const SharedState& state) {
-  const uint32_t index = select_syn_worker(configuration);
-  const bool is_queued =
-      enqueue_frame(find_value(syn_queues, index), state.syn_polling[index % kMaxSynWorkers], packet,
-                    copy_frame(packet, {}));
+  const uint32_t queue_index = kFirstSynQueue + select_syn_worker(configuration.syn_worker_count);
+  const bool is_queued = enqueue_frame(queue_index, state, packet, copy_frame(packet, {}));
   return count_steering(is_queued ? Steering::kSynQueued : Steering::kSynQueueFull, kDrop);
 }
 
-SYNTICK_INLINE bool enqueue_segment(__sk_buff* packet, const SharedState& state, const QueuedFrame* frame) {
-  const bool is_queued = enqueue_frame(&segment_queue, state.segment_polling, packet, frame);
+SYNTICK_INLINE bool enqueue_segment(__sk_buff* packet, const SharedState& state, const Flow& flow,
+                                    const QueuedFrame* frame) {
+  const bool is_queued =
+      enqueue_frame(kFirstSegmentQueue + select_admission_worker(flow), state, packet, frame);
   count_steering(is_queued ? Steering::kSegmentQueued : Steering::kSegmentQueueFull, kDrop);
   return is_queued;
 }
@@ -152,7 +101,7 @@ SYNTICK_INLINE int steer_to_listener(__sk_buff* packet, const SharedState& state
   if (!segment.is_completion_candidate()) return count_steering(Steering::kNotCompletion, kDrop);
   QueuedFrame* frame = copy_frame(packet, header);
   if (has_linux_cookie(listener, frame, segment)) return count_steering(Steering::kLinuxHandshake, kPass);
-  if (enqueue_segment(packet, state, frame)) record_first_flight(segment);
+  if (enqueue_segment(packet, state, segment.flow, frame)) record_first_flight(segment);
   return kDrop;
 }
 
@@ -163,11 +112,11 @@ SYNTICK_INLINE int steer_to_connection(__sk_buff* packet, const SharedState& sta
   header.is_in_window = is_in_window(header.socket, segment);
   if (header.is_in_window) {
     const bool is_queued = !header.is_retry && extend_first_flight(segment, header.socket.receive_next) &&
-                           enqueue_segment(packet, state, copy_frame(packet, header));
+                           enqueue_segment(packet, state, segment.flow, copy_frame(packet, header));
     return is_queued ? kDrop : count_steering(Steering::kExistingSocket, kPass);
   }
   add_probe_state(socket, header.socket);
-  const bool is_queued = enqueue_segment(packet, state, copy_frame(packet, header));
+  const bool is_queued = enqueue_segment(packet, state, segment.flow, copy_frame(packet, header));
   // A live connection gets every segment, and the process only a copy. Any other socket would answer a new
   // connection's completion with an RST or a stale ACK.
   if (header.socket.kind == SocketKind::kFull) return kPass;
@@ -184,11 +133,6 @@ SYNTICK_INLINE int steer_first_fragment(const bpf_sock* socket) {
 SYNTICK_INLINE bool load_command(__sk_buff* packet, Command& command) {
   return call_helper<BPF_FUNC_skb_load_bytes>(packet, packet->len - sizeof(Command), &command,
                                               sizeof(Command)) == 0;
-}
-
-SYNTICK_INLINE void report_result(const Segment& completion, uint64_t opened_count) {
-  const OpenResult result{completion.flow, completion.sequence, completion.acknowledgement, opened_count};
-  call_helper<BPF_FUNC_ringbuf_output>(&result_queue, &result, sizeof(result), BPF_RB_NO_WAKEUP);
 }
 
 SYNTICK_INLINE int open_connection(__sk_buff* packet, const Segment& completion, bpf_sock* socket) {
@@ -235,7 +179,7 @@ SYNTICK_INLINE uint32_t get_mark(Operation operation) {
 
 SYNTICK_BPF_SECTION("tc") int steer_packet(__sk_buff* packet) {
   const Settings* configuration = find_value(settings, 0);
-  SharedState* state = find_value(state_v2, 0);
+  SharedState* state = find_value(state_v3, 0);
   if (configuration == nullptr || state == nullptr || !is_for_this_interface(packet)) return kPass;
   const uint32_t mark = packet->mark;
   if (mark >= get_mark(Operation::kDeliver) && mark <= get_mark(Operation::kConfirm)) packet->mark = 0;

@@ -7,12 +7,20 @@
 
 namespace syntick::kernel {
 
-inline constexpr char kStateMapName[] = "state_v2";
+inline constexpr char kStateMapName[] = "state_v3";
 
+// Fixed, so that a flow keeps its worker and its queued segments across a restart.
+inline constexpr uint32_t kAdmissionWorkerCount = 4;
 inline constexpr uint32_t kMaxSynWorkers = 256;
-// A full SYN queue drains in tens of milliseconds, so overload is shed instead of delayed.
-inline constexpr uint32_t kSynQueueSize = 2 << 20;
-inline constexpr uint32_t kSegmentQueueSize = 8 << 20;
+
+// Indexes in the map of ring buffers. A worker's queue is at the first of its kind plus the worker's index.
+inline constexpr uint32_t kFirstResultQueue = 0;
+inline constexpr uint32_t kFirstSegmentQueue = kFirstResultQueue + kAdmissionWorkerCount;
+inline constexpr uint32_t kFirstSynQueue = kFirstSegmentQueue + kAdmissionWorkerCount;
+inline constexpr uint32_t kMaxQueueCount = kFirstSynQueue + kMaxSynWorkers;
+
+// For SYNs and segments. A full SYN queue drains in tens of milliseconds, so overload is shed, not delayed.
+inline constexpr uint32_t kFrameQueueSize = 2 << 20;
 inline constexpr uint32_t kResultQueueSize = 256 << 10;
 // Covers a GRO aggregate of a first flight; a per-CPU map value is limited to 32 KiB.
 inline constexpr uint32_t kMaxFrameSize = 32'000;
@@ -38,8 +46,7 @@ struct SharedState {
   uint64_t opened_count;
   uint64_t is_detached;
   SipKey replay_hash_key;
-  PollingFlag segment_polling;
-  PollingFlag syn_polling[kMaxSynWorkers];
+  PollingFlag polling[kMaxQueueCount];
   uint64_t replay_entries[kReplayCapacity];
 };
 

@@ -2,8 +2,7 @@
 // that went straight to the new socket would look like loss, and the client would retransmit and slow down.
 #pragma once
 
-#include "bpf/helpers.hpp"
-#include "packet/segment.hpp"
+#include "bpf/server_sockets.hpp"
 
 namespace syntick::kernel {
 
@@ -19,9 +18,7 @@ SYNTICK_BPF_MAP bpf::Map<BPF_MAP_TYPE_ARRAY, uint32_t, FirstFlight, 1 << kFirstF
     first_flights{};
 
 SYNTICK_INLINE FirstFlight* find_first_flight(const Flow& flow) {
-  constexpr uint32_t kMultiplier = 0x9e37'79b1;  // Fibonacci hashing
-  const uint32_t hash = (flow.source.words[3] * kMultiplier + flow.source_port) * kMultiplier;
-  return bpf::find_value(first_flights, hash >> (32 - kFirstFlightIndexBits));
+  return bpf::find_value(first_flights, hash_client(flow) >> (32 - kFirstFlightIndexBits));
 }
 
 // Call when `segment`, which has no connection yet, is queued.

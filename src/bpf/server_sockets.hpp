@@ -52,6 +52,12 @@ extern "C" __attribute__((section(".ksyms"))) int bpf_sk_assign_tcp_reqsk(
 
 namespace syntick::kernel {
 
+// Cheap and unkeyed: only for uses in which a collision is harmless. The high bits are the best.
+SYNTICK_INLINE uint32_t hash_client(const Flow& flow) {
+  constexpr uint32_t kMultiplier = 0x9e37'79b1;  // Fibonacci hashing
+  return (flow.source.words[3] * kMultiplier + flow.source_port) * kMultiplier;
+}
+
 // Returns a reference that release_socket() must drop: the connection of `flow`, else its listener.
 SYNTICK_INLINE bpf_sock* find_socket(__sk_buff* packet, const Flow& flow) {
   bpf_sock_tuple tuple;

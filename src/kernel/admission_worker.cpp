@@ -47,15 +47,15 @@ bool is_superseded(const Segment& segment, const Segment& next) {
 
 }  // namespace
 
-AdmissionWorker::AdmissionWorker(const Programs& programs, const Injector& injector, const Settings& settings,
-                                 const AdmissionConfig& config, const Responder& responder,
-                                 const KeyReader& key_reader)
+AdmissionWorker::AdmissionWorker(const Programs& programs, uint32_t worker_index, const Injector& injector,
+                                 const Settings& settings, const AdmissionConfig& config,
+                                 const Responder& responder, const KeyReader& key_reader)
     : services_(settings.services),
       state_(programs.get_state()),
       injector_(injector),
       key_reader_(key_reader),
-      segment_queue_(programs.get_segment_queue(), state_.segment_polling),
-      result_queue_(programs.get_result_queue(),
+      segment_queue_(programs, kFirstSegmentQueue + worker_index),
+      result_queue_(programs.get_queue(kFirstResultQueue + worker_index),
                     [this](std::span<const uint8_t> record) { return record_result(record); }),
       prober_(settings.interface_index),
       replay_set_(state_.replay_entries, state_.replay_hash_key),

@@ -1,4 +1,5 @@
 // Runs the admission core on the segments that Linux has no connection for, and carries out its decisions.
+// Each worker has a fixed share of the flows. The workers have only the replay memory in common.
 #pragma once
 
 #include "admin/worker_context.hpp"
@@ -13,8 +14,9 @@ namespace syntick::kernel {
 
 class AdmissionWorker {
  public:
-  AdmissionWorker(const Programs& programs, const Injector& injector, const Settings& settings,
-                  const AdmissionConfig& config, const Responder& responder, const KeyReader& key_reader);
+  AdmissionWorker(const Programs& programs, uint32_t worker_index, const Injector& injector,
+                  const Settings& settings, const AdmissionConfig& config, const Responder& responder,
+                  const KeyReader& key_reader);
 
   void run(WorkerContext& context);
 

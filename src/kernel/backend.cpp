@@ -41,7 +41,7 @@ class Backend {
   Programs programs_;
   Responder responder_;
   KeyReader key_reader_;
-  AdmissionWorker admission_worker_;
+  std::deque<AdmissionWorker> admission_workers_;
   std::deque<SynWorker> syn_workers_;
   std::mutex problem_mutex_;
   std::optional<std::string> problem_ = "the BPF programs are attached once the keyring has been read";
@@ -53,11 +53,15 @@ Backend::Backend(Node& node, const BackendConfig& config, const Interface& inter
       injector_(interface),
       programs_(settings_),
       responder_(config.node.services),
-      key_reader_(node.get_keyring_watcher().make_reader()),
-      admission_worker_(programs_, injector_, settings_, config.admission, responder_, key_reader_) {
+      key_reader_(node.get_keyring_watcher().make_reader()) {
   injector_.attach_program(programs_.get_injection_program());
   node.add_worker("attachment", [this](WorkerContext& context) { supervise_attachment(context); });
-  node.add_worker("admission", [this](WorkerContext& context) { admission_worker_.run(context); });
+  for (uint32_t index = 0; index < kAdmissionWorkerCount; ++index) {
+    AdmissionWorker& worker = admission_workers_.emplace_back(programs_, index, injector_, settings_,
+                                                              config.admission, responder_, key_reader_);
+    node.add_worker(fmt::format("admission-{}", index),
+                    [&worker](WorkerContext& context) { worker.run(context); });
+  }
   for (uint32_t index = 0; index < settings_.syn_worker_count; ++index) {
     SynWorker& worker = syn_workers_.emplace_back(programs_, index, interface.index, responder_, key_reader_);
     node.add_worker(fmt::format("syn-{}", index), [&worker](WorkerContext& context) { worker.run(context); });
@@ -75,7 +79,11 @@ Backend::Backend(Node& node, const BackendConfig& config, const Interface& inter
 }
 
 void Backend::add_metrics(MetricRegistry& metrics) {
-  add_admission_metrics(metrics, {&admission_worker_.get_counters()});
+  std::vector<const AdmissionCounters*> admission_counters;
+  admission_counters.reserve(admission_workers_.size());
+  for (const AdmissionWorker& worker : admission_workers_)
+    admission_counters.push_back(&worker.get_counters());
+  add_admission_metrics(metrics, admission_counters);
   metrics.add_labeled_counter(
       "packets", "Packets that were steered to the process, by outcome.", "outcome", kOutcomeNames,
       [this](size_t index) { return get_outcome_count(static_cast<Outcome>(index)); });
@@ -83,7 +91,8 @@ void Backend::add_metrics(MetricRegistry& metrics) {
       "steering", "Decisions of the BPF program on the services' packets.", "decision", kSteeringNames,
       [this](size_t index) { return programs_.get_count(static_cast<Steering>(index)); });
   metrics.add_counter("send_failures", "SYN-ACKs and segments that a network device refused.", [this] {
-    uint64_t count = admission_worker_.get_injection_failure_count();
+    uint64_t count = 0;
+    for (const AdmissionWorker& worker : admission_workers_) count += worker.get_injection_failure_count();
     for (const SynWorker& worker : syn_workers_) count += worker.get_send_failure_count();
     return count;
   });
@@ -93,7 +102,8 @@ uint64_t Backend::get_outcome_count(Outcome outcome) const {
   if (outcome == Outcome::kShed) {
     return programs_.get_count(Steering::kSynQueueFull) + programs_.get_count(Steering::kSynAcceptQueueFull);
   }
-  uint64_t count = admission_worker_.get_outcome_count(outcome);
+  uint64_t count = 0;
+  for (const AdmissionWorker& worker : admission_workers_) count += worker.get_outcome_count(outcome);
   for (const SynWorker& worker : syn_workers_) count += worker.get_outcome_count(outcome);
   return count;
 }
@@ -156,6 +166,7 @@ void run_backend(BackendConfig config) {
   require_no_problems(problems);
 
   config.admission.hash_key = generate_random_key();
+  config.admission.worker_count = kAdmissionWorkerCount;
   Node node("server", config.node);
   Backend backend(node, config, interface);
   node.run();

@@ -10,7 +10,7 @@ namespace syntick::kernel {
 namespace {
 
 // A queue is polled while it gets more than one frame in this time.
-constexpr int64_t kPollIntervalNs = 100'000;
+constexpr int64_t kPollIntervalNs = 400'000;
 constexpr size_t kStorageSize = 4 * size_t{kMaxFrameSize};
 
 // After GRO, or from a veth or virtio peer with checksum offload, the TCP checksum field holds only the sum
@@ -31,9 +31,10 @@ void finish_offloaded_checksum(uint8_t* data, uint32_t size) {
 
 }  // namespace
 
-FrameQueue::FrameQueue(int descriptor, PollingFlag& polling)
-    : reader_(descriptor, [this](std::span<const uint8_t> record) { return append_record(record); }),
-      polling_(polling),
+FrameQueue::FrameQueue(const Programs& programs, uint32_t queue_index)
+    : reader_(programs.get_queue(queue_index),
+              [this](std::span<const uint8_t> record) { return append_record(record); }),
+      polling_(programs.get_state().polling[queue_index]),
       storage_(kStorageSize + kPacketReadSize) {}
 
 std::span<const PacketView> FrameQueue::read_batch() {

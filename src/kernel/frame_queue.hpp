@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "admin/worker_context.hpp"
-#include "bpf/server_abi.hpp"
 #include "filter/responder.hpp"
+#include "kernel/programs.hpp"
 #include "kernel/ring_reader.hpp"
 #include "packet/ethernet.hpp"
 
@@ -17,7 +17,7 @@ class FrameQueue {
   static constexpr uint32_t kBatchSize = 64;
   static constexpr int64_t kMaxWaitNs = 100 * kNanosecondsPerMillisecond;
 
-  FrameQueue(int descriptor, PollingFlag& polling);
+  FrameQueue(const Programs& programs, uint32_t queue_index);
 
   // The IP packets of the next frames, valid until the next call. Each is preceded by its Ethernet header.
   std::span<const PacketView> read_batch();

@@ -15,46 +15,52 @@ std::span<const uint8_t> get_server_bpf_object();
 namespace kernel {
 namespace {
 
-FileDescriptor create_syn_queue() {
-  return FileDescriptor(check_bpf_result(
-      bpf_map_create(BPF_MAP_TYPE_RINGBUF, "syn_queue", 0, 0, kSynQueueSize, nullptr), "create a SYN queue"));
+FileDescriptor create_queue(uint32_t size) {
+  return FileDescriptor(
+      check_bpf_result(bpf_map_create(BPF_MAP_TYPE_RINGBUF, "queue", 0, 0, size, nullptr), "create a queue"));
 }
 
 }  // namespace
 
 Programs::Programs(const Settings& settings)
     : interface_index_(settings.interface_index), object_(get_server_bpf_object()) {
-  const FileDescriptor queue_template = create_syn_queue();
-  check_bpf_result(bpf_map__set_inner_map_fd(object_.get_map("syn_queues"), queue_template.get()),
-                   "define the SYN queues");
+  const FileDescriptor queue_template = create_queue(kResultQueueSize);
+  check_bpf_result(bpf_map__set_inner_map_fd(object_.get_map("queues"), queue_template.get()),
+                   "define the queues");
   const auto attached_maps = open_tc_filter_maps(interface_index_);
   const bool is_restart = attached_maps.contains(kStateMapName);
   if (is_restart) {
-    for (const char* name : {kStateMapName, "syn_queues", "segment_queue", "result_queue"}) {
-      object_.reuse_map(name, attached_maps.at(name).get());
-    }
+    for (const char* name : {kStateMapName, "queues"}) object_.reuse_map(name, attached_maps.at(name).get());
   }
   object_.load();
 
   const uint32_t key = 0;
   check_bpf_result(bpf_map_update_elem(object_.get_map_descriptor("settings"), &key, &settings, BPF_ANY),
                    "configure the BPF programs");
-  open_syn_queues(settings.syn_worker_count);
+  open_queues(kFirstSynQueue + settings.syn_worker_count);
   state_ = object_.map_value<SharedState>(kStateMapName);
   if (!is_restart) state_->replay_hash_key = generate_random_key();
 }
 
-void Programs::open_syn_queues(uint32_t worker_count) {
-  const int queues = object_.get_map_descriptor("syn_queues");
-  for (uint32_t index = 0; index < worker_count; ++index) {
+void Programs::open_queues(uint32_t queue_count) {
+  const int queue_map = object_.get_map_descriptor("queues");
+  std::vector<uint32_t> new_indexes;
+  std::vector<int> new_queues;
+  for (uint32_t index = 0; index < queue_count; ++index) {
     uint32_t map_id = 0;
-    if (bpf_map_lookup_elem(queues, &index, &map_id) == 0) {
-      syn_queues_.emplace_back(check_bpf_result(bpf_map_get_fd_by_id(map_id), "open a SYN queue"));
+    if (bpf_map_lookup_elem(queue_map, &index, &map_id) == 0) {
+      queues_.emplace_back(check_bpf_result(bpf_map_get_fd_by_id(map_id), "open a queue"));
       continue;
     }
-    const int queue = syn_queues_.emplace_back(create_syn_queue()).get();
-    check_bpf_result(bpf_map_update_elem(queues, &index, &queue, BPF_ANY), "register a SYN queue");
+    queues_.push_back(create_queue(index < kFirstSegmentQueue ? kResultQueueSize : kFrameQueueSize));
+    new_indexes.push_back(index);
+    new_queues.push_back(queues_.back().get());
   }
+  // In one call, because each waits for an RCU grace period.
+  auto new_count = static_cast<uint32_t>(new_indexes.size());
+  check_bpf_result(
+      bpf_map_update_batch(queue_map, new_indexes.data(), new_queues.data(), &new_count, nullptr),
+      "register the queues");
 }
 
 void Programs::attach_steering() const {

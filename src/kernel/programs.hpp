@@ -18,18 +18,16 @@ class Programs {
   void attach_steering() const;
   int get_injection_program() const { return object_.get_program_descriptor("inject_frame"); }
 
-  int get_syn_queue(uint32_t worker_index) const { return syn_queues_.at(worker_index).get(); }
-  int get_segment_queue() const { return object_.get_map_descriptor("segment_queue"); }
-  int get_result_queue() const { return object_.get_map_descriptor("result_queue"); }
+  int get_queue(uint32_t queue_index) const { return queues_.at(queue_index).get(); }
   SharedState& get_state() const { return *state_; }
   uint64_t get_count(Steering steering) const;
 
  private:
-  void open_syn_queues(uint32_t worker_count);
+  void open_queues(uint32_t queue_count);
 
   uint32_t interface_index_;
   BpfObject object_;
-  std::vector<FileDescriptor> syn_queues_;
+  std::vector<FileDescriptor> queues_;
   std::shared_ptr<SharedState> state_;
 };
 

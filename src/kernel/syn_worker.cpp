@@ -4,7 +4,7 @@ namespace syntick::kernel {
 
 SynWorker::SynWorker(const Programs& programs, uint32_t worker_index, uint32_t interface_index,
                      const Responder& responder, const KeyReader& key_reader)
-    : queue_(programs.get_syn_queue(worker_index), programs.get_state().syn_polling[worker_index]),
+    : queue_(programs, kFirstSynQueue + worker_index),
       sender_(interface_index),
       responder_(responder),
       key_reader_(key_reader) {}

@@ -48,8 +48,9 @@ Admission::Admission(const AdmissionConfig& config, const Responder& responder, 
     : max_connections_(config.max_connections),
       responder_(responder),
       replay_set_(replay_set),
-      search_budget_(config.max_search_hash_rate.value_or(get_default_search_hash_rate(responder)),
-                     config.hash_key) {}
+      search_budget_(
+          config.max_search_hash_rate.value_or(get_default_search_hash_rate(responder)) / config.worker_count,
+          config.hash_key) {}
 
 bool Admission::should_answer_syns(uint32_t connection_count) const {
   return connection_count < max_connections_ - max_connections_ / kHeadroomDivisor;

@@ -80,7 +80,8 @@ struct AdmissionConfig {
   // Hashes per second for dead-session searches, each of which costs one per live key and byte of the
   // announced window. The default is about a third of a core on the responder's instruction set.
   std::optional<uint32_t> max_search_hash_rate{};
-  SipKey hash_key{};  // random; keys the internal tables
+  SipKey hash_key{};          // random; keys the internal tables
+  uint32_t worker_count = 1;  // the Admissions that share max_search_hash_rate
 };
 
 // Written by the Admission's thread, read by any.

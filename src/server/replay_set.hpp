@@ -10,7 +10,7 @@
 namespace syntick {
 
 // A set-associative table of 64-bit fingerprints; a full bucket evicts its oldest. All state is in the
-// caller's storage, so a shared file mapping carries it across a restart.
+// caller's storage, so a shared file mapping carries it across a restart, and threads may share it.
 class ReplaySet {
  public:
   // In words. Large buckets fill evenly, so hardly any entry is evicted until the table is half full.
