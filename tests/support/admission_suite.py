@@ -1,15 +1,15 @@
 """The tests that every server backend passes, with a filter and with the server as the cookie's issuer.
 
 A backend subclasses AdmissionSuite and provides the fixture `start_server`, a function
-(app="echo", max_connections=None) -> Server. The server uses the fixture `keyring_path` and
+(app="echo", max_connections=None, environment=None) -> Server. The server uses the fixture `keyring_path` and
 NodeLauncher.SERVICES, and runs `app`: "echo", "echo-once" (closes after its first echo) or "greeting" (sends
 GREETING, then echoes). A Server has:
 
-    link             send_packets(*packets) and receive_packet(timeout_s), like TunnelClient
-    count_accepts()  the number of connections opened so far
-    get_counters()   "counters" of /status
-    release_connection(connection)
-                     with max_connections: makes room for one connection before the next packet is processed
+    node                            its process, a Node
+    link                            send_packets(*packets) and receive_packet(timeout_s), like TunnelClient
+    count_accepts()                 the number of connections opened so far
+    release_connection(connection)  with max_connections: makes room for one, before the next packet
+    restart_process()               kills `node` and replaces it
 """
 
 import itertools
@@ -22,7 +22,7 @@ from scapy.layers.inet6 import ICMPv6PacketTooBig, IPv6
 from scapy.packet import Padding
 
 from support.clock import FakeClock
-from support.processes import NodeLauncher
+from support.processes import NodeLauncher, run_syntick
 from support.scripted_tcp import (SILENCE_S, WINDOWS_SYN_OPTIONS, Connector, PortDemultiplexer,
                                   ScriptedConnection, get_option, get_payload, subtract_sequences)
 from support.tunnel import LINUX_SYN_OPTIONS
@@ -59,6 +59,10 @@ def wait_for_accepts(server, count):
     assert server.count_accepts() == count
 
 
+def wait_for_decision(server, reason):
+    wait_until(lambda: server.node.get_counters()["admission_decisions"][reason] == 1, f"one {reason}")
+
+
 def retransmit_until_echoed(connection, data):
     """Return the seconds until the server echoes `data`, the first bytes of the stream."""
     start_time = time.monotonic()
@@ -81,14 +85,19 @@ class AdmissionSuite:
 
     @pytest.fixture
     def start_fleet(self, start_server, nodes, connect_tunnel, issuer, tmp_path):
-        """A function that starts a server and the issuer, and returns the Server and a Connector."""
+        """A function that starts a server and the issuer, and returns the Server and a Connector.
+
+        The Server gains the attribute `issuer_node`.
+        """
         def start(service=IPV4_SERVICE, filter_clock_offset_s=0, **server_options):
             server = start_server(**server_options)
             issuer_link = server_link = PortDemultiplexer(server.link)
+            server.issuer_node = server.node
             if issuer == "filter":
                 clock = FakeClock(tmp_path / "filter-clock", filter_clock_offset_s)
                 environment = clock.environment if filter_clock_offset_s else None
-                issuer_link = PortDemultiplexer(connect_tunnel(nodes.start_filter(environment=environment)))
+                server.issuer_node = nodes.start_filter(environment=environment)
+                issuer_link = PortDemultiplexer(connect_tunnel(server.issuer_node))
             return server, Connector(issuer_link, server_link, service)
         return start
 
@@ -165,7 +174,7 @@ class AdmissionSuite:
             connection.send_segment()
             wait_for_accepts(server, count)
         refused.expect_reset(refused.send_segment(b"request"))
-        wait_until(lambda: server.get_counters()["admission_decisions"]["server_full"] == 1, "the count")
+        wait_for_decision(server, "server_full")
         syn = connector.make_syn()
         connector.server_link.send_packets(syn)
         assert connector.server_link.receive_packet(syn[TCP].sport, SILENCE_S) is None
@@ -203,11 +212,36 @@ class AdmissionSuite:
 
     @filter_as_issuer
     @pytest.mark.parametrize("age_s", [1, 119])
-    def test_late_first_data_opens_the_connection(self, start_fleet, age_s):
+    @pytest.mark.parametrize("data", [b"", b"request"], ids=["bare", "with_data"])
+    def test_late_completion_opens_the_connection(self, start_fleet, age_s, data):
         _, connector = start_fleet(app="greeting", filter_clock_offset_s=-age_s)
         connection = connector.request_cookie()
-        connection.send_segment(b"request")
-        connection.expect_stream(GREETING + b"request")
+        connection.send_segment(data)
+        connection.expect_stream(GREETING + data)
+
+    def test_cookies_from_each_step_of_a_rotation_are_accepted(self, start_fleet, keyring_path):
+        server, connector = start_fleet()
+        connections = [connector.request_cookie()]
+        for generation, step in enumerate(["stage", "activate"], 2):
+            run_syntick("keys", step, "--keyring", keyring_path)
+            wait_until(lambda: all(node.get_status()["keyring"]["generation"] == generation
+                                   for node in (server.node, server.issuer_node)), f"generation {generation}")
+            connections.append(connector.request_cookie())
+        for connection in connections:
+            connection.expect_echo(b"request")
+
+    @filter_as_issuer
+    @pytest.mark.parametrize("step_s", [1, -1, 12 * 365 * 86400, -12 * 365 * 86400])
+    def test_connection_survives_a_clock_step_and_service_resumes(self, start_fleet, tmp_path, step_s):
+        clock = FakeClock(tmp_path / "server-clock")
+        server, connector = start_fleet(environment=clock.environment)
+        established = connector.request_cookie()
+        established.expect_echo(b"before")
+        for step_count, offset_s in enumerate([step_s, 0], 1):
+            clock.set_offset(offset_s)
+            wait_until(lambda: server.node.get_status()["clock"]["step_count"] >= step_count, "the report")
+            established.expect_echo(b"after")
+        retransmit_until_echoed(connector.request_cookie(), b"new")
 
     def test_window_scale_is_recovered_exactly(self, start_fleet):
         _, connector = start_fleet()
@@ -243,6 +277,16 @@ class AdmissionSuite:
         connection = connector.request_cookie()
         connection.expect_echo(make_data(3000))
         values = [get_timestamp(packet) for packet in [connection.syn_ack, *connection.received_packets]]
+        assert all(subtract_sequences(later, earlier) >= 0 for earlier, later in itertools.pairwise(values))
+
+    def test_timestamps_may_wrap(self, start_fleet):
+        _, connector = start_fleet()
+        connection = connector.request_cookie(options=[("MSS", 1460), ("Timestamp", (2**32 - 3, 0))])
+        # The client may alter these option bits, which puts the server within 2^20 ms of its own wrap.
+        connection.timestamp_echo |= 0xfff00000
+        for _ in range(5):
+            connection.expect_echo(b"request")
+        values = [connection.timestamp_echo, *map(get_timestamp, connection.received_packets)]
         assert all(subtract_sequences(later, earlier) >= 0 for earlier, later in itertools.pairwise(values))
 
     @both_families
@@ -310,6 +354,21 @@ class AdmissionSuite:
         new.link.send_packets(old_completion)
         new.expect_stream(b"new")
         wait_for_accepts(server, 2)
+
+    @both_families
+    def test_completion_is_not_replayed_after_a_restart(self, start_fleet, service):
+        server, connector = start_fleet(service)
+        old, in_flight = connector.request_cookie(), connector.request_cookie()
+        completion = old.send_segment(b"old")
+        old.expect_stream(b"old")
+        old.send_segment(flags="R")
+        server.restart_process()
+        accept_count = server.count_accepts()
+
+        old.link.send_packets(completion)
+        wait_for_decision(server, "replay")
+        in_flight.expect_echo(b"request")
+        wait_for_accepts(server, accept_count + 1)
 
     def test_replayed_completion_does_not_disturb_the_next_connection(self, start_fleet):
         server, connector = start_fleet()

@@ -159,9 +159,9 @@ class KernelHost:
                 "--admin-listen", "127.0.0.1:0", *(f"--service={service}" for service in SERVICES),
                 *arguments]
 
-    def start_server(self, *arguments, wait_for_ready=True, **options):
+    def start_server(self, *arguments, wait_for_ready=True, environment=None, **options):
         command = self.get_server_command(*arguments, **options)
-        return self._nodes.start_command(*command, wait_for_ready=wait_for_ready)
+        return self._nodes.start_command(*command, wait_for_ready=wait_for_ready, environment=environment)
 
     def open_link(self):
         link = FrameLink(self)

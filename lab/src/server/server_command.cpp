@@ -99,6 +99,8 @@ class ServerDaemon final : public Daemon {
         .default_text = "echo";
     options.add_integer("max-connections", "Connection limit; SYNs are shed from 7/8 of it",
                         config_.admission.max_connections, 1, UINT32_MAX);
+    options.add_string("replay-file", "FILE", "Keeps the replay memory across a restart",
+                       config_.replay_path);
     options.add_validator([this] {
       if (node_config_.worker_count == 1) return;
       throw InputError("a simulated server has one worker; remove --workers and start more servers");

@@ -11,12 +11,6 @@ namespace {
 constexpr uint32_t kChallengeAckRate = 1000;  // per second; bounds the replies to forged segments
 constexpr int64_t kProbePollIntervalMs = 20;
 
-uint64_t* allocate_zeroed_words(size_t count) {
-  void* memory = std::calloc(count, sizeof(uint64_t));
-  if (memory == nullptr) throw std::bad_alloc();
-  return static_cast<uint64_t*>(memory);
-}
-
 TcpParameters make_tcp_parameters(const Segment& completion, const Decision& decision) {
   const Handshake& handshake = decision.handshake;
   const bool has_window_scale = handshake.client_window_scale != kNoWindowScale;
@@ -73,8 +67,8 @@ SimulatedServer::SimulatedServer(const ServerConfig& config, PacketSink& sink, i
     : config_(config),
       sink_(sink),
       responder_(config.services),
-      replay_storage_(allocate_zeroed_words(config.replay_capacity), &std::free),
-      replay_set_({replay_storage_.get(), config.replay_capacity}, config.admission.hash_key),
+      replay_storage_(config.replay_path, config.replay_capacity, config.admission.hash_key),
+      replay_set_(replay_storage_.make_set()),
       admission_(config.admission, responder_, replay_set_),
       challenge_ack_bucket_(kChallengeAckRate, kChallengeAckRate),
       timers_(now_ms) {}

@@ -2,12 +2,12 @@
 // and the deterministic simulation run the same code. Not thread-safe, except for reading the counters.
 #pragma once
 
-#include <cstdlib>
-#include <memory>
+#include <string>
 
 #include "filter/shedder.hpp"
 #include "server/admission.hpp"
 #include "server/application.hpp"
+#include "server/replay_storage.hpp"
 #include "tcp/connection_table.hpp"
 #include "tcp/timer_wheel.hpp"
 
@@ -18,6 +18,7 @@ struct ServerConfig {
   ApplicationKind application = ApplicationKind::kEcho;
   AdmissionConfig admission{};
   uint32_t replay_capacity = 1 << 20;  // completions remembered, 8 bytes each
+  std::string replay_path{};           // if set, they are remembered across a restart
   TcpConfig tcp{.max_send_queue_size = 1 << 20, .keepalive_idle_ms = 300'000};
 };
 
@@ -97,7 +98,7 @@ class SimulatedServer {
   PacketSink& sink_;
   Responder responder_;
   Shedder shedder_;
-  std::unique_ptr<uint64_t, decltype(&std::free)> replay_storage_;  // calloc leaves unused pages unmapped
+  ReplayStorage replay_storage_;
   ReplaySet replay_set_;
   Admission admission_;
   TokenBucket challenge_ack_bucket_;

@@ -321,6 +321,19 @@ def test_syns_create_no_sockets_and_malformed_ones_are_counted(host):
     assert host.get_socket_details("syn-recv") == {}
 
 
+def test_other_workers_answer_syns_once_the_first_has_a_backlog(host):
+    host.start_application()
+    node = host.start_server("--workers", 4)
+    link = host.open_link()
+    frame = link.make_frame(make_syn(SERVICE_IPV4))
+    syn_count = 30_000  # twice what one queue holds
+    node.process.send_signal(signal.SIGSTOP)
+    for _ in range(syn_count):
+        link.socket.send(frame)
+    node.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: node.get_counters()["packets"]["syn_answered"] == syn_count)
+
+
 def test_frame_of_another_vlan_is_not_answered(host):
     host.start_application()
     host.start_server()

@@ -137,25 +137,6 @@ def test_handshakes_wait_in_the_queues_while_the_process_is_down(host):
     wait_until(lambda: sorted(port for _, port in application.peers) == [40000, 40001])
 
 
-@pytest.mark.parametrize("service", SERVICES)
-def test_replay_is_refused_after_a_restart(host, service):
-    application = host.start_application()
-    node = host.start_server()
-    link = host.open_link()
-    syn_ack = link.exchange_packet(make_syn(service))
-    check_completion(link, syn_ack)
-    reset = make_reply(syn_ack, flags="R")
-    reset[TCP].seq += len(b"request")
-    link.send_packets(reset)
-    wait_until(lambda: host.get_socket_details("connected") == {})
-
-    node.stop(signal.SIGKILL)
-    node = host.start_server("--workers", 2)
-    link.send_packets(make_reply(syn_ack, b"request"))
-    wait_until(lambda: node.get_counters()["admission_decisions"]["replay"] == 1)
-    assert len(application.peers) == 1
-
-
 def test_service_resumes_after_the_link_was_down(host):
     host.start_application()
     node = host.start_server()
