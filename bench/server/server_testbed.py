@@ -9,6 +9,7 @@ of the server is charged for another host's work.
 """
 
 import contextlib
+import http.client
 import json
 import os
 import pathlib
@@ -25,6 +26,7 @@ from linux.xdp import FrameFlood
 PORT = 443
 SERVICES = (f"192.0.2.1:{PORT}", f"[2001:db8::1]:{PORT}")
 IPV6_FRACTION = 0.1
+START_TIMEOUT_S = 10
 NGINX_CONFIGURATION = f"""
 daemon off; pid nginx.pid; worker_processes 2;
 events {{ worker_connections 8192; }}
@@ -47,13 +49,15 @@ def run_process(namespace: Namespace, cpus: list[int], *command: object) -> Iter
 
 class Testbed(contextlib.ExitStack):
     def __init__(self, bin_directory: pathlib.Path, cpus: list[int], queue_count: int,
-                 generator_count: int) -> None:
+                 generator_count: int, process_cpu_count: int = 1) -> None:
         """`queue_count` is the number of receive queues of the server, each with a core."""
         super().__init__()
         self.receive_cpus, bridge_cpus = cpus[:queue_count], cpus[queue_count:2 * queue_count]
-        self.process_cpu, *self.load_cpus = cpus[2 * queue_count:]
-        self._generator_cpus = self.load_cpus[:generator_count]
-        os.sched_setaffinity(0, self.load_cpus[generator_count:])
+        other_cpus = cpus[2 * queue_count:]
+        self.process_cpus, load_cpus = other_cpus[:process_cpu_count], other_cpus[process_cpu_count:]
+        self._generator_cpus = load_cpus[:generator_count]
+        self.client_cpus = load_cpus[generator_count:-2]
+        os.sched_setaffinity(0, self.client_cpus)
         self._bin_directory = bin_directory
         self._directory = pathlib.Path(self.enter_context(tempfile.TemporaryDirectory()))
         self._keyring_path = self._directory / "keyring.toml"
@@ -65,16 +69,15 @@ class Testbed(contextlib.ExitStack):
         self._receive_thread_ids = self._pin_napi(self.server, "lab-server", self.receive_cpus)
         self._pin_napi(self._switch, "port-server", bridge_cpus)
         (self._directory / "nginx.conf").write_text(NGINX_CONFIGURATION)
-        self.enter_context(run_process(self.server, self.load_cpus[-2:], "nginx", "-p", self._directory,
+        self.enter_context(run_process(self.server, load_cpus[-2:], "nginx", "-p", self._directory,
                                        "-c", "nginx.conf", "-e", "stderr"))
 
     @contextlib.contextmanager
-    def run_syntick(self, cpu: int) -> Iterator[None]:
+    def run_syntick(self, cpus: list[int]) -> Iterator[None]:
         command = [self._bin_directory / "syntick", "server"]
-        with run_process(self.server, [cpu], *command, "--interface", "lab-server", "--keyring",
+        with run_process(self.server, cpus, *command, "--interface", "lab-server", "--keyring",
                          self._keyring_path, *(f"--service={service}" for service in SERVICES)):
-            self.server.run_command("curl", "--noproxy", "*", "--fail", "--silent", "--retry", 10,
-                                    "--retry-delay", 1, "--retry-all-errors", "127.0.0.1:9765/ready")
+            self._wait_until_ready()
             yield
         self.server.run_command(*command, "detach", "--interface", "lab-server", "--force")
 
@@ -87,7 +90,9 @@ class Testbed(contextlib.ExitStack):
         os.sched_setscheduler(thread_id, os.SCHED_OTHER, os.sched_param(0))
 
     def get_status(self) -> Any:
-        return json.loads(self.server.run_command("curl", "--noproxy", "*", "-s", "127.0.0.1:9765/status"))
+        with self.server.enter(), contextlib.closing(http.client.HTTPConnection("127.0.0.1:9765")) as admin:
+            admin.request("GET", "/status")
+            return json.load(admin.getresponse())
 
     @contextlib.contextmanager
     def run_flood(self, kind: str, rate_pps: float) -> Iterator[FrameFlood]:
@@ -101,6 +106,15 @@ class Testbed(contextlib.ExitStack):
             flood.start_flood()
             time.sleep(0.3)
             yield flood
+
+    def _wait_until_ready(self) -> None:
+        deadline = time.monotonic() + START_TIMEOUT_S
+        while time.monotonic() < deadline:
+            with contextlib.suppress(OSError):
+                if self.get_status()["ready"]:
+                    return
+            time.sleep(0.02)
+        raise TimeoutError(f"syntick server was not ready within {START_TIMEOUT_S} s")
 
     def _pin_napi(self, namespace: Namespace, interface: str, cpus: list[int]) -> list[int]:
         namespace.run_command("ethtool", "-K", interface, "gro", "on")  # gives a veth a NAPI instance

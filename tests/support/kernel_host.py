@@ -130,14 +130,18 @@ class KernelHost:
         self._keyring_path = keyring_path
         self._exit_stack = exit_stack
         add_veth(gateway, INTERFACE, server, INTERFACE)
-        gateway.add_addresses(INTERFACE, f"{GATEWAY_IPV4}/24", f"{GATEWAY_IPV6}/64")
-        server.add_addresses(INTERFACE, "192.0.2.1/24", "2001:db8::1/64")
-        server.run_ip(f"route add default via {GATEWAY_IPV4}", f"route add default via {GATEWAY_IPV6}")
+        self.configure_addresses(INTERFACE)
+
+    def configure_addresses(self, interface):
+        gateway, server = self.gateway, self.server
+        gateway.add_addresses(interface, f"{GATEWAY_IPV4}/24", f"{GATEWAY_IPV6}/64")
+        server.add_addresses(interface, "192.0.2.1/24", "2001:db8::1/64")
+        server.run_ip(*(f"route replace default via {address}" for address in (GATEWAY_IPV4, GATEWAY_IPV6)))
         # Static neighbours keep address resolution out of the timing of a test.
         for local, remote, addresses in ((server, gateway, (GATEWAY_IPV4, GATEWAY_IPV6)),
                                          (gateway, server, ("192.0.2.1", "2001:db8::1"))):
-            mac_address = remote.get_mac_address(INTERFACE)
-            local.run_ip(*(f"neighbour replace {address} lladdr {mac_address} dev {INTERFACE}"
+            mac_address = remote.get_mac_address(interface)
+            local.run_ip(*(f"neighbour replace {address} lladdr {mac_address} dev {interface}"
                            for address in addresses))
 
     def create_listener(self, port=SERVICE_PORT, backlog=1024, protocol=0, options=()):

@@ -1,0 +1,42 @@
+"""The server on a device that is stacked on others."""
+
+import pytest
+
+from linux.namespace import add_veth
+from support.kernel_host import INTERFACE, SERVICES, check_echo
+from support.waiting import wait_until
+
+pytestmark = pytest.mark.root
+
+DEVICE = "stacked0"
+LINK_COMMANDS = {
+    "macvlan": [f"link add {DEVICE} link {INTERFACE} type macvlan"],
+    "bridge": [f"link add {DEVICE} type bridge", f"link set {INTERFACE} master {DEVICE}"],
+    "vlan": [f"link add {DEVICE} link {INTERFACE} type vlan id 7"],
+    "bond": [f"link add {DEVICE} type bond mode balance-xor xmit_hash_policy layer3+4",
+             *(f"link set {port} {state}" for port in (INTERFACE, "eth1")
+               for state in ("down", f"master {DEVICE}"))],
+}
+
+
+# Many kernels for virtual machines lack the last two drivers, so those cases are outside the default run.
+@pytest.mark.parametrize("kind", ["macvlan", "bridge", pytest.param("vlan", marks=pytest.mark.slow),
+                                  pytest.param("bond", marks=pytest.mark.slow)])
+def test_connections_open_on_a_stacked_device(host, kind):
+    add_veth(host.gateway, "eth1", host.server, "eth1")
+    for namespace in (host.gateway, host.server):
+        namespace.run_ip(f"address flush dev {INTERFACE} scope global")
+        try:
+            namespace.run_ip(*LINK_COMMANDS[kind], f"link set {DEVICE} up")
+        except RuntimeError as error:
+            if "Unknown device type" not in str(error):
+                raise
+            pytest.skip(f"needs the {kind} driver")
+    host.configure_addresses(DEVICE)
+    host.start_application()
+    node = host.start_server(interface=DEVICE)
+
+    for service in SERVICES * 10:
+        with host.connect(service) as client:
+            check_echo(client, 50_000)
+    wait_until(lambda: node.get_counters()["connections_accepted"] == 10 * len(SERVICES), "the accepts")
