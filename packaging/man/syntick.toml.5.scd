@@ -23,7 +23,7 @@ underscores or dashes. A flag overrides its key. An unknown key is an error. *sy
 	management address.
 
 *workers*
-	The number of threads that answer SYNs. The default is 1.
+	The number of threads that answer SYNs. The default is 1 for a filter, and half the CPUs, from 1 to 4, for a server.
 
 *interface*
 	The interface that receives the services' packets. A server needs it. A filter needs it or *tunnel_listen*.
