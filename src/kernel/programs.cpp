@@ -3,8 +3,7 @@
 #include <bpf/bpf.h>
 #include <bpf/libbpf.h>
 
-#include <numeric>
-
+#include "bpf/inspection.hpp"
 #include "kernel/tc_filter.hpp"
 #include "server/random_key.hpp"
 
@@ -68,11 +67,7 @@ void Programs::attach_steering() const {
 }
 
 uint64_t Programs::get_count(Steering steering) const {
-  std::vector<uint64_t> counts(check_bpf_result(libbpf_num_possible_cpus(), "count the CPUs"));
-  const auto key = static_cast<uint32_t>(steering);
-  check_bpf_result(bpf_map_lookup_elem(object_.get_map_descriptor("counters"), &key, counts.data()),
-                   "read the BPF counters");
-  return std::accumulate(counts.begin(), counts.end(), uint64_t{0});
+  return sum_per_cpu_counter(object_.get_map_descriptor("counters"), static_cast<uint32_t>(steering));
 }
 
 std::shared_ptr<SharedState> map_attached_state(uint32_t interface_index) {

@@ -3,10 +3,9 @@
 #include <bpf/bpf.h>
 #include <bpf/libbpf.h>
 
-#include <array>
 #include <optional>
 
-#include "bpf/object.hpp"
+#include "bpf/inspection.hpp"
 
 namespace syntick::kernel {
 namespace {
@@ -47,12 +46,6 @@ std::optional<uint32_t> find_program_id(uint32_t interface_index) {
   return options.prog_id;
 }
 
-template <class Info>
-void read_info(const FileDescriptor& object, Info& info) {
-  uint32_t size = sizeof(info);
-  check_bpf_result(bpf_obj_get_info_by_fd(object.get(), &info, &size), "inspect the attached BPF program");
-}
-
 }  // namespace
 
 void attach_tc_filter(uint32_t interface_index, int program) {
@@ -79,21 +72,7 @@ std::map<std::string, FileDescriptor> open_tc_filter_maps(uint32_t interface_ind
   if (!program_id) return {};
   const FileDescriptor program(
       check_bpf_result(bpf_prog_get_fd_by_id(*program_id), "open the attached BPF program"));
-  std::array<uint32_t, 64> map_ids{};  // the kernel's limit per program
-  bpf_prog_info program_info{};
-  program_info.nr_map_ids = map_ids.size();
-  program_info.map_ids = reinterpret_cast<uintptr_t>(map_ids.data());
-  read_info(program, program_info);
-
-  std::map<std::string, FileDescriptor> maps;
-  for (const uint32_t map_id : std::span(map_ids).first(program_info.nr_map_ids)) {
-    FileDescriptor map(
-        check_bpf_result(bpf_map_get_fd_by_id(map_id), "open a map of the attached BPF program"));
-    bpf_map_info map_info{};
-    read_info(map, map_info);
-    maps.emplace(map_info.name, std::move(map));
-  }
-  return maps;
+  return open_program_maps(program.get());
 }
 
 }  // namespace syntick::kernel

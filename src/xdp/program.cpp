@@ -11,6 +11,7 @@
 #include "base/clock.hpp"
 #include "base/file_descriptor.hpp"
 #include "base/log.hpp"
+#include "bpf/inspection.hpp"
 
 namespace syntick {
 
@@ -20,13 +21,6 @@ namespace {
 
 constexpr const char* kProgramName = "syntick_filter";
 constexpr auto kTrafficSampleDuration = std::chrono::milliseconds(500);
-
-template <class Info>
-Info get_object_info(int descriptor, Info info = {}) {
-  uint32_t size = sizeof(info);
-  check_bpf_result(bpf_obj_get_info_by_fd(descriptor, &info, &size), "read a BPF object's attributes");
-  return info;
-}
 
 // 0 if there is none.
 uint32_t get_attached_program_id(const Interface& interface) {
@@ -46,16 +40,11 @@ void require_filter_program(const Interface& interface, int program) {
 }
 
 FileDescriptor open_queue_map(int program) {
-  std::array<uint32_t, 16> ids{};
-  bpf_prog_info request{};
-  request.nr_map_ids = ids.size();
-  request.map_ids = reinterpret_cast<uintptr_t>(ids.data());
-  get_object_info(program, request);
-  for (const uint32_t id : ids) {
-    if (id == 0) break;
-    FileDescriptor map(check_bpf_result(bpf_map_get_fd_by_id(id), "open a map of the XDP program"));
-    const auto info = get_object_info<bpf_map_info>(map.get());
-    if (std::string_view(info.name) == "queues" && info.value_size == sizeof(XdpQueueState)) return map;
+  auto maps = open_program_maps(program);
+  const auto queues = maps.find("queues");
+  if (queues != maps.end() &&
+      get_object_info<bpf_map_info>(queues->second.get()).value_size == sizeof(XdpQueueState)) {
+    return std::move(queues->second);
   }
   throw std::runtime_error("the attached program is from another version of syntick; pass --force");
 }

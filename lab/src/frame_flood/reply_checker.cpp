@@ -3,12 +3,11 @@
 #include <bpf/bpf.h>
 #include <bpf/libbpf.h>
 
-#include <numeric>
-
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
 #include "base/clock.hpp"
+#include "bpf/inspection.hpp"
 #include "cookie/cookie.hpp"
 #include "frame_flood/replies_abi.hpp"
 #include "packet/parse.hpp"
@@ -61,10 +60,7 @@ nlohmann::json ReplyChecker::collect_results() {
 }
 
 uint64_t ReplyChecker::read_count(uint32_t kind_index) const {
-  std::vector<uint64_t> cpu_counts(check_bpf_result(libbpf_num_possible_cpus(), "count the CPUs"));
-  check_bpf_result(bpf_map_lookup_elem(object_.get_map_descriptor("counts"), &kind_index, cpu_counts.data()),
-                   "read the reply counters");
-  return std::reduce(cpu_counts.begin(), cpu_counts.end());
+  return sum_per_cpu_counter(object_.get_map_descriptor("counts"), kind_index);
 }
 
 void ReplyChecker::validate_samples() {

@@ -1,0 +1,34 @@
+#include "bpf/inspection.hpp"
+
+#include <bpf/libbpf.h>
+
+#include <array>
+#include <numeric>
+#include <vector>
+
+namespace syntick {
+
+std::map<std::string, FileDescriptor> open_program_maps(int program) {
+  std::array<uint32_t, 64> map_ids{};  // the kernel's limit per program
+  bpf_prog_info request{};
+  request.nr_map_ids = map_ids.size();
+  request.map_ids = reinterpret_cast<uintptr_t>(map_ids.data());
+  const uint32_t map_count = get_object_info(program, request).nr_map_ids;
+
+  std::map<std::string, FileDescriptor> maps;
+  for (const uint32_t map_id : std::span(map_ids).first(map_count)) {
+    FileDescriptor map(
+        check_bpf_result(bpf_map_get_fd_by_id(map_id), "open a map of the attached BPF program"));
+    const auto info = get_object_info<bpf_map_info>(map.get());
+    maps.emplace(info.name, std::move(map));
+  }
+  return maps;
+}
+
+uint64_t sum_per_cpu_counter(int map, uint32_t index) {
+  std::vector<uint64_t> counts(check_bpf_result(libbpf_num_possible_cpus(), "count the CPUs"));
+  check_bpf_result(bpf_map_lookup_elem(map, &index, counts.data()), "read a BPF counter");
+  return std::reduce(counts.begin(), counts.end());
+}
+
+}  // namespace syntick
