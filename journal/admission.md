@@ -83,3 +83,24 @@ One run each, 60 servers, one packet per datagram, while other jobs shared the 3
 | 24 packets per datagram; 4 filter, 6 router, 3 flood and 6 client workers | Passed: 99.9996%, nothing broken. 13 of 1.02 x 10^9 forged ACKs were accepted, and all 13 connections timed out. |
 
 An overload of forged ACKs is thus worse than one of SYNs: they look like session traffic, so the loss is blind.
+
+## Size of the replay memory
+
+At a server's share of a reconnect storm, 5,000 connections/s, a cookie's 200 s are a million entries. The set had 2^20, in
+buckets of 16. The share of entries evicted within 200 s, computed from the Poisson distribution:
+
+| Words; entries per bucket | 5,000/s | 10,000/s |
+|---|---|---|
+| 2^20; 16 | 0.5 | 1 |
+| 2^22; 16 | 3e-06 | 0.005 |
+| 2^22; 63 | 6e-20 | 2e-07 |
+
+Shifting 63 entries on each insertion would be slow, so a bucket became a ring with its count in the first word. Halving the
+fingerprints would halve the memory, but would turn away one genuine completion in 10^8.
+
+## A zero timestamp echo
+
+Both backends continued their timestamps from the echo. From zero, half of all clients would reject every segment (PAWS),
+because the SYN-ACK's timestamp is a hash. Opening without timestamps breaks strict clients instead. The hash can be
+recomputed, but its top 12 bits are XORed with the exact MSS and ECN, which only the echo carries. The profile confines
+them to less than half of the 32-bit range, so admission tries each value and takes the latest.
