@@ -34,11 +34,12 @@ class WorkerCounts:
 FORGED_PACKET_NS = RoleCpu(flood=55, router=30)
 TABLE_SOURCE_NS = RoleCpu(flood=60)  # the cache misses of a source other than "random"
 FILTER_PASS_NS = RoleCpu(router=35, filter=40)
-SERVER_PASS_NS = RoleCpu(router=50, server=70)
+SERVER_PASS_NS = RoleCpu(router=80, server=70)
 SERVER_LOOKUP_NS = RoleCpu(server=150)  # of a forged segment
 FORGED_REPLY_NS = RoleCpu(router=20, clients=25)
 CONNECTION_NS = RoleCpu(router=3000, filter=1500, clients=15_000, server=15_000)
 REQUEST_NS = RoleCpu(router=700, filter=400, clients=4000, server=4000)
+SERVER_NS = RoleCpu(server=8e6)  # in each second, for its timers and the runner's samples
 # Nanoseconds for a send and its receive, in each direction between the router and a node.
 FILTER_SEND_NS = RoleCpu(router=12_000, filter=10_000)
 SERVER_SEND_NS = RoleCpu(router=14_000, server=12_000)
@@ -99,6 +100,7 @@ def _estimate_cores(scenario: Scenario, time_s: float) -> RoleCpu:
     request_rate = scenario.sessions.request_rate
     send_rate = min(SENDS_PER_CONNECTION * arrival_rate + request_rate, MAX_PLAYER_SEND_RATE)
     total_ns = CONNECTION_NS * arrival_rate + REQUEST_NS * request_rate + PLAYER_SEND_NS * send_rate
+    total_ns += SERVER_NS * scenario.fleet.servers
     for flood in scenario.flood:
         if flood.interval_s[0] <= time_s < flood.interval_s[1]:
             packet_ns = _estimate_packet_ns(flood, filter_count > 0, _count_packets_per_send(scenario.lab))

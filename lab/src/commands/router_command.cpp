@@ -88,7 +88,7 @@ class RouterProcess {
         router_.set_partitioned(role, index, name == "partition");
     } else if (name == "stats") {
       write_stats();
-    } else if (name != "start") {
+    } else {
       throw InputError(fmt::format("unknown command '{}'", name));
     }
   }

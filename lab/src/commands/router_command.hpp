@@ -10,7 +10,7 @@
 //   --packets-per-datagram N, --bundle-size BYTES   towards filters and servers; default 1, 1472
 //   --client-bundle-size BYTES      bundles the packets to the clients; by default a datagram has one
 //   --datagrams-per-send N          default 128
-//   --round-interval-us N           a busy worker forwards this often, and to servers half as often;
+//   --round-interval-us N           a busy worker forwards this often, and to servers less often;
 //                                   default 250
 //   --failover-ms N                 a silent filter leaves the path within this time; default 300
 //   --tun NAME --tun-prefix PREFIX (repeats)   creates a TUN device, for clients in these prefixes
@@ -24,7 +24,6 @@
 //   {"command":"insert","indexes":[0,...]}, and "remove"
 //   {"command":"partition","role":"filter"|"server","indexes":[...]}, and "heal"   drops both directions
 //   {"command":"stats"}                                       prints a stats event before "done"
-//   {"command":"start","monotonic_ns":N}                      has no effect
 // An inserted filter that stops answering leaves the path, and returns when it answers again. A filter whose
 // port is closed (ICMP port unreachable) is removed at once, and returns only by "insert".
 //

@@ -10,9 +10,6 @@ namespace {
 constexpr int kMaxReceivesPerRound = 16;
 constexpr size_t kMaxPacketsPerRound = 16384;
 constexpr int kMaxTunPacketsPerRound = 256;
-constexpr int kRoundsPerServerFlush = 2;
-// Each flush wakes every server, so a larger fleet is flushed less often and costs no more wake-ups.
-constexpr size_t kServersPerFlushInterval = 64;
 
 }  // namespace
 
@@ -51,6 +48,8 @@ void RouterWorker::set_routes(const Routes& routes) {
   }
   filter_groups_ = PacketGroups(filter_outputs_.size());
   client_groups_ = PacketGroups(routes.clients.size());
+  server_flush_timer_.set_fleet_size(routes.servers.size(), mailboxes_.size(),
+                                     std::chrono::microseconds(options_.round_interval_us));
   partitioned_servers_.clear();
   for (const NextHop& server : routes.servers) {
     if (server.is_partitioned) partitioned_servers_.push_back(server.endpoint);
@@ -120,11 +119,9 @@ void RouterWorker::receive_from_tun() {
 void RouterWorker::flush_packets(Clock::time_point round_start) {
   for (Outbox& outbox : outboxes_) outbox.post_packets();
   edge_.writer.flush_packets();
-  if (server_side_.writer.has_queued_packets() && round_start >= next_server_flush_) {
+  if (server_side_.writer.has_queued_packets() && round_start >= server_flush_timer_.get_deadline()) {
     server_side_.writer.flush_packets();
-    const auto multiple = static_cast<int64_t>(1 + routes_.servers.size() / kServersPerFlushInterval);
-    next_server_flush_ = round_start + multiple * kRoundsPerServerFlush *
-                                           std::chrono::microseconds(options_.round_interval_us);
+    server_flush_timer_.record_flush(round_start, counters_.to_servers.get());
   }
   update_send_counters();
 }
@@ -146,8 +143,9 @@ void RouterWorker::update_send_counters() {
 void RouterWorker::wait_for_next_round(Clock::time_point round_start) {
   if (has_received_)
     return std::this_thread::sleep_until(round_start + std::chrono::microseconds(options_.round_interval_us));
-  wait_for_input(inputs_, server_side_.writer.has_queued_packets() ? next_server_flush_ - Clock::now()
-                                                                   : std::chrono::hours(1));
+  const bool has_queued_packets = server_side_.writer.has_queued_packets();
+  wait_for_input(inputs_, has_queued_packets ? server_flush_timer_.get_deadline() - Clock::now()
+                                             : std::chrono::hours(1));
   if (inputs_.front().revents != 0) mailboxes_[worker_index_].clear_wakeup();
 }
 

@@ -10,6 +10,7 @@
 #include "base/counter.hpp"
 #include "io/tunnel_reader.hpp"
 #include "io/tunnel_writer.hpp"
+#include "router/flush_timer.hpp"
 #include "router/mailbox.hpp"
 #include "router/packet_groups.hpp"
 #include "router/routes.hpp"
@@ -112,7 +113,7 @@ class alignas(64) RouterWorker {
   PacketGroups client_groups_;
   std::vector<Outbox> outboxes_;  // for each worker's mailbox
   std::vector<uint8_t> inbox_;
-  Clock::time_point next_server_flush_;
+  FlushTimer server_flush_timer_;
   bool has_received_ = false;  // in this round
   bool has_backlog_ = false;   // after this round
   RouterCounters counters_;
