@@ -3,7 +3,7 @@ import argparse
 from pathlib import Path
 
 from runner.cli import parse_scale, run_main
-from runner.loader import SCENARIO_DIRECTORY, load_scenario, scale_scenario
+from runner.loader import SCENARIO_DIRECTORY, SMALL_SAMPLE_OVERRIDES, load_scenario, scale_scenario
 from runner.placement import get_usable_core_count
 from runner.report import EXIT_CODES, Report, format_optional, print_promises
 from runner.run import run_locally
@@ -47,10 +47,11 @@ def _run_demo() -> int:
     if scale < 1:
         print(
             f"Rates and counts are scaled to {scale:g} of the full size, "
-            f"which needs {FULL_SCALE_CORE_COUNT} cores. This machine has {core_count}."
+            f"which needs {FULL_SCALE_CORE_COUNT} cores. This machine has {core_count}.\n"
+            "The client stacks get equal shares, so that each has enough attempts to be judged."
         )
 
-    scenario = load_scenario(SCENARIO_DIRECTORY / "demo.toml")
+    scenario = load_scenario(SCENARIO_DIRECTORY / "demo.toml", SMALL_SAMPLE_OVERRIDES if scale < 1 else [])
     if core_count < FULL_SCALE_CORE_COUNT:
         scenario.lab.router_round_us = SMALL_MACHINE_ROUND_US
     main_report = _run_step(scenario.description, "demo", scenario, scale, arguments.output)

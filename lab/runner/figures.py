@@ -199,6 +199,7 @@ class Analysis:
         is_reject = (connections["kind"] == Kind.PROBE) & numpy.isin(connections["index"], reject_indexes)
         is_unknown = (connections["outcome"] >= Outcome.RESET) & ~is_reject
         genuine_count = int((is_on_surviving_server & (self._is_accepted | is_unknown)).sum())
+        genuine_count += self._criteria.external_connections
         accepts = int(sum(counters.get("connections_accepted", 0) for counters in totals)) - genuine_count
         segment_count = int(sum(counters.get("packets.segment", 0) for counters in totals))
         genuine_segment_count = int(connections["sent_segment_count"][is_on_surviving_server].sum())

@@ -32,7 +32,7 @@ class LocalFleet:
         self._clock = clock
         self._master = master
         self._placements = place_nodes(record.settings.inventory)
-        self._slots = asyncio.Semaphore(MAX_CONCURRENT_OPERATIONS)
+        self._semaphore = asyncio.Semaphore(MAX_CONCURRENT_OPERATIONS)
         self._totals_by_pid: dict[int, NodeTotals] = {}
         self.nodes = {
             (placement.role, placement.index): self._make_fleet_node(placement)
@@ -61,7 +61,7 @@ class LocalFleet:
 
     async def start_nodes(self, nodes: Iterable[Node]) -> None:
         async def start_node(node: Node) -> None:
-            async with self._slots:
+            async with self._semaphore:
                 await node.start(self._supervisor)
 
         await asyncio.gather(*map(start_node, nodes))
@@ -83,7 +83,7 @@ class LocalFleet:
         await asyncio.gather(*map(self._sample_node, self.nodes.values() if nodes is None else nodes))
 
     async def _sample_node(self, node: Node) -> None:
-        async with self._slots:
+        async with self._semaphore:
             process = node.process
             request_time_s = self._clock.get_time_s()
             is_reachable = process.is_running() and not process.is_paused

@@ -15,6 +15,13 @@ LAB_NETWORKS = ("198.18.0.0/15", "240.0.0.0/4", "192.0.2.0/24", "2001:db8::/32")
 # Scaling keeps enough probes for "at least 99%" to say something, and enough CPU for a node to start.
 MIN_SCALED_PROBE_COUNT = 20
 MIN_SCALED_CORES = 0.01
+# At a loss of 0.1%, the emulated path alone makes one attempt in 250,000 late. To tell that from a violation
+# of 99.9%, each stack and the busiest addresses need thousands of attempts. These give them enough in a
+# scaled-down run.
+SMALL_SAMPLE_OVERRIDES = [
+    "clients.stack_mix={windows=1, linux=1, apple=1, freebsd=1, mss_only=1}",
+    "clients.source_zipf=1.1",
+]
 
 
 def load_scenario(path: Path, overrides: Sequence[str] = ()) -> Scenario:

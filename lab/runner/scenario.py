@@ -150,6 +150,7 @@ class PassCriteria:
     max_broken_sessions: Count = 0
     max_half_accepted: Count = 0
     max_forged_accept_log2: Annotated[float, Range(-128, 0)] = -24
+    external_connections: Count = 0
     exempt_intervals_s: list[Interval] = default_to([])
     exempt_servers: list[Count] = default_to([])
     min_handshakes_in_flight: Count | None = None

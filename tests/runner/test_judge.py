@@ -266,6 +266,13 @@ def test_forged_accepts_may_reach_the_quantile_but_not_exceed_it(run):
     run.check_failures("forged accepts", violated="P3")
 
 
+def test_accepts_of_declared_external_clients_are_not_forged(run):
+    run.server_counters["connections_accepted"] += 32
+    run.check_failures("forged accepts", violated="P3")
+    run.criteria.external_connections = 32
+    run.check_failures()
+
+
 def test_accepted_probe_whose_response_was_lost_is_forged_only_if_it_expects_rejection(run):
     run.refuse_completions(slice(FIRST_PROBE, None), Outcome.RESPONSE_TIMEOUT)
     run.server_counters["connections_accepted"] += PROBE_COUNT

@@ -9,7 +9,7 @@ import time
 
 import pytest
 
-from runner.loader import SCENARIO_DIRECTORY, load_scenario
+from runner.loader import SCENARIO_DIRECTORY, SMALL_SAMPLE_OVERRIDES, load_scenario
 from support.processes import run_command
 from support.waiting import wait_until
 
@@ -48,13 +48,8 @@ EXTRA_OVERRIDES = {
         '{at_s=0, action="limit_cpu", role="filter", index_range=[0, 0], value=5}]'
     ],
 }
-# At a loss of 0.1%, the emulated path alone makes one attempt in 250,000 late. To tell that from a violation
-# of 99.9% or 99%, each stack and the busiest addresses need thousands of attempts, and each second hundreds.
+# To tell the emulated path's late attempts from a violation of 99%, each second needs hundreds of attempts.
 LOSSY_PATH_ARRIVAL_RATE = 600
-LOSSY_PATH_OVERRIDES = [
-    "clients.stack_mix={windows=1, linux=1, apple=1, freebsd=1, mss_only=1}",
-    "clients.source_zipf=1.1",
-]
 SMALL_SCENARIO = """
 duration_s = 4
 fleet = { servers = 2, filters = 1 }
@@ -82,8 +77,8 @@ def list_sample_size_overrides(path, scale):
     if clients.loss == 0:
         return []
     if max(rate for _, rate in clients.arrival_rate) * scale >= LOSSY_PATH_ARRIVAL_RATE:
-        return LOSSY_PATH_OVERRIDES
-    return [*LOSSY_PATH_OVERRIDES, f"clients.arrival_rate=[[0, {LOSSY_PATH_ARRIVAL_RATE / scale}]]"]
+        return SMALL_SAMPLE_OVERRIDES
+    return [*SMALL_SAMPLE_OVERRIDES, f"clients.arrival_rate=[[0, {LOSSY_PATH_ARRIVAL_RATE / scale}]]"]
 
 
 def run_lab(output_directory, *arguments, expected_code=0):
@@ -225,7 +220,7 @@ def test_machines_that_run_apart_are_judged_together(tmp_path):
         tmp_path / "inventory.toml",
         "--keyrings",
         tmp_path / "keyrings",
-        f"--start-time={int(time.time()) + 15}",
+        f"--start-time={int(time.time()) + 25}",
         "--output",
         tmp_path / "machines",
     ]

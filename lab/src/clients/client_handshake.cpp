@@ -25,7 +25,7 @@ void ClientHost::start_handshake(uint32_t index) {
   connection.record.first_syn_s = now_s_;
   ++connecting_count_;
   send_syn(connection);
-  settle_connection(index);
+  update_connection(index);
 }
 
 SynFields ClientHost::get_syn_fields(const Connection& connection) const {
@@ -43,7 +43,7 @@ void ClientHost::send_syn(Connection& connection) {
   }
   connection.state_deadline_ms = now_ms_ + kSynIntervalsMs[record.syn_count++];
   const uint32_t size = write_syn(get_syn_fields(connection), packet_buffer_.data());
-  put_on_path(connection, connection.route, {packet_buffer_.data(), size});
+  delay_packet(connection, connection.route, {packet_buffer_.data(), size});
 }
 
 // RFC 9293 section 3.10.7.3.
@@ -120,7 +120,7 @@ void ClientHost::accept_syn_ack(uint32_t index, const Segment& syn_ack) {
       probe != nullptr && probe->mode != ProbeMode::kReuseTuple && probe->delay_s > record.rtt_s;
   if (!is_held) return send_completion(index);
   connection.state_deadline_ms = std::llround((now_s_ + probe->delay_s - record.rtt_s) * 1000);
-  settle_connection(index);
+  update_connection(index);
 }
 
 // `address_index` is the connection's own unless that has no free port. Returns the connection's new index.
@@ -156,16 +156,16 @@ void ClientHost::send_completion(uint32_t index) {
       is_session ? plan_.sessions.message_bytes : plan_.clients.response_bytes, {.is_first = true});
 
   TcpAdapter adapter(*this, index);
-  adapter.is_muted = has_probe_mode(connection, ProbeMode::kDropFirstSegment);
+  adapter.drops_segments = has_probe_mode(connection, ProbeMode::kDropFirstSegment);
   connection.tcp.send_ack(adapter);
   for (size_t write_index = 0; write_index < write_sizes.size(); ++write_index) {
     const size_t size = write_index + 1 == write_sizes.size() ? request.size() : write_sizes[write_index];
     connection.tcp.write(request.first(size));
     connection.tcp.flush(adapter);
     request = request.subspan(size);
-    adapter.is_muted = false;
+    adapter.drops_segments = false;
   }
-  settle_connection(index);
+  update_connection(index);
 }
 
 }  // namespace syntick::lab

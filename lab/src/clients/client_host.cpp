@@ -158,7 +158,7 @@ void ClientHost::handle_timer(uint32_t index) {
     return end_connection(index);
   }
   TcpAdapter adapter(*this, index);
-  settle_connection(index, connection.tcp.handle_timer(adapter));
+  update_connection(index, connection.tcp.handle_timer(adapter));
 }
 
 void ClientHost::handle_state_deadline(uint32_t index) {
@@ -167,7 +167,7 @@ void ClientHost::handle_state_deadline(uint32_t index) {
   switch (connection.state) {
     case State::kSynSent:
       send_syn(connection);
-      return settle_connection(index);
+      return update_connection(index);
     case State::kHoldingCompletion:
       return send_completion(index);
     case State::kEstablished: {
@@ -179,7 +179,7 @@ void ClientHost::handle_state_deadline(uint32_t index) {
       TcpAdapter adapter(*this, index);
       connection.tcp.close();
       connection.tcp.flush(adapter);
-      return settle_connection(index);
+      return update_connection(index);
     }
     case State::kClosing:
       return end_connection(index);
@@ -190,7 +190,7 @@ void ClientHost::handle_state_deadline(uint32_t index) {
 }
 
 // Follows every change to a connection: ends it, or arms its timer.
-void ClientHost::settle_connection(uint32_t index, TcpEvents events) {
+void ClientHost::update_connection(uint32_t index, TcpEvents events) {
   Connection& connection = table_[index];
   ConnectionRecord& record = connection.record;
   if (events.failed_paws && record.paws_drop_count != UINT8_MAX) ++record.paws_drop_count;

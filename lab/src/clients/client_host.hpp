@@ -94,7 +94,7 @@ class ClientHost {
     void deliver_end_of_stream() override;
     bool allow_challenge_ack() override;
 
-    bool is_muted = false;  // sent segments are lost
+    bool drops_segments = false;
 
    private:
     ClientHost& host_;
@@ -124,7 +124,7 @@ class ClientHost {
   uint32_t add_connection(const Flow& flow, const ScheduledConnection& scheduled, double rtt_quantile);
   void handle_timer(uint32_t index);
   void handle_state_deadline(uint32_t index);
-  void settle_connection(uint32_t index, TcpEvents events = {});
+  void update_connection(uint32_t index, TcpEvents events = {});
   void end_connection(uint32_t index);
   void abandon_connection(uint32_t index);
   void record_connection(Connection& connection);
@@ -153,7 +153,7 @@ class ClientHost {
 
   // client_path.cpp
   void send_segment(Connection& connection, const Segment& segment, const uint8_t* payload);
-  void put_on_path(Connection& connection, Route route, PacketView packet);
+  void delay_packet(Connection& connection, Route route, PacketView packet);
   void parse_packet(PacketView packet);
   void receive_candidate(PacketView packet, const Segment& segment);
   void deliver_segment(PacketView packet, const Segment& segment);

@@ -70,7 +70,7 @@ void ClientHost::receive_candidate(PacketView packet, const Segment& segment) {
                          (index == kNoIndex || segment.acknowledgement != table_[index].initial_sequence + 1);
   if (is_forged) counters_.forged_syn_acks.add();
   if (index == kNoIndex) return;
-  if (!is_forged) return put_on_path(table_[index], Route::kToClient, packet);
+  if (!is_forged) return delay_packet(table_[index], Route::kToClient, packet);
   // It bypasses the path, where its loss would exempt the connection's latency samples. At most it draws a
   // reset or a challenge ACK.
   if (unsolicited_reply_tokens_ != 0) deliver_segment(packet, segment);
@@ -105,7 +105,7 @@ void ClientHost::deliver_segment(PacketView packet, const Segment& segment) {
       !events.was_reset && connection.tcp.get_send_queue_size() < unacknowledged_size;
   if (is_acknowledged && std::isnan(connection.record.acknowledged_s))
     connection.record.acknowledged_s = now_s_;
-  settle_connection(index, events);
+  update_connection(index, events);
 }
 
 void ClientHost::send_segment(Connection& connection, const Segment& segment, const uint8_t* payload) {
@@ -114,10 +114,10 @@ void ClientHost::send_segment(Connection& connection, const Segment& segment, co
   if (connection.purpose == Purpose::kReplaySource && is_first_data)
     sink_.write_completion(connection.record.index, packet);
   ++connection.record.sent_segment_count;
-  put_on_path(connection, connection.route, packet);
+  delay_packet(connection, connection.route, packet);
 }
 
-void ClientHost::put_on_path(Connection& connection, Route route, PacketView packet) {
+void ClientHost::delay_packet(Connection& connection, Route route, PacketView packet) {
   int64_t due_ns = now_ns_ + convert_to_nanoseconds(connection.record.rtt_s / 2);
   const PathImpairments& impairments = plan_.clients.impairments;
   if (!std::isnan(start_s_)) {
@@ -147,7 +147,7 @@ ClientHost::TcpAdapter::TcpAdapter(ClientHost& host, uint32_t index)
       connection_(host.table_[index]) {}
 
 void ClientHost::TcpAdapter::send_segment(const Segment& segment, const uint8_t* payload) {
-  if (!is_muted) host_.send_segment(connection_, segment, payload);
+  if (!drops_segments) host_.send_segment(connection_, segment, payload);
 }
 
 bool ClientHost::TcpAdapter::allow_challenge_ack() { return host_.take_unsolicited_reply_token(); }

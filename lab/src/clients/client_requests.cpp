@@ -31,7 +31,7 @@ void ClientHost::send_session_request(const SessionRequest& request) {
   connection.tcp.write(create_request(connection, size, size, {.record = record}));
   TcpAdapter adapter(*this, index);
   connection.tcp.flush(adapter);
-  settle_connection(index);
+  update_connection(index);
 }
 
 // Queues `request` as pending. Returns its bytes, which are valid until the next call.

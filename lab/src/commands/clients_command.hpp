@@ -3,8 +3,7 @@
 //                     [--first-shard I --shard-count N] [--inventory-host ADDRESS]...
 //
 // Runs the plan's [clients], [sessions] and probe entries, and writes clients/records.hpp to DIRECTORY.
-// Worker i owns the addresses of shard first-shard + i. The
-// shard flags split the clients over processes.
+// Worker i owns the addresses of shard first-shard + i. The shard flags split the clients over processes.
 //
 // Commands, in this order:
 //   {"command":"open_sessions","routers":["ADDR:PORT",...],  edge sockets; also sent if there is no session
