@@ -71,11 +71,15 @@ fastest sample stands for an idle sibling thread. With a busy one the lanes slow
 | Prefetches in ten steps per chunk, not four bursts | hostile | 13.4; 33.4 | 13.0; 22.5 | yes |
 | Prefetch into L2 only | mix | 8.1; 10.8 | 8.5; 12.1 | no |
 | Packet pointers reloaded for long options, not spilled | mix | 8.7; 11.4 | 8.4; 10.3 | yes |
+| SipHash's longer loops not unrolled, over 8 code alignments | mix in cache | 8.0; 9.8 | 7.6; 9.4 | yes |
 | `-fschedule-insns`; `-mtune=znver3`; a reply stride of 192 | mix | 9.6; 13.7 | 9.4; 14.4, 9.7; 12.9, 9.4; 13.5 | no |
 
 Wrong guesses: I had blamed the minority family's second pass, which costs 2 ns. The largest cost was cache misses on the
 array of packet views, which nothing prefetched; `perf annotate` showed a stall on every fourth pointer load. And without any
 prefetch the lanes take 25 ns, so the hardware prefetcher does not help at all.
+
+The unrolled hash was found through a binary that ran 30% slower than its twin, whose code lay 16 bytes lower. With loops, none
+of 12 alignments was slow.
 
 ## Segments
 

@@ -93,10 +93,9 @@ template <class Word, bool kIsIpv4>
 SYNTICK_INLINE auto hash_identity(const SipKey& key, const SynIdentity<Word, kIsIpv4>& identity) {
   constexpr int kWordCount = SynIdentity<Word, kIsIpv4>::kWordCount;
   SipHasher<decltype(join_words(identity.words[0], identity.words[1]))> hasher(key);
-  SYNTICK_UNROLL
-  for (int index = 0; index < kWordCount; index += 2) {
-    hasher.add_word(join_words(identity.words[index], identity.words[index + 1]));
-  }
+  repeat_step<Word, kWordCount / 2>([&](int index) __attribute__((always_inline)) {
+    hasher.add_word(join_words(identity.words[2 * index], identity.words[2 * index + 1]));
+  });
   return hasher.finish_hash(kWordCount * sizeof(uint32_t));
 }
 

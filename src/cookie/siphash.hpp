@@ -2,7 +2,7 @@
 // Freestanding: also compiled to BPF.
 #pragma once
 
-#include "packet/bytes.hpp"
+#include "packet/lanes.hpp"
 
 namespace syntick {
 
@@ -16,6 +16,19 @@ struct SipKey {
 template <int kBits>
 SYNTICK_INLINE uint64_t rotate_left(uint64_t word) {
   return word << kBits | word >> (64 - kBits);
+}
+
+// Calls step(index) for each index below kCount. Vector code keeps its longer loops, because unrolled it
+// overflows the CPU's cache of decoded instructions.
+template <class Word, int kCount, class Step>
+SYNTICK_INLINE void repeat_step(const Step& step) {
+  if constexpr (sizeof(Word) > sizeof(uint64_t) && kCount > 2) {
+#pragma GCC unroll 1
+    for (int index = 0; index < kCount; ++index) step(index);
+  } else {
+    SYNTICK_UNROLL
+    for (int index = 0; index < kCount; ++index) step(index);
+  }
 }
 
 template <class Word>
@@ -37,10 +50,7 @@ class SipHasher {
   SYNTICK_INLINE Word finish_hash(uint64_t message_size) {
     add_word(Word(message_size << 56));
     v2_ = v2_ ^ Word(uint64_t{0xff});
-    run_round();
-    run_round();
-    run_round();
-    run_round();
+    repeat_step<Word, 4>([&](int) __attribute__((always_inline)) { run_round(); });
     return v0_ ^ v1_ ^ v2_ ^ v3_;
   }
 
