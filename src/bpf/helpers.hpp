@@ -39,6 +39,12 @@ SYNTICK_INLINE Value make_opaque(Value value) {
   return value;
 }
 
+// Makes the compiler load from memory again. With ten registers, it would otherwise keep copies on the stack.
+SYNTICK_INLINE void discard_loaded_values() { asm volatile("" ::: "memory"); }
+
+// Keeps `object` on the stack, so that it occupies no register across discard_loaded_values().
+SYNTICK_INLINE void keep_on_stack(const auto& object) { asm volatile("" : : "r"(&object) : "memory"); }
+
 // Reads a constant whose class has member functions from `words`, a `const volatile` array in a .rodata
 // section.
 template <class Value, class Word>
@@ -69,11 +75,6 @@ template <class MapType>
 SYNTICK_INLINE long update_value(MapType& map, const typename MapType::Key& key,
                                  const typename MapType::Value& value, uint64_t flags = BPF_ANY) {
   return call_helper<BPF_FUNC_map_update_elem>(&map, &key, &value, flags);
-}
-
-template <class MapType>
-SYNTICK_INLINE long delete_value(MapType& map, const typename MapType::Key& key) {
-  return call_helper<BPF_FUNC_map_delete_elem>(&map, &key);
 }
 
 }  // namespace syntick::bpf

@@ -16,7 +16,7 @@ SYNTICK_INLINE bool is_unicast_source(const Address& address) {
 
 // Reads the IP header and the fixed TCP header. kSynAnswered and kSegment are provisional: the options and
 // the checksums remain to be checked.
-SYNTICK_INLINE Outcome classify_headers(const uint8_t* data, const uint8_t* end, const ServiceSet& services,
+SYNTICK_INLINE Outcome classify_headers(const uint8_t* data, const uint8_t* end, const auto& services,
                                         Segment& segment) {
   IpHeader header{};
   const ParseStatus ip_status = parse_ip_header(data, end, header);

@@ -17,6 +17,14 @@ namespace {
 // With offload, the workers see only SYNs with rare layouts.
 constexpr double kOffloadReplyShare = 15.0 / 16;
 
+Ipv4ServiceSet select_ipv4_services(const ServiceSet& services) {
+  Ipv4ServiceSet selected{};
+  for (const Endpoint& endpoint : std::span(services.endpoints, services.count)) {
+    if (endpoint.address.is_ipv4()) selected.endpoints[selected.count++] = endpoint;
+  }
+  return selected;
+}
+
 class XdpTransport final : public FilterTransport {
  public:
   void declare_options(OptionSet& options) override {
@@ -92,6 +100,7 @@ class XdpTransport final : public FilterTransport {
     const double reply_interval_ns =
         offload_reply_rate_ == 0 ? 0 : std::ceil(kNanosecondsPerSecond / offload_reply_rate_ * queue_count);
     program_.emplace(interface_, XdpSettings{.services = services,
+                                             .ipv4_services = select_ipv4_services(services),
                                              .mac_address = mac_address_,
                                              .reply_interval_ns = static_cast<uint64_t>(reply_interval_ns),
                                              .is_offload = is_offload_});
@@ -101,7 +110,8 @@ class XdpTransport final : public FilterTransport {
     const std::string& name = interface_.name;
     try {
       if (!is_link_up(interface_)) return fmt::format("the link of {} is down", name);
-      if (!program_->is_attached()) return fmt::format("the XDP program left {}; restart the filter", name);
+      if (!program_->is_attached())
+        return fmt::format("the XDP program was detached from {}; restart the filter", name);
       if (get_mac_address(interface_) != mac_address_ ||
           get_receive_queue_count(interface_) != sockets_.size())
         return fmt::format("the MAC address or queue count of {} changed; restart the filter", name);

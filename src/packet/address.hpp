@@ -19,10 +19,13 @@ struct Address {
              load_raw<uint32_t>(source + 12)}};
   }
   SYNTICK_INLINE bool is_ipv4() const { return (words[0] | words[1] | (words[2] ^ kIpv4Marker)) == 0; }
-  // Zero if the addresses are equal.
+  // Zero if the last `kWordCount` words of the addresses are equal.
+  template <int kWordCount = 4>
   SYNTICK_INLINE uint32_t get_difference(const Address& other) const {
-    return (words[0] ^ other.words[0]) | (words[1] ^ other.words[1]) | (words[2] ^ other.words[2]) |
-           (words[3] ^ other.words[3]);
+    uint32_t difference = 0;
+    SYNTICK_UNROLL
+    for (int index = 4 - kWordCount; index < 4; ++index) difference |= words[index] ^ other.words[index];
+    return difference;
   }
   SYNTICK_INLINE bool operator==(const Address& other) const { return get_difference(other) == 0; }
 };
@@ -49,8 +52,9 @@ struct Flow {
 
 inline constexpr uint32_t kMaxServices = 16;
 
-// The protected endpoints.
-struct ServiceSet {
+// The protected endpoints. Compares the last `kAddressWords` words of each address.
+template <int kAddressWords>
+struct BasicServiceSet {
   uint32_t count;
   Endpoint endpoints[kMaxServices];
 
@@ -62,12 +66,19 @@ struct ServiceSet {
   // Has no early exit: with one, the BPF verifier of Linux 6.12 exceeds its limit at kMaxServices.
   SYNTICK_INLINE bool has_match(const Address& address, uint32_t port, uint32_t port_mask) const {
     int64_t signs = 0;
-    for (uint32_t index = 0; index < kMaxServices && index < count; ++index) {
+    SYNTICK_UNROLL
+    for (uint32_t index = 0; index < kMaxServices; ++index) {
+      if (index >= count) break;
       const Endpoint& endpoint = endpoints[index];
-      signs |= int64_t{endpoint.address.get_difference(address) | ((endpoint.port ^ port) & port_mask)} - 1;
+      const uint32_t address_difference = endpoint.address.get_difference<kAddressWords>(address);
+      signs |= int64_t{address_difference | ((endpoint.port ^ port) & port_mask)} - 1;
     }
     return signs < 0;
   }
 };
+
+using ServiceSet = BasicServiceSet<4>;
+// Faster, if the endpoints and every address searched for are IPv4.
+using Ipv4ServiceSet = BasicServiceSet<1>;
 
 }  // namespace syntick

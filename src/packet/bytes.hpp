@@ -7,6 +7,7 @@
 // BPF cannot pass packet pointers or more than five arguments through a call, and vector code must not
 // be merged by the linker with a copy that was compiled for another instruction set.
 #define SYNTICK_INLINE inline __attribute__((always_inline))
+#define SYNTICK_UNROLL _Pragma("GCC unroll 40")
 
 namespace syntick {
 

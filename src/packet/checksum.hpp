@@ -17,12 +17,10 @@ SYNTICK_INLINE uint64_t sum_bytes(const uint8_t* data, uint32_t size) {
   return sum;
 }
 
-// The value for a checksum field. It is 0 if `sum` covers a correct checksum field.
+// The value for a checksum field. It is 0 if `sum` covers a correct checksum field. `sum` must be below 2^48.
+// The product has the sum of the four 16-bit parts in its top 16 bits, with the end-around carry from below.
 SYNTICK_INLINE uint16_t finish_checksum(uint64_t sum) {
-  sum = (sum & 0xffffffff) + (sum >> 32);
-  sum = (sum & 0xffff) + (sum >> 16);
-  sum = (sum & 0xffff) + (sum >> 16);
-  return static_cast<uint16_t>(~(sum + (sum >> 16)));
+  return static_cast<uint16_t>(~(sum * 0x0001'0001'0001'0001) >> 48);
 }
 
 // The marker of an IPv4 address adds 0xffff, which is zero in ones' complement, so one sum serves both

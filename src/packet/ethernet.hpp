@@ -35,16 +35,24 @@ SYNTICK_INLINE void swap_mac_addresses(uint8_t* frame) {
   store_mac_address(frame + kMacAddressSize, destination);
 }
 
+// The offset that follows the VLAN tags and the EtherType, or 0 if `frame` is too short for an IP packet.
+SYNTICK_INLINE uint32_t get_link_header_size(const uint8_t* frame, const uint8_t* end) {
+  if (frame + kMaxLinkHeaderSize + 1 > end) return 0;
+  for (uint32_t size = kEthernetHeaderSize; size < kMaxLinkHeaderSize; size += kVlanTagSize) {
+    const uint16_t type = load_be16(frame + size - 2);
+    if (type != kEtherTypeVlan && type != kEtherTypeServiceVlan) [[likely]]
+      return size;
+  }
+  return kMaxLinkHeaderSize;
+}
+
 // The offset of the IP header in `frame`, or 0 unless the EtherType and the IP version agree.
 SYNTICK_INLINE uint32_t find_ip_header(const uint8_t* frame, const uint8_t* end) {
-  if (frame + kMaxLinkHeaderSize + 1 > end) return 0;
-  for (uint32_t offset = kEthernetHeaderSize; offset <= kMaxLinkHeaderSize; offset += kVlanTagSize) {
-    const uint16_t type = load_be16(frame + offset - 2);
-    if (type == kEtherTypeIpv4) return frame[offset] >> 4 == 4 ? offset : 0;
-    if (type == kEtherTypeIpv6) return frame[offset] >> 4 == 6 ? offset : 0;
-    if (type != kEtherTypeVlan && type != kEtherTypeServiceVlan) break;
-  }
-  return 0;
+  const uint32_t offset = get_link_header_size(frame, end);
+  if (offset == 0) return 0;
+  const uint16_t type = load_be16(frame + offset - 2);
+  const uint32_t version = frame[offset] >> 4;
+  return (type == kEtherTypeIpv4 && version == 4) || (type == kEtherTypeIpv6 && version == 6) ? offset : 0;
 }
 
 }  // namespace syntick

@@ -3,9 +3,7 @@
 // one-packet case. Freestanding: also compiled to BPF.
 #pragma once
 
-#include "packet/bytes.hpp"
-
-#define SYNTICK_UNROLL _Pragma("GCC unroll 40")
+#include "packet/checksum.hpp"
 
 namespace syntick {
 
@@ -52,6 +50,17 @@ class WordSum {
  private:
   Word wrapped_{};
   Word high_halves_{};
+};
+
+// For one packet, a 64-bit sum takes fewer instructions.
+template <>
+class WordSum<uint32_t> {
+ public:
+  SYNTICK_INLINE void add_word(uint32_t word) { sum_ += word; }
+  SYNTICK_INLINE uint32_t finish_checksum() const { return syntick::finish_checksum(sum_); }
+
+ private:
+  uint64_t sum_ = 0;
 };
 
 }  // namespace syntick
