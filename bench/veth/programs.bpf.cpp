@@ -1,4 +1,4 @@
-// The XDP programs of the veth benchmark: the generator's relay, and two baselines.
+// The XDP programs of the veth benchmark: the relays of SYNs and of replies, and two baselines.
 #include "bpf/helpers.hpp"
 #include "packet/ethernet.hpp"
 #include "packet/lanes.hpp"
@@ -7,10 +7,13 @@
 namespace syntick::bpf {
 
 SYNTICK_BPF_LICENSE;
+SYNTICK_BPF_SECTION(".bss") uint64_t reply_count = 0;
 
 namespace {
 
 constexpr uint32_t kLinkInterfaceIndex = 100;  // LINK_INTERFACE_INDEX in testbed.py
+constexpr uint32_t kCheckerCount = 3;          // CHECKER_COUNT in testbed.py
+constexpr uint32_t kRepliesPerTurn = 16;       // the kernel's batch size for redirected frames
 constexpr uint32_t kReplyTcpSize = kTcpHeaderSize + 4;
 
 // Does as little as a cookie responder can: it checks no checksum, address or port, expects no VLAN tag,
@@ -58,6 +61,13 @@ SYNTICK_INLINE xdp_action answer_with_kernel_cookie(uint8_t* frame, const uint8_
 // Turns the generator's socket buffers into XDP frames on its own cores, as a NIC would deliver them.
 SYNTICK_BPF_SECTION("xdp") int relay([[maybe_unused]] xdp_md* context) {
   return static_cast<int>(call_helper<BPF_FUNC_redirect>(kLinkInterfaceIndex, uint64_t{0}));
+}
+
+// Spreads the replies over the checkers without reading them, so its cost is equal for all responders.
+SYNTICK_BPF_SECTION("xdp") int distributor([[maybe_unused]] xdp_md* context) {
+  const uint32_t checker_index = reply_count++ / kRepliesPerTurn % kCheckerCount;
+  return static_cast<int>(
+      call_helper<BPF_FUNC_redirect>(kLinkInterfaceIndex + 1 + checker_index, uint64_t{0}));
 }
 
 // The upper bound for any responder.

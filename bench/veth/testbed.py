@@ -1,10 +1,11 @@
-"""One core of a responder between a generator and a reply checker, all on their own cores.
+"""One core of a responder between a generator and reply checkers, all on their own cores.
 
-  generator cores                              responder core           checker core
-  lab-flood ==> lab-relay --> lab-link ==> lab-filter --> responder ==> lab-link
+  generator cores                      responder core           distributor core         checker cores
+  lab-flood ==> lab-relay --> lab-link ==> lab-filter ==> lab-link --> lab-replyN ==> lab-checkN
 
 The generator sends more than any responder can take. The excess is dropped on the generator's cores, when the
-ring of lab-filter is full.
+ring of lab-filter is full. Checking and freeing a reply costs about as much as making it, so one checker
+would be the limit.
 """
 
 import contextlib
@@ -19,6 +20,9 @@ from linux.napi import defer_polling, start_polling_threads
 from linux.xdp import FrameFlood, prepare_filter_link
 
 LINK_INTERFACE_INDEX = 100  # kLinkInterfaceIndex in programs.bpf.cpp
+CHECKER_COUNT = 3  # kCheckerCount in programs.bpf.cpp
+CHECKER_INTERFACES = [f"lab-check{index}" for index in range(CHECKER_COUNT)]
+REPLY_INTERFACES = ["lab-link", *CHECKER_INTERFACES]
 SERVICES = ("192.0.2.1:443", "[2001:db8::1]:443")
 IPV6_FRACTION = 0.1
 MAX_DURATION_S = 600
@@ -48,7 +52,7 @@ def make_plan(rate_pps: float) -> dict[str, object]:
 
 
 class Testbed(contextlib.ExitStack):
-    def __init__(self, bin_directory: pathlib.Path, responder_cpu: int, checker_cpu: int,
+    def __init__(self, bin_directory: pathlib.Path, responder_cpu: int, reply_cpus: list[int],
                  generator_cpus: list[int]) -> None:
         super().__init__()
         self._bin_directory = bin_directory
@@ -62,14 +66,17 @@ class Testbed(contextlib.ExitStack):
         self._configure_synproxy()
         self.flood = self.enter_context(FrameFlood(
             self._generator, bin_directory / "syntick-lab", make_plan(1e6 * len(generator_cpus)),
-            "--interface", "lab-flood", "--reply-interface", "lab-link", "--keyring", self._keyring_path,
+            "--interface", "lab-flood", "--keyring", self._keyring_path,
+            "--reply-interface", *CHECKER_INTERFACES,
             "--gateway-mac", self._responder.get_mac_address("lab-filter"),
             "--workers", len(generator_cpus), "--cpu", *generator_cpus))
-        self.callback(self._generator.run_ip, "link delete lab-link")  # ends the threads at once
+        # Deleting a link ends its polling threads at once.
+        self.callback(self._generator.run_ip, *(f"link delete {name}" for name in REPLY_INTERFACES))
         [self._responder_thread_id], _ = start_polling_threads(self._responder, "lab-filter")
-        [checker_thread_id], self.is_busy_polling = start_polling_threads(self._generator, "lab-link")
         os.sched_setaffinity(self._responder_thread_id, [responder_cpu])
-        os.sched_setaffinity(checker_thread_id, [checker_cpu])
+        for name, cpu in zip(REPLY_INTERFACES, reply_cpus, strict=True):
+            [thread_id], self.is_busy_polling = start_polling_threads(self._generator, name)
+            os.sched_setaffinity(thread_id, [cpu])
         self.flood.start_flood()
 
     @contextlib.contextmanager
@@ -112,10 +119,15 @@ class Testbed(contextlib.ExitStack):
             f"link add lab-link index {LINK_INTERFACE_INDEX} {one_queue} type veth "
             f"peer name lab-filter {one_queue} netns {self._responder.path}",
             *(f"link set {name} up" for name in ("lab-flood", "lab-relay", "lab-link")))
+        for index, name in enumerate(CHECKER_INTERFACES):
+            self._generator.run_ip(
+                f"link add lab-reply{index} index {LINK_INTERFACE_INDEX + 1 + index} {one_queue} type veth "
+                f"peer name {name} {one_queue}", f"link set lab-reply{index} up", f"link set {name} up")
         self._responder.run_ip("link set lab-filter up")
         prepare_filter_link(self._generator, "lab-link", self._responder, "lab-filter")
         self._responder.run_command("ethtool", "-K", "lab-filter", "gro", "on")  # NAPI without a program
         self._attach_program(self._generator, "lab-relay", "relay")
+        self._attach_program(self._generator, "lab-link", "distributor")
         # Frame by frame, the generator cores would contend for the lock of the responder's ring.
         defer_polling(self._generator, "lab-relay", RELAY_INTERVAL_NS)
 

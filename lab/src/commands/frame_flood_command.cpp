@@ -23,7 +23,7 @@ constexpr auto kReplyTimeout = std::chrono::milliseconds(100);
 struct FrameFloodOptions {
   std::string plan_path;
   std::string interface_name;
-  std::string reply_interface_name;
+  std::vector<std::string> reply_interface_names;
   std::string gateway_mac;
   std::string keyring_path;
   uint32_t worker_count = 1;
@@ -66,8 +66,10 @@ nlohmann::json sum_progress(const FrameFloodContext& context, const std::deque<F
 void run_frame_flood(const FrameFloodOptions& options) {
   const Population population(read_frame_plan(options.plan_path));
   const Interface interface = find_lab_interface(options.interface_name);
-  const Interface reply_interface =
-      options.reply_interface_name.empty() ? interface : find_lab_interface(options.reply_interface_name);
+  std::vector<Interface> reply_interfaces;
+  for (const std::string& name : options.reply_interface_names)
+    reply_interfaces.push_back(find_lab_interface(name));
+  if (reply_interfaces.empty()) reply_interfaces.push_back(interface);
   StartSignal start_signal;
   const FrameFloodContext context{population,
                                   start_signal,
@@ -75,7 +77,7 @@ void run_frame_flood(const FrameFloodOptions& options) {
                                   get_mac_address(interface),
                                   parse_mac_address(options.gateway_mac),
                                   options.worker_count};
-  ReplyChecker checker(reply_interface, population.get_plan().service_endpoints, options.keyring_path);
+  ReplyChecker checker(reply_interfaces, population.get_plan().service_endpoints, options.keyring_path);
 
   std::deque<FrameSender> senders;
   Supervisor supervisor(start_signal);
@@ -114,8 +116,8 @@ void add_frame_flood_command(CLI::App& app) {
   command.add_option("--workers", options->worker_count, "Threads; the veth needs a queue for each")
       ->check(CLI::Range(1, 256));
   command.add_option("--cpu", options->cpus, "CPU of the next worker")->check(CLI::Range(0, CPU_SETSIZE - 1));
-  command.add_option("--reply-interface", options->reply_interface_name,
-                     "Veth to count replies on (default: --interface)");
+  command.add_option("--reply-interface", options->reply_interface_names,
+                     "Veths to count replies on (default: --interface)");
   command.add_option("--keyring", options->keyring_path, "Keyring for validating a sample of the cookies");
   command.callback([options] { run_frame_flood(*options); });
 }

@@ -1,11 +1,11 @@
 // syntick-lab frame-flood --plan FILE --interface NAME --gateway-mac MAC [--workers N] [--cpu N]...
-//                         [--reply-interface NAME] [--keyring FILE]
+//                         [--reply-interface NAME]... [--keyring FILE]
 //
 // Sends the plan's "syn", "ack" and "rst" flood entries as one Ethernet frame per packet, and exits after the
 // last. Needs root. Worker i uses queue i of the interface, and runs on the i-th --cpu if there is one.
 // The interfaces must be veths whose names start with "lab", in a namespace that has only lab addresses.
 //
-// Every TCP frame that arrives on the reply interface is counted and dropped, so real clients need another
+// Every TCP frame that arrives on a reply interface is counted and dropped, so real clients need another
 // interface. With --keyring, the cookies of a sample of the SYN-ACKs are validated too.
 //
 // Commands:

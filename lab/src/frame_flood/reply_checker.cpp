@@ -35,7 +35,7 @@ bool has_valid_cookie(const LiveKeys& keys, const ReplySample& sample) {
 
 }  // namespace
 
-ReplyChecker::ReplyChecker(const Interface& interface, std::span<const Endpoint> services,
+ReplyChecker::ReplyChecker(std::span<const Interface> interfaces, std::span<const Endpoint> services,
                            const std::string& keyring_path)
     : object_(get_replies_bpf_object()) {
   if (!keyring_path.empty()) keyring_watcher_.emplace(KeyringSourceOptions{.location = keyring_path});
@@ -44,10 +44,12 @@ ReplyChecker::ReplyChecker(const Interface& interface, std::span<const Endpoint>
   std::copy_n(services.begin(), service_set.count, service_set.endpoints);
   object_.set_constant(".rodata.services", service_set);
   object_.load();
-  link_ =
-      FileDescriptor(check_bpf_result(bpf_link_create(object_.get_program_descriptor("check_reply"),
-                                                      static_cast<int>(interface.index), BPF_XDP, nullptr),
-                                      fmt::format("attach the reply counter to {}", interface.name)));
+  const int program = object_.get_program_descriptor("check_reply");
+  for (const Interface& interface : interfaces) {
+    links_.emplace_back(
+        check_bpf_result(bpf_link_create(program, static_cast<int>(interface.index), BPF_XDP, nullptr),
+                         fmt::format("attach the reply counter to {}", interface.name)));
+  }
 }
 
 nlohmann::json ReplyChecker::collect_results() {

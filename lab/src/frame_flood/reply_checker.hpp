@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include <nlohmann/json_fwd.hpp>
 
@@ -12,12 +13,12 @@
 
 namespace syntick::lab {
 
-// Counts the replies on an interface, with an XDP program that is detached when this object or the process
+// Counts the replies on `interfaces`, with an XDP program that is detached when this object or the process
 // ends.
 class ReplyChecker {
  public:
   // Validates no cookies if `keyring_path` is empty.
-  ReplyChecker(const Interface& interface, std::span<const Endpoint> services,
+  ReplyChecker(std::span<const Interface> interfaces, std::span<const Endpoint> services,
                const std::string& keyring_path);
 
   // The "replies" and "cookies" fields of a progress event.
@@ -28,7 +29,7 @@ class ReplyChecker {
   void validate_samples();
 
   BpfObject object_;
-  FileDescriptor link_;
+  std::vector<FileDescriptor> links_;
   std::optional<KeyringWatcher> keyring_watcher_;
   uint64_t valid_cookie_count_ = 0;
   uint64_t invalid_cookie_count_ = 0;
