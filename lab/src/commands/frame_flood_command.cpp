@@ -18,7 +18,8 @@ namespace syntick::lab {
 namespace {
 
 // For the replies to the last packets.
-constexpr auto kReplyTimeout = std::chrono::milliseconds(100);
+constexpr auto kReplyTimeout = std::chrono::seconds(1);
+constexpr auto kReplyPollInterval = std::chrono::milliseconds(10);
 
 struct FrameFloodOptions {
   std::string plan_path;
@@ -63,6 +64,12 @@ nlohmann::json sum_progress(const FrameFloodContext& context, const std::deque<F
   return {{"packets_scheduled", static_cast<uint64_t>(scheduled_count)}, {"packets_sent", sent_count}};
 }
 
+void wait_for_replies(const ReplyChecker& checker, uint64_t sent_count) {
+  const auto deadline = std::chrono::steady_clock::now() + kReplyTimeout;
+  while (checker.count_replies() < sent_count && std::chrono::steady_clock::now() < deadline)
+    std::this_thread::sleep_for(kReplyPollInterval);
+}
+
 void run_frame_flood(const FrameFloodOptions& options) {
   const Population population(read_frame_plan(options.plan_path));
   const Interface interface = find_lab_interface(options.interface_name);
@@ -100,7 +107,7 @@ void run_frame_flood(const FrameFloodOptions& options) {
     return name == "report";
   };
   if (!supervisor.run({handle_command, get_progress})) return;
-  std::this_thread::sleep_for(kReplyTimeout);
+  wait_for_replies(checker, sum_progress(context, senders)["packets_sent"]);
   supervisor.write_timed_event("finished", get_progress());
 }
 

@@ -24,13 +24,8 @@ bool has_valid_cookie(const LiveKeys& keys, const ReplySample& sample) {
   if (parse_segment({reinterpret_cast<const uint8_t*>(sample.words), sizeof(sample)}, syn_ack) !=
       ParseStatus::kOk)
     return false;
-  Segment completion{.flow = syn_ack.flow.get_reverse(),
-                     .sequence = syn_ack.acknowledgement,
-                     .acknowledgement = syn_ack.sequence + 1};
-  completion.options.has_timestamps = syn_ack.options.has_timestamps;
-  completion.options.timestamp_echo = syn_ack.options.timestamp_value;
   Handshake handshake{};
-  return validate_completion(keys, completion, handshake);
+  return validate_completion(keys, make_completion(syn_ack), handshake);
 }
 
 }  // namespace
@@ -50,6 +45,12 @@ ReplyChecker::ReplyChecker(std::span<const Interface> interfaces, std::span<cons
         check_bpf_result(bpf_link_create(program, static_cast<int>(interface.index), BPF_XDP, nullptr),
                          fmt::format("attach the reply counter to {}", interface.name)));
   }
+}
+
+uint64_t ReplyChecker::count_replies() const {
+  uint64_t count = 0;
+  for (uint32_t index = 0; index < kReplyKindCount; ++index) count += read_count(index);
+  return count;
 }
 
 nlohmann::json ReplyChecker::collect_results() {

@@ -21,6 +21,7 @@ class ReplyChecker {
   ReplyChecker(std::span<const Interface> interfaces, std::span<const Endpoint> services,
                const std::string& keyring_path);
 
+  uint64_t count_replies() const;
   // The "replies" and "cookies" fields of a progress event.
   nlohmann::json collect_results();
 
