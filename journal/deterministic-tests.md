@@ -26,4 +26,4 @@ the process with ptrace for the leak check, which was therefore also lost.
 ## Limit
 
 With a load average of 50 to 350 on the same cores, up to 20 of about 560 tests failed, nearly all of them scenarios, which run in
-real time. The runner reported most of those runs as invalid because a generator fell behind.
+real time. The runner reported at least 10 of those runs as invalid.
