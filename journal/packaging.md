@@ -18,12 +18,24 @@ must also never change the traffic's path.
 I first gave the AF_XDP filter `CAP_SYS_ADMIN`, like the server. It needs `CAP_BPF`, `CAP_PERFMON` and `CAP_IPC_LOCK` instead,
 because it does not reopen an earlier process's maps.
 
+## The first run under a live systemd
+
+Until then the units had passed only `systemd-analyze verify` and a run with their capabilities. I followed the manual on four
+clean Debian 12 roots under systemd-nspawn (systemd 252): a router with BIRD, a filter on AF_XDP and two servers with nginx,
+under 20,000 SYN/s. The hardening needed no change. The defects were all in the life cycle:
+
+| Observed | Options | Chosen |
+|---|---|---|
+| A rebooted node has no keyring, so its start job stays open and `multi-user.target` waited for it. A configuration agent ordered after that target could never deliver the keyring. | Send `READY=1` at once; a start timeout; `DefaultDependencies=no` | The last. `systemctl restart` should return only when the node serves, and a timeout would only add restarts. |
+| `apt purge` left the server running without a unit. Once it was killed, its BPF programs dropped every SYN, and the binary that detaches them was gone. | Detach in `prerm`; refuse the removal | Refuse. A forced detach resets every handshake that an inserted filter answers. |
+| The units' preset was `enabled`, which an image's first boot applies. | | A preset file that disables them. |
+| The examples had no publish command, so `rotate` waited 300 s for a keyring that nobody had copied. | | An ssh example, a warning, and `keys publish`, which a rebooted node needs anyway. |
+
 ## Checks
 
-- `systemd-analyze security` rates the exposure 2.1 (tunnel filter), 2.5 (AF_XDP filter) and 2.7 (server), of 10.
-- Each daemon became ready as an unprivileged user with exactly its unit's capabilities, and the two that attach BPF programs
-  did so again over their attached programs. Under `strace`, `bpf` was the only call outside `@system-service`, and all
-  socket families were among those allowed.
-- The units pass `systemd-analyze verify`, but have not run under a live systemd. The dashboard's queries are tested against
-  Prometheus, but the file has not been loaded into Grafana.
-- lintian reports nothing. Both packages installed in a clean Debian 12 root, enabled nothing, and ran the demo scenario.
+- `systemd-analyze security` rates the exposure 2.0 (tunnel filter), 2.3 (AF_XDP filter) and 2.5 (server), of 10.
+- The watchdog replaced a paused filter and a paused server within 5 s, without a core dump. None of 120 requests failed
+  during either pause, and none of 60 during a restart of both.
+- The tunnel unit read an HTTPS source by name, with a client certificate. An upgrade left the process running.
+- lintian reports nothing. The lab package ran the demo scenario as an unprivileged user.
+- Not checked: `DevicePolicy=` outside a container, and the dashboard in Grafana, which Debian does not package.

@@ -8,7 +8,7 @@ syntick-lab, syntick-lab-run, syntick-lab-demo - run a syntick fleet under a gen
 
 *syntick-lab-demo* [*--output* _directory_]
 
-*syntick-lab-run* _scenario_ *--output* _directory_ [*--scale* _factor_] [*--packets-per-datagram* _count_]
+*syntick-lab-run* _scenario_ *--output* _directory_ [*--scale* _factor_] [*--set* _key_=_value_] [*--packets-per-datagram* _count_]
 
 *syntick-lab* _command_ [_option_...]
 
