@@ -61,9 +61,11 @@ def get_reasons(result):
 
 def test_status_shows_rates_and_passes_a_healthy_fleet(fleet, connect_tunnel):
     with send_syns(connect_tunnel(fleet.nodes["filter1"])):
-        status, = fleet.run_json("status")
-    assert status["healthy"] and not status["problems"] and not status["warnings"]
+        status, = fleet.run_json("status", expected_code=None)  # a descheduled worker may shed
     assert [node["rates"]["syns"] > 0 for node in status["nodes"]] == [True, False, False]
+    wait_until(lambda: fleet.run_json("status", expected_code=None)[0]["nodes"][0]["rates"]["syns"] == 0)
+    status, = fleet.run_json("status")
+    assert status["healthy"] and not status["problems"] and not status["warnings"]
     table = run_syntick("status", *fleet.get_flags()).stdout
     fingerprint = status["nodes"][0]["keyring"]["keys"][0]["fingerprint"]
     assert re.search(rf"^server2 +server +yes +{fingerprint} +1 ", table, re.MULTILINE)
