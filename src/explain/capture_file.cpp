@@ -5,6 +5,7 @@
 
 #include <cerrno>
 #include <cstring>
+#include <tuple>
 
 #include "base/errors.hpp"
 #include "explain/pcapng_file.hpp"
@@ -17,12 +18,14 @@ constexpr int kGzipFirstByte = 0x1f;
 
 class PcapFile final : public CaptureFile {
  public:
+  // NOLINTBEGIN(clang-analyzer-unix.Stream): pcap_close closes the stream
   explicit PcapFile(FileStream stream) {
     char error[PCAP_ERRBUF_SIZE];
     capture_.reset(pcap_fopen_offline(stream.get(), error));
     if (!capture_) throw InputError(error);
-    std::ignore = stream.release();  // pcap_close closes it
+    std::ignore = stream.release();
   }
+  // NOLINTEND(clang-analyzer-unix.Stream)
 
   std::optional<CapturedFrame> read_frame() override {
     pcap_pkthdr* header = nullptr;
@@ -46,7 +49,9 @@ class PcapFile final : public CaptureFile {
 std::unique_ptr<CaptureFile> open_capture_file(const std::string& path) try {
   FileStream stream(path == "-" ? stdin : std::fopen(path.c_str(), "rbe"), std::fclose);
   if (!stream) throw InputError(std::strerror(errno));
-  const int first_byte = std::ungetc(std::fgetc(stream.get()), stream.get());
+  const int first_byte = std::fgetc(stream.get());
+  if (first_byte == EOF) throw InputError("it is empty or not a readable file");
+  std::ignore = std::ungetc(first_byte, stream.get());
   if (first_byte == kGzipFirstByte) throw InputError("it is compressed; pipe it from zcat, and pass -");
   if (first_byte == kPcapngFirstByte) return std::make_unique<PcapngFile>(std::move(stream));
   return std::make_unique<PcapFile>(std::move(stream));
