@@ -6,7 +6,7 @@ Without zero-copy, AF_XDP copies each SYN and builds a socket buffer for each re
 the filter's own user-space code took about 4% and its XDP program 4%; the rest was the kernel, with no function above 8%.
 Only answering inside the XDP program avoids that work.
 
-## Result
+## First result
 
 `bench/run veth`: one frame per SYN, five option layouts, 10% IPv6, one core including softirq time, 14 generator cores.
 Every reply's acknowledgement number and checksums are checked, and the cookie of one in 1024. AMD EPYC virtual machines.
@@ -50,6 +50,39 @@ version, 38% of the core waits for the frame's cache lines from the generator's 
 Rare layouts go to the workers. A general option parser in BPF needs a callback for each of up to 40 bytes, and was
 estimated to cost more than the copy to AF_XDP; it was not built.
 
+## Second pass: a shorter program
+
+All versions were attached in turn to the benchmark's link, in random order, for 8 ms each and about 110 times, and each
+was loaded four times. Linux 7.3 on a shared host. The reflector took 292 ns per frame, and the helper 156 ns more.
+Instructions are those executed for the benchmark's mix of SYNs.
+
+| Version | Instructions | ns above the reflector: median (range) of the loads |
+|---|---|---|
+| Before | 951 | 140 (128 to 148) |
+| After | 801 | 114 (109 to 120) |
+| After, without the 64-bit sums and the checksum fold by multiplication | 886 | 121 (114 to 132) |
+| After, without the IPv4-only service set and the unrolled search | 871 | 128 (125 to 131) |
+| After, without `keep_on_stack` and `discard_loaded_values` | 942 | 134 (133 to 136) |
+| After, without the early load of the second cache line | 797 | 190 (183 to 197) |
+| Not kept: the SipHash round in inline assembly | 738 | 118 (108 to 138) |
+| Not kept: `-mllvm -pre-RA-sched=source` | 772 | 120 (115 to 176) |
+
+- Clang's BPF register allocator keeps long-lived pointers in registers and spills the hash state, hence the explicit
+  stack placement. A branch-free MSS clamp and `-O3` gained nothing. `-mcpu=v4` was not timed: Linux 6.1 lacks it.
+- The early load matters more than any arithmetic, which the first pass could not resolve. As the program's first load it
+  lost its effect in about 4 of 10 loads of the same object, at a cost of 45 ns. After the queue lookup it did so in 1 of
+  about 70. The cause was not found; a hardware prefetcher indexed by instruction address would fit.
+- **1.3 is out of reach on this machine.** A reflector that only adds the IPv4 SipHash, and parses, verifies and builds
+  nothing, reached 1.19 to 1.30 times the helper in five runs. Precomputing the key's first steps would save about 25 of
+  800 instructions, less than the assembly version, and was not built.
+- One handler per address family took an IPv4 session packet from 460 to 220 instructions: from 96 to 83 ns above the
+  reflector for forged RSTs, and from 222 to 213 ns for forged ACKs. The difference between the two is the validation
+  of a million ACKs per second under three keys, which only feeds a counter. Skipping it under load would remove that.
+
+AF_XDP in copy mode did not get measurably faster. The process and the XDP program are 7% of its profile, and the rest is
+the kernel's allocation, copying and freeing. Frames 2176 bytes apart instead of 2048, to use more cache sets, seemed to
+gain 5 to 15% in 7 rounds and gained nothing in 13, so they were not kept.
+
 ## Why it is off by default
 
 The program cannot see how full the driver's ring is. Past its capacity the driver drops sessions and BFD along with SYNs,
@@ -65,4 +98,7 @@ unless `--max-reply-rate` is set low enough. With AF_XDP, the excess is dropped 
 - At equal priority the NAPI thread still spends half of the core on frames that are then dropped, while the other
   responders' excess is dropped on the generator's cores. The ratio therefore uses the variant in which the worker comes
   first. The filter does not set that priority itself, so the benchmark prints both.
+- One checker core lost 10 to 27% of the replies at its ring, and more for the faster responders. A distributor that reads
+  no reply now feeds three checkers, and the median loss for offload is 1%. The distributor still limits the reflector,
+  whose rate is therefore a lower bound.
 - Rates drift by a third within seconds, so rounds are 0.3 s long and a ratio is the median over the rounds.

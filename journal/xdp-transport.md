@@ -39,6 +39,8 @@ Linux 7.3 accepted the first version in 6,000 steps, which suggested that any ke
 | Table index checked; general path and validation as global functions | Offload rejected: 576 bytes of stack | 603,000; offload rejected for its stack |
 | Only validation as a global function; service loops without early exit | 113,000 with 16 services and offload | 69,000 |
 
+With one handler per address family and unrolled service loops, the worst case is 259,000 on 6.1 and 147,000 on 6.12.
+
 The early exits were the cause: each of four loops multiplied the paths by the number of services. No test in the suite
 repeats this check, so repeat it after a large change to the packet code.
 
