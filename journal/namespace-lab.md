@@ -36,16 +36,18 @@ and of each server. Trials of 3 s on 24 CPUs, with 20 and 24 servers:
 
 | Option | Result |
 |---|---|
-| RPS on the clients' link too | Their CPUs were 83% busy instead of 37%, and the servers' no less: an inter-processor interrupt costs about 15 us in this guest. Dropped. |
+| RPS on the clients' link too | Their CPUs were 83% busy instead of 37%, and the servers' no less. Inter-processor interrupts are costly in this guest. Dropped. |
 | NAPI in `SCHED_FIFO` threads, on ten CPUs | Connections that retransmitted fell from 12.6% to 0.04% at one load, and rose from 0.08% to 4.7% at a lower one. The threads end with the carrier. Dropped. |
 | A filter queue for every CPU, without RPS on the router | Not tried. It saves interrupts, but clients would not share queues with the flood. |
-| 5 router CPUs of 24 | The flood fell short at 170,000 SYN/s: forwarding for 22,000 connections/s takes three CPUs. |
+| 5 router CPUs of 24 | The flood fell short at 170,000 SYN/s: forwarding for 22,000 connections/s takes about three CPUs. |
 | 9 server CPUs of 24 | With the flood on the servers, requests waited 1 to 2 s. They now have half of the CPUs. |
 
 ## Choosing the rates
 
 One vCPU can be half as fast as the next for seconds at a time, and each flood worker has a fixed share. At 270,000 SYN/s, which
-a 2 s trial had passed, the generator sent 97.7% during the rolling restart, so the stages run 20% below the trial.
+a 2 s trial had passed, the generator sent 97.7% during the rolling restart, so the stages run 20% below the trial. The same
+effect limits `--offload`: ten CPUs sent 720,000 SYN/s without a schedule, but kept one only at 350,000. Workers that share one
+schedule might close that gap, and were not tried.
 
 On small machines the roles that share a CPU matter more than the rates. With the clients on the servers' CPU of 2, as few as
 half of the connections started on time. With the filter on a servers' CPU of 4, 12% retransmitted in the rolling restart.
@@ -61,7 +63,7 @@ routing lock. With each netlink request delayed by 1.5 s, 75 handshakes were res
 
 ## Wrong guesses and lessons
 
-- **Starving the clients.** The first search lowered both rates when the clients lagged for want of processes, and ended at
+- **Too few client processes.** They lagged whatever the flood, so the first search lowered both rates to
   72,000 SYN/s and 4,300 connections/s.
 - **Priorities.** With scheduler autogroups, `nice` in other sessions has no effect. Ten nominally reserved cores sustained
   anything from 5,000 to 200,000 SYN/s.

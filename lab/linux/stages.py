@@ -28,8 +28,6 @@ FULL_CONNECTION_RATE = 30_000
 # One of 60 servers in a flood of 15 M SYN/s at the full connection rate.
 SERVER_FLOOD_RATE = 250_000
 SERVER_CONNECTION_RATE = 500
-# Over veth a SYN worker also runs the router for its replies, which limits it to about 130,000 a second.
-SERVER_WORKER_COUNT = 4
 
 
 def _check_load(testbed: Testbed, name: str, load: Load, allows_refusals: bool = False) -> None:
@@ -248,8 +246,7 @@ def run_one_server(testbed: Testbed) -> None:
         server.host.namespace.run_command(SERVICE_ROUTE, "withdraw")
     fleet.wait_for_group_size(1)
     fleet.servers[0].host.set_cpus(settings.placement.server_cpus)
-    fleet.servers[0].arguments = ("--workers", SERVER_WORKER_COUNT)
-    _restart_daemon(testbed, fleet.servers[0])
+    _restart_daemon(testbed, fleet.servers[0])  # its default number of workers depends on its CPUs
     connection_rate = settings.filtered_rates.connection_rate
     rates = Rates(SERVER_FLOOD_RATE * min(1, connection_rate / FULL_CONNECTION_RATE),
                   min(SERVER_CONNECTION_RATE, connection_rate))

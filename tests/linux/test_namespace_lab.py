@@ -18,7 +18,7 @@ from runner.process import REPOSITORY_ROOT
 from support.processes import SYNTICK_LAB, run_command
 from support.waiting import wait_until
 
-DEMO = [REPOSITORY_ROOT / "lab/linux/demo", "--servers=3", "--connection-rate=200", "--flood-rate=2000",
+DEMO = [REPOSITORY_ROOT / "lab/linux/demo", "--servers=3", "--connection-rate=240", "--flood-rate=2000",
         "--duration-s=1"]
 
 
