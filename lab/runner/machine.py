@@ -84,7 +84,7 @@ class MachineRun:
         monitor = Monitor(record, supervisor, clock, fleet, traffic)
         await fleet.start()
         await traffic.start(fleet)
-        pinner = CorePinner(self._machine, self._scenario.lab.pin_workers)
+        pinner = CorePinner(self._machine, self._scenario)
         pinner.assign_cores(supervisor.processes)
         self._fix_start_time(fleet)
         traffic.start_load()

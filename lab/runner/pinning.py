@@ -7,6 +7,8 @@ from pathlib import Path
 
 from runner.placement import Machine, get_usable_core_count
 from runner.process import Process
+from runner.scenario import Scenario
+from runner.sizing import MIN_PINNED_FILTER_CORES, estimate_peak_cores
 
 # A pinned worker cannot leave a core that another program uses, so by default a light load is not pinned.
 MIN_ROUTER_WORKERS = 3
@@ -27,10 +29,10 @@ def _list_packet_workers(process: Process) -> list[int]:
 
 
 class CorePinner:
-    """`is_enabled` None decides from the load."""
-
-    def __init__(self, machine: Machine, is_enabled: bool | None) -> None:
-        self._is_enabled = machine.router_workers >= MIN_ROUTER_WORKERS if is_enabled is None else is_enabled
+    def __init__(self, machine: Machine, scenario: Scenario) -> None:
+        setting = scenario.lab.pin_workers
+        self._is_enabled = machine.router_workers >= MIN_ROUTER_WORKERS if setting is None else setting
+        self._pins_filters = estimate_peak_cores(scenario).filter >= MIN_PINNED_FILTER_CORES
         self._cores_by_name: dict[str, list[int]] = {}
 
     def assign_cores(self, processes: list[Process]) -> None:
@@ -38,7 +40,11 @@ class CorePinner:
         if not self._is_enabled:
             return
         processes = list(filter(Process.is_running, processes))
-        worker_counts = {process.name: len(_list_packet_workers(process)) for process in processes}
+        worker_counts = {
+            process.name: len(_list_packet_workers(process))
+            for process in processes
+            if process.role != "filter" or self._pins_filters
+        }
         if sum(worker_counts.values()) + MIN_SHARED_CORE_COUNT > get_usable_core_count():
             return
         cores = sorted(os.sched_getaffinity(0))

@@ -39,7 +39,9 @@ SERVER_LOOKUP_NS = RoleCpu(server=150)  # of a forged segment
 FORGED_REPLY_NS = RoleCpu(router=20, clients=25)
 CONNECTION_NS = RoleCpu(router=3000, filter=1500, clients=15_000, server=15_000)
 REQUEST_NS = RoleCpu(router=700, filter=400, clients=4000, server=4000)
-SERVER_NS = RoleCpu(server=8e6)  # in each second, for its timers and the runner's samples
+# Nanoseconds in each second for one node: its timers, its share of the flushes, and the runner's samples.
+SERVER_NS = RoleCpu(router=1.5e6, server=9e6)
+FILTER_NS = RoleCpu(router=1e8, filter=5e7)
 # Nanoseconds for a send and its receive, in each direction between the router and a node.
 FILTER_SEND_NS = RoleCpu(router=12_000, filter=10_000)
 SERVER_SEND_NS = RoleCpu(router=14_000, server=12_000)
@@ -55,6 +57,8 @@ TARGET_UTILIZATION = 0.55
 # Opening the sessions is the slowest part of a large run.
 SESSIONS_PER_CLIENT_WORKER = 1_000_000
 MIN_SERVER_CORE_SHARE = 1 / 8
+# A filter that needs less shares the servers' cores instead of leaving its own mostly idle.
+MIN_PINNED_FILTER_CORES = 0.3
 
 
 def _count_packets_per_send(settings: LabSettings) -> float:
@@ -100,7 +104,7 @@ def _estimate_cores(scenario: Scenario, time_s: float) -> RoleCpu:
     request_rate = scenario.sessions.request_rate
     send_rate = min(SENDS_PER_CONNECTION * arrival_rate + request_rate, MAX_PLAYER_SEND_RATE)
     total_ns = CONNECTION_NS * arrival_rate + REQUEST_NS * request_rate + PLAYER_SEND_NS * send_rate
-    total_ns += SERVER_NS * scenario.fleet.servers
+    total_ns += SERVER_NS * scenario.fleet.servers + FILTER_NS * filter_count
     for flood in scenario.flood:
         if flood.interval_s[0] <= time_s < flood.interval_s[1]:
             packet_ns = _estimate_packet_ns(flood, filter_count > 0, _count_packets_per_send(scenario.lab))
@@ -146,9 +150,13 @@ def compute_worker_counts(scenario: Scenario, core_count: int) -> WorkerCounts:
     utilization = TARGET_UTILIZATION
     while True:
         counts = _count_workers(scenario, cores, utilization)
-        filter_worker_count = scenario.fleet.filters * counts.per_filter
-        worker_count = filter_worker_count + counts.router + counts.flood + counts.clients
-        server_cores = max(cores.server / utilization, MIN_SERVER_CORE_SHARE * core_count)
-        if worker_count + server_cores <= core_count or counts == _count_workers(scenario, cores, math.inf):
+        pinned_count = counts.router + counts.flood + counts.clients
+        shared_load = cores.server
+        if cores.filter >= MIN_PINNED_FILTER_CORES:
+            pinned_count += scenario.fleet.filters * counts.per_filter
+        else:
+            shared_load += scenario.fleet.filters * cores.filter
+        shared_count = max(shared_load / utilization, MIN_SERVER_CORE_SHARE * core_count)
+        if pinned_count + shared_count <= core_count or counts == _count_workers(scenario, cores, math.inf):
             return counts
         utilization *= 1.02

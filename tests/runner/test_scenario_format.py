@@ -7,7 +7,7 @@ import pytest
 from runner.loader import SCENARIO_DIRECTORY, load_scenario, parse_scenario, scale_scenario
 from runner.placement import load_inventory, make_local_inventory, place_nodes
 from runner.schema import InputError, make_document
-from runner.sizing import estimate_peak_cores
+from runner.sizing import MIN_PINNED_FILTER_CORES, estimate_peak_cores
 
 DEMO_PATH = SCENARIO_DIRECTORY / "demo.toml"
 INVENTORY = """
@@ -90,9 +90,11 @@ def test_filters_are_sized_for_the_fewest_that_share_the_flood():
 @pytest.mark.parametrize("core_count", [16, 24, 32])
 @pytest.mark.parametrize("path", sorted(SCENARIO_DIRECTORY.glob("*.toml")), ids=lambda path: path.stem)
 def test_workers_leave_cores_for_the_servers(path, core_count):
-    machine = make_local_inventory(load_scenario(path), core_count).machine[0]
+    scenario = load_scenario(path)
+    machine = make_local_inventory(scenario, core_count).machine[0]
+    pinned_filter_count = machine.filters * (estimate_peak_cores(scenario).filter >= MIN_PINNED_FILTER_CORES)
     lab_worker_count = machine.router_workers + machine.flood_workers + machine.client_workers
-    assert machine.filters * machine.filter_workers + lab_worker_count <= core_count * 7 / 8
+    assert pinned_filter_count * machine.filter_workers + lab_worker_count <= core_count * 7 / 8
 
 
 def test_floods_that_reach_the_servers_need_more_of_the_router():

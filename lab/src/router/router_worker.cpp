@@ -11,6 +11,9 @@ constexpr int kMaxReceivesPerRound = 16;
 constexpr size_t kMaxPacketsPerRound = 16384;
 constexpr int kMaxTunPacketsPerRound = 256;
 
+constexpr size_t kFilterOutputsPerRound = 2;
+constexpr size_t kMaxRoundsPerFilterFlush = 4;
+
 }  // namespace
 
 RouterWorker::RouterWorker(const RouterOptions& options, std::vector<UdpSocket> filter_sockets,
@@ -96,7 +99,7 @@ void RouterWorker::run_round() {
   has_received_ = has_backlog_ = false;
   receive_from_tun();
   receive_batches(edge_, [&](const TunnelBatch& batch) { route_from_edge(batch.packets); });
-  for (Interface& side : filter_sides_) side.writer.flush_packets();
+  flush_to_filters();
   for (Interface& side : filter_sides_)
     receive_batches(side, [&](const TunnelBatch& batch) { route_from_filter(batch); });
   receive_batches(server_side_, [&](const TunnelBatch& batch) { route_from_server(batch); });
@@ -114,6 +117,15 @@ void RouterWorker::receive_from_tun() {
     route_from_edge({&packet, 1});
   }
   has_backlog_ = true;
+}
+
+// Many outputs share the packets of one round, so they are flushed less often, in fuller sends.
+void RouterWorker::flush_to_filters() {
+  const size_t round_count =
+      std::min(filter_outputs_.size() / kFilterOutputsPerRound, kMaxRoundsPerFilterFlush);
+  if (has_received_ && ++unflushed_round_count_ < round_count) return;
+  unflushed_round_count_ = 0;
+  for (Interface& side : filter_sides_) side.writer.flush_packets();
 }
 
 void RouterWorker::flush_packets(Clock::time_point round_start) {

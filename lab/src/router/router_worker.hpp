@@ -80,6 +80,7 @@ class alignas(64) RouterWorker {
   void receive_batches(Interface& interface, Handler&& handle_batch);
   void receive_from_tun();
   void receive_from_mailbox();
+  void flush_to_filters();
   void flush_packets(Clock::time_point round_start);
   void update_send_counters();
   void wait_for_next_round(Clock::time_point round_start);
@@ -114,8 +115,9 @@ class alignas(64) RouterWorker {
   std::vector<Outbox> outboxes_;  // for each worker's mailbox
   std::vector<uint8_t> inbox_;
   FlushTimer server_flush_timer_;
-  bool has_received_ = false;  // in this round
-  bool has_backlog_ = false;   // after this round
+  size_t unflushed_round_count_ = 0;  // towards the filters
+  bool has_received_ = false;         // in this round
+  bool has_backlog_ = false;          // after this round
   RouterCounters counters_;
 };
 
