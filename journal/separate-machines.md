@@ -43,14 +43,14 @@ All 12,000 held completions were accepted in each run. The p99.9 of one second i
 filter had just fallen silent. Most of the p99 is the software network.
 
 The judge's verdict on runs 2 and 3 is "failed", on one check: 32 accepts that no generated client explains. They are the
-Linux client's 32 connections, of which the judge knows nothing. Run 1 has the same count, and is also marked invalid
+Linux client's 32 connections, of which the judge knew nothing (`pass.external_connections` now declares them). Run 1 has the same count, and is also marked invalid
 because the Linux client's machine started its idle runner after the filter had been killed.
 
 ## 600 servers
 
 On one machine `large-fleet.toml` failed at full size: 71.7% answered, with broken and half-accepted connections, although
 all 200,000 held completions were accepted. The 600 server processes had ten cores, shared with compilers, and the router
-woke each every millisecond. The router now flushes a larger fleet less often; that has not been run at full size.
+woke each every millisecond. [whole-system-speed.md](whole-system-speed.md) has the fixes.
 
 The unchanged scenario, bundled, passed on 30 machines (10 of them with 60 servers each): 99.9988% of 4,253,832 attempts,
 worst second 99.95%, nothing broken, and all 200,000 completions accepted after 120 s. The servers used 12.2 cores.

@@ -179,6 +179,19 @@ def test_partition_cuts_a_server_off_in_both_directions(network):
     assert network.client.recv(65535).endswith(b"delivered")
 
 
+def test_clients_get_bundles_while_the_filter_gets_single_packets(nodes):
+    node = nodes.start_filter()
+    syns = [make_syn(NodeLauncher.SERVICES[index % 2], source_port=2000 + index) for index in range(50)]
+    with Router("--client-bundle-size", 65000) as router, open_socket() as client:
+        router.run_command("set_clients", endpoints=format_endpoints([client]))
+        router.run_command("set_filters", endpoints=[node.tunnel])
+        router.run_command("insert", indexes=[0])
+        client.sendto(b"".join(map(bytes, syns)), parse_endpoint(router.edge))
+        replies = [parse_packet(packet) for packet in split_datagram(client.recv(65535))]
+        assert sorted(reply[TCP].dport for reply in replies) == [syn[TCP].sport for syn in syns]
+        wait_until(lambda: router.get_counters()["datagrams_to_filters"] == len(syns), "one datagram per SYN")
+
+
 def test_invalid_command_is_reported_and_changes_nothing(network):
     for name, fields in [("insert", {"indexes": [2]}), ("insert", {}), ("reboot", {}),
                          ("partition", {"role": "client", "indexes": [0]}),

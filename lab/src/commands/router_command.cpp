@@ -6,6 +6,7 @@
 
 #include "base/errors.hpp"
 #include "control/control.hpp"
+#include "generator/options.hpp"
 #include "router/router.hpp"
 
 namespace syntick::lab {
@@ -42,9 +43,8 @@ Role parse_role(const std::string& name) {
 // Runs a Router under the commands on stdin.
 class RouterProcess {
  public:
-  explicit RouterProcess(const RouterFlags& flags) : router_(make_config(flags)) {
-    for (const std::string& host : flags.inventory_hosts) inventory_hosts_.push_back(parse_address(host));
-  }
+  explicit RouterProcess(const RouterFlags& flags)
+      : router_(make_config(flags)), inventory_hosts_(flags.inventory_hosts) {}
 
   void run_until(int64_t deadline_ns) {
     std::vector<std::string> edges;
@@ -95,11 +95,8 @@ class RouterProcess {
 
   std::vector<Endpoint> parse_next_hops(const nlohmann::json& command) const {
     std::vector<Endpoint> endpoints;
-    for (const std::string text : command.at("endpoints")) {
-      const Address& address = endpoints.emplace_back(parse_endpoint(text)).address;
-      if (!is_loopback(address) && std::ranges::count(inventory_hosts_, address) == 0)
-        throw InputError(fmt::format("{} is neither on loopback nor on an --inventory-host", text));
-    }
+    for (const std::string text : command.at("endpoints"))
+      endpoints.push_back(parse_tunnel_target(text, inventory_hosts_));
     return endpoints;
   }
 
@@ -119,7 +116,7 @@ class RouterProcess {
 
   Router router_;
   CommandReader commands_;
-  std::vector<Address> inventory_hosts_;
+  std::vector<std::string> inventory_hosts_;
 };
 
 }  // namespace

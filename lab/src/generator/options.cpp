@@ -9,7 +9,7 @@
 
 namespace syntick::lab {
 
-Endpoint GeneratorOptions::parse_target(std::string_view text) const {
+Endpoint parse_tunnel_target(std::string_view text, const std::vector<std::string>& inventory_hosts) {
   const Endpoint target = parse_endpoint(text);
   const auto is_target = [&](const std::string& host) { return parse_address(host) == target.address; };
   if (!is_loopback(target.address) && std::ranges::none_of(inventory_hosts, is_target)) {

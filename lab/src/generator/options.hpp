@@ -8,6 +8,9 @@
 
 namespace syntick::lab {
 
+// Throws InputError unless `text` is an endpoint on loopback or on one of `inventory_hosts`.
+Endpoint parse_tunnel_target(std::string_view text, const std::vector<std::string>& inventory_hosts);
+
 struct GeneratorOptions {
   std::string plan_path;
   uint32_t worker_count = 1;
@@ -15,8 +18,7 @@ struct GeneratorOptions {
   uint32_t datagrams_per_send = kMaxDatagramsPerSend;
   std::vector<std::string> inventory_hosts;
 
-  // Throws InputError unless `text` is an endpoint on loopback or on one of `inventory_hosts`.
-  Endpoint parse_target(std::string_view text) const;
+  Endpoint parse_target(std::string_view text) const { return parse_tunnel_target(text, inventory_hosts); }
 };
 
 }  // namespace syntick::lab
