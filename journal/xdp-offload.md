@@ -73,7 +73,7 @@ Instructions are those executed for the benchmark's mix of SYNs.
   lost its effect in about 4 of 10 loads of the same object, at a cost of 45 ns. After the queue lookup it did so in 1 of
   about 70. The cause was not found; a hardware prefetcher indexed by instruction address would fit.
 - **1.3 is out of reach on this machine.** A reflector that only adds the IPv4 SipHash, and parses, verifies and builds
-  nothing, reached 1.19 to 1.30 times the helper in five runs. Precomputing the key's first steps would save about 25 of
+  nothing, reached 1.19 to 1.30 times the helper in four runs. Precomputing the key's first steps would save about 25 of
   800 instructions, less than the assembly version, and was not built.
 - One handler per address family took an IPv4 session packet from 460 to 220 instructions: from 96 to 83 ns above the
   reflector for forged RSTs, and from 222 to 213 ns for forged ACKs. The difference between the two is the validation
