@@ -79,6 +79,16 @@ Instructions are those executed for the benchmark's mix of SYNs.
   reflector for forged RSTs, and from 222 to 213 ns for forged ACKs. The difference between the two is the validation
   of a million ACKs per second under three keys, which only feeds a counter. Skipping it under load would remove that.
 
+On an idle guest with Linux 6.18, the filters of 3eb3600 and 604ae93 ran alternately in the same benchmark, three times
+each. The ratios rose, but their ranges overlap, and the drift of the rates was larger than any gain:
+
+| | Before | After |
+|---|---|---|
+| `offload_vs_kernel_helper` | 1.02 (0.99 to 1.03) | 1.06 (1.00 to 1.06) |
+| `offload_vs_synproxy` | 14.2 (14.1 to 15.6) | 15.8 (15.2 to 16.3) |
+| `user_space_vs_synproxy` | 2.74 (2.62 to 2.88) | 2.94 (2.88 to 3.58) |
+| Million SYN/s: offload; the unchanged helper in the same runs | 3.48 (2.74 to 3.51); 3.44 | 3.06 (2.79 to 3.09); 2.86 |
+
 AF_XDP in copy mode did not get measurably faster. The process and the XDP program are 7% of its profile, and the rest is
 the kernel's allocation, copying and freeing. Frames 2176 bytes apart instead of 2048, to use more cache sets, seemed to
 gain 5 to 15% in 7 rounds and gained nothing in 13, so they were not kept.
