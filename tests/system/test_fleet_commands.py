@@ -63,6 +63,8 @@ def test_status_shows_rates_and_passes_a_healthy_fleet(fleet, connect_tunnel):
     with send_syns(connect_tunnel(fleet.nodes["filter1"])):
         status, = fleet.run_json("status", expected_code=None)  # a descheduled worker may shed
     assert [node["rates"]["syns"] > 0 for node in status["nodes"]] == [True, False, False]
+    for finding in status["problems"] + status["warnings"]:
+        assert finding["reason"].startswith("sheds") and status["nodes"][0]["rates"]["drops"] > 0
     wait_until(lambda: fleet.run_json("status", expected_code=None)[0]["nodes"][0]["rates"]["syns"] == 0)
     status, = fleet.run_json("status")
     assert status["healthy"] and not status["problems"] and not status["warnings"]
