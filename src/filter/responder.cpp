@@ -182,7 +182,8 @@ CompletionCounts Responder::count_completions(std::span<const PacketView> packet
     if (result.outcomes[index] != Outcome::kSegment) continue;
     const PacketView packet = packets[index];
     const bool is_ipv4 = !is_ipv6_packet(packet);
-    if (kernels_ != nullptr && (is_ipv4 ? packet.data[0] == 0x45 : packet.data[6] == kProtocolTcp)) {
+    const bool has_minimal_header = is_ipv4 ? packet.data[0] == 0x45 : packet.data[6] == kProtocolTcp;
+    if (has_minimal_header) {
       const Segment segment = {.flags = packet.data[(is_ipv4 ? kIpv4HeaderSize : kIpv6HeaderSize) + 13]};
       candidates[is_ipv4][candidate_counts[is_ipv4]] = packet;
       candidate_counts[is_ipv4] += segment.is_completion_candidate();
@@ -192,7 +193,7 @@ CompletionCounts Responder::count_completions(std::span<const PacketView> packet
   }
   for (const bool is_ipv4 : {false, true}) {
     uint32_t count = candidate_counts[is_ipv4];
-    if (count >= kMinLanePackets)
+    if (kernels_ != nullptr && count >= kMinLanePackets)
       count = kernels_->get_family(is_ipv4).keep_tag_matches(keys, candidates[is_ipv4], count);
     counts.invalid += candidate_counts[is_ipv4] - count;
     for (const PacketView packet : std::span(candidates[is_ipv4], count))

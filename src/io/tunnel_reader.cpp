@@ -101,6 +101,7 @@ void TunnelReader::split_message(uint32_t index) {
   const auto* datagram = static_cast<const uint8_t*>(messages_[index].buffer.iov_base);
   const uint8_t* const end = datagram + headers_[index].msg_len;
   const uint32_t datagram_size = messages_[index].datagram_size;
+  batch_.datagram_count += (headers_[index].msg_len + datagram_size - 1) / datagram_size;
   PacketView* output = split_single_packets(datagram, end, datagram_size, &packets_[packet_count_]);
   ptrdiff_t packets_per_datagram = batch_.format.packets_per_datagram;
   while (datagram != end) {
@@ -112,7 +113,6 @@ void TunnelReader::split_message(uint32_t index) {
     datagram = datagram_end;
   }
   packet_count_ = static_cast<uint32_t>(output - packets_.get());
-  batch_.datagram_count += (headers_[index].msg_len + datagram_size - 1) / datagram_size;
   batch_.format = {static_cast<uint32_t>(packets_per_datagram),
                    std::max(batch_.format.bundle_size, datagram_size)};
 }
