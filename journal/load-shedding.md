@@ -28,6 +28,11 @@ Wrong guess: that shedding a SYN would cost a third of answering it. At one pack
 because receiving dominates. At twice the capacity the filter therefore answered at most 1.4 M SYN/s, and the kernel
 still dropped 62 sends. Beyond twice the capacity, only more workers or filters help.
 
+A filter that was limited to 0.02 cores, and so stopped for 80 ms at a time, kept shedding 11 SYNs/s of 150 after an overload
+had ended. After each stop, more datagrams waited than one receive call takes, and their delay was on the burst ramp, although
+answering all of them took under a millisecond. Delay now sheds only while at least 256 KiB are queued. Requiring some
+milliseconds of work instead was not tried: a stop between two receive calls looks like work.
+
 ## A flood from a few tuples
 
 ECMP sends a tuple to one socket, so one worker sheds while the others idle, and a third of the players share that

@@ -49,8 +49,9 @@ void Shedder::update_load(int64_t monotonic_ns, const QueueState& queue) {
   } else {
     const bool is_standing = monotonic_ns - last_short_queue_ns_ > kStandingDurationNs;
     const Ramp& delay_ramp = is_standing ? kStandingDelayNs : kBurstDelayNs;
-    reply_share_ = 1 - std::max(delay_ramp.get_shed_share(static_cast<double>(queue.delay_ns)),
-                                kFillRatio.get_shed_share(queue.fill_ratio));
+    const double delay_ns = queue.is_small ? 0 : static_cast<double>(queue.delay_ns);
+    reply_share_ =
+        1 - std::max(delay_ramp.get_shed_share(delay_ns), kFillRatio.get_shed_share(queue.fill_ratio));
   }
   is_backlogged_ = !is_short || is_overloaded();
 }

@@ -11,6 +11,7 @@ struct QueueState {
   uint32_t overflow_count = 0;  // drops that the kernel reported since the last reading
   double fill_ratio = 0;        // of the queue's capacity
   bool is_drained = true;       // nothing is queued behind the packets in hand
+  bool is_small = false;        // so little is queued that any delay comes from a pause of the worker
 };
 
 // Usage: update_load() once per receive call; then, for each batch, get_reply_budget() and charge_replies().

@@ -71,6 +71,14 @@ TEST(ShedderTest, ShedsNothingAfterAStallThatTheQueueAbsorbs) {
   EXPECT_EQ(worker.run_load(0.6 * kCapacity, 1, 0.03).shed, 0);
 }
 
+TEST(ShedderTest, ShedsALargeBacklogAfterALongPauseButNotASmallOne) {
+  for (const bool is_small : {false, true}) {
+    Shedder shedder;
+    shedder.update_load(1'000'000'000, {.delay_ns = 500'000'000, .is_drained = false, .is_small = is_small});
+    EXPECT_EQ(shedder.get_reply_budget(256), is_small ? 256 : 0);
+  }
+}
+
 TEST(ShedderTest, AtTwiceTheCapacityTheQueueStaysShortAndServiceReturns) {
   for (const double queue_capacity : {kSmallQueue, kLargeQueue}) {
     WorkerModel worker(queue_capacity);

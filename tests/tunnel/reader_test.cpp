@@ -74,6 +74,7 @@ TEST_F(TunnelReaderTest, ReportsQueueDelay) {
   ASSERT_TRUE(reader.receive_datagrams());
   const QueueState queue = reader.measure_queue(start_ns + 100 * kNanosecondsPerSecond);
   EXPECT_FALSE(queue.is_drained);
+  EXPECT_TRUE(queue.is_small);
   EXPECT_NEAR(static_cast<double>(queue.delay_ns), 100e9, 10e9);
   EXPECT_EQ(queue.overflow_count, 0);
 }
