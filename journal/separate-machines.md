@@ -46,6 +46,41 @@ The judge's verdict on runs 2 and 3 is "failed", on one check: 32 accepts that n
 Linux client's 32 connections, of which the judge knew nothing (`pass.external_connections` now declares them). Run 1 has the same count, and is also marked invalid
 because the Linux client's machine started its idle runner after the filter had been killed.
 
+## Repeated with the faster router and generators
+
+The same setup and scenarios, at commit d4dd1a9, with one datagram per send. The order was run 4,
+scaling run A, scaling run B, run 5. After A, two load machines were replaced, because their hosts had stolen more CPU time
+from them than they had used. Runs 4 and 5 set `pass.external_connections=32`. The Linux client, half IPv4 and half IPv6, sat in
+a namespace whose only link was a router's TUN device.
+
+| Run | Faults | Verdict | Answered within 3 s | First SYN | p99; p99.9 net of RTT | Linux client |
+|---|---|---|---|---|---|---|
+| 4 | The scenario's own | Passed | 99.97% of 902,480 | 99.58% | 577; 1,520 ms | 9,898 exchanges, slowest 44 ms |
+| 5 | Also a real partition from 6.7 s to 15.2 s, and a filter machine destroyed at 19.1 s | Passed | all 902,480 | 99.87% | 37; 1,011 ms | 9,741 exchanges, slowest 227 ms |
+
+In both, nothing was broken, half-accepted or counted as forged, and all 12,000 held completions were accepted. In run 5 the
+routers removed the cut-off filter at 6.84 to 6.91 s and the destroyed one at 19.28 to 19.33 s, before the scenario's own events.
+Its SYN retransmissions fall in those two seconds. Run 4's tail is the two starved machines: the p99 wait for a SYN-ACK was 309 and
+1,218 ms there, and 11 to 29 ms on the other ten.
+
+| Filters | Answered by filters, M/s: A; B | Per filter, against one | Counted at the receivers, M/s |
+|---|---|---|---|
+| 1 | 3.86; 3.96 | 100% | 3.46; 2.49 |
+| 2 | 7.56; 7.98 | 98%; 101% | 7.15; 5.64 |
+| 4 | 14.9; 15.7 | 96%; 99% | 13.3; 13.8 |
+| 8 | 29.3; 31.4 | 95%; 99% | 26.4; 30.1 |
+
+The judge fails both scaling runs: 94.3% and 90.7% of 96,545 players were answered within 3 s, and 1 and 4 were half-accepted.
+The guess that replacing the two machines would end the loss was wrong: in B it moved to the first filters' replies.
+
+- Of the packets that the routers sent to filters, 16% and 13% never came back; in B's first seconds half of the players' SYNs
+  got no answer. The filters shed only 0.04% and 0.15% of them. No router and no guest's UDP socket counted a drop, so the
+  rest were lost between the guests.
+- All five half-accepted connections completed in the first 12 s, sent 8 to 10 segments, and got neither an ACK nor a reset.
+  The servers' accepts are short by exactly those five. The likely cause is that every retransmission of the first segment was
+  lost, which at these loss rates is expected a few times in a run. No capture was taken to prove it. A stateless handshake
+  cannot prevent this case, because only the client retransmits.
+
 ## 600 servers
 
 On one machine `large-fleet.toml` failed at full size: 71.7% answered, with broken and half-accepted connections, although
