@@ -78,6 +78,19 @@ Wrong guesses: I had blamed the minority family's second pass, which costs 2 ns.
 array of packet views, which nothing prefetched; `perf annotate` showed a stall on every fourth pointer load. And without any
 prefetch the lanes take 25 ns, so the hardware prefetcher does not help at all.
 
+Together, on the idle Zen 5 guest, two runs: `vs_scalar_siphash` 1.25 and 1.38, and `hostile_vs_ordinary` 0.49 and 0.56. On
+an idle AVX2-only EPYC, three alternated runs of 3eb3600 and 2e2ef81 showed little, as its larger cache share had hidden the
+misses (inferred) and two of the changes are for AVX-512:
+
+| AVX2 | Before | After |
+|---|---|---|
+| `vs_scalar_siphash` | 0.73, 0.74, 0.73 | 0.78, 0.75, 0.75 |
+| `hostile_vs_ordinary` | 0.55, 0.65, 0.54 | 0.61, 0.61, 0.58 |
+| Million SYN/s, the mix | 44, 38, 48 | 38, 47, 36 |
+| Million SYN/s, IPv6 alone | 39, 42, 41 | 47, 47, 46 |
+| `single_vs_echo` | 0.61, 0.62, 0.61 | 0.68, 0.68, 0.66 |
+| `bundled_vs_echo` | 0.34, 0.42, 0.29 | 0.43, 0.44, 0.39 |
+
 The unrolled hash was found through a binary that ran 30% slower than its twin, whose code lay 16 bytes lower. With loops, none
 of 12 alignments was slow.
 

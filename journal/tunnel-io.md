@@ -50,10 +50,10 @@ Packing with 32-byte stores gained nothing, since it waits for the send buffer's
 |---|---|---|---|---|---|---|
 | Zen 5, AVX-512, shared; before the changes above | 9.4 | 14.3 | 0.66 | 15.6 | 67.2 | 0.24 |
 | EPYC with AVX2, idle host; after them | 12.0 | 21.8 | 0.55 | 24.7 | 87.7 | 0.29 |
-| EPYC with AVX2, busy host; final | 7.7 | 10.4 | 0.68 | 14.0 | 35.0 | 0.41 |
+| EPYC with AVX2, busy host | 7.7 | 10.4 | 0.68 | 14.0 | 35.0 | 0.41 |
 | The same, second run | 9.2 | 14.1 | 0.61 | 18.9 | 48.4 | 0.40 |
 
-Without segmentation the ratios are 0.96 and 0.88, at 0.19 and 4.0 M packets/s. The final version was not measured with AVX-512.
+Without segmentation the ratios are 0.96 and 0.88, at 0.19 and 4.0 M packets/s. Later figures are in [lanes.md](lanes.md).
 
 The goals of 0.9 and 0.65 are missed. On the idle host the echo takes 46 ns and 11 ns per packet, which leaves 5 ns and
 6 ns for everything else. Splitting and packing take about 6 ns, and the AVX2 responder 20 ns. A busy host slows the
