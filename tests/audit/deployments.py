@@ -1,48 +1,65 @@
-"""The two audited deployments. Both keep the calling thread in the clients' network namespace."""
+"""The audited deployments. Each keeps the calling thread in the clients' network namespace."""
 
 import contextlib
 import json
+import math
 import os
+import shutil
 import signal
 import socket
+import threading
 import time
 
 from linux.fleet import EXAMPLE_DIRECTORY, FILTER_TABLE
 from linux.namespace import Namespace
 from linux.network import FLOOD_PREFIXES, GENERATOR_INTERFACE, NODE_INTERFACE, SERVICE_ADDRESSES, Network
+from linux.placement import assign_cpus
 from linux.xdp import FrameFlood
 from runner.clock import remove_libfaketime_files
 
+from audit.socket_clients import serve_slowly
 from support.clock import FakeClock
 from support.kernel_host import SERVICE_PORT, Application
 from support.lab_programs import LabProgram, Router
-from support.processes import SYNTICK, SYNTICK_LAB, NodeLauncher
+from support.processes import SYNTICK, SYNTICK_LAB, NodeLauncher, parse_endpoint, run_syntick
+from support.waiting import TIMEOUT_S
 
 # No host owns this address, so no kernel answers the replies to raw packets.
 RAW_CLIENT_ADDRESS = "198.18.9.1"
 FILTER = "filter1"
 SERVERS = ("server1", "server2", "server3")
 CLOCK_OFFSETS_S = {FILTER: 2.4, "server1": -2.4, "server2": 0, "server3": 2.4}
-SYN_RATE = int(os.environ.get("SYNTICK_TEST_FLOOD_RATE", 100_000))
 MAX_FLOOD_DURATION_S = 600
 BFD_DETECTION_S = 0.15
+TUNNEL_SYN_RATE_PER_WORKER = 2_500_000
+SLOW_SERVICE_BACKLOG = 4
+DRAIN_TIME_S = 3
 
 
 class Deployment(contextlib.ExitStack):
+    IS_OFFLOAD = False
+    SLOW_SERVICE = None  # its application accepts fewer connections than the clients open
+
     def __init__(self, directory, launcher, keyring_path):
         super().__init__()
         self.nodes = {}
+        self.slow_service_requests = []
         self.clocks = {name: FakeClock(directory / f"{name}.clock", offset_s)
                        for name, offset_s in CLOCK_OFFSETS_S.items()}
-        self.inventory_path = directory / "inventory.toml"
+        self._inventory_path = directory / "inventory.toml"
+        self.fleet_flags = ["--keyring", keyring_path, "--inventory", self._inventory_path]
         self._directory = directory
         self._launcher = launcher
         self._keyring_path = keyring_path
 
-    def start_node(self, name):
-        command = [*self._make_command(name), "--keyring", self._keyring_path,
-                   *(f"--service={service}" for service in NodeLauncher.SERVICES)]
-        self.nodes[name] = self._launcher.start_command(*command)
+    def get_source_path(self, name):
+        return self._directory / f"{name}.keyring"
+
+    def start_node(self, name, wait_for_ready=True):
+        services = filter(None, [*NodeLauncher.SERVICES, self.SLOW_SERVICE])
+        command = [*self._make_command(name), "--keyring", self.get_source_path(name),
+                   *(f"--service={service}" for service in services)]
+        self.nodes[name] = self._launcher.start_command(*command, wait_for_ready=wait_for_ready)
         self.callback(remove_libfaketime_files, self.nodes[name].process.pid)
 
     def kill_node(self, name):
@@ -50,8 +67,11 @@ class Deployment(contextlib.ExitStack):
 
     def _start_nodes(self):
         for name in CLOCK_OFFSETS_S:
+            shutil.copy(self._keyring_path, self.get_source_path(name))
             self.start_node(name)
-        self.inventory_path.write_text("".join(
+        publish_command = (f'cd {self._directory} && for name in $SYNTICK_NODES; do '
+                           'cp "$SYNTICK_KEYRING" $name.copy && mv $name.copy $name.keyring; done')
+        self._inventory_path.write_text(f"publish_command = '{publish_command}'\n" + "".join(
             f'[[node]]\nname = "{name}"\nrole = "{name[:-1]}"\nadmin = "{node.admin}"\n'
             for name, node in self.nodes.items()))
 
@@ -62,20 +82,23 @@ class Deployment(contextlib.ExitStack):
         return {"duration_s": MAX_FLOOD_DURATION_S, "fleet": {"service_endpoints": NodeLauncher.SERVICES},
                 "clients": {"ipv6_fraction": 0.2, "source_prefixes": FLOOD_PREFIXES},
                 "flood": [{"kind": kind, "interval_s": [0, MAX_FLOOD_DURATION_S], "rate_pps": rate_pps}
-                          for kind, rate_pps in (("syn", SYN_RATE), ("ack", SYN_RATE // 20))]}
+                          for kind, rate_pps in (("syn", self.SYN_RATE), ("ack", self.SYN_RATE // 20))]}
 
 
 class TunnelDeployment(Deployment):
     """The lab's router with a TUN device, a tunnel filter and simulated servers."""
 
-    SESSIONS_SURVIVE_SERVER_KILL = False
+    HAS_KERNEL_BACKEND = False
+    SYN_RATE = int(os.environ.get("SYNTICK_AUDIT_TUNNEL_SYN_RATE", 100_000))
+    WORKER_COUNT = math.ceil(SYN_RATE / TUNNEL_SYN_RATE_PER_WORKER)
 
     def start_fleet(self):
         namespace = self.enter_context(Namespace())
         self.enter_context(namespace.enter())
         prefixes = ("198.18.0.0/16", "2001:db8:1::/64")
         self._router = self.enter_context(
-            Router("--tun", GENERATOR_INTERFACE, *(f"--tun-prefix={prefix}" for prefix in prefixes)))
+            Router("--workers", self.WORKER_COUNT, "--tun", GENERATOR_INTERFACE,
+                   *(f"--tun-prefix={prefix}" for prefix in prefixes)))
         namespace.add_addresses(GENERATOR_INTERFACE, "198.18.0.1/24", "2001:db8:1::1/64")
         namespace.run_ip(f"link set {GENERATOR_INTERFACE} up",
                          *(f"route add {address} dev {GENERATOR_INTERFACE}" for address in SERVICE_ADDRESSES))
@@ -87,8 +110,18 @@ class TunnelDeployment(Deployment):
     def start_flood(self):
         plan_path = self._directory / "flood-plan.json"
         plan_path.write_text(json.dumps(self._make_flood_plan()))
-        flood = self.enter_context(LabProgram("flood", "--plan", plan_path, "--router", self._router.edge))
-        flood.send_command("start", monotonic_ns=time.monotonic_ns())
+        edge_flags = [f"--router={edge}" for edge in self._router.listening["edges"]]
+        self._flood = self.enter_context(
+            LabProgram("flood", "--plan", plan_path, "--workers", self.WORKER_COUNT, *edge_flags))
+        self._flood_start_ns = time.monotonic_ns()
+        self._flood.send_command("start", monotonic_ns=self._flood_start_ns)
+
+    def measure_flood_share(self):
+        """Return the share of its scheduled packets that the flood has sent."""
+        elapsed_s = (time.monotonic_ns() - self._flood_start_ns) / 1e9
+        while (progress := self._flood.read_event("progress"))["time_s"] < elapsed_s:
+            pass
+        return progress["packets_sent"] / sum(entry["scheduled"] for entry in progress["entries"])
 
     def set_filter_inserted(self, is_inserted):
         self._router.run_command("insert" if is_inserted else "remove", indexes=[0])
@@ -98,7 +131,8 @@ class TunnelDeployment(Deployment):
                                  indexes=[int(name[-1]) - 1])
 
     def _make_command(self, name):
-        program = [SYNTICK, "filter"] if name == FILTER else [SYNTICK_LAB, "server", "--app", "echo"]
+        program = ([SYNTICK, "filter", "--workers", self.WORKER_COUNT] if name == FILTER
+                   else [SYNTICK_LAB, "server", "--app", "echo"])
         number = list(CLOCK_OFFSETS_S).index(name)
         return [*self._make_clock_prefix(name), *program, "--tunnel-listen", f"127.0.0.1:{4000 + number}",
                 "--admin-listen", f"127.0.0.1:{9000 + number}"]
@@ -107,10 +141,16 @@ class TunnelDeployment(Deployment):
 class KernelDeployment(Deployment):
     """A Linux router with static routes, the AF_XDP filter, and the kernel backend on each server."""
 
-    SESSIONS_SURVIVE_SERVER_KILL = True
+    HAS_KERNEL_BACKEND = True
+    SYN_RATE = int(os.environ.get("SYNTICK_AUDIT_FRAME_SYN_RATE", 100_000))
+    SLOW_SERVICE = "192.0.2.1:444"
 
     def start_fleet(self):
-        network = self._network = self.enter_context(Network(len(SERVERS)))
+        placement = self._placement = assign_cpus(sorted(os.sched_getaffinity(0)), self.IS_OFFLOAD)
+        # On the flood's CPUs, a preempted thread would hold the interpreter's lock and stall every client.
+        self.callback(os.sched_setaffinity, 0, os.sched_getaffinity(0))
+        os.sched_setaffinity(0, placement.client_cpus)
+        network = self._network = self.enter_context(Network(len(SERVERS), placement))
         self._hosts = {FILTER: network.filter, **dict(zip(SERVERS, network.servers))}
         network.router.run_command(EXAMPLE_DIRECTORY / "configure-router")
         for index, address in enumerate(SERVICE_ADDRESSES):
@@ -119,20 +159,31 @@ class KernelDeployment(Deployment):
         network.router.run_ip(f"route add {RAW_CLIENT_ADDRESS} via {network.clients.addresses[0]}")
         network.clients.namespace.run_ip(f"route add blackhole {RAW_CLIENT_ADDRESS}")
         for server in network.servers:
+            server.set_cpus(placement.server_cpus)
             server.namespace.run_command(EXAMPLE_DIRECTORY / "configure-server")
-            listener = self.enter_context(server.namespace.create_socket(socket.AF_INET6))
-            listener.bind(("::", SERVICE_PORT))
-            listener.listen(1024)
-            self.callback(listener.shutdown, socket.SHUT_RDWR)
-            Application(listener, "echo")
+            Application(self._create_listener(server, SERVICE_PORT, 4096), "echo")
+            listener = self._create_listener(server, parse_endpoint(self.SLOW_SERVICE)[1],
+                                             SLOW_SERVICE_BACKLOG)
+            threading.Thread(target=serve_slowly, args=[listener, self.slow_service_requests]).start()
         self.enter_context(network.clients.namespace.enter())
         self._start_nodes()
 
     def start_flood(self):
-        self.enter_context(FrameFlood(
+        cpus = self._placement.router_cpus
+        self._flood = self.enter_context(FrameFlood(
             self._network.flood.namespace, SYNTICK_LAB, self._make_flood_plan(), "--interface",
-            GENERATOR_INTERFACE, "--gateway-mac", self._network.router.get_mac_address("flood"))
-        ).start_flood()
+            GENERATOR_INTERFACE, "--workers", len(cpus), "--cpu", *cpus,
+            "--gateway-mac", self._network.router.get_mac_address("flood")))
+        self._flood.start_flood()
+
+    def measure_flood_share(self):
+        report = self._flood.request_report()
+        return report["packets_sent"] / report["packets_scheduled"]
+
+    def detach_server(self, name):
+        with self._hosts[name].namespace.enter():
+            run_syntick("server", "detach", "--interface", NODE_INTERFACE, "--drain-time-s", DRAIN_TIME_S)
+        self.nodes[name].process.wait(TIMEOUT_S)
 
     def set_filter_inserted(self, is_inserted):
         action = "replace" if is_inserted else "delete"
@@ -149,7 +200,22 @@ class KernelDeployment(Deployment):
         action = "add dev {} root pfifo limit 0" if is_partitioned else "delete dev {} root"
         self._network.router.run_command("tc", "qdisc", *action.format(f"port{name[-1]}").split())
 
+    def _create_listener(self, server, port, backlog):
+        listener = self.enter_context(server.namespace.create_socket(socket.AF_INET6))
+        listener.bind(("::", port))
+        listener.listen(backlog)
+        self.callback(listener.shutdown, socket.SHUT_RDWR)
+        return listener
+
     def _make_command(self, name):
         host = self._hosts[name]
+        filter_flags = ["--workers", len(self._placement.filter_cpus), *["--offload"] * self.IS_OFFLOAD]
         return host.namespace.wrap_command(*self._make_clock_prefix(name), SYNTICK, name[:-1], "--interface",
-                                           NODE_INTERFACE, "--admin-listen", f"{host.addresses[0]}:9765")
+                                           NODE_INTERFACE, "--admin-listen", f"{host.addresses[0]}:9765",
+                                           *(filter_flags if name == FILTER else []))
+
+
+class OffloadDeployment(KernelDeployment):
+    """The same, with SYNs answered inside the XDP program."""
+
+    IS_OFFLOAD = True

@@ -1,7 +1,9 @@
 """Clients that write their own IPv4 packets, to hold, forge and replay completions."""
 
 import contextlib
+import ctypes
 import itertools
+import math
 import os
 import queue
 import random
@@ -14,6 +16,7 @@ from collections import namedtuple
 from linux.network import GENERATOR_INTERFACE
 
 from audit.deployments import RAW_CLIENT_ADDRESS
+from support.kernel_host import SO_ATTACH_FILTER
 from support.processes import NodeLauncher, parse_endpoint
 
 SERVICE_ADDRESS, SERVICE_PORT = parse_endpoint(NodeLauncher.SERVICES[0])
@@ -22,9 +25,15 @@ SYN, RST, ACK = 0x02, 0x04, 0x10
 WINDOWS_SYN_OPTIONS = bytes.fromhex("020405b4 01030308 01010402")
 COOKIE_TAG_BITS = 27
 ETH_P_IP = 0x0800
-SO_RCVBUFFORCE = 33
+SO_TIMESTAMP, SO_RCVBUFFORCE = 29, 33
+TIMEVAL = struct.Struct("qq")
+SOL_PACKET, PACKET_STATISTICS = 263, 6
+# Classic BPF: load the destination address, compare it with RAW_CLIENT_ADDRESS, accept, reject.
+CAPTURE_FILTER = [(0x20, 0, 0, 16), (0x15, 0, 1, int.from_bytes(ADDRESSES[:4], "big")), (0x06, 0, 0, 2048),
+                  (0x06, 0, 0, 0)]
 RETRANSMISSION_INTERVAL_S = 0.5
 MAX_TRANSMISSIONS = 30
+POLL_INTERVAL_S = 0.05
 
 Segment = namedtuple("Segment", "port sequence acknowledgement flags payload")
 
@@ -58,16 +67,25 @@ class RawClients(contextlib.ExitStack):
         self._old_issuer = parse_endpoint(old_issuer.tunnel)
         self._ports = itertools.count(1024)
         self._queues = {}
+        self.max_receive_delay_s = 0
+        self._dispatched_time = 0  # every reply that arrived before this Unix time is in its queue
         self._sender = self.enter_context(socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW))
         self._receiver = self.enter_context(socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM))
         self._receiver.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 32 << 20)
+        self._receiver.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMP, 1)
+        code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *item) for item in CAPTURE_FILTER))
+        self._receiver.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER,
+                                  struct.pack("HP", len(CAPTURE_FILTER), ctypes.addressof(code)))
         self._receiver.bind((GENERATOR_INTERFACE, ETH_P_IP))
-        self._receiver.settimeout(RETRANSMISSION_INTERVAL_S)
+        self._receiver.settimeout(POLL_INTERVAL_S)
         self._stop_event = threading.Event()
         thread = threading.Thread(target=self._receive_packets)
         thread.start()
         self.callback(thread.join)
         self.callback(self._stop_event.set)
+
+    def count_receive_drops(self):
+        return struct.unpack("II", self._receiver.getsockopt(SOL_PACKET, PACKET_STATISTICS, 8))[1]
 
     def run_held_probe(self, hold_s):
         with self._record.add_entry("held", hold_s=hold_s) as entry:
@@ -87,6 +105,22 @@ class RawClients(contextlib.ExitStack):
         # Another payload tells a second connection's echo from a late retransmission of the first one's.
         with self._record.add_entry("replay") as replay:
             self._send_completion(replay, completion._replace(payload=os.urandom(16)), max_transmissions=3)
+
+    def run_early_segment_probe(self):
+        """Send a later segment of the first flight, as if the completion were lost, then the completion."""
+        with self._record.add_entry("early_segment", offset=random.randrange(16, 16_000)) as entry:
+            completion = self._request_cookie(entry)
+            for _ in range(2):  # a repeated segment has the larger search budget
+                self._send_segment(completion._replace(sequence=completion.sequence + entry.offset))
+            time.sleep(RETRANSMISSION_INTERVAL_S)
+            self._send_completion(entry, completion)
+
+    def run_dead_session_probe(self):
+        """Retransmit a segment of a session that no server has."""
+        with self._record.add_entry("dead_session") as entry:
+            segment = Segment(self._allocate_port(), random.getrandbits(32), random.getrandbits(32), ACK,
+                              os.urandom(16))
+            self._send_completion(entry, segment)
 
     def run_forgery_probe(self):
         """Send a genuine completion with each single bit of the tag or the sequence number inverted."""
@@ -150,19 +184,32 @@ class RawClients(contextlib.ExitStack):
         self._sender.sendto(encode_segment(segment), (SERVICE_ADDRESS, 0))
 
     def _wait_for_segment(self, port, predicate):
-        deadline = time.monotonic() + RETRANSMISSION_INTERVAL_S
-        with contextlib.suppress(queue.Empty):
-            while True:
-                segment = self._queues[port].get(timeout=max(0, deadline - time.monotonic()))
+        """The timeout applies to a reply's arrival, so a reader that is behind cannot hide one."""
+        deadline = time.time() + RETRANSMISSION_INTERVAL_S
+        while self._dispatched_time < deadline or not self._queues[port].empty():
+            with contextlib.suppress(queue.Empty):
+                segment = self._queues[port].get(timeout=max(POLL_INTERVAL_S, deadline - time.time()))
                 if predicate(segment):
                     return segment
         return None
 
     def _receive_packets(self):
-        while not self._stop_event.is_set():
-            with contextlib.suppress(TimeoutError):
-                packet = self._receiver.recv(2048)
-                if packet[9] == socket.IPPROTO_TCP and packet[16:20] == ADDRESSES[:4]:
-                    segment = decode_segment(packet)
-                    if segment.port in self._queues:
-                        self._queues[segment.port].put(segment)
+        try:
+            while not self._stop_event.is_set():
+                self._dispatched_time = self._dispatch_packet()
+        finally:
+            self._dispatched_time = math.inf
+
+    def _dispatch_packet(self):
+        """Return the packet's arrival time or, if none arrived, the start of the wait."""
+        start_time = time.time()
+        try:
+            packet, [(_, _, timeval)], _, _ = self._receiver.recvmsg(2048, socket.CMSG_LEN(TIMEVAL.size))
+        except TimeoutError:
+            return start_time
+        seconds, microseconds = TIMEVAL.unpack(timeval)
+        arrival_time = seconds + microseconds / 1e6
+        self.max_receive_delay_s = max(self.max_receive_delay_s, time.time() - arrival_time)
+        if packet[9] == socket.IPPROTO_TCP and (segment := decode_segment(packet)).port in self._queues:
+            self._queues[segment.port].put(segment)
+        return arrival_time

@@ -1,25 +1,47 @@
-"""Checks one record of each deployment against the promises of docs/guarantees.md."""
+"""Checks one record of each deployment against the promises of the manual."""
 
 import pytest
 
-from audit.deployments import FILTER, SERVERS, KernelDeployment, TunnelDeployment
+from audit.deployments import FILTER, SERVERS, KernelDeployment, OffloadDeployment, TunnelDeployment
 from audit.record import Record
+from audit.socket_clients import FLIGHT_SIZE
 from audit.timeline import MAX_CLOCK_SKEW_S, SESSION_COUNT, VALIDITY_S, Timeline
 from support.processes import NodeLauncher, run_syntick
 
 pytestmark = [pytest.mark.slow, pytest.mark.root]
 
 DEADLINE_S = 3
-MAX_START_DELAY_S = 1
+# Below DELIVERY_MARGIN_S, and below the time for which a server holds a refusal.
+MAX_CLIENT_DELAY_S = 0.1
+# A SYN-ACK that is read late ages its cookie, and the longest hold is 1 s short of the validity.
+MAX_RECEIVE_DELAY_S = 1 - MAX_CLIENT_DELAY_S
+MIN_FLOOD_SHARE = 0.98
+RESET_ERRORS = ("ConnectionResetError", "BrokenPipeError")
 # A completion sent this long before the old key's expiry reaches the server in time.
 DELIVERY_MARGIN_S = 0.2
 
 
-def check_client_schedule(record):
-    """A failure means that the machine was too busy for the other checks to judge the product."""
-    delays_s = sorted(attempt.start_s - attempt.scheduled_s for attempt in record.select_entries("attempt"))
-    assert delays_s[-1] < MAX_START_DELAY_S
-    return f"attempts started at most {delays_s[-1]:.2f} s late"
+def check_validity(record):
+    """If the audit's own clients or flood fell behind, the record can neither pass nor fail a promise."""
+    delay_s = max(attempt.start_s - attempt.scheduled_s for attempt in record.select_entries("attempt"))
+    stall_s = record.select_entries("heartbeat")[0].max_stall_s
+    generators = record.select_entries("generators")[0]
+    summary = (f"attempts started at most {delay_s:.3f} s late, longest stall {stall_s:.3f} s, "
+               f"replies read at most {generators.receive_delay_s:.3f} s late and {generators.receive_drops} "
+               f"dropped, {generators.flood_share:.2%} of the flood sent")
+    if (max(delay_s, stall_s) > MAX_CLIENT_DELAY_S or generators.receive_delay_s > MAX_RECEIVE_DELAY_S
+            or generators.receive_drops or generators.flood_share < MIN_FLOOD_SHARE):
+        pytest.fail(f"INVALID run, without a verdict on any promise: {summary}", pytrace=False)
+    return summary
+
+
+def select_attempts_outside(record, faults):
+    return [attempt for attempt in record.select_entries("attempt")
+            if not any(fault.start_s <= attempt.scheduled_s <= fault.end_s for fault in faults)]
+
+
+def is_on_time(attempt):
+    return attempt.is_connected and attempt.end_s - attempt.scheduled_s <= DEADLINE_S
 
 
 def check_held_completions(record):
@@ -53,13 +75,14 @@ def check_attempts(record):
     connected = [attempt for attempt in attempts if attempt.is_connected]
     assert [attempt for attempt in connected if attempt.received != attempt.sent] == []
     assert [attempt for attempt in attempts if attempt.error not in (None, "TimeoutError")] == []
-    assert all(overload.shed_count for overload in record.select_entries("overload", node=FILTER))
+    if record.select_entries("deployment")[0].is_offload:  # a stopped worker does not slow the XDP program
+        assert record.select_entries("sample", node=FILTER)[-1].counters["offloaded_syns"] > 0
+    else:
+        assert all(overload.shed_count for overload in record.select_entries("overload", node=FILTER))
     exemptions = [fault for fault in record.select_entries("fault")
                   if fault.name == "overload_node" or (fault.node in SERVERS and fault.name != "step_clock")]
-    scored = [attempt for attempt in attempts
-              if not any(fault.start_s <= attempt.scheduled_s <= fault.end_s for fault in exemptions)]
-    success_count = sum(attempt.is_connected and attempt.end_s - attempt.scheduled_s <= DEADLINE_S
-                        for attempt in scored)
+    scored = select_attempts_outside(record, exemptions)
+    success_count = sum(map(is_on_time, scored))
     assert success_count >= 0.99 * len(scored) > 0
     return f"{success_count} of {len(scored)} within {DEADLINE_S} s, 0 of {len(connected)} half-accepted"
 
@@ -102,16 +125,73 @@ def check_replays(record):
 def check_killed_server(record):
     """A killed server's sessions continue on the kernel backend. Elsewhere they are reset, and never hang."""
     failures = [message for message in record.select_entries("message") if message.received != message.sent]
-    survives = record.select_entries("deployment")[0].keeps_sessions
+    survives = record.select_entries("deployment")[0].has_kernel_backend
     assert {message.error for message in failures} == (set() if survives else {"ConnectionResetError"})
     return f"{len(failures)} of {SESSION_COUNT} sessions reset"
 
 
-CHECKS = [check_client_schedule, check_held_completions, check_sessions, check_forgeries, check_attempts,
-          check_old_secret, check_statelessness, check_replays, check_killed_server]
+def check_early_segments(record):
+    """A segment that overtakes its completion draws no reset, and the connection still opens."""
+    probes = record.select_entries("early_segment")
+    assert probes and [probe for probe in probes if probe.received != probe.sent] == []
+    return f"0 of {len(probes)} reset"
 
 
-@pytest.mark.parametrize("deployment_type", [TunnelDeployment, KernelDeployment])
+def check_dead_sessions(record):
+    """A session that no server has is reset, unless it matches a cookie by chance (1 in 2,900)."""
+    probes = record.select_entries("dead_session")
+    delays_s = sorted(probe.end_s - probe.start_s for probe in probes if probe.received == "reset")
+    assert len(delays_s) >= 0.99 * len(probes) > 0
+    return (f"{len(delays_s)} of {len(probes)} reset, median {delays_s[len(delays_s) // 2]:.2f} s, "
+            f"slowest {delays_s[-1]:.1f} s")
+
+
+def check_keyring_publication(record):
+    """A node without a source is not ready until `keys publish`. The other checks cover its clients."""
+    publications = record.select_entries("publication")
+    assert publications and [entry for entry in publications if entry.was_ready] == []
+    return f"ready at most {max(entry.end_s - entry.start_s for entry in publications):.1f} s after it began"
+
+
+def check_first_flights(record):
+    """The handoff keeps a first flight in order. The limit of 1% is for reordering on the lab's links."""
+    attempts = select_attempts_outside(record, record.select_entries("fault"))
+    flights = [attempt for attempt in attempts if attempt.is_connected and attempt.size == FLIGHT_SIZE]
+    reordered_count = sum(flight.reordering_count > 0 for flight in flights)
+    assert flights and reordered_count <= 0.01 * len(flights)
+    return f"{reordered_count} of {len(flights)} reordered"
+
+
+def check_refusals(record):
+    """A full server answers no SYN, or resets the completion and neither acknowledges nor delivers a byte."""
+    attempts = record.select_entries("slow_attempt")
+    connected = [attempt for attempt in attempts if attempt.is_connected]
+    refused = [attempt for attempt in connected if attempt.received != attempt.sent]
+    delivered = record.select_entries("deployment")[0].slow_service_requests
+    assert refused and len(set(delivered)) == len(delivered) > 0
+    assert [attempt for attempt in refused if attempt.error not in RESET_ERRORS or attempt.acknowledged_size
+            or attempt.sent in delivered] == []
+    timeout_count = sum(attempt.error == "TimeoutError" for attempt in attempts)
+    return (f"{len(connected) - len(refused)} served, {len(attempts) - len(connected) + len(refused)} "
+            f"refused ({timeout_count} without a SYN-ACK); no refused byte acknowledged or delivered")
+
+
+def check_rollback(record):
+    """A detach and the next start fail no handshake. check_sessions covers the established connections."""
+    rollback = record.select_entries("rollback")[0]
+    attempts = [attempt for attempt in record.select_entries("attempt")
+                if rollback.start_s <= attempt.scheduled_s <= rollback.end_s]
+    assert attempts and [attempt for attempt in attempts if attempt.error or not is_on_time(attempt)] == []
+    return f"{len(attempts)} of {len(attempts)} attempts answered within {DEADLINE_S} s"
+
+
+CHECKS = [check_held_completions, check_sessions, check_forgeries, check_attempts, check_old_secret,
+          check_statelessness, check_replays, check_killed_server, check_early_segments, check_dead_sessions,
+          check_keyring_publication]
+KERNEL_BACKEND_CHECKS = [check_first_flights, check_refusals, check_rollback]
+
+
+@pytest.mark.parametrize("deployment_type", [TunnelDeployment, KernelDeployment, OffloadDeployment])
 def test_record_satisfies_every_promise(deployment_type, tmp_path):
     keyring_path = tmp_path / "keyring.toml"
     run_syntick("keys", "init", "--keyring", keyring_path, "--validity-s", VALIDITY_S,
@@ -122,12 +202,17 @@ def test_record_satisfies_every_promise(deployment_type, tmp_path):
         deployment.start_fleet()
         record = Record()
         deployment.callback(record.write_file, tmp_path / "record.jsonl")
-        with record.add_entry("deployment", keeps_sessions=deployment.SESSIONS_SURVIVE_SERVER_KILL):
-            Timeline(deployment, launcher, keyring_path, record).run_audit()
+        with record.add_entry("deployment", has_kernel_backend=deployment.HAS_KERNEL_BACKEND,
+                              is_offload=deployment.IS_OFFLOAD,
+                              slow_service_requests=deployment.slow_service_requests):
+            timeline = Timeline(deployment, launcher, keyring_path, record)
+            timeline.run_audit()
 
     print(f"record: {tmp_path / 'record.jsonl'}")
+    print(f"check_validity: {check_validity(record)}")
+    timeline.raise_task_errors()
     failed_checks = []
-    for check in CHECKS:
+    for check in CHECKS + (KERNEL_BACKEND_CHECKS if deployment.HAS_KERNEL_BACKEND else []):
         try:
             print(f"{check.__name__}: {check(record)}")
         except AssertionError as error:
