@@ -143,7 +143,7 @@ class RawClients(contextlib.ExitStack):
                 tunnel.settimeout(MAX_TRANSMISSIONS * RETRANSMISSION_INTERVAL_S)
                 tunnel.sendto(encode_segment(syn), self._old_issuer)
                 completion = self._make_completion(decode_segment(tunnel.recv(2048)))
-            self._send_completion(entry, completion, max_transmissions=MAX_TRANSMISSIONS // 3)
+            self._send_completion(entry, completion)
 
     def _allocate_port(self):
         port = next(self._ports)
