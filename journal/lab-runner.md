@@ -50,8 +50,12 @@ files in /dev/shm when its process is killed; the runner unlinks them as soon as
 |---|---|
 | Poll CPU time every 2 ms, stop while over the allowance | The overshoot of one poll became a stop so long that the router ejected the filter: 63,802 SYNs leaked in 6 s. |
 | Run for the accumulated credit in every 10 ms, cap the debt at 40 ms | No ejection, but slices of 0.2 ms went mostly to the signals: the filter answered nothing under load. |
-| The same, with credit saved up to slices of about 1 ms | Servers limited to 0.02 cores each used 0.08 in total for four, and answered every attempt behind a filter. But stops lasted 80 ms, and when one slice was too short to send anything, the router ejected the filter: SYNs leaked in 1 of 12 concurrent runs. |
-| The same, with debt and savings capped at 20 ms each | Chosen. None leaked in 28 runs. |
+| The same, with credit saved up to slices of about 1 ms | Chosen. Servers limited to 0.02 cores each used 0.08 in total for four, and answered every attempt behind a filter. |
+
+Those stops last 80 ms at 0.02 cores. When one slice was too short for the filter to send anything, the silence just exceeded
+the router's probe timeout of 150 ms, and SYNs leaked in 1 of 12 concurrent runs of the overload scenario. Halving the stops
+passed 28 of 28 (341af64), but made the fault milder and was reverted. The router's timeout is now 200 of its 300 ms instead,
+which costs 50 ms when a filter really is paused.
 
 ## Sizing the demo
 

@@ -13,9 +13,8 @@ PERIOD_S = 0.01
 MIN_SLICE_S = 0.001
 # Unused CPU time is kept this long, like the period of a cgroup quota.
 MAX_CREDIT_S = 0.1
-# Excess CPU time is repaid, and a slice saved up, for at most this long each. A limited filter may need two
-# slices to send anything, and the stops around them must end before the router's probe timeout of 150 ms.
-MAX_DEBT_S = 0.02
+# Excess CPU time is repaid for at most this long, so that a limited filter never looks paused to the router.
+MAX_DEBT_S = 0.04
 # How long the event loop may keep the interpreter lock from the limiter.
 SWITCH_INTERVAL_S = 0.0003
 

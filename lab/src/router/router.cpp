@@ -59,7 +59,8 @@ void Router::set_inserted(uint32_t filter_index, bool is_inserted) {
     return;
   }
   // Half of the failover time is slack for scheduling delays.
-  const int64_t timeout_ns = config_.failover_ms * kNanosecondsPerMillisecond / 2;
+  // As long as the failover time safely allows, so that a filter that is short of CPU stays in the path.
+  const int64_t timeout_ns = config_.failover_ms * kNanosecondsPerMillisecond * 2 / 3;
   // A new probe socket cannot report the closed port of the filter's previous process.
   inserted_filters_.insert_or_assign(
       filter_index,
