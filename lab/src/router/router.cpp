@@ -58,8 +58,7 @@ void Router::set_inserted(uint32_t filter_index, bool is_inserted) {
     inserted_filters_.erase(filter_index);
     return;
   }
-  // Half of the failover time is slack for scheduling delays.
-  // As long as the failover time safely allows, so that a filter that is short of CPU stays in the path.
+  // Long, so that a filter that is short of CPU stays in the path. The last third is for scheduling delays.
   const int64_t timeout_ns = config_.failover_ms * kNanosecondsPerMillisecond * 2 / 3;
   // A new probe socket cannot report the closed port of the filter's previous process.
   inserted_filters_.insert_or_assign(
