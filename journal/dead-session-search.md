@@ -34,7 +34,7 @@ direct-mapped table of fingerprints. The rest lets a quiet server reset at the f
 In memory, on a virtual clock: 40,000 dead sessions send their first segment within 15 s and retransmit after 200 ms,
 doubling. The table shows the share reset within 30 s, with the AVX-512 budget. The runs are deterministic.
 
-| Forged ACKs/s | One bucket | 2^17 fingerprints of 32 bits | 2^19 fingerprints of 16 bits (chosen) |
+| Forged ACKs/s | One bucket | 2^17 fingerprints of 32 bits | 2^19 fingerprints of 16 bits |
 |---|---|---|---|
 | 0 | 100% | 100% | 100% |
 | 167,000 | 12.2% | 94.1% | 99.7% |
@@ -42,6 +42,11 @@ doubling. The table shows the share reset within 30 s, with the AVX-512 budget. 
 
 The reservation also saves CPU: at 167,000/s there were 42,163 searches instead of 97,766. It costs 1 MiB, one hash
 for each such segment, and one retransmission timeout before most resets when many sessions die at once.
+
+That trial was too kind: its server was up for the first retransmissions, 200 ms apart. In the audit a server was down for
+0.8 s under 167,000 forged ACKs/s, so it saw Linux clients only after gaps of 1.6 s and more, which 60% of the entries
+survive at best. Three of nine sessions had no reset after 20 s. The table now has 2^23 entries, mapped on first use; 97%
+then survive that gap (calculated).
 
 A flood that repeats its segments defeats the reservation. The result is then the first column: late resets, at the
 same bounded cost.

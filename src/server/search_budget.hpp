@@ -1,7 +1,7 @@
 // Decides which connectionless segments are worth a dead-session search.
 #pragma once
 
-#include <vector>
+#include <memory>
 
 #include "cookie/siphash.hpp"
 #include "packet/segment.hpp"
@@ -22,13 +22,14 @@ class SearchBudget {
 
  private:
   uint64_t hash_segment(const Segment& segment) const;
+  uint16_t& find_fingerprint(uint64_t hash) const;
   // Records the segment and returns whether it was recorded already.
   bool record_segment(const Segment& segment);
 
   SipKey hash_key_;
   TokenBucket first_segment_bucket_;
   TokenBucket repeated_segment_bucket_;
-  std::vector<uint16_t> fingerprints_;  // direct-mapped
+  std::shared_ptr<uint16_t[]> fingerprints_;  // direct-mapped
 };
 
 }  // namespace syntick

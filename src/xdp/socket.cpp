@@ -8,6 +8,7 @@
 #include <chrono>
 #include <thread>
 
+#include "base/mapped_memory.hpp"
 #include "base/system_call.hpp"
 #include "bpf/object.hpp"
 
@@ -39,9 +40,8 @@ XdpSocket::XdpSocket(const XdpSocketOptions& options) : options_(options) {
 
 void XdpSocket::create_frame_memory() {
   const size_t size = size_t{options_.frame_count} * options_.frame_size;
-  void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  check_system_call(memory == MAP_FAILED ? -1 : 0, "cannot allocate {} bytes of frame memory", size);
-  memory_.reset(static_cast<uint8_t*>(memory), [size](uint8_t* address) { munmap(address, size); });
+  memory_ = map_zeroed_array<uint8_t>(size);
+  void* memory = memory_.get();
   madvise(memory, size, MADV_HUGEPAGE);
 
   // Both rings hold every frame, so neither can overflow.

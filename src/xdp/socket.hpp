@@ -60,7 +60,7 @@ class XdpSocket {
   xsk_ring_cons receive_ring_{};
   xsk_ring_prod transmit_ring_{};
   xsk_ring_cons completion_ring_{};
-  std::shared_ptr<uint8_t> memory_;
+  std::shared_ptr<uint8_t[]> memory_;
   std::unique_ptr<xsk_umem, int (*)(xsk_umem*)> umem_{nullptr, xsk_umem__delete};
   std::unique_ptr<xsk_socket, void (*)(xsk_socket*)> socket_{nullptr, xsk_socket__delete};
 };

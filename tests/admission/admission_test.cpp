@@ -166,6 +166,19 @@ TEST_F(AdmissionTest, MoreKeysAndALargerWindowMeanFewerSearches) {
   EXPECT_NEAR(admission.get_counters().searches.get(), 10.0 * kSearchRate / 20, 10);
 }
 
+TEST_F(AdmissionTest, MostDeadSessionsAreRecognizedAfterFourSecondsOfAckFlood) {
+  SearchBudget budget(250'000, {1, 2});
+  std::vector<Segment> dead_segments(200);
+  for (Segment& segment : dead_segments) budget.charge_search(segment = draw_forged_ack(), 1, now_ms);
+  Segment forged = draw_forged_ack();
+  for (int count = 0; count < 1'000'000; ++count, ++forged.acknowledgement)
+    budget.charge_search(forged, 1, now_ms);
+
+  int searched_count = 0;
+  for (const Segment& segment : dead_segments) searched_count += budget.charge_search(segment, 1, now_ms);
+  EXPECT_GE(searched_count, 160);
+}
+
 TEST_F(AdmissionTest, AckFloodDoesNotStarveRetransmittingDeadSessions) {
   std::vector<Segment> pending(100);
   for (Segment& segment : pending) segment = draw_forged_ack();
