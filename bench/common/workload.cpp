@@ -4,9 +4,9 @@
 #include <utility>
 
 #include "base/endpoint.hpp"
-#include "lanes/kernels.hpp"
 #include "model/syn_layout.hpp"
 #include "packet/lanes.hpp"
+#include "responder/lanes/kernels.hpp"
 
 namespace syntick::bench {
 namespace {

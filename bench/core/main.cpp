@@ -8,8 +8,8 @@
 
 #include "common/comparison.hpp"
 #include "common/workload.hpp"
-#include "filter/classify.hpp"
 #include "filter/filter.hpp"
+#include "responder/classify.hpp"
 
 namespace syntick::bench {
 namespace {

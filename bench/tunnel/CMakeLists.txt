@@ -1,1 +1,1 @@
-syntick_add_executable(bench-tunnel syntick_bench syntick_io)
+syntick_add_executable(bench-tunnel syntick_bench syntick_filter)

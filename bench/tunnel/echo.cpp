@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "io/tunnel_reader.hpp"
+#include "tunnel/tunnel_reader.hpp"
 
 namespace syntick::bench {
 

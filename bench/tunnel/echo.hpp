@@ -7,7 +7,7 @@
 #include <memory>
 
 #include "base/endpoint.hpp"
-#include "io/udp_socket.hpp"
+#include "tunnel/udp_socket.hpp"
 
 namespace syntick::bench {
 

@@ -10,8 +10,8 @@
 #include "base/clock.hpp"
 #include "base/system_call.hpp"
 #include "common/comparison.hpp"
-#include "io/send_buffer.hpp"
-#include "io/tunnel_reader.hpp"
+#include "tunnel/send_buffer.hpp"
+#include "tunnel/tunnel_reader.hpp"
 
 namespace syntick::bench {
 namespace {

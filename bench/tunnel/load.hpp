@@ -4,8 +4,8 @@
 #include <functional>
 
 #include "common/workload.hpp"
-#include "io/framing.hpp"
-#include "io/udp_socket.hpp"
+#include "tunnel/framing.hpp"
+#include "tunnel/udp_socket.hpp"
 
 namespace syntick::bench {
 

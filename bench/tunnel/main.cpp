@@ -5,7 +5,7 @@
 
 #include "base/clock.hpp"
 #include "common/comparison.hpp"
-#include "io/tunnel_filter.hpp"
+#include "filter/tunnel_filter.hpp"
 #include "tunnel/echo.hpp"
 #include "tunnel/load.hpp"
 

@@ -5,8 +5,8 @@
 #include "commands/frame_flood_command.hpp"
 #include "commands/router_command.hpp"
 #include "commands/socket_clients_command.hpp"
-#include "config/daemon_command.hpp"
-#include "config/program.hpp"
+#include "node/daemon_command.hpp"
+#include "node/program.hpp"
 #include "server/server_command.hpp"
 
 namespace syntick::lab {

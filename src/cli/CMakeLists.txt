@@ -1,9 +1,3 @@
-syntick_add_executable(syntick
-  syntick_admin
-  syntick_explain
-  syntick_filter_daemon
-  syntick_kernel
-  syntick_fleet
-)
+syntick_add_executable(syntick syntick_explain syntick_filter syntick_fleet syntick_server)
 install(TARGETS syntick COMPONENT syntick)
 syntick_mark_control_plane(syntick)

@@ -7,6 +7,8 @@ class App;
 
 namespace syntick {
 
+// Returns the subcommand.
+CLI::App& add_filter_command(CLI::App& app);
 void add_filter_detach_command(CLI::App& filter);
 void add_server_command(CLI::App& app);
 void add_keys_command(CLI::App& app);

@@ -9,7 +9,7 @@
 #include "base/log.hpp"
 #include "cli/explain_output.hpp"
 #include "cli/fleet_flags.hpp"
-#include "config/node_config.hpp"
+#include "node/node_config.hpp"
 #include "packet/parse.hpp"
 
 namespace syntick {

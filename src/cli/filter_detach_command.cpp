@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 #include <CLI/CLI.hpp>
 
-#include "xdp/program.hpp"
+#include "filter/xdp_program.hpp"
 
 namespace syntick {
 

@@ -4,7 +4,7 @@
 #include <CLI/CLI.hpp>
 
 #include "fleet/inventory.hpp"
-#include "keyring/node_report.hpp"
+#include "fleet/node_report.hpp"
 
 namespace syntick {
 

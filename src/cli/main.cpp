@@ -1,9 +1,8 @@
 #include "cli/commands.hpp"
-#include "config/daemon_command.hpp"
-#include "config/program.hpp"
-#include "filter_daemon/filter_command.hpp"
 #include "fleet/inventory.hpp"
 #include "keyring/file.hpp"
+#include "node/daemon_command.hpp"
+#include "node/program.hpp"
 
 namespace syntick {
 namespace {

@@ -3,11 +3,11 @@
 #include <fmt/core.h>
 #include <CLI/CLI.hpp>
 
-#include "config/daemon_command.hpp"
-#include "kernel/backend.hpp"
-#include "kernel/detach.hpp"
-#include "kernel/host_checks.hpp"
-#include "kernel/tc_filter.hpp"
+#include "node/daemon_command.hpp"
+#include "server/backend.hpp"
+#include "server/detach.hpp"
+#include "server/host_checks.hpp"
+#include "server/tc_filter.hpp"
 
 namespace syntick {
 namespace {

@@ -1,3 +1,3 @@
 pkg_check_modules(pcap REQUIRED IMPORTED_TARGET libpcap)
-syntick_add_library(syntick_explain syntick_filter syntick_keyring PkgConfig::pcap)
+syntick_add_library(syntick_explain syntick_responder syntick_keyring PkgConfig::pcap)
 syntick_mark_control_plane(syntick_explain)

@@ -9,9 +9,9 @@
 
 #include "base/errors.hpp"
 #include "explain/capture_file.hpp"
-#include "io/framing.hpp"
-#include "lanes/kernels.hpp"
 #include "packet/ethernet.hpp"
+#include "responder/lanes/kernels.hpp"
+#include "tunnel/framing.hpp"
 
 namespace syntick {
 namespace {

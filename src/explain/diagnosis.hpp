@@ -3,8 +3,8 @@
 
 #include <map>
 
-#include "filter/responder.hpp"
 #include "keyring/schedule.hpp"
+#include "responder/responder.hpp"
 
 namespace syntick {
 

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "base/counter.hpp"
-#include "filter/responder.hpp"
-#include "filter/shedder.hpp"
+#include "responder/responder.hpp"
+#include "responder/shedder.hpp"
 
 namespace syntick {
 

@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "filter/outcome.hpp"
+#include "responder/outcome.hpp"
 
 namespace syntick {
 namespace {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "fleet/inventory.hpp"
-#include "keyring/node_report.hpp"
+#include "fleet/node_report.hpp"
 
 namespace syntick {
 

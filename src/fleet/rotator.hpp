@@ -5,7 +5,7 @@
 
 #include "fleet/inventory.hpp"
 #include "fleet/master_copy.hpp"
-#include "keyring/rotation.hpp"
+#include "fleet/rotation.hpp"
 
 namespace syntick {
 

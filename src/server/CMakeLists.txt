@@ -1,1 +1,4 @@
-syntick_add_library(syntick_server syntick_admin syntick_filter)
+pkg_check_modules(libmnl REQUIRED IMPORTED_TARGET GLOBAL libmnl)
+syntick_add_library(syntick_server PkgConfig::libmnl syntick_admission syntick_bpf syntick_node)
+syntick_embed_bpf_object(syntick_server server bpf/server.bpf.cpp)
+syntick_enable_unity_build(syntick_server)

@@ -1,1 +1,1 @@
-syntick_add_test(admin_test syntick_admin)
+syntick_add_test(admin_test syntick_node)

@@ -1,4 +1,4 @@
-#include "admin/metrics.hpp"
+#include "node/metrics.hpp"
 
 #include <gtest/gtest.h>
 #include <nlohmann/json.hpp>

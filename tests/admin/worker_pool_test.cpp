@@ -1,4 +1,4 @@
-#include "admin/worker_pool.hpp"
+#include "node/worker_pool.hpp"
 
 #include <future>
 

@@ -1,10 +1,10 @@
-#include "server/admission.hpp"
+#include "admission/admission.hpp"
 
 #include <gtest/gtest.h>
 
 #include <utility>
 
-#include "bpf/server_abi.hpp"
+#include "server/bpf/abi.hpp"
 #include "support/random_syns.hpp"
 
 namespace syntick::test {

@@ -1,1 +1,1 @@
-syntick_add_test(allocation_test syntick_allocation_count syntick_filter_daemon)
+syntick_add_test(allocation_test syntick_allocation_count syntick_filter)

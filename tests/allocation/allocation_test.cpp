@@ -3,7 +3,7 @@
 
 #include <thread>
 
-#include "filter_daemon/tunnel_worker.hpp"
+#include "filter/tunnel_worker.hpp"
 #include "keyring/file.hpp"
 #include "keyring/watcher.hpp"
 #include "support/allocation_count.hpp"

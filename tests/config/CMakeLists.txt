@@ -1,1 +1,1 @@
-syntick_add_test(config_test syntick_config)
+syntick_add_test(config_test syntick_node)

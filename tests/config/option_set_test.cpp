@@ -1,11 +1,11 @@
-#include "config/option_set.hpp"
+#include "node/option_set.hpp"
 
 #include <gmock/gmock.h>
 #include <CLI/CLI.hpp>
 
 #include "base/endpoint.hpp"
 #include "base/toml.hpp"
-#include "config/node_config.hpp"
+#include "node/node_config.hpp"
 #include "support/input_error.hpp"
 
 namespace syntick {

@@ -1,5 +1,5 @@
 // The shedder in a loop with a model of a worker and its receive queue, on a virtual clock.
-#include "filter/shedder.hpp"
+#include "responder/shedder.hpp"
 
 #include <gtest/gtest.h>
 

@@ -16,5 +16,5 @@ function(syntick_add_fuzzer name)
 endfunction()
 
 syntick_add_fuzzer(keyring syntick_keyring)
-syntick_add_fuzzer(packet syntick_filter)
-syntick_add_fuzzer(tunnel syntick_filter)
+syntick_add_fuzzer(packet syntick_responder)
+syntick_add_fuzzer(tunnel syntick_responder)

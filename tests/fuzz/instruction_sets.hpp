@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "filter/responder.hpp"
 #include "fuzz/fuzzer.hpp"
+#include "responder/responder.hpp"
 #include "support/random_syns.hpp"
 
 namespace syntick::test {

@@ -1,6 +1,6 @@
 // The input is one IP packet. It is tried as it is and with correct checksums, between genuine SYNs.
-#include "filter/classify.hpp"
 #include "fuzz/instruction_sets.hpp"
+#include "responder/classify.hpp"
 #include "support/checksums.hpp"
 
 namespace syntick::test {

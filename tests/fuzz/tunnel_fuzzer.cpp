@@ -1,6 +1,6 @@
 // The input is one tunnel datagram. Its packets are processed in place, as a worker does.
 #include "fuzz/instruction_sets.hpp"
-#include "io/framing.hpp"
+#include "tunnel/framing.hpp"
 
 namespace syntick::test {
 namespace {

@@ -5,9 +5,9 @@
 
 #include "base/clock.hpp"
 #include "clients/client_host.hpp"
-#include "filter/responder.hpp"
 #include "generators/test_plan.hpp"
 #include "packet/parse.hpp"
+#include "responder/responder.hpp"
 
 namespace syntick::lab {
 

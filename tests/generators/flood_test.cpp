@@ -3,10 +3,10 @@
 #include <map>
 #include <set>
 
-#include "filter/classify.hpp"
 #include "flood/pacer.hpp"
 #include "flood/packet_forger.hpp"
 #include "generators/test_plan.hpp"
+#include "responder/classify.hpp"
 #include "router/ecmp.hpp"
 
 namespace syntick::lab {

@@ -1,1 +1,1 @@
-syntick_add_test(keyring_test syntick_keyring syntick_filter)
+syntick_add_test(keyring_test syntick_fleet syntick_responder)

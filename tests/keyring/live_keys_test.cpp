@@ -2,9 +2,9 @@
 
 #include <thread>
 
-#include "filter/responder.hpp"
 #include "keyring/reader.hpp"
 #include "packet/parse.hpp"
+#include "responder/responder.hpp"
 #include "support/keyrings.hpp"
 #include "support/random_syns.hpp"
 

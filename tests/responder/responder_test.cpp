@@ -1,5 +1,5 @@
 // Every instruction set against the general parser, the packet writer and libsodium.
-#include "filter/responder.hpp"
+#include "responder/responder.hpp"
 
 #include <gtest/gtest.h>
 #include <sodium.h>
@@ -7,7 +7,7 @@
 #include <cstring>
 #include <memory>
 
-#include "filter/classify.hpp"
+#include "responder/classify.hpp"
 #include "support/checksums.hpp"
 #include "support/random_syns.hpp"
 

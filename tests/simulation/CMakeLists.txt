@@ -1,4 +1,4 @@
-syntick_add_test(simulation_test syntick_allocation_count syntick_keyring syntick_lab_server)
+syntick_add_test(simulation_test syntick_allocation_count syntick_filter syntick_fleet syntick_lab_server)
 if(SYNTICK_SANITIZERS)
   target_compile_definitions(simulation_test PRIVATE SYNTICK_HAS_SANITIZERS)
 endif()

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <stdexcept>
 
-#include "filter/responder.hpp"
 #include "packet/parse.hpp"
+#include "responder/responder.hpp"
 
 namespace syntick::simulation {
 

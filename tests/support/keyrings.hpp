@@ -1,8 +1,8 @@
 // Deterministic keyrings and node reports.
 #pragma once
 
+#include "fleet/rotation.hpp"
 #include "keyring/derive.hpp"
-#include "keyring/rotation.hpp"
 #include "keyring/state.hpp"
 
 namespace syntick::test {

@@ -1,1 +1,1 @@
-syntick_add_test(tunnel_test syntick_filter_daemon)
+syntick_add_test(tunnel_test syntick_filter)

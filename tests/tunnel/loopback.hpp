@@ -4,8 +4,8 @@
 #include <gtest/gtest.h>
 #include <netinet/udp.h>
 
-#include "io/tunnel_port.hpp"
 #include "packet/write.hpp"
+#include "tunnel/tunnel_port.hpp"
 
 namespace syntick::test {
 

@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "filter_daemon/tunnel_worker.hpp"
+#include "filter/tunnel_worker.hpp"
 #include "support/random_syns.hpp"
 #include "tunnel/loopback.hpp"
 

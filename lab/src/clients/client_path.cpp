@@ -1,8 +1,8 @@
 // Packets between the connections and the tunnel: the emulated path, and the discarding of forged traffic.
 #include "base/clock.hpp"
 #include "clients/client_host.hpp"
-#include "filter/responder.hpp"
 #include "packet/parse.hpp"
+#include "responder/responder.hpp"
 
 namespace syntick::lab {
 namespace {

@@ -7,8 +7,8 @@
 #include "clients/client_host.hpp"
 #include "generator/options.hpp"
 #include "generator/supervisor.hpp"
-#include "io/tunnel_reader.hpp"
-#include "io/tunnel_writer.hpp"
+#include "tunnel/tunnel_reader.hpp"
+#include "tunnel/tunnel_writer.hpp"
 
 namespace syntick::lab {
 

@@ -9,10 +9,10 @@
 #include "base/errors.hpp"
 #include "base/system_call.hpp"
 #include "control/control.hpp"
+#include "filter/xdp_device.hpp"
 #include "frame_flood/frame_sender.hpp"
 #include "frame_flood/interface_guard.hpp"
 #include "frame_flood/reply_checker.hpp"
-#include "xdp/device.hpp"
 
 namespace syntick::lab {
 namespace {

@@ -1,2 +1,2 @@
-syntick_add_library(syntick_lab_control nlohmann_json::nlohmann_json syntick_io)
+syntick_add_library(syntick_lab_control nlohmann_json::nlohmann_json syntick_tunnel)
 syntick_mark_control_plane(syntick_lab_control)

@@ -5,7 +5,7 @@
 #include <array>
 
 #include "base/json.hpp"
-#include "io/udp_socket.hpp"
+#include "tunnel/udp_socket.hpp"
 
 namespace syntick::lab {
 namespace {

@@ -9,7 +9,7 @@
 #include "flood/packet_forger.hpp"
 #include "generator/options.hpp"
 #include "generator/supervisor.hpp"
-#include "io/tunnel_writer.hpp"
+#include "tunnel/tunnel_writer.hpp"
 
 namespace syntick::lab {
 

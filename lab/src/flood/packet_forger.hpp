@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "flood/tuple_source.hpp"
-#include "io/framing.hpp"
+#include "tunnel/framing.hpp"
 
 namespace syntick::lab {
 

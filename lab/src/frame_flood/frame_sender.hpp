@@ -5,11 +5,11 @@
 
 #include "base/counter.hpp"
 #include "base/interface.hpp"
+#include "filter/xdp_socket.hpp"
 #include "flood/pacer.hpp"
 #include "flood/packet_forger.hpp"
 #include "generator/supervisor.hpp"
 #include "packet/ethernet.hpp"
-#include "xdp/socket.hpp"
 
 namespace syntick::lab {
 

@@ -8,8 +8,8 @@
 #include "base/endpoint.hpp"
 #include "base/errors.hpp"
 #include "base/system_call.hpp"
+#include "filter/xdp_device.hpp"
 #include "model/lab_addresses.hpp"
-#include "xdp/device.hpp"
 
 namespace syntick::lab {
 namespace {

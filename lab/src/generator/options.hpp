@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "io/framing.hpp"
+#include "tunnel/framing.hpp"
 
 namespace syntick::lab {
 

@@ -7,7 +7,7 @@
 #include <bit>
 
 #include "base/errors.hpp"
-#include "filter/classify.hpp"
+#include "responder/classify.hpp"
 
 namespace syntick::lab {
 namespace {

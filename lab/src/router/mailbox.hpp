@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/file_descriptor.hpp"
-#include "io/framing.hpp"
+#include "tunnel/framing.hpp"
 
 namespace syntick::lab {
 

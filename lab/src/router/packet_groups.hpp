@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "filter/responder.hpp"
+#include "responder/responder.hpp"
 
 namespace syntick::lab {
 

@@ -8,14 +8,14 @@
 #include <deque>
 
 #include "base/counter.hpp"
-#include "io/tunnel_reader.hpp"
-#include "io/tunnel_writer.hpp"
 #include "router/flush_timer.hpp"
 #include "router/mailbox.hpp"
 #include "router/packet_groups.hpp"
 #include "router/routes.hpp"
 #include "router/service_addresses.hpp"
 #include "router/tun_device.hpp"
+#include "tunnel/tunnel_reader.hpp"
+#include "tunnel/tunnel_writer.hpp"
 
 namespace syntick::lab {
 

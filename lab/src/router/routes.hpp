@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/endpoint.hpp"
-#include "io/framing.hpp"
+#include "tunnel/framing.hpp"
 
 namespace syntick::lab {
 

@@ -1,2 +1,2 @@
-syntick_add_library(syntick_lab_server syntick_lab_tcp syntick_server syntick_tunnel_node)
+syntick_add_library(syntick_lab_server syntick_lab_tcp syntick_server syntick_tunnel)
 syntick_enable_unity_build(syntick_lab_server)

@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "server/replay_set.hpp"
+#include "admission/replay_set.hpp"
 
 namespace syntick::lab {
 

@@ -2,13 +2,13 @@
 
 #include <fmt/core.h>
 
+#include "admission/random_key.hpp"
 #include "base/errors.hpp"
-#include "config/daemon_command.hpp"
 #include "keyring/watcher.hpp"
-#include "server/metrics.hpp"
-#include "server/random_key.hpp"
+#include "node/daemon_command.hpp"
+#include "server/admission_metrics.hpp"
 #include "server/simulated_server.hpp"
-#include "tunnel_node/tunnel_listener.hpp"
+#include "tunnel/tunnel_listener.hpp"
 
 namespace syntick::lab {
 namespace {

@@ -1,9 +1,9 @@
 #include "server/simulated_server.hpp"
 
+#include "admission/reset.hpp"
 #include "packet/parse.hpp"
 #include "packet/write.hpp"
 #include "server/packet_too_big.hpp"
-#include "server/reset.hpp"
 
 namespace syntick::lab {
 namespace {

@@ -4,8 +4,8 @@
 
 #include <string>
 
-#include "filter/shedder.hpp"
-#include "server/admission.hpp"
+#include "admission/admission.hpp"
+#include "responder/shedder.hpp"
 #include "server/application.hpp"
 #include "server/replay_storage.hpp"
 #include "tcp/connection_table.hpp"

@@ -1,3 +1,0 @@
-pkg_check_modules(ADMIN_LIBRARIES REQUIRED IMPORTED_TARGET GLOBAL libmicrohttpd libsystemd)
-syntick_add_library(syntick_admin syntick_config syntick_keyring PkgConfig::ADMIN_LIBRARIES)
-syntick_mark_control_plane(syntick_admin)

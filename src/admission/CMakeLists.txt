@@ -1,0 +1,1 @@
+syntick_add_library(syntick_admission syntick_base syntick_responder)

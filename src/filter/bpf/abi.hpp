@@ -1,0 +1,63 @@
+// The memory that the filter process shares with its XDP program. Freestanding: also compiled to BPF.
+#pragma once
+
+#include "cookie/keys.hpp"
+#include "packet/address.hpp"
+#include "packet/ethernet.hpp"
+#include "responder/outcome.hpp"
+
+namespace syntick {
+
+inline constexpr uint32_t kMaxXdpQueues = 256;
+
+// Fixed when the program is loaded, so the verifier removes the code that they disable.
+struct XdpSettings {
+  ServiceSet services;
+  Ipv4ServiceSet ipv4_services;  // a subset of `services`
+  MacAddress mac_address;
+  uint64_t reply_interval_ns;  // between offloaded SYN-ACKs on one queue; 0 means no limit
+  bool is_offload;
+};
+
+// Written by the worker that serves the queue.
+struct alignas(64) XdpHeartbeat {
+  uint64_t deadline_ns;  // CLOCK_MONOTONIC; later SYNs are forwarded to the servers, and the keys are unused
+  uint32_t key_set_index;
+  LiveKeys key_sets[2];  // the worker writes the one that is not in use
+};
+
+// A token bucket in which a token is one nanosecond.
+struct TimeBudget {
+  static constexpr uint64_t kCapacityNs = 50'000'000;
+
+  uint64_t balance_ns;
+
+  SYNTICK_INLINE void add_time(uint64_t elapsed_ns, uint64_t cost_ns) {
+    const uint64_t capacity_ns = cost_ns > kCapacityNs ? cost_ns : kCapacityNs;
+    balance_ns = balance_ns + elapsed_ns < capacity_ns ? balance_ns + elapsed_ns : capacity_ns;
+  }
+  SYNTICK_INLINE bool try_charge(uint64_t cost_ns) {
+    if (balance_ns < cost_ns) return false;
+    balance_ns -= cost_ns;
+    return true;
+  }
+};
+
+// Excludes the SYNs that the program hands to a worker.
+struct XdpCounters {
+  uint64_t packets[kOutcomeCount];
+  uint64_t completions[kValidationCount];
+  uint64_t bypassed_syns;  // forwarded because the worker was dead or paused
+};
+
+// One receive queue. The kernel polls a queue on one CPU at a time, so the program needs no atomics.
+struct XdpQueueState {
+  XdpHeartbeat heartbeat;
+  uint64_t jiffies;
+  uint64_t monotonic_ns;  // as of `jiffies`
+  TimeBudget reply_budget;
+  TimeBudget validation_budget;
+  XdpCounters counters;
+};
+
+}  // namespace syntick

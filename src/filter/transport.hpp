@@ -1,0 +1,35 @@
+// How `syntick filter` receives and sends packets. Exactly one transport is configured.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "filter/filter.hpp"
+#include "node/node.hpp"
+
+namespace syntick {
+
+class FilterTransport {
+ public:
+  virtual ~FilterTransport() = default;
+
+  virtual void declare_options(OptionSet& options) = 0;
+  // The flag that selects this transport, and whether it was given.
+  virtual std::string get_selecting_flag() const = 0;
+  virtual bool is_selected() const = 0;
+
+  // Takes the part of `max_reply_rate` that the transport uses without a Filter, and returns the rest.
+  virtual double reserve_reply_rate(double max_reply_rate) { return max_reply_rate; }
+
+  // Opens the sockets, and adds to `node` one worker for each of `filters` and any metrics of its own.
+  virtual void add_workers(Node& node, const NodeConfig& config, std::deque<Filter>& filters) = 0;
+
+  // Packets and completions that the transport handled without a Filter. Called from the admin thread.
+  virtual uint64_t count_own_packets(Outcome /*outcome*/) const { return 0; }
+  virtual uint64_t count_own_completions(Validation /*validation*/) const { return 0; }
+};
+
+std::unique_ptr<FilterTransport> make_tunnel_transport();
+std::unique_ptr<FilterTransport> make_xdp_transport();
+
+}  // namespace syntick

@@ -1,1 +1,0 @@
-syntick_add_library(syntick_filter_daemon syntick_tunnel_node syntick_xdp)

@@ -1,0 +1,126 @@
+#include "fleet/rotation.hpp"
+
+#include <algorithm>
+#include <limits>
+
+#include <fmt/core.h>
+
+namespace syntick {
+namespace {
+
+bool is_same_key(const KeyReport& left, const KeyReport& right) {
+  return left.fingerprint == right.fingerprint && left.role == right.role &&
+         left.expiry_unix_time_ms == right.expiry_unix_time_ms;
+}
+
+std::optional<std::string> find_confirmation_problem(const Keyring& master,
+                                                     std::span<const KeyReport> master_keys,
+                                                     const NodeReport& report) {
+  if (auto problem = find_authentication_problem(master, report)) return problem;
+  const KeyringReport& keyring = report.keyring;
+  // With a failing source the node would miss the next step, or restart with another keyring.
+  if (!keyring.read_error.empty()) return "its keyring source fails: " + keyring.read_error;
+  if (keyring.generation != master.generation) {
+    return fmt::format("has generation {}, expected {}{}", keyring.generation, master.generation,
+                       keyring.generation > master.generation ? "; the master copy is out of date" : "");
+  }
+  if (!std::ranges::equal(keyring.keys, master_keys, is_same_key)) {
+    return fmt::format("has other keys than the master copy in generation {}", master.generation);
+  }
+  for (const KeyReport& key : master_keys) {
+    if (!report.is_authenticated_by(key.fingerprint)) {
+      return fmt::format("its status reply has no correct MAC for key {}",
+                         format_fingerprint(key.fingerprint));
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<NodeProblem> find_unexpired_nodes(std::span<const NodeReport> reports) {
+  std::vector<NodeProblem> problems;
+  for (const NodeReport& report : reports) {
+    const KeyReport& key = report.keyring.keys.front();
+    if (key.is_expired) continue;
+    const int64_t remaining_ms = key.expiry_unix_time_ms.value_or(0) - report.keyring.unix_time_ms;
+    problems.push_back(
+        {report.name, fmt::format("the previous key expires in {} s", (remaining_ms + 999) / 1000)});
+  }
+  return problems;
+}
+
+}  // namespace
+
+std::string_view get_name(RotationStep step) {
+  constexpr std::string_view kNames[] = {"stage", "activate", "retire", "purge"};
+  return kNames[static_cast<size_t>(step)];
+}
+
+RotationStep get_next_step(const Keyring& keyring) { return static_cast<RotationStep>(keyring.get_phase()); }
+
+Keyring apply_next_step(Keyring keyring, const StepInputs& inputs) {
+  std::vector<BaseKey>& keys = keyring.keys;
+  switch (get_next_step(keyring)) {
+    case RotationStep::kStage:
+      keys.push_back(inputs.new_key);
+      keys.back().role = KeyRole::kStaged;
+      break;
+    case RotationStep::kActivate:
+      keys.front().role = KeyRole::kPrevious;
+      keys.back().role = KeyRole::kActive;
+      break;
+    case RotationStep::kRetire:
+      keys.front().expiry_unix_time_ms = inputs.rotation_time_ms + keys.front().parameters.get_validity_ms();
+      break;
+    case RotationStep::kPurge:
+      keys.erase(keys.begin());
+      break;
+  }
+  ++keyring.generation;
+  return keyring;
+}
+
+Keyring replace_all_keys(Keyring keyring, const BaseKey& new_key) {
+  keyring.keys = {{.secret = new_key.secret, .parameters = new_key.parameters}};
+  ++keyring.generation;
+  return keyring;
+}
+
+std::vector<NodeProblem> find_unconfirmed_nodes(const Keyring& master, std::span<const NodeReport> reports) {
+  std::vector<KeyReport> master_keys;
+  std::ranges::transform(master.keys, std::back_inserter(master_keys), make_key_report);
+  std::vector<NodeProblem> problems;
+  for (const NodeReport& report : reports) {
+    if (auto reason = find_confirmation_problem(master, master_keys, report)) {
+      problems.push_back({report.name, std::move(*reason)});
+    }
+  }
+  return problems;
+}
+
+std::vector<NodeProblem> find_step_blockers(const Keyring& master, std::span<const NodeReport> reports) {
+  std::vector<NodeProblem> problems = find_unconfirmed_nodes(master, reports);
+  if (!problems.empty()) return problems;
+  if (get_next_step(master) == RotationStep::kPurge) return find_unexpired_nodes(reports);
+  return find_clock_outliers(reports, master.get_max_clock_skew_ms());
+}
+
+int64_t compute_rotation_time_ms(const Keyring& master, std::span<const NodeReport> reports) {
+  // Bounds on the last activation in the operator's time, and on all clock offsets.
+  int64_t min_activation_ms = std::numeric_limits<int64_t>::min();
+  int64_t max_activation_ms = std::numeric_limits<int64_t>::min();
+  int64_t min_offset_ms = std::numeric_limits<int64_t>::max();
+  int64_t max_offset_ms = std::numeric_limits<int64_t>::min();
+  for (const NodeReport& report : reports) {
+    min_activation_ms =
+        std::max(min_activation_ms, report.request_time_ms - report.keyring.activation_age_ms);
+    max_activation_ms = std::max(max_activation_ms, report.reply_time_ms - report.keyring.activation_age_ms);
+    min_offset_ms = std::min(min_offset_ms, report.get_min_clock_offset_ms());
+    max_offset_ms = std::max(max_offset_ms, report.get_max_clock_offset_ms());
+  }
+  // The second term wins only if the spread is within measurement error of the skew. A key that outlives its
+  // window by that error is then better than one that refuses a genuine cookie.
+  return std::max(min_activation_ms + min_offset_ms + master.get_max_clock_skew_ms(),
+                  max_activation_ms + max_offset_ms);
+}
+
+}  // namespace syntick

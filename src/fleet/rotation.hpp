@@ -1,0 +1,32 @@
+// The rotation's steps and the conditions between them. Pure, so that a simulation can drive them: once
+// find_step_blockers returns no node, apply_next_step gives the keyring to publish next.
+#pragma once
+
+#include "fleet/node_report.hpp"
+
+namespace syntick {
+
+// Each step applies to the RotationPhase with the same value.
+enum class RotationStep : uint8_t { kStage, kActivate, kRetire, kPurge };
+
+struct StepInputs {
+  BaseKey new_key{};             // for kStage
+  int64_t rotation_time_ms = 0;  // for kRetire
+};
+
+std::string_view get_name(RotationStep step);
+RotationStep get_next_step(const Keyring& keyring);
+// The next generation.
+Keyring apply_next_step(Keyring keyring, const StepInputs& inputs);
+// The emergency rotation, from any phase: the next generation has only `new_key`.
+Keyring replace_all_keys(Keyring keyring, const BaseKey& new_key);
+
+// The nodes that have not proved, with a MAC under each of its keys, that they hold exactly `master`.
+std::vector<NodeProblem> find_unconfirmed_nodes(const Keyring& master, std::span<const NodeReport> reports);
+// The nodes that make the next step unsafe: unconfirmed ones, clock outliers, and those for which the
+// retired key has not expired.
+std::vector<NodeProblem> find_step_blockers(const Keyring& master, std::span<const NodeReport> reports);
+// The earliest clock reading at the last activation, plus the skew. `reports` must not be empty.
+int64_t compute_rotation_time_ms(const Keyring& master, std::span<const NodeReport> reports);
+
+}  // namespace syntick

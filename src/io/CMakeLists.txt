@@ -1,1 +1,0 @@
-syntick_add_library(syntick_io syntick_base syntick_filter)

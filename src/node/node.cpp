@@ -1,0 +1,136 @@
+#include "node/node.hpp"
+
+#include <sys/signalfd.h>
+
+#include <csignal>
+
+#include <absl/cleanup/cleanup.h>
+#include <systemd/sd-daemon.h>
+
+#include "base/endpoint.hpp"
+#include "base/json.hpp"
+#include "base/log.hpp"
+#include "base/system_call.hpp"
+#include "node/status_pages.hpp"
+#include "node/worker_pool.hpp"
+
+namespace syntick {
+namespace {
+
+constexpr int64_t kCheckIntervalMs = 1000;
+// Until the first check, readiness is polled this often, and a node that is not ready yet is not reported.
+constexpr int64_t kStartupPollIntervalMs = 20;
+
+// Threads that start later inherit the mask.
+FileDescriptor block_signals() {
+  std::signal(SIGPIPE, SIG_IGN);
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGHUP);
+  sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return FileDescriptor(check_system_call(signalfd(-1, &signals, SFD_CLOEXEC), "cannot create a signalfd"));
+}
+
+}  // namespace
+
+// The main thread sleeps in one poll call, from which it serves admin requests and supervises the workers.
+struct Node::Runtime {
+  FileDescriptor signals = block_signals();  // before the watcher starts its threads
+  KeyringWatcher keyring_watcher;
+  StatusPages pages;
+  HttpServer http_server;
+  WorkerPool workers;
+  nlohmann::json listening_event = {{"event", "listening"}};
+  std::string announced_state;
+
+  Runtime(std::string role, const NodeConfig& config)
+      : keyring_watcher(config.keyring),
+        pages(std::move(role), config.services, keyring_watcher),
+        http_server(config.admin_listen,
+                    [this](const HttpRequest& request) { return pages.handle_request(request); }) {}
+
+  void run_event_loop() {
+    pollfd entries[] = {{signals.get(), POLLIN, 0},
+                        {workers.get_stop_descriptor(), POLLIN, 0},
+                        {http_server.get_descriptor(), POLLIN, 0}};
+    int64_t next_check_ms = get_monotonic_ms() + kCheckIntervalMs;
+    while ((entries[0].revents == 0 || handle_signal()) && entries[1].revents == 0) {
+      http_server.serve_requests();
+      const int64_t now_ms = get_monotonic_ms();
+      if (now_ms >= next_check_ms) {
+        next_check_ms = now_ms + kCheckIntervalMs;
+        if (workers.check_progress()) sd_notify(0, "WATCHDOG=1");
+        announce_readiness();
+      } else if (announced_state.empty() && pages.find_readiness_problems().empty()) {
+        announce_readiness();
+      }
+      const int64_t timeout_ms = announced_state.empty() ? kStartupPollIntervalMs : next_check_ms - now_ms;
+      poll(entries, std::size(entries), static_cast<int>(http_server.get_timeout_ms(timeout_ms)));
+    }
+  }
+
+  // Returns false for a signal that stops the node.
+  bool handle_signal() const {
+    signalfd_siginfo information{};
+    check_system_call(read(signals.get(), &information, sizeof(information)), "cannot read a signal");
+    if (information.ssi_signo == SIGHUP) keyring_watcher.request_read();
+    return information.ssi_signo == SIGHUP;
+  }
+
+  // Tells systemd and the log about a change.
+  void announce_readiness() {
+    const std::vector<std::string> problems = pages.find_readiness_problems();
+    const std::string state = format_readiness(problems);
+    if (std::exchange(announced_state, state) == state) return;
+    write_log(problems.empty() ? LogLevel::kInfo : LogLevel::kWarning, state);
+    sd_notifyf(0, "%sSTATUS=%s", problems.empty() ? "READY=1\n" : "",
+               state.substr(0, state.find('\n')).c_str());
+  }
+};
+
+Node::Node(std::string role, const NodeConfig& config)
+    : runtime_(std::make_unique<Runtime>(std::move(role), config)) {
+  add_listening_endpoint("admin", runtime_->http_server.get_endpoint());
+  add_readiness_check([this]() -> std::optional<std::string> {
+    const std::optional<std::string> name = runtime_->workers.find_stalled_worker();
+    return name ? std::optional(fmt::format("thread {} is stalled", *name)) : std::nullopt;
+  });
+}
+
+Node::~Node() = default;
+
+KeyringWatcher& Node::get_keyring_watcher() { return runtime_->keyring_watcher; }
+
+MetricRegistry& Node::get_metrics() { return runtime_->pages.get_metrics(); }
+
+void Node::add_listening_endpoint(const std::string& name, const Endpoint& endpoint) {
+  runtime_->listening_event[name] = format_endpoint(endpoint);
+}
+
+void Node::add_readiness_check(std::function<std::optional<std::string>()> get_problem) {
+  runtime_->pages.add_readiness_check(std::move(get_problem));
+}
+
+void Node::add_status_section(std::string name, std::function<nlohmann::json()> get_section) {
+  runtime_->pages.add_section(std::move(name), std::move(get_section));
+}
+
+void Node::add_worker(std::string name, std::function<void(WorkerContext&)> run_worker) {
+  runtime_->workers.add_worker(std::move(name), std::move(run_worker));
+}
+
+void Node::run() {
+  {
+    const absl::Cleanup stop_workers = [this] { runtime_->workers.stop_workers(); };
+    runtime_->workers.start_workers();
+    print_json_line(runtime_->listening_event);
+    runtime_->run_event_loop();
+    sd_notify(0, "STOPPING=1");
+    log_info("stopping");
+  }
+  runtime_->workers.rethrow_worker_exception();
+}
+
+}  // namespace syntick

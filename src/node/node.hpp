@@ -1,0 +1,50 @@
+// What every daemon has around its packet workers: the keyring watcher, the admin endpoint, metrics, signal
+// handling and systemd notification.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "node/metrics.hpp"
+#include "node/node_config.hpp"
+#include "node/worker_context.hpp"
+
+namespace syntick {
+
+class KeyringWatcher;
+
+// Construct it before any other thread starts, register everything, then call run. Callbacks other than
+// workers run on the thread that calls run, and only during it, so they may refer to objects that are
+// declared after the node.
+class Node {
+ public:
+  // Blocks SIGHUP, SIGINT and SIGTERM, binds the admin address and starts the keyring watcher.
+  Node(std::string role, const NodeConfig& config);
+  ~Node();
+
+  KeyringWatcher& get_keyring_watcher();
+  MetricRegistry& get_metrics();
+
+  // Adds "name": "ADDR:PORT" to the "listening" line.
+  void add_listening_endpoint(const std::string& name, const Endpoint& endpoint);
+  // `get_problem` returns why the node is not ready, or nothing.
+  void add_readiness_check(std::function<std::optional<std::string>()> get_problem);
+  // Adds "name": get_section() to /status.
+  void add_status_section(std::string name, std::function<nlohmann::json()> get_section);
+  // `run_worker` gets its own thread. If it returns or throws, the node stops.
+  void add_worker(std::string name, std::function<void(WorkerContext&)> run_worker);
+
+  // Starts the workers and the admin endpoint, prints the "listening" line, and returns after SIGINT or
+  // SIGTERM with all of them stopped. Rethrows a worker's exception.
+  void run();
+
+ private:
+  struct Runtime;
+  std::unique_ptr<Runtime> runtime_;
+};
+
+}  // namespace syntick

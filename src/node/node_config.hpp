@@ -1,0 +1,23 @@
+// The options that every daemon has.
+#pragma once
+
+#include "keyring/source.hpp"
+#include "node/option_set.hpp"
+#include "packet/address.hpp"
+
+namespace syntick {
+
+struct NodeConfig {
+  KeyringSourceOptions keyring;
+  ServiceSet services{};
+  Endpoint admin_listen{};  // loopback unless configured
+  uint32_t worker_count = 1;
+};
+
+// Adds one --service value. Throws InputError.
+void add_service(ServiceSet& services, const std::string& text);
+
+// Declares --keyring and its HTTPS options, --service, --admin-listen and --workers.
+void declare_node_options(OptionSet& options, NodeConfig& config);
+
+}  // namespace syntick

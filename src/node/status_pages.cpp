@@ -1,0 +1,157 @@
+#include "node/status_pages.hpp"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include <fmt/format.h>
+#include <microhttpd.h>
+
+#include "base/clock.hpp"
+#include "base/endpoint.hpp"
+#include "base/json.hpp"
+
+namespace syntick {
+namespace {
+
+constexpr size_t kMaxNonceLength = 128;
+
+double to_seconds(int64_t milliseconds) { return static_cast<double>(milliseconds) / 1000; }
+
+int64_t get_resident_bytes() {
+  int64_t total_page_count = 0;
+  int64_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> total_page_count >> resident_page_count;
+  return resident_page_count * sysconf(_SC_PAGESIZE);
+}
+
+bool is_valid_nonce(std::string_view nonce) {
+  return !nonce.empty() && nonce.size() <= kMaxNonceLength &&
+         nonce.find_first_not_of("0123456789abcdefABCDEF") == std::string_view::npos;
+}
+
+template <class Value>
+std::string format_sample(std::string_view name, std::string_view help, Value value,
+                          std::string_view labels = "") {
+  return format_metric_header(name, name.ends_with("_total") ? "counter" : "gauge", help) +
+         fmt::format("{}{} {}\n", name, labels, value);
+}
+
+std::string format_keyring_metrics(const KeyringReport& keyring) {
+  std::string text;
+  text += format_sample("syntick_clock_unix_time_seconds", "The node's wall clock.",
+                        to_seconds(keyring.unix_time_ms));
+  text += format_sample("syntick_clock_steps_total", "Steps of the wall clock.", keyring.clock_step_count);
+  text += format_sample("syntick_keyring_generation", "Generation of the keyring; 0 until it is read.",
+                        keyring.generation);
+  text += format_sample("syntick_keyring_read_errors_total", "Failed or refused reads of the keyring source.",
+                        keyring.read_error_count);
+  if (!keyring.is_loaded()) return text;
+
+  text += format_sample("syntick_keyring_read_age_seconds",
+                        "Time since the last successful read of the keyring source.",
+                        to_seconds(keyring.last_read_age_ms));
+  text += format_metric_header("syntick_key_info", "gauge", "A key that validates cookies.");
+  uint32_t max_clock_skew_s = UINT32_MAX;
+  for (const KeyReport& key : keyring.keys) {
+    if (key.is_expired) continue;
+    max_clock_skew_s = std::min(max_clock_skew_s, key.parameters.max_clock_skew_s);
+    text += fmt::format("syntick_key_info{{fingerprint=\"{}\",state=\"{}\"}} 1\n",
+                        format_fingerprint(key.fingerprint), get_name(key.role));
+  }
+  return text + format_sample("syntick_clock_max_skew_seconds",
+                              "Clock difference between nodes that the keys allow.", max_clock_skew_s);
+}
+
+}  // namespace
+
+std::string format_readiness(const std::vector<std::string>& problems) {
+  return problems.empty() ? "ready" : fmt::format("not ready: {}", fmt::join(problems, "; "));
+}
+
+StatusPages::StatusPages(std::string role, const ServiceSet& services, KeyringWatcher& keyring_watcher)
+    : role_(std::move(role)), keyring_watcher_(keyring_watcher), start_monotonic_ms_(get_monotonic_ms()) {
+  for (const Endpoint& service : std::span(services.endpoints, services.count)) {
+    services_.push_back(format_endpoint(service));
+  }
+}
+
+std::vector<std::string> StatusPages::find_readiness_problems() const {
+  std::vector<std::string> problems;
+  if (!keyring_watcher_.is_ready()) {
+    const std::string error = keyring_watcher_.get_snapshot().report.read_error;
+    problems.push_back(error.empty() ? "no keyring yet" : "no keyring: " + error);
+  }
+  for (const ReadinessCheck& check : readiness_checks_) {
+    if (auto problem = check()) problems.push_back(std::move(*problem));
+  }
+  return problems;
+}
+
+HttpResponse StatusPages::handle_request(const HttpRequest& request) const {
+  if (request.path == "/ready") return serve_ready();
+  if (request.path == "/status") return serve_status(request);
+  if (request.path == "/metrics") return serve_metrics();
+  return {MHD_HTTP_NOT_FOUND, "not found; the paths are /ready, /status and /metrics\n"};
+}
+
+HttpResponse StatusPages::serve_ready() const {
+  const std::vector<std::string> problems = find_readiness_problems();
+  const unsigned status = problems.empty() ? MHD_HTTP_OK : MHD_HTTP_SERVICE_UNAVAILABLE;
+  return {status, format_readiness(problems) + '\n'};
+}
+
+HttpResponse StatusPages::serve_status(const HttpRequest& request) const {
+  const std::optional<std::string_view> nonce = request.find_query_parameter("nonce");
+  if (nonce && !is_valid_nonce(*nonce)) {
+    return {MHD_HTTP_BAD_REQUEST, fmt::format("nonce must be 1 to {} hexadecimal digits\n", kMaxNonceLength)};
+  }
+  const KeyringSnapshot keyring = keyring_watcher_.get_snapshot();
+  HttpResponse response{MHD_HTTP_OK, format_json_line(build_status(keyring.report)), "application/json"};
+  if (nonce && !keyring.status_keys.empty()) {
+    const std::string admin_address = format_endpoint(request.get_server_endpoint());
+    response.headers.emplace_back(kStatusMacHeader,
+                                  sign_status(keyring.status_keys, {*nonce, admin_address, response.body}));
+  }
+  return response;
+}
+
+HttpResponse StatusPages::serve_metrics() const {
+  std::string text;
+  text += format_sample("syntick_build_info", "The node's role and version.", 1,
+                        fmt::format(R"({{role="{}",version="{}"}})", role_, SYNTICK_VERSION));
+  text +=
+      format_sample("syntick_ready", "1 if /ready returns 200.", find_readiness_problems().empty() ? 1 : 0);
+  text += format_sample("syntick_uptime_seconds", "Time since the node started.", get_uptime_seconds());
+  text += format_sample("process_cpu_seconds_total", "User and system CPU time.", get_cpu_seconds());
+  text += format_sample("process_resident_memory_bytes", "Resident memory.", get_resident_bytes());
+  text += format_keyring_metrics(keyring_watcher_.get_snapshot().report);
+  text += metrics_.format_prometheus();
+  return {MHD_HTTP_OK, std::move(text), "text/plain; version=0.0.4; charset=utf-8"};
+}
+
+nlohmann::json StatusPages::build_status(const KeyringReport& keyring) const {
+  const std::vector<std::string> problems = find_readiness_problems();
+  nlohmann::json status = {
+      {"role", role_},
+      {"version", SYNTICK_VERSION},
+      {"ready", problems.empty() && keyring.is_loaded()},
+      {"problems", problems},
+      {"services", services_},
+      {"clock", {{"unix_time_ms", keyring.unix_time_ms}, {"step_count", keyring.clock_step_count}}},
+      {"keyring", keyring},
+      {"uptime_seconds", get_uptime_seconds()},
+      {"cpu_seconds", get_cpu_seconds()},
+      {"resident_bytes", get_resident_bytes()},
+      {"counters", metrics_.to_json()},
+  };
+  for (const auto& [name, get_section] : sections_) status[name] = get_section();
+  return status;
+}
+
+double StatusPages::get_uptime_seconds() const {
+  return to_seconds(get_monotonic_ms() - start_monotonic_ms_);
+}
+
+}  // namespace syntick

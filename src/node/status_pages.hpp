@@ -1,0 +1,47 @@
+// The contents of /ready, /status and /metrics.
+#pragma once
+
+#include <map>
+
+#include "keyring/watcher.hpp"
+#include "node/http_server.hpp"
+#include "node/metrics.hpp"
+#include "packet/address.hpp"
+
+namespace syntick {
+
+// "ready" or "not ready: PROBLEM; PROBLEM".
+std::string format_readiness(const std::vector<std::string>& problems);
+
+class StatusPages {
+ public:
+  using ReadinessCheck = std::function<std::optional<std::string>()>;
+  using Section = std::function<nlohmann::json()>;
+
+  StatusPages(std::string role, const ServiceSet& services, KeyringWatcher& keyring_watcher);
+
+  MetricRegistry& get_metrics() { return metrics_; }
+  void add_readiness_check(ReadinessCheck check) { readiness_checks_.push_back(std::move(check)); }
+  void add_section(std::string name, Section section) { sections_[std::move(name)] = std::move(section); }
+
+  // Empty if the node is ready.
+  std::vector<std::string> find_readiness_problems() const;
+  HttpResponse handle_request(const HttpRequest& request) const;
+
+ private:
+  HttpResponse serve_ready() const;
+  HttpResponse serve_status(const HttpRequest& request) const;
+  HttpResponse serve_metrics() const;
+  nlohmann::json build_status(const KeyringReport& keyring) const;
+  double get_uptime_seconds() const;
+
+  std::string role_;
+  std::vector<std::string> services_;
+  KeyringWatcher& keyring_watcher_;
+  int64_t start_monotonic_ms_;
+  MetricRegistry metrics_;
+  std::vector<ReadinessCheck> readiness_checks_;
+  std::map<std::string, Section> sections_;
+};
+
+}  // namespace syntick

@@ -1,0 +1,50 @@
+// The entry points that each vector instruction set provides.
+#pragma once
+
+#include "cookie/keys.hpp"
+#include "packet/segment.hpp"
+#include "responder/outcome.hpp"
+
+namespace syntick {
+
+// The space for one reply: two whole vector stores. A reply has at most 80 bytes.
+inline constexpr uint32_t kMaxReplySize = 128;
+// Vector loads ignore a packet's size: this many bytes must be readable from the start of every packet.
+inline constexpr uint32_t kPacketReadSize = 128;
+// Lanes decide unfragmented TCP packets of one address family that go to a service and have a minimal IP
+// header. All other packets get this outcome, for the general parser to replace.
+inline constexpr Outcome kUndecided = Outcome::kOtherTraffic;
+inline constexpr uint32_t kMaxChunkSize = 64;
+
+// The output arrays are indexed like `packets`, and are written up to the next multiple of kMaxChunkSize.
+struct LaneJob {
+  const PacketView* packets;
+  uint32_t count;
+  const ServiceSet* services;
+  const SlotKey* key;  // nullptr: SYNs are shed
+  uint8_t (*replies)[kMaxReplySize];
+  uint8_t* reply_sizes;
+  Outcome* outcomes;
+};
+
+struct FamilyKernels {
+  void (*process_packets)(const LaneJob& job);
+  // Moves the segments in which a live key's 27 zero bits check to the front, and returns their number.
+  // `packets` have minimal IP headers, and space up to the next multiple of kMaxChunkSize.
+  uint32_t (*keep_tag_matches)(const LiveKeys& keys, PacketView* packets, uint32_t count);
+  // The first offset in [first_offset, last_offset] at which the 27 zero bits check, or a larger value.
+  int32_t (*find_offset)(const SipKey& key, const Segment& segment, int32_t first_offset,
+                         int32_t last_offset);
+};
+
+struct LaneKernels {
+  FamilyKernels ipv4;
+  FamilyKernels ipv6;
+
+  const FamilyKernels& get_family(bool is_ipv4) const { return is_ipv4 ? ipv4 : ipv6; }
+};
+
+extern const LaneKernels kAvx2Kernels;
+extern const LaneKernels kAvx512Kernels;
+
+}  // namespace syntick

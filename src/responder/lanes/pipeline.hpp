@@ -1,0 +1,175 @@
+// Classifies packets and answers SYNs on vector lanes, in stages: read, scan the options, hash, and reply.
+// A chunk is four groups, whose options fill one vector of byte lanes.
+#pragma once
+
+#include "packet/option_scanner.hpp"
+#include "responder/lanes/group.hpp"
+#include "responder/lanes/hash_lanes.hpp"
+#include "responder/lanes/prefetcher.hpp"
+#include "responder/lanes/validation.hpp"
+
+namespace syntick {
+
+template <class Lanes, bool kIsIpv4>
+class Pipeline {
+ public:
+  static void process_packets(const LaneJob& job) {
+    Pipeline pipeline(job);
+    for (uint32_t first = 0; first < job.count; first += kChunkSize) pipeline.process_chunk(first);
+  }
+
+ private:
+  using Word = typename Lanes::Word;
+  using Bytes = typename Lanes::Bytes;
+  using PacketGroup = Group<Lanes, kIsIpv4>;
+  using Identity = typename PacketGroup::Identity;
+
+  static constexpr uint32_t kGroupCount = 4;
+  static constexpr uint32_t kChunkSize = kGroupCount * Lanes::kCount;
+  static constexpr uint32_t kPrefetchDistance = 192;  // in packets
+  static_assert(kMaxChunkSize % kChunkSize == 0);
+
+  SYNTICK_INLINE explicit Pipeline(const LaneJob& job) : job_(job) {}
+
+  SYNTICK_INLINE void process_chunk(uint32_t first) {
+    const uint32_t count = get_min(job_.count - first, kChunkSize);
+    const uint32_t group_count = (count + Lanes::kCount - 1) / Lanes::kCount;
+    view_prefetcher_.set_position(job_.packets + first, kPrefetchDistance * sizeof(PacketView));
+    packet_prefetcher_.set_position(job_.packets[first].data, kPrefetchDistance * 64);
+    uint32_t syn_lanes = 0;
+    bool has_common_layouts = true;
+    for (uint32_t index = 0; index < group_count; ++index) {
+      read_group(first + index * Lanes::kCount, groups_[index]);
+      syn_lanes |= groups_[index].find_outcome(Outcome::kSynAnswered);
+      has_common_layouts &= groups_[index].match_layouts();
+    }
+    // A short chunk repeats its last group.
+    PacketGroup* groups[kGroupCount];
+    for (uint32_t index = 0; index < kGroupCount; ++index)
+      groups[index] = groups_ + get_min(index, group_count - 1);
+    if (!has_common_layouts) scan_options(groups);
+    if (job_.key != nullptr && syn_lanes != 0) {
+      for (uint32_t index = 0; index < group_count; index += 2)
+        hash_groups(*groups[index], *groups[index + 1]);
+      for (uint32_t index = 0; index < group_count; ++index)
+        write_replies(groups_[index], first + index * Lanes::kCount);
+    }
+
+    const Word syn_outcome =
+        PacketGroup::to_word(job_.key != nullptr ? Outcome::kSynAnswered : Outcome::kShed);
+    for (uint32_t index = 0; index < group_count; ++index) {
+      const Word outcome = groups_[index].outcome;
+      Lanes::store_bytes(outcome == PacketGroup::to_word(Outcome::kSynAnswered) ? syn_outcome : outcome,
+                         job_.outcomes + first + index * Lanes::kCount);
+    }
+  }
+
+  SYNTICK_INLINE void read_group(uint32_t first, PacketGroup& group) {
+    const PacketView* packets = job_.packets + first;
+    view_prefetcher_.prefetch_step();
+    packet_prefetcher_.prefetch_step();
+    PacketView padded[Lanes::kCount];
+    if (job_.count - first < Lanes::kCount) {
+      for (uint32_t lane = 0; lane < Lanes::kCount; ++lane)
+        padded[lane] = packets[get_min(lane, job_.count - first - 1)];
+      packets = padded;
+    }
+    group.read_packets(packets, *job_.services);
+  }
+
+  __attribute__((noinline)) static void scan_options(PacketGroup* const* groups) {
+    Word word_counts{};
+    Word longest{};
+    for (uint32_t index = 0; index < kGroupCount; ++index) {
+      word_counts |= groups[index]->option_word_count << 8 * index;
+      longest = get_max(longest, groups[index]->option_word_count);
+    }
+    Bytes bytes[kMaxTcpOptionsSize + OptionScanner<Bytes>::kLookahead];
+    uint32_t size = 0;
+    for (; PacketGroup::has_more_than(longest, size / 4); size += 4) {
+      Word words[4];
+      SYNTICK_UNROLL
+      for (int index = 0; index < 4; ++index) words[index] = groups[index]->get_option_word(size / 4);
+      transpose_bytes(words);
+      SYNTICK_UNROLL
+      for (int index = 0; index < 4; ++index) bytes[size + index] = Bytes(words[index]);
+    }
+    SYNTICK_UNROLL
+    for (int index = 0; index < OptionScanner<Bytes>::kLookahead; ++index) bytes[size + index] = Bytes{};
+
+    constexpr uint32_t kMinMss = get_min_mss(kIsIpv4);
+    OptionScanner<Bytes> scanner(Bytes(word_counts * 4));
+    scanner.mss[0] = broadcast<Bytes>(uint8_t{kMinMss >> 8});
+    scanner.mss[1] = broadcast<Bytes>(uint8_t{kMinMss & 0xff});
+    scanner.window_scale = broadcast<Bytes>(kNoWindowScale);
+    for (uint32_t position = 0; position < size; ++position) scanner.scan_position(bytes + position);
+
+    Word values[4] = {Word(scanner.mss[1]), Word(scanner.mss[0]), Word(scanner.window_scale),
+                      Word(scanner.is_malformed)};
+    Word timestamps[4] = {Word(scanner.timestamp_value[0]), Word(scanner.timestamp_value[1]),
+                          Word(scanner.timestamp_value[2]), Word(scanner.timestamp_value[3])};
+    transpose_bytes(values);
+    transpose_bytes(timestamps);
+    SYNTICK_UNROLL
+    for (int index = 0; index < 4; ++index) {
+      SynOffer<Word>& offer = groups[index]->offer;
+      offer.mss = values[index] & 0xffff;
+      offer.window_scale = values[index] >> 16 & 0xff;
+      offer.sack_permitted = Word(scanner.sack_permitted) & 0xffU << 8 * index;
+      offer.has_timestamps = Word(scanner.has_timestamps) & 0xffU << 8 * index;
+      offer.timestamp_value = timestamps[index];
+      Word& outcome = groups[index]->outcome;
+      const Word syn_outcome = offer.mss < kMinMss ? PacketGroup::to_word(Outcome::kMssTooSmall) : outcome;
+      const Word with_options =
+          outcome == PacketGroup::to_word(Outcome::kSynAnswered) ? syn_outcome : outcome;
+      const Word if_malformed = outcome <= PacketGroup::to_word(Outcome::kSegment)
+                                    ? PacketGroup::to_word(Outcome::kBadOptions)
+                                    : outcome;
+      outcome = values[index] >> 24 != 0 ? if_malformed : with_options;
+    }
+  }
+
+  SYNTICK_INLINE void hash_groups(PacketGroup& first, PacketGroup& second) {
+    SynIdentity<WordPair<Lanes>, kIsIpv4> identity;
+    SYNTICK_UNROLL
+    for (int index = 0; index < Identity::kWordCount; ++index) {
+      identity.words[index] = {{first.identity.words[index], second.identity.words[index]}};
+    }
+    packet_prefetcher_.prefetch_step();
+    const HashWords<Lanes> hashes = hash_identity(job_.key->hash_key, identity);
+    first.hash_low = hashes.get_low_words(0);
+    first.hash_high = hashes.get_high_words(0);
+    second.hash_low = hashes.get_low_words(1);
+    second.hash_high = hashes.get_high_words(1);
+  }
+
+  // Lanes with another outcome are written too; nothing reads their replies.
+  SYNTICK_INLINE void write_replies(const PacketGroup& group, uint32_t first) {
+    using Reply = SynAck<Word, kIsIpv4>;
+    Reply reply;
+    build_syn_ack<Lanes>(job_.key->server, group.identity, group.offer, group.hash_low, group.hash_high,
+                         reply);
+    Lanes::store_bytes(reply.size, job_.reply_sizes + first);
+    packet_prefetcher_.prefetch_step();
+    store_words<Lanes, Reply::kWordCount>(reply.words, job_.replies + first);
+  }
+
+  const LaneJob job_;
+  // The transposing loads touch packets out of order, which the hardware prefetcher does not follow. Packets
+  // usually lie back to back, so a fixed distance needs no pointer loads and reaches into the next batch. A
+  // chunk has ten steps, which cover 90 bytes for each packet.
+  Prefetcher<kChunkSize * 9> packet_prefetcher_;
+  Prefetcher<Lanes::kCount * sizeof(PacketView)> view_prefetcher_;
+  PacketGroup groups_[kGroupCount];
+};
+
+template <class Lanes, bool kIsIpv4>
+constexpr FamilyKernels kFamilyKernels = {Pipeline<Lanes, kIsIpv4>::process_packets,
+                                          keep_tag_matches<Lanes, kIsIpv4>, find_offset<Lanes, kIsIpv4>};
+
+template <class Lanes>
+constexpr LaneKernels make_kernels() {
+  return {kFamilyKernels<Lanes, true>, kFamilyKernels<Lanes, false>};
+}
+
+}  // namespace syntick

@@ -1,0 +1,74 @@
+// Classifies batches of packets and answers their SYNs. Filters and servers run the same code.
+#pragma once
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "cookie/cookie.hpp"
+#include "responder/lanes/kernels.hpp"
+#include "responder/outcome.hpp"
+
+namespace syntick {
+
+inline constexpr uint32_t kMaxBatchSize = 512;
+
+enum class InstructionSet : uint8_t { kScalar, kAvx2, kAvx512 };
+
+// Those that this CPU supports, fastest last.
+std::vector<InstructionSet> get_supported_instruction_sets();
+std::string_view get_name(InstructionSet instruction_set);
+
+// The arrays are indexed like the batch. Replies are valid where the outcome is kSynAnswered.
+struct BatchResult {
+  alignas(64) uint8_t replies[kMaxBatchSize][kMaxReplySize];
+  uint8_t reply_sizes[kMaxBatchSize];
+  Outcome outcomes[kMaxBatchSize];
+  uint32_t reply_count;
+  // Ascending indexes of the packets that were neither answered nor shed; few during a SYN flood.
+  uint16_t other_indexes[kMaxBatchSize];
+  uint32_t other_count;
+  uint32_t shed_count;
+
+  PacketView get_reply(uint32_t index) const { return {replies[index], reply_sizes[index]}; }
+};
+
+// Of the segments whose flags could complete a handshake.
+struct CompletionCounts {
+  uint32_t valid = 0;
+  uint32_t invalid = 0;
+};
+
+class Responder {
+ public:
+  explicit Responder(const ServiceSet& services,
+                     InstructionSet instruction_set = get_supported_instruction_sets().back());
+
+  // Takes up to kMaxBatchSize packets and answers at most `reply_budget` SYNs; the others are kShed, and
+  // are not checked in full. kPacketReadSize bytes must be readable at each packet.
+  void process_batch(std::span<const PacketView> packets, const LiveKeys& keys, uint32_t reply_budget,
+                     BatchResult& result) const;
+
+  // Validates the kSegment packets of a batch that process_batch() has classified.
+  CompletionCounts count_completions(std::span<const PacketView> packets, const BatchResult& result,
+                                     const LiveKeys& keys) const;
+
+  // True if `segment` would validate with its sequence number lowered by any offset in
+  // [first_offset, last_offset]. Costs keys.count hashes for each offset, on vector lanes.
+  bool search_cookie(const LiveKeys& keys, const Segment& segment, int32_t first_offset,
+                     int32_t last_offset) const;
+
+  InstructionSet get_instruction_set() const { return instruction_set_; }
+
+ private:
+  void process_range(std::span<const PacketView> packets, uint32_t first, uint32_t end, const LiveKeys& keys,
+                     bool is_shedding, BatchResult& result) const;
+  Outcome process_packet(PacketView packet, const LiveKeys& keys, bool is_shedding, uint8_t* reply,
+                         uint8_t& reply_size) const;
+
+  ServiceSet services_;
+  InstructionSet instruction_set_;
+  const LaneKernels* kernels_;  // nullptr for kScalar
+};
+
+}  // namespace syntick

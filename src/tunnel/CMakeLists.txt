@@ -1,0 +1,1 @@
+syntick_add_library(syntick_tunnel syntick_node syntick_responder)

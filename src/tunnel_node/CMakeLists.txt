@@ -1,1 +1,0 @@
-syntick_add_library(syntick_tunnel_node syntick_admin syntick_io)
