@@ -4,6 +4,8 @@
 #include <bpf/libbpf.h>
 #include <linux/if_link.h>
 
+#include <atomic>
+#include <bit>
 #include <numeric>
 #include <optional>
 #include <thread>
@@ -95,6 +97,16 @@ FilterProgram::FilterProgram(Interface interface, const XdpSettings& settings)
 void FilterProgram::register_socket(uint32_t queue_index, int socket) {
   check_bpf_result(bpf_map_update_elem(object_.get_map_descriptor("sockets"), &queue_index, &socket, BPF_ANY),
                    fmt::format("register the AF_XDP socket of queue {}", queue_index));
+}
+
+XdpCounters FilterProgram::read_counters() const {
+  std::array<uint64_t, sizeof(XdpCounters) / sizeof(uint64_t)> sums{};
+  for (XdpQueueState& queue : *queues_) {
+    auto* counters = reinterpret_cast<uint64_t*>(&queue.counters);
+    for (size_t index = 0; index < sums.size(); ++index)
+      sums[index] += std::atomic_ref(counters[index]).load(std::memory_order_relaxed);
+  }
+  return std::bit_cast<XdpCounters>(sums);
 }
 
 void FilterProgram::attach_program() {

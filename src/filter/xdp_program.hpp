@@ -17,6 +17,8 @@ class FilterProgram {
 
   void register_socket(uint32_t queue_index, int socket);
   XdpQueueState& get_queue_state(uint32_t queue_index) const { return queues_->at(queue_index); }
+  // The sums over all queues.
+  XdpCounters read_counters() const;
 
   // Replaces an earlier filter program atomically. Throws if another XDP program is attached.
   void attach_program();

@@ -1,5 +1,3 @@
-#include <atomic>
-
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
@@ -72,8 +70,7 @@ class XdpTransport final : public FilterTransport {
   }
 
   uint64_t count_own_packets(Outcome outcome) const override {
-    uint64_t count = sum_counters(
-        [=](XdpCounters& counters) -> auto& { return counters.packets[static_cast<size_t>(outcome)]; });
+    uint64_t count = program_->read_counters().packets[static_cast<size_t>(outcome)];
     if (outcome == Outcome::kShed) {
       for (const auto& socket : sockets_) count += socket->get_receive_drop_count();
     }
@@ -81,9 +78,7 @@ class XdpTransport final : public FilterTransport {
   }
 
   uint64_t count_own_completions(Validation validation) const override {
-    return sum_counters([=](XdpCounters& counters) -> auto& {
-      return counters.completions[static_cast<size_t>(validation)];
-    });
+    return program_->read_counters().completions[static_cast<size_t>(validation)];
   }
 
  private:
@@ -128,21 +123,9 @@ class XdpTransport final : public FilterTransport {
             {"offload", is_offload_}};
   }
 
-  template <class Selector>
-  uint64_t sum_counters(Selector&& select_counter) const {
-    uint64_t sum = 0;
-    for (uint32_t index = 0; index < sockets_.size(); ++index) {
-      sum += std::atomic_ref(select_counter(program_->get_queue_state(index).counters))
-                 .load(std::memory_order_relaxed);
-    }
-    return sum;
-  }
-
   void add_metrics(MetricRegistry& metrics) const {
-    metrics.add_counter(
-        "bypassed_syns", "SYNs forwarded to the servers because a worker was stalled.", [this] {
-          return sum_counters([](XdpCounters& counters) -> auto& { return counters.bypassed_syns; });
-        });
+    metrics.add_counter("bypassed_syns", "SYNs forwarded to the servers because a worker was stalled.",
+                        [this] { return program_->read_counters().bypassed_syns; });
     metrics.add_counter("offloaded_syns", "SYNs answered inside the XDP program.",
                         [this] { return count_own_packets(Outcome::kSynAnswered); });
     metrics.add_counter("transmit_drops", "Replies dropped because an AF_XDP transmit ring was full.",

@@ -43,11 +43,19 @@ struct TimeBudget {
   }
 };
 
-// Excludes the SYNs that the program hands to a worker.
 struct XdpCounters {
-  uint64_t packets[kOutcomeCount];
+  uint64_t packets[kOutcomeCount];  // excludes bypassed and redirected SYNs
   uint64_t completions[kValidationCount];
-  uint64_t bypassed_syns;  // forwarded because the worker was dead or paused
+  uint64_t bypassed_syns;    // forwarded because the process was dead or paused
+  uint64_t redirected_syns;  // given to an AF_XDP socket
+
+  // The frames whose verdict was XDP_TX.
+  uint64_t get_returned_count() const {
+    uint64_t count = bypassed_syns;
+    for (uint32_t index = 0; index < kOutcomeCount; ++index)
+      count += get_verdict(static_cast<Outcome>(index)) == Verdict::kDrop ? 0 : packets[index];
+    return count;
+  }
 };
 
 // One receive queue. The kernel polls a queue on one CPU at a time, so the program needs no atomics.

@@ -160,6 +160,7 @@ class FrameHandler {
     // The redirect fails for a dead process at once, because the kernel removes its sockets from the map.
     if (is_worker_alive(*queue_) && call_helper<BPF_FUNC_redirect_map>(&sockets, context_->rx_queue_index,
                                                                        uint64_t{XDP_TX}) == XDP_REDIRECT) {
+      ++queue_->counters.redirected_syns;
       return XDP_REDIRECT;
     }
     ++queue_->counters.bypassed_syns;
