@@ -1,0 +1,63 @@
+#include "base/netlink.hpp"
+
+#include <cstring>
+#include <vector>
+
+#include "base/system_call.hpp"
+
+namespace syntick {
+namespace {
+
+constexpr size_t kNetlinkBufferSize = size_t{32} * 1024;  // the kernel's largest dump datagram
+
+int store_attribute(const nlattr* attribute, void* attributes) {
+  (*static_cast<NetlinkAttributes*>(attributes))[mnl_attr_get_type(attribute)] = attribute;
+  return MNL_CB_OK;
+}
+
+int call_reply_handler(const nlmsghdr* message, void* handle_reply) {
+  (*static_cast<std::function<void(const nlmsghdr&)>*>(handle_reply))(*message);
+  return MNL_CB_OK;
+}
+
+}  // namespace
+
+NetlinkSocket::NetlinkSocket(int protocol, unsigned groups)
+    : socket_(mnl_socket_open2(protocol, SOCK_CLOEXEC), mnl_socket_close) {
+  check_system_call(socket_ ? mnl_socket_bind(socket_.get(), groups, MNL_SOCKET_AUTOPID) : -1,
+                    "cannot open a netlink socket of protocol {}", protocol);
+}
+
+void NetlinkSocket::request_dump(uint16_t type, const void* request, size_t size, std::string_view operation,
+                                 std::function<void(const nlmsghdr&)> handle_reply) {
+  std::vector<char> buffer(kNetlinkBufferSize);
+  nlmsghdr* message = mnl_nlmsg_put_header(buffer.data());
+  message->nlmsg_type = type;
+  message->nlmsg_flags = NLM_F_REQUEST | NLM_F_DUMP;
+  std::memcpy(mnl_nlmsg_put_extra_header(message, size), request, size);
+  check_system_call(mnl_socket_sendto(socket_.get(), message, message->nlmsg_len), "cannot {}", operation);
+  for (int status = MNL_CB_OK; status == MNL_CB_OK;) {
+    const ssize_t reply_size = check_system_call(
+        mnl_socket_recvfrom(socket_.get(), buffer.data(), buffer.size()), "cannot {}", operation);
+    status = check_system_call(mnl_cb_run(buffer.data(), reply_size, 0, 0, call_reply_handler, &handle_reply),
+                               "cannot {}", operation);
+  }
+}
+
+void NetlinkSocket::discard_notifications() const {
+  while (recv(get_descriptor(), nullptr, 0, MSG_DONTWAIT | MSG_TRUNC) > 0) continue;
+}
+
+NetlinkAttributes parse_attributes(const nlmsghdr& message, size_t header_size) {
+  NetlinkAttributes attributes;
+  mnl_attr_parse(&message, header_size, store_attribute, &attributes);
+  return attributes;
+}
+
+NetlinkAttributes parse_nested_attributes(const nlattr* nest) {
+  NetlinkAttributes attributes;
+  if (nest != nullptr) mnl_attr_parse_nested(nest, store_attribute, &attributes);
+  return attributes;
+}
+
+}  // namespace syntick
