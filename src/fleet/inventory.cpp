@@ -1,6 +1,7 @@
 #include "fleet/inventory.hpp"
 
 #include <algorithm>
+#include <array>
 #include <cctype>
 #include <set>
 
@@ -39,14 +40,21 @@ bool parse_is_filter(const std::string& role) {
   return role == "filter";
 }
 
+std::string parse_route_address(const std::string& text) { return format_address(parse_address(text)); }
+
+std::string get_admin_host(const std::string& text) { return format_address(parse_endpoint(text).address); }
+
 InventoryNode parse_node(const TomlValue& table) {
-  table.reject_unknown_keys({"name", "role", "admin", "local_admin"});
+  table.reject_unknown_keys({"name", "role", "admin", "local_admin", "route_address"});
+  const TomlValue* route_address = table.find_member("route_address");
   const TomlValue& admin = table.get_member("admin");
   const TomlValue* local_admin = table.find_member("local_admin");
   return {.name = table.get_member("name").parse_string(parse_node_name),
           .admin = admin.parse_string(parse_admin_endpoint),
           .local_admin = (local_admin != nullptr ? *local_admin : admin).parse_string(parse_admin_endpoint),
-          .is_filter = table.get_member("role").parse_string(parse_is_filter)};
+          .is_filter = table.get_member("role").parse_string(parse_is_filter),
+          .route_address = route_address != nullptr ? route_address->parse_string(parse_route_address)
+                                                    : admin.parse_string(get_admin_host)};
 }
 
 // Unique addresses ensure that one node's reply cannot count for two entries.
@@ -72,7 +80,28 @@ std::string get_optional_string(const TomlValue& table, std::string_view key) {
   return value != nullptr ? value->get_string() : "";
 }
 
+void check_router_keys(const TomlValue& root, const Inventory& inventory) {
+  const std::array is_set = {!inventory.eject_command.empty(), !inventory.restore_command.empty(),
+                             !inventory.route_status_command.empty()};
+  if (std::ranges::count(is_set, true) == 0) return;
+  if (std::ranges::count(is_set, false) != 0) {
+    root.throw_error("set all of eject_command, restore_command and route_status_command, or none");
+  }
+  std::set<std::string> addresses;
+  for (const InventoryNode& filter : select_filters(inventory.nodes)) {
+    if (addresses.insert(filter.route_address).second) continue;
+    root.throw_error(fmt::format("two filters have the address {}; give {} its own route_address",
+                                 filter.route_address, filter.name));
+  }
+}
+
 }  // namespace
+
+std::vector<InventoryNode> select_filters(std::span<const InventoryNode> nodes) {
+  std::vector<InventoryNode> filters;
+  std::ranges::copy_if(nodes, std::back_inserter(filters), &InventoryNode::is_filter);
+  return filters;
+}
 
 std::vector<std::string> get_node_names(std::span<const InventoryNode> nodes) {
   std::vector<std::string> names;
@@ -82,14 +111,19 @@ std::vector<std::string> get_node_names(std::span<const InventoryNode> nodes) {
 
 Inventory read_inventory(const std::string& path, const std::vector<std::string>& excluded_names) {
   const TomlValue root = read_toml_file(path, {.max_size = kMaxInventorySize});
-  root.reject_unknown_keys({"node", "publish_command", "insert_command", "remove_command"});
+  root.reject_unknown_keys({"node", "publish_command", "insert_command", "remove_command", "eject_command",
+                            "restore_command", "route_status_command"});
   if (root.find_member("node") == nullptr)
     root.throw_error("no node is listed; add a [[node]] table for each");
   Inventory inventory{.nodes = parse_nodes(root.get_member("node")),
                       .excluded_nodes = {},
                       .publish_command = get_optional_string(root, "publish_command"),
                       .insert_command = get_optional_string(root, "insert_command"),
-                      .remove_command = get_optional_string(root, "remove_command")};
+                      .remove_command = get_optional_string(root, "remove_command"),
+                      .eject_command = get_optional_string(root, "eject_command"),
+                      .restore_command = get_optional_string(root, "restore_command"),
+                      .route_status_command = get_optional_string(root, "route_status_command")};
+  check_router_keys(root, inventory);
   for (const std::string& name : std::set(excluded_names.begin(), excluded_names.end())) {
     const auto node = std::ranges::find(inventory.nodes, name, &InventoryNode::name);
     if (node == inventory.nodes.end()) {

@@ -12,6 +12,7 @@ struct InventoryNode {
   std::string admin;          // the ADDR:PORT to connect to
   std::string local_admin{};  // the same endpoint as the node sees it; differs behind NAT
   bool is_filter = false;
+  std::string route_address{};  // the address by which the router knows a filter
 
   const char* get_role_name() const { return is_filter ? "filter" : "server"; }
 };
@@ -22,8 +23,13 @@ struct Inventory {
   std::string publish_command;
   std::string insert_command;
   std::string remove_command;
+  // All three or none.
+  std::string eject_command;
+  std::string restore_command;
+  std::string route_status_command;
 };
 
+std::vector<InventoryNode> select_filters(std::span<const InventoryNode> nodes);
 std::vector<std::string> get_node_names(std::span<const InventoryNode> nodes);
 
 // Moves the nodes in `excluded_names` to `excluded_nodes`. Throws InputError.
