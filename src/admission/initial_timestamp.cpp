@@ -28,7 +28,10 @@ uint32_t find_initial_timestamp(const LiveKeys& keys, const Segment& completion,
         latest_timestamp = cookie.timestamp;
     }
   }
-  return latest_timestamp.value_or(0);  // none if the client has altered its profile
+  // The tag may also have held a refinement of the profile.
+  const uint32_t tag_mask =
+      handshake.client_window_scale == kNoWindowScale ? 0 : (1U << kTimestampTagBits) - 1;
+  return latest_timestamp.value_or(0) | tag_mask;  // none if the client has altered its profile
 }
 
 }  // namespace syntick

@@ -10,8 +10,12 @@ namespace syntick {
 inline constexpr uint32_t kSequenceTagBits = 27;
 inline constexpr uint32_t kTimestampTagBits = 20;
 inline constexpr uint32_t kTimestampMssShift = kTimestampTagBits + 1;
+// The exact scale plus 1, and SACK, for a profile that understates them. They are at both ends of the
+// timestamp's tag, so that an echo which was shifted on the path fails instead of overstating the scale.
+inline constexpr uint32_t kRefinementSack = 16;
+inline constexpr uint32_t kRefinementCopyShift = kTimestampTagBits - 5;
 
-static_assert(kProfileCount <= 1U << (32 - kSequenceTagBits));
+static_assert(kProfileCount == 1U << (32 - kSequenceTagBits));
 static_assert(kMaxLiveKeys << 24 <= 1U << kSequenceTagBits,
               "a guess must pass with probability 2^-24 at most");
 static_assert(kMaxFleetMss < 1U << (32 - kTimestampMssShift));
@@ -107,13 +111,18 @@ SYNTICK_INLINE uint64_t hash_flow(const SipKey& key, const Flow& flow, uint32_t 
 template <class Lanes, class Word>
 SYNTICK_INLINE Cookie<Word> encode_cookie(Word hash_low, Word hash_high, const SynOffer<Word>& offer,
                                           uint32_t server_mss) {
-  const Word mss = get_min(offer.mss, broadcast<Word>(server_mss));
-  const Word profile_index = select_profile<Lanes>(mss, offer.window_scale, offer.sack_permitted);
+  Word mss = get_min(offer.mss, broadcast<Word>(server_mss));
+  const ProfileChoice<Word> profile =
+      select_profile<Lanes>(mss, offer.window_scale, offer.sack_permitted, offer.has_timestamps);
+  mss = profile.index == kAnyScaleProfile ? get_min(mss, broadcast<Word>(kAnyScaleMaxMss)) : mss;
+  const Word exact_options =
+      offer.sack_permitted != 0 ? offer.window_scale + (1 + kRefinementSack) : offer.window_scale + 1;
+  const Word tag = profile.is_inexact != 0 ? exact_options << kRefinementCopyShift | exact_options : Word{};
   // A SYN requests ECN with ECE and CWR, and only the timestamp has a bit to remember it.
   const Word has_ecn = offer.has_timestamps != 0 ? offer.tcp_flags >> 6 & offer.tcp_flags >> 7 & 1 : Word{};
-  return {.sequence = hash_low ^ profile_index << kSequenceTagBits,
-          .timestamp = hash_high ^ (mss << kTimestampMssShift | has_ecn << kTimestampTagBits),
-          .profile_index = profile_index,
+  return {.sequence = hash_low ^ profile.index << kSequenceTagBits,
+          .timestamp = hash_high ^ (mss << kTimestampMssShift | has_ecn << kTimestampTagBits | tag),
+          .profile_index = profile.index,
           .has_ecn = has_ecn};
 }
 
@@ -146,15 +155,23 @@ SYNTICK_INLINE bool decode_cookie(uint64_t hash, const ServerOptions& server, co
                                   Handshake& handshake) {
   const uint32_t sequence_bits = (completion.acknowledgement - 1) ^ static_cast<uint32_t>(hash);
   const uint32_t profile_index = sequence_bits >> kSequenceTagBits;
-  if (sequence_bits << (32 - kSequenceTagBits) != 0 || profile_index >= kProfileCount) return false;
+  if (sequence_bits << (32 - kSequenceTagBits) != 0) return false;
   const bool has_echo = completion.options.has_timestamps && completion.options.timestamp_echo != 0;
   const uint32_t timestamp_bits =
       has_echo ? completion.options.timestamp_echo ^ static_cast<uint32_t>(hash >> 32) : 0;
-  if (timestamp_bits << (32 - kTimestampTagBits) != 0) return false;
+  const uint32_t refinement = timestamp_bits % (2 * kRefinementSack);
+  if (timestamp_bits % (1U << kTimestampTagBits) != (refinement << kRefinementCopyShift | refinement))
+    return false;
+  Profile profile = kProfiles[profile_index];
+  if (refinement != 0) {
+    // An unscaled profile has the highest value, so it is never refined.
+    if (refinement % kRefinementSack <= profile.window_scale) return false;
+    profile.window_scale = static_cast<uint8_t>(refinement % kRefinementSack - 1);
+    profile.sack_permitted = refinement >= kRefinementSack;
+  }
 
   // The holder of a cookie can alter its option bits, so every value is clamped to a safe range.
   const bool is_ipv4 = completion.flow.is_ipv4();
-  const Profile& profile = kProfiles[profile_index];
   uint32_t mss = timestamp_bits >> kTimestampMssShift;
   if (mss < profile.mss_floor) mss = profile.mss_floor;
   if (mss < get_min_mss(is_ipv4)) mss = get_min_mss(is_ipv4);

@@ -136,6 +136,7 @@ nlohmann::json StatusPages::build_status(const KeyringReport& keyring) const {
   nlohmann::json status = {
       {"role", role_},
       {"version", SYNTICK_VERSION},
+      {"cookie_revision", kCookieRevision},
       {"ready", problems.empty() && keyring.is_loaded()},
       {"problems", problems},
       {"services", services_},

@@ -63,7 +63,8 @@ TEST_F(AdmissionTest, RetransmissionIsAcceptedUntilTheConnectionIsRecorded) {
 }
 
 TEST_F(AdmissionTest, ReplayWithAlteredProfileBitsIsNotAccepted) {
-  const Segment completion = draw_completion();
+  Segment completion = draw_completion();
+  completion.options = {};  // a timestamp echo would contradict some profiles
   admission.record_connection(completion);
   uint32_t replay_count = 0;
   for (uint32_t bits = 0; bits < 32; ++bits) {
@@ -116,7 +117,7 @@ TEST_F(AdmissionTest, TimestampsAfterAZeroEchoAreNotBeforeTheSynAck) {
       const uint32_t syn_ack_timestamp = std::exchange(completion.options.timestamp_echo, 0);
       const Decision decision = admission.decide(completion, {}, 0, keys, now_ms);
       ASSERT_EQ(decision.reason, Reason::kAccepted);
-      ASSERT_LE(decision.initial_timestamp - syn_ack_timestamp, (1U << 31) - (1U << kTimestampTagBits));
+      ASSERT_LT(decision.initial_timestamp - syn_ack_timestamp, 1U << 31);
     }
   }
 }

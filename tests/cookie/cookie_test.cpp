@@ -10,11 +10,36 @@ namespace {
 
 constexpr int kSampleCount = 100'000;
 
-TEST(Profile, TableAgreesWithTheListForEveryInput) {
+// The last profile with the client's SACK and either its scale or none, which is revision 1's whole rule.
+uint32_t find_exact_or_unscaled_profile(uint32_t mss, uint32_t scale, bool sack_permitted) {
+  uint32_t selected = 0;
+  for (uint32_t index = 0; index < kAnyScaleProfile; ++index) {
+    const Profile& profile = kProfiles[index];
+    if (profile.mss_floor <= mss && profile.sack_permitted == sack_permitted &&
+        (profile.window_scale == kNoWindowScale || profile.window_scale == scale)) {
+      selected = index;
+    }
+  }
+  return selected;
+}
+
+TEST(Profile, DiffersFromRevision1OnlyWhereThatDeclinedTheScale) {
   for (uint32_t mss = kMinMssIpv4; mss <= kMaxFleetMss; ++mss) {
-    for (uint32_t scale = 0; scale < 256; ++scale) {
-      for (const uint32_t sack : {0U, 1U}) {
-        ASSERT_EQ(select_profile<ScalarLanes>(mss, scale, sack), find_profile(mss, scale, sack != 0));
+    for (uint32_t bits = 0; bits < 1024; ++bits) {
+      const uint32_t scale = bits >> 2;
+      const uint32_t sack = bits & 1;
+      const uint32_t has_timestamps = bits & 2;
+      const auto choice = select_profile<ScalarLanes>(mss, scale, sack, has_timestamps);
+      const uint32_t earlier_index = find_exact_or_unscaled_profile(mss, scale, sack != 0);
+      const uint32_t scaled_index = find_scaled_profile(mss, scale, sack != 0);
+      const bool is_close =
+          scaled_index != kAnyScaleProfile && scale - kProfiles[scaled_index].window_scale <= 1;
+      if (earlier_index < kFirstScaledProfile && scale < kNoWindowScale &&
+          (has_timestamps != 0 || is_close)) {
+        ASSERT_EQ(choice.index, scaled_index);
+      } else {
+        ASSERT_EQ(choice.index, earlier_index);
+        ASSERT_EQ(choice.is_inexact, 0U);
       }
     }
   }
@@ -37,10 +62,15 @@ TEST(Cookie, RecoversOptionsExactlyOrSafely) {
     const uint32_t exact_mss = std::min<uint32_t>(get_offer(syn).mss, syn_ack.options.mss);
     ASSERT_EQ(handshake.live_key_index, key_index);
     ASSERT_LE(handshake.client_mss, exact_mss);
-    ASSERT_GE(handshake.client_mss, syn.options.has_timestamps ? exact_mss : get_min_mss(is_ipv4));
-    ASSERT_EQ(handshake.client_window_scale,
-              syn_ack.options.has_window_scale ? syn.options.window_scale : kNoWindowScale);
+    const uint32_t max_mss = handshake.profile_index == kAnyScaleProfile ? kAnyScaleMaxMss : kMaxFleetMss;
+    ASSERT_GE(handshake.client_mss,
+              syn.options.has_timestamps ? std::min(exact_mss, max_mss) : get_min_mss(is_ipv4));
+    const uint32_t offered_scale = std::min<uint32_t>(get_offer(syn).window_scale, kNoWindowScale);
+    ASSERT_EQ(syn_ack.options.has_window_scale, handshake.client_window_scale != kNoWindowScale);
     ASSERT_LE(syn_ack.options.has_window_scale, syn.options.has_window_scale);
+    if (syn.options.has_timestamps || syn_ack.options.has_window_scale) {
+      ASSERT_LE(offered_scale - handshake.client_window_scale, syn.options.has_timestamps ? 0U : 1U);
+    }
     ASSERT_EQ(handshake.sack_permitted, syn.options.sack_permitted);
     ASSERT_EQ(handshake.has_timestamps, syn.options.has_timestamps);
     ASSERT_EQ(handshake.has_ecn, (syn_ack.flags & kEce) != 0);
@@ -109,6 +139,33 @@ TEST(Cookie, TimestampEchoRefinesOrRefutes) {
   ASSERT_TRUE(validate_completion(keys, completion, handshake));
   EXPECT_EQ(handshake.client_mss, 1360);
   EXPECT_FALSE(handshake.has_ecn);
+}
+
+TEST(Cookie, ZeroStrippedOrShiftedEchoNeverOverstatesScaleOrSack) {
+  SynGenerator generator(6);
+  const LiveKeys keys = generator.draw_keys(1);
+  for (int sample = 0; sample < 5000; ++sample) {
+    Segment syn = generator.draw_syn(generator.draw_flag());
+    syn.options.has_timestamps = syn.options.has_window_scale = true;
+    syn.options.window_scale = static_cast<uint8_t>(sample % kNoWindowScale);
+    const Segment genuine = complete_handshake(keys.keys[0], syn);
+    Handshake handshake{};
+    for (const bool is_stripped : {false, true}) {
+      Segment completion = genuine;
+      completion.options.has_timestamps = !is_stripped;
+      completion.options.timestamp_echo = 0;
+      ASSERT_TRUE(validate_completion(keys, completion, handshake));
+      ASSERT_LE(handshake.client_window_scale, syn.options.window_scale);
+      ASSERT_LE(handshake.sack_permitted, syn.options.sack_permitted);
+    }
+    for (uint32_t bit = 0; bit < kTimestampTagBits; ++bit) {
+      for (const uint32_t shift : {1U << bit, -(1U << bit), 1 + generator.draw_below(30'000)}) {
+        Segment completion = genuine;
+        completion.options.timestamp_echo += shift;
+        ASSERT_FALSE(validate_completion(keys, completion, handshake)) << "shift " << shift;
+      }
+    }
+  }
 }
 
 TEST(Cookie, RefusesAnMssBelowTheMinimum) {

@@ -1,2 +1,2 @@
 syntick_add_test(cookie_vectors_test syntick_filter syntick_keyring)
-target_compile_definitions(cookie_vectors_test PRIVATE SYNTICK_VECTORS_PATH="${CMAKE_CURRENT_SOURCE_DIR}/vectors.jsonl")
+target_compile_definitions(cookie_vectors_test PRIVATE SYNTICK_VECTORS_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}")

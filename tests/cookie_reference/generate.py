@@ -79,8 +79,12 @@ class FamilyVectors:
     def generate_offers(self):
         offers = {
             **{f"MSS {mss}": {"mss": mss} for mss in [None, 0, 535, 1219, 1359, 65535]},
-            **{f"window scale {scale}": {"window_scale": scale} for scale in [0, 3, 14, 255]},
-            "window scale without SACK": {"has_sack": False},
+            **{f"window scale {scale}": {"window_scale": scale} for scale in [*range(16), 255]},
+            **{f"window scale {scale} without timestamps": {"window_scale": scale, "timestamps": None}
+               for scale in [0, 1, 3, 4, 11, 13, 14]},
+            **{f"window scale {scale} without SACK": {"window_scale": scale, "has_sack": False}
+               for scale in [7, 14, 15]},
+            **{f"window scale {scale}, MSS 1212": {"window_scale": scale, "mss": 1212} for scale in [7, 10]},
             "ECN": {"flags": SYN | ECE | CWR},
             "ECN without timestamps": {"flags": SYN | ECE | CWR, "timestamps": None},
             "ECE alone": {"flags": SYN | ECE},
@@ -92,6 +96,8 @@ class FamilyVectors:
             yield from generate_handshake(name, self.make_syn(**fields))
         for key_name in KEYS:
             yield from generate_handshake(f"MSS 8960, {key_name} key", self.make_syn(mss=8960), key_name)
+            yield from generate_handshake(f"MSS 8960 without SACK, {key_name} key",
+                                          self.make_syn(mss=8960, has_sack=False), key_name)
 
     def generate_altered_completions(self):
         syn = self.make_syn(mss=1400, flags=SYN | ECE | CWR)
@@ -119,6 +125,17 @@ class FamilyVectors:
         for key_names in [["jumbo"], ["jumbo", "default"], ["default", "small"], ["small", "jumbo"]]:
             yield make_completion_vector(f"validated with {' and '.join(key_names)}", genuine, key_names)
 
+    def generate_altered_refinements(self):
+        for scale in [None, 1, 4, 14]:
+            syn = self.make_syn(window_scale=scale)
+            genuine = make_completion(syn, reference.answer_syn(KEYS["default"], UNIX_TIME_MS, syn))
+            value, echo = genuine.timestamps
+            echoes = {"zero": 0, "+ 1": (echo + 1) & MASK_32, "+ 2^15": (echo + 2**15) & MASK_32,
+                      **{f"refinement XOR {bits}": echo ^ bits << 15 ^ bits for bits in [4, 5, 16]}}
+            for name, altered_echo in echoes.items():
+                yield make_completion_vector(f"window scale {scale}, TSecr {name}",
+                                             replace(genuine, timestamps=(value, altered_echo)))
+
     def generate_slot_edges(self):
         for key_name, key in KEYS.items():
             slot_length_ms = reference.get_slot_length_ms(key)
@@ -144,7 +161,8 @@ def generate_vectors():
     for family in NETWORKS:
         vectors = FamilyVectors(family)
         for vector in itertools.chain(vectors.generate_profiles(), vectors.generate_offers(),
-                                      vectors.generate_altered_completions(), vectors.generate_slot_edges()):
+                                      vectors.generate_altered_completions(),
+                                      vectors.generate_altered_refinements(), vectors.generate_slot_edges()):
             yield {**vector, "name": f"{family}, {vector['name']}"}
 
 

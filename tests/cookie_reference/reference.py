@@ -49,9 +49,12 @@ PROFILES = [
         (9, True, [1220]),
         (10, True, [1220]),
         (8, True, [536, 1220, 1240, 1280, 1340, 1360, 1380, 1400, 1412, 1440, 1452, 1460]),
+        (0, False, [536]),
+        (12, True, [1220]),
     ]
     for mss_floor in mss_floors
 ]
+ANY_SCALE_PROFILE = 30
 
 
 def compute_hkdf_sha256(input_key, info, length):
@@ -130,9 +133,22 @@ def get_server_mss(key, segment):
 
 
 def select_profile(mss, syn):
-    return max(index for index, profile in enumerate(PROFILES)
-               if profile.mss_floor <= mss and profile.has_sack == syn.has_sack
-               and profile.window_scale in (syn.window_scale, None))
+    candidates = [(profile.window_scale, index) for index, profile in enumerate(PROFILES)
+                  if profile.mss_floor <= mss and profile.has_sack == syn.has_sack]
+    if syn.window_scale is not None and syn.window_scale <= 14:
+        scale, index = max([(scale, index) for scale, index in candidates
+                            if scale is not None and scale <= syn.window_scale],
+                           default=(0, ANY_SCALE_PROFILE))
+        if syn.timestamps is not None or (index != ANY_SCALE_PROFILE and syn.window_scale - scale <= 1):
+            return index
+    return max(index for scale, index in candidates if scale is None)
+
+
+def compute_refinement(profile_index, syn):
+    scale = PROFILES[profile_index].window_scale
+    if profile_index != ANY_SCALE_PROFILE and scale in (None, syn.window_scale):
+        return 0
+    return syn.window_scale + 1 + 16 * syn.has_sack
 
 
 def answer_syn(key, unix_time_ms, syn):
@@ -142,6 +158,9 @@ def answer_syn(key, unix_time_ms, syn):
         return None
     mss = min(client_mss, get_server_mss(key, syn))
     profile_index = select_profile(mss, syn)
+    if profile_index == ANY_SCALE_PROFILE:
+        mss = min(mss, 1535)
+    refinement = compute_refinement(profile_index, syn)
     has_ecn = syn.flags & (ECE | CWR) == ECE | CWR and syn.timestamps is not None
     low, high = compute_hash_halves(key, get_slot(key, unix_time_ms), syn, syn.sequence_number)
     return Segment(
@@ -156,7 +175,8 @@ def answer_syn(key, unix_time_ms, syn):
         mss=get_server_mss(key, syn),
         window_scale=None if PROFILES[profile_index].window_scale is None else key.window_scale,
         has_sack=syn.has_sack,
-        timestamps=syn.timestamps and (high ^ mss << 21 ^ has_ecn << 20, syn.timestamps[0]))
+        timestamps=syn.timestamps and (
+            high ^ mss << 21 ^ has_ecn << 20 ^ refinement << 15 ^ refinement, syn.timestamps[0]))
 
 
 def validate_with_slot(key, slot, completion):
@@ -164,9 +184,15 @@ def validate_with_slot(key, slot, completion):
     bits = (completion.acknowledgement_number - 1) & MASK_32 ^ low
     echo = completion.timestamps[1] if completion.timestamps else 0
     extra = echo ^ high if echo else 0
-    if bits % 2**27 or bits >> 27 >= len(PROFILES) or extra % 2**20:
+    refinement = extra % 32
+    if bits % 2**27 or extra % 2**20 != refinement << 15 | refinement:
         return None
     profile = PROFILES[bits >> 27]
+    if refinement:
+        window_scale = refinement % 16 - 1
+        if profile.window_scale is None or window_scale < profile.window_scale:
+            return None
+        profile = Profile(window_scale, refinement >= 16, profile.mss_floor)
     mss = max(extra >> 21, profile.mss_floor, get_minimum_mss(completion))
     return ConnectionOptions(
         mss=min(mss, get_server_mss(key, completion)),

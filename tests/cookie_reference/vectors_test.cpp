@@ -19,13 +19,13 @@ using nlohmann::json;
 constexpr ServiceSet kVectorServices = {2, {{kIpv4Service.address, 443}, {kIpv6Service.address, 443}}};
 constexpr uint32_t kCopyCount = 37;  // whole vectors of lanes and a remainder
 
-std::vector<json> read_vectors(std::string_view type) {
+std::vector<json> read_vectors(std::string_view type, const std::string& file_name = "vectors.jsonl") {
   std::vector<json> vectors;
-  std::ifstream file(SYNTICK_VECTORS_PATH);
+  std::ifstream file(SYNTICK_VECTORS_DIRECTORY "/" + file_name);
   for (std::string line; std::getline(file, line);) {
     if (json vector = json::parse(line); vector["type"] == type) vectors.push_back(std::move(vector));
   }
-  EXPECT_FALSE(vectors.empty()) << "no vector of type " << type << " in " << SYNTICK_VECTORS_PATH;
+  EXPECT_FALSE(vectors.empty()) << "no vector of type " << type << " in " << file_name;
   return vectors;
 }
 
@@ -62,6 +62,20 @@ TEST(CookieVectors, SlotKeysMatch) {
     const auto bytes =
         std::bit_cast<std::array<uint8_t, 16>>(derive_slot_key(get_key(vector["key"]), vector["slot"]));
     EXPECT_EQ(format_hex(bytes), vector["slot_key"].get<std::string>()) << vector["name"];
+  }
+}
+
+// revision-1.jsonl is frozen: it has the valid completions that revision 1's own reference generated.
+TEST(CookieVectors, CookiesOfRevision1KeepTheirMeaning) {
+  for (const json& vector : read_vectors("completion", "revision-1.jsonl")) {
+    const std::string text = vector["packet"];
+    std::vector<uint8_t> bytes(text.size() / 2);
+    ASSERT_TRUE(parse_hex(text, bytes));
+    Segment segment;
+    ASSERT_EQ(parse_segment({bytes.data(), static_cast<uint32_t>(bytes.size())}, segment), ParseStatus::kOk);
+    Handshake handshake{};
+    ASSERT_TRUE(validate_completion(get_live_keys(vector), segment, handshake)) << vector["name"];
+    EXPECT_EQ(convert_to_options(handshake), vector["options"]) << vector["name"];
   }
 }
 

@@ -243,17 +243,23 @@ class AdmissionSuite:
             established.expect_echo(b"after")
         retransmit_until_echoed(connector.request_cookie(), b"new")
 
-    def test_window_scale_is_recovered_exactly(self, start_fleet):
+    @pytest.mark.parametrize("other_options, expected_shifts", [
+        ([("SAckOK", b"")], [2, 3, *range(5, 14)]),
+        ([("SAckOK", b""), ("Timestamp", (1, 0))], list(range(15))),
+        ([("Timestamp", (1, 0))], list(range(15)))], ids=["sack", "sack_timestamps", "timestamps"])
+    def test_window_scale_is_never_overstated(self, start_fleet, other_options, expected_shifts):
         _, connector = start_fleet()
-        window_size, data = 8192, make_data(12000)
+        window_size, data = 16384, make_data(20000)
         scaled_shifts, connections = [], []
         for shift in range(15):
-            connection = connector.request_cookie(options=[("MSS", 1460), ("WScale", shift), ("SAckOK", b"")])
+            connection = connector.request_cookie(options=[("MSS", 1460), ("WScale", shift), *other_options])
             is_scaled = get_option(connection.syn_ack, "WScale") is not None
             scaled_shifts += [shift] * is_scaled
             connection.window = window_size >> shift if is_scaled else window_size
             connection.send_stream(data)
-            connection.receive_until(lambda: len(connection.received_bytes) > window_size // 2, False)
+            is_understated = shift in (3, 11, 13) and 0 not in expected_shifts
+            minimum_size = window_size // (4 if is_understated else 2)
+            connection.receive_until(lambda: len(connection.received_bytes) > minimum_size, False)
             connections.append(connection)
         time.sleep(SILENCE_S)
         for connection in connections:
@@ -262,7 +268,7 @@ class AdmissionSuite:
             assert len(connection.received_bytes) <= window_size
             connection.send_segment()
             connection.expect_stream(data)
-        assert {6, 7, 8} <= set(scaled_shifts)
+        assert scaled_shifts == expected_shifts
 
     def test_announced_window_is_usable_at_once(self, start_fleet):
         _, connector = start_fleet()
