@@ -31,7 +31,7 @@ endfunction()
 
 # syntick_add_test(NAME DEPENDENCY...): a GoogleTest program of the directory's sources, run by CTest.
 function(syntick_add_test name)
-  syntick_add_executable(${name} GTest::gtest_main GTest::gmock ${ARGN})
+  syntick_add_executable(${name} GTest::gtest_main GTest::gmock syntick_base ${ARGN})
   syntick_configure_test_program(${name})
   add_test(NAME ${name} COMMAND ${name})
 endfunction()

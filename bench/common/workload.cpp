@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/endpoint.hpp"
+#include "base/services.hpp"
 #include "model/syn_layout.hpp"
 #include "packet/lanes.hpp"
 #include "responder/lanes/kernels.hpp"
@@ -21,21 +22,23 @@ Flow draw_flow(lab::Random& random, const Endpoint& service) {
   return {source, service.address, static_cast<uint16_t>(1024 + random.draw_below(64512)), service.port};
 }
 
+std::vector<Endpoint> get_endpoints() {
+  return {parse_endpoint("192.0.2.1:443"), parse_endpoint("[2001:db8::1]:443")};
+}
+
 }  // namespace
 
-ServiceSet get_services() {
-  return {2, {parse_endpoint("192.0.2.1:443"), parse_endpoint("[2001:db8::1]:443")}};
-}
+ServiceSet get_services() { return make_service_set(get_endpoints()); }
 
 Workload make_workload(uint64_t seed, double ipv6_fraction, const SynEditor& edit_syn) {
   constexpr uint16_t kMssValues[] = {1460, 1460, 1460, 1452, 1440, 1412, 1400, 1380, 1360, 1240};
-  const ServiceSet services = get_services();
+  const std::vector<Endpoint> endpoints = get_endpoints();
   lab::Random random(seed);
   Workload workload;
   uint8_t output[kMaxHeadersSize + sizeof(kPayload)];
   for (uint32_t index = 0; index < kPacketCount; ++index) {
     const lab::SynFields fields = {
-        .flow = draw_flow(random, services.endpoints[random.draw_bernoulli(ipv6_fraction) ? 1 : 0]),
+        .flow = draw_flow(random, endpoints[random.draw_bernoulli(ipv6_fraction) ? 1 : 0]),
         .sequence = static_cast<uint32_t>(random.draw_bits()),
         .timestamp = static_cast<uint32_t>(random.draw_bits()),
         .mss = kMssValues[random.draw_below(std::size(kMssValues))],

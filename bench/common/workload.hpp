@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "model/random.hpp"
+#include "packet/service_set.hpp"
 #include "packet/write.hpp"
 
 namespace syntick::bench {

@@ -12,7 +12,7 @@ underscores or dashes. A flag overrides its key. An unknown key is an error. *sy
 # KEYS
 
 *service*
-	The protected _address_:_port_, or an array of up to 16. IPv6 is [_address_]:_port_. Required.
+	The protected _address_:_port_ or _address_:_first_-_last_, or an array of up to 256. IPv6 is [_address_]:_port_. Required.
 
 *keyring*
 	A file or an https:// URL, reread every second. The default is _/run/syntick/keyring.toml_. A URL needs

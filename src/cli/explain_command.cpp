@@ -7,6 +7,7 @@
 #include "base/endpoint.hpp"
 #include "base/errors.hpp"
 #include "base/log.hpp"
+#include "base/services.hpp"
 #include "cli/explain_output.hpp"
 #include "cli/fleet_flags.hpp"
 #include "node/node_config.hpp"

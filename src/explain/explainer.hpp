@@ -6,6 +6,7 @@
 
 #include "explain/capture.hpp"
 #include "explain/diagnosis.hpp"
+#include "packet/service_set.hpp"
 
 namespace syntick {
 

@@ -15,14 +15,6 @@ namespace {
 // With offload, the workers see only SYNs with rare layouts.
 constexpr double kOffloadReplyShare = 15.0 / 16;
 
-Ipv4ServiceSet select_ipv4_services(const ServiceSet& services) {
-  Ipv4ServiceSet selected{};
-  for (const Endpoint& endpoint : std::span(services.endpoints, services.count)) {
-    if (endpoint.address.is_ipv4()) selected.endpoints[selected.count++] = endpoint;
-  }
-  return selected;
-}
-
 class XdpTransport final : public FilterTransport {
  public:
   void declare_options(OptionSet& options) override {
@@ -94,11 +86,10 @@ class XdpTransport final : public FilterTransport {
     mac_address_ = get_mac_address(interface_);
     const double reply_interval_ns =
         offload_reply_rate_ == 0 ? 0 : std::ceil(kNanosecondsPerSecond / offload_reply_rate_ * queue_count);
-    program_.emplace(interface_, XdpSettings{.services = services,
-                                             .ipv4_services = select_ipv4_services(services),
-                                             .mac_address = mac_address_,
+    program_.emplace(interface_, XdpSettings{.mac_address = mac_address_,
                                              .reply_interval_ns = static_cast<uint64_t>(reply_interval_ns),
-                                             .is_offload = is_offload_});
+                                             .is_offload = is_offload_,
+                                             .services = services});
   }
 
   std::optional<std::string> find_problem() const {

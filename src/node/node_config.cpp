@@ -1,9 +1,6 @@
 #include "node/node_config.hpp"
 
-#include <fmt/core.h>
-
 #include "base/endpoint.hpp"
-#include "base/errors.hpp"
 
 namespace syntick {
 namespace {
@@ -28,27 +25,13 @@ void declare_keyring_options(OptionSet& options, KeyringSourceOptions& source) {
 
 }  // namespace
 
-void add_service(ServiceSet& services, const std::string& text) {
-  const Endpoint service = parse_endpoint(text);
-  if (service.port == 0 || is_unspecified(service.address)) {
-    throw InputError(
-        fmt::format("\"{}\" is a wildcard; give the address and port that clients connect to", text));
-  }
-  if (services.contains(service.address, service.port)) {
-    throw InputError(fmt::format("\"{}\" is listed twice; remove one", text));
-  }
-  if (services.count == kMaxServices) {
-    throw InputError(fmt::format("\"{}\" exceeds the limit of {} services on one node", text, kMaxServices));
-  }
-  services.endpoints[services.count++] = service;
-}
-
 void declare_node_options(OptionSet& options, NodeConfig& config) {
   config.admin_listen = parse_endpoint(kDefaultAdminEndpoint);
 
   declare_keyring_options(options, config.keyring);
   options
-      .add_option("service", "ADDR:PORT", "Protected address and port; IPv6 is [ADDR]:PORT",
+      .add_option("service", "ADDR:PORT",
+                  "Protected address and port, or ADDR:FIRST-LAST; IPv6 is [ADDR]:PORT",
                   [&config](const std::string& text) { add_service(config.services, text); })
       .set_required()
       .set_repeatable();

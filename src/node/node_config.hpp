@@ -1,9 +1,9 @@
 // The options that every daemon has.
 #pragma once
 
+#include "base/services.hpp"
 #include "keyring/source.hpp"
 #include "node/option_set.hpp"
-#include "packet/address.hpp"
 
 namespace syntick {
 
@@ -13,9 +13,6 @@ struct NodeConfig {
   Endpoint admin_listen{};  // loopback unless configured
   uint32_t worker_count = 1;
 };
-
-// Adds one --service value. Throws InputError.
-void add_service(ServiceSet& services, const std::string& text);
 
 // Declares --keyring and its HTTPS options, --service, --admin-listen and --workers.
 void declare_node_options(OptionSet& options, NodeConfig& config);

@@ -11,6 +11,7 @@
 #include "base/clock.hpp"
 #include "base/endpoint.hpp"
 #include "base/json.hpp"
+#include "base/services.hpp"
 
 namespace syntick {
 namespace {
@@ -72,9 +73,7 @@ std::string format_readiness(const std::vector<std::string>& problems) {
 
 StatusPages::StatusPages(std::string role, const ServiceSet& services, KeyringWatcher& keyring_watcher)
     : role_(std::move(role)), keyring_watcher_(keyring_watcher), start_monotonic_ms_(get_monotonic_ms()) {
-  for (const Endpoint& service : std::span(services.endpoints, services.count)) {
-    services_.push_back(format_endpoint(service));
-  }
+  for (const Service& service : list_services(services)) services_.push_back(format_service(service));
 }
 
 std::vector<std::string> StatusPages::find_readiness_problems() const {

@@ -6,7 +6,7 @@
 #include "keyring/watcher.hpp"
 #include "node/http_server.hpp"
 #include "node/metrics.hpp"
-#include "packet/address.hpp"
+#include "packet/service_set.hpp"
 
 namespace syntick {
 

@@ -19,15 +19,12 @@ struct Address {
              load_raw<uint32_t>(source + 12)}};
   }
   SYNTICK_INLINE bool is_ipv4() const { return (words[0] | words[1] | (words[2] ^ kIpv4Marker)) == 0; }
-  // Zero if the last `kWordCount` words of the addresses are equal.
-  template <int kWordCount = 4>
-  SYNTICK_INLINE uint32_t get_difference(const Address& other) const {
+  SYNTICK_INLINE bool operator==(const Address& other) const {
     uint32_t difference = 0;
     SYNTICK_UNROLL
-    for (int index = 4 - kWordCount; index < 4; ++index) difference |= words[index] ^ other.words[index];
-    return difference;
+    for (int index = 0; index < 4; ++index) difference |= words[index] ^ other.words[index];
+    return difference == 0;
   }
-  SYNTICK_INLINE bool operator==(const Address& other) const { return get_difference(other) == 0; }
 };
 
 // Ports are in host order throughout.
@@ -49,36 +46,5 @@ struct Flow {
   SYNTICK_INLINE Flow get_reverse() const { return {destination, source, destination_port, source_port}; }
   bool operator==(const Flow&) const = default;
 };
-
-inline constexpr uint32_t kMaxServices = 16;
-
-// The protected endpoints. Compares the last `kAddressWords` words of each address.
-template <int kAddressWords>
-struct BasicServiceSet {
-  uint32_t count;
-  Endpoint endpoints[kMaxServices];
-
-  SYNTICK_INLINE bool contains(const Address& address, uint16_t port) const {
-    return has_match(address, port, 0xffff);
-  }
-  SYNTICK_INLINE bool contains_address(const Address& address) const { return has_match(address, 0, 0); }
-
-  // Has no early exit: with one, the BPF verifier of Linux 6.12 exceeds its limit at kMaxServices.
-  SYNTICK_INLINE bool has_match(const Address& address, uint32_t port, uint32_t port_mask) const {
-    int64_t signs = 0;
-    SYNTICK_UNROLL
-    for (uint32_t index = 0; index < kMaxServices; ++index) {
-      if (index >= count) break;
-      const Endpoint& endpoint = endpoints[index];
-      const uint32_t address_difference = endpoint.address.get_difference<kAddressWords>(address);
-      signs |= int64_t{address_difference | ((endpoint.port ^ port) & port_mask)} - 1;
-    }
-    return signs < 0;
-  }
-};
-
-using ServiceSet = BasicServiceSet<4>;
-// Faster, if the endpoints and every address searched for are IPv4.
-using Ipv4ServiceSet = BasicServiceSet<1>;
 
 }  // namespace syntick

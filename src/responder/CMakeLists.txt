@@ -1,2 +1,2 @@
 add_subdirectory(lanes)
-syntick_add_library(syntick_responder syntick_lanes)
+syntick_add_library(syntick_responder syntick_base syntick_lanes)

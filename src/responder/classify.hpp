@@ -2,6 +2,7 @@
 #pragma once
 
 #include "packet/parse.hpp"
+#include "packet/service_set.hpp"
 #include "responder/outcome.hpp"
 
 namespace syntick {

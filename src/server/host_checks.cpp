@@ -11,6 +11,7 @@
 #include <sstream>
 
 #include "base/endpoint.hpp"
+#include "base/services.hpp"
 #include "base/system_call.hpp"
 #include "packet/segment.hpp"
 #include "server/listeners.hpp"
@@ -46,10 +47,6 @@ constexpr Capability kCapabilities[] = {
     {CAP_NET_RAW, "CAP_NET_RAW", "send SYN-ACKs"},
     {CAP_SYS_ADMIN, "CAP_SYS_ADMIN", "load the BPF programs and open the maps of attached ones"},
 };
-
-std::span<const Endpoint> get_endpoints(const ServiceSet& services) {
-  return {services.endpoints, services.count};
-}
 
 Problems check_sysctls() {
   Problems problems;
@@ -94,7 +91,7 @@ Problems check_capabilities() {
 Problems check_tcp_settings(const ServiceSet& services) {
   Problems problems = check_sysctls();
   const std::vector<Listener> listeners = list_listeners();
-  for (const Endpoint& service : get_endpoints(services)) {
+  for (const Service& service : list_services(services)) {
     if (std::ranges::any_of(listeners, [&](const Listener& listener) {
           return listener.is_mptcp && listener.can_accept(service);
         })) {
@@ -102,7 +99,7 @@ Problems check_tcp_settings(const ServiceSet& services) {
           fmt::format("the listener of {} uses MPTCP, which cannot accept a cookie; make the "
                       "application listen with TCP, or restart it after `sysctl -w "
                       "net.mptcp.enabled=0`",
-                      format_endpoint(service)));
+                      format_service(service)));
     }
   }
   return problems;
@@ -111,11 +108,11 @@ Problems check_tcp_settings(const ServiceSet& services) {
 Problems check_listeners_exist(const ServiceSet& services) {
   Problems problems;
   const std::vector<Listener> listeners = list_listeners();
-  for (const Endpoint& service : get_endpoints(services)) {
+  for (const Service& service : list_services(services)) {
     if (std::ranges::none_of(listeners,
                              [&](const Listener& listener) { return listener.can_accept(service); })) {
       problems.push_back(fmt::format("no socket listens on {}; start the application, or correct --service",
-                                     format_endpoint(service)));
+                                     format_service(service)));
     }
   }
   return problems;

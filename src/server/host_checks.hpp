@@ -7,7 +7,7 @@
 
 #include "base/interface.hpp"
 #include "cookie/keys.hpp"
-#include "packet/address.hpp"
+#include "packet/service_set.hpp"
 
 namespace syntick::kernel {
 

@@ -62,8 +62,8 @@ void append_listeners(mnl_socket* socket, uint8_t family, std::vector<Listener>&
 
 }  // namespace
 
-bool Listener::can_accept(const Endpoint& service) const {
-  if (endpoint.port != service.port) return false;
+bool Listener::can_accept(const Service& service) const {
+  if (!service.has_port(endpoint.port)) return false;
   if (!is_unspecified(endpoint.address)) return endpoint.address == service.address;
   return endpoint.address.is_ipv4() ? service.address.is_ipv4() : !service.address.is_ipv4() || !is_ipv6_only;
 }

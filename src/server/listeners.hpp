@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "packet/address.hpp"
+#include "packet/service_set.hpp"
 
 namespace syntick::kernel {
 
@@ -12,7 +12,8 @@ struct Listener {
   bool is_ipv6_only = false;
   bool is_mptcp = false;  // reported only to a process with CAP_NET_ADMIN
 
-  bool can_accept(const Endpoint& service) const;
+  // True if it listens on one of the service's ports.
+  bool can_accept(const Service& service) const;
 };
 
 std::vector<Listener> list_listeners();

@@ -50,7 +50,7 @@ TEST(OptionSet, FlagsAndKeysGiveTheSameResult) {
                                    load_config("", keys + "admin_listen = '[::1]:9'"),
                                    load_config("", keys + "admin-listen = '[::1]:9'")}) {
     ASSERT_EQ(config.node.services.count, 2);
-    EXPECT_EQ(format_endpoint(config.node.services.endpoints[1]), "[2001:db8::1]:80");
+    EXPECT_EQ(format_service(config.node.services.services[1]), "[2001:db8::1]:80");
     EXPECT_EQ(format_endpoint(config.node.admin_listen), "[::1]:9");
     EXPECT_EQ(config.node.worker_count, 3);
     EXPECT_TRUE(config.is_offloaded);
@@ -61,7 +61,7 @@ TEST(OptionSet, FlagReplacesKey) {
   const TestConfig config = load_config("--service 192.0.2.2:80 --offload=false",
                                         "service = '192.0.2.1:443'\nworkers = 2\noffload = true");
   ASSERT_EQ(config.node.services.count, 1);
-  EXPECT_EQ(format_endpoint(config.node.services.endpoints[0]), "192.0.2.2:80");
+  EXPECT_EQ(format_service(config.node.services.services[0]), "192.0.2.2:80");
   EXPECT_EQ(config.node.worker_count, 2);
   EXPECT_FALSE(config.is_offloaded);
 }
@@ -92,7 +92,7 @@ TEST(OptionSet, RefusesTooManyServices) {
   std::string flags;
   for (uint32_t port = 1; port <= kMaxServices + 1; ++port)
     flags += " --service 192.0.2.1:" + std::to_string(port);
-  EXPECT_THAT(get_load_error(flags), HasSubstr("exceeds the limit of 16 services"));
+  EXPECT_THAT(get_load_error(flags), HasSubstr("exceeds the limit of 256 services"));
 }
 
 }  // namespace

@@ -16,7 +16,8 @@ namespace {
 
 using nlohmann::json;
 
-constexpr ServiceSet kVectorServices = {2, {{kIpv4Service.address, 443}, {kIpv6Service.address, 443}}};
+const ServiceSet kVectorServices =
+    make_service_set({{kIpv4Service.address, 443}, {kIpv6Service.address, 443}});
 constexpr uint32_t kCopyCount = 37;  // whole vectors of lanes and a remainder
 
 std::vector<json> read_vectors(std::string_view type, const std::string& file_name = "vectors.jsonl") {

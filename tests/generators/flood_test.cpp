@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "base/services.hpp"
 #include "flood/pacer.hpp"
 #include "flood/packet_forger.hpp"
 #include "generators/test_plan.hpp"
@@ -21,7 +22,7 @@ class FloodTest : public testing::Test {
     plan_.clients.stack_mix = {4, 3, 1, 1, 1};
     plan_.clients.mss_mix = {{1460, 3}, {1360, 1}};
     flood_.source_prefixes = plan_.clients.source_prefixes;
-    for (const Endpoint& service : plan_.service_endpoints) services_.endpoints[services_.count++] = service;
+    services_ = make_service_set(plan_.service_endpoints);
   }
 
   std::vector<ForgedPacket> forge_packets() {

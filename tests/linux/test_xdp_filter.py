@@ -192,11 +192,10 @@ def test_other_traffic_for_a_service_address_is_returned_unchanged(link):
             assert link.receive_frame() == link.make_frame(packet, tags, is_returned=True) + padding
 
 
-def test_the_program_loads_with_sixteen_services(link):
-    services = [f"192.0.2.{index}:80" for index in range(2, 9)] + [
-        f"[2001:db8::{index}]:80" for index in range(2, 9)]
-    link.start_filter(*(f"--service={service}" for service in services))
-    for service in [*SERVICES, *services]:
+def test_the_program_serves_256_services_and_port_ranges(link):
+    addresses = [form.format(index) for form in ("192.0.2.{}", "[2001:db8::{}]") for index in range(2, 129)]
+    link.start_filter(*(f"--service={address}:80-{100 + index}" for index, address in enumerate(addresses)))
+    for service in [*SERVICES, *(f"{address}:{80 + index}" for index, address in enumerate(addresses))]:
         request_cookie(link, make_syn(service))
     other_syn = make_syn("192.0.2.8:443")
     assert link.exchange_packet(other_syn) == bytes(other_syn)

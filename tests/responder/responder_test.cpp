@@ -121,6 +121,41 @@ TEST_P(ResponderTest, AgreesWithTheGeneralParserOnMutatedPackets) {
   }
 }
 
+TEST_P(ResponderTest, AgreesWithTheGeneralParserOnManyServices) {
+  const auto make_address = [](bool is_ipv4, uint32_t number) {
+    Address address = (is_ipv4 ? kIpv4Service : kIpv6Service).address;
+    address.words[3] ^= to_wire(number);
+    return address;
+  };
+  std::vector<Service> list;
+  for (uint32_t index = 0; index < kMaxServices; ++index) {
+    const auto port = static_cast<uint16_t>(100 + index / 64 * 10 + index % 3);
+    list.push_back({make_address(index % 2 == 0, index % 64 / 2 * 3), port, static_cast<uint16_t>(port + 5)});
+  }
+  const ServiceSet services = make_service_set(list);
+  responder_ = Responder(services, GetParam());
+  uint32_t reply_count = 0;
+  for (uint32_t batch = 0; batch < 200; ++batch) {
+    std::vector<Packet> packets(kMaxBatchSize);
+    for (Packet& packet : packets) {
+      Segment syn = generator_.draw_syn(generator_.draw_below(4) < batch % 5);
+      const bool is_ipv4 = syn.flow.is_ipv4();
+      const bool is_varied = generator_.draw_below(20) <= batch % 20;
+      syn.flow.destination = make_address(is_ipv4, is_varied ? generator_.draw_below(100) : 0);
+      syn.flow.destination_port = static_cast<uint16_t>(is_varied ? 98 + generator_.draw_below(42) : 103);
+      if (generator_.draw_below(10) == 0) syn.flow.source = make_address(is_ipv4, generator_.draw_below(128));
+      packet = serialize_segment(syn);
+    }
+    process_packets(packets);
+    reply_count += result_->reply_count;
+    for (uint32_t index = 0; index < packets.size(); ++index) {
+      Segment syn;
+      ASSERT_EQ(result_->outcomes[index], classify_packet(views_[index], services, syn));
+    }
+  }
+  EXPECT_GT(reply_count, 10'000);
+}
+
 TEST_P(ResponderTest, HashAgreesWithLibsodium) {
   std::vector<Packet> packets(kMaxBatchSize);
   for (Packet& packet : packets) {

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "base/services.hpp"
 #include "cookie/cookie.hpp"
 #include "packet/write.hpp"
 
@@ -10,7 +11,7 @@ namespace syntick::test {
 
 inline constexpr Endpoint kIpv4Service = {{{0, 0, Address::kIpv4Marker, to_wire(0xc0000201)}}, 443};
 inline constexpr Endpoint kIpv6Service = {{{to_wire(0x20010db8), 0, 0, to_wire(1)}}, 8443};
-inline constexpr ServiceSet kServices = {2, {kIpv4Service, kIpv6Service}};
+inline const ServiceSet kServices = make_service_set({kIpv4Service, kIpv6Service});
 
 class SynGenerator {
  public:

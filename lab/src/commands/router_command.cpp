@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/errors.hpp"
+#include "base/services.hpp"
 #include "control/control.hpp"
 #include "generator/options.hpp"
 #include "router/router.hpp"
@@ -28,7 +29,7 @@ RouterConfig make_config(const RouterFlags& flags) {
   if (flags.client_bundle_size != 0)
     config.forwarding.client_format = {kMaxUdpPayloadSize, flags.client_bundle_size};
   ServiceSet& services = config.forwarding.services;
-  for (const std::string& text : flags.services) services.endpoints[services.count++] = parse_endpoint(text);
+  for (const std::string& text : flags.services) add_service(services, text);
   for (const std::string& text : flags.tun_prefixes)
     config.forwarding.tun_prefixes.push_back(parse_prefix(text));
   return config;

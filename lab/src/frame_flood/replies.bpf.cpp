@@ -3,6 +3,7 @@
 #include "packet/ethernet.hpp"
 #include "packet/lanes.hpp"
 #include "packet/parse.hpp"
+#include "packet/service_set.hpp"
 #include "replies_abi.hpp"
 
 namespace syntick::lab {

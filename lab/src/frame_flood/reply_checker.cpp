@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/clock.hpp"
+#include "base/services.hpp"
 #include "bpf/inspection.hpp"
 #include "cookie/cookie.hpp"
 #include "frame_flood/replies_abi.hpp"
@@ -34,10 +35,7 @@ ReplyChecker::ReplyChecker(std::span<const Interface> interfaces, std::span<cons
                            const std::string& keyring_path)
     : object_(get_replies_bpf_object()) {
   if (!keyring_path.empty()) keyring_watcher_.emplace(KeyringSourceOptions{.location = keyring_path});
-  ServiceSet service_set{};
-  service_set.count = std::min<uint32_t>(services.size(), kMaxServices);
-  std::copy_n(services.begin(), service_set.count, service_set.endpoints);
-  object_.set_constant(".rodata.services", service_set);
+  object_.set_constant(".rodata.services", make_service_set({services.begin(), services.end()}));
   object_.load();
   const int program = object_.get_program_descriptor("check_reply");
   for (const Interface& interface : interfaces) {

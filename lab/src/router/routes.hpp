@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/endpoint.hpp"
+#include "packet/service_set.hpp"
 #include "tunnel/framing.hpp"
 
 namespace syntick::lab {

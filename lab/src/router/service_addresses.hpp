@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "base/services.hpp"
 #include "model/address_shard.hpp"
 #include "router/ecmp.hpp"
 
@@ -15,7 +16,7 @@ namespace syntick::lab {
 class ServiceAddresses {
  public:
   explicit ServiceAddresses(const ServiceSet& services) : services_(services) {
-    for (const Endpoint& service : std::span(services.endpoints, services.count)) {
+    for (const Service& service : list_services(services)) {
       last_word_hashes_.set(hash_word(service.address.words[3]));
       if (service.address.is_ipv4()) ipv4_words_.push_back(service.address.words[3]);
     }

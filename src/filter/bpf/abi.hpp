@@ -2,8 +2,8 @@
 #pragma once
 
 #include "cookie/keys.hpp"
-#include "packet/address.hpp"
 #include "packet/ethernet.hpp"
+#include "packet/service_set.hpp"
 #include "responder/outcome.hpp"
 
 namespace syntick {
@@ -12,11 +12,10 @@ inline constexpr uint32_t kMaxXdpQueues = 256;
 
 // Fixed when the program is loaded, so the verifier removes the code that they disable.
 struct XdpSettings {
-  ServiceSet services;
-  Ipv4ServiceSet ipv4_services;  // a subset of `services`
   MacAddress mac_address;
   uint64_t reply_interval_ns;  // between offloaded SYN-ACKs on one queue; 0 means no limit
   bool is_offload;
+  ServiceSet services;
 };
 
 // Written by the worker that serves the queue.

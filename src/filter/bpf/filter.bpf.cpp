@@ -93,13 +93,7 @@ class FrameHandler {
   static constexpr uint32_t kIpVersion = kIsIpv4 ? 4 : 6;
   static constexpr uint32_t kIpHeaderSize = kIsIpv4 ? kIpv4HeaderSize : kIpv6HeaderSize;
 
-  static SYNTICK_INLINE const auto& get_services() {
-    if constexpr (kIsIpv4) {
-      return get_settings().ipv4_services;
-    } else {
-      return get_settings().services;
-    }
-  }
+  static SYNTICK_INLINE const ServiceSet& get_services() { return get_settings().services; }
 
   // Returns XDP_PASS if the frame needs classify_frame().
   SYNTICK_INLINE xdp_action try_offload() {

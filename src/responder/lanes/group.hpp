@@ -3,6 +3,7 @@
 
 #include "cookie/common_layouts.hpp"
 #include "cookie/syn_ack.hpp"
+#include "packet/service_set.hpp"
 #include "responder/lanes/transpose.hpp"
 
 namespace syntick {
@@ -17,6 +18,7 @@ class Group {
   SynOffer<Word> offer;
   Word option_word_count;
   Word outcome;
+  Word service_index;  // for every outcome but kUndecided
   Word hash_low;
   Word hash_high;
 
@@ -54,8 +56,9 @@ class Group {
     const Word header_size = words[kTcpIndex + 3] >> 2 & 0x3c;
     const Word tcp_size = kIsIpv4 ? (Lanes::swap_bytes(words[0]) & 0xffff) - kIpv4HeaderSize
                                   : Lanes::swap_bytes(words[1]) >> 16;
-    const Word errors = check_sizes(header_size, tcp_size, Lanes::load_sizes(packets)) |
-                        check_ip_header(words) | check_endpoints(words, services);
+    Word errors = check_sizes(header_size, tcp_size, Lanes::load_sizes(packets)) | check_ip_header(words);
+    errors |= check_source(packets, words + kAddressIndex, errors, services) |
+              find_services(packets, words, errors, services);
     option_word_count = errors == 0 ? (header_size - kTcpHeaderSize) >> 2 : Word{};
 
     WordSum<Word> sum;
@@ -126,10 +129,49 @@ class Group {
     }
   }
 
-  // Zero for a packet to a service from an address that is certainly a valid source.
-  static SYNTICK_INLINE Word check_endpoints(const Word* words, const ServiceSet& services) {
-    const Word* source = words + kAddressIndex;
-    const Word* destination = source + kAddressWords;
+  static SYNTICK_INLINE Address load_address(PacketView packet, int word_index) {
+    const uint8_t* address = packet.data + 4 * word_index;
+    return kIsIpv4 ? Address::load_ipv4(address) : Address::load_ipv6(address);
+  }
+
+  static SYNTICK_INLINE ServiceMatch find_service(PacketView packet, const ServiceSet& services) {
+    return services.find_service(load_address(packet, kAddressIndex + kAddressWords),
+                                 load_be16(packet.data + 4 * kTcpIndex + 2));
+  }
+
+  // Sets `service_index`. Returns zero for a packet to a service; lanes with `errors` may get either result.
+  // One lookup serves the whole vector while its packets go to one service.
+  SYNTICK_INLINE Word find_services(const PacketView* packets, const Word* words, Word errors,
+                                    const ServiceSet& services) {
+    const Word* destination = words + kAddressIndex + kAddressWords;
+    // An IPv4-mapped destination must not match an IPv4 service.
+    const Word is_mapped = kIsIpv4 ? Word{} : destination[0] == 0 ? broadcast<Word>(1U) : Word{};
+    const uint32_t lanes = Lanes::find_zeros(errors);
+    const ServiceMatch first =
+        find_service(packets[__builtin_ctz(lanes | 1U << (Lanes::kCount - 1))], services);
+    const Service& service = services.services[first.index];
+    const Word port_offset = (Lanes::swap_bytes(words[kTcpIndex]) & 0xffff) - uint32_t{service.first_port};
+    Word difference =
+        get_min(port_offset, broadcast<Word>(uint32_t{service.last_port} - service.first_port)) ^ port_offset;
+    SYNTICK_UNROLL
+    for (int index = 0; index < kAddressWords; ++index)
+      difference |= destination[index] ^ service.address.words[4 - kAddressWords + index];
+    service_index = broadcast<Word>(uint32_t{first.index});
+    if (first.is_service && (lanes & ~Lanes::find_zeros(difference)) == 0) return is_mapped;
+
+    Word results;
+    SYNTICK_UNROLL
+    for (uint32_t lane = 0; lane < Lanes::kCount; ++lane) {
+      const ServiceMatch match = find_service(packets[lane], services);
+      results[lane] = match.is_service ? match.index : kMaxServices;
+    }
+    service_index = results % kMaxServices;
+    return results / kMaxServices | is_mapped;
+  }
+
+  // Zero for an address that is certainly a valid source.
+  static SYNTICK_INLINE Word check_source(const PacketView* packets, const Word* source, Word errors,
+                                          const ServiceSet& services) {
     const Word one = broadcast<Word>(1U);
     Word bad_source = source[0] == 0 ? one : Word{};
     if constexpr (kIsIpv4) {
@@ -139,21 +181,17 @@ class Group {
     } else {
       bad_source = (source[0] & 0xff) == 0xff ? one : bad_source;
     }
-    Word no_service = one;
-    for (uint32_t service_index = 0; service_index < services.count; ++service_index) {
-      const Endpoint& service = services.endpoints[service_index];
-      if (service.address.is_ipv4() != kIsIpv4) continue;
-      Word source_difference{};
-      Word destination_difference = words[kTcpIndex] >> 16 ^ uint32_t { __builtin_bswap16(service.port) };
-      SYNTICK_UNROLL
-      for (int index = 0; index < kAddressWords; ++index) {
-        source_difference |= source[index] ^ service.address.words[4 - kAddressWords + index];
-        destination_difference |= destination[index] ^ service.address.words[4 - kAddressWords + index];
-      }
-      bad_source = source_difference == 0 ? one : bad_source;
-      no_service = get_min(no_service, destination_difference);
+    const AddressPattern& pattern = services.patterns[kIsIpv4];
+    Word difference = errors;
+    SYNTICK_UNROLL
+    for (int index = 4 - kAddressWords; index < 4; ++index)
+      difference |=
+          (source[index + kAddressWords - 4] ^ pattern.bits.words[index]) & pattern.mask.words[index];
+    for (uint32_t lanes = Lanes::find_zeros(difference); lanes != 0; lanes &= lanes - 1) {
+      const int lane = __builtin_ctz(lanes);
+      if (services.contains_address(load_address(packets[lane], kAddressIndex))) bad_source[lane] = 1;
     }
-    return bad_source | no_service;
+    return bad_source;
   }
 
   static SYNTICK_INLINE uint32_t sum_payload(const uint8_t* data, uint32_t size) {

@@ -3,6 +3,7 @@
 
 #include "cookie/keys.hpp"
 #include "packet/segment.hpp"
+#include "packet/service_set.hpp"
 #include "responder/outcome.hpp"
 
 namespace syntick {

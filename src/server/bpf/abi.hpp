@@ -3,7 +3,7 @@
 #pragma once
 
 #include "cookie/siphash.hpp"
-#include "packet/address.hpp"
+#include "packet/service_set.hpp"
 
 namespace syntick::kernel {
 
