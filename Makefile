@@ -4,6 +4,7 @@
 #   make demo-linux   the same with unmodified Linux servers in network namespaces; needs root
 #   make test         unit tests, then tests on real processes
 #   make test-slow    the exhaustive tests that `make test` leaves out
+#   make test-drivers the filter and the server on real drivers, in emulated guests; needs root
 #   make fuzz         each libFuzzer target for FUZZ_SECONDS
 #   make lint         clang-format, clang-tidy, flake8 and mypy
 #   make package      Debian packages in dist/
@@ -23,7 +24,7 @@ TEST_JOBS = $(shell expr \( $(JOBS) + 1 \) / 2)
 
 export SYNTICK_BIN_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/bin
 
-.PHONY: build demo demo-linux build-benchmark build-tests test test-slow fuzz lint package clean
+.PHONY: build demo demo-linux build-benchmark build-tests test test-slow test-drivers fuzz lint package clean
 .NOTPARALLEL:
 
 build:
@@ -53,11 +54,15 @@ build-tests:
 
 test: build-tests
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure --no-tests=error
-	$(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m 'not slow' $(PYTEST_OPTIONS)
+	$(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m 'not slow and not drivers' $(PYTEST_OPTIONS)
 
 test-slow: build-tests
 	$(BUILD_DIRECTORY)/tests/bin/forgery_test
 	$(PYTHON) -m pytest -m slow $(PYTEST_OPTIONS)
+
+# Downloads QEMU and the kernels once, into $SYNTICK_GUEST_CACHE or .cache/guests. CI=true fails on a skip.
+test-drivers: build-tests
+	CI=true $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) --tb=short tests/drivers $(PYTEST_OPTIONS)
 
 fuzz:
 	@$(INSTALL_PACKAGES) build test sanitize

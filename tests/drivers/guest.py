@@ -1,0 +1,87 @@
+"""Runs one command as root in a Debian kernel under software emulation."""
+
+import contextlib
+import dataclasses
+import os
+import shlex
+import socket
+import subprocess
+
+from drivers import images
+
+# The guest sees the `shared_directory` of boot_guest here, and can write nowhere else on the host.
+GUEST_SHARED_DIRECTORY = "/run/shared"
+KERNEL_ARGUMENTS = "console=ttyS0 loglevel=5 panic=-1 mitigations=off cryptomgr.notests no_timer_check"
+MEMORY_MIB_PER_CPU = 1024
+
+
+@dataclasses.dataclass(frozen=True)
+class Card:
+    """An emulated network card on the tap device `tap`. `device` is the value of QEMU's -device."""
+
+    driver: str
+    device: str
+    tap: str
+    tap_queue_count: int = 1
+
+
+def _make_job_script(kernel_name, command, cards):
+    environment = [f"{name}={value}" for name, value in os.environ.items()
+                   if name.startswith("SYNTICK_") or name in ("PATH", "CI", "LANG")]
+    modules = images.fetch_kernel(kernel_name) / "lib/modules"
+    full_command = ["env", "--chdir", os.getcwd(), "HOME=/root", "TMPDIR=/run/tmp", *environment, *command]
+    return f"""
+        export PATH=/usr/sbin:/usr/bin
+        mkdir -p /lib/modules
+        mount -o bind {shlex.quote(str(modules))} /lib/modules
+        ln -sf {shlex.quote(str(images.fetch_tools() / "modprobe"))} /sbin/modprobe
+        for driver in tun {" ".join(card.driver for card in cards)}; do /sbin/modprobe $driver; done
+        /bin/ip link set lo up
+        /usr/bin/{shlex.join(map(str, full_command))} <>$(echo /dev/vport*p1) >&0 2>&0
+        echo $? >{GUEST_SHARED_DIRECTORY}/exit-status
+        /run/busybox poweroff -f
+        """
+
+
+def _make_card_arguments(cards):
+    for index, card in enumerate(cards):
+        # Two igb cards on one PCI bus collide, so each has its own root port.
+        yield from ["-netdev", f"tap,id=net{index},ifname={card.tap},queues={card.tap_queue_count},"
+                               "script=no,downscript=no,vhost=off",
+                    "-device", f"pcie-root-port,id=port{index},chassis={index + 1}",
+                    "-device", f"{card.device},netdev=net{index},bus=port{index},romfile=,"
+                               f"mac=02:00:00:00:01:{index:02x}"]
+
+
+@contextlib.contextmanager
+def boot_guest(kernel_name, command, shared_directory, namespace, cards=(), cpu_count=2):
+    """Yield a socket connected to the standard streams of `command`. The taps of `cards` are in `namespace`.
+
+    The guest powers off when `command` exits, and leaves `console.log` and `exit-status` in
+    `shared_directory`. It is killed at the end of the `with` block.
+    """
+    tools = images.fetch_tools()
+    (shared_directory / "job").write_text(_make_job_script(kernel_name, command, cards))
+    stream, guest_stream = socket.socketpair()
+    qemu_command = [
+        *images.get_tool_command("usr/bin/qemu-system-x86_64"), "-L", tools / "usr/share/qemu",
+        "-L", tools / "usr/share/seabios", "-nodefaults", "-no-user-config", "-no-reboot", "-display", "none",
+        "-accel", "tcg", "-machine", "q35", "-cpu", "max,-la57", "-smp", cpu_count,
+        "-m", MEMORY_MIB_PER_CPU * (cpu_count + 1), "-serial", f"file:{shared_directory}/console.log",
+        "-kernel", images.fetch_kernel(kernel_name) / "vmlinuz",
+        "-initrd", images.build_initramfs(kernel_name), "-append", KERNEL_ARGUMENTS, "-device", "virtio-rng",
+        "-virtfs", "local,mount_tag=host,path=/,security_model=none,readonly=on,multidevs=remap",
+        "-virtfs", f"local,mount_tag=shared,path={shared_directory},security_model=none",
+        "-chardev", f"socket,id=stream,fd={guest_stream.fileno()}", "-device", "virtio-serial",
+        "-device", "virtserialport,chardev=stream,nr=1", *_make_card_arguments(cards)]
+    with stream:
+        with guest_stream:
+            process = subprocess.Popen(
+                ["setpriv", "--pdeathsig", "KILL", *namespace.wrap_command(*qemu_command)],
+                stdin=subprocess.DEVNULL, pass_fds=[guest_stream.fileno()],
+                env={"PATH": os.environ["PATH"], "QEMU_MODULE_DIR": f"{tools}/usr/lib/x86_64-linux-gnu/qemu"})
+        try:
+            yield stream
+        finally:
+            process.kill()
+            process.wait()

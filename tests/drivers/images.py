@@ -1,0 +1,150 @@
+"""Downloads QEMU and Debian's kernels into a cache directory. Nothing is installed on the host."""
+
+import fcntl
+import hashlib
+import lzma
+import os
+import pathlib
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+
+REPOSITORY_DIRECTORY = pathlib.Path(__file__).resolve().parents[2]
+CACHE_DIRECTORY = pathlib.Path(os.environ.get("SYNTICK_GUEST_CACHE", REPOSITORY_DIRECTORY / ".cache/guests"))
+
+BASE_SUITE = "bookworm"
+KERNEL_SUITES = {"6.12": "bookworm-backports", "newest": "trixie-backports"}
+# The base suite's QEMU has no igb model.
+TOOL_PACKAGES = ["qemu-system-x86", "busybox-static", "kmod"]
+# What the initramfs needs to mount the host's file system. The guest loads other modules from there.
+BOOT_MODULES = ["virtio_pci", "virtio_console", "9pnet_virtio", "9p", "overlay"]
+ARCHIVE_KEYRING = "/usr/share/keyrings/debian-archive-keyring.gpg"
+
+
+def _run_command(*command, **options):
+    result = subprocess.run([str(word) for word in command], capture_output=True, **options)
+    if result.returncode != 0:
+        raise RuntimeError(f"{result.args} exited with {result.returncode}: {result.stderr.decode()}")
+    return result.stdout
+
+
+def _find_debian_mirror():
+    # `apt-get update --print-uris` works before the host has downloaded any index.
+    uris = _run_command("apt-get", "update", "--print-uris").decode()
+    match = re.search(r"^'(\S+)/dists/(bookworm|trixie|stable|oldstable)/InRelease'", uris, re.MULTILINE)
+    if not match:
+        raise RuntimeError("the host's apt sources name no Debian mirror to download the guest kernels from")
+    return match[1]
+
+
+class _PrivateApt:
+    """apt with the host's mirror and proxy, but its own sources, indexes and empty package database."""
+
+    def __init__(self, directory, *suites):
+        self._archive_directory = directory / "archives"
+        for path in (self._archive_directory / "partial", directory / "lists/partial", directory / "empty"):
+            path.mkdir(parents=True)
+        mirror = _find_debian_mirror()
+        (directory / "sources.list").write_text(
+            "".join(f"deb [signed-by={ARCHIVE_KEYRING}] {mirror} {suite} main\n" for suite in suites))
+        (directory / "apt.conf").write_text(f"""
+            Dir::Etc::SourceList "{directory}/sources.list";
+            Dir::Etc::SourceParts "{directory}/empty";
+            Dir::Etc::PreferencesParts "{directory}/empty";
+            Dir::State "{directory}";
+            Dir::State::status "/dev/null";
+            Dir::Cache "{directory}";
+            APT::Sandbox::User "root";
+            #clear APT::Update;
+            """)
+        self._options = ["--config-file", directory / "apt.conf"]
+        self.run_apt("apt-get", "update", "--error-on=any")
+
+    def run_apt(self, program, *arguments):
+        return _run_command(program, *self._options, *arguments, cwd=self._archive_directory).decode()
+
+    def extract_packages(self, output_directory):
+        for path in self._archive_directory.glob("*.deb"):
+            _run_command("dpkg-deb", "--extract", path, output_directory)
+
+
+def _get_cached_directory(name, populate_directory):
+    """Return the cache entry `name`, which `populate_directory(path, scratch_directory)` creates once."""
+    CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
+    path = CACHE_DIRECTORY.resolve() / name
+    with open(CACHE_DIRECTORY / f"{name}.lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not path.exists():
+            print(f"Preparing {path}", file=sys.stderr)
+            with tempfile.TemporaryDirectory(dir=path.parent) as scratch_name:
+                new_path = pathlib.Path(scratch_name, "entry")
+                new_path.mkdir()
+                populate_directory(new_path, pathlib.Path(scratch_name))
+                new_path.rename(path)
+    return path
+
+
+def fetch_tools():
+    """Return a directory that holds TOOL_PACKAGES and all of their dependencies."""
+    def populate_directory(path, scratch_directory):
+        suite = f"{BASE_SUITE}-backports"
+        apt = _PrivateApt(scratch_directory, BASE_SUITE, suite)
+        apt.run_apt("apt-get", "install", "--download-only", "--yes", "--no-install-recommends",
+                    "--target-release", suite, *TOOL_PACKAGES)
+        apt.extract_packages(path)
+        (path / "depmod").symlink_to(next(path.glob("**/bin/kmod")).relative_to(path))
+        (path / "modprobe").symlink_to("depmod")
+
+    return _get_cached_directory("tools", populate_directory)
+
+
+def get_tool_command(relative_path):
+    """The command line of a downloaded program, with the downloaded loader and libraries."""
+    tools = fetch_tools()
+    library_directories = [tools / prefix / "x86_64-linux-gnu" for prefix in ("lib", "usr/lib")]
+    return [library_directories[0] / "ld-linux-x86-64.so.2", "--library-path",
+            ":".join(map(str, library_directories)), tools / relative_path]
+
+
+def fetch_kernel(name):
+    """Return a directory with `vmlinuz` and `lib/modules` of the kernel `name`, a key of KERNEL_SUITES."""
+    def populate_directory(path, scratch_directory):
+        apt = _PrivateApt(scratch_directory, KERNEL_SUITES[name])
+        release = re.search(r"Depends: linux-image-(\d\S+)", apt.run_apt("apt-cache", "depends",
+                                                                         "linux-image-amd64"))[1]
+        # Newer kernels are split into several packages.
+        pattern = f"^linux-(image|base|binary|modules)-{release.replace('+', '[+]')}$"
+        apt.run_apt("apt-get", "download", f'?name("{pattern}")')
+        apt.extract_packages(path)
+        if not (path / "lib").exists():
+            (path / "lib").symlink_to("usr/lib")
+        (path / "vmlinuz").symlink_to(next(path.glob("**/vmlinuz*")).relative_to(path))
+        _run_command(*get_tool_command("depmod"), "--basedir", path, release)
+
+    return _get_cached_directory(f"linux-{name}", populate_directory)
+
+
+def build_initramfs(kernel_name):
+    """Return the path of an initramfs with `init`, busybox and BOOT_MODULES."""
+    kernel, tools = fetch_kernel(kernel_name), fetch_tools()
+    release = next((kernel / "lib/modules").iterdir()).name
+    init_path = pathlib.Path(__file__).with_name("init")
+
+    def populate_directory(path, root):
+        busybox = shutil.copy(next(tools.glob("**/bin/busybox")), root)
+        shutil.copy(init_path, root)
+        dependencies = _run_command(*get_tool_command("modprobe"), "--dirname", kernel, "--set-version",
+                                    release, "--config", os.devnull, "--show-depends", "--all", *BOOT_MODULES)
+        names = ["busybox", "init"]
+        for module in dict.fromkeys(re.findall(r"^insmod (\S+)", dependencies.decode(), re.MULTILINE)):
+            names.append(f"{len(names):02}.ko")
+            open_module = lzma.open if module.endswith(".xz") else open
+            with open_module(module, "rb") as source:
+                (root / names[-1]).write_bytes(source.read())
+        archive = _run_command(busybox, "cpio", "-o", "-H", "newc", input="\n".join(names).encode(), cwd=root)
+        (path / "initramfs").write_bytes(archive)
+
+    digest = hashlib.sha256(init_path.read_bytes() + " ".join(BOOT_MODULES).encode()).hexdigest()[:12]
+    return _get_cached_directory(f"initramfs-{release}-{digest}", populate_directory) / "initramfs"

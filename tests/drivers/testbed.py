@@ -1,0 +1,175 @@
+"""A client, a router, a filter and a server. Either node is a guest on taps; the other is on a veth.
+
+    client --- router --- server
+                  \\--- filter
+"""
+
+import contextlib
+import os
+import socket
+
+from drivers.capture import SessionCapture
+from drivers.guest import Card
+from drivers.machine import ADMIN_PORT, get_script_command, start_guest_machine, start_namespace_machine
+from linux.namespace import Namespace, add_veth
+from linux.xdp import prepare_filter_link
+from support.processes import SYNTICK, run_syntick
+from support.waiting import TIMEOUT_S, wait_until
+
+SERVICE_ADDRESSES = ("192.0.2.1", "2001:db8::1")
+SERVICE_PORT = 443
+SERVICES = (f"{SERVICE_ADDRESSES[0]}:{SERVICE_PORT}", f"[{SERVICE_ADDRESSES[1]}]:{SERVICE_PORT}")
+MTU = 1500
+
+_IGB = {"driver": "igb", "device": "igb"}
+# Four queue pairs for two CPUs, so that virtio_net adds queues when a program is attached.
+_VIRTIO = {"driver": "virtio_net", "device": "virtio-net-pci,mq=on,vectors=10", "tap_queue_count": 4}
+# Only with iommu_platform does virtio_net offer zero-copy sockets.
+_VIRTIO_IOMMU = {"driver": "virtio_net", "device": "virtio-net-pci,iommu_platform=on"}
+# The guest's cards for each kind of link. Several cards form a bond.
+LINK_CARDS = {"igb": [_IGB], "virtio": [_VIRTIO], "virtio_iommu": [_VIRTIO_IOMMU], "bond": [_IGB, _VIRTIO]}
+
+_LINK_NUMBERS = {"server": 1, "filter": 2, "client": 3}
+_ROUTER_MAC, _NODE_MAC = "02:00:00:00:00:fe", "02:00:00:00:00:01"
+_FAMILIES = ("-4", "-6")
+_DIVERSION_TABLE = 100
+
+
+def _get_addresses(role, host_number=1):
+    return f"198.18.{_LINK_NUMBERS[role]}.{host_number}", f"2001:db8:{_LINK_NUMBERS[role]}::{host_number}"
+
+
+def _configure_end(host, interface, role, is_router):
+    """Address one end of the link `role`. Static neighbours keep address resolution out of the tests."""
+    ends = [(_ROUTER_MAC, _get_addresses(role, 254)), (_NODE_MAC, _get_addresses(role))]
+    (mac, (ipv4, ipv6)), (peer_mac, peer_addresses) = ends if is_router else ends[::-1]
+    host.run_ip(f"link set {interface} address {mac} up", f"address add {ipv4}/24 dev {interface}",
+                f"address add {ipv6}/64 dev {interface} nodad",
+                *(f"neighbour replace {peer} lladdr {peer_mac} dev {interface}" for peer in peer_addresses),
+                *(f"route add default via {peer}" for peer in peer_addresses if not is_router))
+
+
+def check_echo(connection, size=100):
+    data = os.urandom(size)
+    connection.sendall(data)
+    with connection.makefile("rb") as stream:
+        assert stream.read(size) == data
+
+
+class Testbed:
+    """`machines`, `interfaces` and `router_interfaces` are keyed by role: "filter" or "server"."""
+
+    __test__ = False
+
+    def __init__(self, exit_stack, directory, kernel_name, link_kind, guest_role):
+        self._exit_stack = exit_stack
+        self.router, self.client = (exit_stack.enter_context(Namespace()) for _ in range(2))
+        self.machines, self.interfaces, self.router_interfaces = {}, {}, {}
+        run_syntick("keys", "init", "--keyring", directory / "keyring.toml")
+        for family in ("ipv4", "ipv6"):
+            self.router.set_sysctl(f"net.{family}.conf.all.forwarding", 1)
+            self.router.set_sysctl(f"net.{family}.fib_multipath_hash_policy", 1)
+        for scope in ("all", "default"):
+            self.router.set_sysctl(f"net.ipv4.conf.{scope}.rp_filter", 0)
+
+        add_veth(self.router, "client", self.client, "eth0")
+        # As on a wire, every frame is one segment with a finished checksum.
+        self.client.run_command("ethtool", "-K", "eth0", "tx", "off")
+        _configure_end(self.router, "client", "client", is_router=True)
+        _configure_end(self.client, "eth0", "client", is_router=False)
+        for role in ("filter", "server"):
+            if role == guest_role:
+                self._add_guest(role, directory, kernel_name, link_kind)
+            else:
+                self._add_namespace(role, directory)
+            for interface in self.router_interfaces[role]:
+                _configure_end(self.router, interface, role, is_router=True)
+            _configure_end(self.machines[role], self.interfaces[role], role, is_router=False)
+        self._route_services("server", "main")
+        self._route_services("filter", _DIVERSION_TABLE)
+        self._start_application()
+
+    def _add_guest(self, role, directory, kernel_name, link_kind):
+        cards = [Card(tap=f"tap{index}", **options) for index, options in enumerate(LINK_CARDS[link_kind])]
+        for card in cards:
+            queues = "multi_queue" if card.tap_queue_count > 1 else ""
+            # The long queue holds frames while the host does not schedule the guest.
+            self.router.run_ip(f"tuntap add {card.tap} mode tap vnet_hdr {queues}",
+                               f"link set {card.tap} txqueuelen 20000")
+        guest = self._exit_stack.enter_context(
+            start_guest_machine(directory, kernel_name, self.router, cards))
+        interface = "eth0"
+        if len(cards) > 1:
+            # The router balances flows over the taps, as a switch with a static port channel does.
+            interface = "bond1"
+            guest.run_ip(f"link add {interface} type bond mode balance-xor xmit_hash_policy layer3+4",
+                         *(f"link set eth{index} master {interface}" for index in range(len(cards))))
+        guest.run_ip("link set eth0 up")  # also waits for the boot
+        self.machines[role], self.interfaces[role] = guest, interface
+        self.router_interfaces[role] = [card.tap for card in cards]
+
+    def _add_namespace(self, role, directory):
+        namespace = self._exit_stack.enter_context(Namespace())
+        add_veth(self.router, role, namespace, "eth0")
+        prepare_filter_link(self.router, role, namespace, "eth0")
+        self.machines[role] = self._exit_stack.enter_context(start_namespace_machine(directory, namespace))
+        self.interfaces[role], self.router_interfaces[role] = "eth0", [role]
+
+    def _route_services(self, role, table):
+        for service_address, gateway in zip(SERVICE_ADDRESSES, _get_addresses(role)):
+            hops = " ".join(f"nexthop via {gateway} dev {name}" for name in self.router_interfaces[role])
+            self.router.run_ip(f"route add {service_address} table {table} {hops}")
+
+    def _start_application(self):
+        server = self.machines["server"]
+        server.run_ip(*(f"address add {address} dev lo" for address in SERVICE_ADDRESSES))
+        server.start_process("application", *get_script_command("echo_server.py"), SERVICE_PORT)
+        wait_until(lambda: server.run_command("ss", "-Htln", f"sport = :{SERVICE_PORT}"), "the listener")
+
+    def wait_for_carrier(self, role):
+        """A driver may reset its link when the first XDP program is attached."""
+        def has_carrier():
+            links = self.machines[role].run_command("ip", "-brief", "link", "show", "up").splitlines()
+            return all("LOWER_UP" in link for link in links)
+
+        wait_until(has_carrier, f"the carrier of the {role}")
+
+    def start_node(self, role, *arguments, configuration="", wait_for_ready=True):
+        """Start `syntick filter` or `syntick server`, with the TOML text `configuration` as its file."""
+        machine = self.machines[role]
+        (machine.directory / f"{role}.toml").write_text(configuration)
+        node = machine.start_process(
+            role, SYNTICK, role, "--config", machine.shared_directory / f"{role}.toml",
+            "--interface", self.interfaces[role], "--keyring", machine.shared_directory / "keyring.toml",
+            "--admin-listen", f"127.0.0.1:{ADMIN_PORT}", *(f"--service={service}" for service in SERVICES),
+            *arguments)
+        if wait_for_ready:
+            node.wait_until_ready()
+            self.wait_for_carrier(role)
+        return node
+
+    def set_diversion(self, is_diverted):
+        """Insert or remove the filter."""
+        for family in _FAMILIES:
+            self.router.run_command("ip", family, "rule", "add" if is_diverted else "delete", "iif", "client",
+                                    "lookup", _DIVERSION_TABLE)
+
+    def capture_sessions(self):
+        return SessionCapture(self.router, self.router_interfaces["filter"])
+
+    def connect(self, address):
+        connection = self.client.create_socket(socket.AF_INET6 if ":" in address else socket.AF_INET)
+        with contextlib.ExitStack() as cleanup:
+            cleanup.enter_context(connection)
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            connection.settimeout(TIMEOUT_S)
+            connection.connect((address, SERVICE_PORT))
+            cleanup.pop_all()
+        return connection
+
+    def check_connections(self, count_per_family=20):
+        """Open connections over IPv4 and IPv6, exchange data on each, and return their number."""
+        for address in SERVICE_ADDRESSES * count_per_family:
+            with self.connect(address) as connection:
+                check_echo(connection)
+        return len(SERVICE_ADDRESSES) * count_per_family
