@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 #include <CLI/CLI.hpp>
 
-#include "filter/xdp_program.hpp"
+#include "filter/xdp_attachment.hpp"
 
 namespace syntick {
 

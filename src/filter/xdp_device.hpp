@@ -1,4 +1,4 @@
-// What the AF_XDP transport needs to know about a network interface.
+// A network device's driver and settings, as ethtool shows them. Every function throws std::system_error.
 #pragma once
 
 #include <string>
@@ -11,11 +11,16 @@ namespace syntick {
 MacAddress get_mac_address(const Interface& interface);
 std::string get_driver_name(const Interface& interface);
 uint32_t get_receive_queue_count(const Interface& interface);
-// The number of frames that the driver keeps in the hardware ring of each receive queue.
-uint32_t get_driver_ring_size(const Interface& interface);
-bool is_link_up(const Interface& interface);
+// The descriptors in each transmit ring, or 0 if the driver does not say.
+uint32_t get_transmit_ring_size(const Interface& interface);
+bool has_checksum_offload(const Interface& interface);
 
-// Throws InputError, or logs a warning, for offload settings that change the frames an XDP program sees.
-void check_offload_settings(const Interface& interface);
+// Whether the device removes VLAN tags before XDP sees them, and cannot be told to stop.
+bool has_fixed_vlan_stripping(const Interface& interface);
+// Returns whether a setting changed.
+bool disable_vlan_stripping(const Interface& interface);
+
+// The sum of the driver's own counters of XDP frames that it could not transmit. Few drivers have any.
+uint64_t count_xdp_transmit_failures(const Interface& interface);
 
 }  // namespace syntick

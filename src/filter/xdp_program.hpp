@@ -1,38 +1,35 @@
-// Loads, attaches and detaches the filter's XDP program.
+// Loads the filter's XDP program, and gives access to its maps.
 #pragma once
 
 #include <array>
 #include <memory>
 
-#include "base/interface.hpp"
 #include "bpf/object.hpp"
 #include "filter/bpf/abi.hpp"
 
 namespace syntick {
 
+inline constexpr const char* kFilterProgramName = "syntick_filter";
+
 // An attached program stays attached after this object is destroyed, and then forwards every SYN.
 class FilterProgram {
  public:
-  FilterProgram(Interface interface, const XdpSettings& settings);
+  explicit FilterProgram(const XdpSettings& settings);
 
-  void register_socket(uint32_t queue_index, int socket);
-  XdpQueueState& get_queue_state(uint32_t queue_index) const { return queues_->at(queue_index); }
+  int get_descriptor() const;
+  uint32_t get_id() const;
+
+  void set_mac_address(MacAddress address);
+  // An empty range removes the member.
+  void set_member_range(uint32_t interface_index, XdpQueueRange range);
+  void register_socket(uint32_t state_index, int socket);
+  XdpQueueState& get_queue_state(uint32_t state_index) const { return queues_->at(state_index); }
   // The sums over all queues.
   XdpCounters read_counters() const;
 
-  // Replaces an earlier filter program atomically. Throws if another XDP program is attached.
-  void attach_program();
-  bool is_attached() const;
-
  private:
-  Interface interface_;
   BpfObject object_;
   std::shared_ptr<std::array<XdpQueueState, kMaxXdpQueues>> queues_;
-  uint32_t program_id_;
 };
-
-// Returns false if no program was attached. Unless `is_forced`, throws if a filter process is running or if
-// packets for a service still arrive, because they would then be lost.
-bool detach_filter_program(const Interface& interface, bool is_forced);
 
 }  // namespace syntick

@@ -3,7 +3,6 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 
-#include <algorithm>
 #include <bit>
 #include <chrono>
 #include <thread>
@@ -39,7 +38,7 @@ XdpSocket::XdpSocket(const XdpSocketOptions& options) : options_(options) {
 }
 
 void XdpSocket::create_frame_memory() {
-  const size_t size = size_t{options_.frame_count} * options_.frame_size;
+  const size_t size = size_t{options_.frame_count} * kXdpFrameSize;
   memory_ = map_zeroed_array<uint8_t>(size);
   void* memory = memory_.get();
   madvise(memory, size, MADV_HUGEPAGE);
@@ -48,7 +47,7 @@ void XdpSocket::create_frame_memory() {
   const uint32_t ring_size = std::bit_ceil(options_.frame_count);
   const xsk_umem_config config{.fill_size = ring_size,
                                .comp_size = ring_size,
-                               .frame_size = options_.frame_size,
+                               .frame_size = kXdpFrameSize,
                                .frame_headroom = 0,
                                .flags = 0};
   xsk_umem* umem = nullptr;
@@ -62,7 +61,7 @@ void XdpSocket::bind_socket() {
   config.rx_size = options_.receive_ring_size;
   config.tx_size = options_.transmit_ring_size;
   config.libxdp_flags = XSK_LIBXDP_FLAGS__INHIBIT_PROG_LOAD;
-  config.bind_flags = XDP_USE_NEED_WAKEUP | (options_.is_zero_copy ? XDP_ZEROCOPY : XDP_COPY);
+  config.bind_flags = XDP_COPY | XDP_USE_NEED_WAKEUP;  // without the latter, poll() would transmit
   xsk_socket* socket = nullptr;
   const int result =
       xsk_socket__create(&socket, options_.interface_name.c_str(), options_.queue_index, umem_.get(),
@@ -78,9 +77,6 @@ void XdpSocket::refill_frames(std::span<const uint64_t> offsets) {
   const uint32_t count = xsk_ring_prod__reserve(&fill_ring_, offsets.size(), &index);
   for (const uint64_t offset : offsets.first(count)) *xsk_ring_prod__fill_addr(&fill_ring_, index++) = offset;
   xsk_ring_prod__submit(&fill_ring_, count);
-  if (xsk_ring_prod__needs_wakeup(&fill_ring_) != 0) {
-    recv(get_descriptor(), nullptr, 0, MSG_DONTWAIT);
-  }
 }
 
 std::span<xdp_desc> XdpSocket::receive_frames(std::span<xdp_desc> frames) {
@@ -96,14 +92,15 @@ uint32_t XdpSocket::get_receive_backlog() const {
 }
 
 uint64_t XdpSocket::get_receive_drop_count() const {
-  xdp_statistics statistics{};
-  socklen_t size = sizeof(statistics);
-  getsockopt(get_descriptor(), SOL_XDP, XDP_STATISTICS, &statistics, &size);
+  const xdp_statistics statistics = get_statistics();
   return statistics.rx_dropped + statistics.rx_ring_full;
 }
 
-uint32_t XdpSocket::get_transmit_capacity(uint32_t limit) {
-  return std::min(limit, xsk_prod_nb_free(&transmit_ring_, limit));
+xdp_statistics XdpSocket::get_statistics() const {
+  xdp_statistics statistics{};
+  socklen_t size = sizeof(statistics);
+  getsockopt(get_descriptor(), SOL_XDP, XDP_STATISTICS, &statistics, &size);
+  return statistics;
 }
 
 void XdpSocket::queue_frames(std::span<const xdp_desc> frames) {
@@ -118,12 +115,12 @@ uint32_t XdpSocket::get_transmit_backlog() const {
 }
 
 bool XdpSocket::flush_frames() {
-  // In copy mode one call sends at most 32 frames. In zero-copy mode it only wakes the driver.
+  // One call sends at most 32 frames.
   uint32_t backlog = get_transmit_backlog();
-  while (backlog != 0 && xsk_ring_prod__needs_wakeup(&transmit_ring_) != 0) {
+  while (backlog != 0) {
     send(get_descriptor(), nullptr, 0, MSG_DONTWAIT);
     const uint32_t previous_backlog = std::exchange(backlog, get_transmit_backlog());
-    if (options_.is_zero_copy || backlog == previous_backlog) break;
+    if (backlog == previous_backlog) break;
   }
   return backlog == 0;
 }

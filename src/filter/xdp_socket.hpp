@@ -1,4 +1,5 @@
 // An AF_XDP socket with its own frame memory, on one queue of an interface.
+// It always copies: a zero-copy socket would put session frames at risk. See journal/real-drivers.md.
 #pragma once
 
 #include <xdp/xsk.h>
@@ -10,12 +11,12 @@
 
 namespace syntick {
 
+inline constexpr uint32_t kXdpFrameSize = 2048;
+
 struct XdpSocketOptions {
   std::string interface_name;
   uint32_t queue_index = 0;
-  bool is_zero_copy = false;
   uint32_t frame_count = 0;
-  uint32_t frame_size = 2048;      // 2048 or 4096
   uint32_t receive_ring_size = 0;  // a power of two, or 0 to transmit only
   uint32_t transmit_ring_size = 0;
 };
@@ -41,9 +42,9 @@ class XdpSocket {
   uint32_t get_receive_backlog() const;
   // The number of redirected frames that the kernel dropped for lack of ring space. Thread-safe.
   uint64_t get_receive_drop_count() const;
+  xdp_statistics get_statistics() const;
 
-  // The number of frames, up to `limit`, that queue_frames can take.
-  uint32_t get_transmit_capacity(uint32_t limit);
+  // The transmit ring must have room for `frames`.
   void queue_frames(std::span<const xdp_desc> frames);
   // Has the kernel send the queued frames. Returns false if some remain queued.
   bool flush_frames();

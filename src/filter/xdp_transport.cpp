@@ -1,12 +1,12 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "base/capabilities.hpp"
 #include "base/errors.hpp"
 #include "filter/transport.hpp"
-#include "filter/xdp_device.hpp"
-#include "filter/xdp_program.hpp"
-#include "filter/xdp_receive_socket.hpp"
-#include "filter/xdp_worker.hpp"
+#include "filter/xdp_attachment.hpp"
+#include "filter/xdp_link_monitor.hpp"
+#include "filter/xdp_requirements.hpp"
 #include "keyring/watcher.hpp"
 
 namespace syntick {
@@ -15,14 +15,20 @@ namespace {
 // With offload, the workers see only SYNs with rare layouts.
 constexpr double kOffloadReplyShare = 15.0 / 16;
 
+std::optional<std::string> join_problems(const std::vector<std::string>& problems) {
+  return problems.empty() ? std::nullopt : std::optional(fmt::format("{}", fmt::join(problems, "; ")));
+}
+
+void require_no_problems(const std::vector<std::string>& problems) {
+  if (const std::optional<std::string> message = join_problems(problems)) throw InputError(*message);
+}
+
 class XdpTransport final : public FilterTransport {
  public:
   void declare_options(OptionSet& options) override {
     options.add_string("interface", "NAME", "Receive and return Ethernet frames on this interface, by AF_XDP",
                        interface_.name);
-    options.add_flag("offload",
-                     "With --interface: answer SYNs inside the XDP program. For drivers without zero-copy",
-                     is_offload_);
+    options.add_flag("offload", "With --interface: answer SYNs inside the XDP program", is_offload_);
     options.add_validator([this] {
       if (is_offload_ && !is_selected()) throw InputError("--offload requires --interface");
     });
@@ -37,36 +43,41 @@ class XdpTransport final : public FilterTransport {
 
   void add_workers(Node& node, const NodeConfig& config, std::deque<Filter>& filters) override {
     interface_ = find_interface(interface_.name);
-    check_offload_settings(interface_);
-    const uint32_t queue_count = get_receive_queue_count(interface_);
-    check_queue_count(queue_count, config.worker_count);
-    load_program(config.services, queue_count);
+    const Topology topology = read_topology(interface_);
+    require_no_problems(find_missing_capabilities());
+    require_no_problems(find_interface_problems(topology));
+    check_worker_count(topology, config.worker_count);
+    const FileDescriptor previous_program = open_attached_program(topology.interface);
+    load_program(config.services, topology);
 
     for (Filter& filter : filters) workers_.emplace_back(filter, node.get_keyring_watcher().make_reader());
-    // The sockets come first: if another filter holds the queues, its program stays in place.
-    for (uint32_t index = 0; index < queue_count; ++index) {
-      // In zero-copy mode, XDP_TX would copy every offloaded reply.
-      XdpSocket& socket = *sockets_.emplace_back(open_receive_socket(interface_, index, !is_offload_));
-      program_->register_socket(index, socket.get_descriptor());
-      workers_[index % workers_.size()].add_queue(socket, program_->get_queue_state(index).heartbeat);
-    }
-    program_->attach_program();
+    // The sockets come first: if another filter holds a queue, its program stays in place.
+    if (!has_sockets() || topology.interface.kind == "bond")
+      interface_lock_.emplace(
+          XdpSocketOptions{.interface_name = interface_.name, .frame_count = 2, .transmit_ring_size = 1});
+    queues_.emplace(*program_, workers_, has_sockets()).update_queues(topology);
+    attach_filter_program(topology, program_->get_descriptor(), previous_program.get());
+    // Its first update covers the queues that virtio_net has just added.
+    monitor_.emplace(topology, config.services, *program_, workers_, *queues_,
+                     node.get_keyring_watcher().make_reader());
+    // A new member needs its offload settings changed, and sockets. Root may need to read another user's
+    // keyring.
+    retain_capabilities({CAP_NET_ADMIN, CAP_NET_RAW, CAP_IPC_LOCK, CAP_DAC_OVERRIDE, CAP_DAC_READ_SEARCH});
+
     for (uint32_t index = 0; index < workers_.size(); ++index) {
-      workers_[index].send_heartbeats();
       node.add_worker(fmt::format("filter-{}", index),
                       [this, index](WorkerContext& context) { workers_[index].run_loop(context); });
     }
-    node.add_readiness_check([this] { return find_problem(); });
+    node.add_worker("link-monitor", [this](WorkerContext& context) { monitor_->run_loop(context); });
+    node.add_readiness_check([this] { return join_problems(monitor_->get_report().problems); });
     node.add_status_section("xdp", [this] { return describe_transport(); });
+    node.add_status_section("max_mss", [this] { return monitor_->get_report().topology.get_max_mss(); });
     add_metrics(node.get_metrics());
   }
 
   uint64_t count_own_packets(Outcome outcome) const override {
-    uint64_t count = program_->read_counters().packets[static_cast<size_t>(outcome)];
-    if (outcome == Outcome::kShed) {
-      for (const auto& socket : sockets_) count += socket->get_receive_drop_count();
-    }
-    return count;
+    return program_->read_counters().packets[static_cast<size_t>(outcome)] +
+           (outcome == Outcome::kShed ? queues_->count_receive_drops() : 0);
   }
 
   uint64_t count_own_completions(Validation validation) const override {
@@ -74,43 +85,43 @@ class XdpTransport final : public FilterTransport {
   }
 
  private:
-  void check_queue_count(uint32_t queue_count, uint32_t worker_count) const {
-    if (queue_count >= worker_count && queue_count <= kMaxXdpQueues) return;
+  static bool has_sockets() { return true; }
+
+  // A bond may get its members later.
+  void check_worker_count(const Topology& topology, uint32_t worker_count) const {
+    if (!has_sockets() || topology.is_aggregate || topology.count_queues() >= worker_count) return;
     throw InputError(fmt::format(
-        "interface '{0}' has {1} receive queues, but needs between --workers ({2}) and {3}; change --workers "
-        "or run `ethtool -L {0} combined N`",
-        interface_.name, queue_count, worker_count, kMaxXdpQueues));
+        "{0} has {1} receive queues, fewer than --workers ({2}); lower --workers, or run `ethtool -L "
+        "{0} combined {2}`",
+        interface_.name, topology.count_queues(), worker_count));
   }
 
-  void load_program(const ServiceSet& services, uint32_t queue_count) {
-    mac_address_ = get_mac_address(interface_);
+  void load_program(const ServiceSet& services, const Topology& topology) try {
     const double reply_interval_ns =
-        offload_reply_rate_ == 0 ? 0 : std::ceil(kNanosecondsPerSecond / offload_reply_rate_ * queue_count);
-    program_.emplace(interface_, XdpSettings{.mac_address = mac_address_,
-                                             .reply_interval_ns = static_cast<uint64_t>(reply_interval_ns),
-                                             .is_offload = is_offload_,
-                                             .services = services});
-  }
-
-  std::optional<std::string> find_problem() const {
-    const std::string& name = interface_.name;
-    try {
-      if (!is_link_up(interface_)) return fmt::format("the link of {} is down", name);
-      if (!program_->is_attached())
-        return fmt::format("the XDP program was detached from {}; restart the filter", name);
-      if (get_mac_address(interface_) != mac_address_ ||
-          get_receive_queue_count(interface_) != sockets_.size())
-        return fmt::format("the MAC address or queue count of {} changed; restart the filter", name);
-    } catch (const std::system_error& error) {
-      return error.what();
-    }
-    return std::nullopt;
+        offload_reply_rate_ == 0
+            ? 0
+            : std::ceil(kNanosecondsPerSecond / offload_reply_rate_ * std::max(topology.count_queues(), 1U));
+    program_.emplace(XdpSettings{.reply_interval_ns = static_cast<uint64_t>(reply_interval_ns),
+                                 .is_offload = is_offload_,
+                                 .is_aggregate = topology.is_aggregate,
+                                 .services = services});
+  } catch (const std::system_error& error) {
+    if (error.code() == std::errc::not_enough_memory) throw;
+    throw InputError(
+        fmt::format("{}; the filter needs Linux 6.1 or later, with BPF and AF_XDP", error.what()));
   }
 
   nlohmann::json describe_transport() const {
+    const Topology topology = monitor_->get_report().topology;
+    nlohmann::json members = nlohmann::json::array();
+    for (const Member& member : topology.members) {
+      members.push_back(
+          {{"name", member.name}, {"driver", member.driver}, {"queue_count", member.queue_count}});
+    }
     return {{"interface", interface_.name},
-            {"queue_count", sockets_.size()},
-            {"zero_copy", sockets_.front()->get_options().is_zero_copy},
+            {"members", members},
+            {"queue_count", topology.count_queues()},
+            {"zero_copy", false},
             {"offload", is_offload_}};
   }
 
@@ -128,16 +139,16 @@ class XdpTransport final : public FilterTransport {
   }
 
   Interface interface_;
-  // Offload answers several times as many SYNs per core as AF_XDP in copy mode, because no frame is copied
-  // and no system call is made. It is off because the XDP program cannot see its own queue: past capacity the
-  // driver drops sessions and BFD along with SYNs, unless --max-reply-rate sheds first. Turn it on, with that
-  // limit, if /status shows "zero_copy": false. See journal/xdp-offload.md.
+  // Offload answers several times as many SYNs per core as AF_XDP, because no frame is copied and no system
+  // call is made. It is off because the XDP program cannot see its own queue: past capacity the driver drops
+  // sessions and BFD along with SYNs, unless --max-reply-rate sheds first. See journal/xdp-offload.md.
   bool is_offload_ = false;
   double offload_reply_rate_ = 0;
-  MacAddress mac_address_{};
   std::optional<FilterProgram> program_;
-  std::vector<std::unique_ptr<XdpSocket>> sockets_;
+  std::optional<XdpSocket> interface_lock_;  // on queue 0, where Linux allows one socket
   std::deque<XdpWorker> workers_;
+  std::optional<QueueTable> queues_;
+  std::optional<LinkMonitor> monitor_;
 };
 
 }  // namespace

@@ -27,73 +27,99 @@ void write_heartbeat(XdpHeartbeat& heartbeat, const LiveKeys& keys, int64_t dead
   std::atomic_ref(heartbeat.deadline_ns).store(deadline_ns, std::memory_order_release);
 }
 
-void recycle_sent_frames(XdpSocket& socket) {
-  std::array<uint64_t, 4 * kBatchSize> offsets;
-  socket.refill_frames(socket.collect_sent_frames(offsets));
-}
-
 }  // namespace
+
+void withdraw_heartbeats(std::span<XdpHeartbeat* const> heartbeats) {
+  if (heartbeats.empty()) return;
+  for (XdpHeartbeat* heartbeat : heartbeats) std::atomic_ref(heartbeat->deadline_ns).store(0);
+  // A running program may have read the old deadline, and still use a key or redirect a SYN.
+  std::this_thread::sleep_for(std::chrono::nanoseconds(kHeartbeatIntervalNs));
+  for (XdpHeartbeat* heartbeat : heartbeats) explicit_bzero(heartbeat->key_sets, sizeof(heartbeat->key_sets));
+}
 
 XdpWorker::XdpWorker(Filter& filter, KeyReader key_reader)
     : filter_(filter),
       key_reader_(key_reader),
       poller_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {}
 
-void XdpWorker::add_queue(XdpSocket& socket, XdpHeartbeat& heartbeat) {
-  epoll_event event{.events = EPOLLIN, .data = {}};
-  check_system_call(epoll_ctl(poller_.get(), EPOLL_CTL_ADD, socket.get_descriptor(), &event), "epoll_ctl");
-  queues_.push_back({&socket, &heartbeat});
+void XdpWorker::set_queues(std::vector<Queue> queues) {
+  is_update_pending_ = true;
+  const std::lock_guard lock(mutex_);
+  is_update_pending_ = false;
+  is_update_pending_.notify_one();
+  if (is_stopped_) return;
+
+  const auto control_poller = [this](int operation) {
+    epoll_event event{.events = EPOLLIN, .data = {}};
+    for (const Queue& queue : queues_) {
+      if (queue.socket == nullptr) continue;
+      check_system_call(epoll_ctl(poller_.get(), operation, queue.socket->get_descriptor(), &event),
+                        "epoll_ctl");
+    }
+  };
+  control_poller(EPOLL_CTL_DEL);
+  queues_ = std::move(queues);
+  control_poller(EPOLL_CTL_ADD);
+  send_heartbeats();
+}
+
+void XdpWorker::run_loop(WorkerContext& context) {
+  while (context.continue_running()) {
+    is_update_pending_.wait(true);
+    if (const int64_t timeout_ns = poll_queues(); timeout_ns > 0)
+      context.wait_for_input(poller_.get(), timeout_ns);
+  }
+  release_queues();
 }
 
 void XdpWorker::send_heartbeats() {
   // In this order, a pause between the two readings cannot extend the life of stale keys.
-  const int64_t deadline_ns = get_monotonic_ns() + kHeartbeatTimeoutNs;
+  const int64_t now_ns = get_monotonic_ns();
   const LiveKeys& keys = key_reader_.get_live_keys(get_unix_time_ms());
-  for (const Queue& queue : queues_) write_heartbeat(*queue.heartbeat, keys, deadline_ns);
+  for (const Queue& queue : queues_) write_heartbeat(*queue.heartbeat, keys, now_ns + kHeartbeatTimeoutNs);
+  next_heartbeat_ns_ = now_ns + kHeartbeatIntervalNs;
 }
 
-void XdpWorker::run_loop(WorkerContext& context) {
-  int64_t next_heartbeat_ns = 0;
-  while (context.continue_running()) {
-    const int64_t now_ns = get_monotonic_ns();
-    if (now_ns >= next_heartbeat_ns) {
-      send_heartbeats();
-      next_heartbeat_ns = now_ns + kHeartbeatIntervalNs;
-    }
-    uint32_t frame_count = 0;
-    bool is_flushed = true;
-    for (const Queue& queue : queues_) {
-      frame_count += process_batch(*queue.socket, now_ns);
-      is_flushed &= queue.socket->flush_frames();
-      recycle_sent_frames(*queue.socket);
-    }
-    if (frame_count != 0) continue;
-    context.wait_for_input(poller_.get(), is_flushed ? next_heartbeat_ns - now_ns : kTransmitRetryIntervalNs);
-  }
-  withdraw_heartbeats();
-}
-
-void XdpWorker::withdraw_heartbeats() {
-  for (const Queue& queue : queues_) std::atomic_ref(queue.heartbeat->deadline_ns).store(0);
-  // A running program may have read the old deadline, and still use a key or redirect a SYN.
-  std::this_thread::sleep_for(std::chrono::nanoseconds(kHeartbeatIntervalNs));
+int64_t XdpWorker::poll_queues() {
+  const std::lock_guard lock(mutex_);
+  const int64_t now_ns = get_monotonic_ns();
+  if (now_ns >= next_heartbeat_ns_) send_heartbeats();
+  uint32_t frame_count = 0;
+  bool is_flushed = true;
   for (const Queue& queue : queues_) {
-    explicit_bzero(queue.heartbeat->key_sets, sizeof(XdpHeartbeat::key_sets));
-    while (process_batch(*queue.socket, get_monotonic_ns()) != 0) queue.socket->flush_frames();
+    if (queue.socket == nullptr) continue;
+    frame_count += process_batch(queue, now_ns);
+    is_flushed &= queue.reply_socket->flush_replies();
+  }
+  if (frame_count != 0) return 0;
+  return is_flushed ? next_heartbeat_ns_ - now_ns : kTransmitRetryIntervalNs;
+}
+
+void XdpWorker::release_queues() {
+  const std::lock_guard lock(mutex_);
+  is_stopped_ = true;
+  std::vector<XdpHeartbeat*> heartbeats;
+  for (const Queue& queue : queues_) heartbeats.push_back(queue.heartbeat);
+  withdraw_heartbeats(heartbeats);
+  for (const Queue& queue : queues_) {
+    while (queue.socket != nullptr && process_batch(queue, get_monotonic_ns()) != 0)
+      queue.reply_socket->flush_replies();
   }
 }
 
-// Replies are written into the frames that carried the SYNs, so they keep their VLAN tags.
-uint32_t XdpWorker::process_batch(XdpSocket& socket, int64_t monotonic_ns) {
+uint32_t XdpWorker::process_batch(const Queue& queue, int64_t monotonic_ns) {
+  QueueSocket& socket = *queue.socket;
   std::array<xdp_desc, kBatchSize> descriptors;
   const std::span<xdp_desc> frames = socket.receive_frames(descriptors);
   if (frames.empty()) return 0;
 
   std::array<PacketView, kBatchSize> packets;
+  std::array<uint64_t, kBatchSize> received_offsets;
   for (size_t index = 0; index < frames.size(); ++index) {
     const uint8_t* frame = socket.get_frame(frames[index].addr);
     const uint32_t ip_offset = find_ip_header(frame, frame + frames[index].len);
     packets[index] = {frame + ip_offset, frames[index].len - ip_offset};
+    received_offsets[index] = frames[index].addr;
   }
   // Only SYNs share this ring, so neither its delay nor its overflow can harm a completion or a session.
   const uint32_t backlog = socket.get_receive_backlog();
@@ -103,29 +129,29 @@ uint32_t XdpWorker::process_batch(XdpSocket& socket, int64_t monotonic_ns) {
   const BatchResult& result = filter_.process_batch(std::span(packets).first(frames.size()),
                                                     key_reader_.get_live_keys(get_unix_time_ms()));
 
-  std::array<uint64_t, kBatchSize> dropped_offsets;
-  const uint32_t capacity = socket.get_transmit_capacity(frames.size());
-  uint32_t dropped_count = 0;
   uint32_t sent_count = 0;
   for (uint32_t index = 0; index < frames.size(); ++index) {
-    xdp_desc descriptor = frames[index];
     const Verdict verdict = get_verdict(result.outcomes[index]);
-    if (verdict == Verdict::kDrop || sent_count == capacity) {
-      transmit_drop_count_.add(verdict == Verdict::kDrop ? 0 : 1);
-      dropped_offsets[dropped_count++] = descriptor.addr;
+    if (verdict == Verdict::kDrop) continue;
+    reply_count_.add();
+    const std::optional<uint64_t> offset = queue.reply_socket->allocate_reply_frame();
+    if (!offset) {
+      transmit_drop_count_.add();
       continue;
     }
-    uint8_t* frame = socket.get_frame(descriptor.addr);
-    if (verdict == Verdict::kReply) {
-      const uint32_t ip_offset = descriptor.len - packets[index].size;
-      std::memcpy(frame + ip_offset, result.replies[index], kMaxReplySize);
-      descriptor.len = ip_offset + result.reply_sizes[index];
-    }
+    // A reply keeps the SYN's link header, and so its VLAN tags.
+    const uint32_t ip_offset = frames[index].len - packets[index].size;
+    const PacketView packet = verdict == Verdict::kReply
+                                  ? PacketView{result.replies[index], result.reply_sizes[index]}
+                                  : packets[index];
+    uint8_t* frame = queue.reply_socket->get_frame(*offset);
+    std::memcpy(frame, socket.get_frame(frames[index].addr), kMaxLinkHeaderSize);
+    std::memcpy(frame + ip_offset, packet.data, packet.size);
     swap_mac_addresses(frame);
-    frames[sent_count++] = descriptor;
+    frames[sent_count++] = {.addr = *offset, .len = ip_offset + packet.size, .options = 0};
   }
-  socket.queue_frames(frames.first(sent_count));
-  socket.refill_frames(std::span(dropped_offsets).first(dropped_count));
+  queue.reply_socket->queue_frames(frames.first(sent_count));
+  socket.refill_frames(std::span(received_offsets).first(frames.size()));
   return frames.size();
 }
 

@@ -64,6 +64,11 @@ class FilterLink(contextlib.ExitStack):
         link = json.loads(run_command("ip", "-json", "link", "show", FILTER_INTERFACE).stdout)[0]
         return link.get("xdp", {}).get("prog", {}).get("id")
 
+    def set_filter_mac_address(self, address):
+        self.host.run_ip(f"link set {FILTER_INTERFACE} address {address}")
+        self.filter_mac = address
+        self._filter_mac_bytes = bytes.fromhex(address.replace(":", ""))
+
     def make_frame(self, packet, tags=b"", is_returned=False):
         """Frame an IP packet as the router sends it, or as the filter returns it."""
         packet = bytes(packet)

@@ -36,8 +36,7 @@ FrameSender::FrameSender(const FrameFloodContext& context, uint32_t worker_index
   const std::vector<FloodPlan>& floods = context.population.get_plan().floods;
   for (uint32_t index = 0; index < floods.size(); ++index)
     streams_.push_back({{context.population, index}, {floods[index], 1.0 / context.worker_count}});
-  for (uint64_t index = 0; index < kFrameCount; ++index)
-    free_offsets_.push_back(index * socket_.get_options().frame_size);
+  for (uint64_t index = 0; index < kFrameCount; ++index) free_offsets_.push_back(index * kXdpFrameSize);
 }
 
 void FrameSender::run_loop(const std::stop_token& stop_token) {

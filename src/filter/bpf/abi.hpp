@@ -8,13 +8,22 @@
 
 namespace syntick {
 
-inline constexpr uint32_t kMaxXdpQueues = 256;
+inline constexpr uint32_t kMaxXdpQueues = 512;
+// The state of a bond's member that the process does not know yet. It never has a heartbeat, so its SYNs are
+// returned, and it is the only one that several CPUs may write at once.
+inline constexpr uint32_t kUnassignedQueueIndex = kMaxXdpQueues - 1;
+
+// The states of one member's receive queues.
+struct XdpQueueRange {
+  uint32_t first_index;
+  uint32_t count;
+};
 
 // Fixed when the program is loaded, so the verifier removes the code that they disable.
 struct XdpSettings {
-  MacAddress mac_address;
   uint64_t reply_interval_ns;  // between offloaded SYN-ACKs on one queue; 0 means no limit
   bool is_offload;
+  bool is_aggregate;  // the program runs on several devices, such as a bond's members
   ServiceSet services;
 };
 
@@ -60,6 +69,8 @@ struct XdpCounters {
 // One receive queue. The kernel polls a queue on one CPU at a time, so the program needs no atomics.
 struct XdpQueueState {
   XdpHeartbeat heartbeat;
+  MacAddress mac_address;  // the interface's
+  uint32_t index;          // of this state, and of the queue's socket
   uint64_t jiffies;
   uint64_t monotonic_ns;  // as of `jiffies`
   TimeBudget reply_budget;

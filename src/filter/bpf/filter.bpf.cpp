@@ -9,6 +9,7 @@ namespace syntick::bpf {
 SYNTICK_BPF_LICENSE;
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_XSKMAP, uint32_t, uint32_t, kMaxXdpQueues> sockets{};
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, XdpQueueState, kMaxXdpQueues, BPF_F_MMAPABLE> queues{};
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_HASH, uint32_t, XdpQueueRange, kMaxXdpQueues> members{};  // by ifindex
 SYNTICK_BPF_SECTION(".rodata.settings") const volatile uint64_t kSettingsWords[sizeof(XdpSettings) / 8]{};
 
 // A Segment, in a type that BTF can describe.
@@ -24,7 +25,12 @@ constexpr uint64_t kValidationIntervalNs = 1'000;
 SYNTICK_INLINE const XdpSettings& get_settings() { return read_constant<XdpSettings>(kSettingsWords); }
 
 SYNTICK_INLINE XdpQueueState* find_queue(const xdp_md* context) {
-  return find_value(queues, context->rx_queue_index % kMaxXdpQueues);
+  uint32_t index = context->rx_queue_index;
+  if (get_settings().is_aggregate) {
+    const XdpQueueRange* range = find_value(members, uint32_t{context->ingress_ifindex});
+    index = range != nullptr && index < range->count ? range->first_index + index : kUnassignedQueueIndex;
+  }
+  return find_value(queues, index % kMaxXdpQueues);
 }
 
 SYNTICK_INLINE bool is_worker_alive(const XdpQueueState& queue) {
@@ -152,8 +158,8 @@ class FrameHandler {
 
   SYNTICK_INLINE xdp_action redirect_syn() {
     // The redirect fails for a dead process at once, because the kernel removes its sockets from the map.
-    if (is_worker_alive(*queue_) && call_helper<BPF_FUNC_redirect_map>(&sockets, context_->rx_queue_index,
-                                                                       uint64_t{XDP_TX}) == XDP_REDIRECT) {
+    if (is_worker_alive(*queue_) &&
+        call_helper<BPF_FUNC_redirect_map>(&sockets, queue_->index, uint64_t{XDP_TX}) == XDP_REDIRECT) {
       ++queue_->counters.redirected_syns;
       return XDP_REDIRECT;
     }
@@ -190,7 +196,7 @@ SYNTICK_BPF_SECTION("xdp.frags") int syntick_filter(xdp_md* context) {
   prefetch_headers(frame, end);
   const uint32_t ip_offset = get_link_header_size(frame, end);
   // A switch floods frames for unknown stations; returning one would teach it a wrong port.
-  if (ip_offset == 0 || load_mac_address(frame) != get_settings().mac_address) return XDP_PASS;
+  if (ip_offset == 0 || load_mac_address(frame) != queue->mac_address) return XDP_PASS;
   uint8_t* packet = frame + ip_offset;
   const uint16_t type = load_be16(packet - 2);
   if (type == kEtherTypeIpv4) return FrameHandler<true>(context, *queue, frame, packet, end).handle_frame();

@@ -1,0 +1,128 @@
+#include "filter/xdp_link_monitor.hpp"
+
+#include <linux/rtnetlink.h>
+
+#include <algorithm>
+
+#include <fmt/core.h>
+
+#include "filter/xdp_device.hpp"
+#include "filter/xdp_requirements.hpp"
+
+namespace syntick {
+namespace {
+
+// These drivers add an XDP frame to tx_packets as soon as it has left. Others, such as mlx5, never do, or
+// only with the next frame (virtio_net) or the next second (bnxt_en).
+bool counts_xdp_frames(const Member& member) {
+  constexpr std::string_view kDrivers[] = {"i40e", "ice", "igb", "igc", "ixgbe", "veth"};
+  return std::ranges::count(kDrivers, member.driver) != 0;
+}
+
+std::string describe_loss(const FrameLoss& loss, const Topology& topology) {
+  const std::string& name = topology.interface.name;
+  if (loss.unhandled_count > loss.untransmitted_count) {
+    return fmt::format(
+        "{} of the last {} frames for a service on {} went to this host's kernel; the router must send them "
+        "to "
+        "the MAC address of {}, with at most two VLAN tags",
+        loss.unhandled_count, loss.received_count, name, name);
+  }
+  const bool has_veth = std::ranges::count(topology.members, "veth", &Member::driver) != 0;
+  return fmt::format("{} did not transmit {} of the last {} frames for a service; {}", name,
+                     loss.untransmitted_count, loss.received_count,
+                     has_veth
+                         ? "run `ethtool -K PEER gro on` on the veth's peer, or give the peer more CPU time"
+                         : "see `ethtool -S` and the kernel log, and enlarge the ring with `ethtool -G`");
+}
+
+}  // namespace
+
+LinkMonitor::LinkMonitor(const Topology& topology, const ServiceSet& services, const FilterProgram& program,
+                         const std::deque<XdpWorker>& workers, QueueTable& queues, KeyReader key_reader)
+    : interface_(topology.interface),
+      services_(services),
+      program_(program),
+      workers_(workers),
+      queues_(queues),
+      key_reader_(key_reader),
+      notifications_(NETLINK_ROUTE, RTMGRP_LINK),
+      host_tap_(interface_),
+      report_{topology, {}} {
+  update_report();
+}
+
+void LinkMonitor::run_loop(WorkerContext& context) {
+  while (context.continue_running()) {
+    notifications_.discard_notifications();
+    update_report();
+    context.wait_for_input(
+        notifications_.get_descriptor(),
+        std::max<int64_t>(next_sample_ms_ - get_monotonic_ms(), 0) * kNanosecondsPerMillisecond);
+  }
+}
+
+LinkMonitor::Report LinkMonitor::get_report() const {
+  const std::lock_guard lock(mutex_);
+  return report_;
+}
+
+void LinkMonitor::update_report() {
+  const bool is_sample_due = get_monotonic_ms() >= next_sample_ms_;
+  if (is_sample_due) next_sample_ms_ = get_monotonic_ms() + LossDetector::kSampleIntervalMs;
+  Report report = get_report();
+  try {
+    const uint64_t returned_before = count_returned_frames();
+    report.topology = read_topology(interface_);
+    queues_.update_queues(report.topology);
+    if (is_sample_due) sample_frame_counts(report.topology, returned_before);
+    report.problems = find_problems(report.topology);
+  } catch (const std::runtime_error& error) {
+    report.problems = {error.what()};
+  }
+  const std::lock_guard lock(mutex_);
+  report_ = std::move(report);
+}
+
+std::vector<std::string> LinkMonitor::find_problems(const Topology& topology) {
+  const Link& interface = topology.interface;
+  std::vector<std::string> problems = find_interface_problems(topology);
+  if (!interface.is_running) problems.push_back(fmt::format("the link of {} is down", interface.name));
+  if (interface.program_id != program_.get_id())
+    problems.push_back(
+        fmt::format("the XDP program was detached from {}; restart the filter", interface.name));
+  const LiveKeys& keys = key_reader_.get_live_keys(get_unix_time_ms());
+  if (keys.count != 0 && keys.keys[0].server.mss > topology.get_max_mss()) {
+    problems.push_back(fmt::format(
+        "the keyring announces MSS {}, but {} carries at most {}; raise its MTU, or rotate to a lower --mss",
+        keys.keys[0].server.mss, interface.name, topology.get_max_mss()));
+  }
+  if (loss_detector_.get_loss()) problems.push_back(describe_loss(*loss_detector_.get_loss(), topology));
+  return problems;
+}
+
+void LinkMonitor::sample_frame_counts(const Topology& topology, uint64_t returned_before) {
+  FrameCounts counts{.returned_before = returned_before, .transmitted = 0};
+  std::vector<uint32_t> members;
+  for (const Member& member : topology.members) {
+    members.push_back(member.index);
+    counts.transmit_failures += member.transmit_failure_count;
+    *counts.transmitted += member.transmitted_count;
+    if (!counts_xdp_frames(member)) counts.transmit_failures += count_xdp_transmit_failures(member);
+  }
+  if (!std::ranges::all_of(topology.members, counts_xdp_frames)) counts.transmitted.reset();
+  for (const XdpWorker& worker : workers_) counts.transmit_failures += worker.get_transmit_drop_count();
+  counts.unhandled = host_tap_.count_service_frames(services_);
+  counts.returned_after = count_returned_frames();
+
+  if (std::exchange(sampled_members_, members) != members) loss_detector_.discard_samples();
+  loss_detector_.add_sample(get_monotonic_ms(), counts);
+}
+
+uint64_t LinkMonitor::count_returned_frames() const {
+  uint64_t count = program_.read_counters().get_returned_count();
+  for (const XdpWorker& worker : workers_) count += worker.get_reply_count();
+  return count;
+}
+
+}  // namespace syntick

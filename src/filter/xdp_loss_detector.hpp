@@ -1,0 +1,44 @@
+// Decides from frame counts whether the filter returns the service traffic that it receives. Has no clock.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+
+namespace syntick {
+
+// Cumulative counts.
+struct FrameCounts {
+  // Frames that the program or a worker gave to the driver, before and after the driver's counts were read.
+  uint64_t returned_before = 0;
+  uint64_t returned_after = 0;
+  std::optional<uint64_t> transmitted;  // absent if a driver leaves XDP frames out of this count
+  uint64_t transmit_failures = 0;
+  uint64_t unhandled = 0;  // frames for a service that the program passed to the host's kernel
+};
+
+struct FrameLoss {
+  uint64_t received_count = 0;
+  uint64_t untransmitted_count = 0;
+  uint64_t unhandled_count = 0;
+};
+
+class LossDetector {
+ public:
+  static constexpr int64_t kSampleIntervalMs = 250;
+
+  // Call every kSampleIntervalMs.
+  void add_sample(int64_t monotonic_ms, const FrameCounts& counts);
+  // Call when later counts are not comparable with the earlier ones.
+  void discard_samples() { samples_.clear(); }
+
+  // Present from a significant loss until frames return again, or for some time if none arrive.
+  const std::optional<FrameLoss>& get_loss() const { return loss_; }
+
+ private:
+  std::deque<FrameCounts> samples_;
+  std::optional<FrameLoss> loss_;
+  int64_t loss_time_ms_ = 0;
+};
+
+}  // namespace syntick

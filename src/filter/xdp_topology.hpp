@@ -1,0 +1,53 @@
+// The filter's interface and the devices around it, at one instant.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/interface.hpp"
+#include "packet/ethernet.hpp"
+
+namespace syntick {
+
+// A network device, as `ip -details -statistics link` shows it.
+struct Link : Interface {
+  std::string kind;  // such as "bond", "veth" or "vlan"; empty for hardware
+  MacAddress mac_address{};
+  uint32_t mtu = 0;
+  bool is_enabled = false;  // administratively up
+  bool is_running = false;
+  uint32_t master_index = 0;
+  uint32_t parent_index = 0;
+  uint8_t bond_mode = 0;
+  uint8_t bond_hash_policy = 0;
+  uint32_t program_id = 0;          // of the native XDP program, or 0
+  uint32_t generic_program_id = 0;  // of the generic one
+  uint64_t transmitted_count = 0;
+  uint64_t transmit_failure_count = 0;
+};
+
+// A device whose driver runs the XDP program.
+struct Member : Link {
+  std::string driver;
+  uint32_t queue_count = 0;
+};
+
+struct Topology {
+  Link interface;
+  // Whether the kernel also runs the interface's program on other devices, as it does for a bond.
+  bool is_aggregate = false;
+  std::vector<Member> members;  // the interface alone, unless is_aggregate
+  std::optional<Link> master;
+  std::optional<Link> parent;  // of a VLAN or macvlan device
+  std::optional<Link> vlan;    // one of the VLAN devices on the interface
+
+  uint32_t count_queues() const;
+  // The largest keyring MSS whose segments fit the interface and every member.
+  uint32_t get_max_mss() const;
+};
+
+// Throws std::system_error, also if `interface` no longer exists.
+Topology read_topology(const Interface& interface);
+
+}  // namespace syntick

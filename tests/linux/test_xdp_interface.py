@@ -1,0 +1,198 @@
+"""How the filter treats its interface: refusals at start, changes while it runs, and frames that it loses.
+
+The veth of these tests cannot be in a bond; tests/drivers covers bonds and real drivers.
+"""
+
+import ctypes
+import pathlib
+import socket
+import struct
+import time
+
+import pytest
+from scapy.layers.inet import TCP
+
+from support.frames import FILTER_INTERFACE, ROUTER_INTERFACE, FilterLink
+from support.processes import NodeLauncher, run_command, run_syntick
+from support.tunnel import make_syn, parse_packet
+from support.waiting import wait_until
+
+pytestmark = pytest.mark.root
+
+SERVICE = NodeLauncher.SERVICES[0]
+LOSS_REPORT_TIMEOUT_S = 2
+XDP_FLAGS = {"xdp": 4, "xdpgeneric": 2}
+CAP_SYS_ADMIN = 21
+
+
+@pytest.fixture(params=["false", "true"], ids=["af_xdp", "offload"])
+def link(request, nodes, keyring_path, tmp_path):
+    config_path = tmp_path / "filter.toml"
+    config_path.write_text(f"offload = {request.param}\n")
+    with FilterLink(nodes, keyring_path, ("--config", config_path)) as filter_link:
+        yield filter_link
+
+
+def make_segment():
+    segment = make_syn(SERVICE, options=()) / b"data"
+    segment[TCP].flags = "PA"
+    return bytes(segment)
+
+
+def get_problems(node):
+    return "; ".join(node.get_status()["problems"])
+
+
+def get_refusal(link, *arguments, prefix=()):
+    program_id = link.get_program_id()
+    error = run_command(*prefix, *link.make_filter_command(*arguments), expected_code=2).stderr
+    assert link.get_program_id() == program_id
+    return error
+
+
+def attach_foreign_program(mode):
+    """Attach a program named "foreign" that passes every frame."""
+    libbpf = ctypes.CDLL("libbpf.so.1")
+    program_type_xdp = 6
+    return_xdp_pass = struct.pack("<BBhiBBhi", 0xb7, 0, 0, 2, 0x95, 0, 0, 0)
+    program = libbpf.bpf_prog_load(program_type_xdp, b"foreign", b"MIT", return_xdp_pass, ctypes.c_size_t(2),
+                                   None)
+    with open(program, "rb"):
+        assert libbpf.bpf_xdp_attach(socket.if_nametoindex(FILTER_INTERFACE), program, XDP_FLAGS[mode],
+                                     None) == 0
+
+
+def require_cookies_on_every_queue(link):
+    """The veth hashes 64 flows over its queues. A SYN may be returned unanswered, but never lost."""
+    for port in range(2000, 2064):
+        syn = make_syn(SERVICE, source_port=port)
+        wait_until(lambda: parse_packet(link.exchange_packet(syn))[TCP].flags == "SA", "a SYN-ACK")
+
+
+def wait_for_loss_report(link, node, frame):
+    """Send `frame` 50 times a second. The limit is on the filter's clock, which a slow reply cannot move."""
+    link.send_frame(frame)
+    link.send_frame(frame)
+    deadline_s = node.get_status()["uptime_seconds"] + LOSS_REPORT_TIMEOUT_S
+    while (status := node.get_status())["ready"]:
+        assert status["uptime_seconds"] < deadline_s, "the filter still reports ready"
+        link.send_frame(frame)
+        time.sleep(0.02)
+    return "; ".join(status["problems"])
+
+
+def wait_for_recovery(link, node):
+    segment = make_segment()
+    wait_until(lambda: link.exchange_packet(segment) == segment and node.is_ready(), "readiness")
+
+
+@pytest.mark.parametrize("mode", XDP_FLAGS)
+def test_a_foreign_program_is_never_replaced_or_detached(link, mode):
+    attach_foreign_program(mode)
+    error = get_refusal(link)
+    assert "'foreign'" in error and f"ip link set {FILTER_INTERFACE} {mode} off" in error
+    assert "CAP_SYS_ADMIN" in get_refusal(link, prefix=("setpriv", "--bounding-set=-sys_admin"))
+    run_syntick("filter", "detach", "--force", "--interface", FILTER_INTERFACE, expected_code=2)
+    assert link.get_program_id() is not None
+
+
+def test_a_missing_capability_is_named(link):
+    assert "CAP_NET_RAW" in get_refusal(link, prefix=("setpriv", "--bounding-set=-net_raw"))
+
+
+@pytest.mark.parametrize("setup_commands, expected_message", [
+    (["link add lab-other type bridge"], "use a device whose driver has native XDP"),
+    ([f"link add lab-other link {FILTER_INTERFACE} type macvlan"], f"set --interface to {FILTER_INTERFACE}"),
+    (["link add lab-other numrxqueues 1 numtxqueues 1 type veth peer lab-peer numrxqueues 2 numtxqueues 2"],
+     "rx queues not less than peer tx queues"),
+], ids=["bridge", "macvlan", "driver_message"])
+def test_an_unsuitable_interface_is_refused_with_status_2(link, setup_commands, expected_message):
+    link.host.run_ip(*setup_commands)
+    link.host.run_command("ethtool", "-K", "lab-other", "tx", "off")
+    command = ["lab-other" if word == FILTER_INTERFACE else word for word in link.make_filter_command()]
+    assert expected_message in run_command(*command, expected_code=2).stderr
+
+
+def test_frames_that_the_driver_drops_are_reported(link):
+    node = link.start_filter()
+    link.router.run_command("ethtool", "-K", ROUTER_INTERFACE, "gro", "off")
+    assert "ethtool -K PEER gro on" in wait_for_loss_report(link, node, link.make_frame(make_segment()))
+    link.router.run_command("ethtool", "-K", ROUTER_INTERFACE, "gro", "on")
+    wait_for_recovery(link, node)
+
+
+@pytest.mark.parametrize("destination, tags", [(bytes.fromhex("020000000099"), b""),
+                                               (b"", bytes.fromhex("81000007") * 3)],
+                         ids=["another_mac_address", "three_tags"])
+def test_frames_that_reach_the_hosts_kernel_are_reported(link, destination, tags):
+    node = link.start_filter()
+    frame = destination + link.make_frame(make_segment(), tags)[len(destination):]
+    assert "went to this host's kernel" in wait_for_loss_report(link, node, frame)
+    wait_for_recovery(link, node)
+
+
+def test_frames_that_are_dropped_on_purpose_are_no_loss(link):
+    node = link.start_filter("--max-reply-rate", 10)
+    frames = [link.make_frame(make_syn(SERVICE)), link.make_frame(make_segment()[:30]),
+              link.make_frame(make_syn("192.0.2.99:443"))]
+    deadline_s = time.monotonic() + LOSS_REPORT_TIMEOUT_S
+    while time.monotonic() < deadline_s:
+        for frame in frames:
+            link.send_frame(frame)
+        assert get_problems(node) == ""
+        time.sleep(0.01)
+
+
+def test_a_new_mac_address_is_followed(link):
+    node = link.start_filter()
+    link.set_filter_mac_address("02:00:00:00:00:42")
+
+    def is_segment_returned():
+        link.send_frame(link.make_frame(make_segment()))
+        return link.receive_frame(1) is not None
+
+    wait_until(is_segment_returned, "a returned segment")
+    wait_for_recovery(link, node)
+
+
+def test_added_queues_are_served(link):
+    def set_queue_count(count, *ends):
+        for namespace, interface, direction in ends:
+            namespace.run_command("ethtool", "-L", interface, direction, count)
+
+    ends = [(link.router, ROUTER_INTERFACE, "tx"), (link.host, FILTER_INTERFACE, "rx")]
+    set_queue_count(1, *ends)
+    node = link.start_filter()
+    set_queue_count(4, *reversed(ends))
+    wait_until(lambda: node.get_status()["xdp"]["queue_count"] == 4, "the new queues")
+    require_cookies_on_every_queue(link)
+    assert get_problems(node) == ""
+
+
+def test_receive_queues_without_a_transmit_queue_are_served(link):
+    link.host.run_command("ethtool", "-L", FILTER_INTERFACE, "tx", 1)
+    link.start_filter("--workers", 2)
+    require_cookies_on_every_queue(link)
+
+
+def test_an_interface_that_is_down_at_start_is_served_once_it_is_up(link):
+    link.host.run_ip(f"link set {FILTER_INTERFACE} down")
+    node = link.start_filter(wait_for_ready=False)
+    assert "is down" in get_problems(node)
+    link.host.run_ip(f"link set {FILTER_INTERFACE} up")
+    node.wait_until_ready()
+    require_cookies_on_every_queue(link)
+
+
+def test_max_mss_follows_the_mtu(link):
+    node = link.start_filter()
+    assert node.get_status()["max_mss"] == 1460
+    link.host.run_ip(f"link set {FILTER_INTERFACE} mtu 1300")
+    wait_until(lambda: "carries at most 1260" in get_problems(node), "the MSS to be reported")
+    assert node.get_status()["max_mss"] == 1260
+
+
+def test_a_removed_interface_is_reported(link):
+    node = link.start_filter()
+    link.host.run_ip(f"link delete {FILTER_INTERFACE}")
+    wait_until(lambda: "was removed" in get_problems(node), "the removal to be reported")
