@@ -17,20 +17,19 @@ constexpr double kMinReportedShedShare = 0.01;
 constexpr double kMaxSafeShedShare = 0.1;
 
 bool accepts_key(const NodeReport& report, Fingerprint fingerprint) {
-  return report.is_authenticated_by(fingerprint) &&
-         std::ranges::any_of(report.keyring.keys, [&](const KeyReport& key) {
-           return key.fingerprint == fingerprint && !key.is_expired;
-         });
+  return report.is_authenticated_by(fingerprint) && report.keyring.has_valid_key(fingerprint);
 }
 
 // What the authenticated nodes have in common, against which each node is compared.
 class FleetBaseline {
  public:
-  FleetBaseline(const Keyring& master, std::span<const NodeStatus> statuses) : master_(master) {
+  FleetBaseline(const Keyring& master, std::span<const NodeStatus> statuses)
+      : master_(master), statuses_(statuses) {
     std::map<Services, size_t> service_counts;
     for (const NodeStatus& status : statuses) {
       if (!status.report.is_authenticated()) continue;
       ++service_counts[status.services];
+      if (!status.is_filter) ++server_counts_[status.services];
       if (service_counts[status.services] > service_counts[services_]) services_ = status.services;
       if (const auto key = find_issuing_key(status.report)) issuing_keys_.insert(*key);
     }
@@ -47,6 +46,11 @@ class FleetBaseline {
     add_finding(Severity::kPlayersAtRisk, find_authentication_problem(master_, status.report));
     if (!findings.empty()) return findings;
     add_finding(Severity::kPlayersAtRisk, find_configuration_problem(status));
+    if (findings.empty() && status.services != services_) {
+      const bool is_unprotected = status.is_filter && find_uncovered_service(services_, status.services);
+      add_finding(is_unprotected ? Severity::kPromiseAtRisk : Severity::kWarning, describe_services(status));
+    }
+    add_finding(Severity::kPlayersAtRisk, find_revision_problem(status));
     add_finding(Severity::kPlayersAtRisk, find_key_problem(status.report));
     if (const auto clock = clock_problems_.find(status.node.name); clock != clock_problems_.end()) {
       add_finding(Severity::kPlayersAtRisk, clock->second);
@@ -72,9 +76,43 @@ class FleetBaseline {
       return fmt::format("is not a {}, as the inventory says", status.node.get_role_name());
     }
     if (!status.is_ready) return fmt::format("is not ready: {}", fmt::join(status.readiness_problems, "; "));
-    if (status.services == services_) return std::nullopt;
+    return lacks_common_service(status) ? std::optional(describe_services(status)) : std::nullopt;
+  }
+
+  // A filter must answer for no service that a server lacks; a server may be ahead, which is how a service is
+  // added. The filter is at fault if it is ahead of most servers.
+  bool lacks_common_service(const NodeStatus& status) const {
+    if (status.is_filter) return is_ahead_of_servers(status);
+    return std::ranges::any_of(statuses_, [&](const NodeStatus& filter) {
+      return filter.is_filter && filter.report.is_authenticated() &&
+             find_uncovered_service(filter.services, status.services) && !is_ahead_of_servers(filter);
+    });
+  }
+
+  bool is_ahead_of_servers(const NodeStatus& filter) const {
+    int64_t balance = 0;
+    for (const auto& [services, count] : server_counts_) {
+      balance += find_uncovered_service(filter.services, services) ? count : -count;
+    }
+    return balance > 0;
+  }
+
+  std::string describe_services(const NodeStatus& status) const {
+    if (status.services == services_) {
+      return status.is_filter ? "answers for a service that most servers lack"
+                              : "lacks a service for which a filter answers";
+    }
     return fmt::format("protects {}, but most nodes protect {}", fmt::join(status.services, " "),
                        fmt::join(services_, " "));
+  }
+
+  std::optional<std::string> find_revision_problem(const NodeStatus& status) const {
+    if (!status.is_filter) return std::nullopt;
+    for (const NodeStatus& server : statuses_) {
+      if (server.is_filter || !server.report.is_authenticated()) continue;
+      if (auto problem = find_revision_conflict(status, server)) return problem;
+    }
+    return std::nullopt;
   }
 
   // The node's active key, if the master copy allows issuing with it.
@@ -109,8 +147,10 @@ class FleetBaseline {
   }
 
   const Keyring& master_;
+  const std::span<const NodeStatus> statuses_;
   const KeyReport oldest_key_ = make_key_report(master_.keys.front());
-  Services services_;
+  Services services_;  // of most nodes
+  std::map<Services, int64_t> server_counts_;
   std::set<Fingerprint> issuing_keys_;
   std::map<std::string, std::string> clock_problems_;
 };
@@ -164,11 +204,18 @@ FleetHealth assess_fleet(const Keyring& master, std::span<const NodeStatus> stat
   RoleTally filters;
   RoleTally servers;
   for (const NodeStatus& status : statuses) {
-    const std::vector<Finding> findings = baseline.assess_node(status);
+    std::vector<Finding> findings = baseline.assess_node(status);
+    const FilterVerdict& verdict =
+        health.filter_verdicts.emplace_back(assess_filter(master, status, statuses));
+    const auto is_healthy = [&] {
+      return std::ranges::count(findings, Severity::kPlayersAtRisk, &Finding::severity) == 0;
+    };
+    if (verdict.fitness == Fitness::kUnfit && is_healthy()) {
+      findings.push_back({{status.node.name, verdict.reason}, Severity::kPlayersAtRisk});
+    }
     RoleTally& tally = status.node.is_filter ? filters : servers;
     ++tally.node_count;
-    if (std::ranges::count(findings, Severity::kPlayersAtRisk, &Finding::severity) == 0)
-      ++tally.healthy_node_count;
+    if (is_healthy()) ++tally.healthy_node_count;
     std::ranges::copy(findings, std::back_inserter(health.findings));
   }
   health.share_at_risk = 1 - filters.get_healthy_share() * servers.get_healthy_share();

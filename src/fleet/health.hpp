@@ -1,7 +1,7 @@
-// Judges a fleet from its nodes' statuses, for `status` and `insert`.
+// Judges a fleet from its nodes' statuses, for every fleet command. Pure.
 #pragma once
 
-#include "fleet/node_status.hpp"
+#include "fleet/compatibility.hpp"
 
 namespace syntick {
 
@@ -23,6 +23,7 @@ struct FleetHealth {
   // Of the authenticated nodes; indexed like the statuses. The margin is how far a node's clock can move
   // before it differs from another's by more than max_clock_skew_s.
   std::vector<std::optional<int64_t>> clock_margins_ms;
+  std::vector<FilterVerdict> filter_verdicts;  // indexed like the statuses; kUnknown for a server
 
   std::vector<NodeProblem> get_problems(Severity min_severity) const;
   std::vector<NodeProblem> get_warnings() const;

@@ -1,6 +1,7 @@
 #include "fleet/node_status.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include <nlohmann/json.hpp>
 
@@ -32,12 +33,32 @@ Traffic<uint64_t> parse_counts(const nlohmann::json& counters) {
         outcome == Outcome::kMssTooSmall) {
       counts.syns += count;
     }
+    if (outcome == Outcome::kSynAnswered) counts.answered_syns = count;
     if (outcome == Outcome::kShed) counts.shed_syns = count;
     if (get_verdict(outcome) == Verdict::kDrop) counts.drops += count;
     if (outcome != Outcome::kOtherTraffic) counts.service_packets += count;
   }
-  counts.completions = counters.value("completions", nlohmann::json::object()).value("valid", uint64_t{0});
+  const nlohmann::json completions = counters.value("completions", nlohmann::json::object());
+  counts.completions = completions.value("valid", uint64_t{0});
+  counts.overload_events = counts.shed_syns + completions.value("skipped", uint64_t{0}) +
+                           counters.value("queue_overflows", uint64_t{0});
+  // An older server opens every connection by a cookie.
+  counts.connections_opened =
+      counters.value("connections_opened", counters.value("connections_accepted", uint64_t{0}));
   return counts;
+}
+
+std::vector<FloodReport> parse_floods(const nlohmann::json& array) {
+  std::vector<FloodReport> floods;
+  for (const nlohmann::json& flood : array) {
+    const nlohmann::json service = flood.value("service", nlohmann::json());
+    floods.push_back({.kind = flood.at("kind"),
+                      .service = service.is_null() ? "" : service.get<std::string>(),
+                      .rate = flood.at("rate"),
+                      .peak_rate = flood.at("peak_rate"),
+                      .start_unix_time_ms = flood.at("start_unix_time_ms")});
+  }
+  return floods;
 }
 
 }  // namespace
@@ -53,27 +74,37 @@ void parse_status_body(std::string_view body, NodeStatus& status) try {
   status.readiness_problems = json.value("problems", std::vector<std::string>{});
   json.at("services").get_to(status.services);
   std::ranges::sort(status.services);
+  status.uptime_ms = std::llround(json.value("uptime_seconds", 0.0) * 1000);
+  status.cookie_revision = json.value("cookie_revision", int64_t{1});
+  if (const auto max_mss = json.find("max_mss"); max_mss != json.end() && !max_mss->is_null()) {
+    status.max_mss = max_mss->get<int64_t>();
+  }
+  status.is_max_mss_unknown = !status.max_mss && json.contains("kernel");
+  if (json.contains("floods")) status.floods = parse_floods(json.at("floods"));
   status.counts = parse_counts(json.at("counters"));
   status.report.keyring = keyring;
 } catch (const std::exception&) {
   throw std::runtime_error("the response is not a syntick status; check the admin address");
 }
 
+std::optional<Traffic<uint64_t>> subtract_counts(const NodeStatus& earlier, const NodeStatus& later) {
+  if (!earlier.has_reply() || !later.has_reply()) return std::nullopt;
+  bool has_restarted = later.uptime_ms < earlier.uptime_ms;
+  const auto counts =
+      combine_traffic<uint64_t>(earlier.counts, later.counts, [&](uint64_t start, uint64_t end) {
+        has_restarted |= end < start;
+        return end - start;
+      });
+  return has_restarted ? std::nullopt : std::optional(counts);
+}
+
 std::optional<Traffic<double>> compute_rates(const NodeStatus& earlier, const NodeStatus& later) {
   const int64_t interval_ms = later.report.reply_time_ms - earlier.report.reply_time_ms;
-  if (!earlier.has_reply() || !later.has_reply() || interval_ms <= 0) return std::nullopt;
-  bool has_restarted = false;
-  const auto compute_rate = [&](uint64_t Traffic<uint64_t>::* count) {
-    has_restarted |= later.counts.*count < earlier.counts.*count;
-    return static_cast<double>(later.counts.*count - earlier.counts.*count) * 1000 /
-           static_cast<double>(interval_ms);
-  };
-  const Traffic<double> rates{.syns = compute_rate(&Traffic<uint64_t>::syns),
-                              .shed_syns = compute_rate(&Traffic<uint64_t>::shed_syns),
-                              .completions = compute_rate(&Traffic<uint64_t>::completions),
-                              .drops = compute_rate(&Traffic<uint64_t>::drops),
-                              .service_packets = compute_rate(&Traffic<uint64_t>::service_packets)};
-  return has_restarted ? std::nullopt : std::optional(rates);
+  const std::optional<Traffic<uint64_t>> counts = subtract_counts(earlier, later);
+  if (!counts || interval_ms <= 0) return std::nullopt;
+  return combine_traffic<double>(*counts, {}, [&](uint64_t count, uint64_t) {
+    return static_cast<double>(count) * 1000 / static_cast<double>(interval_ms);
+  });
 }
 
 std::vector<NodeReport> get_reports(std::span<const NodeStatus> statuses) {

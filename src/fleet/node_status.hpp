@@ -1,4 +1,5 @@
-// The parts of a node's /status that the operator's commands use.
+// The parts of a node's /status that the operator's commands use. Fields that an older node lacks get the
+// value that describes that node.
 #pragma once
 
 #include "fleet/inventory.hpp"
@@ -8,20 +9,51 @@ namespace syntick {
 
 template <class Value>
 struct Traffic {
-  Value syns{};             // for a protected service, answered or not
-  Value shed_syns{};        // refused under overload
-  Value completions{};      // with a valid cookie
-  Value drops{};            // shed or malformed
-  Value service_packets{};  // all but those for other addresses and ports, such as the router's probes
+  Value syns{};                // for a protected service, answered or not
+  Value answered_syns{};       // with a cookie
+  Value shed_syns{};           // refused under overload
+  Value overload_events{};     // shed SYNs, skipped validations and queue overflows
+  Value completions{};         // with a valid cookie
+  Value connections_opened{};  // by Linux's handshake or by a cookie
+  Value drops{};               // shed or malformed
+  Value service_packets{};     // all but those for other addresses and ports, such as the router's probes
+};
+
+// Applies `combine` to each pair of like fields.
+template <class Result, class Combine>
+Traffic<Result> combine_traffic(const Traffic<uint64_t>& left, const Traffic<uint64_t>& right,
+                                Combine combine) {
+  return {combine(left.syns, right.syns),
+          combine(left.answered_syns, right.answered_syns),
+          combine(left.shed_syns, right.shed_syns),
+          combine(left.overload_events, right.overload_events),
+          combine(left.completions, right.completions),
+          combine(left.connections_opened, right.connections_opened),
+          combine(left.drops, right.drops),
+          combine(left.service_packets, right.service_packets)};
+}
+
+struct FloodReport {
+  std::string kind;     // syn, ack, rst, syn_ack or other_port
+  std::string service;  // empty for a flood that has none
+  double rate = 0;      // packets per second
+  double peak_rate = 0;
+  int64_t start_unix_time_ms = 0;
 };
 
 struct NodeStatus {
   InventoryNode node;
   NodeReport report;
+  bool is_connection_refused = false;  // the host is up and the daemon is not, so overload is not the cause
   bool is_filter = false;
   bool is_ready = false;
   std::vector<std::string> readiness_problems{};
   std::vector<std::string> services{};  // sorted
+  int64_t uptime_ms = 0;
+  int64_t cookie_revision = 1;
+  std::optional<int64_t> max_mss{};                  // the largest keyring MSS that its interface carries
+  bool is_max_mss_unknown = false;                   // an older server has a limit and does not report it
+  std::optional<std::vector<FloodReport>> floods{};  // empty for an older node, which detects none
   Traffic<uint64_t> counts{};
 
   bool has_reply() const { return report.error.empty(); }
@@ -30,7 +62,9 @@ struct NodeStatus {
 // Fills `status` from the body of a reply. Throws if it is not a node's status.
 void parse_status_body(std::string_view body, NodeStatus& status);
 
-// Packets per second. Empty if a reply is missing or the node restarted in between.
+// What the node counted between two replies. Empty if a reply is missing or the node restarted in between.
+std::optional<Traffic<uint64_t>> subtract_counts(const NodeStatus& earlier, const NodeStatus& later);
+// The same per second.
 std::optional<Traffic<double>> compute_rates(const NodeStatus& earlier, const NodeStatus& later);
 
 std::vector<NodeReport> get_reports(std::span<const NodeStatus> statuses);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <system_error>
 
 #include <fmt/core.h>
 
@@ -25,8 +26,8 @@ void raise_file_limit() {
 }
 
 struct StatusQuery {
-  StatusQuery(const InventoryNode& node, const std::string& nonce)
-      : transfer(fmt::format("http://{}/status?nonce={}", node.admin, nonce), "http", kStatusTimeoutMs,
+  StatusQuery(const InventoryNode& node, const std::string& nonce, long timeout_ms)
+      : transfer(fmt::format("http://{}/status?nonce={}", node.admin, nonce), "http", timeout_ms,
                  kMaxStatusSize),
         status{.node = node, .report = {.name = node.name}} {
     transfer.set_option(CURLOPT_PRIVATE, this);
@@ -40,8 +41,8 @@ struct StatusQuery {
 
 class StatusRound {
  public:
-  explicit StatusRound(std::span<const InventoryNode> nodes) {
-    for (const InventoryNode& node : nodes) queries_.emplace_back(node, nonce_);
+  StatusRound(std::span<const InventoryNode> nodes, long timeout_ms) {
+    for (const InventoryNode& node : nodes) queries_.emplace_back(node, nonce_, timeout_ms);
   }
 
   // Starts the requests in small groups. A reply that waits for this thread to handle hundreds of others
@@ -69,6 +70,8 @@ class StatusRound {
                           query.transfer.get_header(kStatusMacHeader));
       } catch (const std::runtime_error& error) {
         status.report.error = error.what();
+        const auto* system_error = dynamic_cast<const std::system_error*>(&error);
+        status.is_connection_refused = system_error && system_error->code() == std::errc::connection_refused;
       }
     }
     return statuses;
@@ -115,10 +118,10 @@ class StatusRound {
 
 }  // namespace
 
-std::vector<NodeStatus> fetch_statuses(std::span<const InventoryNode> nodes,
-                                       std::span<const StatusKey> keys) {
+std::vector<NodeStatus> fetch_statuses(std::span<const InventoryNode> nodes, std::span<const StatusKey> keys,
+                                       long timeout_ms) {
   raise_file_limit();
-  StatusRound round(nodes);
+  StatusRound round(nodes, timeout_ms);
   round.run_transfers();
   return round.take_statuses(keys);
 }

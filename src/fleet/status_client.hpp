@@ -11,6 +11,7 @@ inline constexpr long kStatusTimeoutMs = 1500;
 
 // One result for each node, in order; a failure is in its `report.error`. Replies are checked against `keys`.
 std::vector<NodeStatus> fetch_statuses(std::span<const InventoryNode> nodes,
-                                       std::span<const StatusKey> keys = {});
+                                       std::span<const StatusKey> keys = {},
+                                       long timeout_ms = kStatusTimeoutMs);
 
 }  // namespace syntick

@@ -13,6 +13,11 @@ const KeyReport* KeyringReport::find_active_key() const {
   return key == keys.end() ? nullptr : &*key;
 }
 
+bool KeyringReport::has_valid_key(Fingerprint fingerprint) const {
+  return std::ranges::any_of(
+      keys, [&](const KeyReport& key) { return key.fingerprint == fingerprint && !key.is_expired; });
+}
+
 KeyReport make_key_report(const BaseKey& key) {
   return {.fingerprint = derive_fingerprint(key),
           .role = key.role,

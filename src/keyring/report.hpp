@@ -29,6 +29,8 @@ struct KeyringReport {
 
   bool is_loaded() const { return generation != 0; }
   const KeyReport* find_active_key() const;
+  // Whether it holds the key, and the key has not expired.
+  bool has_valid_key(Fingerprint fingerprint) const;
 };
 
 KeyReport make_key_report(const BaseKey& key);

@@ -66,6 +66,47 @@ TEST(FleetHealth, OnlyFilterPutsEveryPlayerAtRisk) {
   EXPECT_DOUBLE_EQ(health.share_at_risk, 1);
 }
 
+TEST(FleetHealth, ServersMayBeAheadOfTheFilterButNotBehindIt) {
+  const Keyring master = make_keyring();
+  std::vector<NodeStatus> statuses = make_statuses(master, {master});
+  for (size_t index = 1; index < statuses.size(); ++index) {
+    statuses[index].services = {"192.0.2.1:440-443", "192.0.2.1:444"};
+    statuses[index].cookie_revision = 2;
+    EXPECT_EQ(assess_fleet(master, statuses).share_at_risk, 0) << index;
+  }
+  statuses[0].services = {"192.0.2.1:442-444"};
+  statuses[0].cookie_revision = 2;
+  EXPECT_EQ(assess_fleet(master, statuses).share_at_risk, 0);
+  statuses[4].cookie_revision = 1;
+  EXPECT_THAT(assess_fleet(master, statuses).get_problems(Severity::kPlayersAtRisk).at(0).reason,
+              HasSubstr("but 4 reads only revision 1"));
+  statuses[4].cookie_revision = 2;
+  statuses[4].services = {"192.0.2.1:443"};
+  EXPECT_EQ(assess_fleet(master, statuses).get_problems(Severity::kPlayersAtRisk).at(0).name, "4");
+}
+
+TEST(PublicationBlockers, NameTheNodesThatCannotCarryOutTheChange) {
+  const Keyring master = make_keyring();
+  std::vector<NodeStatus> statuses = make_statuses(master, {master});
+  statuses[1].max_mss = 1460;
+  statuses[2].is_max_mss_unknown = true;
+  statuses[3].report.keyring.unix_time_ms += 3000;
+  const auto find_names = [&](uint16_t mss, uint32_t max_clock_skew_s) {
+    const FleetParameters parameters{.server = {mss, 16384, 7}, .max_clock_skew_s = max_clock_skew_s};
+    std::string names;
+    for (const NodeProblem& problem :
+         find_publication_blockers(replace_all_keys(master, make_key(2, parameters)), statuses)) {
+      names += problem.name;
+    }
+    return names;
+  };
+  EXPECT_EQ(find_names(1460, 4), "");
+  EXPECT_EQ(find_names(1461, 5), "12");
+  EXPECT_EQ(find_names(1400, 2), "3");
+  statuses[4].report.keyring.generation = 3;
+  EXPECT_EQ(find_names(1460, 5), "4");
+}
+
 TEST(FleetHealth, MarginIsTheSkewLessTheFarthestClock) {
   const Keyring master = make_keyring();
   std::vector<NodeStatus> statuses = make_statuses(master, {master});

@@ -1,0 +1,105 @@
+#include "fleet/insertion.hpp"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+
+#include "fleet/data_path.hpp"
+
+namespace syntick {
+namespace {
+
+constexpr int64_t kMinWindowMs = 1000;
+// With this many flows for each filter, the router's hash leaves one without traffic once in 20,000 times.
+constexpr uint64_t kMinFlowsPerFilter = 10;
+
+std::vector<size_t> list_filter_indexes(const FleetView& view) {
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < view.statuses.size(); ++index) {
+    if (view.statuses[index].node.is_filter) indexes.push_back(index);
+  }
+  return indexes;
+}
+
+InsertionResult make_failure(std::vector<NodeProblem> problems) {
+  return {.kind = InsertionResult::Kind::kFailed, .problems = std::move(problems)};
+}
+
+InsertionResult make_failure(const FleetView& view, std::span<const size_t> indexes,
+                             const std::string& reason) {
+  std::vector<NodeProblem> problems;
+  for (const size_t index : indexes) problems.push_back({view.statuses[index].node.name, reason});
+  return make_failure(std::move(problems));
+}
+
+}  // namespace
+
+std::optional<InsertionResult> InsertionCheck::update(const FleetView& view, const RouteStates& routes) {
+  const std::vector<size_t> filters = list_filter_indexes(view);
+  const auto has_traffic = [&](size_t index) { return total_.get_counts(index).service_packets > 0; };
+  total_.add_sample(view.traffic);
+  if (window_) {
+    window_->add_sample(view.traffic);
+  } else if (std::ranges::any_of(filters, has_traffic)) {
+    window_.emplace();
+  }
+  const bool is_timed_out = view.monotonic_ms - start_monotonic_ms_ >= kTimeoutMs;
+  if (window_ && window_->duration_ms >= kMinWindowMs) {
+    const DataPath path(view, filters, baseline_, *window_, SuccessCriterion::kOpened);
+    if (std::vector<NodeProblem> faults = path.find_faults(); !faults.empty()) return make_failure(faults);
+    if (!path.get_stalled_servers().empty()) {
+      if (is_timed_out) return make_failure(path.get_stalled_servers());
+    } else if (path.has_connection_rate_dropped()) {
+      if (is_timed_out) return make_failure(view, filters, path.describe_connection_rate());
+    } else if (path.get_connection_count() > 0 && std::ranges::all_of(filters, has_traffic)) {
+      return InsertionResult{
+          InsertionResult::Kind::kVerified,
+          fmt::format("traffic reaches each filter, and the servers open {:.0f} connections/s",
+                      path.get_connection_count() * 1000 / static_cast<double>(window_->duration_ms))};
+    }
+  }
+  return is_timed_out ? std::optional(conclude_at_timeout(view, routes)) : std::nullopt;
+}
+
+InsertionResult InsertionCheck::conclude_at_timeout(const FleetView& view, const RouteStates& routes) const {
+  const std::vector<size_t> filters = list_filter_indexes(view);
+  std::vector<NodeProblem> problems;
+  std::vector<size_t> idle_filters;
+  for (const size_t index : filters) {
+    const NodeStatus& filter = view.statuses[index];
+    const RouteState state = get_route_state(routes, filter.node.name);
+    if (const FilterVerdict& verdict = view.health.filter_verdicts[index];
+        verdict.fitness == Fitness::kUnfit) {
+      problems.push_back({filter.node.name, verdict.reason});
+    }
+    if (state != RouteState::kInPath && state != RouteState::kUnknown) {
+      problems.push_back(
+          {filter.node.name, fmt::format("the router reports its route as {}", get_name(state))});
+    }
+    if (total_.counts[index] && total_.counts[index]->service_packets == 0) idle_filters.push_back(index);
+  }
+  if (!problems.empty()) return make_failure(problems);
+
+  uint64_t flow_count = 0;
+  for (size_t index = 0; index < view.statuses.size(); ++index) {
+    const Traffic<uint64_t> counts = total_.get_counts(index);
+    flow_count += std::max(counts.syns, counts.connections_opened);
+  }
+  const bool is_bypassed = idle_filters.size() == filters.size() && flow_count > 1;
+  if (is_bypassed || (!idle_filters.empty() && flow_count >= kMinFlowsPerFilter * filters.size())) {
+    return make_failure(view, idle_filters, "no traffic reaches it, although other nodes receive some");
+  }
+  if (!window_) {
+    const DataPath path(view, filters, baseline_, total_, SuccessCriterion::kOpened);
+    if (std::vector<NodeProblem> faults = path.find_faults(); !faults.empty()) return make_failure(faults);
+    if (path.has_connection_rate_dropped()) {
+      return make_failure(view, filters, "no traffic reaches it, and " + path.describe_connection_rate());
+    }
+  }
+  return {InsertionResult::Kind::kUnverified,
+          !window_               ? "there is no traffic to judge by"
+          : idle_filters.empty() ? "traffic reaches the filters, but no player tried to connect"
+                                 : "there is too little traffic to reach every filter"};
+}
+
+}  // namespace syntick

@@ -1,0 +1,38 @@
+// The fleet at one poll, with its judgement: what every fleet command works from. Pure.
+#pragma once
+
+#include "fleet/health.hpp"
+#include "fleet/route_state.hpp"
+
+namespace syntick {
+
+// What each node counted during an interval.
+struct TrafficSample {
+  int64_t duration_ms = 0;
+  // Indexed like the statuses. Empty for a node that was not authenticated and running throughout.
+  std::vector<std::optional<Traffic<uint64_t>>> counts{};
+
+  // Extends the interval by an adjacent one.
+  void add_sample(const TrafficSample& other);
+  // Zero if the node has no counts.
+  Traffic<uint64_t> get_counts(size_t index) const;
+};
+
+struct FleetView {
+  Keyring master;
+  std::vector<NodeStatus> statuses;
+  int64_t monotonic_ms = 0;  // of the poll's start
+  FleetHealth health{};
+  // Since the previous view. The rates are for display: they include nodes that are not authenticated.
+  TrafficSample traffic{};
+  std::vector<std::optional<Traffic<double>>> rates{};
+
+  // By the route's state or, where that is out of date or unknown, by the filter's traffic.
+  bool is_in_path(size_t index, const RouteStates& routes) const;
+};
+
+// `previous`, if not null, has the same nodes.
+FleetView make_view(Keyring master, std::vector<NodeStatus> statuses, int64_t monotonic_ms,
+                    const FleetView* previous = nullptr);
+
+}  // namespace syntick

@@ -1,0 +1,95 @@
+#include "fleet/insertion.hpp"
+
+#include <gmock/gmock.h>
+
+#include "fleet/fleet_model.hpp"
+
+namespace syntick::test {
+namespace {
+
+using testing::HasSubstr;
+
+// "verified", "unverified: EXPLANATION" or "failed: NODE: REASON". `apply_route_command` changes the model.
+template <class Change>
+std::string check_insertion(FleetModel fleet, Change apply_route_command, bool has_route_status = false) {
+  fleet.set_routes(RouteState::kAbsent);
+  std::optional<FleetView> view;
+  const auto poll_nodes = [&] {
+    std::vector<NodeStatus> statuses = fleet.poll_nodes();
+    view = make_view(fleet.master, std::move(statuses), fleet.time_ms, view ? &*view : nullptr);
+  };
+  TrafficSample baseline;
+  for (int count = 0; count < 3; ++count) {
+    poll_nodes();
+    baseline.add_sample(view->traffic);
+  }
+  fleet.set_routes(RouteState::kInPath);
+  apply_route_command(fleet);
+  const int64_t start_ms = fleet.time_ms;
+  InsertionCheck check(baseline, start_ms);
+  std::optional<InsertionResult> result;
+  while (!result) {
+    poll_nodes();
+    result = check.update(*view, has_route_status ? fleet.routes : RouteStates());
+  }
+  EXPECT_LE(fleet.time_ms - start_ms, InsertionCheck::kTimeoutMs);
+  if (result->kind == InsertionResult::Kind::kVerified) return "verified";
+  if (result->kind == InsertionResult::Kind::kUnverified) return "unverified: " + result->explanation;
+  return "failed: " + result->problems.at(0).name + ": " + result->problems.at(0).reason;
+}
+
+FleetModel make_fleet(double player_rate, uint64_t forged_syn_rate = 0, size_t filter_count = 1) {
+  FleetModel fleet(filter_count);
+  fleet.player_rate = player_rate;
+  fleet.forged_syn_rate = forged_syn_rate;
+  return fleet;
+}
+
+void change_nothing(FleetModel& /*fleet*/) {}
+
+TEST(InsertionCheck, VerifiesAWorkingPath) {
+  for (const double rate : {3, 20, 200, 20'000}) {
+    EXPECT_EQ(check_insertion(make_fleet(rate), change_nothing), "verified") << rate;
+    EXPECT_EQ(check_insertion(make_fleet(rate, 1'000'000, 4), change_nothing), "verified") << rate;
+  }
+}
+
+TEST(InsertionCheck, CannotVerifyWithoutPlayers) {
+  EXPECT_EQ(check_insertion(make_fleet(0), change_nothing), "unverified: there is no traffic to judge by");
+  EXPECT_THAT(check_insertion(make_fleet(0, 1000), change_nothing), HasSubstr("unverified: traffic reaches"));
+}
+
+TEST(InsertionCheck, FailsIfTrafficBypassesAFilter) {
+  const auto lose_route = [](FleetModel& fleet) { fleet.routes["filter0"] = RouteState::kAbsent; };
+  EXPECT_THAT(check_insertion(make_fleet(5), lose_route),
+              HasSubstr("failed: filter0: no traffic reaches it"));
+  EXPECT_THAT(check_insertion(make_fleet(50, 0, 2), lose_route),
+              HasSubstr("failed: filter0: no traffic reaches it"));
+  EXPECT_THAT(check_insertion(make_fleet(0), lose_route, true),
+              HasSubstr("failed: filter0: the router reports"));
+}
+
+TEST(InsertionCheck, FailsIfConnectionsStop) {
+  for (const uint64_t forged_syn_rate : {0, 1'000'000}) {
+    for (const auto fault : {&ModelNode::drops_segments, &ModelNode::drops_syn_acks}) {
+      EXPECT_THAT(check_insertion(make_fleet(50, forged_syn_rate),
+                                  [&](FleetModel& fleet) { fleet.nodes[0].*fault = true; }),
+                  HasSubstr("failed: filter0"));
+    }
+  }
+  EXPECT_THAT(check_insertion(make_fleet(50), [](FleetModel& fleet) { fleet.player_rate = 0; }),
+              HasSubstr("failed: filter0: no traffic reaches it, and the servers' connections fell"));
+}
+
+TEST(InsertionCheck, JudgesByConnectionsAndNotByValidCookies) {
+  const auto break_servers = [](FleetModel& fleet) {
+    for (ModelNode& node : fleet.nodes) node.fails_to_open = true;
+  };
+  EXPECT_THAT(check_insertion(make_fleet(4), break_servers), HasSubstr("no server opened a connection"));
+  EXPECT_THAT(
+      check_insertion(make_fleet(200), [](FleetModel& fleet) { fleet.nodes[2].fails_to_open = true; }),
+      HasSubstr("failed: server2: has stopped opening connections"));
+}
+
+}  // namespace
+}  // namespace syntick::test

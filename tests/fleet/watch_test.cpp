@@ -1,0 +1,206 @@
+#include "fleet/watch.hpp"
+
+#include <functional>
+
+#include <gmock/gmock.h>
+
+#include "fleet/fleet_model.hpp"
+
+namespace syntick::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+// Applies a watch's decisions to a model, as the router does.
+struct WatchedFleet : FleetModel {
+  using FleetModel::FleetModel;
+
+  void run_for(int64_t duration_ms) {
+    for (const int64_t end_ms = time_ms + duration_ms; time_ms < end_ms;) {
+      std::vector<NodeStatus> statuses = poll_nodes();
+      const WatchDecisions decisions = watch.update(master, std::move(statuses), routes, time_ms);
+      for (const NodeProblem& ejection : decisions.ejections) {
+        routes[ejection.name] = RouteState::kEjected;
+        ejections.push_back(ejection);
+      }
+      for (const std::string& name : decisions.restorations) routes[name] = RouteState::kInPath;
+      std::ranges::copy(decisions.flood_events, std::back_inserter(flood_events));
+    }
+  }
+
+  Watch watch;
+  std::vector<NodeProblem> ejections;
+  std::vector<FloodEvent> flood_events;
+};
+
+struct Scenario {
+  const char* text;  // the expected reason, or a description
+  std::function<void(FleetModel&)> apply;
+};
+
+const Keyring kOtherKeyring = replace_all_keys(make_keyring(), make_key(9));
+
+void drop_segments(FleetModel& fleet) { fleet.nodes[0].drops_segments = true; }
+
+TEST(Watch, EjectsAHarmfulFilterInTimeAndRestoresItOnceFit) {
+  const Scenario faults[] = {
+      {"which the servers refuse", [](FleetModel& fleet) { fleet.nodes[0].keyring = kOtherKeyring; }},
+      {"its clock is +300.0 s", [](FleetModel& fleet) { fleet.nodes[0].clock_offset_ms = 300'000; }},
+      {"its clock is -6.0 s", [](FleetModel& fleet) { fleet.nodes[0].clock_offset_ms = -6000; }},
+      {"is not ready", [](FleetModel& fleet) { fleet.nodes[0].status.is_ready = false; }},
+      {"upgrade the servers first", [](FleetModel& fleet) { fleet.nodes[0].status.cookie_revision = 2; }},
+      {"answers for 192.0.2.1:443-444",
+       [](FleetModel& fleet) { fleet.nodes[0].status.services = {"192.0.2.1:443-444"}; }},
+      {"handshakes completed at the filters", drop_segments},
+      {"handshakes completed at the filters",
+       [](FleetModel& fleet) { drop_segments(fleet), fleet.forged_syn_rate = 1'000'000; }},
+      {"players' SYNs reach the filters", [](FleetModel& fleet) { fleet.nodes[0].drops_syn_acks = true; }},
+      {"no status reply",
+       [](FleetModel& fleet) { drop_segments(fleet), fleet.nodes[0].error = "timed out"; }},
+      {"handshakes complete at the filters",
+       [](FleetModel& fleet) { drop_segments(fleet), fleet.nodes[1].error = "refused"; }}};
+  for (const Scenario& fault : faults) {
+    SCOPED_TRACE(fault.text);
+    WatchedFleet fleet;
+    fleet.run_for(6000);
+    const ModelNode healthy_filter = fleet.nodes[0];
+    fault.apply(fleet);
+    fleet.run_for(2000);
+    ASSERT_EQ(fleet.ejections.size(), 1U);
+    EXPECT_EQ(fleet.ejections[0].name, "filter0");
+    EXPECT_THAT(fleet.ejections[0].reason, HasSubstr(fault.text));
+    fleet.run_for(5000);
+    EXPECT_EQ(fleet.routes["filter0"], RouteState::kEjected);
+
+    fleet.nodes[0] = healthy_filter;
+    fleet.run_for(2500);
+    EXPECT_EQ(fleet.routes["filter0"], RouteState::kInPath);
+    fleet.run_for(20'000);
+    EXPECT_EQ(fleet.ejections.size(), 1U);
+  }
+}
+
+TEST(Watch, EjectsNoFilterForOtherFaults) {
+  const auto change_servers = [](size_t count, auto change) {
+    return [=](FleetModel& fleet) { std::for_each(fleet.nodes.end() - count, fleet.nodes.end(), change); };
+  };
+  const Scenario scenarios[] = {
+      {"nothing", [](FleetModel&) {}},
+      {"overload",
+       [](FleetModel& fleet) { fleet.forged_syn_rate = 1'000'000, fleet.nodes[0].shed_share = 0.999; }},
+      {"a reply cap", [](FleetModel& fleet) { fleet.nodes[0].shed_share = 0.95; }},
+      {"a filter too busy to reply",
+       [](FleetModel& fleet) { fleet.nodes[0].shed_share = 0.5, fleet.nodes[0].error = "timed out"; }},
+      {"the filter's admin port is closed", [](FleetModel& fleet) { fleet.nodes[0].error = "refused"; }},
+      {"the players stop", [](FleetModel& fleet) { fleet.player_rate = 0; }},
+      {"most players stop", [](FleetModel& fleet) { fleet.player_rate = 30; }},
+      {"a flood starts as they stop",
+       [](FleetModel& fleet) { fleet.player_rate = 0, fleet.forged_syn_rate = 100'000; }},
+      {"half of the servers are down", change_servers(2, [](ModelNode& node) { node.error = "refused"; })},
+      {"most servers get no traffic", change_servers(3, [](ModelNode& node) { node.drops_segments = true; })},
+      {"all servers are full", change_servers(4, [](ModelNode& node) { node.fails_to_open = true; })},
+      {"two servers have a wrong clock",
+       change_servers(2, [](ModelNode& node) { node.clock_offset_ms = 60'000; })},
+      {"one server has a wrong key",
+       change_servers(1, [](ModelNode& node) { node.keyring = kOtherKeyring; })},
+      {"the master copy is stale", [](FleetModel& fleet) { fleet.master = kOtherKeyring; }},
+      {"it is cut off from all nodes", change_servers(5, [](ModelNode& node) { node.error = "refused"; })},
+      {"it is cut off from most servers", [&](FleetModel& fleet) {
+         change_servers(3, [](ModelNode& node) { node.error = "timed out"; })(fleet);
+         fleet.nodes[0].clock_offset_ms = 300'000;
+       }}};
+  for (const size_t filter_count : {1, 2}) {
+    for (const Scenario& scenario : scenarios) {
+      WatchedFleet fleet(filter_count);
+      fleet.run_for(6000);
+      scenario.apply(fleet);
+      fleet.run_for(30'000);
+      EXPECT_TRUE(fleet.ejections.empty())
+          << filter_count << " filters; " << scenario.text << ": " << fleet.ejections[0].reason;
+    }
+  }
+}
+
+TEST(Watch, EjectsAFilterThatIsAheadOfTheServersInAnEmergencyRotation) {
+  WatchedFleet fleet;
+  fleet.master = fleet.nodes[0].keyring = kOtherKeyring;
+  fleet.run_for(1000);
+  EXPECT_TRUE(fleet.ejections.empty());
+  fleet.run_for(1000);
+  EXPECT_EQ(fleet.ejections.size(), 1U);
+}
+
+TEST(Watch, EjectsOnlyTheFilterWithTheBrokenDataPath) {
+  for (const auto fault : {&ModelNode::drops_segments, &ModelNode::drops_syn_acks}) {
+    WatchedFleet fleet(3);
+    fleet.player_rate = 2000;
+    fleet.run_for(6000);
+    fleet.nodes[1].*fault = true;
+    fleet.run_for(2500);
+    EXPECT_THAT(fleet.ejections, ElementsAre(testing::Field(&NodeProblem::name, "filter1")));
+  }
+}
+
+TEST(Watch, JudgesSparseTrafficOverALongerWindow) {
+  WatchedFleet fleet;
+  fleet.player_rate = 1;
+  fleet.run_for(60'000);
+  EXPECT_TRUE(fleet.ejections.empty());
+  drop_segments(fleet);
+  fleet.run_for(10'000);
+  EXPECT_EQ(fleet.ejections.size(), 1U);
+}
+
+TEST(Watch, RetriesABrokenDataPathWithExponentialBackoff) {
+  WatchedFleet fleet;
+  drop_segments(fleet);
+  fleet.run_for(90'000);  // after 10, 20 and 40 s
+  EXPECT_EQ(fleet.ejections.size(), 4U);
+  fleet.nodes[0].drops_segments = false;
+  fleet.run_for(80'000);
+  EXPECT_EQ(fleet.routes["filter0"], RouteState::kInPath);
+}
+
+TEST(Watch, NeverRestoresARemovedFilter) {
+  WatchedFleet fleet;
+  fleet.nodes[0].clock_offset_ms = 300'000;
+  fleet.run_for(3000);
+  fleet.set_routes(RouteState::kRemoved);
+  fleet.nodes[0].clock_offset_ms = 0;
+  fleet.run_for(30'000);
+  EXPECT_EQ(fleet.routes["filter0"], RouteState::kRemoved);
+}
+
+TEST(Watch, BacksOffAfterAnEjectionThatItDidNotSee) {
+  WatchedFleet fleet;
+  fleet.set_routes(RouteState::kEjected);
+  fleet.run_for(9000);
+  EXPECT_EQ(fleet.routes["filter0"], RouteState::kEjected);
+  fleet.run_for(2000);
+  EXPECT_EQ(fleet.routes["filter0"], RouteState::kInPath);
+}
+
+TEST(Watch, ReportsAFloodOnceWithTheFleetsPeak) {
+  WatchedFleet fleet(2);
+  const auto report_flood = [&](size_t index, double rate) {
+    fleet.nodes[index].status.floods = {
+        {.kind = "ack", .service = "192.0.2.1:443", .rate = rate, .peak_rate = rate}};
+  };
+  for (const double rate : {1000, 5000, 2000}) {
+    for (size_t index = 0; index < 6; ++index) report_flood(index, index < 2 ? rate : rate / 2);
+    fleet.run_for(1000);
+  }
+  for (ModelNode& node : fleet.nodes) node.error = "timed out";
+  fleet.run_for(5000);
+  ASSERT_EQ(fleet.flood_events.size(), 1U);
+  EXPECT_EQ(describe_flood(fleet.flood_events[0].flood), "ACK flood on 192.0.2.1:443");
+  for (ModelNode& node : fleet.nodes) node.error.clear(), node.status.floods->clear();
+  fleet.run_for(2000);
+  ASSERT_EQ(fleet.flood_events.size(), 2U);
+  EXPECT_TRUE(fleet.flood_events[1].is_end);
+  EXPECT_EQ(fleet.flood_events[1].flood.peak_rate, 10'000);
+}
+
+}  // namespace
+}  // namespace syntick::test
