@@ -1,5 +1,6 @@
 #include "base/capabilities.hpp"
 
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -35,6 +36,8 @@ void retain_capabilities(const std::vector<int>& capabilities) {
   }
   __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, 0};
   check_system_call(syscall(SYS_capset, &header, sets.data()), "cannot drop capabilities");
+  // Or root would regain them with execve.
+  check_system_call(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "cannot set PR_SET_NO_NEW_PRIVS");
 }
 
 }  // namespace syntick

@@ -1,7 +1,6 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
-#include "base/capabilities.hpp"
 #include "base/errors.hpp"
 #include "filter/transport.hpp"
 #include "filter/xdp_attachment.hpp"
@@ -60,9 +59,8 @@ class XdpTransport final : public FilterTransport {
     // Its first update covers the queues that virtio_net has just added.
     monitor_.emplace(topology, config.services, *program_, workers_, *queues_,
                      node.get_keyring_watcher().make_reader());
-    // A new member needs its offload settings changed, and sockets. Root may need to read another user's
-    // keyring.
-    retain_capabilities({CAP_NET_ADMIN, CAP_NET_RAW, CAP_IPC_LOCK, CAP_DAC_OVERRIDE, CAP_DAC_READ_SEARCH});
+    // A new member needs its offload settings changed, and sockets.
+    Node::drop_capabilities({CAP_NET_ADMIN, CAP_NET_RAW, CAP_IPC_LOCK});
 
     for (uint32_t index = 0; index < workers_.size(); ++index) {
       node.add_worker(fmt::format("filter-{}", index),

@@ -59,11 +59,15 @@ void KeyringWatcher::update_state(Update update) {
   if (state_.get_keyring()) status_keys_ = derive_status_keys(*state_.get_keyring());
 }
 
-KeyringWatcher::KeyringWatcher(const KeyringSourceOptions& options)
-    : source_(open_keyring_source(options)),
-      read_event_(create_event()),
-      source_thread_(std::bind_front(&KeyringWatcher::run_source_loop, this)),
-      clock_thread_(std::bind_front(&KeyringWatcher::run_clock_loop, this)) {}
+KeyringWatcher::KeyringWatcher(const KeyringSourceOptions& options, StartMode start_mode)
+    : source_(open_keyring_source(options)), read_event_(create_event()) {
+  if (start_mode == kStartNow) start_threads();
+}
+
+void KeyringWatcher::start_threads() {
+  source_thread_ = std::jthread(std::bind_front(&KeyringWatcher::run_source_loop, this));
+  clock_thread_ = std::jthread(std::bind_front(&KeyringWatcher::run_clock_loop, this));
+}
 
 void KeyringWatcher::request_read() const { eventfd_write(read_event_.get(), 1); }
 

@@ -20,8 +20,13 @@ struct KeyringSnapshot {
 
 class KeyringWatcher {
  public:
-  // Starts two threads. Throws if `options` are inconsistent, but not if the source is unavailable.
-  explicit KeyringWatcher(const KeyringSourceOptions& options);
+  enum StartMode : uint8_t { kStartNow, kDeferStart };
+
+  // Throws if `options` are inconsistent, but not if the source is unavailable.
+  explicit KeyringWatcher(const KeyringSourceOptions& options, StartMode start_mode = kStartNow);
+
+  // Call once, after kDeferStart.
+  void start_threads();
 
   // The reader must not outlive the watcher.
   KeyReader make_reader() { return KeyReader(shared_schedule_); }

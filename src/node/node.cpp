@@ -7,6 +7,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <systemd/sd-daemon.h>
 
+#include "base/capabilities.hpp"
 #include "base/endpoint.hpp"
 #include "base/json.hpp"
 #include "base/log.hpp"
@@ -37,7 +38,7 @@ FileDescriptor block_signals() {
 
 // The main thread sleeps in one poll call, from which it serves admin requests and supervises the workers.
 struct Node::Runtime {
-  FileDescriptor signals = block_signals();  // before the watcher starts its threads
+  FileDescriptor signals = block_signals();
   KeyringWatcher keyring_watcher;
   StatusPages pages;
   HttpServer http_server;
@@ -46,7 +47,7 @@ struct Node::Runtime {
   std::string announced_state;
 
   Runtime(std::string role, const NodeConfig& config)
-      : keyring_watcher(config.keyring),
+      : keyring_watcher(config.keyring, KeyringWatcher::kDeferStart),
         pages(std::move(role), config.services, keyring_watcher),
         http_server(config.admin_listen,
                     [this](const HttpRequest& request) { return pages.handle_request(request); }) {}
@@ -66,7 +67,9 @@ struct Node::Runtime {
       } else if (announced_state.empty() && pages.find_readiness_problems().empty()) {
         announce_readiness();
       }
-      const int64_t timeout_ms = announced_state.empty() ? kStartupPollIntervalMs : next_check_ms - now_ms;
+      const int64_t timeout_ms =
+          std::min(pages.get_flood_monitor().poll_sources(),
+                   announced_state.empty() ? kStartupPollIntervalMs : next_check_ms - now_ms);
       poll(entries, std::size(entries), static_cast<int>(http_server.get_timeout_ms(timeout_ms)));
     }
   }
@@ -117,6 +120,16 @@ void Node::add_status_section(std::string name, std::function<nlohmann::json()> 
   runtime_->pages.add_section(std::move(name), std::move(get_section));
 }
 
+void Node::add_traffic_source(std::function<void(TrafficCounts&)> add_counts) {
+  runtime_->pages.get_flood_monitor().add_source(std::move(add_counts));
+}
+
+void Node::drop_capabilities(std::vector<int> retained) {
+  // Root may have been given a keyring or a configuration that another user owns.
+  retained.push_back(CAP_DAC_READ_SEARCH);
+  retain_capabilities(retained);
+}
+
 void Node::add_worker(std::string name, std::function<void(WorkerContext&)> run_worker) {
   runtime_->workers.add_worker(std::move(name), std::move(run_worker));
 }
@@ -124,6 +137,7 @@ void Node::add_worker(std::string name, std::function<void(WorkerContext&)> run_
 void Node::run() {
   {
     const absl::Cleanup stop_workers = [this] { runtime_->workers.stop_workers(); };
+    runtime_->keyring_watcher.start_threads();
     runtime_->workers.start_workers();
     print_json_line(runtime_->listening_event);
     runtime_->run_event_loop();

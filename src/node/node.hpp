@@ -2,16 +2,20 @@
 // handling and systemd notification.
 #pragma once
 
+#include <linux/capability.h>
+
 #include <functional>
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include <nlohmann/json_fwd.hpp>
 
 #include "node/metrics.hpp"
 #include "node/node_config.hpp"
 #include "node/worker_context.hpp"
+#include "packet/traffic.hpp"
 
 namespace syntick {
 
@@ -22,7 +26,8 @@ class KeyringWatcher;
 // declared after the node.
 class Node {
  public:
-  // Blocks SIGHUP, SIGINT and SIGTERM, binds the admin address and starts the keyring watcher.
+  // Blocks SIGHUP, SIGINT and SIGTERM, and binds the admin address. Starts no thread, and reads no keyring
+  // yet.
   Node(std::string role, const NodeConfig& config);
   ~Node();
 
@@ -35,11 +40,16 @@ class Node {
   void add_readiness_check(std::function<std::optional<std::string>()> get_problem);
   // Adds "name": get_section() to /status.
   void add_status_section(std::string name, std::function<nlohmann::json()> get_section);
+  // `add_counts` adds the daemon's cumulative counts to `totals`, four times per second and for each scrape.
+  void add_traffic_source(std::function<void(TrafficCounts& totals)> add_counts);
+  // Irreversibly drops all but the `retained` CAP_ constants. Call before run, so that every thread inherits
+  // it.
+  static void drop_capabilities(std::vector<int> retained);
   // `run_worker` gets its own thread. If it returns or throws, the node stops.
   void add_worker(std::string name, std::function<void(WorkerContext&)> run_worker);
 
-  // Starts the workers and the admin endpoint, prints the "listening" line, and returns after SIGINT or
-  // SIGTERM with all of them stopped. Rethrows a worker's exception.
+  // Starts the keyring watcher, the workers and the admin endpoint, prints the "listening" line, and returns
+  // after SIGINT or SIGTERM with all of them stopped. Rethrows a worker's exception.
   void run();
 
  private:

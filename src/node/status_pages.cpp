@@ -73,6 +73,12 @@ std::string format_readiness(const std::vector<std::string>& problems) {
 
 StatusPages::StatusPages(std::string role, const ServiceSet& services, KeyringWatcher& keyring_watcher)
     : role_(std::move(role)), keyring_watcher_(keyring_watcher), start_monotonic_ms_(get_monotonic_ms()) {
+  set_services(services);
+}
+
+void StatusPages::set_services(const ServiceSet& services) {
+  flood_monitor_.set_services(services);
+  services_.clear();
   for (const Service& service : list_services(services)) services_.push_back(format_service(service));
 }
 
@@ -88,7 +94,7 @@ std::vector<std::string> StatusPages::find_readiness_problems() const {
   return problems;
 }
 
-HttpResponse StatusPages::handle_request(const HttpRequest& request) const {
+HttpResponse StatusPages::handle_request(const HttpRequest& request) {
   if (request.path == "/ready") return serve_ready();
   if (request.path == "/status") return serve_status(request);
   if (request.path == "/metrics") return serve_metrics();
@@ -116,7 +122,7 @@ HttpResponse StatusPages::serve_status(const HttpRequest& request) const {
   return response;
 }
 
-HttpResponse StatusPages::serve_metrics() const {
+HttpResponse StatusPages::serve_metrics() {
   std::string text;
   text += format_sample("syntick_build_info", "The node's role and version.", 1,
                         fmt::format(R"({{role="{}",version="{}"}})", role_, SYNTICK_VERSION));
@@ -127,6 +133,7 @@ HttpResponse StatusPages::serve_metrics() const {
   text += format_sample("process_resident_memory_bytes", "Resident memory.", get_resident_bytes());
   text += format_keyring_metrics(keyring_watcher_.get_snapshot().report);
   text += metrics_.format_prometheus();
+  text += flood_monitor_.format_prometheus();
   return {MHD_HTTP_OK, std::move(text), "text/plain; version=0.0.4; charset=utf-8"};
 }
 
@@ -144,6 +151,7 @@ nlohmann::json StatusPages::build_status(const KeyringReport& keyring) const {
       {"uptime_seconds", get_uptime_seconds()},
       {"cpu_seconds", get_cpu_seconds()},
       {"resident_bytes", get_resident_bytes()},
+      {"floods", flood_monitor_.to_json()},
       {"counters", metrics_.to_json()},
   };
   for (const auto& [name, get_section] : sections_) status[name] = get_section();

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "keyring/watcher.hpp"
+#include "node/flood_monitor.hpp"
 #include "node/http_server.hpp"
 #include "node/metrics.hpp"
 #include "packet/service_set.hpp"
@@ -21,17 +22,19 @@ class StatusPages {
   StatusPages(std::string role, const ServiceSet& services, KeyringWatcher& keyring_watcher);
 
   MetricRegistry& get_metrics() { return metrics_; }
+  FloodMonitor& get_flood_monitor() { return flood_monitor_; }
+  void set_services(const ServiceSet& services);
   void add_readiness_check(ReadinessCheck check) { readiness_checks_.push_back(std::move(check)); }
   void add_section(std::string name, Section section) { sections_[std::move(name)] = std::move(section); }
 
   // Empty if the node is ready.
   std::vector<std::string> find_readiness_problems() const;
-  HttpResponse handle_request(const HttpRequest& request) const;
+  HttpResponse handle_request(const HttpRequest& request);
 
  private:
   HttpResponse serve_ready() const;
   HttpResponse serve_status(const HttpRequest& request) const;
-  HttpResponse serve_metrics() const;
+  HttpResponse serve_metrics();
   nlohmann::json build_status(const KeyringReport& keyring) const;
   double get_uptime_seconds() const;
 
@@ -40,6 +43,7 @@ class StatusPages {
   KeyringWatcher& keyring_watcher_;
   int64_t start_monotonic_ms_;
   MetricRegistry metrics_;
+  FloodMonitor flood_monitor_;
   std::vector<ReadinessCheck> readiness_checks_;
   std::map<std::string, Section> sections_;
 };

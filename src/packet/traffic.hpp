@@ -7,14 +7,17 @@
 
 namespace syntick {
 
+#pragma GCC diagnostic push
+#pragma GCC diagnostic ignored "-Wshadow"  // GCC takes these scoped names to hide the TCP flags
 enum class TrafficKind : uint8_t {
   kSyn,        // every SYN, whether it is answered, passed or shed
   kAck,        // segments that belong to no connection or cookie, as far as the node can tell
   kRst,        // RSTs, except those that the node knows to belong to a connection
   kSynAck,     // SYN-ACKs
   kOtherPort,  // SYNs for another port of a service's address, counted at ServiceMatch::index
-  kHandshake,  // completed handshakes; not a flood, but what tells real SYNs from forged ones
+  kHandshake,  // no flood: completed handshakes, and SYNs that a filter on standby leaves to the servers
 };
+#pragma GCC diagnostic pop
 inline constexpr uint32_t kFloodKindCount = static_cast<uint32_t>(TrafficKind::kHandshake);
 inline constexpr uint32_t kTrafficKindCount = kFloodKindCount + 1;
 inline constexpr const char* kTrafficKindNames[kTrafficKindCount] = {"syn",     "ack",        "rst",

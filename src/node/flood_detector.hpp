@@ -1,0 +1,65 @@
+// Decides from packet counts when a flood starts and ends (docs/admin.md#floods). Has no clock and no output.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "packet/traffic.hpp"
+
+namespace syntick {
+
+struct Flood {
+  TrafficKind kind;
+  std::string service;  // an address alone for kOtherPort
+  uint64_t rate;        // packets of the kind per second, real ones included
+  uint64_t peak_rate;
+  int64_t start_unix_time_ms;
+  std::optional<int64_t> duration_ms{};  // set once it has ended
+};
+
+class FloodDetector {
+ public:
+  static constexpr int64_t kSampleIntervalMs = 250;
+  // In packets per second that real connections do not explain. Far above background scanning, and a small
+  // fraction of what one core handles.
+  static constexpr double kStartRate = 2000;
+  // Longer than any scrape interval, so that Prometheus sees every pulse.
+  static constexpr int64_t kRetentionMs = 300'000;
+
+  struct Series {
+    uint64_t count = 0;
+    std::deque<uint64_t> samples{};  // of `count`, newest first
+    std::optional<Flood> flood{};    // current, or ended within kRetentionMs
+    int64_t start_monotonic_ms = 0;
+    int64_t last_seen_monotonic_ms = 0;
+  };
+  // By Flood::service, then by kind.
+  using SeriesMap = std::map<std::string, std::array<std::optional<Series>, kTrafficKindCount>>;
+
+  // Returns the floods that end because their service is gone.
+  std::vector<Flood> set_services(const ServiceSet& services);
+  // `totals` are cumulative, by the indexes of the latest set_services().
+  void update_counts(const TrafficCounts& totals);
+  // Call every kSampleIntervalMs, after update_counts(). Returns the floods that have just started or ended.
+  std::vector<Flood> take_sample(int64_t monotonic_ms, int64_t unix_time_ms);
+
+  const SeriesMap& get_series() const { return series_; }
+
+ private:
+  // Packets per second between two samples; age 0 is the newest.
+  double get_rate(const Series& series, size_t newer_age, size_t older_age) const;
+  double get_excess_rate(const SeriesMap::mapped_type& service, uint32_t kind) const;
+  std::optional<Flood> update_flood(const std::string& service, uint32_t kind, Series& series,
+                                    bool is_flooded, int64_t unix_time_ms) const;
+
+  SeriesMap series_;
+  Series* series_by_index_[kMaxServices][kTrafficKindCount]{};
+  TrafficCounts previous_totals_{};
+  std::deque<int64_t> sample_times_ms_;  // newest first
+};
+
+}  // namespace syntick

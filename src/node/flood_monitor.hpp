@@ -1,0 +1,33 @@
+// Collects a daemon's traffic counts, and reports floods in the log, on stdout, in /status and in /metrics.
+#pragma once
+
+#include <functional>
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "node/flood_detector.hpp"
+
+namespace syntick {
+
+class FloodMonitor {
+ public:
+  using Source = std::function<void(TrafficCounts& totals)>;
+
+  void add_source(Source source) { sources_.push_back(std::move(source)); }
+  void set_services(const ServiceSet& services);
+  // Takes a sample if one is due. Returns the milliseconds until the next.
+  int64_t poll_sources();
+
+  // The ongoing floods.
+  nlohmann::json to_json() const;
+  std::string format_prometheus();
+
+ private:
+  void read_sources();
+
+  std::vector<Source> sources_;
+  FloodDetector detector_;
+  int64_t next_sample_ms_ = 0;
+};
+
+}  // namespace syntick
