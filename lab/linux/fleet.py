@@ -1,34 +1,27 @@
-"""The software of the router, the filter and the servers, configured by packaging/examples/routing."""
+"""The filter, the servers and the operator's commands, as packaging/examples/routing configures them."""
 
 import http.client
 import json
+import os
 import pathlib
 import shlex
 import shutil
-import socket
+import tomllib
 from typing import Any
 
-from linux.namespace import Namespace
-from linux.network import NODE_INTERFACE, SERVICE_ADDRESSES, SERVICES, Host, Network
+from linux.network import NODE_INTERFACE, SERVICES, Host, Network
 from linux.processes import Launcher, Process, wait_until
-from runner.process import REPOSITORY_ROOT, get_binary
+from linux.router import EXAMPLE_DIRECTORY, Router, start_bird
+from runner.process import get_binary
 
-EXAMPLE_DIRECTORY = REPOSITORY_ROOT / "packaging/examples/routing"
 SERVICE_ROUTE = EXAMPLE_DIRECTORY / "service-route"
 NGINX_CONFIGURATION = pathlib.Path(__file__).resolve().with_name("nginx.conf")
 ADMIN_PORT = 9765
-FILTER_TABLE = 100
+ROUTE_COMMANDS = ("insert", "remove", "eject", "restore", "route_status")
 # A rotation waits for one validity window, which is 120 s by default.
 KEY_OPTIONS = ("--validity-s", 10, "--max-clock-skew-s", 1)
 
 Status = dict[str, Any]
-
-
-def start_bird(launcher: Launcher, name: str, namespace: Namespace, configuration: pathlib.Path,
-               control_socket: pathlib.Path) -> Process:
-    # The priority keeps BFD on time while the packet workers use every core.
-    return launcher.start_process(f"{name}-bird", namespace, "nice", "-n", -20,
-                                  "bird", "-f", "-c", configuration, "-s", control_socket)
 
 
 class Node:
@@ -46,8 +39,12 @@ class Node:
         self._keyring_path = fleet_directory / "keyring.toml"
         self.directory.mkdir()
         (self.directory / "router-address.conf").write_text(f"define ROUTER = {host.gateways[0]};\n")
-        configuration = pathlib.Path(shutil.copy(EXAMPLE_DIRECTORY / "node-bird.conf", self.directory))
-        start_bird(launcher, name, host.namespace, configuration, self.directory / "bird.ctl")
+        shutil.copy(EXAMPLE_DIRECTORY / "node-bird.conf", self.directory)
+        self.start_bird()
+
+    def start_bird(self) -> None:
+        self.bird = start_bird(self._launcher, self.name, self.host.namespace,
+                               self.directory / "node-bird.conf")
 
     def start_daemon(self) -> None:
         self.daemon = self.start_process(
@@ -88,11 +85,10 @@ class Server(Node):
         self.start_process("nginx", "nginx", "-e", "stderr", "-p", self.directory, "-c", NGINX_CONFIGURATION)
 
     def start_route_watcher(self) -> None:
+        configuration = self.directory / "server.toml"
+        configuration.write_text(f"service = {json.dumps(SERVICES)}\n")
         self.route_watcher = self.start_process("route", SERVICE_ROUTE, "watch", self.host.addresses[0],
-                                                ADMIN_PORT)
-
-    def stop_route_watcher(self) -> None:
-        self._launcher.kill_process(self.route_watcher)
+                                                ADMIN_PORT, "--config", configuration)
 
 
 class Fleet:
@@ -100,11 +96,8 @@ class Fleet:
 
     def __init__(self, network: Network, launcher: Launcher, directory: pathlib.Path,
                  filter_arguments: tuple[object, ...]) -> None:
-        self._router = network.router
-        self._launcher = launcher
-        self._directory = directory
-        self._router.run_command(EXAMPLE_DIRECTORY / "configure-router")
-        self.start_router_daemons()
+        self.router = Router(network.router, launcher, directory)
+        self.router.start_daemons()
         self.filter = Node("filter1", "filter", network.filter, launcher, directory, filter_arguments)
         self.filter.start_daemon()
         self.servers = [Server(f"server{index + 1}", "server", host, launcher, directory)
@@ -115,69 +108,49 @@ class Fleet:
             server.start_route_watcher()
         self.nodes = [self.filter, *self.servers]
         self.keyring_path = directory / "keyring.toml"
+        self.inventory_path = directory / "inventory.toml"
+        self.ssh_path = directory / "bin/ssh"
         self._write_inventory()
-
-    def start_router_daemons(self) -> None:
-        control_socket = self._directory / "bird.ctl"
-        self.router_bird = start_bird(self._launcher, "router", self._router,
-                                      EXAMPLE_DIRECTORY / "router-bird.conf", control_socket)
-
-        def is_listening() -> bool:
-            self._launcher.check_processes()
-            with socket.socket(socket.AF_UNIX) as connection:
-                return connection.connect_ex(str(control_socket)) == 0
-
-        wait_until(is_listening, "the router's BIRD has started")
-        self.group_synchronizer = self._launcher.start_process(
-            "router-groups", self._router, EXAMPLE_DIRECTORY / "sync-server-groups", control_socket)
+        self._write_ssh()
 
     def create_keyring(self) -> None:
-        self._router.run_command(get_binary("syntick"), "keys", "init", "--keyring", self.keyring_path,
-                                 *KEY_OPTIONS)
+        self.router.namespace.run_command(get_binary("syntick"), "keys", "init", "--keyring",
+                                          self.keyring_path, *KEY_OPTIONS)
+
+    def get_syntick_command(self, *arguments: object) -> list[object]:
+        return ["env", f"PATH={self.ssh_path.parent}:{EXAMPLE_DIRECTORY}:{os.environ['PATH']}",
+                get_binary("syntick"), *arguments, "--keyring", self.keyring_path,
+                "--inventory", self.inventory_path]
 
     def run_syntick(self, *arguments: object) -> str:
-        return self._router.run_command(get_binary("syntick"), *arguments, "--keyring", self.keyring_path,
-                                        "--inventory", self._directory / "inventory.toml")
+        return self.router.namespace.run_command(*self.get_syntick_command(*arguments))
 
     def insert_filter(self) -> None:
         self.run_syntick("insert")
-        self.wait_for_filter_route(is_expected=True)
+        self.router.wait_for_filter_route(is_expected=True)
 
     def remove_filter(self) -> None:
         self.run_syntick("remove")
-        self.wait_for_filter_route(is_expected=False)
-
-    def wait_for_filter_route(self, is_expected: bool) -> None:
-        def has_route(family: str) -> bool:
-            output = self._router.run_command("ip", "-json", family, "route", "show", "table", "all")
-            return any(route.get("table") == str(FILTER_TABLE) for route in json.loads(output))
-
-        wait_until(lambda: has_route("-4") == has_route("-6") == is_expected,
-                   f"the router has {'a' if is_expected else 'no'} route to the filter")
-
-    def get_group_sizes(self) -> list[int]:
-        """Return the number of servers in each resilient nexthop group."""
-        groups = json.loads(self._router.run_command("ip", "-json", "nexthop", "show", "groups"))
-        return [len(group["group"]) for group in groups if group["type"] == "resilient"]
-
-    def wait_for_group_size(self, server_count: int) -> None:
-        wait_until(lambda: self.get_group_sizes() == [server_count] * len(SERVICE_ADDRESSES),
-                   f"the router's groups have {server_count} servers")
-
-    def count_bgp_sessions(self) -> int:
-        output = self._router.run_command("birdc", "-s", self._directory / "bird.ctl", "show", "protocols")
-        return output.count("Established")
-
-    def count_bfd_failures(self) -> int:
-        return self._launcher.get_log_path("router-bird").read_text().count("from Up to Down")
+        self.router.wait_for_filter_route(is_expected=False)
 
     def _write_inventory(self) -> None:
-        """As the example's, with nsenter for ssh."""
-        lines = []
-        for key, action in (("insert_command", "announce"), ("remove_command", "withdraw")):
-            command = shlex.join(self.filter.host.namespace.wrap_command(SERVICE_ROUTE, action))
-            lines.append(f"{key} = {json.dumps(command)}")
+        """With the example's route commands. The nodes read the master copy, so nothing is published."""
+        example = tomllib.loads((EXAMPLE_DIRECTORY / "inventory.toml").read_text())
+        lines = [f"{name}_command = {json.dumps(example[f'{name}_command'])}" for name in ROUTE_COMMANDS]
         for node in self.nodes:
             lines += ["[[node]]", f'name = "{node.name}"', f'role = "{node.role}"',
                       f'admin = "{node.admin_endpoint}"']
-        (self._directory / "inventory.toml").write_text("\n".join(lines) + "\n")
+        self.inventory_path.write_text("\n".join(lines) + "\n")
+
+    def _write_ssh(self) -> None:
+        """Stands in for `ssh -o OPTION HOST COMMAND...`."""
+        self.ssh_path.parent.mkdir()
+        self.ssh_path.write_text(f"""#!/bin/sh
+            host=$3
+            shift 3
+            case $host:$1 in
+              router:filter-route) shift && exec {shlex.join(map(str, self.router.filter_route))} "$@" ;;
+              {self.filter.name}:*) exec nsenter --net={self.filter.host.namespace.path} "$@" ;;
+              *) echo "ssh: no host $host" >&2 && exit 255 ;;
+            esac\n""")
+        self.ssh_path.chmod(0o755)

@@ -63,9 +63,9 @@ def _insert_filter(testbed: Testbed) -> Iterator[None]:
 
 @contextlib.contextmanager
 def _check_bfd(testbed: Testbed) -> Iterator[None]:
-    old_count = testbed.fleet.count_bfd_failures()
+    old_count = testbed.fleet.router.count_bfd_failures()
     yield
-    count = testbed.fleet.count_bfd_failures() - old_count
+    count = testbed.fleet.router.count_bfd_failures() - old_count
     testbed.results.add_check("BFD", count == 0, f"went down {count} times", is_speed=True)
 
 
@@ -76,18 +76,18 @@ def _restart_daemon(testbed: Testbed, node: Node) -> None:
 
 
 def start_fleet(testbed: Testbed) -> None:
-    """every node starts without a keyring, and is announced once it has one"""
+    """every node starts without a keyring, and the servers are announced regardless"""
     testbed.start_hosts()
     fleet, settings = testbed.fleet, testbed.settings
-    wait_until(lambda: fleet.count_bgp_sessions() == len(fleet.nodes), "every BGP session is up")
     wait_until(lambda: all(node.fetch_status() for node in fleet.nodes), "every daemon answers")
-    time.sleep(SETTLE_TIME_S)
-    early_count = max(fleet.get_group_sizes(), default=0)
-    fleet.create_keyring()
-    fleet.wait_for_group_size(len(fleet.servers))
-    fleet.filter.wait_until_ready()
-    testbed.results.add_check("servers announced", early_count == 0,
-                              f"{early_count} before the keyring existed, {len(fleet.servers)} afterwards")
+    fleet.router.wait_for_group_size(len(fleet.servers))
+    ready_count = sum(node.fetch_status()["ready"] for node in fleet.nodes)
+    with _keep_sessions(testbed, "arrival of the keyring"):
+        fleet.create_keyring()
+        for node in fleet.nodes:
+            node.wait_until_ready()
+    testbed.results.add_check("readiness", ready_count == 0,
+                              f"{ready_count} nodes without the keyring, {len(fleet.nodes)} with it")
     if not settings.filtered_rates.flood_rate:
         calibrate_rates(testbed)
 
@@ -126,7 +126,7 @@ def run_faults(testbed: Testbed) -> None:
 
     def repair_link(action: Callable[[], None]) -> None:
         action()
-        fleet.wait_for_filter_route(is_expected=True)
+        fleet.router.wait_for_filter_route(is_expected=True)
 
     def crash_server(server: Server) -> None:
         testbed.results.print_progress(f"SIGKILL and restart of syntick on {server.name}")
@@ -200,8 +200,6 @@ def run_rollout(testbed: Testbed) -> None:
     rates = Rates(STOCK_FLOOD_SHARE * rates.flood_rate, rates.connection_rate)
     # Stock Linux answers part of the flood, with its own cookies.
     with testbed.apply_load(rates, validates_cookies=False) as load, _keep_sessions(testbed, "detach"):
-        for server in fleet.servers:
-            server.stop_route_watcher()
         commands = [server.start_process("detach", get_binary("syntick"), "server", "detach", "--interface",
                                          NODE_INTERFACE, "--drain-time-s", DRAIN_TIME_S)
                     for server in fleet.servers]
@@ -213,7 +211,6 @@ def run_rollout(testbed: Testbed) -> None:
         for server in fleet.servers:
             server.start_daemon()
             server.wait_until_ready()
-            server.start_route_watcher()
     _check_load(testbed, "attach", load)
     # Linux would retransmit SYN-ACKs to forged sources for another minute, into the next stage's flood.
     for server in fleet.servers:
@@ -242,9 +239,8 @@ def run_one_server(testbed: Testbed) -> None:
     """one server's share of the flood, without the filter"""
     fleet, settings = testbed.fleet, testbed.settings
     for server in fleet.servers[1:]:
-        server.stop_route_watcher()
-        server.host.namespace.run_command(SERVICE_ROUTE, "withdraw")
-    fleet.wait_for_group_size(1)
+        server.host.namespace.run_command(SERVICE_ROUTE, "withdraw", "--force")
+    fleet.router.wait_for_group_size(1)
     fleet.servers[0].host.set_cpus(settings.placement.server_cpus)
     _restart_daemon(testbed, fleet.servers[0])  # its default number of workers depends on its CPUs
     connection_rate = settings.filtered_rates.connection_rate

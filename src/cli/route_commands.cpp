@@ -32,8 +32,11 @@ struct RouteChange {
   std::vector<std::string> filter_names;
 
   void run_command() const {
+    std::vector<std::string> addresses;
+    for (const InventoryNode& filter : filters) addresses.push_back(filter.route_address);
     run_shell_command("the route command", command,
-                      {{"SYNTICK_FILTERS", fmt::to_string(fmt::join(filter_names, " "))}});
+                      {{"SYNTICK_FILTERS", fmt::to_string(fmt::join(filter_names, " "))},
+                       {"SYNTICK_FILTER_ADDRESSES", fmt::to_string(fmt::join(addresses, " "))}});
   }
 };
 

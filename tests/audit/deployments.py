@@ -10,10 +10,10 @@ import socket
 import threading
 import time
 
-from linux.fleet import EXAMPLE_DIRECTORY, FILTER_TABLE
 from linux.namespace import Namespace
 from linux.network import FLOOD_PREFIXES, GENERATOR_INTERFACE, NODE_INTERFACE, SERVICE_ADDRESSES, Network
 from linux.placement import assign_cpus
+from linux.router import EXAMPLE_DIRECTORY, FILTER_TABLE
 from linux.xdp import FrameFlood
 from runner.clock import remove_libfaketime_files
 

@@ -1,69 +1,413 @@
-"""packaging/examples/routing when a server fails or the router's BIRD restarts."""
+"""The files of packaging/examples/routing, with BIRD."""
 
+import collections
+import contextlib
 import json
+import signal
+import socket
+import struct
+import subprocess
+import threading
 import time
 
 import pytest
 
-from linux.fleet import SERVICE_ROUTE, Fleet
-from linux.network import Network
-from linux.processes import Launcher, wait_until
+from linux.fleet import ADMIN_PORT, SERVICE_ROUTE, Fleet, Server
+from linux.namespace import Namespace, add_veth
+from linux.network import NODE_INTERFACE, SERVICE_ADDRESSES, SERVICE_PORT, WORKSTATION_ADDRESSES, Network
+from linux.processes import TIMEOUT_S, Launcher, wait_until
+from linux.router import EXAMPLE_DIRECTORY, SYNC_SERVER_GROUPS, Router
+from linux.sessions import Sessions, create_client_socket
+from runner.process import get_binary
 
 pytestmark = pytest.mark.root
 
-SERVER_COUNT = 3
+BUCKET_COUNT = 4096
+# Beyond the 15 s of service-route and the 20 s that sync-server-groups waits after its start.
+WITHDRAWAL_TIME_S = 22
 
 
 @pytest.fixture
-def lab(tmp_path, tmp_path_factory):
-    directory = tmp_path_factory.mktemp("fleet")  # the path of a Unix socket must be short
-    with Network(SERVER_COUNT) as network, Launcher(tmp_path) as launcher:
-        fleet = Fleet(network, launcher, directory, filter_arguments=())
-        fleet.create_keyring()
-        fleet.wait_for_group_size(SERVER_COUNT)
-        yield network, launcher, fleet
+def directory(tmp_path_factory):
+    return tmp_path_factory.mktemp("r")  # the path of a Unix socket must be short
+
+
+@pytest.fixture
+def launcher(tmp_path):
+    with Launcher(tmp_path) as launcher:
+        yield launcher
+
+
+@pytest.fixture
+def network():
+    with Network(4) as network:
+        yield network
+
+
+@pytest.fixture
+def fleet(network, launcher, directory):
+    fleet = Fleet(network, launcher, directory, filter_arguments=())
+    fleet.create_keyring()
+    for node in fleet.nodes:
+        node.wait_until_ready()
+    wait_until(lambda: fleet.router.count_bgp_sessions() == len(fleet.nodes), "every BGP session is up")
+    return fleet
+
+
+def read_log(launcher, name):
+    return launcher.get_log_path(name).read_text()
+
+
+def run_in_namespace(namespace, *command):
+    return subprocess.run(namespace.wrap_command(*command), text=True, capture_output=True, timeout=TIMEOUT_S)
 
 
 def get_bucket_gateways(router):
-    gateways = {nexthop["id"]: nexthop.get("gateway")
-                for nexthop in json.loads(router.run_command("ip", "-json", "nexthop", "show"))}
-    buckets = json.loads(router.run_command("ip", "-json", "nexthop", "bucket", "show"))
-    return [gateways[entry["bucket"]["nhid"]] for entry in buckets]
+    """The gateways of the IPv4 buckets in their order, then those of the IPv6 buckets."""
+    def query_ip(*arguments):
+        return json.loads(router.namespace.run_command("ip", "-json", "nexthop", *arguments))
+
+    gateways = {nexthop["id"]: nexthop.get("gateway") for nexthop in query_ip("show")}
+    return sorted((gateways[entry["bucket"]["nhid"]] for entry in query_ip("bucket", "show")),
+                  key=lambda gateway: ":" in gateway)
 
 
-def test_a_dead_server_is_withdrawn_late_and_only_its_buckets_move(lab):
-    network, launcher, fleet = lab
-    server = fleet.servers[1]
-    old_gateways = get_bucket_gateways(network.router)
-    assert len(set(old_gateways)) == 2 * SERVER_COUNT
-
-    kill_time = time.monotonic()
-    launcher.kill_process(server.daemon)
-    fleet.wait_for_group_size(SERVER_COUNT - 1)
-    assert time.monotonic() - kill_time > 10
-    new_gateways = get_bucket_gateways(network.router)
-    assert {old for old, new in zip(old_gateways, new_gateways) if old != new} == set(server.host.addresses)
-
-    server.start_daemon()
-    fleet.wait_for_group_size(SERVER_COUNT)
+def get_moved_gateways(old_gateways, router):
+    return {old for old, new in zip(old_gateways, get_bucket_gateways(router), strict=True) if old != new}
 
 
-def test_a_restart_of_the_routers_bird_moves_no_bucket(lab):
-    network, launcher, fleet = lab
-    old_gateways = get_bucket_gateways(network.router)
-    # The server that announces last would otherwise lose its buckets.
-    late_server = fleet.servers[0].host.namespace
-    launcher.stop_process(fleet.router_bird)
-    launcher.wait_for_exit(fleet.group_synchronizer, expected_status=1)
-    late_server.run_command(SERVICE_ROUTE, "withdraw")
-    fleet.start_router_daemons()
-    wait_until(lambda: fleet.count_bgp_sessions() == len(fleet.nodes), "every BGP session is up")
-    time.sleep(2)  # several polls of sync-server-groups
-    assert get_bucket_gateways(network.router) == old_gateways
+def flap_carrier(network, router):
+    """A bridge has no carrier while none of its ports has."""
+    ports = [f"port{number}" for number in range(1, len(network.servers) + 1)]
+    network.router.run_ip(*(f"link set {port} down" for port in ports))
+    wait_until(lambda: not router.get_group_sizes(), "Linux has deleted the groups")
+    time.sleep(1.2)
+    network.router.run_ip(*(f"link set {port} up" for port in ports))
 
 
-def test_announce_and_withdraw_are_safe_to_repeat(lab):
-    _, _, fleet = lab
-    for action in ("withdraw", "announce", "announce", "withdraw", "withdraw"):
+class EchoServer(Server):
+    """A server without syntick. Its application answers each byte with its name, on a dual-stack socket."""
+
+    def start_application(self):
+        self.host.namespace.run_command(EXAMPLE_DIRECTORY / "configure-server")
+        with self.host.namespace.enter():
+            self._listener = socket.create_server(("", SERVICE_PORT), family=socket.AF_INET6,
+                                                  dualstack_ipv6=True)
+        threading.Thread(target=self._accept_clients, args=[self._listener], daemon=True).start()
+
+    def close_listener(self):
+        with contextlib.suppress(OSError):  # it is closed already
+            self._listener.shutdown(socket.SHUT_RDWR)
+
+    def _accept_clients(self, listener):
+        with listener, contextlib.suppress(OSError):
+            while True:
+                threading.Thread(target=self._answer_client, args=[listener.accept()[0]], daemon=True).start()
+
+    def _answer_client(self, client):
+        with client, contextlib.suppress(OSError):
+            while client.recv(1):
+                client.sendall(self.name.encode())
+
+
+class EchoFleet(contextlib.ExitStack):
+    def __init__(self, network, launcher, directory):
+        super().__init__()
+        self._network = network
+        self.router = Router(network.router, launcher, directory)
+        self.router.start_daemons()
+        self.servers = [EchoServer(f"server{index + 1}", "server", host, launcher, directory)
+                        for index, host in enumerate(network.servers)]
+        self.sessions = collections.defaultdict(list)  # by the server's name
+        for server in self.servers:
+            server.start_application()
+            self.callback(server.close_listener)
+            server.start_route_watcher()
+        self.router.wait_for_group_size(len(self.servers))
+
+    def open_sessions(self, attempt_count):
+        """Return the number of attempts that each server answered, with None for the refused ones."""
+        counts = collections.Counter()
+        for index in range(attempt_count):
+            with self._network.workstation.namespace.enter():
+                client, service = create_client_socket(WORKSTATION_ADDRESSES[index % 2])
+            self.enter_context(client).settimeout(TIMEOUT_S)
+            try:
+                client.connect(service)
+            except ConnectionRefusedError:
+                counts[None] += 1
+                continue
+            client.send(b"x")
+            self.sessions[name := client.recv(100).decode()].append(client)
+            counts[name] += 1
+        return counts
+
+    def check_sessions(self):
+        for name, clients in self.sessions.items():
+            for client in clients:
+                client.send(b"x")
+                assert client.recv(100).decode() == name
+
+    def keep_sessions_busy(self, duration_s):
+        deadline = time.monotonic() + duration_s
+        while time.monotonic() < deadline:
+            self.check_sessions()
+            time.sleep(0.1)
+
+    def close_sessions(self, server, kept_count=0):
+        while len(self.sessions[server.name]) > kept_count:
+            self.sessions[server.name].pop().close()
+
+    def use_every_bucket(self):
+        """As a flood does, so that no bucket is idle."""
+        for source_address, service_address in zip(WORKSTATION_ADDRESSES, SERVICE_ADDRESSES):
+            family = socket.AF_INET6 if ":" in source_address else socket.AF_INET
+            with self._network.workstation.namespace.create_socket(family, socket.SOCK_DGRAM) as sender:
+                for port in range(1, 65536):
+                    sender.sendto(b"", (service_address, port))
+
+
+@pytest.fixture
+def echo_fleet(network, launcher, directory):
+    with EchoFleet(network, launcher, directory) as fleet:
+        yield fleet
+
+
+def test_no_fault_of_syntick_or_bird_moves_a_session(network, launcher, fleet):
+    router, servers = fleet.router, fleet.servers
+    router.wait_for_group_size(len(servers))
+    old_gateways = get_bucket_gateways(router)
+    sessions = Sessions(network.workstation.namespace, 25)
+
+    launcher.kill_process(servers[0].daemon)
+    launcher.kill_process(servers[0].route_watcher)
+    # The released invocation, which now cannot learn the services.
+    servers[0].start_process("route", SERVICE_ROUTE, "watch", "127.0.0.1", ADMIN_PORT)
+    servers[1].daemon.send_signal(signal.SIGSTOP)
+    servers[1].host.namespace.set_sysctl("net.ipv4.tcp_rfc1337", 1)
+    servers[2].host.namespace.run_command(get_binary("syntick"), "server", "detach", "--force",
+                                          "--interface", NODE_INTERFACE)
+    launcher.stop_process(servers[2].bird)
+    launcher.stop_process(servers[3].daemon)
+    servers[3].arguments = (f"--service={SERVICE_ADDRESSES[0]}:81",)  # has no listener
+    servers[3].start_daemon()
+    time.sleep(WITHDRAWAL_TIME_S)
+    assert get_bucket_gateways(router) == old_gateways
+    assert "198.18.1.3 has no BGP session" in read_log(launcher, "router-groups")
+    assert "leaving the route as it is" in read_log(launcher, "server1-route")
+
+    servers[0].start_daemon()
+    servers[1].daemon.send_signal(signal.SIGCONT)
+    servers[2].start_bird()
+    wait_until(lambda: router.count_bgp_sessions() == len(fleet.nodes), "every BGP session is up")
+    time.sleep(3)
+    assert get_bucket_gateways(router) == old_gateways
+    flap_carrier(network, router)
+    router.wait_for_group_size(len(servers))
+    # `detach --force` gives up the cookies that are in flight.
+    assert [error for error in sessions.finish_sessions().errors if "slow_handshake" not in error] == []
+
+
+def test_a_route_goes_only_after_its_last_session(launcher, echo_fleet):
+    fleet, router = echo_fleet, echo_fleet.router
+    closing, draining = fleet.servers[:2]
+    old_gateways = get_bucket_gateways(router)
+    assert fleet.open_sessions(200).keys() == {server.name for server in fleet.servers}
+
+    result = run_in_namespace(draining.host.namespace, SERVICE_ROUTE, "withdraw")
+    assert result.returncode == 1
+    assert f"would reset {len(fleet.sessions[draining.name])} sessions" in result.stderr
+    closing.close_listener()
+    drain = draining.start_process("drain", SERVICE_ROUTE, "drain")
+    wait_until(lambda: "draining" in read_log(launcher, "server2-drain"), "the drain has started")
+    assert fleet.open_sessions(100).keys() == {None, "server3", "server4"}
+    fleet.keep_sessions_busy(WITHDRAWAL_TIME_S - 5)
+    for server in (closing, draining):
+        fleet.close_sessions(server, kept_count=1)
+    fleet.keep_sessions_busy(5)
+    assert get_bucket_gateways(router) == old_gateways
+
+    for server in (closing, draining):
+        fleet.close_sessions(server)
+    launcher.wait_for_exit(drain)
+    router.wait_for_group_size(2)
+    assert get_moved_gateways(old_gateways, router) == {*closing.host.addresses, *draining.host.addresses}
+    assert fleet.open_sessions(50).keys() == {"server3", "server4"}
+    assert "withdrew 192.0.2.1, 2001:db8::1: no session" in read_log(launcher, "server1-route")
+    assert "drained: the last" in read_log(launcher, "server2-drain") + read_log(launcher, "server2-route")
+    assert "removed 2001:db8:1::2: the server withdrew its route" in read_log(launcher, "router-groups")
+
+    closing.start_application()
+    draining.host.namespace.run_command(SERVICE_ROUTE, "announce")
+    router.wait_for_group_size(4)
+    assert fleet.open_sessions(200).keys() == {server.name for server in fleet.servers}
+    fleet.check_sessions()
+
+
+def test_every_bucket_keeps_its_server_through_faults_of_the_router(network, launcher, echo_fleet):
+    fleet, router = echo_fleet, echo_fleet.router
+    fleet.open_sessions(200)
+
+    def check_fault(apply_fault, server_count):
+        old_gateways = get_bucket_gateways(router)
+        time.sleep(1)  # sync-server-groups reads the buckets after it has changed a group
+        apply_fault()
+        router.wait_for_group_size(server_count)
+        wait_until(lambda: router.count_bgp_sessions() == server_count, "every BGP session is up")
+        fleet.keep_sessions_busy(2)
+        assert get_bucket_gateways(router) == old_gateways
+
+    def restart_daemons(is_reboot):
+        launcher.stop_process(router.bird)
+        launcher.wait_for_exit(router.group_synchronizer, expected_status=1)
+        if is_reboot:
+            network.router.run_ip("nexthop flush")
+        router.start_daemons()
+
+    check_fault(lambda: flap_carrier(network, router), 4)
+
+    # The buckets of a dead host go to all others, which leaves a layout that no new group has.
+    dead_server = fleet.servers[1]
+    old_gateways = get_bucket_gateways(router)
+    dead_server.host.namespace.run_command("tc", "qdisc", "add", "dev", NODE_INTERFACE, "root", "pfifo",
+                                           "limit", 0)
+    fleet.close_sessions(dead_server)
+    router.wait_for_group_size(3)
+    assert get_moved_gateways(old_gateways, router) == set(dead_server.host.addresses)
+    assert "removed 198.18.1.2: no BGP session, and no answer" in read_log(launcher, "router-groups")
+
+    check_fault(lambda: flap_carrier(network, router), 3)
+    check_fault(lambda: restart_daemons(is_reboot=True), 3)
+    check_fault(lambda: network.router.run_ip(f"route delete {SERVICE_ADDRESSES[0]}"), 3)
+    check_fault(lambda: restart_daemons(is_reboot=False), 3)
+
+    # Under load, a server that returns gets its share only on request.
+    fleet.use_every_bucket()
+    dead_server.host.namespace.run_command("tc", "qdisc", "delete", "dev", NODE_INTERFACE, "root")
+    router.wait_for_group_size(4)
+    fleet.check_sessions()
+    wait_until(lambda: "unless you run --rebalance" in read_log(launcher, "router-groups"), "it has warned")
+    network.router.run_command(SYNC_SERVER_GROUPS, router.control_socket, "--rebalance")
+    counts = collections.Counter(get_bucket_gateways(router))
+    assert len(counts) == 8 and all(abs(count - BUCKET_COUNT / 4) < 10 for count in counts.values())
+
+
+def announce_server(namespace, ipv4_address, ipv6_address, router_address):
+    """Return a BGP session, without a hold timer, that has announced both service addresses."""
+    def pack_message(kind, body):
+        return b"\xff" * 16 + struct.pack("!HB", 19 + len(body), kind) + body
+
+    def pack_attribute(flags, kind, value):
+        return bytes([flags, kind, len(value)]) + value
+
+    def pack_update(attribute, prefix=b""):
+        origin, as_path = b"\0", struct.pack("!BBH", 2, 1, 64513)
+        attributes = pack_attribute(0x40, 1, origin) + pack_attribute(0x40, 2, as_path) + attribute
+        return pack_message(2, struct.pack("!HH", 0, len(attributes)) + attributes + prefix)
+
+    ipv4, service4 = (socket.inet_aton(address) for address in (ipv4_address, SERVICE_ADDRESSES[0]))
+    ipv6, service6 = (socket.inet_pton(socket.AF_INET6, address)
+                      for address in (ipv6_address, SERVICE_ADDRESSES[1]))
+    capabilities = b"".join(struct.pack("!BBBBHH", 2, 6, 1, 4, family, 1) for family in (1, 2))
+    with namespace.enter():
+        session = socket.create_connection((router_address, 179), TIMEOUT_S, (ipv4_address, 0))
+    open_header = struct.pack("!BHH4sB", 4, 64513, 0, ipv4, len(capabilities))
+    session.sendall(pack_message(1, open_header + capabilities) + pack_message(4, b""))
+    session.recv(4096)
+    session.sendall(pack_update(pack_attribute(0x40, 3, ipv4), b"\x20" + service4) + pack_update(
+        pack_attribute(0x80, 14, struct.pack("!HBB16sBB16s", 2, 1, 16, ipv6, 0, 128, service6))))
+    return session
+
+
+def test_600_servers_share_the_buckets_and_keep_them(launcher, directory):
+    addresses = [(f"198.18.{8 + index // 200}.{1 + index % 200}", f"2001:db8:1::1:{index:x}")
+                 for index in range(600)]
+    with contextlib.ExitStack() as stack:
+        router_host, hosts = stack.enter_context(Namespace()), stack.enter_context(Namespace())
+        add_veth(router_host, "servers", hosts, NODE_INTERFACE)
+        add_veth(router_host, "filters", hosts, "unused")
+        router_host.add_addresses("servers", "198.18.1.254/24", "198.18.11.254/22", "2001:db8:1::fe/64")
+        hosts.add_addresses(NODE_INTERFACE, *(f"{address}/22" for address, _ in addresses))
+        # Permanent entries stay out of the limit on neighbours, which all namespaces share.
+        mac_address = hosts.get_mac_address(NODE_INTERFACE)
+        router_host.run_ip(*(f"neighbour add {address} lladdr {mac_address} dev servers"
+                             for pair in addresses for address in pair))
+        router = Router(router_host, launcher, directory)
+        router.configuration.write_text(
+            router.configuration.read_text().replace("198.18.1.0/24", "198.18.8.0/22"))
+        router.start_daemons()
+        sessions = [stack.enter_context(announce_server(hosts, *pair, "198.18.11.254")) for pair in addresses]
+        router.wait_for_group_size(600)
+        counts = collections.Counter(get_bucket_gateways(router))
+        assert len(counts) == 1200 and set(counts.values()) == {6, 7}
+
+        for session in sessions[::6]:
+            session.close()
+        router.wait_for_group_size(500)
+        old_gateways = get_bucket_gateways(router)
+        assert counts.keys() - old_gateways == {address for pair in addresses[::6] for address in pair}
+
+        time.sleep(1)
+        hosts.run_ip(f"link set {NODE_INTERFACE} down")
+        wait_until(lambda: not router.get_group_sizes(), "Linux has deleted the groups")
+        hosts.run_ip(f"link set {NODE_INTERFACE} up")
+        router.wait_for_group_size(500)
+        assert get_bucket_gateways(router) == old_gateways
+
+
+def test_the_router_alone_removes_a_filter_and_remembers_why(launcher, fleet):
+    router, address = fleet.router, fleet.filter.host.addresses[0]
+
+    def check_command(command, expected_state, expected_status=0):
+        result = run_in_namespace(router.namespace, *router.filter_route, command, address)
+        assert result.returncode == expected_status, result.stderr
+        assert router.count_filter_routes() == 2 * (expected_state == "in_path")
+        assert router.namespace.run_command(*router.filter_route, "status", address) == (
+            f"{address} {expected_state}\n")
+
+    check_command("status", "absent")
+    check_command("restore", "absent", expected_status=1)
+    # As the released inventory does.
+    for action in ("withdraw", "announce", "announce", "withdraw", "withdraw", "announce"):
         fleet.filter.host.namespace.run_command(SERVICE_ROUTE, action)
-        fleet.wait_for_filter_route(is_expected=action == "announce")
+        router.wait_for_filter_route(is_expected=action == "announce")
+    for command, expected_state in [("eject", "ejected"), ("eject", "ejected"), ("restore", "in_path"),
+                                    ("eject", "ejected"), ("remove", "removed"), ("restore", "removed"),
+                                    ("eject", "removed"), ("insert", "in_path"), ("remove", "removed")]:
+        check_command(command, expected_state)
+    assert read_log(launcher, "router-bird").count("Session to 198.18.1.1 added") == 1
+
+    launcher.stop_process(router.bird)
+    launcher.wait_for_exit(router.group_synchronizer, expected_status=1)
+    router.start_daemons()
+    wait_until(lambda: router.count_bgp_sessions() == len(fleet.nodes), "every BGP session is up")
+    check_command("restore", "removed")
+    check_command("insert", "in_path")
+
+    result = run_in_namespace(router.namespace, *router.filter_route, "remove", "198.18.1.1")
+    assert result.returncode == 1 and "route_address" in result.stderr
+    launcher.kill_process(router.bird)  # leaves its routes in the kernel
+    result = run_in_namespace(router.namespace, *router.filter_route, "remove", address)
+    assert result.returncode == 1 and router.count_filter_routes() == 0
+
+
+def test_the_example_inventory_leaves_no_insertion_pending_and_needs_one_host_to_remove(launcher, fleet):
+    router = fleet.router
+    launcher.stop_process(fleet.filter.bird)
+    result = run_in_namespace(router.namespace, *fleet.get_syntick_command("insert"))
+    assert result.returncode == 1 and "no BGP session" in result.stderr
+    result = run_in_namespace(router.namespace, *router.filter_route, "insert", "198.18.2.1")
+    assert result.returncode == 1 and "is absent; removed 198.18.2.1 again" in result.stderr
+    fleet.filter.start_bird()
+    wait_until(lambda: router.count_bgp_sessions() == len(fleet.nodes), "every BGP session is up")
+    time.sleep(1)
+    assert router.count_filter_routes() == 0
+    assert "blackhole" not in fleet.filter.host.namespace.run_command("ip", "route", "show", "table", "all")
+
+    script = fleet.ssh_path.read_text()
+    for unreachable_host in ("filter1", "router"):
+        fleet.insert_filter()
+        fleet.ssh_path.write_text(script.replace(f"{unreachable_host}:", "unreachable:"))
+        run_in_namespace(router.namespace, *fleet.get_syntick_command("remove"))
+        router.wait_for_filter_route(is_expected=False)
+        fleet.ssh_path.write_text(script)

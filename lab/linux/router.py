@@ -1,0 +1,74 @@
+"""The router's software, as packaging/examples/routing configures it."""
+
+import json
+import pathlib
+import shutil
+import socket
+
+from linux.namespace import Namespace
+from linux.network import SERVICE_ADDRESSES
+from linux.processes import Launcher, Process, wait_until
+from runner.process import REPOSITORY_ROOT
+
+EXAMPLE_DIRECTORY = REPOSITORY_ROOT / "packaging/examples/routing"
+SYNC_SERVER_GROUPS = EXAMPLE_DIRECTORY / "sync-server-groups"
+FILTER_TABLE = 100
+
+
+def start_bird(launcher: Launcher, name: str, namespace: Namespace, configuration: pathlib.Path) -> Process:
+    """As with bird.service.d/syntick.conf. The control socket is bird.ctl beside `configuration`."""
+    return launcher.start_process(f"{name}-bird", namespace, "nice", "-n", -20, "prlimit", "--nofile=4096",
+                                  "bird", "-f", "-c", configuration, "-s", configuration.parent / "bird.ctl")
+
+
+class Router:
+    """Its daemons start with `start_daemons`."""
+
+    def __init__(self, namespace: Namespace, launcher: Launcher, directory: pathlib.Path) -> None:
+        self.namespace = namespace
+        self.configuration = pathlib.Path(shutil.copy(EXAMPLE_DIRECTORY / "router-bird.conf", directory))
+        self.control_socket = directory / "bird.ctl"
+        self.filter_route = (EXAMPLE_DIRECTORY / "filter-route", "--socket", self.control_socket,
+                             "--config-directory", directory)
+        self._launcher = launcher
+        namespace.run_command(EXAMPLE_DIRECTORY / "configure-router")
+
+    def start_daemons(self) -> None:
+        self.bird = start_bird(self._launcher, "router", self.namespace, self.configuration)
+
+        def is_listening() -> bool:
+            self._launcher.check_processes()
+            with socket.socket(socket.AF_UNIX) as connection:
+                return connection.connect_ex(str(self.control_socket)) == 0
+
+        wait_until(is_listening, "the router's BIRD has started")
+        self.group_synchronizer = self._launcher.start_process(
+            "router-groups", self.namespace, SYNC_SERVER_GROUPS, self.control_socket,
+            "--state", self.configuration.with_name("buckets.json"))
+
+    def count_filter_routes(self) -> int:
+        routes = json.loads(self.namespace.run_command("ip", "-json", "route", "show", "table", "all"))
+        return sum(route.get("table") == str(FILTER_TABLE) for route in routes)
+
+    def wait_for_filter_route(self, is_expected: bool) -> None:
+        wait_until(lambda: self.count_filter_routes() == len(SERVICE_ADDRESSES) * is_expected,
+                   f"the router has {'a' if is_expected else 'no'} route to the filter")
+
+    def get_group_sizes(self) -> list[int]:
+        """Return the number of servers in the nexthop group of each service address that has a route."""
+        routes = json.loads(self.namespace.run_command("ip", "-json", "route", "show", "table", "all"))
+        nexthops = {nexthop["id"]: nexthop
+                    for nexthop in json.loads(self.namespace.run_command("ip", "-json", "nexthop", "show"))}
+        return [len({nexthops[member["id"]]["gateway"] for member in nexthops[route["nhid"]]["group"]})
+                for route in routes if route.get("nhid") in nexthops]
+
+    def wait_for_group_size(self, server_count: int) -> None:
+        wait_until(lambda: self.get_group_sizes() == [server_count] * len(SERVICE_ADDRESSES),
+                   f"the router's groups have {server_count} servers")
+
+    def count_bgp_sessions(self) -> int:
+        output = self.namespace.run_command("birdc", "-s", self.control_socket, "show", "protocols")
+        return output.count("Established")
+
+    def count_bfd_failures(self) -> int:
+        return self._launcher.get_log_path("router-bird").read_text().count("from Up to Down")
