@@ -6,11 +6,11 @@ import sys
 from collections.abc import Callable
 from pathlib import Path
 
+from harness.errors import LabError
 from runner.keyrings import make_shared_keyrings
 from runner.loader import load_scenario, scale_scenario
 from runner.machine import MachineRun
 from runner.placement import load_inventory
-from runner.process import LabError
 from runner.records import RunSettings
 from runner.report import EXIT_CODES
 from runner.run import judge_directories, run_locally

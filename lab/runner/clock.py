@@ -1,11 +1,9 @@
 """The run's time base, and the wall clocks that libfaketime shows to nodes."""
 import asyncio
-import functools
-import os
 import time
 from pathlib import Path
 
-from runner.process import LabError
+from harness.clock import FakeClock
 
 
 class RunClock:
@@ -33,50 +31,15 @@ class RunClock:
         await asyncio.sleep(time_s - self.get_time_s())
 
 
-def write_atomically(path: Path, content: bytes) -> None:
-    temporary_path = path.with_suffix(".new")
-    with open(temporary_path, "wb", opener=functools.partial(os.open, mode=0o600)) as file:
-        file.write(content)
-    temporary_path.replace(path)
-
-
-@functools.cache
-def find_libfaketime() -> Path:
-    for pattern in ("*/faketime/libfaketimeMT.so.1", "faketime/libfaketimeMT.so.1"):
-        for path in Path("/usr/lib").glob(pattern):
-            return path
-    raise LabError("libfaketimeMT.so.1 is not under /usr/lib; install the package libfaketime")
-
-
 class NodeClock:
-    """A node's wall clock. A new offset applies from the next whole second, or at once if not `is_cached`."""
+    """A node's wall clock, `offset_ms` from the scenario's true clock."""
 
     def __init__(self, path: Path, run_clock: RunClock, offset_ms: float, is_cached: bool) -> None:
-        self.is_cached = is_cached
-        self._path = path
+        self.fake_clock = FakeClock(path, is_cached=is_cached)
         self._run_clock = run_clock
         self.set_offset(offset_ms)
 
     def set_offset(self, offset_ms: float) -> None:
         self.offset_ms = offset_ms
-        offset_s = self._run_clock.get_start_unix_time_s() - self._run_clock.start_time + offset_ms / 1000
-        write_atomically(self._path, f"{offset_s:+.6f}\n".encode())
-
-    def make_command_prefix(self) -> list[str]:
-        return [
-            "env",
-            f"LD_PRELOAD={find_libfaketime()}",
-            f"FAKETIME_TIMESTAMP_FILE={self._path}",
-            # A clock read costs 0.7 us cached and 6 us uncached.
-            "FAKETIME_CACHE_DURATION=0" if self.is_cached else "FAKETIME_NO_CACHE=1",
-            "FAKETIME_DONT_FAKE_MONOTONIC=1",
-            "FAKETIME_FORCE_MONOTONIC_FIX=0",
-            "NO_FAKE_STAT=1",
-            f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0",
-        ]
-
-
-def remove_libfaketime_files(pid: int) -> None:
-    """libfaketime creates these at start-up, needs them only for children, and leaves them if killed."""
-    for name in (f"faketime_shm_{pid}", f"sem.faketime_sem_{pid}"):
-        Path("/dev/shm", name).unlink(missing_ok=True)
+        true_offset_s = self._run_clock.get_start_unix_time_s() - self._run_clock.start_time
+        self.fake_clock.set_offset(true_offset_s + offset_ms / 1000)

@@ -6,7 +6,7 @@ import threading
 import time
 from dataclasses import dataclass
 
-from runner.process import Process
+from harness.supervisor import Process
 
 PERIOD_S = 0.01
 # Stopping and continuing costs the process about 0.1 ms, so shorter slices are saved up.

@@ -2,9 +2,9 @@
 import argparse
 from pathlib import Path
 
+from harness.host import get_usable_core_count
 from runner.cli import parse_scale, run_main
 from runner.loader import SCENARIO_DIRECTORY, SMALL_SAMPLE_OVERRIDES, load_scenario, scale_scenario
-from runner.placement import get_usable_core_count
 from runner.report import EXIT_CODES, Report, format_optional, print_promises
 from runner.run import run_locally
 from runner.scenario import Scenario

@@ -3,11 +3,13 @@ import asyncio
 import time
 from collections.abc import Iterable
 
+from harness.admin import fetch_status_async
+from harness.errors import LabError
+from harness.supervisor import START_TIMEOUT_S, Supervisor
 from runner.clock import NodeClock, RunClock
 from runner.keyrings import MasterKeyring
-from runner.nodes import Node, fetch_status
+from runner.nodes import Node
 from runner.placement import Machine, NodePlacement, place_nodes
-from runner.process import START_TIMEOUT_S, LabError, Supervisor
 from runner.records import MachineRecord, NodeSample, NodeTotals, flatten_counters
 from runner.scenario import Event, Role
 
@@ -54,7 +56,7 @@ class LocalFleet:
             endpoints.append(self.old_secret_filter.admin_endpoint)
         deadline = max(time.time() + START_TIMEOUT_S, self._clock.start_time)
         for endpoint in endpoints:
-            while not (await fetch_status(endpoint) or {}).get("ready"):
+            while not (await fetch_status_async(endpoint)).get("ready"):
                 if time.time() > deadline:
                     raise LabError(f"the node with admin address {endpoint} did not become ready")
                 await asyncio.sleep(0.1)
@@ -87,8 +89,8 @@ class LocalFleet:
             process = node.process
             request_time_s = self._clock.get_time_s()
             is_reachable = process.is_running() and not process.is_paused
-            status = await fetch_status(node.admin_endpoint) if is_reachable else None
-        if status is None or process is not node.process:
+            status = await fetch_status_async(node.admin_endpoint) if is_reachable else {}
+        if not status or process is not node.process:
             return
         counters = flatten_counters(status["counters"])
         if process.pid not in self._totals_by_pid:

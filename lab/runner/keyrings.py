@@ -1,14 +1,14 @@
 """A run's master keyring, edited by `syntick keys`, and its delivery to one file per node."""
 import asyncio
-import shlex
 import statistics
-import subprocess
 from collections.abc import Iterable
 from pathlib import Path
 from typing import get_args
 
-from runner.clock import NodeClock, RunClock, write_atomically
-from runner.process import LabError, get_binary
+from harness.clock import write_atomically
+from harness.host import get_binary
+from harness.processes import run_command
+from runner.clock import NodeClock, RunClock
 from runner.scenario import RotationStep
 from runner.schema import InputError
 
@@ -22,20 +22,13 @@ def _make_keys_command(subcommand: str, path: Path, *options: str) -> list[str]:
     return [get_binary("syntick"), "keys", subcommand, f"--keyring={path}", "--json", *options]
 
 
-def _run_command(command: list[str]) -> str:
-    result = subprocess.run(command, capture_output=True, text=True)
-    if result.returncode:
-        raise LabError(f"{shlex.join(command)} failed: {result.stderr.strip()}")
-    return result.stdout
-
-
 def make_shared_keyrings(directory: Path) -> None:
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     initial_path, staged_path = (directory / f"{step}.toml" for step in SHARED_STEPS)
     initial_path.unlink(missing_ok=True)
-    _run_command(_make_keys_command("init", initial_path))
+    run_command(*_make_keys_command("init", initial_path))
     write_atomically(staged_path, initial_path.read_bytes())
-    _run_command(_make_keys_command("stage", staged_path))
+    run_command(*_make_keys_command("stage", staged_path))
 
 
 def compute_rotation_time_ms(true_time_ms: float, clock_offsets_ms: list[float]) -> int:
@@ -88,10 +81,11 @@ class MasterKeyring:
 
     def make_command(self, subcommand: str, *options: str) -> list[str]:
         """A `syntick keys` command on the master copy, which sees the scenario's true clock."""
-        return self.clock.make_command_prefix() + _make_keys_command(subcommand, self.path, *options)
+        prefix = self.clock.fake_clock.make_command_prefix()
+        return prefix + _make_keys_command(subcommand, self.path, *options)
 
     async def run_command(self, subcommand: str, *options: str) -> str:
-        return await asyncio.to_thread(_run_command, self.make_command(subcommand, *options))
+        return (await asyncio.to_thread(run_command, *self.make_command(subcommand, *options))).stdout
 
     def make_source(self, node_name: str) -> KeyringSource:
         return KeyringSource(self.directory / f"{node_name}.toml", self._versions["initial"])

@@ -2,18 +2,19 @@
 import asyncio
 import math
 import os
-import resource
 import shutil
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
+from harness.errors import LabError
+from harness.host import raise_file_limit
+from harness.supervisor import Process, Supervisor
 from runner.clock import RunClock
 from runner.fleet import LocalFleet
 from runner.keyrings import MasterKeyring, make_shared_keyrings
 from runner.pinning import CorePinner
 from runner.placement import Machine
-from runner.process import LabError, Process, Supervisor
 from runner.progress import Monitor
 from runner.records import RECORD_FILE_NAME, MachineRecord, RunSettings, read_hardware, write_machine_record
 from runner.timeline import Timeline
@@ -49,8 +50,7 @@ class MachineRun:
         self._clock = RunClock(start_time or math.ceil(time.time()), self._scenario.start_unix_time_s)
 
     def run(self) -> MachineRecord:
-        _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
-        resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
+        raise_file_limit()
         for pattern in (RECORD_FILE_NAME, "*.log", "connections-*.bin", "requests-*.bin"):
             for path in self._directory.glob(pattern):
                 path.unlink()

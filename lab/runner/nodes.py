@@ -1,29 +1,11 @@
-"""Filters and servers: starting them, and reading their status."""
-import asyncio
-import json
+"""Starts the scenario's filters and servers."""
 
-from runner.clock import NodeClock, remove_libfaketime_files
+from harness.clock import remove_libfaketime_files
+from harness.host import get_binary
+from harness.supervisor import Process, Supervisor, format_options
+from runner.clock import NodeClock
 from runner.keyrings import KeyringSource
 from runner.placement import NodePlacement
-from runner.process import Message, Process, Supervisor, format_options, get_binary
-
-STATUS_TIMEOUT_S = 2
-
-
-async def fetch_status(admin_endpoint: str) -> Message | None:
-    """None if the node does not answer."""
-    host, _, port = admin_endpoint.rpartition(":")
-    try:
-        async with asyncio.timeout(STATUS_TIMEOUT_S):
-            reader, writer = await asyncio.open_connection(host.strip("[]"), int(port))
-            try:
-                writer.write(b"GET /status HTTP/1.0\r\n\r\n")
-                status: Message = json.loads((await reader.read()).partition(b"\r\n\r\n")[2])
-                return status
-            finally:
-                writer.close()
-    except (OSError, ValueError):
-        return None
 
 
 class Node:
@@ -56,7 +38,7 @@ class Node:
             "tunnel-listen": self.tunnel_endpoint,
             "admin-listen": self.admin_endpoint,
         }
-        command = [*self.clock.make_command_prefix(), binary, self.role, *format_options(options)]
+        command = [*self.clock.fake_clock.make_command_prefix(), binary, self.role, *format_options(options)]
         self.process = await supervisor.start_process(self.name, usage_role or self.role, command)
         try:
             event = await self.process.wait_for_event("listening")

@@ -5,8 +5,9 @@ import os
 from collections.abc import Iterable
 from pathlib import Path
 
-from runner.placement import Machine, get_usable_core_count
-from runner.process import Process
+from harness.host import get_usable_core_count
+from harness.supervisor import Process
+from runner.placement import Machine
 from runner.scenario import Scenario
 from runner.sizing import MIN_PINNED_FILTER_CORES, estimate_peak_cores
 

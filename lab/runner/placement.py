@@ -1,11 +1,11 @@
 """Decides which processes run on which machine."""
 import ipaddress
-import os
 import re
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated
 
+from harness.host import get_own_loopback_address
 from runner.scenario import NOT_EMPTY, ROLES, Count, PositiveCount, Role, Scenario
 from runner.schema import InputError, Range, parse_document, read_toml, require
 from runner.sizing import compute_worker_counts
@@ -44,21 +44,6 @@ class NodePlacement:
     machine_name: str
     tunnel_endpoint: str
     admin_endpoint: str
-
-
-def get_usable_core_count() -> int:
-    """The cores in the affinity mask, or fewer under a cgroup quota."""
-    core_count = len(os.sched_getaffinity(0))
-    try:
-        quota, period = Path("/sys/fs/cgroup/cpu.max").read_text().split()
-        return max(1, min(core_count, int(quota) // int(period)))
-    except (OSError, ValueError):  # no cgroup v2, or a quota of "max"
-        return core_count
-
-
-def get_own_loopback_address() -> str:
-    """Unique to this process, so that no other program takes the ports of a node while it is down."""
-    return str(ipaddress.IPv4Address("127.64.0.0") + os.getpid())  # process ids have at most 22 bits
 
 
 def make_local_inventory(scenario: Scenario, core_count: int) -> Inventory:

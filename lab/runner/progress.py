@@ -5,9 +5,9 @@ import itertools
 
 import numpy
 
+from harness.supervisor import Supervisor
 from runner.clock import RunClock
 from runner.fleet import LocalFleet
-from runner.process import Supervisor
 from runner.records import MachineRecord, UsageSample
 from runner.series import compute_counter_rates, compute_node_rates, format_count
 from runner.traffic import Traffic

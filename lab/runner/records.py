@@ -5,7 +5,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from runner.placement import Inventory, get_usable_core_count
+from harness.host import get_usable_core_count
+from runner.placement import Inventory
 from runner.scenario import Role, RotationStep, Scenario
 from runner.schema import InputError, make_document, parse_document
 

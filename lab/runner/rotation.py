@@ -2,10 +2,11 @@
 import asyncio
 import json
 
-from runner.clock import remove_libfaketime_files
+from harness.clock import remove_libfaketime_files
+from harness.inventory import write_inventory
+from harness.supervisor import Supervisor
 from runner.keyrings import MasterKeyring
 from runner.nodes import Node
-from runner.process import Supervisor
 from runner.scenario import Event, RotationStep
 
 STEPS_BY_PHASE: dict[str, RotationStep] = {
@@ -27,12 +28,8 @@ async def run_rotation(
             node.source.publish_content(content)
 
     inventory_path = master.directory / "inventory.toml"
-    inventory_path.write_text(
-        "".join(
-            f'[[node]]\nname = "{node.name}"\nrole = "{node.role}"\nadmin = "{node.admin_endpoint}"\n'
-            for node in nodes
-        )
-    )
+    tables = [{"name": node.name, "role": node.role, "admin": node.admin_endpoint} for node in nodes]
+    write_inventory(inventory_path, tables)
     options = [
         f"--inventory={inventory_path}",
         *(["--emergency"] if event.action == "rotate_emergency" else []),

@@ -5,11 +5,12 @@ from pathlib import Path
 
 import numpy
 
+from harness.errors import LabError
+from harness.host import get_usable_core_count
 from runner.html_report import render_html_report
 from runner.machine import MachineRun
-from runner.placement import get_usable_core_count, make_local_inventory
+from runner.placement import make_local_inventory
 from runner.plot import render_plot
-from runner.process import LabError
 from runner.records import RunSettings
 from runner.report import Report, format_title, make_report, print_summary, write_json_report
 from runner.results import read_results

@@ -2,9 +2,10 @@
 import argparse
 from pathlib import Path
 
+from harness.errors import LabError
+from harness.host import REPOSITORY_ROOT
 from runner.cli import parse_scale, run_main
 from runner.loader import SCENARIO_DIRECTORY, load_scenario, scale_scenario
-from runner.process import REPOSITORY_ROOT, LabError
 from runner.report import EXIT_CODES
 from runner.run import run_locally
 

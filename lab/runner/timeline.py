@@ -2,13 +2,13 @@
 import asyncio
 import signal
 
+from harness.supervisor import Supervisor
 from runner.clock import RunClock
 from runner.cpu_limit import CpuLimiter
 from runner.fleet import LocalFleet
 from runner.keyrings import MasterKeyring, compute_rotation_time_ms
 from runner.nodes import Node
 from runner.pinning import CorePinner
-from runner.process import Supervisor
 from runner.records import EventRecord, MachineRecord
 from runner.rotation import run_rotation
 from runner.scenario import ROLES, Action, Event, RotationStep, Scenario
@@ -107,7 +107,7 @@ class Timeline:
         for is_cached, lead_s in ((True, CLOCK_STEP_LEAD_S), (False, 0)):
             await self._clock.sleep_until(event.at_s - lead_s)
             for node in nodes:
-                if node.clock.is_cached == is_cached:
+                if node.clock.fake_clock.is_cached == is_cached:
                     node.clock.set_offset(event.value or 0)
         self._record_event(index)
 

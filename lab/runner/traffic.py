@@ -4,10 +4,13 @@ import json
 import math
 from pathlib import Path
 
+from harness.errors import LabError
+from harness.host import get_binary
+from harness.processes import Message
+from harness.supervisor import START_TIMEOUT_S, Process, Supervisor, format_options
 from runner.clock import RunClock
 from runner.fleet import LocalFleet
 from runner.placement import Machine
-from runner.process import START_TIMEOUT_S, LabError, Message, Process, Supervisor, format_options, get_binary
 from runner.records import CounterSample, FloodTotals, MachineRecord, PathChange, flatten_counters
 from runner.schema import make_document
 

@@ -15,7 +15,7 @@ from linux.network import FLOOD_PREFIXES, GENERATOR_INTERFACE, NODE_INTERFACE, S
 from linux.placement import assign_cpus
 from linux.router import EXAMPLE_DIRECTORY, FILTER_TABLE
 from linux.xdp import FrameFlood
-from runner.clock import remove_libfaketime_files
+from harness.clock import remove_libfaketime_files
 
 from audit.socket_clients import serve_slowly
 from support.clock import FakeClock

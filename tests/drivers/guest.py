@@ -8,6 +8,7 @@ import socket
 import subprocess
 
 from drivers import images
+from harness.processes import tie_to_parent
 
 # The guest sees the `shared_directory` of boot_guest here, and can write nowhere else on the host.
 GUEST_SHARED_DIRECTORY = "/run/shared"
@@ -77,7 +78,7 @@ def boot_guest(kernel_name, command, shared_directory, namespace, cards=(), cpu_
     with stream:
         with guest_stream:
             process = subprocess.Popen(
-                ["setpriv", "--pdeathsig", "KILL", *namespace.wrap_command(*qemu_command)],
+                tie_to_parent(namespace.wrap_command(*qemu_command)),
                 stdin=subprocess.DEVNULL, pass_fds=[guest_stream.fileno()],
                 env={"PATH": os.environ["PATH"], "QEMU_MODULE_DIR": f"{tools}/usr/lib/x86_64-linux-gnu/qemu"})
         try:

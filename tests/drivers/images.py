@@ -11,8 +11,9 @@ import subprocess
 import sys
 import tempfile
 
-REPOSITORY_DIRECTORY = pathlib.Path(__file__).resolve().parents[2]
-CACHE_DIRECTORY = pathlib.Path(os.environ.get("SYNTICK_GUEST_CACHE", REPOSITORY_DIRECTORY / ".cache/guests"))
+from harness.host import REPOSITORY_ROOT
+
+CACHE_DIRECTORY = pathlib.Path(os.environ.get("SYNTICK_GUEST_CACHE", REPOSITORY_ROOT / ".cache/guests"))
 
 BASE_SUITE = "bookworm"
 KERNEL_SUITES = {"6.12": "bookworm-backports", "newest": "trixie-backports"}

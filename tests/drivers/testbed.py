@@ -11,8 +11,8 @@ import socket
 from drivers.capture import SessionCapture
 from drivers.guest import Card
 from drivers.machine import ADMIN_PORT, get_script_command, start_guest_machine, start_namespace_machine
-from linux.namespace import Namespace, add_veth
-from linux.xdp import prepare_filter_link
+from harness.frames import prepare_filter_link
+from harness.namespace import Namespace, add_veth
 from support.processes import SYNTICK, run_syntick
 from support.waiting import TIMEOUT_S, wait_until
 

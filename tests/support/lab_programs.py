@@ -1,51 +1,18 @@
 """Runs the lab's router and flood generator, which take JSON commands on stdin and print JSON events."""
 
-import contextlib
 import json
-import queue
-import subprocess
-import threading
 import time
 
+from harness.processes import EventProcess
 from support.processes import SYNTICK_LAB, NodeLauncher
 from support.waiting import TIMEOUT_S
 
 
-class LabProgram(contextlib.AbstractContextManager):
+class LabProgram(EventProcess):
+    read_event = EventProcess.wait_for_event
+
     def __init__(self, *arguments):
-        self.process = subprocess.Popen([SYNTICK_LAB, *map(str, arguments)], stdin=subprocess.PIPE,
-                                        stdout=subprocess.PIPE, text=True)
-        self.events = []  # all that read_event has passed
-        self._lines = queue.SimpleQueue()
-        self._reader = threading.Thread(target=self._read_lines)
-        self._reader.start()
-        self.listening = self.read_event("listening")
-
-    def __exit__(self, *exception):
-        self.process.stdin.close()
-        try:
-            assert self.process.wait(TIMEOUT_S) == 0
-        finally:
-            self.process.kill()
-            self._reader.join()
-            self.process.stdout.close()
-
-    def _read_lines(self):
-        for line in self.process.stdout:
-            self._lines.put(line)
-        self._lines.put("")
-
-    def send_command(self, name, **fields):
-        print(json.dumps({"command": name, **fields}), file=self.process.stdin, flush=True)
-
-    def read_event(self, *names):
-        """The next event with one of `names`."""
-        while True:
-            line = self._lines.get(timeout=TIMEOUT_S)
-            assert line, f"{self.process.args} exited before any of the events {names}"
-            self.events.append(json.loads(line))
-            if self.events[-1]["event"] in names:
-                return self.events[-1]
+        super().__init__([SYNTICK_LAB, *arguments], timeout_s=TIMEOUT_S)
 
 
 class Router(LabProgram):

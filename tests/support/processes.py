@@ -1,37 +1,22 @@
 """Runs the binaries: one-shot commands, and nodes with their admin endpoints."""
 
-import collections
-import http.client
+import functools
 import json
 import os
-import pathlib
 import select
 import signal
 import subprocess
 
-from runner.placement import get_own_loopback_address
+from harness import processes
+from harness.admin import parse_endpoint, request_path  # noqa: F401
+from harness.host import BIN_DIRECTORY, REPOSITORY_ROOT, get_own_loopback_address
 from support.waiting import TIMEOUT_S, wait_until
 
-REPOSITORY_DIRECTORY = pathlib.Path(__file__).resolve().parents[2]
-BIN_DIRECTORY = pathlib.Path(os.environ.get("SYNTICK_BIN_DIRECTORY", REPOSITORY_DIRECTORY / "build/bin"))
+REPOSITORY_DIRECTORY = REPOSITORY_ROOT
 SYNTICK = BIN_DIRECTORY / "syntick"
 SYNTICK_LAB = BIN_DIRECTORY / "syntick-lab"
 
-HttpResponse = collections.namedtuple("HttpResponse", "status headers body")
-
-
-def parse_endpoint(text):
-    """Convert "ADDR:PORT" or "[ADDR]:PORT" to (address, port)."""
-    address, _, port = text.rpartition(":")
-    return address.strip("[]"), int(port)
-
-
-def run_command(*arguments, expected_code=0, timeout_s=TIMEOUT_S, **options):
-    """Run a command to completion and check its exit code, unless `expected_code` is None."""
-    result = subprocess.run([str(argument) for argument in arguments], capture_output=True, text=True,
-                            timeout=timeout_s, **options)
-    assert expected_code in (None, result.returncode), f"exit code {result.returncode}: {result.stderr}"
-    return result
+run_command = functools.partial(processes.run_command, timeout_s=TIMEOUT_S)
 
 
 def run_syntick(*arguments, **options):
@@ -67,13 +52,7 @@ class Node:
         wait_until(self.is_ready, f"{self.admin} to be ready")
 
     def request_path(self, path, method="GET"):
-        connection = http.client.HTTPConnection(*parse_endpoint(self.admin), timeout=TIMEOUT_S)
-        try:
-            connection.request(method, path)
-            response = connection.getresponse()
-            return HttpResponse(response.status, response.headers, response.read().decode())
-        finally:
-            connection.close()
+        return request_path(self.admin, path, method, TIMEOUT_S)
 
     def is_ready(self):
         return self.request_path("/ready").status == 200

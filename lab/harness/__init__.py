@@ -1,0 +1,1 @@
+"""What the scenario runner, the namespace lab, the benchmarks and the tests share."""

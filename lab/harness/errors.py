@@ -1,0 +1,5 @@
+"""The harness's exceptions."""
+
+
+class LabError(RuntimeError):
+    """The run cannot continue."""

@@ -1,0 +1,144 @@
+"""Child processes of an asyncio program, which speak JSON lines and never outlive it."""
+import asyncio
+import collections
+import contextlib
+import json
+import os
+import signal
+import time
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+
+from harness.errors import LabError
+from harness.processes import Message, describe_exit, format_command, tie_to_parent
+
+START_TIMEOUT_S = 60
+EXIT_TIMEOUT_S = 60
+PAGE_BYTES = os.sysconf("SC_PAGE_SIZE")
+
+
+def format_options(options: Mapping[str, object]) -> list[str]:
+    """Command-line arguments. A list repeats its flag, and None omits it."""
+    return [
+        f"--{name}={item}"
+        for name, value in options.items()
+        for item in (value if isinstance(value, list) else [value])
+        if item is not None
+    ]
+
+
+class Process:
+    """`role` groups processes in the report. Create them with Supervisor.start_process."""
+
+    def __init__(self, name: str, role: str, child: asyncio.subprocess.Process, log_path: Path) -> None:
+        self.name = name
+        self.role = role
+        self.pid = child.pid
+        self.log_path = log_path
+        self.is_exit_expected = False
+        self.is_paused = False
+        self.handle_event: Callable[[Message], None] = lambda event: None
+        self._child = child
+        self._cpu_seconds = 0.0
+        self._events: dict[str, asyncio.Queue[Message]] = collections.defaultdict(asyncio.Queue)
+        self.exit_task = asyncio.create_task(self._read_events())
+
+    def is_running(self) -> bool:
+        return self._child.returncode is None
+
+    def send_command(self, command: str, **fields: object) -> None:
+        assert self._child.stdin
+        self._child.stdin.write(format_command(command, **fields).encode())
+
+    async def wait_for_event(self, name: str, timeout_s: float = START_TIMEOUT_S) -> Message:
+        """Returns the oldest event called `name` that has not been returned yet."""
+        getter = asyncio.create_task(self._events[name].get())
+        try:
+            await asyncio.wait(
+                [getter, self.exit_task], timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED
+            )
+            if getter.done():
+                return getter.result()
+        finally:
+            getter.cancel()
+        if self.is_running():
+            raise LabError(f"{self.name} printed no {name!r} event within {timeout_s:.0f} s")
+        raise LabError(self.describe_exit())
+
+    async def wait_for_exit(self) -> None:
+        """For a process that ends by itself. Raises LabError unless its exit status is 0."""
+        await asyncio.wait([self.exit_task], timeout=EXIT_TIMEOUT_S)
+        if not self.exit_task.done():
+            raise LabError(f"{self.name} did not exit within {EXIT_TIMEOUT_S} s")
+        if self.exit_task.result() != 0:
+            raise LabError(self.describe_exit())
+
+    def describe_exit(self) -> str:
+        return describe_exit(self.name, self._child.returncode, self.log_path)
+
+    def send_signal(self, number: signal.Signals) -> None:
+        if self.is_running():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(self.pid, number)
+
+    async def kill(self) -> None:
+        self.is_exit_expected = True
+        self.read_cpu_seconds()
+        self.send_signal(signal.SIGKILL)
+        await self._child.wait()
+
+    def read_cpu_seconds(self) -> float:
+        """User and kernel time of all threads; after the exit, the last value read."""
+        if self.is_running():
+            with contextlib.suppress(OSError):
+                self._cpu_seconds = time.clock_gettime(~self.pid << 3 | 2)  # as clock_getcpuclockid(3)
+        return self._cpu_seconds
+
+    def read_resident_bytes(self) -> int:
+        if self.is_running():
+            with contextlib.suppress(OSError):
+                return int(Path(f"/proc/{self.pid}/statm").read_text().split()[1]) * PAGE_BYTES
+        return 0
+
+    async def _read_events(self) -> int:
+        assert self._child.stdout
+        async for line in self._child.stdout:
+            if line.startswith(b"{"):
+                event = json.loads(line)
+                self.handle_event(event)
+                self._events[event.get("event")].put_nowait(event)
+        return await self._child.wait()
+
+
+class Supervisor:
+    """Starts processes, and calls `handle_crash` for each that exits unexpectedly."""
+
+    def __init__(self, log_directory: Path, handle_crash: Callable[[Process], None]) -> None:
+        self.processes: list[Process] = []
+        self._log_directory = log_directory
+        self._handle_crash = handle_crash
+
+    async def start_process(self, name: str, role: str, command: Sequence[str]) -> Process:
+        log_path = self._log_directory / f"{name}.log"
+        with log_path.open("ab") as log:
+            # The parent-death signal ends the child even if the runner is killed. The new process group
+            # keeps a terminal's SIGINT away from it, so that it is not taken for a crash. A new session would
+            # also be a scheduler autogroup, in which all of a router's workers share one server's weight.
+            child = await asyncio.create_subprocess_exec(
+                *tie_to_parent(command),
+                stdin=asyncio.subprocess.PIPE,
+                stdout=asyncio.subprocess.PIPE,
+                stderr=log,
+                process_group=0,
+            )
+        process = Process(name, role, child, log_path)
+        process.exit_task.add_done_callback(lambda task: self._check_exit(process))
+        self.processes.append(process)
+        return process
+
+    async def kill_all(self) -> None:
+        await asyncio.gather(*(process.kill() for process in self.processes))
+
+    def _check_exit(self, process: Process) -> None:
+        if not process.is_exit_expected:
+            self._handle_crash(process)
