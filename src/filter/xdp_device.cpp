@@ -89,8 +89,10 @@ uint32_t get_removable_features(const ethtool_get_features_block& block) {
   return block.active & block.available & block.requested;
 }
 
-// Matches the totals of virtio_net, mlx4 and mlx5, but not their copies for each queue, such as "rx0_...".
+// Matches the totals of ice, mlx4, mlx5 and virtio_net, but not their copies for each queue, such as
+// "rx0_...".
 bool is_xdp_failure_counter(std::string_view name) {
+  if (name == "tx_busy") return true;
   return (name.starts_with("rx_") || name.starts_with("tx_")) && name.find("_xdp_") != std::string::npos &&
          (name.ends_with("_tx_drops") || name.ends_with("_full") || name.ends_with("_err"));
 }

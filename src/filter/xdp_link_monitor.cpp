@@ -12,10 +12,10 @@
 namespace syntick {
 namespace {
 
-// These drivers add an XDP frame to tx_packets as soon as it has left. Others, such as mlx5, never do, or
-// only with the next frame (virtio_net) or the next second (bnxt_en).
+// These drivers add an XDP frame to tx_packets as soon as it has left. Others never do (mlx5), or only when
+// they need its descriptor (ice, virtio_net), or once a second (bnxt_en).
 bool counts_xdp_frames(const Member& member) {
-  constexpr std::string_view kDrivers[] = {"i40e", "ice", "igb", "igc", "ixgbe", "veth"};
+  constexpr std::string_view kDrivers[] = {"i40e", "igb", "igc", "ixgbe", "veth"};
   return std::ranges::count(kDrivers, member.driver) != 0;
 }
 

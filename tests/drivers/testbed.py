@@ -85,8 +85,8 @@ class Testbed:
             for interface in self.router_interfaces[role]:
                 _configure_end(self.router, interface, role, is_router=True)
             _configure_end(self.machines[role], self.interfaces[role], role, is_router=False)
-        self._route_services("server", "main")
-        self._route_services("filter", _DIVERSION_TABLE)
+        self._route_services("server", "main", self.router_interfaces["server"])
+        self.select_filter_ports(*self.router_interfaces["filter"])
         self._start_application()
 
     def _add_guest(self, role, directory, kernel_name, link_kind):
@@ -115,10 +115,14 @@ class Testbed:
         self.machines[role] = self._exit_stack.enter_context(start_namespace_machine(directory, namespace))
         self.interfaces[role], self.router_interfaces[role] = "eth0", [role]
 
-    def _route_services(self, role, table):
+    def _route_services(self, role, table, interfaces):
         for service_address, gateway in zip(SERVICE_ADDRESSES, _get_addresses(role)):
-            hops = " ".join(f"nexthop via {gateway} dev {name}" for name in self.router_interfaces[role])
-            self.router.run_ip(f"route add {service_address} table {table} {hops}")
+            hops = " ".join(f"nexthop via {gateway} dev {name}" for name in interfaces)
+            self.router.run_ip(f"route replace {service_address} table {table} {hops}")
+
+    def select_filter_ports(self, *interfaces):
+        """Divert over these of the router's interfaces, as a switch does when a port channel changes."""
+        self._route_services("filter", _DIVERSION_TABLE, interfaces)
 
     def _start_application(self):
         server = self.machines["server"]
@@ -134,15 +138,17 @@ class Testbed:
 
         wait_until(has_carrier, f"the carrier of the {role}")
 
-    def start_node(self, role, *arguments, configuration="", wait_for_ready=True):
-        """Start `syntick filter` or `syntick server`, with the TOML text `configuration` as its file."""
+    def make_node_command(self, role, configuration="", interface=None):
+        """`syntick filter` or `syntick server`, with the TOML text `configuration` as its file."""
         machine = self.machines[role]
         (machine.directory / f"{role}.toml").write_text(configuration)
-        node = machine.start_process(
-            role, SYNTICK, role, "--config", machine.shared_directory / f"{role}.toml",
-            "--interface", self.interfaces[role], "--keyring", machine.shared_directory / "keyring.toml",
-            "--admin-listen", f"127.0.0.1:{ADMIN_PORT}", *(f"--service={service}" for service in SERVICES),
-            *arguments)
+        return [SYNTICK, role, "--config", machine.shared_directory / f"{role}.toml",
+                "--interface", interface or self.interfaces[role],
+                "--keyring", machine.shared_directory / "keyring.toml",
+                "--admin-listen", f"127.0.0.1:{ADMIN_PORT}", *(f"--service={service}" for service in SERVICES)]
+
+    def start_node(self, role, *arguments, configuration="", wait_for_ready=True):
+        node = self.machines[role].start_process(role, *self.make_node_command(role, configuration), *arguments)
         if wait_for_ready:
             node.wait_until_ready()
             self.wait_for_carrier(role)

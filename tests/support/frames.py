@@ -32,6 +32,14 @@ def strip_padding(frame):
     return frame[:offset + 40 + int.from_bytes(frame[offset + 4:offset + 6], "big")]
 
 
+def restore_vlan_tag(frame, ancillary_data):
+    """Reinsert the tag that Linux moved from `frame` to its PACKET_AUXDATA."""
+    status, tag_control, tag_type = struct.unpack("I12xHH", ancillary_data[0][2])
+    if status & TP_STATUS_VLAN_VALID:
+        return frame[:12] + struct.pack("!HH", tag_type, tag_control) + frame[12:]
+    return frame
+
+
 class FilterLink(contextlib.ExitStack):
     """Keeps the calling thread in the filter's namespace, where the admin endpoints listen."""
 
@@ -88,10 +96,7 @@ class FilterLink(contextlib.ExitStack):
                     break
         except TimeoutError:
             return None
-        status, tag_control, tag_type = struct.unpack("I12xHH", ancillary_data[0][2])
-        if status & TP_STATUS_VLAN_VALID:
-            return frame[:12] + struct.pack("!HH", tag_type, tag_control) + frame[12:]
-        return frame
+        return restore_vlan_tag(frame, ancillary_data)
 
     def exchange_packet(self, packet):
         """Send an IP packet without tags, and return the bytes of the one that comes back."""
