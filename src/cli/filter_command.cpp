@@ -73,8 +73,9 @@ class FilterDaemon final : public Daemon {
         });
     metrics.add_counter(
         "queue_overflows", "Drops that the kernel reported for a full receive queue.", [this] {
-          return sum_counters(
-              [](const FilterCounters& counters) -> auto& { return counters.queue_overflows; });
+          return transport_->count_own_overflows() +
+                 sum_counters(
+                     [](const FilterCounters& counters) -> auto& { return counters.queue_overflows; });
         });
   }
 

@@ -27,6 +27,7 @@ class FilterTransport {
   // Packets and completions that the transport handled without a Filter. Called from the admin thread.
   virtual uint64_t count_own_packets(Outcome /*outcome*/) const { return 0; }
   virtual uint64_t count_own_completions(Validation /*validation*/) const { return 0; }
+  virtual uint64_t count_own_overflows() const { return 0; }
 };
 
 std::unique_ptr<FilterTransport> make_tunnel_transport();

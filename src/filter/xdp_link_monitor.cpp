@@ -19,6 +19,16 @@ bool counts_xdp_frames(const Member& member) {
   return std::ranges::count(kDrivers, member.driver) != 0;
 }
 
+uint64_t count_new_overflows(const Topology& previous, const Topology& current) {
+  uint64_t count = 0;
+  for (const Member& member : current.members) {
+    const auto earlier = std::ranges::find(previous.members, member.index, &Member::index);
+    if (earlier != previous.members.end() && member.overflow_count > earlier->overflow_count)
+      count += member.overflow_count - earlier->overflow_count;
+  }
+  return count;
+}
+
 std::string describe_loss(const FrameLoss& loss, const Topology& topology) {
   const std::string& name = topology.interface.name;
   if (loss.unhandled_count > loss.untransmitted_count) {
@@ -41,13 +51,13 @@ std::string describe_loss(const FrameLoss& loss, const Topology& topology) {
 LinkMonitor::LinkMonitor(const Topology& topology, const ServiceSet& services, const FilterProgram& program,
                          const std::deque<XdpWorker>& workers, QueueTable& queues, KeyReader key_reader)
     : interface_(topology.interface),
-      services_(services),
       program_(program),
       workers_(workers),
       queues_(queues),
       key_reader_(key_reader),
       notifications_(NETLINK_ROUTE, RTMGRP_LINK),
       host_tap_(interface_),
+      services_(std::make_shared<ServiceSet>(services)),
       report_{topology, {}} {
   update_report();
 }
@@ -62,6 +72,11 @@ void LinkMonitor::run_loop(WorkerContext& context) {
   }
 }
 
+void LinkMonitor::set_services(const ServiceSet& services) {
+  const std::lock_guard lock(mutex_);
+  services_ = std::make_shared<ServiceSet>(services);
+}
+
 LinkMonitor::Report LinkMonitor::get_report() const {
   const std::lock_guard lock(mutex_);
   return report_;
@@ -73,7 +88,8 @@ void LinkMonitor::update_report() {
   Report report = get_report();
   try {
     const uint64_t returned_before = count_returned_frames();
-    report.topology = read_topology(interface_);
+    const Topology previous = std::exchange(report.topology, read_topology(interface_));
+    report.overflow_count += count_new_overflows(previous, report.topology);
     queues_.update_queues(report.topology);
     if (is_sample_due) sample_frame_counts(report.topology, returned_before);
     report.problems = find_problems(report.topology);
@@ -112,7 +128,10 @@ void LinkMonitor::sample_frame_counts(const Topology& topology, uint64_t returne
   }
   if (!std::ranges::all_of(topology.members, counts_xdp_frames)) counts.transmitted.reset();
   for (const XdpWorker& worker : workers_) counts.transmit_failures += worker.get_transmit_drop_count();
-  counts.unhandled = host_tap_.count_service_frames(services_);
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<const ServiceSet> services = services_;
+  lock.unlock();
+  counts.unhandled = host_tap_.count_service_frames(*services);
   counts.returned_after = count_returned_frames();
 
   if (std::exchange(sampled_members_, members) != members) loss_detector_.discard_samples();

@@ -15,14 +15,17 @@ class LinkMonitor {
   struct Report {
     Topology topology;
     std::vector<std::string> problems;
+    uint64_t overflow_count = 0;  // frames that the members dropped before the program saw them
   };
 
-  // The references must outlive the monitor.
+  // `program`, `workers` and `queues` must outlive the monitor.
   LinkMonitor(const Topology& topology, const ServiceSet& services, const FilterProgram& program,
               const std::deque<XdpWorker>& workers, QueueTable& queues, KeyReader key_reader);
 
   void run_loop(WorkerContext& context);
+
   // Thread-safe.
+  void set_services(const ServiceSet& services);
   Report get_report() const;
 
  private:
@@ -32,7 +35,6 @@ class LinkMonitor {
   uint64_t count_returned_frames() const;
 
   Interface interface_;
-  const ServiceSet& services_;
   const FilterProgram& program_;
   const std::deque<XdpWorker>& workers_;
   QueueTable& queues_;
@@ -43,7 +45,8 @@ class LinkMonitor {
   std::vector<uint32_t> sampled_members_;
   int64_t next_sample_ms_ = 0;
 
-  mutable std::mutex mutex_;
+  mutable std::mutex mutex_;  // for the following members
+  std::shared_ptr<const ServiceSet> services_;
   Report report_;
 };
 

@@ -82,6 +82,8 @@ class XdpTransport final : public FilterTransport {
     return program_->read_counters().completions[static_cast<size_t>(validation)];
   }
 
+  uint64_t count_own_overflows() const override { return monitor_->get_report().overflow_count; }
+
  private:
   static bool has_sockets() { return true; }
 

@@ -46,7 +46,7 @@ struct ServiceSet {
   uint8_t candidates[kMaxServices][kMaxServices];  // by row and column
 
   SYNTICK_INLINE ServiceMatch find_service(const Address& address, uint16_t port) const {
-    const uint8_t index = candidates[address_rows[hash_address(address)]][port_columns[port]];
+    const uint8_t index = candidates[address_rows[hash_address(address)]][port_columns[bound_port(port)]];
     const bool has_address = has_address_at(index, address);
     return {index, has_address, has_address && services[index].has_port(port)};
   }
@@ -55,6 +55,14 @@ struct ServiceSet {
   }
   SYNTICK_INLINE bool contains_address(const Address& address) const {
     return has_address_at(address_rows[hash_address(address)], address);
+  }
+
+  // The verifier of Linux 6.12 forgets the range of a value whose bytes were swapped.
+  static SYNTICK_INLINE uint64_t bound_port(uint64_t port) {
+#ifdef __bpf__
+    asm volatile("" : "+r"(port));
+#endif
+    return port & 0xffff;
   }
 
   SYNTICK_INLINE uint64_t hash_address(const Address& address) const {

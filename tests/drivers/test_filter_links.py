@@ -52,14 +52,14 @@ def open_tap_socket(testbed):
 
 
 @pytest.mark.parametrize("mode", CONFIGURATIONS)
-def test_a_bond_loses_no_session_frame_while_its_members_change(boot_testbed, mode):
+def test_a_bond_is_filtered_and_keeps_its_sessions_while_its_members_change(boot_testbed, mode):
     testbed = boot_testbed("6.12", "bond", "filter")
     guest, bond = testbed.machines["filter"], testbed.interfaces["filter"]
     node = start_nodes(testbed, mode)
 
     def remove_member(index):
         testbed.select_filter_ports(f"tap{1 - index}")
-        # A member that only the switch has drained still transmits, and may have frames in its rings.
+        # Lets the frames that are in the member's receive ring through.
         time.sleep(0.2)
         guest.run_ip(f"link set eth{index} nomaster")
 

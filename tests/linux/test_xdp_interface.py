@@ -113,6 +113,13 @@ def test_an_unsuitable_interface_is_refused_with_status_2(link, setup_commands, 
     assert expected_message in run_command(*command, expected_code=2).stderr
 
 
+def test_no_thread_keeps_cap_sys_admin(link):
+    node = link.start_filter()
+    for status_path in pathlib.Path(f"/proc/{node.process.pid}/task").glob("*/status"):
+        fields = dict(line.split(":", 1) for line in status_path.read_text().splitlines())
+        assert not int(fields["CapPrm"], 16) & 1 << CAP_SYS_ADMIN, fields["Name"]
+
+
 def test_frames_that_the_driver_drops_are_reported(link):
     node = link.start_filter()
     link.router.run_command("ethtool", "-K", ROUTER_INTERFACE, "gro", "off")
