@@ -68,6 +68,11 @@ class XdpTransport final : public FilterTransport {
     }
     node.add_worker("link-monitor", [this](WorkerContext& context) { monitor_->run_loop(context); });
     node.add_readiness_check([this] { return join_problems(monitor_->get_report().problems); });
+    node.add_readiness_check([this, &watcher = node.get_keyring_watcher()]() -> std::optional<std::string> {
+      if (!watcher.is_ready() || std::ranges::all_of(workers_, &XdpWorker::has_written_keys))
+        return std::nullopt;
+      return "the XDP program has no keys yet";
+    });
     node.add_status_section("xdp", [this] { return describe_transport(); });
     node.add_status_section("max_mss", [this] { return monitor_->get_report().topology.get_max_mss(); });
     add_metrics(node.get_metrics());

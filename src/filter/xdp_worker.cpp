@@ -77,6 +77,7 @@ void XdpWorker::send_heartbeats() {
   const int64_t now_ns = get_monotonic_ns();
   const LiveKeys& keys = key_reader_.get_live_keys(get_unix_time_ms());
   for (const Queue& queue : queues_) write_heartbeat(*queue.heartbeat, keys, now_ns + kHeartbeatTimeoutNs);
+  if (keys.count != 0) has_written_keys_ = true;
   next_heartbeat_ns_ = now_ns + kHeartbeatIntervalNs;
 }
 

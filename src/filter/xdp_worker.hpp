@@ -32,6 +32,8 @@ class XdpWorker {
   // On return, the program forwards SYNs and holds no keys.
   void run_loop(WorkerContext& context);
 
+  // True once the program has been given keys.
+  bool has_written_keys() const { return has_written_keys_; }
   // Frames that were to be sent, and those of them that did not fit into a transmit ring.
   uint64_t get_reply_count() const { return reply_count_.get(); }
   uint64_t get_transmit_drop_count() const { return transmit_drop_count_.get(); }
@@ -46,6 +48,7 @@ class XdpWorker {
   Filter& filter_;
   KeyReader key_reader_;
   FileDescriptor poller_;
+  std::atomic<bool> has_written_keys_{false};
   Counter reply_count_;
   Counter transmit_drop_count_;
 

@@ -4,8 +4,6 @@
 
 #include <CLI/CLI.hpp>
 
-#include "base/toml.hpp"
-
 namespace syntick {
 namespace {
 
@@ -36,9 +34,11 @@ CLI::App& add_daemon_command(CLI::App& app, const std::string& name, const std::
   command.options.add_flags(subcommand);
   subcommand.callback([&command, &subcommand] {
     if (!subcommand.get_subcommands().empty()) return;  // such as `server detach`
-    std::optional<TomlValue> config;
-    if (subcommand.count("--config") > 0) config = read_toml_file(command.config_path);
-    command.options.load(config ? &*config : nullptr);
+    if (subcommand.count("--config") > 0) {
+      command.options.load_file(command.config_path);
+    } else {
+      command.options.load(nullptr);
+    }
     command.daemon->run();
   });
   return subcommand;
@@ -47,14 +47,11 @@ CLI::App& add_daemon_command(CLI::App& app, const std::string& name, const std::
 std::vector<FileFormat> get_daemon_formats() {
   std::vector<FileFormat> formats;
   for (DaemonCommand& command : get_daemon_commands()) {
-    formats.push_back({.role = command.name,
-                       .description = command.name + " configuration",
-                       .has_key = [&command](std::string_view key) { return command.options.has_key(key); },
-                       .load_file =
-                           [&command](const std::string& path) {
-                             const TomlValue config = read_toml_file(path);
-                             command.options.load(&config);
-                           }});
+    formats.push_back(
+        {.role = command.name,
+         .description = command.name + " configuration",
+         .has_key = [&command](std::string_view key) { return command.options.has_key(key); },
+         .load_file = [&command](const std::string& path) { command.options.load_file(path); }});
   }
   return formats;
 }

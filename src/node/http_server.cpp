@@ -7,6 +7,7 @@
 #include "base/endpoint.hpp"
 #include "base/file_descriptor.hpp"
 #include "base/system_call.hpp"
+#include "node/http_syntax.hpp"
 
 namespace syntick {
 namespace {
@@ -50,20 +51,35 @@ MHD_Result send_response(MHD_Connection* connection, HttpResponse response) {
 
 struct HttpServer::Callbacks {
   // Called after the headers, then for each part of a body, then once more at the end of the request.
-  static MHD_Result handle_request(void* server, MHD_Connection* connection, const char* path,
-                                   const char* method, const char* /*version*/, const char* /*body*/,
+  static MHD_Result handle_request(void* server, MHD_Connection* connection, const char* target,
+                                   const char* method, const char* version, const char* /*body*/,
                                    size_t* body_size, void** request_state) {
-    if (std::string_view(method) != MHD_HTTP_METHOD_GET && std::string_view(method) != MHD_HTTP_METHOD_HEAD) {
-      return send_response(connection, {MHD_HTTP_METHOD_NOT_ALLOWED, "only GET and HEAD are served\n"});
-    }
-    // A response to the first call would disable keep-alive.
-    if (std::exchange(*request_state, server) == nullptr) return MHD_YES;
-    if (*body_size != 0) return MHD_NO;
     try {
-      return send_response(connection, static_cast<HttpServer*>(server)->handle_request_({path, connection}));
+      HttpServer& self = *static_cast<HttpServer*>(server);
+      size_t& received_size = self.body_sizes_[get_socket(connection)];
+      if (std::exchange(*request_state, server) == nullptr) {
+        received_size = 0;
+        // A response to the first call closes the connection, as an error in the framing requires.
+        const std::optional<HttpResponse> error = find_request_error(connection, method, target, version);
+        return error ? send_response(connection, *error) : MHD_YES;
+      }
+      if (*body_size != 0) {
+        received_size += std::exchange(*body_size, 0);
+        return received_size <= kMaxRequestBodySize ? MHD_YES : MHD_NO;
+      }
+      return send_response(connection,
+                           self.handle_request_({find_target_path(target).value_or(""), connection}));
     } catch (const std::exception& error) {
       return send_response(connection, {MHD_HTTP_INTERNAL_SERVER_ERROR, fmt::format("{}\n", error.what())});
     }
+  }
+
+  // A decoded NUL would cut the path short, and a decoded space would look like a malformed request line.
+  static size_t decode_escapes(void* /*server*/, MHD_Connection* /*connection*/, char* text) {
+    const std::string_view view = text;
+    const bool is_safe =
+        view.find("%00") == std::string_view::npos && view.find("%20") == std::string_view::npos;
+    return is_safe ? MHD_http_unescape(text) : view.size();
   }
 
   static void track_connection(void* server, MHD_Connection* connection, void** /*socket_state*/,
@@ -72,6 +88,7 @@ struct HttpServer::Callbacks {
     const int socket = get_socket(connection);
     if (event == MHD_CONNECTION_NOTIFY_CLOSED) {
       std::erase(sockets, socket);
+      static_cast<HttpServer*>(server)->body_sizes_.erase(socket);
       return;
     }
     sockets.push_back(socket);
@@ -101,6 +118,7 @@ HttpServer::HttpServer(const Endpoint& endpoint, Handler handle_request)
   daemon_ = MHD_start_daemon(MHD_USE_EPOLL, 0, nullptr, nullptr, &Callbacks::handle_request, this,        //
                              MHD_OPTION_LISTEN_SOCKET, listener.release(),                                //
                              MHD_OPTION_NOTIFY_CONNECTION, &Callbacks::track_connection, this,            //
+                             MHD_OPTION_UNESCAPE_CALLBACK, &Callbacks::decode_escapes, this,              //
                              MHD_OPTION_CONNECTION_LIMIT, kMaxConnections + kClosingConnectionAllowance,  //
                              MHD_OPTION_CONNECTION_TIMEOUT, kIdleTimeoutSeconds,                          //
                              MHD_OPTION_CONNECTION_MEMORY_LIMIT, kRequestMemoryBytes, MHD_OPTION_END);

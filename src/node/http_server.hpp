@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <utility>
@@ -54,6 +55,7 @@ class HttpServer {
   Handler handle_request_;
   Endpoint endpoint_{};
   std::deque<int> connection_sockets_;  // oldest first
+  std::map<int, size_t> body_sizes_;    // of the current request, by socket
   MHD_Daemon* daemon_ = nullptr;
 };
 

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
 #include <systemd/sd-daemon.h>
 
 #include "base/capabilities.hpp"
@@ -45,12 +46,19 @@ struct Node::Runtime {
   WorkerPool workers;
   nlohmann::json listening_event = {{"event", "listening"}};
   std::string announced_state;
+  decltype(NodeConfig::reload_options) reload_options;
+  ReloadHandler reload_handler = [](const ServiceSet&) {
+    throw std::runtime_error("this daemon cannot reload its options; restart it");
+  };
+  uint64_t reload_count = 0;
+  std::string reload_error;
 
   Runtime(std::string role, const NodeConfig& config)
       : keyring_watcher(config.keyring, KeyringWatcher::kDeferStart),
         pages(std::move(role), config.services, keyring_watcher),
         http_server(config.admin_listen,
-                    [this](const HttpRequest& request) { return pages.handle_request(request); }) {}
+                    [this](const HttpRequest& request) { return pages.handle_request(request); }),
+        reload_options(config.reload_options) {}
 
   void run_event_loop() {
     pollfd entries[] = {{signals.get(), POLLIN, 0},
@@ -75,11 +83,29 @@ struct Node::Runtime {
   }
 
   // Returns false for a signal that stops the node.
-  bool handle_signal() const {
+  bool handle_signal() {
     signalfd_siginfo information{};
     check_system_call(read(signals.get(), &information, sizeof(information)), "cannot read a signal");
-    if (information.ssi_signo == SIGHUP) keyring_watcher.request_read();
-    return information.ssi_signo == SIGHUP;
+    if (information.ssi_signo != SIGHUP) return false;
+    keyring_watcher.request_read();
+    reload_configuration();
+    return true;
+  }
+
+  void reload_configuration() {
+    ++reload_count;
+    try {
+      const std::vector<std::string> changed_keys = reload_options([this](const ServiceSet& services) {
+        reload_handler(services);
+        pages.set_services(services);
+      });
+      reload_error.clear();
+      log_info("reloaded: {}",
+               changed_keys.empty() ? "no option changed" : fmt::format("{}", fmt::join(changed_keys, ", ")));
+    } catch (const std::exception& error) {
+      reload_error = error.what();
+      log_warning("reload refused, keeping the previous options: {}", reload_error);
+    }
   }
 
   // Tells systemd and the log about a change.
@@ -96,6 +122,11 @@ struct Node::Runtime {
 Node::Node(std::string role, const NodeConfig& config)
     : runtime_(std::make_unique<Runtime>(std::move(role), config)) {
   add_listening_endpoint("admin", runtime_->http_server.get_endpoint());
+  add_status_section("reload", [this] {
+    return nlohmann::json{{"count", runtime_->reload_count}, {"error", runtime_->reload_error}};
+  });
+  get_metrics().add_gauge("reload_failed", "1 if the last reload was refused.",
+                          [this] { return runtime_->reload_error.empty() ? 0 : 1; });
   add_readiness_check([this]() -> std::optional<std::string> {
     const std::optional<std::string> name = runtime_->workers.find_stalled_worker();
     return name ? std::optional(fmt::format("thread {} is stalled", *name)) : std::nullopt;
@@ -129,6 +160,8 @@ void Node::drop_capabilities(std::vector<int> retained) {
   retained.push_back(CAP_DAC_READ_SEARCH);
   retain_capabilities(retained);
 }
+
+void Node::set_reload_handler(ReloadHandler apply) { runtime_->reload_handler = std::move(apply); }
 
 void Node::add_worker(std::string name, std::function<void(WorkerContext&)> run_worker) {
   runtime_->workers.add_worker(std::move(name), std::move(run_worker));

@@ -45,6 +45,9 @@ class Node {
   // Irreversibly drops all but the `retained` CAP_ constants. Call before run, so that every thread inherits
   // it.
   static void drop_capabilities(std::vector<int> retained);
+  // On SIGHUP, once changed options are stored in their targets, `apply` must put them all into effect, or
+  // throw and change nothing. A service that remains keeps its index. Without a handler, a change is refused.
+  void set_reload_handler(ReloadHandler apply);
   // `run_worker` gets its own thread. If it returns or throws, the node stops.
   void add_worker(std::string name, std::function<void(WorkerContext&)> run_worker);
 

@@ -34,7 +34,15 @@ void declare_node_options(OptionSet& options, NodeConfig& config) {
                   "Protected address and port, or ADDR:FIRST-LAST; IPv6 is [ADDR]:PORT",
                   [&config](const std::string& text) { add_service(config.services, text); })
       .set_required()
-      .set_repeatable();
+      .set_repeatable()
+      .set_reloadable(config.services);
+  config.reload_options = [&options, &config](const ReloadHandler& apply) {
+    const ServiceSet previous = config.services;
+    return options.reload_file([&] {
+      config.services = make_service_set(list_services(config.services), &previous);
+      apply(config.services);
+    });
+  };
   options.add_endpoint("admin-listen", "Address of /ready, /status and /metrics", config.admin_listen);
   options.add_integer("workers", "Number of packet worker threads", config.worker_count, 1, kMaxWorkerCount);
 }

@@ -6,6 +6,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/text.hpp"
@@ -31,6 +32,17 @@ struct Option {
   bool is_required = false;
   bool is_repeatable = false;  // the flag may repeat and the key may be an array
 
+  // Only for a reloadable option: resets its target to the default, and returns a function that undoes that.
+  std::function<std::function<void()>()> reset_target{};
+
+  // A reload may change `target`, which must have its default now. Only the main thread may read it.
+  template <class Value>
+  Option& set_reloadable(Value& target) {
+    reset_target = [&target, initial = target] {
+      return [&target, previous = std::exchange(target, initial)] { target = previous; };
+    };
+    return *this;
+  }
   Option& set_required() {
     is_required = true;
     return *this;
@@ -68,6 +80,12 @@ class OptionSet {
   // Stores the flags given on the command line and, for the other options, the keys of `config` (may be
   // null).
   void load(const TomlValue* config);
+  void load_file(const std::string& path);
+
+  // Reads the file of load_file again. If its values have changed, stores them and calls `apply`. Returns the
+  // changed keys. If the file is invalid, changes an option that is not reloadable, or `apply` throws, every
+  // target keeps its value and the exception propagates.
+  std::vector<std::string> reload_file(const std::function<void()>& apply);
 
   bool has_key(std::string_view key) const;
 
@@ -76,11 +94,14 @@ class OptionSet {
     Option option;
     std::string key;
     std::vector<std::string> flag_values{};
-    bool is_in_config = false;
+    std::vector<std::string> config_values{};  // empty if a flag overrides the key
   };
 
-  void load_key(const TomlValue& value);
+  // For each entry, the values that `config` gives it.
+  std::vector<std::vector<const TomlValue*>> find_config_values(const TomlValue* config) const;
+  void run_validators(const TomlValue* config) const;
 
+  std::string config_path_;
   std::deque<Entry> entries_;  // keeps references stable
   std::vector<std::function<void()>> validators_;
 };

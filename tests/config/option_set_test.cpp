@@ -1,5 +1,7 @@
 #include "node/option_set.hpp"
 
+#include <fstream>
+
 #include <gmock/gmock.h>
 #include <CLI/CLI.hpp>
 
@@ -93,6 +95,57 @@ TEST(OptionSet, RefusesTooManyServices) {
   for (uint32_t port = 1; port <= kMaxServices + 1; ++port)
     flags += " --service 192.0.2.1:" + std::to_string(port);
   EXPECT_THAT(get_load_error(flags), HasSubstr("exceeds the limit of 256 services"));
+}
+
+class ReloadTest : public testing::Test {
+ protected:
+  ReloadTest() {
+    declare_node_options(options_, config_);
+    options_.add_integer("rate", "", rate_, 0, 100).set_reloadable(rate_);
+    std::ofstream(path_) << "service = ['192.0.2.1:1', '192.0.2.1:2']\nrate = 7\n";
+    options_.load_file(path_);
+  }
+  ~ReloadTest() override { std::remove(path_.c_str()); }
+
+  std::vector<std::string> reload_text(const std::string& text, bool is_refused = false) {
+    std::ofstream(path_) << text;
+    return config_.reload_options([=](const ServiceSet&) {
+      if (is_refused) throw InputError("refused");
+    });
+  }
+
+  std::string path_ = testing::TempDir() + "syntick-reload-" + std::to_string(getpid()) + ".toml";
+  OptionSet options_;
+  NodeConfig config_;
+  int rate_ = 5;
+};
+
+TEST_F(ReloadTest, AppliesChangesAndPreservesIndexes) {
+  EXPECT_THAT(reload_text("service = ['192.0.2.1:2', '192.0.2.2:5-9']\nworkers = 1"),
+              testing::ElementsAre("service", "rate"));
+  EXPECT_EQ(rate_, 5);
+  EXPECT_EQ(format_service(config_.services.services[0]), "192.0.2.2:5-9");
+  EXPECT_EQ(format_service(config_.services.services[1]), "192.0.2.1:2");
+  EXPECT_THAT(reload_text("service = ['192.0.2.1:2', '192.0.2.2:5-9']", true), testing::IsEmpty());
+}
+
+TEST_F(ReloadTest, RefusalChangesNothing) {
+  const std::vector<Service> services = list_services(config_.services);
+  const std::pair<const char*, const char*> cases[] = {
+      {"service = '192.0.2.9:1'\nrate = 101", ":2: rate: expected an integer from 0 to 100"},
+      {"service = ['192.0.2.9:1-5', '192.0.2.9:3']", "overlaps"},
+      {"service = '192.0.2.9:1'\nworkers = 2", "workers cannot be reloaded; restart"},
+      {"", "service is required"},
+      {"service = [", ".toml:1"},
+      {"service = '192.0.2.9:1'\nrate = 1", "refused"},
+  };
+  for (const auto& entry : cases) {
+    EXPECT_THAT(get_input_error([&] { reload_text(entry.first, true); }), HasSubstr(entry.second));
+    EXPECT_EQ(list_services(config_.services), services);
+    EXPECT_EQ(rate_, 7);
+    EXPECT_EQ(config_.worker_count, 1);
+  }
+  EXPECT_THAT(reload_text("service = '192.0.2.9:1'\nrate = 1"), testing::ElementsAre("service", "rate"));
 }
 
 }  // namespace

@@ -95,13 +95,61 @@ def test_only_get_and_head_of_known_paths_are_served(nodes):
     b"GET /ready HTTP/1.1\r\n" + b"Header: value\r\n" * 100_000 + b"\r\n",
     b"GET /ready HTTP/1.1\r\nHost: a\r\nContent-Length: 99999999999\r\n\r\n" + b"a" * 1_000_000,
     b"GET /ready HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\nffffffff\r\n" + b"a" * 1_000_000,
-], ids=["binary", "long_path", "many_headers", "large_body", "large_chunk"])
+    b"GET /ready HTTP/1.1\r\nHost: a\r\nContent-Length: -1\r\n\r\n",
+], ids=["binary", "long_path", "many_headers", "large_body", "large_chunk", "negative_length"])
 def test_malformed_request_is_refused(nodes, request_bytes):
     node = nodes.start_filter()
     with connect_admin(node) as connection, contextlib.suppress(ConnectionError):
         connection.sendall(request_bytes)
         assert not connection.recv(4096).startswith(b"HTTP/1.1 200")
     assert node.is_ready()
+
+
+# A vertical bar stands for CRLF.
+RFC_9112_CASES = [
+    ("GET http://a:1/ready?x HTTP/1.1|Host: a||", [200]),
+    ("GET HTTP://[::1]/ready HTTP/1.1|hOsT:\tb ||", [200]),
+    ("GET http://a HTTP/1.1|Host: a||", [404]),
+    ("GET http:///ready HTTP/1.1|Host: a||", [400]),
+    ("GET ready HTTP/1.1|Host: a||", [400]),
+    ("GET /%72eady HTTP/1.1|Host:||", [200]),
+    ("GET /ready%00x HTTP/1.1|Host: a||", [404]),
+    ("GET /ready x HTTP/1.1|Host: a||", [400]),
+    ("GET /ready HTTP/1.0||", [200]),
+    ("GET /ready HTTP/1.2|Host: a||", [200]),
+    ("GET /ready HTTP/2.0|Host: a||", [505]),
+    ("GET /ready||", [400]),
+    ("|GET /ready HTTP/1.1\nHost: a\n\n", [200]),
+    ("GET /ready HTTP/1.1||", [400]),
+    ("POST /ready HTTP/1.1||", [400]),
+    ("GET /ready HTTP/1.1|Host: a|Host: a||", [400]),
+    ("GET /ready HTTP/1.1|Host: a b||", [400]),
+    ("GET /ready HTTP/1.1|Host: a|Name : b||", [400]),
+    ("GET /ready HTTP/1.1|Host: a|Name: b\rc||", [400]),
+    ("GET /ready HTTP/1.1|Host: a|Name||", [400]),
+    ("GET /ready HTTP/1.1| Host: a||", [400]),
+    ("BREW /ready HTTP/1.1|Host: a||", [501]),
+    ("OPTIONS * HTTP/1.1|Host: a||", [405]),
+    ("GET /ready HTTP/1.1|Host: a|Content-Length: 3||abcGET /x HTTP/1.1|Host: a||", [200, 404]),
+    ("GET /ready HTTP/1.1|Host: a|Transfer-Encoding: Chunked||1;x=y|a|0|T: b||GET /x HTTP/1.0||", [200, 404]),
+    ("GET /ready HTTP/1.1|Host: a|Content-Length: 1|Content-Length: 2||ab", [400]),
+    ("GET /ready HTTP/1.1|Host: a|Content-Length: 9999999||", [413]),
+    ("GET /ready HTTP/1.1|Host: a|Content-Length: 1|Transfer-Encoding: chunked||0||", [400]),
+    ("GET /ready HTTP/1.1|Host: a|Transfer-Encoding: gzip||", [400]),
+    ("GET /ready HTTP/1.1|Host: a|Transfer-Encoding: gzip, chunked||0||", [501]),
+    ("GET /ready HTTP/1.1|Host: a|Transfer-Encoding: chunked||x|", [400]),
+]
+
+
+def test_status_codes_follow_rfc_9112(nodes):
+    node = nodes.start_filter()
+    for request_text, expected_statuses in RFC_9112_CASES:
+        with connect_admin(node) as connection:
+            connection.sendall(request_text.replace("|", "\r\n").encode())
+            connection.shutdown(socket.SHUT_WR)
+            responses = b"".join(iter(lambda: connection.recv(4096), b""))
+        statuses = [int(status) for status in re.findall(rb"HTTP/1.1 (\d+)", responses)]
+        assert statuses == expected_statuses, request_text
 
 
 def test_slow_clients_block_neither_health_checks_nor_packets(nodes, connect_tunnel):
