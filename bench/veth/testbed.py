@@ -93,7 +93,7 @@ class Testbed(contextlib.ExitStack):
             "setsid", "setpriv", "--pdeathsig", "TERM",
             "taskset", "--cpu-list", self._responder_cpu, self._bin_directory / "syntick", "filter",
             "--interface", "lab-filter", "--keyring", self._keyring_path, "--admin-listen", "127.0.0.1:0",
-            *(f"--service={service}" for service in SERVICES), *(["--offload"] if is_offload else []))
+            *(f"--service={service}" for service in SERVICES), f"--offload={str(is_offload).lower()}")
         self._set_napi_policy(napi_policy)
         with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
             try:

@@ -83,7 +83,7 @@ class Testbed(contextlib.ExitStack):
         self.launcher = self.enter_context(Launcher(self._log_directory))
         self._flood_log = self.enter_context(self.launcher.get_log_path("frame-flood").open("ab"))
         worker_count = len(settings.placement.filter_cpus)
-        filter_arguments = ("--workers", worker_count, *["--offload"] * settings.is_offload)
+        filter_arguments = ("--workers", worker_count, f"--offload={str(settings.is_offload).lower()}")
         self.fleet = Fleet(self.network, self.launcher, self._directory, filter_arguments)
         self.callback(os.sched_setaffinity, 0, os.sched_getaffinity(0))
         os.sched_setaffinity(0, settings.placement.client_cpus)

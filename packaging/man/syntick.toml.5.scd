@@ -38,7 +38,8 @@ underscores or dashes. A flag overrides its key. An unknown key is an error. *sy
 	A filter's limit on SYN-ACKs per second. Real clients are shed in the same proportion as forged ones.
 
 *offload*
-	A filter answers SYNs inside its XDP program. For drivers without zero-copy.
+	A filter answers SYNs inside its XDP program. The default is true; with false,
+	its workers answer them through AF_XDP.
 
 # EXAMPLE
 

@@ -52,6 +52,20 @@ SYNTICK_INLINE const Value& read_constant(const volatile Word* words) {
   return *reinterpret_cast<const Value*>(const_cast<const Word*>(make_opaque(words)));
 }
 
+// Passes an object whose class has member functions to a SYNTICK_BPF_FUNCTION.
+template <class Value>
+struct Words {
+  uint32_t words[sizeof(Value) / 4];
+};
+template <class Value>
+SYNTICK_INLINE const Words<Value>* get_words(const Value& value) {
+  return reinterpret_cast<const Words<Value>*>(&value);
+}
+template <class Value>
+SYNTICK_INLINE const Value& get_value(const Words<Value>* words) {
+  return *reinterpret_cast<const Value*>(words);
+}
+
 // A map definition. libbpf reads each attribute from the array length in the type of its member.
 //   SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, Settings, 1> settings{};
 template <bpf_map_type kType, class KeyType, class ValueType, uint32_t kMaxEntries, uint32_t kFlags = 0>

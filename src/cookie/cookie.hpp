@@ -80,14 +80,17 @@ SYNTICK_INLINE SynIdentity<uint32_t, kIsIpv4> get_identity(const Flow& flow, uin
   return identity;
 }
 
-SYNTICK_INLINE SynOffer<uint32_t> get_offer(const Segment& syn) {
-  const TcpOptions& options = syn.options;
-  return {.mss = options.has_mss ? options.mss : get_min_mss(syn.flow.is_ipv4()),
+SYNTICK_INLINE SynOffer<uint32_t> get_offer(const TcpOptions& options, uint32_t tcp_flags, bool is_ipv4) {
+  return {.mss = options.has_mss ? options.mss : get_min_mss(is_ipv4),
           .window_scale = options.has_window_scale ? options.window_scale : kNoWindowScale,
           .sack_permitted = options.sack_permitted,
           .has_timestamps = options.has_timestamps,
           .timestamp_value = to_wire(options.timestamp_value),
-          .tcp_flags = syn.flags};
+          .tcp_flags = tcp_flags};
+}
+
+SYNTICK_INLINE SynOffer<uint32_t> get_offer(const Segment& syn) {
+  return get_offer(syn.options, syn.flags, syn.flow.is_ipv4());
 }
 
 SYNTICK_INLINE uint64_t join_words(uint32_t low, uint32_t high) { return uint64_t{high} << 32 | low; }

@@ -4,25 +4,48 @@
 
 #include <atomic>
 #include <bit>
+#include <cmath>
 
 #include <fmt/core.h>
 
+#include "base/clock.hpp"
 #include "bpf/inspection.hpp"
 
 namespace syntick {
 
 std::span<const uint8_t> get_filter_bpf_object();
 
+namespace {
+
+ReplyLimit make_reply_limit(double max_reply_rate) {
+  if (max_reply_rate == 0) return {};
+  constexpr double kBatchesPerSecond = 20'000;
+  const double batch_size = std::ceil(max_reply_rate / kBatchesPerSecond);
+  return {static_cast<uint64_t>(batch_size),
+          static_cast<uint64_t>(std::ceil(batch_size * kNanosecondsPerSecond / max_reply_rate))};
+}
+
+uint64_t read_counter(uint64_t& counter) { return std::atomic_ref(counter).load(std::memory_order_relaxed); }
+
+}  // namespace
+
 FilterProgram::FilterProgram(const XdpSettings& settings) : object_(get_filter_bpf_object()) {
   object_.set_constant(".rodata.settings", settings);
   object_.load();
   queues_ = object_.map_value<decltype(queues_)::element_type>("queues");
+  node_ = object_.map_value<XdpNodeState>(".bss");
   for (uint32_t index = 0; index < kMaxXdpQueues; ++index) get_queue_state(index).index = index;
 }
 
 int FilterProgram::get_descriptor() const { return object_.get_program_descriptor(kFilterProgramName); }
 
 uint32_t FilterProgram::get_id() const { return get_object_info<bpf_prog_info>(get_descriptor()).id; }
+
+void FilterProgram::set_policy(const ServiceSet& services, double max_reply_rate) {
+  const uint32_t next_index = node_->policy_index ^ 1;
+  node_->policies[next_index] = {.reply_limit = make_reply_limit(max_reply_rate), .services = services};
+  std::atomic_ref(node_->policy_index).store(next_index, std::memory_order_release);
+}
 
 void FilterProgram::set_mac_address(MacAddress address) {
   for (XdpQueueState& queue : *queues_)
@@ -45,10 +68,19 @@ XdpCounters FilterProgram::read_counters() const {
   std::array<uint64_t, sizeof(XdpCounters) / sizeof(uint64_t)> sums{};
   for (XdpQueueState& queue : *queues_) {
     auto* counters = reinterpret_cast<uint64_t*>(&queue.counters);
-    for (size_t index = 0; index < sums.size(); ++index)
-      sums[index] += std::atomic_ref(counters[index]).load(std::memory_order_relaxed);
+    for (size_t index = 0; index < sums.size(); ++index) sums[index] += read_counter(counters[index]);
   }
   return std::bit_cast<XdpCounters>(sums);
+}
+
+void FilterProgram::add_traffic_counts(TrafficCounts& totals) const {
+  for (XdpQueueState& queue : *queues_) {
+    if (read_counter(queue.monotonic_ns) == 0) continue;  // the queue has received no frame
+    for (uint32_t index = 0; index < kMaxServices; ++index) {
+      for (uint32_t kind = 0; kind < kTrafficKindCount; ++kind)
+        totals.counts[index][kind] += read_counter(queue.traffic.counts[index][kind]);
+    }
+  }
 }
 
 }  // namespace syntick

@@ -19,6 +19,8 @@ class FilterProgram {
   int get_descriptor() const;
   uint32_t get_id() const;
 
+  // Takes effect atomically. `max_reply_rate` is in SYN-ACKs per second on all queues; 0 means no limit.
+  void set_policy(const ServiceSet& services, double max_reply_rate);
   void set_mac_address(MacAddress address);
   // An empty range removes the member.
   void set_member_range(uint32_t interface_index, XdpQueueRange range);
@@ -26,10 +28,12 @@ class FilterProgram {
   XdpQueueState& get_queue_state(uint32_t state_index) const { return queues_->at(state_index); }
   // The sums over all queues.
   XdpCounters read_counters() const;
+  void add_traffic_counts(TrafficCounts& totals) const;
 
  private:
   BpfObject object_;
   std::shared_ptr<std::array<XdpQueueState, kMaxXdpQueues>> queues_;
+  std::shared_ptr<XdpNodeState> node_;
 };
 
 }  // namespace syntick

@@ -11,9 +11,6 @@
 namespace syntick {
 namespace {
 
-// With offload, the workers see only SYNs with rare layouts.
-constexpr double kOffloadReplyShare = 15.0 / 16;
-
 std::optional<std::string> join_problems(const std::vector<std::string>& problems) {
   return problems.empty() ? std::nullopt : std::optional(fmt::format("{}", fmt::join(problems, "; ")));
 }
@@ -25,18 +22,26 @@ void require_no_problems(const std::vector<std::string>& problems) {
 class XdpTransport final : public FilterTransport {
  public:
   void declare_options(OptionSet& options) override {
-    options.add_string("interface", "NAME", "Receive and return Ethernet frames on this interface, by AF_XDP",
+    options.add_string("interface", "NAME", "Receive and return Ethernet frames on this interface",
                        interface_.name);
-    options.add_flag("offload", "With --interface: answer SYNs inside the XDP program", is_offload_);
+    Option& offload =
+        options.add_flag("offload",
+                         "With --interface: answer SYNs inside the XDP program, which is the default. With "
+                         "--offload=false, the workers answer them through AF_XDP",
+                         is_offload_);
+    offload.parse = [this, parse = offload.parse](const std::string& text) {
+      parse(text);
+      is_offload_requested_ = is_offload_;
+    };
     options.add_validator([this] {
-      if (is_offload_ && !is_selected()) throw InputError("--offload requires --interface");
+      if (is_offload_requested_ && !is_selected()) throw InputError("--offload requires --interface");
     });
   }
   std::string get_selecting_flag() const override { return "--interface"; }
   bool is_selected() const override { return !interface_.name.empty(); }
 
   double reserve_reply_rate(double max_reply_rate) override {
-    offload_reply_rate_ = is_offload_ ? max_reply_rate * kOffloadReplyShare : 0;
+    offload_reply_rate_ = is_offload_ ? max_reply_rate : 0;
     return max_reply_rate - offload_reply_rate_;
   }
 
@@ -75,6 +80,7 @@ class XdpTransport final : public FilterTransport {
     });
     node.add_status_section("xdp", [this] { return describe_transport(); });
     node.add_status_section("max_mss", [this] { return monitor_->get_report().topology.get_max_mss(); });
+    node.add_traffic_source([this](TrafficCounts& totals) { program_->add_traffic_counts(totals); });
     add_metrics(node.get_metrics());
   }
 
@@ -90,7 +96,7 @@ class XdpTransport final : public FilterTransport {
   uint64_t count_own_overflows() const override { return monitor_->get_report().overflow_count; }
 
  private:
-  static bool has_sockets() { return true; }
+  bool has_sockets() const { return !is_offload_; }
 
   // A bond may get its members later.
   void check_worker_count(const Topology& topology, uint32_t worker_count) const {
@@ -102,14 +108,8 @@ class XdpTransport final : public FilterTransport {
   }
 
   void load_program(const ServiceSet& services, const Topology& topology) try {
-    const double reply_interval_ns =
-        offload_reply_rate_ == 0
-            ? 0
-            : std::ceil(kNanosecondsPerSecond / offload_reply_rate_ * std::max(topology.count_queues(), 1U));
-    program_.emplace(XdpSettings{.reply_interval_ns = static_cast<uint64_t>(reply_interval_ns),
-                                 .is_offload = is_offload_,
-                                 .is_aggregate = topology.is_aggregate,
-                                 .services = services});
+    program_.emplace(XdpSettings{.is_offload = is_offload_, .is_aggregate = topology.is_aggregate});
+    program_->set_policy(services, offload_reply_rate_);
   } catch (const std::system_error& error) {
     if (error.code() == std::errc::not_enough_memory) throw;
     throw InputError(
@@ -144,10 +144,8 @@ class XdpTransport final : public FilterTransport {
   }
 
   Interface interface_;
-  // Offload answers several times as many SYNs per core as AF_XDP, because no frame is copied and no system
-  // call is made. It is off because the XDP program cannot see its own queue: past capacity the driver drops
-  // sessions and BFD along with SYNs, unless --max-reply-rate sheds first. See journal/xdp-offload.md.
-  bool is_offload_ = false;
+  bool is_offload_ = true;
+  bool is_offload_requested_ = false;
   double offload_reply_rate_ = 0;
   std::optional<FilterProgram> program_;
   std::optional<XdpSocket> interface_lock_;  // on queue 0, where Linux allows one socket

@@ -209,7 +209,7 @@ class KernelDeployment(Deployment):
 
     def _make_command(self, name):
         host = self._hosts[name]
-        filter_flags = ["--workers", len(self._placement.filter_cpus), *["--offload"] * self.IS_OFFLOAD]
+        filter_flags = ["--workers", len(self._placement.filter_cpus), f"--offload={str(self.IS_OFFLOAD).lower()}"]
         return host.namespace.wrap_command(*self._make_clock_prefix(name), SYNTICK, name[:-1], "--interface",
                                            NODE_INTERFACE, "--admin-listen", f"{host.addresses[0]}:9765",
                                            *(filter_flags if name == FILTER else []))

@@ -25,7 +25,7 @@ def run_flood(link, plan, keyring_path):
         return flood.wait_for_event("finished")
 
 
-@pytest.mark.parametrize("arguments", [(), ("--offload",)], ids=["af_xdp", "offload"])
+@pytest.mark.parametrize("arguments", [("--offload=false",), ()], ids=["af_xdp", "offload"])
 def test_the_flood_and_the_filter_agree_on_every_packet(nodes, keyring_path, arguments):
     with FilterLink(nodes, keyring_path, arguments) as link:
         node = link.start_filter("--workers", 3)

@@ -15,7 +15,7 @@ from scapy.layers.inet6 import ICMPv6PacketTooBig, IPv6, IPv6ExtHdrDestOpt
 from scapy.packet import Raw
 
 from support.frames import FILTER_INTERFACE, ROUTER_INTERFACE, FilterLink, strip_padding
-from support.processes import NodeLauncher, run_command, run_syntick
+from support.processes import SYNTICK, NodeLauncher, run_command, run_syntick
 from support.tunnel import CLIENT_IPV4, CLIENT_IPV6, make_reply, make_syn, parse_packet, split_datagram
 from support.waiting import TIMEOUT_S, wait_until
 
@@ -34,7 +34,7 @@ RARE_LAYOUTS = ["01010402", "010303{scale}", "0101080a{clock}", "0402010303{scal
                 "0402080a{clock}010303{scale}1e040101", "0101080a{clock}0101080a{clock}0101080a{clock}"]
 
 
-@pytest.fixture(params=[(), ("--offload",)], ids=["af_xdp", "offload"])
+@pytest.fixture(params=[("--offload=false",), ()], ids=["af_xdp", "offload"])
 def link(request, nodes, keyring_path):
     with FilterLink(nodes, keyring_path, request.param) as filter_link:
         yield filter_link
@@ -155,7 +155,30 @@ def test_output_equals_the_tunnel_filters_byte_for_byte(link, nodes, connect_tun
         wait_until(lambda: compare_batch(*batch), "an undisturbed comparison")
     status = node.get_status()
     assert status["counters"]["packets"]["syn_answered"] > 1000
-    assert (status["counters"]["offloaded_syns"] > 500) == status["xdp"]["offload"]
+    answered_count = status["counters"]["packets"]["syn_answered"]
+    assert status["counters"]["offloaded_syns"] == (answered_count if status["xdp"]["offload"] else 0)
+
+
+def test_the_loaded_program_passes_its_unit_tests():
+    run_command(SYNTICK.parents[1] / "tests" / "bin" / "xdp_program_test", timeout_s=300)
+
+
+@pytest.mark.parametrize("service", SERVICES)
+def test_a_reply_may_exceed_its_syn_at_any_frame_size(link, service):
+    """A veth leaves no tailroom at some sizes."""
+    link.start_filter()
+    for tags in TAG_STACKS:
+        for options in ((), [("WScale", 8), ("SAckOK", b"")], [("SAckOK", b""), ("Timestamp", (7, 0))]):
+            syn = make_syn(service, options=options)
+            reply = bytes(request_cookie(link, syn))
+
+            def has_equal_reply():
+                link.send_frame(link.make_frame(syn, tags))
+                frame = strip_padding(link.receive_frame())
+                return frame == link.make_frame(request_cookie(link, syn), tags, is_returned=True)
+
+            assert len(reply) == len(syn) + 4
+            wait_until(has_equal_reply, "two replies in one slot")
 
 
 @pytest.mark.parametrize("service", SERVICES)
@@ -380,8 +403,15 @@ def test_readiness_follows_the_link(link):
     request_cookie(link, make_syn(IPV4_SERVICE))
 
 
+def test_only_af_xdp_needs_a_queue_for_each_worker(nodes, keyring_path):
+    with FilterLink(nodes, keyring_path) as link:
+        command = link.make_filter_command("--workers", 5, "--offload=false")
+        assert "--workers (5)" in run_command(*command, expected_code=2).stderr
+        assert link.start_filter("--workers", 5).get_status()["xdp"]["offload"]
+        request_cookie(link, make_syn(IPV4_SERVICE))
+
+
 def test_start_up_names_the_setting_to_change(link):
-    assert "--workers (5)" in run_command(*link.make_filter_command("--workers", 5), expected_code=2).stderr
     link.host.run_command("ethtool", "-K", FILTER_INTERFACE, "tx", "on")
     error = run_command(*link.make_filter_command(), expected_code=2).stderr
     assert f"ethtool -K {FILTER_INTERFACE} tx off" in error

@@ -50,28 +50,11 @@ class ResponderTest : public testing::TestWithParam<InstructionSet> {
     return {reply.data, reply.data + reply.size};
   }
 
-  // Options in any order and of any kind, most of them well-formed.
-  EncodedOptions draw_options() {
-    constexpr uint8_t kKinds[][2] = {{1, 1},  {1, 1},  {2, 4},  {3, 3},   {4, 2},
-                                     {8, 10}, {30, 4}, {34, 2}, {254, 6}, {0, 1}};
-    EncodedOptions options{{}, 4 * generator_.draw_below(11)};
-    for (uint32_t offset = 0; offset < options.size;) {
-      const auto& [kind, length] = kKinds[generator_.draw_below(generator_.draw_below(8) == 0 ? 10 : 9)];
-      if (offset + length > options.size && generator_.draw_below(40) != 0) continue;
-      for (uint32_t index = 0; index < length && offset + index < options.size; ++index) {
-        options.bytes[offset + index] = index == 0   ? kind
-                                        : index == 1 ? length
-                                                     : static_cast<uint8_t>(generator_.draw_word());
-      }
-      offset += length;
-    }
-    return options;
-  }
-
   Packet draw_packet(bool is_ipv4) {
     Segment syn = generator_.draw_syn(is_ipv4);
     if (generator_.draw_below(30) == 0) syn.payload_size = static_cast<uint16_t>(generator_.draw_below(600));
-    Packet packet = generator_.draw_flag() ? serialize_segment(syn) : serialize_segment(syn, draw_options());
+    Packet packet =
+        generator_.draw_flag() ? serialize_segment(syn) : serialize_segment(syn, generator_.draw_options());
     if (generator_.draw_below(3) == 0) {
       constexpr uint8_t kValues[] = {0, 1, 2, 4, 6, 8, 0x10, 0x40, 0x46, 0x50, 0x60, 0x7f, 0xe0, 0xf0, 0xff};
       uint8_t& byte = packet[generator_.draw_below(static_cast<uint32_t>(packet.size()))];

@@ -54,6 +54,24 @@ class SynGenerator {
     return syn;
   }
 
+  // Options in any order and of any kind, most of them well-formed.
+  EncodedOptions draw_options() {
+    constexpr uint8_t kKinds[][2] = {{1, 1},  {1, 1},  {2, 4},  {3, 3},   {4, 2},
+                                     {8, 10}, {30, 4}, {34, 2}, {254, 6}, {0, 1}};
+    EncodedOptions options{{}, 4 * draw_below(11)};
+    for (uint32_t offset = 0; offset < options.size;) {
+      const auto& [kind, length] = kKinds[draw_below(draw_below(8) == 0 ? 10 : 9)];
+      if (offset + length > options.size && draw_below(40) != 0) continue;
+      for (uint32_t index = 0; index < length && offset + index < options.size; ++index) {
+        options.bytes[offset + index] = index == 0   ? kind
+                                        : index == 1 ? length
+                                                     : static_cast<uint8_t>(draw_word());
+      }
+      offset += length;
+    }
+    return options;
+  }
+
  private:
   std::mt19937_64 engine_;
 };

@@ -3,7 +3,7 @@
 
 #include "cookie/keys.hpp"
 #include "packet/ethernet.hpp"
-#include "packet/service_set.hpp"
+#include "packet/traffic.hpp"
 #include "responder/outcome.hpp"
 
 namespace syntick {
@@ -21,9 +21,19 @@ struct XdpQueueRange {
 
 // Fixed when the program is loaded, so the verifier removes the code that they disable.
 struct XdpSettings {
-  uint64_t reply_interval_ns;  // between offloaded SYN-ACKs on one queue; 0 means no limit
   bool is_offload;
   bool is_aggregate;  // the program runs on several devices, such as a bond's members
+};
+
+// A queue takes tokens from the node's reply budget in batches, so that the queues rarely share a cache line.
+struct ReplyLimit {
+  uint64_t batch_size;  // 0 means no limit
+  uint64_t batch_interval_ns;
+};
+
+// What the process may replace while the program runs.
+struct XdpPolicy {
+  ReplyLimit reply_limit;
   ServiceSet services;
 };
 
@@ -51,6 +61,20 @@ struct TimeBudget {
   }
 };
 
+// A TimeBudget for several CPUs. While it is empty, they only read it.
+struct alignas(64) SharedTimeBudget {
+  uint64_t empty_until_ns;
+
+  SYNTICK_INLINE bool try_charge(uint64_t now_ns, uint64_t cost_ns) {
+    const uint64_t start_ns = *static_cast<volatile uint64_t*>(&empty_until_ns);
+    if (start_ns > now_ns) return false;
+    const uint64_t full_ns = now_ns - TimeBudget::kCapacityNs;
+    if (start_ns < full_ns) __sync_val_compare_and_swap(&empty_until_ns, start_ns, full_ns);
+    __sync_fetch_and_add(&empty_until_ns, cost_ns);
+    return true;
+  }
+};
+
 struct XdpCounters {
   uint64_t packets[kOutcomeCount];  // excludes bypassed and redirected SYNs
   uint64_t completions[kValidationCount];
@@ -73,9 +97,18 @@ struct XdpQueueState {
   uint32_t index;          // of this state, and of the queue's socket
   uint64_t jiffies;
   uint64_t monotonic_ns;  // as of `jiffies`
-  TimeBudget reply_budget;
+  uint64_t reply_tokens;
   TimeBudget validation_budget;
+  uint64_t sample_weight;  // completion candidates since the last one that was validated
   XdpCounters counters;
+  TrafficCounts traffic;
+};
+
+// What all queues share.
+struct XdpNodeState {
+  SharedTimeBudget reply_budget;
+  uint32_t policy_index;
+  XdpPolicy policies[2];  // the process writes the one that is not in use
 };
 
 }  // namespace syntick

@@ -1,45 +1,24 @@
-// The filter's XDP program. Frames for a service address go back to their sender, except SYNs, which go to a
-// worker, and malformed TCP. All other frames belong to the host: ARP, neighbour discovery, BGP, BFD.
-#include "bpf/helpers.hpp"
-#include "filter/bpf/abi.hpp"
-#include "filter/bpf/offload.hpp"
+// The filter's XDP program. Frames for a service address go back to their sender, except SYNs, which are
+// answered here or by a worker, and malformed TCP. All other frames belong to the host: ARP, neighbour
+// discovery, BGP, BFD.
+#include "filter/bpf/classification.hpp"
+#include "filter/bpf/general_syn.hpp"
 
 namespace syntick::bpf {
 
 SYNTICK_BPF_LICENSE;
-SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_XSKMAP, uint32_t, uint32_t, kMaxXdpQueues> sockets{};
-SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, XdpQueueState, kMaxXdpQueues, BPF_F_MMAPABLE> queues{};
-SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_HASH, uint32_t, XdpQueueRange, kMaxXdpQueues> members{};  // by ifindex
-SYNTICK_BPF_SECTION(".rodata.settings") const volatile uint64_t kSettingsWords[sizeof(XdpSettings) / 8]{};
 
-// A Segment, in a type that BTF can describe.
-struct SegmentWords {
-  uint32_t words[sizeof(Segment) / 4];
-};
+SYNTICK_BPF_FUNCTION int is_valid_completion(const Words<LiveKeys>* keys, const Words<Segment>* segment) {
+  Handshake handshake;
+  return keys != nullptr && segment != nullptr &&
+         validate_completion(get_value(keys), get_value(segment), handshake);
+}
 
+// The functions that return XDP_TX leave the MAC addresses to syntick_filter().
 namespace {
 
 // At most a million validations per second and queue, whatever the rate of session packets or forged ACKs.
 constexpr uint64_t kValidationIntervalNs = 1'000;
-
-SYNTICK_INLINE const XdpSettings& get_settings() { return read_constant<XdpSettings>(kSettingsWords); }
-
-SYNTICK_INLINE XdpQueueState* find_queue(const xdp_md* context) {
-  uint32_t index = context->rx_queue_index;
-  if (get_settings().is_aggregate) {
-    const XdpQueueRange* range = find_value(members, uint32_t{context->ingress_ifindex});
-    index = range != nullptr && index < range->count ? range->first_index + index : kUnassignedQueueIndex;
-  }
-  return find_value(queues, index % kMaxXdpQueues);
-}
-
-SYNTICK_INLINE bool is_worker_alive(const XdpQueueState& queue) {
-  return queue.monotonic_ns < queue.heartbeat.deadline_ns;
-}
-
-SYNTICK_INLINE const LiveKeys& get_keys(const XdpQueueState& queue) {
-  return queue.heartbeat.key_sets[queue.heartbeat.key_set_index & 1];
-}
 
 // Starts the cache miss on the second line of the headers, so that it overlaps the miss on the first. BPF has
 // no prefetch instruction. Do not move it to the start of the program: see journal/xdp-offload.md.
@@ -53,155 +32,155 @@ SYNTICK_INLINE void update_clock(XdpQueueState& queue) {
   const uint64_t jiffies = call_helper<BPF_FUNC_jiffies64, uint64_t>();
   if (jiffies == queue.jiffies) return;
   const uint64_t now_ns = get_monotonic_ns();
-  queue.reply_budget.add_time(now_ns - queue.monotonic_ns, get_settings().reply_interval_ns);
   queue.validation_budget.add_time(now_ns - queue.monotonic_ns, kValidationIntervalNs);
   queue.jiffies = jiffies;
   queue.monotonic_ns = now_ns;
 }
 
-}  // namespace
-
-SYNTICK_BPF_FUNCTION int count_completion(xdp_md* context, const SegmentWords* segment) {
-  XdpQueueState* queue = find_queue(context);
-  if (queue == nullptr || segment == nullptr) return 0;
-  Handshake handshake;
-  const bool is_valid =
-      validate_completion(get_keys(*queue), __builtin_bit_cast(Segment, *segment), handshake);
-  ++queue->counters.completions[static_cast<size_t>(is_valid ? Validation::kValid : Validation::kInvalid)];
-  return 0;
+SYNTICK_INLINE xdp_action bypass_syn(XdpQueueState& queue) {
+  ++queue.counters.bypassed_syns;
+  return XDP_TX;
 }
 
-namespace {
+SYNTICK_INLINE bool has_reply_token(XdpQueueState& queue) {
+  const ReplyLimit& limit = get_policy().reply_limit;
+  if (limit.batch_size == 0 || queue.reply_tokens != 0) return true;
+  if (!get_node().reply_budget.try_charge(queue.monotonic_ns, limit.batch_interval_ns)) return false;
+  queue.reply_tokens = limit.batch_size;
+  return true;
+}
 
-// Handles a frame for this station. One instance per EtherType lets the compiler drop the other family's
-// code.
+// Returns XDP_PASS if the program is to answer a SYN, and otherwise the SYN's verdict.
+SYNTICK_INLINE xdp_action admit_syn(XdpQueueState& queue, uint8_t service_index) {
+  ++queue.traffic.get_count(service_index, TrafficKind::kSyn);
+  if (!is_worker_alive(queue)) return bypass_syn(queue);
+  if (get_keys(queue).count == 0) return apply_outcome(queue, Outcome::kNoKeyring);
+  return has_reply_token(queue) ? XDP_PASS : apply_outcome(queue, Outcome::kShed);
+}
+
+// Counts a SYN that admit_syn() accepted.
+SYNTICK_INLINE xdp_action finish_syn(XdpQueueState& queue, Outcome outcome) {
+  if (outcome == Outcome::kSynAnswered) --queue.reply_tokens;
+  return apply_outcome(queue, outcome);
+}
+
 template <bool kIsIpv4>
-class FrameHandler {
- public:
-  SYNTICK_INLINE FrameHandler(xdp_md* context, XdpQueueState& queue, uint8_t* frame, uint8_t* packet,
-                              const uint8_t* end)
-      : context_(context), queue_(&queue), frame_(frame), packet_(packet), end_(end) {}
+SYNTICK_INLINE xdp_action answer_syn(xdp_md* context, XdpQueueState& queue, const SynLocation& syn,
+                                     const SlotKey& key, uint64_t hash) {
+  const int outcome = (kIsIpv4 ? answer_ipv4_syn : answer_ipv6_syn)(context, &syn, get_words(key), hash);
+  return finish_syn(queue, static_cast<Outcome>(outcome));
+}
 
-  SYNTICK_INLINE xdp_action handle_frame() {
-    if (get_settings().is_offload && OffloadedSyn<kIsIpv4>(packet_, end_).is_syn()) {
-      // Only the copy is live during the hash, which needs every register.
-      FrameHandler copy = *this;
-      keep_on_stack(copy);
-      const xdp_action action = copy.try_offload();
-      if (action != XDP_PASS) return action;
-      discard_loaded_values();
-      *this = copy;
-    }
-    return classify_frame();
+// Returns XDP_PASS if the frame needs classify_packet_at().
+template <bool kIsIpv4>
+SYNTICK_INLINE xdp_action handle_common_syn(CommonSyn<kIsIpv4> syn, SynContext& state) {
+  uint8_t service_index = 0;
+  if (!syn.is_syn() || !syn.check_headers(get_policy().services, service_index)) return XDP_PASS;
+  if (const xdp_action action = admit_syn(*state.queue, service_index); action != XDP_PASS) return action;
+  // Nothing else is live during the hash, which needs every register.
+  state.key = get_keys(*state.queue).keys;
+  state.tcp_size = syn.get_tcp_size();
+  keep_on_stack(syn);
+  state.hash = hash_identity(state.key->hash_key, syn.load_identity());
+  discard_loaded_values();
+  const bool is_answered = CommonSyn<kIsIpv4>(syn).write_reply(state);
+  discard_loaded_values();
+  if (is_answered) return finish_syn(*state.queue, Outcome::kSynAnswered);
+  const uint32_t tcp_offset = state.ip_offset + (kIsIpv4 ? kIpv4HeaderSize : kIpv6HeaderSize);
+  const uint32_t end_offset = tcp_offset + state.tcp_size;
+  return answer_syn<kIsIpv4>(state.context, *state.queue,
+                             {state.ip_offset, tcp_offset, end_offset, end_offset}, *state.key, state.hash);
+}
+
+SYNTICK_INLINE xdp_action redirect_syn(XdpQueueState& queue) {
+  // The redirect fails for a dead process at once, because the kernel removes its sockets from the map.
+  if (!is_worker_alive(queue) ||
+      call_helper<BPF_FUNC_redirect_map>(&sockets, queue.index, uint64_t{XDP_TX}) != XDP_REDIRECT) {
+    return bypass_syn(queue);
   }
+  ++queue.counters.redirected_syns;
+  return XDP_REDIRECT;
+}
 
- private:
-  static constexpr uint32_t kIpVersion = kIsIpv4 ? 4 : 6;
-  static constexpr uint32_t kIpHeaderSize = kIsIpv4 ? kIpv4HeaderSize : kIpv6HeaderSize;
+SYNTICK_INLINE xdp_action handle_syn(xdp_md* context, XdpQueueState& queue, const Classification& frame) {
+  if (!get_settings().is_offload) return redirect_syn(queue);
+  if (const xdp_action action = admit_syn(queue, frame.service.index); action != XDP_PASS) return action;
+  const Segment& syn = frame.segment;
+  const uint32_t ip_offset = frame.ip_offset;
+  const SynLocation location{ip_offset, ip_offset + syn.tcp_offset, ip_offset + syn.payload_offset,
+                             frame.get_end_offset()};
+  const SlotKey& key = get_keys(queue).keys[0];
+  return syn.flow.is_ipv4() ? answer_syn<true>(context, queue, location, key, 0)
+                            : answer_syn<false>(context, queue, location, key, 0);
+}
 
-  static SYNTICK_INLINE const ServiceSet& get_services() { return get_settings().services; }
+SYNTICK_INLINE void count_completion(XdpQueueState& queue, const Classification& frame) {
+  ++queue.sample_weight;
+  if (!is_worker_alive(queue) || !queue.validation_budget.try_charge(kValidationIntervalNs))
+    return increment_counter(queue.counters.completions, Validation::kSkipped);
+  const bool is_valid = is_valid_completion(get_words(get_keys(queue)), get_words(frame.segment)) != 0;
+  increment_counter(queue.counters.completions, is_valid ? Validation::kValid : Validation::kInvalid);
+  if (is_valid) queue.traffic.get_count(frame.service.index, TrafficKind::kHandshake) += queue.sample_weight;
+  queue.sample_weight = 0;
+}
 
-  // Returns XDP_PASS if the frame needs classify_frame().
-  SYNTICK_INLINE xdp_action try_offload() {
-    OffloadedSyn<kIsIpv4> syn(packet_, end_);
-    if (!syn.check_headers(get_services())) return XDP_PASS;
-    const LiveKeys& keys = get_keys(*queue_);
-    if (!is_worker_alive(*queue_) || keys.count == 0) return XDP_PASS;
-    if (queue_->reply_budget.balance_ns < get_settings().reply_interval_ns)
-      return apply_outcome(Outcome::kShed);
-    if (!syn.write_reply(keys.keys[0])) return XDP_PASS;
-    discard_loaded_values();
-    queue_->reply_budget.balance_ns -= get_settings().reply_interval_ns;
-    return apply_outcome(Outcome::kSynAnswered);
+SYNTICK_INLINE void count_traffic(XdpQueueState& queue, const Classification& frame) {
+  const Segment& segment = frame.segment;
+  if (!frame.service.is_service) {
+    if (segment.is_syn()) ++queue.traffic.get_count(frame.service.index, TrafficKind::kOtherPort);
+  } else if ((segment.flags & (kSyn | kRst)) != 0) {
+    increment_counter(queue.traffic.counts[frame.service.index], get_traffic_kind(segment.flags));
   }
+}
 
-  SYNTICK_INLINE xdp_action classify_frame() {
-    const auto& services = get_services();
-    if (packet_ + kIpHeaderSize > end_ || packet_[0] >> 4 != kIpVersion) return XDP_PASS;
-    Segment segment;
-    const Outcome outcome = classify_headers(packet_, end_, services, segment);
-    if (outcome == Outcome::kSynAnswered) return redirect_syn();
-    if (outcome != Outcome::kSegment) return has_service_address() ? apply_outcome(outcome) : XDP_PASS;
-    if (is_truncated(segment)) return apply_outcome(Outcome::kTruncated);
-    if (segment.is_completion_candidate()) validate_segment(segment);
-    return apply_outcome(Outcome::kSegment);
-  }
+SYNTICK_INLINE xdp_action handle_frame(xdp_md* context, XdpQueueState& queue) {
+  Classification* frame = find_value(classifications, 0U);
+  if (frame == nullptr) return XDP_ABORTED;
+  const uint8_t* data = Frame(context).get_pointer(0);
+  const uint8_t* end = Frame(context).get_end();
+  const Recipient recipient = classify_packet_at(data, find_own_packet(data, end, queue), end, *frame);
+  if (recipient == Recipient::kHost ||
+      (recipient != Recipient::kService && classify_header_copy(context) == 0))
+    return XDP_PASS;
+  discard_loaded_values();
+  if (frame->outcome == Outcome::kSynAnswered) return handle_syn(context, queue, *frame);
+  count_traffic(queue, *frame);
+  if (frame->outcome != Outcome::kSegment) return apply_outcome(queue, frame->outcome);
+  if (Frame(context).get_size(frame->get_end_offset()) < frame->get_end_offset())
+    return apply_outcome(queue, Outcome::kTruncated);
+  if (frame->segment.is_completion_candidate()) count_completion(queue, *frame);
+  return apply_outcome(queue, Outcome::kSegment);
+}
 
-  SYNTICK_INLINE bool has_service_address() const {
-    return get_services().contains_address(kIsIpv4 ? Address::load_ipv4(packet_ + 16)
-                                                   : Address::load_ipv6(packet_ + 24));
-  }
-
-  // A jumbo frame continues past `end_`, in further buffers.
-  SYNTICK_INLINE bool is_truncated(const Segment& segment) const {
-    const long frame_size = (packet_ - frame_) + segment.payload_offset + segment.payload_size;
-    return frame_size > end_ - frame_ && frame_size > call_helper<BPF_FUNC_xdp_get_buff_len>(context_);
-  }
-
-  // The result is only counted, so timestamps are read only in the layout of RFC 7323, appendix A.
-  SYNTICK_INLINE void validate_segment(Segment& segment) {
-    if (!is_worker_alive(*queue_) || !queue_->validation_budget.try_charge(kValidationIntervalNs)) {
-      ++queue_->counters.completions[static_cast<size_t>(Validation::kSkipped)];
-      return;
-    }
-    const uint32_t options_offset = (make_opaque(uint32_t{segment.tcp_offset}) & 0x3ff) + kTcpHeaderSize;
-    const uint8_t* options = packet_ + options_offset;
-    if (options_offset + 12 <= segment.payload_offset && options + 12 <= end_ &&
-        load_be32(options) == kTimestampsWord) {
-      segment.options.has_timestamps = true;
-      segment.options.timestamp_echo = load_be32(options + 8);
-    }
-    SegmentWords words{};
-    __builtin_memcpy(&words, &segment, sizeof(segment));
-    count_completion(context_, &words);
-  }
-
-  SYNTICK_INLINE xdp_action redirect_syn() {
-    // The redirect fails for a dead process at once, because the kernel removes its sockets from the map.
-    if (is_worker_alive(*queue_) &&
-        call_helper<BPF_FUNC_redirect_map>(&sockets, queue_->index, uint64_t{XDP_TX}) == XDP_REDIRECT) {
-      ++queue_->counters.redirected_syns;
-      return XDP_REDIRECT;
-    }
-    ++queue_->counters.bypassed_syns;
-    return return_frame();
-  }
-
-  SYNTICK_INLINE xdp_action apply_outcome(Outcome outcome) {
-    const uint64_t index = make_opaque(static_cast<uint64_t>(outcome));
-    if (index < kOutcomeCount) ++queue_->counters.packets[index];
-    return get_verdict(outcome) == Verdict::kDrop ? XDP_DROP : return_frame();
-  }
-
-  SYNTICK_INLINE xdp_action return_frame() {
-    swap_mac_addresses(frame_);
-    return XDP_TX;
-  }
-
-  xdp_md* context_;
-  XdpQueueState* queue_;
-  uint8_t* frame_;
-  uint8_t* packet_;
-  const uint8_t* end_;
-};
+// Returns XDP_PASS if the frame needs handle_frame().
+SYNTICK_INLINE xdp_action try_fast_path(SynContext& state) {
+  uint8_t* frame = get_packet_pointer(state.context->data);
+  const uint8_t* end = get_packet_pointer(state.context->data_end);
+  prefetch_headers(frame, end);
+  if (!get_settings().is_offload) return XDP_PASS;
+  const uint32_t ip_offset = find_own_packet(frame, end, *state.queue);
+  if (ip_offset == 0) return XDP_PASS;
+  state.ip_offset = ip_offset;
+  uint8_t* packet = frame + ip_offset;
+  const uint16_t type = load_be16(packet - 2);
+  if (type == kEtherTypeIpv4) return handle_common_syn<true>({packet, end}, state);
+  return type == kEtherTypeIpv6 ? handle_common_syn<false>({packet, end}, state) : XDP_PASS;
+}
 
 }  // namespace
 
 SYNTICK_BPF_SECTION("xdp.frags") int syntick_filter(xdp_md* context) {
-  XdpQueueState* queue = find_queue(context);
-  if (queue == nullptr) return XDP_ABORTED;
-  update_clock(*queue);
-  uint8_t* frame = get_packet_pointer(context->data);
-  const uint8_t* end = get_packet_pointer(context->data_end);
-  prefetch_headers(frame, end);
-  const uint32_t ip_offset = get_link_header_size(frame, end);
-  // A switch floods frames for unknown stations; returning one would teach it a wrong port.
-  if (ip_offset == 0 || load_mac_address(frame) != queue->mac_address) return XDP_PASS;
-  uint8_t* packet = frame + ip_offset;
-  const uint16_t type = load_be16(packet - 2);
-  if (type == kEtherTypeIpv4) return FrameHandler<true>(context, *queue, frame, packet, end).handle_frame();
-  if (type == kEtherTypeIpv6) return FrameHandler<false>(context, *queue, frame, packet, end).handle_frame();
-  return XDP_PASS;
+  SynContext state;
+  state.context = context;
+  state.queue = find_queue(context);
+  if (state.queue == nullptr) return XDP_ABORTED;
+  update_clock(*state.queue);
+  keep_on_stack(state);
+  xdp_action action = try_fast_path(state);
+  discard_loaded_values();
+  if (action == XDP_PASS) action = handle_frame(state.context, *state.queue);
+  if (action == XDP_TX) Frame(state.context).swap_addresses();
+  return action;
 }
 
 }  // namespace syntick::bpf

@@ -1,0 +1,81 @@
+// Runs single frames through the loaded XDP program, which is attached to no interface.
+#pragma once
+
+#include <bpf/bpf.h>
+
+#include <limits>
+#include <vector>
+
+#include "filter/xdp_program.hpp"
+#include "support/random_syns.hpp"
+
+namespace syntick::test {
+
+using Bytes = std::vector<uint8_t>;
+
+inline constexpr MacAddress kFilterMac{0x0100'0000'0002};
+inline constexpr MacAddress kRouterMac{0x0200'0000'0002};
+
+inline Bytes make_frame(const Bytes& packet, bool is_ipv4, uint32_t tag_count = 0) {
+  Bytes frame(kEthernetHeaderSize + tag_count * kVlanTagSize);
+  store_mac_address(frame.data(), kFilterMac);
+  store_mac_address(&frame[kMacAddressSize], kRouterMac);
+  for (uint32_t index = 0; index < tag_count; ++index)
+    store_be32(&frame[2 * kMacAddressSize + index * kVlanTagSize],
+               uint32_t{kEtherTypeVlan} << 16 | (7 + index));
+  store_be16(&frame[frame.size() - 2], is_ipv4 ? kEtherTypeIpv4 : kEtherTypeIpv6);
+  frame.insert(frame.end(), packet.begin(), packet.end());
+  return frame;
+}
+
+inline Bytes make_frame(const Segment& segment) {
+  const Bytes payload(segment.payload_size, 'x');
+  Bytes packet(kMaxHeadersSize + payload.size());
+  packet.resize(write_segment(segment, payload.data(), packet.data()));
+  return make_frame(packet, segment.flow.is_ipv4());
+}
+
+struct RunResult {
+  uint32_t action;
+  Bytes frame;
+};
+
+class LoadedProgram {
+ public:
+  explicit LoadedProgram(const LiveKeys& keys, double max_reply_rate = 0)
+      : program_({.is_offload = true, .is_aggregate = false}) {
+    program_.set_policy(kServices, max_reply_rate);
+    program_.set_mac_address(kFilterMac);
+    get_queue().heartbeat.key_sets[0] = keys;
+    get_queue().heartbeat.deadline_ns = std::numeric_limits<int64_t>::max();
+  }
+
+  // The bytes after the first `linear_size` are in fragments, which needs Linux 6.18. 0 means all.
+  RunResult run_frame(const Bytes& frame, uint32_t linear_size = 0) const {
+    xdp_md context{};
+    context.data_end = linear_size == 0 ? frame.size() : linear_size;
+    Bytes output(frame.size() + kMaxHeadersSize);
+    bpf_test_run_opts options{};
+    options.sz = sizeof(options);
+    options.data_in = frame.data();
+    options.data_size_in = frame.size();
+    options.data_out = output.data();
+    options.data_size_out = output.size();
+    options.ctx_in = &context;
+    options.ctx_size_in = sizeof(context);
+    check_bpf_result(bpf_prog_test_run_opts(program_.get_descriptor(), &options), "run the XDP program");
+    output.resize(options.data_size_out);
+    return {options.retval, output};
+  }
+
+  FilterProgram& get_program() { return program_; }
+  XdpQueueState& get_queue() const { return program_.get_queue_state(0); }
+  uint64_t get_count(Outcome outcome) const {
+    return get_queue().counters.packets[static_cast<size_t>(outcome)];
+  }
+
+ private:
+  FilterProgram program_;
+};
+
+}  // namespace syntick::test
