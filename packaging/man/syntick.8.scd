@@ -31,14 +31,18 @@ front of the servers during a flood, and removed afterwards, without disturbing 
 
 # FLEET
 
-*status* [*--watch*]
-	Show every node. Exit with 1 if a promise is at risk.
+*status* [*--watch*] [*--service* _address_:_port_]
+	Show every node, the filters' routes, floods, and whether players get in. Exit with 1 if a promise is at risk.
 
 *insert* [*--dry-run*] [*--exclude* _node_]
-	Check every node, then run the inventory's route command.
+	Check every node, run the inventory's route command, and undo it if connections then fail.
 
 *remove*
 	Withdraw the route, and wait until the filters have drained.
+
+*watch*
+	Eject a filter with a wrong key, clock or data path, restore it once it is fit, and log floods. SIGHUP rereads the
+	inventory. *syntick-watch.service* runs it.
 
 *keys init*, *keys show*
 	Create the keyring's master copy, or print its fingerprints.

@@ -1,8 +1,10 @@
 // Wall-clock time selects cookie slots; every timer uses the monotonic clock.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <ctime>
+#include <thread>
 
 namespace syntick {
 
@@ -18,6 +20,11 @@ inline int64_t read_clock_ns(clockid_t clock) {
 inline int64_t get_unix_time_ms() { return read_clock_ns(CLOCK_REALTIME) / kNanosecondsPerMillisecond; }
 inline int64_t get_monotonic_ns() { return read_clock_ns(CLOCK_MONOTONIC); }
 inline int64_t get_monotonic_ms() { return get_monotonic_ns() / kNanosecondsPerMillisecond; }
+
+// Returns at once if `duration_ms` is not positive.
+inline void sleep_ms(int64_t duration_ms) {
+  std::this_thread::sleep_for(std::chrono::milliseconds(duration_ms));
+}
 
 inline double convert_to_seconds(int64_t nanoseconds) { return static_cast<double>(nanoseconds) * 1e-9; }
 inline int64_t convert_to_nanoseconds(double seconds) { return static_cast<int64_t>(seconds * 1e9); }

@@ -1,3 +1,6 @@
 syntick_add_executable(syntick syntick_explain syntick_filter syntick_fleet syntick_server)
 install(TARGETS syntick COMPONENT syntick)
 syntick_mark_control_plane(syntick)
+if(SYNTICK_SANITIZERS)
+  target_compile_definitions(syntick PRIVATE SYNTICK_HAS_SANITIZERS)
+endif()

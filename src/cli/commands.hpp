@@ -15,6 +15,7 @@ void add_keys_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_insert_command(CLI::App& app);
 void add_remove_command(CLI::App& app);
+void add_watch_command(CLI::App& app);
 void add_explain_command(CLI::App& app);
 
 }  // namespace syntick

@@ -4,7 +4,6 @@
 #include <nlohmann/json.hpp>
 
 #include "base/errors.hpp"
-#include "base/log.hpp"
 #include "base/text.hpp"
 #include "keyring/file.hpp"
 
@@ -38,14 +37,9 @@ void FleetFlags::add_json_flag(CLI::App& command) {
 }
 
 Keyring FleetFlags::read_master_copy() const {
-  using std::filesystem::perms;
   require_file(keyring_path,
                "pass --keyring with the master copy, or run `syntick keys init` for a new fleet");
-  Keyring keyring = read_keyring_file(keyring_path);
-  if ((std::filesystem::status(keyring_path).permissions() & perms::others_all) != perms::none) {
-    log_warning("other users can access the secrets in {0}; run chmod 600 {0}", keyring_path);
-  }
-  return keyring;
+  return read_keyring_file(keyring_path);
 }
 
 Inventory FleetFlags::read_inventory() const {

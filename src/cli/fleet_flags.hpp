@@ -19,7 +19,6 @@ struct FleetFlags {
   CLI::Option* add_inventory_flags(CLI::App& command);
   void add_json_flag(CLI::App& command);
 
-  // Warns if other users can access the file.
   Keyring read_master_copy() const;
   Inventory read_inventory() const;
 };

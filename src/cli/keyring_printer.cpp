@@ -79,6 +79,18 @@ void KeyringPrinter::report_confirmation(const Keyring& keyring, size_t node_cou
   }
 }
 
+void KeyringPrinter::report_refusal(const Keyring& keyring, std::span<const NodeProblem> nodes) {
+  print_nodes("refused", keyring, nodes, nodes.size());
+}
+
+void KeyringPrinter::report_ejection(const NodeProblem& filter) {
+  if (prints_json_) {
+    print_json_line({{"event", "ejected"}, {"node", filter.name}, {"reason", filter.reason}});
+  } else {
+    print_text(fmt::format("ejected: {} is out of the path: {}\n", filter.name, filter.reason));
+  }
+}
+
 void KeyringPrinter::print_nodes(std::string_view event, const Keyring& keyring,
                                  std::span<const NodeProblem> nodes, size_t max_name_count) const {
   if (prints_json_) {

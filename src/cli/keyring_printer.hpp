@@ -13,6 +13,8 @@ class KeyringPrinter final : public RotationObserver {
   void report_waiting(const Keyring& keyring, std::span<const NodeProblem> nodes) override;
   void report_timeout(const Keyring& keyring, std::span<const NodeProblem> nodes) override;
   void report_confirmation(const Keyring& keyring, size_t node_count) override;
+  void report_refusal(const Keyring& keyring, std::span<const NodeProblem> nodes) override;
+  void report_ejection(const NodeProblem& filter) override;
 
  private:
   void print_nodes(std::string_view event, const Keyring& keyring, std::span<const NodeProblem> nodes,

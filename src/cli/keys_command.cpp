@@ -50,6 +50,7 @@ struct KeysFlags {
   std::optional<int64_t> timeout_s;
   std::optional<int64_t> rotation_time_ms;
   bool is_emergency = false;
+  bool ignores_inventory = false;
 };
 
 constexpr int64_t kDefaultTimeoutSeconds = 300;
@@ -82,12 +83,18 @@ RotationOptions make_rotation_options(const KeysFlags& flags, bool uses_inventor
 Rotator make_rotator(const KeysFlags& flags, bool uses_inventory, KeyringPrinter& printer) {
   RotationOptions options = make_rotation_options(flags, uses_inventory);
   if (!uses_inventory) {
-    log_warning("without --inventory no node is checked; each must hold this keyring before the next step");
+    log_warning("without an inventory no node is checked; each must hold this keyring before the next step");
   } else if (options.inventory.publish_command.empty()) {
     log_warning("{} has no publish_command; something else must copy each step of {} to the nodes' sources",
                 flags.fleet.inventory_path, flags.fleet.keyring_path);
   }
   return {std::move(options), printer};
+}
+
+// Whoever rotates with other tooling has no inventory.
+bool has_inventory(const KeysFlags& flags, const CLI::Option& inventory) {
+  return !flags.ignores_inventory &&
+         (inventory.count() > 0 || std::filesystem::exists(flags.fleet.inventory_path));
 }
 
 void run_publish(const KeysFlags& flags) {
@@ -139,7 +146,11 @@ void add_init_command(CLI::App& keys, KeysFlags& flags) {
 
 void add_step_command(CLI::App& keys, RotationStep step, const char* description, KeysFlags& flags) {
   CLI::App& command = add_subcommand(keys, get_name(step), description, flags);
-  CLI::Option* inventory = add_rollout_flags(command, flags)->default_str("");
+  CLI::Option* inventory = add_rollout_flags(command, flags);
+  command
+      .add_flag("--no-inventory", flags.ignores_inventory,
+                "Check no node, even if the default inventory exists")
+      ->excludes(inventory);
   if (step == RotationStep::kStage) flags.parameters.add_flags(command);
   if (step == RotationStep::kRetire) {
     add_integer_flag(command, "--rotation-time-ms", flags.rotation_time_ms,
@@ -148,8 +159,13 @@ void add_step_command(CLI::App& keys, RotationStep step, const char* description
         ->excludes(inventory);
   }
   command.callback([&flags, step, inventory] {
+    const bool uses_inventory = has_inventory(flags, *inventory);
+    if (uses_inventory && flags.rotation_time_ms) {
+      throw InputError(fmt::format("--rotation-time-ms needs --no-inventory, since {} exists",
+                                   flags.fleet.inventory_path));
+    }
     KeyringPrinter printer(flags.fleet.prints_json);
-    make_rotator(flags, inventory->count() > 0, printer).run_step(step);
+    make_rotator(flags, uses_inventory, printer).run_step(step);
   });
 }
 
@@ -160,9 +176,7 @@ void add_rotate_command(CLI::App& keys, KeysFlags& flags) {
                    "For a leaked secret: replace all keys at once, failing the handshakes in flight");
   flags.parameters.add_flags(command);
   command.callback([&flags, inventory] {
-    // Whoever rotates by single steps has no inventory, and must still be able to replace a leaked key.
-    const bool uses_inventory =
-        !flags.is_emergency || inventory->count() > 0 || std::filesystem::exists(flags.fleet.inventory_path);
+    const bool uses_inventory = !flags.is_emergency || has_inventory(flags, *inventory);
     KeyringPrinter printer(flags.fleet.prints_json);
     Rotator rotator = make_rotator(flags, uses_inventory, printer);
     flags.is_emergency ? rotator.run_emergency_rotation() : rotator.run_rotation();

@@ -1,6 +1,7 @@
 #include "cli/commands.hpp"
 #include "fleet/inventory.hpp"
 #include "keyring/file.hpp"
+#include "keyring/wipe.hpp"
 #include "node/daemon_command.hpp"
 #include "node/program.hpp"
 
@@ -27,6 +28,7 @@ void add_commands(CLI::App& app) {
   add_status_command(app);
   add_insert_command(app);
   add_remove_command(app);
+  add_watch_command(app);
   add_explain_command(app);
   add_check_command(app, get_file_formats());
 }
@@ -35,6 +37,7 @@ void add_commands(CLI::App& app) {
 }  // namespace syntick
 
 int main(int argument_count, char** arguments) {
+  syntick::wipe_library_memory();
   return syntick::run_program("syntick", "Stateless inline SYN-flood filter", syntick::add_commands,
                               argument_count, arguments);
 }

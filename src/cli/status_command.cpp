@@ -1,179 +1,108 @@
 #include <unistd.h>
 
-#include <thread>
-
-#include <fmt/core.h>
+#include <future>
 
 #include "base/errors.hpp"
 #include "base/json.hpp"
+#include "base/log.hpp"
+#include "base/services.hpp"
 #include "cli/commands.hpp"
 #include "cli/fleet_flags.hpp"
-#include "fleet/health.hpp"
-#include "fleet/status_client.hpp"
+#include "cli/status_output.hpp"
+#include "fleet/poller.hpp"
+#include "fleet/routes.hpp"
 #include "keyring/file.hpp"
 
 namespace syntick {
 namespace {
 
-constexpr std::chrono::milliseconds kRateInterval{250};
-constexpr std::chrono::milliseconds kWatchInterval{1000};
+constexpr int64_t kRateIntervalMs = 250;
+constexpr int64_t kRepeatStatusIntervalMs = 1000;
 
-struct FleetView {
-  Keyring master;
-  std::vector<NodeStatus> statuses;
-  std::vector<std::optional<Traffic<double>>> rates;  // indexed like statuses
-  FleetHealth health;
-
-  bool is_healthy() const { return health.get_problems(Severity::kPromiseAtRisk).empty(); }
+struct StatusFlags {
+  FleetFlags fleet;
+  bool is_watching = false;
+  std::vector<std::string> required_services;
 };
 
-FleetView fetch_view(Keyring master, const Inventory& inventory, std::span<const NodeStatus> earlier) {
-  FleetView view;
-  view.statuses = fetch_statuses(inventory.nodes, derive_status_keys(master));
-  view.health = assess_fleet(master, view.statuses);
-  for (size_t index = 0; index < earlier.size(); ++index) {
-    const auto& rates = view.rates.emplace_back(compute_rates(earlier[index], view.statuses[index]));
-    if (!rates) continue;
-    if (const auto finding = assess_shedding(inventory.nodes[index], *rates)) {
-      view.health.findings.push_back(*finding);
+class StatusCommand {
+ public:
+  explicit StatusCommand(const StatusFlags& flags)
+      : flags_(flags), inventory_(flags.fleet.read_inventory()) {}
+
+  void run() {
+    poller_.poll_nodes(flags_.fleet.read_master_copy());
+    const char* separator = isatty(STDOUT_FILENO) != 0 ? "\x1b[H\x1b[2J" : "\n";
+    StatusReport report = fetch_report(kRateIntervalMs);
+    // So short a sample may miss sparse connections.
+    if (report.players.state == PlayerAccess::State::kUnconfirmed ||
+        report.players.state == PlayerAccess::State::kFailing) {
+      report = fetch_report(kRepeatStatusIntervalMs);
     }
-  }
-  view.master = std::move(master);
-  return view;
-}
-
-nlohmann::json build_node_json(const FleetView& view, size_t index) {
-  const NodeStatus& status = view.statuses[index];
-  nlohmann::json json = {{"name", status.node.name},
-                         {"role", status.node.get_role_name()},
-                         {"admin", status.node.admin},
-                         {"reachable", status.has_reply()},
-                         {"authenticated", status.report.is_authenticated()},
-                         {"ready", status.is_ready},
-                         {"services", status.services},
-                         {"keyring", nullptr},
-                         {"clock_offset_ms", nullptr},
-                         {"clock_margin_ms", nullptr},
-                         {"rates", nullptr}};
-  if (status.has_reply()) {
-    json["keyring"] = status.report.keyring;
-    json["clock_offset_ms"] = status.report.get_clock_offset_ms();
-  }
-  if (const auto margin_ms = view.health.clock_margins_ms[index]) json["clock_margin_ms"] = *margin_ms;
-  if (const auto& rates = view.rates[index]) {
-    json["rates"] = {{"syns", rates->syns}, {"completions", rates->completions}, {"drops", rates->drops}};
-  }
-  return json;
-}
-
-nlohmann::json build_json(const FleetView& view) {
-  nlohmann::json json = {{"healthy", view.is_healthy()},
-                         {"generation", view.master.generation},
-                         {"phase", get_name(view.master.get_phase())},
-                         {"share_at_risk", view.health.share_at_risk},
-                         {"nodes", nlohmann::json::array()},
-                         {"problems", view.health.get_problems(Severity::kPromiseAtRisk)},
-                         {"warnings", view.health.get_warnings()}};
-  for (size_t index = 0; index < view.statuses.size(); ++index)
-    json["nodes"].push_back(build_node_json(view, index));
-  return json;
-}
-
-using Row = std::array<std::string, 10>;
-constexpr size_t kFirstNumericColumn = 4;
-
-std::string format_seconds(int64_t milliseconds, bool has_sign) {
-  const double seconds = static_cast<double>(milliseconds) / 1000;
-  return has_sign ? fmt::format("{:+.3f}", seconds) : fmt::format("{:.3f}", seconds);
-}
-
-Row make_row(const FleetView& view, size_t index) {
-  const NodeStatus& status = view.statuses[index];
-  Row row{status.node.name, status.node.get_role_name(), "no reply", "-", "-", "-", "-", "-", "-", "-"};
-  if (!status.has_reply()) return row;
-  auto& [name, role, ready, key, generation, offset, margin, syns, completions, drops] = row;
-  ready = status.is_ready ? "yes" : "no";
-  if (const KeyReport* active_key = status.report.keyring.find_active_key()) {
-    key = format_fingerprint(active_key->fingerprint);
-    generation = std::to_string(status.report.keyring.generation);
-  }
-  offset = format_seconds(status.report.get_clock_offset_ms(), true);
-  if (const auto margin_ms = view.health.clock_margins_ms[index]) margin = format_seconds(*margin_ms, false);
-  if (const auto& rates = view.rates[index]) {
-    syns = fmt::format("{:.0f}", rates->syns);
-    completions = fmt::format("{:.0f}", rates->completions);
-    drops = fmt::format("{:.0f}", rates->drops);
-  }
-  return row;
-}
-
-std::string format_table(const FleetView& view) {
-  std::vector<Row> rows{{"NODE", "ROLE", "READY", "ACTIVE KEY", "GEN", "OFFSET s", "MARGIN s", "SYN/s",
-                         "COMPLETION/s", "DROP/s"}};
-  for (size_t index = 0; index < view.statuses.size(); ++index) rows.push_back(make_row(view, index));
-  std::array<size_t, std::tuple_size_v<Row>> widths{};
-  for (const Row& row : rows) {
-    for (size_t column = 0; column < row.size(); ++column)
-      widths[column] = std::max(widths[column], row[column].size());
-  }
-  std::string text;
-  for (const Row& row : rows) {
-    for (size_t column = 0; column < row.size(); ++column) {
-      text += column < kFirstNumericColumn ? fmt::format("{:<{}}", row[column], widths[column])
-                                           : fmt::format("{:>{}}", row[column], widths[column]);
-      text += column + 1 < row.size() ? "  " : "\n";
+    while (true) {
+      if (flags_.fleet.prints_json) {
+        print_json_line(build_status_json(report));
+      } else {
+        fmt::print("{}{}", flags_.is_watching ? separator : "", format_status(report));
+        std::fflush(stdout);
+      }
+      if (!flags_.is_watching) break;
+      report = fetch_report(kRepeatStatusIntervalMs);
     }
+    if (!report.is_healthy()) throw CLI::RuntimeError(kExitFailure);
   }
-  return text;
-}
 
-std::string format_verdict(const FleetView& view) {
-  std::string text;
-  if (const auto warnings = view.health.get_warnings(); !warnings.empty()) {
-    text += "Warnings:\n" + format_problems(warnings);
-  }
-  if (view.is_healthy()) {
-    return text + fmt::format("OK: all {} nodes accept each other's cookies (generation {}, phase {}).\n",
-                              view.statuses.size(), view.master.generation,
-                              get_name(view.master.get_phase()));
-  }
-  const double share = view.health.share_at_risk;
-  text += share > 0 ? fmt::format("AT RISK ({:.1f}% of players):\n", share * 100) : "AT RISK:\n";
-  return text + format_problems(view.health.get_problems(Severity::kPromiseAtRisk));
-}
-
-void run_status(const FleetFlags& flags, bool is_watching) {
-  const Inventory inventory = flags.read_inventory();
-  flags.read_master_copy();
-  auto sample_time = std::chrono::steady_clock::now() + kRateInterval;
-  std::vector<NodeStatus> earlier = fetch_statuses(inventory.nodes);
-  const char* separator = isatty(STDOUT_FILENO) != 0 ? "\x1b[H\x1b[2J" : "\n";
-  while (true) {
-    std::this_thread::sleep_until(sample_time);
-    sample_time = std::chrono::steady_clock::now() + kWatchInterval;
-    FleetView view = fetch_view(read_keyring_file(flags.keyring_path), inventory, earlier);
-    if (flags.prints_json) {
-      print_json_line(build_json(view));
-    } else {
-      fmt::print("{}{}\n{}", is_watching ? separator : "", format_table(view), format_verdict(view));
-      std::fflush(stdout);
+ private:
+  StatusReport fetch_report(int64_t interval_ms) {
+    auto route_query = std::async(std::launch::async,
+                                  [this] { return routes_.read_states(select_filters(inventory_.nodes)); });
+    FleetView view = poller_.poll_nodes(read_keyring_file(flags_.fleet.keyring_path), interval_ms);
+    RouteStates routes;
+    bool is_from_router = false;
+    try {
+      routes = route_query.get();
+      is_from_router = routes_.has_router_state();
+    } catch (const std::runtime_error& error) {
+      log_warning("judging the routes by traffic alone: {}", error.what());
     }
-    if (!is_watching && !view.is_healthy()) throw CLI::RuntimeError(kExitFailure);
-    if (!is_watching) return;
-    earlier = std::move(view.statuses);
+    for (size_t index = 0; index < view.statuses.size(); ++index) {
+      const NodeStatus& status = view.statuses[index];
+      if (status.node.is_filter) {
+        routes[status.node.name] = infer_route_state(view, index, routes, is_from_router);
+      } else if (const auto service = find_uncovered_service(flags_.required_services, status.services);
+                 service && status.has_reply()) {
+        view.health.findings.push_back(
+            {{status.node.name, "does not protect " + *service}, Severity::kPromiseAtRisk});
+      }
+    }
+    PlayerAccess players = assess_player_access(view, routes);
+    for (const NodeProblem& problem : players.problems)
+      view.health.findings.push_back({problem, Severity::kPromiseAtRisk});
+    return {std::move(view), std::move(routes), std::move(players)};
   }
-}
+
+  const StatusFlags& flags_;
+  const Inventory inventory_;
+  const Routes routes_{inventory_};
+  FleetPoller poller_{inventory_.nodes};
+};
 
 }  // namespace
 
 void add_status_command(CLI::App& app) {
-  const auto flags = std::make_shared<FleetFlags>();
+  const auto flags = std::make_shared<StatusFlags>();
   CLI::App& command = *app.add_subcommand("status", "Show every node; exit with 1 if a promise is at risk");
-  flags->add_keyring_flag(command);
-  flags->add_inventory_flags(command);
-  flags->add_json_flag(command);
-  const CLI::Option* watch = command.add_flag("--watch")->description("Repeat every second");
-  command.callback([flags, watch] { run_status(*flags, watch->count() > 0); });
+  flags->fleet.add_keyring_flag(command);
+  flags->fleet.add_inventory_flags(command);
+  flags->fleet.add_json_flag(command);
+  command.add_flag("--watch", flags->is_watching, "Repeat every second");
+  add_parsed_flag(command, "--service", "ADDR:PORT",
+                  "Also require that every server protects this service; repeatable",
+                  [&services = flags->required_services](const std::string& text) {
+                    services.push_back(format_service(parse_service(text)));
+                  })
+      ->take_all();
+  command.callback([flags] { StatusCommand(*flags).run(); });
 }
 
 }  // namespace syntick

@@ -1,2 +1,2 @@
-syntick_add_library(syntick_fleet syntick_keyring)
+syntick_add_library(syntick_fleet syntick_keyring syntick_node)
 syntick_mark_control_plane(syntick_fleet)

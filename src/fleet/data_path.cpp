@@ -8,7 +8,6 @@
 namespace syntick {
 namespace {
 
-constexpr double kMinHandshakeCount = 3;
 constexpr double kMinExpectedCount = 8;
 constexpr double kMinStandardDeviations = 2;
 // An overloaded filter may also fail to reply, so its share of the connections must be all but gone.

@@ -6,6 +6,9 @@
 
 namespace syntick {
 
+// Fewer handshakes without a connection may be one client's retransmissions.
+inline constexpr uint64_t kMinHandshakeCount = 3;
+
 enum class SuccessCriterion : uint8_t {
   kOpened,     // a server opened the connection
   kDelivered,  // or it at least validated the cookie, so that a failure is the server's and not the filter's
@@ -18,7 +21,9 @@ class DataPath {
   DataPath(const FleetView& view, std::vector<size_t> filter_indexes, const TrafficSample& baseline,
            const TrafficSample& window, SuccessCriterion criterion);
 
-  double get_connection_count() const { return connection_count_; }
+  double get_connection_rate() const {
+    return connection_count_ * 1000 / static_cast<double>(std::max<int64_t>(window_.duration_ms, 1));
+  }
   // Whether the servers lost most of one filter's share of their connections, beyond chance. Players may
   // simply have stopped connecting.
   bool has_connection_rate_dropped() const { return has_lost_share(kDroppedShare); }

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include <fmt/format.h>
-
 namespace syntick {
 namespace {
 
@@ -13,25 +11,25 @@ constexpr int64_t kSilentReporterTimeoutMs = 30'000;
 // Bridges the moment in which a route change moves a flood between the servers and the filters.
 constexpr int64_t kFloodEndDelayMs = 1000;
 
-std::span<const FloodReport> get_floods(const NodeStatus& status) {
-  return status.report.is_authenticated() && status.floods ? *status.floods : std::span<const FloodReport>();
+std::span<const Flood> get_floods(const NodeStatus& status) {
+  return status.report.is_authenticated() && status.floods ? *status.floods : std::span<const Flood>();
 }
 
 }  // namespace
 
-std::vector<FloodReport> sum_floods(std::span<const NodeStatus> statuses) {
-  std::map<std::pair<std::string, std::string>, std::array<FloodReport, 2>> sums;  // of servers, of filters
+std::vector<Flood> sum_floods(std::span<const NodeStatus> statuses) {
+  std::map<std::pair<TrafficKind, std::string>, std::array<Flood, 2>> sums;  // of servers, of filters
   for (const NodeStatus& status : statuses) {
-    for (const FloodReport& flood : get_floods(status)) {
+    for (const Flood& flood : get_floods(status)) {
       auto& role_sums = sums[{flood.kind, flood.service}];
-      FloodReport& sum = role_sums[status.is_filter ? 1 : 0];
+      Flood& sum = role_sums[status.is_filter ? 1 : 0];
       sum.rate += flood.rate;
       sum.peak_rate += flood.peak_rate;
       int64_t& start_ms = role_sums[0].start_unix_time_ms;
       if (start_ms == 0 || flood.start_unix_time_ms < start_ms) start_ms = flood.start_unix_time_ms;
     }
   }
-  std::vector<FloodReport> floods;
+  std::vector<Flood> floods;
   for (const auto& [key, role_sums] : sums) {
     const auto& [servers, filters] = role_sums;
     floods.push_back({.kind = key.first,
@@ -43,31 +41,19 @@ std::vector<FloodReport> sum_floods(std::span<const NodeStatus> statuses) {
   return floods;
 }
 
-std::string describe_flood(const FloodReport& flood) {
-  static const std::map<std::string_view, std::string_view> descriptions = {
-      {"syn", "SYN flood"},
-      {"ack", "ACK flood"},
-      {"rst", "RST flood"},
-      {"syn_ack", "SYN-ACK flood"},
-      {"other_port", "flood to other ports"}};
-  const auto entry = descriptions.find(flood.kind);
-  const std::string text = entry != descriptions.end() ? std::string(entry->second) : flood.kind + " flood";
-  return flood.service.empty() ? text : fmt::format("{} on {}", text, flood.service);
-}
-
-std::vector<FloodEvent> FloodTracker::update(const FleetView& view) {
-  std::vector<FloodEvent> events;
-  for (const FloodReport& flood : sum_floods(view.statuses)) {
+std::vector<Flood> FloodTracker::update(const FleetView& view) {
+  std::vector<Flood> events;
+  for (const Flood& flood : sum_floods(view.statuses)) {
     const auto [iterator, is_new] =
         entries_.try_emplace({flood.kind, flood.service}, Entry{flood, view.monotonic_ms});
     Entry& entry = iterator->second;
-    if (is_new) events.push_back({flood});
+    if (is_new) events.push_back(flood);
     entry.flood.peak_rate = std::max(entry.flood.peak_rate, flood.peak_rate);
     entry.last_monotonic_ms = view.monotonic_ms;
     entry.reporter_indexes.clear();
   }
   for (size_t index = 0; index < view.statuses.size(); ++index) {
-    for (const FloodReport& flood : get_floods(view.statuses[index])) {
+    for (const Flood& flood : get_floods(view.statuses[index])) {
       entries_.at({flood.kind, flood.service}).reporter_indexes.push_back(index);
     }
   }
@@ -77,8 +63,9 @@ std::vector<FloodEvent> FloodTracker::update(const FleetView& view) {
         entry.reporter_indexes, [&](size_t index) { return view.statuses[index].report.is_authenticated(); });
     const int64_t delay_ms = has_witness ? kFloodEndDelayMs : kSilentReporterTimeoutMs;
     if (view.monotonic_ms - entry.last_monotonic_ms < delay_ms) return false;
-    events.push_back({entry.flood, true, entry.last_monotonic_ms - entry.start_monotonic_ms});
-    events.back().flood.rate = 0;
+    events.push_back(entry.flood);
+    events.back().rate = 0;
+    events.back().duration_ms = entry.last_monotonic_ms - entry.start_monotonic_ms;
     return true;
   });
   return events;

@@ -9,30 +9,22 @@ namespace syntick {
 
 // One for each kind and service, over the authenticated nodes. A packet that crosses a filter and a server
 // counts once.
-std::vector<FloodReport> sum_floods(std::span<const NodeStatus> statuses);
-
-// "SYN flood on 192.0.2.1:443"
-std::string describe_flood(const FloodReport& flood);
-
-struct FloodEvent {
-  FloodReport flood;
-  bool is_end = false;
-  int64_t duration_ms = 0;  // for an end
-};
+std::vector<Flood> sum_floods(std::span<const NodeStatus> statuses);
 
 class FloodTracker {
  public:
-  std::vector<FloodEvent> update(const FleetView& view);
+  // Returns the floods that have just started or ended.
+  std::vector<Flood> update(const FleetView& view);
 
  private:
   struct Entry {
-    FloodReport flood;
+    Flood flood;
     int64_t start_monotonic_ms = 0;
     int64_t last_monotonic_ms = 0;
     std::vector<size_t> reporter_indexes{};
   };
 
-  std::map<std::pair<std::string, std::string>, Entry> entries_;  // by kind and service
+  std::map<std::pair<TrafficKind, std::string>, Entry> entries_;  // by kind and service
 };
 
 }  // namespace syntick

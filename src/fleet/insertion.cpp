@@ -1,6 +1,7 @@
 #include "fleet/insertion.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include <fmt/format.h>
 
@@ -10,8 +11,6 @@ namespace syntick {
 namespace {
 
 constexpr int64_t kMinWindowMs = 1000;
-// With this many flows for each filter, the router's hash leaves one without traffic once in 20,000 times.
-constexpr uint64_t kMinFlowsPerFilter = 10;
 
 std::vector<size_t> list_filter_indexes(const FleetView& view) {
   std::vector<size_t> indexes;
@@ -34,7 +33,7 @@ InsertionResult make_failure(const FleetView& view, std::span<const size_t> inde
 
 }  // namespace
 
-std::optional<InsertionResult> InsertionCheck::update(const FleetView& view, const RouteStates& routes) {
+std::optional<InsertionResult> InsertionCheck::update(const FleetView& view) {
   const std::vector<size_t> filters = list_filter_indexes(view);
   const auto has_traffic = [&](size_t index) { return total_.get_counts(index).service_packets > 0; };
   total_.add_sample(view.traffic);
@@ -46,47 +45,43 @@ std::optional<InsertionResult> InsertionCheck::update(const FleetView& view, con
   const bool is_timed_out = view.monotonic_ms - start_monotonic_ms_ >= kTimeoutMs;
   if (window_ && window_->duration_ms >= kMinWindowMs) {
     const DataPath path(view, filters, baseline_, *window_, SuccessCriterion::kOpened);
-    if (std::vector<NodeProblem> faults = path.find_faults(); !faults.empty()) return make_failure(faults);
-    if (!path.get_stalled_servers().empty()) {
+    const std::vector<NodeProblem> faults = path.find_faults();
+    // Nodes reply at different instants, so one poll alone can show a burst at a filter and not at a server.
+    const bool had_faults = std::exchange(had_faults_, !faults.empty());
+    if (!faults.empty()) {
+      if (had_faults || is_timed_out) return make_failure(faults);
+    } else if (!path.get_stalled_servers().empty()) {
       if (is_timed_out) return make_failure(path.get_stalled_servers());
     } else if (path.has_connection_rate_dropped()) {
       if (is_timed_out) return make_failure(view, filters, path.describe_connection_rate());
-    } else if (path.get_connection_count() > 0 && std::ranges::all_of(filters, has_traffic)) {
+    } else if (path.get_connection_rate() > 0 && std::ranges::all_of(filters, has_traffic)) {
       return InsertionResult{
           InsertionResult::Kind::kVerified,
           fmt::format("traffic reaches each filter, and the servers open {:.0f} connections/s",
-                      path.get_connection_count() * 1000 / static_cast<double>(window_->duration_ms))};
+                      path.get_connection_rate())};
     }
   }
-  return is_timed_out ? std::optional(conclude_at_timeout(view, routes)) : std::nullopt;
+  return is_timed_out ? std::optional(conclude_at_timeout(view)) : std::nullopt;
 }
 
-InsertionResult InsertionCheck::conclude_at_timeout(const FleetView& view, const RouteStates& routes) const {
+InsertionResult InsertionCheck::conclude_at_timeout(const FleetView& view) const {
   const std::vector<size_t> filters = list_filter_indexes(view);
   std::vector<NodeProblem> problems;
   std::vector<size_t> idle_filters;
   for (const size_t index : filters) {
     const NodeStatus& filter = view.statuses[index];
-    const RouteState state = get_route_state(routes, filter.node.name);
+
     if (const FilterVerdict& verdict = view.health.filter_verdicts[index];
         verdict.fitness == Fitness::kUnfit) {
       problems.push_back({filter.node.name, verdict.reason});
-    }
-    if (state != RouteState::kInPath && state != RouteState::kUnknown) {
-      problems.push_back(
-          {filter.node.name, fmt::format("the router reports its route as {}", get_name(state))});
     }
     if (total_.counts[index] && total_.counts[index]->service_packets == 0) idle_filters.push_back(index);
   }
   if (!problems.empty()) return make_failure(problems);
 
-  uint64_t flow_count = 0;
-  for (size_t index = 0; index < view.statuses.size(); ++index) {
-    const Traffic<uint64_t> counts = total_.get_counts(index);
-    flow_count += std::max(counts.syns, counts.connections_opened);
-  }
+  const uint64_t flow_count = total_.count_flows();
   const bool is_bypassed = idle_filters.size() == filters.size() && flow_count > 1;
-  if (is_bypassed || (!idle_filters.empty() && flow_count >= kMinFlowsPerFilter * filters.size())) {
+  if (is_bypassed || (!idle_filters.empty() && view.is_enough_for_each_filter(flow_count))) {
     return make_failure(view, idle_filters, "no traffic reaches it, although other nodes receive some");
   }
   if (!window_) {

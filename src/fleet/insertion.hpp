@@ -22,18 +22,18 @@ class InsertionCheck {
   InsertionCheck(TrafficSample baseline, int64_t start_monotonic_ms)
       : baseline_(std::move(baseline)), start_monotonic_ms_(start_monotonic_ms) {}
 
-  // Takes each view after the route command. Returns the result once it is known. `routes` must come from the
-  // router, or be empty.
-  std::optional<InsertionResult> update(const FleetView& view, const RouteStates& routes);
+  // Takes each view after the route command. Returns the result once it is known.
+  std::optional<InsertionResult> update(const FleetView& view);
 
  private:
-  InsertionResult conclude_at_timeout(const FleetView& view, const RouteStates& routes) const;
+  InsertionResult conclude_at_timeout(const FleetView& view) const;
 
   TrafficSample baseline_;
   int64_t start_monotonic_ms_;
   TrafficSample total_;  // since the route command
   // Since the first poll that found traffic at a filter. Leaves out the handshakes that were in flight.
   std::optional<TrafficSample> window_;
+  bool had_faults_ = false;  // at the previous poll
 };
 
 }  // namespace syntick

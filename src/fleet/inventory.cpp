@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cctype>
+#include <filesystem>
 #include <set>
 
 #include <fmt/core.h>
@@ -115,7 +116,8 @@ Inventory read_inventory(const std::string& path, const std::vector<std::string>
                             "restore_command", "route_status_command"});
   if (root.find_member("node") == nullptr)
     root.throw_error("no node is listed; add a [[node]] table for each");
-  Inventory inventory{.nodes = parse_nodes(root.get_member("node")),
+  Inventory inventory{.path = std::filesystem::canonical(path),
+                      .nodes = parse_nodes(root.get_member("node")),
                       .excluded_nodes = {},
                       .publish_command = get_optional_string(root, "publish_command"),
                       .insert_command = get_optional_string(root, "insert_command"),

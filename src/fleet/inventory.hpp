@@ -18,6 +18,7 @@ struct InventoryNode {
 };
 
 struct Inventory {
+  std::string path;  // with symbolic links resolved
   std::vector<InventoryNode> nodes;
   std::vector<InventoryNode> excluded_nodes;
   std::string publish_command;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "base/clock.hpp"
 #include "base/file.hpp"
 #include "base/system_call.hpp"
 #include "keyring/file.hpp"
@@ -11,6 +12,8 @@ namespace {
 
 constexpr off_t kRotationLockOffset = 0;
 constexpr off_t kWriteLockOffset = 1;
+constexpr off_t kPublicationLockOffset = 2;
+constexpr int64_t kPublicationLockTimeoutMs = 1000;
 
 int lock_byte(const FileDescriptor& file, int command, off_t offset) {
   const struct flock range = {
@@ -48,6 +51,14 @@ bool MasterCopy::try_lock_rotation() {
   return true;
 }
 
+FileDescriptor MasterCopy::lock_publications() const {
+  FileDescriptor file = open_lock_file();
+  const int64_t deadline_ms = get_monotonic_ms() + kPublicationLockTimeoutMs;
+  while (lock_byte(file, F_OFD_SETLK, kPublicationLockOffset) < 0 && get_monotonic_ms() < deadline_ms)
+    sleep_ms(5);
+  return file;
+}
+
 void MasterCopy::set_unconfirmed_generation(int64_t generation) {
   const std::string record = format_record(generation);
   check_system_call(pwrite(lock_file_.get(), record.data(), record.size(), 0), "cannot write {}", lock_path_);
@@ -64,8 +75,13 @@ void MasterCopy::clear_unconfirmed_generation(int64_t generation) {
 }
 
 FileDescriptor MasterCopy::open_lock_file() const {
-  const int descriptor = open(lock_path_.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600);
-  return FileDescriptor(check_system_call(descriptor, "cannot open {}", lock_path_));
+  constexpr int kFlags = O_RDWR | O_NOFOLLOW | O_CLOEXEC;
+  if (FileDescriptor file(open(lock_path_.c_str(), kFlags | O_CREAT | O_EXCL, 0600)); file.is_open()) {
+    copy_access(path_, file.get(), 0600);  // whoever may change the keyring needs the lock
+    return file;
+  }
+  return FileDescriptor(
+      check_system_call(open(lock_path_.c_str(), kFlags | O_CREAT, 0600), "cannot open {}", lock_path_));
 }
 
 FileDescriptor MasterCopy::lock_writes() const {

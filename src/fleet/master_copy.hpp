@@ -29,6 +29,9 @@ class MasterCopy {
     return keyring;
   }
 
+  // Waits briefly for another command's publication, which ends as soon as it sees a newer master copy.
+  FileDescriptor lock_publications() const;
+
   // A rotation's last generation looks like that of a fleet at rest. This record tells a resumed run to
   // finish it instead of starting another rotation.
   void set_unconfirmed_generation(int64_t generation);

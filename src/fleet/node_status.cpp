@@ -48,15 +48,10 @@ Traffic<uint64_t> parse_counts(const nlohmann::json& counters) {
   return counts;
 }
 
-std::vector<FloodReport> parse_floods(const nlohmann::json& array) {
-  std::vector<FloodReport> floods;
-  for (const nlohmann::json& flood : array) {
-    const nlohmann::json service = flood.value("service", nlohmann::json());
-    floods.push_back({.kind = flood.at("kind"),
-                      .service = service.is_null() ? "" : service.get<std::string>(),
-                      .rate = flood.at("rate"),
-                      .peak_rate = flood.at("peak_rate"),
-                      .start_unix_time_ms = flood.at("start_unix_time_ms")});
+std::vector<Flood> parse_floods(const nlohmann::json& array) {
+  std::vector<Flood> floods;
+  for (const nlohmann::json& element : array) {
+    if (std::optional<Flood> flood = parse_flood(element)) floods.push_back(std::move(*flood));
   }
   return floods;
 }

@@ -4,6 +4,7 @@
 
 #include "fleet/inventory.hpp"
 #include "fleet/node_report.hpp"
+#include "node/flood.hpp"
 
 namespace syntick {
 
@@ -33,14 +34,6 @@ Traffic<Result> combine_traffic(const Traffic<uint64_t>& left, const Traffic<uin
           combine(left.service_packets, right.service_packets)};
 }
 
-struct FloodReport {
-  std::string kind;     // syn, ack, rst, syn_ack or other_port
-  std::string service;  // empty for a flood that has none
-  double rate = 0;      // packets per second
-  double peak_rate = 0;
-  int64_t start_unix_time_ms = 0;
-};
-
 struct NodeStatus {
   InventoryNode node;
   NodeReport report;
@@ -51,9 +44,9 @@ struct NodeStatus {
   std::vector<std::string> services{};  // sorted
   int64_t uptime_ms = 0;
   int64_t cookie_revision = 1;
-  std::optional<int64_t> max_mss{};                  // the largest keyring MSS that its interface carries
-  bool is_max_mss_unknown = false;                   // an older server has a limit and does not report it
-  std::optional<std::vector<FloodReport>> floods{};  // empty for an older node, which detects none
+  std::optional<int64_t> max_mss{};            // the largest keyring MSS that its interface carries
+  bool is_max_mss_unknown = false;             // an older server has a limit and does not report it
+  std::optional<std::vector<Flood>> floods{};  // empty for an older node, which detects none
   Traffic<uint64_t> counts{};
 
   bool has_reply() const { return report.error.empty(); }

@@ -1,8 +1,6 @@
 #include "fleet/rotator.hpp"
 
 #include <algorithm>
-#include <chrono>
-#include <thread>
 
 #include <fmt/format.h>
 
@@ -19,8 +17,10 @@ constexpr int64_t kMinPollIntervalMs = 100;
 constexpr int64_t kMaxPollIntervalMs = 1000;
 constexpr int64_t kPublishRetryIntervalMs = 5000;
 constexpr int64_t kTrafficSampleMs = 500;
+constexpr long kUrgentStatusTimeoutMs = 300;  // for the commands that wait for no node
 
-void sleep_ms(int64_t duration_ms) { std::this_thread::sleep_for(std::chrono::milliseconds(duration_ms)); }
+// Thrown to end a publish command whose keyring is no longer the master copy.
+struct PublicationSuperseded : std::exception {};
 
 // From now until the retired key has expired on every node, by this machine's clock.
 int64_t get_remaining_window_ms(const Keyring& keyring) {
@@ -63,17 +63,31 @@ void Rotator::run_rotation() {
 }
 
 void Rotator::run_emergency_rotation() {
+  const Keyring present = master_.read_keyring();
+  const BaseKey key = generate_key(present);
+  check_publication(replace_all_keys(present, key), key.parameters == present.get_active_key().parameters
+                                                        ? kUrgentStatusTimeoutMs
+                                                        : kStatusTimeoutMs);
   master_.try_lock_rotation();  // if a planned rotation holds it, that one stops when it sees the new keyring
   keyring_ = master_.update_keyring([&](const Keyring& keyring) {
     if (has_nodes()) master_.set_unconfirmed_generation(keyring.generation + 1);
-    return replace_all_keys(keyring, generate_key(keyring));
+    return replace_all_keys(keyring, key);
   });
   observer_.report_keyring("emergency", keyring_);
+  guard_filters(true);
   publish_keyring();
   confirm_keyring();
 }
 
-void Rotator::run_publication() { observer_.report_keyring("publish", run_publish_command()); }
+void Rotator::run_publication() {
+  check_publication(master_.read_keyring(), kUrgentStatusTimeoutMs);
+  observer_.report_keyring("publish", run_publish_command());
+}
+
+void Rotator::guard_filters(bool is_emergency) {
+  filter_guard_.emplace(options_.inventory, keyring_, is_emergency,
+                        [this](const NodeProblem& filter) { observer_.report_ejection(filter); });
+}
 
 void Rotator::begin_planned_change() {
   if (!master_.try_lock_rotation()) {
@@ -101,13 +115,27 @@ void Rotator::check_excluded_nodes() const {
   }
 }
 
+void Rotator::check_publication(const Keyring& keyring, long timeout_ms) const {
+  const std::vector<NodeProblem> problems = find_publication_blockers(
+      keyring,
+      fetch_statuses(options_.inventory.nodes, derive_status_keys(master_.read_keyring()), timeout_ms));
+  if (problems.empty()) return;
+  observer_.report_refusal(keyring, problems);
+  throw std::runtime_error(
+      fmt::format("{} of {} nodes cannot use generation {}; nothing was written or published",
+                  problems.size(), options_.inventory.nodes.size(), keyring.generation));
+}
+
 void Rotator::resume_rotation() {
   const FleetParameters& parameters = keyring_.keys.back().parameters;
   if (options_.change_parameters(parameters) != parameters) {
     throw InputError(
         "the rotation in progress has other fleet parameters; finish it without these flags first");
   }
+  check_publication(keyring_, kUrgentStatusTimeoutMs);
   observer_.report_keyring("resume", keyring_);
+  // It may be an interrupted emergency rotation.
+  if (keyring_.get_phase() == RotationPhase::kStable) guard_filters(false);
   publish_keyring();
 }
 
@@ -120,11 +148,13 @@ void Rotator::take_next_step() {
     throw std::runtime_error(fmt::format("cannot purge: the previous key may be valid for {} s more",
                                          (remaining_ms + 999) / 1000));
   }
+  const Keyring next = apply_next_step(keyring_, make_step_inputs(reports));
+  if (step == RotationStep::kStage) check_publication(next, kStatusTimeoutMs);
   keyring_ = master_.update_keyring([&](const Keyring& keyring) {
     master_.check_unchanged(keyring_);
     if (step == RotationStep::kPurge && has_nodes())
       master_.set_unconfirmed_generation(keyring.generation + 1);
-    return apply_next_step(keyring, make_step_inputs(reports));
+    return next;
   });
   observer_.report_keyring(get_name(step), keyring_);
   publish_keyring();
@@ -142,17 +172,29 @@ BaseKey Rotator::generate_key(const Keyring& keyring) const {
           .parameters = options_.change_parameters(keyring.get_active_key().parameters)};
 }
 
-// Repeats if another command changed the master copy meanwhile, so that an older copy is never the last
-// published.
-Keyring Rotator::run_publish_command() const {
+// Starts over as soon as another command changes the master copy, so that an older copy is never delivered
+// after a newer one.
+Keyring Rotator::run_publish_command() {
   const std::string node_names = fmt::to_string(fmt::join(get_node_names(options_.inventory.nodes), " "));
   Keyring published;
   while (published != master_.read_keyring()) {
+    const FileDescriptor publication_lock = master_.lock_publications();
     published = master_.read_keyring();
-    run_shell_command("the publish command", options_.inventory.publish_command,
-                      {{"SYNTICK_KEYRING", master_.get_path()},
-                       {"SYNTICK_GENERATION", std::to_string(published.generation)},
-                       {"SYNTICK_NODES", node_names}});
+    const auto check_progress = [&] {
+      if (master_.read_keyring() != published) throw PublicationSuperseded();
+      if (filter_guard_) filter_guard_->check_filters();
+    };
+    try {
+      run_shell_command({.description = "the publish command",
+                         .text = options_.inventory.publish_command,
+                         .variables = {{"SYNTICK_KEYRING", master_.get_path()},
+                                       {"SYNTICK_GENERATION", std::to_string(published.generation)},
+                                       {"SYNTICK_NODES", node_names}},
+                         .waits_for_background_jobs = true,
+                         .on_wait = check_progress});
+    } catch (const PublicationSuperseded&) {
+      filter_guard_.reset();  // its keyring is out of date
+    }
   }
   return published;
 }
@@ -185,8 +227,9 @@ std::vector<NodeReport> Rotator::wait_for_nodes(FindProblems& find_problems, int
     std::vector<NodeReport> reports = get_reports(fetch_statuses(options_.inventory.nodes, keys));
     master_.check_unchanged(keyring_);
     const std::vector<NodeProblem> problems = find_problems(keyring_, reports);
-    if (problems.empty()) return reports;
     const int64_t elapsed_ms = get_monotonic_ms() - start_ms;
+    if (filter_guard_) filter_guard_->check_filters(problems.empty() || elapsed_ms >= timeout_ms);
+    if (problems.empty()) return reports;
     if (elapsed_ms >= timeout_ms) {
       observer_.report_timeout(keyring_, problems);
       throw std::runtime_error(

@@ -1,4 +1,4 @@
-// Carries out the steps of keyring/rotation.hpp on a master copy and a fleet.
+// Carries out the steps of fleet/rotation.hpp on a master copy and a fleet.
 #pragma once
 
 #include <functional>
@@ -6,6 +6,7 @@
 #include "fleet/inventory.hpp"
 #include "fleet/master_copy.hpp"
 #include "fleet/rotation.hpp"
+#include "fleet/stale_filter_guard.hpp"
 
 namespace syntick {
 
@@ -19,6 +20,8 @@ class RotationObserver {
   virtual void report_waiting(const Keyring& keyring, std::span<const NodeProblem> nodes) = 0;
   virtual void report_timeout(const Keyring& keyring, std::span<const NodeProblem> nodes) = 0;
   virtual void report_confirmation(const Keyring& keyring, size_t node_count) = 0;
+  virtual void report_refusal(const Keyring& keyring, std::span<const NodeProblem> nodes) = 0;
+  virtual void report_ejection(const NodeProblem& filter) = 0;
 };
 
 struct RotationOptions {
@@ -45,13 +48,15 @@ class Rotator {
   using FindProblems = std::vector<NodeProblem>(const Keyring&, std::span<const NodeReport>);
 
   bool has_nodes() const { return !options_.inventory.nodes.empty(); }
+  void guard_filters(bool is_emergency);
   void begin_planned_change();
   void check_excluded_nodes() const;
+  void check_publication(const Keyring& keyring, long timeout_ms) const;
   void resume_rotation();
   void take_next_step();
   StepInputs make_step_inputs(std::span<const NodeReport> reports) const;
   BaseKey generate_key(const Keyring& keyring) const;
-  Keyring run_publish_command() const;
+  Keyring run_publish_command();
   void publish_keyring();
   void confirm_keyring();
   std::vector<NodeReport> wait_for_nodes(FindProblems& find_problems, int64_t timeout_ms);
@@ -60,6 +65,7 @@ class Rotator {
   RotationObserver& observer_;
   MasterCopy master_;
   Keyring keyring_;
+  std::optional<StaleFilterGuard> filter_guard_;      // in an emergency rotation
   std::optional<int64_t> next_publish_monotonic_ms_;  // set while the publish command is due
 };
 

@@ -1,5 +1,6 @@
 #include "fleet/view.hpp"
 
+#include <algorithm>
 #include <functional>
 
 namespace syntick {
@@ -20,6 +21,21 @@ void TrafficSample::add_sample(const TrafficSample& other) {
 
 Traffic<uint64_t> TrafficSample::get_counts(size_t index) const {
   return index < counts.size() ? counts[index].value_or(Traffic<uint64_t>{}) : Traffic<uint64_t>{};
+}
+
+uint64_t TrafficSample::count_flows() const {
+  uint64_t flow_count = 0;
+  for (const auto& node_counts : counts) {
+    if (node_counts) flow_count += std::max(node_counts->syns, node_counts->connections_opened);
+  }
+  return flow_count;
+}
+
+bool FleetView::is_enough_for_each_filter(uint64_t flow_count) const {
+  constexpr uint64_t kMinFlowsPerFilter = 20;  // a flow may count on two nodes; errs once in 20,000 times
+  const auto filter_count = static_cast<uint64_t>(
+      std::ranges::count_if(statuses, [](const NodeStatus& status) { return status.node.is_filter; }));
+  return flow_count >= (filter_count == 1 ? 3 : kMinFlowsPerFilter * filter_count);
 }
 
 bool FleetView::is_in_path(size_t index, const RouteStates& routes) const {

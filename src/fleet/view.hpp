@@ -16,6 +16,8 @@ struct TrafficSample {
   void add_sample(const TrafficSample& other);
   // Zero if the node has no counts.
   Traffic<uint64_t> get_counts(size_t index) const;
+  // The new flows that all nodes saw.
+  uint64_t count_flows() const;
 };
 
 struct FleetView {
@@ -29,6 +31,8 @@ struct FleetView {
 
   // By the route's state or, where that is out of date or unknown, by the filter's traffic.
   bool is_in_path(size_t index, const RouteStates& routes) const;
+  // Whether the router's hash would give some of `flow_count` flows to each filter in the path.
+  bool is_enough_for_each_filter(uint64_t flow_count) const;
 };
 
 // `previous`, if not null, has the same nodes.

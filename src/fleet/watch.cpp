@@ -8,8 +8,6 @@
 namespace syntick {
 namespace {
 
-// Nodes reread their sources once a second, so they disagree for that long in any emergency rotation.
-constexpr int64_t kUnfitDelayMs = 1200;
 constexpr int64_t kFitDelayMs = 2000;
 constexpr int64_t kMinBackoffMs = 10'000;
 constexpr int64_t kMaxBackoffMs = 320'000;
@@ -55,11 +53,13 @@ WatchDecisions Watch::update(Keyring master, std::vector<NodeStatus> statuses, c
     // A partial loss can be told from failed servers only once it fills the window.
     const bool is_path_fault_confirmed = monotonic_ms - record.path_fault_start_ms.value_or(monotonic_ms) >=
                                          (path_faults.is_total_loss ? 1 : kWindowMs);
-    if (record.is_in_path && record.fitness == Fitness::kUnfit && fitness_duration_ms >= kUnfitDelayMs) {
+    if (record.is_in_path && record.fitness == Fitness::kUnfit &&
+        fitness_duration_ms >= kKeyringPropagationMs) {
       decisions.ejections.push_back({name, view.health.filter_verdicts[index].reason});
     } else if (is_path_fault_confirmed && record.fitness != Fitness::kUnfit) {
       decisions.ejections.push_back(*path_fault);
-    } else if (record.is_ejected && record.fitness == Fitness::kFit && fitness_duration_ms >= kFitDelayMs &&
+    } else if (record.state == RouteState::kEjected && record.fitness == Fitness::kFit &&
+               fitness_duration_ms >= kFitDelayMs &&
                (!record.is_backing_off || monotonic_ms - record.route_change_ms >= record.backoff_ms)) {
       decisions.restorations.push_back(name);
     }
@@ -75,8 +75,16 @@ void Watch::update_record(size_t index, const RouteStates& routes, bool has_rest
 
   const RouteState state = get_route_state(routes, view.statuses[index].node.name);
   // A filter of unknown state that has had traffic stays in the path through a pause in that traffic.
-  const bool is_in_path =
+  const bool may_be_in_path =
       view.is_in_path(index, routes) || (state == RouteState::kUnknown && record.is_in_path);
+  // A route that someone withdrew by hand must not be ejected, because its restoration would insert it.
+  if (const auto& rates = view.rates[index]) {
+    record.bypass_flow_count =
+        rates->service_packets > 0 ? 0 : record.bypass_flow_count + view.traffic.count_flows();
+  }
+  const bool has_state_changed = std::exchange(record.state, state) != state;
+  if (has_state_changed) record.bypass_flow_count = 0;
+  const bool is_in_path = may_be_in_path && !view.is_enough_for_each_filter(record.bypass_flow_count);
   if (std::exchange(record.is_in_path, is_in_path) != is_in_path) {
     stable_duration_ms_ = 0;
     if (is_in_path) record.route_change_ms = view.monotonic_ms;
@@ -84,7 +92,7 @@ void Watch::update_record(size_t index, const RouteStates& routes, bool has_rest
   if (is_in_path && view.monotonic_ms - record.route_change_ms >= kBackoffResetMs) record.backoff_ms = 0;
 
   // This also times an ejection by another watch, or by one that has ended.
-  if (!std::exchange(record.is_ejected, state == RouteState::kEjected) && record.is_ejected) {
+  if (state == RouteState::kEjected && has_state_changed) {
     record.route_change_ms = view.monotonic_ms;
     record.is_backing_off = fitness != Fitness::kUnfit;
     if (record.is_backing_off)
@@ -110,7 +118,7 @@ Watch::PathFaults Watch::find_path_faults() const {
     }
     if (window.duration_ms < window_duration_ms || window.duration_ms > stable_duration_ms_) break;
     const DataPath path(*view_, filter_indexes, baseline, window, SuccessCriterion::kDelivered);
-    PathFaults faults{path.find_faults(), path.get_connection_count() == 0};
+    PathFaults faults{path.find_faults(), path.get_connection_rate() == 0};
     if (!faults.filters.empty() || !faults.is_total_loss) return faults;
   }
   return {};

@@ -9,12 +9,14 @@ namespace syntick {
 
 inline constexpr int64_t kWatchPollIntervalMs = 250;
 inline constexpr long kWatchStatusTimeoutMs = 500;
+// Nodes reread their sources once a second, so they disagree for that long in any emergency rotation.
+inline constexpr int64_t kKeyringPropagationMs = 1200;
 
 // Concerns filters only. A request repeats at each update until `routes` shows its effect.
 struct WatchDecisions {
   std::vector<NodeProblem> ejections;
   std::vector<std::string> restorations;
-  std::vector<FloodEvent> flood_events;
+  std::vector<Flood> flood_events;
   bool is_cut_off = false;
 };
 
@@ -31,7 +33,8 @@ class Watch {
     Fitness fitness = Fitness::kUnknown;
     int64_t fitness_start_ms = 0;
     bool is_in_path = false;
-    bool is_ejected = false;
+    RouteState state = RouteState::kUnknown;
+    uint64_t bypass_flow_count = 0;  // of the other nodes, since the filter's last packet
     std::optional<int64_t> path_fault_start_ms;
     int64_t route_change_ms = 0;
     // A data path cannot be judged outside the path, so a filter that seems fit returns after a backoff.

@@ -1,17 +1,20 @@
 #include "keyring/file.hpp"
 
-#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <cctype>
 #include <limits>
+#include <map>
+#include <mutex>
+#include <utility>
 
-#include "base/file.hpp"
-#include "base/file_descriptor.hpp"
-#include "base/system_call.hpp"
+#include <absl/cleanup/cleanup.h>
+
+#include "base/log.hpp"
 #include "base/toml.hpp"
 #include "keyring/hex.hpp"
+#include "keyring/wipe.hpp"
 
 namespace syntick {
 namespace {
@@ -85,25 +88,12 @@ std::string format_key(const BaseKey& key) {
                     parameters.validity_s, parameters.max_clock_skew_s, format_hex(key.secret));
 }
 
-void write_and_sync(int descriptor, std::string_view text, const std::string& path) {
-  while (!text.empty()) {
-    const ssize_t size = write(descriptor, text.data(), text.size());
-    text.remove_prefix(static_cast<size_t>(check_system_call(size, "cannot write {}", path)));
-  }
-  check_system_call(fsync(descriptor), "cannot sync {}", path);
-}
-
-// When root replaces a service user's file, that user must still be able to read it.
-void copy_owner(const std::string& path, int descriptor) {
-  struct stat status{};
-  if (geteuid() != 0 || stat(path.c_str(), &status) != 0) return;
-  check_system_call(fchown(descriptor, status.st_uid, status.st_gid), "cannot keep the owner of {}", path);
-}
-
-void sync_directory(const std::string& path) {
-  const FileDescriptor directory(
-      check_system_call(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), "cannot open {}", path));
-  check_system_call(fsync(directory.get()), "cannot sync {}", path);
+// Once for each file and mode, since a node rereads its files every second.
+bool is_new_warning(const std::string& path, mode_t mode) {
+  static std::mutex mutex;
+  static std::map<std::string, mode_t> modes;
+  const std::scoped_lock lock(mutex);
+  return std::exchange(modes[path], mode) != mode;
 }
 
 }  // namespace
@@ -138,29 +128,27 @@ std::string format_keyring(const Keyring& keyring) {
   return text;
 }
 
+void warn_if_exposed(const std::string& path) {
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0 || !is_new_warning(path, status.st_mode)) return;
+  if ((status.st_mode & (S_IROTH | S_IWOTH)) == 0) return;
+  log_warning("other users can {0} the secrets in {1} (mode {2:04o}); run chmod o= {1}",
+              (status.st_mode & S_IWOTH) != 0 ? "replace" : "access", path, status.st_mode & ALLPERMS);
+}
+
 Keyring read_keyring_file(const std::filesystem::path& path) {
-  return parse_keyring(read_file(path, kMaxKeyringSize), path);
+  const absl::Cleanup wipe_text = wipe_stack;
+  Keyring keyring = parse_keyring(read_file(path, kMaxKeyringSize), path);
+  warn_if_exposed(path);
+  return keyring;
 }
 
 void write_keyring_file(const std::filesystem::path& path, const Keyring& keyring, WriteMode mode) {
+  const absl::Cleanup wipe_text = wipe_stack;
   const std::string name = path;
   const std::string text = format_keyring(keyring);
   parse_keyring(text, name);  // never store what a node would refuse
-  std::string temporary_name = name + ".XXXXXX";
-  const FileDescriptor file(
-      check_system_call(mkostemp(temporary_name.data(), O_CLOEXEC), "cannot create {}", name));
-  try {
-    write_and_sync(file.get(), text, name);
-    copy_owner(name, file.get());
-    // Unlike rename, link refuses to replace a file.
-    const auto install_file = mode == WriteMode::kCreate ? link : rename;
-    check_system_call(install_file(temporary_name.c_str(), name.c_str()), "cannot create {}", name);
-  } catch (const std::system_error&) {
-    unlink(temporary_name.c_str());
-    throw;
-  }
-  if (mode == WriteMode::kCreate) unlink(temporary_name.c_str());
-  sync_directory(std::filesystem::absolute(path).parent_path());
+  write_file(name, text, mode, 0600);
 }
 
 }  // namespace syntick

@@ -14,6 +14,7 @@ HttpTransfer::HttpTransfer(const std::string& url, const char* protocol, long ti
   set_option(CURLOPT_PROTOCOLS_STR, protocol);
   set_option(CURLOPT_PROXY, "");
   set_option(CURLOPT_NOSIGNAL, 1L);
+  set_option(CURLOPT_QUICK_EXIT, 1L);  // or a timeout waits for the resolver's thread
   set_option(CURLOPT_TIMEOUT_MS, timeout_ms);
   set_option(CURLOPT_ERRORBUFFER, error_text_);
   set_option(CURLOPT_WRITEFUNCTION, append_body);

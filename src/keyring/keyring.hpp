@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <cstring>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -30,7 +31,10 @@ struct FleetParameters {
   bool operator==(const FleetParameters&) const = default;
 };
 
-using Secret = std::array<uint8_t, 32>;
+// Each copy is wiped when it is destroyed.
+struct Secret : std::array<uint8_t, 32> {
+  ~Secret() { explicit_bzero(data(), size()); }
+};
 
 // Identifies a secret with its parameters and the cookie format version. Safe to display.
 enum class Fingerprint : uint64_t {};

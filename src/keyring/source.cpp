@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cctype>
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
 #include "base/errors.hpp"
@@ -13,6 +14,7 @@
 #include "base/text.hpp"
 #include "keyring/file.hpp"
 #include "keyring/http_transfer.hpp"
+#include "keyring/wipe.hpp"
 
 namespace syntick {
 namespace {
@@ -59,7 +61,11 @@ class HttpsSource final : public KeyringSource {
   }
 
   Keyring read_keyring(const std::stop_token& stop_token) override {
+    const absl::Cleanup wipe_text = wipe_stack;
+    warn_if_exposed(options_.private_key_file.empty() ? options_.certificate_file
+                                                      : options_.private_key_file);
     if (!options_.token_file.empty()) {
+      warn_if_exposed(options_.token_file);
       transfer_.set_option(CURLOPT_XOAUTH2_BEARER, read_token(options_.token_file).c_str());
     }
     transfer_.set_option(CURLOPT_XFERINFODATA, &stop_token);

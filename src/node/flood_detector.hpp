@@ -8,18 +8,9 @@
 #include <string>
 #include <vector>
 
-#include "packet/traffic.hpp"
+#include "node/flood.hpp"
 
 namespace syntick {
-
-struct Flood {
-  TrafficKind kind;
-  std::string service;  // an address alone for kOtherPort
-  uint64_t rate;        // packets of the kind per second, real ones included
-  uint64_t peak_rate;
-  int64_t start_unix_time_ms;
-  std::optional<int64_t> duration_ms{};  // set once it has ended
-};
 
 class FloodDetector {
  public:

@@ -5,33 +5,13 @@
 
 #include "base/clock.hpp"
 #include "base/json.hpp"
-#include "base/log.hpp"
 #include "node/metrics.hpp"
 
 namespace syntick {
 namespace {
 
-constexpr const char* kFloodTitles[kFloodKindCount] = {"SYN", "ACK", "RST", "SYN-ACK", "other-port"};
-
-nlohmann::json describe_flood(const Flood& flood) {
-  return {{"kind", kTrafficKindNames[static_cast<size_t>(flood.kind)]},
-          {"service", flood.service},
-          {"rate", flood.rate},
-          {"peak_rate", flood.peak_rate},
-          {"start_unix_time_ms", flood.start_unix_time_ms}};
-}
-
 void report_flood(const Flood& flood) {
-  const char* const title = kFloodTitles[static_cast<size_t>(flood.kind)];
-  nlohmann::json event = describe_flood(flood);
-  event["event"] = flood.duration_ms ? "flood_ended" : "flood_started";
-  if (flood.duration_ms) {
-    event["duration_ms"] = *flood.duration_ms;
-    log_warning("{} flood on {} ended after {:.0f} s; peak {} packets/s", title, flood.service,
-                static_cast<double>(*flood.duration_ms) / 1000, flood.peak_rate);
-  } else {
-    log_warning("{} flood on {} started; peak so far {} packets/s", title, flood.service, flood.peak_rate);
-  }
+  const nlohmann::json event = log_flood(flood);
   // A parent that reads only the "listening" line must not block the node with a full pipe.
   pollfd output{STDOUT_FILENO, POLLOUT, 0};
   if (poll(&output, 1, 0) > 0) print_json_line(event);
@@ -64,8 +44,7 @@ nlohmann::json FloodMonitor::to_json() const {
   nlohmann::json floods = nlohmann::json::array();
   for (const auto& [name, kinds] : detector_.get_series()) {
     for (const auto& series : kinds) {
-      if (series && series->flood && !series->flood->duration_ms)
-        floods.push_back(describe_flood(*series->flood));
+      if (series && series->flood && !series->flood->duration_ms) floods.push_back(*series->flood);
     }
   }
   return floods;

@@ -11,7 +11,7 @@ using testing::HasSubstr;
 
 // "verified", "unverified: EXPLANATION" or "failed: NODE: REASON". `apply_route_command` changes the model.
 template <class Change>
-std::string check_insertion(FleetModel fleet, Change apply_route_command, bool has_route_status = false) {
+std::string check_insertion(FleetModel fleet, Change apply_route_command) {
   fleet.set_routes(RouteState::kAbsent);
   std::optional<FleetView> view;
   const auto poll_nodes = [&] {
@@ -30,7 +30,7 @@ std::string check_insertion(FleetModel fleet, Change apply_route_command, bool h
   std::optional<InsertionResult> result;
   while (!result) {
     poll_nodes();
-    result = check.update(*view, has_route_status ? fleet.routes : RouteStates());
+    result = check.update(*view);
   }
   EXPECT_LE(fleet.time_ms - start_ms, InsertionCheck::kTimeoutMs);
   if (result->kind == InsertionResult::Kind::kVerified) return "verified";
@@ -65,8 +65,6 @@ TEST(InsertionCheck, FailsIfTrafficBypassesAFilter) {
               HasSubstr("failed: filter0: no traffic reaches it"));
   EXPECT_THAT(check_insertion(make_fleet(50, 0, 2), lose_route),
               HasSubstr("failed: filter0: no traffic reaches it"));
-  EXPECT_THAT(check_insertion(make_fleet(0), lose_route, true),
-              HasSubstr("failed: filter0: the router reports"));
 }
 
 TEST(InsertionCheck, FailsIfConnectionsStop) {

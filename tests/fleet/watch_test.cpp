@@ -31,7 +31,7 @@ struct WatchedFleet : FleetModel {
 
   Watch watch;
   std::vector<NodeProblem> ejections;
-  std::vector<FloodEvent> flood_events;
+  std::vector<Flood> flood_events;
 };
 
 struct Scenario {
@@ -183,23 +183,22 @@ TEST(Watch, BacksOffAfterAnEjectionThatItDidNotSee) {
 
 TEST(Watch, ReportsAFloodOnceWithTheFleetsPeak) {
   WatchedFleet fleet(2);
-  const auto report_flood = [&](size_t index, double rate) {
-    fleet.nodes[index].status.floods = {
-        {.kind = "ack", .service = "192.0.2.1:443", .rate = rate, .peak_rate = rate}};
+  const auto report_flood = [&](size_t index, uint64_t rate) {
+    fleet.nodes[index].status.floods = {{TrafficKind::kAck, "192.0.2.1:443", rate, rate, kSlotStartMs}};
   };
-  for (const double rate : {1000, 5000, 2000}) {
+  for (const uint64_t rate : {1000, 5000, 2000}) {
     for (size_t index = 0; index < 6; ++index) report_flood(index, index < 2 ? rate : rate / 2);
     fleet.run_for(1000);
   }
   for (ModelNode& node : fleet.nodes) node.error = "timed out";
   fleet.run_for(5000);
   ASSERT_EQ(fleet.flood_events.size(), 1U);
-  EXPECT_EQ(describe_flood(fleet.flood_events[0].flood), "ACK flood on 192.0.2.1:443");
+  EXPECT_EQ(describe_flood(fleet.flood_events[0]), "ACK flood on 192.0.2.1:443");
   for (ModelNode& node : fleet.nodes) node.error.clear(), node.status.floods->clear();
   fleet.run_for(2000);
   ASSERT_EQ(fleet.flood_events.size(), 2U);
-  EXPECT_TRUE(fleet.flood_events[1].is_end);
-  EXPECT_EQ(fleet.flood_events[1].flood.peak_rate, 10'000);
+  EXPECT_TRUE(fleet.flood_events[1].duration_ms);
+  EXPECT_EQ(fleet.flood_events[1].peak_rate, 10'000U);
 }
 
 }  // namespace

@@ -1,0 +1,172 @@
+// `syntick insert`: checks the nodes, changes the route, checks the effect, and undoes a failure.
+#include <future>
+
+#include <fmt/format.h>
+
+#include "base/clock.hpp"
+#include "base/errors.hpp"
+#include "base/json.hpp"
+#include "base/log.hpp"
+#include "cli/commands.hpp"
+#include "cli/route_flags.hpp"
+#include "fleet/insertion.hpp"
+#include "fleet/poller.hpp"
+#include "fleet/routes.hpp"
+#include "fleet/watch.hpp"
+
+namespace syntick {
+namespace {
+
+constexpr int64_t kBaselineIntervalMs = 500;
+
+class Insertion {
+ public:
+  Insertion(const RouteFlags& flags, bool is_dry_run)
+      : flags_(flags),
+        is_dry_run_(is_dry_run),
+        inventory_(flags.read_inventory(&Inventory::insert_command, is_dry_run ? "" : "insert_command")),
+        master_(flags.fleet.read_master_copy()) {}
+
+  // Returns false if the insertion was refused or failed.
+  bool run() {
+    const FleetHealth health = poller_.poll_nodes(master_).health;
+    const std::vector<NodeProblem> blockers = health.get_problems(Severity::kPlayersAtRisk);
+    std::optional<InsertionResult> result;
+    if (blockers.empty() && !is_dry_run_) result = insert_filters();
+    const bool has_failed = result && result->kind == InsertionResult::Kind::kFailed;
+    const bool is_undone = has_failed && undo_insertion(result->problems);
+
+    if (flags_.fleet.prints_json) {
+      print_json_line({{"safe", blockers.empty()},
+                       {"inserted", result && !is_undone && !has_command_failed_},
+                       {"verified", result && result->kind == InsertionResult::Kind::kVerified},
+                       {"undone", is_undone},
+                       {"filters", get_node_names(filters_)},
+                       {"excluded", flags_.fleet.excluded_names},
+                       {"share_at_risk", health.share_at_risk},
+                       {"problems", result ? result->problems : blockers}});
+    } else if (!blockers.empty()) {
+      fmt::print(
+          "Not inserted: {:.1f}% of players would be at risk.\n{}"
+          "Repair these nodes, or go ahead without them with --exclude NODE.\n",
+          health.share_at_risk * 100, format_problems(blockers));
+    } else if (has_failed) {
+      fmt::print("The insertion failed{}\n{}",
+                 is_undone ? ", and was undone." : ", and is NOT undone; withdraw the route now.",
+                 format_problems(result->problems));
+    } else {
+      print_success(result);
+    }
+    return blockers.empty() && !has_failed;
+  }
+
+ private:
+  InsertionResult insert_filters() {
+    auto earlier_routes =
+        std::async(std::launch::async, [this] { return try_read_routes(Routes(inventory_, true)); });
+    const FleetView& baseline = poller_.poll_nodes(master_, kBaselineIntervalMs);
+    // A slow router must not delay the protection.
+    const RouteStates routes = earlier_routes.wait_for(std::chrono::seconds(0)) == std::future_status::ready
+                                   ? earlier_routes.get()
+                                   : RouteStates();
+    pending_read_ = std::move(earlier_routes);
+    for (size_t index = 0; index < baseline.statuses.size(); ++index) {
+      const bool is_active = baseline.is_in_path(index, routes_.has_router_state() ? routes : RouteStates());
+      if (baseline.statuses[index].node.is_filter && !is_active)
+        new_filters_.push_back(baseline.statuses[index].node);
+    }
+    try {
+      TrafficSample traffic = baseline.traffic;
+      routes_.insert_filters(filters_);
+      return verify_insertion(std::move(traffic));
+    } catch (const std::runtime_error& error) {
+      log_warning("{}", error.what());
+      has_command_failed_ = true;
+      InsertionResult failure{InsertionResult::Kind::kFailed};
+      for (const InventoryNode& filter : filters_) failure.problems.push_back({filter.name, error.what()});
+      return failure;
+    }
+  }
+
+  InsertionResult verify_insertion(TrafficSample baseline) {
+    InsertionCheck check(std::move(baseline), get_monotonic_ms());
+    poller_.poll_nodes(master_, 0, kWatchStatusTimeoutMs);  // discards the traffic during the command
+    std::optional<InsertionResult> result;
+    while (!result)
+      result = check.update(poller_.poll_nodes(master_, kWatchPollIntervalMs, kWatchStatusTimeoutMs));
+    if (result->kind == InsertionResult::Kind::kFailed) return *result;
+    // Last, because `watch` may have ejected a filter and thereby restored the connections.
+    const RouteStates routes = try_read_routes(routes_);
+    std::vector<NodeProblem> problems;
+    for (const InventoryNode& filter : filters_) {
+      const RouteState state = get_route_state(routes, filter.name);
+      const bool is_missing = routes_.has_router_state()
+                                  ? state != RouteState::kInPath && state != RouteState::kUnknown
+                                  : state == RouteState::kEjected;
+      if (is_missing) problems.push_back({filter.name, fmt::format("its route is {}", get_name(state))});
+    }
+    return problems.empty() ? *result : InsertionResult{InsertionResult::Kind::kFailed, "", problems};
+  }
+
+  RouteStates try_read_routes(const Routes& routes) const {
+    try {
+      return routes.read_states(filters_);
+    } catch (const std::runtime_error& error) {
+      log_warning("cannot read the routes: {}", error.what());
+      return {};
+    }
+  }
+
+  // A filter that was in the path before stays, unless there was no other and it is at fault.
+  bool undo_insertion(std::span<const NodeProblem> problems) {
+    if (new_filters_.empty() && !has_command_failed_) {
+      std::ranges::copy_if(filters_, std::back_inserter(new_filters_), [&](const InventoryNode& filter) {
+        return std::ranges::count(problems, filter.name, &NodeProblem::name) != 0;
+      });
+    }
+    try {
+      if (inventory_.remove_command.empty()) throw std::runtime_error("the inventory has no remove_command");
+      if (!new_filters_.empty()) routes_.remove_filters(new_filters_);
+      return true;
+    } catch (const std::runtime_error& error) {
+      log_warning("cannot undo the insertion: {}", error.what());
+      return false;
+    }
+  }
+
+  void print_success(const std::optional<InsertionResult>& result) const {
+    fmt::print("All {} nodes passed the checks. {} {}.\n", inventory_.nodes.size(),
+               result ? "Inserted" : "Would insert", fmt::join(get_node_names(filters_), ", "));
+    if (!result) return;
+    fmt::print(
+        "{}: {}.\n",
+        result->kind == InsertionResult::Kind::kVerified ? "Verified" : "Could not verify the insertion",
+        result->explanation);
+  }
+
+  const RouteFlags& flags_;
+  const bool is_dry_run_;
+  const Inventory inventory_;
+  const Keyring master_;
+  const std::vector<InventoryNode> filters_ = select_filters(inventory_.nodes);
+  const Routes routes_{inventory_};
+  FleetPoller poller_{inventory_.nodes};
+  std::vector<InventoryNode> new_filters_;
+  bool has_command_failed_ = false;
+  std::future<RouteStates> pending_read_;  // its destructor waits
+};
+
+}  // namespace
+
+void add_insert_command(CLI::App& app) {
+  const auto flags = std::make_shared<RouteFlags>();
+  CLI::App& command =
+      *app.add_subcommand("insert", "Check every node, route traffic through the filters, and verify it");
+  flags->add_flags(command, "Announces the route (default: the inventory's insert_command)");
+  const CLI::Option* dry_run = command.add_flag("--dry-run")->description("Only check the nodes");
+  command.callback([flags, dry_run] {
+    if (!Insertion(*flags, dry_run->count() > 0).run()) throw CLI::RuntimeError(kExitFailure);
+  });
+}
+
+}  // namespace syntick

@@ -1,0 +1,22 @@
+// Polls a list of nodes, and keeps the latest view of them.
+#pragma once
+
+#include "fleet/status_client.hpp"
+#include "fleet/view.hpp"
+
+namespace syntick {
+
+class FleetPoller {
+ public:
+  explicit FleetPoller(std::vector<InventoryNode> nodes) : nodes_(std::move(nodes)) {}
+
+  // Polls once `interval_ms` have passed since the start of the previous poll.
+  const FleetView& poll_nodes(const Keyring& master, int64_t interval_ms = 0,
+                              long timeout_ms = kStatusTimeoutMs);
+
+ private:
+  std::vector<InventoryNode> nodes_;
+  std::optional<FleetView> view_;
+};
+
+}  // namespace syntick

@@ -1,0 +1,154 @@
+#include "fleet/routes.hpp"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <sstream>
+
+#include <fmt/format.h>
+
+#include "base/clock.hpp"
+#include "base/file.hpp"
+#include "base/log.hpp"
+
+namespace syntick {
+namespace {
+
+constexpr int64_t kUnattendedTimeoutMs = 10'000;
+constexpr int64_t kRouteStatusTimeoutMs = 5000;
+// Outlasts a restoration and its undoing. A holder that takes longer is paused, and must not block a removal.
+constexpr int64_t kRecordLockTimeoutMs = 2 * kUnattendedTimeoutMs + 1000;
+constexpr size_t kMaxRecordSize = size_t{1024} * 1024;
+
+// Lines of "KEY STATE".
+RouteStates parse_route_states(const std::string& text, std::string_view source_name) {
+  RouteStates states;
+  std::istringstream stream(text.starts_with("\ufeff") ? text.substr(3) : text);
+  for (std::string key, name; stream >> key; name.clear()) {
+    stream >> name;
+    const auto* entry = std::ranges::find(kRouteStateNames, name);
+    if (entry == std::end(kRouteStateNames)) {
+      throw std::runtime_error(fmt::format("{}: expected one of {} after each filter", source_name,
+                                           fmt::join(std::span(kRouteStateNames).subspan(1), ", ")));
+    }
+    states[key] = static_cast<RouteState>(entry - std::begin(kRouteStateNames));
+  }
+  return states;
+}
+
+std::vector<InventoryNode> select_by_state(Routes::Filters filters, const RouteStates& states,
+                                           bool (*matches)(RouteState)) {
+  std::vector<InventoryNode> selection;
+  std::ranges::copy_if(filters, std::back_inserter(selection), [&](const InventoryNode& filter) {
+    return matches(get_route_state(states, filter.name));
+  });
+  return selection;
+}
+
+}  // namespace
+
+RouteStates Routes::read_states(Filters filters) const {
+  if (!has_router_state()) return read_record();
+  if (filters.empty()) return {};
+  ShellCommand command = make_command("route_status_command", inventory_.route_status_command, filters);
+  command.timeout_ms = kRouteStatusTimeoutMs;
+  command.captures_output = true;
+  const RouteStates by_address = parse_route_states(run_shell_command(command), command.description);
+  RouteStates states;
+  for (const InventoryNode& filter : filters) {
+    states[filter.name] =
+        get_route_state(by_address, by_address.contains(filter.name) ? filter.name : filter.route_address);
+    if (states[filter.name] != RouteState::kUnknown) continue;
+    throw std::runtime_error(
+        fmt::format("route_status_command printed no state for {}", filter.route_address));
+  }
+  return states;
+}
+
+void Routes::insert_filters(Filters filters) const {
+  const FileDescriptor lock = lock_record();
+  run_shell_command(make_command("the route command", inventory_.insert_command, filters));
+  update_record(filters, RouteState::kInPath);
+}
+
+void Routes::remove_filters(Filters filters) const {
+  const FileDescriptor lock = lock_record();
+  update_record(filters, RouteState::kRemoved);
+  run_shell_command(make_command("the route command", inventory_.remove_command, filters));
+}
+
+void Routes::eject_filters(Filters filters) const {
+  if (has_router_state()) {
+    run_shell_command(make_command("eject_command", inventory_.eject_command, filters));
+    return;
+  }
+  const FileDescriptor lock = lock_record();
+  run_shell_command(make_command("remove_command", inventory_.remove_command, filters));
+  update_record(
+      select_by_state(filters, read_record(), [](RouteState state) { return state != RouteState::kRemoved; }),
+      RouteState::kEjected);
+}
+
+void Routes::restore_filters(Filters filters) const {
+  if (has_router_state()) {
+    run_shell_command(make_command("restore_command", inventory_.restore_command, filters));
+    return;
+  }
+  const FileDescriptor lock = lock_record();
+  const std::vector<InventoryNode> ejected =
+      select_by_state(filters, read_record(), [](RouteState state) { return state == RouteState::kEjected; });
+  if (ejected.empty()) return;
+  try {
+    run_shell_command(make_command("insert_command", inventory_.insert_command, ejected));
+  } catch (const std::runtime_error&) {
+    run_shell_command(make_command("remove_command", inventory_.remove_command, ejected));
+    throw;
+  }
+  update_record(ejected, RouteState::kInPath);
+}
+
+ShellCommand Routes::make_command(std::string description, const std::string& text, Filters filters) const {
+  std::vector<std::string> addresses;
+  std::ranges::transform(filters, std::back_inserter(addresses), &InventoryNode::route_address);
+  return {.description = std::move(description),
+          .text = text,
+          .variables = {{"SYNTICK_FILTERS", fmt::to_string(fmt::join(get_node_names(filters), " "))},
+                        {"SYNTICK_FILTER_ADDRESSES", fmt::to_string(fmt::join(addresses, " "))}},
+          .timeout_ms = is_unattended_ ? kUnattendedTimeoutMs : kShellCommandTimeoutMs,
+          .may_use_terminal = !is_unattended_};
+}
+
+// Locks the inventory, which every caller can open and which an update of the record does not replace.
+FileDescriptor Routes::lock_record() const {
+  if (has_router_state()) return {};
+  FileDescriptor file(open(inventory_.path.c_str(), O_RDONLY | O_CLOEXEC));
+  const int64_t deadline_ms = get_monotonic_ms() + kRecordLockTimeoutMs;
+  while (flock(file.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK &&
+         get_monotonic_ms() < deadline_ms) {
+    sleep_ms(10);
+  }
+  return file;
+}
+
+RouteStates Routes::read_record() const {
+  const std::string path = get_record_path();
+  return std::filesystem::exists(path) ? parse_route_states(read_file(path, kMaxRecordSize), path)
+                                       : RouteStates();
+}
+
+// A route change never depends on the record.
+void Routes::update_record(Filters filters, RouteState state) const try {
+  if (has_router_state()) return;
+  RouteStates states = read_record();
+  for (const InventoryNode& filter : filters) states[filter.name] = state;
+  std::string text;
+  for (const auto& [name, recorded_state] : states)
+    text += fmt::format("{} {}\n", name, get_name(recorded_state));
+  write_file(get_record_path(), text, WriteMode::kReplace, 0644);
+} catch (const std::runtime_error& error) {
+  log_warning("`syntick watch` will not know of this route change: {}", error.what());
+}
+
+}  // namespace syntick

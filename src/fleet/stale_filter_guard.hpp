@@ -1,0 +1,34 @@
+// During an emergency rotation, takes out of the path each filter that still lacks the new key after the
+// servers have it: the servers would refuse all of its cookies.
+#pragma once
+
+#include <set>
+
+#include "fleet/poller.hpp"
+#include "fleet/routes.hpp"
+
+namespace syntick {
+
+class StaleFilterGuard {
+ public:
+  // `report_ejection` is called for each filter that has left the path.
+  StaleFilterGuard(const Inventory& inventory, Keyring master, bool ejects_silent_filters,
+                   std::function<void(const NodeProblem&)> report_ejection);
+
+  // Call often; it limits its own polls. At the rotation's end, `is_final` makes it wait for no server.
+  void check_filters(bool is_final = false);
+
+ private:
+  void eject_filters(const std::vector<InventoryNode>& filters, const std::vector<NodeProblem>& problems);
+
+  Routes routes_;
+  Keyring master_;
+  bool ejects_silent_filters_;
+  std::function<void(const NodeProblem&)> report_ejection_;
+  FleetPoller poller_;
+  int64_t next_poll_ms_ = 0;
+  std::optional<int64_t> server_confirmation_ms_;  // of the first server
+  std::set<std::string> handled_names_;            // confirmed or ejected
+};
+
+}  // namespace syntick

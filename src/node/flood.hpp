@@ -1,0 +1,31 @@
+// A flood as nodes and `syntick watch` report it.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "packet/traffic.hpp"
+
+namespace syntick {
+
+struct Flood {
+  TrafficKind kind;
+  std::string service;  // an address alone for kOtherPort
+  uint64_t rate;        // packets of the kind per second, real ones included
+  uint64_t peak_rate;
+  int64_t start_unix_time_ms;
+  std::optional<int64_t> duration_ms{};  // set once it has ended
+};
+
+void to_json(nlohmann::json& json, const Flood& flood);
+// Empty for a kind that this version does not know.
+std::optional<Flood> parse_flood(const nlohmann::json& json);
+
+// "SYN flood on 192.0.2.1:443"
+std::string describe_flood(const Flood& flood);
+// Logs its start or end, and returns the same as a JSON event.
+nlohmann::json log_flood(const Flood& flood);
+
+}  // namespace syntick
