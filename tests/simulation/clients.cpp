@@ -71,7 +71,7 @@ void Clients::check_success_rate() {
 void Clients::start_session(const Segment& syn, bool is_tuple_reused) {
   Session& session =
       sessions_[compute_flow_hash(syn.flow)] = {.syn = syn,
-                                                .server = &fleet_.get_server(syn.flow),
+                                                .server = &fleet_.router.select_server(syn.flow),
                                                 .start_time_ms = context_.get_time_ms(),
                                                 .is_tuple_reused = is_tuple_reused,
                                                 .remaining_request_count = context_.draw_between(1, 6)};
@@ -169,6 +169,10 @@ void Clients::update_session(Session& session, lab::TcpEvents events) {
 void Clients::verify_bytes(Session& session, std::span<const uint8_t> bytes) {
   const bool is_in_time = context_.get_time_ms() - session.start_time_ms < kResponseDeadlineMs;
   if (session.received_size == 0 && is_in_time) ++attempt_count_;
+  if (session.received_size == 0 &&
+      fleet_.router.get_move_time_ms(session.syn.flow) >= session.start_time_ms) {
+    session.server = &fleet_.router.select_server(session.syn.flow);
+  }
   for (const uint8_t byte : bytes) {
     const uint32_t offset = session.received_size++;
     if (offset < session.sent_size && byte == get_stream_byte(session.syn, offset)) continue;
@@ -199,8 +203,10 @@ void Clients::record_failure(const Session& session, std::string_view descriptio
   if (has_response ? has_server_crashed : !is_handshake_protected(session)) {
     return context_.count_event("sessions lost outside the promises");
   }
+  const bool has_route_moved = fleet_.router.get_move_time_ms(session.syn.flow) >= session.start_time_ms;
+  const Promise session_promise = has_route_moved ? Promise::kP7 : Promise::kP2;
   context_.record_violation(
-      has_response ? Promise::kP2 : Promise::kP4,
+      has_response ? session_promise : Promise::kP4,
       fmt::format("a session from {} ms on {} {} after {} of {} bytes{}", session.start_time_ms,
                   server.get_name(), description, session.received_size, session.sent_size,
                   session.is_tuple_reused ? ", on a reused tuple" : ""));
@@ -220,7 +226,9 @@ void Clients::end_session(Session& session) {
 
 bool Clients::is_handshake_protected(const Session& session) const {
   return session.server->is_healthy_since(session.start_time_ms) &&
-         !fleet_.has_emergency_since(session.start_time_ms);
+         !fleet_.has_emergency_since(session.start_time_ms) &&
+         !fleet_.has_failed_handshake(session.syn.flow) &&
+         fleet_.router.get_move_time_ms(session.syn.flow) < session.start_time_ms;
 }
 
 }  // namespace syntick::simulation

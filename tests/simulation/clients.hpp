@@ -1,4 +1,5 @@
-// Clients that verify every echoed byte. They check P4 until the first byte arrives, and P2 from then on.
+// Clients that verify every echoed byte. They check P4 until the first byte arrives, and P2 and P7 from then
+// on.
 #pragma once
 
 #include "simulation/faults.hpp"

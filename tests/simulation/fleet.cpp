@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "keyring/derive.hpp"
+
 namespace syntick::simulation {
 namespace {
 
@@ -11,28 +13,41 @@ constexpr int64_t kTimerIntervalMs = 20;
 constexpr int64_t kBaseDelayMs = 5;
 constexpr int64_t kMaxDuplicateDelayMs = 10'000;
 
+std::vector<Packet> draw_flood(Context& context) {
+  std::vector<Packet> flood;
+  while (flood.size() < kFloodSynCount) flood.emplace_back(context.draw_syn());
+  return flood;
+}
+
 }  // namespace
 
 Fleet::Fleet(Context& context)
     : master{.fleet_id = "simulation", .keys = {context.draw_key()}},
+      flood(draw_flood(context)),
+      nodes(make_nodes(context)),
+      router(context, nodes),
       context_(context),
       loss_probability_(0.02 * context.random.draw_fraction()),
       duplication_probability_(0.05 * context.random.draw_fraction()),
       max_jitter_ms_(context.draw_between(1, 80)) {
-  while (flood_.size() < kFloodSynCount) flood_.emplace_back(context.draw_syn());
   const int64_t max_offset_ms = context.draw_with_bounds(0, kMaxClockSkewMs);
-  for (uint32_t index = 0; index < context.options.filter_count; ++index) {
-    add_node(Role::kFilter, index, max_offset_ms);
-  }
-  for (uint32_t index = 0; index < context.options.server_count; ++index) {
-    add_node(Role::kServer, index, max_offset_ms);
-  }
+  for (Node& node : nodes) start_node(node, max_offset_ms);
   context.schedule_periodically(kTimerIntervalMs,
                                 [this] { std::ranges::for_each(nodes, &Node::run_timers); });
 }
 
-void Fleet::add_node(Role role, uint32_t index, int64_t max_clock_offset_ms) {
-  Node& node = nodes.emplace_back(context_, role, index, master, flood_);
+std::deque<Node> Fleet::make_nodes(Context& context) const {
+  std::deque<Node> new_nodes;
+  for (uint32_t index = 0; index < context.options.filter_count; ++index) {
+    new_nodes.emplace_back(context, Role::kFilter, index, master, flood);
+  }
+  for (uint32_t index = 0; index < context.options.server_count; ++index) {
+    new_nodes.emplace_back(context, Role::kServer, index, master, flood);
+  }
+  return new_nodes;
+}
+
+void Fleet::start_node(Node& node, int64_t max_clock_offset_ms) {
   node.send_to_client = [this](const Packet& packet) { transmit_packet(packet, &Fleet::deliver_to_client); };
   node.set_clock_offset(context_.draw_with_bounds(0, max_clock_offset_ms));
   node.start_process();
@@ -50,20 +65,49 @@ void Fleet::schedule_source_reads(Node& node) {
 
 void Fleet::send_to_service(const Packet& packet) { transmit_packet(packet, &Fleet::route_packet); }
 
-void Fleet::insert_filter(Node& filter) {
-  if (!is_inserted(filter)) inserted_filters_.push_back(&filter);
+std::vector<NodeStatus> Fleet::fetch_statuses(int64_t clock_offset_ms) {
+  std::vector<Fingerprint> master_keys;
+  std::ranges::transform(master.keys, std::back_inserter(master_keys), derive_fingerprint);
+  const int64_t now_ms = context_.get_time_ms();
+  std::vector<NodeStatus> statuses;
+  statuses.reserve(nodes.size());
+  for (Node& node : nodes) {
+    NodeStatus& status = statuses.emplace_back(
+        NodeStatus{.node = {.name = node.get_name(), .admin = "", .is_filter = !node.is_server()},
+                   .report = {.name = node.get_name()},
+                   .is_connection_refused = !node.has_daemon()});
+    NodeReport& report = status.report;
+    if (!node.has_daemon() || now_ms < node.faults.pause_end_ms) {
+      report.error = status.is_connection_refused ? "connection refused" : "timed out";
+      continue;
+    }
+    report.keyring = node.get_keyring_report();
+    report.request_time_ms = now_ms + clock_offset_ms - context_.draw_between(0, kMaxStatusDelayMs);
+    report.reply_time_ms = now_ms + clock_offset_ms + context_.draw_between(0, kMaxStatusDelayMs);
+    for (const KeyReport& key : report.keyring.keys) {
+      if (std::ranges::count(master_keys, key.fingerprint) != 0)
+        report.authenticated_keys.push_back(key.fingerprint);
+    }
+    status.is_filter = !node.is_server();
+    status.is_ready = node.is_ready();
+    status.uptime_ms = now_ms - node.get_start_time_ms();
+    status.counts = node.client_counts;
+  }
+  return statuses;
 }
 
-void Fleet::remove_filter(Node& filter) { std::erase(inserted_filters_, &filter); }
-
-bool Fleet::is_inserted(const Node& filter) const {
-  return std::ranges::count(inserted_filters_, &filter) != 0;
-}
-
-Node& Fleet::get_server(const Flow& flow) {
-  const Options& options = context_.options;
-  const size_t shift = options.defect == Defect::kUnstableRouting ? inserted_filters_.size() : 0;
-  return nodes[options.filter_count + (compute_flow_hash(flow) + shift) % options.server_count];
+bool Fleet::has_refused_cookies(const Node& filter) const {
+  if (filter.get_generation() == 0) return false;
+  const auto refusal_count = std::ranges::count_if(nodes, [&](const Node& server) {
+    // A server that has missed an emergency rotation cannot authenticate its report.
+    if (!server.is_server() || !server.has_daemon() ||
+        server.get_generation() < std::max<int64_t>(emergency_generation, 1)) {
+      return false;
+    }
+    return filter.get_generation() < emergency_generation ||
+           (!filter.has_correct_clock() && server.has_correct_clock());
+  });
+  return 2 * refusal_count > context_.options.server_count;
 }
 
 Node& Fleet::draw_server() {
@@ -85,27 +129,53 @@ void Fleet::transmit_packet(const Packet& packet, Receiver receiver) {
 }
 
 void Fleet::route_packet(const Packet& packet) {
-  if (inserted_filters_.empty()) return deliver_to_server(packet);
-  const uint64_t hash = compute_flow_hash(packet.parse().flow) >> 32;
-  Node& filter = *inserted_filters_[hash % inserted_filters_.size()];
-  const int64_t delay_ms = std::max<int64_t>(filter.faults.pause_end_ms - context_.get_time_ms(), 1);
-  context_.schedule_after(delay_ms, [this, &filter, packet] { deliver_to_filter(filter, packet); });
+  Node* filter = router.select_filter(packet.parse().flow);
+  if (filter == nullptr) return deliver_to_server(packet);
+  const int64_t delay_ms = std::max<int64_t>(filter->faults.pause_end_ms - context_.get_time_ms(), 1);
+  context_.schedule_after(delay_ms, [this, filter, packet] { deliver_to_filter(*filter, packet); });
+}
+
+Node::Response Fleet::deliver_to_node(Node& node, const Packet& packet) {
+  if (!node.is_running()) return {};
+  const uint64_t old_acceptance_count = node.get_acceptance_count();
+  Node::Response response = node.receive_packet(packet);
+  const uint64_t acceptance_count = node.get_acceptance_count() - old_acceptance_count;
+  const bool is_syn = packet.parse().is_syn();
+  Traffic<uint64_t>& counts = node.client_counts;
+  ++counts.service_packets;
+  counts.syns += is_syn ? 1 : 0;
+  counts.answered_syns += response.syn_ack ? 1 : 0;
+  counts.overload_events += is_syn && response.verdict == Verdict::kDrop ? 1 : 0;
+  counts.completions += acceptance_count;
+  counts.connections_opened += node.is_server() ? acceptance_count : 0;
+  return response;
 }
 
 void Fleet::deliver_to_filter(Node& filter, const Packet& packet) {
-  const Node::Response response = filter.receive_packet(packet);
+  const Node::Response response = deliver_to_node(filter, packet);
   if (response.verdict == Verdict::kPass) deliver_to_server(packet);
   if (!response.syn_ack) return;
   context_.count_event("client SYNs answered by a filter");
-  if (context_.options.defect != Defect::kRewrittenCookies) return filter.send_to_client(*response.syn_ack);
+  const bool has_path_fault = context_.get_time_ms() < filter.faults.path_fault_end_ms;
+  if (has_path_fault || !filter.has_correct_clock())
+    failed_flows_.insert(compute_flow_hash(packet.parse().flow));
+  if (!has_path_fault && context_.options.defect != Defect::kRewrittenCookies) {
+    return filter.send_to_client(*response.syn_ack);
+  }
   Segment syn_ack = response.syn_ack->parse();
   ++syn_ack.sequence;
   filter.send_to_client(Packet(syn_ack));
 }
 
 void Fleet::deliver_to_server(const Packet& packet) {
-  Node& server = get_server(packet.parse().flow);
-  const Node::Response response = server.receive_packet(packet);
+  const Segment segment = packet.parse();
+  Node& server = router.select_server(segment.flow);
+  // Cookies may open connections until the last has ended, which only delays the withdrawal.
+  if (!server.has_listener() && (segment.is_syn() || server.get_connection_count() == 0)) {
+    failed_flows_.insert(compute_flow_hash(segment.flow));
+    return;
+  }
+  const Node::Response response = deliver_to_node(server, packet);
   if (!response.syn_ack) return;
   context_.count_event("client SYNs answered by a server");
   server.send_to_client(*response.syn_ack);

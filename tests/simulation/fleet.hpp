@@ -2,21 +2,31 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
-#include "simulation/node.hpp"
+#include "simulation/router.hpp"
 
 namespace syntick::simulation {
+
+// Half the longest round-trip time of a status request.
+inline constexpr int64_t kMaxStatusDelayMs = 25;
 
 class Fleet {
  public:
   explicit Fleet(Context& context);
 
   void send_to_service(const Packet& packet);
-  void insert_filter(Node& filter);
-  void remove_filter(Node& filter);
-  bool is_inserted(const Node& filter) const;
+  bool is_inserted(const Node& filter) const { return router.get_state(filter) == RouteState::kInPath; }
+  // As a command gets them on a machine whose clock is `clock_offset_ms` ahead of get_time_ms().
+  std::vector<NodeStatus> fetch_statuses(int64_t clock_offset_ms);
 
-  Node& get_server(const Flow& flow);
+  // True if the filter's key or clock differs from that of most servers.
+  bool has_refused_cookies(const Node& filter) const;
+  // True if a faulty filter or a closed listener had a SYN of this flow.
+  bool has_failed_handshake(const Flow& flow) const {
+    return failed_flows_.contains(compute_flow_hash(flow));
+  }
+
   Node& draw_filter() { return nodes[context_.random.draw_below(context_.options.filter_count)]; }
   Node& draw_server();
   // A filter in one of four draws, although there are far fewer.
@@ -26,18 +36,23 @@ class Fleet {
   bool has_emergency_since(int64_t time_ms) const { return emergency_end_ms >= time_ms; }
 
   Keyring master;
+  const std::vector<Packet> flood;
   int64_t emergency_end_ms = -1;
+  int64_t emergency_generation = 0;
   std::deque<Node> nodes;  // the filters, then the servers
+  Router router;
   std::function<void(const Packet&)> on_client_packet;
   std::function<void(Node&)> before_keyring_change;
 
  private:
   using Receiver = void (Fleet::*)(const Packet&);
 
-  void add_node(Role role, uint32_t index, int64_t max_clock_offset_ms);
+  std::deque<Node> make_nodes(Context& context) const;
+  void start_node(Node& node, int64_t max_clock_offset_ms);
   void schedule_source_reads(Node& node);
   void transmit_packet(const Packet& packet, Receiver receiver);
   void route_packet(const Packet& packet);
+  Node::Response deliver_to_node(Node& node, const Packet& packet);
   void deliver_to_filter(Node& filter, const Packet& packet);
   void deliver_to_server(const Packet& packet);
   void deliver_to_client(const Packet& packet);
@@ -46,8 +61,7 @@ class Fleet {
   double loss_probability_;
   double duplication_probability_;
   int64_t max_jitter_ms_;
-  std::vector<Packet> flood_;
-  std::vector<Node*> inserted_filters_;
+  std::set<uint64_t> failed_flows_;
 };
 
 }  // namespace syntick::simulation

@@ -41,6 +41,7 @@ void Node::kill_process() {
   filter_.reset();
   server_.reset();
   keyring_ = {};
+  client_counts = {};
 }
 
 void Node::publish_keyring(const Keyring& keyring) {
@@ -49,7 +50,7 @@ void Node::publish_keyring(const Keyring& keyring) {
 
 void Node::read_source() {
   const int64_t now_ms = context_.get_time_ms();
-  if (!is_running()) return;
+  if (!has_daemon()) return;
   if (now_ms < faults.source_outage_end_ms) return keyring_.record_read_error("the source is unreachable");
   const std::optional<Keyring>& held = keyring_.get_keyring();
   if (!held) ready_time_ms_ = now_ms;
@@ -74,6 +75,13 @@ void Node::set_clock_offset(int64_t offset_ms) {
 ClockReading Node::read_clock() const {
   const int64_t now_ms = context_.get_time_ms();
   return {.unix_time_ms = context_.start_unix_time_ms + now_ms + clock_offset_ms_, .monotonic_ms = now_ms};
+}
+
+bool Node::has_correct_clock() const { return is_within_skew(clock_offset_ms_); }
+
+bool Node::is_ready() const {
+  return has_daemon() && has_listener() && get_generation() != 0 &&
+         context_.get_time_ms() >= faults.unready_end_ms;
 }
 
 bool Node::is_healthy_since(int64_t time_ms) const {

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "filter/filter.hpp"
+#include "fleet/node_status.hpp"
 #include "keyring/state.hpp"
 #include "server/simulated_server.hpp"
 #include "simulation/context.hpp"
@@ -17,6 +18,11 @@ struct NodeFaults {
   int64_t source_outage_end_ms = 0;
   int64_t overload_end_ms = 0;
   int64_t pause_end_ms = 0;
+  int64_t path_fault_end_ms = 0;  // a filter's SYN-ACKs arrive altered
+  // Of a server, whose sessions need none of these.
+  int64_t daemon_outage_end_ms = 0;  // its program continues with the keys that it has
+  int64_t unready_end_ms = 0;        // a check of the host fails
+  int64_t listener_outage_end_ms = 0;
 };
 
 class Node final : private lab::PacketSink {
@@ -50,6 +56,13 @@ class Node final : private lab::PacketSink {
   KeyringReport get_keyring_report() { return keyring_.get_report(read_clock()); }
   ClockReading read_clock() const;
   int64_t get_clock_offset_ms() const { return clock_offset_ms_; }
+  bool has_correct_clock() const;
+  bool has_daemon() const { return is_running() && context_.get_time_ms() >= faults.daemon_outage_end_ms; }
+  bool has_listener() const { return context_.get_time_ms() >= faults.listener_outage_end_ms; }
+  bool is_ready() const;
+  uint64_t get_connection_count() const;
+  // Connections opened by a server, or completions validated by a filter.
+  uint64_t get_acceptance_count() const;
 
   // The true times of past events, for the checkers.
   int64_t get_start_time_ms() const { return start_time_ms_; }
@@ -59,13 +72,12 @@ class Node final : private lab::PacketSink {
   bool is_healthy_since(int64_t time_ms) const;
 
   NodeFaults faults;
+  Traffic<uint64_t> client_counts;  // without the checkers' packets
   std::function<void(Packet)> send_to_client;
 
  private:
   void send_packet(const Endpoint& peer, PacketView packet) override;
   const BatchResult& process_batch(std::span<const PacketView> batch, const LiveKeys& keys);
-  uint64_t get_connection_count() const;
-  uint64_t get_acceptance_count() const;
 
   Context& context_;
   Role role_;

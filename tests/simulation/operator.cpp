@@ -1,9 +1,6 @@
 #include "simulation/operator.hpp"
 
-#include <algorithm>
 #include <utility>
-
-#include "keyring/derive.hpp"
 
 namespace syntick::simulation {
 namespace {
@@ -27,7 +24,7 @@ Operator::Operator(Context& context, Fleet& fleet)
 void Operator::poll_nodes() {
   if (context_.get_time_ms() < resume_time_ms_) return;
   const Keyring& master = fleet_.master;
-  const std::vector<NodeReport> reports = fetch_reports();
+  const std::vector<NodeReport> reports = get_reports(fleet_.fetch_statuses(clock_offset_ms_));
   if (fleet_.emergency_end_ms == kUnconfirmed) {
     if (find_unconfirmed_nodes(master, reports).empty()) fleet_.emergency_end_ms = context_.get_time_ms();
     return;
@@ -51,6 +48,11 @@ void Operator::rotate_in_emergency() {
   context_.count_event("emergency rotations");
   fleet_.emergency_end_ms = kUnconfirmed;
   replace_master(replace_all_keys(fleet_.master, context_.draw_key()));
+  fleet_.emergency_generation = fleet_.master.generation;
+  // One filter in the path misses it.
+  Node& filter = fleet_.draw_filter();
+  filter.faults.source_outage_end_ms = context_.get_time_ms() + 15'000;
+  if (filter.is_running()) fleet_.router.insert_filter(filter);
 }
 
 void Operator::replace_master(Keyring keyring) {
@@ -60,26 +62,6 @@ void Operator::replace_master(Keyring keyring) {
     context_.schedule_after(context_.draw_between(0, max_delay_ms),
                             [&node, master = fleet_.master] { node.publish_keyring(master); });
   }
-}
-
-std::vector<NodeReport> Operator::fetch_reports() {
-  std::vector<Fingerprint> master_keys;
-  std::ranges::transform(fleet_.master.keys, std::back_inserter(master_keys), derive_fingerprint);
-  const int64_t now_ms = context_.get_time_ms() + clock_offset_ms_;
-  std::vector<NodeReport> reports;
-  for (Node& node : fleet_.nodes) {
-    NodeReport& report = reports.emplace_back(
-        NodeReport{.name = node.get_name(),
-                   .error = node.is_running() ? "" : "connection refused",
-                   .keyring = node.get_keyring_report(),
-                   .request_time_ms = now_ms - context_.draw_between(0, kMaxStatusDelayMs),
-                   .reply_time_ms = now_ms + context_.draw_between(0, kMaxStatusDelayMs)});
-    for (const KeyReport& key : report.keyring.keys) {
-      if (std::ranges::count(master_keys, key.fingerprint) != 0)
-        report.authenticated_keys.push_back(key.fingerprint);
-    }
-  }
-  return reports;
 }
 
 }  // namespace syntick::simulation

@@ -6,9 +6,6 @@
 
 namespace syntick::simulation {
 
-// Half the longest round-trip time of a status request.
-inline constexpr int64_t kMaxStatusDelayMs = 25;
-
 class Operator {
  public:
   Operator(Context& context, Fleet& fleet);
@@ -20,7 +17,6 @@ class Operator {
   void poll_nodes();
   void rotate_in_emergency();
   void replace_master(Keyring keyring);
-  std::vector<NodeReport> fetch_reports();
 
   Context& context_;
   Fleet& fleet_;

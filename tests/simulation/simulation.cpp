@@ -3,6 +3,7 @@
 #include "simulation/clients.hpp"
 #include "simulation/cookie_checkers.hpp"
 #include "simulation/operator.hpp"
+#include "simulation/watchers.hpp"
 
 namespace syntick::simulation {
 
@@ -11,6 +12,7 @@ Report run_simulation(const Options& options) {
   Fleet fleet(context);
   FaultInjector faults(context, fleet);
   Operator fleet_operator(context, fleet);
+  Watchers watchers(context, fleet, faults);
   Clients clients(context, fleet, faults);
   GenuineCookieChecker genuine_cookie_checker(context, fleet);
   ForgeryChecker forgery_checker(context, fleet);

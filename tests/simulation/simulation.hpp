@@ -9,17 +9,24 @@
 
 namespace syntick::simulation {
 
-enum class Promise : uint8_t { kP1 = 1, kP2, kP3, kP4, kP5, kP6 };
+enum class Promise : uint8_t { kP1 = 1, kP2, kP3, kP4, kP5, kP6, kP7, kP8, kWatch };
+
+inline std::string get_name(Promise promise) {
+  return promise == Promise::kWatch ? "Watch" : "P" + std::to_string(static_cast<int>(promise));
+}
 
 // A deliberate defect around the production code, which a checker must detect.
 enum class Defect : uint8_t {
   kNone,
-  kUnconfirmedSteps,  // the operator takes rotation steps without waiting for the nodes
-  kUnstableRouting,   // the router's choice of server depends on the number of filters
-  kLeakedSecret,      // the forger holds the active key
-  kRewrittenCookies,  // a middlebox changes the sequence number of the filters' SYN-ACKs
-  kLateExpiry,        // the operator adds 1 s to the rotation time
-  kSynTable,          // nodes store each SYN
+  kUnconfirmedSteps,       // the operator takes rotation steps without waiting for the nodes
+  kUnstableRouting,        // the router's choice of server depends on the number of filters
+  kLeakedSecret,           // the forger holds the active key
+  kRewrittenCookies,       // a middlebox changes the sequence number of the filters' SYN-ACKs
+  kLateExpiry,             // the operator adds 1 s to the rotation time
+  kSynTable,               // nodes store each SYN
+  kRouteFollowsReadiness,  // a server is withdrawn after 15 s without readiness, as in version 0.1.0
+  kUncheckedInsertions,    // the operator inserts filters whatever the nodes report
+  kNoEjections,            // no decision of `watch` takes effect, as in version 0.1.0
 };
 
 struct Options {

@@ -49,14 +49,15 @@ TEST_P(SeedTest, AllPromisesHold) {
   Report report = run_simulation({.seed = GetParam(), .server_count = server_count});
   RecordProperty("packet digest", std::to_string(report.packet_digest));
   for (const auto& [promise, description] : report.violations) {
-    ADD_FAILURE() << "SYNTICK_SEEDS=" << GetParam() << " SYNTICK_SERVER_COUNT=" << server_count << ": P"
-                  << static_cast<int>(promise) << " " << description;
+    ADD_FAILURE() << "SYNTICK_SEEDS=" << GetParam() << " SYNTICK_SERVER_COUNT=" << server_count << ": "
+                  << get_name(promise) << " " << description;
   }
   for (const auto& [name, count] : report.event_counts) RecordProperty(name, std::to_string(count));
   // A run that exercised nothing would also have no violation.
   for (const char* name : {"client SYNs answered by a filter", "client SYNs answered by a server", "crashes",
                            "sessions completed", "sessions completed on a reused tuple", "retire steps",
-                           "genuine cookies presented", "forgeries presented", "expired keys presented"}) {
+                           "genuine cookies presented", "forgeries presented", "expired keys presented",
+                           "servers unready", "filters ejected", "insertions checked"}) {
     EXPECT_GT(report.event_counts[name], 0U) << name;
   }
 }
@@ -72,16 +73,24 @@ TEST(Simulation, SeedDeterminesTheRun) {
   EXPECT_NE(run_simulation(options).packet_digest, report.packet_digest);
 }
 
-// Without the defect, SeedDeterminesTheRun finds no violation under the same options.
 class DefectTest : public testing::TestWithParam<std::pair<Promise, Defect>> {};
 
+// A short run may lack the fault that exposes the defect.
 TEST_P(DefectTest, CheckerDetectsTheDefect) {
+  constexpr uint64_t kMaxSeed = 8;
   const auto [promise, defect] = GetParam();
-  Options options = make_small_options(defect);
-  options.stop_at_violation = promise;
-  Report report = run_simulation(options);
-  ASSERT_TRUE(report.violations.contains(promise));
-  std::cout << "detected " << report.violations[promise] << "\n";
+  for (Options options = make_small_options(defect); options.seed <= kMaxSeed; ++options.seed) {
+    options.stop_at_violation = promise;
+    Report report = run_simulation(options);
+    if (!report.violations.contains(promise)) continue;
+    std::cout << "detected with seed " << options.seed << " " << report.violations[promise] << "\n";
+    options.defect = Defect::kNone;
+    // SeedDeterminesTheRun is the control for seed 1.
+    if (options.seed == 1) return;
+    EXPECT_THAT(run_simulation(options).violations, IsEmpty());
+    return;
+  }
+  FAIL() << "no violation with seeds 1 to " << kMaxSeed;
 }
 
 INSTANTIATE_TEST_SUITE_P(Promises, DefectTest,
@@ -90,10 +99,11 @@ INSTANTIATE_TEST_SUITE_P(Promises, DefectTest,
                                          std::pair(Promise::kP3, Defect::kLeakedSecret),
                                          std::pair(Promise::kP4, Defect::kRewrittenCookies),
                                          std::pair(Promise::kP5, Defect::kLateExpiry),
-                                         std::pair(Promise::kP6, Defect::kSynTable)),
-                         [](const auto& test) {
-                           return "P" + std::to_string(static_cast<int>(test.param.first));
-                         });
+                                         std::pair(Promise::kP6, Defect::kSynTable),
+                                         std::pair(Promise::kP7, Defect::kRouteFollowsReadiness),
+                                         std::pair(Promise::kP8, Defect::kUncheckedInsertions),
+                                         std::pair(Promise::kWatch, Defect::kNoEjections)),
+                         [](const auto& test) { return get_name(test.param.first); });
 
 }  // namespace
 }  // namespace syntick::simulation
