@@ -57,3 +57,22 @@ Writing the checkers' exemptions showed two limits, now in docs/keyring.md. A cl
 the old key on that node; that is the price of never reviving one. And T is computed from lower bounds, so that the key does
 not outlive 125 s; a clock that later moves to the limit of the skew can therefore end it one status round trip early. No
 seed hit the second.
+
+## Routing and `watch`
+
+The first version gave each tuple a fixed server, so it could not see the worst fault that the product had: a route that
+followed readiness. The router is now a model of the routing scripts, with buckets and blocks, and two instances of the production
+`Watch` poll it every 250 ms. With the old rule as a defect, seed 2 resets a session after 32 s. New faults changed every seed's
+draws, and two defects were then missed by seed 1; a defect's test now tries up to eight seeds and reruns that seed without it.
+
+100 seeds with 10 servers and 24 with 200 found:
+
+| Finding | Outcome |
+|---|---|
+| While one filter had a wrong clock, `watch` blamed the lost connections on a second, fit filter and ejected both (3 seeds) | Fixed: samples taken with an unfit filter in the path are not used. |
+| A wrong data path took 3.1 to 3.4 s to eject, at 50 connections/s and with a fifth of the servers unready (2 seeds) | Late handshakes keep the loss from being total, and noise in the SYN count restarts the confirmation. |
+| A listener that returns opens its backlog of old handshakes, which hides a wrong data path for a few seconds | A limit of judging by counts. The deadline's checker exempts it. |
+| A cookie of exactly 120 s was refused by a clock at the limit of the skew (1 seed) | The second limit above, which no seed had hit before. |
+
+A wrong guess: connections that opened through a filter with altered SYN-ACKs looked like a hole in the cookie. They were that
+backlog. A seed with 200 servers now takes 11 to 12 s instead of 8 to 9 s.

@@ -89,6 +89,8 @@ void Watch::update_record(size_t index, const RouteStates& routes, bool has_rest
     stable_duration_ms_ = 0;
     if (is_in_path) record.route_change_ms = view.monotonic_ms;
   }
+  // Its losses have a known cause, and must not be blamed on the other filters.
+  if (is_in_path && fitness == Fitness::kUnfit) stable_duration_ms_ = 0;
   if (is_in_path && view.monotonic_ms - record.route_change_ms >= kBackoffResetMs) record.backoff_ms = 0;
 
   // This also times an ejection by another watch, or by one that has ended.
