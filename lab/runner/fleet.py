@@ -15,7 +15,7 @@ from runner.scenario import Event, Role
 
 # Bounds the work between two turns of the event loop, which also keeps the timeline.
 MAX_CONCURRENT_OPERATIONS = 16
-SYN_OUTCOMES = ("syn_answered", "shed", "no_keyring", "mss_too_small")
+SYN_OUTCOMES = ("syn_answered", "shed", "no_keyring", "standby", "small_mss", "mss_too_small")
 
 
 class LocalFleet:

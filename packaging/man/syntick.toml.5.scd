@@ -34,8 +34,14 @@ underscores or dashes. A flag overrides its key. An unknown key is an error. *sy
 *datagrams_per_send*
 	The most tunnel datagrams in one segmented send. The default is 128; 1 turns segmentation off.
 
-*max_reply_rate*
-	A filter's limit on SYN-ACKs per second. Real clients are shed in the same proportion as forged ones.
+*max_reply_rate*, *max_unproven_reply_rate*
+	A filter's limits on SYN-ACKs per second: to all sources, and to those that have completed no handshake.
+
+*proven_sources*
+	A file of addresses or prefixes, one per line, that a filter prefers from the start as if they had completed one.
+
+*standby_rate*, *standby_hold_s*
+	A filter passes SYNs to the servers until their rate exceeds the first, and again after that many quiet seconds (default 10).
 
 *offload*
 	A filter answers SYNs inside its XDP program. The default is true; with false,

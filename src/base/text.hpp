@@ -8,6 +8,7 @@
 
 namespace syntick {
 
+inline constexpr std::string_view kByteOrderMark = "\ufeff";
 inline constexpr std::string_view kNoBreakSpace = "\u00a0";  // common in text copied from a web page
 
 std::string_view trim_whitespace(std::string_view text);

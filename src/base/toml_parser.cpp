@@ -29,7 +29,6 @@ struct ParserAssertion : std::exception {};
 namespace syntick {
 namespace {
 
-constexpr std::string_view kByteOrderMark = "\ufeff";
 constexpr int kMaxDepth = 16;
 constexpr size_t kMaxQuotedLength = 120;
 

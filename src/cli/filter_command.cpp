@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "base/errors.hpp"
 #include "cli/commands.hpp"
 #include "filter/transport.hpp"
@@ -17,19 +19,27 @@ class FilterDaemon final : public Daemon {
 
   void declare_options(OptionSet& options) override {
     declare_node_options(options, config_);
-    options.add_integer("max-reply-rate",
-                        "Most SYN-ACKs per second, divided evenly between the workers; 0 means no limit. "
-                        "Real clients' SYNs are shed in the same proportion as forged ones",
-                        max_reply_rate_, 0, 10'000'000'000);
+    policy_.declare_options(options);
     for (const auto& transport : transports_) transport->declare_options(options);
     options.add_validator([this] { select_transport(); });
   }
 
   void run() override {
     Node node("filter", config_);
-    const double reply_rate = transport_->reserve_reply_rate(static_cast<double>(max_reply_rate_));
+    policy_.max_reply_rate = static_cast<uint64_t>(
+        std::ceil(transport_->reserve_reply_rate(static_cast<double>(policy_.max_reply_rate))));
+    const std::shared_ptr<FilterState> state = make_filter_state(policy_, true);
     for (uint32_t index = 0; index < config_.worker_count; ++index)
-      filters_.emplace_back(config_.services, reply_rate / config_.worker_count);
+      filters_.emplace_back(config_.services, state).follow_services(service_updates_);
+    if (transport_->is_reloadable()) {
+      node.set_reload_handler([this, state](const ServiceSet& services) {
+        service_updates_.store_value(services);
+        policy_.apply_limits(*state);
+      });
+    }
+    node.add_traffic_source([this](TrafficCounts& totals) {
+      for (const Filter& filter : filters_) filter.get_counters().traffic.add_to_totals(totals);
+    });
     add_metrics(node.get_metrics());
     transport_->add_workers(node, config_, filters_);
     node.run();
@@ -80,7 +90,8 @@ class FilterDaemon final : public Daemon {
   }
 
   NodeConfig config_;
-  uint64_t max_reply_rate_ = 0;
+  FilterPolicy policy_;
+  Published<ServiceSet> service_updates_;
   std::deque<Filter> filters_;
   std::vector<std::unique_ptr<FilterTransport>> transports_;
   FilterTransport* transport_ = nullptr;

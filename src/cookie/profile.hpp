@@ -83,7 +83,7 @@ struct ProfileTable {
 
   // Flags of an entry, above its profile index.
   static constexpr uint32_t kIsInexact = kProfileCount;
-  // A scale that is understated by more than 1 gives the client less window than no scaling does.
+  // A scale that is understated by more than 2 gains little over no scaling (journal/cookie-layout.md).
   static constexpr uint32_t kNeedsTimestamps = 2 * kProfileCount;
 
   // A plain struct: clang writes invalid BTF for a global whose type has static or function members.
@@ -98,7 +98,7 @@ struct ProfileTable {
       const uint32_t row = index / kColumnCount;
       uint32_t value = find_scaled_profile(kFirstMss + index % kColumnCount * 4, row, row != kNoSackRow);
       const uint32_t shortfall = row - kProfiles[value].window_scale;
-      if (value == kAnyScaleProfile || shortfall > 1) value |= kIsInexact | kNeedsTimestamps;
+      if (value == kAnyScaleProfile || shortfall > 2) value |= kIsInexact | kNeedsTimestamps;
       entries.values[index] = static_cast<uint8_t>(shortfall == 0 ? value : value | kIsInexact);
     }
     return entries;

@@ -16,8 +16,10 @@
 namespace syntick {
 namespace {
 
-constexpr uint32_t kMaxFrameSize = 256 * 1024;
+constexpr uint32_t kMaxFrameSize = 1024 * 1024;
 constexpr uint32_t kUdpHeaderSize = 8;
+constexpr uint32_t kMinAggregateSize = 576;
+constexpr uint32_t kIpChecksumOffset = 10;
 constexpr uint32_t kTcpChecksumOffset = 16;
 constexpr int kLinkTypeRaw = 101;  // DLT_RAW as a file spells it
 
@@ -80,17 +82,45 @@ bool contains_all_headers(const uint8_t* data, uint32_t captured_size) {
          segment.payload_offset <= captured_size;
 }
 
-// With checksum offload, and after GRO, Linux captures the sum of the pseudo-header alone.
-void restore_tcp_checksum(std::span<uint8_t> packet, uint32_t captured_size) {
+// An aggregate of segments has the IP length 0 before segmentation offload, and above 64 KiB (BIG TCP).
+// Writes the length that `packet` has, up to the largest possible, and returns true for such an aggregate.
+bool restore_ip_length(std::span<uint8_t> packet) {
+  if (packet.size() <= kMinAggregateSize) return false;
+  const bool is_ipv4 = packet[0] >> 4 == 4;
+  uint8_t* const field = packet.data() + (is_ipv4 ? 2 : 4);
+  if (load_be16(field) != 0) return false;
+  const auto size = static_cast<uint32_t>(std::min<size_t>(packet.size(), UINT16_MAX));
+  store_be16(field, static_cast<uint16_t>(is_ipv4 ? size : size - kIpv6HeaderSize));
+  Segment segment;
+  if (parse_segment({packet.data(), size}, segment) == ParseStatus::kOk && (segment.flags & kSyn) == 0)
+    return true;
+  store_be16(field, 0);
+  return false;
+}
+
+// Replaces the checksums that say nothing about the packets on the wire. With checksum offload, Linux
+// captures the sum of the pseudo-header alone, and Windows an IP checksum of 0. An aggregate may have its
+// first segment's.
+void restore_checksums(std::span<uint8_t> packet, uint32_t captured_size, bool has_restored_length) {
   Segment segment;
   const ParseStatus status = parse_segment({packet.data(), static_cast<uint32_t>(packet.size())}, segment);
   if (status != ParseStatus::kOk && status != ParseStatus::kBadOptions) return;
+  uint8_t* const ip_checksum = &packet[kIpChecksumOffset];
+  const bool has_stale_ip_checksum =
+      segment.flow.is_ipv4() && (has_restored_length || load_be16(ip_checksum) == 0);
+  if (has_stale_ip_checksum) {
+    store_be16(ip_checksum, 0);
+    store_raw(ip_checksum, finish_checksum(sum_bytes(packet.data(), segment.tcp_offset)));
+  }
   uint8_t* const tcp = &packet[segment.tcp_offset];
   const uint32_t tcp_size = segment.payload_offset - segment.tcp_offset + segment.payload_size;
   const uint64_t pseudo_header_sum = sum_pseudo_header(segment.flow, tcp_size);
   const bool is_offloaded = load_raw<uint16_t>(tcp + kTcpChecksumOffset) ==
                             static_cast<uint16_t>(~finish_checksum(pseudo_header_sum));
-  if (!is_offloaded && segment.tcp_offset + tcp_size <= captured_size) return;
+  const bool is_aggregate = has_restored_length || segment.payload_size > kMaxFleetMss;
+  if (!is_offloaded && !is_aggregate && !has_stale_ip_checksum &&
+      segment.tcp_offset + tcp_size <= captured_size)
+    return;
   store_raw<uint16_t>(tcp + kTcpChecksumOffset, 0);
   store_raw(tcp + kTcpChecksumOffset, finish_checksum(pseudo_header_sum + sum_bytes(tcp, tcp_size)));
 }
@@ -111,7 +141,9 @@ std::vector<CapturedPacket> extract_packets(uint64_t frame_number, const Capture
   for (const PacketView packet : tunnel_port ? unwrap_packet(outer, *tunnel_port) : std::vector{outer}) {
     const auto offset = static_cast<uint32_t>(packet.data - buffer.data());
     const uint32_t packet_captured_size = captured_size - std::min(offset, captured_size);
-    restore_tcp_checksum(std::span(buffer).subspan(offset, packet.size), packet_captured_size);
+    const std::span bytes = std::span(buffer).subspan(offset, packet.size);
+    const bool has_restored_length = restore_ip_length(bytes);
+    restore_checksums(bytes, packet_captured_size, has_restored_length);
     packets.push_back(
         {frame_number, frame.unix_time_us, packet,
          packet_captured_size >= packet.size || contains_all_headers(packet.data, packet_captured_size)});

@@ -13,7 +13,7 @@ struct CapturedPacket {
   uint64_t frame_number;  // from 1, as Wireshark counts
   int64_t unix_time_us;
   // Empty if the frame is not IP. Bytes that the capture omitted read as zero, and kPacketReadSize bytes are
-  // readable. A TCP checksum that says nothing about the packet on the wire, because of checksum offload or
+  // readable. A checksum or IP length that says nothing about the packets on the wire, because of offloads or
   // omitted bytes, is replaced by a correct one.
   PacketView packet;
   bool has_all_headers;  // false if the capture's snapshot length cut into them

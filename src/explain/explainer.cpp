@@ -49,7 +49,8 @@ Explanation Explainer::explain_packet(const CapturedPacket& captured) {
 Outcome Explainer::get_outcome(PacketView packet, int64_t unix_time_ms) {
   if (packet.size == 0) return Outcome::kOtherTraffic;
   responder_.process_batch({&packet, 1}, diagnoser_.get_live_keys(unix_time_ms), 1, *result_);
-  return result_->outcomes[0];
+  // Only a flood of them exceeds the rate at which a filter passes them.
+  return result_->outcomes[0] == Outcome::kMssTooSmall ? Outcome::kSmallMss : result_->outcomes[0];
 }
 
 // A SYN-ACK is diagnosed as the completion that it asks for, which shows whether its issuer has the right key

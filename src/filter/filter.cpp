@@ -1,25 +1,121 @@
 #include "filter/filter.hpp"
 
-namespace syntick {
+#include "packet/parse.hpp"
 
-Filter::Filter(const ServiceSet& services, double max_reply_rate, InstructionSet instruction_set)
-    : responder_(services, instruction_set), shedder_(max_reply_rate) {}
+namespace syntick {
+namespace {
+
+// `packet` is a SYN that Responder has checked.
+SYNTICK_INLINE void load_syn_identity(PacketView packet, Flow& flow, uint32_t& sequence) {
+  IpHeader header{};
+  parse_ip_header(packet.data, packet.data + packet.size, header);
+  const uint8_t* tcp = packet.data + header.header_size;
+  flow = {header.source, header.destination, load_be16(tcp), load_be16(tcp + 2)};
+  sequence = load_be32(tcp + 4);
+}
+
+}  // namespace
+
+Filter::Filter(const ServiceSet& services, std::shared_ptr<FilterState> state, InstructionSet instruction_set)
+    : responder_(services, instruction_set), state_(std::move(state)) {}
 
 void Filter::update_load(int64_t monotonic_ns, const QueueState& queue) {
+  if (service_updates_ != nullptr) {
+    if (const auto services = service_updates_->take_update(services_version_))
+      responder_.set_services(*services);
+  }
+  now_ns_ = static_cast<uint64_t>(monotonic_ns);
+  queue_delay_ns_ = static_cast<uint64_t>(std::max<int64_t>(queue.delay_ns, 0));
   shedder_.update_load(monotonic_ns, queue);
   counters_.queue_overflows.add(queue.overflow_count);
+  state_->shares.flush_counts(shed_state_, now_ns_);
 }
 
 const BatchResult& Filter::process_batch(std::span<const PacketView> packets, const LiveKeys& keys) {
-  responder_.process_batch(packets, keys, shedder_.get_reply_budget(static_cast<uint32_t>(packets.size())),
-                           result_);
-  shedder_.charge_replies(result_.reply_count);
+  const auto packet_count = static_cast<uint32_t>(packets.size());
+  const uint32_t queue_share = shedder_.get_reply_budget(kFullShare);
+  const bool is_selecting = state_->shares.is_selecting(queue_share);
+  responder_.process_batch(packets, keys, is_selecting ? 0 : kMaxBatchSize, result_);
+  if (!pass_syns_on_standby(packet_count)) {
+    if (!is_selecting) {
+      result_.limit_replies(packet_count,
+                            state_->shares.admit_all_syns(shed_state_, result_.reply_count, now_ns_));
+    } else if (queue_share != 0) {
+      answer_selected_syns(packets, keys, queue_share);
+    }
+    visit_outcomes(result_.outcomes, packet_count, Outcome::kMssTooSmall,
+                   [&](uint32_t index) { result_.outcomes[index] = state_->admit_small_mss_syn(now_ns_); });
+  }
 
+  const uint32_t segment_count = count_outcomes();
+  PacketBits completions{};
+  if (segment_count != 0) validate_segments(packets, keys, segment_count, completions);
+  counters_.traffic.count_batch(result_, packet_count, completions);
+  return result_;
+}
+
+// The servers' own TCP decides about a SYN's MSS and options, as it would without a filter.
+bool Filter::pass_syns_on_standby(uint32_t packet_count) {
+  if (state_->standby.rate.load() == 0) return false;
+  PacketBits syns{};
+  uint32_t syn_count = 0;
+  for (uint32_t first = 0; first < packet_count; first += kMaxChunkSize) {
+    uint64_t& bits = syns[first / kMaxChunkSize];
+    for (const Outcome outcome :
+         {Outcome::kSynAnswered, Outcome::kShed, Outcome::kMssTooSmall, Outcome::kBadOptions}) {
+      bits |= find_bytes(result_.outcomes + first, outcome);
+    }
+    bits &= find_bytes(result_.tcp_flags + first, kSyn, kSyn) & get_chunk_mask(first, packet_count);
+    syn_count += static_cast<uint32_t>(std::popcount(bits));
+  }
+  if (!state_->standby.should_pass_syns(syn_count, now_ns_, queue_delay_ns_)) return false;
+  for (uint32_t first = 0; first < packet_count; first += kMaxChunkSize) {
+    visit_bits(syns[first / kMaxChunkSize], first,
+               [&](uint32_t index) { result_.outcomes[index] = Outcome::kStandby; });
+  }
+  result_.count_outcomes(packet_count);
+  return true;
+}
+
+// Two passes, so that the cache misses of a batch's lookups overlap.
+void Filter::answer_selected_syns(std::span<const PacketView> packets, const LiveKeys& keys,
+                                  uint32_t queue_share) {
+  struct Syn {
+    Flow flow;
+    uint32_t sequence;
+    uint64_t source_hash;
+  } syns[kMaxBatchSize];
+  uint16_t indexes[kMaxBatchSize];
+  uint32_t syn_count = 0;
+  ProvenSources& sources = state_->sources;
+  const bool has_lookups = state_->shares.should_classify_sources(queue_share);
+  visit_outcomes(result_.outcomes, static_cast<uint32_t>(packets.size()), Outcome::kShed,
+                 [&](uint32_t index) {
+                   Syn& syn = syns[syn_count];
+                   indexes[syn_count++] = static_cast<uint16_t>(index);
+                   load_syn_identity(packets[index], syn.flow, syn.sequence);
+                   if (!has_lookups) return;
+                   syn.source_hash = sources.hash_source(syn.flow.source);
+                   __builtin_prefetch(&sources.get_bucket(syn.source_hash));
+                 });
+
+  uint32_t selected_count = 0;
+  for (uint32_t position = 0; position < syn_count; ++position) {
+    const Syn& syn = syns[position];
+    const SourceClass source_class = has_lookups
+                                         ? sources.classify_syn(syn.flow.source, syn.source_hash, now_ns_)
+                                         : SourceClass::kUnproven;
+    indexes[selected_count] = indexes[position];
+    selected_count +=
+        state_->shares.admit_syn(shed_state_, syn.flow, syn.sequence, source_class, queue_share, now_ns_);
+  }
+  responder_.answer_shed_syns(packets, std::span(indexes, selected_count), keys, result_);
+}
+
+// Returns the number of kSegment packets.
+uint32_t Filter::count_outcomes() {
   const auto count_packets = [&](Outcome outcome, uint32_t count) {
     counters_.packets[static_cast<size_t>(outcome)].add(count);
-  };
-  const auto count_completions = [&](Validation validation, uint32_t count) {
-    counters_.completions[static_cast<size_t>(validation)].add(count);
   };
   count_packets(Outcome::kSynAnswered, result_.reply_count);
   count_packets(Outcome::kShed, result_.shed_count);
@@ -32,16 +128,28 @@ const BatchResult& Filter::process_batch(std::span<const PacketView> packets, co
     }
   }
   count_packets(Outcome::kSegment, segment_count);
+  return segment_count;
+}
 
-  // The result is only counted: a forged ACK looks like a segment of a session that predates the filter.
-  if (shedder_.is_backlogged()) {
-    count_completions(Validation::kSkipped, segment_count);
-  } else {
-    const CompletionCounts counts = responder_.count_completions(packets, result_, keys);
-    count_completions(Validation::kValid, counts.valid);
-    count_completions(Validation::kInvalid, counts.invalid);
+// Every segment passes, whatever the result: a forged ACK looks like one of a session that predates the
+// filter.
+void Filter::validate_segments(std::span<const PacketView> packets, const LiveKeys& keys,
+                               uint32_t segment_count, PacketBits& completions) {
+  const auto count_completions = [&](Validation validation, uint32_t count) {
+    counters_.completions[static_cast<size_t>(validation)].add(count);
+  };
+  if (shedder_.is_backlogged() && ++loaded_batch_count_ % kValidationSampleInterval != 0)
+    return count_completions(Validation::kSkipped, segment_count);
+  const CompletionCounts counts = responder_.count_completions(packets, result_, keys);
+  count_completions(Validation::kInvalid, counts.invalid);
+  for (const uint16_t index : std::span(counts.valid_indexes, counts.valid)) {
+    Segment completion;
+    parse_segment(packets[index], completion);
+    const Validation validation = state_->record_completion(completion);
+    count_completions(validation, 1);
+    if (validation == Validation::kValid)
+      completions[index / kMaxChunkSize] |= uint64_t{1} << index % kMaxChunkSize;
   }
-  return result_;
 }
 
 }  // namespace syntick

@@ -1,8 +1,9 @@
 // One filter worker's verdicts and counters. Has no socket or clock, and never allocates.
 #pragma once
 
-#include "base/counter.hpp"
-#include "responder/responder.hpp"
+#include "filter/policy.hpp"
+#include "filter/traffic_counter.hpp"
+#include "node/published.hpp"
 #include "responder/shedder.hpp"
 
 namespace syntick {
@@ -12,13 +13,20 @@ struct FilterCounters {
   Counter packets[kOutcomeCount];
   Counter completions[kValidationCount];
   Counter queue_overflows;
+  TrafficCounter traffic;
 };
 
 class Filter {
  public:
-  // `max_reply_rate` is in SYN-ACKs per second for this worker; 0 means no limit.
-  explicit Filter(const ServiceSet& services, double max_reply_rate = 0,
+  // Under load, the segments of one batch in this many are validated.
+  static constexpr uint32_t kValidationSampleInterval = 16;
+
+  // All workers of a node share one `state`.
+  explicit Filter(const ServiceSet& services, std::shared_ptr<FilterState> state = make_filter_state(),
                   InstructionSet instruction_set = get_supported_instruction_sets().back());
+
+  // Takes its services from `updates` from the next update_load() on. `updates` must outlive the filter.
+  void follow_services(const Published<ServiceSet>& updates) { service_updates_ = &updates; }
 
   // Call before the batches of each receive call.
   void update_load(int64_t monotonic_ns, const QueueState& queue);
@@ -31,8 +39,21 @@ class Filter {
   const FilterCounters& get_counters() const { return counters_; }
 
  private:
+  bool pass_syns_on_standby(uint32_t packet_count);
+  void answer_selected_syns(std::span<const PacketView> packets, const LiveKeys& keys, uint32_t queue_share);
+  uint32_t count_outcomes();
+  void validate_segments(std::span<const PacketView> packets, const LiveKeys& keys, uint32_t segment_count,
+                         PacketBits& completions);
+
   Responder responder_;
+  const Published<ServiceSet>* service_updates_ = nullptr;
+  uint64_t services_version_ = 0;
   Shedder shedder_;
+  std::shared_ptr<FilterState> state_;
+  QueueShedState shed_state_{};
+  uint64_t now_ns_ = 0;
+  uint64_t queue_delay_ns_ = 0;
+  uint32_t loaded_batch_count_ = 0;
   BatchResult result_{};
   FilterCounters counters_;
 };

@@ -21,6 +21,9 @@ class FilterTransport {
   // Takes the part of `max_reply_rate` that the transport uses without a Filter, and returns the rest.
   virtual double reserve_reply_rate(double max_reply_rate) { return max_reply_rate; }
 
+  // True if the Filters and their FilterState hold all settings that a reload changes.
+  virtual bool is_reloadable() const { return false; }
+
   // Opens the sockets, and adds to `node` one worker for each of `filters` and any metrics of its own.
   virtual void add_workers(Node& node, const NodeConfig& config, std::deque<Filter>& filters) = 0;
 

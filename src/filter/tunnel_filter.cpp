@@ -1,7 +1,5 @@
 #include "filter/tunnel_filter.hpp"
 
-#include <algorithm>
-
 namespace syntick {
 namespace {
 
@@ -15,16 +13,16 @@ void write_passed_packets(TunnelWriter& writer, uint32_t destination, std::span<
   }
 }
 
-// The answered SYNs are the runs between the other packets. The shed SYNs all come after them.
-void write_replies(TunnelWriter& writer, uint32_t destination, const BatchResult& result) {
-  uint32_t first = 0;
-  uint32_t remaining_count = result.reply_count;
-  for (uint32_t other = 0; remaining_count != 0; ++other) {
-    const uint32_t run_end = other < result.other_count ? result.other_indexes[other] : kMaxBatchSize;
-    const uint32_t count = std::min(run_end - first, remaining_count);
-    if (count != 0) writer.write_replies(destination, result, first, first + count);
-    remaining_count -= count;
-    first = run_end + 1;
+// Copies each run of answered SYNs in one call.
+void write_replies(TunnelWriter& writer, uint32_t destination, const BatchResult& result,
+                   uint32_t packet_count) {
+  for (uint32_t first = 0; first < packet_count; first += kMaxChunkSize) {
+    const uint64_t answered =
+        find_bytes(result.outcomes + first, Outcome::kSynAnswered) & get_chunk_mask(first, packet_count);
+    visit_bits(answered & ~(answered << 1), 0, [&](uint32_t start) {
+      const auto run_size = static_cast<uint32_t>(std::countr_one(answered >> start));
+      writer.write_replies(destination, result, first + start, first + start + run_size);
+    });
   }
 }
 
@@ -35,7 +33,7 @@ void filter_received_packets(TunnelPort& port, Filter& filter, const LiveKeys& k
     const BatchResult& result = filter.process_batch(batch->packets, keys);
     const uint32_t destination = port.find_destination(batch->peer);
     write_passed_packets(port.get_writer(), destination, batch->packets, result);
-    write_replies(port.get_writer(), destination, result);
+    write_replies(port.get_writer(), destination, result, static_cast<uint32_t>(batch->packets.size()));
   }
   port.flush_packets();
 }

@@ -29,10 +29,7 @@ Traffic<uint64_t> parse_counts(const nlohmann::json& counters) {
   for (uint32_t index = 0; index < kOutcomeCount; ++index) {
     const auto outcome = static_cast<Outcome>(index);
     const uint64_t count = packets.value(kOutcomeNames[index], uint64_t{0});
-    if (outcome == Outcome::kSynAnswered || outcome == Outcome::kShed || outcome == Outcome::kNoKeyring ||
-        outcome == Outcome::kMssTooSmall) {
-      counts.syns += count;
-    }
+    if (is_syn_outcome(outcome)) counts.syns += count;
     if (outcome == Outcome::kSynAnswered) counts.answered_syns = count;
     if (outcome == Outcome::kShed) counts.shed_syns = count;
     if (get_verdict(outcome) == Verdict::kDrop) counts.drops += count;

@@ -45,11 +45,20 @@ SYNTICK_INLINE Outcome classify_headers(const uint8_t* data, const uint8_t* end,
   return Outcome::kSynAnswered;
 }
 
+// For a kSegment on its way to a server: drops what no connection of a service can need. A server's own
+// program must not apply this, because the host may connect out from a port in a service's range.
+SYNTICK_INLINE Outcome screen_segment(uint32_t tcp_flags) {
+  if ((tcp_flags & kSyn) != 0) return Outcome::kSynAck;
+  return (tcp_flags & (kAck | kRst)) == 0 ? Outcome::kBadFlags : Outcome::kSegment;
+}
+
 // Applies every check that needs no key. `segment` is complete for kSynAnswered and kSegment.
 SYNTICK_INLINE Outcome classify_packet(PacketView packet, const ServiceSet& services, Segment& segment) {
   const Outcome outcome = classify_headers(packet.data, packet.data + packet.size, services, segment);
   if (outcome != Outcome::kSynAnswered && outcome != Outcome::kSegment) return outcome;
   if (uint32_t{segment.payload_offset} + segment.payload_size > packet.size) return Outcome::kTruncated;
+  if (outcome == Outcome::kSegment && screen_segment(segment.flags) != outcome)
+    return screen_segment(segment.flags);
   if (!has_valid_checksums(packet.data, segment)) return Outcome::kBadChecksum;
   const uint32_t options_offset = segment.tcp_offset + kTcpHeaderSize;
   const ParseStatus status = parse_tcp_options(packet.data + options_offset,

@@ -1,13 +1,11 @@
 #include "responder/responder.hpp"
 
-#include <emmintrin.h>
-
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <cstring>
 
 #include "cookie/syn_ack.hpp"
+#include "responder/byte_masks.hpp"
 #include "responder/classify.hpp"
 
 namespace syntick {
@@ -41,59 +39,112 @@ uint8_t write_reply(const SlotKey& key, const Segment& syn, const SynOffer<uint3
 
 bool is_ipv6_packet(PacketView packet) { return packet.data[0] >> 4 == 6; }
 
-// Calls visit(index) for each index below `count` whose outcome is `value` or, without kIsEqual, another one.
-// Reads `outcomes` up to the next multiple of kMaxChunkSize.
-template <bool kIsEqual, class Visitor>
-SYNTICK_INLINE void visit_outcomes(const Outcome* outcomes, uint32_t count, Outcome value, Visitor visit) {
-  for (uint32_t first = 0; first < count; first += kMaxChunkSize) {
-    uint64_t bits = 0;
-    SYNTICK_UNROLL
-    for (uint32_t offset = 0; offset < kMaxChunkSize; offset += sizeof(__m128i)) {
-      const __m128i bytes = _mm_loadu_si128(reinterpret_cast<const __m128i*>(outcomes + first + offset));
-      const int matches = _mm_movemask_epi8(_mm_cmpeq_epi8(bytes, _mm_set1_epi8(static_cast<char>(value))));
-      bits |= static_cast<uint64_t>(matches) << offset;
-    }
-    bits = (kIsEqual ? bits : ~bits) & ~uint64_t{0} >> (64 - std::min(count - first, kMaxChunkSize));
-    for (; bits != 0; bits &= bits - 1) visit(first + static_cast<uint32_t>(std::countr_zero(bits)));
-  }
+bool has_minimal_header(PacketView packet, bool is_ipv4) {
+  return is_ipv4 ? packet.data[0] == 0x45 : packet.data[6] == kProtocolTcp;
 }
 
-// Runs the kernel of the more common address family over all packets in place, which needs no index lists.
-// The other family's packets are then gathered for theirs.
-void run_kernels(const LaneKernels& kernels, const LaneJob& job) {
-  const std::span sample(job.packets, std::min(job.count, 16U));
-  const bool is_mostly_ipv6 =
-      2 * static_cast<size_t>(std::ranges::count_if(sample, is_ipv6_packet)) > sample.size();
-  kernels.get_family(!is_mostly_ipv6).process_packets(job);
+LaneJob make_job(std::span<const PacketView> packets, const ServiceSet* services, const SlotKey* key,
+                 BatchResult& result, uint32_t first = 0) {
+  return {packets.data(),
+          static_cast<uint32_t>(packets.size()),
+          services,
+          key,
+          result.replies + first,
+          result.reply_sizes + first,
+          result.outcomes + first,
+          result.service_indexes + first,
+          result.tcp_flags + first};
+}
 
+// Some of a batch's packets, each with its index in the batch.
+struct PacketList {
   PacketView packets[kMaxBatchSize];
   uint16_t indexes[kMaxBatchSize];
   uint32_t count = 0;
-  visit_outcomes<true>(job.outcomes, job.count, kUndecided, [&, all = job.packets](uint32_t index) {
-    packets[count] = all[index];
-    indexes[count] = static_cast<uint16_t>(index);
-    count += is_ipv6_packet(all[index]) != is_mostly_ipv6;
-  });
-  if (count < kMinLanePackets) return;
 
-  BatchResult result;
-  kernels.get_family(is_mostly_ipv6)
-      .process_packets(
-          {packets, count, job.services, job.key, result.replies, result.reply_sizes, result.outcomes});
-  const LaneJob output = job;  // a copy, which the byte stores cannot alias
-  for (uint32_t position = 0; position < count; ++position) {
-    const uint16_t index = indexes[position];
-    output.outcomes[index] = result.outcomes[position];
-    std::memcpy(output.reply_sizes + index, result.reply_sizes + position, 1);
-    std::memcpy(output.replies[index], result.replies[position], sizeof(SynAck<uint32_t, false>::words));
+  void add_packet(PacketView packet, uint32_t index) {
+    packets[count] = packet;
+    indexes[count++] = static_cast<uint16_t>(index);
   }
-}
 
-void count_completion(PacketView packet, const LiveKeys& keys, CompletionCounts& counts) {
-  Segment segment;
-  if (parse_segment(packet, segment) != ParseStatus::kOk || !segment.is_completion_candidate()) return;
-  Handshake handshake{};
-  ++(validate_completion(keys, segment, handshake) ? counts.valid : counts.invalid);
+  // `output` is a copy, which the byte stores cannot alias.
+  void scatter_results(const BatchResult& result, const LaneJob output) const {
+    for (uint32_t position = 0, end = count; position < end; ++position) {
+      const uint16_t index = indexes[position];
+      output.outcomes[index] = result.outcomes[position];
+      output.service_indexes[index] = result.service_indexes[position];
+      output.tcp_flags[index] = result.tcp_flags[position];
+      std::memcpy(output.reply_sizes + index, result.reply_sizes + position, 1);
+      std::memcpy(output.replies[index], result.replies[position], sizeof(SynAck<uint32_t, false>::words));
+    }
+  }
+};
+
+// Copies of packets without their IP options or extension headers, which lanes then decide like the
+// originals.
+class StrippedPackets {
+ public:
+  // Returns `packet` itself if it has nothing to strip, is malformed or is large.
+  SYNTICK_INLINE PacketView strip_packet(PacketView packet, bool is_ipv4) {
+    const uint8_t* data = packet.data;
+    if (has_minimal_header(packet, is_ipv4)) return packet;
+    IpHeader header;
+    if (parse_ip_header(data, data + packet.size, header) != ParseStatus::kOk || header.is_fragment ||
+        header.total_size > packet.size || header.total_size - header.header_size > kMaxSegmentSize) {
+      return packet;
+    }
+    const uint32_t segment_size = header.total_size - header.header_size;
+    const uint32_t header_size = is_ipv4 ? kIpv4HeaderSize : kIpv6HeaderSize;
+    uint8_t* const copy = bytes_ + size_;
+    std::memcpy(copy, data, kIpv6HeaderSize);
+    if (is_ipv4) {
+      const uint32_t old_word = load_raw<uint32_t>(data);
+      const uint32_t new_word = (old_word & 0xff00) | to_wire(0x45000000 | (header_size + segment_size));
+      store_raw(copy, new_word);
+      // The checksum absorbs what the header has lost, so a wrong one stays wrong.
+      const uint64_t sum = sum_bytes(data + header_size, header.header_size - header_size) + old_word +
+                           ~new_word + load_raw<uint16_t>(data + 10);
+      store_raw(copy + 10, static_cast<uint16_t>(~finish_checksum(sum)));
+    } else {
+      store_be16(copy + 4, static_cast<uint16_t>(segment_size));
+      copy[6] = header.protocol;
+    }
+    std::memcpy(copy + header_size, data + header.header_size, segment_size);
+    size_ += header_size + segment_size;
+    return {copy, header_size + segment_size};
+  }
+
+ private:
+  // Beyond this, the general parser's cost is mostly the checksum.
+  static constexpr uint32_t kMaxSegmentSize = 256;
+
+  uint8_t bytes_[kMaxBatchSize * (kIpv6HeaderSize + kMaxSegmentSize) + kPacketReadSize];
+  uint32_t size_ = 0;
+};
+
+// Runs the kernel of the more common address family over all packets in place, which needs no index lists.
+// The other family's packets, and those with longer IP headers, are then gathered for theirs.
+void run_kernels(const LaneKernels& kernels, const LaneJob& job) {
+  const std::span sample(job.packets, std::min(job.count, 16U));
+  const bool is_mostly_ipv4 =
+      2 * static_cast<size_t>(std::ranges::count_if(sample, is_ipv6_packet)) <= sample.size();
+  kernels.get_family(is_mostly_ipv4).process_packets(job);
+
+  StrippedPackets stripped;
+  PacketList lists[2];  // indexed by is_ipv4
+  visit_outcomes(job.outcomes, job.count, kUndecided, [&, all = job.packets](uint32_t index) {
+    const bool is_ipv4 = !is_ipv6_packet(all[index]);
+    const PacketView packet = stripped.strip_packet(all[index], is_ipv4);
+    if (is_ipv4 != is_mostly_ipv4 || packet.data != all[index].data) lists[is_ipv4].add_packet(packet, index);
+  });
+  for (const bool is_ipv4 : {false, true}) {
+    const PacketList& list = lists[is_ipv4];
+    if (list.count < kMinLanePackets) continue;
+    BatchResult result;
+    kernels.get_family(is_ipv4).process_packets(
+        make_job({list.packets, list.count}, job.services, job.key, result));
+    list.scatter_results(result, job);
+  }
 }
 
 }  // namespace
@@ -110,28 +161,62 @@ std::vector<InstructionSet> get_supported_instruction_sets() {
 
 std::string_view get_name(InstructionSet instruction_set) { return get_info(instruction_set).name; }
 
+void BatchResult::count_outcomes(uint32_t packet_count) {
+  uint32_t answered_count = 0;
+  uint32_t listed_count = 0;
+  for (uint32_t first = 0; first < packet_count; first += kMaxChunkSize) {
+    const uint64_t all = get_chunk_mask(first, packet_count);
+    const uint64_t answered = find_bytes(outcomes + first, Outcome::kSynAnswered) & all;
+    answered_count += static_cast<uint32_t>(std::popcount(answered));
+    if (answered == all) continue;
+    visit_bits(all & ~answered & ~find_bytes(outcomes + first, Outcome::kShed), first,
+               [&](uint32_t index) { other_indexes[listed_count++] = static_cast<uint16_t>(index); });
+  }
+  reply_count = answered_count;
+  other_count = listed_count;
+  shed_count = packet_count - answered_count - listed_count;
+}
+
+void BatchResult::limit_replies(uint32_t packet_count, uint32_t max_reply_count) {
+  for (uint32_t index = packet_count; reply_count > max_reply_count;) {
+    if (outcomes[--index] != Outcome::kSynAnswered) continue;
+    outcomes[index] = Outcome::kShed;
+    --reply_count;
+    ++shed_count;
+  }
+}
+
 Responder::Responder(const ServiceSet& services, InstructionSet instruction_set)
     : services_(services), instruction_set_(instruction_set), kernels_(get_info(instruction_set).kernels) {}
 
 void Responder::process_batch(std::span<const PacketView> packets, const LiveKeys& keys,
                               uint32_t reply_budget, BatchResult& result) const {
-  result.reply_count = result.other_count = result.shed_count = 0;
   const auto packet_count = static_cast<uint32_t>(packets.size());
   // The budget goes to the earliest SYNs, so that neither address family is preferred.
+  result.count_outcomes(0);
   uint32_t end = 0;
   while (end < packet_count && result.reply_count < reply_budget) {
     const uint32_t first = end;
     const uint32_t budget_left = std::min(reply_budget - result.reply_count, kMaxBatchSize);
     end = std::min(packet_count, first + (budget_left + kMaxChunkSize - 1) / kMaxChunkSize * kMaxChunkSize);
     process_range(packets, first, end, keys, false, result);
+    result.count_outcomes(end);
   }
-  for (uint32_t index = end; result.reply_count > reply_budget;) {
-    if (result.outcomes[--index] != Outcome::kSynAnswered) continue;
-    result.outcomes[index] = Outcome::kShed;
-    --result.reply_count;
-    ++result.shed_count;
-  }
-  if (end < packet_count) process_range(packets, end, packet_count, keys, true, result);
+  result.limit_replies(end, reply_budget);
+  if (end == packet_count) return;
+  process_range(packets, end, packet_count, keys, true, result);
+  result.count_outcomes(packet_count);
+}
+
+void Responder::answer_shed_syns(std::span<const PacketView> packets, std::span<const uint16_t> indexes,
+                                 const LiveKeys& keys, BatchResult& result) const {
+  PacketList list;
+  for (const uint16_t index : indexes) list.add_packet(packets[index], index);
+  BatchResult answers;
+  process_range({list.packets, list.count}, 0, list.count, keys, false, answers);
+  list.scatter_results(answers, make_job(packets, nullptr, nullptr, result));
+  result.reply_count += list.count;
+  result.shed_count -= list.count;
 }
 
 void Responder::process_range(std::span<const PacketView> packets, uint32_t first, uint32_t end,
@@ -139,66 +224,68 @@ void Responder::process_range(std::span<const PacketView> packets, uint32_t firs
   const uint32_t count = end - first;
   Outcome* const outcomes = result.outcomes + first;
   if (kernels_ != nullptr && keys.count != 0 && count >= kMinLanePackets) {
-    run_kernels(*kernels_, {&packets[first], count, &services_, is_shedding ? nullptr : keys.keys,
-                            result.replies + first, result.reply_sizes + first, outcomes});
+    run_kernels(*kernels_, make_job(packets.subspan(first, count), &services_,
+                                    is_shedding ? nullptr : keys.keys, result, first));
   } else {
     std::fill_n(outcomes, count, kUndecided);
   }
-  visit_outcomes<true>(outcomes, count, kUndecided, [&](uint32_t offset) {
-    const uint32_t index = first + offset;
-    outcomes[offset] =
-        process_packet(packets[index], keys, is_shedding, result.replies[index], result.reply_sizes[index]);
+  visit_outcomes(outcomes, count, kUndecided, [&](uint32_t offset) {
+    outcomes[offset] = process_packet(packets[first + offset], keys, is_shedding, first + offset, result);
   });
-
-  uint32_t other_count = result.other_count;
-  visit_outcomes<false>(
-      outcomes, count, is_shedding ? Outcome::kShed : Outcome::kSynAnswered,
-      [&](uint32_t offset) { result.other_indexes[other_count++] = static_cast<uint16_t>(first + offset); });
-  (is_shedding ? result.shed_count : result.reply_count) += count - (other_count - result.other_count);
-  result.other_count = other_count;
 }
 
-Outcome Responder::process_packet(PacketView packet, const LiveKeys& keys, bool is_shedding, uint8_t* reply,
-                                  uint8_t& reply_size) const {
+Outcome Responder::process_packet(PacketView packet, const LiveKeys& keys, bool is_shedding, uint32_t index,
+                                  BatchResult& result) const {
   Segment syn;
   const Outcome outcome = classify_packet(packet, services_, syn);
+  result.tcp_flags[index] = syn.flags;
+  result.service_indexes[index] =
+      services_.find_service(syn.flow.destination, syn.flow.destination_port).index;
   if (outcome != Outcome::kSynAnswered) return outcome;
   if (keys.count == 0) return Outcome::kNoKeyring;
-  if (is_shedding) return Outcome::kShed;
   const bool is_ipv4 = syn.flow.is_ipv4();
   const SynOffer<uint32_t> offer = get_offer(syn);
   if (offer.mss < get_min_mss(is_ipv4)) return Outcome::kMssTooSmall;
-  reply_size = is_ipv4 ? write_reply<true>(keys.keys[0], syn, offer, reply)
-                       : write_reply<false>(keys.keys[0], syn, offer, reply);
+  if (is_shedding) return Outcome::kShed;
+  result.reply_sizes[index] = is_ipv4 ? write_reply<true>(keys.keys[0], syn, offer, result.replies[index])
+                                      : write_reply<false>(keys.keys[0], syn, offer, result.replies[index]);
   return Outcome::kSynAnswered;
 }
 
 CompletionCounts Responder::count_completions(std::span<const PacketView> packets, const BatchResult& result,
                                               const LiveKeys& keys) const {
   CompletionCounts counts;
-  PacketView candidates[2][kMaxBatchSize];  // indexed by is_ipv4
+  const auto validate_packet = [&](uint16_t index) {
+    Segment segment;
+    Handshake handshake{};
+    if (parse_segment(packets[index], segment) == ParseStatus::kOk &&
+        validate_completion(keys, segment, handshake))
+      counts.valid_indexes[counts.valid++] = index;
+  };
+  uint32_t total_count = 0;
+  uint16_t candidates[2][kMaxBatchSize];  // indexed by is_ipv4
   uint32_t candidate_counts[2] = {};
   for (const uint16_t index : std::span(result.other_indexes, result.other_count)) {
-    if (result.outcomes[index] != Outcome::kSegment) continue;
-    const PacketView packet = packets[index];
-    const bool is_ipv4 = !is_ipv6_packet(packet);
-    const bool has_minimal_header = is_ipv4 ? packet.data[0] == 0x45 : packet.data[6] == kProtocolTcp;
-    if (has_minimal_header) {
-      const Segment segment = {.flags = packet.data[(is_ipv4 ? kIpv4HeaderSize : kIpv6HeaderSize) + 13]};
-      candidates[is_ipv4][candidate_counts[is_ipv4]] = packet;
-      candidate_counts[is_ipv4] += segment.is_completion_candidate();
+    if (result.outcomes[index] != Outcome::kSegment ||
+        !Segment{.flags = result.tcp_flags[index]}.is_completion_candidate()) {
+      continue;
+    }
+    ++total_count;
+    const bool is_ipv4 = !is_ipv6_packet(packets[index]);
+    if (has_minimal_header(packets[index], is_ipv4)) {
+      candidates[is_ipv4][candidate_counts[is_ipv4]++] = index;
     } else {
-      count_completion(packet, keys, counts);
+      validate_packet(index);
     }
   }
   for (const bool is_ipv4 : {false, true}) {
     uint32_t count = candidate_counts[is_ipv4];
     if (kernels_ != nullptr && count >= kMinLanePackets)
-      count = kernels_->get_family(is_ipv4).keep_tag_matches(keys, candidates[is_ipv4], count);
-    counts.invalid += candidate_counts[is_ipv4] - count;
-    for (const PacketView packet : std::span(candidates[is_ipv4], count))
-      count_completion(packet, keys, counts);
+      count =
+          kernels_->get_family(is_ipv4).keep_tag_matches(keys, packets.data(), candidates[is_ipv4], count);
+    std::for_each_n(candidates[is_ipv4], count, validate_packet);
   }
+  counts.invalid = total_count - counts.valid;
   return counts;
 }
 

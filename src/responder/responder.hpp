@@ -24,6 +24,9 @@ struct BatchResult {
   alignas(64) uint8_t replies[kMaxBatchSize][kMaxReplySize];
   uint8_t reply_sizes[kMaxBatchSize];
   Outcome outcomes[kMaxBatchSize];
+  // 0 unless the packet has a TCP header and a service's address.
+  uint8_t tcp_flags[kMaxBatchSize];
+  uint8_t service_indexes[kMaxBatchSize];  // as ServiceMatch::index, for those packets
   uint32_t reply_count;
   // Ascending indexes of the packets that were neither answered nor shed; few during a SYN flood.
   uint16_t other_indexes[kMaxBatchSize];
@@ -31,12 +34,17 @@ struct BatchResult {
   uint32_t shed_count;
 
   PacketView get_reply(uint32_t index) const { return {replies[index], reply_sizes[index]}; }
+  // Derives the counts and `other_indexes` from `outcomes`.
+  void count_outcomes(uint32_t packet_count);
+  // Sheds the answered SYNs after the first `max_reply_count`.
+  void limit_replies(uint32_t packet_count, uint32_t max_reply_count);
 };
 
 // Of the segments whose flags could complete a handshake.
 struct CompletionCounts {
   uint32_t valid = 0;
   uint32_t invalid = 0;
+  uint16_t valid_indexes[kMaxBatchSize];
 };
 
 class Responder {
@@ -44,10 +52,14 @@ class Responder {
   explicit Responder(const ServiceSet& services,
                      InstructionSet instruction_set = get_supported_instruction_sets().back());
 
-  // Takes up to kMaxBatchSize packets and answers at most `reply_budget` SYNs; the others are kShed, and
-  // are not checked in full. kPacketReadSize bytes must be readable at each packet.
+  // Takes up to kMaxBatchSize packets and answers at most `reply_budget` SYNs; the others are kShed.
+  // kPacketReadSize bytes must be readable at each packet.
   void process_batch(std::span<const PacketView> packets, const LiveKeys& keys, uint32_t reply_budget,
                      BatchResult& result) const;
+
+  // Answers the packets at `indexes`, which process_batch() has shed.
+  void answer_shed_syns(std::span<const PacketView> packets, std::span<const uint16_t> indexes,
+                        const LiveKeys& keys, BatchResult& result) const;
 
   // Validates the kSegment packets of a batch that process_batch() has classified.
   CompletionCounts count_completions(std::span<const PacketView> packets, const BatchResult& result,
@@ -58,13 +70,14 @@ class Responder {
   bool search_cookie(const LiveKeys& keys, const Segment& segment, int32_t first_offset,
                      int32_t last_offset) const;
 
+  void set_services(const ServiceSet& services) { services_ = services; }
   InstructionSet get_instruction_set() const { return instruction_set_; }
 
  private:
   void process_range(std::span<const PacketView> packets, uint32_t first, uint32_t end, const LiveKeys& keys,
                      bool is_shedding, BatchResult& result) const;
-  Outcome process_packet(PacketView packet, const LiveKeys& keys, bool is_shedding, uint8_t* reply,
-                         uint8_t& reply_size) const;
+  Outcome process_packet(PacketView packet, const LiveKeys& keys, bool is_shedding, uint32_t index,
+                         BatchResult& result) const;
 
   ServiceSet services_;
   InstructionSet instruction_set_;

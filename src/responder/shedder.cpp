@@ -25,20 +25,10 @@ constexpr int64_t kStandingDurationNs = 100 * kNanosecondsPerMillisecond;
 constexpr Ramp kFillRatio{0.55, 0.8};
 
 constexpr int64_t kBacklogDelayNs = kNanosecondsPerMillisecond;
-constexpr double kReplyBurstSeconds = 0.05;
 
 }  // namespace
 
-Shedder::Shedder(double max_reply_rate)
-    : replies_per_ns_(max_reply_rate / kNanosecondsPerSecond),
-      max_tokens_(std::max(max_reply_rate * kReplyBurstSeconds, 1.0)),
-      tokens_(max_tokens_) {}
-
 void Shedder::update_load(int64_t monotonic_ns, const QueueState& queue) {
-  const auto elapsed_ns = static_cast<double>(monotonic_ns - last_update_ns_);
-  last_update_ns_ = monotonic_ns;
-  tokens_ = std::min(tokens_ + elapsed_ns * replies_per_ns_, max_tokens_);
-
   const bool is_short = queue.is_drained || queue.delay_ns < kBacklogDelayNs;
   if (is_short) last_short_queue_ns_ = monotonic_ns;
   if (queue.overflow_count != 0) {
@@ -57,12 +47,7 @@ void Shedder::update_load(int64_t monotonic_ns, const QueueState& queue) {
 }
 
 uint32_t Shedder::get_reply_budget(uint32_t packet_count) const {
-  const double budget = std::ceil(reply_share_ * packet_count);
-  return static_cast<uint32_t>(replies_per_ns_ == 0 ? budget : std::clamp(tokens_, 0.0, budget));
-}
-
-void Shedder::charge_replies(uint32_t reply_count) {
-  if (replies_per_ns_ != 0) tokens_ -= reply_count;
+  return static_cast<uint32_t>(std::ceil(reply_share_ * packet_count));
 }
 
 }  // namespace syntick

@@ -14,27 +14,18 @@ struct QueueState {
   bool is_small = false;        // so little is queued that any delay comes from a pause of the worker
 };
 
-// Usage: update_load() once per receive call; then, for each batch, get_reply_budget() and charge_replies().
+// Call update_load() once per receive call, and get_reply_budget() for each batch.
 class Shedder {
  public:
-  // `max_reply_rate` is in SYN-ACKs per second for this worker; 0 means no limit.
-  explicit Shedder(double max_reply_rate = 0);
-
   void update_load(int64_t monotonic_ns, const QueueState& queue);
   uint32_t get_reply_budget(uint32_t packet_count) const;
-  void charge_replies(uint32_t reply_count);
 
-  // True while SYNs are shed because of the queue, as opposed to max_reply_rate.
   bool is_overloaded() const { return reply_share_ < 1; }
   // True well before is_overloaded(): the time to skip optional work.
   bool is_backlogged() const { return is_backlogged_; }
 
  private:
-  double replies_per_ns_;
-  double max_tokens_;
-  double tokens_;
   double reply_share_ = 1;
-  int64_t last_update_ns_ = 0;
   int64_t last_short_queue_ns_ = 0;
   bool is_backlogged_ = false;
 };

@@ -33,7 +33,7 @@ TEST(Profile, DiffersFromRevision1OnlyWhereThatDeclinedTheScale) {
       const uint32_t earlier_index = find_exact_or_unscaled_profile(mss, scale, sack != 0);
       const uint32_t scaled_index = find_scaled_profile(mss, scale, sack != 0);
       const bool is_close =
-          scaled_index != kAnyScaleProfile && scale - kProfiles[scaled_index].window_scale <= 1;
+          scaled_index != kAnyScaleProfile && scale - kProfiles[scaled_index].window_scale <= 2;
       if (earlier_index < kFirstScaledProfile && scale < kNoWindowScale &&
           (has_timestamps != 0 || is_close)) {
         ASSERT_EQ(choice.index, scaled_index);
@@ -69,7 +69,7 @@ TEST(Cookie, RecoversOptionsExactlyOrSafely) {
     ASSERT_EQ(syn_ack.options.has_window_scale, handshake.client_window_scale != kNoWindowScale);
     ASSERT_LE(syn_ack.options.has_window_scale, syn.options.has_window_scale);
     if (syn.options.has_timestamps || syn_ack.options.has_window_scale) {
-      ASSERT_LE(offered_scale - handshake.client_window_scale, syn.options.has_timestamps ? 0U : 1U);
+      ASSERT_LE(offered_scale - handshake.client_window_scale, syn.options.has_timestamps ? 0U : 2U);
     }
     ASSERT_EQ(handshake.sack_permitted, syn.options.sack_permitted);
     ASSERT_EQ(handshake.has_timestamps, syn.options.has_timestamps);

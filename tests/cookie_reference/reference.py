@@ -139,7 +139,7 @@ def select_profile(mss, syn):
         scale, index = max([(scale, index) for scale, index in candidates
                             if scale is not None and scale <= syn.window_scale],
                            default=(0, ANY_SCALE_PROFILE))
-        if syn.timestamps is not None or (index != ANY_SCALE_PROFILE and syn.window_scale - scale <= 1):
+        if syn.timestamps is not None or (index != ANY_SCALE_PROFILE and syn.window_scale - scale <= 2):
             return index
     return max(index for scale, index in candidates if scale is None)
 

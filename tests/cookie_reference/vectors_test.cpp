@@ -90,7 +90,7 @@ class PacketVectorsTest : public testing::TestWithParam<InstructionSet> {
   }
 
   std::array<uint8_t, kPacketReadSize> buffer_{};
-  Filter filter_{kVectorServices, 0, GetParam()};
+  Filter filter_{kVectorServices, make_filter_state(), GetParam()};
 };
 
 TEST_P(PacketVectorsTest, SynAcksMatchInEveryLane) {
@@ -108,15 +108,14 @@ TEST_P(PacketVectorsTest, SynAcksMatchInEveryLane) {
 
 TEST_P(PacketVectorsTest, CompletionsMatch) {
   const Responder responder(kVectorServices, GetParam());
-  const Counter& valid_count = filter_.get_counters().completions[static_cast<size_t>(Validation::kValid)];
   for (const json& vector : read_vectors("completion")) {
     SCOPED_TRACE(vector["name"].get<std::string>());
     const PacketView packet = load_packet(vector);
     const LiveKeys keys = get_live_keys(vector);
     const bool is_valid = !vector["options"].is_null();
-    const uint64_t previous_count = valid_count.get();
-    filter_.process_batch(std::vector(kCopyCount, packet), keys);
-    EXPECT_EQ(valid_count.get() - previous_count, is_valid ? kCopyCount : 0);
+    const std::vector packets(kCopyCount, packet);
+    const BatchResult& result = filter_.process_batch(packets, keys);
+    EXPECT_EQ(responder.count_completions(packets, result, keys).valid, is_valid ? kCopyCount : 0);
 
     Segment segment;
     ASSERT_EQ(parse_segment(packet, segment), ParseStatus::kOk);

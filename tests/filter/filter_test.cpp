@@ -2,17 +2,30 @@
 
 #include <gtest/gtest.h>
 
+#include "base/clock.hpp"
+#include "packet/parse.hpp"
 #include "support/random_syns.hpp"
 
 namespace syntick::test {
 namespace {
 
+constexpr uint8_t kPayload[8] = {};
+
 class FilterTest : public testing::Test {
  protected:
-  Outcome process_segment(const Segment& segment) {
-    uint8_t bytes[kPacketReadSize] = {};
-    const PacketView packet = {bytes, write_segment(segment, nullptr, bytes)};
-    return filter_.process_batch({&packet, 1}, keys_).outcomes[0];
+  Outcome process_segment(const Segment& segment) { return process_segments({segment}).outcomes[0]; }
+
+  const BatchResult& process_segments(const std::vector<Segment>& segments) {
+    bytes_.assign(segments.size(), {});
+    std::vector<PacketView> packets;
+    for (size_t index = 0; index < segments.size(); ++index)
+      packets.push_back(
+          {bytes_[index].data(), write_segment(segments[index], kPayload, bytes_[index].data())});
+    return filter_.process_batch(packets, keys_);
+  }
+
+  uint64_t count_packets(Outcome outcome) const {
+    return filter_.get_counters().packets[static_cast<size_t>(outcome)].get();
   }
 
   uint64_t count_completions(Validation validation) const {
@@ -21,7 +34,9 @@ class FilterTest : public testing::Test {
 
   SynGenerator generator_{1};
   LiveKeys keys_ = generator_.draw_keys(3);
-  Filter filter_{kServices};
+  std::shared_ptr<FilterState> state_ = make_filter_state();
+  Filter filter_{kServices, state_};
+  std::vector<std::array<uint8_t, kPacketReadSize>> bytes_;
   Segment syn_ = generator_.draw_syn(true);
 };
 
@@ -42,6 +57,112 @@ TEST_F(FilterTest, OverloadShedsSynsAndPassesSegmentsWithoutValidation) {
 
   filter_.update_load(2, {});
   EXPECT_EQ(process_segment(syn_), Outcome::kSynAnswered);
+}
+
+TEST_F(FilterTest, OneConnectionCountsAsOneCompletionOnAnyWorker) {
+  for (const bool has_bare_ack : {true, false}) {
+    const Segment completion = complete_handshake(keys_.keys[0], generator_.draw_syn(has_bare_ack));
+    Segment data = completion;
+    data.payload_size = sizeof(kPayload);
+    Segment altered = completion;
+    altered.acknowledgement ^= 1U << kSequenceTagBits;
+    altered.options = {};
+    process_segments({has_bare_ack ? completion : data, data, data, altered});
+    EXPECT_EQ(state_->record_completion(data), Validation::kInvalid);
+  }
+  EXPECT_EQ(count_completions(Validation::kValid), 2);
+  EXPECT_EQ(count_completions(Validation::kInvalid), 6);
+}
+
+TEST_F(FilterTest, BackloggedWorkerValidatesASample) {
+  filter_.update_load(1, {.overflow_count = 1});
+  for (uint32_t index = 0; index < 10 * Filter::kValidationSampleInterval; ++index)
+    process_segment(complete_handshake(keys_.keys[0], generator_.draw_syn(true)));
+  EXPECT_EQ(count_completions(Validation::kValid), 10);
+  EXPECT_EQ(count_completions(Validation::kSkipped), 10 * Filter::kValidationSampleInterval - 10);
+}
+
+TEST_F(FilterTest, SynsWithASmallMssPassAtABoundedRate) {
+  std::vector<Segment> syns = {generator_.draw_syn(true), generator_.draw_syn(false)};
+  for (Segment& syn : syns) {
+    syn.options.has_mss = true;
+    syn.options.mss = get_min_mss(syn.flow.is_ipv4()) - 1;
+  }
+  syns.resize(20, syns[0]);
+  for (int64_t time_ms = 0; time_ms <= 1000; ++time_ms) {
+    filter_.update_load(time_ms * kNanosecondsPerMillisecond, {});
+    const BatchResult& result = process_segments(syns);
+    ASSERT_EQ(result.outcomes[0], Outcome::kSmallMss);
+    ASSERT_EQ(result.outcomes[1], Outcome::kSmallMss);
+  }
+  EXPECT_EQ(count_packets(Outcome::kSmallMss), FilterState::kSmallMssRate * 11 / 10);
+  EXPECT_EQ(count_packets(Outcome::kSmallMss) + count_packets(Outcome::kMssTooSmall), 1001 * syns.size());
+}
+
+TEST_F(FilterTest, StandbyPassesEverySynUntilAllWorkersTogetherExceedItsRate) {
+  FilterPolicy{.standby_rate = 10'000}.apply_limits(*state_);
+  std::vector<Segment> segments(100, syn_);
+  segments[1].options.mss = 100;
+  segments[1].options.has_mss = true;
+  segments[2].flags = kAck;
+  filter_.update_load(kNanosecondsPerSecond, {});
+  const BatchResult& result = process_segments(segments);
+  EXPECT_EQ(result.reply_count, 0);
+  EXPECT_EQ(result.other_count, 100);
+  EXPECT_EQ(count_packets(Outcome::kStandby), 99);
+  EXPECT_TRUE(state_->standby.should_pass_syns(250, kSecondNs));
+  EXPECT_EQ(process_segments(segments).reply_count, 98);
+}
+
+TEST_F(FilterTest, BeyondTheCapCompletedSourcesGetTheirCorrectReplies) {
+  FilterPolicy{.max_reply_rate = 20'000}.apply_limits(*state_);
+  constexpr uint32_t kPlayerInterval = 128;
+  for (int64_t time_ms = 1000; time_ms < 1300; ++time_ms) {
+    filter_.update_load(time_ms * kNanosecondsPerMillisecond, {});
+    std::vector<Segment> syns(kMaxBatchSize);
+    for (Segment& syn : syns) {
+      syn = generator_.draw_syn(generator_.draw_flag());
+    }
+    for (uint32_t index = kPlayerInterval - 1; index < syns.size(); index += kPlayerInterval)
+      process_segment(complete_handshake(keys_.keys[0], syns[index]));
+    const BatchResult& result = process_segments(syns);
+    ASSERT_EQ(std::count(result.outcomes, result.outcomes + syns.size(), Outcome::kSynAnswered),
+              result.reply_count);
+    for (uint32_t index = 0; index < syns.size(); ++index) {
+      if (result.outcomes[index] != Outcome::kSynAnswered) {
+        ASSERT_TRUE(time_ms < 1020 || (index + 1) % kPlayerInterval != 0) << time_ms;
+        continue;
+      }
+      Segment syn_ack;
+      ASSERT_EQ(parse_segment(result.get_reply(index), syn_ack), ParseStatus::kOk);
+      ASSERT_EQ(syn_ack.sequence + 1, complete_handshake(keys_.keys[0], syns[index]).acknowledgement);
+    }
+  }
+  EXPECT_NEAR(count_packets(Outcome::kSynAnswered), 6500, 500);
+}
+
+TEST_F(FilterTest, CountsTrafficByServiceAndKind) {
+  TrafficCounts expected{};
+  for (int batch = 0; batch < 50; ++batch) {
+    std::vector<Segment> segments(generator_.draw_below(kMaxBatchSize + 1));
+    for (Segment& segment : segments) {
+      segment = generator_.draw_syn(generator_.draw_flag());
+      const uint8_t service_index =
+          kServices.find_service(segment.flow.destination, segment.flow.destination_port).index;
+      const auto kind = static_cast<TrafficKind>(generator_.draw_below(kTrafficKindCount + 2));
+      constexpr uint8_t kFlags[] = {kSyn, 0, kRst | kAck, kSyn | kAck, kSyn, kSyn, kAck, kSyn};
+      segment.flags = kFlags[static_cast<size_t>(kind)];
+      if (kind == TrafficKind::kOtherPort) segment.flow.destination_port = 22;
+      if (kind == TrafficKind::kHandshake) segment = complete_handshake(keys_.keys[0], segment);
+      if (static_cast<uint32_t>(kind) < kTrafficKindCount) ++expected.get_count(service_index, kind);
+      if (static_cast<uint32_t>(kind) == kTrafficKindCount + 1) segment.flow.destination.words[3] ^= 1U << 31;
+    }
+    process_segments(segments);
+  }
+  TrafficCounts totals{};
+  filter_.get_counters().traffic.add_to_totals(totals);
+  for (uint32_t index = 0; index < kMaxServices; ++index)
+    EXPECT_EQ(std::to_array(totals.counts[index]), std::to_array(expected.counts[index])) << index;
 }
 
 }  // namespace

@@ -25,8 +25,7 @@ struct Totals {
 
 class WorkerModel {
  public:
-  explicit WorkerModel(double queue_capacity, double max_reply_rate = 0)
-      : queue_capacity_(queue_capacity), shedder_(max_reply_rate) {}
+  explicit WorkerModel(double queue_capacity) : queue_capacity_(queue_capacity) {}
 
   Totals run_load(double syn_rate, double duration_s, double initial_stall_s = 0) {
     Totals totals;
@@ -44,7 +43,6 @@ class WorkerModel {
                             .fill_ratio = queued_ / queue_capacity_,
                             .is_drained = count < kReceiveSize});
       const uint32_t answered = shedder_.get_reply_budget(count);
-      shedder_.charge_replies(answered);
       totals = {totals.answered + answered, totals.shed + count - answered, totals.overflowed + overflowed};
       busy_ns = std::max(answered * kAnswerCostNs + (count - answered) * kShedCostNs, 1000.0);
     }
@@ -98,13 +96,6 @@ TEST(ShedderTest, IssuesNoCookieWhileTheKernelReportsOverflow) {
   EXPECT_EQ(shedder.get_reply_budget(256), 0);
   shedder.update_load(2, {});
   EXPECT_EQ(shedder.get_reply_budget(256), 256);
-}
-
-TEST(ShedderTest, HoldsTheMaximumReplyRate) {
-  for (const double max_reply_rate : {10.0, 1e3, 1e6}) {
-    const Totals totals = WorkerModel(kSmallQueue, max_reply_rate).run_load(0.5 * kCapacity, 2);
-    EXPECT_NEAR(totals.answered, 2 * max_reply_rate, 0.1 * max_reply_rate);
-  }
 }
 
 }  // namespace

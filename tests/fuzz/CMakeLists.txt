@@ -15,6 +15,7 @@ function(syntick_add_fuzzer name)
   endif()
 endfunction()
 
+syntick_add_fuzzer(capture syntick_explain)
 syntick_add_fuzzer(keyring syntick_keyring)
 syntick_add_fuzzer(packet syntick_responder)
 syntick_add_fuzzer(tunnel syntick_responder)

@@ -6,6 +6,7 @@
 
 #include <cstring>
 #include <memory>
+#include <utility>
 
 #include "responder/classify.hpp"
 #include "support/checksums.hpp"
@@ -25,6 +26,22 @@ Packet serialize_segment(const Segment& segment, const EncodedOptions& options) 
 
 Packet serialize_segment(const Segment& segment) {
   return serialize_segment(segment, encode_options(segment.options));
+}
+
+// Adds `size` bytes, a multiple of 8, of IP options or of a destination options header.
+void lengthen_ip_header(Packet& packet, uint8_t size) {
+  if (packet[0] == 0x45) {
+    packet.insert(packet.begin() + kIpv4HeaderSize, size, 1);
+    packet[0] += size / 4;
+    store_be16(&packet[2], static_cast<uint16_t>(packet.size()));
+    store_be16(&packet[10], 0);
+    store_raw(&packet[10], finish_checksum(sum_bytes(packet.data(), kIpv4HeaderSize + size)));
+  } else {
+    packet.insert(packet.begin() + kIpv6HeaderSize, size, 0);
+    packet[kIpv6HeaderSize] = std::exchange(packet[6], 60);
+    packet[kIpv6HeaderSize + 1] = size / 8 - 1;
+    store_be16(&packet[4], static_cast<uint16_t>(packet.size() - kIpv6HeaderSize));
+  }
 }
 
 class ResponderTest : public testing::TestWithParam<InstructionSet> {
@@ -55,6 +72,7 @@ class ResponderTest : public testing::TestWithParam<InstructionSet> {
     if (generator_.draw_below(30) == 0) syn.payload_size = static_cast<uint16_t>(generator_.draw_below(600));
     Packet packet =
         generator_.draw_flag() ? serialize_segment(syn) : serialize_segment(syn, generator_.draw_options());
+    if (generator_.draw_below(8) == 0) lengthen_ip_header(packet, 8 + 8 * generator_.draw_below(5));
     if (generator_.draw_below(3) == 0) {
       constexpr uint8_t kValues[] = {0, 1, 2, 4, 6, 8, 0x10, 0x40, 0x46, 0x50, 0x60, 0x7f, 0xe0, 0xf0, 0xff};
       uint8_t& byte = packet[generator_.draw_below(static_cast<uint32_t>(packet.size()))];
@@ -92,6 +110,7 @@ TEST_P(ResponderTest, AgreesWithTheGeneralParserOnMutatedPackets) {
       if (expected == Outcome::kSynAnswered && !make_syn_ack(keys_.keys[0], syn, syn_ack))
         expected = Outcome::kMssTooSmall;
       ASSERT_EQ(result_->outcomes[index], expected) << testing::PrintToString(packet);
+      ASSERT_EQ(result_->tcp_flags[index], syn.flags);
       if (expected == Outcome::kSynAnswered) {
         ASSERT_EQ(get_reply(index), serialize_segment(syn_ack));
       } else {
@@ -134,6 +153,9 @@ TEST_P(ResponderTest, AgreesWithTheGeneralParserOnManyServices) {
     for (uint32_t index = 0; index < packets.size(); ++index) {
       Segment syn;
       ASSERT_EQ(result_->outcomes[index], classify_packet(views_[index], services, syn));
+      if (result_->tcp_flags[index] == 0) continue;
+      ASSERT_EQ(result_->service_indexes[index],
+                services.find_service(syn.flow.destination, syn.flow.destination_port).index);
     }
   }
   EXPECT_GT(reply_count, 10'000);
@@ -210,7 +232,10 @@ TEST_P(ResponderTest, NamesTheReasonForEachAlteredIpv4Header) {
       {32, {0x61, 0xc2}, Outcome::kSynAnswered},
       {33, {kSyn | kFin}, Outcome::kBadFlags},
       {33, {kSyn | kRst}, Outcome::kBadFlags},
-      {33, {kSyn | kAck}, Outcome::kSegment},
+      {33, {kSyn | kAck}, Outcome::kSynAck},
+      {33, {0}, Outcome::kBadFlags},
+      {33, {kFin | kPsh}, Outcome::kBadFlags},
+      {33, {kFin | kAck}, Outcome::kSegment},
       {33, {kRst}, Outcome::kSegment},
       {40, {1, 1, 1, 2}, Outcome::kBadOptions},
       {40, {2, 3, 5, 1}, Outcome::kBadOptions},
@@ -238,17 +263,7 @@ TEST_P(ResponderTest, AnswersSynsBehindIpOptionsAndExtensionHeaders) {
     Packet packet = serialize_segment(generator_.draw_syn(is_ipv4));
     ASSERT_EQ(get_outcome(packet), Outcome::kSynAnswered);
     const Packet expected_reply = get_reply(0);
-    if (is_ipv4) {
-      packet.insert(packet.begin() + kIpv4HeaderSize, 8, 1);
-      packet[0] += 2;
-      packet[3] += 8;
-      store_be16(&packet[10], 0);
-      store_raw(&packet[10], finish_checksum(sum_bytes(packet.data(), kIpv4HeaderSize + 8)));
-    } else {
-      packet.insert(packet.begin() + kIpv6HeaderSize, {kProtocolTcp, 0, 1, 4, 0, 0, 0, 0});
-      packet[5] += 8;
-      packet[6] = 60;
-    }
+    lengthen_ip_header(packet, 8);
     ASSERT_EQ(get_outcome(packet), Outcome::kSynAnswered);
     EXPECT_EQ(get_reply(0), expected_reply);
   }

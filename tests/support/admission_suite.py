@@ -244,7 +244,7 @@ class AdmissionSuite:
         retransmit_until_echoed(connector.request_cookie(), b"new")
 
     @pytest.mark.parametrize("other_options, expected_shifts", [
-        ([("SAckOK", b"")], [2, 3, *range(5, 14)]),
+        ([("SAckOK", b"")], list(range(2, 15))),
         ([("SAckOK", b""), ("Timestamp", (1, 0))], list(range(15))),
         ([("Timestamp", (1, 0))], list(range(15)))], ids=["sack", "sack_timestamps", "timestamps"])
     def test_window_scale_is_never_overstated(self, start_fleet, other_options, expected_shifts):
@@ -257,8 +257,8 @@ class AdmissionSuite:
             scaled_shifts += [shift] * is_scaled
             connection.window = window_size >> shift if is_scaled else window_size
             connection.send_stream(data)
-            is_understated = shift in (3, 11, 13) and 0 not in expected_shifts
-            minimum_size = window_size // (4 if is_understated else 2)
+            shortfall = 0 if 0 in expected_shifts else {3: 1, 4: 2, 11: 1, 13: 1, 14: 2}.get(shift, 0)
+            minimum_size = window_size // 2 >> shortfall
             connection.receive_until(lambda: len(connection.received_bytes) > minimum_size, False)
             connections.append(connection)
         time.sleep(SILENCE_S)

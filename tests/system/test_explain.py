@@ -8,7 +8,7 @@ import time
 
 import pytest
 from scapy.layers.inet import IP, TCP, UDP, in4_pseudoheader
-from scapy.layers.inet6 import in6_pseudoheader
+from scapy.layers.inet6 import IPv6, IPv6ExtHdrHopByHop, Jumbo, in6_pseudoheader
 from scapy.layers.l2 import ARP, CookedLinux, CookedLinuxV2, Dot1AD, Dot1Q, Ether, Loopback
 from scapy.packet import Raw
 from scapy.utils import PcapWriter, checksum
@@ -42,7 +42,7 @@ def capture_path(tmp_path):
 
 
 def write_capture(path, packets, link_type=RAW_IP, time_offset_s=0):
-    with PcapWriter(str(path), linktype=link_type) as writer:
+    with PcapWriter(str(path), linktype=link_type, snaplen=262144) as writer:
         writer.write_header(None)
         for packet in packets:
             writer.write_packet(bytes(packet), sec=int(time.time()) + time_offset_s, usec=0)
@@ -179,7 +179,7 @@ def test_reads_a_short_snapshot_length(handshake, capture_path, keyring_path, tm
 
 
 @pytest.mark.parametrize("snapshot_length, expected_reason", [
-    (10, "headers_not_captured"), (42, "headers_not_captured"), (44, "mss_too_small")])
+    (10, "headers_not_captured"), (42, "headers_not_captured"), (44, "small_mss")])
 def test_gives_a_verdict_only_with_all_headers(capture_path, keyring_path, tmp_path, snapshot_length,
                                                expected_reason):
     write_capture(capture_path, [make_syn(NodeLauncher.SERVICES[0], options=[("MSS", 100)]) / Raw(b"data")])
@@ -196,7 +196,35 @@ def test_checksum_offload_does_not_hide_the_reason(capture_path, keyring_path, s
     corrupt[TCP].chksum = 1
     write_capture(capture_path, [offloaded, corrupt])
     assert [row["reason"] for row in explain_capture(capture_path, keyring_path)] == [
-        "mss_too_small", "bad_checksum"]
+        "small_mss", "bad_checksum"]
+
+
+@pytest.mark.parametrize("payload_size", [3000, 150_000])
+@pytest.mark.parametrize("service", NodeLauncher.SERVICES)
+def test_aggregate_with_an_ip_length_of_zero_passes(capture_path, keyring_path, service, payload_size):
+    syn = make_syn(service)
+    segment = change_segment(syn, flags="A", options=[])
+    aggregates = [segment]
+    if IPv6 in segment:
+        aggregates.append(IPv6(src=segment.src, dst=segment.dst)
+                          / IPv6ExtHdrHopByHop(options=[Jumbo(jumboplen=payload_size + 28)]) / segment[TCP])
+    frames = []
+    length_offset = 4 if IPv6 in segment else 2
+    for packet, size in [*((aggregate, payload_size) for aggregate in aggregates), (syn, payload_size), (segment, 4)]:
+        frames.append(bytes(packet)[:length_offset] + bytes(2) + bytes(packet)[length_offset + 2:] + b"x" * size)
+    write_capture(capture_path, frames)
+    rows = explain_capture(capture_path, keyring_path)
+    assert [row["verdict"] for row in rows] == ["pass"] * len(aggregates) + ["drop"] * 2
+
+
+def test_checksums_that_offloads_leave_are_not_judged(handshake, capture_path, keyring_path):
+    first_segment = handshake[2] / Raw(b"x" * 1400)
+    aggregate = handshake[2] / Raw(b"x" * 2800)
+    aggregate[TCP].chksum = type(first_segment)(bytes(first_segment))[TCP].chksum
+    unfinished = change_segment(make_syn(NodeLauncher.SERVICES[0]), flags="A", chksum=0)
+    unfinished[IP].chksum = 0
+    write_capture(capture_path, [aggregate, unfinished])
+    assert [row["reason"] for row in explain_capture(capture_path, keyring_path)] == ["segment"] * 2
 
 
 def test_summary_says_where_each_handshake_stopped(handshake, capture_path, keyring_path):
@@ -206,7 +234,8 @@ def test_summary_says_where_each_handshake_stopped(handshake, capture_path, keyr
     rewritten_completion = change_segment(completion, ack=completion.ack ^ 1)
     for packets, expected_result in [
         ([rewritten_completion, response, reset], "no_handshake"),
-        ([change_segment(syn, options=[("MSS", 100)])], "syn_dropped"),
+        ([change_segment(syn, options=[(2, b"x")])], "syn_dropped"),
+        ([change_segment(syn, options=[("MSS", 100)])], "syn_unanswered"),
         ([syn], "syn_unanswered"),
         ([syn, foreign_syn_ack, make_reply(foreign_syn_ack), reset], "invalid_syn_ack"),
         ([syn, syn_ack, syn], "no_completion"),
@@ -222,10 +251,10 @@ def test_summary_says_where_each_handshake_stopped(handshake, capture_path, keyr
 
 
 def test_summary_separates_the_connections_of_one_tuple(handshake, capture_path, keyring_path):
-    write_capture(capture_path, [*handshake, change_segment(handshake[0], seq=5, options=[("MSS", 100)])])
+    write_capture(capture_path, [*handshake, change_segment(handshake[0], seq=5, options=[(2, b"x")])])
     first, cookie, second = run_explain(capture_path, keyring_path, "--summary").stdout.splitlines()
     assert "completion_unanswered" in first and "cookie valid" in cookie
-    assert second.split()[0] == "4" and second.endswith("mss_too_small")
+    assert second.split()[0] == "4" and second.endswith("bad_options")
 
 
 def test_warns_of_syns_for_another_service(capture_path, keyring_path):
@@ -253,7 +282,7 @@ def test_reports_drops_and_selects_one_client(capture_path, keyring_path):
     write_capture(capture_path, [Ether(**MACS) / packet for packet in packets], link_type=1)
     assert [row["reason"] for row in explain_capture(capture_path, keyring_path)] == [
         "other_traffic",
-        "mss_too_small",
+        "small_mss",
         "syn_answered",
     ]
     assert [

@@ -43,7 +43,9 @@ REFUSED_PACKETS = [
     ("bad_options", make_syn_with_raw_options(b"\x02\x00\x05\xb4")),
     ("bad_options", make_syn_with_raw_options(b"\x01\x01\x01\x08")),
     ("bad_source", edit_syn(IP, src=SERVICE_ADDRESS)),
-    ("mss_too_small", edit_syn(TCP, options=[("MSS", 535)])),
+    ("bad_flags", edit_syn(TCP, flags="")),
+    ("bad_flags", edit_syn(TCP, IPV6_SERVICE, flags="FPU")),
+    ("syn_ack", edit_syn(TCP, flags="SA")),
     ("truncated", bytes(IP(src=CLIENT_IPV4, dst=SERVICE_ADDRESS, proto=6) / bytes(10))),
 ]
 
@@ -104,7 +106,7 @@ def test_everything_but_protected_syns_passes_unchanged(nodes, connect_tunnel):
     forged_completion = make_reply(syn_ack)
     forged_completion[TCP].ack ^= 1
     for packet in [make_reply(syn_ack, b"x" * 1448), forged_completion, make_reply(syn_ack, flags="R"),
-                   make_reply(syn_ack, flags="SA"), make_syn(f"{SERVICE_ADDRESS}:22"),
+                   edit_syn(TCP, options=[("MSS", 535)]), make_syn(f"{SERVICE_ADDRESS}:22"),
                    make_syn("192.0.2.9:443"), header / UDP(sport=2000, dport=SERVICE_PORT) / b"x",
                    header / ICMP(type=3, code=4) / syn_ack]:
         assert bytes(tunnel.exchange_packet(packet)) == bytes(packet)

@@ -84,9 +84,10 @@ class Group {
     const Word flags = offer.tcp_flags & (kSyn | kAck | kRst | kFin);
     outcome = flags == kSyn ? to_word(Outcome::kSynAnswered) : to_word(Outcome::kSegment);
     outcome = sum.finish_checksum() != 0 ? to_word(Outcome::kBadChecksum) : outcome;
-    outcome = (flags & kSyn) == 0            ? outcome
-              : (flags & (kRst | kFin)) != 0 ? to_word(Outcome::kBadFlags)
-                                             : outcome;
+    outcome = flags == (kSyn | kAck) ? to_word(Outcome::kSynAck) : outcome;
+    const Word usable_flags =
+        (flags & kSyn) != 0 ? ((flags & (kRst | kFin)) != 0 ? Word{} : flags) : flags & ~uint32_t{kFin};
+    outcome = usable_flags == 0 ? to_word(Outcome::kBadFlags) : outcome;
     outcome = errors != 0 ? to_word(kUndecided) : outcome;
   }
 

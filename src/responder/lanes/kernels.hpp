@@ -26,13 +26,16 @@ struct LaneJob {
   uint8_t (*replies)[kMaxReplySize];
   uint8_t* reply_sizes;
   Outcome* outcomes;
+  uint8_t* service_indexes;
+  uint8_t* tcp_flags;
 };
 
 struct FamilyKernels {
   void (*process_packets)(const LaneJob& job);
-  // Moves the segments in which a live key's 27 zero bits check to the front, and returns their number.
-  // `packets` have minimal IP headers, and space up to the next multiple of kMaxChunkSize.
-  uint32_t (*keep_tag_matches)(const LiveKeys& keys, PacketView* packets, uint32_t count);
+  // Moves the `indexes` of the segments in which a live key's 27 zero bits check to the front, and returns
+  // their number. Those segments have minimal IP headers.
+  uint32_t (*keep_tag_matches)(const LiveKeys& keys, const PacketView* packets, uint16_t* indexes,
+                               uint32_t count);
   // The first offset in [first_offset, last_offset] at which the 27 zero bits check, or a larger value.
   int32_t (*find_offset)(const SipKey& key, const Segment& segment, int32_t first_offset,
                          int32_t last_offset);

@@ -59,8 +59,11 @@ class Pipeline {
         PacketGroup::to_word(job_.key != nullptr ? Outcome::kSynAnswered : Outcome::kShed);
     for (uint32_t index = 0; index < group_count; ++index) {
       const Word outcome = groups_[index].outcome;
+      const uint32_t offset = first + index * Lanes::kCount;
+      Lanes::store_bytes(groups_[index].service_index, job_.service_indexes + offset);
+      Lanes::store_bytes(groups_[index].offer.tcp_flags & 0xff, job_.tcp_flags + offset);
       Lanes::store_bytes(outcome == PacketGroup::to_word(Outcome::kSynAnswered) ? syn_outcome : outcome,
-                         job_.outcomes + first + index * Lanes::kCount);
+                         job_.outcomes + offset);
     }
   }
 

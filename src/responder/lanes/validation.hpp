@@ -23,20 +23,23 @@ SYNTICK_INLINE uint32_t match_tags(const SipKey& key, const SynIdentity<WordPair
 }
 
 template <class Lanes, bool kIsIpv4>
-uint32_t keep_tag_matches(const LiveKeys& keys, PacketView* packets, uint32_t count) {
+uint32_t keep_tag_matches(const LiveKeys& keys, const PacketView* packets, uint16_t* indexes,
+                          uint32_t count) {
   using Identity = SynIdentity<WordPair<Lanes>, kIsIpv4>;
   constexpr int kFirstWord = SynAck<uint32_t, kIsIpv4>::kTcpIndex - Identity::kPorts;
   constexpr uint32_t kStep = 2 * Lanes::kCount;
-  for (uint32_t index = count; index % kStep != 0; ++index) packets[index] = packets[0];
 
   uint32_t match_count = 0;
   for (uint32_t first = 0; first < count; first += kStep) {
+    PacketView step_packets[kStep];
+    for (uint32_t lane = 0; lane < kStep; ++lane)
+      step_packets[lane] = packets[indexes[get_min(first + lane, count - 1)]];
     Identity identity;
     WordPair<Lanes> cookies;
     SYNTICK_UNROLL
     for (int vector = 0; vector < 2; ++vector) {
       typename Lanes::Word words[kFirstWord + 16];
-      load_words<Lanes>(packets + first + vector * Lanes::kCount, kFirstWord, words);
+      load_words<Lanes>(step_packets + vector * Lanes::kCount, kFirstWord, words);
       auto& sequence = words[kFirstWord + Identity::kSequence];
       sequence = Lanes::swap_bytes(Lanes::swap_bytes(sequence) - 1);
       SYNTICK_UNROLL
@@ -48,7 +51,7 @@ uint32_t keep_tag_matches(const LiveKeys& keys, PacketView* packets, uint32_t co
     for (uint32_t index = 0; index < keys.count; ++index)
       matches |= match_tags(keys.keys[index].hash_key, identity, cookies);
     for (; matches != 0 && first + __builtin_ctz(matches) < count; matches &= matches - 1)
-      packets[match_count++] = packets[first + __builtin_ctz(matches)];
+      indexes[match_count++] = indexes[first + __builtin_ctz(matches)];
   }
   return match_count;
 }

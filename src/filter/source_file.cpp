@@ -1,0 +1,99 @@
+#include "filter/source_file.hpp"
+
+#include <endian.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "base/endpoint.hpp"
+#include "base/errors.hpp"
+#include "base/file.hpp"
+#include "base/text.hpp"
+
+namespace syntick {
+namespace {
+
+constexpr size_t kMaxFileSize = size_t{1} << 30;
+constexpr size_t kMaxNamedLines = 10;
+constexpr size_t kMaxLineSize = 100;
+// Half of the table, beyond which full buckets lose more than 1 in 1,000.
+constexpr uint64_t kMaxSourceCount = uint64_t{ProvenSources::kBucketCount} * ProvenSources::kBucketSize / 2;
+constexpr uint64_t kMaxNetworkCount = uint64_t{2} << ProvenSources::kNetworkBitCount;
+
+// The table entries that a prefix covers: whole networks if it has any, and otherwise sources.
+struct Expansion {
+  Address first;
+  uint32_t entry_length;  // the prefix length of one entry
+  uint64_t count;
+  bool is_networks;
+
+  explicit Expansion(const Prefix& prefix) : first(prefix.address) {
+    const uint32_t network_length = first.is_ipv4() ? 120 : 32;
+    is_networks = prefix.length <= network_length;
+    entry_length = is_networks ? network_length : first.is_ipv4() ? 128 : 48;
+    count = uint64_t{1} << (entry_length - std::min(prefix.length, entry_length));
+  }
+
+  Address get_address(uint64_t index) const {
+    Address address = first;
+    uint8_t* const half = reinterpret_cast<uint8_t*>(address.words) + (first.is_ipv4() ? 8 : 0);
+    store_raw(half, load_raw<uint64_t>(half) | htobe64(index << (128 - entry_length) % 64));
+    return address;
+  }
+};
+
+std::vector<Prefix> read_prefixes(const std::string& path) {
+  const std::string contents = read_file(path, kMaxFileSize);
+  std::string_view rest = contents;
+  if (rest.starts_with(kByteOrderMark)) rest.remove_prefix(kByteOrderMark.size());
+  std::vector<Prefix> prefixes;
+  std::vector<std::string> errors;
+  uint64_t counts[2] = {};  // indexed by is_networks
+  for (size_t line_number = 1; !rest.empty() && errors.size() < kMaxNamedLines; ++line_number) {
+    const auto line_size = static_cast<size_t>(
+        std::ranges::find_if(rest, [](char character) { return character == '\n' || character == '\r'; }) -
+        rest.begin());
+    const std::string_view line = rest.substr(0, line_size);
+    rest.remove_prefix(line_size);
+    rest.remove_prefix(rest.starts_with("\r\n") ? 2 : std::min<size_t>(rest.size(), 1));
+    const std::string_view text = trim_whitespace(line.substr(0, line.find('#')));
+    if (text.empty()) continue;
+    try {
+      if (text.find('\0') != std::string_view::npos)
+        throw InputError("has a NUL byte; save the file as UTF-8");
+      const Expansion expansion(prefixes.emplace_back(parse_prefix(text.substr(0, kMaxLineSize))));
+      counts[expansion.is_networks] += expansion.count;
+    } catch (const InputError& error) {
+      errors.push_back(fmt::format("{}:{}: {}", path, line_number, error.what()));
+    }
+    if (counts[0] > kMaxSourceCount || counts[1] > kMaxNetworkCount) {
+      errors.push_back(fmt::format(
+          "{}:{}: the file exceeds {} sources (IPv4 addresses and IPv6 /48s) or {} networks (/24s and /32s)",
+          path, line_number, kMaxSourceCount, kMaxNetworkCount));
+      break;
+    }
+  }
+  if (!errors.empty()) throw InputError(fmt::format("{}", fmt::join(errors, "\n")));
+  return prefixes;
+}
+
+}  // namespace
+
+void check_source_file(const std::string& path) { read_prefixes(path); }
+
+void load_source_file(const std::string& path, ProvenSources& sources) {
+  for (const Prefix& prefix : read_prefixes(path)) {
+    const Expansion expansion(prefix);
+    for (uint64_t index = 0; index < expansion.count; ++index) {
+      const Address address = expansion.get_address(index);
+      if (expansion.is_networks) {
+        sources.insert_network(address);
+      } else {
+        sources.insert_source(sources.hash_source(address));
+      }
+    }
+  }
+}
+
+}  // namespace syntick

@@ -1,0 +1,58 @@
+// Everything that the workers or receive queues of one filter share. Freestanding: also compiled to BPF.
+#pragma once
+
+#include "responder/outcome.hpp"
+#include "responder/reply_shares.hpp"
+#include "responder/standby.hpp"
+
+namespace syntick {
+
+// Plain data of 69 MiB that starts as zeros; filter/policy.hpp then sets the hash keys and the limits. It
+// holds nothing about an uncompleted handshake. Times are CLOCK_MONOTONIC, and may be 10 ms old.
+struct FilterState {
+  // SYNs per second that go to the servers because no cookie can carry their MSS. Such clients are 0.4% of
+  // captured SYNs, so this covers 300,000 connections per second.
+  static constexpr uint64_t kSmallMssRate = 2000;
+  static constexpr uint64_t kSmallMssBurstNs = 100 * kMillisecondNs;
+  static constexpr uint32_t kRecentCompletionCount = 1 << 18;
+
+  Standby standby;
+  RateLimiter small_mss_syns;
+  ReplyShares shares;
+  SharedWord<uint32_t> recent_completions[kRecentCompletionCount];
+  ProvenSources sources;
+
+  // The outcome of a SYN whose MSS is below get_min_mss().
+  SYNTICK_INLINE Outcome admit_small_mss_syn(uint64_t now_ns) {
+    return small_mss_syns.take_tokens(1, kSmallMssRate, kSmallMssBurstNs, now_ns) != 0
+               ? Outcome::kSmallMss
+               : Outcome::kMssTooSmall;
+  }
+
+  // Call for a segment that validate_completion() accepts. A connection's first data, a retransmission and a
+  // replay carry the same cookie as its completion, and are kInvalid like its later segments.
+  SYNTICK_INLINE Validation record_completion(const Segment& completion) {
+    // The holder of a cookie can alter the bits above the tag.
+    const uint32_t tag = completion.acknowledgement % (1U << kSequenceTagBits);
+    const uint32_t fingerprint =
+        (tag << 5 ^ completion.sequence ^ completion.flow.source_port ^ completion.flow.source.words[3]) | 1;
+    SharedWord<uint32_t>& entry = recent_completions[tag % kRecentCompletionCount];
+    if (entry.load() == fingerprint) return Validation::kInvalid;
+    entry.store(fingerprint);
+    sources.insert_source(sources.hash_source(completion.flow.source));
+    return Validation::kValid;
+  }
+
+  // For one SYN at a time, after shares.flush_counts(): true if it is answered.
+  SYNTICK_INLINE bool admit_syn(QueueShedState& queue, const Flow& flow, uint32_t sequence,
+                                uint32_t queue_share, uint64_t now_ns) {
+    if (!shares.is_selecting(queue_share)) return shares.admit_all_syns(queue, 1, now_ns) != 0;
+    const SourceClass source_class =
+        shares.should_classify_sources(queue_share)
+            ? sources.classify_syn(flow.source, sources.hash_source(flow.source), now_ns)
+            : SourceClass::kUnproven;
+    return shares.admit_syn(queue, flow, sequence, source_class, queue_share, now_ns);
+  }
+};
+
+}  // namespace syntick

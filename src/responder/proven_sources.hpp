@@ -1,0 +1,116 @@
+// Remembers the sources that have completed a handshake, in fixed memory (journal/proven-sources.md).
+// Freestanding: also compiled to BPF.
+#pragma once
+
+#include "cookie/cookie.hpp"
+#include "responder/keyed_hash.hpp"
+#include "responder/shared_word.hpp"
+
+namespace syntick {
+
+// In order of priority.
+enum class SourceClass : uint8_t {
+  kProven,  // has completed a handshake, and sends few SYNs
+  kKnown,   // the same with many SYNs, like a carrier's NAT; or in a prefix that the operator has listed
+  kUnproven,
+};
+inline constexpr uint32_t kSourceClassCount = 3;
+
+// A source is an IPv4 address or an IPv6 /48. All zeros is the empty table. A race between CPUs can lose an
+// entry or a count, which costs one source its priority until its next completion.
+struct ProvenSources {
+  static constexpr uint32_t kBucketCount = 1 << 20;
+  static constexpr uint32_t kBucketSize = 16;
+  static constexpr uint32_t kNetworkBitCount = 24;
+  // In each period of 134 ms, a source's first SYN is kProven, and those up to kMaxKnownCount are kKnown. A
+  // longer period would allow a burst that empties the token bucket. Completions add nothing to the count, so
+  // a replay gains nothing.
+  static constexpr uint32_t kPeriodNsShift = 27;
+  static constexpr uint32_t kMaxKnownCount = 511;
+
+  // An entry is a fingerprint, the low bits of a period, and that period's SYN count.
+  static constexpr uint32_t kFingerprintShift = 14;
+  static constexpr uint32_t kPeriodMask = (1 << kFingerprintShift) - 1 - kMaxKnownCount;
+
+  struct alignas(64) Bucket {
+    SharedWord<uint32_t> entries[kBucketSize];  // the latest completion first
+  };
+
+  KeyedHash hash;
+  SharedWord<uint32_t> has_networks;
+  Bucket buckets[kBucketCount];
+  SharedWord<uint64_t> networks[(2 << kNetworkBitCount) / 64];  // one bit for each get_network_index()
+
+  SYNTICK_INLINE uint64_t hash_source(const Address& source) const {
+    return hash.hash_word(source.is_ipv4()
+                              ? join_words(source.words[3], ~0U)
+                              : join_words(source.words[0], source.words[1] & to_wire(0xffff0000)));
+  }
+  SYNTICK_INLINE Bucket& get_bucket(uint64_t source_hash) { return buckets[source_hash % kBucketCount]; }
+
+  // Of an IPv4 /24 or an IPv6 /32.
+  SYNTICK_INLINE uint32_t get_network_index(const Address& source) const {
+    if (source.is_ipv4()) return __builtin_bswap32(source.words[3]) >> (32 - kNetworkBitCount);
+    return static_cast<uint32_t>(hash.hash_word(source.words[0]) >> (64 - kNetworkBitCount)) |
+           1 << kNetworkBitCount;
+  }
+
+  // A full bucket evicts the source with the oldest completion.
+  SYNTICK_INLINE void insert_source(uint64_t source_hash) {
+    Bucket& bucket = get_bucket(source_hash);
+    const uint32_t found_index = find_entry(bucket, source_hash);
+    if (found_index == 0) return;
+    const uint32_t entry = found_index < kBucketSize ? bucket.entries[found_index].load()
+                                                     : get_fingerprint(source_hash) << kFingerprintShift;
+    SYNTICK_UNROLL
+    for (uint32_t index = kBucketSize - 1; index != 0; --index) {
+      if (index <= found_index) bucket.entries[index].store(bucket.entries[index - 1].load());
+    }
+    bucket.entries[0].store(entry);
+  }
+
+  // Only one thread may call this.
+  SYNTICK_INLINE void insert_network(const Address& source) {
+    const uint32_t index = get_network_index(source);
+    networks[index / 64].store(networks[index / 64].load() | uint64_t{1} << index % 64);
+    has_networks.store(1);
+  }
+
+  // Counts one SYN of `source`, whose hash_source() is `source_hash`.
+  SYNTICK_INLINE SourceClass classify_syn(const Address& source, uint64_t source_hash, uint64_t now_ns) {
+    Bucket& bucket = get_bucket(source_hash);
+    const uint32_t index = find_entry(bucket, source_hash);
+    if (index >= kBucketSize) return has_network(source) ? SourceClass::kKnown : SourceClass::kUnproven;
+    const uint32_t entry = bucket.entries[index].load();
+    const uint32_t period =
+        static_cast<uint32_t>(now_ns >> kPeriodNsShift) * (kMaxKnownCount + 1) & kPeriodMask;
+    const uint32_t count = (entry & kPeriodMask) == period ? entry & kMaxKnownCount : 0;
+    if (count == kMaxKnownCount) return SourceClass::kUnproven;
+    bucket.entries[index].compare_and_swap(
+        entry, entry >> kFingerprintShift << kFingerprintShift | period | (count + 1));
+    return count == 0 ? SourceClass::kProven : SourceClass::kKnown;
+  }
+
+  SYNTICK_INLINE bool has_network(const Address& source) const {
+    if (has_networks.load() == 0) return false;
+    const uint32_t index = get_network_index(source);
+    return (networks[index / 64].load() >> index % 64 & 1) != 0;
+  }
+
+  // Never 0, which marks an unused entry.
+  static SYNTICK_INLINE uint32_t get_fingerprint(uint64_t source_hash) {
+    return get_max(static_cast<uint32_t>(source_hash >> (32 + kFingerprintShift)), 1U);
+  }
+
+  // kBucketSize or more if there is none. Has no branch, for the sake of the BPF verifier.
+  static SYNTICK_INLINE uint32_t find_entry(const Bucket& bucket, uint64_t source_hash) {
+    const uint32_t fingerprint = get_fingerprint(source_hash);
+    uint32_t matches = 0;
+    SYNTICK_UNROLL
+    for (uint32_t index = 0; index < kBucketSize; ++index)
+      matches |= ((bucket.entries[index].load() >> kFingerprintShift ^ fingerprint) - 1) >> 31 << index;
+    return static_cast<uint32_t>(__builtin_popcount((matches - 1) & ~matches & ((1U << kBucketSize) - 1)));
+  }
+};
+
+}  // namespace syntick

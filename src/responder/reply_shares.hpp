@@ -1,0 +1,240 @@
+// Chooses the SYNs to answer when there are more than a filter may or can answer (journal/load-shedding.md).
+// Freestanding: also compiled to BPF.
+//
+// A SYN is selected if its keyed hash lies in a range whose width is its class's share. The range moves by
+// its own width each second, so a client that was shed is selected when it retransmits. Token buckets enforce
+// the caps while the shares lag, and give what the selected SYNs leave over to the others.
+#pragma once
+
+#include "responder/proven_sources.hpp"
+#include "responder/rate_limiter.hpp"
+
+namespace syntick {
+
+// Shares are fractions of this.
+inline constexpr uint32_t kFullShare = 1 << 16;
+
+// For one SourceClass, in units of 1 / kFullShare SYNs.
+template <class Count>
+struct SelectionCounts {
+  Count offered;
+  Count expected;  // the sum of the shares
+  Count selected;
+};
+
+// Ascending, like the debt that each may run up in a token bucket.
+enum class ReplyPriority : uint8_t { kUnselected, kUnproven, kProven };
+
+// One worker's or receive queue's own part of ReplyShares. All zeros is the initial state.
+struct QueueShedState {
+  uint64_t next_flush_ns;
+  uint64_t random_counter;
+  SelectionCounts<uint64_t> counts[kSourceClassCount];
+  uint32_t reply_tokens[3];     // by ReplyPriority
+  uint32_t unproven_tokens[2];  // likewise
+};
+
+// One for all queues of a node. All zeros, with a random `hash`, is the initial state.
+struct ReplyShares {
+  static constexpr uint64_t kFlushIntervalNs = kMillisecondNs;
+  static constexpr uint64_t kUpdateIntervalNs = 10 * kMillisecondNs;
+  static constexpr uint64_t kRandomDurationNs = 10 * kSecondNs;
+  // The counts decay with a time constant of 134 ms.
+  static constexpr uint32_t kTickShift = 14;
+  static constexpr uint64_t kWindowTicks = 1 << 13;
+  // Above this share, a retransmission is enough for every client, and lookups would only help an attacker.
+  static constexpr uint64_t kMinShareWithoutLookups = kFullShare * 7 / 10;
+  // Beyond this debt the shares are too high, and fall to a half over kDebtRampNs.
+  static constexpr uint64_t kNormalDebtNs = 24 * kMillisecondNs;
+  static constexpr uint64_t kDebtRampNs = 16 * kMillisecondNs;
+
+  struct ClassState {
+    SharedWord<uint32_t> shed_share;
+    SharedWord<uint32_t> phase;
+  };
+
+  SharedWord<uint64_t> max_reply_rate;           // per second; 0 means no limit
+  SharedWord<uint64_t> max_unproven_reply_rate;  // likewise
+  KeyedHash hash;
+  SharedWord<uint64_t> update_ns;
+  SharedWord<uint64_t> random_until_ns;
+  SharedWord<uint32_t> is_limited;     // the demand exceeds a cap
+  SharedWord<uint32_t> needs_lookups;  // implies is_limited
+  ClassState classes[kSourceClassCount];
+  alignas(64) SelectionCounts<SharedWord<uint64_t>> counts[kSourceClassCount];
+  RateLimiter replies;
+  RateLimiter unproven_replies;
+
+  // Call before the functions below, for each batch or SYN; or only when `queue.next_flush_ns` has passed.
+  SYNTICK_INLINE void flush_counts(QueueShedState& queue, uint64_t now_ns) {
+    if (now_ns < queue.next_flush_ns) return;
+    queue.next_flush_ns = now_ns + kFlushIntervalNs;
+    SYNTICK_UNROLL
+    for (uint32_t index = 0; index < kSourceClassCount; ++index) {
+      if (queue.counts[index].offered == 0) continue;
+      counts[index].offered.add(queue.counts[index].offered);
+      counts[index].expected.add(queue.counts[index].expected);
+      counts[index].selected.add(queue.counts[index].selected);
+      queue.counts[index] = {};
+    }
+    const uint64_t previous_ns = update_ns.load();
+    if (now_ns >= previous_ns + kUpdateIntervalNs && update_ns.compare_and_swap(previous_ns, now_ns))
+      update_shares(get_min((now_ns - previous_ns) >> kTickShift, 16 * kWindowTicks), now_ns);
+  }
+
+  // `queue_share` is the share of SYNs that the caller has the CPU time to answer. While this is false,
+  // admit_all_syns() replaces admit_syn().
+  SYNTICK_INLINE bool is_selecting(uint32_t queue_share) const {
+    return queue_share < kFullShare || is_limited.load() != 0;
+  }
+
+  // While this is false, every source is kUnproven. A queue that lacks CPU time cannot afford the cache miss.
+  SYNTICK_INLINE bool should_classify_sources(uint32_t queue_share) const {
+    return queue_share >= kFullShare && needs_lookups.load() != 0;
+  }
+
+  // Returns how many of `count` SYNs may be answered.
+  SYNTICK_INLINE uint32_t admit_all_syns(QueueShedState& queue, uint32_t count, uint64_t now_ns) {
+    if ((max_reply_rate.load() | max_unproven_reply_rate.load()) == 0) return count;
+    const uint64_t amount = uint64_t{count} * kFullShare;
+    add_counts(queue, SourceClass::kUnproven, {amount, amount, amount});
+    return take_tokens<ReplyPriority::kUnproven>(queue, count, true, now_ns);
+  }
+
+  SYNTICK_INLINE bool admit_syn(QueueShedState& queue, const Flow& flow, uint32_t sequence,
+                                SourceClass source_class, uint32_t queue_share, uint64_t now_ns) {
+    const ClassState& state = classes[get_class_index(source_class)];
+    const uint64_t share = uint64_t{kFullShare - state.shed_share.load()} * queue_share / kFullShare;
+    const uint32_t* source = flow.source.words;
+    const uint64_t salt = now_ns < random_until_ns.load() ? ++queue.random_counter : 0;
+    const uint64_t syn_hash =
+        hash.hash_words(join_words(source[0], source[1]) + salt, join_words(source[2], source[3]),
+                        join_words(sequence, uint32_t{flow.source_port} << 16 | flow.destination_port));
+    const uint32_t draw = (static_cast<uint32_t>(syn_hash >> 32) + state.phase.load()) >> 16;
+    const bool is_selected = draw < share;
+    add_counts(queue, source_class, {kFullShare, share, is_selected ? kFullShare : 0});
+
+    const bool is_unproven = source_class == SourceClass::kUnproven;
+    if (!is_selected)
+      return draw < queue_share &&
+             take_tokens<ReplyPriority::kUnselected>(queue, 1, is_unproven, now_ns) != 0;
+    return (is_unproven ? take_tokens<ReplyPriority::kUnproven>(queue, 1, true, now_ns)
+                        : take_tokens<ReplyPriority::kProven>(queue, 1, false, now_ns)) != 0;
+  }
+
+  // The rest is internal.
+
+  static SYNTICK_INLINE uint32_t get_class_index(SourceClass source_class) {
+    return get_min(static_cast<uint32_t>(source_class), kSourceClassCount - 1);
+  }
+
+  static SYNTICK_INLINE void add_counts(QueueShedState& queue, SourceClass source_class,
+                                        const SelectionCounts<uint64_t>& amounts) {
+    SelectionCounts<uint64_t>& totals = queue.counts[get_class_index(source_class)];
+    totals.offered += amounts.offered;
+    totals.expected += amounts.expected;
+    totals.selected += amounts.selected;
+  }
+
+  // Tops up a queue's own `tokens` in batches, so that the queues seldom write to the shared bucket. Returns
+  // how many of `count` they cover.
+  template <ReplyPriority kPriority>
+  static SYNTICK_INLINE uint32_t lease_tokens(RateLimiter& limiter, uint64_t rate, uint32_t& tokens,
+                                              uint32_t count, uint64_t now_ns) {
+    constexpr auto kIndex = static_cast<uint32_t>(kPriority);
+    constexpr uint64_t kMaxDebtNs = (kIndex == 0 ? 12 : 30 + 10 * kIndex) * kMillisecondNs;
+    if (rate == 0) return count;
+    if (tokens < count) {
+      // At any rate, the priorities are at least a token apart.
+      const uint64_t max_debt_ns = rate < 100 ? (3 + kIndex) * kSecondNs / rate : kMaxDebtNs;
+      const auto spare_count = static_cast<uint32_t>(get_min<uint64_t>(rate >> 14, 64));
+      tokens += limiter.take_tokens(count - tokens + spare_count, rate, max_debt_ns, now_ns);
+    }
+    return get_min(tokens, count);
+  }
+
+  template <ReplyPriority kPriority>
+  SYNTICK_INLINE uint32_t take_tokens(QueueShedState& queue, uint32_t count, bool is_unproven,
+                                      uint64_t now_ns) {
+    constexpr auto kIndex = static_cast<uint32_t>(kPriority);
+    const uint64_t rate = max_reply_rate.load();
+    count = lease_tokens<kPriority>(replies, rate, queue.reply_tokens[kIndex], count, now_ns);
+    if constexpr (kPriority != ReplyPriority::kProven) {
+      const uint64_t unproven_rate = is_unproven ? max_unproven_reply_rate.load() : 0;
+      uint32_t& tokens = queue.unproven_tokens[kIndex];
+      count = lease_tokens<kPriority>(unproven_replies, unproven_rate, tokens, count, now_ns);
+      if (unproven_rate != 0) tokens -= count;
+    }
+    if (rate != 0) queue.reply_tokens[kIndex] -= count;
+    return count;
+  }
+
+  // `part` / `whole`, at most kFullShare.
+  static SYNTICK_INLINE uint64_t divide_share(uint64_t part, uint64_t whole) {
+    return part >= whole ? kFullShare : part * kFullShare / whole;
+  }
+
+  // What `rate` allows in `tick_count` ticks, in the units of SelectionCounts: 2^30 / 10^9 is 1099 / 1024.
+  static SYNTICK_INLINE uint64_t get_budget(uint64_t rate, uint64_t tick_count) {
+    return rate == 0 ? ~uint64_t{0} : rate * tick_count * 1099 / 1024;
+  }
+
+  // Moves the range of class `index`, and decays its counts. Returns its offered count before the decay.
+  SYNTICK_INLINE uint64_t advance_class(uint32_t index, uint64_t elapsed_ticks, uint64_t now_ns) {
+    const uint64_t offered = counts[index].offered.load();
+    const uint64_t expected = counts[index].expected.load();
+    const uint64_t selected = counts[index].selected.load();
+    const uint64_t decay_ticks = get_min(elapsed_ticks, kWindowTicks);
+    counts[index].offered.add(-(offered * decay_ticks / kWindowTicks));
+    counts[index].expected.add(-(expected * decay_ticks / kWindowTicks));
+    counts[index].selected.add(-(selected * decay_ticks / kWindowTicks));
+
+    const uint64_t share = divide_share(expected, offered);
+    const uint64_t speed = get_min<uint64_t>(share, kFullShare / 2);
+    const uint64_t step = (speed << 16) * (elapsed_ticks << kTickShift) / kSecondNs;
+    classes[index].phase.store(classes[index].phase.load() + static_cast<uint32_t>(step));
+
+    // An attacker who has learnt the range sends only SYNs inside it. From this excess on, a client's two
+    // tries would do better with random draws. The second test allows for chance.
+    const uint64_t limit = expected + expected * share / (2 * kFullShare);
+    const uint64_t excess_count = (get_max(selected, limit) - limit) / kFullShare;
+    if (excess_count * excess_count > 16 * (expected / kFullShare + 4))
+      random_until_ns.store(now_ns + kRandomDurationNs);
+    return offered;
+  }
+
+  SYNTICK_INLINE void update_shares(uint64_t elapsed_ticks, uint64_t now_ns) {
+    const uint64_t proven_demand = advance_class(0, elapsed_ticks, now_ns);
+    const uint64_t known_demand = advance_class(1, elapsed_ticks, now_ns);
+    const uint64_t unproven_demand = advance_class(2, elapsed_ticks, now_ns);
+    const uint64_t demand = proven_demand + known_demand + unproven_demand;
+    const uint64_t window_ticks = get_max(elapsed_ticks, kWindowTicks);
+    const uint64_t budget = get_min(get_budget(max_reply_rate.load(), window_ticks), demand);
+    const uint64_t unproven_cap = get_budget(max_unproven_reply_rate.load(), window_ticks);
+
+    // Strict priority, except that the lower classes keep 3/4 and 1/2 of an equal share: a flood that forges
+    // proven addresses must not lock everybody else out.
+    const uint64_t equal_share = divide_share(budget, demand);
+    const uint64_t known_reserve = known_demand / 4 * 3 * equal_share / kFullShare;
+    const uint64_t unproven_reserve = get_min(unproven_demand / 2 * equal_share / kFullShare, unproven_cap);
+    const uint64_t proven_budget = get_min(proven_demand, budget - known_reserve - unproven_reserve);
+    const uint64_t known_budget = get_min(known_demand, budget - proven_budget - unproven_reserve);
+    const uint64_t unproven_budget = get_min(budget - proven_budget - known_budget, unproven_cap);
+
+    const uint64_t debt_ns = get_max(replies.get_debt_ns(now_ns), unproven_replies.get_debt_ns(now_ns));
+    const uint64_t correction =
+        kFullShare - divide_share(get_max(debt_ns, kNormalDebtNs) - kNormalDebtNs, kDebtRampNs) / 2;
+    const auto set_share = [&](uint32_t index, uint64_t share) __attribute__((always_inline)) {
+      if (share < kFullShare || index == kSourceClassCount - 1) share = share * correction / kFullShare;
+      classes[index].shed_share.store(static_cast<uint32_t>(kFullShare - share));
+    };
+    set_share(0, divide_share(proven_budget, proven_demand));
+    set_share(1, divide_share(known_budget, known_demand));
+    set_share(2, divide_share(unproven_budget, unproven_demand));
+    const bool is_over_cap = demand > unproven_cap || correction < kFullShare;
+    needs_lookups.store(is_over_cap || equal_share < kMinShareWithoutLookups ? 1 : 0);
+    is_limited.store(is_over_cap || equal_share < kFullShare ? 1 : 0);
+  }
+};
+
+}  // namespace syntick

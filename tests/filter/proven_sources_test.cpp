@@ -1,0 +1,110 @@
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <fmt/core.h>
+
+#include "base/endpoint.hpp"
+#include "base/file_descriptor.hpp"
+#include "filter/policy.hpp"
+#include "filter/source_file.hpp"
+#include "support/input_error.hpp"
+
+namespace syntick::test {
+namespace {
+
+using enum SourceClass;
+
+class ProvenSourcesTest : public testing::Test {
+ protected:
+  SourceClass classify_syn(const Address& source) {
+    return sources_.classify_syn(source, sources_.hash_source(source), now_ns_);
+  }
+  SourceClass classify_syn(std::string_view source) { return classify_syn(parse_address(source)); }
+
+  void load_text(std::string_view text) {
+    const FileDescriptor file(memfd_create("sources", MFD_CLOEXEC));
+    ASSERT_EQ(write(file.get(), text.data(), text.size()), text.size());
+    load_source_file(fmt::format("/proc/self/fd/{}", file.get()), sources_);
+  }
+
+  std::shared_ptr<FilterState> state_ = make_filter_state({}, true);
+  ProvenSources& sources_ = state_->sources;
+  uint64_t now_ns_ = 0;
+};
+
+TEST_F(ProvenSourcesTest, ClassFallsWithTheRateAndCompletionsDoNotRestoreIt) {
+  const Address source = parse_address("198.18.0.1");
+  EXPECT_EQ(classify_syn(source), kUnproven);
+  for (int period = 0; period < 3; ++period, now_ns_ += 134'300'000) {
+    for (uint32_t count = 0; count < 600; ++count) {
+      sources_.insert_source(sources_.hash_source(source));
+      ASSERT_EQ(classify_syn(source), count == 0 ? kProven : count < 511 ? kKnown : kUnproven) << count;
+    }
+  }
+}
+
+TEST_F(ProvenSourcesTest, FullBucketEvictsTheOldestCompletion) {
+  const auto make_hash = [](uint64_t number) { return number << 48 | 7; };
+  for (uint64_t number = 1; number <= ProvenSources::kBucketSize; ++number)
+    sources_.insert_source(make_hash(number));
+  sources_.insert_source(make_hash(1));
+  sources_.insert_source(make_hash(17));
+  for (uint64_t number = 1; number <= 18; ++number) {
+    EXPECT_EQ(sources_.classify_syn({}, make_hash(number), 0),
+              number == 2 || number == 18 ? kUnproven : kProven)
+        << number;
+  }
+}
+
+TEST_F(ProvenSourcesTest, HoldsFourMillionConsecutiveAddresses) {
+  constexpr uint32_t kCount = 4'000'000;
+  const auto make_address = [](uint32_t index) {
+    return Address{{0, 0, Address::kIpv4Marker, to_wire(0xf0000000 + index)}};
+  };
+  for (uint32_t index = 0; index < kCount; ++index)
+    sources_.insert_source(sources_.hash_source(make_address(index)));
+  uint32_t lost_count = 0;
+  uint32_t false_count = 0;
+  for (uint32_t index = 0; index < kCount; index += 10) {
+    lost_count += classify_syn(make_address(index)) == kUnproven;
+    false_count += classify_syn(make_address(kCount + index)) != kUnproven;
+  }
+  EXPECT_LE(lost_count, 10);
+  EXPECT_LE(false_count, 40);
+}
+
+TEST_F(ProvenSourcesTest, FileHasAddressesAndPrefixesOfBothFamilies) {
+  load_text(
+      "\ufeff# players\r\n198.18.0.1\r\n\r\n  198.18.1.64/26\t# an office\n240.0.0.0/5\r198.19.7.0/24\n"
+      "2001:db8:1:2::3\n2001:db8:100::/40");
+  for (const char* source :
+       {"198.18.0.1", "198.18.1.64", "198.18.1.127", "2001:db8:1:ffff::", "2001:db8:1ff::1"})
+    EXPECT_EQ(classify_syn(source), kProven) << source;
+  for (const char* source : {"240.0.0.1", "247.255.255.255", "198.19.7.200"})
+    EXPECT_EQ(classify_syn(source), kKnown) << source;
+  for (const char* source :
+       {"198.18.0.2", "198.18.1.128", "248.0.0.0", "198.19.8.0", "2001:db8:2::", "2001:db8:200::"})
+    EXPECT_EQ(classify_syn(source), kUnproven) << source;
+  load_text("2001:db8::/32");
+  EXPECT_EQ(classify_syn("2001:db8:2::"), kKnown);
+}
+
+TEST_F(ProvenSourcesTest, FileWithBadLinesNamesThemAndLoadsNothing) {
+  const std::string message =
+      get_input_error([&] { load_text("198.18.0.1\r\n198.18.0.256\r\n\r\n198.18.0.1/24\r\n"); });
+  EXPECT_NE(message.find(":2: expected an IP address"), std::string::npos);
+  EXPECT_NE(message.find(":4: prefix \"198.18.0.1/24\" has host bits set"), std::string::npos);
+  EXPECT_EQ(classify_syn("198.18.0.1"), kUnproven);
+  EXPECT_NE(get_input_error([&] { load_text("::/0"); }).find(":1: the file exceeds"), std::string::npos);
+  EXPECT_NE(get_input_error([&] {
+              load_text(
+                  {"1\0"
+                   "9\0",
+                   4});
+            }).find("UTF-8"),
+            std::string::npos);
+}
+
+}  // namespace
+}  // namespace syntick::test

@@ -1,0 +1,142 @@
+// Who gets in beyond a filter's reply budget.
+#include <gtest/gtest.h>
+
+#include <iostream>
+
+#include "filter/shedding_model.hpp"
+
+namespace syntick::test {
+namespace {
+
+constexpr uint64_t kBudget = 20'000;
+constexpr double kPlayerRate = 2000;
+
+// `load` is the rate of first SYNs, forged and real, as a multiple of the budget.
+ModelResult run_load(SheddingModel& model, double load, uint32_t duration_s = 5) {
+  const ModelResult result = model.run_flood(load * kBudget - kPlayerRate, kPlayerRate, duration_s);
+  std::cout << load << " times the budget: success " << result.success << ", " << result.reply_rate
+            << " replies/s\n";
+  return result;
+}
+
+double measure_random_shedding(double load) {
+  SheddingModel model({.max_reply_rate = kBudget});
+  model.is_always_random = true;
+  return run_load(model, load).success;
+}
+
+TEST(ReplyShares, ShedsNothingBelowTheBudget) {
+  SheddingModel model({.max_reply_rate = kBudget});
+  for (uint32_t index = 0; index < 5 * kBudget; ++index, model.now_ns += kSecondNs / kBudget * 10 / 9)
+    ASSERT_TRUE(model.admit_syn(model.draw_random_syn())) << index;
+  EXPECT_FALSE(model.state->shares.is_selecting(kFullShare));
+}
+
+TEST(ReplyShares, HoldsTheMaximumReplyRate) {
+  for (const uint64_t rate : {10, 1000, 100'000}) {
+    for (const double load : {1.5, 5.0}) {
+      const auto budget = static_cast<double>(rate);
+      const double reply_rate =
+          SheddingModel({.max_reply_rate = rate}).run_flood(load * budget, 5, 10).reply_rate;
+      EXPECT_NEAR(reply_rate, budget, (rate == 10 ? 0.05 : 0.01) * budget) << load;
+    }
+  }
+}
+
+TEST(ReplyShares, RetransmissionsOfUnprovenPlayersAreFavoured) {
+  for (const auto& [load, min_success] : {std::pair{1.3, 0.999}, {2.0, 0.98}}) {
+    SheddingModel model({.max_reply_rate = 5 * kBudget});
+    EXPECT_GE(model.run_flood(load * 5 * kBudget - kPlayerRate, kPlayerRate, 20).success, min_success)
+        << load;
+  }
+  EXPECT_LT(measure_random_shedding(2), 0.8);
+}
+
+TEST(ReplyShares, SheddingForLackOfCpuTimeIsStaggeredToo) {
+  SheddingModel model({});
+  model.queue_share = kFullShare / 2;
+  const ModelResult result = run_load(model, 2);
+  EXPECT_GE(result.success, 0.98);
+  EXPECT_NEAR(result.reply_rate, kBudget, 0.05 * kBudget);
+}
+
+TEST(ReplyShares, AttackerWhoKnowsTheRangeGainsNothingOverRandomShedding) {
+  for (const double load : {2.0, 10.0}) {
+    SheddingModel model({.max_reply_rate = kBudget});
+    // This attacker reads the secret: it asks a copy of the state which SYNs are selected.
+    model.draw_flood_syn = [&model] {
+      for (ReplyShares shares = model.state->shares;;) {
+        shares.random_until_ns.store(0);
+        QueueShedState queue{};
+        const ModelSyn syn = model.draw_random_syn();
+        shares.admit_syn(queue, syn.flow, syn.sequence, SourceClass::kUnproven, kFullShare, model.now_ns);
+        if (queue.counts[kSourceClassCount - 1].selected != 0) return syn;
+      }
+    };
+    EXPECT_GE(run_load(model, load).success, measure_random_shedding(load) - 0.015) << load;
+  }
+}
+
+TEST(ReplyShares, ProvenPlayersGetInAtAnyLoad) {
+  for (const double load : {2.0, 10.0, 100.0}) {
+    SheddingModel model({.max_reply_rate = kBudget});
+    model.prove_players();
+    const ModelResult result = run_load(model, load, 3);
+    EXPECT_GE(result.success, 0.999) << load;
+    EXPECT_LE(result.reply_rate, 1.02 * kBudget);
+  }
+}
+
+TEST(ReplyShares, FloodFromPlayersAddressesLeavesMostOfRandomSheddingsSuccess) {
+  for (const double load : {2.0, 10.0}) {
+    const double random_success = measure_random_shedding(load);
+    for (const std::string_view attack : {"like the players", "uniform", "idle players", "alternating"}) {
+      SCOPED_TRACE(attack);
+      SheddingModel model({.max_reply_rate = kBudget});
+      model.prove_players();
+      model.draw_flood_syn = [&model, attack, index = 0U]() mutable {
+        if (attack == "like the players") return model.draw_player_syn();
+        if (attack == "alternating" && model.now_ns / (10 * kMillisecondNs) % 2 == 0)
+          return model.draw_random_syn();
+        const uint32_t first = attack == "idle players" ? SheddingModel::kPlayerCount / 2 : 0;
+        return model.draw_syn(
+            SheddingModel::get_player_address(first + ++index % (SheddingModel::kPlayerCount - first)));
+      };
+      EXPECT_GE(run_load(model, load, 3).success, 0.7 * random_success) << load;
+    }
+  }
+}
+
+TEST(ReplyShares, ReplayedCompletionsGainNothing) {
+  SheddingModel model({.max_reply_rate = kBudget});
+  model.prove_players();
+  const ModelSyn attacker = model.draw_random_syn();
+  model.draw_flood_syn = [&, count = 0U]() mutable {
+    model.state->record_completion({.flow = attacker.flow, .acknowledgement = ++count % 1000});
+    return model.draw_syn(attacker.flow.source);
+  };
+  EXPECT_GE(run_load(model, 10, 3).success, 0.999);
+}
+
+TEST(ReplyShares, CapOnUnprovenSourcesCutsReflectionAndSparesProvenPlayers) {
+  for (const uint64_t max_reply_rate : {uint64_t{0}, 100 * kBudget}) {
+    SheddingModel model({.max_reply_rate = max_reply_rate, .max_unproven_reply_rate = kBudget / 2});
+    model.prove_players();
+    const ModelResult result = run_load(model, 50, 3);
+    EXPECT_GE(result.success, 0.999);
+    EXPECT_LE(result.reply_rate, kBudget / 2 + 1.1 * kPlayerRate);
+    EXPECT_GE(result.reply_rate, kBudget / 2);
+  }
+}
+
+TEST(ReplyShares, FullServiceReturnsWhenTheFloodEnds) {
+  SheddingModel model({.max_reply_rate = kBudget});
+  model.run_flood(50 * kBudget, 1, 1);
+  model.now_ns += 50 * kMillisecondNs;
+  for (uint32_t index = 0; index < 2 * kPlayerRate; ++index, model.now_ns += kSecondNs / 2000)
+    ASSERT_TRUE(model.admit_syn(model.draw_random_syn())) << index;
+  EXPECT_FALSE(model.state->shares.is_selecting(kFullShare));
+}
+
+}  // namespace
+}  // namespace syntick::test
