@@ -47,7 +47,7 @@ class Check:
 @dataclass
 class PromiseVerdict:
     summary: str
-    verdict: Literal["held", "violated", "not exercised"]
+    verdict: Literal["held", "violated", "not exercised", "not judged"]
     evidence: list[str]
 
 
@@ -103,7 +103,10 @@ def judge_run(analysis: Analysis) -> Judgement:
     verdict: Verdict = "passed" if all(check.has_passed for check in checks) else "failed"
     if invalid_reasons and not crashes:
         verdict = "invalid"
-    promises = _judge_promises([*checks, *_check_memory(results)])
+    if invalid_reasons:  # the lab's own fault could look like the product's, or hide one
+        promises = {name: PromiseVerdict(summary, "not judged", []) for name, summary in PROMISES.items()}
+    else:
+        promises = _judge_promises([*checks, *_check_memory(results)])
     return Judgement(verdict, invalid_reasons, checks, promises, figures)
 
 
@@ -214,21 +217,20 @@ def _check_costs(criteria: PassCriteria, figures: Figures) -> Iterator[Check]:
 def _check_probe(scenario: Scenario, index: int, counts: ProbeCounts) -> Check:
     probe: Probe = scenario.probe[index]
     name = f"probe[{index}] {probe.mode}"
-    is_accept = probe.expected == "accept"
-    promises = ("P5",) if probe.mode == "old_secret" else ("P1",) if is_accept else ("P3",)
+    promises = ("P5",) if probe.mode == "old_secret" else ("P1",) if probe.expected == "accept" else ("P3",)
+    detail = f"{counts.syn_acks:,} SYN-ACKs for {counts.started:,} probes"
     if probe.expected == "reject":
         limit = compute_poisson_quantile(counts.syn_acks * 2**scenario.pass_.max_forged_accept_log2)
-        detail = f"{counts.accepted:,} of {counts.syn_acks:,} accepted, at most {limit:,} allowed"
-        return Check(name, counts.accepted <= limit, detail, promises if counts.syn_acks else ())
-    detail = (
-        f"{counts.correct:,} correct responses and {counts.syn_acks:,} SYN-ACKs for {counts.started:,} probes"
-    )
-    if not is_accept:
+        is_correct = counts.accepted <= limit
+        detail = f"{counts.accepted:,} accepted, at most {limit:,} allowed, of {detail}"
+    else:
+        is_correct = counts.correct == counts.syn_acks
+        detail = f"{counts.correct:,} correct responses and {detail}"
+    if probe.expected == "report":
         return Check(name, True, f"{detail}, not scored")
-    has_passed = counts.correct == counts.syn_acks >= MIN_PROBE_SYN_ACK_SHARE * counts.started
     # A SYN without an answer fails the probe, but says nothing about cookies.
-    is_evidence = counts.syn_acks and (has_passed or counts.correct < counts.syn_acks)
-    return Check(name, has_passed, detail, promises if is_evidence else ())
+    is_answered = counts.syn_acks >= max(1, MIN_PROBE_SYN_ACK_SHARE * counts.started)
+    return Check(name, is_correct and is_answered, detail, promises if is_answered or not is_correct else ())
 
 
 def _check_rotations(results: Results) -> Iterator[Check]:

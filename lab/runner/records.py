@@ -62,9 +62,10 @@ class PathChange:
 
 @dataclass
 class EventRecord:
-    """When this machine finished applying scenario.event[index]. `step` is where a rotate event ended."""
+    """When this machine began and finished scenario.event[index]. `step` is where a rotate event ended."""
 
     index: int
+    start_time_s: float
     time_s: float
     step: RotationStep | None = None
 

@@ -81,11 +81,12 @@ class Timeline:
                 if event.action in ("rotate", "rotate_emergency"):
                     tasks.create_task(self._rotate_secret(index, event))
                 elif event.action != "step_clock":
+                    start_time_s = self._clock.get_time_s()
                     await self._apply_event(event)
-                    self._record_event(index)
+                    self._record_event(index, start_time_s)
 
-    def _record_event(self, index: int, step: RotationStep | None = None) -> None:
-        self._record.events.append(EventRecord(index, self._clock.get_time_s(), step))
+    def _record_event(self, index: int, start_time_s: float, step: RotationStep | None = None) -> None:
+        self._record.events.append(EventRecord(index, start_time_s, self._clock.get_time_s(), step))
 
     def _get_sample_times(self) -> set[float]:
         """The ends of the intervals in which no SYN may reach a server, and the last moments of processes."""
@@ -109,11 +110,13 @@ class Timeline:
             for node in nodes:
                 if node.clock.fake_clock.is_cached == is_cached:
                     node.clock.set_offset(event.value or 0)
-        self._record_event(index)
+        self._record_event(index, self._clock.get_time_s())
 
     async def _rotate_secret(self, index: int, event: Event) -> None:
         nodes = list(self._fleet.nodes.values())
-        self._record_event(index, await run_rotation(event, self._master, nodes, self._supervisor))
+        start_time_s = self._clock.get_time_s()
+        step = await run_rotation(event, self._master, nodes, self._supervisor)
+        self._record_event(index, start_time_s, step)
 
     async def _apply_event(self, event: Event) -> None:
         nodes = self._fleet.select_nodes(event)

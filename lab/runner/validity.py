@@ -1,4 +1,4 @@
-"""Whether the lab delivered the load that the scenario asks for."""
+"""Whether the lab delivered the load and the events that the scenario asks for."""
 import math
 from collections.abc import Iterator
 
@@ -6,17 +6,24 @@ from runner.client_records import Kind, Outcome, has_happened
 from runner.outages import list_faults
 from runner.placement import place_nodes
 from runner.results import Results
+from runner.scenario import Event
+from runner.timeline import SECRET_STEPS
 
 MIN_DELIVERED_SHARE = 0.98
 MAX_START_DELAY_S = 0.1
 # Random arrivals may fall this many standard deviations short of their mean.
 MAX_DEVIATIONS = 5
+MAX_EVENT_DELAY_S = 1
+# Their duration is the product's, so only their start can be late.
+LONG_ACTIONS = ("restart", "rotate", "rotate_emergency")
 
 
 def list_shortfalls(results: Results) -> list[str]:
     """The reasons why the run is invalid."""
     errors = [error for machine in results.machines for error in machine.lab_errors]
-    return [*errors, *_list_missing_machines(results)] or [
+    if reasons := [*errors, *_list_missing_machines(results)]:
+        return reasons
+    return [*_list_late_events(results)] + [
         f"{subject}: {delivered:,.0f} of {expected:,.0f} ({delivered / expected:.1%}); a valid run needs 98%"
         for subject, delivered, expected in _list_deliveries(results)
         if delivered < MIN_DELIVERED_SHARE * expected
@@ -31,6 +38,31 @@ def _list_missing_machines(results: Results) -> Iterator[str]:
     needed |= {machine.name for machine in inventory.machine if machine.client_workers or machine.servers}
     for name in sorted(needed - {machine.name for machine in results.machines}):
         yield f"the records of machine {name} are missing"
+
+
+def _get_event_deadline_s(events: list[Event], event: Event) -> float:
+    """A rotation step must also be complete before the next step is due, or that one may overtake it."""
+    next_step_times_s = [
+        other.at_s
+        for other in events
+        if other.at_s > event.at_s
+        and other.action != event.action
+        and {event.action, other.action} <= SECRET_STEPS.keys()
+    ]
+    return min([event.at_s + MAX_EVENT_DELAY_S, *next_step_times_s])
+
+
+def _list_late_events(results: Results) -> Iterator[str]:
+    events = results.scenario.event
+    for machine in results.machines:
+        for record in machine.events:
+            event = events[record.index]
+            time_s = record.start_time_s if event.action in LONG_ACTIONS else record.time_s
+            if time_s > (deadline_s := _get_event_deadline_s(events, event)):
+                yield (
+                    f"machine {machine.name} applied event[{record.index}] ({event.action} at "
+                    f"{event.at_s:g} s) at {time_s:.2f} s; a valid run needs it by {deadline_s:g} s"
+                )
 
 
 def _subtract_noise(mean: float, burst_size: float = 1) -> float:

@@ -143,6 +143,7 @@ class Run:
         report = self.judge()
         assert report.verdict == "invalid"
         assert reason in report.invalid_reasons[0]
+        assert {promise.verdict for promise in report.promises.values()} == {"not judged"}
 
 
 @pytest.fixture
@@ -325,6 +326,14 @@ def test_one_accepted_reject_probe_fails(run, mode, promise):
     assert run.check_failures().promises[promise].verdict == "held"
 
 
+@pytest.mark.parametrize("unanswered_count", [3, PROBE_COUNT])
+def test_reject_probe_needs_99_percent_syn_acks(run, unanswered_count):
+    run.scenario.probe[0].mode, run.scenario.probe[0].expected = "old_secret", "reject"
+    run.refuse_completions(slice(FIRST_PROBE, None), Outcome.CONNECT_TIMEOUT)
+    run.connections["syn_ack_s"][FIRST_PROBE:][:unanswered_count] = math.nan
+    assert run.check_failures("probe[0] old_secret").promises["P5"].verdict == "not exercised"
+
+
 def test_filter_memory_that_grows_with_syns_violates_p6(run):
     for sample in run.filter_samples:
         sample.resident_bytes = sample.syns_answered
@@ -346,7 +355,7 @@ def test_optional_criterion(run, key, value, name):
 
 def test_rotation_must_end_at_the_expected_step(run):
     run.scenario.event.append(Event(3, "rotate", value=1, expected_step="stage"))
-    run.machine.events.append(EventRecord(1, 4, "retire"))
+    run.machine.events.append(EventRecord(1, 4, 4, "retire"))
     run.check_failures("rotate at 3 s")
 
 
@@ -375,6 +384,31 @@ def test_flood_that_the_router_dropped_is_invalid(run):
 def test_late_attempts_are_invalid(run):
     run.connections["first_syn_s"][:201] += 0.2
     run.check_invalid("attempts started on time")
+
+
+def test_late_event_is_invalid_and_violates_no_promise(run):
+    run.refuse_completions(slice(0, 500))
+    run.machine.events.append(EventRecord(0, 2, 2.9))
+    assert run.judge().promises["P1"].verdict == "violated"
+    run.machine.events[0].time_s = 3.1
+    run.check_invalid("event[0] (insert at 2 s) at 3.10 s")
+
+
+def test_staging_that_an_activation_may_have_overtaken_is_invalid(run):
+    run.add_event(4, "stage_secret", "server")
+    run.add_event(4.5, "activate_secret", "filter")
+    run.machine.events += [EventRecord(1, 4, 4.4), EventRecord(2, 4.5, 4.7)]
+    run.check_failures()
+    run.machine.events[0].time_s = 4.6
+    run.check_invalid("event[1] (stage_secret at 4 s)")
+
+
+def test_restart_is_late_only_by_its_start(run):
+    run.add_event(4, "restart", "filter")
+    run.machine.events.append(EventRecord(1, 4.1, 7))
+    assert run.judge().invalid_reasons == []
+    run.machine.events[0].start_time_s = 5.1
+    run.check_invalid("event[1] (restart at 4 s)")
 
 
 def test_missing_requests_are_invalid(run):
