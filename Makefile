@@ -3,7 +3,7 @@
 #   make demo         a fleet under a SYN flood, over UDP tunnels; needs no root
 #   make demo-linux   the same with unmodified Linux servers in network namespaces; needs root
 #   make test         unit tests, then tests on real processes
-#   make test-slow    the exhaustive tests that `make test` leaves out
+#   make test-slow    the long tests that `make test` leaves out: test-forgery, test-long and test-audit
 #   make test-drivers the filter and the server on real drivers, in emulated guests; needs root
 #   make fuzz         each libFuzzer target for FUZZ_SECONDS
 #   make lint         clang-format, clang-tidy, flake8 and mypy
@@ -19,12 +19,17 @@ PYTHON := /usr/bin/python3
 INSTALL_PACKAGES := packaging/install-packages
 CONFIGURE := cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 COMPILE := cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
-# A test on real processes keeps about two cores busy.
-TEST_JOBS = $(shell expr \( $(JOBS) + 1 \) / 2)
+# Most tests on real processes wait on timers. A scenario or a guest keeps about two cores busy.
+TEST_JOBS ?= $(shell expr $(JOBS) / 2 + 3)
+LONG_TEST_JOBS ?= $(shell expr \( $(JOBS) + 1 \) / 2)
+TEST_MARKERS ?= not slow
+# loadgroup hands out the tests one at a time, so that no worker queues all of the long ones.
+PYTEST := $(PYTHON) -m pytest --dist loadgroup --durations 10 $(PYTEST_OPTIONS)
 
 export SYNTICK_BIN_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/bin
 
-.PHONY: build demo demo-linux build-benchmark build-tests test test-slow test-drivers fuzz lint package clean
+.PHONY: build demo demo-linux build-benchmark build-tests test test-slow test-forgery test-long test-audit
+.PHONY: test-drivers fuzz lint package clean
 .NOTPARALLEL:
 
 build:
@@ -54,15 +59,22 @@ build-tests:
 
 test: build-tests
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure --no-tests=error
-	$(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m 'not slow and not drivers' $(PYTEST_OPTIONS)
+	$(PYTEST) --numprocesses $(TEST_JOBS) -m '($(TEST_MARKERS)) and not drivers'
 
-test-slow: build-tests
+test-slow: test-forgery test-long test-audit
+
+test-forgery: build-tests
 	$(BUILD_DIRECTORY)/tests/bin/forgery_test
-	$(PYTHON) -m pytest -m slow $(PYTEST_OPTIONS)
+
+test-long: build-tests
+	$(PYTEST) --numprocesses $(LONG_TEST_JOBS) -m 'slow and not drivers' --ignore tests/audit
+
+test-audit: build-tests
+	$(PYTEST) --numprocesses 1 tests/audit
 
 # Downloads QEMU and the kernels once, into $SYNTICK_GUEST_CACHE or .cache/guests. CI=true fails on a skip.
 test-drivers: build-tests
-	CI=true $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) --tb=short tests/drivers $(PYTEST_OPTIONS)
+	CI=true $(PYTEST) --numprocesses $(LONG_TEST_JOBS) --tb=short tests/drivers
 
 fuzz:
 	@$(INSTALL_PACKAGES) build test sanitize

@@ -22,6 +22,9 @@ REPORT_FILE_NAMES = ("report.json", "report.html", "plot.svg")
 CALIBRATION_STEPS = (0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9, 1)
 # The calibration flood must exceed what the filters answer by this factor, or they were not saturated.
 MIN_CALIBRATION_OVERLOAD = 1.1
+# A flood that does not saturate the filters is repeated at this multiple, while the machine can generate it.
+CALIBRATION_GROWTH = 2.5
+MIN_CALIBRATION_DELIVERY = 0.9
 
 
 def judge_directories(directories: list[Path], output_directory: Path) -> Report:
@@ -67,7 +70,23 @@ def _run_machine(settings: RunSettings, output_directory: Path) -> Path:
 
 
 def _measure_filter_capacity(original: Scenario, flood: Flood, output_directory: Path) -> float:
-    """The most SYNs that the filters of t = 0 answer in a second, while `flood` rises to its rate_pps."""
+    """The most SYNs that the filters of t = 0 answer in a second."""
+    while True:
+        capacity_pps, offered_pps = _run_calibration(original, flood, output_directory)
+        if 0 < MIN_CALIBRATION_OVERLOAD * capacity_pps <= offered_pps:
+            print(f"Measured capacity: {format_count(capacity_pps)} SYN/s\n", flush=True)
+            return capacity_pps
+        if not capacity_pps or offered_pps < MIN_CALIBRATION_DELIVERY * flood.rate_pps:
+            raise LabError(
+                f"cannot measure the capacity: the filters answered {format_count(capacity_pps)} of "
+                f"{format_count(offered_pps)} SYN/s; insert them at t = 0, and limit their CPU if this "
+                "machine cannot saturate them"
+            )
+        flood = dataclasses.replace(flood, rate_pps=CALIBRATION_GROWTH * flood.rate_pps)
+
+
+def _run_calibration(original: Scenario, flood: Flood, output_directory: Path) -> tuple[float, float]:
+    """The highest answered and offered SYN rates, while `flood` rises to its rate_pps."""
     scenario = copy.deepcopy(original)
     scenario.duration_s = len(CALIBRATION_STEPS)
     scenario.flood = [
@@ -87,10 +106,4 @@ def _measure_filter_capacity(original: Scenario, flood: Flood, output_directory:
     samples = results.get_node_samples("filter")
     capacity_pps = float(compute_node_rates(samples, lambda sample: sample.syns_answered, edges_s).max())
     offered_pps = compute_counter_rates(results.machines[0].router_samples, "to_filters", edges_s).max()
-    if not 0 < MIN_CALIBRATION_OVERLOAD * capacity_pps <= offered_pps:
-        raise LabError(
-            f"cannot measure the capacity: the filters answered {format_count(capacity_pps)} of "
-            f"{format_count(offered_pps)} SYN/s; insert them at t = 0, with a rate_pps that saturates them"
-        )
-    print(f"Measured capacity: {format_count(capacity_pps)} SYN/s\n", flush=True)
-    return capacity_pps
+    return capacity_pps, float(offered_pps)

@@ -54,6 +54,8 @@ MEAN_FORGED_PACKET_SIZE = 60
 
 # Workers are sized to be this busy, so that a core that slows down for a while builds no queue.
 TARGET_UTILIZATION = 0.55
+# Above this, queues overflow and attempts are lost (docs/performance.md).
+MAX_UTILIZATION = 0.75
 # Opening the sessions is the slowest part of a large run.
 SESSIONS_PER_CLIENT_WORKER = 1_000_000
 MIN_SERVER_CORE_SHARE = 1 / 8
@@ -144,19 +146,36 @@ def _count_workers(scenario: Scenario, cores: RoleCpu, utilization: float) -> Wo
     )
 
 
+def _count_occupied_cores(
+    scenario: Scenario, cores: RoleCpu, counts: WorkerCounts, utilization: float, min_shared_count: float = 0
+) -> float:
+    pinned_count = counts.router + counts.flood + counts.clients
+    shared_load = cores.server
+    if cores.filter >= MIN_PINNED_FILTER_CORES:
+        pinned_count += scenario.fleet.filters * counts.per_filter
+    else:
+        shared_load += scenario.fleet.filters * cores.filter
+    return pinned_count + max(shared_load / utilization, min_shared_count)
+
+
+def estimate_required_core_count(scenario: Scenario) -> int:
+    """A latency criterion needs every worker at TARGET_UTILIZATION; the other criteria allow short queues."""
+    cores, criteria = estimate_peak_cores(scenario), scenario.pass_
+    if criteria.max_handshake_excess_p99_ms is None and criteria.max_session_excess_p99_ms is None:
+        total = replace(cores, filter=cores.filter * scenario.fleet.filters)
+        return math.ceil(math.fsum(astuple(total)) / MAX_UTILIZATION)
+    counts = _count_workers(scenario, cores, TARGET_UTILIZATION)
+    return math.ceil(_count_occupied_cores(scenario, cores, counts, TARGET_UTILIZATION))
+
+
 def compute_worker_counts(scenario: Scenario, core_count: int) -> WorkerCounts:
     """Loads all roles equally, as little above TARGET_UTILIZATION as fits. Counts in [lab] are kept."""
     cores = estimate_peak_cores(scenario)
     utilization = TARGET_UTILIZATION
     while True:
         counts = _count_workers(scenario, cores, utilization)
-        pinned_count = counts.router + counts.flood + counts.clients
-        shared_load = cores.server
-        if cores.filter >= MIN_PINNED_FILTER_CORES:
-            pinned_count += scenario.fleet.filters * counts.per_filter
-        else:
-            shared_load += scenario.fleet.filters * cores.filter
-        shared_count = max(shared_load / utilization, MIN_SERVER_CORE_SHARE * core_count)
-        if pinned_count + shared_count <= core_count or counts == _count_workers(scenario, cores, math.inf):
+        min_shared_count = MIN_SERVER_CORE_SHARE * core_count
+        fits = _count_occupied_cores(scenario, cores, counts, utilization, min_shared_count) <= core_count
+        if fits or counts == _count_workers(scenario, cores, math.inf):
             return counts
         utilization *= 1.02

@@ -23,6 +23,8 @@ DEMO = [REPOSITORY_ROOT / "lab/linux/demo", "--servers=3", "--connection-rate=24
 
 
 @pytest.mark.root
+@pytest.mark.slow
+@pytest.mark.sanitized
 @pytest.mark.parametrize("stages", [("curl", "connections", "faults"), ("maintenance",),
                                     ("rollout", "overload", "one-server")], ids="+".join)
 def test_every_check_passes_that_does_not_depend_on_speed(tmp_path, stages):
@@ -43,6 +45,7 @@ def find_processes(marker):
 
 
 @pytest.mark.root
+@pytest.mark.slow
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL], ids=["SIGINT", "SIGKILL"])
 def test_no_process_outlives_the_demo(tmp_path, tmp_path_factory, signal_number):
     temporary_directory = tmp_path_factory.mktemp("lab")  # the path of a Unix socket must be short

@@ -1,4 +1,5 @@
 syntick_add_test(simulation_test syntick_allocation_count syntick_filter syntick_fleet syntick_lab_server)
+target_compile_options(simulation_test PRIVATE $<$<CONFIG:Release>:-O2>)
 if(SYNTICK_SANITIZERS)
   target_compile_definitions(simulation_test PRIVATE SYNTICK_HAS_SANITIZERS)
 endif()

@@ -3,6 +3,7 @@
 import json
 import os
 import pathlib
+import re
 import signal
 import subprocess
 import time
@@ -27,6 +28,23 @@ SCENARIO_NAMES = (
         )
     ]
 )
+# `make test` runs these, and `make test-slow` the others.
+QUICK_SCENARIO_NAMES = SCENARIO_NAMES if IS_SANITIZED else ["limited-servers"]
+# The promises that a scenario must exercise.
+DEFAULT_PROMISES = "P1 P4"
+EXPECTED_PROMISES = {
+    "demo": "P1 P2 P3 P4",
+    "difficult-handshakes": "P1 P2 P3 P4",
+    "filter-changes": "P1 P2 P4",
+    "forged-completions": "P1 P3 P4 P6",
+    "full-servers": "P1 P2 P4 P6",
+    "kill-at-peak": "P1 P2 P4",
+    "large-fleet": "P1 P2 P4 P6",
+    "line-rate": "P1 P4 P6",
+    "machines": "P1 P2 P4",
+    "rotation": "P1 P2 P4 P5 P6",
+    "rotation-emergency": "P4 P5",
+}
 SCALE = 0.001 if IS_SANITIZED else 0.004
 # Random bursts must stay small beside a connection limit.
 LARGER_SCALES = {"full-servers": 1 / 30}
@@ -119,7 +137,13 @@ def start_lab(tmp_path):
         process.communicate()
 
 
-@pytest.mark.parametrize("name", SCENARIO_NAMES)
+@pytest.mark.parametrize(
+    "name",
+    [
+        pytest.param(name, marks=() if name in QUICK_SCENARIO_NAMES else pytest.mark.slow)
+        for name in SCENARIO_NAMES
+    ],
+)
 def test_shipped_scenario_passes_scaled_down(tmp_path, name):
     scale = LARGER_SCALES.get(name, SCALE)
     path = SCENARIO_DIRECTORY / f"{name}.toml"
@@ -127,7 +151,35 @@ def test_shipped_scenario_passes_scaled_down(tmp_path, name):
     overrides += list_sample_size_overrides(path, scale) + EXTRA_OVERRIDES.get(name, [])  # the last one wins
     report = run_lab(tmp_path, path, f"--scale={scale}", *(f"--set={override}" for override in overrides))
     assert report["settings"]["scale"] == scale
-    assert "violated" not in [promise["verdict"] for promise in report["promises"].values()]
+    verdicts = {key: promise["verdict"] for key, promise in report["promises"].items()}
+    assert "violated" not in verdicts.values()
+    expected_verdicts = dict.fromkeys(EXPECTED_PROMISES.get(name, DEFAULT_PROMISES).split(), "held")
+    assert verdicts.items() >= expected_verdicts.items()
+
+
+def test_late_event_makes_the_run_invalid(tmp_path, start_lab):
+    process, _ = start_lab(write_scenario(tmp_path, make_event(2, "insert", "filter")))
+    process.send_signal(signal.SIGSTOP)
+    time.sleep(2.5)
+    process.send_signal(signal.SIGCONT)
+    output = process.stdout.read()
+    assert "INVALID machine local applied event[0] (insert at 2 s)" in output and "P1  not judged" in output
+    assert process.wait() == 2
+
+
+@pytest.mark.slow
+def test_calibration_raises_a_flood_that_does_not_saturate_the_filter(tmp_path):
+    events = make_event(0, "insert", "filter"), make_event(0, "limit_cpu", "filter", value=0.02)
+    overrides = ("--set=flood.0.rate_pps=10_000", "--set=flood.0.capacity_multiple=0.1")
+    report = run_lab(tmp_path, write_scenario(tmp_path, *events), *overrides)
+    assert report["settings"]["filter_capacity_pps"] > 10_000
+
+
+def test_run_all_lists_the_scenarios_that_need_more_cores(tmp_path):
+    result = run_command("taskset", "--cpu-list", min(os.sched_getaffinity(0)), f"{LAB_RUN}-all",
+                         "--output", tmp_path, expected_code=2)
+    assert re.search(r"skipped  line-rate: needs about \d+ cores, and this machine has 1\n", result.stdout)
+    assert "no scenario fits this machine" in result.stderr
 
 
 def test_activation_without_staging_fails_the_run_from_that_moment(tmp_path):
@@ -190,6 +242,8 @@ def test_unknown_key_is_invalid(tmp_path):
     assert "unknown key sead; did you mean seed?" in result.stderr
 
 
+@pytest.mark.slow
+@pytest.mark.sanitized
 def test_machines_that_run_apart_are_judged_together(tmp_path):
     # Loopback addresses that depend on the process id keep the fixed ports apart from other runs.
     network = f"127.{1 + os.getpid() // 256 % 250}.{os.getpid() % 256}"
