@@ -27,6 +27,21 @@ libmicrohttpd runs in the main thread's poll loop, not in its own thread. Status
 admin path stops the systemd watchdog too. Its timeout counts only idle time, so clients that trickle bytes could hold
 every connection; a new connection therefore displaces the oldest.
 
+libmicrohttpd 0.9.75 checks little of RFC 9112, so `http_syntax.cpp` does. It parses `Content-Length` before any callback, and
+wrongly refuses a value with trailing whitespace; that remains.
+
+## Reload
+
+Parsing into a second daemon object would need every daemon to copy settings between two instances. Instead an option is marked
+reloadable, `OptionSet` changes its target on the main thread and undoes all changes if anything throws. A change to any other
+key refuses the whole file: applying half of it would leave a node in a state that no file describes.
+
+## Capabilities
+
+`capset` acts on one thread. libpsx extends it to all, but in Debian 12 only to threads created through a linker wrapper, which
+`std::thread` bypasses. So a node starts no thread before `run`, and drops capabilities before that. This exposed a race: the
+XDP filter reported ready up to 15 ms before its program had keys.
+
 ## Build time
 
 The demo must build and run on 2 cores in 5 minutes, and most compile time goes to header-only libraries.

@@ -22,23 +22,34 @@ Flow draw_flow(lab::Random& random, const Endpoint& service) {
   return {source, service.address, static_cast<uint16_t>(1024 + random.draw_below(64512)), service.port};
 }
 
-std::vector<Endpoint> get_endpoints() {
-  return {parse_endpoint("192.0.2.1:443"), parse_endpoint("[2001:db8::1]:443")};
+std::vector<Endpoint> make_endpoints(uint32_t count) {
+  std::vector<Endpoint> endpoints;
+  endpoints.reserve(count);
+  for (uint32_t index = 0; index < count; ++index) {
+    Endpoint endpoint = parse_endpoint(index % 2 == 0 ? "192.0.2.1:443" : "[2001:db8::1]:443");
+    endpoint.address.words[3] += to_wire(index / 8);
+    endpoint.port += index / 2 * 100;
+    endpoints.push_back(endpoint);
+  }
+  return endpoints;
 }
 
 }  // namespace
 
-ServiceSet get_services() { return make_service_set(get_endpoints()); }
+ServiceSet get_services() { return make_service_set(make_endpoints(2)); }
 
-Workload make_workload(uint64_t seed, double ipv6_fraction, const SynEditor& edit_syn) {
+Workload make_workload(uint64_t seed, double ipv6_fraction, const SynEditor& edit_syn, uint32_t service_count,
+                       uint32_t target_count) {
   constexpr uint16_t kMssValues[] = {1460, 1460, 1460, 1452, 1440, 1412, 1400, 1380, 1360, 1240};
-  const std::vector<Endpoint> endpoints = get_endpoints();
+  const std::vector<Endpoint> endpoints = make_endpoints(service_count);
   lab::Random random(seed);
   Workload workload;
+  workload.services = make_service_set(endpoints);
   uint8_t output[kMaxHeadersSize + sizeof(kPayload)];
   for (uint32_t index = 0; index < kPacketCount; ++index) {
+    const uint32_t pair_index = target_count > 2 ? random.draw_below(target_count / 2) : 0;
     const lab::SynFields fields = {
-        .flow = draw_flow(random, endpoints[random.draw_bernoulli(ipv6_fraction) ? 1 : 0]),
+        .flow = draw_flow(random, endpoints[2 * pair_index + (random.draw_bernoulli(ipv6_fraction) ? 1 : 0)]),
         .sequence = static_cast<uint32_t>(random.draw_bits()),
         .timestamp = static_cast<uint32_t>(random.draw_bits()),
         .mss = kMssValues[random.draw_below(std::size(kMssValues))],

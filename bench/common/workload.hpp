@@ -15,6 +15,7 @@ struct Workload {
   std::vector<uint8_t> bytes;
   std::vector<PacketView> packets;
   std::vector<Segment> segments;
+  ServiceSet services;
 };
 
 // Replaces a SYN's options or adds a payload.
@@ -23,7 +24,9 @@ using SynEditor = std::function<void(lab::Random&, Segment&, EncodedOptions&)>;
 ServiceSet get_services();
 
 // Mixed client stacks and a new tuple for each SYN.
-Workload make_workload(uint64_t seed, double ipv6_fraction, const SynEditor& edit_syn = {});
+// The first `target_count` of the `service_count` services get SYNs; half of each are IPv6.
+Workload make_workload(uint64_t seed, double ipv6_fraction, const SynEditor& edit_syn = {},
+                       uint32_t service_count = 2, uint32_t target_count = 2);
 
 void use_random_options(lab::Random& random, Segment& syn, EncodedOptions& options);
 void use_nop_options(lab::Random& random, Segment& syn, EncodedOptions& options);

@@ -58,10 +58,11 @@ std::function<double()> make_hash_measurement(const Workload& workload) {
   };
 }
 
-void check_reply(PacketView packet, const LiveKeys& keys, const BatchResult& result, uint32_t index) {
+void check_reply(PacketView packet, const ServiceSet& services, const LiveKeys& keys,
+                 const BatchResult& result, uint32_t index) {
   Segment syn;
   Segment syn_ack;
-  const bool is_answered = classify_packet(packet, get_services(), syn) == Outcome::kSynAnswered &&
+  const bool is_answered = classify_packet(packet, services, syn) == Outcome::kSynAnswered &&
                            make_syn_ack(keys.keys[0], syn, syn_ack);
   uint8_t expected[kMaxHeadersSize];
   if (is_answered != (result.outcomes[index] == Outcome::kSynAnswered) ||
@@ -74,14 +75,14 @@ void check_reply(PacketView packet, const LiveKeys& keys, const BatchResult& res
 // Checks every reply once, outside the timed passes.
 std::function<double()> make_measurement(
     const Workload& workload, InstructionSet instruction_set = get_supported_instruction_sets().back()) {
-  const Responder responder(get_services(), instruction_set);
+  const Responder responder(workload.services, instruction_set);
   const LiveKeys keys = make_keys();
   const auto result = std::make_shared<BatchResult>();
   const std::span packets(workload.packets);
   for (size_t first = 0; first < packets.size(); first += kMaxBatchSize) {
     responder.process_batch(packets.subspan(first, kMaxBatchSize), keys, kMaxBatchSize, *result);
     for (uint32_t index = 0; index < kMaxBatchSize; ++index)
-      check_reply(packets[first + index], keys, *result, index);
+      check_reply(packets[first + index], workload.services, keys, *result, index);
   }
   return [=] {
     return measure_passes(packets.size(), [&] {
@@ -117,6 +118,8 @@ void run_benchmark() {
   const Workload with_payload = make_workload(4, kIpv6Fraction, use_payload);
   const Workload forged_acks = make_workload(6, kIpv6Fraction, use_forged_ack);
   const Workload full_size = make_workload(7, kIpv6Fraction, use_full_size_segment);
+  const Workload many_services = make_workload(1, kIpv6Fraction, {}, kMaxServices);
+  const Workload many_targets = make_workload(1, kIpv6Fraction, {}, kMaxServices, kMaxServices);
   std::vector<Workload> hostile_workloads;
   for (const auto edit_syn : {use_random_options, use_nop_options, use_malformed_options, use_refused_mss}) {
     hostile_workloads.push_back(make_workload(5, kIpv6Fraction, edit_syn));
@@ -135,6 +138,8 @@ void run_benchmark() {
       {"scalar_siphash", make_hash_measurement(ordinary)},
       {"ordinary", make_measurement(ordinary)},
       {"ordinary_in_cache", make_measurement(in_cache)},
+      {"256_services", make_measurement(many_services)},
+      {"256_targets", make_measurement(many_targets)},
       {"hostile", measure_worst_layout},
       {"ipv4_only", make_measurement(ipv4)},
       {"ipv6_only", make_measurement(ipv6)},
@@ -152,6 +157,8 @@ void run_benchmark() {
   run_rounds(variants, kRoundCount);
   print_ratio("vs_scalar_siphash", "ordinary", "scalar_siphash", 1.5);
   print_ratio("in_cache_vs_scalar_siphash", "ordinary_in_cache", "scalar_siphash");
+  print_ratio("256_services_vs_ordinary", "256_services", "ordinary");
+  print_ratio("256_targets_vs_ordinary", "256_targets", "ordinary");
   print_ratio("hostile_vs_ordinary", "hostile", "ordinary", 0.5);
 }
 

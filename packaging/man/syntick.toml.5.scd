@@ -6,7 +6,8 @@ syntick.toml - configuration of a syntick node, and the fleet's inventory
 
 # DESCRIPTION
 
-A TOML file, read once at start-up. Every flag of *syntick filter* and *syntick server* is also a key, with
+A TOML file. SIGHUP reloads *service*, *max_reply_rate* and *standby_rate*; other keys need a restart.
+Every flag of *syntick filter* and *syntick server* is also a key, with
 underscores or dashes. A flag overrides its key. An unknown key is an error. *syntick check* validates a file.
 
 # KEYS

@@ -5,6 +5,13 @@ groups:
       - record: syntick:clock_offset_seconds
         expr: syntick_clock_unix_time_seconds - timestamp(syntick_clock_unix_time_seconds)
 
+      # A completion passes a filter and then reaches a server, so the roles are compared and never added.
+      - record: syntick:completions:rate2m
+        expr: |
+          max by (job) (sum by (job, role) (
+            rate(syntick_completions_total{result="valid"}[2m]) * on (job, instance) group_left (role) syntick_build_info
+          ))
+
       - alert: SyntickNodeNotReady
         expr: |
           syntick_ready == 0 or up{job="syntick"} == 0
@@ -48,24 +55,63 @@ groups:
           summary: "Key {{ $labels.fingerprint }} issues cookies that only {{ $value }} nodes accept"
           runbook_url: file:///usr/share/doc/syntick/runbook.md#key-mismatch
 
+      - alert: SyntickReloadFailed
+        expr: |
+          syntick_reload_failed == 1
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} refused its configuration file and keeps its previous options"
+          runbook_url: file:///usr/share/doc/syntick/runbook.md#reload-refused
+
+      # The next two have no `for`: a pulse is over in 30 s.
       - alert: SyntickShedding
         expr: |
-          rate(syntick_packets_total{outcome="shed"}[1m])
-          > ignoring (outcome) 0.01 * rate(syntick_packets_total{outcome="syn_answered"}[1m])
-        for: 1m
+          rate(syntick_packets_total{outcome="shed"}[2m])
+          > ignoring (outcome) 0.01 * rate(syntick_packets_total{outcome="syn_answered"}[2m])
         labels:
           severity: critical
         annotations:
           summary: "{{ $labels.instance }} sheds {{ $value | humanize }} SYN/s, real players among them"
           runbook_url: file:///usr/share/doc/syntick/runbook.md#shedding
 
+      # A node reports a flood's peak until 5 minutes after its end. The second half covers a node that has
+      # restarted since.
       - alert: SyntickFlood
         expr: |
-          sum by (job) (rate(syntick_packets_total{outcome=~"syn_answered|shed"}[1m]))
-          > 100000 + 10 * sum by (job) (rate(syntick_completions_total{result="valid"}[1m]))
-        for: 30s
+          max by (job, kind, service) (sum by (job, kind, service, role) (
+            syntick_flood_peak_rate * on (job, instance) group_left (role) syntick_build_info
+          ))
+          or on (job) (
+            sum by (job) (rate(syntick_packets_total{outcome=~"syn_answered|shed"}[2m]))
+            > 100000 + 10 * syntick:completions:rate2m
+          )
         labels:
           severity: warning
         annotations:
-          summary: "{{ $value | humanize }} SYN/s arrive, and few complete"
+          summary: >-
+            {{ or $labels.kind "syn" }} flood on {{ or $labels.service "a service" }}:
+            {{ $value | humanize }} packets/s
           runbook_url: file:///usr/share/doc/syntick/runbook.md#flood
+
+      # First for one server, then for the fleet, whose servers may never see what the filters pass.
+      - alert: SyntickConnectionsFailing
+        expr: |
+          (
+            rate(syntick_completions_total{result="valid"}[2m]) > 1
+            > ignoring (result) 2 * rate(syntick_connections_opened_total[2m])
+          )
+          or on (job) (
+            syntick:completions:rate2m > 1
+            unless syntick:completions:rate2m <= 2 * sum by (job) (
+              rate(syntick_connections_opened_total[2m]) or rate(syntick_connections_accepted_total[2m])
+            )
+          )
+        for: 15s
+        labels:
+          severity: critical
+        annotations:
+          summary: >-
+            {{ $value | humanize }} handshakes/s complete, but {{ or $labels.instance "the fleet" }} opens
+            fewer than half of them
+          runbook_url: file:///usr/share/doc/syntick/runbook.md#players-cannot-connect

@@ -146,9 +146,10 @@ def test_status_codes_follow_rfc_9112(nodes):
     for request_text, expected_statuses in RFC_9112_CASES:
         with connect_admin(node) as connection:
             connection.sendall(request_text.replace("|", "\r\n").encode())
-            connection.shutdown(socket.SHUT_WR)
-            responses = b"".join(iter(lambda: connection.recv(4096), b""))
-        statuses = [int(status) for status in re.findall(rb"HTTP/1.1 (\d+)", responses)]
+            responses, statuses = b"", []
+            while len(statuses) < len(expected_statuses) and (received := connection.recv(4096)):
+                responses += received
+                statuses = [int(status) for status in re.findall(rb"HTTP/1.1 (\d{3})", responses)]
         assert statuses == expected_statuses, request_text
 
 

@@ -76,64 +76,92 @@ def test_prometheus_answers_every_dashboard_query(running_nodes, query_prometheu
         )
 
 
-def make_series(instance, **changes):
+def make_counter(rate, pulse_rate=0, pulse_start_s=125):
+    """Five minutes of a counter in 15 s steps, with a 30 s pulse."""
+    return [rate * time_s + pulse_rate * min(max(time_s - pulse_start_s, 0), 30) for time_s in range(0, 301, 15)]
+
+
+def make_series(role, **changes):
     """Five minutes of a healthy node that is half way through a rotation, in 15 s steps."""
+    other_role = "server" if role == "filter" else "filter"
     series = {
-        "up": ("up", "", "1x20"),
-        "ready": ("syntick_ready", "", "1x20"),
-        "clock": ("syntick_clock_unix_time_seconds", "", "1+15x20" if instance == "a" else "0+15x20"),
-        "skew": ("syntick_clock_max_skew_seconds", "", "5x20"),
-        "age": ("syntick_keyring_read_age_seconds", "", "1x20"),
-        "active_key": ("syntick_key_info", f'fingerprint="{instance}",state="active"', "1x20"),
-        "other_key": (
-            "syntick_key_info",
-            f'fingerprint="{"b" if instance == "a" else "a"}",state="staged"',
-            "1x20",
-        ),
-        "answered": ("syntick_packets_total", 'outcome="syn_answered"', "0+15000x20"),
-        "shed": ("syntick_packets_total", 'outcome="shed"', "0+15x20"),
-        "completions": ("syntick_completions_total", 'result="valid"', "0+15000x20"),
+        "up": ("up", "", [1] * 21),
+        "info": ("syntick_build_info", f'role="{role}"', [1] * 21),
+        "ready": ("syntick_ready", "", [1] * 21),
+        "reload_failed": ("syntick_reload_failed", "", [0] * 21),
+        "clock": ("syntick_clock_unix_time_seconds", "", [(role == "filter") + 15 * step for step in range(21)]),
+        "skew": ("syntick_clock_max_skew_seconds", "", [5] * 21),
+        "age": ("syntick_keyring_read_age_seconds", "", [1] * 21),
+        "active_key": ("syntick_key_info", f'fingerprint="{role}",state="active"', [1] * 21),
+        "other_key": ("syntick_key_info", f'fingerprint="{other_role}",state="staged"', [1] * 21),
+        "answered": ("syntick_packets_total", 'outcome="syn_answered"', make_counter(30_000 * (role == "filter"))),
+        "shed": ("syntick_packets_total", 'outcome="shed"', make_counter(role == "filter")),
+        "completions": ("syntick_completions_total", 'result="valid"', make_counter(30_000)),
+        "opened": ("syntick_connections_opened_total", "", make_counter(30_000) if role == "server" else []),
+        "peak": ("syntick_flood_peak_rate", 'kind="rst",service="192.0.2.1:443"', []),
     }
     return [
-        {
-            "series": f'{name}{{job="syntick",instance="{instance}",{labels}}}',
-            "values": changes.get(key, values),
-        }
-        for key, (name, labels, values) in series.items()
+        {"series": f'{name}{{job="syntick",instance="{role}",{labels}}}', "values": changes.get(key, values)}
+        for key, (name, labels, values) in series.items() if changes.get(key, values)
     ]
 
 
-@pytest.mark.parametrize(
-    "changes, expected_alert",
-    [
-        ({}, None),
-        ({"ready": "0x20"}, "SyntickNodeNotReady"),
-        ({"up": "0x20"}, "SyntickNodeNotReady"),
-        ({"clock": "4.5+15x20"}, "SyntickClockMarginLow"),
-        ({"age": "0+15x20"}, "SyntickKeyringStale"),
-        ({"other_key": "_x20"}, "SyntickKeyMismatch"),
-        ({"shed": "0+1500x20"}, "SyntickShedding"),
-        ({"answered": "0+150000000x20"}, "SyntickFlood"),
-    ],
-)
-def test_each_fault_fires_its_own_alert(tmp_path, changes, expected_alert):
-    samples = [{"labels": f'{{alertname="{expected_alert}"}}', "value": 1}] if expected_alert else []
-    test = {
-        "interval": "15s",
-        "input_series": make_series("a") + make_series("b", **changes),
-        "promql_expr_test": [
-            {
-                "expr": 'count by (alertname) (ALERTS{alertstate="firing"})',
-                "eval_time": "5m",
-                "exp_samples": samples,
-            }
-        ],
-    }
+def run_rule_test(tmp_path, filter_changes, server_changes, interval_s=15, **checks):
+    """Run promtool's `checks` on one filter and one server that are scraped every `interval_s`."""
+    input_series = make_series("filter", **filter_changes) + make_series("server", **server_changes)
+    for series in input_series:
+        series["values"] = " ".join(map(str, series["values"][::interval_s // 15]))
+    interval = f"{interval_s}s"
+    test = {"interval": interval, "input_series": input_series, **checks}
     path = tmp_path / "test.yml"
-    path.write_text(
-        json.dumps({"rule_files": [str(RULES_PATH)], "evaluation_interval": "15s", "tests": [test]})
-    )
+    path.write_text(json.dumps({"rule_files": [str(RULES_PATH)], "evaluation_interval": interval, "tests": [test]}))
     assert "SUCCESS" in run_command("promtool", "test", "rules", path).stdout
+
+
+PULSE_PEAK = ["_"] * 9 + [9000] * 12
+
+
+@pytest.mark.parametrize("interval_s", [15, 60])
+@pytest.mark.parametrize("filter_changes, server_changes, expected_alert", [
+    ({}, {}, None),
+    ({key: make_counter(30_000, 300_000) for key in ("answered", "completions")},
+     {key: make_counter(30_000, 300_000) for key in ("completions", "opened")}, None),
+    ({"answered": make_counter(0), "shed": make_counter(0), "completions": make_counter(0)},
+     {"completions": make_counter(0)}, None),
+    ({}, {"ready": [0] * 21}, "SyntickNodeNotReady"),
+    ({}, {"up": [0] * 21}, "SyntickNodeNotReady"),
+    ({}, {"clock": [4.5 + 15 * step for step in range(21)]}, "SyntickClockMarginLow"),
+    ({}, {"age": make_counter(1)}, "SyntickKeyringStale"),
+    ({}, {"other_key": []}, "SyntickKeyMismatch"),
+    ({}, {"reload_failed": [1] * 21}, "SyntickReloadFailed"),
+    ({"shed": make_counter(1, 10_000)}, {}, "SyntickShedding"),
+    ({"answered": make_counter(30_000, 10_000_000)}, {}, "SyntickFlood"),
+    ({"answered": make_counter(500_000)}, {}, "SyntickFlood"),
+    ({}, {"peak": PULSE_PEAK}, "SyntickFlood"),
+    ({}, {"opened": make_counter(100)}, "SyntickConnectionsFailing"),
+    ({}, {"completions": make_counter(0), "opened": make_counter(0)}, "SyntickConnectionsFailing"),
+    ({}, {"completions": [], "opened": []}, "SyntickConnectionsFailing"),
+])
+def test_each_fault_fires_its_own_alert(tmp_path, filter_changes, server_changes, expected_alert, interval_s):
+    samples = [{"labels": f'{{alertname="{expected_alert}"}}', "value": 1}] if expected_alert else []
+    run_rule_test(tmp_path, filter_changes, server_changes, interval_s, promql_expr_test=[{
+        "expr": 'count by (alertname) (max_over_time(ALERTS{alertstate="firing"}[5m]))',
+        "eval_time": "5m",
+        "exp_samples": samples,
+    }])
+
+
+def test_traffic_that_both_roles_see_is_counted_once(tmp_path):
+    expected_alert = {
+        "exp_labels": {"job": "syntick", "kind": "rst", "service": "192.0.2.1:443", "severity": "warning"},
+        "exp_annotations": {"summary": "rst flood on 192.0.2.1:443: 9k packets/s",
+                            "runbook_url": "file:///usr/share/doc/syntick/runbook.md#flood"},
+    }
+    run_rule_test(
+        tmp_path, {"peak": PULSE_PEAK}, {"peak": PULSE_PEAK},
+        alert_rule_test=[{"eval_time": "135s", "alertname": "SyntickFlood", "exp_alerts": [expected_alert]}],
+        promql_expr_test=[{"expr": "round(syntick:completions:rate2m)", "eval_time": "5m",
+                           "exp_samples": [{"labels": '{job="syntick"}', "value": 30_000}]}])
 
 
 def test_every_alert_links_to_a_runbook_section():

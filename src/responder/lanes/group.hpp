@@ -140,6 +140,17 @@ class Group {
                                  load_be16(packet.data + 4 * kTcpIndex + 2));
   }
 
+  // kMaxServices for no service. Not inlined, or the compiler spills every packet pointer on the usual path.
+  __attribute__((noinline)) static Word find_each_service(const PacketView* packets,
+                                                          const ServiceSet& services) {
+    uint32_t results[Lanes::kCount];
+    for (uint32_t lane = 0; lane < Lanes::kCount; ++lane) {
+      const ServiceMatch match = find_service(packets[lane], services);
+      results[lane] = match.is_service ? match.index : kMaxServices;
+    }
+    return __builtin_bit_cast(Word, results);
+  }
+
   // Sets `service_index`. Returns zero for a packet to a service; lanes with `errors` may get either result.
   // One lookup serves the whole vector while its packets go to one service.
   SYNTICK_INLINE Word find_services(const PacketView* packets, const Word* words, Word errors,
@@ -160,12 +171,7 @@ class Group {
     service_index = broadcast<Word>(uint32_t{first.index});
     if (first.is_service && (lanes & ~Lanes::find_zeros(difference)) == 0) return is_mapped;
 
-    Word results;
-    SYNTICK_UNROLL
-    for (uint32_t lane = 0; lane < Lanes::kCount; ++lane) {
-      const ServiceMatch match = find_service(packets[lane], services);
-      results[lane] = match.is_service ? match.index : kMaxServices;
-    }
+    const Word results = find_each_service(packets, services);
     service_index = results % kMaxServices;
     return results / kMaxServices | is_mapped;
   }
