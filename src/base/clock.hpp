@@ -20,6 +20,8 @@ inline int64_t read_clock_ns(clockid_t clock) {
 inline int64_t get_unix_time_ms() { return read_clock_ns(CLOCK_REALTIME) / kNanosecondsPerMillisecond; }
 inline int64_t get_monotonic_ns() { return read_clock_ns(CLOCK_MONOTONIC); }
 inline int64_t get_monotonic_ms() { return get_monotonic_ns() / kNanosecondsPerMillisecond; }
+// Also counts the time for which the machine was suspended.
+inline int64_t get_boot_time_ms() { return read_clock_ns(CLOCK_BOOTTIME) / kNanosecondsPerMillisecond; }
 
 // Returns at once if `duration_ms` is not positive.
 inline void sleep_ms(int64_t duration_ms) {

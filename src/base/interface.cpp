@@ -9,19 +9,28 @@
 
 namespace syntick {
 
-Interface find_interface(const std::string& name) {
+Interface find_any_interface(const std::string& name) {
   const uint32_t index = if_nametoindex(name.c_str());
   if (index == 0) {
     throw InputError(
         fmt::format("interface '{}' does not exist; set --interface to a name from `ip link`", name));
   }
-  if (control_interface(name, SIOCGIFHWADDR).ifr_hwaddr.sa_family != ARPHRD_ETHER) {
+  return {name, index};
+}
+
+uint16_t get_link_type(const Interface& interface) {
+  return control_interface(interface.name, SIOCGIFHWADDR).ifr_hwaddr.sa_family;
+}
+
+Interface find_interface(const std::string& name) {
+  Interface interface = find_any_interface(name);
+  if (get_link_type(interface) != ARPHRD_ETHER) {
     throw InputError(
         fmt::format("interface '{}' is not Ethernet; set --interface to the Ethernet, bond or VLAN "
                     "device that receives the services' packets",
                     name));
   }
-  return {name, index};
+  return interface;
 }
 
 uint32_t get_mtu(const Interface& interface) { return control_interface(interface.name, SIOCGIFMTU).ifr_mtu; }

@@ -1,4 +1,4 @@
-// An Ethernet interface of this network namespace.
+// An interface of this network namespace.
 #pragma once
 
 #include <net/if.h>
@@ -15,7 +15,11 @@ struct Interface {
 
 // Throws InputError unless this network namespace has an Ethernet interface of that name.
 Interface find_interface(const std::string& name);
+// The same for any link type.
+Interface find_any_interface(const std::string& name);
 
+// An ARPHRD_ constant.
+uint16_t get_link_type(const Interface& interface);
 uint32_t get_mtu(const Interface& interface);
 
 // Runs the interface ioctl `request` on the device `name`, and returns its result.

@@ -29,12 +29,13 @@ NetlinkSocket::NetlinkSocket(int protocol, unsigned groups)
 }
 
 void NetlinkSocket::request_dump(uint16_t type, const void* request, size_t size, std::string_view operation,
-                                 std::function<void(const nlmsghdr&)> handle_reply) {
+                                 ReplyHandler handle_reply, const AttributeWriter& add_attributes) {
   std::vector<char> buffer(kNetlinkBufferSize);
   nlmsghdr* message = mnl_nlmsg_put_header(buffer.data());
   message->nlmsg_type = type;
   message->nlmsg_flags = NLM_F_REQUEST | NLM_F_DUMP;
   std::memcpy(mnl_nlmsg_put_extra_header(message, size), request, size);
+  if (add_attributes) add_attributes(*message);
   check_system_call(mnl_socket_sendto(socket_.get(), message, message->nlmsg_len), "cannot {}", operation);
   for (int status = MNL_CB_OK; status == MNL_CB_OK;) {
     const ssize_t reply_size = check_system_call(
@@ -44,8 +45,11 @@ void NetlinkSocket::request_dump(uint16_t type, const void* request, size_t size
   }
 }
 
-void NetlinkSocket::discard_notifications() const {
-  while (recv(get_descriptor(), nullptr, 0, MSG_DONTWAIT | MSG_TRUNC) > 0) continue;
+bool NetlinkSocket::discard_notifications() const {
+  bool has_any = false;
+  // ENOBUFS reports notifications that were lost.
+  while (recv(get_descriptor(), nullptr, 0, MSG_DONTWAIT | MSG_TRUNC) > 0 || errno == ENOBUFS) has_any = true;
+  return has_any;
 }
 
 NetlinkAttributes parse_attributes(const nlmsghdr& message, size_t header_size) {
@@ -57,6 +61,16 @@ NetlinkAttributes parse_attributes(const nlmsghdr& message, size_t header_size) 
 NetlinkAttributes parse_nested_attributes(const nlattr* nest) {
   NetlinkAttributes attributes;
   if (nest != nullptr) mnl_attr_parse_nested(nest, store_attribute, &attributes);
+  return attributes;
+}
+
+std::vector<const nlattr*> list_nested_attributes(const nlattr* nest) {
+  std::vector<const nlattr*> attributes;
+  const auto append = [](const nlattr* attribute, void* list) {
+    static_cast<decltype(attributes)*>(list)->push_back(attribute);
+    return MNL_CB_OK;
+  };
+  if (nest != nullptr) mnl_attr_parse_nested(nest, append, &attributes);
   return attributes;
 }
 

@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <string_view>
+#include <vector>
 
 namespace syntick {
 
@@ -17,20 +18,24 @@ class NetlinkSocket {
 
   int get_descriptor() const { return mnl_socket_get_fd(socket_.get()); }
 
+  using ReplyHandler = std::function<void(const nlmsghdr&)>;
+  // May also replace the message's flags: with NLM_F_ACK instead of NLM_F_DUMP, it requests one object.
+  using AttributeWriter = std::function<void(nlmsghdr&)>;
+
   // Sends a dump request of `type` with the fixed header `request`, and calls `handle_reply` for each reply.
   // Throws std::system_error ("cannot <operation>").
   template <class Request>
   void request_dump(uint16_t type, const Request& request, std::string_view operation,
-                    std::function<void(const nlmsghdr&)> handle_reply) {
-    request_dump(type, &request, sizeof(request), operation, std::move(handle_reply));
+                    ReplyHandler handle_reply, const AttributeWriter& add_attributes = {}) {
+    request_dump(type, &request, sizeof(request), operation, std::move(handle_reply), add_attributes);
   }
 
-  // Empties the queue of notifications, without blocking.
-  void discard_notifications() const;
+  // Empties the queue of notifications, without blocking. Returns false if there were none.
+  bool discard_notifications() const;
 
  private:
   void request_dump(uint16_t type, const void* request, size_t size, std::string_view operation,
-                    std::function<void(const nlmsghdr&)> handle_reply);
+                    ReplyHandler handle_reply, const AttributeWriter& add_attributes);
 
   std::unique_ptr<mnl_socket, int (*)(mnl_socket*)> socket_;
 };
@@ -42,5 +47,7 @@ using NetlinkAttributes = std::map<uint16_t, const nlattr*>;
 NetlinkAttributes parse_attributes(const nlmsghdr& message, size_t header_size);
 // Empty if `nest` is null.
 NetlinkAttributes parse_nested_attributes(const nlattr* nest);
+// The same for a list, whose attributes share a type.
+std::vector<const nlattr*> list_nested_attributes(const nlattr* nest);
 
 }  // namespace syntick

@@ -3,25 +3,43 @@
 #include <fmt/core.h>
 #include <CLI/CLI.hpp>
 
+#include "base/endpoint.hpp"
+#include "base/errors.hpp"
 #include "node/daemon_command.hpp"
 #include "server/backend.hpp"
 #include "server/detach.hpp"
 #include "server/host_checks.hpp"
-#include "server/tc_filter.hpp"
 
 namespace syntick {
 namespace {
 
 class ServerDaemon : public Daemon {
  public:
-  ServerDaemon() { config_.node.worker_count = kernel::get_default_syn_worker_count(); }
-
   void declare_options(OptionSet& options) override {
     declare_node_options(options, config_.node);
     options
         .add_string("interface", "NAME", "Interface that receives the services' packets",
                     config_.interface_name)
         .set_required();
+    options
+        .add_option("syn-cookies", "MODE",
+                    "When this host answers SYNs with cookies: auto (under a flood) or always",
+                    [this](const std::string& mode) {
+                      if (mode != "auto" && mode != "always") {
+                        throw InputError(fmt::format("\"{}\" is not a mode; use auto or always", mode));
+                      }
+                      config_.is_always_issuing = mode == "always";
+                    })
+        .default_text = "auto";
+    options
+        .add_option(
+            "public-address", "ADDR:PORT",
+            "Behind destination NAT: what clients connect to, once for each service, in order",
+            [this](const std::string& text) { config_.public_endpoints.push_back(parse_endpoint(text)); })
+        .set_repeatable();
+    options.add_integer("key-lease-s", "Seconds for which cookies keep working without this process",
+                        config_.key_lease_s, 3, 86'400);
+    options.add_validator([this] { kernel::validate_public_endpoints(config_); });
   }
 
   void run() override { kernel::run_backend(config_); }
@@ -37,19 +55,13 @@ struct DetachArguments {
 };
 
 void run_detach(const DetachArguments& arguments) {
-  const Interface interface = find_interface(arguments.interface_name);
+  const Interface interface = find_any_interface(arguments.interface_name);
   kernel::require_no_problems(kernel::check_capabilities());
-  if (!kernel::has_tc_filter(interface.index)) {
-    fmt::print("{}: not attached\n", interface.name);
-    return;
-  }
-  if (arguments.is_forced) {
-    kernel::force_detach(interface);
-  } else {
-    fmt::print(stderr, "{}: draining for {} s\n", interface.name, arguments.drain_time_s);
-    kernel::drain_and_detach(interface, std::chrono::duration<double>(arguments.drain_time_s));
-  }
-  fmt::print("{}: detached\n", interface.name);
+  const bool was_attached =
+      arguments.is_forced
+          ? kernel::force_detach(interface)
+          : kernel::drain_and_detach(interface, std::chrono::duration<double>(arguments.drain_time_s));
+  fmt::print("{}: {}\n", interface.name, was_attached ? "detached" : "not attached");
 }
 
 void add_detach_command(CLI::App& server) {

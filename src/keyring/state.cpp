@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <span>
 
 #include <fmt/core.h>
 
@@ -14,6 +15,13 @@ constexpr int64_t kMinClockStepMs = 500;
 
 int64_t get_first_window_slot(const FleetParameters& parameters, int64_t unix_time_ms) {
   return get_first_live_slot(parameters, unix_time_ms) - SlotWindow::kMarginSlotCount;
+}
+
+void center_window(SlotWindow& window, const BaseKey& key, int64_t unix_time_ms) {
+  window.first_slot = get_first_window_slot(key.parameters, unix_time_ms);
+  for (int64_t index = 0; index < SlotWindow::kSlotCount; ++index) {
+    window.hash_keys[index] = derive_slot_key(key, window.first_slot + index);
+  }
 }
 
 }  // namespace
@@ -76,6 +84,32 @@ KeyringReport KeyringState::get_report(ClockReading now) {
   return report;
 }
 
+std::vector<KeySelection> KeyringState::list_future_keys(int64_t unix_time_ms, int64_t duration_ms) const {
+  std::vector<KeySelection> selections;
+  if (!keyring_) return selections;
+  KeySchedule schedule = schedule_;
+  const std::span windows(schedule.windows, schedule.window_count);
+  for (SlotWindow& window : windows) {
+    // The expiry that is set later, when the key is retired, cannot be sooner than this.
+    if (keyring_->keys[window.base_key_index].role == KeyRole::kPrevious &&
+        window.expiry_unix_time_ms == kNoExpiry) {
+      window.expiry_unix_time_ms = unix_time_ms + window.parameters.get_validity_ms();
+    }
+  }
+  const int64_t end_ms = unix_time_ms + duration_ms;
+  for (int64_t time_ms = unix_time_ms; time_ms < end_ms; time_ms = selections.back().end_unix_time_ms) {
+    KeySelection selection = select_live_keys(schedule, time_ms);
+    if (selection.keys.count == 0) {
+      for (SlotWindow& window : windows)
+        center_window(window, keyring_->keys[window.base_key_index], time_ms);
+      selection = select_live_keys(schedule, time_ms);
+    }
+    selection.end_unix_time_ms = std::min(selection.end_unix_time_ms, end_ms);
+    selections.push_back(selection);
+  }
+  return selections;
+}
+
 std::optional<std::string> KeyringState::find_refusal_reason(const Keyring& keyring) const {
   if (!keyring_) return std::nullopt;
   if (keyring.fleet_id != keyring_->fleet_id) {
@@ -128,14 +162,12 @@ void KeyringState::derive_schedule(int64_t unix_time_ms) {
     if (dropped_keys_.contains(fingerprint)) continue;
     SlotWindow& window = schedule.windows[key.role == KeyRole::kActive ? 0 : 1];
     window = {.hash_keys = {},
-              .first_slot = get_first_window_slot(key.parameters, unix_time_ms),
+              .first_slot = 0,
               .expiry_unix_time_ms = key.expiry_unix_time_ms.value_or(kNoExpiry),
               .fingerprint = fingerprint,
               .parameters = key.parameters,
               .base_key_index = static_cast<uint8_t>(key_index)};
-    for (int64_t index = 0; index < SlotWindow::kSlotCount; ++index) {
-      window.hash_keys[index] = derive_slot_key(key, window.first_slot + index);
-    }
+    center_window(window, key, unix_time_ms);
     ++schedule.window_count;
   }
   schedule_ = schedule;

@@ -52,7 +52,9 @@ template <class Update>
 void KeyringWatcher::update_state(Update update) {
   const std::scoped_lock lock(mutex_);
   state_.drop_key(shared_schedule_.get_expired_key());
-  update(ClockReading{.unix_time_ms = get_unix_time_ms(), .monotonic_ms = get_monotonic_ms()});
+  const ClockReading now{.unix_time_ms = get_unix_time_ms(), .monotonic_ms = get_monotonic_ms()};
+  update(now);
+  if (listener_) listener_(state_, now);
   if (stored_version_ == state_.get_schedule_version()) return;
   stored_version_ = state_.get_schedule_version();
   shared_schedule_.store_schedule(state_.get_schedule());
@@ -67,6 +69,11 @@ KeyringWatcher::KeyringWatcher(const KeyringSourceOptions& options, StartMode st
 void KeyringWatcher::start_threads() {
   source_thread_ = std::jthread(std::bind_front(&KeyringWatcher::run_source_loop, this));
   clock_thread_ = std::jthread(std::bind_front(&KeyringWatcher::run_clock_loop, this));
+}
+
+void KeyringWatcher::set_listener(Listener listener) {
+  const std::scoped_lock lock(mutex_);
+  listener_ = std::move(listener);
 }
 
 void KeyringWatcher::request_read() const { eventfd_write(read_event_.get(), 1); }

@@ -1,6 +1,7 @@
 // Keeps a running node's keys current: rereads the source and derives slot keys, off the packet path.
 #pragma once
 
+#include <functional>
 #include <mutex>
 #include <thread>
 
@@ -30,6 +31,10 @@ class KeyringWatcher {
 
   // The reader must not outlive the watcher.
   KeyReader make_reader() { return KeyReader(shared_schedule_); }
+  // Calls `listener` ten times a second, and with each change before a snapshot can report it. It runs under
+  // the watcher's lock, on any thread, until it is replaced.
+  using Listener = std::function<void(const KeyringState& state, ClockReading now)>;
+  void set_listener(Listener listener);
   // Rereads the source now, not at the next interval.
   void request_read() const;
   // True once the source has been read.
@@ -48,6 +53,7 @@ class KeyringWatcher {
   std::unique_ptr<KeyringSource> source_;
   mutable std::mutex mutex_;
   KeyringState state_;
+  Listener listener_;
   std::vector<StatusKey> status_keys_;
   uint64_t stored_version_ = 0;
   FileDescriptor read_event_;

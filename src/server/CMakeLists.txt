@@ -1,4 +1,4 @@
-pkg_check_modules(libmnl REQUIRED IMPORTED_TARGET GLOBAL libmnl)
-syntick_add_library(syntick_server PkgConfig::libmnl syntick_admission syntick_bpf syntick_node)
+add_subdirectory(firewall)
+syntick_add_library(syntick_server syntick_admission syntick_bpf syntick_firewall syntick_node)
 syntick_embed_bpf_object(syntick_server server bpf/server.bpf.cpp)
-syntick_enable_unity_build(syntick_server)
+syntick_mark_control_plane(syntick_server)

@@ -1,174 +1,168 @@
 #include "server/backend.hpp"
 
 #include <fmt/format.h>
-#include <sched.h>
 #include <sys/utsname.h>
 #include <nlohmann/json.hpp>
 
-#include <algorithm>
-#include <deque>
-#include <mutex>
-
-#include "admission/random_key.hpp"
-#include "base/log.hpp"
-#include "keyring/watcher.hpp"
+#include "base/endpoint.hpp"
+#include "base/errors.hpp"
 #include "node/node.hpp"
 #include "server/admission_metrics.hpp"
-#include "server/admission_worker.hpp"
-#include "server/host_checks.hpp"
-#include "server/syn_worker.hpp"
-#include "server/tc_filter.hpp"
+#include "server/key_lessor.hpp"
+#include "server/supervisor.hpp"
+#include "server/upcall_worker.hpp"
 
 namespace syntick::kernel {
 namespace {
 
-constexpr int64_t kHostCheckIntervalNs = 500 * kNanosecondsPerMillisecond;
-
-class Backend {
- public:
-  Backend(Node& node, const BackendConfig& config, const Interface& interface);
-
- private:
-  void add_metrics(MetricRegistry& metrics);
-  uint64_t get_outcome_count(Outcome outcome) const;
-  void supervise_attachment(WorkerContext& context);
-  Problems check_host(const LiveKeys& keys) const;
-  void update_readiness(const Problems& problems);
-
-  Interface interface_;
-  Settings settings_;
-  Injector injector_;  // first, because it excludes other processes from the queues
-  Programs programs_;
-  Responder responder_;
-  KeyReader key_reader_;
-  std::deque<AdmissionWorker> admission_workers_;
-  std::deque<SynWorker> syn_workers_;
-  std::mutex problem_mutex_;
-  std::optional<std::string> problem_ = "the BPF programs are attached once the keyring has been read";
-};
-
-Backend::Backend(Node& node, const BackendConfig& config, const Interface& interface)
-    : interface_(interface),
-      settings_{config.node.services, interface.index, config.node.worker_count},
-      injector_(interface),
-      programs_(settings_),
-      responder_(config.node.services),
-      key_reader_(node.get_keyring_watcher().make_reader()) {
-  injector_.attach_program(programs_.get_injection_program());
-  node.add_worker("attachment", [this](WorkerContext& context) { supervise_attachment(context); });
-  for (uint32_t index = 0; index < kAdmissionWorkerCount; ++index) {
-    AdmissionWorker& worker = admission_workers_.emplace_back(programs_, index, injector_, settings_,
-                                                              config.admission, responder_, key_reader_);
-    node.add_worker(fmt::format("admission-{}", index),
-                    [&worker](WorkerContext& context) { worker.run(context); });
+// As clients address them, in the order of list_services().
+std::vector<Service> list_public_services(const BackendConfig& config) {
+  std::vector<Service> services = list_services(config.node.services);
+  for (size_t index = 0; index < config.public_endpoints.size(); ++index) {
+    const auto& [address, port] = config.public_endpoints[index];
+    services[index] = {address, port,
+                       static_cast<uint16_t>(port + services[index].last_port - services[index].first_port)};
   }
-  for (uint32_t index = 0; index < settings_.syn_worker_count; ++index) {
-    SynWorker& worker = syn_workers_.emplace_back(programs_, index, interface.index, responder_, key_reader_);
-    node.add_worker(fmt::format("syn-{}", index), [&worker](WorkerContext& context) { worker.run(context); });
-  }
-  node.add_readiness_check([this] {
-    const std::scoped_lock lock(problem_mutex_);
-    return problem_;
-  });
-  node.add_status_section("kernel", [this] {
-    const uint64_t deadline_ns = std::atomic_ref(programs_.get_state().drain_deadline_ns).load();
-    return nlohmann::json{{"interface", interface_.name},
-                          {"draining", get_monotonic_ns() < static_cast<int64_t>(deadline_ns)}};
-  });
-  add_metrics(node.get_metrics());
+  return services;
 }
 
-void Backend::add_metrics(MetricRegistry& metrics) {
-  std::vector<const AdmissionCounters*> admission_counters;
-  admission_counters.reserve(admission_workers_.size());
-  for (const AdmissionWorker& worker : admission_workers_)
-    admission_counters.push_back(&worker.get_counters());
-  add_admission_metrics(metrics, admission_counters);
+std::shared_ptr<ServiceConfig> make_service_config(const BackendConfig& config) {
+  auto result = std::make_shared<ServiceConfig>();
+  result->services = config.node.services;
+  result->is_always_issuing = config.is_always_issuing;
+  const std::vector<Service> services = list_services(config.node.services);
+  const std::vector<Service> public_services = list_public_services(config);
+  for (size_t position = 0; position < services.size(); ++position) {
+    const uint8_t index =
+        result->services.find_service(services[position].address, services[position].first_port).index;
+    result->public_endpoints[index] = {public_services[position].address,
+                                       public_services[position].first_port};
+  }
+  return result;
+}
+
+void add_metrics(MetricRegistry& metrics, const Programs& programs, const UpcallWorker& worker) {
+  const auto sum_element = [&programs](auto array, auto index) {
+    return programs.sum_counts(
+        [&](CpuCounts& counts) -> auto& { return (counts.*array)[static_cast<size_t>(index)]; });
+  };
+  const auto get_accepted_count = [&programs] { return programs.sum_counts(&CpuCounts::cookie_connections); };
+  add_admission_metrics(
+      metrics, {.get_decision_count =
+                    [=, &worker](Reason reason) {
+                      return sum_element(&CpuCounts::decisions, reason) + worker.get_decision_count(reason);
+                    },
+                .get_completion_count =
+                    [&programs](bool is_valid) {
+                      return programs.sum_counts(is_valid ? &CpuCounts::valid_completions
+                                                          : &CpuCounts::invalid_completions);
+                    },
+                .get_accepted_count = get_accepted_count,
+                .get_opened_count =
+                    [=, &programs] {
+                      return get_accepted_count() + programs.sum_counts(&CpuCounts::linux_connections);
+                    },
+                .get_search_count = [&worker] { return worker.get_search_count(); }});
   metrics.add_labeled_counter(
-      "packets", "Packets that were steered to the process, by outcome.", "outcome", kOutcomeNames,
-      [this](size_t index) { return get_outcome_count(static_cast<Outcome>(index)); });
-  metrics.add_labeled_counter(
-      "steering", "Decisions of the BPF program on the services' packets.", "decision", kSteeringNames,
-      [this](size_t index) { return programs_.get_count(static_cast<Steering>(index)); });
-  metrics.add_counter("send_failures", "SYN-ACKs and segments that a network device refused.", [this] {
-    uint64_t count = 0;
-    for (const AdmissionWorker& worker : admission_workers_) count += worker.get_injection_failure_count();
-    for (const SynWorker& worker : syn_workers_) count += worker.get_send_failure_count();
-    return count;
+      "packets", "SYNs that were due a cookie and segments without a connection, by outcome.", "outcome",
+      kOutcomeNames, [=](size_t index) { return sum_element(&CpuCounts::outcomes, index); });
+  metrics.add_labeled_counter("steering", "Decisions of the BPF program on the services' packets.",
+                              "decision", kSteeringNames,
+                              [=](size_t index) { return sum_element(&CpuCounts::steering, index); });
+  metrics.add_counter("send_failures", "SYN-ACKs and segments that could not be handed to a device.", [&] {
+    return programs.sum_counts(&CpuCounts::send_failures) + worker.get_injection_failure_count();
   });
 }
 
-uint64_t Backend::get_outcome_count(Outcome outcome) const {
-  if (outcome == Outcome::kShed) {
-    return programs_.get_count(Steering::kSynQueueFull) + programs_.get_count(Steering::kSynAcceptQueueFull);
-  }
-  uint64_t count = 0;
-  for (const AdmissionWorker& worker : admission_workers_) count += worker.get_outcome_count(outcome);
-  for (const SynWorker& worker : syn_workers_) count += worker.get_outcome_count(outcome);
-  return count;
-}
-
-// Until the node has keys the interface keeps what it has: stock Linux, or the previous programs.
-void Backend::supervise_attachment(WorkerContext& context) {
-  bool is_attached = false;
-  while (context.continue_running()) {
-    if (std::atomic_ref(programs_.get_state().is_detached).load() != 0) {
-      log_info("detached from interface {}", interface_.name);
-      return;
+void add_traffic_counts(const Programs& programs, TrafficCounts& totals) {
+  for (uint32_t index = 0; index < kMaxServices; ++index) {
+    for (uint32_t kind = 0; kind < kTrafficKindCount; ++kind) {
+      totals.counts[index][kind] +=
+          programs.sum_counts([=](CpuCounts& counts) -> auto& { return counts.traffic.counts[index][kind]; });
     }
-    const LiveKeys& keys = key_reader_.get_live_keys(get_unix_time_ms());
-    if (!is_attached && keys.count > 0) {
-      require_no_problems(check_mtu(interface_, keys));
-      programs_.attach_steering();
-      is_attached = true;
-      log_info("attached to interface {}", interface_.name);
+  }
+}
+
+void add_status_sections(Node& node, const BackendConfig& config, const Interface& interface,
+                         SharedState& state) {
+  node.add_status_section("kernel", [&] {
+    return nlohmann::json{{"interface", interface.name},
+                          {"syn_cookies", config.is_always_issuing ? "always" : "auto"},
+                          {"draining", get_boot_time_ms() < std::atomic_ref(state.drain_deadline_ms).load()}};
+  });
+  node.add_status_section("max_mss", [&]() -> nlohmann::json {
+    try {
+      return get_max_mss(interface);
+    } catch (const std::system_error&) {
+      return 0;  // the interface is gone, as /ready says
     }
-    if (is_attached) update_readiness(check_host(keys));
-    context.wait_for_input(std::span<const int>(), is_attached ? kHostCheckIntervalNs : kKeyPollIntervalNs);
-  }
-}
-
-Problems Backend::check_host(const LiveKeys& keys) const {
-  if (!has_tc_filter(interface_.index)) {
-    return {fmt::format("the tc filter was removed from interface {}; restart the process", interface_.name)};
-  }
-  try {
-    Problems problems = check_tcp_settings(settings_.services);
-    append_problems(problems, check_listeners_exist(settings_.services));
-    append_problems(problems, check_mtu(interface_, keys));
-    return problems;
-  } catch (const std::system_error& error) {  // a failed check must not stop a working server
-    return {error.what()};
-  }
-}
-
-void Backend::update_readiness(const Problems& problems) {
-  const std::scoped_lock lock(problem_mutex_);
-  problem_ = problems.empty() ? std::nullopt : std::optional(fmt::to_string(fmt::join(problems, "; ")));
+  });
+  // The fleet's commands compare these with the filters' services.
+  node.add_status_section("services", [&] {
+    std::vector<std::string> names;
+    std::ranges::transform(list_public_services(config), std::back_inserter(names), format_service);
+    return nlohmann::json(names);
+  });
 }
 
 }  // namespace
 
-uint32_t get_default_syn_worker_count() {
-  constexpr int kMaxCount = 4;
-  cpu_set_t cpus;
-  if (sched_getaffinity(0, sizeof(cpus), &cpus) != 0) return kMaxCount;  // more CPUs than cpu_set_t holds
-  return std::clamp(CPU_COUNT(&cpus) / 2, 1, kMaxCount);
+void validate_public_endpoints(const BackendConfig& config) {
+  if (config.public_endpoints.empty()) return;
+  const std::vector<Service> services = list_services(config.node.services);
+  if (config.public_endpoints.size() != services.size()) {
+    throw InputError(fmt::format(
+        "--public-address has {} values and --service has {}; give one for each service, in order",
+        config.public_endpoints.size(), services.size()));
+  }
+  for (size_t index = 0; index < services.size(); ++index) {
+    const Endpoint& endpoint = config.public_endpoints[index];
+    const Service& service = services[index];
+    if (endpoint.address.is_ipv4() != service.address.is_ipv4() || is_unspecified(endpoint.address) ||
+        endpoint.port == 0 || endpoint.port + service.last_port - service.first_port > UINT16_MAX) {
+      throw InputError(
+          fmt::format("--public-address {} does not fit --service {}; give the address, of the same family, "
+                      "and the first port "
+                      "that clients connect to",
+                      format_endpoint(endpoint), format_service(service)));
+    }
+  }
 }
 
-void run_backend(BackendConfig config) {
-  const Interface interface = find_interface(config.interface_name);
+void run_backend(const BackendConfig& config) {
+  const Interface interface = find_server_interface(config.interface_name);
   utsname system{};
   uname(&system);
   Problems problems = check_kernel_release(system.release);
   append_problems(problems, check_capabilities());
-  append_problems(problems, check_tcp_settings(config.node.services));
+  append_problems(problems, check_sysctls());
   require_no_problems(problems);
 
-  config.admission.hash_key = generate_random_key();
-  config.admission.worker_count = kAdmissionWorkerCount;
   Node node("server", config.node);
-  Backend backend(node, config, interface);
+  const Injector injector(interface);  // first, because it excludes other processes from the attached maps
+  Programs programs(interface);
+  injector.attach_program(programs.get_injection_program());
+  Node::drop_capabilities({CAP_NET_ADMIN});
+
+  KeyringWatcher& watcher = node.get_keyring_watcher();
+  const KeyLessor lessor(watcher, programs.get_state(), int64_t{config.key_lease_s} * 1000);
+  Supervisor supervisor(interface, programs, injector, watcher.make_reader());
+  supervisor.set_config(make_service_config(config));
+  UpcallWorker worker(programs, injector, watcher.make_reader());
+  injector.set_device_up();
+  node.add_worker("supervisor", [&](WorkerContext& context) { supervisor.run(context); });
+  node.add_worker("admission", [&](WorkerContext& context) { worker.run(context); });
+  node.set_reload_handler([&](const ServiceSet&) {
+    // The two lists pair by position, which a reload does not keep.
+    if (!config.public_endpoints.empty()) {
+      throw InputError("with public_address, changed services need a restart, which loses no connection");
+    }
+    supervisor.set_config(make_service_config(config));
+  });
+  node.add_readiness_check([&] { return supervisor.get_problem(); });
+  node.add_traffic_source([&](TrafficCounts& totals) { add_traffic_counts(programs, totals); });
+  add_status_sections(node, config, interface, programs.get_state());
+  add_metrics(node.get_metrics(), programs, worker);
   node.run();
 }
 

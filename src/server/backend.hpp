@@ -1,24 +1,27 @@
-// The kernel backend of `syntick server`: the BPF programs of one interface and the workers behind them.
+// `syntick server`: the BPF programs of one interface, and the process that supplies them.
 #pragma once
 
 #include <string>
+#include <vector>
 
-#include "admission/admission.hpp"
 #include "node/node_config.hpp"
 
 namespace syntick::kernel {
 
-// Up to four, which answer four times a server's share of a flood, on at most half of the process's CPUs.
-uint32_t get_default_syn_worker_count();
-
 struct BackendConfig {
   NodeConfig node;
   std::string interface_name;
-  AdmissionConfig admission;
+  // Empty, or one for each service in order: its first port as clients address it, ahead of destination NAT.
+  std::vector<Endpoint> public_endpoints;
+  bool is_always_issuing = false;
+  uint32_t key_lease_s = 960;
 };
+
+// Throws InputError unless `config.public_endpoints` fits the services.
+void validate_public_endpoints(const BackendConfig& config);
 
 // Checks the host, then serves until a signal or `syntick server detach` stops the node. The BPF programs
 // stay attached after a signal.
-void run_backend(BackendConfig config);
+void run_backend(const BackendConfig& config);
 
 }  // namespace syntick::kernel

@@ -7,11 +7,13 @@
 
 namespace syntick::kernel {
 
-// Lets Linux answer SYNs for `drain_time`, while the process still accepts the cookies already issued, and
+// Both return false if nothing was attached.
+
+// Lets Linux answer SYNs for `drain_time`, while the program still accepts the cookies already issued, and
 // then detaches. Throws, with the service restored, if cookies still arrive in the second half of that time.
-void drain_and_detach(const Interface& interface, std::chrono::duration<double> drain_time);
+bool drain_and_detach(const Interface& interface, std::chrono::duration<double> drain_time);
 
 // Detaches at once. Linux resets the completion of every cookie in flight.
-void force_detach(const Interface& interface);
+bool force_detach(const Interface& interface);
 
 }  // namespace syntick::kernel

@@ -1,20 +1,17 @@
 #include "server/host_checks.hpp"
 
 #include <fmt/format.h>
-#include <linux/capability.h>
-#include <sys/syscall.h>
-#include <unistd.h>
+#include <linux/netfilter/nfnetlink.h>
 
 #include <algorithm>
 #include <fstream>
 #include <span>
 #include <sstream>
 
-#include "base/endpoint.hpp"
+#include "base/capabilities.hpp"
 #include "base/services.hpp"
-#include "base/system_call.hpp"
 #include "packet/segment.hpp"
-#include "server/listeners.hpp"
+#include "server/tcp_sockets.hpp"
 
 namespace syntick::kernel {
 namespace {
@@ -43,10 +40,122 @@ struct Capability {
 };
 
 constexpr Capability kCapabilities[] = {
-    {CAP_NET_ADMIN, "CAP_NET_ADMIN", "attach the BPF programs"},
-    {CAP_NET_RAW, "CAP_NET_RAW", "send SYN-ACKs"},
+    {CAP_NET_ADMIN, "CAP_NET_ADMIN", "attach the BPF programs and read the firewall"},
     {CAP_SYS_ADMIN, "CAP_SYS_ADMIN", "load the BPF programs and open the maps of attached ones"},
 };
+
+void check_listeners(const std::vector<Listener>& listeners, ServiceReport& report) {
+  bool has_listener = false;
+  bool has_mptcp_listener = false;
+  for (const Listener& listener : listeners) {
+    if (!listener.can_accept(report.service)) continue;
+    has_listener = true;
+    has_mptcp_listener |= listener.is_mptcp;
+  }
+  // Neither limits the policy, because the program examines the listener of each packet.
+  const std::string name = format_service(report.service);
+  if (!has_listener) {
+    report.problems.push_back(
+        fmt::format("no socket listens on {}; start the application, or correct --service", name));
+  }
+  if (has_mptcp_listener) {
+    report.problems.push_back(fmt::format(
+        "the listener of {} uses MPTCP, which cannot accept a cookie; make the application listen "
+        "with TCP (for Go, set GODEBUG=multipathtcp=0), or restart it after `sysctl -w net.mptcp.enabled=0`",
+        name));
+  }
+}
+
+void apply_findings(const firewall::Findings& findings, ServiceReport& report) {
+  const std::string name = format_service(report.service);
+  if (findings.syn_rule) {
+    report.add_problem(
+        Policy::kStock,
+        fmt::format(
+            "the firewall treats SYNs to {} differently from other packets in {}, and never sees the SYN "
+            "of a cookie; match `ct state new` there instead of TCP flags or options, or exempt the service",
+            name, *findings.syn_rule));
+  }
+  if (findings.translation_rule) {
+    report.add_problem(
+        Policy::kStock,
+        fmt::format(
+            "NAT sends {0} elsewhere in {1}; run `syntick server` in the listener's network namespace, "
+            "with its address as --service and with --public-address {0}",
+            name, *findings.translation_rule));
+  }
+  // SYNPROXY needs the nf_conntrack_tcp_loose=0 that rules out cookies, and without it resets every client
+  // whose SYN it answers. So one of the two answers all SYNs.
+  if (findings.syn_proxy_rule) {
+    report.policy = report.policy == Policy::kIssueUnderFlood ? Policy::kIssueAlways : Policy::kStock;
+  }
+}
+
+}  // namespace
+
+void ServiceReport::add_problem(Policy max_policy, std::string problem) {
+  policy = std::min(policy, max_policy);
+  problems.push_back(std::move(problem));
+}
+
+Problems HostReport::list_all_problems() const {
+  Problems all_problems = problems;
+  for (const ServiceReport& service : services) append_problems(all_problems, service.problems);
+  return all_problems;
+}
+
+HostInspector::HostInspector(Interface interface)
+    : interface_(std::move(interface)), notifications_(NETLINK_NETFILTER, 1U << (NFNLGRP_NFTABLES - 1)) {}
+
+HostReport HostInspector::inspect_host(const ServiceSet& services, const LiveKeys& keys) {
+  HostReport report{check_sysctls(), {}};
+  append_problems(report.problems, check_mtu(interface_, keys));
+  if (notifications_.discard_notifications()) nftables_findings_.clear();
+  std::optional<firewall::Ruleset> nftables_rules;
+  const firewall::Ruleset legacy_rules = firewall::read_legacy_iptables_rules();
+  const std::vector<Listener> listeners = list_listeners();
+
+  for (const Service& service : list_services(services)) {
+    auto cached =
+        std::ranges::find(nftables_findings_, service, [](const auto& entry) { return entry.first; });
+    if (cached == nftables_findings_.end()) {
+      if (!nftables_rules) nftables_rules = firewall::read_nftables_rules();
+      firewall::Findings findings;
+      firewall::analyze_ruleset(*nftables_rules, interface_, service, findings);
+      cached = nftables_findings_.insert(cached, {service, findings});
+    }
+    firewall::Findings findings = cached->second;
+    firewall::analyze_ruleset(legacy_rules, interface_, service, findings);
+
+    ServiceReport& entry = report.services.emplace_back(
+        ServiceReport{services.find_service(service.address, service.first_port).index, service});
+    if (!report.problems.empty()) entry.policy = Policy::kAcceptOnly;
+    apply_findings(findings, entry);
+    if (!findings.translation_rule) check_listeners(listeners, entry);
+  }
+  return report;
+}
+
+Problems check_kernel_release(std::string_view release) {
+  constexpr std::pair kMinimumVersion(6, 9);
+  std::pair version(0, 0);
+  char separator = 0;
+  std::istringstream(std::string(release)) >> version.first >> separator >> version.second;
+  if (version >= kMinimumVersion) return {};
+  return {fmt::format("Linux {} lacks bpf_sk_assign_tcp_reqsk; boot Linux {}.{} or later", release,
+                      kMinimumVersion.first, kMinimumVersion.second)};
+}
+
+Problems check_capabilities() {
+  Problems problems;
+  for (const Capability& capability : kCapabilities) {
+    if (!has_capability(capability.number)) {
+      problems.push_back(
+          fmt::format("{} is needed to {}; grant it, or run as root", capability.name, capability.purpose));
+    }
+  }
+  return problems;
+}
 
 Problems check_sysctls() {
   Problems problems;
@@ -62,60 +171,8 @@ Problems check_sysctls() {
   return problems;
 }
 
-}  // namespace
-
-Problems check_kernel_release(std::string_view release) {
-  constexpr std::pair kMinimumVersion(6, 9);
-  std::pair version(0, 0);
-  char separator = 0;
-  std::istringstream(std::string(release)) >> version.first >> separator >> version.second;
-  if (version >= kMinimumVersion) return {};
-  return {fmt::format("Linux {} lacks bpf_sk_assign_tcp_reqsk; boot Linux {}.{} or later", release,
-                      kMinimumVersion.first, kMinimumVersion.second)};
-}
-
-Problems check_capabilities() {
-  __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, 0};
-  __user_cap_data_struct sets[_LINUX_CAPABILITY_U32S_3]{};
-  check_system_call(syscall(SYS_capget, &header, sets), "capget");
-  Problems problems;
-  for (const Capability& capability : kCapabilities) {
-    if ((sets[CAP_TO_INDEX(capability.number)].effective & CAP_TO_MASK(capability.number)) == 0) {
-      problems.push_back(
-          fmt::format("{} is needed to {}; grant it, or run as root", capability.name, capability.purpose));
-    }
-  }
-  return problems;
-}
-
-Problems check_tcp_settings(const ServiceSet& services) {
-  Problems problems = check_sysctls();
-  const std::vector<Listener> listeners = list_listeners();
-  for (const Service& service : list_services(services)) {
-    if (std::ranges::any_of(listeners, [&](const Listener& listener) {
-          return listener.is_mptcp && listener.can_accept(service);
-        })) {
-      problems.push_back(
-          fmt::format("the listener of {} uses MPTCP, which cannot accept a cookie; make the "
-                      "application listen with TCP, or restart it after `sysctl -w "
-                      "net.mptcp.enabled=0`",
-                      format_service(service)));
-    }
-  }
-  return problems;
-}
-
-Problems check_listeners_exist(const ServiceSet& services) {
-  Problems problems;
-  const std::vector<Listener> listeners = list_listeners();
-  for (const Service& service : list_services(services)) {
-    if (std::ranges::none_of(listeners,
-                             [&](const Listener& listener) { return listener.can_accept(service); })) {
-      problems.push_back(fmt::format("no socket listens on {}; start the application, or correct --service",
-                                     format_service(service)));
-    }
-  }
-  return problems;
+uint32_t get_max_mss(const Interface& interface) {
+  return get_mtu(interface) - kIpv4HeaderSize - kTcpHeaderSize;
 }
 
 Problems check_mtu(const Interface& interface, const LiveKeys& keys) {

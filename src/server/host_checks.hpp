@@ -1,27 +1,59 @@
-// What the kernel backend requires of its host. Each problem is one sentence that names the fix.
+// What `syntick server` requires of its host, as far as that can be read without traffic. Each problem is one
+// sentence that names the fix.
 #pragma once
 
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "base/interface.hpp"
-#include "cookie/keys.hpp"
-#include "packet/service_set.hpp"
+#include "base/netlink.hpp"
+#include "server/bpf/abi.hpp"
+#include "server/firewall/analysis.hpp"
 
 namespace syntick::kernel {
 
 using Problems = std::vector<std::string>;
 
+struct ServiceReport {
+  uint32_t index;
+  Service service;
+  Policy policy = Policy::kIssueUnderFlood;  // the most that is safe, unless the operator asks for more
+  Problems problems{};
+
+  void add_problem(Policy max_policy, std::string problem);
+};
+
+struct HostReport {
+  Problems problems;  // of every service; the policies already reflect them
+  std::vector<ServiceReport> services;
+
+  Problems list_all_problems() const;
+};
+
+// Everything here can change while the server runs.
+class HostInspector {
+ public:
+  explicit HostInspector(Interface interface);
+
+  // Readable when the nftables ruleset has changed.
+  int get_descriptor() const { return notifications_.get_descriptor(); }
+  // Checks the sysctls, the MTU, the listeners and the firewall. Throws std::system_error if it cannot.
+  HostReport inspect_host(const ServiceSet& services, const LiveKeys& keys);
+
+ private:
+  Interface interface_;
+  NetlinkSocket notifications_;
+  // Under the nftables ruleset, which can be large. Empty once that has changed.
+  std::vector<std::pair<Service, firewall::Findings>> nftables_findings_;
+};
+
 // `release` is as printed by `uname -r`.
 Problems check_kernel_release(std::string_view release);
 Problems check_capabilities();
-// The sysctls, and MPTCP listeners. These can change while the server runs.
-Problems check_tcp_settings(const ServiceSet& services);
-// A missing listener does not prevent a start, because the application may start later.
-Problems check_listeners_exist(const ServiceSet& services);
+Problems check_sysctls();
 // Full-size segments of the MSS that the keys announce must fit the interface.
 Problems check_mtu(const Interface& interface, const LiveKeys& keys);
+uint32_t get_max_mss(const Interface& interface);
 
 void append_problems(Problems& problems, const Problems& more);
 // Throws std::runtime_error with all of `problems`, if there are any.

@@ -3,17 +3,24 @@
 #include <fcntl.h>
 #include <linux/if_tun.h>
 #include <sys/ioctl.h>
-#include <sys/uio.h>
 
+#include <algorithm>
 #include <fstream>
 
 #include "base/system_call.hpp"
-#include "server/tc_filter.hpp"
+#include "packet/ethernet.hpp"
+#include "packet/write.hpp"
+#include "server/attachment.hpp"
 
 namespace syntick::kernel {
+namespace {
+
+constexpr std::string_view kDevicePrefix = "syntick";
+
+}  // namespace
 
 Injector::Injector(const Interface& interface)
-    : name_(fmt::format("syntick{}", interface.index)),
+    : name_(fmt::format("{}{}", kDevicePrefix, interface.index)),
       device_(check_system_call(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC),
                                 "cannot open /dev/net/tun (load the tun module and allow the device)")) {
   ifreq request{};
@@ -29,18 +36,32 @@ Injector::Injector(const Interface& interface)
   std::ofstream(fmt::format("/proc/sys/net/ipv6/conf/{}/disable_ipv6", name_)) << 1;
 }
 
-void Injector::attach_program(int program) const {
-  attach_tc_filter(if_nametoindex(name_.c_str()), program);
+void Injector::attach_program(int program) const { attach_first(if_nametoindex(name_.c_str()), program); }
+
+void Injector::set_device_up() const {
+  if ((control_interface(name_, SIOCGIFFLAGS).ifr_flags & IFF_UP) != 0) return;
   ifreq request{};
   request.ifr_flags = IFF_UP | IFF_NOARP;
   control_interface(name_, SIOCSIFFLAGS, request);
 }
 
-bool Injector::inject_frame(const EthernetHeader& header, PacketView packet, const Command& command) const {
-  const iovec parts[] = {{const_cast<uint8_t*>(header.data()), header.size()},
-                         {const_cast<uint8_t*>(packet.data), packet.size},
-                         {const_cast<Command*>(&command), sizeof(command)}};
-  return writev(device_.get(), parts, std::size(parts)) >= 0;
+bool Injector::has_sibling() const {
+  const std::unique_ptr<struct if_nameindex, decltype(&if_freenameindex)> names(if_nameindex(),
+                                                                                if_freenameindex);
+  for (const auto* entry = names.get(); entry != nullptr && entry->if_index != 0; ++entry) {
+    if (std::string_view(entry->if_name).starts_with(kDevicePrefix) && entry->if_name != name_) return true;
+  }
+  return false;
+}
+
+bool Injector::inject_bare_ack(const Deferral& deferral, Tag tag) const {
+  const Segment segment = deferral.make_bare_ack();
+  uint8_t frame[kEthernetHeaderSize + kMaxHeadersSize + sizeof(tag)];
+  std::copy_n(deferral.origin.bytes, 2 * kMacAddressSize, frame);
+  store_be16(frame + 2 * kMacAddressSize, segment.flow.is_ipv4() ? kEtherTypeIpv4 : kEtherTypeIpv6);
+  const uint32_t size = kEthernetHeaderSize + write_segment(segment, nullptr, frame + kEthernetHeaderSize);
+  frame[size] = static_cast<uint8_t>(tag);  // the IP layer discards it as padding
+  return write(device_.get(), frame, size + sizeof(tag)) >= 0;
 }
 
 }  // namespace syntick::kernel

@@ -1,9 +1,9 @@
-// Returns segments to Linux through a TAP device that exists only while the process does.
+// Submits segments to the steering program through a TAP device that exists only while the process does.
 #pragma once
 
 #include "base/file_descriptor.hpp"
 #include "base/interface.hpp"
-#include "server/frame_queue.hpp"
+#include "server/bpf/abi.hpp"
 
 namespace syntick::kernel {
 
@@ -13,8 +13,14 @@ class Injector {
   explicit Injector(const Interface& interface);
 
   void attach_program(int program) const;
-  // Linux normally processes the segment before this returns. False if the device refused it.
-  bool inject_frame(const EthernetHeader& header, PacketView packet, const Command& command) const;
+  // Also undoes an `ip link set down`.
+  void set_device_up() const;
+  // True if a process serves another interface of this network namespace.
+  bool has_sibling() const;
+
+  // Submits the deferral's segment without its payload. Linux normally processes it before this returns.
+  // False if the device refused it.
+  bool inject_bare_ack(const Deferral& deferral, Tag tag) const;
 
  private:
   std::string name_;

@@ -1,11 +1,18 @@
 #include "server/programs.hpp"
 
-#include <bpf/bpf.h>
 #include <bpf/libbpf.h>
+#include <linux/netfilter/nfnetlink.h>
+#include <linux/netfilter/nfnetlink_conntrack.h>
+#include <net/if_arp.h>
+
+#include <algorithm>
 
 #include "admission/random_key.hpp"
+#include "base/errors.hpp"
+#include "base/log.hpp"
+#include "base/netlink.hpp"
 #include "bpf/inspection.hpp"
-#include "server/tc_filter.hpp"
+#include "packet/ethernet.hpp"
 
 namespace syntick {
 
@@ -14,64 +21,97 @@ std::span<const uint8_t> get_server_bpf_object();
 namespace kernel {
 namespace {
 
-FileDescriptor create_queue(uint32_t size) {
-  return FileDescriptor(
-      check_bpf_result(bpf_map_create(BPF_MAP_TYPE_RINGBUF, "queue", 0, 0, size, nullptr), "create a queue"));
+// The programs call functions of this module, and any request makes Linux load it. Loading it tracks nothing.
+void load_conntrack_module() {
+  NetlinkSocket(NETLINK_NETFILTER)
+      .request_dump(NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_GET_STATS_CPU, nfgenmsg{},
+                    "load the nf_conntrack_netlink module", [](const nlmsghdr&) {});
 }
 
 }  // namespace
 
-Programs::Programs(const Settings& settings)
-    : interface_index_(settings.interface_index), object_(get_server_bpf_object()) {
-  const FileDescriptor queue_template = create_queue(kResultQueueSize);
-  check_bpf_result(bpf_map__set_inner_map_fd(object_.get_map("queues"), queue_template.get()),
-                   "define the queues");
-  const auto attached_maps = open_tc_filter_maps(interface_index_);
-  const bool is_restart = attached_maps.contains(kStateMapName);
+Programs::Programs(const Interface& interface)
+    : interface_(interface),
+      cpu_count_(check_bpf_result(libbpf_num_possible_cpus(), "count the CPUs")),
+      object_(get_server_bpf_object()),
+      old_programs_(open_steering_programs(interface.index)) {
+  std::map<std::string, FileDescriptor> old_maps;
+  if (!old_programs_.empty()) old_maps = open_program_maps(old_programs_.front().get());
+  const bool is_restart = old_maps.contains(kStateMapName);
   if (is_restart) {
-    for (const char* name : {kStateMapName, "queues"}) object_.reuse_map(name, attached_maps.at(name).get());
+    for (const char* name : {kStateMapName, "upcalls"}) object_.reuse_map(name, old_maps.at(name).get());
   }
+  check_bpf_result(bpf_map__set_max_entries(object_.get_map("counts"), cpu_count_), "size the BPF counters");
+  load_conntrack_module();
   object_.load();
 
-  const uint32_t key = 0;
-  check_bpf_result(bpf_map_update_elem(object_.get_map_descriptor("settings"), &key, &settings, BPF_ANY),
-                   "configure the BPF programs");
-  open_queues(kFirstSynQueue + settings.syn_worker_count);
   state_ = object_.map_value<SharedState>(kStateMapName);
-  if (!is_restart) state_->replay_hash_key = generate_random_key();
+  if (!is_restart) state_->hash_key = generate_random_key();
+  counts_ = std::static_pointer_cast<CpuCounts>(
+      map_bpf_array(object_.get_map_descriptor("counts"), cpu_count_ * sizeof(CpuCounts)));
+  settings_ = object_.map_value<Settings>("settings");
+  settings_->interface_index = interface.index;
+  settings_->link_header_size = get_link_type(interface) == ARPHRD_ETHER ? kEthernetHeaderSize : 0;
 }
 
-void Programs::open_queues(uint32_t queue_count) {
-  const int queue_map = object_.get_map_descriptor("queues");
-  std::vector<uint32_t> new_indexes;
-  std::vector<int> new_queues;
-  for (uint32_t index = 0; index < queue_count; ++index) {
-    uint32_t map_id = 0;
-    if (bpf_map_lookup_elem(queue_map, &index, &map_id) == 0) {
-      queues_.emplace_back(check_bpf_result(bpf_map_get_fd_by_id(map_id), "open a queue"));
-      continue;
-    }
-    queues_.push_back(create_queue(index < kFirstSegmentQueue ? kResultQueueSize : kFrameQueueSize));
-    new_indexes.push_back(index);
-    new_queues.push_back(queues_.back().get());
+void Programs::set_services(const ServiceSettings& services) {
+  const uint32_t version = settings_->service_version + 1;
+  settings_->service_settings[version % 2] = services;
+  std::atomic_ref(settings_->service_version).store(version);
+}
+
+void Programs::attach_steering() {
+  const int program = get_steering_program(attached_copy_index_);
+  // `syntick server detach` may have run since the constructor.
+  const std::vector<uint32_t> ids = list_ingress_program_ids(interface_.index);
+  std::erase_if(old_programs_, [&](const FileDescriptor& old_program) {
+    return std::ranges::count(ids, get_object_info<bpf_prog_info>(old_program.get()).id) == 0;
+  });
+  if (old_programs_.empty()) {
+    attach_first(interface_.index, program);
+  } else {
+    replace_program(interface_.index, old_programs_.back().get(), program);
+    old_programs_.pop_back();
   }
-  // In one call, because each waits for an RCU grace period.
-  auto new_count = static_cast<uint32_t>(new_indexes.size());
-  check_bpf_result(
-      bpf_map_update_batch(queue_map, new_indexes.data(), new_queues.data(), &new_count, nullptr),
-      "register the queues");
+  for (const FileDescriptor& old_program : std::exchange(old_programs_, {})) {
+    detach_program(interface_.index, old_program.get());
+  }
+  remove_version_0_1_filter(interface_.index);
 }
 
-void Programs::attach_steering() const {
-  attach_tc_filter(interface_index_, object_.get_program_descriptor("steer_packet"));
+bool Programs::keep_steering_first() {
+  const int program = get_steering_program(attached_copy_index_);
+  const std::vector<uint32_t> ids = list_ingress_program_ids(interface_.index);
+  const auto position = std::ranges::find(ids, get_object_info<bpf_prog_info>(program).id);
+  if (position == ids.end()) return false;
+  if (position != ids.begin()) {
+    attach_first(interface_.index, get_steering_program(attached_copy_index_ ^ 1));
+    attached_copy_index_ ^= 1;
+    detach_program(interface_.index, program);
+    log_info("moved ahead of tcx program {} on interface {}", ids.front(), interface_.name);
+  }
+  return true;
 }
 
-uint64_t Programs::get_count(Steering steering) const {
-  return sum_per_cpu_counter(object_.get_map_descriptor("counters"), static_cast<uint32_t>(steering));
+int Programs::get_steering_program(uint32_t copy_index) const {
+  return object_.get_program_descriptor(copy_index == 0 ? "syntick_steer" : "syntick_steer_2");
 }
 
-std::shared_ptr<SharedState> map_attached_state(uint32_t interface_index) {
-  const auto maps = open_tc_filter_maps(interface_index);
+Interface find_server_interface(const std::string& name) {
+  constexpr uint16_t kLinkTypes[] = {ARPHRD_ETHER,   ARPHRD_NONE, ARPHRD_TUNNEL,
+                                     ARPHRD_TUNNEL6, ARPHRD_SIT,  ARPHRD_RAWIP};
+  Interface interface = find_any_interface(name);
+  if (std::ranges::count(kLinkTypes, get_link_type(interface)) == 0) {
+    throw InputError(
+        fmt::format("interface '{}' has the unsupported link type {}; set --interface to the Ethernet, TUN, "
+                    "WireGuard or IP-in-IP device that receives the services' packets",
+                    name, get_link_type(interface)));
+  }
+  return interface;
+}
+
+std::shared_ptr<SharedState> map_program_state(int program) {
+  const auto maps = open_program_maps(program);
   const auto state = maps.find(kStateMapName);
   if (state == maps.end()) return nullptr;
   return std::static_pointer_cast<SharedState>(map_bpf_array(state->second.get(), sizeof(SharedState)));

@@ -1,37 +1,59 @@
-// Loads the server's BPF programs for one interface.
+// Loads the server's BPF programs for one interface, and shares memory with them.
 #pragma once
 
-#include <vector>
+#include <atomic>
+#include <span>
 
-#include "base/file_descriptor.hpp"
+#include "base/interface.hpp"
 #include "bpf/object.hpp"
+#include "server/attachment.hpp"
 #include "server/bpf/abi.hpp"
 
 namespace syntick::kernel {
 
-// Takes over the queues and the replay memory of the program that is already attached, so a restart loses no
-// queued handshake and forgets no connection.
 class Programs {
  public:
-  explicit Programs(const Settings& settings);
+  // Takes over the lease, the replay memory and the queue of the attached program, which runs on until
+  // attach_steering(). Nothing after the constructor needs more than CAP_NET_ADMIN.
+  explicit Programs(const Interface& interface);
 
-  void attach_steering() const;
-  int get_injection_program() const { return object_.get_program_descriptor("inject_frame"); }
+  // Takes effect atomically. One thread at a time may call it.
+  void set_services(const ServiceSettings& services);
+  void attach_steering();
+  // Another program that runs first could hide packets. Returns false if the steering program was removed.
+  bool keep_steering_first();
 
-  int get_queue(uint32_t queue_index) const { return queues_.at(queue_index).get(); }
   SharedState& get_state() const { return *state_; }
-  uint64_t get_count(Steering steering) const;
+  int get_injection_program() const { return object_.get_program_descriptor("syntick_inject"); }
+  int get_upcall_queue() const { return object_.get_map_descriptor("upcalls"); }
+  int get_route_map() const { return object_.get_map_descriptor("routes"); }
+
+  // The sum over all CPUs of the counter that `select_count(CpuCounts&)` returns.
+  uint64_t sum_counts(const auto& select_count) const {
+    uint64_t sum = 0;
+    for (CpuCounts& counts : std::span(counts_.get(), cpu_count_)) {
+      sum += std::atomic_ref(std::invoke(select_count, counts)).load(std::memory_order_relaxed);
+    }
+    return sum;
+  }
 
  private:
-  void open_queues(uint32_t queue_count);
+  int get_steering_program(uint32_t copy_index) const;
 
-  uint32_t interface_index_;
+  Interface interface_;
+  uint32_t cpu_count_;
   BpfObject object_;
-  std::vector<FileDescriptor> queues_;
+  std::vector<FileDescriptor> old_programs_;
+  uint32_t attached_copy_index_ = 0;
   std::shared_ptr<SharedState> state_;
+  std::shared_ptr<Settings> settings_;
+  std::shared_ptr<CpuCounts> counts_;
 };
 
-// The state of the attached program, or null if no program of this version is attached.
-std::shared_ptr<SharedState> map_attached_state(uint32_t interface_index);
+// Throws InputError unless the interface exists, and is of a kind whose packets the programs can read.
+Interface find_server_interface(const std::string& name);
+
+// Null if `program` is of a version with another layout.
+std::shared_ptr<SharedState> map_program_state(int program);
 
 }  // namespace syntick::kernel

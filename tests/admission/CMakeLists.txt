@@ -1,1 +1,1 @@
-syntick_add_test(admission_test syntick_admission)
+syntick_add_test(admission_test syntick_lab_server)

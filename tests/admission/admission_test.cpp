@@ -1,4 +1,4 @@
-#include "admission/admission.hpp"
+#include "server/simulated_admission.hpp"
 
 #include <gtest/gtest.h>
 
@@ -9,6 +9,10 @@
 
 namespace syntick::test {
 namespace {
+
+using lab::Action;
+using lab::Decision;
+using lab::Tuple;
 
 constexpr uint32_t kMaxConnections = 800;
 constexpr uint32_t kSearchRate = 640;
@@ -24,31 +28,45 @@ class AdmissionTest : public testing::Test {
   Segment draw_forged_ack() {
     Segment segment = draw_completion();
     segment.acknowledgement = generator.draw_word();
+    segment.payload_size = 1;
     return segment;
   }
 
-  Reason decide(const Segment& segment, const TupleState& tuple = {}, uint32_t connection_count = 0) {
-    return admission.decide(segment, tuple, connection_count, keys, now_ms).reason;
+  // A later segment of a handshake.
+  static Segment shift_segment(Segment completion, int32_t offset) {
+    completion.sequence += offset;
+    completion.payload_size = 1;
+    return completion;
   }
 
-  // Returns the number of probes that fell due.
-  uint32_t advance_time(int64_t duration_ms) {
-    uint32_t probe_count = 0;
+  Reason decide(const Segment& segment, const Tuple& tuple = {}, uint32_t connection_count = 0) {
+    const Decision decision = admission.decide(segment, tuple, connection_count, keys, now_ms);
+    probe_count += decision.action == Action::kProbe;
+    return decision.reason;
+  }
+
+  // Submits the held segments as they fall due. Returns the last reason.
+  std::optional<Reason> advance_time(int64_t duration_ms, const Tuple& tuple = {}) {
+    std::optional<Reason> reason;
     for (const int64_t end_ms = now_ms + duration_ms; now_ms < end_ms;) {
       ++now_ms;
-      while (admission.pop_due_probe(now_ms)) ++probe_count;
+      while (const auto held = examiner.pop_due_segment(now_ms))
+        reason = decide(held->make_bare_ack(), tuple);
     }
-    return probe_count;
+    return reason;
   }
 
   SynGenerator generator{1};
   LiveKeys keys = generator.draw_keys(3, {1460, kWindow, 7});
   Responder responder{kServices};
-  std::vector<uint64_t> storage = std::vector<uint64_t>(1 << 14);
-  ReplaySet replay_set{storage, {1, 2}};
-  Admission admission{{kMaxConnections, kSearchRate * 3 * (kWindow + 3), {3, 4}}, responder, replay_set};
+  std::vector<ReplayBucket> storage = std::vector<ReplayBucket>(256);
+  ReplaySet replay_set{storage.data(), 256, {1, 2}};
+  lab::SimulatedAdmission admission{
+      {kMaxConnections, {{3, 4}, kSearchRate * 3 * (kWindow + 3)}}, responder, replay_set};
+  Examiner& examiner = admission.get_examiner();
   int64_t now_ms = 100'000;
-  const TupleState silent_connection{TupleState::kOpen, false, now_ms - 1};
+  uint32_t probe_count = 0;
+  const Tuple silent_connection{TupleState::kOpen, now_ms - 1};
 };
 
 TEST_F(AdmissionTest, RetransmissionIsAcceptedUntilTheConnectionIsRecorded) {
@@ -56,9 +74,9 @@ TEST_F(AdmissionTest, RetransmissionIsAcceptedUntilTheConnectionIsRecorded) {
   EXPECT_EQ(decide(completion), Reason::kAccepted);
   EXPECT_EQ(decide(completion), Reason::kAccepted);
   admission.record_connection(completion);
-  EXPECT_EQ(decide(completion, {TupleState::kOpen, true, now_ms}), Reason::kExistingConnection);
+  EXPECT_EQ(decide(completion, {TupleState::kMatching}), Reason::kExistingConnection);
   EXPECT_EQ(decide(completion), Reason::kReplay);
-  EXPECT_EQ(decide(completion, {TupleState::kTimeWait}), Reason::kReplay);
+  EXPECT_EQ(decide(completion, {TupleState::kYielding}), Reason::kReplay);
   EXPECT_EQ(decide(completion, silent_connection), Reason::kReplay);
 }
 
@@ -84,18 +102,18 @@ TEST_F(AdmissionTest, RepeatedTupleAndSequenceNumberInAnotherSlotIsNoReplay) {
 }
 
 TEST_F(AdmissionTest, ReplaySetEvictsItsOldestEntryAndSurvivesInItsStorage) {
-  const std::span bucket(storage.data(), ReplaySet::kBucketSize);
-  std::vector<Segment> completions(ReplaySet::kBucketCapacity + 2);
-  for (Segment& completion : completions) ReplaySet(bucket, {1, 2}).insert(completion = draw_completion());
+  std::vector<Segment> completions(ReplayBucket::kCapacity + 2);
+  for (Segment& completion : completions)
+    ReplaySet(storage.data(), 1, {1, 2}).insert(completion = draw_completion());
   for (size_t index = 0; index < completions.size(); ++index) {
-    EXPECT_EQ(ReplaySet(bucket, {1, 2}).contains(completions[index]), index >= 2) << index;
+    EXPECT_EQ(ReplaySet(storage.data(), 1, {1, 2}).contains(completions[index]), index >= 2) << index;
   }
 }
 
 TEST_F(AdmissionTest, KernelReplaySetCoversACookiesLifeAtTwiceTheTargetRate) {
   constexpr uint32_t kConnectionCount = 10'000 * 200;
-  storage.resize(kernel::kReplayCapacity);
-  ReplaySet kernel_set(storage, {1, 2});
+  storage.resize(kernel::kReplayBucketCount);
+  ReplaySet kernel_set(storage.data(), storage.size(), {1, 2});
   Segment completion = draw_completion();
   for (completion.sequence = 0; completion.sequence < kConnectionCount; ++completion.sequence) {
     kernel_set.insert(completion);
@@ -132,8 +150,7 @@ TEST_F(AdmissionTest, LaterSegmentIsDroppedForEveryOffsetAndProfile) {
     syn.options.sack_permitted = profile.sack_permitted;
     const Segment completion = complete_handshake(keys.keys[0], syn);
     for (int32_t offset = -1; offset <= 300; ++offset) {
-      Segment segment = completion;
-      segment.sequence += offset;
+      const Segment segment = shift_segment(completion, offset);
       now_ms += 1000;
       ASSERT_EQ(decide(segment), offset == 0 ? Reason::kAccepted : Reason::kEarlySegment) << offset;
     }
@@ -143,41 +160,39 @@ TEST_F(AdmissionTest, LaterSegmentIsDroppedForEveryOffsetAndProfile) {
 TEST_F(AdmissionTest, SegmentIsResetOnlyOutsideTheAnnouncedWindow) {
   // The ACK after a FIN that follows a full window has offset kWindow + 1.
   for (const int32_t offset : {-2, -1, kWindow, kWindow + 1, kWindow + 2}) {
-    Segment segment = draw_completion();
-    segment.sequence += offset;
+    const Segment segment = shift_segment(draw_completion(), offset);
     const bool is_inside = offset >= -1 && offset <= kWindow + 1;
     EXPECT_EQ(decide(segment), is_inside ? Reason::kEarlySegment : Reason::kDeadSession) << offset;
   }
 }
 
 TEST_F(AdmissionTest, SearchesStayWithinTheBudgetWhateverTheirResult) {
-  Segment early_segment = draw_completion();
-  early_segment.sequence += 1;
+  const Segment early_segment = shift_segment(draw_completion(), 1);
   const Segment dead_segment = draw_forged_ack();
   for (int step = 0; step < 10'000; ++step, ++now_ms) {
     for (const Segment& segment : {early_segment, dead_segment, draw_forged_ack()}) decide(segment);
   }
-  EXPECT_NEAR(admission.get_counters().searches.get(), 10 * kSearchRate, 60);
+  EXPECT_NEAR(examiner.get_search_count(), 10 * kSearchRate, 60);
 }
 
 TEST_F(AdmissionTest, MoreKeysAndALargerWindowMeanFewerSearches) {
   keys = generator.draw_keys(6, {1460, 10 * kWindow, 7});
   const Segment segment = draw_forged_ack();
   for (int step = 0; step < 10'000; ++step, ++now_ms) decide(segment);
-  EXPECT_NEAR(admission.get_counters().searches.get(), 10.0 * kSearchRate / 20, 10);
+  EXPECT_NEAR(examiner.get_search_count(), 10.0 * kSearchRate / 20, 10);
 }
 
 TEST_F(AdmissionTest, MostDeadSessionsAreRecognizedAfterFourSecondsOfAckFlood) {
-  SearchBudget budget(250'000, {1, 2});
+  std::vector<HistoryEntry> history(kHistorySize);
+  const auto is_repeat = [&](const Segment& segment) {
+    return record_sighting(history.data(), {1, 2}, segment, now_ms).is_repeat;
+  };
   std::vector<Segment> dead_segments(200);
-  for (Segment& segment : dead_segments) budget.charge_search(segment = draw_forged_ack(), 1, now_ms);
+  for (Segment& segment : dead_segments) is_repeat(segment = draw_forged_ack());
   Segment forged = draw_forged_ack();
-  for (int count = 0; count < 1'000'000; ++count, ++forged.acknowledgement)
-    budget.charge_search(forged, 1, now_ms);
+  for (int count = 0; count < 1'000'000; ++count, ++forged.acknowledgement) is_repeat(forged);
 
-  int searched_count = 0;
-  for (const Segment& segment : dead_segments) searched_count += budget.charge_search(segment, 1, now_ms);
-  EXPECT_GE(searched_count, 160);
+  EXPECT_GE(std::ranges::count_if(dead_segments, is_repeat), 160);
 }
 
 TEST_F(AdmissionTest, AckFloodDoesNotStarveRetransmittingDeadSessions) {
@@ -190,14 +205,14 @@ TEST_F(AdmissionTest, AckFloodDoesNotStarveRetransmittingDeadSessions) {
     std::erase_if(pending, [&](const Segment& segment) { return decide(segment) == Reason::kDeadSession; });
   }
   EXPECT_TRUE(pending.empty());
-  EXPECT_LT(admission.get_counters().searches.get(), 300U);
+  EXPECT_LT(examiner.get_search_count(), 300U);
 }
 
 TEST_F(AdmissionTest, HeadroomIsKeptForIssuedCookies) {
   EXPECT_TRUE(admission.should_answer_syns(699));
   EXPECT_FALSE(admission.should_answer_syns(700));
   EXPECT_EQ(decide(draw_completion(), {}, kMaxConnections), Reason::kServerFull);
-  EXPECT_EQ(decide(draw_completion(), {TupleState::kTimeWait}, kMaxConnections), Reason::kServerFull);
+  EXPECT_EQ(decide(draw_completion(), {TupleState::kYielding}, kMaxConnections), Reason::kServerFull);
   EXPECT_EQ(decide(draw_completion(), {}, kMaxConnections - 1), Reason::kAccepted);
 }
 
@@ -212,19 +227,85 @@ TEST_F(AdmissionTest, RefusalCoversTheSegmentsSentWithItButNoRetransmission) {
 }
 
 TEST_F(AdmissionTest, TimeWaitYieldsOnlyToAValidCookieOutsideItsWindow) {
-  EXPECT_EQ(decide(draw_completion(), {TupleState::kTimeWait, false}), Reason::kReplacedTimeWait);
-  EXPECT_EQ(decide(draw_completion(), {TupleState::kTimeWait, true}), Reason::kExistingConnection);
-  EXPECT_EQ(decide(draw_forged_ack(), {TupleState::kTimeWait, false}), Reason::kExistingConnection);
+  EXPECT_EQ(decide(draw_completion(), {TupleState::kYielding}), Reason::kReplacedTimeWait);
+  EXPECT_EQ(decide(draw_completion(), {TupleState::kMatching}), Reason::kExistingConnection);
+  EXPECT_EQ(decide(draw_forged_ack(), {TupleState::kYielding}), Reason::kOutsideWindow);
 }
 
 TEST_F(AdmissionTest, AbandonedConnectionIsReplacedAfterOneSecondOfProbes) {
   const Segment completion = draw_completion();
   EXPECT_EQ(decide(completion, silent_connection), Reason::kProbeStarted);
-  EXPECT_EQ(advance_time(999), 3U);
+  EXPECT_EQ(advance_time(999, silent_connection), Reason::kProbePending);
   EXPECT_EQ(decide(completion, silent_connection), Reason::kProbePending);
+  EXPECT_EQ(probe_count, 4U);
   advance_time(1);
   EXPECT_EQ(decide(completion, silent_connection, kMaxConnections), Reason::kReplacedAbandoned);
-  EXPECT_FALSE(admission.has_pending_probes());
+  EXPECT_EQ(advance_time(1000), std::nullopt);
+}
+
+TEST_F(AdmissionTest, AbandonedConnectionIsReplacedForAClientThatSendsItsCompletionOnce) {
+  decide(draw_completion(), silent_connection);
+  EXPECT_EQ(advance_time(1500, silent_connection), Reason::kReplacedAbandoned);
+}
+
+TEST_F(AdmissionTest, FastOpenConnectionIsNeverReplaced) {
+  EXPECT_EQ(decide(draw_completion(), {TupleState::kFastOpen}), Reason::kFastOpenConflict);
+}
+
+TEST_F(AdmissionTest, CompletionIsHeldUntilItsKeyArrives) {
+  const Segment completion = draw_completion();
+  const LiveKeys issuer_keys = std::exchange(keys, generator.draw_keys(3, {1460, kWindow, 7}));
+  EXPECT_EQ(decide(completion), Reason::kAwaitingKey);
+  for (int count = 0; count < 4; ++count) {
+    EXPECT_EQ(decide(shift_segment(completion, 0)), Reason::kAwaitingKey);
+    EXPECT_EQ(decide(shift_segment(completion, 1000)), Reason::kAwaitingKey);
+    EXPECT_EQ(advance_time(1000), Reason::kAwaitingKey);
+  }
+  EXPECT_EQ(decide(draw_forged_ack()), Reason::kAwaitingKey) << "its bare ACK may have been lost";
+  keys = issuer_keys;
+  now_ms += Examiner::kRetryIntervalMs;
+  EXPECT_EQ(decide(examiner.pop_due_segment(now_ms).value_or(Deferral{}).make_bare_ack()), Reason::kAccepted);
+}
+
+TEST_F(AdmissionTest, BareAckOfAForgottenSessionIsResetAfterTheGraceOrAtOnceWithoutAFilter) {
+  Segment keepalive = draw_forged_ack();
+  keepalive.payload_size = 0;
+  EXPECT_EQ(decide(keepalive), Reason::kAwaitingKey);
+  EXPECT_EQ(advance_time(kKeyGraceMs - 1), Reason::kAwaitingKey);
+  EXPECT_EQ(advance_time(1000), Reason::kDeadSession);
+  examiner.record_own_handshake(now_ms);
+  ++keepalive.flow.source_port;
+  EXPECT_EQ(decide(keepalive), Reason::kDeadSession);
+}
+
+TEST_F(AdmissionTest, ThirdTransmissionResetsADeadSessionWithoutASearch) {
+  const auto decide_without_budget = [&](const Segment& segment) {
+    for (Segment forged = draw_forged_ack();
+         decide(forged) == Reason::kDeadSession || decide(forged) == Reason::kDeadSession;
+         forged = draw_forged_ack()) {
+    }
+    return decide(segment);
+  };
+  const Segment segment = draw_forged_ack();
+  for (int count = 0; count < 2; ++count, now_ms += 300) {
+    EXPECT_EQ(decide_without_budget(segment), Reason::kSearchBudgetExhausted);
+  }
+  EXPECT_EQ(decide_without_budget(segment), Reason::kDeadSession);
+}
+
+TEST_F(AdmissionTest, FailedOpenIsRetriedTwiceAndAFullQueueUntilItHasRoom) {
+  for (const auto& [reason, expected_count] :
+       {std::pair(Reason::kOpenFailed, 2), {Reason::kServerFull, 100}}) {
+    const Deferral deferral{draw_completion(), {}, reason, {}, 0};
+    int retry_count = 0;
+    for (; retry_count < 100; ++retry_count) {
+      examiner.examine_segment(deferral, keys, now_ms);
+      if (!examiner.pop_due_segment(now_ms += Examiner::kRetryIntervalMs)) break;
+    }
+    EXPECT_EQ(retry_count, expected_count);
+  }
+  EXPECT_FALSE(examiner.pop_due_segment(now_ms += Examiner::kRetryIntervalMs));
+  EXPECT_FALSE(examiner.get_next_due_ms());
 }
 
 TEST_F(AdmissionTest, ElapsedTimeWithoutProbesReplacesNothing) {
@@ -238,23 +319,20 @@ TEST_F(AdmissionTest, DifferentCookiesDoNotAddUpToAReplacement) {
   Segment syn = generator.draw_syn(true);
   for (int count = 0; count < 10; ++count, ++syn.sequence) {
     EXPECT_EQ(decide(complete_handshake(keys.keys[0], syn), silent_connection), Reason::kProbeStarted);
-    advance_time(500);
+    EXPECT_EQ(advance_time(500, silent_connection), Reason::kProbePending);
   }
-  advance_time(10'000);
-  EXPECT_FALSE(admission.has_pending_probes());
 }
 
 TEST_F(AdmissionTest, ConnectionThatAnswersProbesIsNeverReplaced) {
   for (const int64_t rtt_ms : {1, 100, 950}) {
     const Segment completion = draw_completion();
-    TupleState tuple = silent_connection;
+    Tuple tuple = silent_connection;
     std::vector<int64_t> answer_times_ms;
     for (int step = 0; step < 20'000; ++step) {
-      const uint32_t probe_count = advance_time(1);
+      ASSERT_NE(advance_time(1, tuple), Reason::kReplacedAbandoned);
       if (std::erase(answer_times_ms, now_ms) != 0) tuple.last_receive_ms = now_ms;
-      const Reason reason = decide(completion, tuple);
-      ASSERT_NE(reason, Reason::kReplacedAbandoned);
-      if (probe_count != 0 || reason == Reason::kProbeStarted) answer_times_ms.push_back(now_ms + rtt_ms);
+      ASSERT_NE(decide(completion, tuple), Reason::kReplacedAbandoned);
+      if (std::exchange(probe_count, 0) != 0) answer_times_ms.push_back(now_ms + rtt_ms);
     }
   }
 }

@@ -33,7 +33,7 @@ class SimulatedServerTest : public testing::Test, public PacketSink {
   void advance_time(int64_t duration_ms) {
     for (const int64_t end_ms = now_ms + duration_ms; now_ms < end_ms;) {
       now_ms = std::min(server.get_next_deadline_ms(now_ms), end_ms);
-      server.run_timers(now_ms);
+      server.run_timers(keys, now_ms);
     }
   }
 

@@ -30,10 +30,10 @@ void Node::start_process() {
     filter_ = std::make_unique<Filter>(test::kServices);
     return;
   }
-  const lab::ServerConfig config{
-      .services = test::kServices,
-      .admission = {.max_search_hash_rate = kSearchHashRate, .hash_key = {context_.random.draw_bits(), 0}},
-      .replay_capacity = 1 << 14};
+  const lab::ServerConfig config{.services = test::kServices,
+                                 .admission = {.examiner = {.hash_key = {context_.random.draw_bits(), 0},
+                                                            .max_search_hash_rate = kSearchHashRate}},
+                                 .replay_capacity = 1 << 14};
   server_ = std::make_unique<lab::SimulatedServer>(config, static_cast<PacketSink&>(*this), start_time_ms_);
 }
 
@@ -62,7 +62,7 @@ void Node::read_source() {
 }
 
 void Node::run_timers() {
-  if (server_) server_->run_timers(context_.get_time_ms());
+  if (server_) server_->run_timers(keyring_.get_live_keys(read_clock()), context_.get_time_ms());
 }
 
 void Node::set_clock_offset(int64_t offset_ms) {

@@ -1,8 +1,8 @@
 // The client's side of the handshake, with the variations of the probe modes.
 #include <numeric>
 
-#include "admission/reset.hpp"
 #include "clients/client_host.hpp"
+#include "tcp/reset.hpp"
 
 namespace syntick::lab {
 namespace {

@@ -32,7 +32,8 @@ ReplayStorage::ReplayStorage(const std::string& path, size_t word_count, const S
 }
 
 ReplaySet ReplayStorage::make_set() const {
-  return {{reinterpret_cast<uint64_t*>(mapping_.get() + 1), word_count_}, *mapping_};
+  return {reinterpret_cast<ReplayBucket*>(mapping_.get() + 1),
+          static_cast<uint32_t>(word_count_ * sizeof(uint64_t) / sizeof(ReplayBucket)), *mapping_};
 }
 
 }  // namespace syntick::lab

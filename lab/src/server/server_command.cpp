@@ -25,7 +25,18 @@ ApplicationKind parse_application(const std::string& name) {
 }
 
 void add_server_metrics(MetricRegistry& metrics, const SimulatedServer& server) {
-  add_admission_metrics(metrics, {&server.get_admission_counters()});
+  const AdmissionCounters& admission = server.get_admission_counters();
+  const auto get_accepted_count = [&] { return admission.connections_accepted.get(); };
+  add_admission_metrics(
+      metrics, {.get_decision_count =
+                    [&](Reason reason) { return admission.decisions[static_cast<size_t>(reason)].get(); },
+                .get_completion_count =
+                    [&](bool is_valid) {
+                      return (is_valid ? admission.valid_completions : admission.invalid_completions).get();
+                    },
+                .get_accepted_count = get_accepted_count,
+                .get_opened_count = get_accepted_count,
+                .get_search_count = [&] { return server.get_search_count(); }});
   const ServerCounters& counters = server.get_counters();
   const auto add_counter = [&](const char* name, const char* help, const Counter& counter) {
     metrics.add_counter(name, help, [&counter] { return counter.get(); });
@@ -56,8 +67,9 @@ class ServerWorker final : PacketSink {
       const bool has_input = port_.receive_datagrams();
       const int64_t now_ns = get_monotonic_ns();
       const int64_t now_ms = now_ns / kNanosecondsPerMillisecond;
-      if (has_input) process_batches(keys.get_live_keys(get_unix_time_ms()), now_ns);
-      server_.run_timers(now_ms);
+      const LiveKeys& live_keys = keys.get_live_keys(get_unix_time_ms());
+      if (has_input) process_batches(live_keys, now_ns);
+      server_.run_timers(live_keys, now_ms);
       port_.flush_packets();
       if (has_input && !port_.get_reader().is_drained()) continue;
       const int64_t timeout_ms = std::max(server_.get_next_deadline_ms(now_ms) - now_ms, kTimerSlackMs);
@@ -111,7 +123,7 @@ class ServerDaemon final : public Daemon {
     Node node("server", node_config_);
     listener_.open_ports(node, 1);
     config_.services = node_config_.services;
-    config_.admission.hash_key = generate_random_key();
+    config_.admission.examiner.hash_key = generate_random_key();
     ServerWorker worker(config_, listener_.get_port(0));
     add_server_metrics(node.get_metrics(), worker.get_server());
     node.add_worker("server", [&](WorkerContext& context) {

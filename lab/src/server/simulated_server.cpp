@@ -1,15 +1,16 @@
 #include "server/simulated_server.hpp"
 
-#include "admission/reset.hpp"
+#include <bit>
+
 #include "packet/parse.hpp"
 #include "packet/write.hpp"
 #include "server/packet_too_big.hpp"
+#include "tcp/reset.hpp"
 
 namespace syntick::lab {
 namespace {
 
-constexpr uint32_t kChallengeAckRate = 1000;  // per second; bounds the replies to forged segments
-constexpr int64_t kProbePollIntervalMs = 20;
+constexpr RateLimit kChallengeAckLimit{1000, 1000};  // bounds the replies to forged segments
 
 TcpParameters make_tcp_parameters(const Segment& completion, const Decision& decision) {
   const Handshake& handshake = decision.handshake;
@@ -29,10 +30,10 @@ TcpParameters make_tcp_parameters(const Segment& completion, const Decision& dec
           .peer_timestamp_value = completion.options.timestamp_value};
 }
 
-TupleState get_tuple_state(const TcpConnection& connection, const Segment& segment) {
-  return {.kind = connection.is_time_wait() ? TupleState::kTimeWait : TupleState::kOpen,
-          .is_in_window = connection.is_in_window(segment),
-          .last_receive_ms = connection.get_last_receive_ms()};
+Tuple inspect_tuple(const TcpConnection& connection, const Segment& segment) {
+  if (connection.is_in_window(segment)) return {TupleState::kMatching};
+  return {connection.is_time_wait() ? TupleState::kYielding : TupleState::kOpen,
+          connection.get_last_receive_ms()};
 }
 
 }  // namespace
@@ -56,7 +57,9 @@ class SimulatedServer::SessionHost final : public TcpHost {
   }
 
   void deliver_end_of_stream() override { session_.connection.close(); }
-  bool allow_challenge_ack() override { return server_.challenge_ack_bucket_.take_tokens(now_ms); }
+  bool allow_challenge_ack() override {
+    return server_.challenge_ack_bucket_.take_tokens(kChallengeAckLimit, now_ms);
+  }
 
  private:
   SimulatedServer& server_;
@@ -67,10 +70,9 @@ SimulatedServer::SimulatedServer(const ServerConfig& config, PacketSink& sink, i
     : config_(config),
       sink_(sink),
       responder_(config.services),
-      replay_storage_(config.replay_path, config.replay_capacity, config.admission.hash_key),
+      replay_storage_(config.replay_path, config.replay_capacity, config.admission.examiner.hash_key),
       replay_set_(replay_storage_.make_set()),
       admission_(config.admission, responder_, replay_set_),
-      challenge_ack_bucket_(kChallengeAckRate, kChallengeAckRate),
       timers_(now_ms) {}
 
 void SimulatedServer::update_load(int64_t monotonic_ns, const QueueState& queue) {
@@ -86,6 +88,7 @@ const BatchResult& SimulatedServer::process_batch(std::span<const PacketView> pa
   responder_.process_batch(packets, keys, reply_budget, result_);
   counters_.packets[static_cast<size_t>(Outcome::kSynAnswered)].add(result_.reply_count);
   counters_.packets[static_cast<size_t>(Outcome::kShed)].add(result_.shed_count);
+  if (result_.reply_count != 0) admission_.get_examiner().record_own_handshake(now_ms);
 
   // Three passes overlap the cache misses of a batch: table slots, then sessions, then the work.
   size_t segment_count = 0;
@@ -106,27 +109,29 @@ const BatchResult& SimulatedServer::process_batch(std::span<const PacketView> pa
   return result_;
 }
 
-void SimulatedServer::run_timers(int64_t now_ms) {
+void SimulatedServer::run_timers(const LiveKeys& keys, int64_t now_ms) {
   for (uint32_t index = 0; (index = timers_.pop_expired(now_ms)) != kNoIndex;) {
     SessionHost host(*this, index, now_ms);
     update_session(index, sessions_[index].connection.handle_timer(host));
   }
-  while (const std::optional<Flow> flow = admission_.pop_due_probe(now_ms)) {
-    if (const uint32_t index = sessions_.find(*flow); index != kNoIndex) send_probe(index, now_ms);
+  while (const std::optional<Deferral> held = admission_.get_examiner().pop_due_segment(now_ms)) {
+    const uint32_t index = sessions_.find(held->segment.flow);
+    if (index != kNoIndex && sessions_[index].connection.is_in_window(held->segment)) continue;
+    process_segment(held->make_bare_ack(), nullptr, std::bit_cast<Endpoint>(held->origin), keys, now_ms);
   }
 }
 
 int64_t SimulatedServer::get_next_deadline_ms(int64_t now_ms) const {
-  return timers_.get_next_deadline_ms(
-      now_ms + (admission_.has_pending_probes() ? kProbePollIntervalMs : kMaxTimerIntervalMs));
+  return timers_.get_next_deadline_ms(std::max(
+      now_ms + 1, admission_.get_examiner().get_next_due_ms().value_or(now_ms + kMaxTimerIntervalMs)));
 }
 
 void SimulatedServer::process_segment(const Segment& segment, const uint8_t* payload, const Endpoint& peer,
                                       const LiveKeys& keys, int64_t now_ms) {
   uint32_t index = sessions_.find(segment.flow);
-  const TupleState tuple =
-      index == kNoIndex ? TupleState{} : get_tuple_state(sessions_[index].connection, segment);
-  const Decision decision = admission_.decide(segment, tuple, get_open_count(), keys, now_ms);
+  const Tuple tuple = index == kNoIndex ? Tuple{} : inspect_tuple(sessions_[index].connection, segment);
+  const Decision decision = admission_.decide(segment, tuple, get_open_count(), keys, now_ms,
+                                              std::bit_cast<Deferral::Origin>(peer));
   switch (decision.action) {
     case Action::kDrop:
       return;
@@ -142,7 +147,7 @@ void SimulatedServer::process_segment(const Segment& segment, const uint8_t* pay
       index = open_session(segment, decision, peer, now_ms);
       break;
     case Action::kDeliver:
-      if (tuple.is_in_window) sessions_[index].peer = peer;
+      if (tuple.state == TupleState::kMatching) sessions_[index].peer = peer;
       break;
   }
   SessionHost host(*this, index, now_ms);

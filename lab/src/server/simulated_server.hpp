@@ -4,10 +4,10 @@
 
 #include <string>
 
-#include "admission/admission.hpp"
 #include "responder/shedder.hpp"
 #include "server/application.hpp"
 #include "server/replay_storage.hpp"
+#include "server/simulated_admission.hpp"
 #include "tcp/connection_table.hpp"
 #include "tcp/timer_wheel.hpp"
 
@@ -58,12 +58,13 @@ class SimulatedServer {
   const BatchResult& process_batch(std::span<const PacketView> packets, const Endpoint& peer,
                                    const LiveKeys& keys, int64_t now_ms);
 
-  void run_timers(int64_t now_ms);
+  void run_timers(const LiveKeys& keys, int64_t now_ms);
   // When to call run_timers() next; at most kMaxTimerIntervalMs after `now_ms`.
   int64_t get_next_deadline_ms(int64_t now_ms) const;
 
   const ServerCounters& get_counters() const { return counters_; }
   const AdmissionCounters& get_admission_counters() const { return admission_.get_counters(); }
+  uint64_t get_search_count() const { return admission_.get_examiner().get_search_count(); }
 
   static constexpr int64_t kMaxTimerIntervalMs = 1000;
 
@@ -100,7 +101,7 @@ class SimulatedServer {
   Shedder shedder_;
   ReplayStorage replay_storage_;
   ReplaySet replay_set_;
-  Admission admission_;
+  SimulatedAdmission admission_;
   TokenBucket challenge_ack_bucket_;
   ConnectionTable<Session> sessions_;
   TimerWheel timers_;

@@ -1,126 +1,109 @@
-// The data that the server's BPF programs exchange with its process. Freestanding.
-// Queues and SharedState outlive the process: rename kStateMapName whenever one of their layouts changes.
+// The memory that the server's BPF programs share with its process. Freestanding. Times are CLOCK_BOOTTIME in
+// milliseconds, which no clock step moves.
 #pragma once
 
-#include "cookie/siphash.hpp"
-#include "packet/service_set.hpp"
+#include "admission/deferral.hpp"
+#include "admission/replay_set.hpp"
+#include "admission/token_bucket.hpp"
+#include "packet/traffic.hpp"
 
 namespace syntick::kernel {
 
-inline constexpr char kStateMapName[] = "state_v3";
+// SharedState and the queue of Upcalls outlive the process: rename the map when either layout changes.
+inline constexpr char kStateMapName[] = "state_v4";
 
-// Fixed, so that a flow keeps its worker and its queued segments across a restart.
-inline constexpr uint32_t kAdmissionWorkerCount = 4;
-inline constexpr uint32_t kMaxSynWorkers = 256;
-
-// Indexes in the map of ring buffers. A worker's queue is at the first of its kind plus the worker's index.
-inline constexpr uint32_t kFirstResultQueue = 0;
-inline constexpr uint32_t kFirstSegmentQueue = kFirstResultQueue + kAdmissionWorkerCount;
-inline constexpr uint32_t kFirstSynQueue = kFirstSegmentQueue + kAdmissionWorkerCount;
-inline constexpr uint32_t kMaxQueueCount = kFirstSynQueue + kMaxSynWorkers;
-
-// For SYNs and segments. A full SYN queue drains in tens of milliseconds, so overload is shed, not delayed.
-inline constexpr uint32_t kFrameQueueSize = 2 << 20;
-inline constexpr uint32_t kResultQueueSize = 256 << 10;
-// Covers a GRO aggregate of a first flight; a per-CPU map value is limited to 32 KiB.
-inline constexpr uint32_t kMaxFrameSize = 32'000;
 // Covers a cookie's 200 s at 10,000 connections/s, twice a server's share of a reconnect storm.
-inline constexpr uint32_t kReplayCapacity = 1 << 22;
+inline constexpr uint32_t kReplayBucketCount = 1 << 16;
+inline constexpr uint32_t kUpcallQueueSize = 4 << 20;
+
+// The live keys from the end of the previous epoch. They change twice in a slot.
+struct KeyEpoch {
+  int64_t end_ms;
+  LiveKeys keys;
+};
+
+// What the program needs to do without its process. After the last epoch the host is stock Linux.
+struct KeyLease {
+  static constexpr uint32_t kMaxEpochCount = 4096;  // 16 minutes of the shortest slots
+
+  uint64_t epoch_count;
+  KeyEpoch epochs[kMaxEpochCount];
+};
+
+// Also mapped by `syntick server detach`.
+struct SharedState {
+  uint64_t lease_version;     // its lowest bit selects the current lease; the process writes the other
+  int64_t heartbeat_ms;       // when the process last read its queue
+  int64_t drain_deadline_ms;  // until then, Linux answers every SYN
+  uint64_t is_detached;
+  SipKey hash_key;
+  alignas(64) uint64_t accepted_count;
+  alignas(64) KeyLease leases[2];
+  alignas(64) ReplayBucket replay_buckets[kReplayBucketCount];
+  uint32_t aborted_handshakes[1 << 16];  // fingerprints, direct-mapped
+  HistoryEntry history[kHistorySize];
+};
+
+// What the host's checks allow for a service.
+enum class Policy : uint8_t {
+  kStock,       // a cookie would bypass the host's rules, or take a packet that is not for this host
+  kAcceptOnly,  // a cookie might not open a connection, so none is issued
+  kIssueUnderFlood,
+  kIssueAlways,
+};
+
+// By service index.
+struct ServiceSettings {
+  ServiceSet services;
+  Endpoint public_endpoints[kMaxServices];  // of the first port: what clients connect to, and cookies cover
+  Policy policies[kMaxServices];
+};
 
 struct Settings {
-  ServiceSet services;
   uint32_t interface_index;
-  uint32_t syn_worker_count;
+  uint32_t link_header_size;
+  uint32_t service_version;  // its lowest bit selects the current ServiceSettings
+  ServiceSettings service_settings[2];
 };
 
-// Set while a queue's reader polls it. Waking the reader costs an interrupt, which is as expensive as all
-// other work on a packet.
-struct alignas(64) PollingFlag {
-  uint32_t is_set;
+// The key of the longest-prefix map from a client's address to the interface by which replies leave.
+struct RouteKey {
+  uint32_t prefix_length;  // includes all of `is_ipv4`
+  uint32_t is_ipv4;
+  Address address;
+};
+inline constexpr uint32_t kMaxRouteCount = 1 << 16;
+
+// Why a packet comes back to the steering program. It is kept in tc_index, which is 0 on the wire.
+enum class Tag : uint8_t {
+  kNone,
+  // From the program, through the CPU's backlog.
+  kRequeued,            // it followed one of these
+  kSwapped,             // a completion, behind the RST that has removed its tuple's old socket
+  kConfirm,             // a copy of a completion, which finds out whether it opened a connection
+  kConfirmAndDeliver,   // the same, and the original was reduced to a bare ACK
+  kConfirmLinuxCookie,  // the same for Linux's own cookie
+  // From the process, as the last byte of a frame with a bare ACK.
+  kResubmit,
+  kDeliver,  // to Linux, which resets it unless it has a connection after all
+  kProbe,    // send a keepalive on the tuple's connection
+  kReplace,  // discard that connection
 };
 
-// Memory-mapped by the process and by `syntick server detach`. Times are CLOCK_MONOTONIC.
-struct SharedState {
-  uint64_t drain_deadline_ns;  // until then, Linux answers SYNs
-  uint64_t heartbeat_ns;       // when the process could last validate completions
-  uint64_t opened_count;
-  uint64_t is_detached;
-  SipKey replay_hash_key;
-  PollingFlag polling[kMaxQueueCount];
-  uint64_t replay_entries[kReplayCapacity];
+struct Upcall {
+  Deferral deferral;
+  int64_t time_ms;
+  uint32_t idle_jiffies;  // gives the deferral's last_receive_ms
 };
 
-enum class SocketKind : uint8_t { kNone, kRequest, kTimeWait, kFull };
-
-// The socket on a segment's tuple when the segment arrived.
-struct SocketSnapshot {
-  uint32_t receive_next;
-  uint32_t send_unacknowledged;
-  // The end of the queued data. On a fast path an ACK can arrive before Linux has advanced SND.NXT.
-  uint32_t send_limit;
-  uint32_t acknowledgement_slack;  // how far below send_unacknowledged a delayed segment may acknowledge
-  SocketKind kind;
-  // For kFull only.
-  bool has_timestamps = false;
-  uint32_t timestamp_value = 0;
-  uint32_t timestamp_echo = 0;
-  uint32_t idle_jiffies = 0;  // since the last in-window segment
-};
-
-// Precedes each Ethernet frame in the SYN and segment queues.
-struct FrameHeader {
-  SocketSnapshot socket{};
-  uint64_t opened_count = 0;  // of SharedState, before the snapshot was taken
-  bool is_retry = false;
-  bool is_in_window = false;  // queued only to stay behind its connection's earlier segments
-};
-
-// What the process asks for when it injects a frame.
-enum class Operation : uint8_t {
-  kDeliver,  // give the segment to Linux, which resets it if it has no connection
-  kRetry,    // steer the segment again, because its snapshot may be stale
-  kOpen,     // create the connection
-  kConfirm,  // internal: follows each kOpen and reports whether the connection was created
-};
-
-// The kernel's struct bpf_tcp_req_attrs.
-struct ConnectionAttributes {
-  uint32_t timestamp_value;
-  uint32_t timestamp_echo;
-  uint16_t client_mss;
-  uint8_t server_window_scale;
-  uint8_t client_window_scale;
-  uint8_t has_ecn;
-  uint8_t has_window_scale;
-  uint8_t sack_permitted;
-  uint8_t has_timestamps;
-  uint8_t reserved[4];
-};
-
-// Follows the IP packet in an injected frame, where the IP layer discards it as padding.
-struct Command {
-  ConnectionAttributes attributes;  // kOpen only
-  Operation operation;
-};
-
-// An entry of the result queue: this completion has opened a connection, or met a full accept queue.
-struct OpenResult {
-  static constexpr uint64_t kRefused = 0;
-
-  Flow flow;
-  uint32_t sequence;
-  uint32_t acknowledgement;
-  uint64_t opened_count;  // of SharedState, with this connection; kRefused if there is none
-};
-
-// What the steering program did with a service's packet.
+// What the steering program did with a service's packet, apart from the decisions of admission.
 enum class Steering : uint8_t {
   kExistingSocket,
   kNoListener,
-  kLinuxHandshake,  // a SYN while draining, or the completion of a Linux SYN cookie
-  kSynQueued,
-  kSynQueueFull,
+  kUnprotected,     // the service has Policy::kStock, or the lease has ended
+  kLinuxHandshake,  // a SYN that Linux answers, or the completion of Linux's own cookie
   kSynAcceptQueueFull,
+  kRequeued,
   kSegmentQueued,
   kSegmentQueueFull,
   kNotCompletion,
@@ -130,7 +113,27 @@ inline constexpr uint32_t kSteeringCount = static_cast<uint32_t>(Steering::kOpen
 
 // The metric label of each Steering.
 inline constexpr const char* kSteeringNames[kSteeringCount] = {
-    "existing_socket",       "no_listener",    "linux_handshake",    "syn_queued",     "syn_queue_full",
-    "syn_accept_queue_full", "segment_queued", "segment_queue_full", "not_completion", "open_failed"};
+    "existing_socket", "no_listener",    "unprotected",        "linux_handshake", "syn_accept_queue_full",
+    "requeued",        "segment_queued", "segment_queue_full", "not_completion",  "open_failed"};
+
+struct ServiceCounts {
+  uint64_t packets;
+  uint64_t assigned;  // completions that were given to a listener
+  uint64_t accepted;  // and became connections
+};
+
+// One for each CPU, written only by it.
+struct alignas(64) CpuCounts {
+  uint64_t steering[kSteeringCount];
+  uint64_t outcomes[kOutcomeCount];
+  uint64_t decisions[kReasonCount];
+  uint64_t valid_completions;
+  uint64_t invalid_completions;
+  uint64_t cookie_connections;
+  uint64_t linux_connections;
+  uint64_t send_failures;
+  ServiceCounts services[kMaxServices];
+  TrafficCounts traffic;
+};
 
 }  // namespace syntick::kernel

@@ -1,0 +1,78 @@
+// Admission for the simulated server: the rules and the examiner of `syntick server`, called in turn, with a
+// connection limit where Linux has an accept queue. It has no sockets or clocks, and serves one thread.
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "admission/examiner.hpp"
+#include "admission/replay_set.hpp"
+#include "server/recent_refusals.hpp"
+
+namespace syntick::lab {
+
+struct Tuple {
+  TupleState state = TupleState::kUnused;
+  int64_t last_receive_ms = 0;  // of the connection's last in-window segment; read for kOpen
+};
+
+enum class Action : uint8_t {
+  kDeliver,  // give the segment to the existing connection
+  kAccept,   // open a connection, give it the segment, then call record_connection()
+  kReplace,  // discard the existing connection silently, then as kAccept
+  kProbe,    // drop the segment and send a keepalive on the existing connection
+  kReset,    // send make_reset(segment)
+  kDrop,
+};
+
+struct Decision {
+  Action action;
+  Reason reason;
+  // For kAccept and kReplace.
+  Handshake handshake;
+  uint32_t initial_timestamp;  // from which the server's timestamps continue
+};
+
+struct AdmissionConfig {
+  uint32_t max_connections = UINT32_MAX;
+  ExaminerConfig examiner{};
+};
+
+// Written by the server's thread, read by any.
+struct AdmissionCounters {
+  std::array<Counter, kReasonCount> decisions;
+  Counter valid_completions;
+  Counter invalid_completions;
+  Counter connections_accepted;
+};
+
+class SimulatedAdmission {
+ public:
+  // Keeps references to `responder` and `replay_set`.
+  SimulatedAdmission(const AdmissionConfig& config, const Responder& responder, ReplaySet& replay_set);
+
+  // False near the connection limit: the headroom is kept for cookies that are already issued.
+  bool should_answer_syns(uint32_t connection_count) const;
+
+  // `segment` has Outcome::kSegment. `connection_count` excludes TIME_WAIT. `now_ms` is monotonic.
+  Decision decide(const Segment& segment, const Tuple& tuple, uint32_t connection_count, const LiveKeys& keys,
+                  int64_t now_ms, const Deferral::Origin& origin = {});
+  void record_connection(const Segment& completion);
+
+  // The server calls decide() again for each of its due segments.
+  Examiner& get_examiner() { return examiner_; }
+  const Examiner& get_examiner() const { return examiner_; }
+  const AdmissionCounters& get_counters() const { return counters_; }
+
+ private:
+  struct Questions;
+
+  AdmissionConfig config_;
+  ReplaySet& replay_set_;
+  std::shared_ptr<HistoryEntry[]> history_;
+  Examiner examiner_;
+  RecentRefusals recent_refusals_;
+  AdmissionCounters counters_;
+};
+
+}  // namespace syntick::lab

@@ -1,0 +1,31 @@
+// Freestanding: also compiled to BPF.
+#pragma once
+
+#include "admission/rules.hpp"
+#include "admission/segment_history.hpp"
+
+namespace syntick {
+
+// A segment that decide_admission() could not settle, as an Examiner gets it. It has no payload.
+struct Deferral {
+  // Where the segment came from, in the server's own terms: a link-layer header or a tunnel peer.
+  struct Origin {
+    uint8_t bytes[20];
+  };
+
+  Segment segment;
+  Origin origin;
+  // kUnknownSegment, kTupleInUse, kServerFull or kOpenFailed.
+  Reason reason;
+  Sighting sighting;        // for kUnknownSegment
+  int64_t last_receive_ms;  // for kTupleInUse: when the connection last got a segment in its window
+
+  SYNTICK_INLINE Segment make_bare_ack() const {
+    Segment bare = segment;
+    bare.flags = kAck;
+    bare.payload_size = 0;
+    return bare;
+  }
+};
+
+}  // namespace syntick

@@ -1,0 +1,157 @@
+#include "admission/examiner.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace syntick {
+namespace {
+
+constexpr int64_t kMinSilenceMs = 1000;
+constexpr uint32_t kMinProbeCount = 3;
+// Linux keeps a connection's last receive time in ticks of up to this length.
+constexpr int64_t kReceiveTimeErrorMs = 10;
+// Covers a race with the accept queue. Further attempts would only repeat a firewall's verdict.
+constexpr uint32_t kMaxFailedOpenCount = 3;
+// Most of the search budget is reserved for repeats, so that an ACK flood cannot starve dead sessions.
+constexpr uint32_t kFirstSearchDivisor = 64;
+constexpr int64_t kOwnHandshakeLifetimeMs = 1000;
+
+// Measured in journal/dead-session-search.md.
+uint32_t get_default_search_hash_rate(const Responder& responder) {
+  if (responder.get_instruction_set() == InstructionSet::kAvx512) return 160'000'000;
+  return responder.get_instruction_set() == InstructionSet::kAvx2 ? 60'000'000 : 20'000'000;
+}
+
+int32_t get_max_announced_window(const LiveKeys& keys) {
+  uint16_t window = 0;
+  for (const SlotKey& key : std::span(keys.keys, keys.count)) window = std::max(window, key.server.window);
+  return window;
+}
+
+}  // namespace
+
+Examiner::Examiner(const ExaminerConfig& config, const Responder& responder)
+    : responder_(responder), hash_key_(config.hash_key) {
+  const uint32_t rate = config.max_search_hash_rate.value_or(get_default_search_hash_rate(responder));
+  const auto burst_size = static_cast<uint32_t>(uint64_t{rate} * config.search_burst_ms / 1000);
+  first_search_limit_ = {rate / kFirstSearchDivisor, burst_size};
+  repeat_search_limit_ = {rate - rate / kFirstSearchDivisor, burst_size};
+}
+
+Examiner::Result Examiner::examine_segment(const Deferral& deferral, const LiveKeys& keys, int64_t now_ms) {
+  if (deferral.reason == Reason::kUnknownSegment) return {examine_unknown_segment(deferral, keys, now_ms)};
+  if (deferral.reason == Reason::kTupleInUse) return probe_connection(deferral, now_ms);
+  HeldSegment* held = hold_segment(deferral, now_ms);
+  if (held != nullptr && deferral.reason == Reason::kOpenFailed) {
+    held->is_finished |= ++held->attempt_count >= kMaxFailedOpenCount;
+  }
+  return {deferral.reason};
+}
+
+std::optional<Deferral> Examiner::pop_due_segment(int64_t now_ms) {
+  while (!due_times_.empty() && due_times_.front().first <= now_ms) {
+    const uint64_t key = due_times_.front().second;
+    due_times_.pop_front();
+    HeldSegment& held = held_segments_.at(key);
+    if (!std::exchange(held.is_renewed, false) || held.is_finished) {
+      held_segments_.erase(key);
+      continue;
+    }
+    due_times_.emplace_back(now_ms + kRetryIntervalMs, key);
+    return held.deferral;
+  }
+  return std::nullopt;
+}
+
+std::optional<int64_t> Examiner::get_next_due_ms() const {
+  return due_times_.empty() ? std::nullopt : std::optional(due_times_.front().first);
+}
+
+Examiner::HeldSegment* Examiner::find_held_segment(const Segment& segment) {
+  const auto entry = held_segments_.find(hash_flow(hash_key_, segment.flow, 0));
+  return entry == held_segments_.end() ? nullptr : &entry->second;
+}
+
+// A tuple holds one segment. Another cookie or another reason starts over.
+Examiner::HeldSegment* Examiner::hold_segment(const Deferral& deferral, int64_t now_ms) {
+  HeldSegment* held = find_held_segment(deferral.segment);
+  if (held == nullptr) {
+    if (held_segments_.size() == kMaxHeldCount) return nullptr;
+    const uint64_t key = hash_flow(hash_key_, deferral.segment.flow, 0);
+    due_times_.emplace_back(now_ms + kRetryIntervalMs, key);
+    return &held_segments_.emplace(key, HeldSegment{deferral, now_ms}).first->second;
+  }
+  if (held->deferral.segment.acknowledgement != deferral.segment.acknowledgement ||
+      held->deferral.reason != deferral.reason) {
+    *held = {deferral, now_ms};
+  }
+  held->is_renewed = true;
+  return held;
+}
+
+// The old connection yields only if its peer ignores several keepalives.
+Examiner::Result Examiner::probe_connection(const Deferral& deferral, int64_t now_ms) {
+  HeldSegment* held = hold_segment(deferral, now_ms);
+  if (held == nullptr) return {Reason::kProbePending};
+  held->is_finished |= deferral.last_receive_ms > held->start_ms + kReceiveTimeErrorMs;
+  if (held->is_finished) return {Reason::kProbePending};
+
+  // A resubmission may come slightly less than an interval after the probe that the last one caused.
+  const bool is_last_probe_old = now_ms - held->last_probe_ms >= kRetryIntervalMs - kRetryIntervalMs / 6;
+  if (now_ms - held->start_ms >= kMinSilenceMs &&
+      held->attempt_count - (is_last_probe_old ? 0 : 1) >= kMinProbeCount) {
+    held->is_finished = true;
+    return {Reason::kReplacedAbandoned};
+  }
+  if (held->attempt_count != 0 && !is_last_probe_old) return {Reason::kProbePending};
+  held->last_probe_ms = now_ms;
+  return {held->attempt_count++ == 0 ? Reason::kProbeStarted : Reason::kProbePending, true};
+}
+
+// A client that has only the SYN-ACK can send from offset -1 (a keepalive) to the end of the announced
+// window.
+Reason Examiner::examine_unknown_segment(const Deferral& deferral, const LiveKeys& keys, int64_t now_ms) {
+  if (keys.count == 0) return Reason::kNoKeyring;
+  const Segment& segment = deferral.segment;
+  const int32_t first_offset = -1;
+  const int32_t last_offset = get_max_announced_window(keys) + 1;
+  const uint32_t hash_count = keys.count * static_cast<uint32_t>(last_offset - first_offset + 1);
+  const bool should_wait = may_lack_key(deferral, now_ms);
+
+  HeldSegment* held = find_held_segment(segment);
+  if (held != nullptr && !held->is_finished && held->deferral.reason == Reason::kUnknownSegment &&
+      held->deferral.segment.acknowledgement == segment.acknowledgement) {
+    held->is_renewed = true;
+    if (now_ms - held->start_ms < kKeyGraceMs) return Reason::kAwaitingKey;
+    held->is_finished = true;  // its search was charged when it was held
+  } else {
+    const bool is_charged = deferral.sighting.is_repeat
+                                ? repeat_search_bucket_.take_tokens(repeat_search_limit_, now_ms, hash_count)
+                                : first_search_bucket_.take_tokens(first_search_limit_, now_ms, hash_count);
+    if (!is_charged) {
+      return deferral.sighting.is_stream_head ? Reason::kDeadSession : Reason::kSearchBudgetExhausted;
+    }
+    if (should_wait && held == nullptr) {
+      // Half of the table stays free for genuine completions.
+      if (held_segments_.size() >= kMaxHeldCount / 2) return Reason::kSearchBudgetExhausted;
+      hold_segment(deferral, now_ms);
+      return Reason::kAwaitingKey;
+    }
+  }
+  search_count_.add();
+  return responder_.search_cookie(keys, segment, first_offset, last_offset) ? Reason::kEarlySegment
+                                                                            : Reason::kDeadSession;
+}
+
+// A completion under a key that has not arrived yet differs from a forgotten session only in how it begins.
+// Once one has begun like a handshake and gone on with data, so may those whose bare ACK was lost.
+bool Examiner::may_lack_key(const Deferral& deferral, int64_t now_ms) {
+  if (own_handshake_ms_ && now_ms - *own_handshake_ms_ < kOwnHandshakeLifetimeMs) return false;
+  const Sighting& sighting = deferral.sighting;
+  if (sighting.began_bare && !is_bare_ack(deferral.segment) && !sighting.is_stream_head) {
+    suspicion_end_ms_ = now_ms + kKeyGraceMs;
+  }
+  return !sighting.is_stream_head && (sighting.began_bare || now_ms < suspicion_end_ms_);
+}
+
+}  // namespace syntick

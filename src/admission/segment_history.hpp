@@ -1,0 +1,60 @@
+// Recognizes repeats among the segments that have neither a connection nor a cookie. A real client
+// retransmits with the same numbers, and randomly forged ACKs do not (journal/dead-session-search.md).
+// Freestanding: also compiled to BPF.
+#pragma once
+
+#include "cookie/cookie.hpp"
+
+namespace syntick {
+
+// How long a segment that looks like a completion is not reset, in case its key is about to arrive.
+inline constexpr int64_t kKeyGraceMs = 5000;
+
+SYNTICK_INLINE bool is_bare_ack(const Segment& segment) {
+  return segment.payload_size == 0 && (segment.flags & kFin) == 0;
+}
+
+struct Sighting {
+  bool is_repeat;
+  // Its numbers first came in a bare ACK. That is how a handshake ends; a forgotten session begins with data.
+  bool began_bare;
+  // TCP sends any other segment at most twice before a reply: once, and as a loss probe. So this one starts
+  // at the client's oldest unacknowledged byte, and is no later segment of a handshake.
+  bool is_stream_head;
+};
+
+// One entry of a direct-mapped table that is zero-filled at first. A race or a collision loses a sighting.
+struct HistoryEntry {
+  uint32_t fingerprint : 16;
+  uint32_t first_tick : 13;
+  uint32_t data_count : 2;  // saturates
+  uint32_t began_bare : 1;
+};
+
+// An entry must outlast a client's backed-off retransmission timer. At 250,000 forged ACKs/s, 91% of the
+// entries survive for 3 s.
+inline constexpr uint32_t kHistorySize = 1 << 23;
+
+// `hash_key` is secret.
+SYNTICK_INLINE Sighting record_sighting(HistoryEntry* table, const SipKey& hash_key, const Segment& segment,
+                                        int64_t now_ms) {
+  constexpr uint32_t kTickShift = 6;
+  constexpr uint32_t kTickMask = (1 << 13) - 1;
+  constexpr uint32_t kHeadCount = 3;
+  constexpr int64_t kMinHeadAgeMs = 500;  // excludes copies that the network made
+
+  const uint64_t hash = hash_flow(hash_key, segment.flow, segment.acknowledgement + (segment.sequence << 1));
+  const uint32_t tick = static_cast<uint64_t>(now_ms) >> kTickShift & kTickMask;
+  const auto fingerprint = static_cast<uint32_t>(hash >> 48);
+  HistoryEntry entry = table[hash % kHistorySize];
+  const bool is_repeat = entry.fingerprint == fingerprint;
+  if (!is_repeat) entry = {fingerprint, tick, 0, is_bare_ack(segment)};
+  if (!is_bare_ack(segment) && entry.data_count < kHeadCount) ++entry.data_count;
+  table[hash % kHistorySize] = entry;
+
+  const int64_t age_ms = ((tick - entry.first_tick) & kTickMask) << kTickShift;
+  return {is_repeat, entry.began_bare != 0,
+          entry.data_count == kHeadCount && age_ms >= (entry.began_bare ? kKeyGraceMs : kMinHeadAgeMs)};
+}
+
+}  // namespace syntick

@@ -1,0 +1,257 @@
+// Carries out admission's decisions on Linux sockets.
+#pragma once
+
+#include "admission/initial_timestamp.hpp"
+#include "server/bpf/backlog.hpp"
+#include "server/bpf/frames.hpp"
+#include "server/bpf/leased_keys.hpp"
+#include "server/bpf/upcalls.hpp"
+
+namespace syntick::kernel {
+
+SYNTICK_INLINE Segment get_public_segment(const Scratch& current) {
+  Segment segment = current.segment;
+  segment.flow = current.public_flow;
+  return segment;
+}
+
+// Copies the headers. Malformed options count as absent.
+SYNTICK_INLINE void load_options(__sk_buff* packet, const Context& context) {
+  Scratch& current = *context.current;
+  if (!copy_packet(packet, context, current.segment.payload_offset) || !parse_options(current)) {
+    current.segment.options = {};
+  }
+}
+
+// Sets the scratch's handshake.
+SYNTICK_BPF_FUNCTION int has_valid_cookie() {
+  Scratch* current = find_value(scratch, 0);
+  return current != nullptr &&
+         validate_completion(current->epoch.keys, get_public_segment(*current), current->handshake);
+}
+
+// The value from which the server's timestamps continue.
+SYNTICK_BPF_FUNCTION uint32_t find_initial_timestamp() {
+  // Linux takes the echo's age for the first RTT sample, and a cookie has no time of issue. At 0, BBR would
+  // keep a minimum RTT of 1 ms; without a sample, a lost first response would take a second.
+  constexpr uint32_t kAssumedRttMs = 100;
+  const Scratch* current = find_value(scratch, 0);
+  if (current == nullptr) return 0;
+  const uint32_t echo = current->segment.options.timestamp_echo;
+  const uint64_t key_index = make_opaque<uint64_t>(current->handshake.live_key_index);
+  if (echo != 0 || !current->handshake.has_timestamps || key_index >= kMaxLiveKeys)
+    return echo + kAssumedRttMs;
+  return find_latest_timestamp(current->epoch.keys.keys[key_index], get_public_segment(*current),
+                               current->handshake);
+}
+
+SYNTICK_INLINE ReplaySet get_replay_set(const Context& context) {
+  return {context.state->replay_buckets, kReplayBucketCount, context.state->hash_key};
+}
+
+SYNTICK_BPF_FUNCTION int is_recorded_completion() {
+  const Context context;
+  return context && get_replay_set(context).contains(context.current->segment);
+}
+
+// False if it was recorded already.
+SYNTICK_BPF_FUNCTION int record_completion() {
+  const Context context;
+  return context && get_replay_set(context).insert(context.current->segment);
+}
+
+// A client's RST finds no connection if its completion is on another CPU, or is held by the process. Records
+// the current packet as such an RST if `is_reset`, and returns whether its handshake has had one.
+SYNTICK_BPF_FUNCTION int track_abort(int is_reset) {
+  const Context context;
+  if (!context) return false;
+  const Segment& segment = context.current->segment;
+  const uint64_t hash = hash_flow(context.state->hash_key, segment.flow, segment.acknowledgement);
+  uint32_t& entry = context.state->aborted_handshakes[static_cast<uint16_t>(hash)];
+  const auto fingerprint = static_cast<uint32_t>(hash >> 32);
+  // A full barrier: either the RST then finds the socket, or the confirming copy finds this entry.
+  if (is_reset) __sync_lock_test_and_set(&entry, fingerprint);
+  return entry == fingerprint;
+}
+
+// What decide_admission() asks about the current packet.
+struct Questions {
+  __sk_buff* packet;
+  const Context& context;
+  const tcp_sock* listener;  // null if the tuple is in use
+
+  SYNTICK_INLINE CookieState validate_cookie() const {
+    Scratch& current = *context.current;
+    if (!update_keys(context)) return CookieState::kNoKeys;
+    set_public_flow(context);
+    load_options(packet, context);
+    const bool is_valid = has_valid_cookie();
+    if (current.tag != Tag::kResubmit) {
+      ++(is_valid ? context.cpu_counts->valid_completions : context.cpu_counts->invalid_completions);
+    }
+    return is_valid ? CookieState::kValid : CookieState::kInvalid;
+  }
+  SYNTICK_INLINE bool is_replay() const { return is_recorded_completion(); }
+  SYNTICK_INLINE bool is_full() const { return listener != nullptr && is_accept_queue_full(listener); }
+};
+
+// The application may get no data before the completion is recorded, or a connection that it closed at once
+// could be replayed. So only a bare ACK opens a connection, and anything more follows as the confirming copy.
+// That also keeps a FIN from being the first packet that conntrack sees, and CWR from selecting Accurate ECN.
+SYNTICK_BPF_FUNCTION int prepare_completion(__sk_buff* packet) {
+  constexpr uint8_t kReservedAndAeMask = 0x0f;
+  Scratch* current = find_value(scratch, 0);
+  if (current == nullptr) return false;
+  const Segment& segment = current->segment;
+  const bool is_plain = segment.payload_size == 0 && segment.flags == kAck && !current->is_fragment &&
+                        (get_tcp_header(*current)[12] & kReservedAndAeMask) == 0;
+  if (!is_plain && !verify_checksums(packet)) return false;
+  requeue_copy(packet, *current, is_plain ? Tag::kConfirm : Tag::kConfirmAndDeliver);
+  expire_tracked_flow(packet);
+  if (is_plain) return true;
+  current->output = segment;
+  current->output.flags = kAck;
+  return substitute_output(packet);
+}
+
+// For counting: a client's ACK, its first data and their retransmissions all complete one handshake.
+SYNTICK_INLINE bool is_new_handshake(Scratch& current) {
+  const uint32_t acknowledgement = current.segment.acknowledgement;
+  uint32_t& counted = current.counted_handshakes[acknowledgement % 256];
+  if (counted == acknowledgement) return false;
+  counted = acknowledgement;
+  return true;
+}
+
+SYNTICK_INLINE int open_connection(__sk_buff* packet, const Context& context, tcp_sock* listener) {
+  Scratch& current = *context.current;
+  if (!prepare_completion(packet)) return context.count(Outcome::kBadChecksum, kDrop);
+  const Handshake& handshake = current.handshake;
+  const bool has_window_scale = handshake.client_window_scale != kNoWindowScale;
+  ConnectionAttributes attributes{
+      .timestamp_value = current.segment.options.timestamp_value,
+      .timestamp_echo = find_initial_timestamp(),
+      .client_mss = handshake.client_mss,
+      .server_window_scale = has_window_scale ? handshake.server.window_scale : uint8_t{0},
+      .client_window_scale = has_window_scale ? handshake.client_window_scale : uint8_t{0},
+      .has_ecn = handshake.has_ecn,
+      .has_window_scale = has_window_scale,
+      .sack_permitted = handshake.sack_permitted,
+      .has_timestamps = handshake.has_timestamps,
+      .reserved = {}};
+  if (is_new_handshake(current)) ++context.cpu_counts->services[current.service_index].assigned;
+  if (bpf_sk_assign_tcp_reqsk(packet, reinterpret_cast<sock*>(listener), &attributes, sizeof(attributes)) !=
+      0) {
+    return context.count(Steering::kOpenFailed, kDrop);
+  }
+  return context.count(Reason::kAccepted, kPass);
+}
+
+SYNTICK_INLINE void count_linux_connection(const Context& context) {
+  ++context.cpu_counts->linux_connections;
+  context.count(TrafficKind::kHandshake);
+}
+
+// Linux may still drop an assigned completion, for example in netfilter, and its retransmission must then not
+// be taken for a replay. So a completion is recorded only when its copy finds the connection.
+SYNTICK_BPF_FUNCTION int confirm_connection(__sk_buff* packet, int is_open) {
+  const Context context;
+  if (!context) return kDrop;
+  Scratch& current = *context.current;
+  if (!is_open) {
+    if (current.tag == Tag::kConfirmLinuxCookie || !update_keys(context)) return kDrop;
+    load_options(packet, context);
+    return defer_segment(packet, static_cast<uint32_t>(Reason::kOpenFailed));
+  }
+  if (current.tag == Tag::kConfirmLinuxCookie) {
+    count_linux_connection(context);
+  } else if (record_completion()) {
+    __sync_fetch_and_add(&context.state->accepted_count, 1);
+    ++context.cpu_counts->cookie_connections;
+    ++context.cpu_counts->services[current.service_index].accepted;
+    context.count(TrafficKind::kHandshake);
+  }
+  if (track_abort(false)) {
+    current.output = {.flow = current.segment.flow, .sequence = current.segment.sequence, .flags = kRst};
+    return substitute_output(packet) ? kPass : kDrop;
+  }
+  return current.tag == Tag::kConfirmAndDeliver ? kPass : kDrop;
+}
+
+// Queues the completion again, and turns the original into the RST that removes its tuple's old socket. The
+// RST has the exact sequence number, so it has no effect if that socket has received data since.
+SYNTICK_BPF_FUNCTION int discard_socket(__sk_buff* packet, uint32_t receive_next) {
+  Scratch* current = find_value(scratch, 0);
+  if (current == nullptr || current->tag == Tag::kSwapped || !verify_checksums(packet)) return kDrop;
+  requeue_copy(packet, *current, Tag::kSwapped);
+  current->output = {.flow = current->segment.flow, .sequence = receive_next, .flags = kRst};
+  return substitute_output(packet) ? kPass : kDrop;
+}
+
+// Linux checks its own cookies only for two minutes after it last issued one.
+SYNTICK_INLINE bool has_linux_cookie(Scratch& current, bpf_sock* listener) {
+  return call_helper<BPF_FUNC_tcp_check_syncookie>(listener, current.bytes, kIpv6HeaderSize,
+                                                   get_tcp_header(current), kTcpHeaderSize) == 0;
+}
+
+SYNTICK_INLINE int send_keepalive(__sk_buff* packet, const Context& context, const tcp_sock* socket) {
+  make_keepalive(socket, context.current->segment.flow, context.current->output);
+  const uint32_t interface_index = find_reply_interface(*context.current);
+  return interface_index == 0 ? kDrop : send_output(packet, context, serialize_output(), interface_index);
+}
+
+SYNTICK_INLINE int steer_used_tuple(__sk_buff* packet, const Context& context, const tcp_sock* socket,
+                                    uint32_t receive_next) {
+  Scratch& current = *context.current;
+  if (current.tag == Tag::kProbe) return send_keepalive(packet, context, socket);
+  if (current.tag == Tag::kReplace) return discard_socket(packet, receive_next);
+  current.upcall.idle_jiffies = get_idle_jiffies(socket);
+  return defer_segment(packet, static_cast<uint32_t>(Reason::kTupleInUse));
+}
+
+// For the current packet, which is not a SYN and does not fit `socket`.
+SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_sock* socket, Tuple tuple) {
+  Scratch& current = *context.current;
+  const bool is_unused = tuple.state == TupleState::kUnused;
+  tcp_sock* full_socket = get_full_socket(socket);
+  if (is_unused && (full_socket == nullptr || !can_take_cookies(full_socket))) {
+    return context.count(Steering::kUnprotected, kPass);
+  }
+  Questions questions{packet, context, is_unused ? full_socket : nullptr};
+  switch (decide_admission(current.segment, tuple.state, questions)) {
+    case Reason::kAccepted:
+      return full_socket == nullptr ? kDrop : open_connection(packet, context, full_socket);
+    case Reason::kReplacedTimeWait:
+      return context.count(Reason::kReplacedTimeWait, discard_socket(packet, tuple.receive_next));
+    case Reason::kUnknownSegment:
+      if (!has_linux_cookie(current, socket)) return sample_unknown_segment(packet);
+      requeue_copy(packet, current, Tag::kConfirmLinuxCookie);
+      return context.count(Steering::kLinuxHandshake, kPass);
+    case Reason::kTupleInUse:
+      return full_socket == nullptr ? kDrop
+                                    : steer_used_tuple(packet, context, full_socket, tuple.receive_next);
+    case Reason::kServerFull:
+      return context.count(Reason::kServerFull,
+                           defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull)));
+    case Reason::kFastOpenConflict:  // Linux resets the client, and no retransmission may open a connection
+      record_completion();
+      return context.count(Reason::kFastOpenConflict, kPass);
+    case Reason::kReplay:  // its connection is gone, so Linux resets it
+      return context.count(Reason::kReplay, is_unused ? kPass : kDrop);
+    case Reason::kOutsideWindow:
+      return context.count(Reason::kOutsideWindow, kDrop);
+    case Reason::kNoKeyring:
+      return context.count(Reason::kNoKeyring, context.count(Steering::kUnprotected, kPass));
+    case Reason::kNotCompletion:
+      context.count(get_traffic_kind(current.segment.flags));
+      context.count(Reason::kNotCompletion, context.count(Steering::kNotCompletion, 0));
+      if (!update_keys(context)) return kPass;
+      if ((current.segment.flags & kRst) == 0) return kDrop;
+      track_abort(true);
+      return kPass;  // its SYN or completion may be just ahead of it, on the way to TCP
+    default:
+      return context.count(Reason::kExistingConnection, kPass);
+  }
+}
+
+}  // namespace syntick::kernel

@@ -1,0 +1,113 @@
+// The maps of the server's BPF programs, and the state of the packet that a CPU is handling.
+#pragma once
+
+#include <linux/pkt_cls.h>
+
+#include "bpf/helpers.hpp"
+#include "server/bpf/abi.hpp"
+
+namespace syntick::kernel {
+
+using bpf::call_helper;
+using bpf::find_value;
+using bpf::make_opaque;
+using bpf::Map;
+
+inline constexpr int kPass = TC_ACT_UNSPEC;  // the interface's other programs and filters still run
+inline constexpr int kDrop = TC_ACT_SHOT;
+
+// A flow's packets that wait in this CPU's backlog.
+struct PendingFlow {
+  uint32_t flow_hash;
+  uint16_t packet_count;
+  uint16_t jiffies;  // of the last one
+};
+
+// The kernel's struct bpf_tcp_req_attrs.
+struct ConnectionAttributes {
+  uint32_t timestamp_value;
+  uint32_t timestamp_echo;
+  uint16_t client_mss;
+  uint8_t server_window_scale;
+  uint8_t client_window_scale;
+  uint8_t has_ecn;
+  uint8_t has_window_scale;
+  uint8_t sack_permitted;
+  uint8_t has_timestamps;
+  uint8_t reserved[4];
+};
+
+// Functions that the verifier checks by themselves take no pointers, so they exchange data here.
+struct Scratch {
+  static constexpr uint32_t kMaxPacketSize = 2560;  // above any client's segment at the largest fleet MSS
+
+  PendingFlow pending_flows[256];
+  uint32_t counted_handshakes[256];  // acknowledgement numbers
+  uint64_t lease_version;
+  KeyEpoch epoch;
+  TokenBucket first_sample_bucket;
+  TokenBucket repeat_sample_bucket;
+  TokenBucket completion_bucket;
+
+  // Of the current packet.
+  Segment segment;
+  Flow public_flow;
+  int64_t now_ms;
+  uint8_t service_index;
+  bool is_fragment;
+  Tag tag;
+  SynOffer<uint32_t> offer;
+  Handshake handshake;
+  Upcall upcall;
+  alignas(8) uint8_t bytes[kMaxPacketSize + 8];  // a copy that starts at the IP header
+  Segment output;
+  alignas(8) uint8_t output_bytes[128];
+};
+
+struct UpcallQueue {
+  int (*type)[BPF_MAP_TYPE_RINGBUF];
+  int (*max_entries)[kUpcallQueueSize];
+};
+
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, SharedState, 1, BPF_F_MMAPABLE> state_v4{};
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, Settings, 1, BPF_F_MMAPABLE> settings{};
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, CpuCounts, 1, BPF_F_MMAPABLE>
+    counts{};  // resized on loading
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, Scratch, 1> scratch{};
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_LPM_TRIE, RouteKey, uint32_t, kMaxRouteCount, BPF_F_NO_PREALLOC> routes{};
+SYNTICK_BPF_MAP UpcallQueue upcalls{};
+
+struct Context {
+  SharedState* state = find_value(state_v4, 0);
+  Settings* configuration = find_value(settings, 0);
+  Scratch* current = find_value(scratch, 0);
+  CpuCounts* cpu_counts = find_value(counts, call_helper<BPF_FUNC_get_smp_processor_id, uint32_t>());
+
+  SYNTICK_INLINE Context() = default;
+
+  // Always true, but the verifier must see it checked.
+  SYNTICK_INLINE explicit operator bool() const { return state && configuration && current && cpu_counts; }
+
+  SYNTICK_INLINE const ServiceSettings& get_service_settings() const {
+    return configuration->service_settings[configuration->service_version & 1];
+  }
+
+  // These return `verdict`.
+  SYNTICK_INLINE int count(Steering steering, int verdict) const {
+    ++cpu_counts->steering[static_cast<uint32_t>(steering)];
+    return verdict;
+  }
+  SYNTICK_INLINE int count(Outcome outcome, int verdict) const {
+    ++cpu_counts->outcomes[static_cast<uint32_t>(outcome)];
+    return verdict;
+  }
+  SYNTICK_INLINE int count(Reason reason, int verdict) const {
+    ++cpu_counts->decisions[static_cast<uint32_t>(reason)];
+    return verdict;
+  }
+  SYNTICK_INLINE void count(TrafficKind kind) const {
+    ++cpu_counts->traffic.get_count(current->service_index, kind);
+  }
+};
+
+}  // namespace syntick::kernel

@@ -1,0 +1,157 @@
+// Reads the current packet in full, and replaces its contents. Both work on copies: before a program that
+// writes packets directly runs, Linux would make every packet writable.
+#pragma once
+
+#include "packet/ethernet.hpp"
+#include "packet/write.hpp"
+#include "server/bpf/context.hpp"
+
+namespace syntick::kernel {
+
+inline constexpr uint32_t kTcpChecksumOffset = 16;
+
+// Copies `size` bytes from the IP header onwards to the scratch.
+SYNTICK_INLINE bool copy_packet(__sk_buff* packet, const Context& context, uint64_t size) {
+  size = make_opaque(size);
+  if (size > Scratch::kMaxPacketSize) return false;
+  size = make_opaque(size);  // Linux 6.12 cannot follow the two checks once the compiler merges them
+  return size != 0 && call_helper<BPF_FUNC_skb_load_bytes>(packet, context.configuration->link_header_size,
+                                                           context.current->bytes, size) == 0;
+}
+
+// The copy's TCP header.
+SYNTICK_INLINE uint8_t* get_tcp_header(Scratch& current) {
+  return current.bytes + (current.segment.tcp_offset & (2 * kMaxIpHeaderSize - 1));
+}
+
+// Sets the segment's options from the copy. False if they are malformed.
+SYNTICK_BPF_FUNCTION int parse_any_options() {
+  Scratch* current = find_value(scratch, 0);
+  if (current == nullptr) return false;
+  Segment& segment = current->segment;
+  const uint32_t size = make_opaque<uint32_t>(segment.payload_offset - segment.tcp_offset - kTcpHeaderSize);
+  return size <= kMaxTcpOptionsSize && parse_tcp_options(get_tcp_header(*current) + kTcpHeaderSize, size,
+                                                         segment.options) == ParseStatus::kOk;
+}
+
+SYNTICK_INLINE bool parse_options(Scratch& current) {
+  Segment& segment = current.segment;
+  const uint8_t* options = get_tcp_header(current) + kTcpHeaderSize;
+  const uint32_t size = segment.payload_offset - segment.tcp_offset - kTcpHeaderSize;
+  segment.options = {};
+  if (size == 0) return true;
+  if (size != 12 || load_be32(options) != kTimestampsWord) return parse_any_options();
+  segment.options.has_timestamps = true;
+  segment.options.timestamp_value = load_be32(options + 4);
+  segment.options.timestamp_echo = load_be32(options + 8);
+  return true;
+}
+
+// What a sender leaves in the checksum field for its device to finish.
+SYNTICK_INLINE uint16_t get_partial_checksum(const Flow& flow, uint32_t tcp_size) {
+  return ~finish_checksum(sum_pseudo_header(flow, tcp_size));
+}
+
+// For a packet whose effect precedes Linux's own check. True also where there is nothing to check: a
+// fragment, an aggregate of checked segments, or a packet that has not left its sender's machine.
+SYNTICK_BPF_FUNCTION int verify_checksums(__sk_buff* packet) {
+  const Context context;
+  if (!context) return false;
+  Scratch& current = *context.current;
+  const Segment& segment = current.segment;
+  const uint64_t size = make_opaque<uint64_t>(segment.payload_offset + segment.payload_size);
+  if (current.is_fragment || packet->gso_size != 0 || size > Scratch::kMaxPacketSize) return true;
+  if (segment.payload_size != 0 && !copy_packet(packet, context, size)) return false;
+  store_raw<uint32_t>(current.bytes + size, 0);
+
+  constexpr uint64_t kChunkSize = 512;  // the helper's limit
+  uint32_t sum = 0;
+  for (uint64_t offset = 0; offset < Scratch::kMaxPacketSize; offset += kChunkSize) {
+    const int64_t remaining_size = make_opaque<int64_t>((size + 3 - offset) & ~uint64_t{3});
+    if (remaining_size <= 0) break;
+    const uint64_t chunk_size = remaining_size < int64_t{kChunkSize} ? remaining_size : kChunkSize;
+    sum = call_helper<BPF_FUNC_csum_diff>(nullptr, 0, current.bytes + offset, chunk_size, sum);
+  }
+  const uint64_t header_size = make_opaque<uint64_t>(segment.tcp_offset);
+  if (header_size > kMaxIpHeaderSize) return false;
+  const uint32_t header_sum = call_helper<BPF_FUNC_csum_diff>(nullptr, 0, current.bytes, header_size, 0);
+  if (segment.flow.is_ipv4() && finish_checksum(header_sum) != 0) return false;
+  const uint16_t partial_checksum = get_partial_checksum(segment.flow, size - header_size);
+  return finish_checksum(uint64_t{sum} + uint32_t{~header_sum} + partial_checksum) == 0 ||
+         load_raw<uint16_t>(get_tcp_header(current) + kTcpChecksumOffset) == partial_checksum;
+}
+
+// Replaces the packet, after its link-layer header, with the first `size` of the scratch's output bytes: an
+// IP packet between the same addresses, in either direction.
+SYNTICK_BPF_FUNCTION int store_output(__sk_buff* packet, uint64_t size, int is_outgoing) {
+  const Context context;
+  if (!context || size > sizeof(Scratch::output_bytes) || make_opaque(size) == 0) return false;
+  Scratch& current = *context.current;
+  uint8_t* bytes = current.output_bytes;
+  const uint32_t link_size = context.configuration->link_header_size;
+  const uint32_t tcp_offset = current.segment.flow.is_ipv4() ? kIpv4HeaderSize : kIpv6HeaderSize;
+  const uint32_t checksum_offset = tcp_offset + kTcpChecksumOffset;
+  const uint16_t checksum = load_raw<uint16_t>(bytes + checksum_offset);
+  const uint16_t partial_checksum = get_partial_checksum(current.segment.flow, size - tcp_offset);
+  store_raw(bytes + checksum_offset, partial_checksum);
+
+  // The packet cannot end before its old TCP header. A change of size also discards the device's sum of the
+  // old contents, which would mislead this host's TCP, so padding forces one.
+  uint32_t new_size = link_size + (size > current.segment.tcp_offset ? size : current.segment.tcp_offset);
+  if (new_size == packet->len && !is_outgoing) new_size += 4;
+  if (new_size != packet->len && call_helper<BPF_FUNC_skb_change_tail>(packet, new_size, uint64_t{0}) != 0) {
+    return false;
+  }
+  // The second helper completes the checksum, unless Linux has marked the packet for a device to do so.
+  return call_helper<BPF_FUNC_skb_store_bytes>(packet, link_size, bytes, size, uint64_t{0}) == 0 &&
+         call_helper<BPF_FUNC_l4_csum_replace>(packet, link_size + checksum_offset, uint64_t{0},
+                                               uint64_t{partial_checksum} + static_cast<uint16_t>(~checksum),
+                                               uint64_t{0}) == 0;
+}
+
+// Writes the scratch's output segment, which has no payload and no option but timestamps, to its output
+// bytes. Returns their size.
+SYNTICK_BPF_FUNCTION uint32_t serialize_output() {
+  Scratch* current = find_value(scratch, 0);
+  if (current == nullptr) return 0;
+  Segment segment = current->output;
+  segment.payload_size = 0;
+  if (!segment.options.has_timestamps) return write_segment(segment, {}, nullptr, current->output_bytes);
+  segment.options = {.timestamp_value = segment.options.timestamp_value,
+                     .timestamp_echo = segment.options.timestamp_echo,
+                     .mss = 0,
+                     .window_scale = 0,
+                     .has_mss = false,
+                     .has_window_scale = false,
+                     .sack_permitted = false,
+                     .has_timestamps = true};
+  return write_segment(segment, nullptr, current->output_bytes);
+}
+
+// Gives the scratch's output segment to this host's TCP instead of the packet.
+SYNTICK_INLINE bool substitute_output(__sk_buff* packet) {
+  return store_output(packet, serialize_output(), false);
+}
+
+// The interface by which a reply to the current packet leaves, or 0 if it has no route.
+SYNTICK_INLINE uint32_t find_reply_interface(const Scratch& current) {
+  const Flow& flow = current.segment.flow;
+  const uint32_t* interface_index =
+      find_value(routes, {8 * (sizeof(RouteKey) - sizeof(uint32_t)), flow.is_ipv4(), flow.source});
+  return interface_index == nullptr ? 0 : *interface_index;
+}
+
+// Sends `size` output bytes instead of the packet, routed like any reply. Returns the verdict.
+SYNTICK_INLINE int send_output(__sk_buff* packet, const Context& context, uint32_t size,
+                               uint32_t interface_index) {
+  // The helper that routes the packet expects an Ethernet header, and replaces it.
+  if (!store_output(packet, size, true) ||
+      (context.configuration->link_header_size == 0 &&
+       call_helper<BPF_FUNC_skb_change_head>(packet, kEthernetHeaderSize, uint64_t{0}) != 0)) {
+    ++context.cpu_counts->send_failures;
+    return kDrop;
+  }
+  return call_helper<BPF_FUNC_redirect_neigh, int>(interface_index, nullptr, 0, uint64_t{0});
+}
+
+}  // namespace syntick::kernel

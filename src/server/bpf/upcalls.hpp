@@ -1,0 +1,68 @@
+// Hands the rare cases to the process, at a bounded rate.
+#pragma once
+
+#include "server/bpf/conntrack.hpp"
+#include "server/bpf/frames.hpp"
+
+namespace syntick::kernel {
+
+// For each CPU. The bursts cover a server that has forgotten thousands of sessions.
+inline constexpr RateLimit kFirstSampleLimit{200, 8192};
+inline constexpr RateLimit kRepeatSampleLimit{4000, 8192};
+inline constexpr RateLimit kCompletionLimit{20'000, 8192};
+
+// The caller has copied the headers, and set the other members of the scratch's deferral.
+SYNTICK_INLINE bool send_upcall(__sk_buff* packet, const Context& context, Reason reason, TokenBucket& bucket,
+                                RateLimit limit) {
+  Scratch& current = *context.current;
+  if (current.tag != Tag::kResubmit && !bucket.take_tokens(limit, current.now_ms)) return false;
+  // Half of the queue stays free for genuine completions.
+  if (reason == Reason::kUnknownSegment &&
+      call_helper<BPF_FUNC_ringbuf_query>(&upcalls, uint64_t{BPF_RB_AVAIL_DATA}) > kUpcallQueueSize / 2) {
+    return false;
+  }
+  // The process makes a new segment of it, which Linux could not tell was corrupted.
+  if (!verify_checksums(packet)) return context.count(Outcome::kBadChecksum, false);
+  Upcall& upcall = current.upcall;
+  upcall.time_ms = current.now_ms;
+  upcall.deferral.segment = current.segment;
+  upcall.deferral.reason = reason;
+  if (context.configuration->link_header_size != 0) {
+    call_helper<BPF_FUNC_skb_load_bytes>(packet, 0, upcall.deferral.origin.bytes, kEthernetHeaderSize);
+  }
+  return call_helper<BPF_FUNC_ringbuf_output>(&upcalls, &upcall, sizeof(upcall), uint64_t{0}) == 0 &&
+         context.count(Steering::kSegmentQueued, true);
+}
+
+// For a segment with a valid cookie. Returns the verdict.
+SYNTICK_BPF_FUNCTION int defer_segment(__sk_buff* packet, uint32_t reason) {
+  const Context context;
+  if (!context || send_upcall(packet, context, static_cast<Reason>(reason),
+                              context.current->completion_bucket, kCompletionLimit)) {
+    return kDrop;
+  }
+  return context.count(Steering::kSegmentQueueFull, kDrop);
+}
+
+// For a segment with neither a socket nor a cookie, which Linux would reset. Returns the verdict.
+SYNTICK_BPF_FUNCTION int sample_unknown_segment(__sk_buff* packet) {
+  constexpr int64_t kMaxHeartbeatAgeMs = 2000;
+  const Context context;
+  if (!context) return kPass;
+  Scratch& current = *context.current;
+  // The process's checks find a NAT rule only later, and not at all while it is down.
+  if (is_translated_flow(packet)) return context.count(Steering::kUnprotected, kPass);
+  if (current.tag != Tag::kResubmit) context.count(TrafficKind::kAck);
+  const Sighting sighting =
+      record_sighting(context.state->history, context.state->hash_key, current.segment, current.now_ms);
+  current.upcall.deferral.sighting = sighting;
+  const bool is_queued = sighting.is_repeat ? send_upcall(packet, context, Reason::kUnknownSegment,
+                                                          current.repeat_sample_bucket, kRepeatSampleLimit)
+                                            : send_upcall(packet, context, Reason::kUnknownSegment,
+                                                          current.first_sample_bucket, kFirstSampleLimit);
+  if (is_queued && current.now_ms - context.state->heartbeat_ms < kMaxHeartbeatAgeMs) return kDrop;
+  return sighting.is_stream_head ? context.count(Reason::kDeadSession, kPass)
+                                 : context.count(Reason::kSearchBudgetExhausted, kDrop);
+}
+
+}  // namespace syntick::kernel

@@ -1,0 +1,52 @@
+// Attaches the steering program, and keeps its policies and routes in step with the host.
+#pragma once
+
+#include <mutex>
+#include <optional>
+
+#include "keyring/reader.hpp"
+#include "node/worker_context.hpp"
+#include "server/injector.hpp"
+#include "server/reply_routes.hpp"
+#include "server/traffic_checks.hpp"
+
+namespace syntick::kernel {
+
+struct ServiceConfig {
+  ServiceSet services;
+  std::array<Endpoint, kMaxServices> public_endpoints;  // as in ServiceSettings
+  bool is_always_issuing;
+};
+
+class Supervisor {
+ public:
+  Supervisor(const Interface& interface, Programs& programs, const Injector& injector,
+             const KeyReader& key_reader);
+
+  // For any thread. It takes effect within half a second.
+  void set_config(std::shared_ptr<const ServiceConfig> config);
+  // Returns after `syntick server detach`.
+  void run(WorkerContext& context);
+  // For any thread.
+  std::optional<std::string> get_problem() const;
+
+ private:
+  Problems update_settings(const LiveKeys& keys);
+  void publish_problems(const Problems& problems);
+
+  Interface interface_;
+  Programs& programs_;
+  const Injector& injector_;
+  KeyReader key_reader_;
+  HostInspector inspector_;
+  TrafficChecks traffic_checks_;
+  ReplyRoutes reply_routes_;
+  std::unique_ptr<ServiceSettings> settings_ = std::make_unique<ServiceSettings>();
+  std::shared_ptr<const ServiceConfig> applied_config_;
+
+  mutable std::mutex mutex_;
+  std::shared_ptr<const ServiceConfig> config_;
+  std::optional<std::string> problem_ = "the BPF programs are attached once the keyring has been read";
+};
+
+}  // namespace syntick::kernel

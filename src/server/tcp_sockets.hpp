@@ -1,0 +1,24 @@
+// Lists the TCP sockets of this network namespace.
+#pragma once
+
+#include <vector>
+
+#include "packet/service_set.hpp"
+
+namespace syntick::kernel {
+
+struct Listener {
+  Endpoint endpoint;
+  bool is_ipv6_only = false;
+  bool is_mptcp = false;  // reported only to a process with CAP_NET_ADMIN
+
+  // True if it listens on one of the service's ports.
+  bool can_accept(const Service& service) const;
+};
+
+std::vector<Listener> list_listeners();
+
+// The incoming flows of the connections, open or closing, that got a segment within the last `max_idle_ms`.
+std::vector<Flow> list_active_flows(uint32_t max_idle_ms);
+
+}  // namespace syntick::kernel

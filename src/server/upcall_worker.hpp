@@ -1,0 +1,44 @@
+// Runs the examiner on the segments that the steering program defers, and carries out its decisions.
+#pragma once
+
+#include "admission/examiner.hpp"
+#include "keyring/reader.hpp"
+#include "node/worker_context.hpp"
+#include "server/injector.hpp"
+#include "server/programs.hpp"
+#include "server/ring_reader.hpp"
+
+namespace syntick::kernel {
+
+class UpcallWorker {
+ public:
+  UpcallWorker(const Programs& programs, const Injector& injector, const KeyReader& key_reader);
+
+  void run(WorkerContext& context);
+
+  // For any thread. These decisions are apart from those that the program counts.
+  uint64_t get_decision_count(Reason reason) const {
+    return decision_counts_[static_cast<size_t>(reason)].get();
+  }
+  uint64_t get_search_count() const { return examiner_.get_search_count(); }
+  uint64_t get_injection_failure_count() const { return injection_failure_count_.get(); }
+
+ private:
+  void examine_upcall(Upcall upcall);
+  void track_own_handshakes(int64_t now_ms);
+  void inject_segment(const Deferral& deferral, Tag tag);
+
+  const Programs& programs_;
+  const Injector& injector_;
+  KeyReader key_reader_;
+  Responder responder_;
+  Examiner examiner_;
+  RingReader queue_;
+  int64_t jiffy_ns_;
+  uint32_t batch_size_ = 0;
+  uint64_t own_handshake_count_ = 0;
+  Counter decision_counts_[kReasonCount];
+  Counter injection_failure_count_;
+};
+
+}  // namespace syntick::kernel
