@@ -36,7 +36,7 @@ class Node:
         self.admin_endpoint = f"{host.addresses[0]}:{ADMIN_PORT}"
         self.directory = fleet_directory / name
         self._launcher = launcher
-        self._keyring_path = fleet_directory / "keyring.toml"
+        self.keyring_path = fleet_directory / "keyring.toml"
         self.directory.mkdir()
         (self.directory / "router-address.conf").write_text(f"define ROUTER = {host.gateways[0]};\n")
         shutil.copy(EXAMPLE_DIRECTORY / "node-bird.conf", self.directory)
@@ -49,7 +49,7 @@ class Node:
     def start_daemon(self) -> None:
         self.daemon = self.start_process(
             "syntick", get_binary("syntick"), self.role, "--interface", NODE_INTERFACE,
-            "--keyring", self._keyring_path, "--admin-listen", self.admin_endpoint,
+            "--keyring", self.keyring_path, "--admin-listen", self.admin_endpoint,
             *(f"--service={service}" for service in SERVICES), *self.arguments)
 
     def start_process(self, name: str, *command: object) -> Process:

@@ -57,7 +57,7 @@ void copy_access(const std::string& path, int descriptor, mode_t permissions) {
     // Only root can keep the owner, and only a member the group. Another group must not inherit its access.
     const bool keeps_group =
         fchown(descriptor, geteuid() == 0 ? status.st_uid : geteuid(), status.st_gid) == 0;
-    permissions = (status.st_mode & (S_IRWXU | (keeps_group ? S_IRWXG : 0))) | (permissions & S_IRWXO);
+    permissions |= status.st_mode & (S_IRWXU | (keeps_group ? S_IRWXG : 0));
     constexpr const char* kAclName = "system.posix_acl_access";
     char acl[4096];
     if (const ssize_t size = getxattr(path.c_str(), kAclName, acl, sizeof(acl)); size > 0) {

@@ -13,8 +13,7 @@ std::string read_file(const std::string& path, size_t max_size);
 
 enum class WriteMode : uint8_t { kCreate, kReplace };
 
-// Gives `descriptor` the access that the owner and group of `path` have, and other users that of
-// `permissions`. If `path` does not exist, `permissions` applies in full.
+// Gives `descriptor` `permissions`, and any access that the owner and group of the file `path` have.
 void copy_access(const std::string& path, int descriptor, mode_t permissions);
 
 // Atomic and synced, with the access that copy_access gives. kCreate throws if `path` exists.

@@ -114,7 +114,7 @@ bool DataPath::do_syns_continue() const {
   const double expected_syn_count =
       baseline_syn_count * expected_connection_count_ / baseline_connection_count_;
   const double lost_count = expected_connection_count_ - connection_count_;
-  return syn_count >= expected_syn_count - lost_count / 4 &&
+  return syn_count >= expected_syn_count - lost_count / 2 &&
          syn_count <= kMaxSynsPerConnection * expected_syn_count;
 }
 

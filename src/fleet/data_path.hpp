@@ -27,6 +27,8 @@ class DataPath {
   // Whether the servers lost most of one filter's share of their connections, beyond chance. Players may
   // simply have stopped connecting.
   bool has_connection_rate_dropped() const { return has_lost_share(kDroppedShare); }
+  // Whether the servers opened no connection, apart from those that were in flight.
+  bool is_total_loss() const { return connection_count_ <= expected_connection_count_ / 10; }
   std::string describe_connection_rate() const;
   // The filters at fault, if the counts show that players try to connect through them and fail.
   std::vector<NodeProblem> find_faults() const;

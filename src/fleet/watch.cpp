@@ -120,7 +120,7 @@ Watch::PathFaults Watch::find_path_faults() const {
     }
     if (window.duration_ms < window_duration_ms || window.duration_ms > stable_duration_ms_) break;
     const DataPath path(*view_, filter_indexes, baseline, window, SuccessCriterion::kDelivered);
-    PathFaults faults{path.find_faults(), path.get_connection_rate() == 0};
+    PathFaults faults{path.find_faults(), path.is_total_loss()};
     if (!faults.filters.empty() || !faults.is_total_loss) return faults;
   }
   return {};

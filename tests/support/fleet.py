@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import tomllib
 
+from harness.inventory import write_inventory
 from support.processes import SYNTICK, NodeLauncher, run_syntick
 from support.tunnel import TunnelClient, make_reply, make_syn
 from support.waiting import wait_until
@@ -32,6 +33,7 @@ class Fleet:
         self.publish_command = (f'for path in {self.source_directory}/*.toml; do '
                                 'cp "$SYNTICK_KEYRING" "$path.new" && mv "$path.new" "$path"; done')
         self.nodes = {}
+        self.commands = {}  # the inventory's top-level keys
         self._launcher = launcher
         self._next_port = 1024
         run_syntick("keys", "init", "--keyring", self.master_path, *init_flags)
@@ -52,9 +54,10 @@ class Fleet:
         return self.nodes[name]
 
     def write_inventory(self, **admin_overrides):
-        self.inventory_path.write_text("".join(
-            f'[[node]]\nname = "{name}"\nrole = "{"filter" if name.startswith("filter") else "server"}"\n'
-            f'admin = "{admin_overrides.get(name, node.admin)}"\n' for name, node in self.nodes.items()))
+        write_inventory(self.inventory_path, [
+            {"name": name, "role": "filter" if name.startswith("filter") else "server",
+             "admin": admin_overrides.get(name, node.admin)} for name, node in self.nodes.items()
+        ], **self.commands)
 
     def get_flags(self):
         return ["--keyring", self.master_path, "--inventory", self.inventory_path]

@@ -194,3 +194,37 @@ def test_inventory_errors_name_the_line(fleet, old, new, message):
 def test_inventory_cannot_list_one_node_twice(fleet):
     fleet.write_inventory(server2=fleet.nodes["server1"].admin)
     assert "is listed twice" in run_syntick("status", *fleet.get_flags(), expected_code=2).stderr
+
+
+def test_failed_insertion_leaves_nothing_pending(fleet, tmp_path):
+    """The router's answer decides, although the route command succeeds and there is no traffic."""
+    fleet.commands = {"insert_command": "true", "remove_command": f"echo $SYNTICK_FILTERS > {tmp_path}/removed",
+                      "eject_command": "false", "restore_command": "false",
+                      "route_status_command": "echo $SYNTICK_FILTER_ADDRESSES absent"}
+    fleet.write_inventory()
+    for arguments, reason in [((), "its route is absent"), (("--route-command", "exit 7"), "status 7")]:
+        result, = fleet.run_json("insert", *arguments, expected_code=1)
+        assert result["undone"] and reason in get_reasons(result)["filter1"]
+        assert (tmp_path / "removed").read_text() == "filter1\n"
+        (tmp_path / "removed").unlink()
+
+
+def test_remove_claims_only_what_it_verified(fleet, tmp_path):
+    def run_remove(**options):
+        return run_syntick("remove", *fleet.get_flags(), "--timeout", 1, **options).stdout
+
+    fleet.commands = {"remove_command": "true"}
+    recorded = fleet.nodes["filter1"].request_path("/status?nonce=00")
+    with serve_responses(lambda path: recorded) as address:
+        fleet.write_inventory(filter1=address)
+        assert re.search("Could not verify the drain.*wrong MAC", run_remove(), re.DOTALL)
+    assert re.search("Could not verify the drain.*cannot connect", run_remove(), re.DOTALL)
+
+    fleet.commands |= {"eject_command": "false", "restore_command": "false",
+                       "route_status_command": "echo $SYNTICK_FILTER_ADDRESSES in_path"}
+    fleet.write_inventory()
+    assert "filter1: the router still has its route" in run_remove(expected_code=1)
+    fleet.commands["route_status_command"] = "echo $SYNTICK_FILTER_ADDRESSES removed"
+    fleet.write_inventory()
+    fleet.master_path.unlink()
+    assert "The router has no route to filter1. Could not verify the drain" in run_remove()

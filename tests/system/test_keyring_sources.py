@@ -1,6 +1,9 @@
 """File and HTTPS keyring sources. The HTTPS server is Debian's nginx."""
 
+import contextlib
 import hmac
+import os
+import re
 import shutil
 import socket
 import subprocess
@@ -9,6 +12,7 @@ import tomllib
 import pytest
 from scapy.layers.inet import TCP
 
+from harness.namespace import Namespace
 from support.fleet import wait_for_generation
 from support.processes import SYNTICK, NodeLauncher, run_command, run_syntick
 from support.tunnel import make_syn
@@ -180,3 +184,73 @@ def test_fingerprint_and_status_mac_match_the_documentation(nodes, keyring_path)
     response = node.request_path("/status?nonce=c0ffee")
     mac = hmac.digest(derive_bytes("status"), f"6\nc0ffee\n{node.admin}\n{response.body}".encode(), "sha256")
     assert response.headers["Syntick-Status-Mac"] == f"{derive_bytes('fingerprint')[:8].hex()}={mac.hex()}"
+
+
+@pytest.mark.parametrize("mode, verb", [(0o666, "replace"), (0o644, "access"), (0o640, None)])
+def test_exposed_keyring_draws_one_warning(nodes, keyring_path, mode, verb):
+    keyring_path.chmod(mode)
+    node = nodes.start_filter()
+    logs = [run_syntick(*command, keyring_path).stderr for command in (["check"], ["keys", "show", "--keyring"])]
+    keyring_path.write_text(keyring_path.read_text().replace("generation = 1", "generation = 2"))
+    wait_for_generation(node, 2)
+    for log in [*logs, node.read_log()]:
+        assert re.findall(r"other users can (\w+) the secrets", log) == [verb] * bool(verb)
+
+
+def test_exposed_token_draws_a_warning(nodes, https_server):
+    node = https_server.start_node(nodes, "/token", token=TOKEN)
+    (https_server.directory / "token").chmod(0o606)
+    wait_until(lambda: "token (mode 0606)" in node.read_log(), "the warning")
+
+
+@pytest.mark.root
+@pytest.mark.parametrize("old_mode, new_mode", [(0o640, 0o640), (0o600, 0o600), (0o666, 0o660)])
+def test_rewrite_keeps_the_access_of_owner_and_group_only(keyring_path, old_mode, new_mode):
+    os.chown(keyring_path, 1234, 5678)
+    keyring_path.chmod(old_mode)
+    run_syntick("keys", "stage", "--keyring", keyring_path)
+    status, lock_status = keyring_path.stat(), os.stat(f"{keyring_path}.lock")
+    assert (status.st_uid, status.st_gid, status.st_mode & 0o777) == (1234, 5678, new_mode)
+    assert (lock_status.st_uid, lock_status.st_mode & 0o606) == (1234, 0o600)
+
+
+@pytest.mark.root
+def test_silent_name_server_delays_neither_the_timeout_nor_the_exit(nodes, tmp_path):
+    (tmp_path / "resolv.conf").write_text("nameserver 127.0.0.1\noptions timeout:30 attempts:5\n")
+    (tmp_path / "token").write_text(TOKEN)
+    with Namespace() as namespace, namespace.create_socket(socket.AF_INET, socket.SOCK_DGRAM) as name_server:
+        name_server.bind(("127.0.0.1", 53))
+        script = f'mount --bind {tmp_path}/resolv.conf /etc/resolv.conf && exec "$@"'
+        node = nodes.start_command(*namespace.wrap_command(
+            "unshare", "--mount", "sh", "-c", script, "sh", SYNTICK, "filter", "--service", NodeLauncher.SERVICES[0],
+            "--tunnel-listen", "127.0.0.1:0", "--keyring", "https://keyring.test/", "--keyring-token-file",
+            tmp_path / "token"), wait_for_ready=False)
+        wait_until(lambda: "request timed out" in node.read_log(), "the timeout")
+        assert node.stop() == 0
+
+
+def find_in_memory(process_id, patterns):
+    """Return those of `patterns` that the process's writable memory holds."""
+    found = set()
+    with open(f"/proc/{process_id}/maps") as maps, open(f"/proc/{process_id}/mem", "rb", 0) as memory:
+        for address_range, permissions, *_ in map(str.split, maps.readlines()):
+            start, end = (int(address, 16) for address in address_range.split("-"))
+            with contextlib.suppress(OSError):  # it has been unmapped
+                content = os.pread(memory.fileno(), end - start, start) if permissions == "rw-p" else b""
+                found |= {pattern for pattern in patterns if pattern in content}
+    return found
+
+
+# A sanitizer's allocator keeps freed blocks, and its shadow memory is too large to search.
+if not os.environ.get("SYNTICK_SANITIZERS"):
+    @pytest.mark.root
+    @pytest.mark.parametrize("is_https", [False, True], ids=["file", "https"])
+    def test_replaced_secret_leaves_no_trace_in_memory(nodes, https_server, keyring_path, is_https):
+        text = tomllib.loads(keyring_path.read_text())["key"][0]["secret"]
+        secret = bytes.fromhex(text)
+        patterns = {secret[:16], secret[16:], text[:32].encode(), text[32:].encode()}
+        node = https_server.start_node(nodes, "/token", token=TOKEN) if is_https else nodes.start_filter()
+        assert secret[:16] in find_in_memory(node.process.pid, patterns)
+        run_syntick("keys", "rotate", "--emergency", "--keyring", keyring_path)
+        wait_for_generation(node, 2)
+        assert find_in_memory(node.process.pid, patterns) == set()

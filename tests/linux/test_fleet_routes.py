@@ -1,0 +1,152 @@
+"""The fleet commands on the example routing, with Linux's servers and clients."""
+
+import contextlib
+import json
+import os
+import random
+import shutil
+import time
+
+import pytest
+
+from harness.launcher import Launcher
+from harness.processes import run_command
+from linux.attempts import SocketClients
+from linux.fleet import Fleet
+from linux.network import Network
+from linux.sessions import Sessions
+from support.fleet import parse_events
+from support.waiting import wait_until
+from support.watch import WatchProcess
+
+pytestmark = pytest.mark.root
+
+CONNECTION_RATE = 200
+# What the router drops, as nftables matches.
+FORWARDED_SEGMENTS = 'iifname "filters" oifname "servers"'
+FILTER_SYN_ACKS = 'iifname "filters" tcp flags == syn|ack'
+
+
+class Lab(contextlib.ExitStack):
+    def start_fleet(self, log_directory, directory):
+        self.network = self.enter_context(Network(2))
+        self.launcher = self.enter_context(Launcher(log_directory))
+        self.directory = directory
+        self.fleet = Fleet(self.network, self.launcher, directory, filter_arguments=())
+        self.fleet.create_keyring()
+        for node in self.fleet.nodes:
+            node.wait_until_ready()
+        self.router = self.fleet.router
+        wait_until(lambda: self.router.count_bgp_sessions() == len(self.fleet.nodes), "every BGP session")
+        self.router.wait_for_group_size(len(self.fleet.servers))
+
+    def start_clients(self):
+        self.network.clients.namespace.cpus = [random.choice(list(os.sched_getaffinity(0)))]
+        SocketClients(self.launcher, self.network.clients, self.directory, CONNECTION_RATE)
+        wait_until(lambda: self.run_json("status", expected_code=None)["players"] == "connecting", "players")
+
+    def make_command(self, *arguments):
+        return self.router.namespace.wrap_command(*self.fleet.get_syntick_command(*arguments))
+
+    def run_text(self, *arguments, **options):
+        return run_command(*self.make_command(*arguments), **options).stdout
+
+    def run_json(self, *arguments, **options):
+        return json.loads(self.run_text(*arguments, "--json", **options))
+
+    def start_watch(self, name="watch"):
+        return self.enter_context(WatchProcess(self.make_command("watch"), self.directory, name))
+
+    def get_route_state(self):
+        return self.run_json("status", expected_code=None)["nodes"][0]["route"]
+
+    @contextlib.contextmanager
+    def drop_packets(self, match):
+        rules = f"table inet fault {{ chain forward {{ type filter hook forward priority 0; {match} drop; }}; }}\n"
+        self.router.namespace.run_command("nft", "--file", "-", standard_input=rules)
+        yield
+        self.router.namespace.run_command("nft", "delete table inet fault")
+
+
+@pytest.fixture
+def lab(tmp_path, tmp_path_factory):
+    with Lab() as lab:
+        lab.start_fleet(tmp_path, tmp_path_factory.mktemp("f"))  # the path of a Unix socket must be short
+        yield lab
+
+
+def test_insert_verifies_its_effect_and_undoes_a_failure(lab):
+    assert "Could not verify the insertion: there is no traffic" in lab.run_text("insert")
+    assert "Filters: filter1 is in the path.\n" in lab.run_text("status")
+    assert "The router has no route to filter1. Drained." in lab.run_text("remove")
+
+    lab.start_clients()
+    sessions = Sessions(lab.network.workstation.namespace, 2)
+    for match, reason in [(FORWARDED_SEGMENTS, "handshakes complete"), (FILTER_SYN_ACKS, "connections fell")]:
+        with lab.drop_packets(match):
+            start_s = time.monotonic()
+            output = lab.run_text("insert", expected_code=1)
+            print(f"undone after {time.monotonic() - start_s:.2f} s: {output}")
+        assert "The insertion failed, and was undone." in output and reason in output
+        assert lab.router.count_filter_routes() == 0
+    assert "Filters: filter1 is not in the path (removed).\n" in lab.run_text("status")
+
+    assert "Verified: traffic reaches each filter" in lab.run_text("insert")
+    assert "Players: getting in; the servers open" in lab.run_text("status")
+    assert sessions.finish_sessions().errors == []
+    with lab.drop_packets(FORWARDED_SEGMENTS):
+        assert "Players: NOT getting in" in lab.run_text("status", expected_code=1)
+
+
+@pytest.mark.parametrize("match", [FORWARDED_SEGMENTS, FILTER_SYN_ACKS], ids=["segments", "syn_acks"])
+def test_two_watches_eject_a_broken_data_path_and_restore_it(lab, match):
+    lab.start_clients()
+    lab.run_text("insert")
+    watches = [lab.start_watch(name) for name in ("first", "second")]
+    sessions = Sessions(lab.network.workstation.namespace, 2)
+    time.sleep(2)  # their baseline
+    with lab.drop_packets(match):
+        start_s = time.monotonic()
+        lab.router.wait_for_filter_route(is_expected=False)
+        print(f"ejected after {time.monotonic() - start_s:.2f} s")
+        wait_until(lambda: any(watch.get_events("ejected") for watch in watches), "the ejection's event")
+        watches[0].process.kill()
+        assert lab.get_route_state() == "ejected"
+    watches[1].wait_for_event("restored")
+    assert lab.get_route_state() == "in_path"
+    assert lab.router.get_group_sizes() == [2, 2]
+    assert sessions.finish_sessions().errors == []
+
+
+def test_emergency_rotation_ejects_a_stale_filter_and_watch_restores_it(lab):
+    fleet = lab.fleet
+    source_path = shutil.copy(fleet.keyring_path, lab.directory / "filter-keyring.toml")
+    lab.launcher.stop_process(fleet.filter.daemon)
+    fleet.filter.keyring_path = source_path
+    fleet.filter.start_daemon()
+    fleet.filter.wait_until_ready()
+    lab.start_clients()
+    lab.run_text("insert")
+    sessions = Sessions(lab.network.workstation.namespace, 2)
+
+    events = parse_events(lab.run_text("keys", "rotate", "--emergency", "--timeout", 4, "--json", expected_code=1))
+    assert [event["node"] for event in events if event["event"] == "ejected"] == ["filter1"]
+    status = lab.run_json("status", expected_code=1)
+    assert (status["nodes"][0]["route"], status["players"]) == ("ejected", "connecting")
+
+    watch = lab.start_watch()
+    wait_until(lambda: "holds key" in lab.run_text("status", expected_code=1), "the finding")
+    shutil.copy(fleet.keyring_path, source_path)
+    watch.wait_for_event("restored")
+    assert lab.get_route_state() == "in_path"
+    # An emergency rotation fails the handshakes in flight.
+    assert [error for error in sessions.finish_sessions().errors if "slow_handshake" not in error] == []
+
+
+def test_mss_above_a_servers_mtu_is_refused_before_anything_is_written(lab):
+    keyring = lab.fleet.keyring_path.read_text()
+    for command in (["rotate"], ["rotate", "--emergency"], ["stage"]):
+        event = lab.run_json("keys", *command, "--mss", 1500, expected_code=1)
+        assert event["event"] == "refused"
+        assert {"server1", "server2"} <= {entry["node"] for entry in event["nodes"] if "MTU" in entry["reason"]}
+        assert lab.fleet.keyring_path.read_text() == keyring

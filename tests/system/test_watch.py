@@ -1,0 +1,147 @@
+"""`syntick watch`, and the commands that it cooperates with, on tunnel nodes under load."""
+
+import re
+import shutil
+import signal
+import time
+
+import pytest
+
+from harness.clock import FakeClock
+from support.fleet import Fleet
+from support.lab_programs import SynFlood
+from support.processes import run_syntick
+from support.routed_fleet import RoutedFleet
+from support.waiting import wait_until
+
+# Longer than any delay of a decision that needs no backoff.
+DECISION_TIME_S = 4
+
+
+@pytest.fixture
+def clock(tmp_path):
+    return FakeClock(tmp_path / "clock")
+
+
+@pytest.fixture
+def fleet(tmp_path, nodes, clock):
+    fleet = Fleet(tmp_path, nodes, init_flags=())
+    fleet.start_node("filter1", "--max-reply-rate", 2000, environment=clock.environment)
+    for name in ("server1", "server2"):
+        fleet.start_node(name, app="game")
+    return fleet
+
+
+@pytest.fixture
+def routed(fleet, tmp_path):
+    with RoutedFleet(fleet, tmp_path) as routed:
+        routed.start_players()
+        assert fleet.run_json("insert")[0]["verified"]
+        yield routed
+
+
+def test_wrong_clock_ejects_the_filter_until_it_is_right_or_removed(fleet, routed, clock):
+    first, second = routed.start_watch("first"), routed.start_watch("second")
+    start_s = time.monotonic()
+    clock.set_offset(300)
+    wait_until(lambda: "remove filter1" in routed.get_commands(), "the ejection")
+    print(f"ejected after {time.monotonic() - start_s:.2f} s")
+    routed.check_players()
+    assert re.search(r"ejected filter1: its clock is \+(299|300)\.\d s", first.read_log() + second.read_log())
+    assert "filter1 is ejected as unfit" in run_syntick("status", *fleet.get_flags(), expected_code=1).stdout
+
+    first.process.kill()
+    clock.set_offset(0)
+    second.wait_for_event("restored")
+    assert routed.get_commands()[-1] == "insert filter1"
+    routed.check_players()
+
+    clock.set_offset(-300)
+    wait_until(lambda: routed.get_commands()[-1] == "remove filter1", "the second ejection")
+    assert fleet.run_json("remove")[0]["drained"]
+    clock.set_offset(0)
+    time.sleep(DECISION_TIME_S)
+    assert routed.get_commands().count("insert filter1") == 2
+
+
+def test_filter_that_misses_a_new_key_is_ejected(fleet, routed):
+    watch = routed.start_watch()
+    start_s = time.monotonic()
+    run_syntick("keys", "rotate", "--emergency", "--keyring", fleet.master_path)
+    for name in ("server1", "server2"):
+        shutil.copy(fleet.master_path, fleet.get_source_path(name))
+    assert "which the servers refuse" in watch.wait_for_event("ejected")["reason"]
+    print(f"ejected after {time.monotonic() - start_s:.2f} s")
+    routed.check_players()
+    fleet.run_keys("publish")
+    watch.wait_for_event("restored")
+    routed.check_players()
+
+
+def test_emergency_rotation_ejects_a_filter_while_its_delivery_hangs(fleet, routed, tmp_path):
+    # The delivery to the filter ends only after the ejection.
+    command = (f'for name in server1 server2; do cp "$SYNTICK_KEYRING" {fleet.source_directory}/$name.toml; done; '
+               f"until grep -q remove {tmp_path}/route-commands; do sleep 0.1; done")
+    events = fleet.run_keys("rotate", "--emergency", "--timeout", 0, "--publish-command", command, expected_code=1)
+    assert [event["event"] for event in events] == ["emergency", "ejected", "timeout"]
+    routed.check_players()
+
+
+def test_emergency_rotation_keeps_a_filter_that_confirms(fleet, routed):
+    assert fleet.run_keys("rotate", "--emergency")[-1]["event"] == "confirmed"
+    assert routed.get_commands() == ["insert filter1"]
+
+
+def test_flood_is_logged_and_overload_ejects_nothing(fleet, routed, tmp_path):
+    watch = routed.start_watch()
+    with SynFlood(tmp_path, fleet.nodes["filter1"].tunnel, 20_000, 600):
+        start = watch.wait_for_event("flood_started")
+        assert (start["kind"], start["service"]) == ("syn", "192.0.2.1:443")
+        status = run_syntick("status", *fleet.get_flags(), expected_code=1).stdout
+        assert "Flood:   SYN flood on 192.0.2.1:443, " in status and "sheds" in status
+        time.sleep(DECISION_TIME_S)
+    end = wait_until(lambda: [event for event in watch.get_events("flood_ended") if event["service"] == start["service"]])[0]
+    assert end["peak_rate"] >= start["peak_rate"] > 2000 and end["duration_ms"] >= DECISION_TIME_S * 1000
+    assert re.search(rf"SYN flood on 192.0.2.1:443 ended after \d+ s; peak {end['peak_rate']} ", watch.read_log())
+    assert routed.get_commands() == ["insert filter1"]
+
+
+def test_failed_servers_eject_nothing_and_a_cut_off_watch_does_nothing(fleet, routed, clock):
+    watch = routed.start_watch()
+    time.sleep(2)  # its baseline
+    fleet.nodes["server1"].stop(signal.SIGKILL)
+    time.sleep(DECISION_TIME_S)
+    fleet.nodes["server2"].process.send_signal(signal.SIGSTOP)
+    watch.wait_for_event("cut_off")
+    clock.set_offset(300)
+    time.sleep(DECISION_TIME_S)
+    assert routed.get_commands() == ["insert filter1"]
+    fleet.nodes["server2"].process.send_signal(signal.SIGCONT)
+    assert "its clock is" in watch.wait_for_event("ejected")["reason"]
+
+
+def test_failed_command_is_retried_and_a_bad_reload_changes_nothing(fleet, routed, clock, tmp_path):
+    watch = routed.start_watch()
+    fleet.commands["remove_command"] = f"test -e {tmp_path}/repaired && {fleet.commands['remove_command']}"
+    fleet.write_inventory()
+    watch.process.send_signal(signal.SIGHUP)
+    watch.wait_for_event("watching", count=2)
+    fleet.inventory_path.write_text("[[node")
+    watch.process.send_signal(signal.SIGHUP)
+    assert "keeping the present inventory" in watch.wait_for_event("error")["reason"]
+    clock.set_offset(300)
+    assert "remove_command exited with status 1" in watch.wait_for_event("error", count=2)["reason"]
+    (tmp_path / "repaired").touch()
+    watch.wait_for_event("ejected")
+
+
+def test_insertion_without_effect_is_undone(fleet, routed):
+    fleet.run_json("remove")
+    result, = fleet.run_json("insert", "--route-command", "true", expected_code=1)
+    assert (result["inserted"], result["undone"]) == (False, True)
+    assert "no traffic reaches it" in result["problems"][0]["reason"]
+    assert routed.get_commands() == ["insert filter1", "remove filter1", "remove filter1"]
+
+
+def test_watch_needs_route_commands(fleet):
+    assert "has no route commands" in run_syntick("watch", *fleet.get_flags(), expected_code=2).stderr
