@@ -8,6 +8,7 @@
 #include "model/syn_layout.hpp"
 #include "packet/lanes.hpp"
 #include "responder/lanes/kernels.hpp"
+#include "support/ip_options.hpp"
 
 namespace syntick::bench {
 namespace {
@@ -32,6 +33,13 @@ std::vector<Endpoint> make_endpoints(uint32_t count) {
     endpoints.push_back(endpoint);
   }
   return endpoints;
+}
+
+// Points the packets, whose sizes are set, into the bytes.
+void locate_packets(Workload& workload) {
+  workload.bytes.resize(workload.bytes.size() + kPacketReadSize);
+  const uint8_t* position = workload.bytes.data();
+  for (PacketView& packet : workload.packets) packet.data = std::exchange(position, position + packet.size);
 }
 
 }  // namespace
@@ -68,9 +76,21 @@ Workload make_workload(uint64_t seed, double ipv6_fraction, const SynEditor& edi
     workload.packets.push_back({nullptr, size});
     workload.segments.push_back(syn);
   }
-  workload.bytes.resize(workload.bytes.size() + kPacketReadSize);
-  const uint8_t* position = workload.bytes.data();
-  for (PacketView& packet : workload.packets) packet.data = std::exchange(position, position + packet.size);
+  locate_packets(workload);
+  return workload;
+}
+
+Workload add_ip_options(Workload workload) {
+  lab::Random random(1);
+  std::vector<uint8_t> bytes;
+  for (PacketView& view : workload.packets) {
+    std::vector<uint8_t> packet(view.data, view.data + view.size);
+    test::lengthen_ip_header(packet, static_cast<uint8_t>(8 + 8 * random.draw_below(5)));
+    bytes.insert(bytes.end(), packet.begin(), packet.end());
+    view.size = static_cast<uint32_t>(packet.size());
+  }
+  workload.bytes = std::move(bytes);
+  locate_packets(workload);
   return workload;
 }
 

@@ -27,6 +27,8 @@ ServiceSet get_services();
 // The first `target_count` of the `service_count` services get SYNs; half of each are IPv6.
 Workload make_workload(uint64_t seed, double ipv6_fraction, const SynEditor& edit_syn = {},
                        uint32_t service_count = 2, uint32_t target_count = 2);
+// Gives each packet 8 to 40 bytes of IP options or extension headers.
+Workload add_ip_options(Workload workload);
 
 void use_random_options(lab::Random& random, Segment& syn, EncodedOptions& options);
 void use_nop_options(lab::Random& random, Segment& syn, EncodedOptions& options);

@@ -107,6 +107,24 @@ std::function<double()> make_segment_measurement(std::span<const PacketView> pac
   };
 }
 
+// A whole Filter, on a clock at which the SYNs arrive at `load` times its reply cap; 0 means no cap.
+std::function<double()> make_filter_measurement(std::span<const PacketView> packets, double load) {
+  constexpr int64_t kSynIntervalNs = 64;
+  const auto max_reply_rate = static_cast<uint64_t>(load == 0 ? 0 : 1e9 / kSynIntervalNs / load);
+  const auto state = make_filter_state({.max_reply_rate = max_reply_rate}, true);
+  return [=, keys = make_keys(), filter = std::make_shared<Filter>(get_services(), state),
+          now_ns = int64_t{0}]() mutable {
+    return measure_passes(packets.size(), [&] {
+      // Other buckets for each pass, because a real flood's sources do not stay in the cache.
+      ++state->sources.hash.keys[0];
+      for (size_t first = 0; first < packets.size(); first += kMaxBatchSize) {
+        filter->update_load(now_ns += kMaxBatchSize * kSynIntervalNs, {});
+        filter->process_batch(packets.subspan(first, kMaxBatchSize), keys);
+      }
+    });
+  };
+}
+
 void run_benchmark() {
   const Workload ordinary = make_workload(1, kIpv6Fraction);
   // 0.25 MB instead of 4 MB of packets: they stay in the L2 cache, like those that a socket has just
@@ -116,6 +134,7 @@ void run_benchmark() {
   const Workload ipv4 = make_workload(2, 0);
   const Workload ipv6 = make_workload(3, 1);
   const Workload with_payload = make_workload(4, kIpv6Fraction, use_payload);
+  const Workload with_ip_options = add_ip_options(make_workload(8, kIpv6Fraction));
   const Workload forged_acks = make_workload(6, kIpv6Fraction, use_forged_ack);
   const Workload full_size = make_workload(7, kIpv6Fraction, use_full_size_segment);
   const Workload many_services = make_workload(1, kIpv6Fraction, {}, kMaxServices);
@@ -144,6 +163,12 @@ void run_benchmark() {
       {"ipv4_only", make_measurement(ipv4)},
       {"ipv6_only", make_measurement(ipv6)},
       {"with_payload", make_measurement(with_payload)},
+      {"with_ip_options", make_measurement(with_ip_options)},
+      {"with_ip_options_scalar", make_measurement(with_ip_options, InstructionSet::kScalar)},
+      {"filter", make_filter_measurement(ordinary.packets, 0)},
+      {"filter_below_cap", make_filter_measurement(ordinary.packets, 0.5)},
+      {"filter_staggering", make_filter_measurement(ordinary.packets, 1.3)},
+      {"filter_lookups", make_filter_measurement(ordinary.packets, 100)},
       {"forged_acks", make_segment_measurement(forged_acks.packets)},
       {"full_size_in_cache", make_segment_measurement(std::span(full_size.packets).first(kMaxBatchSize))}};
   const std::vector<InstructionSet> instruction_sets = get_supported_instruction_sets();
@@ -159,6 +184,8 @@ void run_benchmark() {
   print_ratio("in_cache_vs_scalar_siphash", "ordinary_in_cache", "scalar_siphash");
   print_ratio("256_services_vs_ordinary", "256_services", "ordinary");
   print_ratio("256_targets_vs_ordinary", "256_targets", "ordinary");
+  print_ratio("below_cap_vs_no_cap", "filter_below_cap", "filter", 0.97);
+  print_ratio("filter_vs_responder", "filter", "ordinary");
   print_ratio("hostile_vs_ordinary", "hostile", "ordinary", 0.5);
 }
 

@@ -135,7 +135,17 @@ class LocalFleet:
             "datagrams-per-send": self._scenario.lab.datagrams_per_send,
         }
         if placement.role == "filter":
-            options["workers"] = self._machine.filter_workers
+            fleet = self._scenario.fleet
+            options |= {
+                "workers": self._machine.filter_workers,
+                "standby-rate": fleet.standby_rate,
+                "standby-hold-s": fleet.standby_hold_s,
+                "max-reply-rate": fleet.max_reply_rate,
+                "max-unproven-reply-rate": fleet.max_unproven_reply_rate,
+            }
+            if fleet.proven_sources:
+                options["proven-sources"] = path = self._master.directory / f"{name}.sources"
+                path.write_text("\n".join(fleet.proven_sources))
         else:
             options |= {"app": "game", "max-connections": self._scenario.fleet.max_connections}
         clock = NodeClock(self._master.directory / f"{name}.clock", self._clock, offset_ms, is_clock_cached)

@@ -12,6 +12,9 @@ SOURCE_READ_DELAY_S = 1.5
 MARGIN_S = 0.02
 # The CPU time in which a server reads a full receive queue.
 QUEUE_DRAIN_CPU_S = 0.01
+# A filter on standby answers once the excess amounts to this long at its standby rate, or to this many SYNs.
+STANDBY_ONSET_S = 0.05
+STANDBY_ONSET_SYN_COUNT = 64
 
 
 def _list_inserted_intervals(results: Results, filter_index: int) -> list[tuple[float, float]]:
@@ -69,6 +72,22 @@ def _compute_drain_time_s(results: Results, server_index: int) -> float:
     )
 
 
+def _count_standby_allowance(results: Results) -> int:
+    """Filters on standby may pass the players' SYNs, the start of each pulse, and floods below their rate."""
+    scenario = results.scenario
+    rate = scenario.fleet.standby_rate
+    if rate is None:
+        return 0
+    allowance = float(results.clients.connections["syn_count"].sum())
+    onset_count = scenario.fleet.filters * max(rate * STANDBY_ONSET_S, STANDBY_ONSET_SYN_COUNT)
+    for flood in scenario.flood:
+        duration_s = flood.interval_s[1] - flood.interval_s[0]
+        if flood.rate_pps < rate * scenario.fleet.filters:
+            allowance += flood.rate_pps * duration_s
+        allowance += onset_count * (math.ceil(duration_s / sum(flood.pulse_s)) if flood.pulse_s else 1)
+    return math.ceil(allowance)
+
+
 def count_leaked_syns(results: Results) -> int | None:
     """None if no two samples of a server lie within one protected interval."""
     failover_s = results.scenario.fleet.failover_ms / 1000
@@ -90,4 +109,4 @@ def count_leaked_syns(results: Results) -> int | None:
                 for start_s, end_s in excluded
             )
         ]
-    return sum(increments) if increments else None
+    return max(0, sum(increments) - _count_standby_allowance(results)) if increments else None

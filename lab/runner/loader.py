@@ -59,8 +59,9 @@ def scale_scenario(original: Scenario, factor: float) -> Scenario:
     scenario.clients.arrival_rate = [(start, rate * factor) for start, rate in scenario.clients.arrival_rate]
     scenario.sessions.count = scale_count(scenario.sessions.count)
     scenario.sessions.request_rate *= factor
-    if scenario.fleet.max_connections is not None:
-        scenario.fleet.max_connections = scale_count(scenario.fleet.max_connections)
+    for name in ("max_connections", "standby_rate", "max_reply_rate", "max_unproven_reply_rate"):
+        if limit := getattr(scenario.fleet, name):
+            setattr(scenario.fleet, name, scale_count(limit))
     for flood in scenario.flood:
         flood.rate_pps *= factor
     for probe in scenario.probe:

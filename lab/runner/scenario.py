@@ -54,6 +54,11 @@ class Fleet:
     filter_clock_offsets_ms: list[float] = default_to([0])
     max_connections: PositiveCount | None = None
     failover_ms: PositiveCount = 300
+    standby_rate: PositiveCount | None = None
+    standby_hold_s: PositiveCount | None = None
+    max_reply_rate: PositiveCount | None = None
+    max_unproven_reply_rate: PositiveCount | None = None
+    proven_sources: list[str] = default_to([])
 
     def get_node_count(self, role: Role) -> int:
         return self.servers if role == "server" else self.filters

@@ -1,20 +1,9 @@
 #include "filter/filter.hpp"
 
 #include "packet/parse.hpp"
+#include "responder/reply_selection.hpp"
 
 namespace syntick {
-namespace {
-
-// `packet` is a SYN that Responder has checked.
-SYNTICK_INLINE void load_syn_identity(PacketView packet, Flow& flow, uint32_t& sequence) {
-  IpHeader header{};
-  parse_ip_header(packet.data, packet.data + packet.size, header);
-  const uint8_t* tcp = packet.data + header.header_size;
-  flow = {header.source, header.destination, load_be16(tcp), load_be16(tcp + 2)};
-  sequence = load_be32(tcp + 4);
-}
-
-}  // namespace
 
 Filter::Filter(const ServiceSet& services, std::shared_ptr<FilterState> state, InstructionSet instruction_set)
     : responder_(services, instruction_set), state_(std::move(state)) {}
@@ -34,14 +23,14 @@ void Filter::update_load(int64_t monotonic_ns, const QueueState& queue) {
 const BatchResult& Filter::process_batch(std::span<const PacketView> packets, const LiveKeys& keys) {
   const auto packet_count = static_cast<uint32_t>(packets.size());
   const uint32_t queue_share = shedder_.get_reply_budget(kFullShare);
-  const bool is_selecting = state_->shares.is_selecting(queue_share);
-  responder_.process_batch(packets, keys, is_selecting ? 0 : kMaxBatchSize, result_);
+  // On lanes, a reply that is then shed costs less than gathering the selected SYNs for a second pass.
+  responder_.process_batch(packets, keys, queue_share == 0 ? 0 : kMaxBatchSize, result_);
   if (!pass_syns_on_standby(packet_count)) {
-    if (!is_selecting) {
+    if (state_->shares.is_selecting(queue_share)) {
+      select_replies(*state_, shed_state_, queue_share, now_ns_, packet_count, result_);
+    } else {
       result_.limit_replies(packet_count,
                             state_->shares.admit_all_syns(shed_state_, result_.reply_count, now_ns_));
-    } else if (queue_share != 0) {
-      answer_selected_syns(packets, keys, queue_share);
     }
     visit_outcomes(result_.outcomes, packet_count, Outcome::kMssTooSmall,
                    [&](uint32_t index) { result_.outcomes[index] = state_->admit_small_mss_syn(now_ns_); });
@@ -75,41 +64,6 @@ bool Filter::pass_syns_on_standby(uint32_t packet_count) {
   }
   result_.count_outcomes(packet_count);
   return true;
-}
-
-// Two passes, so that the cache misses of a batch's lookups overlap.
-void Filter::answer_selected_syns(std::span<const PacketView> packets, const LiveKeys& keys,
-                                  uint32_t queue_share) {
-  struct Syn {
-    Flow flow;
-    uint32_t sequence;
-    uint64_t source_hash;
-  } syns[kMaxBatchSize];
-  uint16_t indexes[kMaxBatchSize];
-  uint32_t syn_count = 0;
-  ProvenSources& sources = state_->sources;
-  const bool has_lookups = state_->shares.should_classify_sources(queue_share);
-  visit_outcomes(result_.outcomes, static_cast<uint32_t>(packets.size()), Outcome::kShed,
-                 [&](uint32_t index) {
-                   Syn& syn = syns[syn_count];
-                   indexes[syn_count++] = static_cast<uint16_t>(index);
-                   load_syn_identity(packets[index], syn.flow, syn.sequence);
-                   if (!has_lookups) return;
-                   syn.source_hash = sources.hash_source(syn.flow.source);
-                   __builtin_prefetch(&sources.get_bucket(syn.source_hash));
-                 });
-
-  uint32_t selected_count = 0;
-  for (uint32_t position = 0; position < syn_count; ++position) {
-    const Syn& syn = syns[position];
-    const SourceClass source_class = has_lookups
-                                         ? sources.classify_syn(syn.flow.source, syn.source_hash, now_ns_)
-                                         : SourceClass::kUnproven;
-    indexes[selected_count] = indexes[position];
-    selected_count +=
-        state_->shares.admit_syn(shed_state_, syn.flow, syn.sequence, source_class, queue_share, now_ns_);
-  }
-  responder_.answer_shed_syns(packets, std::span(indexes, selected_count), keys, result_);
 }
 
 // Returns the number of kSegment packets.

@@ -40,7 +40,6 @@ class Filter {
 
  private:
   bool pass_syns_on_standby(uint32_t packet_count);
-  void answer_selected_syns(std::span<const PacketView> packets, const LiveKeys& keys, uint32_t queue_share);
   uint32_t count_outcomes();
   void validate_segments(std::span<const PacketView> packets, const LiveKeys& keys, uint32_t segment_count,
                          PacketBits& completions);

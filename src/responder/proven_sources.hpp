@@ -102,14 +102,14 @@ struct ProvenSources {
     return get_max(static_cast<uint32_t>(source_hash >> (32 + kFingerprintShift)), 1U);
   }
 
-  // kBucketSize or more if there is none. Has no branch, for the sake of the BPF verifier.
+  // kBucketSize if there is none. Has no branch, for the sake of the BPF verifier.
   static SYNTICK_INLINE uint32_t find_entry(const Bucket& bucket, uint64_t source_hash) {
     const uint32_t fingerprint = get_fingerprint(source_hash);
     uint32_t matches = 0;
     SYNTICK_UNROLL
     for (uint32_t index = 0; index < kBucketSize; ++index)
       matches |= ((bucket.entries[index].load() >> kFingerprintShift ^ fingerprint) - 1) >> 31 << index;
-    return static_cast<uint32_t>(__builtin_popcount((matches - 1) & ~matches & ((1U << kBucketSize) - 1)));
+    return static_cast<uint32_t>(__builtin_ctz(matches | 1U << kBucketSize));
   }
 };
 

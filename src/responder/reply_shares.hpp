@@ -22,6 +22,13 @@ struct SelectionCounts {
   Count selected;
 };
 
+struct Selection {
+  SourceClass source_class;
+  bool is_random;
+  uint32_t phase;
+  uint32_t share;
+};
+
 // Ascending, like the debt that each may run up in a token bucket.
 enum class ReplyPriority : uint8_t { kUnselected, kUnproven, kProven };
 
@@ -44,9 +51,12 @@ struct ReplyShares {
   static constexpr uint64_t kWindowTicks = 1 << 13;
   // Above this share, a retransmission is enough for every client, and lookups would only help an attacker.
   static constexpr uint64_t kMinShareWithoutLookups = kFullShare * 7 / 10;
-  // Beyond this debt the shares are too high, and fall to a half over kDebtRampNs.
-  static constexpr uint64_t kNormalDebtNs = 24 * kMillisecondNs;
-  static constexpr uint64_t kDebtRampNs = 16 * kMillisecondNs;
+  // The most debt of each ReplyPriority. The shares fall by 1/64 on the way from the first to kHighDebtNs,
+  // which keeps room for bursts, and then by half on the way to the second.
+  static constexpr uint64_t kUnselectedDebtNs = 12 * kMillisecondNs;
+  static constexpr uint64_t kHighDebtNs = 24 * kMillisecondNs;
+  static constexpr uint64_t kUnprovenDebtNs = 40 * kMillisecondNs;
+  static constexpr uint64_t kProvenDebtNs = 50 * kMillisecondNs;
 
   struct ClassState {
     SharedWord<uint32_t> shed_share;
@@ -103,23 +113,49 @@ struct ReplyShares {
 
   SYNTICK_INLINE bool admit_syn(QueueShedState& queue, const Flow& flow, uint32_t sequence,
                                 SourceClass source_class, uint32_t queue_share, uint64_t now_ns) {
+    const Selection selection = get_selection(source_class, queue_share, now_ns);
+    const uint32_t draw = draw_syn(queue, selection, flow.source,
+                                   uint32_t{flow.source_port} << 16 | flow.destination_port, sequence);
+    if (draw < selection.share) return admit_selected_syns(queue, selection, 1, 1, now_ns) != 0;
+    admit_selected_syns(queue, selection, 1, 0, now_ns);
+    return draw < queue_share && admit_unselected_syns(queue, selection, 1, now_ns) != 0;
+  }
+
+  // The steps of admit_syn(), which a batch takes once for each class.
+
+  SYNTICK_INLINE Selection get_selection(SourceClass source_class, uint32_t queue_share,
+                                         uint64_t now_ns) const {
     const ClassState& state = classes[get_class_index(source_class)];
     const uint64_t share = uint64_t{kFullShare - state.shed_share.load()} * queue_share / kFullShare;
-    const uint32_t* source = flow.source.words;
-    const uint64_t salt = now_ns < random_until_ns.load() ? ++queue.random_counter : 0;
-    const uint64_t syn_hash =
-        hash.hash_words(join_words(source[0], source[1]) + salt, join_words(source[2], source[3]),
-                        join_words(sequence, uint32_t{flow.source_port} << 16 | flow.destination_port));
-    const uint32_t draw = (static_cast<uint32_t>(syn_hash >> 32) + state.phase.load()) >> 16;
-    const bool is_selected = draw < share;
-    add_counts(queue, source_class, {kFullShare, share, is_selected ? kFullShare : 0});
+    return {source_class, now_ns < random_until_ns.load(), state.phase.load(), static_cast<uint32_t>(share)};
+  }
 
-    const bool is_unproven = source_class == SourceClass::kUnproven;
-    if (!is_selected)
-      return draw < queue_share &&
-             take_tokens<ReplyPriority::kUnselected>(queue, 1, is_unproven, now_ns) != 0;
-    return (is_unproven ? take_tokens<ReplyPriority::kUnproven>(queue, 1, true, now_ns)
-                        : take_tokens<ReplyPriority::kProven>(queue, 1, false, now_ns)) != 0;
+  // Below kFullShare. The SYN is selected if this is below `selection.share`.
+  SYNTICK_INLINE uint32_t draw_syn(QueueShedState& queue, const Selection& selection, const Address& source,
+                                   uint32_t ports, uint32_t sequence) const {
+    const uint64_t salt = selection.is_random ? ++queue.random_counter : 0;
+    const uint64_t syn_hash =
+        hash.hash_words(join_words(source.words[0], source.words[1]) + salt,
+                        join_words(source.words[2], source.words[3]), join_words(sequence, ports));
+    return (static_cast<uint32_t>(syn_hash >> 32) + selection.phase) >> 16;
+  }
+
+  // These two return how many of the SYNs may be answered.
+  SYNTICK_INLINE uint32_t admit_selected_syns(QueueShedState& queue, const Selection& selection,
+                                              uint32_t offered_count, uint32_t selected_count,
+                                              uint64_t now_ns) {
+    add_counts(queue, selection.source_class,
+               {uint64_t{offered_count} * kFullShare, uint64_t{offered_count} * selection.share,
+                uint64_t{selected_count} * kFullShare});
+    if (selected_count == 0) return 0;
+    return selection.source_class == SourceClass::kUnproven
+               ? take_tokens<ReplyPriority::kUnproven>(queue, selected_count, true, now_ns)
+               : take_tokens<ReplyPriority::kProven>(queue, selected_count, false, now_ns);
+  }
+  SYNTICK_INLINE uint32_t admit_unselected_syns(QueueShedState& queue, const Selection& selection,
+                                                uint32_t count, uint64_t now_ns) {
+    return take_tokens<ReplyPriority::kUnselected>(queue, count,
+                                                   selection.source_class == SourceClass::kUnproven, now_ns);
   }
 
   // The rest is internal.
@@ -142,7 +178,9 @@ struct ReplyShares {
   static SYNTICK_INLINE uint32_t lease_tokens(RateLimiter& limiter, uint64_t rate, uint32_t& tokens,
                                               uint32_t count, uint64_t now_ns) {
     constexpr auto kIndex = static_cast<uint32_t>(kPriority);
-    constexpr uint64_t kMaxDebtNs = (kIndex == 0 ? 12 : 30 + 10 * kIndex) * kMillisecondNs;
+    constexpr uint64_t kMaxDebtNs = kIndex == 0   ? kUnselectedDebtNs
+                                    : kIndex == 1 ? kUnprovenDebtNs
+                                                  : kProvenDebtNs;
     if (rate == 0) return count;
     if (tokens < count) {
       // At any rate, the priorities are at least a token apart.
@@ -222,8 +260,11 @@ struct ReplyShares {
     const uint64_t unproven_budget = get_min(budget - proven_budget - known_budget, unproven_cap);
 
     const uint64_t debt_ns = get_max(replies.get_debt_ns(now_ns), unproven_replies.get_debt_ns(now_ns));
-    const uint64_t correction =
-        kFullShare - divide_share(get_max(debt_ns, kNormalDebtNs) - kNormalDebtNs, kDebtRampNs) / 2;
+    const auto get_ramp = [debt_ns](uint64_t start_ns, uint64_t end_ns) __attribute__((always_inline)) {
+      return divide_share(get_max(debt_ns, start_ns) - start_ns, end_ns - start_ns);
+    };
+    const uint64_t correction = kFullShare - get_ramp(kUnselectedDebtNs, kHighDebtNs) / 64 -
+                                get_ramp(kHighDebtNs, kUnprovenDebtNs) / 2;
     const auto set_share = [&](uint32_t index, uint64_t share) __attribute__((always_inline)) {
       if (share < kFullShare || index == kSourceClassCount - 1) share = share * correction / kFullShare;
       classes[index].shed_share.store(static_cast<uint32_t>(kFullShare - share));
@@ -231,7 +272,7 @@ struct ReplyShares {
     set_share(0, divide_share(proven_budget, proven_demand));
     set_share(1, divide_share(known_budget, known_demand));
     set_share(2, divide_share(unproven_budget, unproven_demand));
-    const bool is_over_cap = demand > unproven_cap || correction < kFullShare;
+    const bool is_over_cap = demand > unproven_cap || debt_ns > kHighDebtNs;
     needs_lookups.store(is_over_cap || equal_share < kMinShareWithoutLookups ? 1 : 0);
     is_limited.store(is_over_cap || equal_share < kFullShare ? 1 : 0);
   }

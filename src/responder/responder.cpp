@@ -86,37 +86,64 @@ class StrippedPackets {
  public:
   // Returns `packet` itself if it has nothing to strip, is malformed or is large.
   SYNTICK_INLINE PacketView strip_packet(PacketView packet, bool is_ipv4) {
-    const uint8_t* data = packet.data;
     if (has_minimal_header(packet, is_ipv4)) return packet;
-    IpHeader header;
-    if (parse_ip_header(data, data + packet.size, header) != ParseStatus::kOk || header.is_fragment ||
-        header.total_size > packet.size || header.total_size - header.header_size > kMaxSegmentSize) {
-      return packet;
-    }
-    const uint32_t segment_size = header.total_size - header.header_size;
-    const uint32_t header_size = is_ipv4 ? kIpv4HeaderSize : kIpv6HeaderSize;
-    uint8_t* const copy = bytes_ + size_;
-    std::memcpy(copy, data, kIpv6HeaderSize);
-    if (is_ipv4) {
-      const uint32_t old_word = load_raw<uint32_t>(data);
-      const uint32_t new_word = (old_word & 0xff00) | to_wire(0x45000000 | (header_size + segment_size));
-      store_raw(copy, new_word);
-      // The checksum absorbs what the header has lost, so a wrong one stays wrong.
-      const uint64_t sum = sum_bytes(data + header_size, header.header_size - header_size) + old_word +
-                           ~new_word + load_raw<uint16_t>(data + 10);
-      store_raw(copy + 10, static_cast<uint16_t>(~finish_checksum(sum)));
-    } else {
-      store_be16(copy + 4, static_cast<uint16_t>(segment_size));
-      copy[6] = header.protocol;
-    }
-    std::memcpy(copy + header_size, data + header.header_size, segment_size);
-    size_ += header_size + segment_size;
-    return {copy, header_size + segment_size};
+    return is_ipv4 ? strip_options(packet) : strip_extension_headers(packet);
   }
 
  private:
   // Beyond this, the general parser's cost is mostly the checksum.
   static constexpr uint32_t kMaxSegmentSize = 256;
+  static constexpr uint32_t kMaxIpOptionsSize = 40;
+  static constexpr uint32_t kBlockSize = 64;
+
+  // Has no branch on the size of the options, which an attacker would vary.
+  SYNTICK_INLINE PacketView strip_options(PacketView packet) {
+    const uint32_t old_word = load_raw<uint32_t>(packet.data);
+    const uint32_t header_size = (old_word & 0x0f) * 4;
+    const uint32_t total_size = load_be16(packet.data + 2);
+    const uint32_t segment_size = total_size - header_size;
+    if ((old_word & 0xf0) != 0x40 || header_size < kIpv4HeaderSize || total_size > packet.size ||
+        segment_size > kMaxSegmentSize) {
+      return packet;
+    }
+    uint8_t* const copy = copy_packet<kIpv4HeaderSize>(packet, header_size, segment_size);
+    const uint32_t new_word = (old_word & 0xff00) | to_wire(0x45000000 | (kIpv4HeaderSize + segment_size));
+    store_raw(copy, new_word);
+    // The checksum absorbs what the header has lost, so a wrong one stays wrong.
+    uint64_t sum = uint64_t{old_word} + ~new_word + load_raw<uint16_t>(packet.data + 10);
+    SYNTICK_UNROLL
+    for (uint32_t offset = kIpv4HeaderSize; offset < kIpv4HeaderSize + kMaxIpOptionsSize; offset += 4)
+      sum += load_raw<uint32_t>(packet.data + offset) & (0 - ((offset - header_size) >> 31));
+    store_raw(copy + 10, static_cast<uint16_t>(~finish_checksum(sum)));
+    return {copy, kIpv4HeaderSize + segment_size};
+  }
+
+  PacketView strip_extension_headers(PacketView packet) {
+    IpHeader header;
+    if (parse_ip_header(packet.data, packet.data + packet.size, header) != ParseStatus::kOk ||
+        header.is_fragment || header.total_size > packet.size ||
+        header.total_size - header.header_size > kMaxSegmentSize) {
+      return packet;
+    }
+    const uint32_t segment_size = header.total_size - header.header_size;
+    uint8_t* const copy = copy_packet<kIpv6HeaderSize>(packet, header.header_size, segment_size);
+    store_be16(copy + 4, static_cast<uint16_t>(segment_size));
+    copy[6] = header.protocol;
+    return {copy, kIpv6HeaderSize + segment_size};
+  }
+
+  template <uint32_t kHeaderSize>
+  SYNTICK_INLINE uint8_t* copy_packet(PacketView packet, uint32_t segment_offset, uint32_t segment_size) {
+    uint8_t* const copy = bytes_ + size_;
+    size_ += kHeaderSize + segment_size;
+    std::memcpy(copy, packet.data, kHeaderSize);
+    if (segment_size <= kBlockSize && segment_offset + kBlockSize <= kPacketReadSize) {
+      std::memcpy(copy + kHeaderSize, packet.data + segment_offset, kBlockSize);
+    } else {
+      std::memcpy(copy + kHeaderSize, packet.data + segment_offset, segment_size);
+    }
+    return copy;
+  }
 
   uint8_t bytes_[kMaxBatchSize * (kIpv6HeaderSize + kMaxSegmentSize) + kPacketReadSize];
   uint32_t size_ = 0;
@@ -206,17 +233,6 @@ void Responder::process_batch(std::span<const PacketView> packets, const LiveKey
   if (end == packet_count) return;
   process_range(packets, end, packet_count, keys, true, result);
   result.count_outcomes(packet_count);
-}
-
-void Responder::answer_shed_syns(std::span<const PacketView> packets, std::span<const uint16_t> indexes,
-                                 const LiveKeys& keys, BatchResult& result) const {
-  PacketList list;
-  for (const uint16_t index : indexes) list.add_packet(packets[index], index);
-  BatchResult answers;
-  process_range({list.packets, list.count}, 0, list.count, keys, false, answers);
-  list.scatter_results(answers, make_job(packets, nullptr, nullptr, result));
-  result.reply_count += list.count;
-  result.shed_count -= list.count;
 }
 
 void Responder::process_range(std::span<const PacketView> packets, uint32_t first, uint32_t end,

@@ -57,10 +57,6 @@ class Responder {
   void process_batch(std::span<const PacketView> packets, const LiveKeys& keys, uint32_t reply_budget,
                      BatchResult& result) const;
 
-  // Answers the packets at `indexes`, which process_batch() has shed.
-  void answer_shed_syns(std::span<const PacketView> packets, std::span<const uint16_t> indexes,
-                        const LiveKeys& keys, BatchResult& result) const;
-
   // Validates the kSegment packets of a batch that process_batch() has classified.
   CompletionCounts count_completions(std::span<const PacketView> packets, const BatchResult& result,
                                      const LiveKeys& keys) const;

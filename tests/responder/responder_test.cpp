@@ -6,10 +6,10 @@
 
 #include <cstring>
 #include <memory>
-#include <utility>
 
 #include "responder/classify.hpp"
 #include "support/checksums.hpp"
+#include "support/ip_options.hpp"
 #include "support/random_syns.hpp"
 
 namespace syntick::test {
@@ -26,22 +26,6 @@ Packet serialize_segment(const Segment& segment, const EncodedOptions& options) 
 
 Packet serialize_segment(const Segment& segment) {
   return serialize_segment(segment, encode_options(segment.options));
-}
-
-// Adds `size` bytes, a multiple of 8, of IP options or of a destination options header.
-void lengthen_ip_header(Packet& packet, uint8_t size) {
-  if (packet[0] == 0x45) {
-    packet.insert(packet.begin() + kIpv4HeaderSize, size, 1);
-    packet[0] += size / 4;
-    store_be16(&packet[2], static_cast<uint16_t>(packet.size()));
-    store_be16(&packet[10], 0);
-    store_raw(&packet[10], finish_checksum(sum_bytes(packet.data(), kIpv4HeaderSize + size)));
-  } else {
-    packet.insert(packet.begin() + kIpv6HeaderSize, size, 0);
-    packet[kIpv6HeaderSize] = std::exchange(packet[6], 60);
-    packet[kIpv6HeaderSize + 1] = size / 8 - 1;
-    store_be16(&packet[4], static_cast<uint16_t>(packet.size() - kIpv6HeaderSize));
-  }
 }
 
 class ResponderTest : public testing::TestWithParam<InstructionSet> {

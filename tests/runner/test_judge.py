@@ -10,6 +10,7 @@ import pytest
 from runner.client_records import CONNECTION_LAYOUT, REQUEST_LAYOUT, ClientRecords, Kind, Outcome
 from runner.figures import compute_poisson_quantile
 from runner.html_report import render_html_report
+from runner.leaks import count_leaked_syns
 from runner.loader import parse_scenario
 from runner.placement import make_local_inventory
 from runner.plot import render_plot
@@ -27,7 +28,7 @@ from runner.records import (
 )
 from runner.report import make_report, write_json_report
 from runner.results import Results
-from runner.scenario import Event
+from runner.scenario import Event, Flood
 
 DURATION_S = 10
 RTT_S = 0.05
@@ -300,6 +301,16 @@ def test_syn_at_a_server_is_a_leak_while_a_healthy_filter_is_inserted(run):
     run.check_failures()
     run.server_samples[-1].syns += 1
     run.check_failures("SYNs past healthy filters")
+
+
+def test_standby_excuses_the_players_syns_and_the_onset_of_each_pulse(run):
+    run.scenario.fleet.standby_rate = 10_000
+    run.scenario.flood = [Flood("syn", (0, 6), 1e6, pulse_s=(1, 1))]
+    allowance = int(run.connections["syn_count"].sum()) + 3 * 500 * run.scenario.fleet.filters
+    run.server_samples[-1].syns += allowance
+    assert count_leaked_syns(Results([run.machine], run.clients)) == 0
+    run.server_samples[-1].syns += 1
+    assert count_leaked_syns(Results([run.machine], run.clients)) == 1
 
 
 def test_accept_probe_needs_every_response(run):

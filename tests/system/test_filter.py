@@ -9,7 +9,7 @@ import pytest
 from scapy.layers.inet import ICMP, IP, TCP, UDP
 
 from support.lab_programs import SynFlood
-from support.processes import NodeLauncher, parse_endpoint
+from support.processes import NodeLauncher, parse_endpoint, run_syntick
 from support.tunnel import CLIENT_IPV4, make_reply, make_syn, split_datagram
 from support.waiting import wait_until
 
@@ -157,6 +157,46 @@ def test_max_reply_rate_sheds_syns_but_no_segment(nodes, connect_tunnel):
     outcomes = count_outcomes(node)
     assert outcomes["syn_answered"] + outcomes["shed"] == 1 + 50 * 200
     assert 5 <= outcomes["syn_answered"] <= 5 + 100 * (time.monotonic() - start_s)
+
+
+def test_standby_answers_only_during_a_flood_and_its_hold_time(nodes, connect_tunnel):
+    node = nodes.start_filter("--standby-rate", 1000, "--standby-hold-s", 2, "--workers", 3)
+    client, floods = connect_tunnel(node), [connect_tunnel(node) for _ in range(6)]
+    syn = bytes(make_syn(IPV6_SERVICE))
+    for _ in range(2):
+        for packet in (syn, edit_syn(TCP, options=[(4, b"xx")])):
+            assert bytes(client.exchange_packet(packet)) == packet
+        end_s = time.monotonic()
+        for flood in floods:
+            flood.send_packets(syn * 400)
+        wait_until(lambda: client.exchange_packet(syn)[TCP].flags == "SA", "the filter's own SYN-ACK")
+        wait_until(lambda: bytes(client.exchange_packet(syn)) == syn, "the return to standby")
+        assert time.monotonic() - end_s >= 2
+
+
+def test_listed_and_completed_sources_are_answered_beyond_the_cap(nodes, connect_tunnel, tmp_path):
+    path = tmp_path / "sources"
+    path.write_text("198.18.7.1\r\n198.18.8.0/24\r\n", encoding="utf-8-sig")
+    node = nodes.start_filter("--max-unproven-reply-rate", 1, "--proven-sources", path)
+    flood, client = connect_tunnel(node), connect_tunnel(node)
+    client.exchange_packet(make_reply(client.exchange_packet(make_syn(IPV4_SERVICE, source="198.18.9.1"))))
+    forged_syns = bytes(make_syn(IPV4_SERVICE, source="240.0.0.1")) * 100
+    syns = [bytes(make_syn(IPV4_SERVICE, source=f"198.18.{network}.1")) for network in (7, 8, 9)]
+    start_s = time.monotonic()
+    for round_index in range(10):
+        time.sleep(0.02)
+        flood.send_packets(forged_syns)
+        for syn in syns * (round_index >= 3):  # the shares follow the load after two updates
+            assert client.exchange_packet(syn)[TCP].flags == "SA"
+    assert count_outcomes(node)["shed"] >= 1000 - 5 - (time.monotonic() - start_s)
+
+
+def test_bad_lines_of_proven_sources_are_named(keyring_path, tmp_path):
+    path = tmp_path / "sources"
+    path.write_text("198.18.0.1\nplayer one\n")
+    result = run_syntick("filter", "--keyring", keyring_path, "--service", IPV4_SERVICE, "--tunnel-listen",
+                         "127.0.0.1:0", "--proven-sources", path, expected_code=2)
+    assert f"{path}:2: expected an IP address" in result.stderr and '"player one"' in result.stderr
 
 
 def test_idle_workers_sleep(nodes):

@@ -169,7 +169,7 @@ class Group {
     for (int index = 0; index < kAddressWords; ++index)
       difference |= destination[index] ^ service.address.words[4 - kAddressWords + index];
     service_index = broadcast<Word>(uint32_t{first.index});
-    if (first.is_service && (lanes & ~Lanes::find_zeros(difference)) == 0) return is_mapped;
+    if (lanes == 0 || (first.is_service && (lanes & ~Lanes::find_zeros(difference)) == 0)) return is_mapped;
 
     const Word results = find_each_service(packets, services);
     service_index = results % kMaxServices;
