@@ -6,7 +6,7 @@ import pytest
 
 from linux.namespace import Namespace, add_veth
 from linux.xdp import FrameFlood
-from support.frames import ROUTER_INTERFACE, FilterLink
+from support.frames import FILTER_INTERFACE, ROUTER_INTERFACE, FilterLink
 from support.processes import SYNTICK_LAB, NodeLauncher, run_command, run_syntick
 
 pytestmark = pytest.mark.root
@@ -18,9 +18,10 @@ def make_plan(kind="syn"):
             "flood": [{"kind": kind, "interval_s": [0, 1], "rate_pps": 4000}]}
 
 
-def run_flood(link, plan, keyring_path):
+def run_flood(link, plan, keyring_path, shape=None):
     with FrameFlood(link.router, SYNTICK_LAB, plan, "--interface", ROUTER_INTERFACE, "--workers", 4,
                     "--gateway-mac", link.filter_mac, "--keyring", keyring_path) as flood:
+        flood.send_command("shape", **shape or {})
         flood.start_flood()
         return flood.wait_for_event("finished")
 
@@ -40,6 +41,20 @@ def test_the_flood_and_the_filter_agree_on_every_packet(nodes, keyring_path, arg
         result = run_flood(link, make_plan("ack"), keyring_path)
         assert 0 < result["packets_sent"] == result["replies"]["returned"]
         assert node.get_counters()["packets"]["segment"] == result["packets_sent"]
+
+
+@pytest.mark.parametrize("options, outcome", [([2, 4, 5, 180] + [1] * 36, "syn_answered"),
+                                              ([2, 3, 5, 0], "bad_options")])
+def test_the_shape_command_changes_every_syn(nodes, keyring_path, options, outcome):
+    with FilterLink(nodes, keyring_path) as link:
+        node = link.start_filter()
+        shape = {"ip_options_size": 40, "payload_size": 121, "tcp_options": [options]}
+        result = run_flood(link, make_plan(), keyring_path, shape)
+        counters = node.get_counters()
+        statistics = json.loads(run_command("ip", "-json", "-s", "link", "show", FILTER_INTERFACE).stdout)
+    assert 0 < counters["packets"][outcome] == result["packets_sent"] - counters["bypassed_syns"]
+    assert result["replies"]["syn_ack"] == counters["packets"]["syn_answered"]
+    assert statistics[0]["stats64"]["rx"]["bytes"] >= result["packets_sent"] * (14 + 60 + 20 + 121)
 
 
 def test_cookies_of_another_keyring_are_reported(nodes, keyring_path, tmp_path):

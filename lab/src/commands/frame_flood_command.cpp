@@ -78,12 +78,15 @@ void run_frame_flood(const FrameFloodOptions& options) {
     reply_interfaces.push_back(find_lab_interface(name));
   if (reply_interfaces.empty()) reply_interfaces.push_back(interface);
   StartSignal start_signal;
+  std::deque<SynShape> shapes;  // a sender may still use an earlier one
+  std::atomic<const SynShape*> shape = nullptr;
   const FrameFloodContext context{population,
                                   start_signal,
                                   interface,
                                   get_mac_address(interface),
                                   parse_mac_address(options.gateway_mac),
-                                  options.worker_count};
+                                  options.worker_count,
+                                  shape};
   ReplyChecker checker(reply_interfaces, population.get_plan().service_endpoints, options.keyring_path);
 
   std::deque<FrameSender> senders;
@@ -102,9 +105,10 @@ void run_frame_flood(const FrameFloodOptions& options) {
     progress.update(checker.collect_results());
     return progress;
   };
-  const auto handle_command = [&](const std::string& name, const nlohmann::json& /*command*/) {
+  const auto handle_command = [&](const std::string& name, const nlohmann::json& command) {
     if (name == "report") supervisor.write_timed_event("report", get_progress());
-    return name == "report";
+    if (name == "shape") shape = command.size() == 1 ? nullptr : &shapes.emplace_back(command);
+    return name == "report" || name == "shape";
   };
   if (!supervisor.run({handle_command, get_progress})) return;
   wait_for_replies(checker, sum_progress(context, senders)["packets_sent"]);

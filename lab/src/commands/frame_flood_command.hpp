@@ -11,6 +11,8 @@
 // Commands:
 //   {"command":"start","monotonic_ns":N}
 //   {"command":"report"}  asks for a "report" event with the fields of "progress"
+//   {"command":"shape","ip_options_size":N,"payload_size":N,"tcp_options":[[BYTE,...],...]}  changes the
+//    later SYNs; each gets one of the option lists. What is left out is as in the plan.
 // Events:
 //   {"event":"listening"}  ready for the start
 //   {"event":"progress","time_s":T,"cpu_seconds":S,"packets_scheduled":N,"packets_sent":N,

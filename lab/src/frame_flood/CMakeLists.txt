@@ -1,4 +1,4 @@
-add_library(syntick_lab_frame_flood STATIC frame_sender.cpp interface_guard.cpp reply_checker.cpp)
+add_library(syntick_lab_frame_flood STATIC frame_sender.cpp interface_guard.cpp reply_checker.cpp syn_shape.cpp)
 target_link_libraries(syntick_lab_frame_flood PUBLIC syntick_lab_flood syntick_filter)
 syntick_embed_bpf_object(syntick_lab_frame_flood replies replies.bpf.cpp)
 # Nearly all of its time is spent in the kernel and in the packet forger.

@@ -14,13 +14,11 @@ constexpr uint32_t kFrameCount = 256;
 constexpr uint32_t kBatchSize = kForgeBatchSize;
 constexpr auto kBurstInterval = std::chrono::microseconds(200);
 
-// Replaces a SYN's random sequence number with the one that the reply checker expects (RFC 1624).
-void set_derived_sequence(ForgedPacket& packet) {
-  Segment segment;
-  if (parse_segment(packet.get_view(), segment) != ParseStatus::kOk || !segment.is_syn()) return;
-  uint8_t* tcp = packet.bytes.data() + segment.tcp_offset;
+// Replaces a SYN's sequence number in `packet` with that of `syn` (RFC 1624).
+void set_derived_sequence(const Segment& syn, uint8_t* packet) {
+  uint8_t* tcp = packet + syn.tcp_offset;
   const uint64_t sum = uint64_t{load_raw<uint16_t>(tcp + 16) ^ 0xffffU} + ~load_raw<uint32_t>(tcp + 4);
-  store_be32(tcp + 4, derive_sequence(segment.flow));
+  store_be32(tcp + 4, syn.sequence);
   store_raw(tcp + 16, finish_checksum(sum + load_raw<uint32_t>(tcp + 4)));
 }
 
@@ -73,16 +71,25 @@ void FrameSender::send_batch(const PacketForger& forger, uint32_t count) {
   sent_count_.add(count);
 }
 
-xdp_desc FrameSender::write_frame(ForgedPacket& packet) {
-  set_derived_sequence(packet);
+xdp_desc FrameSender::write_frame(const ForgedPacket& packet) {
   const uint64_t offset = free_offsets_.back();
   free_offsets_.pop_back();
   uint8_t* frame = socket_.get_frame(offset);
   store_mac_address(frame, context_.gateway_mac);
   store_mac_address(frame + kMacAddressSize, context_.source_mac);
   store_be16(frame + 2 * kMacAddressSize, packet.bytes[0] >> 4 == 4 ? kEtherTypeIpv4 : kEtherTypeIpv6);
-  std::memcpy(frame + kEthernetHeaderSize, packet.bytes.data(), packet.bytes.size());
-  return {.addr = offset, .len = kEthernetHeaderSize + packet.size, .options = 0};
+  uint8_t* output = frame + kEthernetHeaderSize;
+  std::memcpy(output, packet.bytes.data(), packet.bytes.size());
+  uint32_t size = packet.size;
+  if (Segment syn; parse_segment(packet.get_view(), syn) == ParseStatus::kOk && syn.is_syn()) {
+    syn.sequence = derive_sequence(syn.flow);  // which the reply checker expects
+    if (const SynShape* shape = context_.shape) {
+      size = shape->write_syn(syn, packet.bytes.data(), random_, output);
+    } else {
+      set_derived_sequence(syn, output);
+    }
+  }
+  return {.addr = offset, .len = kEthernetHeaderSize + size, .options = 0};
 }
 
 }  // namespace syntick::lab

@@ -8,6 +8,7 @@
 #include "filter/xdp_socket.hpp"
 #include "flood/pacer.hpp"
 #include "flood/packet_forger.hpp"
+#include "frame_flood/syn_shape.hpp"
 #include "generator/supervisor.hpp"
 #include "packet/ethernet.hpp"
 
@@ -20,6 +21,7 @@ struct FrameFloodContext {
   MacAddress source_mac;
   MacAddress gateway_mac;
   uint32_t worker_count;
+  const std::atomic<const SynShape*>& shape;  // null: as the plan says
 };
 
 // Sends one worker's share of every flood entry, on one queue of the interface.
@@ -39,7 +41,7 @@ class FrameSender {
   };
 
   void send_batch(const PacketForger& forger, uint32_t count);
-  xdp_desc write_frame(ForgedPacket& packet);
+  xdp_desc write_frame(const ForgedPacket& packet);
 
   const FrameFloodContext& context_;
   XdpSocket socket_;

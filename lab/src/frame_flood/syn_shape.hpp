@@ -1,0 +1,31 @@
+// Gives a forged SYN other options or a payload, as an attacker may.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <vector>
+
+#include "model/random.hpp"
+#include "packet/write.hpp"
+
+namespace syntick::lab {
+
+class SynShape {
+ public:
+  static constexpr uint32_t kMaxIpOptionsSize = 40;
+  static constexpr uint32_t kMaxPayloadSize = 1360;
+
+  // Takes the fields of a "shape" command. Throws InputError.
+  explicit SynShape(const nlohmann::json& command);
+
+  // `packet` is the SYN that `syn` was parsed from. Returns the size of the one in `output`.
+  uint32_t write_syn(Segment syn, const uint8_t* packet, Random& random, uint8_t* output) const;
+
+ private:
+  void insert_ip_options(bool is_ipv4, uint32_t size, uint8_t* packet) const;
+
+  uint32_t ip_options_size_;
+  std::vector<uint8_t> payload_;
+  std::vector<EncodedOptions> layouts_;  // empty: the SYN keeps its options
+};
+
+}  // namespace syntick::lab
