@@ -39,6 +39,13 @@ SYNTICK_INLINE Value make_opaque(Value value) {
   return value;
 }
 
+// Proves the range of `size` to the verifier. A size outside it becomes kMaxSize.
+template <uint32_t kMinSize, uint32_t kMaxSize>
+SYNTICK_INLINE uint64_t clamp_size(uint32_t size) {
+  const uint64_t excess = make_opaque(uint64_t{size - kMinSize});
+  return excess <= kMaxSize - kMinSize ? excess + kMinSize : kMaxSize;
+}
+
 // Makes the compiler load from memory again. With ten registers, it would otherwise keep copies on the stack.
 SYNTICK_INLINE void discard_loaded_values() { asm volatile("" ::: "memory"); }
 

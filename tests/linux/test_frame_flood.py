@@ -54,7 +54,7 @@ def test_the_shape_command_changes_every_syn(nodes, keyring_path, options, outco
         statistics = json.loads(run_command("ip", "-json", "-s", "link", "show", FILTER_INTERFACE).stdout)
     assert 0 < counters["packets"][outcome] == result["packets_sent"] - counters["bypassed_syns"]
     assert result["replies"]["syn_ack"] == counters["packets"]["syn_answered"]
-    assert statistics[0]["stats64"]["rx"]["bytes"] >= result["packets_sent"] * (14 + 60 + 20 + 121)
+    assert statistics[0]["stats64"]["rx"]["bytes"] >= result["packets_sent"] * (60 + 20 + len(options) + 121)
 
 
 def test_cookies_of_another_keyring_are_reported(nodes, keyring_path, tmp_path):

@@ -20,11 +20,15 @@ namespace {
 // At most a million validations per second and queue, whatever the rate of session packets or forged ACKs.
 constexpr uint64_t kValidationIntervalNs = 1'000;
 
-// Starts the cache miss on the second line of the headers, so that it overlaps the miss on the first. BPF has
+// Starts the cache misses on the next lines of the frame, so that they overlap the miss on the first. BPF has
 // no prefetch instruction. Do not move it to the start of the program: see journal/xdp-offload.md.
 SYNTICK_INLINE void prefetch_headers(const uint8_t* frame, const uint8_t* end) {
-  const volatile uint8_t* second_line = frame + 64;
-  if (second_line + 1 <= end) static_cast<void>(*second_line);
+  SYNTICK_UNROLL
+  for (uint32_t offset = 64; offset < 256; offset += 64) {
+    const volatile uint8_t* line = frame + offset;
+    if (line + 1 > end) break;
+    static_cast<void>(*line);
+  }
 }
 
 // Reads the clock once per kernel tick (1 to 10 ms): the verifier inlines the tick count, but not the clock.

@@ -16,13 +16,6 @@ struct FrameChunk {
 };
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, FrameChunk, 1> frame_chunks{};
 
-// Proves the range of `size` to the verifier. A size outside it becomes kMaxSize.
-template <uint32_t kMinSize, uint32_t kMaxSize>
-SYNTICK_INLINE uint64_t clamp_size(uint32_t size) {
-  const uint64_t excess = make_opaque(uint64_t{size - kMinSize});
-  return excess <= kMaxSize - kMinSize ? excess + kMinSize : kMaxSize;
-}
-
 // The ones' complement sum of the first FrameChunk::kSize of `size` bytes at `offset`.
 SYNTICK_BPF_FUNCTION int sum_frame_chunk(xdp_md* context, uint32_t offset, uint32_t size) {
   FrameChunk* chunk = find_value(frame_chunks, 0U);

@@ -4,6 +4,7 @@
 
 #include "filter/bpf/common_syn.hpp"
 #include "filter/bpf/frame.hpp"
+#include "filter/bpf/option_walker.hpp"
 
 namespace syntick::bpf {
 
@@ -15,22 +16,13 @@ struct SynLocation {
   uint32_t end_offset;
 };
 
-// Lives in a map, whose contents the verifier does not track. On the stack, every combination of options
-// would be a path of its own.
 struct SynScratch {
-  uint8_t tcp_header[kTcpHeaderSize + 64];  // the verifier assumes that any option may start at the last byte
-  TcpOptions options;
+  uint8_t tcp_header[kTcpHeaderSize + kMaxTcpOptionsSize + 8];
+  OptionWalker option_walker;
   SynIdentity<uint32_t, false> identity;  // or the shorter one of IPv4
   uint32_t reply[SynAck<uint32_t, false>::kWordCount];
 };
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, SynScratch, 1> syn_scratch{};
-
-// Returns a ParseStatus.
-SYNTICK_BPF_FUNCTION int parse_syn_options(uint32_t size) {
-  SynScratch* scratch = find_value(syn_scratch, 0U);
-  if (scratch == nullptr || size > kMaxTcpOptionsSize) return static_cast<int>(ParseStatus::kBadOptions);
-  return static_cast<int>(parse_tcp_options(scratch->tcp_header + kTcpHeaderSize, size, scratch->options));
-}
 
 // `hash` is that of the SYN's identity under `key`, or 0 if the caller has not computed it. The frame is
 // unchanged unless the result is kSynAnswered, or kShed for a frame that cannot be resized.
@@ -67,9 +59,10 @@ SYNTICK_INLINE Outcome answer_general_syn(Frame frame, const SynLocation& syn, c
   discard_loaded_values();
   if (hash == 0) hash = hash_identity(key.hash_key, identity);
   discard_loaded_values();
-  if (parse_syn_options(syn.payload_offset - syn.tcp_offset - kTcpHeaderSize) != 0)
+  TcpOptions options;
+  if (!scratch->option_walker.parse_options(tcp + kTcpHeaderSize, syn.payload_offset - syn.tcp_offset - kTcpHeaderSize, options))
     return Outcome::kBadOptions;
-  const SynOffer<uint32_t> offer = get_offer(scratch->options, tcp[13], kIsIpv4);
+  const SynOffer<uint32_t> offer = get_offer(options, tcp[13], kIsIpv4);
   if (offer.mss < get_min_mss(kIsIpv4)) return Outcome::kMssTooSmall;
 
   Reply reply;
