@@ -69,6 +69,14 @@ SYNTICK_INLINE const Words<Value>* get_words(const Value& value) {
   return reinterpret_cast<const Words<Value>*>(&value);
 }
 template <class Value>
+SYNTICK_INLINE Words<Value>* get_words(Value& value) {
+  return reinterpret_cast<Words<Value>*>(&value);
+}
+template <class Value>
+SYNTICK_INLINE Value& get_value(Words<Value>* words) {
+  return *reinterpret_cast<Value*>(words);
+}
+template <class Value>
 SYNTICK_INLINE const Value& get_value(const Words<Value>* words) {
   return *reinterpret_cast<const Value*>(words);
 }

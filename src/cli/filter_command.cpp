@@ -1,7 +1,5 @@
 #include <fmt/format.h>
 
-#include <cmath>
-
 #include "base/errors.hpp"
 #include "cli/commands.hpp"
 #include "filter/transport.hpp"
@@ -26,17 +24,14 @@ class FilterDaemon final : public Daemon {
 
   void run() override {
     Node node("filter", config_);
-    policy_.max_reply_rate = static_cast<uint64_t>(
-        std::ceil(transport_->reserve_reply_rate(static_cast<double>(policy_.max_reply_rate))));
-    const std::shared_ptr<FilterState> state = make_filter_state(policy_, true);
+    const std::shared_ptr<FilterState> state = transport_->create_state(config_, policy_);
     for (uint32_t index = 0; index < config_.worker_count; ++index)
       filters_.emplace_back(config_.services, state).follow_services(service_updates_);
-    if (transport_->is_reloadable()) {
-      node.set_reload_handler([this, state](const ServiceSet& services) {
-        service_updates_.store_value(services);
-        policy_.apply_limits(*state);
-      });
-    }
+    node.set_reload_handler([this, state](const ServiceSet& services) {
+      service_updates_.store_value(services);
+      transport_->set_services(services);
+      policy_.apply_limits(*state);
+    });
     node.add_traffic_source([this](TrafficCounts& totals) {
       for (const Filter& filter : filters_) filter.get_counters().traffic.add_to_totals(totals);
     });

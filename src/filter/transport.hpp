@@ -18,11 +18,14 @@ class FilterTransport {
   virtual std::string get_selecting_flag() const = 0;
   virtual bool is_selected() const = 0;
 
-  // Takes the part of `max_reply_rate` that the transport uses without a Filter, and returns the rest.
-  virtual double reserve_reply_rate(double max_reply_rate) { return max_reply_rate; }
+  // Called first. Returns the initialized state that all Filters share.
+  virtual std::shared_ptr<FilterState> create_state(const NodeConfig& /*config*/,
+                                                    const FilterPolicy& policy) {
+    return make_filter_state(policy, true);
+  }
 
-  // True if the Filters and their FilterState hold all settings that a reload changes.
-  virtual bool is_reloadable() const { return false; }
+  // For a reload, of what the transport uses besides the Filters.
+  virtual void set_services(const ServiceSet& /*services*/) {}
 
   // Opens the sockets, and adds to `node` one worker for each of `filters` and any metrics of its own.
   virtual void add_workers(Node& node, const NodeConfig& config, std::deque<Filter>& filters) = 0;

@@ -11,7 +11,6 @@ class TunnelTransport final : public FilterTransport {
   void declare_options(OptionSet& options) override { listener_.declare_options(options); }
   std::string get_selecting_flag() const override { return "--tunnel-listen"; }
   bool is_selected() const override { return listener_.is_configured(); }
-  bool is_reloadable() const override { return true; }
 
   void add_workers(Node& node, const NodeConfig& config, std::deque<Filter>& filters) override {
     listener_.open_ports(node, config.worker_count);

@@ -4,11 +4,9 @@
 
 #include <atomic>
 #include <bit>
-#include <cmath>
 
 #include <fmt/core.h>
 
-#include "base/clock.hpp"
 #include "bpf/inspection.hpp"
 
 namespace syntick {
@@ -16,14 +14,6 @@ namespace syntick {
 std::span<const uint8_t> get_filter_bpf_object();
 
 namespace {
-
-ReplyLimit make_reply_limit(double max_reply_rate) {
-  if (max_reply_rate == 0) return {};
-  constexpr double kBatchesPerSecond = 20'000;
-  const double batch_size = std::ceil(max_reply_rate / kBatchesPerSecond);
-  return {static_cast<uint64_t>(batch_size),
-          static_cast<uint64_t>(std::ceil(batch_size * kNanosecondsPerSecond / max_reply_rate))};
-}
 
 uint64_t read_counter(uint64_t& counter) { return std::atomic_ref(counter).load(std::memory_order_relaxed); }
 
@@ -33,7 +23,7 @@ FilterProgram::FilterProgram(const XdpSettings& settings) : object_(get_filter_b
   object_.set_constant(".rodata.settings", settings);
   object_.load();
   queues_ = object_.map_value<decltype(queues_)::element_type>("queues");
-  node_ = object_.map_value<XdpNodeState>(".bss");
+  services_ = object_.map_value<XdpServices>(".bss");
   for (uint32_t index = 0; index < kMaxXdpQueues; ++index) get_queue_state(index).index = index;
 }
 
@@ -41,10 +31,10 @@ int FilterProgram::get_descriptor() const { return object_.get_program_descripto
 
 uint32_t FilterProgram::get_id() const { return get_object_info<bpf_prog_info>(get_descriptor()).id; }
 
-void FilterProgram::set_policy(const ServiceSet& services, double max_reply_rate) {
-  const uint32_t next_index = node_->policy_index ^ 1;
-  node_->policies[next_index] = {.reply_limit = make_reply_limit(max_reply_rate), .services = services};
-  std::atomic_ref(node_->policy_index).store(next_index, std::memory_order_release);
+void FilterProgram::set_services(const ServiceSet& services) {
+  const uint32_t next_index = services_->set_index ^ 1;
+  services_->sets[next_index] = services;
+  std::atomic_ref(services_->set_index).store(next_index, std::memory_order_release);
 }
 
 void FilterProgram::set_mac_address(MacAddress address) {

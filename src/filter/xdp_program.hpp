@@ -19,8 +19,12 @@ class FilterProgram {
   int get_descriptor() const;
   uint32_t get_id() const;
 
-  // Takes effect atomically. `max_reply_rate` is in SYN-ACKs per second on all queues; 0 means no limit.
-  void set_policy(const ServiceSet& services, double max_reply_rate);
+  // All zeros at first.
+  std::shared_ptr<FilterState> map_filter_state() const {
+    return object_.map_value<FilterState>("filter_state");
+  }
+  // Takes effect atomically.
+  void set_services(const ServiceSet& services);
   void set_mac_address(MacAddress address);
   // An empty range removes the member.
   void set_member_range(uint32_t interface_index, XdpQueueRange range);
@@ -33,7 +37,7 @@ class FilterProgram {
  private:
   BpfObject object_;
   std::shared_ptr<std::array<XdpQueueState, kMaxXdpQueues>> queues_;
-  std::shared_ptr<XdpNodeState> node_;
+  std::shared_ptr<XdpServices> services_;
 };
 
 }  // namespace syntick

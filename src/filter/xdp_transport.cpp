@@ -40,20 +40,26 @@ class XdpTransport final : public FilterTransport {
   std::string get_selecting_flag() const override { return "--interface"; }
   bool is_selected() const override { return !interface_.name.empty(); }
 
-  double reserve_reply_rate(double max_reply_rate) override {
-    offload_reply_rate_ = is_offload_ ? max_reply_rate : 0;
-    return max_reply_rate - offload_reply_rate_;
+  std::shared_ptr<FilterState> create_state(const NodeConfig& config, const FilterPolicy& policy) override {
+    interface_ = find_interface(interface_.name);
+    initial_topology_ = read_topology(interface_);
+    require_no_problems(find_missing_capabilities());
+    require_no_problems(find_interface_problems(initial_topology_));
+    check_worker_count(initial_topology_, config.worker_count);
+    load_program(config.services, initial_topology_);
+    std::shared_ptr<FilterState> state = program_->map_filter_state();
+    policy.initialize_state(*state);
+    return state;
+  }
+
+  void set_services(const ServiceSet& services) override {
+    program_->set_services(services);
+    monitor_->set_services(services);
   }
 
   void add_workers(Node& node, const NodeConfig& config, std::deque<Filter>& filters) override {
-    interface_ = find_interface(interface_.name);
-    const Topology topology = read_topology(interface_);
-    require_no_problems(find_missing_capabilities());
-    require_no_problems(find_interface_problems(topology));
-    check_worker_count(topology, config.worker_count);
+    const Topology& topology = initial_topology_;
     const FileDescriptor previous_program = open_attached_program(topology.interface);
-    load_program(config.services, topology);
-
     for (Filter& filter : filters) workers_.emplace_back(filter, node.get_keyring_watcher().make_reader());
     // The sockets come first: if another filter holds a queue, its program stays in place.
     if (!has_sockets() || topology.interface.kind == "bond")
@@ -109,7 +115,7 @@ class XdpTransport final : public FilterTransport {
 
   void load_program(const ServiceSet& services, const Topology& topology) try {
     program_.emplace(XdpSettings{.is_offload = is_offload_, .is_aggregate = topology.is_aggregate});
-    program_->set_policy(services, offload_reply_rate_);
+    program_->set_services(services);
   } catch (const std::system_error& error) {
     if (error.code() == std::errc::not_enough_memory) throw;
     throw InputError(
@@ -146,7 +152,7 @@ class XdpTransport final : public FilterTransport {
   Interface interface_;
   bool is_offload_ = true;
   bool is_offload_requested_ = false;
-  double offload_reply_rate_ = 0;
+  Topology initial_topology_;
   std::optional<FilterProgram> program_;
   std::optional<XdpSocket> interface_lock_;  // on queue 0, where Linux allows one socket
   std::deque<XdpWorker> workers_;

@@ -2,6 +2,7 @@
 
 import collections
 import concurrent.futures
+import itertools
 import os
 import random
 import signal
@@ -185,13 +186,13 @@ def test_a_reply_may_exceed_its_syn_at_any_frame_size(link, service):
 def test_completions_are_counted_and_returned_unchanged(link, service):
     node = link.start_filter()
     for options in ([("MSS", 1460)], [("MSS", 1460), ("Timestamp", (7, 0))]):
-        syn_ack = request_cookie(link, make_syn(service, options=options))
+        syn_ack = request_cookie(link, make_syn(service, sequence=len(options), options=options))
         genuine, forged = make_reply(syn_ack), make_reply(syn_ack)
         if len(options) == 1:
             forged[TCP].ack ^= 1
         else:
             forged[TCP].options[2] = ("Timestamp", (8, dict(syn_ack[TCP].options)["Timestamp"][0] ^ 1))
-        for packet, result in ((genuine, "valid"), (forged, "invalid")):
+        for packet, result in ((forged, "invalid"), (genuine, "valid"), (genuine / b"request", "invalid")):
             def find_result():
                 before = collections.Counter(node.get_counters()["completions"])
                 assert link.exchange_packet(packet) == bytes(packet)
@@ -339,20 +340,23 @@ def test_syns_pass_until_the_keyring_is_read(link, keyring_path, tmp_path):
 
 def test_the_program_follows_a_rotation(link, keyring_path):
     node = link.start_filter()
-    syn = make_syn(IPV4_SERVICE)
-    old_completion = make_reply(request_cookie(link, syn))
-    for step in ("stage", "activate"):
-        run_syntick("keys", step, "--keyring", keyring_path)
-    run_syntick("keys", "retire", "--keyring", keyring_path, "--rotation-time-ms",
-                int(time.time() - 3600) * 1000)
+    syns = (make_syn(IPV4_SERVICE, source_port=port) for port in itertools.count(2000))
+    # A repeated completion is invalid under any key, so each attempt needs its own.
+    old_completions = [make_reply(request_cookie(link, next(syns))) for _ in range(100)]
 
     def is_counted_as(result, completion):
         count = node.get_counters()["completions"][result]
         link.exchange_packet(completion)
+        time.sleep(SETTLE_TIME_S)
         return node.get_counters()["completions"][result] > count
 
-    wait_until(lambda: is_counted_as("invalid", old_completion), "the old key to expire")
-    new_completion = make_reply(request_cookie(link, syn))
+    wait_until(lambda: is_counted_as("valid", old_completions.pop()), "a cookie of the old key to validate")
+    for step in ("stage", "activate"):
+        run_syntick("keys", step, "--keyring", keyring_path)
+    run_syntick("keys", "retire", "--keyring", keyring_path, "--rotation-time-ms",
+                int(time.time() - 3600) * 1000)
+    wait_until(lambda: is_counted_as("invalid", old_completions.pop()), "the old key to expire")
+    new_completion = make_reply(request_cookie(link, next(syns)))
     wait_until(lambda: is_counted_as("valid", new_completion), "a cookie of the new key to validate")
 
 
@@ -369,6 +373,23 @@ def test_max_reply_rate_sheds_syns_but_not_segments(link):
     assert 0 < counts["syn_answered"] <= 200 * (time.monotonic() - start_s + 0.1)
     assert counts["shed"] == 2000 - counts["syn_answered"] - counts["bypassed"]
     assert counts["segment"] == 2000
+
+
+def test_a_reload_changes_the_services_and_the_standby_rate(link, nodes, tmp_path):
+    config_path = tmp_path / "filter.toml"
+    config_path.write_text(f"service = '{IPV4_SERVICE}'\nstandby_rate = 100\n")
+    command = [word for word in link.make_filter_command("--config", config_path)
+               if word not in ("--service", *SERVICES)]
+    node = nodes.start_command(*command)
+    syn = make_syn(IPV4_SERVICE)
+    wait_until(lambda: link.exchange_packet(syn) == bytes(syn) and count_packets(node)["standby"],
+               "a SYN to pass on standby")
+    program_id = link.get_program_id()
+    config_path.write_text("service = '192.0.2.1:7000-7999'\n")
+    node.process.send_signal(signal.SIGHUP)
+    request_cookie(link, make_syn("192.0.2.1:7500"))
+    assert link.exchange_packet(syn) == bytes(syn)
+    assert link.get_program_id() == program_id
 
 
 def test_detach_refuses_while_the_program_is_in_use(link):

@@ -98,13 +98,14 @@ class XdpEqualityTest : public testing::Test {
     const auto size = static_cast<uint32_t>(packet.size());
     // The program leaves the checksums and options of session packets to the servers.
     Segment segment;
-    if (classify_headers(packet.data(), packet.data() + size, kServices, segment) == Outcome::kSegment)
+    if (classify_headers(packet.data(), packet.data() + size, kServices, segment) == Outcome::kSegment &&
+        screen_segment(segment.flags) == Outcome::kSegment)
       return uint32_t{segment.payload_offset} + segment.payload_size > size ? Outcome::kTruncated
                                                                             : Outcome::kSegment;
     packet.resize(std::max(size, kPacketReadSize));
     const PacketView view{packet.data(), size};
     responder_.process_batch({&view, 1}, keys_, 1, *result_);
-    return result_->outcomes[0];
+    return result_->outcomes[0] == Outcome::kMssTooSmall ? Outcome::kSmallMss : result_->outcomes[0];
   }
 
   void compare_frame(bool is_fragmented) {
@@ -120,6 +121,7 @@ class XdpEqualityTest : public testing::Test {
     SCOPED_TRACE(testing::Message() << "linear size " << linear_size << " of " << format_hex(frame));
     const Outcome outcome = get_expected_outcome(packet);
     const uint64_t old_count = program_.get_count(outcome);
+    state_->small_mss_syns = {};
     RunResult result = program_.run_frame(frame, linear_size);
     if (!has_service_address(packet, is_ipv4)) {
       ASSERT_EQ(result.action, XDP_PASS);
@@ -148,7 +150,8 @@ class XdpEqualityTest : public testing::Test {
     for (const Outcome outcome :
          {Outcome::kOtherTraffic, Outcome::kSegment, Outcome::kFragment, Outcome::kTruncated,
           Outcome::kBadIpHeader, Outcome::kBadTcpHeader, Outcome::kBadOptions, Outcome::kBadChecksum,
-          Outcome::kBadFlags, Outcome::kBadFragment, Outcome::kBadSource, Outcome::kMssTooSmall}) {
+          Outcome::kBadFlags, Outcome::kBadFragment, Outcome::kBadSource, Outcome::kSynAck,
+          Outcome::kSmallMss}) {
       EXPECT_GT(outcome_counts_[outcome], 0) << kOutcomeNames[static_cast<size_t>(outcome)];
     }
   }
@@ -156,6 +159,7 @@ class XdpEqualityTest : public testing::Test {
   SynGenerator generator_{11};
   LiveKeys keys_ = generator_.draw_keys(kMaxLiveKeys);
   LoadedProgram program_{keys_};
+  std::shared_ptr<FilterState> state_ = program_.get_program().map_filter_state();
   Responder responder_{kServices, InstructionSet::kScalar};
   std::unique_ptr<BatchResult> result_ = std::make_unique<BatchResult>();
   std::map<Outcome, uint32_t> outcome_counts_;

@@ -3,9 +3,11 @@
 
 #include <bpf/bpf.h>
 
+#include <algorithm>
 #include <limits>
 #include <vector>
 
+#include "filter/policy.hpp"
 #include "filter/xdp_program.hpp"
 #include "support/random_syns.hpp"
 
@@ -17,14 +19,15 @@ inline constexpr MacAddress kFilterMac{0x0100'0000'0002};
 inline constexpr MacAddress kRouterMac{0x0200'0000'0002};
 
 inline Bytes make_frame(const Bytes& packet, bool is_ipv4, uint32_t tag_count = 0) {
-  Bytes frame(kEthernetHeaderSize + tag_count * kVlanTagSize);
+  const uint32_t ip_offset = kEthernetHeaderSize + tag_count * kVlanTagSize;
+  Bytes frame(ip_offset + packet.size());
   store_mac_address(frame.data(), kFilterMac);
   store_mac_address(&frame[kMacAddressSize], kRouterMac);
   for (uint32_t index = 0; index < tag_count; ++index)
     store_be32(&frame[2 * kMacAddressSize + index * kVlanTagSize],
                uint32_t{kEtherTypeVlan} << 16 | (7 + index));
-  store_be16(&frame[frame.size() - 2], is_ipv4 ? kEtherTypeIpv4 : kEtherTypeIpv6);
-  frame.insert(frame.end(), packet.begin(), packet.end());
+  store_be16(&frame[ip_offset - 2], is_ipv4 ? kEtherTypeIpv4 : kEtherTypeIpv6);
+  std::ranges::copy(packet, frame.begin() + ip_offset);
   return frame;
 }
 
@@ -42,9 +45,9 @@ struct RunResult {
 
 class LoadedProgram {
  public:
-  explicit LoadedProgram(const LiveKeys& keys, double max_reply_rate = 0)
-      : program_({.is_offload = true, .is_aggregate = false}) {
-    program_.set_policy(kServices, max_reply_rate);
+  explicit LoadedProgram(const LiveKeys& keys) : program_({.is_offload = true, .is_aggregate = false}) {
+    FilterPolicy{}.initialize_state(*program_.map_filter_state());
+    program_.set_services(kServices);
     program_.set_mac_address(kFilterMac);
     get_queue().heartbeat.key_sets[0] = keys;
     get_queue().heartbeat.deadline_ns = std::numeric_limits<int64_t>::max();

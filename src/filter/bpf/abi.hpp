@@ -4,7 +4,7 @@
 #include "cookie/keys.hpp"
 #include "packet/ethernet.hpp"
 #include "packet/traffic.hpp"
-#include "responder/outcome.hpp"
+#include "responder/filter_state.hpp"
 
 namespace syntick {
 
@@ -23,18 +23,6 @@ struct XdpQueueRange {
 struct XdpSettings {
   bool is_offload;
   bool is_aggregate;  // the program runs on several devices, such as a bond's members
-};
-
-// A queue takes tokens from the node's reply budget in batches, so that the queues rarely share a cache line.
-struct ReplyLimit {
-  uint64_t batch_size;  // 0 means no limit
-  uint64_t batch_interval_ns;
-};
-
-// What the process may replace while the program runs.
-struct XdpPolicy {
-  ReplyLimit reply_limit;
-  ServiceSet services;
 };
 
 // Written by the worker that serves the queue.
@@ -61,20 +49,6 @@ struct TimeBudget {
   }
 };
 
-// A TimeBudget for several CPUs. While it is empty, they only read it.
-struct alignas(64) SharedTimeBudget {
-  uint64_t empty_until_ns;
-
-  SYNTICK_INLINE bool try_charge(uint64_t now_ns, uint64_t cost_ns) {
-    const uint64_t start_ns = *static_cast<volatile uint64_t*>(&empty_until_ns);
-    if (start_ns > now_ns) return false;
-    const uint64_t full_ns = now_ns - TimeBudget::kCapacityNs;
-    if (start_ns < full_ns) __sync_val_compare_and_swap(&empty_until_ns, start_ns, full_ns);
-    __sync_fetch_and_add(&empty_until_ns, cost_ns);
-    return true;
-  }
-};
-
 struct XdpCounters {
   uint64_t packets[kOutcomeCount];  // excludes bypassed and redirected SYNs
   uint64_t completions[kValidationCount];
@@ -96,19 +70,20 @@ struct XdpQueueState {
   MacAddress mac_address;  // the interface's
   uint32_t index;          // of this state, and of the queue's socket
   uint64_t jiffies;
-  uint64_t monotonic_ns;  // as of `jiffies`
-  uint64_t reply_tokens;
+  uint64_t monotonic_ns;            // as of `jiffies`
+  SharedWord<uint32_t> shed_share;  // of kFullShare; the process raises it while the queue overflows
+  QueueShedState shed_state;
   TimeBudget validation_budget;
   uint64_t sample_weight;  // completion candidates since the last one that was validated
   XdpCounters counters;
   TrafficCounts traffic;
+
+  SYNTICK_INLINE uint32_t get_reply_share() const { return kFullShare - shed_share.load(); }
 };
 
-// What all queues share.
-struct XdpNodeState {
-  SharedTimeBudget reply_budget;
-  uint32_t policy_index;
-  XdpPolicy policies[2];  // the process writes the one that is not in use
+struct XdpServices {
+  uint32_t set_index;
+  ServiceSet sets[2];  // the process writes the one that is not in use
 };
 
 }  // namespace syntick

@@ -50,7 +50,7 @@ SYNTICK_INLINE Recipient classify_ip_packet(const uint8_t* packet, const uint8_t
                                             Classification& result) {
   if (packet + (kIsIpv4 ? kIpv4HeaderSize : kIpv6HeaderSize) > end) return Recipient::kHostIfShort;
   if (packet[0] >> 4 != (kIsIpv4 ? 4 : 6)) return Recipient::kHost;
-  const ServiceSet& services = get_policy().services;
+  const ServiceSet& services = get_services();
   Segment& segment = result.segment;
   segment.flags = 0;
   const Outcome outcome = classify_headers(packet, end, services, segment);

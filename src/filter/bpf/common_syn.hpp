@@ -4,7 +4,7 @@
 
 #include "cookie/common_layouts.hpp"
 #include "cookie/syn_ack.hpp"
-#include "filter/bpf/abi.hpp"
+#include "filter/bpf/admission.hpp"
 #include "filter/bpf/frame.hpp"
 #include "responder/classify.hpp"
 
@@ -52,6 +52,11 @@ class CommonSyn {
     for (int index = 0; index < Identity::kWordCount; ++index)
       identity.words[index] = load_word(kAddressIndex + index);
     return identity;
+  }
+
+  SYNTICK_INLINE SynKey load_key() const {
+    const uint8_t* tcp = packet_ + 4 * kTcpIndex;
+    return {{load_address(kAddressIndex), {}, load_be16(tcp), load_be16(tcp + 2)}, load_be32(tcp + 4)};
   }
 
   SYNTICK_INLINE uint32_t get_tcp_size() const { return packet_[4 * kTcpIndex + 12] >> 4 << 2; }

@@ -8,17 +8,22 @@ namespace syntick::bpf {
 
 SYNTICK_BPF_LICENSE;
 
-SYNTICK_BPF_FUNCTION int is_valid_completion(const Words<LiveKeys>* keys, const Words<Segment>* segment) {
+// Returns whether `segment` is the first to complete its handshake.
+SYNTICK_BPF_FUNCTION int record_completion(const Words<LiveKeys>* keys, const Words<Segment>* segment) {
   Handshake handshake;
-  return keys != nullptr && segment != nullptr &&
-         validate_completion(get_value(keys), get_value(segment), handshake);
+  if (keys == nullptr || segment == nullptr ||
+      !validate_completion(get_value(keys), get_value(segment), handshake))
+    return 0;
+  discard_loaded_values();
+  FilterState* state = find_filter_state();
+  return state != nullptr && state->record_completion(get_value(segment)) == Validation::kValid;
 }
 
 // The functions that return XDP_TX leave the MAC addresses to syntick_filter().
 namespace {
 
-// At most a million validations per second and queue, whatever the rate of session packets or forged ACKs.
-constexpr uint64_t kValidationIntervalNs = 1'000;
+// Beyond 250,000 segments per second and queue, only a sample is validated: about 4% of a CPU.
+constexpr uint64_t kValidationIntervalNs = 4'000;
 
 // Starts the cache misses on the next lines of the frame, so that they overlap the miss on the first. BPF has
 // no prefetch instruction. Do not move it to the start of the program: see journal/xdp-offload.md.
@@ -41,33 +46,6 @@ SYNTICK_INLINE void update_clock(XdpQueueState& queue) {
   queue.monotonic_ns = now_ns;
 }
 
-SYNTICK_INLINE xdp_action bypass_syn(XdpQueueState& queue) {
-  ++queue.counters.bypassed_syns;
-  return XDP_TX;
-}
-
-SYNTICK_INLINE bool has_reply_token(XdpQueueState& queue) {
-  const ReplyLimit& limit = get_policy().reply_limit;
-  if (limit.batch_size == 0 || queue.reply_tokens != 0) return true;
-  if (!get_node().reply_budget.try_charge(queue.monotonic_ns, limit.batch_interval_ns)) return false;
-  queue.reply_tokens = limit.batch_size;
-  return true;
-}
-
-// Returns XDP_PASS if the program is to answer a SYN, and otherwise the SYN's verdict.
-SYNTICK_INLINE xdp_action admit_syn(XdpQueueState& queue, uint8_t service_index) {
-  ++queue.traffic.get_count(service_index, TrafficKind::kSyn);
-  if (!is_worker_alive(queue)) return bypass_syn(queue);
-  if (get_keys(queue).count == 0) return apply_outcome(queue, Outcome::kNoKeyring);
-  return has_reply_token(queue) ? XDP_PASS : apply_outcome(queue, Outcome::kShed);
-}
-
-// Counts a SYN that admit_syn() accepted.
-SYNTICK_INLINE xdp_action finish_syn(XdpQueueState& queue, Outcome outcome) {
-  if (outcome == Outcome::kSynAnswered) --queue.reply_tokens;
-  return apply_outcome(queue, outcome);
-}
-
 template <bool kIsIpv4>
 SYNTICK_INLINE xdp_action answer_syn(xdp_md* context, XdpQueueState& queue, const SynLocation& syn,
                                      const SlotKey& key, uint64_t hash) {
@@ -79,17 +57,21 @@ SYNTICK_INLINE xdp_action answer_syn(xdp_md* context, XdpQueueState& queue, cons
 template <bool kIsIpv4>
 SYNTICK_INLINE xdp_action handle_common_syn(CommonSyn<kIsIpv4> syn, SynContext& state) {
   uint8_t service_index = 0;
-  if (!syn.is_syn() || !syn.check_headers(get_policy().services, service_index)) return XDP_PASS;
-  if (const xdp_action action = admit_syn(*state.queue, service_index); action != XDP_PASS) return action;
+  if (!syn.is_syn() || !syn.check_headers(get_services(), service_index)) return XDP_PASS;
   // Nothing else is live during the hash, which needs every register.
+  keep_on_stack(syn);
+  const auto get_key = [&]() __attribute__((always_inline)) { return syn.load_key(); };
+  if (const xdp_action action = admit_syn(*state.queue, service_index, get_key); action != XDP_PASS)
+    return action;
+  discard_loaded_values();
   state.key = get_keys(*state.queue).keys;
   state.tcp_size = syn.get_tcp_size();
-  keep_on_stack(syn);
+  discard_loaded_values();
   state.hash = hash_identity(state.key->hash_key, syn.load_identity());
   discard_loaded_values();
   const bool is_answered = CommonSyn<kIsIpv4>(syn).write_reply(state);
   discard_loaded_values();
-  if (is_answered) return finish_syn(*state.queue, Outcome::kSynAnswered);
+  if (is_answered) return apply_outcome(*state.queue, Outcome::kSynAnswered);
   const uint32_t tcp_offset = state.ip_offset + (kIsIpv4 ? kIpv4HeaderSize : kIpv6HeaderSize);
   const uint32_t end_offset = tcp_offset + state.tcp_size;
   return answer_syn<kIsIpv4>(state.context, *state.queue,
@@ -108,8 +90,10 @@ SYNTICK_INLINE xdp_action redirect_syn(XdpQueueState& queue) {
 
 SYNTICK_INLINE xdp_action handle_syn(xdp_md* context, XdpQueueState& queue, const Classification& frame) {
   if (!get_settings().is_offload) return redirect_syn(queue);
-  if (const xdp_action action = admit_syn(queue, frame.service.index); action != XDP_PASS) return action;
   const Segment& syn = frame.segment;
+  const auto get_key = [&]() __attribute__((always_inline)) { return SynKey{syn.flow, syn.sequence}; };
+  if (const xdp_action action = admit_syn(queue, frame.service.index, get_key); action != XDP_PASS)
+    return action;
   const uint32_t ip_offset = frame.ip_offset;
   const SynLocation location{ip_offset, ip_offset + syn.tcp_offset, ip_offset + syn.payload_offset,
                              frame.get_end_offset()};
@@ -122,7 +106,7 @@ SYNTICK_INLINE void count_completion(XdpQueueState& queue, const Classification&
   ++queue.sample_weight;
   if (!is_worker_alive(queue) || !queue.validation_budget.try_charge(kValidationIntervalNs))
     return increment_counter(queue.counters.completions, Validation::kSkipped);
-  const bool is_valid = is_valid_completion(get_words(get_keys(queue)), get_words(frame.segment)) != 0;
+  const bool is_valid = record_completion(get_words(get_keys(queue)), get_words(frame.segment)) != 0;
   increment_counter(queue.counters.completions, is_valid ? Validation::kValid : Validation::kInvalid);
   if (is_valid) queue.traffic.get_count(frame.service.index, TrafficKind::kHandshake) += queue.sample_weight;
   queue.sample_weight = 0;
@@ -132,7 +116,7 @@ SYNTICK_INLINE void count_traffic(XdpQueueState& queue, const Classification& fr
   const Segment& segment = frame.segment;
   if (!frame.service.is_service) {
     if (segment.is_syn()) ++queue.traffic.get_count(frame.service.index, TrafficKind::kOtherPort);
-  } else if ((segment.flags & (kSyn | kRst)) != 0) {
+  } else if ((segment.flags & (kSyn | kRst)) != 0 || frame.outcome == Outcome::kBadFlags) {
     increment_counter(queue.traffic.counts[frame.service.index], get_traffic_kind(segment.flags));
   }
 }
@@ -148,12 +132,14 @@ SYNTICK_INLINE xdp_action handle_frame(xdp_md* context, XdpQueueState& queue) {
     return XDP_PASS;
   discard_loaded_values();
   if (frame->outcome == Outcome::kSynAnswered) return handle_syn(context, queue, *frame);
+  if (frame->outcome == Outcome::kSegment) {
+    const bool is_truncated = Frame(context).get_size(frame->get_end_offset()) < frame->get_end_offset();
+    frame->outcome = is_truncated ? Outcome::kTruncated : screen_segment(frame->segment.flags);
+  }
   count_traffic(queue, *frame);
-  if (frame->outcome != Outcome::kSegment) return apply_outcome(queue, frame->outcome);
-  if (Frame(context).get_size(frame->get_end_offset()) < frame->get_end_offset())
-    return apply_outcome(queue, Outcome::kTruncated);
-  if (frame->segment.is_completion_candidate()) count_completion(queue, *frame);
-  return apply_outcome(queue, Outcome::kSegment);
+  if (frame->outcome == Outcome::kSegment && frame->segment.is_completion_candidate())
+    count_completion(queue, *frame);
+  return apply_outcome(queue, frame->outcome);
 }
 
 // Returns XDP_PASS if the frame needs handle_frame().

@@ -60,7 +60,8 @@ SYNTICK_INLINE Outcome answer_general_syn(Frame frame, const SynLocation& syn, c
   if (hash == 0) hash = hash_identity(key.hash_key, identity);
   discard_loaded_values();
   TcpOptions options;
-  if (!scratch->option_walker.parse_options(tcp + kTcpHeaderSize, syn.payload_offset - syn.tcp_offset - kTcpHeaderSize, options))
+  if (!scratch->option_walker.parse_options(tcp + kTcpHeaderSize,
+                                            syn.payload_offset - syn.tcp_offset - kTcpHeaderSize, options))
     return Outcome::kBadOptions;
   const SynOffer<uint32_t> offer = get_offer(options, tcp[13], kIsIpv4);
   if (offer.mss < get_min_mss(kIsIpv4)) return Outcome::kMssTooSmall;

@@ -33,8 +33,10 @@ class OptionWalker {
   // Reads up to 8 bytes past kMaxTcpOptionsSize. Does not set `options.timestamp_echo`.
   SYNTICK_INLINE bool parse_options(const uint8_t* data, uint64_t size, TcpOptions& options) {
     SYNTICK_UNROLL
-    for (uint32_t offset = 0; offset < kMaxTcpOptionsSize; offset += 8) store_raw(steps_ + offset, get_steps(data + offset));
-    values_[kOptionMss] = values_[kOptionWindowScale] = values_[kOptionSackPermitted] = values_[kOptionTimestamps] = 0;
+    for (uint32_t offset = 0; offset < kMaxTcpOptionsSize; offset += 8)
+      store_raw(steps_ + offset, get_steps(data + offset));
+    values_[kOptionMss] = values_[kOptionWindowScale] = values_[kOptionSackPermitted] =
+        values_[kOptionTimestamps] = 0;
     size = clamp_size<0, kMaxTcpOptionsSize>(size);
     uint64_t offset = 0;
 #pragma nounroll

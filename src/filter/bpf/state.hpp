@@ -10,16 +10,17 @@ SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_XSKMAP, uint32_t, uint32_t, kMaxXdpQueues> sock
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, XdpQueueState, kMaxXdpQueues, BPF_F_MMAPABLE> queues{};
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_HASH, uint32_t, XdpQueueRange, kMaxXdpQueues> members{};  // by ifindex
 SYNTICK_BPF_SECTION(".rodata.settings") const volatile uint8_t kSettingsBytes[sizeof(XdpSettings)]{};
-SYNTICK_BPF_SECTION(".bss") uint64_t node_words[sizeof(XdpNodeState) / 8]{};
+SYNTICK_BPF_SECTION(".bss") uint64_t service_words[sizeof(XdpServices) / 8]{};
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, FilterState, 1, BPF_F_MMAPABLE> filter_state{};
 
 SYNTICK_INLINE const XdpSettings& get_settings() { return read_constant<XdpSettings>(kSettingsBytes); }
 
-SYNTICK_INLINE XdpNodeState& get_node() { return *reinterpret_cast<XdpNodeState*>(make_opaque(node_words)); }
-
-SYNTICK_INLINE const XdpPolicy& get_policy() {
-  const XdpNodeState& node = get_node();
-  return node.policies[node.policy_index & 1];
+SYNTICK_INLINE const ServiceSet& get_services() {
+  const auto& services = *reinterpret_cast<const XdpServices*>(make_opaque(service_words));
+  return services.sets[services.set_index & 1];
 }
+
+SYNTICK_INLINE FilterState* find_filter_state() { return find_value(filter_state, 0U); }
 
 SYNTICK_INLINE XdpQueueState* find_queue(const xdp_md* context) {
   uint32_t index = context->rx_queue_index;

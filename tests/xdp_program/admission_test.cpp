@@ -1,0 +1,158 @@
+// Which SYNs the loaded XDP program answers, and what it counts. Its clock is the real one, so every limit is
+// checked against the time that has elapsed.
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "base/clock.hpp"
+#include "packet/parse.hpp"
+#include "xdp_program/loaded_program.hpp"
+
+namespace syntick::test {
+namespace {
+
+class XdpAdmissionTest : public testing::Test {
+ protected:
+  Segment draw_syn() { return generator_.draw_syn(generator_.draw_flag()); }
+
+  // Checks that the frame agrees with the outcome that was counted.
+  Outcome run_segment(const Segment& segment) {
+    const XdpCounters before = program_.get_queue().counters;
+    Bytes frame = make_frame(segment);
+    const RunResult result = program_.run_frame(frame);
+    const uint64_t* counts = program_.get_queue().counters.packets;
+    const auto outcome =
+        static_cast<Outcome>(std::mismatch(counts, counts + kOutcomeCount, before.packets).first - counts);
+    swap_mac_addresses(frame.data());
+    EXPECT_EQ(result.action, get_verdict(outcome) == Verdict::kDrop ? XDP_DROP : XDP_TX);
+    EXPECT_EQ(result.frame == frame, get_verdict(outcome) == Verdict::kPass);
+    return outcome;
+  }
+
+  uint64_t get_traffic_count(const Endpoint& service, TrafficKind kind) {
+    const auto totals = std::make_unique<TrafficCounts>();
+    program_.get_program().add_traffic_counts(*totals);
+    return totals->get_count(kServices.find_service(service.address, service.port).index, kind);
+  }
+
+  double get_elapsed_s() const { return convert_to_seconds(get_monotonic_ns() - start_ns_); }
+
+  SynGenerator generator_{12};
+  LiveKeys keys_ = generator_.draw_keys(kMaxLiveKeys);
+  LoadedProgram program_{keys_};
+  std::shared_ptr<FilterState> state_ = program_.get_program().map_filter_state();
+  int64_t start_ns_ = get_monotonic_ns();
+};
+
+TEST_F(XdpAdmissionTest, KeysAreUnusedAfterTheirDeadline) {
+  program_.get_queue().heartbeat.deadline_ns = get_monotonic_ns() - 20 * kNanosecondsPerMillisecond;
+  for (uint32_t index = 0; index < 1000; ++index) {
+    Bytes frame = make_frame(draw_syn());
+    const RunResult result = program_.run_frame(frame);
+    swap_mac_addresses(frame.data());
+    ASSERT_EQ(result.action, XDP_TX);
+    ASSERT_EQ(result.frame, frame);
+  }
+  EXPECT_EQ(program_.get_queue().counters.bypassed_syns, 1000);
+}
+
+TEST_F(XdpAdmissionTest, SynsWithATinyMssPassAtABoundedRate) {
+  constexpr uint32_t kSynCount = 50'000;
+  for (uint32_t index = 0; index < kSynCount; ++index) {
+    Segment syn = draw_syn();
+    syn.options.has_mss = true;
+    syn.options.mss = 400;
+    run_segment(syn);
+  }
+  const uint64_t passed_count = program_.get_count(Outcome::kSmallMss);
+  EXPECT_GE(passed_count, 200);
+  EXPECT_LE(passed_count, FilterState::kSmallMssRate * (get_elapsed_s() + 0.11));
+  EXPECT_EQ(passed_count + program_.get_count(Outcome::kMssTooSmall), kSynCount);
+}
+
+TEST_F(XdpAdmissionTest, AHandshakeIsCountedOnce) {
+  for (uint32_t index = 0; index < 100; ++index) {
+    Segment completion = complete_handshake(keys_.keys[index % kMaxLiveKeys], generator_.draw_syn(true));
+    for (const uint16_t payload_size : {0, 0, 100}) {
+      completion.payload_size = payload_size;
+      ASSERT_EQ(run_segment(completion), Outcome::kSegment);
+    }
+  }
+  EXPECT_THAT(program_.get_queue().counters.completions, testing::ElementsAre(100, 200, 0));
+  EXPECT_EQ(get_traffic_count(kIpv4Service, TrafficKind::kHandshake), 100);
+}
+
+TEST_F(XdpAdmissionTest, TrafficIsCountedByServiceAndKind) {
+  struct Case {
+    uint8_t flags;
+    uint16_t port_offset;
+    Outcome outcome;
+    TrafficKind kind;
+  };
+  for (const bool is_ipv4 : {true, false}) {
+    for (const Case& test : {Case{kSyn, 0, Outcome::kSynAnswered, TrafficKind::kSyn},
+                             {kSyn | kAck, 0, Outcome::kSynAck, TrafficKind::kSynAck},
+                             {kRst, 0, Outcome::kSegment, TrafficKind::kRst},
+                             {0, 0, Outcome::kBadFlags, TrafficKind::kAck},
+                             {kSyn, 1, Outcome::kOtherTraffic, TrafficKind::kOtherPort}}) {
+      Segment segment = generator_.draw_syn(is_ipv4);
+      segment.flags = kAck;
+      run_segment(segment);  // may be a session's, so it has no kind
+      segment.flags = test.flags;
+      segment.flow.destination_port += test.port_offset;
+      EXPECT_EQ(run_segment(segment), test.outcome);
+      EXPECT_EQ(get_traffic_count(is_ipv4 ? kIpv4Service : kIpv6Service, test.kind), 1);
+    }
+  }
+}
+
+TEST_F(XdpAdmissionTest, StandbyAnswersFromAFloodsOnsetUntilTheHoldTimeHasPassed) {
+  FilterPolicy{.standby_rate = 100, .standby_hold_s = 1}.apply_limits(*state_);
+  for (uint32_t index = 0; index < 30; ++index) ASSERT_EQ(run_segment(draw_syn()), Outcome::kStandby);
+  for (uint32_t index = 0; index < 5000; ++index) run_segment(draw_syn());
+  EXPECT_LE(program_.get_count(Outcome::kStandby), Standby::kMinBurstSize + 100 * get_elapsed_s());
+  EXPECT_EQ(program_.get_count(Outcome::kStandby) + program_.get_count(Outcome::kSynAnswered), 5030);
+
+  while (run_segment(draw_syn()) != Outcome::kStandby) {
+    ASSERT_LT(get_elapsed_s(), 60);
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  }
+  EXPECT_GE(get_elapsed_s(), 0.99);
+}
+
+TEST_F(XdpAdmissionTest, ProvenSourcesComeFirstBeyondTheReplyCap) {
+  constexpr uint32_t kCap = 200, kPlayerCount = 40;
+  std::vector<Segment> players(kPlayerCount);
+  for (Segment& syn : players) {
+    syn = draw_syn();
+    run_segment(complete_handshake(keys_.keys[0], syn));
+  }
+  FilterPolicy{.max_reply_rate = kCap}.apply_limits(*state_);
+  const auto send_flood = [&](double duration_s) {
+    for (const double end_s = get_elapsed_s() + duration_s; get_elapsed_s() < end_s;)
+      run_segment(generator_.draw_syn(true));  // its IPv6 sources would hit the players' /48s
+  };
+  send_flood(0.5);
+  uint32_t answered_count = 0;
+  for (const Segment& syn : players) {
+    send_flood(0.025);
+    answered_count += run_segment(syn) == Outcome::kSynAnswered ? 1 : 0;
+  }
+  EXPECT_EQ(answered_count, kPlayerCount);
+  EXPECT_LE(program_.get_count(Outcome::kSynAnswered), kCap * (get_elapsed_s() + 0.1));
+  EXPECT_GT(program_.get_count(Outcome::kShed), program_.get_count(Outcome::kSynAnswered));
+}
+
+TEST_F(XdpAdmissionTest, AQueuesShedShareAppliesToSynsAlone) {
+  program_.get_queue().shed_share.store(kFullShare / 4 * 3);
+  for (uint32_t index = 0; index < 8000; ++index) {
+    Segment segment = draw_syn();
+    run_segment(segment);
+    segment.flags = kAck;
+    ASSERT_EQ(run_segment(segment), Outcome::kSegment);
+  }
+  EXPECT_NEAR(program_.get_count(Outcome::kSynAnswered), 2000, 300);
+}
+
+}  // namespace
+}  // namespace syntick::test
