@@ -9,18 +9,19 @@ namespace syntick {
 namespace {
 
 constexpr double kMinExpectedCount = 8;
+constexpr double kDroppedShare = 0.75;
 constexpr double kMinStandardDeviations = 2;
 // An overloaded filter may also fail to reply, so its share of the connections must be all but gone.
 constexpr double kSilentFilterLostShare = 0.9;
 // Above this many SYNs for each connection, forged SYNs hide the players'.
 constexpr double kMaxSynsPerConnection = 5;
-constexpr double kMaxCompletionsPerHandshake = 2;  // the last ACK and the first data
+constexpr uint64_t kMinPeerCompletionCount = 20;
 
-// A lower bound, since a client may retransmit either packet.
-double estimate_handshakes(const Traffic<uint64_t>& counts) {
-  const auto syns = static_cast<double>(counts.answered_syns);
-  const auto completions = static_cast<double>(counts.completions);
-  return syns <= completions ? syns : completions / kMaxCompletionsPerHandshake;
+// A lower bound, since a client may retransmit its SYN.
+double estimate_handshakes(const NodeStatus& filter, const Traffic<uint64_t>& counts) {
+  if (counts.answered_syns <= counts.completions) return static_cast<double>(counts.answered_syns);
+  // A filter of the first revision also counts a connection's first data as a completion.
+  return static_cast<double>(counts.completions) / (filter.cookie_revision == 1 ? 2 : 1);
 }
 
 }  // namespace
@@ -44,6 +45,7 @@ DataPath::DataPath(const FleetView& view, std::vector<size_t> filter_indexes, co
         std::max(counts->connections_opened, is_delivery_enough ? counts->completions : 0));
     const auto baseline_count = static_cast<double>(baseline.get_counts(index).connections_opened);
     connection_count_ += count;
+    server_packet_count_ += counts->service_packets + counts->connections_opened + counts->completions;
     baseline_connection_count_ += baseline_count;
     if (count > 0 || std::min(baseline_count, baseline_count * scale) < kMinExpectedCount) continue;
     stalled_baseline_count += baseline_count;
@@ -70,16 +72,24 @@ std::vector<NodeProblem> DataPath::find_faults() const {
     return silent_filters;
   }
   double handshake_count = 0;
+  uint64_t passed_syn_count = 0;
   bool is_overloaded = false;
   for (const size_t index : filter_indexes_) {
-    handshake_count += estimate_handshakes(window_.get_counts(index));
+    const Traffic<uint64_t> counts = window_.get_counts(index);
+    handshake_count += estimate_handshakes(view_.statuses[index], counts);
+    passed_syn_count += counts.syns - counts.answered_syns - counts.shed_syns;
     is_overloaded |= !window_.counts[index] || window_.counts[index]->overload_events > 0;
   }
   if (observed_server_share_ == 1 && connection_count_ == 0 && handshake_count >= kMinHandshakeCount) {
     return blame_filters(fmt::format(
         "{:.0f} handshakes completed at the filters, but no server opened a connection", handshake_count));
   }
-  if (!has_connection_rate_dropped() || (is_overloaded && connection_count_ > 0)) return {};
+  if (observed_server_share_ == 1 && server_packet_count_ == 0 && passed_syn_count >= kMinHandshakeCount) {
+    return blame_filters(
+        fmt::format("the filters passed {} SYNs, but no server received a packet", passed_syn_count));
+  }
+  if (std::vector<NodeProblem> filters = find_filters_without_completions(); !filters.empty()) return filters;
+  if (!has_lost_share(kDroppedShare) || (is_overloaded && connection_count_ > 0)) return {};
   // Replayed completions alone prove nothing, so they count only beside a drop in connections.
   if (handshake_count * observed_server_share_ >= (expected_connection_count_ + connection_count_) / 2) {
     return blame_filters("handshakes complete at the filters, but " + describe_connection_rate());
@@ -133,17 +143,43 @@ std::vector<NodeProblem> DataPath::find_silent_filters() const {
   return problems;
 }
 
-// The servers cannot tell which filter a connection crossed. Behind the faulty one, clients either complete
-// no handshake or retransmit their first data, so its completions for each SYN are the least or the most.
+// The router spreads players over all filters, so this needs no baseline and holds under a flood.
+std::vector<NodeProblem> DataPath::find_filters_without_completions() const {
+  std::vector<NodeProblem> problems;
+  uint64_t max_completion_count = 0;
+  for (const size_t index : filter_indexes_) {
+    const Traffic<uint64_t> counts = window_.get_counts(index);
+    max_completion_count = std::max(max_completion_count, counts.completions);
+    if (counts.completions == 0 && counts.overload_events == 0 &&
+        counts.answered_syns >= kMinPeerCompletionCount) {
+      problems.push_back(
+          {view_.statuses[index].node.name, "answers SYNs, but only the other filters see completions"});
+    }
+  }
+  const bool has_witness =
+      std::min(static_cast<double>(max_completion_count), connection_count_) >= kMinPeerCompletionCount;
+  return has_witness ? problems : std::vector<NodeProblem>();
+}
+
+// How far a filter's completions and other segments are from its own baseline.
+double DataPath::measure_deviation(size_t index) const {
+  const double scale = static_cast<double>(window_.duration_ms) / static_cast<double>(baseline_.duration_ms);
+  const auto compare_counts = [&](uint64_t count, uint64_t baseline_count) {
+    return std::abs(
+        std::log((static_cast<double>(count) + 1) / (static_cast<double>(baseline_count) * scale + 1)));
+  };
+  const Traffic<uint64_t> later = window_.get_counts(index);
+  const Traffic<uint64_t> earlier = baseline_.get_counts(index);
+  return compare_counts(later.completions, earlier.completions) +
+         compare_counts(later.service_packets - later.syns, earlier.service_packets - earlier.syns);
+}
+
+// The servers cannot tell which filter a connection crossed. If some still open, the suspect is the filter
+// behind which the clients' behaviour changed most: they stall and retransmit.
 std::vector<NodeProblem> DataPath::blame_filters(const std::string& reason) const {
   std::vector<size_t> indexes = filter_indexes_;
   if (connection_count_ > expected_connection_count_ / static_cast<double>(4 * indexes.size())) {
-    const auto get_completion_ratio = [&](size_t index) {
-      const Traffic<uint64_t> counts = window_.get_counts(index);
-      return static_cast<double>(counts.completions) / static_cast<double>(counts.syns + 1);
-    };
-    const auto [least, most] = std::ranges::minmax(indexes, {}, get_completion_ratio);
-    indexes = {get_completion_ratio(least) < get_completion_ratio(most) / 10 ? least : most};
+    indexes = {std::ranges::max(filter_indexes_, {}, [&](size_t index) { return measure_deviation(index); })};
   }
   std::vector<NodeProblem> problems;
   for (const size_t index : indexes) problems.push_back({view_.statuses[index].node.name, reason});

@@ -24,9 +24,8 @@ class DataPath {
   double get_connection_rate() const {
     return connection_count_ * 1000 / static_cast<double>(std::max<int64_t>(window_.duration_ms, 1));
   }
-  // Whether the servers lost most of one filter's share of their connections, beyond chance. Players may
-  // simply have stopped connecting.
-  bool has_connection_rate_dropped() const { return has_lost_share(kDroppedShare); }
+  // Whether the connections all but stopped, beyond chance. Players may simply have stopped connecting.
+  bool have_connections_stopped() const { return is_total_loss() && has_lost_share(0); }
   // Whether the servers opened no connection, apart from those that were in flight.
   bool is_total_loss() const { return connection_count_ <= expected_connection_count_ / 10; }
   std::string describe_connection_rate() const;
@@ -35,11 +34,12 @@ class DataPath {
   const std::vector<NodeProblem>& get_stalled_servers() const { return stalled_servers_; }
 
  private:
-  static constexpr double kDroppedShare = 0.75;
-
+  // Whether the servers lost `share` of one filter's connections, beyond chance.
   bool has_lost_share(double share) const;
   bool do_syns_continue() const;
   std::vector<NodeProblem> find_silent_filters() const;
+  std::vector<NodeProblem> find_filters_without_completions() const;
+  double measure_deviation(size_t index) const;
   std::vector<NodeProblem> blame_filters(const std::string& reason) const;
 
   const FleetView& view_;
@@ -49,6 +49,7 @@ class DataPath {
   std::vector<NodeProblem> stalled_servers_;
   // Of the servers that are ready, observed and not stalled; the others explain their own losses.
   double observed_server_share_ = 0;
+  uint64_t server_packet_count_ = 0;
   double connection_count_ = 0;
   double baseline_connection_count_ = 0;
   double expected_connection_count_ = 0;  // in the window, at the baseline's rate

@@ -47,8 +47,7 @@ class FleetBaseline {
     if (!findings.empty()) return findings;
     add_finding(Severity::kPlayersAtRisk, find_configuration_problem(status));
     if (findings.empty() && status.services != services_) {
-      const bool is_unprotected = status.is_filter && find_uncovered_service(services_, status.services);
-      add_finding(is_unprotected ? Severity::kPromiseAtRisk : Severity::kWarning, describe_services(status));
+      add_finding(Severity::kWarning, describe_services(status));
     }
     add_finding(Severity::kPlayersAtRisk, find_revision_problem(status));
     add_finding(Severity::kPlayersAtRisk, find_key_problem(status.report));

@@ -52,7 +52,7 @@ std::optional<InsertionResult> InsertionCheck::update(const FleetView& view) {
       if (had_faults || is_timed_out) return make_failure(faults);
     } else if (!path.get_stalled_servers().empty()) {
       if (is_timed_out) return make_failure(path.get_stalled_servers());
-    } else if (path.has_connection_rate_dropped()) {
+    } else if (path.have_connections_stopped()) {
       if (is_timed_out) return make_failure(view, filters, path.describe_connection_rate());
     } else if (path.get_connection_rate() > 0 && std::ranges::all_of(filters, has_traffic)) {
       return InsertionResult{
@@ -87,7 +87,7 @@ InsertionResult InsertionCheck::conclude_at_timeout(const FleetView& view) const
   if (!window_) {
     const DataPath path(view, filters, baseline_, total_, SuccessCriterion::kOpened);
     if (std::vector<NodeProblem> faults = path.find_faults(); !faults.empty()) return make_failure(faults);
-    if (path.has_connection_rate_dropped()) {
+    if (path.have_connections_stopped()) {
       return make_failure(view, filters, "no traffic reaches it, and " + path.describe_connection_rate());
     }
   }

@@ -35,6 +35,14 @@ Traffic<uint64_t> parse_counts(const nlohmann::json& counters) {
     if (get_verdict(outcome) == Verdict::kDrop) counts.drops += count;
     if (outcome != Outcome::kOtherTraffic) counts.service_packets += count;
   }
+  // A kernel server counts here what its BPF program leaves to Linux.
+  const nlohmann::json steering = counters.value("steering", nlohmann::json::object());
+  for (const char* name : {"linux_handshake", "syn_accept_queue_full"})
+    counts.syns += steering.value(name, uint64_t{0});
+  for (const char* name :
+       {"linux_handshake", "syn_accept_queue_full", "existing_socket", "no_listener", "unprotected"}) {
+    counts.service_packets += steering.value(name, uint64_t{0});
+  }
   const nlohmann::json completions = counters.value("completions", nlohmann::json::object());
   counts.completions = completions.value("valid", uint64_t{0});
   counts.overload_events = counts.shed_syns + completions.value("skipped", uint64_t{0}) +

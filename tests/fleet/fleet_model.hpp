@@ -15,6 +15,7 @@ struct ModelNode {
   bool drops_syn_acks = false;
   bool drops_segments = false;
   bool fails_to_open = false;  // after it has validated the cookie
+  bool is_on_standby = false;
   double shed_share = 0;
   NodeStatus status{};
 };
@@ -97,7 +98,14 @@ class FleetModel {
   void connect_player(ModelNode* filter, ModelNode& server) {
     if (filter != nullptr) {
       if (!count_syns(*filter, 1) || filter->drops_syn_acks) return;
-      filter->status.counts.completions += filter->drops_segments ? 4 : 2;
+      Traffic<uint64_t>& counts = filter->status.counts;
+      const uint64_t first_segment_count = filter->drops_segments ? 4 : 2;
+      counts.service_packets += filter->drops_segments ? first_segment_count : 8;
+      if (filter->is_on_standby) {
+        --counts.answered_syns;
+      } else {
+        counts.completions += filter->status.cookie_revision == 1 ? first_segment_count : 1;
+      }
       if (filter->drops_segments) return;
     }
     if (server.drops_segments) return;

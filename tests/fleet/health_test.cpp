@@ -1,6 +1,7 @@
 #include "fleet/health.hpp"
 
 #include <gmock/gmock.h>
+#include <nlohmann/json.hpp>
 
 #include "support/keyrings.hpp"
 
@@ -127,6 +128,27 @@ TEST(FleetHealth, SheddingWarnsAboveOnePercentAndIsARiskAboveTen) {
   EXPECT_EQ(warning->severity, Severity::kWarning);
   EXPECT_EQ(risk->severity, Severity::kPromiseAtRisk);
   EXPECT_THAT(risk->problem.reason, HasSubstr("sheds 11% of its SYNs"));
+}
+
+TEST(NodeStatus, DescribesAServerThatLacksTheNewerFields) {
+  nlohmann::json json = {{"role", "server"},
+                         {"ready", true},
+                         {"services", {"192.0.2.1:443"}},
+                         {"keyring", make_state(make_keyring()).get_report(read_clock(kSlotStartMs))},
+                         {"kernel", {{"interface", "eth0"}}},
+                         {"counters", {{"connections_accepted", 7}}}};
+  NodeStatus status;
+  parse_status_body(json.dump(), status);
+  EXPECT_EQ(status.counts.connections_opened, 7U);
+  EXPECT_EQ(status.cookie_revision, 1);
+  EXPECT_TRUE(status.is_max_mss_unknown);
+  EXPECT_FALSE(status.floods);
+
+  json["counters"]["connections_opened"] = 9;
+  json["max_mss"] = 1460;
+  parse_status_body(json.dump(), status);
+  EXPECT_EQ(status.counts.connections_opened, 9U);
+  EXPECT_FALSE(status.is_max_mss_unknown);
 }
 
 TEST(NodeStatus, RefusesOtherDocuments) {

@@ -54,6 +54,14 @@ TEST(InsertionCheck, VerifiesAWorkingPath) {
   }
 }
 
+TEST(InsertionCheck, VerifiesAlthoughFewerPlayersConnect) {
+  for (const size_t filter_count : {1, 2}) {
+    EXPECT_EQ(check_insertion(make_fleet(1000, 0, filter_count),
+                              [](FleetModel& fleet) { fleet.player_rate = 200; }),
+              "verified");
+  }
+}
+
 TEST(InsertionCheck, CannotVerifyWithoutPlayers) {
   EXPECT_EQ(check_insertion(make_fleet(0), change_nothing), "unverified: there is no traffic to judge by");
   EXPECT_THAT(check_insertion(make_fleet(0, 1000), change_nothing), HasSubstr("unverified: traffic reaches"));

@@ -133,12 +133,26 @@ TEST(Watch, EjectsAFilterThatIsAheadOfTheServersInAnEmergencyRotation) {
 
 TEST(Watch, EjectsOnlyTheFilterWithTheBrokenDataPath) {
   for (const auto fault : {&ModelNode::drops_segments, &ModelNode::drops_syn_acks}) {
-    WatchedFleet fleet(3);
-    fleet.player_rate = 2000;
-    fleet.run_for(6000);
-    fleet.nodes[1].*fault = true;
-    fleet.run_for(2500);
-    EXPECT_THAT(fleet.ejections, ElementsAre(testing::Field(&NodeProblem::name, "filter1")));
+    for (const int64_t revision : {1, 2}) {
+      WatchedFleet fleet(3);
+      fleet.player_rate = 2000;
+      fleet.forged_syn_rate = revision == 1 ? 0 : 1'000'000;
+      for (ModelNode& node : fleet.nodes) node.status.cookie_revision = revision;
+      fleet.run_for(6000);
+      fleet.nodes[1].*fault = true;
+      fleet.run_for(2500);
+      EXPECT_THAT(fleet.ejections, ElementsAre(testing::Field(&NodeProblem::name, "filter1"))) << revision;
+    }
+  }
+}
+
+TEST(Watch, EjectsAFilterOnStandbyOnlyIfItForwardsNothing) {
+  for (const bool is_broken : {false, true}) {
+    WatchedFleet fleet;
+    fleet.nodes[0].is_on_standby = true;
+    fleet.nodes[0].drops_segments = is_broken;
+    fleet.run_for(2000);
+    EXPECT_EQ(fleet.ejections.size(), is_broken ? 1U : 0U);
   }
 }
 

@@ -9,13 +9,15 @@ import time
 
 import pytest
 
+from harness.frames import FrameFlood
 from harness.launcher import Launcher
 from harness.processes import run_command
 from linux.attempts import SocketClients
 from linux.fleet import Fleet
-from linux.network import Network
+from linux.network import FLOOD_PREFIXES, GENERATOR_INTERFACE, SERVICES, Network
 from linux.sessions import Sessions
 from support.fleet import parse_events
+from support.processes import SYNTICK_LAB
 from support.waiting import wait_until
 from support.watch import WatchProcess
 
@@ -150,3 +152,16 @@ def test_mss_above_a_servers_mtu_is_refused_before_anything_is_written(lab):
         assert event["event"] == "refused"
         assert {"server1", "server2"} <= {entry["node"] for entry in event["nodes"] if "MTU" in entry["reason"]}
         assert lab.fleet.keyring_path.read_text() == keyring
+
+
+def test_ack_flood_is_named_by_status_and_watch(lab):
+    watch = lab.start_watch()
+    plan = {"duration_s": 60, "fleet": {"service_endpoints": SERVICES[:1]},
+            "clients": {"ipv6_fraction": 0, "source_prefixes": FLOOD_PREFIXES},
+            "flood": [{"kind": "ack", "interval_s": [0, 60], "rate_pps": 20_000}]}
+    with FrameFlood(lab.network.flood.namespace, SYNTICK_LAB, plan, "--interface", GENERATOR_INTERFACE,
+                    "--gateway-mac", lab.network.router.get_mac_address("flood")) as flood:
+        flood.start_flood()
+        assert watch.wait_for_event("flood_started")["kind"] == "ack"
+        assert f"Flood:   ACK flood on {SERVICES[0]}, " in lab.run_text("status")
+    assert watch.wait_for_event("flood_ended")["peak_rate"] > 0

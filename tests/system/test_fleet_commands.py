@@ -28,15 +28,19 @@ def run_in_thread(run, stop):
         thread.join()
 
 
-def send_syns(client):
-    """A context in which `client` sends about 100 SYN/s."""
-    syn, stopped = bytes(make_syn(NodeLauncher.SERVICES[0])), threading.Event()
+def send_packets(client, *packets):
+    """A context in which `client` sends `packets` about 100 times a second."""
+    stopped = threading.Event()
 
     def run():
         while not stopped.wait(0.01):
-            client.send_packets(syn)
+            client.send_packets(*packets)
 
     return run_in_thread(run, stopped.set)
+
+
+def send_syns(client):
+    return send_packets(client, bytes(make_syn(NodeLauncher.SERVICES[0])))
 
 
 @contextlib.contextmanager
@@ -80,6 +84,31 @@ def test_status_reports_shedding_but_insert_goes_ahead(fleet, connect_tunnel):
 
     with send_syns(connect_tunnel(fleet.start_node("filter2", "--max-reply-rate", 1))):
         wait_until(is_shedding_reported, "the shedding among the problems")
+        assert fleet.run_json("insert", "--dry-run")[0]["safe"]
+
+
+@pytest.mark.parametrize("flags, service, title", [
+    ("S", "192.0.2.1:443", "SYN flood on 192.0.2.1:443"), ("R", "192.0.2.1:443", "RST flood on 192.0.2.1:443"),
+    ("SA", "[2001:db8::1]:443", "SYN-ACK flood on [2001:db8::1]:443"),
+    ("S", "192.0.2.1:22", "other-port flood on 192.0.2.1")])
+def test_status_names_each_kind_of_flood(fleet, connect_tunnel, flags, service, title):
+    def get_flood_line():
+        return re.search("Flood: +(.*)", run_syntick("status", *fleet.get_flags(), expected_code=None).stdout)[1]
+
+    assert get_flood_line() == "none."
+    packet = make_syn(service)
+    packet["TCP"].flags = flags
+    with send_packets(connect_tunnel(fleet.nodes["filter1"]), *[bytes(packet)] * 100):
+        wait_until(lambda: get_flood_line().startswith(title + ", "), title)
+
+
+def test_status_requires_a_service_of_every_server(fleet):
+    extra_service = "192.0.2.1:7000-7010"
+    for name, lagging_names in [("server1", ["server2"]), ("server2", [])]:
+        fleet.nodes[name].stop()
+        fleet.start_node(name, services=[*NodeLauncher.SERVICES, extra_service])
+        status, = fleet.run_json("status", "--service", extra_service, expected_code=int(bool(lagging_names)))
+        assert list(get_reasons(status)) == lagging_names
         assert fleet.run_json("insert", "--dry-run")[0]["safe"]
 
 
