@@ -6,6 +6,10 @@
 
 namespace syntick {
 
+// An open connection yields its tuple to a new handshake only after its peer has ignored probes for this
+// long.
+inline constexpr int64_t kMinSilenceMs = 1000;
+
 // A segment that decide_admission() could not settle, as an Examiner gets it. It has no payload.
 struct Deferral {
   // Where the segment came from, in the server's own terms: a link-layer header or a tunnel peer.

@@ -6,7 +6,6 @@
 namespace syntick {
 namespace {
 
-constexpr int64_t kMinSilenceMs = 1000;
 constexpr uint32_t kMinProbeCount = 3;
 // Linux keeps a connection's last receive time in ticks of up to this length.
 constexpr int64_t kReceiveTimeErrorMs = 10;

@@ -14,6 +14,9 @@ SYNTICK_INLINE bool is_bare_ack(const Segment& segment) {
   return segment.payload_size == 0 && (segment.flags & kFin) == 0;
 }
 
+inline constexpr uint32_t kMaxDataCount = 3;
+inline constexpr uint32_t kHistoryTickMs = 64;
+
 struct Sighting {
   bool is_repeat;
   // Its numbers first came in a bare ACK. That is how a handshake ends; a forgotten session begins with data.
@@ -21,6 +24,8 @@ struct Sighting {
   // TCP sends any other segment at most twice before a reply: once, and as a loss probe. So this one starts
   // at the client's oldest unacknowledged byte, and is no later segment of a handshake.
   bool is_stream_head;
+  uint8_t data_count;  // the times that it came with data or FIN, up to kMaxDataCount
+  uint32_t age_ms;     // since it first came, within kHistoryTickMs
 };
 
 // One entry of a direct-mapped table that is zero-filled at first. A race or a collision loses a sighting.
@@ -38,23 +43,22 @@ inline constexpr uint32_t kHistorySize = 1 << 23;
 // `hash_key` is secret.
 SYNTICK_INLINE Sighting record_sighting(HistoryEntry* table, const SipKey& hash_key, const Segment& segment,
                                         int64_t now_ms) {
-  constexpr uint32_t kTickShift = 6;
   constexpr uint32_t kTickMask = (1 << 13) - 1;
-  constexpr uint32_t kHeadCount = 3;
   constexpr int64_t kMinHeadAgeMs = 500;  // excludes copies that the network made
 
   const uint64_t hash = hash_flow(hash_key, segment.flow, segment.acknowledgement + (segment.sequence << 1));
-  const uint32_t tick = static_cast<uint64_t>(now_ms) >> kTickShift & kTickMask;
+  const uint32_t tick = static_cast<uint64_t>(now_ms) / kHistoryTickMs & kTickMask;
   const auto fingerprint = static_cast<uint32_t>(hash >> 48);
   HistoryEntry entry = table[hash % kHistorySize];
   const bool is_repeat = entry.fingerprint == fingerprint;
   if (!is_repeat) entry = {fingerprint, tick, 0, is_bare_ack(segment)};
-  if (!is_bare_ack(segment) && entry.data_count < kHeadCount) ++entry.data_count;
+  if (!is_bare_ack(segment) && entry.data_count < kMaxDataCount) ++entry.data_count;
   table[hash % kHistorySize] = entry;
 
-  const int64_t age_ms = ((tick - entry.first_tick) & kTickMask) << kTickShift;
-  return {is_repeat, entry.began_bare != 0,
-          entry.data_count == kHeadCount && age_ms >= (entry.began_bare ? kKeyGraceMs : kMinHeadAgeMs)};
+  const uint32_t age_ms = ((tick - entry.first_tick) & kTickMask) * kHistoryTickMs;
+  const bool is_stream_head =
+      entry.data_count == kMaxDataCount && age_ms >= (entry.began_bare ? kKeyGraceMs : kMinHeadAgeMs);
+  return {is_repeat, entry.began_bare != 0, is_stream_head, static_cast<uint8_t>(entry.data_count), age_ms};
 }
 
 }  // namespace syntick

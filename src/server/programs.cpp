@@ -50,6 +50,9 @@ Programs::Programs(const Interface& interface)
   counts_ = std::static_pointer_cast<CpuCounts>(
       map_bpf_array(object_.get_map_descriptor("counts"), cpu_count_ * sizeof(CpuCounts)));
   settings_ = object_.map_value<Settings>("settings");
+  timespec jiffy{};
+  clock_getres(CLOCK_MONOTONIC_COARSE, &jiffy);
+  settings_->jiffy_us = jiffy.tv_nsec / 1000;
   settings_->interface_index = interface.index;
   settings_->link_header_size = get_link_type(interface) == ARPHRD_ETHER ? kEthernetHeaderSize : 0;
 }

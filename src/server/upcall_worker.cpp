@@ -14,12 +14,6 @@ constexpr int64_t kMaxProbeAgeMs = 200;
 // The thread has nothing more urgent to do, so 8,000 forgotten sessions are searched at once.
 constexpr uint32_t kSearchBurstMs = 2500;
 
-int64_t get_jiffy_ns() {
-  timespec resolution{};
-  clock_getres(CLOCK_MONOTONIC_COARSE, &resolution);
-  return resolution.tv_nsec;
-}
-
 }  // namespace
 
 UpcallWorker::UpcallWorker(const Programs& programs, const Injector& injector, const KeyReader& key_reader)
@@ -28,12 +22,10 @@ UpcallWorker::UpcallWorker(const Programs& programs, const Injector& injector, c
       key_reader_(key_reader),
       responder_(ServiceSet{}),
       examiner_({.hash_key = generate_random_key(), .search_burst_ms = kSearchBurstMs}, responder_),
-      queue_(programs.get_upcall_queue(),
-             [this](std::span<const uint8_t> record) {
-               examine_upcall(*reinterpret_cast<const Upcall*>(record.data()));
-               return ++batch_size_ < kMaxUpcallBatchSize;
-             }),
-      jiffy_ns_(get_jiffy_ns()) {}
+      queue_(programs.get_upcall_queue(), [this](std::span<const uint8_t> record) {
+        examine_upcall(*reinterpret_cast<const Upcall*>(record.data()));
+        return ++batch_size_ < kMaxUpcallBatchSize;
+      }) {}
 
 void UpcallWorker::run(WorkerContext& context) {
   SharedState& state = programs_.get_state();
@@ -58,12 +50,11 @@ void UpcallWorker::run(WorkerContext& context) {
   }
 }
 
-void UpcallWorker::examine_upcall(Upcall upcall) {
+void UpcallWorker::examine_upcall(const Upcall& upcall) {
   const int64_t now_ms = get_boot_time_ms();
-  Deferral& deferral = upcall.deferral;
+  const Deferral& deferral = upcall.deferral;
   const bool is_probing = deferral.reason == Reason::kTupleInUse;
   if (now_ms - upcall.time_ms > (is_probing ? kMaxProbeAgeMs : kMaxUpcallAgeMs)) return;
-  deferral.last_receive_ms = upcall.time_ms - upcall.idle_jiffies * jiffy_ns_ / kNanosecondsPerMillisecond;
   const Examiner::Result result =
       examiner_.examine_segment(deferral, key_reader_.get_live_keys(get_unix_time_ms()), now_ms);
   // The program has counted the former.

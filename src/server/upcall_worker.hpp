@@ -24,7 +24,7 @@ class UpcallWorker {
   uint64_t get_injection_failure_count() const { return injection_failure_count_.get(); }
 
  private:
-  void examine_upcall(Upcall upcall);
+  void examine_upcall(const Upcall& upcall);
   void track_own_handshakes(int64_t now_ms);
   void inject_segment(const Deferral& deferral, Tag tag);
 
@@ -34,7 +34,6 @@ class UpcallWorker {
   Responder responder_;
   Examiner examiner_;
   RingReader queue_;
-  int64_t jiffy_ns_;
   uint32_t batch_size_ = 0;
   uint64_t own_handshake_count_ = 0;
   Counter decision_counts_[kReasonCount];

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "keyring/reader.hpp"
@@ -217,6 +218,32 @@ TEST(SharedSchedule, ReaderNeverSeesAMixOfTwoSchedules) {
     ASSERT_EQ(schedule.windows[0].hash_keys[0].low, version);
     ASSERT_EQ(schedule.windows[1].hash_keys[6].high, version);
   }
+}
+
+const LiveKeys& find_leased_keys(const std::vector<KeySelection>& lease, int64_t unix_time_ms) {
+  return std::ranges::upper_bound(lease, unix_time_ms, {}, &KeySelection::end_unix_time_ms)->keys;
+}
+
+TEST(FutureKeysTest, EqualThoseOfARunningNodeUnlessAPreviousKeyHasNoExpiryYet) {
+  constexpr int64_t kStartMs = kSlotStartMs + 1234;
+  constexpr int64_t kDurationMs = 960'000;
+  for (const FleetParameters& parameters : {FleetParameters{}, {.validity_s = 3, .max_clock_skew_s = 1}}) {
+    for (const int step_count : {0, 1, 3}) {
+      KeyringState state = make_state(make_keyring(step_count, kSlotStartMs, parameters), kStartMs);
+      const std::vector<KeySelection> lease = state.list_future_keys(kStartMs, kDurationMs);
+      ASSERT_EQ(lease.back().end_unix_time_ms, kStartMs + kDurationMs);
+      for (int64_t time_ms = kStartMs; time_ms < kStartMs + kDurationMs; time_ms += 233) {
+        ASSERT_EQ(find_leased_keys(lease, time_ms), state.get_live_keys(read_clock(time_ms))) << time_ms;
+      }
+    }
+  }
+}
+
+TEST(FutureKeysTest, HoldAPreviousKeyForOneValidityWindow) {
+  const std::vector<KeySelection> lease = make_state(make_keyring(2)).list_future_keys(kSlotStartMs, 960'000);
+  EXPECT_TRUE(is_valid(find_leased_keys(lease, kExpiryMs - 1), issue_old_cookie(kSlotStartMs)));
+  EXPECT_FALSE(is_valid(find_leased_keys(lease, kExpiryMs), issue_old_cookie(kExpiryMs)));
+  EXPECT_EQ(find_leased_keys(lease, kExpiryMs).count, kMaxLiveSlots);
 }
 
 }  // namespace

@@ -62,6 +62,7 @@ struct ServiceSettings {
 struct Settings {
   uint32_t interface_index;
   uint32_t link_header_size;
+  uint32_t jiffy_us;
   uint32_t service_version;  // its lowest bit selects the current ServiceSettings
   ServiceSettings service_settings[2];
 };
@@ -74,7 +75,9 @@ struct RouteKey {
 };
 inline constexpr uint32_t kMaxRouteCount = 1 << 16;
 
-// Why a packet comes back to the steering program. It is kept in tc_index, which is 0 on the wire.
+// Why a packet comes back to the steering program. It is kept in tc_index, above kTagBase: that field
+// is 0 on the wire, or a class number from a lower device.
+inline constexpr uint32_t kTagBase = 0xf900;
 enum class Tag : uint8_t {
   kNone,
   // From the program, through the CPU's backlog.
@@ -93,7 +96,6 @@ enum class Tag : uint8_t {
 struct Upcall {
   Deferral deferral;
   int64_t time_ms;
-  uint32_t idle_jiffies;  // gives the deferral's last_receive_ms
 };
 
 // What the steering program did with a service's packet, apart from the decisions of admission.

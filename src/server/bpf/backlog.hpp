@@ -47,17 +47,18 @@ SYNTICK_INLINE void remove_pending_packet(Scratch& current, const Flow& flow) {
 // Returns the verdict.
 SYNTICK_INLINE int requeue_packet(__sk_buff* packet, Scratch& current, const Flow& flow) {
   add_pending_packet(current, flow);
-  packet->tc_index = static_cast<uint32_t>(Tag::kRequeued);
+  packet->tc_index = kTagBase + static_cast<uint32_t>(Tag::kRequeued);
   return call_helper<BPF_FUNC_redirect, int>(packet->ifindex, uint64_t{BPF_F_INGRESS});
 }
 
 // Queues one copy of the current packet.
 SYNTICK_INLINE void requeue_copy(__sk_buff* packet, Scratch& current, Tag tag) {
-  packet->tc_index = static_cast<uint32_t>(tag);
+  const uint32_t tc_index = packet->tc_index;
+  packet->tc_index = kTagBase + static_cast<uint32_t>(tag);
   if (call_helper<BPF_FUNC_clone_redirect>(packet, packet->ifindex, uint64_t{BPF_F_INGRESS}) == 0) {
     add_pending_packet(current, current.segment.flow);
   }
-  packet->tc_index = 0;
+  packet->tc_index = tc_index;
 }
 
 }  // namespace syntick::kernel

@@ -203,10 +203,22 @@ SYNTICK_INLINE int send_keepalive(__sk_buff* packet, const Context& context, con
 SYNTICK_INLINE int steer_used_tuple(__sk_buff* packet, const Context& context, const tcp_sock* socket,
                                     uint32_t receive_next) {
   Scratch& current = *context.current;
-  if (current.tag == Tag::kProbe) return send_keepalive(packet, context, socket);
-  if (current.tag == Tag::kReplace) return discard_socket(packet, receive_next);
-  current.upcall.idle_jiffies = get_idle_jiffies(socket);
-  return defer_segment(packet, static_cast<uint32_t>(Reason::kTupleInUse));
+  Deferral& deferral = current.upcall.deferral;
+  const uint64_t idle_ms = uint64_t{get_idle_jiffies(socket)} * context.configuration->jiffy_us / 1000;
+  deferral.last_receive_ms = current.now_ms - static_cast<int64_t>(idle_ms);
+  bool is_abandoned = current.tag == Tag::kReplace;
+  if (!is_abandoned && current.tag != Tag::kProbe) {
+    if (is_process_running(context)) return defer_segment(packet, static_cast<uint32_t>(Reason::kTupleInUse));
+    // Without the process's timer, each transmission of the new client becomes one probe.
+    note_sighting();
+    const Sighting& sighting = deferral.sighting;
+    is_abandoned = sighting.data_count == kMaxDataCount &&
+                   sighting.age_ms >= kMinSilenceMs + kHistoryTickMs &&
+                   idle_ms + kHistoryTickMs >= sighting.age_ms;
+    ++context.cpu_counts->decisions[static_cast<uint32_t>(is_abandoned ? Reason::kReplacedAbandoned
+                                                                       : Reason::kProbePending)];
+  }
+  return is_abandoned ? discard_socket(packet, receive_next) : send_keepalive(packet, context, socket);
 }
 
 // For the current packet, which is not a SYN and does not fit `socket`.

@@ -23,6 +23,13 @@ struct PendingFlow {
   uint16_t jiffies;  // of the last one
 };
 
+// A segment that was found to belong to an established connection.
+struct RecentSegment {
+  uint32_t flow_hash;
+  uint32_t acknowledgement;
+  uint64_t jiffies;
+};
+
 // The kernel's struct bpf_tcp_req_attrs.
 struct ConnectionAttributes {
   uint32_t timestamp_value;
@@ -42,6 +49,7 @@ struct Scratch {
   static constexpr uint32_t kMaxPacketSize = 2560;  // above any client's segment at the largest fleet MSS
 
   PendingFlow pending_flows[256];
+  RecentSegment recent_segments[256];
   uint32_t counted_handshakes[256];  // acknowledgement numbers
   uint64_t lease_version;
   KeyEpoch epoch;

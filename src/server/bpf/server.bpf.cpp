@@ -19,6 +19,20 @@ SYNTICK_INLINE bool is_for_this_interface(const __sk_buff* packet) {
           packet->protocol == __builtin_bswap16(kEtherTypeIpv6));
 }
 
+SYNTICK_INLINE RecentSegment& get_recent_segment(Scratch& current) {
+  return current.recent_segments[hash_client(current.segment.flow) >> 24];
+}
+
+// True if the current packet continues a connection that was looked up in this tick, which spares a bulk
+// transfer most lookups. If the connection has ended since, Linux's reset is the right answer.
+SYNTICK_INLINE bool follows_recent_segment(Scratch& current) {
+  constexpr uint32_t kMaxAdvance = 1 << 17;
+  const RecentSegment& recent = get_recent_segment(current);
+  return recent.flow_hash == hash_client(current.segment.flow) &&
+         current.segment.acknowledgement - recent.acknowledgement <= kMaxAdvance &&
+         recent.jiffies == call_helper<BPF_FUNC_jiffies64, uint64_t>();
+}
+
 SYNTICK_INLINE int steer_segment(__sk_buff* packet, const Context& context, bpf_sock* socket, Policy policy) {
   Scratch& current = *context.current;
   const Tuple tuple = inspect_tuple(socket, current.segment);
@@ -28,8 +42,11 @@ SYNTICK_INLINE int steer_segment(__sk_buff* packet, const Context& context, bpf_
   }
   if (is_matching) [[likely]] {
     if (current.tag >= Tag::kResubmit) return kDrop;
-    if (socket->state == BPF_TCP_NEW_SYN_RECV && current.segment.is_completion_candidate() &&
-        is_new_handshake(current)) {
+    if (socket->state == BPF_TCP_ESTABLISHED) {
+      get_recent_segment(current) = {hash_client(current.segment.flow), current.segment.acknowledgement,
+                                     call_helper<BPF_FUNC_jiffies64, uint64_t>()};
+    } else if (socket->state == BPF_TCP_NEW_SYN_RECV && current.segment.is_completion_candidate() &&
+               is_new_handshake(current)) {
       count_linux_connection(context);
     }
     return context.count(Steering::kExistingSocket, kPass);
@@ -74,6 +91,7 @@ SYNTICK_INLINE int steer_service_packet(__sk_buff* packet, const Context& contex
     if (is_flow_pending(current, segment.flow)) [[unlikely]] {
       return context.count(Steering::kRequeued, requeue_packet(packet, current, segment.flow));
     }
+    if (follows_recent_segment(current)) return context.count(Steering::kExistingSocket, kPass);
   } else if (current.tag == Tag::kDeliver) {
     return kPass;
   } else if (current.tag < Tag::kResubmit) {
@@ -104,8 +122,11 @@ SYNTICK_INLINE int steer_packet(__sk_buff* packet) {
     if (match.has_address && current.segment.is_syn()) context.count(TrafficKind::kOtherPort);
     return kPass;
   }
-  current.tag = static_cast<Tag>(packet->tc_index);
-  if (current.tag != Tag::kNone) packet->tc_index = 0;
+  current.tag = Tag::kNone;
+  if (packet->tc_index - kTagBase <= static_cast<uint32_t>(Tag::kReplace)) {
+    current.tag = static_cast<Tag>(packet->tc_index - kTagBase);
+    packet->tc_index = 0;
+  }
   return steer_service_packet(packet, context);
 }
 
@@ -123,7 +144,7 @@ SYNTICK_BPF_SECTION("tc") int syntick_inject(__sk_buff* packet) {
       call_helper<BPF_FUNC_skb_load_bytes>(packet, packet->len - 1, &tag, 1) != 0) {
     return kDrop;
   }
-  packet->tc_index = static_cast<uint32_t>(tag);
+  packet->tc_index = kTagBase + static_cast<uint32_t>(tag);
   // Only the redirect to an Ethernet device reads the frame's destination address again.
   call_helper<BPF_FUNC_skb_change_type>(packet, PACKET_HOST);
   return call_helper<BPF_FUNC_redirect, int>(configuration->interface_index, uint64_t{BPF_F_INGRESS});

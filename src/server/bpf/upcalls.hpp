@@ -11,6 +11,21 @@ inline constexpr RateLimit kFirstSampleLimit{200, 8192};
 inline constexpr RateLimit kRepeatSampleLimit{4000, 8192};
 inline constexpr RateLimit kCompletionLimit{20'000, 8192};
 
+SYNTICK_INLINE bool is_process_running(const Context& context) {
+  constexpr int64_t kMaxHeartbeatAgeMs = 1000;
+  return context.current->now_ms - context.state->heartbeat_ms < kMaxHeartbeatAgeMs;
+}
+
+// Sets the sighting of the scratch's deferral.
+SYNTICK_BPF_FUNCTION int note_sighting() {
+  const Context context;
+  if (!context) return 0;
+  Scratch& current = *context.current;
+  current.upcall.deferral.sighting =
+      record_sighting(context.state->history, context.state->hash_key, current.segment, current.now_ms);
+  return 0;
+}
+
 // The caller has copied the headers, and set the other members of the scratch's deferral.
 SYNTICK_INLINE bool send_upcall(__sk_buff* packet, const Context& context, Reason reason, TokenBucket& bucket,
                                 RateLimit limit) {
@@ -46,21 +61,19 @@ SYNTICK_BPF_FUNCTION int defer_segment(__sk_buff* packet, uint32_t reason) {
 
 // For a segment with neither a socket nor a cookie, which Linux would reset. Returns the verdict.
 SYNTICK_BPF_FUNCTION int sample_unknown_segment(__sk_buff* packet) {
-  constexpr int64_t kMaxHeartbeatAgeMs = 2000;
   const Context context;
   if (!context) return kPass;
   Scratch& current = *context.current;
   // The process's checks find a NAT rule only later, and not at all while it is down.
   if (is_translated_flow(packet)) return context.count(Steering::kUnprotected, kPass);
   if (current.tag != Tag::kResubmit) context.count(TrafficKind::kAck);
-  const Sighting sighting =
-      record_sighting(context.state->history, context.state->hash_key, current.segment, current.now_ms);
-  current.upcall.deferral.sighting = sighting;
+  note_sighting();
+  const Sighting& sighting = current.upcall.deferral.sighting;
   const bool is_queued = sighting.is_repeat ? send_upcall(packet, context, Reason::kUnknownSegment,
                                                           current.repeat_sample_bucket, kRepeatSampleLimit)
                                             : send_upcall(packet, context, Reason::kUnknownSegment,
                                                           current.first_sample_bucket, kFirstSampleLimit);
-  if (is_queued && current.now_ms - context.state->heartbeat_ms < kMaxHeartbeatAgeMs) return kDrop;
+  if (is_queued && is_process_running(context)) return kDrop;
   return sighting.is_stream_head ? context.count(Reason::kDeadSession, kPass)
                                  : context.count(Reason::kSearchBudgetExhausted, kDrop);
 }

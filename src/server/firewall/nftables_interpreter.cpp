@@ -79,10 +79,17 @@ Field make_meta_field(uint32_t key, const FirstPacket& packet) {
 Match match_field(const Field& field, const Bytes& first, const Bytes& last) {
   Bytes low;
   Bytes high;
-  for (size_t index = 0; index < field.size(); ++index) {
-    if (first == last && field[index].is_known && field[index].low != first[index]) return Match::kNever;
-    low.push_back(field[index].low);
-    high.push_back(field[index].high);
+  for (const Byte& byte : field) {
+    low.push_back(byte.low);
+    high.push_back(byte.high);
+  }
+  // One comparison may cover several fields, such as both ports, and any of them can rule out equality.
+  for (size_t index = 0; first == last && index < field.size(); ++index) {
+    if (field[index].is_known && low[index] != first[index]) return Match::kNever;
+    const auto load_port = [&](const Bytes& bytes) { return load_be16(&bytes[index - 1]); };
+    if (index % 2 == 1 && (load_port(first) < load_port(low) || load_port(first) > load_port(high))) {
+      return Match::kNever;
+    }
   }
   return match_range(low, high, first, last);
 }
@@ -122,10 +129,8 @@ class Interpreter {
     if (name == "immediate") return load_immediate();
     if (name == "reject") return add_effect(Action::kVerdict);
     if (name == "synproxy") return add_effect(Action::kSynProxy);
-    if (name == "redir" || name == "tproxy" || name == "fwd" ||
-        (name == "nat" && get_number(NFTA_NAT_TYPE) == NFT_NAT_DNAT)) {
-      return add_effect(Action::kTranslate);
-    }
+    if (name == "redir" || name == "tproxy" || name == "fwd") return add_effect(Action::kTranslate);
+    if (name == "nat") return translate_address();
     if (name == "dynset" || name == "queue") add_effect(Action::kChangeState);
     // Anything else may end the rule, and may write any register.
     restrict_match(name == "osf" && packet_.tcp_flags != kSyn ? Match::kNever : Match::kMaybe);
@@ -162,6 +167,13 @@ class Interpreter {
       field = make_range_field(kMinMssIpv4, UINT16_MAX);
     }
     store_or_change(NFTA_EXTHDR_DREG, field);
+  }
+
+  void translate_address() {
+    const uint32_t other_family = packet_.service.address.is_ipv4() ? NFPROTO_IPV6 : NFPROTO_IPV4;
+    if (get_number(NFTA_NAT_TYPE) == NFT_NAT_DNAT && get_number(NFTA_NAT_FAMILY) != other_family) {
+      add_effect(Action::kTranslate);
+    }
   }
 
   void load_immediate() {
