@@ -51,4 +51,4 @@ repeats this check, so repeat it after a large change to the packet code.
 - The kernel frees a queue some time after its socket is closed, so a restart retries `EBUSY` for 3 s.
 - A veth peer's checksum offload cannot be read from the filter's namespace. The start-up check uses the filter's own end
   as a sign that the pair was prepared. Finishing the checksums in the program would hide real corruption.
-- Zero-copy mode is written from the kernel's interface and has never run: veth does not have it.
+- Zero-copy mode was written from the kernel's interface, and removed when it first ran: see real-drivers.md.

@@ -56,8 +56,8 @@ std::vector<std::string> get_strings(const Interface& interface, ethtool_strings
   run_ethtool(interface, sizes.get());
   if (sizes->data[0] == 0) return {};
 
-  ArrayCommand<ethtool_gstrings> strings(ETHTOOL_GSTRINGS,
-                                         get_safe_capacity(sizes->data[0]) * ETH_GSTRING_LEN);
+  const size_t capacity = set == ETH_SS_STATS ? get_safe_capacity(sizes->data[0]) : sizes->data[0];
+  ArrayCommand<ethtool_gstrings> strings(ETHTOOL_GSTRINGS, capacity * ETH_GSTRING_LEN);
   strings->string_set = set;
   run_ethtool(interface, strings.get());
   std::vector<std::string> names;

@@ -68,7 +68,8 @@ class Process:
     def stop(self, signal_number=signal.SIGTERM):
         self.send_signal(signal.SIGCONT)
         self.send_signal(signal_number)
-        wait_until(lambda: self.get_exit_code() is not None, "the process to exit", PROCESS_TIMEOUT_S)
+        wait_until(lambda: self.get_exit_code() is not None, "the process to exit",
+                   timeout_s=PROCESS_TIMEOUT_S)
         return self.get_exit_code()
 
     def request_path(self, path):
@@ -80,7 +81,7 @@ class Process:
         return self.request_path("/ready")[0] == 200
 
     def wait_until_ready(self):
-        wait_until(self.is_ready, f"the node of {self._log_path} to be ready", PROCESS_TIMEOUT_S)
+        wait_until(self.is_ready, f"the node of {self._log_path} to be ready", timeout_s=PROCESS_TIMEOUT_S)
 
     def get_status(self):
         return json.loads(self.request_path("/status")[1])

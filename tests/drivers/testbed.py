@@ -145,10 +145,12 @@ class Testbed:
         return [SYNTICK, role, "--config", machine.shared_directory / f"{role}.toml",
                 "--interface", interface or self.interfaces[role],
                 "--keyring", machine.shared_directory / "keyring.toml",
-                "--admin-listen", f"127.0.0.1:{ADMIN_PORT}", *(f"--service={service}" for service in SERVICES)]
+                "--admin-listen", f"127.0.0.1:{ADMIN_PORT}",
+                *(f"--service={service}" for service in SERVICES)]
 
     def start_node(self, role, *arguments, configuration="", wait_for_ready=True):
-        node = self.machines[role].start_process(role, *self.make_node_command(role, configuration), *arguments)
+        command = self.make_node_command(role, configuration)
+        node = self.machines[role].start_process(role, *command, *arguments)
         if wait_for_ready:
             node.wait_until_ready()
             self.wait_for_carrier(role)

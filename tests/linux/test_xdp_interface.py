@@ -1,9 +1,8 @@
-"""How the filter treats its interface: refusals at start, changes while it runs, and frames that it loses.
+"""The filter and its interface: refusals at start, changes while it runs, and lost frames."""
 
-The veth of these tests cannot be in a bond; tests/drivers covers bonds and real drivers.
-"""
-
+import contextlib
 import ctypes
+import functools
 import pathlib
 import socket
 import struct
@@ -14,7 +13,7 @@ from scapy.layers.inet import TCP
 
 from support.frames import FILTER_INTERFACE, ROUTER_INTERFACE, FilterLink
 from support.processes import NodeLauncher, run_command, run_syntick
-from support.tunnel import make_syn, parse_packet
+from support.tunnel import make_syn
 from support.waiting import wait_until
 
 pytestmark = pytest.mark.root
@@ -23,18 +22,30 @@ SERVICE = NodeLauncher.SERVICES[0]
 LOSS_REPORT_TIMEOUT_S = 2
 XDP_FLAGS = {"xdp": 4, "xdpgeneric": 2}
 CAP_SYS_ADMIN = 21
+TCP_FLAGS_OFFSET, SYN_ACK_FLAGS = 33, 0x12
 
 
 @pytest.fixture(params=["false", "true"], ids=["af_xdp", "offload"])
-def link(request, nodes, keyring_path, tmp_path):
+def filter_arguments(request, tmp_path):
     config_path = tmp_path / "filter.toml"
     config_path.write_text(f"offload = {request.param}\n")
-    with FilterLink(nodes, keyring_path, ("--config", config_path)) as filter_link:
+    return "--config", config_path
+
+
+@pytest.fixture
+def link(nodes, keyring_path, filter_arguments):
+    with FilterLink(nodes, keyring_path, filter_arguments) as filter_link:
         yield filter_link
 
 
-def make_segment():
-    segment = make_syn(SERVICE, options=()) / b"data"
+@functools.cache
+def make_syn_bytes(source_port):
+    return bytes(make_syn(SERVICE, source_port=source_port))
+
+
+@functools.cache
+def make_segment(source_port=2000):
+    segment = make_syn(SERVICE, source_port=source_port, options=()) / b"data"
     segment[TCP].flags = "PA"
     return bytes(segment)
 
@@ -65,8 +76,8 @@ def attach_foreign_program(mode):
 def require_cookies_on_every_queue(link):
     """The veth hashes 64 flows over its queues. A SYN may be returned unanswered, but never lost."""
     for port in range(2000, 2064):
-        syn = make_syn(SERVICE, source_port=port)
-        wait_until(lambda: parse_packet(link.exchange_packet(syn))[TCP].flags == "SA", "a SYN-ACK")
+        syn = make_syn_bytes(port)
+        wait_until(lambda: link.exchange_packet(syn)[TCP_FLAGS_OFFSET] == SYN_ACK_FLAGS, "a SYN-ACK")
 
 
 def wait_for_loss_report(link, node, frame):
@@ -79,6 +90,18 @@ def wait_for_loss_report(link, node, frame):
         link.send_frame(frame)
         time.sleep(0.02)
     return "; ".join(status["problems"])
+
+
+def wait_for_returned_segments(link):
+    """Wait until the link has settled, which may change the MAC addresses, and carries 16 flows."""
+    def are_segments_returned():
+        link.read_mac_addresses()
+        for port in range(2000, 2016):
+            with contextlib.suppress(OSError):  # a bond has no usable member yet
+                link.send_frame(link.make_frame(make_segment(port)))
+        return len(list(iter(lambda: link.receive_frame(0.5), None))) == 16
+
+    wait_until(are_segments_returned, "returned segments")
 
 
 def wait_for_recovery(link, node):
@@ -152,13 +175,8 @@ def test_frames_that_are_dropped_on_purpose_are_no_loss(link):
 
 def test_a_new_mac_address_is_followed(link):
     node = link.start_filter()
-    link.set_filter_mac_address("02:00:00:00:00:42")
-
-    def is_segment_returned():
-        link.send_frame(link.make_frame(make_segment()))
-        return link.receive_frame(1) is not None
-
-    wait_until(is_segment_returned, "a returned segment")
+    link.host.run_ip(f"link set {FILTER_INTERFACE} address 02:00:00:00:00:42")
+    wait_for_returned_segments(link)
     wait_for_recovery(link, node)
 
 
@@ -203,3 +221,20 @@ def test_a_removed_interface_is_reported(link):
     node = link.start_filter()
     link.host.run_ip(f"link delete {FILTER_INTERFACE}")
     wait_until(lambda: "was removed" in get_problems(node), "the removal to be reported")
+
+
+@pytest.mark.guest
+@pytest.mark.drivers
+@pytest.mark.parametrize("mode", ["802.3ad lacp_rate fast xmit_hash_policy layer3+4",
+                                  "active-backup fail_over_mac active"], ids=["lacp", "active_backup"])
+def test_a_bond_is_filtered_before_and_after_a_member_fails(nodes, keyring_path, filter_arguments, mode):
+    with FilterLink(nodes, keyring_path, filter_arguments, bond_options=f"miimon 20 mode {mode}") as link:
+        node = link.start_filter()
+        wait_for_returned_segments(link)
+        require_cookies_on_every_queue(link)
+        assert node.get_status()["xdp"]["queue_count"] == 8
+
+        link.router.run_ip(f"link set {ROUTER_INTERFACE}0 down")
+        wait_for_returned_segments(link)
+        require_cookies_on_every_queue(link)
+        node.wait_until_ready()

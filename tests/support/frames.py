@@ -41,17 +41,26 @@ def restore_vlan_tag(frame, ancillary_data):
 
 
 class FilterLink(contextlib.ExitStack):
-    """Keeps the calling thread in the filter's namespace, where the admin endpoints listen."""
+    """Keeps the calling thread in the filter's namespace, where the admin endpoints listen.
 
-    def __init__(self, nodes, keyring_path, filter_arguments=(), queue_count=4):
+    With `bond_options`, both ends are bonds of two veths, whose names end in 0 and 1.
+    """
+
+    def __init__(self, nodes, keyring_path, filter_arguments=(), queue_count=4, bond_options=None):
         super().__init__()
         self.router = self.enter_context(Namespace())
         self.host = self.enter_context(Namespace())
-        add_veth(self.router, ROUTER_INTERFACE, self.host, FILTER_INTERFACE, queue_count)
-        prepare_filter_link(self.router, ROUTER_INTERFACE, self.host, FILTER_INTERFACE)
-        self.filter_mac = self.host.get_mac_address(FILTER_INTERFACE)
-        self._router_mac_bytes = bytes.fromhex(self.router.get_mac_address(ROUTER_INTERFACE).replace(":", ""))
-        self._filter_mac_bytes = bytes.fromhex(self.filter_mac.replace(":", ""))
+        suffixes = "01" if bond_options else [""]
+        for suffix in suffixes:
+            ends = self.router, ROUTER_INTERFACE + suffix, self.host, FILTER_INTERFACE + suffix
+            add_veth(*ends, queue_count)
+            prepare_filter_link(*ends)
+        if bond_options:
+            for namespace, bond in ((self.router, ROUTER_INTERFACE), (self.host, FILTER_INTERFACE)):
+                namespace.run_ip(f"link add {bond} up type bond {bond_options}",
+                                 *(f"link set {bond}{suffix} {setting}" for suffix in suffixes
+                                   for setting in ("down", f"master {bond}")))
+        self.read_mac_addresses()
         self._nodes = nodes
         self._keyring_path = keyring_path
         self._filter_arguments = filter_arguments
@@ -72,10 +81,10 @@ class FilterLink(contextlib.ExitStack):
         link = json.loads(run_command("ip", "-json", "link", "show", FILTER_INTERFACE).stdout)[0]
         return link.get("xdp", {}).get("prog", {}).get("id")
 
-    def set_filter_mac_address(self, address):
-        self.host.run_ip(f"link set {FILTER_INTERFACE} address {address}")
-        self.filter_mac = address
-        self._filter_mac_bytes = bytes.fromhex(address.replace(":", ""))
+    def read_mac_addresses(self):
+        self.filter_mac = self.host.get_mac_address(FILTER_INTERFACE)
+        self._router_mac_bytes = bytes.fromhex(self.router.get_mac_address(ROUTER_INTERFACE).replace(":", ""))
+        self._filter_mac_bytes = bytes.fromhex(self.filter_mac.replace(":", ""))
 
     def make_frame(self, packet, tags=b"", is_returned=False):
         """Frame an IP packet as the router sends it, or as the filter returns it."""
