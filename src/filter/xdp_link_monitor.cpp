@@ -39,11 +39,11 @@ std::string describe_loss(const FrameLoss& loss, const Topology& topology) {
         loss.unhandled_count, loss.received_count, name, name);
   }
   const bool has_veth = std::ranges::count(topology.members, "veth", &Member::driver) != 0;
-  return fmt::format("{} did not transmit {} of the last {} frames for a service; {}", name,
-                     loss.untransmitted_count, loss.received_count,
-                     has_veth
-                         ? "run `ethtool -K PEER gro on` on the veth's peer, or give the peer more CPU time"
-                         : "see `ethtool -S` and the kernel log, and enlarge the ring with `ethtool -G`");
+  return fmt::format(
+      "{} did not transmit {} of the last {} frames for a service; {}", name, loss.untransmitted_count,
+      loss.received_count,
+      has_veth ? "run `ethtool -K PEER gro on` on the veth's peer; on an older kernel, attach an XDP program to it"
+               : "see `ethtool -S` and the kernel log, and enlarge the ring with `ethtool -G`");
 }
 
 }  // namespace

@@ -22,6 +22,7 @@ SERVICE = NodeLauncher.SERVICES[0]
 LOSS_REPORT_TIMEOUT_S = 2
 XDP_FLAGS = {"xdp": 4, "xdpgeneric": 2}
 CAP_SYS_ADMIN = 21
+LACP_DISTRIBUTING = "ad_partner_oper_port_state 63"
 TCP_FLAGS_OFFSET, SYN_ACK_FLAGS = 33, 0x12
 
 
@@ -61,7 +62,7 @@ def get_refusal(link, *arguments, prefix=()):
     return error
 
 
-def attach_foreign_program(mode):
+def attach_foreign_program(mode, interface=FILTER_INTERFACE):
     """Attach a program named "foreign" that passes every frame."""
     libbpf = ctypes.CDLL("libbpf.so.1")
     program_type_xdp = 6
@@ -69,8 +70,7 @@ def attach_foreign_program(mode):
     program = libbpf.bpf_prog_load(program_type_xdp, b"foreign", b"MIT", return_xdp_pass, ctypes.c_size_t(2),
                                    None)
     with open(program, "rb"):
-        assert libbpf.bpf_xdp_attach(socket.if_nametoindex(FILTER_INTERFACE), program, XDP_FLAGS[mode],
-                                     None) == 0
+        assert libbpf.bpf_xdp_attach(socket.if_nametoindex(interface), program, XDP_FLAGS[mode], None) == 0
 
 
 def require_cookies_on_every_queue(link):
@@ -229,7 +229,12 @@ def test_a_removed_interface_is_reported(link):
                                   "active-backup fail_over_mac active"], ids=["lacp", "active_backup"])
 def test_a_bond_is_filtered_before_and_after_a_member_fails(nodes, keyring_path, filter_arguments, mode):
     with FilterLink(nodes, keyring_path, filter_arguments, bond_options=f"miimon 20 mode {mode}") as link:
+        with link.router.enter():  # on older kernels, XDP_TX wakes only a peer that has a program
+            attach_foreign_program("xdp", ROUTER_INTERFACE)
         node = link.start_filter()
+        if mode.startswith("802.3ad"):
+            wait_until(lambda: all(end.run_command("ip", "-details", "link").count(LACP_DISTRIBUTING) == 2
+                                   for end in (link.router, link.host)), "LACP to agree on both members")
         wait_for_returned_segments(link)
         require_cookies_on_every_queue(link)
         assert node.get_status()["xdp"]["queue_count"] == 8
