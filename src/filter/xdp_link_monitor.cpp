@@ -42,8 +42,9 @@ std::string describe_loss(const FrameLoss& loss, const Topology& topology) {
   return fmt::format(
       "{} did not transmit {} of the last {} frames for a service; {}", name, loss.untransmitted_count,
       loss.received_count,
-      has_veth ? "run `ethtool -K PEER gro on` on the veth's peer; on an older kernel, attach an XDP program to it"
-               : "see `ethtool -S` and the kernel log, and enlarge the ring with `ethtool -G`");
+      has_veth
+          ? "run `ethtool -K PEER gro on` on the veth's peer; on an older kernel, attach an XDP program to it"
+          : "see `ethtool -S` and the kernel log, and enlarge the ring with `ethtool -G`");
 }
 
 }  // namespace

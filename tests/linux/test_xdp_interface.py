@@ -235,6 +235,9 @@ def test_a_bond_is_filtered_before_and_after_a_member_fails(nodes, keyring_path,
         if mode.startswith("802.3ad"):
             wait_until(lambda: all(end.run_command("ip", "-details", "link").count(LACP_DISTRIBUTING) == 2
                                    for end in (link.router, link.host)), "LACP to agree on both members")
+        else:  # with no switch between them, both ends must use the same member
+            for end, bond in ((link.router, ROUTER_INTERFACE), (link.host, FILTER_INTERFACE)):
+                end.run_ip(f"link set {bond} type bond primary {bond}0")
         wait_for_returned_segments(link)
         require_cookies_on_every_queue(link)
         assert node.get_status()["xdp"]["queue_count"] == 8
