@@ -26,8 +26,9 @@ front of the servers during a flood, and removed afterwards, without disturbing 
 *filter detach*, *server detach* *--interface* _name_
 	Return an interface to stock Linux.
 
-*check* _file_
-	Validate a configuration, inventory or keyring file, without binding an address.
+*check* [*--host*] _file_
+	Validate a configuration, inventory or keyring file. With *--host*, also say whether this host can protect each
+	service, and the fix. Attaches nothing.
 
 # FLEET
 

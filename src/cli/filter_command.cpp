@@ -40,6 +40,12 @@ class FilterDaemon final : public Daemon {
     node.run();
   }
 
+  HostCheck check_host() override {
+    HostCheck check(config_.services);
+    transport_->check_host(config_, check);
+    return check;
+  }
+
  private:
   void select_transport() {
     std::vector<std::string> flags;

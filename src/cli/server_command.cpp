@@ -43,6 +43,7 @@ class ServerDaemon : public Daemon {
   }
 
   void run() override { kernel::run_backend(config_); }
+  HostCheck check_host() override { return kernel::check_server_host(config_); }
 
  private:
   kernel::BackendConfig config_;

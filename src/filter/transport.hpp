@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "filter/filter.hpp"
+#include "node/host_check.hpp"
 #include "node/node.hpp"
 
 namespace syntick {
@@ -26,6 +27,9 @@ class FilterTransport {
 
   // For a reload, of what the transport uses besides the Filters.
   virtual void set_services(const ServiceSet& /*services*/) {}
+
+  // Adds to `check` what would prevent a start or readiness, without changing the host.
+  virtual void check_host(const NodeConfig& /*config*/, HostCheck& /*check*/) {}
 
   // Opens the sockets, and adds to `node` one worker for each of `filters` and any metrics of its own.
   virtual void add_workers(Node& node, const NodeConfig& config, std::deque<Filter>& filters) = 0;

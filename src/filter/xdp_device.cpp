@@ -121,6 +121,10 @@ bool has_checksum_offload(const Interface& interface) {
   return query_ethtool<ethtool_value>(interface, ETHTOOL_GTXCSUM).data != 0;
 }
 
+bool has_large_receive_offload(const Interface& interface) {
+  return (query_ethtool<ethtool_value>(interface, ETHTOOL_GFLAGS).data & ETH_FLAG_LRO) != 0;
+}
+
 bool has_fixed_vlan_stripping(const Interface& interface) {
   return std::ranges::any_of(get_vlan_stripping(interface),
                              [](const auto& block) { return block.active != get_removable_features(block); });

@@ -14,6 +14,7 @@ uint32_t get_receive_queue_count(const Interface& interface);
 // The descriptors in each transmit ring, or 0 if the driver does not say.
 uint32_t get_transmit_ring_size(const Interface& interface);
 bool has_checksum_offload(const Interface& interface);
+bool has_large_receive_offload(const Interface& interface);
 
 // Whether the device removes VLAN tags before XDP sees them, and cannot be told to stop.
 bool has_fixed_vlan_stripping(const Interface& interface);

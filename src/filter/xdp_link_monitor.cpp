@@ -104,16 +104,12 @@ void LinkMonitor::update_report() {
 std::vector<std::string> LinkMonitor::find_problems(const Topology& topology) {
   const Link& interface = topology.interface;
   std::vector<std::string> problems = find_interface_problems(topology);
-  if (!interface.is_running) problems.push_back(fmt::format("the link of {} is down", interface.name));
+  const LiveKeys& keys = key_reader_.get_live_keys(get_unix_time_ms());
+  std::ranges::move(find_link_problems(topology, keys.count == 0 ? 0 : keys.keys[0].server.mss),
+                    std::back_inserter(problems));
   if (interface.program_id != program_.get_id())
     problems.push_back(
         fmt::format("the XDP program was detached from {}; restart the filter", interface.name));
-  const LiveKeys& keys = key_reader_.get_live_keys(get_unix_time_ms());
-  if (keys.count != 0 && keys.keys[0].server.mss > topology.get_max_mss()) {
-    problems.push_back(fmt::format(
-        "the keyring announces MSS {}, but {} carries at most {}; raise its MTU, or rotate to a lower --mss",
-        keys.keys[0].server.mss, interface.name, topology.get_max_mss()));
-  }
   if (loss_detector_.get_loss()) problems.push_back(describe_loss(*loss_detector_.get_loss(), topology));
   return problems;
 }

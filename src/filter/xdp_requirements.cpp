@@ -11,25 +11,6 @@
 namespace syntick {
 namespace {
 
-std::optional<std::string> find_stacking_problem(const Topology& topology) {
-  const Link& interface = topology.interface;
-  if (topology.parent && (interface.kind == "vlan" || interface.kind == "macvlan")) {
-    return fmt::format("{} is a {} device, which has no native XDP; set --interface to {}", interface.name,
-                       interface.kind, topology.parent->name);
-  }
-  if (topology.master && topology.master->kind == "bond") {
-    return fmt::format(
-        "{0} is a member of the bond {1}, whose other members would not return frames; set --interface to "
-        "{1}",
-        interface.name, topology.master->name);
-  }
-  if (topology.master && topology.master->kind == "team") {
-    return fmt::format("{} is a port of the team {}, which has no native XDP; replace the team with a bond",
-                       interface.name, topology.master->name);
-  }
-  return std::nullopt;
-}
-
 std::optional<std::string> find_bond_problem(const Link& bond) {
   if (bond.bond_mode == BOND_MODE_ROUNDROBIN || bond.bond_mode == BOND_MODE_ACTIVEBACKUP) return std::nullopt;
   if (bond.bond_mode != BOND_MODE_8023AD && bond.bond_mode != BOND_MODE_XOR) {
@@ -87,6 +68,25 @@ std::vector<std::string> find_missing_capabilities() {
   return problems;
 }
 
+std::optional<std::string> find_stacking_problem(const Topology& topology) {
+  const Link& interface = topology.interface;
+  if (topology.parent && (interface.kind == "vlan" || interface.kind == "macvlan")) {
+    return fmt::format("{} is a {} device, which has no native XDP; set --interface to {}", interface.name,
+                       interface.kind, topology.parent->name);
+  }
+  if (topology.master && topology.master->kind == "bond") {
+    return fmt::format(
+        "{0} is a member of the bond {1}, whose other members would not return frames; set --interface to "
+        "{1}",
+        interface.name, topology.master->name);
+  }
+  if (topology.master && topology.master->kind == "team") {
+    return fmt::format("{} is a port of the team {}, which has no native XDP; replace the team with a bond",
+                       interface.name, topology.master->name);
+  }
+  return std::nullopt;
+}
+
 std::vector<std::string> find_interface_problems(const Topology& topology) {
   if (auto problem = find_stacking_problem(topology)) return {*problem};
   const Link& interface = topology.interface;
@@ -99,6 +99,23 @@ std::vector<std::string> find_interface_problems(const Topology& topology) {
     problems.push_back(fmt::format("{} has {} receive queues, more than {}; run `ethtool -L {} combined N`",
                                    interface.name, topology.count_queues(), kUnassignedQueueIndex,
                                    topology.members.front().name));
+  }
+  return problems;
+}
+
+std::vector<std::string> find_link_problems(const Topology& topology, uint32_t mss) {
+  const Link& interface = topology.interface;
+  std::vector<std::string> problems;
+  if (!interface.is_running) {
+    problems.push_back(fmt::format("the link of {} is down; {}", interface.name,
+                                   interface.is_enabled
+                                       ? "check its cable and the router's port"
+                                       : fmt::format("run `ip link set {} up`", interface.name)));
+  }
+  if (mss > topology.get_max_mss()) {
+    problems.push_back(fmt::format(
+        "the keyring announces MSS {}, but {} carries at most {}; raise its MTU, or rotate to a lower --mss",
+        mss, interface.name, topology.get_max_mss()));
   }
   return problems;
 }

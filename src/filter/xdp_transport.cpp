@@ -4,6 +4,7 @@
 #include "base/errors.hpp"
 #include "filter/transport.hpp"
 #include "filter/xdp_attachment.hpp"
+#include "filter/xdp_driver_features.hpp"
 #include "filter/xdp_link_monitor.hpp"
 #include "filter/xdp_requirements.hpp"
 #include "keyring/watcher.hpp"
@@ -88,6 +89,19 @@ class XdpTransport final : public FilterTransport {
     node.add_status_section("max_mss", [this] { return monitor_->get_report().topology.get_max_mss(); });
     node.add_traffic_source([this](TrafficCounts& totals) { program_->add_traffic_counts(totals); });
     add_metrics(node.get_metrics());
+  }
+
+  void check_host(const NodeConfig& config, HostCheck& check) override {
+    check.add_problems(find_missing_capabilities());
+    const bool can_load = check.problems.empty();
+    Topology topology;
+    if (!check.run_step([&] { topology = read_topology(find_interface(interface_.name)); })) return;
+    check.add_problems(find_interface_problems(topology));
+    check.add_problems(find_link_problems(topology, check.read_keyring_mss(config.keyring).value_or(0)));
+    if (!find_stacking_problem(topology)) check.run_step([&] { check_driver_features(topology, check); });
+    check.run_step([&] { check_worker_count(topology, config.worker_count); });
+    check.run_step([&] { open_attached_program(topology.interface); });
+    if (can_load) check.run_step([&] { load_program(config.services, topology); });
   }
 
   uint64_t count_own_packets(Outcome outcome) const override {

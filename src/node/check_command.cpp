@@ -16,6 +16,7 @@ struct CheckArguments {
   std::vector<FileFormat> formats;
   std::string path;
   std::string role;
+  bool checks_host = false;
   bool prints_json = false;
 };
 
@@ -37,11 +38,20 @@ const FileFormat& select_format(const CheckArguments& arguments) {
 void run_check(const CheckArguments& arguments) try {
   const FileFormat& format = select_format(arguments);
   format.load_file(arguments.path);
-  if (arguments.prints_json) {
-    print_json_line({{"file", arguments.path}, {"valid", true}, {"role", format.role}});
-  } else {
-    fmt::print("{}: valid {}\n", arguments.path, format.description);
+  if (arguments.checks_host && !format.check_host) {
+    throw InputError(fmt::format("--host needs a filter's or a server's configuration, not the {} {}",
+                                 format.description, arguments.path));
   }
+  const std::optional<HostCheck> host =
+      arguments.checks_host ? std::optional(format.check_host()) : std::nullopt;
+  if (arguments.prints_json) {
+    nlohmann::json result = {{"file", arguments.path}, {"valid", true}, {"role", format.role}};
+    if (host) result["host"] = host->to_json();
+    print_json_line(result);
+  } else {
+    fmt::print("{}: valid {}\n{}", arguments.path, format.description, host ? host->format_text() : "");
+  }
+  if (host && !host->are_all_protectable()) throw CLI::RuntimeError(kExitFailure);
 } catch (const InputError& error) {
   if (arguments.prints_json) {
     print_json_line({{"file", arguments.path}, {"valid", false}, {"error", error.what()}});
@@ -57,10 +67,13 @@ void add_check_command(CLI::App& app, std::vector<FileFormat> formats) {
 
   const auto arguments = std::make_shared<CheckArguments>();
   arguments->formats = std::move(formats);
-  CLI::App& check = *app.add_subcommand("check", "Validate a file without starting a node");
+  CLI::App& check =
+      *app.add_subcommand("check", "Validate a file, and with --host this host, without starting a node");
   check.add_option("file,--config", arguments->path, "The file to validate")->type_name("FILE");
   check.add_option("--role", arguments->role, "What the file is for (default: from its name or keys)")
       ->check(CLI::IsMember(roles));
+  check.add_flag("--host", arguments->checks_host,
+                 "Also say whether this host can protect each service, and the fix. Attaches nothing");
   check.add_flag("--json", arguments->prints_json, "Print the result as JSON");
   check.callback([arguments] {
     if (arguments->path.empty()) throw CLI::RequiredError("a file");  // required() would name --config

@@ -47,11 +47,11 @@ CLI::App& add_daemon_command(CLI::App& app, const std::string& name, const std::
 std::vector<FileFormat> get_daemon_formats() {
   std::vector<FileFormat> formats;
   for (DaemonCommand& command : get_daemon_commands()) {
-    formats.push_back(
-        {.role = command.name,
-         .description = command.name + " configuration",
-         .has_key = [&command](std::string_view key) { return command.options.has_key(key); },
-         .load_file = [&command](const std::string& path) { command.options.load_file(path); }});
+    formats.push_back({.role = command.name,
+                       .description = command.name + " configuration",
+                       .has_key = [&command](std::string_view key) { return command.options.has_key(key); },
+                       .load_file = [&command](const std::string& path) { command.options.load_file(path); },
+                       .check_host = [&command] { return command.daemon->check_host(); }});
   }
   return formats;
 }

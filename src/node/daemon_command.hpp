@@ -16,6 +16,8 @@ class Daemon {
   virtual void declare_options(OptionSet& options) = 0;
   // Called once the options are loaded. Returns when the node has stopped.
   virtual void run() = 0;
+  // Called instead of run. Must change nothing on the host, where the daemon may be running.
+  virtual HostCheck check_host() { return HostCheck(ServiceSet{}); }
 };
 
 // Adds the subcommand `name`, with the daemon's flags and --config, and returns it.

@@ -105,6 +105,14 @@ void add_status_sections(Node& node, const BackendConfig& config, const Interfac
   });
 }
 
+Problems check_loading_requirements() {
+  utsname system{};
+  uname(&system);
+  Problems problems = check_kernel_release(system.release);
+  append_problems(problems, check_capabilities());
+  return problems;
+}
+
 }  // namespace
 
 void validate_public_endpoints(const BackendConfig& config) {
@@ -129,12 +137,29 @@ void validate_public_endpoints(const BackendConfig& config) {
   }
 }
 
+HostCheck check_server_host(const BackendConfig& config) {
+  HostCheck check(config.node.services);
+  check.add_problems(check_loading_requirements());
+  const bool can_load = check.problems.empty();
+  Interface interface;
+  if (!check.run_step([&] { interface = find_server_interface(config.interface_name); })) return check;
+  if (can_load) check.run_step([&] { const Programs programs(interface); });
+
+  LiveKeys keys{};
+  if (const std::optional<uint16_t> mss = check.read_keyring_mss(config.node.keyring))
+    keys.keys[keys.count++].server.mss = *mss;
+  check.run_step([&] {
+    const HostReport report = HostInspector(interface).inspect_host(config.node.services, keys);
+    check.add_problems(report.problems);
+    for (size_t position = 0; position < report.services.size(); ++position)
+      check.services[position].problems = report.services[position].problems;
+  });
+  return check;
+}
+
 void run_backend(const BackendConfig& config) {
   const Interface interface = find_server_interface(config.interface_name);
-  utsname system{};
-  uname(&system);
-  Problems problems = check_kernel_release(system.release);
-  append_problems(problems, check_capabilities());
+  Problems problems = check_loading_requirements();
   append_problems(problems, check_sysctls());
   require_no_problems(problems);
 

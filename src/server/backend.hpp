@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "node/node_config.hpp"
+#include "node/host_check.hpp"
 
 namespace syntick::kernel {
 
@@ -19,6 +19,9 @@ struct BackendConfig {
 
 // Throws InputError unless `config.public_endpoints` fits the services.
 void validate_public_endpoints(const BackendConfig& config);
+
+// What would prevent a start or readiness. Loads the BPF programs, but does not attach them.
+HostCheck check_server_host(const BackendConfig& config);
 
 // Checks the host, then serves until a signal or `syntick server detach` stops the node. The BPF programs
 // stay attached after a signal.

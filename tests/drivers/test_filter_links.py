@@ -9,9 +9,10 @@ from scapy.layers.inet import IP, TCP
 from scapy.layers.l2 import Dot1Q, Ether
 
 from drivers.test_filter_drivers import CONFIGURATIONS, check_handshakes
-from drivers.testbed import SERVICE_ADDRESSES, SERVICE_PORT
+from drivers.testbed import SERVICE_ADDRESSES, SERVICE_PORT, SERVICES
 from drivers.traffic import keep_sessions_busy
 from support.frames import ETH_P_ALL, PACKET_AUXDATA, PACKET_IGNORE_OUTGOING, SOL_PACKET, restore_vlan_tag
+from support.processes import SYNTICK
 from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = [pytest.mark.root, pytest.mark.drivers]
@@ -19,6 +20,7 @@ pytestmark = [pytest.mark.root, pytest.mark.drivers]
 # Shorter than the heartbeat timeout, so the SYNs wait for the worker.
 PAUSE_DURATION_S = 0.04
 BURST_SYN_COUNT = 400
+IGB_MAX_XDP_MTU = 3046
 
 
 def start_nodes(testbed, mode):
@@ -103,6 +105,16 @@ def test_unsuitable_interfaces_are_refused_with_their_fix(boot_testbed):
     guest.run_ip(f"link set {bond} mtu 9000")
     error = get_refusal(bond)
     assert "buffer size is too small" in error and f"ip link set {bond} mtu 1500" in error
+
+    # `check --host` predicts the driver's limit without an attachment.
+    (guest.directory / "filter.toml").write_text(f'interface = "{bond}"\nservice = ["{SERVICES[0]}"]\n')
+    check_command = [SYNTICK, "check", "--host", guest.shared_directory / "filter.toml"]
+    guest.run_ip(f"link set {bond} mtu {IGB_MAX_XDP_MTU + 1}")
+    assert f"above MTU {IGB_MAX_XDP_MTU}" in guest.run_command(*check_command, expected_code=1)
+    guest.run_ip(f"link set {bond} mtu {IGB_MAX_XDP_MTU}")
+    testbed.wait_for_carrier("filter")
+    guest.run_command(*check_command)
+    testbed.start_node("filter")
 
 
 def test_tags_are_kept_and_a_late_worker_costs_no_session_frame(boot_testbed):

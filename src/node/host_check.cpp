@@ -1,0 +1,63 @@
+#include "node/host_check.hpp"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+namespace syntick {
+
+HostCheck::HostCheck(const ServiceSet& service_set) {
+  for (const Service& service : list_services(service_set)) services.push_back({service});
+}
+
+void HostCheck::add_problems(const std::vector<std::string>& more) {
+  problems.insert(problems.end(), more.begin(), more.end());
+}
+
+bool HostCheck::run_step(const std::function<void()>& check) try {
+  check();
+  return true;
+} catch (const std::runtime_error& error) {
+  problems.emplace_back(error.what());
+  return false;
+}
+
+std::optional<uint16_t> HostCheck::read_keyring_mss(const KeyringSourceOptions& source) try {
+  uint16_t mss = 0;
+  for (const BaseKey& key : open_keyring_source(source)->read_keyring().keys) {
+    if (key.role != KeyRole::kPrevious) mss = std::max<uint16_t>(mss, key.parameters.server.mss);
+  }
+  return mss;
+} catch (const std::runtime_error& error) {
+  omissions.push_back(fmt::format("whether the MTU fits the keyring's MSS: {}", error.what()));
+  return std::nullopt;
+}
+
+bool HostCheck::are_all_protectable() const {
+  return std::ranges::all_of(services, [this](const ServiceResult& result) { return is_protectable(result); });
+}
+
+std::string HostCheck::format_text() const {
+  std::string text;
+  for (const std::string& problem : problems) text += fmt::format("host: {}\n", problem);
+  for (const ServiceResult& result : services) {
+    text += fmt::format("{}: {} be protected{}\n", format_service(result.service),
+                        is_protectable(result) ? "can" : "cannot", problems.empty() ? "" : " on this host");
+    for (const std::string& problem : result.problems) text += fmt::format("  {}\n", problem);
+  }
+  for (const std::string& omission : omissions) text += fmt::format("not checked: {}\n", omission);
+  return text;
+}
+
+nlohmann::json HostCheck::to_json() const {
+  nlohmann::json results = nlohmann::json::array();
+  for (const ServiceResult& result : services) {
+    results.push_back({{"service", format_service(result.service)},
+                       {"protectable", is_protectable(result)},
+                       {"problems", result.problems}});
+  }
+  return {{"problems", problems}, {"not_checked", omissions}, {"services", results}};
+}
+
+}  // namespace syntick
