@@ -24,10 +24,19 @@ underscores or dashes. A flag overrides its key. An unknown key is an error. *sy
 	management address.
 
 *workers*
-	The number of threads that answer SYNs. The default is 1 for a filter, and half the CPUs, from 1 to 4, for a server.
+	The number of threads that answer SYNs. The default is 1. A server ignores it.
 
 *interface*
 	The interface that receives the services' packets. A server needs it. A filter needs it or *tunnel_listen*.
+
+*syn_cookies*
+	When a server answers SYNs with cookies: *auto*, the default, under a flood only, or *always*.
+
+*public_address*
+	For a server behind destination NAT: the address and port that clients connect to, one for each service.
+
+*key_lease_s*
+	The seconds for which a server's cookies keep working without its process. The default is 960.
 
 *tunnel_listen*, *tunnel_peer*
 	A filter's UDP address, and the prefixes of the routers that it serves. The default peer is loopback.

@@ -53,16 +53,23 @@ struct DetachArguments {
   std::string interface_name;
   double drain_time_s = 120;
   bool is_forced = false;
+  bool is_dry_run = false;
 };
 
 void run_detach(const DetachArguments& arguments) {
   const Interface interface = find_any_interface(arguments.interface_name);
   kernel::require_no_problems(kernel::check_capabilities());
-  const bool was_attached =
-      arguments.is_forced
-          ? kernel::force_detach(interface)
-          : kernel::drain_and_detach(interface, std::chrono::duration<double>(arguments.drain_time_s));
-  fmt::print("{}: {}\n", interface.name, was_attached ? "detached" : "not attached");
+  const bool is_attached = kernel::is_attached(interface);
+  if (!is_attached || arguments.is_dry_run) {
+    fmt::print("{}: {}\n", interface.name, is_attached ? "attached" : "not attached");
+    return;
+  }
+  if (arguments.is_forced) {
+    kernel::force_detach(interface);
+  } else {
+    kernel::drain_and_detach(interface, std::chrono::duration<double>(arguments.drain_time_s));
+  }
+  fmt::print("{}: detached\n", interface.name);
 }
 
 void add_detach_command(CLI::App& server) {
@@ -78,6 +85,7 @@ void add_detach_command(CLI::App& server) {
       ->check(CLI::Range(0.1, 3600.0))
       ->capture_default_str();
   detach.add_flag("--force", arguments->is_forced, "Detach at once; handshakes in flight are reset");
+  detach.add_flag("--dry-run", arguments->is_dry_run, "Only print whether the interface is attached");
   detach.callback([arguments] { run_detach(*arguments); });
 }
 

@@ -24,6 +24,22 @@ void attach_program(uint32_t interface_index, int program, uint32_t flags, int o
                    "attach the tcx ingress program");
 }
 
+bool apply_to_version_0_1_filter(uint32_t interface_index, auto call_libbpf) {
+  bpf_tc_hook hook{};
+  hook.sz = sizeof(hook);
+  hook.ifindex = static_cast<int>(interface_index);
+  hook.attach_point = BPF_TC_INGRESS;
+  bpf_tc_opts options{};
+  options.sz = sizeof(options);
+  options.handle = 0x5359;
+  options.priority = 1;
+  // Failure is the normal case, so libbpf's warning is suppressed.
+  const libbpf_print_fn_t print_message = libbpf_set_print(nullptr);
+  const int result = call_libbpf(&hook, &options);
+  libbpf_set_print(print_message);
+  return result == 0;
+}
+
 }  // namespace
 
 std::vector<uint32_t> list_ingress_program_ids(uint32_t interface_index) {
@@ -60,20 +76,12 @@ void detach_program(uint32_t interface_index, int program) {
                    "detach the tcx ingress program");
 }
 
-bool remove_version_0_1_filter(uint32_t interface_index) {
-  bpf_tc_hook hook{};
-  hook.sz = sizeof(hook);
-  hook.ifindex = static_cast<int>(interface_index);
-  hook.attach_point = BPF_TC_INGRESS;
-  bpf_tc_opts options{};
-  options.sz = sizeof(options);
-  options.handle = 0x5359;
-  options.priority = 1;
-  // Failure is the normal case, so libbpf's warning is suppressed.
-  const libbpf_print_fn_t print_message = libbpf_set_print(nullptr);
-  const int result = bpf_tc_detach(&hook, &options);
-  libbpf_set_print(print_message);
-  return result == 0;
+bool has_version_0_1_filter(uint32_t interface_index) {
+  return apply_to_version_0_1_filter(interface_index, bpf_tc_query);
+}
+
+void remove_version_0_1_filter(uint32_t interface_index) {
+  apply_to_version_0_1_filter(interface_index, bpf_tc_detach);
 }
 
 }  // namespace syntick::kernel

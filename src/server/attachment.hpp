@@ -20,8 +20,8 @@ void attach_first(uint32_t interface_index, int program);
 void replace_program(uint32_t interface_index, int old_program, int new_program);
 void detach_program(uint32_t interface_index, int program);
 
-// Removes the cls_bpf filter that version 0.1 leaves attached, which drops every SYN without its process.
-// Returns false if there is none.
-bool remove_version_0_1_filter(uint32_t interface_index);
+// The cls_bpf filter that version 0.1 leaves attached, which drops every SYN without its process.
+bool has_version_0_1_filter(uint32_t interface_index);
+void remove_version_0_1_filter(uint32_t interface_index);
 
 }  // namespace syntick::kernel

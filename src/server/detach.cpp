@@ -47,11 +47,20 @@ class Drain {
 
 }  // namespace
 
-bool drain_and_detach(const Interface& interface, std::chrono::duration<double> drain_time) {
+bool is_attached(const Interface& interface) {
+  return !open_steering_programs(interface.index).empty() || has_version_0_1_filter(interface.index);
+}
+
+void drain_and_detach(const Interface& interface, std::chrono::duration<double> drain_time) {
   const std::vector<FileDescriptor> programs = open_steering_programs(interface.index);
   const std::shared_ptr<SharedState> state =
       programs.empty() ? nullptr : map_program_state(programs[0].get());
-  if (state == nullptr || !has_key_lease(*state)) return force_detach(interface);  // it accepts no cookie
+  if (state == nullptr) {
+    throw std::runtime_error(
+        "not detached: the attached programs are from another version; restart `syntick server`, or pass "
+        "--force");
+  }
+  if (!has_key_lease(*state)) return force_detach(interface);  // it accepts no cookie
 
   fmt::print(stderr, "{}: draining for {} s\n", interface.name, drain_time.count());
   const auto start_time = std::chrono::steady_clock::now();
@@ -70,16 +79,16 @@ bool drain_and_detach(const Interface& interface, std::chrono::duration<double> 
     }
   }
   drain.extend_deadline(kFinalDrainStepMs);
-  return force_detach(interface);
+  force_detach(interface);
 }
 
-bool force_detach(const Interface& interface) {
+void force_detach(const Interface& interface) {
   const std::vector<FileDescriptor> programs = open_steering_programs(interface.index);
   for (const FileDescriptor& program : programs) {
     detach_program(interface.index, program.get());
     if (const auto state = map_program_state(program.get())) std::atomic_ref(state->is_detached).store(1);
   }
-  return remove_version_0_1_filter(interface.index) || !programs.empty();
+  remove_version_0_1_filter(interface.index);
 }
 
 }  // namespace syntick::kernel

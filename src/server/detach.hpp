@@ -7,13 +7,13 @@
 
 namespace syntick::kernel {
 
-// Both return false if nothing was attached.
+bool is_attached(const Interface& interface);
 
 // Lets Linux answer SYNs for `drain_time`, while the program still accepts the cookies already issued, and
 // then detaches. Throws, with the service restored, if cookies still arrive in the second half of that time.
-bool drain_and_detach(const Interface& interface, std::chrono::duration<double> drain_time);
+void drain_and_detach(const Interface& interface, std::chrono::duration<double> drain_time);
 
 // Detaches at once. Linux resets the completion of every cookie in flight.
-bool force_detach(const Interface& interface);
+void force_detach(const Interface& interface);
 
 }  // namespace syntick::kernel

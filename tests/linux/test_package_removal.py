@@ -8,7 +8,7 @@ import pytest
 from linux.namespace import Namespace
 from support.frames import FILTER_INTERFACE, FilterLink
 from support.kernel_host import INTERFACE, KernelHost
-from support.processes import REPOSITORY_DIRECTORY, run_command, run_syntick
+from support.processes import REPOSITORY_DIRECTORY, SYNTICK, run_command, run_syntick
 
 pytestmark = pytest.mark.root
 
@@ -17,7 +17,8 @@ def check_removal_needs_detach(role, interface, root_directory):
     def run_prerm(action, **options):
         # With DPKG_ROOT, the script leaves this machine's units alone.
         return run_command("sh", REPOSITORY_DIRECTORY / "packaging/debian/syntick.prerm", action,
-                           env={**os.environ, "DPKG_ROOT": str(root_directory)}, **options)
+                           env={**os.environ, "DPKG_ROOT": str(root_directory),
+                                "PATH": f"{os.path.dirname(SYNTICK)}:{os.environ['PATH']}"}, **options)
 
     assert f"syntick {role} detach --interface {interface}`" in run_prerm("remove", expected_code=1).stderr
     run_prerm("upgrade")

@@ -73,8 +73,8 @@ NFTABLES_CASES = [
     (make_table("jump other", declarations=f"chain other {{ {SYN} drop; }}"), ALL),
     (make_table("udp dport 53 jump other", declarations=f"chain other {{ {SYN} drop; }}"), set()),
     (make_table(f"jump other; {SYN} drop", declarations="chain other { accept; }"), set()),
-    (make_table(f"jump other; {SYN} drop", declarations="chain other { ip saddr 198.18.0.1 return; accept; }"),
-     IPV4),
+    (make_table(f"jump other; {SYN} drop",
+                declarations="chain other { ip saddr 198.18.0.1 return; accept; }"), IPV4),
     (make_table("ct state vmap { established : accept, new : jump other }",
                 declarations=f"chain other {{ {SYN} drop; }}"), ALL),
     (make_table("tcp dport vmap { 22 : jump other }", declarations=f"chain other {{ {SYN} drop; }}"), set()),
@@ -141,8 +141,7 @@ def test_nftables_rules(host, find_affected_services):
 @pytest.mark.parametrize("program", ["iptables-nft", "iptables-legacy"])
 def test_iptables_rules(host, find_affected_services, program):
     for commands, expected_services in IPTABLES_CASES:
-        for command in [f"-t {table} {action}" for table in ("filter", "raw", "nat") for action in ("-F", "-X")]:
-            host.server.run_command(program, "--wait", *command.split())
-        for command in ["-A INPUT -i lo -j ACCEPT", *commands]:
+        flushes = [f"-t {table} {action}" for table in ("filter", "raw", "nat") for action in ("-F", "-X")]
+        for command in [*flushes, "-A INPUT -i lo -j ACCEPT", *commands]:
             host.server.run_command(program, "--wait", *command.split())
         assert find_affected_services() == expected_services, commands
