@@ -7,11 +7,11 @@ import os
 import pathlib
 import re
 import shutil
-import subprocess
 import sys
 import tempfile
 
 from harness.host import REPOSITORY_ROOT
+from harness.processes import run_command
 
 CACHE_DIRECTORY = pathlib.Path(os.environ.get("SYNTICK_GUEST_CACHE", REPOSITORY_ROOT / ".cache/guests"))
 
@@ -25,15 +25,12 @@ ARCHIVE_KEYRING = "/usr/share/keyrings/debian-archive-keyring.gpg"
 
 
 def _run_command(*command, **options):
-    result = subprocess.run([str(word) for word in command], capture_output=True, **options)
-    if result.returncode != 0:
-        raise RuntimeError(f"{result.args} exited with {result.returncode}: {result.stderr.decode()}")
-    return result.stdout
+    return run_command(*command, timeout_s=None, **options).stdout
 
 
 def _find_debian_mirror():
     # `apt-get update --print-uris` works before the host has downloaded any index.
-    uris = _run_command("apt-get", "update", "--print-uris").decode()
+    uris = _run_command("apt-get", "update", "--print-uris")
     match = re.search(r"^'(\S+)/dists/(bookworm|trixie|stable|oldstable)/InRelease'", uris, re.MULTILINE)
     if not match:
         raise RuntimeError("the host's apt sources name no Debian mirror to download the guest kernels from")
@@ -64,7 +61,7 @@ class _PrivateApt:
         self.run_apt("apt-get", "update", "--error-on=any")
 
     def run_apt(self, program, *arguments):
-        return _run_command(program, *self._options, *arguments, cwd=self._archive_directory).decode()
+        return _run_command(program, *self._options, *arguments, cwd=self._archive_directory)
 
     def extract_packages(self, output_directory):
         for path in self._archive_directory.glob("*.deb"):
@@ -139,13 +136,13 @@ def build_initramfs(kernel_name):
         dependencies = _run_command(*get_tool_command("modprobe"), "--dirname", kernel, "--set-version",
                                     release, "--config", os.devnull, "--show-depends", "--all", *BOOT_MODULES)
         names = ["busybox", "init"]
-        for module in dict.fromkeys(re.findall(r"^insmod (\S+)", dependencies.decode(), re.MULTILINE)):
+        for module in dict.fromkeys(re.findall(r"^insmod (\S+)", dependencies, re.MULTILINE)):
             names.append(f"{len(names):02}.ko")
             open_module = lzma.open if module.endswith(".xz") else open
             with open_module(module, "rb") as source:
                 (root / names[-1]).write_bytes(source.read())
-        archive = _run_command(busybox, "cpio", "-o", "-H", "newc", input="\n".join(names).encode(), cwd=root)
-        (path / "initramfs").write_bytes(archive)
+        _run_command(busybox, "cpio", "-o", "-H", "newc", "-F", path / "initramfs", input="\n".join(names),
+                     cwd=root)
 
     digest = hashlib.sha256(init_path.read_bytes() + " ".join(BOOT_MODULES).encode()).hexdigest()[:12]
     return _get_cached_directory(f"initramfs-{release}-{digest}", populate_directory) / "initramfs"

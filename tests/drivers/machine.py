@@ -8,9 +8,9 @@ import socket
 import subprocess
 
 from drivers.guest import GUEST_SHARED_DIRECTORY, boot_guest
+from harness.admin import DEFAULT_ADMIN_PORT
 from support.waiting import wait_until
 
-ADMIN_PORT = 9765
 # Covers a boot on a busy host.
 REPLY_TIMEOUT_S = 300
 PROCESS_TIMEOUT_S = 60
@@ -51,7 +51,7 @@ class Machine:
 
 
 class Process:
-    """The status methods are for a node that listens on ADMIN_PORT."""
+    """The status methods are for a node that listens on DEFAULT_ADMIN_PORT."""
 
     def __init__(self, machine, process_id, log_path):
         self._machine, self._process_id, self._log_path = machine, process_id, log_path
@@ -75,7 +75,7 @@ class Process:
     def request_path(self, path):
         """Return the HTTP status, which is None before the node listens, and the body."""
         assert self.get_exit_code() is None, f"exit code {self.get_exit_code()}: {self.read_log()}"
-        return self._machine.call_agent("request_path", ADMIN_PORT, path)
+        return self._machine.call_agent("request_path", DEFAULT_ADMIN_PORT, path)
 
     def is_ready(self):
         return self.request_path("/ready")[0] == 200

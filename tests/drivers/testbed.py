@@ -10,7 +10,8 @@ import socket
 
 from drivers.capture import SessionCapture
 from drivers.guest import Card
-from drivers.machine import ADMIN_PORT, get_script_command, start_guest_machine, start_namespace_machine
+from drivers.machine import get_script_command, start_guest_machine, start_namespace_machine
+from harness.admin import DEFAULT_ADMIN_PORT
 from harness.frames import prepare_filter_link
 from harness.namespace import Namespace, add_veth
 from support.processes import SYNTICK, run_syntick
@@ -145,7 +146,7 @@ class Testbed:
         return [SYNTICK, role, "--config", machine.shared_directory / f"{role}.toml",
                 "--interface", interface or self.interfaces[role],
                 "--keyring", machine.shared_directory / "keyring.toml",
-                "--admin-listen", f"127.0.0.1:{ADMIN_PORT}",
+                "--admin-listen", f"127.0.0.1:{DEFAULT_ADMIN_PORT}",
                 *(f"--service={service}" for service in SERVICES)]
 
     def start_node(self, role, *arguments, configuration="", wait_for_ready=True):
