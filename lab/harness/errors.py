@@ -3,3 +3,7 @@
 
 class LabError(RuntimeError):
     """The run cannot continue."""
+
+
+class InputError(Exception):
+    """A scenario, inventory or argument that cannot be used."""

@@ -6,14 +6,13 @@ import os
 import pathlib
 import subprocess
 
-from harness.host import get_usable_core_count
+from harness.command_line import EXIT_CODES, parse_scale, run_main
+from harness.errors import LabError
+from harness.host import REPOSITORY_ROOT, get_usable_core_count
 from linux.network import MAX_SERVER_COUNT
 from linux.placement import assign_cpus
 from linux.stages import FULL_CONNECTION_RATE, STAGES, start_fleet
 from linux.testbed import Rates, Settings, Testbed
-from runner.cli import parse_scale, run_main
-from runner.process import REPOSITORY_ROOT, LabError
-from runner.report import EXIT_CODES
 
 FULL_SERVER_COUNT = 60
 FULL_SCALE_CORE_COUNT = 30

@@ -1,47 +1,23 @@
 """The command line of lab/run."""
 import argparse
-import math
-import signal
-import sys
-from collections.abc import Callable
 from pathlib import Path
 
+from harness.command_line import EXIT_CODES, parse_scale, run_main
 from harness.errors import LabError
 from runner.keyrings import make_shared_keyrings
 from runner.loader import load_scenario, scale_scenario
 from runner.machine import MachineRun
 from runner.placement import load_inventory
 from runner.records import RunSettings
-from runner.report import EXIT_CODES
 from runner.run import judge_directories, run_locally
 from runner.scenario import Scenario
-from runner.schema import InputError, require
+from runner.schema import require
 
 USAGE = """
   lab/run SCENARIO --output DIR [--scale F] [--packets-per-datagram N] [--set KEY=VALUE]...
   lab/run SCENARIO --output DIR --inventory FILE --machine NAME --start-time T --keyrings DIR [...]
   lab/run --make-keyrings DIR
   lab/run --judge DIR... --output DIR"""
-
-
-def run_main(main_function: Callable[[], int]) -> int:
-    """Turns errors into exit status 2, and SIGINT or SIGTERM into an orderly exit."""
-    signal.signal(signal.SIGINT, signal.default_int_handler)
-    signal.signal(signal.SIGTERM, lambda number, frame: signal.raise_signal(signal.SIGINT))
-    try:
-        return main_function()
-    except (InputError, LabError, OSError) as error:
-        print(f"error: {error}", file=sys.stderr)
-        return EXIT_CODES["invalid"]
-    except KeyboardInterrupt:
-        print("interrupted", file=sys.stderr)
-        return 128 + signal.SIGINT
-
-
-def parse_scale(text: str) -> float:
-    if not 0 < float(text) < math.inf:
-        raise argparse.ArgumentTypeError(f"{text} is not a positive number")
-    return float(text)
 
 
 def _parse_arguments() -> argparse.Namespace:

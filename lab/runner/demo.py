@@ -2,10 +2,10 @@
 import argparse
 from pathlib import Path
 
+from harness.command_line import EXIT_CODES, parse_scale, run_main
 from harness.host import get_usable_core_count
-from runner.cli import parse_scale, run_main
 from runner.loader import SCENARIO_DIRECTORY, SMALL_SAMPLE_OVERRIDES, load_scenario, scale_scenario
-from runner.report import EXIT_CODES, Report, format_optional, print_promises
+from runner.report import Report, format_optional, print_promises
 from runner.run import run_locally
 from runner.scenario import Scenario
 

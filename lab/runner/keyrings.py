@@ -6,11 +6,11 @@ from pathlib import Path
 from typing import get_args
 
 from harness.clock import write_atomically
+from harness.errors import InputError
 from harness.host import get_binary
 from harness.processes import run_command
 from runner.clock import NodeClock, RunClock
 from runner.scenario import RotationStep
-from runner.schema import InputError
 
 ROTATION_STEPS: tuple[RotationStep, ...] = get_args(RotationStep)
 # The steps that draw a random secret. All machines of a run need the same copies of them.

@@ -7,8 +7,9 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
+from harness.errors import InputError
 from runner.scenario import Event, Scenario
-from runner.schema import InputError, parse_document, read_toml, require
+from runner.schema import parse_document, read_toml, require
 
 SCENARIO_DIRECTORY = Path(__file__).resolve().parents[1] / "scenarios"
 LAB_NETWORKS = ("198.18.0.0/15", "240.0.0.0/4", "192.0.2.0/24", "2001:db8::/32")

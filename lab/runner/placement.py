@@ -5,9 +5,10 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated
 
+from harness.errors import InputError
 from harness.host import get_own_loopback_address
 from runner.scenario import NOT_EMPTY, ROLES, Count, PositiveCount, Role, Scenario
-from runner.schema import InputError, Range, parse_document, read_toml, require
+from runner.schema import Range, parse_document, read_toml, require
 from runner.sizing import compute_worker_counts
 
 

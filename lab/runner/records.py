@@ -5,10 +5,11 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+from harness.errors import InputError
 from harness.host import get_usable_core_count
 from runner.placement import Inventory
 from runner.scenario import Role, RotationStep, Scenario
-from runner.schema import InputError, make_document, parse_document
+from runner.schema import make_document, parse_document
 
 RECORD_FILE_NAME = "machine.json"
 

@@ -16,8 +16,6 @@ from runner.results import Results
 from runner.schema import make_document
 from runner.series import compute_counter_rates, compute_node_rates, format_count
 
-EXIT_CODES = {"passed": 0, "failed": 1, "invalid": 2}
-
 
 @dataclass
 class TimeSeries:

@@ -2,11 +2,10 @@
 import argparse
 from pathlib import Path
 
+from harness.command_line import EXIT_CODES, parse_scale, run_main
 from harness.errors import LabError
 from harness.host import REPOSITORY_ROOT, get_usable_core_count
-from runner.cli import parse_scale, run_main
 from runner.loader import SCENARIO_DIRECTORY, load_scenario, scale_scenario
-from runner.report import EXIT_CODES
 from runner.run import run_locally
 from runner.schema import require
 from runner.sizing import estimate_required_core_count

@@ -8,11 +8,9 @@ import types
 from pathlib import Path
 from typing import Annotated, Any, Literal, TypeVar, Union, cast, get_args, get_origin, get_type_hints
 
+from harness.errors import InputError
+
 Schema = TypeVar("Schema")
-
-
-class InputError(Exception):
-    """A scenario, inventory or argument that cannot be used."""
 
 
 @dataclasses.dataclass(frozen=True)

@@ -10,15 +10,16 @@ import socket
 import threading
 import time
 
-from linux.namespace import Namespace
+from harness.frames import FrameFlood
+from harness.inventory import write_inventory
+from harness.namespace import Namespace
+from harness.plans import make_flood_plan
 from linux.network import FLOOD_PREFIXES, GENERATOR_INTERFACE, NODE_INTERFACE, SERVICE_ADDRESSES, Network
 from linux.placement import assign_cpus
 from linux.router import EXAMPLE_DIRECTORY, FILTER_TABLE
-from linux.xdp import FrameFlood
-from harness.clock import remove_libfaketime_files
+from harness.clock import FakeClock, remove_libfaketime_files
 
 from audit.socket_clients import serve_slowly
-from support.clock import FakeClock
 from support.kernel_host import SERVICE_PORT, Application
 from support.lab_programs import LabProgram, Router
 from support.processes import SYNTICK, SYNTICK_LAB, NodeLauncher, parse_endpoint, run_syntick
@@ -71,18 +72,13 @@ class Deployment(contextlib.ExitStack):
             self.start_node(name)
         publish_command = (f'cd {self._directory} && for name in $SYNTICK_NODES; do '
                            'cp "$SYNTICK_KEYRING" $name.copy && mv $name.copy $name.keyring; done')
-        self._inventory_path.write_text(f"publish_command = '{publish_command}'\n" + "".join(
-            f'[[node]]\nname = "{name}"\nrole = "{name[:-1]}"\nadmin = "{node.admin}"\n'
-            for name, node in self.nodes.items()))
-
-    def _make_clock_prefix(self, name):
-        return ["env", *(f"{key}={value}" for key, value in self.clocks[name].environment.items())]
+        tables = [{"name": name, "role": name[:-1], "admin": node.admin} for name, node in self.nodes.items()]
+        write_inventory(self._inventory_path, tables, publish_command=publish_command)
 
     def _make_flood_plan(self):
-        return {"duration_s": MAX_FLOOD_DURATION_S, "fleet": {"service_endpoints": NodeLauncher.SERVICES},
-                "clients": {"ipv6_fraction": 0.2, "source_prefixes": FLOOD_PREFIXES},
-                "flood": [{"kind": kind, "interval_s": [0, MAX_FLOOD_DURATION_S], "rate_pps": rate_pps}
-                          for kind, rate_pps in (("syn", self.SYN_RATE), ("ack", self.SYN_RATE // 20))]}
+        return make_flood_plan(NodeLauncher.SERVICES, MAX_FLOOD_DURATION_S,
+                               {"syn": self.SYN_RATE, "ack": self.SYN_RATE // 20},
+                               ipv6_fraction=0.2, source_prefixes=FLOOD_PREFIXES)
 
 
 class TunnelDeployment(Deployment):
@@ -134,8 +130,8 @@ class TunnelDeployment(Deployment):
         program = ([SYNTICK, "filter", "--workers", self.WORKER_COUNT] if name == FILTER
                    else [SYNTICK_LAB, "server", "--app", "echo"])
         number = list(CLOCK_OFFSETS_S).index(name)
-        return [*self._make_clock_prefix(name), *program, "--tunnel-listen", f"127.0.0.1:{4000 + number}",
-                "--admin-listen", f"127.0.0.1:{9000 + number}"]
+        return [*self.clocks[name].make_command_prefix(), *program,
+                "--tunnel-listen", f"127.0.0.1:{4000 + number}", "--admin-listen", f"127.0.0.1:{9000 + number}"]
 
 
 class KernelDeployment(Deployment):
@@ -209,9 +205,11 @@ class KernelDeployment(Deployment):
 
     def _make_command(self, name):
         host = self._hosts[name]
-        filter_flags = ["--workers", len(self._placement.filter_cpus), f"--offload={str(self.IS_OFFLOAD).lower()}"]
-        return host.namespace.wrap_command(*self._make_clock_prefix(name), SYNTICK, name[:-1], "--interface",
-                                           NODE_INTERFACE, "--admin-listen", f"{host.addresses[0]}:9765",
+        filter_flags = ["--workers", len(self._placement.filter_cpus),
+                        f"--offload={str(self.IS_OFFLOAD).lower()}"]
+        return host.namespace.wrap_command(*self.clocks[name].make_command_prefix(), SYNTICK, name[:-1],
+                                           "--interface", NODE_INTERFACE,
+                                           "--admin-listen", f"{host.addresses[0]}:9765",
                                            *(filter_flags if name == FILTER else []))
 
 

@@ -4,9 +4,10 @@ import re
 
 import pytest
 
+from harness.errors import InputError
 from runner.loader import SCENARIO_DIRECTORY, load_scenario, parse_scenario, scale_scenario
 from runner.placement import load_inventory, make_local_inventory, place_nodes
-from runner.schema import InputError, make_document
+from runner.schema import make_document
 from runner.sizing import MIN_PINNED_FILTER_CORES, estimate_peak_cores
 
 DEMO_PATH = SCENARIO_DIRECTORY / "demo.toml"

@@ -3,6 +3,7 @@
 import json
 import time
 
+from harness.plans import make_flood_plan
 from harness.processes import EventProcess
 from support.processes import SYNTICK_LAB, NodeLauncher
 from support.waiting import TIMEOUT_S
@@ -37,10 +38,7 @@ class SynFlood(LabProgram):
 
     def __init__(self, directory, tunnel, rate_pps, duration_s, *arguments):
         plan_path = directory / "flood-plan.json"
-        plan_path.write_text(json.dumps({
-            "duration_s": duration_s,
-            "fleet": {"service_endpoints": NodeLauncher.SERVICES},
-            "clients": {"ipv6_fraction": 0.1},
-            "flood": [{"kind": "syn", "interval_s": [0, duration_s], "rate_pps": rate_pps}]}))
+        plan = make_flood_plan(NodeLauncher.SERVICES, duration_s, {"syn": rate_pps}, ipv6_fraction=0.1)
+        plan_path.write_text(json.dumps(plan))
         super().__init__("flood", "--plan", plan_path, "--router", tunnel, *arguments)
         self.send_command("start", monotonic_ns=time.monotonic_ns())

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from support.clock import FakeClock
+from harness.clock import FakeClock
 from support.fleet import STEPS, Fleet, parse_events, wait_for_generation
 from support.processes import run_syntick
 from support.waiting import TIMEOUT_S, wait_until
