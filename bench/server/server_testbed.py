@@ -2,143 +2,151 @@
 
   lab-flood   --- port-flood   \\
                                 bridge --- port-server --- lab-server
-  lab-clients --- port-clients /
+  the clients --- port-clients /
 
-The server's receive path and the bridge's return path have NAPI threads on their own cores, so that no core
-of the server is charged for another host's work.
+Each direction of the server's link is received on its own cores, so that no core of the server is charged
+for another host's work.
 """
 
 import contextlib
-import http.client
-import json
+import itertools
 import os
 import pathlib
-import subprocess
 import tempfile
 import time
 from collections.abc import Iterator
-from typing import Any
 
-from linux.namespace import Namespace, add_veth
+from harness.admin import DEFAULT_ADMIN_PORT, fetch_status
+from harness.frames import FrameFlood
+from harness.host import BIN_DIRECTORY
+from harness.launcher import Launcher
+from harness.namespace import Namespace, add_veth
+from harness.processes import run_command
+from harness.waiting import wait_until
+from linux.attempts import IPV6_FRACTION
 from linux.napi import start_polling_threads
-from linux.xdp import FrameFlood
+from linux.network import CLIENT_PREFIXES, FLOOD_PREFIXES, GENERATOR_INTERFACE, SERVICES
+from linux.placement import set_receive_cpus
 
-PORT = 443
-SERVICES = (f"192.0.2.1:{PORT}", f"[2001:db8::1]:{PORT}")
-IPV6_FRACTION = 0.1
-START_TIMEOUT_S = 10
+HOST_CPU_COUNT = 3  # of the server, for nginx, the receive path and syntick together
+GENERATOR_CPU_COUNT = 3
+RETURN_CPU_COUNT = 4
+MIN_CLIENT_CPU_COUNT, MAX_CLIENT_CPU_COUNT = 4, 8
+MIN_CPU_COUNT = HOST_CPU_COUNT + GENERATOR_CPU_COUNT + RETURN_CPU_COUNT + MIN_CLIENT_CPU_COUNT
+ADMIN_ENDPOINT = f"127.0.0.1:{DEFAULT_ADMIN_PORT}"
+SERVER_INTERFACE, SERVER_PORT = "lab-server", "port-server"
 NGINX_CONFIGURATION = f"""
-daemon off; pid nginx.pid; worker_processes 2;
+daemon off; pid nginx.pid; worker_processes {HOST_CPU_COUNT}; worker_rlimit_nofile 16384;
 events {{ worker_connections 8192; }}
 http {{
-  access_log off; keepalive_timeout 0;
-  server {{ listen [::]:{PORT} ipv6only=off reuseport backlog=4096; return 200 "ok"; }}
+  access_log off; client_max_body_size 0;
+  server {{
+    listen 80 reuseport backlog=4096; listen [::]:80 reuseport backlog=4096;
+    location ~ ^/echo/(.*) {{ return 200 "$1 $remote_addr"; }}
+  }}
 }}
 """
 
 
-@contextlib.contextmanager
-def run_process(namespace: Namespace, cpus: list[int], *command: object) -> Iterator[subprocess.Popen[str]]:
-    pinned_command = namespace.wrap_command("taskset", "--cpu-list", ",".join(map(str, cpus)), *command)
-    with subprocess.Popen(pinned_command, stdout=subprocess.PIPE, text=True) as process:
-        try:
-            yield process
-        finally:
-            process.terminate()
-
-
 class Testbed(contextlib.ExitStack):
-    def __init__(self, bin_directory: pathlib.Path, cpus: list[int], queue_count: int,
-                 generator_count: int, process_cpu_count: int = 1) -> None:
-        """`queue_count` is the number of receive queues of the server, each with a core."""
+    """`syntick` is the program to measure. The load comes from the `syntick-lab` of BIN_DIRECTORY."""
+
+    def __init__(self, syntick: pathlib.Path, cpus: list[int]) -> None:
         super().__init__()
-        self.receive_cpus, bridge_cpus = cpus[:queue_count], cpus[queue_count:2 * queue_count]
-        other_cpus = cpus[2 * queue_count:]
-        self.process_cpus, load_cpus = other_cpus[:process_cpu_count], other_cpus[process_cpu_count:]
-        self._generator_cpus = load_cpus[:generator_count]
-        self.client_cpus = load_cpus[generator_count:-2]
-        os.sched_setaffinity(0, self.client_cpus)
-        self._bin_directory = bin_directory
-        self._directory = pathlib.Path(self.enter_context(tempfile.TemporaryDirectory()))
-        self._keyring_path = self._directory / "keyring.toml"
-        subprocess.run([bin_directory / "syntick", "keys", "init", "--keyring", self._keyring_path],
-                       stdout=subprocess.DEVNULL, check=True)
+        self._syntick = syntick
+        self.failed_connection_count = 0
+        self.busy_shares: list[float] = []  # of the server's cores, in each run of clients
+        self.directory = pathlib.Path(self.enter_context(tempfile.TemporaryDirectory()))
+        self._keyring_path = self.directory / "keyring.toml"
+        run_command(syntick, "keys", "init", "--keyring", self._keyring_path)
         self.server, self.clients, self._generator, self._switch = (
             self.enter_context(Namespace()) for _ in range(4))
-        self._create_links(queue_count)
-        self._receive_thread_ids = self._pin_napi(self.server, "lab-server", self.receive_cpus)
-        self._pin_napi(self._switch, "port-server", bridge_cpus)
-        (self._directory / "nginx.conf").write_text(NGINX_CONFIGURATION)
-        self.enter_context(run_process(self.server, load_cpus[-2:], "nginx", "-p", self._directory,
-                                       "-c", "nginx.conf", "-e", "stderr"))
+        self.launcher = self.enter_context(Launcher(self.directory))
+        remaining_cpus = iter(cpus[::-1])  # the first CPUs take the machine's own interrupts
+        self.server.cpus, self._generator.cpus, self._switch.cpus, self.clients.cpus = (
+            list(itertools.islice(remaining_cpus, count))
+            for count in (HOST_CPU_COUNT, GENERATOR_CPU_COUNT, RETURN_CPU_COUNT, MAX_CLIENT_CPU_COUNT))
+        os.sched_setaffinity(0, list(remaining_cpus) or self.clients.cpus)
+        self._create_links()
+        (self.directory / "nginx.conf").write_text(NGINX_CONFIGURATION)
+        nginx = self.launcher.start_process("nginx", self.server, "nginx", "-p", self.directory,
+                                            "-c", "nginx.conf", "-e", "stderr")
+        self.callback(self.launcher.stop_process, nginx)  # a killed master would leave its workers
+        wait_until(lambda: self.server.run_command("ss", "-ltnH"), "nginx listens")
 
-    @contextlib.contextmanager
-    def run_syntick(self, cpus: list[int]) -> Iterator[None]:
-        command = [self._bin_directory / "syntick", "server"]
-        with run_process(self.server, cpus, *command, "--interface", "lab-server", "--keyring",
-                         self._keyring_path, *(f"--service={service}" for service in SERVICES)):
-            self._wait_until_ready()
-            yield
-        self.server.run_command(*command, "detach", "--interface", "lab-server", "--force")
+    def spread_receive_path(self) -> None:
+        """Receive in softirqs on all the server's cores, as with a NIC's queues. There is no GRO."""
+        for namespace, interface in ((self.server, SERVER_INTERFACE), (self._switch, SERVER_PORT)):
+            set_receive_cpus(namespace, interface, namespace.cpus)
 
-    @contextlib.contextmanager
-    def lower_receive_priority(self) -> Iterator[None]:
-        """On a shared core, leave the receive path only the time that the process does not use."""
-        [thread_id] = self._receive_thread_ids
+    def dedicate_receive_core(self) -> None:
+        """Receive in a polling thread on one core, in the time that syntick's process leaves there."""
+        self.server.cpus = self.server.cpus[:1]
+        for namespace, interface in ((self._switch, SERVER_PORT), (self.server, SERVER_INTERFACE)):
+            namespace.run_command("ethtool", "-K", interface, "gro", "on")  # gives a veth a NAPI instance
+            [thread_id], _ = start_polling_threads(namespace, interface)
+            os.sched_setaffinity(thread_id, namespace.cpus[:1])
         os.sched_setscheduler(thread_id, os.SCHED_IDLE, os.sched_param(0))
-        yield
-        os.sched_setscheduler(thread_id, os.SCHED_OTHER, os.sched_param(0))
-
-    def get_status(self) -> Any:
-        with self.server.enter(), contextlib.closing(http.client.HTTPConnection("127.0.0.1:9765")) as admin:
-            admin.request("GET", "/status")
-            return json.load(admin.getresponse())
 
     @contextlib.contextmanager
-    def run_flood(self, kind: str, rate_pps: float) -> Iterator[FrameFlood]:
+    def run_syntick(self) -> Iterator[None]:
+        process = self.launcher.start_process(
+            "syntick", self.server, self._syntick, "server", "--interface", SERVER_INTERFACE,
+            "--keyring", self._keyring_path, *(f"--service={service}" for service in SERVICES))
+        with self.server.enter():
+            wait_until(lambda: fetch_status(ADMIN_ENDPOINT).get("ready"), "syntick is ready")
+        yield
+        self.launcher.stop_process(process)
+        self.server.run_command(self._syntick, "server", "detach", "--interface", SERVER_INTERFACE, "--force")
+
+    @contextlib.contextmanager
+    def run_flood(self, kind: str, rate_pps: float, warm_up_s: float) -> Iterator[FrameFlood]:
         plan = {"seed": int.from_bytes(os.urandom(4), "little"), "duration_s": 600,
                 "fleet": {"service_endpoints": SERVICES}, "clients": {"ipv6_fraction": IPV6_FRACTION},
-                "flood": [{"kind": kind, "interval_s": [0, 600], "rate_pps": rate_pps}]}
-        with FrameFlood(self._generator, self._bin_directory / "syntick-lab", plan,
+                "flood": [{"kind": kind, "interval_s": [0, 600], "rate_pps": rate_pps,
+                           "source_prefixes": FLOOD_PREFIXES}]}
+        with FrameFlood(self._generator, BIN_DIRECTORY / "syntick-lab", plan,
                         "--interface", "lab-flood", "--keyring", self._keyring_path,
-                        "--gateway-mac", self.server.get_mac_address("lab-server"),
-                        "--workers", len(self._generator_cpus), "--cpu", *self._generator_cpus) as flood:
+                        "--gateway-mac", self.server.get_mac_address(SERVER_INTERFACE),
+                        "--workers", GENERATOR_CPU_COUNT, "--cpu", *self._generator.cpus) as flood:
             flood.start_flood()
-            time.sleep(0.3)
+            time.sleep(warm_up_s)
             yield flood
 
-    def _wait_until_ready(self) -> None:
-        deadline = time.monotonic() + START_TIMEOUT_S
-        while time.monotonic() < deadline:
-            with contextlib.suppress(OSError):
-                if self.get_status()["ready"]:
-                    return
-            time.sleep(0.02)
-        raise TimeoutError(f"syntick server was not ready within {START_TIMEOUT_S} s")
+    def read_received_frame_count(self) -> int:
+        """The frames that the server's link has taken. It drops the others when its queue is full."""
+        with self._switch.enter():
+            lines = pathlib.Path("/proc/thread-self/net/dev").read_text().splitlines()
+        return next(int(line.split()[10]) for line in lines if line.split()[0] == f"{SERVER_PORT}:")
 
-    def _pin_napi(self, namespace: Namespace, interface: str, cpus: list[int]) -> list[int]:
-        namespace.run_command("ethtool", "-K", interface, "gro", "on")  # gives a veth a NAPI instance
-        thread_ids, _ = start_polling_threads(namespace, interface)
-        for thread_id, cpu in zip(thread_ids, cpus, strict=True):
-            os.sched_setaffinity(thread_id, [cpu])
-            os.setpriority(os.PRIO_PROCESS, thread_id, -10)  # like a softirq, ahead of ordinary tasks
-        return thread_ids
+    def read_busy_time_s(self) -> float:
+        """CPU time of the server's cores, kernel included, from an arbitrary origin."""
+        lines = pathlib.Path("/proc/stat").read_text().splitlines()
+        rows = {name: fields for name, *fields in map(str.split, lines)}
+        # Linux measures the idle time exactly, and only samples the others.
+        idle_ticks = sum(int(rows[f"cpu{cpu}"][index]) for cpu in self.server.cpus for index in (3, 4))
+        return len(self.server.cpus) * time.monotonic() - idle_ticks / os.sysconf("SC_CLK_TCK")
 
-    def _create_links(self, queue_count: int) -> None:
+    def _create_links(self) -> None:
         self._switch.run_ip("link add bridge type bridge", "link set bridge up")
-        hosts = [("server", self.server, queue_count), ("clients", self.clients, 1),
-                 ("flood", self._generator, len(self._generator_cpus))]
-        for name, namespace, link_queue_count in hosts:
-            add_veth(namespace, f"lab-{name}", self._switch, f"port-{name}", link_queue_count)
-            self._switch.run_ip(f"link set port-{name} master bridge")
-            self.callback(self._switch.run_ip, f"link delete port-{name}")  # ends its NAPI threads
-            namespace.run_command("ethtool", "-K", f"lab-{name}", "tx", "off")
-            self._switch.run_command("ethtool", "-K", f"port-{name}", "tx", "off")
-        self.server.add_addresses("lab-server", "192.0.2.1/24", "2001:db8::1/64")
-        self.server.set_sysctl("net.ipv4.tcp_syncookies", 2)  # the baseline keeps no state either
-        self.clients.add_addresses("lab-clients", "192.0.2.2/24", "2001:db8::2/64")
-        self.clients.set_sysctl("net.ipv4.ip_local_port_range", "1024 65535")
-        flood_mac = self._generator.get_mac_address("lab-flood")
-        for gateway in ("192.0.2.254", "2001:db8::fe"):
-            self.server.run_ip(f"neighbour add {gateway} lladdr {flood_mac} dev lab-server",
-                               f"route add default via {gateway}")
+        links = [(self.server, SERVER_INTERFACE, SERVER_PORT, 1),
+                 (self.clients, GENERATOR_INTERFACE, "port-clients", 1),
+                 (self._generator, "lab-flood", "port-flood", GENERATOR_CPU_COUNT)]
+        for namespace, interface, port, queue_count in links:
+            add_veth(namespace, interface, self._switch, port, queue_count)
+            self._switch.run_ip(f"link set {port} master bridge")
+            self.callback(self._switch.run_ip, f"link delete {port}")  # ends its NAPI threads
+            self._switch.run_command("ethtool", "-K", port, "tso", "off")
+        self.clients.run_command("ethtool", "-K", GENERATOR_INTERFACE, "tso", "off")
+        self.server.run_command("ethtool", "-K", SERVER_INTERFACE, "tx", "off")  # the flood checks checksums
+        self.server.add_addresses(SERVER_INTERFACE, "192.0.2.1/24", "2001:db8::1/64")
+        self.clients.add_addresses(GENERATOR_INTERFACE, "192.0.2.2/24", "2001:db8::2/64")
+        self.clients.run_ip(*(f"route add local {prefix} dev {GENERATOR_INTERFACE}"
+                              for prefix in CLIENT_PREFIXES))
+        for namespace, interface, prefixes, gateways in (
+                (self.clients, GENERATOR_INTERFACE, CLIENT_PREFIXES, ("192.0.2.2", "2001:db8::2")),
+                (self._generator, "lab-flood", FLOOD_PREFIXES, ("192.0.2.254", "2001:db8::fe"))):
+            mac_address = namespace.get_mac_address(interface)
+            for prefix, gateway in zip(prefixes, gateways):
+                self.server.run_ip(f"neighbour add {gateway} lladdr {mac_address} dev {SERVER_INTERFACE}",
+                                   f"route add {prefix} via {gateway}")

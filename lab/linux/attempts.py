@@ -8,7 +8,8 @@ import secrets
 import numpy as np
 import numpy.typing as npt
 
-from linux.network import CLIENT_PREFIXES, GENERATOR_INTERFACE, SERVICES, Host
+from harness.namespace import Namespace
+from linux.network import CLIENT_PREFIXES, GENERATOR_INTERFACE, SERVICES
 from linux.processes import Launcher
 from runner.process import get_binary
 
@@ -81,11 +82,12 @@ def measure_outage_ms(records: Records, start_ns: int, end_ns: int) -> float:
 
 
 class SocketClients:
-    """Opens `rate` connections per second until `finish_attempts`, with a process per CPU of `host`."""
+    """Opens `rate` connections per second until `finish_attempts`, with a process per CPU of `namespace`."""
 
-    def __init__(self, launcher: Launcher, host: Host, directory: pathlib.Path, rate: float) -> None:
+    def __init__(self, launcher: Launcher, namespace: Namespace, directory: pathlib.Path, rate: float,
+                 *arguments: object) -> None:
         self._launcher = launcher
-        process_count = len(host.namespace.cpus)
+        process_count = len(namespace.cpus)
         self._record_paths = [directory / f"attempts-{index}.bin" for index in range(process_count)]
         self._processes = []
         for record_path in self._record_paths:
@@ -96,9 +98,9 @@ class SocketClients:
                 "clients": {"arrival_rate": [[0, rate / process_count]], "source_prefixes": CLIENT_PREFIXES,
                             "source_count": 10_000, "source_zipf": 0.8, "ipv6_fraction": IPV6_FRACTION}}))
             self._processes.append(launcher.start_process(
-                "socket-clients", host.namespace, get_binary("syntick-lab"), "socket-clients",
+                "socket-clients", namespace, get_binary("syntick-lab"), "socket-clients",
                 "--plan", plan_path, "--interface", GENERATOR_INTERFACE, "--output", record_path,
-                uses_pipes=True))
+                *arguments, uses_pipes=True))
         for process in self._processes:
             assert process.stdout
             with process.stdout:

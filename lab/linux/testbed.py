@@ -108,7 +108,7 @@ class Testbed(contextlib.ExitStack):
         """Run the flood and the socket clients."""
         load = Load()
         with self.start_flood(rates.flood_rate, flood_kind, validates_cookies) as flood:
-            clients = SocketClients(self.launcher, self.network.clients, self._directory,
+            clients = SocketClients(self.launcher, self.network.clients.namespace, self._directory,
                                     rates.connection_rate)
             yield load
             load.flood = FloodSummary.parse_event(flood.request_report())

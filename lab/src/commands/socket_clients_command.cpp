@@ -24,6 +24,8 @@ struct SocketClientsOptions {
   std::string plan_path;
   std::string interface_name;
   std::string output_path;
+  size_t max_open_count = SIZE_MAX;
+  bool is_busy_polling = false;
 };
 
 bool wait_for_end_of_input(int64_t timeout_ns) {
@@ -49,15 +51,20 @@ void run_socket_clients(const SocketClientsOptions& options) {
   write_event("listening");
   int64_t scheduled_ns = get_monotonic_ns();
   int64_t end_ns = scheduled_ns + convert_to_nanoseconds(plan.duration_s);
-  while (scheduled_ns < end_ns || attempts.has_open_attempts()) {
+  while (scheduled_ns < end_ns || attempts.get_open_count() > 0) {
     const int64_t now_ns = get_monotonic_ns();
     // A generator that is behind its schedule must still serve the open attempts.
     while (scheduled_ns < std::min(now_ns, end_ns) && get_monotonic_ns() < now_ns + kPollIntervalNs) {
+      if (attempts.get_open_count() >= options.max_open_count) {
+        scheduled_ns = now_ns;
+        break;
+      }
       attempts.start_attempt(scheduled_ns, random);
       scheduled_ns += convert_to_nanoseconds(random.draw_exponential(mean_gap_s));
     }
     attempts.process_events();
-    const int64_t timeout_ns = std::max<int64_t>(0, now_ns + kPollIntervalNs - get_monotonic_ns());
+    const int64_t timeout_ns =
+        options.is_busy_polling ? 0 : std::max<int64_t>(0, now_ns + kPollIntervalNs - get_monotonic_ns());
     if (now_ns >= end_ns) {
       std::this_thread::sleep_for(std::chrono::nanoseconds(timeout_ns));
     } else if (wait_for_end_of_input(timeout_ns)) {
@@ -76,6 +83,9 @@ void add_socket_clients_command(CLI::App& app) {
   command.add_option("--plan", options->plan_path, "The scenario as JSON")->required();
   command.add_option("--interface", options->interface_name, "Veth to bind the sockets to")->required();
   command.add_option("--output", options->output_path, "File for the record of every attempt")->required();
+  command.add_option("--max-open", options->max_open_count, "Start no attempt while this many are open")
+      ->check(CLI::PositiveNumber);
+  command.add_flag("--busy-poll", options->is_busy_polling, "Never sleep, for delays finer than 1 ms");
   command.callback([options] { run_socket_clients(*options); });
 }
 

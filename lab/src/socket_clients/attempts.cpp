@@ -34,6 +34,7 @@ Attempts::Attempts(const Population& population, std::string interface_name, std
 void Attempts::start_attempt(int64_t scheduled_ns, Random& random) {
   const Family family = population_.draw_family(random);
   Attempt& attempt = attempts_.emplace_back();
+  ++open_count_;
   attempt.record.scheduled_ns = scheduled_ns;
   attempt.record.start_delay_s = attempt.get_delay_s();
   attempt.record.connect_delay_s = -1;
@@ -104,6 +105,7 @@ void Attempts::receive_response(Attempt& attempt) {
 void Attempts::end_attempt(Attempt& attempt, AttemptOutcome outcome) {
   attempt.record.end_delay_s = attempt.get_delay_s();
   attempt.record.outcome = outcome;
+  --open_count_;
   attempt.socket = FileDescriptor();
   attempt.response = std::string();
   output_.write(reinterpret_cast<const char*>(&attempt.record), sizeof(attempt.record));

@@ -36,7 +36,7 @@ class Attempts {
   void start_attempt(int64_t scheduled_ns, Random& random);
   // Advances every attempt whose socket is ready, and ends those that have timed out. Does not block.
   void process_events();
-  bool has_open_attempts() const { return !attempts_.empty(); }
+  size_t get_open_count() const { return open_count_; }
 
  private:
   struct Attempt {
@@ -60,6 +60,7 @@ class Attempts {
   std::ostream& output_;
   FileDescriptor poller_;
   std::deque<Attempt> attempts_;  // in order of their timeouts; epoll holds pointers to them
+  size_t open_count_ = 0;
 };
 
 }  // namespace syntick::lab
