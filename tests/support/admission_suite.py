@@ -1,14 +1,13 @@
 """The tests that every server backend passes, with a filter and with the server as the cookie's issuer.
 
 A backend subclasses AdmissionSuite and provides the fixture `start_server`, a function
-(app="echo", max_connections=None, environment=None) -> Server. The server uses the fixture `keyring_path` and
+(app="echo", environment=None) -> Server. The server uses the fixture `keyring_path` and
 NodeLauncher.SERVICES, and runs `app`: "echo", "echo-once" (closes after its first echo) or "greeting" (sends
 GREETING, then echoes). A Server has:
 
     node                            its process, a Node
     link                            send_packets(*packets) and receive_packet(timeout_s), like TunnelClient
     count_accepts()                 the number of connections opened so far
-    release_connection(connection)  with max_connections: makes room for one, before the next packet
     restart_process()               kills `node` and replaces it
 """
 
@@ -31,7 +30,6 @@ from support.waiting import TIMEOUT_S, wait_until
 GREETING = b"220 syntick ready\r\n"
 IPV4_SERVICE, IPV6_SERVICE = NodeLauncher.SERVICES
 RETRANSMISSION_INTERVAL_S = 0.2
-REFUSAL_LIFETIME_S = 0.1
 
 both_families = pytest.mark.parametrize("service", NodeLauncher.SERVICES, ids=["ipv4", "ipv6"])
 both_layouts = pytest.mark.parametrize("options", [LINUX_SYN_OPTIONS, WINDOWS_SYN_OPTIONS],
@@ -165,44 +163,6 @@ class AdmissionSuite:
         connection = ScriptedConnection(connector.server_link, syn_ack)
         connection.expect_reset(connection.send_segment(b"request"))
         assert server.count_accepts() == 0
-
-    def test_full_server_refuses_outright(self, start_fleet):
-        limit = 8
-        server, connector = start_fleet(max_connections=limit)
-        *admitted, refused = [connector.request_cookie() for _ in range(limit + 1)]
-        for count, connection in enumerate(admitted, 1):
-            connection.send_segment()
-            wait_for_accepts(server, count)
-        refused.expect_reset(refused.send_segment(b"request"))
-        wait_for_decision(server, "server_full")
-        syn = connector.make_syn()
-        connector.server_link.send_packets(syn)
-        assert connector.server_link.receive_packet(syn[TCP].sport, SILENCE_S) is None
-        assert server.count_accepts() == limit
-
-    def test_refusal_also_covers_the_request_that_follows_the_completion(self, start_fleet):
-        server, connector = start_fleet(max_connections=2)
-        first, occupant, *candidates = [connector.request_cookie() for _ in range(30)]
-        for count, connection in enumerate([first, occupant], 1):
-            connection.send_segment()
-            wait_for_accepts(server, count)
-
-        # A trial that outlasts the refusal proves nothing, and its connection fills the server again.
-        for connection in candidates:
-            start_time = time.monotonic()
-            connection.expect_reset(connection.send_segment())
-            server.release_connection(occupant)
-            connection.send_segment(b"request")
-            if connection.link.receive_packet(connection.port)[TCP].flags.R:
-                break
-            assert time.monotonic() - start_time > 0.99 * REFUSAL_LIFETIME_S, "the request was accepted"
-            occupant = connection
-        else:
-            pytest.fail("no trial ended within the refusal's lifetime")
-
-        time.sleep(RETRANSMISSION_INTERVAL_S)  # a retransmission is judged afresh
-        connection.send_segment(b"request", offset=0)
-        assert connection.receive_segment()[TCP].ack == connection.make_segment()[TCP].seq
 
     def test_bare_completion_draws_the_greeting(self, start_fleet):
         _, connector = start_fleet(app="greeting")
@@ -353,7 +313,8 @@ class AdmissionSuite:
         old.close()
         old.receive_until_silence()
         old.link.send_packets(old_completion)
-        assert not any(get_payload(packet) for packet in old.receive_until_silence())
+        replies = iter(lambda: old.link.receive_packet(old.port, SILENCE_S), None)
+        assert not any(get_payload(packet) for packet in replies)
 
         new = connector.request_cookie(port=old.port)
         new.send_segment(b"new")  # not retransmitted
@@ -405,9 +366,9 @@ class AdmissionSuite:
     def test_abandoned_tuple_is_reused_after_unanswered_probes(self, start_fleet, service):
         server, connector = start_fleet(service)
         old = connector.request_cookie()
+        new = connector.request_cookie(port=old.port)
         old.expect_echo(b"old")
         old.receive_until_silence()
-        new = connector.request_cookie(port=old.port)
         assert retransmit_until_echoed(new, b"new") >= 1
         probes = [packet for packet in new.received_packets if old.get_server_offset(packet) in (2, 3)]
         assert len(probes) >= 3
@@ -416,8 +377,8 @@ class AdmissionSuite:
     def test_valid_cookie_does_not_end_a_live_connection(self, start_fleet):
         server, connector = start_fleet()
         live = connector.request_cookie()
-        live.expect_echo(b"before")
         other = connector.request_cookie(port=live.port)
+        live.expect_echo(b"before")
         for _ in range(12):
             other.send_segment(b"other", offset=0)
             if live.receive_segment(RETRANSMISSION_INTERVAL_S) is not None:

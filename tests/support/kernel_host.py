@@ -12,9 +12,10 @@ import struct
 import threading
 import time
 
-from linux.namespace import add_veth
+from harness.namespace import add_veth
 from support.admission_suite import GREETING
 from support.processes import SYNTICK, NodeLauncher, parse_endpoint
+from support.tcx import list_ingress_programs
 from support.tunnel import parse_packet
 from support.waiting import TIMEOUT_S
 
@@ -49,6 +50,21 @@ def check_echo(client, size=100):
     assert receive_exactly(client, size) == data
 
 
+def add_static_neighbours(*ends):
+    """Each of a link's two ends is (namespace, interface, addresses)."""
+    # Reading a device also completes its carrier change, which would flush its IPv6 neighbours.
+    mac_addresses = [namespace.get_mac_address(interface) for namespace, interface, _ in ends]
+    for (namespace, interface, _), (_, _, addresses), mac_address in zip(ends[::-1], ends, mac_addresses):
+        if ":" in mac_address:  # a TUN device has none
+            namespace.run_ip(*(f"neighbour replace {address} lladdr {mac_address} dev {interface}"
+                               for address in addresses))
+
+
+def close_listener(listener):
+    with listener, contextlib.suppress(OSError):  # it may be closed already
+        listener.shutdown(socket.SHUT_RDWR)  # wakes a blocked accept()
+
+
 class Application:
     """Serves a listener with a thread per connection: "echo", "echo-once" or "greeting".
 
@@ -74,7 +90,7 @@ class Application:
     def _serve_connection(self, connection):
         with connection, contextlib.suppress(OSError):
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            connection.settimeout(2 * TIMEOUT_S)
+            connection.settimeout(4 * TIMEOUT_S)
             if self._kind == "greeting":
                 connection.sendall(GREETING)
             while data := connection.recv(1 << 16):
@@ -124,10 +140,12 @@ class FrameLink:
 class KernelHost:
     """The test's thread runs in the server's namespace, so its nodes and admin requests do too."""
 
+    mode = "always"  # the server's --syn-cookies; any other value leaves the default
+
     def __init__(self, gateway, server, nodes, keyring_path, exit_stack):
         self.gateway, self.server = gateway, server
         self._nodes = nodes
-        self._keyring_path = keyring_path
+        self.keyring_path = keyring_path
         self._exit_stack = exit_stack
         add_veth(gateway, INTERFACE, server, INTERFACE)
         self.configure_addresses(INTERFACE)
@@ -138,29 +156,28 @@ class KernelHost:
         server.add_addresses(interface, "192.0.2.1/24", "2001:db8::1/64")
         server.run_ip(*(f"route replace default via {address}" for address in (GATEWAY_IPV4, GATEWAY_IPV6)))
         # Static neighbours keep address resolution out of the timing of a test.
-        for local, remote, addresses in ((server, gateway, (GATEWAY_IPV4, GATEWAY_IPV6)),
-                                         (gateway, server, ("192.0.2.1", "2001:db8::1"))):
-            mac_address = remote.get_mac_address(interface)
-            local.run_ip(*(f"neighbour replace {address} lladdr {mac_address} dev {interface}"
-                           for address in addresses))
+        add_static_neighbours((server, interface, ("192.0.2.1", "2001:db8::1")),
+                              (gateway, interface, (GATEWAY_IPV4, GATEWAY_IPV6)))
 
-    def create_listener(self, port=SERVICE_PORT, backlog=1024, protocol=0, options=()):
+    def create_listener(self, port=SERVICE_PORT, backlog=1024, protocol=0, options=(), namespace=None):
         """A dual-stack listener. `options` are (level, name, value) for setsockopt."""
-        listener = self._exit_stack.enter_context(
-            self.server.create_socket(socket.AF_INET6, socket.SOCK_STREAM, protocol))
-        for option in options:
+        listener = (namespace or self.server).create_socket(socket.AF_INET6, socket.SOCK_STREAM, protocol)
+        self._exit_stack.callback(close_listener, listener)
+        for option in [(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1), *options]:
             listener.setsockopt(*option)
         listener.bind(("::", port))
         listener.listen(backlog)
-        self._exit_stack.callback(listener.shutdown, socket.SHUT_RDWR)  # wakes a blocked accept()
         return listener
 
     def start_application(self, kind="echo", **listener_options):
         return Application(self.create_listener(**listener_options), kind)
 
-    def get_server_command(self, *arguments, keyring=None, interface=INTERFACE):
-        return [SYNTICK, "server", "--interface", interface, "--keyring", keyring or self._keyring_path,
-                "--admin-listen", "127.0.0.1:0", *(f"--service={service}" for service in SERVICES),
+    def get_server_command(self, *arguments, keyring=None, interface=INTERFACE, services=SERVICES,
+                           program=SYNTICK):
+        if self.mode == "always":
+            arguments += ("--syn-cookies", "always")
+        return [program, "server", "--interface", interface, "--keyring", keyring or self.keyring_path,
+                "--admin-listen", "127.0.0.1:0", *(f"--service={service}" for service in services),
                 *arguments]
 
     def start_server(self, *arguments, wait_for_ready=True, environment=None, **options):
@@ -196,7 +213,7 @@ class KernelHost:
         return client
 
     def is_attached(self):
-        return "steer_packet" in self.server.run_command("tc", "filter", "show", "dev", INTERFACE, "ingress")
+        return bool(list_ingress_programs(self.server, INTERFACE))
 
     def get_socket_details(self, state="established"):
         """The words that `ss -ti` prints for the service's one connection, as {name: value}."""

@@ -2,11 +2,39 @@ import contextlib
 
 import pytest
 
-from linux.namespace import Namespace
+from harness.host import raise_file_limit
+from harness.namespace import Namespace
 from support.kernel_host import KernelHost
+from support.routed_host import MODES, RoutedHost
+
+ROUND_TRIP_S = 0.03
 
 
 @pytest.fixture
 def host(nodes, keyring_path):
     with Namespace() as gateway, Namespace() as server, server.enter(), contextlib.ExitStack() as exit_stack:
         yield KernelHost(gateway, server, nodes, keyring_path, exit_stack)
+
+
+@pytest.fixture(params=MODES)
+def mode(request):
+    return request.param
+
+
+@pytest.fixture
+def create_testbed(mode, nodes, keyring_path):
+    raise_file_limit()
+    with contextlib.ExitStack() as exit_stack:
+        yield lambda **options: RoutedHost(mode, nodes, keyring_path, exit_stack, **options)
+
+
+@pytest.fixture
+def testbed(create_testbed):
+    """A RoutedHost in each mode."""
+    return create_testbed()
+
+
+@pytest.fixture
+def relayed_testbed(create_testbed):
+    """The same, with clients behind a PacketRelay that has a round-trip time."""
+    return create_testbed(round_trip_s=ROUND_TRIP_S)

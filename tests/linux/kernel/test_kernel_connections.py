@@ -14,6 +14,7 @@ import pytest
 from scapy.layers.inet import TCP, fragment
 from scapy.layers.l2 import Dot1Q, Ether
 
+from support.admission_suite import GREETING
 from support.kernel_host import (GATEWAY_IPV4, INTERFACE, SERVICE_IPV4, SERVICE_PORT, SERVICES, Application,
                                  check_echo, receive_exactly)
 from support.processes import parse_endpoint
@@ -57,6 +58,7 @@ def test_curl_fetches_from_nginx(host, tmp_path, timestamps):
     wait_for_accepts(node, 2)
 
 
+@pytest.mark.guest
 @each_service
 @pytest.mark.parametrize("options, flags, expected", [
     ([("MSS", 1412), ("WScale", 8), ("SAckOK", b"")], "S", {"mss": "1412", "scale": "8", "sack": ""}),
@@ -146,7 +148,7 @@ def test_listener_bound_to_the_device_accepts_under_strict_reverse_path_filterin
 def test_reuseport_listeners_share_the_connections(host):
     options = [(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)]
     applications = [host.start_application(options=options) for _ in range(3)]
-    node = host.start_server("--workers", 3)
+    node = host.start_server()
     for _ in range(90):
         with host.connect() as client:
             check_echo(client)
@@ -199,38 +201,43 @@ def test_connection_that_the_application_resets_at_once_is_not_replayed(host, se
         assert link.receive_packet(connection.port)[TCP].flags.R
 
     link.send_packets(*completions)
-    wait_until(lambda: sum(node.get_counters()["admission_decisions"].values()) == 2 * len(connections))
-    assert node.get_counters()["admission_decisions"]["replay"] == len(application.peers) == len(connections)
+    for connection, completion in zip(connections, completions):
+        connection.expect_reset(completion)
+    time.sleep(1)  # a held completion would be submitted again meanwhile
+    assert len(application.peers) == len(connections)
+    assert node.get_counters()["admission_decisions"]["replay"] >= len(connections)
 
 
-def test_full_accept_queue_refuses_syns_first_and_then_resets_completions(host):
-    backlog = 8
+@pytest.mark.guest
+def test_full_accept_queue_refuses_syns_and_holds_completions(host):
+    backlog = 8  # Linux queues one connection more
     listener = host.create_listener(backlog=backlog)
     node = host.start_server()
-    link = host.open_link()
-    syn_acks = [link.exchange_packet(make_syn(SERVICE_IPV4, source_port=40000 + index))
-                for index in range(backlog + 2)]
+    link = PortDemultiplexer(host.open_link())
+    connector = Connector(link, link, SERVICE_IPV4)
+    *admitted, silent, talking = [connector.request_cookie() for _ in range(backlog + 3)]
+    for connection in admitted:
+        connection.send_segment()
+    wait_for_accepts(node, len(admitted))
 
-    link.send_packets(*map(make_reply, syn_acks[:backlog - 1]))
-    wait_for_accepts(node, backlog - 1)
-    link.send_packets(make_syn(SERVICE_IPV4, source_port=50000))
-    assert link.receive_packet(0.3) is None
-    link.send_packets(*map(make_reply, syn_acks[backlog - 1:-1]))
-    wait_for_accepts(node, backlog + 1)
+    syn = connector.make_syn()
+    link.send_packets(syn)
+    silent.send_segment()  # not retransmitted
+    talking.send_segment(b"request")
+    for port in (syn.sport, silent.port, talking.port):
+        assert link.receive_packet(port, 0.4) is None
+    counters = node.get_counters()
+    assert counters["packets"]["shed"] == 1 and counters["admission_decisions"]["server_full"] >= 2
+    assert counters["connections_accepted"] == len(admitted)
 
-    refused = make_reply(syn_acks[-1], b"request")
-    reset = link.exchange_packet(refused)
-    assert (reset[TCP].flags, reset.seq) == ("R", refused.ack)
-    wait_until(lambda: node.get_counters()["admission_decisions"]["server_full"] == 1)
-    assert node.get_counters()["packets"]["shed"] == 1
-
-    application = Application(listener, "echo")
-    wait_until(lambda: len(application.peers) == backlog + 1)
-    with host.connect() as client:
-        check_echo(client)
+    Application(listener, "greeting")
+    silent.expect_stream(GREETING)
+    talking.send_segment(b"request", offset=0)
+    talking.expect_stream(GREETING + b"request")
+    wait_for_accepts(node, len(admitted) + 2)
 
 
-def test_queued_first_flights_need_no_retransmission_on_a_reused_tuple(host):
+def test_first_flights_need_no_retransmission_on_a_reused_tuple(host):
     host.start_application()
     node = host.start_server()
     link = PortDemultiplexer(host.open_link())
@@ -250,30 +257,30 @@ def test_connection_with_a_gap_in_its_first_flight_needs_no_process(host):
     node = host.start_server()
     link = PortDemultiplexer(host.open_link())
     connection = Connector(link, link, SERVICE_IPV4).request_cookie()
-    connection.send_segment(b"two", offset=3)  # queued, and dropped as an early segment
+    connection.send_segment(b"two", offset=3)  # dropped as an early segment
     connection.send_segment()
     wait_for_accepts(node, 1)
     node.stop(signal.SIGKILL)
-    connection.send_segment(b"three", offset=6)  # queued behind "two"
+    connection.send_segment(b"three", offset=6)
     for payload in (b"one", b"two", b"three"):
         connection.send_segment(payload)
     connection.expect_stream(b"onetwothree")
 
 
 def test_fragmented_data_that_overtakes_the_completion_is_not_reset(host):
-    application = host.start_application()
+    host.start_application()
     host.start_server()
-    link = host.open_link()
-    syn_ack = link.exchange_packet(make_syn(SERVICE_IPV4))
+    link = PortDemultiplexer(host.open_link())
+    connection = Connector(link, link, SERVICE_IPV4).request_cookie()
     data = os.urandom(1000)
-    fragments = fragment(make_reply(syn_ack, data), 600)
+    fragments = fragment(connection.make_segment(data), 600)
     link.send_packets(*fragments)
-    assert link.receive_packet(0.3) is None
+    connection.receive_segment(0.3)
 
-    link.send_packets(make_reply(syn_ack))
-    wait_until(lambda: application.peers)
+    connection.send_segment()
     link.send_packets(*fragments)
-    assert wait_until(lambda: bytes(link.receive_packet()[TCP].payload)) == data
+    connection.sent_size = len(data)
+    connection.expect_stream(data)
 
 
 def test_other_traffic_is_untouched_even_without_the_process(host):
@@ -293,8 +300,6 @@ def test_other_traffic_is_untouched_even_without_the_process(host):
         with host.gateway.create_socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
             sender.sendto(b"datagram", receiver.getsockname())
         assert receiver.recv(100) == b"datagram"
-    with pytest.raises(TimeoutError):
-        host.connect(timeout_s=0.3)
 
 
 def test_syn_without_a_listener_is_refused(host):
@@ -305,7 +310,7 @@ def test_syn_without_a_listener_is_refused(host):
     assert node.get_counters()["packets"]["syn_answered"] == 0
 
 
-def test_syns_create_no_sockets_and_malformed_ones_are_counted(host):
+def test_syns_create_no_sockets_and_malformed_ones_get_no_reply(host):
     host.start_application()
     node = host.start_server()
     link = host.open_link()
@@ -316,20 +321,22 @@ def test_syns_create_no_sockets_and_malformed_ones_are_counted(host):
     link.send_packets(bad_checksum, bad_flags, make_syn(SERVICE_IPV4, source="192.0.2.1"),
                       bytes(make_syn(SERVICE_IPV4))[:30])
 
-    expected = {"syn_answered": 100, "bad_checksum": 1, "bad_flags": 1, "bad_source": 1, "truncated": 1}
-    wait_until(lambda: collections.Counter(node.get_counters()["packets"]) == collections.Counter(expected))
+    expected = {"syn_answered": 100, "bad_checksum": 1, "bad_source": 1}
+    wait_until(lambda: expected.items() <= node.get_counters()["packets"].items())
+    assert len(list(iter(lambda: link.receive_packet(0.3), None))) == 100
     assert host.get_socket_details("syn-recv") == {}
 
 
-def test_other_workers_answer_syns_once_the_first_has_a_backlog(host):
+def test_every_syn_is_answered_while_the_process_is_paused(host):
     host.start_application()
-    node = host.start_server("--workers", 4)
+    node = host.start_server()
     link = host.open_link()
     frame = link.make_frame(make_syn(SERVICE_IPV4))
-    syn_count = 30_000  # twice what one queue holds
+    syn_count = 30_000
     node.process.send_signal(signal.SIGSTOP)
     for _ in range(syn_count):
         link.socket.send(frame)
+    assert link.receive_packet()[TCP].flags == "SA"
     node.process.send_signal(signal.SIGCONT)
     wait_until(lambda: node.get_counters()["packets"]["syn_answered"] == syn_count)
 
@@ -344,12 +351,14 @@ def test_frame_of_another_vlan_is_not_answered(host):
 
 
 def test_padding_cannot_pose_as_a_command_from_the_process(host):
-    application = host.start_application()
+    """The process ends each frame that it submits with a command byte."""
+    host.start_application()
     node = host.start_server()
-    link = host.open_link()
-    invalid = make_reply(link.exchange_packet(make_syn(SERVICE_IPV4)))
-    invalid[TCP].ack ^= 1
-    open_command = bytes(8) + (1460).to_bytes(2, "little") + bytes(10) + b"\x02\0\0\0"
-    link.send_packets(bytes(invalid) + open_command)
-    wait_until(lambda: node.get_counters()["completions"]["invalid"] == 1)
-    assert not application.peers
+    link = PortDemultiplexer(host.open_link())
+    connector = Connector(link, link, SERVICE_IPV4)
+    live = connector.request_cookie()
+    other = connector.request_cookie(port=live.port)
+    live.expect_echo(b"before")
+    node.stop()
+    link.send_packets(*(bytes(other.make_segment()) + bytes([command]) for command in range(32)))
+    live.expect_echo(b"after")

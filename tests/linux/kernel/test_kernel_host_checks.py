@@ -6,6 +6,7 @@ import pytest
 
 from support.kernel_host import INTERFACE, SERVICE_IPV4, SERVICE_IPV6, check_echo
 from support.processes import run_command
+from support.tcx import detach_first_program
 from support.waiting import wait_until
 
 pytestmark = pytest.mark.root
@@ -40,7 +41,7 @@ def test_old_kernel_is_named(host):
     assert "boot Linux 6.9 or later" in get_startup_error(host, "setarch", "--uname-2.6")
 
 
-@pytest.mark.parametrize("capability", ["net_admin", "net_raw", "sys_admin"])
+@pytest.mark.parametrize("capability", ["net_admin", "sys_admin"])
 def test_missing_capability_is_named(host, capability):
     error = get_startup_error(host, "setpriv", f"--bounding-set=-{capability}")
     assert f"CAP_{capability.upper()} is needed" in error
@@ -48,7 +49,7 @@ def test_missing_capability_is_named(host, capability):
 
 def test_documented_capabilities_suffice(host, nodes):
     host.start_application()
-    wrapper = ("setpriv", "--bounding-set=-all,+net_admin,+net_raw,+sys_admin")
+    wrapper = ("setpriv", "--bounding-set=-all,+net_admin,+sys_admin")
     nodes.start_command(*wrapper, *host.get_server_command()).stop()
     nodes.start_command(*wrapper, *host.get_server_command())
     with host.connect() as client:
@@ -57,7 +58,7 @@ def test_documented_capabilities_suffice(host, nodes):
 
 def test_mptcp_listener_is_named(host):
     host.create_listener(protocol=socket.IPPROTO_MPTCP)
-    assert f"the listener of {SERVICE_IPV4} uses MPTCP" in get_startup_error(host)
+    wait_for_problem(host.start_server(wait_for_ready=False), f"the listener of {SERVICE_IPV4} uses MPTCP")
 
 
 def test_mss_that_exceeds_the_mtu_is_refused(host):
@@ -85,8 +86,8 @@ def test_readiness_follows_the_host(host):
 
     host.server.set_sysctl("net.ipv4.tcp_sack", 0)
     wait_for_problem(node, "net.ipv4.tcp_sack")
-    host.server.run_command("tc", "qdisc", "delete", "dev", INTERFACE, "clsact")
-    wait_for_problem(node, "tc filter was removed")
+    detach_first_program(host.server, INTERFACE)
+    wait_for_problem(node, "tcx program was removed")
 
 
 def test_ipv6_only_listener_does_not_serve_ipv4(host):

@@ -12,6 +12,7 @@ import pytest
 from scapy.layers.inet import TCP
 
 from support.kernel_host import INTERFACE, SERVICE_IPV4, SERVICES, check_echo
+from support.linux_clients import has_cookie
 from support.processes import SYNTICK, run_syntick
 from support.tunnel import make_reply, make_syn
 from support.waiting import TIMEOUT_S, wait_until
@@ -53,8 +54,8 @@ class Load:
                 future.result()
             check_echo(idle_client)
 
-    def wait_for_progress(self, transfers_only=False):
-        expected = [count + 20 for count in self._progress[:len(SERVICES) if transfers_only else None]]
+    def wait_for_progress(self):
+        expected = [count + 20 for count in self._progress]
 
         def has_progressed():
             for future in self._futures:
@@ -92,15 +93,15 @@ def test_attach_restart_and_detach_under_load(host):
     host.start_application()
     with Load(host).run() as load:
         node = host.start_server()
-        for signal_number, worker_count in ((signal.SIGTERM, 3), (signal.SIGKILL, 1), (signal.SIGKILL, 2)):
+        for signal_number in (signal.SIGTERM, signal.SIGKILL, signal.SIGKILL):
             load.wait_for_progress()
             assert node.get_counters()["connections_accepted"] > 0
             node.stop(signal_number)
-            load.wait_for_progress(transfers_only=True)
+            load.wait_for_progress()
             assert host.is_attached()
-            node = host.start_server("--workers", worker_count)
+            node = host.start_server()
         node.process.send_signal(signal.SIGSTOP)
-        load.wait_for_progress(transfers_only=True)
+        load.wait_for_progress()
         node.process.send_signal(signal.SIGCONT)
         load.wait_for_progress()
 
@@ -122,7 +123,7 @@ def test_handshake_that_linux_answered_completes_after_attach(host, service, syn
     assert node.get_counters()["connections_accepted"] == 0
 
 
-def test_handshakes_wait_in_the_queues_while_the_process_is_down(host):
+def test_handshakes_complete_while_the_process_is_down(host):
     """Neither the bare completion nor the SYN is retransmitted."""
     application = host.start_application()
     node = host.start_server()
@@ -130,20 +131,40 @@ def test_handshakes_wait_in_the_queues_while_the_process_is_down(host):
     syn_ack = link.exchange_packet(make_syn(SERVICE_IPV4))
     node.stop(signal.SIGKILL)
     link.send_packets(make_reply(syn_ack), make_syn(SERVICE_IPV4, source_port=40001))
-    assert link.receive_packet(0.3) is None
-
-    host.start_server()
     check_completion(link, link.receive_packet())
     wait_until(lambda: sorted(port for _, port in application.peers) == [40000, 40001])
+
+
+@pytest.mark.guest
+def test_host_is_stock_linux_once_the_key_lease_has_ended(host):
+    host.start_application()
+    node = host.start_server("--key-lease-s", 3)
+    link = host.open_link()
+    syn_ack = link.exchange_packet(make_syn(SERVICE_IPV4))
+    node.stop(signal.SIGKILL)
+
+    def is_answered_by_linux():
+        with host.connect() as client:
+            is_cookie = has_cookie(client)
+            check_echo(client)
+        return not is_cookie
+
+    wait_until(is_answered_by_linux, "the lease to end")
+    link = host.open_link()
+    assert link.exchange_packet(make_reply(syn_ack))[TCP].flags.R
 
 
 def test_service_resumes_after_the_link_was_down(host):
     host.start_application()
     node = host.start_server()
     host.server.run_ip(f"link set {INTERFACE} down", f"link set {INTERFACE} up")
-    with host.connect() as client:
-        check_echo(client)
-    assert node.get_counters()["packets"]["syn_answered"] > 0
+
+    def is_answered_with_cookie():
+        with host.connect() as client:
+            check_echo(client)
+        return node.get_counters()["packets"]["syn_answered"] > 0
+
+    wait_until(is_answered_with_cookie, "the server to learn the new routes")
 
 
 def test_each_interface_has_its_own_server(host):
@@ -220,11 +241,12 @@ def test_killed_detach_leaves_the_server_protected(host):
     assert node.get_counters()["packets"]["syn_answered"] == 1
 
 
-def test_detach_without_the_process_needs_force(host):
+@pytest.mark.parametrize("arguments", [["--drain-time-s", 0.5], ["--force"]], ids=["drain", "force"])
+def test_detach_needs_no_process(host, arguments):
     host.start_application()
     host.start_server().stop()
-    assert "--force" in run_syntick(*DETACH_ARGUMENTS, expected_code=1).stderr
     assert host.is_attached()
-    run_syntick(*DETACH_ARGUMENTS, "--force")
+    run_syntick(*DETACH_ARGUMENTS, *arguments)
+    assert not host.is_attached()
     with host.connect() as client:
         check_echo(client)

@@ -1,0 +1,238 @@
+"""Which cookies the program accepts: across slots, clock skew and rotations, with and without the process.
+
+The cookies come from the reference implementation, which can issue one for any key and time.
+"""
+
+import dataclasses
+import ipaddress
+import itertools
+import random
+import shutil
+import signal
+import threading
+import time
+import tomllib
+
+import pytest
+from scapy.layers.inet import TCP
+
+from cookie_reference import reference
+from cookie_reference.generate import make_completion
+from cookie_reference.packets import ACK, Segment, encode_packet
+from harness.clock import FakeClock
+from support.fleet import STEPS, wait_for_generation
+from support.kernel_host import SERVICE_PORT, SERVICES
+from support.linux_clients import ClientStream, close_silently
+from support.processes import run_syntick
+from support.routed_host import SERVICE_ADDRESSES
+from support.tunnel import CLIENT_IPV4, CLIENT_IPV6, make_syn
+from support.waiting import wait_until
+
+pytestmark = pytest.mark.root
+
+PROFILE_SHIFT = 27
+MAX_ACCEPTED_ACKNOWLEDGEMENT_COUNT = 2**32 // 2**24
+
+
+def read_key_tables(keyring_path):
+    return {table["role"]: table for table in tomllib.loads(keyring_path.read_text())["key"]}
+
+
+def read_key(keyring_path, role="active"):
+    table = read_key_tables(keyring_path)[role]
+    parameters = {field.name: table[field.name] for field in dataclasses.fields(reference.Key)}
+    return reference.Key(**parameters | {"secret": bytes.fromhex(table["secret"])})
+
+
+def get_unix_time_ms(offset_s=0):
+    return round(1000 * (time.time() + offset_s))
+
+
+def get_offset_to_slot(key, position_s):
+    """The clock offset that puts a node `position_s` after the start of a slot."""
+    return round(position_s - time.time() % (reference.get_slot_length_ms(key) / 1000), 3)
+
+
+class CompletionSender:
+    """Finds out which completions open a connection. Each has its own port, and no timestamps."""
+
+    BATCH_SIZE = 500  # below the listener's backlog
+
+    def __init__(self, host):
+        self._listener = host.create_listener()
+        self._listener.setblocking(False)
+        self.link = host.open_link()
+        self._ports = itertools.count(1024)
+
+    def make_completions(self, key, unix_time_ms):
+        """One for each address family."""
+        syns = [Segment(ipaddress.ip_address(source), ipaddress.ip_address(destination), next(self._ports),
+                        SERVICE_PORT, random.getrandbits(32), mss=1440, window_scale=8, has_sack=True)
+                for source, destination in zip((CLIENT_IPV4, CLIENT_IPV6), SERVICE_ADDRESSES)]
+        return [make_completion(syn, reference.answer_syn(key, unix_time_ms, syn)) for syn in syns]
+
+    def find_accepted(self, completions, make_valid_completions):
+        """`make_valid_completions()` ends each batch: once those have opened, so has any of the batch."""
+        accepted_ports = set()
+        for start in range(0, len(completions), self.BATCH_SIZE):
+            last_completions = make_valid_completions()
+            batch = completions[start:start + self.BATCH_SIZE] + last_completions
+            self.link.send_packets(*map(encode_packet, batch))
+            wait_until(lambda: self._accept_connections(accepted_ports) >=
+                       {completion.source_port for completion in last_completions}, "a valid cookie to open")
+        return [completion for completion in completions if completion.source_port in accepted_ports]
+
+    def _accept_connections(self, ports):
+        while True:
+            try:
+                connection, peer = self._listener.accept()
+            except BlockingIOError:
+                return ports
+            close_silently(connection)
+            ports.add(peer[1])
+
+
+def flip_acknowledgement_bits(completion, mask):
+    number = (completion.acknowledgement_number - 1) % 2**32 ^ mask
+    return dataclasses.replace(completion, acknowledgement_number=(number + 1) % 2**32)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_process_killed", [False, True], ids=["running", "killed"])
+def test_cookie_is_accepted_for_its_validity_across_a_slot_change_and_clock_skew(
+        host, keyring_path, tmp_path, is_process_killed):
+    """The live slots change twice the skew before a slot starts, and the issuing slot when it starts."""
+    key, sender = read_key(keyring_path), CompletionSender(host)
+    clock = FakeClock(tmp_path / "clock")
+    node = host.start_server(environment=clock.environment)
+    offset_s = 70 + get_offset_to_slot(key, -2 * key.max_clock_skew_s - 2)
+    clock.set_offset(offset_s)
+    wait_until(lambda: node.get_status()["clock"]["step_count"] and node.is_ready(), "the clock step")
+    time.sleep(0.5)  # the process renews the program's keys
+    if is_process_killed:
+        node.stop(signal.SIGKILL)
+
+    def make_completions(age_s=0, skew_s=0):
+        return sender.make_completions(key, get_unix_time_ms(offset_s + skew_s - age_s))
+
+    end_time = time.monotonic() + 2 * key.max_clock_skew_s + 3
+    while time.monotonic() < end_time:
+        cases = itertools.product([0, 60, key.validity_s], [-key.max_clock_skew_s, 0, key.max_clock_skew_s])
+        genuine = [completion for case in cases for completion in make_completions(*case)]
+        expired = make_completions(age_s=201) + make_completions(age_s=-85)
+        assert sender.find_accepted(expired + genuine, make_completions) == genuine
+        for service in SERVICES:
+            check_issued_cookie(sender, key, service, offset_s)
+        time.sleep(0.2)
+
+
+def check_issued_cookie(sender, key, service, offset_s):
+    """Every other node accepts the server's cookie, from now until its validity ends."""
+    syn = make_syn(service, source_port=65000, sequence=random.getrandbits(31))
+    sender.link.send_packets(syn)
+    while (syn_ack := sender.link.receive_packet())[TCP].flags != "SA":
+        pass
+    completion = Segment(ipaddress.ip_address(syn.src), ipaddress.ip_address(syn.dst), syn.sport, syn.dport,
+                         syn.seq + 1, (syn_ack.seq + 1) % 2**32, ACK)
+    for delay_s in (-key.max_clock_skew_s, key.validity_s + key.max_clock_skew_s):
+        assert reference.validate_completion([key], get_unix_time_ms(offset_s + delay_s), completion)
+
+
+@pytest.mark.guest
+@pytest.mark.parametrize("is_process_killed", [False, True], ids=["running", "killed"])
+def test_accepted_acknowledgement_numbers_stay_within_the_forgery_bound(
+        host, keyring_path, tmp_path, is_process_killed):
+    """Counts them during a rotation: every profile under each past and leased slot, and no other tag."""
+    run_syntick("keys", "stage", "--keyring", keyring_path)
+    keys, sender = [read_key(keyring_path, role) for role in ("active", "staged")], CompletionSender(host)
+    offset_s = get_offset_to_slot(keys[0], 0)  # the live slots next change after 60 s
+    node = host.start_server(environment=FakeClock(tmp_path / "clock", offset_s).environment)
+    if is_process_killed:
+        node.stop(signal.SIGKILL)
+
+    def make_completions(key=keys[0], slot_distance=0):
+        return sender.make_completions(key, get_unix_time_ms(offset_s) + slot_distance * slot_length_ms)
+
+    def make_candidates(masks, *arguments):
+        return [flip_acknowledgement_bits(completion, mask)
+                for mask in masks for completion in make_completions(*arguments)]
+
+    slot_length_ms = reference.get_slot_length_ms(keys[0])
+    profile_masks = range(0, 2**32, 2**PROFILE_SHIFT)
+    candidates = [candidate for key in keys for slot_distance in range(-5, 16)
+                  for candidate in make_candidates(profile_masks, key, slot_distance)]
+    accepted = sender.find_accepted(candidates, make_completions)
+    assert 2 * len(profile_masks) <= len(accepted) / len(SERVICES) <= MAX_ACCEPTED_ACKNOWLEDGEMENT_COUNT
+
+    tag_masks = [1 << bit for bit in range(PROFILE_SHIFT)] + random.sample(range(1, 2**PROFILE_SHIFT), 100)
+    assert sender.find_accepted(make_candidates(tag_masks), make_completions) == []
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("last_step", ["stage", "activate", "retire", "purge"])
+def test_old_key_ends_with_its_window_when_the_process_is_killed_during_a_rotation(host, tmp_path, last_step):
+    def run_step(step):
+        run_syntick("keys", step, "--keyring", keyring_path)
+        if node.process.poll() is None:
+            wait_for_generation(node, 2 + STEPS.index(step))
+        if step == last_step:
+            time.sleep(0.5)  # the process renews the program's keys
+            node.stop(signal.SIGKILL)
+
+    def make_new_completions():
+        return sender.make_completions(new_key, get_unix_time_ms())
+
+    def is_old_key_accepted():
+        """Its cookies are fresh, as those of someone who has the secret are."""
+        completions = sender.make_completions(old_key, get_unix_time_ms())
+        accepted = sender.find_accepted(completions, make_new_completions)
+        assert accepted in ([], completions)
+        return bool(accepted)
+
+    keyring_path = tmp_path / "short.toml"
+    run_syntick("keys", "init", "--keyring", keyring_path, "--validity-s", 8, "--max-clock-skew-s", 1)
+    old_key, sender = read_key(keyring_path), CompletionSender(host)
+    node = host.start_server(keyring=keyring_path)
+    run_step("stage")
+    new_key = read_key(keyring_path, "staged")
+    assert is_old_key_accepted()
+    window_end_ms = get_unix_time_ms(old_key.validity_s)  # at the earliest
+    for step in ("activate", "retire"):
+        run_step(step)
+        assert is_old_key_accepted() or get_unix_time_ms() > window_end_ms
+    time.sleep(max(window_end_ms - get_unix_time_ms(1), 0) / 1000)
+    assert is_old_key_accepted() or get_unix_time_ms() > window_end_ms
+
+    expiry_ms = read_key_tables(keyring_path)["previous"]["expiry_unix_time_ms"]
+    time.sleep(max(expiry_ms - get_unix_time_ms(-0.1), 0) / 1000)
+    # A process that died before the activation last knew the old key as the active one.
+    assert last_step == "stage" or not is_old_key_accepted()
+    time.sleep(old_key.max_clock_skew_s)  # which `purge` allows for
+    run_step("purge")
+    assert last_step == "stage" or not is_old_key_accepted()
+    host.start_server(keyring=keyring_path)
+    assert not is_old_key_accepted()
+
+
+@pytest.mark.parametrize("mode", ["filter"])
+@pytest.mark.parametrize("has_old_key", [True, False], ids=["emergency_rotation", "restart_without_keyring"])
+def test_client_is_not_reset_while_the_server_lacks_the_key_for_seconds(testbed, keyring_path, has_old_key):
+    """Two new keyrings with one fleet id are what an emergency rotation leaves on two nodes."""
+    def install_keyring():
+        shutil.copy(new_path, keyring_path.with_suffix(".new")).replace(keyring_path)
+
+    new_path = keyring_path.with_name("new.toml")
+    fleet_id = tomllib.loads(keyring_path.read_text())["fleet_id"]
+    run_syntick("keys", "init", "--keyring", new_path, "--fleet-id", fleet_id, "--generation", 2)
+    testbed.start_application()
+    node = testbed.start_server()
+    testbed.start_filter(keyring=new_path)
+    testbed.insert_filter()
+    if not has_old_key:
+        node.stop()
+        keyring_path.unlink()
+        testbed.start_server(wait_for_ready=False)
+    threading.Timer(2, install_keyring).start()
+    with ClientStream(testbed.request_echo, 200) as clients:
+        clients.wait_for_new_clients(200)
+    testbed.check_issuer(clients.results)

@@ -1,0 +1,120 @@
+"""No connection fails while the server's process is absent, with or without a flood."""
+
+import pathlib
+import re
+import signal
+import subprocess
+import time
+
+import pytest
+
+from support.kernel_host import SERVICES, check_echo
+from support.linux_clients import ClientStream, run_clients
+from support.processes import run_command, run_syntick
+from support.routed_host import get_network_statistics, with_syntick
+from support.waiting import wait_until
+
+pytestmark = pytest.mark.root
+
+SLOT_LENGTH_S = 7
+CAP_SYS_ADMIN = 21
+
+
+@pytest.fixture
+def keyring_path(tmp_path):
+    """Slots of SLOT_LENGTH_S, so that an outage needs keys that were in the future when it began."""
+    path = tmp_path / "keyring.toml"
+    run_syntick("keys", "init", "--keyring", path, "--validity-s", 10, "--max-clock-skew-s", 1)
+    return path
+
+
+def wait_for_cookies(testbed):
+    wait_until(lambda: all(map(testbed.request_echo, SERVICES)), "cookies in both address families")
+
+
+def kill_process(testbed):
+    testbed.node.stop(signal.SIGKILL)
+    time.sleep(SLOT_LENGTH_S)
+
+
+def pause_process(testbed):
+    testbed.node.process.send_signal(signal.SIGSTOP)
+    time.sleep(SLOT_LENGTH_S)
+
+
+def crash_repeatedly(testbed):
+    """Kill each new process at a later point of its start."""
+    testbed.node.stop(signal.SIGKILL)
+    start_time = time.monotonic()
+    testbed.start_server().stop(signal.SIGKILL)
+    start_duration_s = time.monotonic() - start_time
+    for step in range(1, 13):
+        with subprocess.Popen(testbed.get_server_command(), stdout=subprocess.DEVNULL) as process:
+            time.sleep(start_duration_s * step / 10)
+            process.kill()
+
+
+def refuse_configurations(testbed):
+    testbed.node.stop()
+    run_command(*testbed.get_server_command("--no-such-flag"), expected_code=2)
+    run_command(*testbed.get_server_command(services=["192.0.2.1"]), expected_code=2)
+    missing_path = testbed.keyring_path.with_name("missing.toml")
+    run_command(*testbed.get_server_command("--config", missing_path), expected_code=2)
+    testbed.node = testbed.start_server(keyring=missing_path, wait_for_ready=False)
+    time.sleep(SLOT_LENGTH_S)
+
+
+@with_syntick
+@pytest.mark.parametrize("start_outage", [kill_process, *(
+    pytest.param(function, marks=pytest.mark.slow)
+    for function in (pause_process, crash_repeatedly, refuse_configurations))])
+def test_no_connection_fails_during_an_outage_under_a_flood(testbed, start_outage):
+    testbed.start_application(backlog=256)
+    testbed.start_syntick()
+    sessions = [testbed.connect(service) for service in SERVICES]
+    with testbed.run_flood(1000), ClientStream(testbed.request_echo, 50) as clients:
+        wait_for_cookies(testbed)
+        start_outage(testbed)
+        clients.wait_for_new_clients()
+        wait_for_cookies(testbed)
+        if testbed.node.process.poll() is None:
+            testbed.node.stop()
+        testbed.start_server()
+        clients.wait_for_new_clients()
+    for session in sessions:
+        check_echo(session)
+    assert get_network_statistics(testbed.server)["TcpExtSyncookiesSent"] == 0
+
+
+@with_syntick
+def test_restarts_under_load_do_not_overflow_a_small_backlog(testbed):
+    testbed.start_application(backlog=32)
+    testbed.start_syntick()
+    with ClientStream(testbed.request_echo, 500) as clients:
+        for signal_number in (signal.SIGTERM, signal.SIGKILL):
+            clients.wait_for_new_clients()
+            testbed.node.stop(signal_number)
+            clients.wait_for_new_clients(200)
+            testbed.node = testbed.start_server()
+        clients.wait_for_new_clients()
+
+
+def get_capability_sets(process):
+    """The permitted and effective sets of every thread."""
+    return [int(mask, 16) for path in pathlib.Path(f"/proc/{process.pid}/task").glob("*/status")
+            for mask in re.findall(r"^Cap(?:Prm|Eff):\s*(\w+)", path.read_text(), re.MULTILINE)]
+
+
+@pytest.mark.parametrize("mode", ["always"])
+def test_no_thread_keeps_cap_sys_admin(testbed, keyring_path):
+    """At a first start whose keyring comes late, and at a restart."""
+    testbed.start_application()
+    late_path = keyring_path.with_name("late.toml")
+    for _ in range(2):
+        node = testbed.start_server(keyring=late_path, wait_for_ready=False)
+        late_path.write_bytes(keyring_path.read_bytes())
+        node.wait_until_ready()
+        testbed.check_issuer(run_clients(testbed.request_echo))
+        capability_sets = get_capability_sets(node.process)
+        assert capability_sets and not any(mask >> CAP_SYS_ADMIN & 1 for mask in capability_sets)
+        node.stop()

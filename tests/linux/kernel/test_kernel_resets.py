@@ -1,0 +1,126 @@
+"""When one end aborts or forgets a connection, the other end and the tuple's next user find out."""
+
+import select
+import socket
+import time
+
+import pytest
+
+from cookie_reference.packets import RST
+from support.admission_suite import GREETING
+from support.kernel_host import SERVICE_PORT, SERVICES, check_echo, receive_exactly
+from support.linux_clients import RESET_ON_CLOSE, close_silently, run_clients
+from support.packet_relay import drop_first_match
+from support.routed_host import STATEFUL_FIREWALL, also_in_guest, load_ruleset
+from support.waiting import wait_until
+
+pytestmark = pytest.mark.root
+# The client then sends no bare ACK: its first segment after the SYN is data, a FIN or a reset.
+DEFER_ACK = (socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 1)
+TCP_CLOSE = b"\x07"  # tcpi_state
+
+
+def count_established_connections(testbed):
+    output = testbed.server.run_command("ss", "-tnH", "state", "established", f"sport = :{SERVICE_PORT}")
+    return len(output.splitlines())
+
+
+def test_connection_that_the_client_ends_at_once_does_not_stay_established(testbed):
+    testbed.create_listener()
+    testbed.start_syntick()
+    for options in ([RESET_ON_CLOSE], [RESET_ON_CLOSE, DEFER_ACK], [], [DEFER_ACK]):
+        for service in SERVICES * 25:
+            for request in (b"", b"request"):
+                with testbed.connect(service, options=options) as client:
+                    client.sendall(request)
+    # A later connection is established only after the earlier ones have been processed.
+    testbed.connect(SERVICES[0])
+    wait_until(lambda: count_established_connections(testbed) == 1, "only the last connection to remain")
+
+
+@pytest.mark.parametrize("request_size", [0, 100], ids=["before_data", "after_data"])
+def test_client_learns_of_an_abort_whose_reset_was_lost(relayed_testbed, request_size):
+    testbed = relayed_testbed
+    testbed.relay.rule = rule = drop_first_match(lambda segment: segment.flags & RST)
+    listener = testbed.create_listener(options=[RESET_ON_CLOSE])
+    testbed.start_syntick()
+    clients = run_clients(testbed.connect)
+    for client in clients:
+        client.sendall(bytes(request_size))
+    for _ in clients:
+        with listener.accept()[0] as connection:
+            receive_exactly(connection, request_size)
+    wait_until(lambda: len(rule.dropped_ports) == len(clients), "the first resets")
+
+    for client in clients:
+        client.sendall(b"request")
+    for client in clients:
+        with pytest.raises(ConnectionResetError):
+            client.recv(1)
+    assert not select.select([listener], [], [], 0)[0], "a retransmission opened a connection"
+
+
+def test_thousands_of_forgotten_sessions_are_reset_at_once(testbed):
+    listener = testbed.create_listener()
+    testbed.start_syntick()
+    clients = []
+    for service in SERVICES * 2500:
+        clients.append(testbed.connect(service))
+        with listener.accept()[0] as connection:
+            connection.sendall(b"state")
+            assert receive_exactly(clients[-1], 5) == b"state"
+            clients[-1].setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)
+            close_silently(connection)
+
+    with select.epoll() as poller:
+        start_time = time.monotonic()
+        for client in clients:
+            client.send(b"move")
+            poller.register(client, select.EPOLLONESHOT)  # an error is always reported
+        # The time that sending took scales the timeout to the machine.
+        deadline = time.monotonic() + 3 + 10 * (time.monotonic() - start_time)
+        reset_count = 0
+        while reset_count < len(clients) and time.monotonic() < deadline:
+            reset_count += len(poller.poll(0.1))
+    assert reset_count >= 0.99 * len(clients)
+
+
+@pytest.mark.parametrize("kind", [pytest.param("echo", marks=pytest.mark.slow), "greeting"])
+@pytest.mark.parametrize("ruleset", ["", STATEFUL_FIREWALL], ids=["no_firewall", "stateful_firewall"])
+def test_tuple_of_an_abandoned_connection_is_reused(relayed_testbed, kind, ruleset):
+    def open_session(service, port):
+        client = testbed.connect(service, port)
+        if kind == "greeting":
+            assert receive_exactly(client, len(GREETING)) == GREETING
+        check_echo(client)
+        return client
+
+    testbed = relayed_testbed
+    load_ruleset(testbed.server, ruleset)
+    application = testbed.start_application(kind)
+    testbed.start_syntick()
+    clients = run_clients(open_session, 50)
+    time.sleep(0.5)  # for the delayed ACKs
+    for client in clients:
+        close_silently(client)
+    run_clients(open_session, 50)
+    assert len(application.peers) == 2 * len(clients)
+
+
+@also_in_guest
+@pytest.mark.parametrize("ruleset", ["", STATEFUL_FIREWALL], ids=["no_firewall", "stateful_firewall"])
+def test_tuple_in_time_wait_is_reused(relayed_testbed, ruleset):
+    def run_sessions(service, port):
+        for _ in range(4):
+            with testbed.connect(service, port) as client:
+                check_echo(client)
+                assert client.recv(1) == b""
+                client.shutdown(socket.SHUT_WR)
+                wait_until(lambda: client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) == TCP_CLOSE)
+
+    testbed = relayed_testbed
+    load_ruleset(testbed.server, ruleset)
+    application = testbed.start_application("echo-once")
+    testbed.start_syntick()
+    client_count = len(run_clients(run_sessions))
+    assert len(application.peers) == 4 * client_count

@@ -1,0 +1,220 @@
+"""A client whose SYN is answered both by Linux and by a cookie connects exactly once."""
+
+import collections
+import contextlib
+import itertools
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support.kernel_host import SERVICES, receive_exactly
+from support.linux_clients import FAST_OPEN_CONNECT, FIRST_CLIENT_PORT, run_clients
+from support.packet_relay import DROP
+from support.routed_host import STATEFUL_FIREWALL, get_network_statistics, load_ruleset
+from support.waiting import TIMEOUT_S, wait_until
+
+pytestmark = pytest.mark.root
+
+# The clients' timers back off while the test holds their packets.
+CLIENT_TIMEOUT_S = 8 * TIMEOUT_S
+LATER_PACKETS = ("other_syn_ack", "ack", "data", "syn")
+# Which SYN-ACK arrives first, and the order of those later packets that are not lost.
+DELIVERY_ORDERS = [(index, order) for index in (0, 1) for count in range(len(LATER_PACKETS) + 1)
+                   for order in itertools.permutations(LATER_PACKETS, count)]
+
+
+class PacketGate:
+    """Keeps each test client's first SYN, ACK and data, and its SYN-ACKs, until the client is released."""
+
+    def __init__(self, relay, ports):
+        self.held_ports = set(ports)
+        self.segments = {}  # by port and kind
+        self.syn_acks = collections.defaultdict(list)
+        self._relay = relay
+        relay.rule = self._hold_segment
+
+    def deliver_segment(self, port, kind):
+        self._relay.deliver_segment(wait_until(lambda: self.segments.get((port, kind)), f"the {kind}"))
+
+    def collect_syn_acks(self, old_syn_acks=None):
+        """Deliver each client's SYN. Return a SYN-ACK by port, if possible not one of `old_syn_acks`."""
+        self.syn_acks = collections.defaultdict(list)
+        for port in self.held_ports:
+            self.deliver_segment(port, "syn")
+        wait_until(lambda: self.syn_acks.keys() == self.held_ports, "the SYN-ACKs")
+        if old_syn_acks is None:
+            return {port: syn_acks[0] for port, syn_acks in self.syn_acks.items()}
+        time.sleep(0.1)  # Linux's retransmission may have preceded the answer
+        return {port: max(syn_acks, key=lambda syn_ack: syn_ack.sequence != old_syn_acks[port].sequence)
+                for port, syn_acks in self.syn_acks.items()}
+
+    def _hold_segment(self, segment):
+        if segment.client_port not in self.held_ports:
+            return 0
+        if segment.is_to_server:
+            kind = "syn" if segment.is_syn else "data" if segment.payload_size else "ack"
+            self.segments.setdefault((segment.client_port, kind), segment)
+        elif segment.is_syn:
+            self.syn_acks[segment.client_port].append(segment)
+        else:
+            return 0
+        return DROP
+
+
+def wait_for_issuer(testbed, is_cookie):
+    wait_until(lambda: all(testbed.request_echo(service) == is_cookie for service in SERVICES),
+               f"SYN-ACKs with {is_cookie=}")
+
+
+def change_nothing(_):
+    """Like the other changes, a generator that stops before the first answer and before the second."""
+    yield
+    yield
+
+
+def insert_filter(testbed):
+    testbed.start_filter()
+    yield
+    testbed.insert_filter()
+    yield
+
+
+def remove_filter(testbed):
+    testbed.start_filter()
+    testbed.insert_filter()
+    yield
+    testbed.remove_filter()
+    yield
+
+
+def start_flood(testbed):
+    yield
+    with testbed.run_flood():
+        wait_for_issuer(testbed, is_cookie=True)
+        yield
+
+
+def end_flood(testbed):
+    with testbed.run_flood():
+        wait_for_issuer(testbed, is_cookie=True)
+        yield
+    testbed.server.set_sysctl("net.ipv4.tcp_synack_retries", 0)  # the flood's sockets expire within seconds
+    wait_until(lambda: not testbed.get_socket_details("syn-recv"), "the half-open queue to empty")
+    wait_for_issuer(testbed, is_cookie=False)
+    testbed.server.set_sysctl("net.ipv4.tcp_synack_retries", 5)
+    yield
+
+
+def start_cookies_always(testbed):
+    yield
+    testbed.node.stop()
+    testbed.start_syntick("--syn-cookies", "always")
+    yield
+
+
+def make_request(port):
+    return f"request {port}".encode()
+
+
+def get_delivery_order(port):
+    return DELIVERY_ORDERS[(port - FIRST_CLIENT_PORT) // len(SERVICES)]
+
+
+def deliver_in_each_order(relay, gate, syn_acks):
+    for port in gate.held_ports:
+        first_index, _ = get_delivery_order(port)
+        relay.deliver_segment(syn_acks[first_index][port])
+    for port in sorted(gate.held_ports):
+        first_index, order = get_delivery_order(port)
+        for kind in order:
+            if kind == "other_syn_ack":
+                relay.deliver_segment(syn_acks[1 - first_index][port])
+            else:
+                gate.deliver_segment(port, kind)
+        gate.held_ports.remove(port)
+
+
+def exchange_request(client, port):
+    client.sendall(make_request(port))
+    assert receive_exactly(client, len(make_request(port))) == make_request(port)
+    client.shutdown(socket.SHUT_WR)
+    assert client.recv(1) == b"", "the request was delivered twice"
+
+
+@pytest.mark.parametrize("ruleset", ["", STATEFUL_FIREWALL], ids=["no_firewall", "stateful_firewall"])
+@pytest.mark.parametrize("mode, change_issuer", [
+    pytest.param("auto", insert_filter, marks=pytest.mark.guest), ("auto", start_flood),
+    *(pytest.param(*case, marks=pytest.mark.slow) for case in [
+        ("stock", change_nothing), ("auto", remove_filter), ("auto", end_flood),
+        ("auto", start_cookies_always), ("always", insert_filter), ("always", remove_filter)])])
+def test_client_connects_once_for_every_order_and_loss(create_testbed, change_issuer, ruleset):
+    def run_case(service, port):
+        try:
+            exchange_request(testbed.connect(service, port, CLIENT_TIMEOUT_S), port)
+        except OSError as error:
+            failures.append((service, get_delivery_order(port), error))
+
+    testbed = create_testbed(round_trip_s=0)
+    load_ruleset(testbed.server, ruleset)
+    application = testbed.start_application()
+    testbed.start_syntick()
+    ports = range(FIRST_CLIENT_PORT, FIRST_CLIENT_PORT + len(SERVICES) * len(DELIVERY_ORDERS))
+    gate, failures = PacketGate(testbed.relay, ports), []
+    with contextlib.closing(change_issuer(testbed)) as stages, ThreadPoolExecutor() as executor:
+        next(stages)
+        clients = executor.submit(run_clients, run_case, len(DELIVERY_ORDERS))
+        try:
+            syn_acks = [gate.collect_syn_acks()]
+            next(stages)
+            syn_acks.append(gate.collect_syn_acks(syn_acks[0]))
+            deliver_in_each_order(testbed.relay, gate, syn_acks)
+        finally:
+            gate.held_ports = set()
+        clients.result()
+
+    assert not failures, f"{len(failures)} of {len(ports)} failed: {failures[:8]}"
+    assert sorted(port for _, port in application.peers if port in ports) == list(ports)
+    if testbed.mode == "auto" and change_issuer in (insert_filter, remove_filter, end_flood):
+        # During the flood, a SYN may get the room that an expired one has left.
+        changed_count = sum(syn_acks[0][port].sequence != syn_acks[1][port].sequence for port in ports)
+        assert changed_count > len(ports) / 2
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mode, change_issuer", [
+    ("stock", change_nothing), ("auto", insert_filter), ("auto", start_flood),
+    ("auto", start_cookies_always)])
+def test_fast_open_data_is_delivered_once(create_testbed, change_issuer):
+    """Linux accepts the data with the SYN, its SYN-ACK is lost, and the issuer then changes."""
+    def run_case(service, port):
+        with contextlib.suppress(ConnectionResetError):
+            exchange_request(testbed.connect(service, port, CLIENT_TIMEOUT_S, [FAST_OPEN_CONNECT]), port)
+            return True
+
+    testbed = create_testbed(round_trip_s=0)
+    testbed.server.set_sysctl("net.ipv4.tcp_fastopen", 3)
+    testbed.clients.set_sysctl("net.ipv4.tcp_fastopen", 1)
+    application = testbed.start_application(options=[(socket.IPPROTO_TCP, socket.TCP_FASTOPEN, 64)])
+    testbed.start_syntick()
+    for service in SERVICES:  # fetches the Fast Open cookies
+        testbed.request_echo(service, options=[FAST_OPEN_CONNECT])
+    ports = range(FIRST_CLIENT_PORT, FIRST_CLIENT_PORT + 5 * len(SERVICES))
+    gate = PacketGate(testbed.relay, ports)
+    with contextlib.closing(change_issuer(testbed)) as stages, ThreadPoolExecutor() as executor:
+        next(stages)
+        clients = executor.submit(run_clients, run_case, 5)
+        try:
+            first_syn_acks = gate.collect_syn_acks()
+            assert get_network_statistics(testbed.server)["TcpExtTCPFastOpenPassive"] == len(ports)
+            next(stages)
+            for syn_ack in gate.collect_syn_acks(first_syn_acks).values():
+                testbed.relay.deliver_segment(syn_ack)
+        finally:
+            gate.held_ports = set()
+        is_served = clients.result()
+
+    assert sorted(port for _, port in application.peers if port in ports) == list(ports)
+    # A filter cannot know that Linux has the data. Its client can then only be reset.
+    assert all(is_served) or change_issuer is insert_filter

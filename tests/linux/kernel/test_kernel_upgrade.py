@@ -1,0 +1,115 @@
+"""A fleet of the released version upgrades under load, one node at a time."""
+
+import fcntl
+import itertools
+import os
+import pathlib
+
+import pytest
+
+from harness.namespace import add_veth
+from support.kernel_host import INTERFACE, SERVICES, check_echo
+from support.linux_clients import ClientStream, get_tcp_info, make_mss_option, make_scale_option, run_clients
+from support.processes import REPOSITORY_DIRECTORY, run_command
+from support.routed_host import SERVICE_ADDRESSES, configure_subnet, get_subnet_addresses
+
+pytestmark = [pytest.mark.root, pytest.mark.slow]
+
+RELEASE_COMMIT = "ca2dd01"
+BUILD_TIMEOUT_S = 3600
+SECOND_SERVER_SUBNET = 5
+
+
+@pytest.fixture(scope="module")
+def released_syntick():
+    """Built once into build-release/, unless $SYNTICK_RELEASE_BIN_DIRECTORY names a build."""
+    if bin_directory := os.environ.get("SYNTICK_RELEASE_BIN_DIRECTORY"):
+        return pathlib.Path(bin_directory, "syntick")
+    directory = REPOSITORY_DIRECTORY / "build-release"
+    directory.mkdir(exist_ok=True)
+    program = directory / "build/bin/syntick"
+    with open(directory / "lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not program.exists():
+            for command in (f"git -C .. archive -o {directory.name}/source.tar {RELEASE_COMMIT}",
+                            "tar -xf source.tar", "cmake -S . -B build -G Ninja -DBUILD_TESTING=OFF",
+                            "cmake --build build --target syntick"):
+                run_command(*command.split(), cwd=directory, timeout_s=BUILD_TIMEOUT_S)
+    return program
+
+
+@pytest.fixture
+def keyring_path(released_syntick, tmp_path):
+    """The release's, in the middle of a rotation."""
+    path = tmp_path / "keyring.toml"
+    for step in ("init", "stage", "activate"):
+        run_command(released_syntick, "keys", step, "--keyring", path)
+    return path
+
+
+def add_second_server(testbed):
+    """Return its namespace. The gateway hashes each connection to one of the two."""
+    server = testbed.create_namespace()
+    add_veth(server, INTERFACE, testbed.gateway, "server2")
+    configure_subnet(SECOND_SERVER_SUBNET, server, INTERFACE, testbed.gateway, "server2")
+    server.add_addresses("lo", *SERVICE_ADDRESSES)
+    for family, address, next_hop in zip(("ipv4", "ipv6"), SERVICE_ADDRESSES,
+                                         get_subnet_addresses(SECOND_SERVER_SUBNET)):
+        # Policy 3 hashes the headers' fields. Policy 1 would reuse the random hash of a client's socket.
+        testbed.gateway.set_sysctl(f"net.{family}.fib_multipath_hash_policy", 3)
+        testbed.gateway.set_sysctl(f"net.{family}.fib_multipath_hash_fields", 0x37)
+        testbed.gateway.run_ip(f"route add {address} nexthop via {address} dev {INTERFACE} "
+                               f"nexthop via {next_hop}")
+    return server
+
+
+@pytest.mark.parametrize("mode", ["auto", "filter"])
+def test_fleet_upgrades_under_load_without_a_failed_connection(testbed, released_syntick):
+    servers = [testbed.server, add_second_server(testbed)]
+    applications = [testbed.start_application(namespace=server) for server in servers]
+    nodes = []
+    for server in servers:
+        with server.enter():
+            nodes.append(testbed.start_server(program=released_syntick))
+    if testbed.mode == "filter":
+        testbed.start_filter(program=released_syntick)
+        testbed.insert_filter()
+    sessions = run_clients(testbed.connect, 10)
+
+    with testbed.run_flood(1000), ClientStream(testbed.request_echo, 300) as clients:
+        for server, node in zip(servers, nodes):
+            clients.wait_for_new_clients(200)
+            node.stop()
+            with server.enter():
+                testbed.start_server()
+        clients.wait_for_new_clients(200)
+        if testbed.mode == "filter":
+            testbed.remove_filter()
+            testbed.filter_node.stop()
+            clients.wait_for_new_clients(200)
+            testbed.start_filter()
+            testbed.insert_filter()
+            clients.wait_for_new_clients(200)
+    for session in sessions:
+        check_echo(session)
+    assert all(len(application.peers) > 100 for application in applications)
+
+
+@pytest.mark.parametrize("mode", ["auto"])
+def test_released_filter_cookie_keeps_its_options(testbed, released_syntick):
+    testbed.clients.set_sysctl("net.ipv4.tcp_rmem", f"4096 131072 {1 << 30}")
+    listener = testbed.create_listener()
+    testbed.start_syntick()
+    testbed.start_filter(program=released_syntick)
+    testbed.insert_filter()
+    for has_timestamps, has_sack in itertools.product([1, 0], repeat=2):
+        testbed.clients.set_sysctl("net.ipv4.tcp_timestamps", has_timestamps)
+        testbed.clients.set_sysctl("net.ipv4.tcp_sack", has_sack)
+        for service, scale, mss in itertools.product(SERVICES, range(15), [1220, 1400]):
+            client = testbed.connect(service, options=[make_scale_option(scale), make_mss_option(mss)])
+            with listener.accept()[0] as connection:
+                client_info, server_info = get_tcp_info(client), get_tcp_info(connection)
+            assert server_info.send_mss <= mss
+            assert server_info.options == client_info.options
+            assert server_info.send_scale == client_info.receive_scale
+    assert testbed.node.get_counters()["connections_accepted"] > 200  # of 240
