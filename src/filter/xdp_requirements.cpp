@@ -1,10 +1,12 @@
 #include "filter/xdp_requirements.hpp"
 
 #include <linux/if_bonding.h>
+#include <sys/socket.h>
 
 #include <fmt/core.h>
 
 #include "base/capabilities.hpp"
+#include "base/file_descriptor.hpp"
 #include "filter/bpf/abi.hpp"
 #include "filter/xdp_device.hpp"
 
@@ -52,7 +54,7 @@ std::optional<std::string> find_member_problem(const Topology& topology, const M
 
 }  // namespace
 
-std::vector<std::string> find_missing_capabilities() {
+std::vector<std::string> find_process_problems() {
   constexpr std::pair<int, const char*> kCapabilities[] = {{CAP_BPF, "CAP_BPF"},
                                                            {CAP_PERFMON, "CAP_PERFMON"},
                                                            {CAP_NET_ADMIN, "CAP_NET_ADMIN"},
@@ -64,6 +66,14 @@ std::vector<std::string> find_missing_capabilities() {
         (capability == CAP_BPF || capability == CAP_PERFMON) && has_capability(CAP_SYS_ADMIN);
     if (!is_implied && !has_capability(capability))
       problems.push_back(fmt::format("the process lacks {}; grant it, or run as root", name));
+  }
+  for (const auto& [family, name] : {std::pair(AF_PACKET, "AF_PACKET"), std::pair(AF_XDP, "AF_XDP")}) {
+    if (!FileDescriptor(socket(family, SOCK_RAW | SOCK_CLOEXEC, 0)).is_open() && errno == EAFNOSUPPORT) {
+      problems.push_back(
+          fmt::format("{} sockets are unavailable; add that family to the unit's RestrictAddressFamilies, or "
+                      "to the kernel",
+                      name));
+    }
   }
   return problems;
 }

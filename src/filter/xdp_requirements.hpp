@@ -8,7 +8,8 @@
 
 namespace syntick {
 
-std::vector<std::string> find_missing_capabilities();
+// Missing capabilities and socket families.
+std::vector<std::string> find_process_problems();
 
 // Why another interface must be named instead.
 std::optional<std::string> find_stacking_problem(const Topology& topology);

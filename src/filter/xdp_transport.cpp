@@ -44,7 +44,7 @@ class XdpTransport final : public FilterTransport {
   std::shared_ptr<FilterState> create_state(const NodeConfig& config, const FilterPolicy& policy) override {
     interface_ = find_interface(interface_.name);
     initial_topology_ = read_topology(interface_);
-    require_no_problems(find_missing_capabilities());
+    require_no_problems(find_process_problems());
     require_no_problems(find_interface_problems(initial_topology_));
     check_worker_count(initial_topology_, config.worker_count);
     load_program(config.services, initial_topology_);
@@ -71,8 +71,9 @@ class XdpTransport final : public FilterTransport {
     // Its first update covers the queues that virtio_net has just added.
     monitor_.emplace(topology, config.services, *program_, workers_, *queues_,
                      node.get_keyring_watcher().make_reader());
-    // A new member needs its offload settings changed, and sockets.
-    Node::drop_capabilities({CAP_NET_ADMIN, CAP_NET_RAW, CAP_IPC_LOCK});
+    // A new member needs its offload settings changed, and perhaps sockets.
+    Node::drop_capabilities(has_sockets() ? std::vector{CAP_NET_ADMIN, CAP_NET_RAW, CAP_IPC_LOCK}
+                                          : std::vector{CAP_NET_ADMIN});
 
     for (uint32_t index = 0; index < workers_.size(); ++index) {
       node.add_worker(fmt::format("filter-{}", index),
@@ -92,7 +93,7 @@ class XdpTransport final : public FilterTransport {
   }
 
   void check_host(const NodeConfig& config, HostCheck& check) override {
-    check.add_problems(find_missing_capabilities());
+    check.add_problems(find_process_problems());
     const bool can_load = check.problems.empty();
     Topology topology;
     if (!check.run_step([&] { topology = read_topology(find_interface(interface_.name)); })) return;
