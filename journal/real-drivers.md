@@ -56,7 +56,10 @@ The MAC address moved from the program's constants to its state, because a bond 
 The comparison found a fault that no counter shows. On 6.12.95 a veth queues `XDP_TX` frames at its peer and does not wake it,
 unless the peer has a program. A bond test stalled, I suspected the bond, and `/ready` said "did not transmit 16 of the last 16".
 
-Receive overflows do not end readiness: an attacker could then take the filter out of the path.
+Receive overflows do not end readiness: an attacker could then take the filter out of the path. At first any transmit loss
+of a tenth did. Then a flood of 1.5 M SYN/s on a busy machine overflowed a veth's peer, 21% of a second's replies were dropped,
+and `watch` would have ejected a filter that still answered the rest. Above 200,000 frames per second the limit is now half.
+The cost: one dead queue among several goes unreported during such a flood.
 
 A burst test first lost 6 to 15 session frames, which I took for the shared transmit ring. The card had received 13,446 of
 14,686 frames: the burst had overflowed its receive ring of 256, before any program ran.

@@ -48,7 +48,8 @@ void NetlinkSocket::request_dump(uint16_t type, const void* request, size_t size
 bool NetlinkSocket::discard_notifications() const {
   bool has_any = false;
   // ENOBUFS reports notifications that were lost.
-  while (recv(get_descriptor(), nullptr, 0, MSG_DONTWAIT | MSG_TRUNC) > 0 || errno == ENOBUFS) has_any = true;
+  while (recv(get_descriptor(), nullptr, 0, MSG_DONTWAIT | MSG_TRUNC) >= 0 || errno == ENOBUFS)
+    has_any = true;
   return has_any;
 }
 

@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kWindowSampleCount = 6;
 constexpr uint64_t kMinLostCount = 2;
+constexpr uint64_t kFloodFrameCount = 250'000;  // per window, so 200,000 per second
 // A router that sends no more traffic must be able to try again after a repair.
 constexpr int64_t kLossHoldTimeMs = 10'000;
 
@@ -28,7 +29,13 @@ FrameLoss measure_loss(const FrameCounts& first, const FrameCounts& last) {
 
 uint64_t count_lost_frames(const FrameLoss& loss) { return loss.untransmitted_count + loss.unhandled_count; }
 
-bool is_mostly_returned(const FrameLoss& loss) { return count_lost_frames(loss) * 10 < loss.received_count; }
+// At a flood's rate, a full transmit ring is overload. It must not let an attacker end readiness, and with it
+// the protection, unless the filter loses most frames.
+bool is_mostly_returned(const FrameLoss& loss) {
+  const bool is_overload =
+      loss.received_count >= kFloodFrameCount && loss.untransmitted_count * 2 < loss.received_count;
+  return (is_overload ? loss.unhandled_count : count_lost_frames(loss)) * 10 < loss.received_count;
+}
 
 bool is_significant(const FrameLoss& loss) {
   return count_lost_frames(loss) >= kMinLostCount && !is_mostly_returned(loss);

@@ -32,6 +32,12 @@ TEST_F(LossDetectorTest, ReportsOneDeadQueueOfEightWithinTwoSeconds) {
   EXPECT_TRUE(add_samples(7, 8000, 7000));
 }
 
+TEST_F(LossDetectorTest, ToleratesAFullTransmitRingUnderAFloodUntilMostFramesAreLost) {
+  EXPECT_FALSE(add_samples(20, 500'000, 500'000));
+  EXPECT_FALSE(add_samples(20, 500'000, 300'000, 200'000));
+  EXPECT_TRUE(add_samples(7, 500'000, 100'000, 400'000));
+}
+
 TEST_F(LossDetectorTest, ReportsOneLostBurst) {
   add_samples(10, 0, 0);
   add_samples(1, 5, 0);
