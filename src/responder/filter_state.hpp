@@ -39,7 +39,9 @@ struct FilterState {
     SharedWord<uint32_t>& entry = recent_completions[tag % kRecentCompletionCount];
     if (entry.load() == fingerprint) return Validation::kInvalid;
     entry.store(fingerprint);
-    sources.insert_source(sources.hash_source(completion.flow.source));
+    const Address& source = completion.flow.source;
+    if (sources.insert_source(sources.hash_source(source)) || sources.has_network(source))
+      shares.completions.add(kFullShare);
     return Validation::kValid;
   }
 

@@ -55,11 +55,11 @@ struct ProvenSources {
            1 << kNetworkBitCount;
   }
 
-  // A full bucket evicts the source with the oldest completion.
-  SYNTICK_INLINE void insert_source(uint64_t source_hash) {
+  // Returns true if the source was present. A full bucket evicts the one with the oldest completion.
+  SYNTICK_INLINE bool insert_source(uint64_t source_hash) {
     Bucket& bucket = get_bucket(source_hash);
     const uint32_t found_index = find_entry(bucket, source_hash);
-    if (found_index == 0) return;
+    if (found_index == 0) return true;
     const uint32_t entry = found_index < kBucketSize ? bucket.entries[found_index].load()
                                                      : get_fingerprint(source_hash) << kFingerprintShift;
     SYNTICK_UNROLL
@@ -67,6 +67,7 @@ struct ProvenSources {
       if (index <= found_index) bucket.entries[index].store(bucket.entries[index - 1].load());
     }
     bucket.entries[0].store(entry);
+    return found_index < kBucketSize;
   }
 
   // Only one thread may call this.

@@ -51,6 +51,10 @@ struct ReplyShares {
   static constexpr uint64_t kWindowTicks = 1 << 13;
   // Above this share, a retransmission is enough for every client, and lookups would only help an attacker.
   static constexpr uint64_t kMinShareWithoutLookups = kFullShare * 7 / 10;
+  // Above this share it is enough for most, so priority for SYNs that are mostly forged would do more harm
+  // than good.
+  static constexpr uint64_t kMinShareForEquality = kFullShare * 45 / 100;
+  static constexpr uint64_t kMaxSynsPerCompletion = 3;
   // The most debt of each ReplyPriority. The shares fall by 1/64 on the way from the first to kHighDebtNs,
   // which keeps room for bursts, and then by half on the way to the second.
   static constexpr uint64_t kUnselectedDebtNs = 12 * kMillisecondNs;
@@ -72,6 +76,7 @@ struct ReplyShares {
   SharedWord<uint32_t> needs_lookups;  // implies is_limited
   ClassState classes[kSourceClassCount];
   alignas(64) SelectionCounts<SharedWord<uint64_t>> counts[kSourceClassCount];
+  SharedWord<uint64_t> completions;  // of proven and known sources; in the same units
   RateLimiter replies;
   RateLimiter unproven_replies;
 
@@ -217,15 +222,18 @@ struct ReplyShares {
     return rate == 0 ? ~uint64_t{0} : rate * tick_count * 1099 / 1024;
   }
 
+  // Returns the count before the decay.
+  static SYNTICK_INLINE uint64_t decay_count(SharedWord<uint64_t>& count, uint64_t elapsed_ticks) {
+    const uint64_t value = count.load();
+    count.add(-(value * get_min(elapsed_ticks, kWindowTicks) / kWindowTicks));
+    return value;
+  }
+
   // Moves the range of class `index`, and decays its counts. Returns its offered count before the decay.
   SYNTICK_INLINE uint64_t advance_class(uint32_t index, uint64_t elapsed_ticks, uint64_t now_ns) {
-    const uint64_t offered = counts[index].offered.load();
-    const uint64_t expected = counts[index].expected.load();
-    const uint64_t selected = counts[index].selected.load();
-    const uint64_t decay_ticks = get_min(elapsed_ticks, kWindowTicks);
-    counts[index].offered.add(-(offered * decay_ticks / kWindowTicks));
-    counts[index].expected.add(-(expected * decay_ticks / kWindowTicks));
-    counts[index].selected.add(-(selected * decay_ticks / kWindowTicks));
+    const uint64_t offered = decay_count(counts[index].offered, elapsed_ticks);
+    const uint64_t expected = decay_count(counts[index].expected, elapsed_ticks);
+    const uint64_t selected = decay_count(counts[index].selected, elapsed_ticks);
 
     const uint64_t share = divide_share(expected, offered);
     const uint64_t speed = get_min<uint64_t>(share, kFullShare / 2);
@@ -253,8 +261,12 @@ struct ReplyShares {
     // Strict priority, except that the lower classes keep 3/4 and 1/2 of an equal share: a flood that forges
     // proven addresses must not lock everybody else out.
     const uint64_t equal_share = divide_share(budget, demand);
-    const uint64_t known_reserve = known_demand / 4 * 3 * equal_share / kFullShare;
-    const uint64_t unproven_reserve = get_min(unproven_demand / 2 * equal_share / kFullShare, unproven_cap);
+    const bool is_forged =
+        proven_demand + known_demand > kMaxSynsPerCompletion * decay_count(completions, elapsed_ticks);
+    const bool is_equal = is_forged && equal_share >= kMinShareForEquality;
+    const uint64_t known_reserve = known_demand / 4 * (is_equal ? 4 : 3) * equal_share / kFullShare;
+    const uint64_t unproven_reserve =
+        get_min(unproven_demand / 2 * (is_equal ? 2 : 1) * equal_share / kFullShare, unproven_cap);
     const uint64_t proven_budget = get_min(proven_demand, budget - known_reserve - unproven_reserve);
     const uint64_t known_budget = get_min(known_demand, budget - proven_budget - unproven_reserve);
     const uint64_t unproven_budget = get_min(budget - proven_budget - known_budget, unproven_cap);

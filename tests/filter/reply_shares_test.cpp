@@ -102,7 +102,7 @@ TEST(ReplyShares, FloodFromPlayersAddressesLeavesMostOfRandomSheddingsSuccess) {
         return model.draw_syn(
             SheddingModel::get_player_address(first + ++index % (SheddingModel::kPlayerCount - first)));
       };
-      EXPECT_GE(run_load(model, load, 3).success, 0.7 * random_success) << load;
+      EXPECT_GE(run_load(model, load, 3).success, load == 2 ? 0.95 : 0.7 * random_success) << load;
     }
   }
 }

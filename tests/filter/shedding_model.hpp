@@ -37,7 +37,9 @@ class SheddingModel {
     return {{0, 0, Address::kIpv4Marker, to_wire(0xc6120000 + index)}};
   }
 
+  // Without this, players stay unproven even after they connect.
   void prove_players() {
+    has_proven_players_ = true;
     for (uint32_t index = 0; index < kPlayerCount; ++index)
       state->sources.insert_source(state->sources.hash_source(get_player_address(index)));
   }
@@ -80,6 +82,7 @@ class SheddingModel {
         reply_count += is_answered;
         if (is_answered && draw_fraction() >= kLoss) {
           ++success_count;
+          if (has_proven_players_) complete_handshake(attempt.syn);
         } else if (--attempt.try_count != 0) {
           attempt.time_ns += static_cast<uint64_t>((1 + 0.06 * draw_fraction()) * 1e9);  // timers run late
           attempts_.push(attempt);
@@ -93,9 +96,7 @@ class SheddingModel {
   // A retransmission may reach another queue.
   bool admit_syn(const ModelSyn& syn) {
     QueueShedState& queue = queues_[engine_() % kQueueCount];
-    if (is_always_random) {
-      state->shares.random_until_ns.store(now_ns + 1);
-    }
+    if (is_always_random) state->shares.random_until_ns.store(now_ns + 1);
     state->shares.flush_counts(queue, now_ns);
     return state->admit_syn(queue, syn.flow, syn.sequence, queue_share, now_ns);
   }
@@ -117,9 +118,14 @@ class SheddingModel {
     bool operator<(const Attempt& other) const { return time_ns > other.time_ns; }
   };
 
+  void complete_handshake(const ModelSyn& syn) {
+    state->record_completion({.flow = syn.flow, .acknowledgement = static_cast<uint32_t>(engine_())});
+  }
+
   double draw_fraction() { return std::uniform_real_distribution<double>()(engine_); }
 
   std::mt19937_64 engine_{1};
+  bool has_proven_players_ = false;
   std::priority_queue<Attempt> attempts_;
   QueueShedState queues_[kQueueCount]{};
 };

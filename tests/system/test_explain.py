@@ -210,8 +210,9 @@ def test_aggregate_with_an_ip_length_of_zero_passes(capture_path, keyring_path, 
                           / IPv6ExtHdrHopByHop(options=[Jumbo(jumboplen=payload_size + 28)]) / segment[TCP])
     frames = []
     length_offset = 4 if IPv6 in segment else 2
-    for packet, size in [*((aggregate, payload_size) for aggregate in aggregates), (syn, payload_size), (segment, 4)]:
-        frames.append(bytes(packet)[:length_offset] + bytes(2) + bytes(packet)[length_offset + 2:] + b"x" * size)
+    sizes = [payload_size] * (len(aggregates) + 1) + [4]
+    for data, size in zip(map(bytes, [*aggregates, syn, segment]), sizes):
+        frames.append(data[:length_offset] + bytes(2) + data[length_offset + 2:] + b"x" * size)
     write_capture(capture_path, frames)
     rows = explain_capture(capture_path, keyring_path)
     assert [row["verdict"] for row in rows] == ["pass"] * len(aggregates) + ["drop"] * 2
