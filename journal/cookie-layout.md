@@ -25,15 +25,41 @@ code.
 
 | Guesses | Live slot keys | Accepted | Limit |
 |---|---|---|---|
-| Every acknowledgement number, IPv4 | 3 | 90 | 192 |
-| The same during a rotation, IPv4 and IPv6 | 6 | 180 and 180 | 192 |
-| Eight strategies built on genuine cookies for neighbouring addresses, ports and sequence numbers and for expired slots | 6 | 182 (180 expected by chance) | 256 |
+| Every acknowledgement number, IPv4 | 3 | 96 | 192 |
+| The same during a rotation, IPv4 and IPv6 | 6 | 192 and 192 | 192 |
+| Eight strategies built on genuine cookies for neighbouring addresses, ports and sequence numbers and for expired slots | 6 | 195 (192 expected by chance) | 256 |
+
+## Revision 2: the missing window scales
+
+Revision 1 left two profiles unused and declined scales 0, 1, 3, 4 and 11 to 14, any scale without SACK, and most with an MSS
+below 1220. That was thought rare, but it is 15% of the SYNs in public captures, and every Linux client with a `tcp_rmem`
+of 64 MiB or more. A 6 MB download over 60 ms took 8 times as long.
+
+| Option | Result | Evidence |
+|---|---|---|
+| A sixth profile bit, for up to 42 profiles | Exact without timestamps too, but 252 of the 256 permitted values pass during a rotation, and each new profile has one MSS floor | argued |
+| An unscaled profile, and the scale in TSval alone | After a zero or stripped echo the server would not scale its own window while the client does, which overstates it 128 times | argued |
+| The two spare profiles for scale 0 with and without SACK | Safe, but nothing is left for clients without timestamps. SACK can be understated too, so one profile does for both | argued |
+| **The closest lower scale in the profile, and the exact scale and SACK in TSval** | Chosen. Exact for every client with timestamps, and byte for byte revision 1's cookie wherever that kept the scale | below |
+
+The five bits are written twice, at both ends of TSval's 20-bit tag. Written once, they would take an echo that a middlebox
+had shifted by a multiple of 2^15, or by a few ticks, for a larger scale. TSval depends on nothing new that can differ
+between two copies of a SYN.
+
+Without timestamps, the choice is between a lower scale and none. Wrong guess: that receive autotuning cannot recover from
+more than one bit, because the sender never fills what the receiver offers. A 3 MB download over 60 ms to Linux 7.3, one run each:
+
+| Scale understated by | 0 | 1 | 2 | 3 | 4 | declined |
+|---|---|---|---|---|---|---|
+| Seconds | 0.63 | 0.68 | 1.96 | 2.51 | 3.15 | 3.05 |
+
+The limit is therefore 2, and the last profile is scale 12, so that every scale from 2 to 14 with SACK stays on. Other stacks
+were not measured. Scales 0 and 1, and a scale without SACK, are still declined without timestamps: profile 30 would cut those
+clients' MSS to 536.
 
 ## Smaller decisions
 
 - The hashed message is the SYN's bytes in wire order. They are contiguous in a packet without IP options, so lanes
   hash them with no byte swap. Putting the service address first would let IPv6 precompute 4 of its 16 rounds; not built.
-- Two profiles stay unused. They would buy two more combinations, such as scale 0 or 4, which today are declined: those
-  clients connect without window scaling.
 - Fragments. Dropping all of them is simplest, but breaks an established session on a path that fragments. Only those
   that could reassemble into a SYN are dropped.

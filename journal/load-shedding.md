@@ -43,3 +43,33 @@ reordered only while the flag is up.
 `lab/scenarios/few-tuples.toml` sends 15 M SYN/s on one tuple to three workers, each of which can answer 5 to 8 M/s. In two
 runs they used 2.7 cores and answered 100% of attempts within 3 s, 99.85% and 99.99% on the first SYN. The scenario was
 not run without the change.
+
+## Staggering
+
+Shedding at random gives a client with two tries 2p - p^2 at a share p: 78% at twice the cap. If the two draws never select the
+same SYNs, it gets 2p. A SYN is therefore selected by a keyed hash that must lie in a range of width p, and the range moves by
+min(p, 0.5) each second. `tests/filter/reply_shares_test.cpp` runs the production code on a simulated clock, with 0.2% loss, timers
+up to 6% late, and 70% of clients limited to two tries.
+
+| SYNs, as a multiple of the cap | Random | Staggered | An attacker who sends only selected SYNs |
+|---|---|---|---|
+| 1.3 | | 99.91% | |
+| 2 | 77.5% | 98.6% | 77.6% |
+| 10 | 21.4% | | 21.5% |
+
+| Decision | Why |
+|---|---|
+| Its own hash, not the cookie | The cookie is free on lanes, but changes with the slot between 1.4% of retransmissions, is visible to the attacker, and costs the XDP program most of an answer. |
+| One range for the node | A retransmission can reach another worker. |
+| Unselected SYNs get the tokens that are left over | The rate estimate decays with 134 ms. Without this, a 10 ms pulse each second would keep the share low while the budget went unused. |
+| Random draws for 10 s once the selected SYNs exceed their expected number by p/2 and by chance | At that excess staggering does as well as random draws. A fixed 10% would also trigger on real retransmissions at p = 0.5, and leave the attacker a gain at small p. |
+| The bucket's debt corrects the share | At first only debt above 24 ms did. The debt then stayed at 24 ms after the onset, so that every burst cut the share and turned lookups on. |
+| Answer the whole batch on lanes, then shed | The first version classified, drew and gathered the selected SYNs for a second pass: 41 ns per SYN on a busy host, against 11 ns to answer all. Under CPU overload it would have cost more than it saved. A worker whose share is 0 still skips the hash. |
+
+## Standby
+
+One token bucket for the node counts SYNs, so a flood cannot hide by spreading over queues. Summing per-queue counters on a
+timer was not built: it adds the timer's period to the onset, and needs a live process. During a flood the bucket is consulted
+only every 100 ms, so the queues do not share a written cache line. SYNs are dated by their queue delay, or a worker that was
+descheduled for 100 ms would take the players for a flood. The hold time is 10 s: returning too early costs only the next
+pulse's first 40 ms at the standby rate.

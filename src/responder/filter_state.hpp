@@ -10,7 +10,7 @@ namespace syntick {
 // Plain data of 69 MiB that starts as zeros; filter/policy.hpp then sets the hash keys and the limits. It
 // holds nothing about an uncompleted handshake. Times are CLOCK_MONOTONIC, and may be 10 ms old.
 struct FilterState {
-  // SYNs per second that go to the servers because no cookie can carry their MSS. Such clients are 0.4% of
+  // SYNs per second that go to the servers because no cookie can carry their MSS. Such clients are 0.3% of
   // captured SYNs, so this covers 300,000 connections per second.
   static constexpr uint64_t kSmallMssRate = 2000;
   static constexpr uint64_t kSmallMssBurstNs = 100 * kMillisecondNs;

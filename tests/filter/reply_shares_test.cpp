@@ -124,8 +124,8 @@ TEST(ReplyShares, CapOnUnprovenSourcesCutsReflectionAndSparesProvenPlayers) {
     model.prove_players();
     const ModelResult result = run_load(model, 50, 3);
     EXPECT_GE(result.success, 0.999);
-    EXPECT_LE(result.reply_rate, kBudget / 2 + 1.1 * kPlayerRate);
-    EXPECT_GE(result.reply_rate, kBudget / 2);
+    EXPECT_LE(result.reply_rate, 0.5 * kBudget + 1.1 * kPlayerRate);
+    EXPECT_GE(result.reply_rate, 0.5 * kBudget);
   }
 }
 

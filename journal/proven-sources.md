@@ -1,0 +1,57 @@
+# Proven sources
+
+## Problem
+
+At ten times its reply cap, a filter that treats all SYNs alike lets a fifth of the players in, staggered or not. Something must
+tell them from the flood, and nothing may be stored about an uncompleted handshake.
+
+## Options
+
+"Argued" means calculated, not built. The figures are from `tests/filter/reply_shares_test.cpp` unless they name the lab.
+
+| Option | Result | Evidence |
+|---|---|---|
+| A sketch of recent SYNs, to prefer retransmissions | It is state for uncompleted handshakes, and an attacker sends each SYN twice | argued |
+| A table of completed sources, each allowed 4 preferred SYNs per second | A carrier's NAT sends thousands. With the lab's Zipf distribution the busiest addresses would be shed like the flood | argued |
+| The same, with completions refilling the allowance | One real bot then takes the whole preferred class | argued |
+| Three classes: a source's first 4 SYNs in a second, its next 4,091, and all others | One flooding bot used its 4,095 in 20 ms, emptied the token bucket once a second, and so met the same retransmissions again: 99.85% | measured |
+| **The same with periods of 134 ms: 1 SYN, 510 more, and all others** | Chosen. 100% at 2, 10 and 100 times the cap, and beside that bot | measured |
+
+## Dividing the budget
+
+Strict priority lets a flood from players' addresses lock everybody else out, and it also wastes replies: a share of 1 for some
+admits fewer clients than a share of 0.5 for twice as many. The lower classes therefore keep 3/4 and 1/2 of an equal share.
+
+| Flood at 10 times the cap | Players within 3 s | Of random shedding's 21.4% |
+|---|---|---|
+| From players' addresses, as often as they connect | 22.2% | 1.03 |
+| From all players' addresses, uniformly | 20.8% | 0.97 |
+| From idle players' addresses | 21.1% | 0.98 |
+| Alternating with random sources every 10 ms | 27.8% | 1.30 |
+
+Wrong guess: that priority is harmless at twice the cap. In the lab, a tenth of the flood comes from the same 4,096 IPv6 /48s as
+the players. As the table learnt them, success fell from 98% to 91%. Up to 2.2 times the cap, priority now applies only while
+proven sources send at most three SYNs for each completion. Counting the completions of all sources for that still dipped to 94%.
+
+In the lab the previous token bucket let 49% in at ten times the cap, not 21%. It answered the earliest SYNs of each batch, and
+the likely cause is the order in which the lab's router sends players' and forged packets. Under a flood from players' addresses the
+lab now measures 21%.
+
+## The table
+
+A bucket is one cache line of 16 entries, each an 18-bit fingerprint and a count. With 32 MiB, 4 M sources would lose 0.05% to full
+buckets, half of what 99.9% allows, so it has 64 MiB. A completion moves its entry to the front, which needs no bits for age.
+Random eviction would be simpler, but at 1,500 new sources per second a full table would lose 5% of the players who paused for
+ten minutes.
+
+A listed /24 or wider prefix goes into a bitmap instead: an ISP's /10 alone would be 4 M entries. A file of 4 M addresses delays the
+start by 2.8 s on a busy host; it is parsed twice, since checking a configuration reads it too.
+
+A worker that lacks CPU time skips the lookup, which costs more than answering a bundled SYN. Priority therefore applies to the caps,
+not to CPU overload. A filter on standby sees no cookie, so it needs the file.
+
+## One completion for each connection
+
+A client's ACK and its first data both validate, which doubled the completion rate. Counting only segments without data would miss
+clients that send both at once, and still count replays. A direct-mapped array of 2^18 recent cookies removes every kind of repeat;
+at 30,000 connections per second, an entry survives for 9 s on average.
