@@ -34,6 +34,13 @@ Copy mode has two faults of the same kinds:
   the difference and the netdev family lists queues only from Linux 6.8, so each socket is probed with one invalid
   descriptor. Such a queue borrows another's socket for its replies, which is why a reply has a frame of its own.
 
+The runs cannot tell the speed before these changes from that after. `bench/run veth`, three alternated runs on 32 idle EPYC cores, as multiples of synproxy's rate:
+
+| | Before (3764feb) | After (0bc1613) |
+|---|---|---|
+| AF_XDP | 2.72 (2.53 to 2.92) | 2.78 (2.71 to 3.03) |
+| Offload | 12.9 (11.9 to 15.0) | 13.2 (11.3 to 13.9) |
+
 ## Bonds: one program, on the bond
 
 | Option | Result |
