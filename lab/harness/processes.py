@@ -22,7 +22,7 @@ def run_command(*command: object, expected_code: int | None = 0, timeout_s: floa
     result = subprocess.run(words, capture_output=True, text=True, timeout=timeout_s, **options)
     if expected_code not in (None, result.returncode):
         raise LabError(f"{shlex.join(words)} exited with {result.returncode}, expected {expected_code}: "
-                       f"{result.stderr.strip()}")
+                       f"{result.stderr.strip()} {result.stdout[-1000:]}".strip())
     return result
 
 

@@ -11,6 +11,8 @@ FLOOD_ONLY_TRIAL_COUNT = 3
 RATE_FACTOR = 0.8
 # At the end of a trial, so a path whose queues hold more than 5 ms of the flood also falls short.
 MIN_ANSWERED_SHARE = 0.9975
+# Behind the XDP router, the senders are the only limit.
+FULL_RATE_FACTOR = 0.9
 # More than one core can send.
 UNLIMITED_RATE_PER_CPU = 1e6
 
@@ -23,17 +25,21 @@ def _lower_rate(rate: float) -> float:
     return float(f"{rate * RATE_FACTOR:.2g}")
 
 
-def _find_sustained_rates(testbed: Testbed, path_name: str, rates: Rates) -> Rates:
+def _find_sustained_rates(testbed: Testbed, path_name: str, rates: Rates, is_filtered: bool) -> Rates:
     """Lower `rates` until both generators keep their schedules and the current path answers the flood.
 
     The result is one step lower still. Stages last longer than a trial, a virtual CPU's speed varies during
     that time, and they also restart processes.
     """
     for trial_index in range(MAX_TRIAL_COUNT):
-        load = testbed.measure_load(TRIAL_DURATION_S, rates)
+        old_drop_count = testbed.network.count_server_drops()
+        load = testbed.measure_load(TRIAL_DURATION_S, rates, is_filtered)
+        # Linux's retransmitted SYN-ACKs would hide these.
+        drop_rate = (testbed.network.count_server_drops() - old_drop_count) / TRIAL_DURATION_S
+        answered_rate = min(load.flood.syn_ack_rate, load.flood.sent_rate - drop_rate)
         testbed.results.print_progress(f"{path_name}: {load.flood}; {load.attempts.started_share:.1%} of "
                                        f"{rates.connection_rate:,.0f} connections/s on time")
-        if load.is_generated() and load.flood.syn_ack_rate >= MIN_ANSWERED_SHARE * load.flood.sent_rate:
+        if load.is_generated() and answered_rate >= MIN_ANSWERED_SHARE * load.flood.sent_rate:
             return Rates(_lower_rate(rates.flood_rate), rates.connection_rate)
         keeps_connections = load.attempts.is_on_schedule() or trial_index < FLOOD_ONLY_TRIAL_COUNT
         rates = Rates(_lower_rate(rates.flood_rate),
@@ -51,11 +57,18 @@ def calibrate_rates(testbed: Testbed) -> None:
     # On a small machine the stages' sessions are a large part of the load.
     sessions = Sessions(testbed.network.workstation.namespace, settings.server_count)
     rates = settings.filtered_rates = _find_sustained_rates(
-        testbed, "with the filter", Rates(_lower_rate(load.flood.syn_ack_rate), connection_rate))
+        testbed, "with the filter", Rates(_lower_rate(load.flood.syn_ack_rate), connection_rate), True)
     testbed.fleet.remove_filter()
     settings.direct_rates = _find_sustained_rates(
-        testbed, "without it", Rates(rates.flood_rate / RATE_FACTOR, rates.connection_rate))
+        testbed, "without it", Rates(rates.flood_rate / RATE_FACTOR, rates.connection_rate), False)
     summary = sessions.finish_sessions()
     testbed.results.add_check("sessions", not summary.errors, summary)
     testbed.results.print_progress(f"the flood is {rates.flood_rate:,.0f} SYN/s, and "
                                    f"{settings.direct_rates.flood_rate:,.0f} without the filter")
+
+
+def measure_full_rate(testbed: Testbed) -> Rates:
+    connection_rate = testbed.settings.filtered_rates.connection_rate
+    load = testbed.measure_load(2 * TRIAL_DURATION_S, Rates(get_unlimited_rate(testbed), connection_rate))
+    testbed.results.print_progress(f"unlimited flood: {load.flood}")
+    return Rates(float(f"{FULL_RATE_FACTOR * load.flood.syn_ack_rate:.2g}"), connection_rate)

@@ -5,12 +5,15 @@ import dataclasses
 import os
 import pathlib
 import subprocess
+from collections.abc import Callable
 
 from harness.command_line import EXIT_CODES, parse_scale, run_main
 from harness.errors import LabError
 from harness.host import REPOSITORY_ROOT, get_usable_core_count
+from linux.full_rate import FULL_RATE_STAGES, start_full_rate
 from linux.network import MAX_SERVER_COUNT
 from linux.placement import assign_cpus
+from linux.results import Results
 from linux.stages import FULL_CONNECTION_RATE, STAGES, start_fleet
 from linux.testbed import Rates, Settings, Testbed
 
@@ -25,7 +28,8 @@ def _parse_arguments(core_count: int) -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="lab/linux/demo",
                                      description="Runs nginx in network namespaces through a SYN flood.")
     parser.add_argument("--output", type=pathlib.Path, default=REPOSITORY_ROOT / "out/linux", metavar="DIR")
-    parser.add_argument("--stage", action="append", choices=STAGES, help="repeatable (default: all)")
+    parser.add_argument("--stage", action="append", choices=STAGES | FULL_RATE_STAGES,
+                        help="repeatable (default: all)")
     parser.add_argument("--servers", type=int, metavar="N", help="default: from the number of cores",
                         default=min(FULL_SERVER_COUNT, SERVERS_PER_CORE * core_count))
     parser.add_argument("--connection-rate", type=parse_scale, metavar="N",
@@ -34,11 +38,27 @@ def _parse_arguments(core_count: int) -> argparse.Namespace:
                         help="frames per second (default: the highest that the machine sustains)")
     parser.add_argument("--duration-s", type=parse_scale, default=5, metavar="N",
                         help="of each measurement at a constant load (default: 5)")
-    parser.add_argument("--offload", action="store_true", help="answer SYNs in the filter's XDP program")
+    parser.add_argument("--offload", action=argparse.BooleanOptionalAction, default=True,
+                        help="behind the Linux router, answer SYNs in the XDP program instead of over AF_XDP")
     arguments = parser.parse_args()
     if not 1 <= arguments.servers <= MAX_SERVER_COUNT:
         parser.error(f"--servers is {arguments.servers}; expected 1 to {MAX_SERVER_COUNT}")
     return arguments
+
+
+def _run_stages(testbed: Testbed, stages: dict[str, Callable[[Testbed], None]]) -> None:
+    placement = testbed.settings.placement
+    print(f"\nCores: {len(placement.client_cpus)} for the clients, {len(placement.server_cpus)} for the "
+          f"servers, {len(placement.filter_cpus)} for the filter's process. Each of "
+          f"{len(placement.router_cpus)} sends the flood,\none frame per SYN over veth, and also runs the "
+          "router and the filter's XDP program.")
+    for name, run_stage in stages.items():
+        testbed.results.start_stage(name, run_stage.__doc__ or "")
+        try:
+            run_stage(testbed)
+        except (LabError, RuntimeError, subprocess.TimeoutExpired) as error:
+            testbed.results.add_check("stage completed", False, error)
+            break
 
 
 def _run_demo() -> int:
@@ -46,29 +66,31 @@ def _run_demo() -> int:
     arguments = _parse_arguments(core_count)
     if os.geteuid() != 0:
         raise LabError("the namespace lab needs root; `make demo` does not")
-    placement = assign_cpus(sorted(os.sched_getaffinity(0))[:core_count], arguments.offload)
-    rates = Rates(arguments.flood_rate, arguments.connection_rate)
-    settings = Settings(arguments.servers, rates, rates, placement, arguments.offload, arguments.duration_s)
-    print(f"{core_count} cores: {settings.server_count} servers and {rates.connection_rate:,.0f} "
-          f"connections/s (full size: {FULL_SERVER_COUNT} and {FULL_CONNECTION_RATE:,}).\n"
-          f"Cores: {len(placement.client_cpus)} for the clients, {len(placement.server_cpus)} for the "
-          f"servers, {len(placement.filter_cpus)} for the filter, {len(placement.router_cpus)} for the "
-          "router and the flood, which sends one frame per SYN over veth.")
+    print(f"{core_count} cores: {arguments.servers} servers and {arguments.connection_rate:,.0f} "
+          f"connections/s (full size: {FULL_SERVER_COUNT} and {FULL_CONNECTION_RATE:,}).")
     arguments.output.mkdir(parents=True, exist_ok=True)
     for path in (*arguments.output.glob("*.log"), *arguments.output.glob("report.json")):
         path.unlink()
 
-    stages = {name: stage for name, stage in STAGES.items() if name in (arguments.stage or STAGES)}
-    with Testbed(settings, arguments.output) as testbed:
-        for name, run_stage in ({"start": start_fleet} | stages).items():
-            testbed.results.start_stage(name, run_stage.__doc__ or "")
-            try:
-                run_stage(testbed)
-            except (LabError, RuntimeError, subprocess.TimeoutExpired) as error:
-                testbed.results.add_check("stage completed", False, error)
-                break
-    testbed.results.write_report(arguments.output / "report.json", dataclasses.asdict(settings))
-    return EXIT_CODES[testbed.results.get_verdict()]
+    cpus = sorted(os.sched_getaffinity(0))[:core_count]
+    rates = Rates(arguments.flood_rate, arguments.connection_rate)
+    results = Results()
+    reported_settings: dict[str, object] = {}
+    parts = ((False, {"start": start_fleet}, STAGES),
+             (True, {"xdp-router": start_full_rate}, FULL_RATE_STAGES))
+    for has_xdp_router, first_stage, choices in parts:
+        stages = {name: stage for name, stage in choices.items() if name in (arguments.stage or choices)}
+        if not stages:
+            continue
+        is_offload = arguments.offload or has_xdp_router
+        settings = Settings(arguments.servers, rates, rates, assign_cpus(cpus, is_offload, has_xdp_router),
+                            is_offload, arguments.duration_s, has_xdp_router)
+        with Testbed(settings, results, arguments.output) as testbed:
+            _run_stages(testbed, first_stage | stages)
+        values = dataclasses.asdict(settings)
+        reported_settings |= {"full_rate": values} if has_xdp_router else values
+    results.write_report(arguments.output / "report.json", reported_settings)
+    return EXIT_CODES[results.get_verdict()]
 
 
 def main() -> int:

@@ -1,14 +1,17 @@
 """The filter, the servers and the operator's commands, as packaging/examples/routing configures them."""
 
+import ctypes
 import http.client
 import json
 import os
 import pathlib
 import shlex
 import shutil
+import socket
 import tomllib
 from typing import Any
 
+from harness.errors import LabError
 from linux.network import NODE_INTERFACE, SERVICES, Host, Network
 from linux.processes import Launcher, Process, wait_until
 from linux.router import EXAMPLE_DIRECTORY, Router, start_bird
@@ -17,6 +20,8 @@ from runner.process import get_binary
 SERVICE_ROUTE = EXAMPLE_DIRECTORY / "service-route"
 NGINX_CONFIGURATION = pathlib.Path(__file__).resolve().with_name("nginx.conf")
 ADMIN_PORT = 9765
+BPF_TCX_INGRESS = 46
+MAX_INSERTION_COUNT = 5
 ROUTE_COMMANDS = ("insert", "remove", "eject", "restore", "route_status")
 # A rotation waits for one validity window, which is 120 s by default.
 KEY_OPTIONS = ("--validity-s", 10, "--max-clock-skew-s", 1)
@@ -84,6 +89,15 @@ class Server(Node):
         (self.directory / "name").write_text(self.name)
         self.start_process("nginx", "nginx", "-e", "stderr", "-p", self.directory, "-c", NGINX_CONFIGURATION)
 
+    def get_program_id(self) -> int:
+        """Of the first program at the interface's tcx ingress hook, which Debian 12's tools cannot list."""
+        program_id, count = ctypes.c_uint32(), ctypes.c_uint32(1)
+        with self.host.namespace.enter():
+            ctypes.CDLL("libbpf.so.1").bpf_prog_query(
+                socket.if_nametoindex(NODE_INTERFACE), BPF_TCX_INGRESS, 0, None,
+                ctypes.byref(program_id), ctypes.byref(count))
+        return program_id.value
+
     def start_route_watcher(self) -> None:
         configuration = self.directory / "server.toml"
         configuration.write_text(f"service = {json.dumps(SERVICES)}\n")
@@ -126,7 +140,16 @@ class Fleet:
         return self.router.namespace.run_command(*self.get_syntick_command(*arguments))
 
     def insert_filter(self) -> None:
-        self.run_syntick("insert")
+        """On a busy machine BFD may fail meanwhile, and `insert` then rightly undoes the insertion."""
+        for remaining_count in reversed(range(MAX_INSERTION_COUNT)):
+            wait_until(lambda: self.router.has_bgp_session(self.filter.host.addresses[0]), "BGP is up")
+            old_failure_count = self.router.count_bfd_failures()
+            try:
+                self.run_syntick("insert")
+                break
+            except LabError:
+                if not remaining_count or self.router.count_bfd_failures() == old_failure_count:
+                    raise
         self.router.wait_for_filter_route(is_expected=True)
 
     def remove_filter(self) -> None:

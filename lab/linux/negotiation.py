@@ -14,6 +14,7 @@ CLIENT_MSS = 1400
 # Without timestamps, a cookie rounds the MSS down, at worst to this.
 MIN_ROUNDED_MSS = 1220
 TIMESTAMPS_OPTION_BYTES = 12
+ASSUMED_RTT_MS = "100"
 LARGE_RESPONSE_BYTES = 4000
 
 SocketDetails = dict[str, str]
@@ -39,7 +40,8 @@ def _find_server_details(testbed: Testbed, selector: str) -> SocketDetails:
     return details
 
 
-def _check_options(testbed: Testbed, address: str, has_timestamps: bool) -> tuple[bool, str]:
+def _check_options(testbed: Testbed, address: str, has_timestamps: bool,
+                   is_filtered: bool) -> tuple[bool, str]:
     workstation = testbed.network.workstation.namespace
     with workstation.enter():
         client, service = create_client_socket(address)
@@ -54,7 +56,8 @@ def _check_options(testbed: Testbed, address: str, has_timestamps: bool) -> tupl
     is_correct = ((mss == CLIENT_MSS if has_timestamps else MIN_ROUNDED_MSS <= mss <= CLIENT_MSS)
                   and server["wscale"].split(",") == own["wscale"].split(",")[::-1]
                   and "sack" in server and ("ts" in server) == has_timestamps
-                  and "minrtt" not in server)  # the server has sent nothing, so a sample would be false
+                  # Behind a filter the server has sent nothing, so any other sample would be false.
+                  and (not is_filtered or server.get("minrtt", ASSUMED_RTT_MS) == ASSUMED_RTT_MS))
     return is_correct, (f"MSS {mss} of {CLIENT_MSS}, wscale {server['wscale']} (client {own['wscale']}), "
                         f"{'' if 'sack' in server else 'no '}SACK, RTT sample {server.get('minrtt', 'none')}")
 
@@ -66,12 +69,13 @@ def _fetch_echo(workstation: Namespace, address: str, service: str, nonce_size: 
     return body == f"{nonce} {address}"
 
 
-def check_negotiation(testbed: Testbed, path_name: str) -> None:
+def check_negotiation(testbed: Testbed, is_filtered: bool) -> None:
+    path_name = "with the filter" if is_filtered else "without the filter"
     workstation = testbed.network.workstation.namespace
     for has_timestamps in (False, True):
         workstation.set_sysctl("net.ipv4.tcp_timestamps", int(has_timestamps))
         for family, address, service in zip(("IPv4", "IPv6"), WORKSTATION_ADDRESSES, SERVICES):
-            is_correct, details = _check_options(testbed, address, has_timestamps)
+            is_correct, details = _check_options(testbed, address, has_timestamps, is_filtered)
             testbed.results.add_check(
                 f"curl {path_name}, {family}, timestamps {'on' if has_timestamps else 'off'}",
                 is_correct and _fetch_echo(workstation, address, service), details)

@@ -10,6 +10,7 @@ Addresses and interface names match packaging/examples/routing.
 import contextlib
 import dataclasses
 import itertools
+import json
 
 from linux.namespace import Namespace, add_veth
 from linux.placement import Placement, set_receive_cpus, set_transmit_cpus
@@ -65,10 +66,14 @@ def _configure_host(namespace: Namespace, interface: str, link: int, host_number
 
 
 class Network(contextlib.ExitStack):
-    def __init__(self, server_count: int, placement: Placement | None = None) -> None:
+    def __init__(self, server_count: int, placement: Placement | None = None,
+                 has_xdp_router: bool = False) -> None:
         """Without `placement`, every link has one queue and the hosts share all CPUs."""
         super().__init__()
-        queue_count = max(placement.router_cpus) + 1 if placement else 1
+        self._are_server_replies_blocked = False
+        queue_count = 1
+        if placement:
+            queue_count = len(placement.router_cpus) if has_xdp_router else max(placement.router_cpus) + 1
         self.router = self.enter_context(Namespace())
         self.router.set_sysctl("net.ipv4.ip_early_demux", 0)  # saves a socket lookup per forwarded packet
         self.filter = self._add_host(self.router, "filters", NODE_INTERFACE, FILTER_LINK, queue_count)
@@ -76,7 +81,7 @@ class Network(contextlib.ExitStack):
         self.flood = self._add_host(self.router, "flood", GENERATOR_INTERFACE, FLOOD_LINK, queue_count)
         self.router.run_command("ethtool", "-K", "flood", "tx", "off")  # the flood checks reply checksums
         self._add_routes(FLOOD_PREFIXES, self.flood)
-        self._add_clients()
+        self._add_clients(len(placement.client_cpus) if placement and has_xdp_router else 1)
 
         self.router.run_ip("link add servers address 02:00:00:00:01:fe type bridge mcast_snooping 0",
                            "link set servers up")
@@ -86,7 +91,9 @@ class Network(contextlib.ExitStack):
         self.router.add_addresses("servers", *get_prefixes(SERVER_LINK, GATEWAY_NUMBER))
         self.servers = [self._add_server(number) for number in range(1, server_count + 1)]
         if placement:
-            self._apply_placement(placement, queue_count)
+            self._assign_cpus(placement)
+            if not has_xdp_router:
+                self._steer_queues(placement.router_cpus, queue_count)
 
     def set_filter_carrier(self, is_up: bool) -> None:
         self.filter.namespace.run_ip(f"link set {NODE_INTERFACE} {'up' if is_up else 'down'}")
@@ -97,16 +104,33 @@ class Network(contextlib.ExitStack):
             action = "add dev {} root pfifo limit 0" if drops_frames else "delete dev {} root"
             namespace.run_command("tc", "qdisc", *action.format(interface).split())
 
-    def _apply_placement(self, placement: Placement, cpu_count: int) -> None:
-        """The filter's and the flood's links have a ring of only 256 frames per queue. It cannot overflow
-        while one CPU alone sends on the queue, because that CPU also empties it after each frame."""
-        router_cpus = self.router.cpus = self.flood.namespace.cpus = placement.router_cpus
+    def count_server_drops(self) -> int:
+        """Return the frames that found a server's receive queue full."""
+        links = json.loads(self.router.run_command("ip", "-json", "-statistics", "link", "show", "master",
+                                                   "servers"))
+        return sum(link["stats64"]["tx"]["dropped"] for link in links)
+
+    def set_server_replies_blocked(self, is_blocked: bool) -> None:
+        """Linux retransmits SYN-ACKs to forged sources for a minute, into the count of the next flood."""
+        if is_blocked == self._are_server_replies_blocked:
+            return
+        self._are_server_replies_blocked = is_blocked
+        for family, prefix in zip(("-4", "-6"), FLOOD_PREFIXES):
+            self.router.run_command("ip", family, "rule", "add" if is_blocked else "delete", "priority", 50,
+                                    "iif", "servers", "to", prefix, "blackhole")
+
+    def _assign_cpus(self, placement: Placement) -> None:
+        self.router.cpus = placement.client_cpus
+        self.flood.namespace.cpus = placement.router_cpus
         self.filter.namespace.cpus = placement.filter_cpus
         self.clients.namespace.cpus = placement.client_cpus
         self.clients.namespace.niceness = self.flood.namespace.niceness = GENERATOR_NICENESS
         for server, cpu in zip(self.servers, itertools.cycle(placement.server_cpus)):
             server.set_cpus([cpu])
 
+    def _steer_queues(self, router_cpus: list[int], cpu_count: int) -> None:
+        """The filter's and the flood's links have a ring of only 256 frames per queue. It cannot overflow
+        while one CPU alone sends on the queue, because that CPU also empties it after each frame."""
         # The router keeps a receive queue for each CPU, because XDP_TX uses the one with its CPU's number.
         # The filter's workers send on the lowest queues, and the router has the highest CPUs.
         queue_count = len(router_cpus)
@@ -130,8 +154,8 @@ class Network(contextlib.ExitStack):
         self.router.run_ip(*(f"route add {prefix} via {address}"
                              for prefix, address in zip(prefixes, host.addresses)))
 
-    def _add_clients(self) -> None:
-        self.clients = self._add_host(self.router, "clients", GENERATOR_INTERFACE, CLIENT_LINK)
+    def _add_clients(self, queue_count: int) -> None:
+        self.clients = self._add_host(self.router, "clients", GENERATOR_INTERFACE, CLIENT_LINK, queue_count)
         clients = self.clients.namespace
         clients.run_ip(*(f"route add local {prefix} dev {GENERATOR_INTERFACE}" for prefix in CLIENT_PREFIXES))
         self._add_routes(CLIENT_PREFIXES, self.clients)

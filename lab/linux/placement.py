@@ -10,33 +10,46 @@ from collections.abc import Sequence
 
 from linux.namespace import Namespace
 
-# In the order of Placement's fields. With offload, the router's CPUs answer most SYNs.
-CPU_SHARES = (15, 4, 4, 7)
-OFFLOAD_CPU_SHARES = (15, 4, 1, 10)
+# In the order of Placement's fields. With offload, the router's CPUs answer the SYNs.
+AF_XDP_CPU_SHARES = (15, 4, 4, 7)
+OFFLOAD_CPU_SHARES = (15, 1, 4, 10)
+XDP_ROUTER_CPU_SHARES = (8, 0, 3, 19)
 
 
 @dataclasses.dataclass(frozen=True)
 class Placement:
     server_cpus: list[int]
+    filter_cpus: list[int]  # of its process, with one for each AF_XDP worker
     client_cpus: list[int]  # also run the lab's own process, with its sessions and the operator's commands
-    filter_cpus: list[int]  # one for each worker
     router_cpus: list[int]  # each also sends the flood, and runs the filter's XDP program for one queue
 
 
-def assign_cpus(cpus: list[int], is_offload: bool) -> Placement:
+def assign_cpus(cpus: list[int], is_offload: bool, has_xdp_router: bool = False) -> Placement:
     """Divide `cpus` among the roles. A role whose share rounds to zero uses the next role's first CPU."""
-    shares = OFFLOAD_CPU_SHARES if is_offload else CPU_SHARES
+    shares = (XDP_ROUTER_CPU_SHARES if has_xdp_router else
+              OFFLOAD_CPU_SHARES if is_offload else AF_XDP_CPU_SHARES)
     bounds = [round(len(cpus) * total / sum(shares)) for total in itertools.accumulate(shares, initial=0)]
     return Placement(*(cpus[start:end] or [cpus[min(start, len(cpus) - 1)]]
                        for start, end in itertools.pairwise(bounds)))
 
 
-def _write_cpu_masks(namespace: Namespace, interface: str, cpus_by_file: dict[str, list[int]]) -> None:
-    commands = ["mount -t sysfs sysfs /sys"]  # sysfs shows the devices of the namespace that mounts it
-    for name, cpus in cpus_by_file.items():
-        mask = sum(1 << cpu for cpu in cpus).to_bytes(4 * (max(cpus) // 32 + 1), "big")
-        commands.append(f"echo {mask.hex(',', 4)} > /sys/class/net/{interface}/queues/{name}")
+def _write_device_files(namespace: Namespace, interface: str, values: dict[str, object]) -> None:
+    commands = ["mount -t sysfs sysfs /sys",  # sysfs shows the devices of the namespace that mounts it
+                *(f"echo {value} > /sys/class/net/{interface}/{name}" for name, value in values.items())]
     namespace.run_command("unshare", "--mount", "sh", "-e", standard_input="\n".join(commands))
+
+
+def _write_cpu_masks(namespace: Namespace, interface: str, cpus_by_file: dict[str, list[int]]) -> None:
+    def format_mask(cpus: list[int]) -> str:
+        return sum(1 << cpu for cpu in cpus).to_bytes(4 * (max(cpus) // 32 + 1), "big").hex(",", 4)
+
+    _write_device_files(namespace, interface,
+                        {f"queues/{name}": format_mask(cpus) for name, cpus in cpus_by_file.items()})
+
+
+def defer_receive(namespace: Namespace, interface: str, interval_ns: int) -> None:
+    """Under load, process the frames of `interface` in one batch per `interval_ns`, instead of one by one."""
+    _write_device_files(namespace, interface, {"napi_defer_hard_irqs": 2, "gro_flush_timeout": interval_ns})
 
 
 def set_receive_cpus(namespace: Namespace, interface: str, cpus: list[int]) -> None:

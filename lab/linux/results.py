@@ -46,5 +46,5 @@ class Results:
             "settings": settings, "checks": [*map(dataclasses.asdict, self.checks)]}, indent=2) + "\n")
         print("\n== Verdict")
         for stage in dict.fromkeys(check.stage for check in self.checks):
-            print(f"   {stage:<12}{self.get_verdict(stage)}")
+            print(f"   {stage:<18}{self.get_verdict(stage)}")
         print(f"\nDemo: {self.get_verdict().upper()}. Report and logs: {path.parent}")

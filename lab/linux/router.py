@@ -70,5 +70,9 @@ class Router:
         output = self.namespace.run_command("birdc", "-s", self.control_socket, "show", "protocols")
         return output.count("Established")
 
+    def has_bgp_session(self, address: str) -> bool:
+        return bool(self.namespace.run_command("ss", "-Htn", "state", "established",
+                                               f"dst {address} and ( sport = :179 or dport = :179 )"))
+
     def count_bfd_failures(self) -> int:
         return self._launcher.get_log_path("router-bird").read_text().count("from Up to Down")

@@ -18,6 +18,7 @@ from linux.placement import Placement
 from linux.processes import Launcher
 from linux.results import Results
 from linux.xdp import Event, FrameFlood
+from linux.xdp_router import attach_xdp_router
 from runner.process import get_binary
 
 
@@ -35,6 +36,7 @@ class Settings:
     placement: Placement
     is_offload: bool
     duration_s: float
+    has_xdp_router: bool = False
 
 
 @dataclasses.dataclass(frozen=True)
@@ -59,6 +61,7 @@ class FloodSummary:
 class Load:
     """Has its attributes once the load has ended."""
 
+    start_time: float  # of the flood's schedule; set at once
     flood: FloodSummary
     records: Records
     attempts: AttemptSummary
@@ -68,10 +71,10 @@ class Load:
 
 
 class Testbed(contextlib.ExitStack):
-    def __init__(self, settings: Settings, log_directory: pathlib.Path) -> None:
+    def __init__(self, settings: Settings, results: Results, log_directory: pathlib.Path) -> None:
         super().__init__()
         self.settings = settings
-        self.results = Results()
+        self.results = results
         self._log_directory = log_directory
 
     def start_hosts(self) -> None:
@@ -79,7 +82,10 @@ class Testbed(contextlib.ExitStack):
         _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
         self._directory = pathlib.Path(self.enter_context(tempfile.TemporaryDirectory(prefix="syntick-")))
-        self.network = self.enter_context(Network(settings.server_count, settings.placement))
+        self.network = self.enter_context(Network(settings.server_count, settings.placement,
+                                                  settings.has_xdp_router))
+        if settings.has_xdp_router:
+            attach_xdp_router(self.network, settings.placement)
         self.launcher = self.enter_context(Launcher(self._log_directory))
         self._flood_log = self.enter_context(self.launcher.get_log_path("frame-flood").open("ab"))
         worker_count = len(settings.placement.filter_cpus)
@@ -88,26 +94,31 @@ class Testbed(contextlib.ExitStack):
         self.callback(os.sched_setaffinity, 0, os.sched_getaffinity(0))
         os.sched_setaffinity(0, settings.placement.client_cpus)
 
-    def start_flood(self, rate: float, kind: str = "syn", validates_cookies: bool = True) -> FrameFlood:
+    def start_flood(self, rate: float, is_filtered: bool = True, **flood_keys: object) -> FrameFlood:
+        """With `is_filtered`, the filter must answer the whole flood, so each reply must hold a cookie.
+
+        `flood_keys` are those of a scenario's flood entry.
+        """
+        self.network.set_server_replies_blocked(is_filtered)
         plan = {"seed": secrets.randbits(63), "duration_s": MAX_DURATION_S,
                 "fleet": {"service_endpoints": SERVICES},
                 "clients": {"ipv6_fraction": IPV6_FRACTION, "source_prefixes": FLOOD_PREFIXES},
-                "flood": [{"kind": kind, "interval_s": [0, MAX_DURATION_S], "rate_pps": rate}]}
+                "flood": [{"kind": "syn", "interval_s": [0, MAX_DURATION_S], "rate_pps": rate} | flood_keys]}
         cpus = self.settings.placement.router_cpus
         flood = FrameFlood(self.network.flood.namespace, pathlib.Path(get_binary("syntick-lab")), plan,
                            "--interface", GENERATOR_INTERFACE, "--workers", len(cpus), "--cpu", *cpus,
                            "--gateway-mac", self.network.router.get_mac_address("flood"),
-                           *("--keyring", self.fleet.keyring_path) * validates_cookies,
+                           *("--keyring", self.fleet.keyring_path) * is_filtered,
                            log=self._flood_log)
         flood.start_flood()
         return flood
 
     @contextlib.contextmanager
-    def apply_load(self, rates: Rates, flood_kind: str = "syn",
-                   validates_cookies: bool = True) -> Iterator[Load]:
+    def apply_load(self, rates: Rates, is_filtered: bool = True, **flood_keys: object) -> Iterator[Load]:
         """Run the flood and the socket clients."""
         load = Load()
-        with self.start_flood(rates.flood_rate, flood_kind, validates_cookies) as flood:
+        with self.start_flood(rates.flood_rate, is_filtered, **flood_keys) as flood:
+            load.start_time = time.monotonic()
             clients = SocketClients(self.launcher, self.network.clients.namespace, self._directory,
                                     rates.connection_rate)
             yield load
@@ -116,7 +127,8 @@ class Testbed(contextlib.ExitStack):
         load.attempts = summarize_attempts(load.records)
         self.launcher.check_processes()
 
-    def measure_load(self, duration_s: float, rates: Rates, flood_kind: str = "syn") -> Load:
-        with self.apply_load(rates, flood_kind) as load:
+    def measure_load(self, duration_s: float, rates: Rates, is_filtered: bool = True,
+                     **flood_keys: object) -> Load:
+        with self.apply_load(rates, is_filtered, **flood_keys) as load:
             time.sleep(duration_s)
         return load

@@ -26,12 +26,13 @@ DEMO = [REPOSITORY_ROOT / "lab/linux/demo", "--servers=3", "--connection-rate=24
 @pytest.mark.slow
 @pytest.mark.sanitized
 @pytest.mark.parametrize("stages", [("curl", "connections", "faults"), ("maintenance",),
-                                    ("rollout", "overload", "one-server")], ids="+".join)
+                                    ("rollout", "overload", "one-server"),
+                                    ("full-rate", "full-rate-faults", "pulses")], ids="+".join)
 def test_every_check_passes_that_does_not_depend_on_speed(tmp_path, stages):
     subprocess.run([*DEMO, "--output", tmp_path, *(f"--stage={stage}" for stage in stages)], timeout=600)
     checks = json.loads((tmp_path / "report.json").read_text())["checks"]
     assert [check for check in checks if check["verdict"] != "passed" and not check["is_speed"]] == []
-    assert {check["stage"] for check in checks} == {"start", *stages}
+    assert {check["stage"] for check in checks} == {"xdp-router" if "pulses" in stages else "start", *stages}
 
 
 def find_processes(marker):
@@ -77,13 +78,13 @@ def test_socket_clients_refuse_targets_outside_the_lab(tmp_path, interface, serv
     assert expected_error in result.stderr
 
 
-@pytest.mark.parametrize("is_offload", [False, True])
-def test_every_role_has_a_cpu_and_no_cpu_is_unused(is_offload):
+@pytest.mark.parametrize("is_offload, has_xdp_router", [(False, False), (True, False), (True, True)])
+def test_every_role_has_a_cpu_and_no_cpu_is_unused(is_offload, has_xdp_router):
     for cpu_count in range(1, 65):
         cpus = list(range(3, 3 + cpu_count))
-        roles = dataclasses.astuple(assign_cpus(cpus, is_offload))
+        roles = dataclasses.astuple(assign_cpus(cpus, is_offload, has_xdp_router))
         assert all(roles) and {cpu for role in roles for cpu in role} == set(cpus)
-        assert cpu_count < 30 or sum(map(len, roles)) == cpu_count
+        assert cpu_count < 30 or sum(map(len, roles)) == cpu_count + has_xdp_router
 
 
 def make_records(lost_indexes):

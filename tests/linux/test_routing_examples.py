@@ -203,10 +203,13 @@ def test_no_fault_of_syntick_or_bird_moves_a_session(network, launcher, fleet):
     wait_until(lambda: router.count_bgp_sessions() == len(fleet.nodes), "every BGP session is up")
     time.sleep(3)
     assert get_bucket_gateways(router) == old_gateways
+    assert sessions.finish_sessions().errors == []
+
+    sessions = Sessions(network.workstation.namespace, 25)
     flap_carrier(network, router)
     router.wait_for_group_size(len(servers))
-    # `detach --force` gives up the cookies that are in flight.
-    assert [error for error in sessions.finish_sessions().errors if "slow_handshake" not in error] == []
+    # Without a carrier the router refuses new connections.
+    assert [error for error in sessions.finish_sessions().errors if "Connect call failed" not in error] == []
 
 
 @pytest.mark.slow

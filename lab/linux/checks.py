@@ -1,0 +1,55 @@
+"""The checks and steps that the stages share."""
+
+import contextlib
+import time
+from collections.abc import Iterator
+
+from linux.fleet import Node
+from linux.sessions import COMPLETION_DELAY_S, Sessions
+from linux.testbed import Load, Testbed
+
+MIN_SUCCESS_SHARE = 0.999
+# Long enough for the handshakes that were in flight at an event to complete before the next.
+SETTLE_TIME_S = 1.5 * COMPLETION_DELAY_S
+
+
+def check_load(testbed: Testbed, name: str, load: Load, allows_refusals: bool = False) -> None:
+    results, attempts = testbed.results, load.attempts
+    results.add_check(f"{name}, load", load.is_generated(),
+                      f"{load.flood}; {attempts.started_share:.1%} of the connections started on time",
+                      is_speed=True, failure_verdict="invalid")
+    results.add_check(f"{name}, connections", attempts.success_share >= MIN_SUCCESS_SHARE, attempts,
+                      is_speed=True)
+    # A timeout of connect() is a refusal. Every other failure breaks a promise at any speed.
+    failures = {outcome: count for outcome, count in attempts.failures.items()
+                if not (allows_refusals and outcome == "connect_timeout")}
+    results.add_check(f"{name}, errors", not failures and not load.flood.wrong_count,
+                      f"{sum(failures.values())} connections, {load.flood.wrong_count} replies to the flood")
+
+
+@contextlib.contextmanager
+def keep_sessions(testbed: Testbed, name: str) -> Iterator[Sessions]:
+    sessions = Sessions(testbed.network.workstation.namespace, testbed.settings.server_count)
+    time.sleep(SETTLE_TIME_S)
+    yield sessions
+    time.sleep(SETTLE_TIME_S)
+    summary = sessions.finish_sessions()
+    testbed.results.add_check(f"{name}, sessions", not summary.errors, summary)
+
+
+def restart_daemon(testbed: Testbed, node: Node) -> None:
+    testbed.launcher.stop_process(node.daemon)
+    node.start_daemon()
+    node.wait_until_ready()
+
+
+def rotate_keys(testbed: Testbed) -> None:
+    def get_generations() -> set[int]:
+        return {node.fetch_status()["keyring"]["generation"] for node in testbed.fleet.nodes}
+
+    old_generations = get_generations()
+    testbed.fleet.run_syntick("keys", "rotate")
+    generations = get_generations()
+    testbed.results.add_check("rotation, keyring",
+                              min(generations) == max(generations) > max(old_generations),
+                              f"generation {old_generations} became {generations}")

@@ -1,0 +1,38 @@
+"""Makes the lab's router forward inbound TCP in XDP. BIRD and the routing files still decide every route."""
+
+import json
+import pathlib
+
+from linux.network import GENERATOR_INTERFACE, NODE_INTERFACE, Host, Network
+from linux.placement import Placement, defer_receive, set_transmit_cpus
+from runner.process import get_binary
+
+PORT_MAC_PREFIX = "02:00:00:58"  # kPortMacPrefix in router.bpf.cpp
+PORT_PROGRAMS = {"flood": "route_inbound", "clients": "route_inbound", "filters": "route_filtered"}
+BATCH_INTERVAL_NS = 100_000
+
+
+def _connect_port(network: Network, port: str, router_interface: str, host: Host) -> None:
+    """Let `host` take XDP frames from `port`. The kernel's hash differs, so no frame may wait for ARP."""
+    index = json.loads(network.router.run_command("ip", "-json", "link", "show", port))[0]["ifindex"]
+    mac_address = f"{PORT_MAC_PREFIX}:{index.to_bytes(2, 'big').hex(':')}"
+    host.namespace.run_ip(f"link set {host.interface} address {mac_address}")
+    host.namespace.run_command("ethtool", "-K", host.interface, "gro", "on")  # provides a NAPI instance
+    network.router.run_ip(*(f"neighbour replace {address} lladdr {mac_address} dev {router_interface}"
+                            for address in host.addresses))
+
+
+def attach_xdp_router(network: Network, placement: Placement) -> None:
+    """A frame goes to the queue of the CPU that forwards it, so the clients share queues with the flood."""
+    _connect_port(network, "filters", "filters", network.filter)
+    _connect_port(network, "flood", "flood", network.flood)
+    for number, server in enumerate(network.servers, start=1):
+        _connect_port(network, f"port{number}", "servers", server)
+    network.clients.namespace.run_command("ethtool", "-K", GENERATOR_INTERFACE, "tx", "off")
+    program = pathlib.Path(get_binary("syntick-lab")).with_name("lab-router.bpf.o")
+    network.router.run_ip(*(f"link set {port} xdpdrv object {program} program {name}"
+                            for port, name in PORT_PROGRAMS.items()))
+    set_transmit_cpus(network.clients.namespace, GENERATOR_INTERFACE, placement.client_cpus)
+    defer_receive(network.filter.namespace, NODE_INTERFACE, BATCH_INTERVAL_NS)
+    for port in ("flood", "clients"):
+        defer_receive(network.router, port, BATCH_INTERVAL_NS)
