@@ -37,16 +37,15 @@ const BatchResult& Filter::process_batch(std::span<const PacketView> packets, co
   }
 
   const uint32_t segment_count = count_outcomes();
-  PacketBits completions{};
-  if (segment_count != 0) validate_segments(packets, keys, segment_count, completions);
-  counters_.traffic.count_batch(result_, packet_count, completions);
+  if (segment_count != 0) validate_segments(packets, keys, segment_count);
+  counters_.traffic.count_batch(result_, packet_count, false);
   return result_;
 }
 
 // The servers' own TCP decides about a SYN's MSS and options, as it would without a filter.
 bool Filter::pass_syns_on_standby(uint32_t packet_count) {
   if (state_->standby.rate.load() == 0) return false;
-  PacketBits syns{};
+  uint64_t syns[kMaxBatchSize / kMaxChunkSize]{};  // one bit for each packet
   uint32_t syn_count = 0;
   for (uint32_t first = 0; first < packet_count; first += kMaxChunkSize) {
     uint64_t& bits = syns[first / kMaxChunkSize];
@@ -88,7 +87,7 @@ uint32_t Filter::count_outcomes() {
 // Every segment passes, whatever the result: a forged ACK looks like one of a session that predates the
 // filter.
 void Filter::validate_segments(std::span<const PacketView> packets, const LiveKeys& keys,
-                               uint32_t segment_count, PacketBits& completions) {
+                               uint32_t segment_count) {
   const auto count_completions = [&](Validation validation, uint32_t count) {
     counters_.completions[static_cast<size_t>(validation)].add(count);
   };
@@ -101,8 +100,11 @@ void Filter::validate_segments(std::span<const PacketView> packets, const LiveKe
     parse_segment(packets[index], completion);
     const Validation validation = state_->record_completion(completion);
     count_completions(validation, 1);
-    if (validation == Validation::kValid)
-      completions[index / kMaxChunkSize] |= uint64_t{1} << index % kMaxChunkSize;
+    // Without the weight, the SYNs of the skipped batches' handshakes would look like a flood.
+    if (validation == Validation::kValid) {
+      counters_.traffic.add_count(result_.service_indexes[index], TrafficKind::kHandshake,
+                                  shedder_.is_backlogged() ? kValidationSampleInterval : 1);
+    }
   }
 }
 

@@ -2,9 +2,9 @@
 #pragma once
 
 #include "filter/policy.hpp"
-#include "filter/traffic_counter.hpp"
 #include "node/published.hpp"
 #include "responder/shedder.hpp"
+#include "responder/traffic_counter.hpp"
 
 namespace syntick {
 
@@ -41,8 +41,7 @@ class Filter {
  private:
   bool pass_syns_on_standby(uint32_t packet_count);
   uint32_t count_outcomes();
-  void validate_segments(std::span<const PacketView> packets, const LiveKeys& keys, uint32_t segment_count,
-                         PacketBits& completions);
+  void validate_segments(std::span<const PacketView> packets, const LiveKeys& keys, uint32_t segment_count);
 
   Responder responder_;
   const Published<ServiceSet>* service_updates_ = nullptr;

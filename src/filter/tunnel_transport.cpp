@@ -14,6 +14,7 @@ class TunnelTransport final : public FilterTransport {
 
   void add_workers(Node& node, const NodeConfig& config, std::deque<Filter>& filters) override {
     listener_.open_ports(node, config.worker_count);
+    Node::drop_capabilities({});  // the receive buffers have their size now
     backlogs_.emplace(listener_.get_sockets());
     for (uint32_t index = 0; index < config.worker_count; ++index) {
       listener_.get_port(index).prefault_memory();

@@ -106,14 +106,14 @@ std::optional<Flood> FloodDetector::update_flood(const std::string& service, uin
 
 std::vector<Flood> FloodDetector::take_sample(int64_t monotonic_ms, int64_t unix_time_ms) {
   // A new series, like a new node, starts with a history without traffic.
-  sample_times_ms_.push_front(monotonic_ms);
+  sample_times_ms_.insert(sample_times_ms_.begin(), monotonic_ms);
   while (sample_times_ms_.size() <= kOldestAge)
     sample_times_ms_.push_back(sample_times_ms_.back() - kSampleIntervalMs);
   sample_times_ms_.resize(kOldestAge + 1);
   for (auto& [name, kinds] : series_) {
     for (std::optional<Series>& series : kinds) {
       if (!series) continue;
-      series->samples.push_front(series->count);
+      series->samples.insert(series->samples.begin(), series->count);
       series->samples.resize(kOldestAge + 1, series->count);
     }
   }

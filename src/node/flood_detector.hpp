@@ -2,7 +2,6 @@
 #pragma once
 
 #include <array>
-#include <deque>
 #include <map>
 #include <optional>
 #include <string>
@@ -23,7 +22,7 @@ class FloodDetector {
 
   struct Series {
     uint64_t count = 0;
-    std::deque<uint64_t> samples{};  // of `count`, newest first
+    std::vector<uint64_t> samples{};  // of `count`, newest first
     std::optional<Flood> flood{};    // current, or ended within kRetentionMs
     int64_t start_monotonic_ms = 0;
     int64_t last_seen_monotonic_ms = 0;
@@ -50,7 +49,7 @@ class FloodDetector {
   SeriesMap series_;
   Series* series_by_index_[kMaxServices][kTrafficKindCount]{};
   TrafficCounts previous_totals_{};
-  std::deque<int64_t> sample_times_ms_;  // newest first
+  std::vector<int64_t> sample_times_ms_;  // newest first
 };
 
 }  // namespace syntick

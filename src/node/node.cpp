@@ -46,6 +46,7 @@ struct Node::Runtime {
   WorkerPool workers;
   nlohmann::json listening_event = {{"event", "listening"}};
   std::string announced_state;
+  bool has_started = false;
   decltype(NodeConfig::reload_options) reload_options;
   ReloadHandler reload_handler = [](const ServiceSet&) {
     throw std::runtime_error("this daemon cannot reload its options; restart it");
@@ -112,9 +113,11 @@ struct Node::Runtime {
   void announce_readiness() {
     const std::vector<std::string> problems = pages.find_readiness_problems();
     const std::string state = format_readiness(problems);
-    if (std::exchange(announced_state, state) == state) return;
+    // Any other problem may last, and must not keep `systemctl start` waiting.
+    const bool is_starting_now = keyring_watcher.is_ready() && !std::exchange(has_started, true);
+    if (std::exchange(announced_state, state) == state && !is_starting_now) return;
     write_log(problems.empty() ? LogLevel::kInfo : LogLevel::kWarning, state);
-    sd_notifyf(0, "%sSTATUS=%s", problems.empty() ? "READY=1\n" : "",
+    sd_notifyf(0, "%sSTATUS=%s", is_starting_now ? "READY=1\n" : "",
                state.substr(0, state.find('\n')).c_str());
   }
 };

@@ -66,6 +66,7 @@ class Responder {
   bool search_cookie(const LiveKeys& keys, const Segment& segment, int32_t first_offset,
                      int32_t last_offset) const;
 
+  const ServiceSet& get_services() const { return services_; }
   void set_services(const ServiceSet& services) { services_ = services; }
   InstructionSet get_instruction_set() const { return instruction_set_; }
 

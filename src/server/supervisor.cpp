@@ -1,8 +1,10 @@
 #include "server/supervisor.hpp"
 
 #include <fmt/format.h>
+#include <sys/eventfd.h>
 
 #include "base/log.hpp"
+#include "base/system_call.hpp"
 
 namespace syntick::kernel {
 namespace {
@@ -20,11 +22,20 @@ Supervisor::Supervisor(const Interface& interface, Programs& programs, const Inj
       key_reader_(key_reader),
       inspector_(interface),
       traffic_checks_(programs, interface.name),
-      reply_routes_(programs.get_route_map()) {}
+      reply_routes_(programs.get_route_map()),
+      config_event_(check_system_call(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot create an eventfd")) {}
 
 void Supervisor::set_config(std::shared_ptr<const ServiceConfig> config) {
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   config_ = std::move(config);
+  eventfd_write(config_event_.get(), 1);
+  // /status must not list a service early: operators then let the filters answer for it.
+  for (int waited_ms = 0; waited_ms < 1000 && published_config_ && published_config_ != config_;
+       ++waited_ms) {
+    lock.unlock();
+    sleep_ms(1);
+    lock.lock();
+  }
 }
 
 std::optional<std::string> Supervisor::get_problem() const {
@@ -64,13 +75,16 @@ void Supervisor::run(WorkerContext& context) {
     publish_problems(problems);
     // A ruleset or a routing table that changes all the time may take a tenth of a core.
     context.wait_for_input(std::span<const int>(), 9 * duration_ns);
-    context.wait_for_input(std::array{inspector_.get_descriptor(), reply_routes_.get_descriptor()},
-                           kCheckIntervalNs);
+    context.wait_for_input(
+        std::array{inspector_.get_descriptor(), reply_routes_.get_descriptor(), config_event_.get()},
+        kCheckIntervalNs);
   }
 }
 
 // If a check fails, the policies stay as they were: at first, Policy::kStock.
 Problems Supervisor::update_settings(const LiveKeys& keys) {
+  eventfd_t event_count = 0;
+  eventfd_read(config_event_.get(), &event_count);
   const std::shared_ptr<const ServiceConfig> config = [&] {
     const std::scoped_lock lock(mutex_);
     return config_;
@@ -106,6 +120,7 @@ Problems Supervisor::update_settings(const LiveKeys& keys) {
 
 void Supervisor::publish_problems(const Problems& problems) {
   const std::scoped_lock lock(mutex_);
+  published_config_ = applied_config_;
   problem_ = problems.empty() ? std::nullopt : std::optional(fmt::to_string(fmt::join(problems, "; ")));
 }
 

@@ -23,7 +23,7 @@ class Supervisor {
   Supervisor(const Interface& interface, Programs& programs, const Injector& injector,
              const KeyReader& key_reader);
 
-  // For any thread. It takes effect within half a second.
+  // For any thread. If run() is at work, returns once `config` is in effect, or after a second.
   void set_config(std::shared_ptr<const ServiceConfig> config);
   // Returns after `syntick server detach`.
   void run(WorkerContext& context);
@@ -41,11 +41,13 @@ class Supervisor {
   HostInspector inspector_;
   TrafficChecks traffic_checks_;
   ReplyRoutes reply_routes_;
+  FileDescriptor config_event_;
   std::unique_ptr<ServiceSettings> settings_ = std::make_unique<ServiceSettings>();
   std::shared_ptr<const ServiceConfig> applied_config_;
 
   mutable std::mutex mutex_;
   std::shared_ptr<const ServiceConfig> config_;
+  std::shared_ptr<const ServiceConfig> published_config_;  // the one that problem_ describes
   std::optional<std::string> problem_ = "the BPF programs are attached once the keyring has been read";
 };
 

@@ -66,6 +66,16 @@ def test_prometheus_answers_every_dashboard_query(running_nodes, query_prometheu
     wait_until(lambda: query_prometheus('sum(syntick_packets_total{outcome="syn_answered"}) == 1'), "the SYN")
     wait_until(lambda: query_prometheus("count(abs(syntick:clock_offset_seconds) < 5) == 2"), "both offsets")
 
+    reset = bytes(make_reply(syn_ack, flags="R"))
+
+    def send_reset_flood():
+        for _ in range(10):
+            filter_tunnel.send_packets(*[reset] * 100)
+        return running_nodes[0].get_status()["floods"]
+
+    wait_until(send_reset_flood, "a flood")
+    wait_until(lambda: query_prometheus('ALERTS{alertname="SyntickFlood",kind="rst"}'), "the flood's alert")
+
     panels = json.loads((MONITORING_DIRECTORY / "grafana-dashboard.json").read_text())["panels"]
     assert panels
     for target in (target for panel in panels for target in panel["targets"]):
@@ -78,24 +88,26 @@ def test_prometheus_answers_every_dashboard_query(running_nodes, query_prometheu
 
 def make_counter(rate, pulse_rate=0, pulse_start_s=125):
     """Five minutes of a counter in 15 s steps, with a 30 s pulse."""
-    return [rate * time_s + pulse_rate * min(max(time_s - pulse_start_s, 0), 30) for time_s in range(0, 301, 15)]
+    return [rate * time_s + pulse_rate * min(max(time_s - pulse_start_s, 0), 30)
+            for time_s in range(0, 301, 15)]
 
 
 def make_series(role, **changes):
     """Five minutes of a healthy node that is half way through a rotation, in 15 s steps."""
-    other_role = "server" if role == "filter" else "filter"
+    is_filter = role == "filter"
+    other_role = "server" if is_filter else "filter"
     series = {
         "up": ("up", "", [1] * 21),
         "info": ("syntick_build_info", f'role="{role}"', [1] * 21),
         "ready": ("syntick_ready", "", [1] * 21),
         "reload_failed": ("syntick_reload_failed", "", [0] * 21),
-        "clock": ("syntick_clock_unix_time_seconds", "", [(role == "filter") + 15 * step for step in range(21)]),
+        "clock": ("syntick_clock_unix_time_seconds", "", [time_s + is_filter for time_s in make_counter(1)]),
         "skew": ("syntick_clock_max_skew_seconds", "", [5] * 21),
         "age": ("syntick_keyring_read_age_seconds", "", [1] * 21),
         "active_key": ("syntick_key_info", f'fingerprint="{role}",state="active"', [1] * 21),
         "other_key": ("syntick_key_info", f'fingerprint="{other_role}",state="staged"', [1] * 21),
-        "answered": ("syntick_packets_total", 'outcome="syn_answered"', make_counter(30_000 * (role == "filter"))),
-        "shed": ("syntick_packets_total", 'outcome="shed"', make_counter(role == "filter")),
+        "answered": ("syntick_packets_total", 'outcome="syn_answered"', make_counter(30_000 * is_filter)),
+        "shed": ("syntick_packets_total", 'outcome="shed"', make_counter(is_filter)),
         "completions": ("syntick_completions_total", 'result="valid"', make_counter(30_000)),
         "opened": ("syntick_connections_opened_total", "", make_counter(30_000) if role == "server" else []),
         "peak": ("syntick_flood_peak_rate", 'kind="rst",service="192.0.2.1:443"', []),
@@ -114,7 +126,8 @@ def run_rule_test(tmp_path, filter_changes, server_changes, interval_s=15, **che
     interval = f"{interval_s}s"
     test = {"interval": interval, "input_series": input_series, **checks}
     path = tmp_path / "test.yml"
-    path.write_text(json.dumps({"rule_files": [str(RULES_PATH)], "evaluation_interval": interval, "tests": [test]}))
+    path.write_text(
+        json.dumps({"rule_files": [str(RULES_PATH)], "evaluation_interval": interval, "tests": [test]}))
     assert "SUCCESS" in run_command("promtool", "test", "rules", path).stdout
 
 

@@ -6,6 +6,7 @@
 #include "base/errors.hpp"
 #include "keyring/watcher.hpp"
 #include "node/daemon_command.hpp"
+#include "node/published.hpp"
 #include "server/admission_metrics.hpp"
 #include "server/simulated_server.hpp"
 #include "tunnel/tunnel_listener.hpp"
@@ -77,10 +78,14 @@ class ServerWorker final : PacketSink {
     }
   }
 
+  // Thread-safe.
+  void set_services(const ServiceSet& services) { service_updates_.store_value(services); }
   const SimulatedServer& get_server() const { return server_; }
 
  private:
   void process_batches(const LiveKeys& keys, int64_t now_ns) {
+    if (const auto services = service_updates_.take_update(services_version_))
+      server_.set_services(*services);
     server_.update_load(now_ns, port_.get_reader().measure_queue(now_ns));
     while (const TunnelBatch* batch = port_.read_batch()) {
       const BatchResult& result =
@@ -98,6 +103,8 @@ class ServerWorker final : PacketSink {
 
   TunnelPort& port_;
   SimulatedServer server_;
+  Published<ServiceSet> service_updates_;
+  uint64_t services_version_ = 0;
 };
 
 class ServerDaemon final : public Daemon {
@@ -126,6 +133,9 @@ class ServerDaemon final : public Daemon {
     config_.admission.examiner.hash_key = generate_random_key();
     ServerWorker worker(config_, listener_.get_port(0));
     add_server_metrics(node.get_metrics(), worker.get_server());
+    node.add_traffic_source(
+        [&](TrafficCounts& totals) { worker.get_server().get_counters().traffic.add_to_totals(totals); });
+    node.set_reload_handler([&](const ServiceSet& services) { worker.set_services(services); });
     node.add_worker("server", [&](WorkerContext& context) {
       worker.run(context, node.get_keyring_watcher().make_reader());
     });

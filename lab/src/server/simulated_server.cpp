@@ -36,6 +36,13 @@ Tuple inspect_tuple(const TcpConnection& connection, const Segment& segment) {
           connection.get_last_receive_ms()};
 }
 
+// True if the segment belongs to no connection and no cookie.
+bool is_stray(Reason reason) {
+  return reason != Reason::kExistingConnection && reason != Reason::kAccepted &&
+         reason != Reason::kReplacedTimeWait && reason != Reason::kReplacedAbandoned &&
+         reason != Reason::kServerFull;
+}
+
 }  // namespace
 
 // Connects one session's TCP to its application and to the sink, for the duration of a call.
@@ -96,16 +103,21 @@ const BatchResult& SimulatedServer::process_batch(std::span<const PacketView> pa
     const Outcome outcome = result_.outcomes[index];
     counters_.packets[static_cast<size_t>(outcome)].add();
     if (outcome == Outcome::kOtherTraffic) process_other_traffic(packets[index], now_ms);
-    auto& [segment, payload] = segments_[segment_count];
+    auto& [segment, payload, service_index] = segments_[segment_count];
     if (outcome != Outcome::kSegment || parse_segment(packets[index], segment) != ParseStatus::kOk) continue;
     payload = packets[index].data + segment.payload_offset;
+    service_index = result_.service_indexes[index];
     sessions_.prefetch(segment.flow);
     ++segment_count;
   }
   const std::span segments(segments_.data(), segment_count);
   for (const ParsedSegment& parsed : segments)
     timers_.prefetch(sessions_.prefetch_match(parsed.segment.flow));
-  for (const auto& [segment, payload] : segments) process_segment(segment, payload, peer, keys, now_ms);
+  for (const auto& [segment, payload, service_index] : segments) {
+    const Reason reason = process_segment(segment, payload, peer, keys, now_ms);
+    if (is_stray(reason)) counters_.traffic.add_count(service_index, get_traffic_kind(segment.flags));
+  }
+  counters_.traffic.count_batch(result_, static_cast<uint32_t>(packets.size()), true);
   return result_;
 }
 
@@ -126,19 +138,21 @@ int64_t SimulatedServer::get_next_deadline_ms(int64_t now_ms) const {
       now_ms + 1, admission_.get_examiner().get_next_due_ms().value_or(now_ms + kMaxTimerIntervalMs)));
 }
 
-void SimulatedServer::process_segment(const Segment& segment, const uint8_t* payload, const Endpoint& peer,
-                                      const LiveKeys& keys, int64_t now_ms) {
+Reason SimulatedServer::process_segment(const Segment& segment, const uint8_t* payload, const Endpoint& peer,
+                                        const LiveKeys& keys, int64_t now_ms) {
   uint32_t index = sessions_.find(segment.flow);
   const Tuple tuple = index == kNoIndex ? Tuple{} : inspect_tuple(sessions_[index].connection, segment);
   const Decision decision = admission_.decide(segment, tuple, get_open_count(), keys, now_ms,
                                               std::bit_cast<Deferral::Origin>(peer));
   switch (decision.action) {
     case Action::kDrop:
-      return;
+      return decision.reason;
     case Action::kReset:
-      return send_segment(peer, make_reset(segment), nullptr);
+      send_segment(peer, make_reset(segment), nullptr);
+      return decision.reason;
     case Action::kProbe:
-      return send_probe(index, now_ms);
+      send_probe(index, now_ms);
+      return decision.reason;
     case Action::kReplace:
       count_close(sessions_[index], CloseReason::kReplaced);
       erase_session(index);
@@ -152,6 +166,7 @@ void SimulatedServer::process_segment(const Segment& segment, const uint8_t* pay
   }
   SessionHost host(*this, index, now_ms);
   update_session(index, sessions_[index].connection.receive_segment(host, segment, payload));
+  return decision.reason;
 }
 
 void SimulatedServer::process_other_traffic(PacketView packet, int64_t now_ms) {
@@ -174,6 +189,9 @@ uint32_t SimulatedServer::open_session(const Segment& completion, const Decision
   Application::start(config_.application, session.connection);
   counters_.connections_open.add();
   admission_.record_connection(completion);
+  const ServiceMatch service =
+      responder_.get_services().find_service(completion.flow.destination, completion.flow.destination_port);
+  counters_.traffic.add_count(service.index, TrafficKind::kHandshake);
   return index;
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "responder/shedder.hpp"
+#include "responder/traffic_counter.hpp"
 #include "server/application.hpp"
 #include "server/replay_storage.hpp"
 #include "server/simulated_admission.hpp"
@@ -33,6 +34,7 @@ struct ServerCounters {
   Counter retransmissions;
   Counter protocol_violations;
   Counter queue_overflows;
+  TrafficCounter traffic;
 };
 
 // Takes every packet that the server sends, except SYN-ACKs.
@@ -49,6 +51,9 @@ class PacketSink {
 class SimulatedServer {
  public:
   SimulatedServer(const ServerConfig& config, PacketSink& sink, int64_t now_ms);
+
+  // Ends no connection, but those of a removed service get no more segments.
+  void set_services(const ServiceSet& services) { responder_.set_services(services); }
 
   // Optional. Call before the batches of each receive call, so that SYNs are shed under overload.
   void update_load(int64_t monotonic_ns, const QueueState& queue);
@@ -79,11 +84,12 @@ class SimulatedServer {
   struct ParsedSegment {
     Segment segment;
     const uint8_t* payload;
+    uint8_t service_index;
   };
   class SessionHost;
 
-  void process_segment(const Segment& segment, const uint8_t* payload, const Endpoint& peer,
-                       const LiveKeys& keys, int64_t now_ms);
+  Reason process_segment(const Segment& segment, const uint8_t* payload, const Endpoint& peer,
+                         const LiveKeys& keys, int64_t now_ms);
   void process_other_traffic(PacketView packet, int64_t now_ms);
   uint32_t open_session(const Segment& completion, const Decision& decision, const Endpoint& peer,
                         int64_t now_ms);

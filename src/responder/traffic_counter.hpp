@@ -1,8 +1,6 @@
 // Counts a worker's packets by service and kind.
 #pragma once
 
-#include <array>
-
 #include "base/counter.hpp"
 #include "packet/traffic.hpp"
 #include "responder/byte_masks.hpp"
@@ -10,14 +8,14 @@
 
 namespace syntick {
 
-// One bit for each packet of a batch.
-using PacketBits = std::array<uint64_t, kMaxBatchSize / kMaxChunkSize>;
-
 // Written by one worker; any thread may read it.
 class TrafficCounter {
  public:
-  // `completions` are the segments that have completed a handshake.
-  void count_batch(const BatchResult& result, uint32_t packet_count, const PacketBits& completions);
+  // Leaves out handshakes. A node that `has_connections` counts the kSegment packets itself.
+  void count_batch(const BatchResult& result, uint32_t packet_count, bool has_connections);
+  void add_count(uint8_t service_index, TrafficKind kind, uint64_t count = 1) {
+    counts_.get_count(service_index, kind).add(count);
+  }
   void add_to_totals(TrafficCounts& totals) const;
 
  private:

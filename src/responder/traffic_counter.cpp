@@ -1,9 +1,8 @@
-#include "filter/traffic_counter.hpp"
+#include "responder/traffic_counter.hpp"
 
 namespace syntick {
 
-void TrafficCounter::count_batch(const BatchResult& result, uint32_t packet_count,
-                                 const PacketBits& completions) {
+void TrafficCounter::count_batch(const BatchResult& result, uint32_t packet_count, bool has_connections) {
   for (uint32_t first = 0; first < packet_count; first += kMaxChunkSize) {
     const Outcome* outcomes = result.outcomes + first;
     const uint8_t* flags = result.tcp_flags + first;
@@ -19,15 +18,14 @@ void TrafficCounter::count_batch(const BatchResult& result, uint32_t packet_coun
     count_kind(syns, TrafficKind::kOtherPort);
     // Without flags, a packet's TCP header was not read, unless that is the reason to drop it.
     remaining &= ~others & (~find_bytes(flags, uint8_t{0}) | find_bytes(outcomes, Outcome::kBadFlags));
-    count_kind(completions[first / kMaxChunkSize], TrafficKind::kHandshake);
+    if (has_connections) remaining &= ~find_bytes(outcomes, Outcome::kSegment);
     count_kind(find_bytes(flags, kRst, kRst), TrafficKind::kRst);
     count_kind(find_bytes(flags, kSyn, kSyn), TrafficKind::kSynAck);
     // A filter cannot tell a forged ACK from a session's, so only segments without that flag count.
     count_kind(find_bytes(flags, uint8_t{0}, kAck), TrafficKind::kAck);
   }
-  visit_outcomes(result.outcomes, packet_count, Outcome::kStandby, [&](uint32_t index) {
-    counts_.get_count(result.service_indexes[index], TrafficKind::kHandshake).add();
-  });
+  visit_outcomes(result.outcomes, packet_count, Outcome::kStandby,
+                 [&](uint32_t index) { add_count(result.service_indexes[index], TrafficKind::kHandshake); });
 }
 
 // Most chunks go to one or two services, which a comparison each counts at once.
