@@ -16,6 +16,8 @@ the range of a byte-swapped port and needs one mask. The hash multiplies 32-bit 
 constants, addresses that differ only in the last byte of two words have just 256 hash values.
 
 A service keeps its index across a reload, so workers and BPF programs count by index with no synchronization.
+The end-to-end reload test found that removing an address's last service made the XDP program give its frames to the host, which
+dropped them. The program's copy of the set therefore keeps such an address, with an empty range of ports.
 
 ## Vector code
 

@@ -152,6 +152,20 @@ void add_service(ServiceSet& set, std::string_view text) {
   set = make_service_set(services, &set);
 }
 
+ServiceSet retain_addresses(const ServiceSet& set, const ServiceSet& previous) {
+  std::vector<Service> services = list_services(set);
+  for (const Service& service : list_services(previous)) {
+    if (std::ranges::count(services, service.address, &Service::address) != 0) continue;
+    if (services.size() == kMaxServices) {
+      throw InputError(fmt::format(
+          "the services and the removed address {} exceed the limit of {} entries; restart the daemon",
+          format_address(service.address), kMaxServices));
+    }
+    services.push_back({service.address, 1, 0});
+  }
+  return make_service_set(services, &set);
+}
+
 std::vector<Service> list_services(const ServiceSet& set) {
   std::vector<Service> services;
   std::ranges::copy_if(set.services, std::back_inserter(services),

@@ -22,6 +22,9 @@ ServiceSet make_service_set(const std::vector<Endpoint>& endpoints);
 // Adds one --service value.
 void add_service(ServiceSet& set, std::string_view text);
 
+// `set`, and an entry without ports for each address that only `previous` has.
+ServiceSet retain_addresses(const ServiceSet& set, const ServiceSet& previous);
+
 // In order of index. After a reload, a position in this list need not be the index.
 std::vector<Service> list_services(const ServiceSet& set);
 

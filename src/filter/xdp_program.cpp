@@ -7,6 +7,7 @@
 
 #include <fmt/core.h>
 
+#include "base/services.hpp"
 #include "bpf/inspection.hpp"
 
 namespace syntick {
@@ -33,7 +34,8 @@ uint32_t FilterProgram::get_id() const { return get_object_info<bpf_prog_info>(g
 
 void FilterProgram::set_services(const ServiceSet& services) {
   const uint32_t next_index = services_->set_index ^ 1;
-  services_->sets[next_index] = services;
+  // The router may still send the sessions of a removed address here, and the host would drop them.
+  services_->sets[next_index] = retain_addresses(services, services_->sets[next_index ^ 1]);
   std::atomic_ref(services_->set_index).store(next_index, std::memory_order_release);
 }
 

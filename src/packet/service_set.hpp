@@ -12,10 +12,10 @@ inline constexpr uint32_t kMaxServices = 256;
 struct Service {
   Address address;
   uint16_t first_port;  // 0 marks an unused entry of a ServiceSet
-  uint16_t last_port;
+  uint16_t last_port;   // first_port - 1 for an address without ports
 
   SYNTICK_INLINE bool has_port(uint16_t port) const {
-    return static_cast<uint32_t>(port - first_port) <= static_cast<uint32_t>(last_port - first_port);
+    return static_cast<uint32_t>(port - first_port) < static_cast<uint32_t>(last_port + 1 - first_port);
   }
   bool operator==(const Service&) const = default;
 };

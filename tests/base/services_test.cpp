@@ -94,6 +94,24 @@ TEST(ServiceSet, ServiceKeepsItsIndex) {
   EXPECT_FALSE(second.contains(parse_address("192.0.2.1"), 2));
 }
 
+TEST(ServiceSet, RetainedAddressHasNoPort) {
+  const Address removed = parse_address("192.0.2.1");
+  const ServiceSet first = parse_set({"192.0.2.1:1", "192.0.2.1:2", "192.0.2.2:1"});
+  const ServiceSet second = parse_set({"192.0.2.2:1"}, &first);
+  const ServiceSet retained = retain_addresses(second, retain_addresses(second, first));
+  EXPECT_EQ(retained.count, 2);
+  EXPECT_EQ(retained.find_service(parse_address("192.0.2.2"), 1).index, 2);
+  for (const uint16_t port : {0, 1, 2, 65535}) {
+    EXPECT_TRUE(retained.find_service(removed, port).has_address);
+    EXPECT_FALSE(retained.contains(removed, port));
+  }
+  EXPECT_TRUE(retain_addresses(first, retained).contains(removed, 1));
+
+  std::mt19937 random(1);
+  const ServiceSet full = make_service_set(draw_services(random, kMaxServices, 4));
+  EXPECT_THAT([&] { retain_addresses(full, first); }, ThrowsMessage<InputError>(HasSubstr("192.0.2.1")));
+}
+
 TEST(ServiceSet, TextRoundTrips) {
   for (const char* text : {"192.0.2.1:443", "192.0.2.1:1-65535", "[2001:db8::1]:7000-7999"})
     EXPECT_EQ(format_service(parse_service(text)), text);
