@@ -19,6 +19,8 @@ MAX_CLOCK_SKEW_MS = 5000
 
 
 def _make_keys_command(subcommand: str, path: Path, *options: str) -> list[str]:
+    if subcommand in ("stage", "activate", "retire", "purge"):
+        options += ("--no-inventory",)  # this machine may have a real fleet's
     return [get_binary("syntick"), "keys", subcommand, f"--keyring={path}", "--json", *options]
 
 

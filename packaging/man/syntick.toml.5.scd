@@ -68,7 +68,8 @@ interface = "eth0"
 # INVENTORY
 
 _/etc/syntick/inventory.toml_, on the operator's machine, has one *[[node]]* table for every filter and server.
-The commands are optional, and run with /bin/sh.
+The commands are optional, and run with /bin/sh. With *eject_command*, *restore_command* and *route_status_command*, the
+router keeps each filter's state for *syntick watch*, by the filter's *route_address* (default: that of *admin*).
 
 ```
 publish_command = 'install -m 600 -o www-data "$SYNTICK_KEYRING" /srv/syntick/keyring.toml'

@@ -126,7 +126,12 @@ CLI::Option* add_publish_flags(CLI::App& command, KeysFlags& flags) {
 // Returns --inventory.
 CLI::Option* add_rollout_flags(CLI::App& command, KeysFlags& flags) {
   add_timeout_flag(command, flags.timeout_s, "Seconds to wait for the nodes at each step (default 300)");
-  return add_publish_flags(command, flags);
+  CLI::Option* inventory = add_publish_flags(command, flags);
+  command
+      .add_flag("--no-inventory", flags.ignores_inventory,
+                "Check no node, even if the default inventory exists")
+      ->excludes(inventory);
+  return inventory;
 }
 
 void add_publish_command(CLI::App& keys, KeysFlags& flags) {
@@ -147,10 +152,6 @@ void add_init_command(CLI::App& keys, KeysFlags& flags) {
 void add_step_command(CLI::App& keys, RotationStep step, const char* description, KeysFlags& flags) {
   CLI::App& command = add_subcommand(keys, get_name(step), description, flags);
   CLI::Option* inventory = add_rollout_flags(command, flags);
-  command
-      .add_flag("--no-inventory", flags.ignores_inventory,
-                "Check no node, even if the default inventory exists")
-      ->excludes(inventory);
   if (step == RotationStep::kStage) flags.parameters.add_flags(command);
   if (step == RotationStep::kRetire) {
     add_integer_flag(command, "--rotation-time-ms", flags.rotation_time_ms,
@@ -176,6 +177,9 @@ void add_rotate_command(CLI::App& keys, KeysFlags& flags) {
                    "For a leaked secret: replace all keys at once, failing the handshakes in flight");
   flags.parameters.add_flags(command);
   command.callback([&flags, inventory] {
+    if (flags.ignores_inventory && !flags.is_emergency) {
+      throw InputError("--no-inventory needs --emergency, or a single step such as `syntick keys stage`");
+    }
     const bool uses_inventory = !flags.is_emergency || has_inventory(flags, *inventory);
     KeyringPrinter printer(flags.fleet.prints_json);
     Rotator rotator = make_rotator(flags, uses_inventory, printer);

@@ -162,4 +162,14 @@ std::vector<NodeProblem> find_publication_blockers(const Keyring& next,
   return problems;
 }
 
+std::vector<NodeProblem> find_foreign_fleet(const Keyring& next, std::span<const NodeStatus> statuses) {
+  std::vector<NodeProblem> problems;
+  for (const NodeStatus& status : statuses) {
+    if (status.report.keyring.fleet_id == next.fleet_id) return {};
+    if (status.report.keyring.is_loaded())
+      problems.push_back({status.node.name, *find_authentication_problem(next, status.report)});
+  }
+  return problems;
+}
+
 }  // namespace syntick

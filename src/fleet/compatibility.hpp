@@ -31,4 +31,8 @@ FilterVerdict assess_filter(const Keyring& master, const NodeStatus& filter,
 // because it also guards the replacement of a lost master copy, and can only refuse.
 std::vector<NodeProblem> find_publication_blockers(const Keyring& next, std::span<const NodeStatus> statuses);
 
+// The nodes that hold a keyring, if none of them has the fleet id of `next`: it is another fleet's master
+// copy.
+std::vector<NodeProblem> find_foreign_fleet(const Keyring& next, std::span<const NodeStatus> statuses);
+
 }  // namespace syntick

@@ -80,7 +80,7 @@ void Rotator::run_emergency_rotation() {
 }
 
 void Rotator::run_publication() {
-  check_publication(master_.read_keyring(), kUrgentStatusTimeoutMs);
+  check_publication(master_.read_keyring(), kUrgentStatusTimeoutMs, true);
   observer_.report_keyring("publish", run_publish_command());
 }
 
@@ -115,10 +115,11 @@ void Rotator::check_excluded_nodes() const {
   }
 }
 
-void Rotator::check_publication(const Keyring& keyring, long timeout_ms) const {
-  const std::vector<NodeProblem> problems = find_publication_blockers(
-      keyring,
-      fetch_statuses(options_.inventory.nodes, derive_status_keys(master_.read_keyring()), timeout_ms));
+void Rotator::check_publication(const Keyring& keyring, long timeout_ms, bool may_change_fleet) const {
+  const std::vector<NodeStatus> statuses =
+      fetch_statuses(options_.inventory.nodes, derive_status_keys(master_.read_keyring()), timeout_ms);
+  std::vector<NodeProblem> problems = find_publication_blockers(keyring, statuses);
+  if (problems.empty() && !may_change_fleet) problems = find_foreign_fleet(keyring, statuses);
   if (problems.empty()) return;
   observer_.report_refusal(keyring, problems);
   throw std::runtime_error(

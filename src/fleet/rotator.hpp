@@ -51,7 +51,7 @@ class Rotator {
   void guard_filters(bool is_emergency);
   void begin_planned_change();
   void check_excluded_nodes() const;
-  void check_publication(const Keyring& keyring, long timeout_ms) const;
+  void check_publication(const Keyring& keyring, long timeout_ms, bool may_change_fleet = false) const;
   void resume_rotation();
   void take_next_step();
   StepInputs make_step_inputs(std::span<const NodeReport> reports) const;

@@ -64,7 +64,8 @@ class Lab(contextlib.ExitStack):
 
     @contextlib.contextmanager
     def drop_packets(self, match):
-        rules = f"table inet fault {{ chain forward {{ type filter hook forward priority 0; {match} drop; }}; }}\n"
+        chain = f"chain forward {{ type filter hook forward priority 0; {match} drop; }}"
+        rules = f"table inet fault {{ {chain}; }}\n"
         self.router.namespace.run_command("nft", "--file", "-", standard_input=rules)
         yield
         self.router.namespace.run_command("nft", "delete table inet fault")
@@ -131,13 +132,14 @@ def test_emergency_rotation_ejects_a_stale_filter_and_watch_restores_it(lab):
     lab.run_text("insert")
     sessions = Sessions(lab.network.workstation.namespace, 2)
 
-    events = parse_events(lab.run_text("keys", "rotate", "--emergency", "--timeout", 4, "--json", expected_code=1))
+    events = parse_events(
+        lab.run_text("keys", "rotate", "--emergency", "--timeout", 4, "--json", expected_code=1))
     assert [event["node"] for event in events if event["event"] == "ejected"] == ["filter1"]
     status = lab.run_json("status", expected_code=1)
     assert (status["nodes"][0]["route"], status["players"]) == ("ejected", "connecting")
 
     watch = lab.start_watch()
-    wait_until(lambda: "holds key" in lab.run_text("status", expected_code=1), "the finding")
+    assert "filter1: holds key" in lab.run_text("status", expected_code=1)
     shutil.copy(fleet.keyring_path, source_path)
     watch.wait_for_event("restored")
     assert lab.get_route_state() == "in_path"
@@ -150,7 +152,8 @@ def test_mss_above_a_servers_mtu_is_refused_before_anything_is_written(lab):
     for command in (["rotate"], ["rotate", "--emergency"], ["stage"]):
         event = lab.run_json("keys", *command, "--mss", 1500, expected_code=1)
         assert event["event"] == "refused"
-        assert {"server1", "server2"} <= {entry["node"] for entry in event["nodes"] if "MTU" in entry["reason"]}
+        names = {entry["node"] for entry in event["nodes"] if "MTU" in entry["reason"]}
+        assert {"server1", "server2"} <= names
         assert lab.fleet.keyring_path.read_text() == keyring
 
 

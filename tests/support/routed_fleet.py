@@ -38,7 +38,8 @@ class RoutedFleet(contextlib.ExitStack):
         return self._command_path.read_text().splitlines()
 
     def start_watch(self, name="watch"):
-        return self.enter_context(WatchProcess([SYNTICK, "watch", *self._fleet.get_flags()], self._directory, name))
+        command = [SYNTICK, "watch", *self._fleet.get_flags()]
+        return self.enter_context(WatchProcess(command, self._directory, name))
 
     def start_players(self):
         plan_path = self._directory / "players.json"
@@ -46,7 +47,8 @@ class RoutedFleet(contextlib.ExitStack):
             "duration_s": 600, "fleet": {"service_endpoints": NodeLauncher.SERVICES},
             "clients": {"arrival_rate": [[0, 200]], "rtt_ms": [[0, 1], [1, 20]]},
             "sessions": {"count": SESSION_COUNT, "request_rate": 400}}))
-        self._clients = self.enter_context(LabProgram("clients", "--plan", plan_path, "--output", self._directory))
+        self._clients = self.enter_context(
+            LabProgram("clients", "--plan", plan_path, "--output", self._directory))
         self._router.run_command("set_clients", endpoints=self._clients.listening["workers"])
         self._clients.send_command("open_sessions", routers=[self._router.edge])
         self._clients.wait_for_event("ready")
@@ -61,7 +63,8 @@ class RoutedFleet(contextlib.ExitStack):
         for _ in range(30):
             later = self._clients.wait_for_event("progress")
             assert (later["sessions_open"], later["sessions_failed"]) == (SESSION_COUNT, 0)
-            if later["attempts_succeeded"] > earlier["attempts_succeeded"] and later["attempts_failed"] == earlier["attempts_failed"]:
+            if (later["attempts_succeeded"] > earlier["attempts_succeeded"]
+                    and later["attempts_failed"] == earlier["attempts_failed"]):
                 return
             earlier = later
         raise AssertionError(f"attempts still fail: {later}")

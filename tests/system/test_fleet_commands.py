@@ -88,12 +88,14 @@ def test_status_reports_shedding_but_insert_goes_ahead(fleet, connect_tunnel):
 
 
 @pytest.mark.parametrize("flags, service, title", [
-    ("S", "192.0.2.1:443", "SYN flood on 192.0.2.1:443"), ("R", "192.0.2.1:443", "RST flood on 192.0.2.1:443"),
+    ("S", "192.0.2.1:443", "SYN flood on 192.0.2.1:443"),
+    ("R", "192.0.2.1:443", "RST flood on 192.0.2.1:443"),
     ("SA", "[2001:db8::1]:443", "SYN-ACK flood on [2001:db8::1]:443"),
     ("S", "192.0.2.1:22", "other-port flood on 192.0.2.1")])
 def test_status_names_each_kind_of_flood(fleet, connect_tunnel, flags, service, title):
     def get_flood_line():
-        return re.search("Flood: +(.*)", run_syntick("status", *fleet.get_flags(), expected_code=None).stdout)[1]
+        output = run_syntick("status", *fleet.get_flags(), expected_code=None).stdout
+        return re.search("Flood: +(.*)", output)[1]
 
     assert get_flood_line() == "none."
     packet = make_syn(service)
@@ -227,8 +229,8 @@ def test_inventory_cannot_list_one_node_twice(fleet):
 
 def test_failed_insertion_leaves_nothing_pending(fleet, tmp_path):
     """The router's answer decides, although the route command succeeds and there is no traffic."""
-    fleet.commands = {"insert_command": "true", "remove_command": f"echo $SYNTICK_FILTERS > {tmp_path}/removed",
-                      "eject_command": "false", "restore_command": "false",
+    fleet.commands = {"remove_command": f"echo $SYNTICK_FILTERS > {tmp_path}/removed",
+                      "insert_command": "true", "eject_command": "false", "restore_command": "false",
                       "route_status_command": "echo $SYNTICK_FILTER_ADDRESSES absent"}
     fleet.write_inventory()
     for arguments, reason in [((), "its route is absent"), (("--route-command", "exit 7"), "status 7")]:

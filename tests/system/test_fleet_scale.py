@@ -1,11 +1,15 @@
 """The operator's commands on large fleets. With `-s`, prints how long each takes."""
 
+import signal
 import statistics
 import time
 
 import pytest
 
+from harness.clock import FakeClock
 from support.fleet import Fleet
+from support.processes import SYNTICK, run_command
+from support.watch import WatchProcess
 
 
 def print_durations(name, run, repeat_count):
@@ -33,3 +37,23 @@ def test_commands_cover_every_node(tmp_path, nodes, node_count):
     status, = fleet.run_json("status")
     print(f"largest clock offset error: {max(abs(node['clock_offset_ms']) for node in status['nodes'])} ms")
     assert [node["keyring"]["generation"] for node in status["nodes"]] == [1 + 3 * 4 + 3] * node_count
+
+
+@pytest.mark.slow
+def test_watch_ejects_a_filter_from_600_servers(tmp_path, nodes):
+    fleet = Fleet(tmp_path, nodes)
+    fleet.commands = {"insert_command": "true", "remove_command": "true"}
+    clock = FakeClock(tmp_path / "clock")
+    fleet.start_node("filter1", environment=clock.environment)
+    for index in range(600):
+        fleet.start_node(f"server{index}", keyring=fleet.master_path)
+    fleet.run_json("insert")
+    for index in range(0, 600, 30):
+        fleet.nodes[f"server{index}"].process.send_signal(signal.SIGSTOP)
+    with WatchProcess([SYNTICK, "watch", *fleet.get_flags()], tmp_path) as watch:
+        for count in (1, 2, 3):
+            clock.set_offset(300)
+            print_durations("ejection", lambda: watch.wait_for_event("ejected", count), 1)
+            clock.set_offset(0)
+            watch.wait_for_event("restored", count)
+        print(run_command("ps", "-o", "pcpu,rss", watch.process.pid).stdout)

@@ -190,7 +190,8 @@ def test_fingerprint_and_status_mac_match_the_documentation(nodes, keyring_path)
 def test_exposed_keyring_draws_one_warning(nodes, keyring_path, mode, verb):
     keyring_path.chmod(mode)
     node = nodes.start_filter()
-    logs = [run_syntick(*command, keyring_path).stderr for command in (["check"], ["keys", "show", "--keyring"])]
+    logs = [run_syntick(*command, keyring_path).stderr
+            for command in (["check"], ["keys", "show", "--keyring"])]
     keyring_path.write_text(keyring_path.read_text().replace("generation = 1", "generation = 2"))
     wait_for_generation(node, 2)
     for log in [*logs, node.read_log()]:
@@ -222,9 +223,9 @@ def test_silent_name_server_delays_neither_the_timeout_nor_the_exit(nodes, tmp_p
         name_server.bind(("127.0.0.1", 53))
         script = f'mount --bind {tmp_path}/resolv.conf /etc/resolv.conf && exec "$@"'
         node = nodes.start_command(*namespace.wrap_command(
-            "unshare", "--mount", "sh", "-c", script, "sh", SYNTICK, "filter", "--service", NodeLauncher.SERVICES[0],
-            "--tunnel-listen", "127.0.0.1:0", "--keyring", "https://keyring.test/", "--keyring-token-file",
-            tmp_path / "token"), wait_for_ready=False)
+            "unshare", "--mount", "sh", "-c", script, "sh", SYNTICK, "filter",
+            "--service", NodeLauncher.SERVICES[0], "--tunnel-listen", "127.0.0.1:0",
+            "--keyring", "https://keyring.test/", "--keyring-token-file", tmp_path / "token"), wait_for_ready=False)
         wait_until(lambda: "request timed out" in node.read_log(), "the timeout")
         assert node.stop() == 0
 

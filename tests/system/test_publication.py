@@ -43,14 +43,16 @@ def test_emergency_rotation_ends_a_planned_delivery_before_its_own(fleet, tmp_pa
     hanging_command = make_hanging_command(tmp_path / "pid")
     with fleet.start_rotation(f"if [ $SYNTICK_GENERATION = 2 ]; then {hanging_command}; fi") as planned:
         process_id = wait_for_process_id(tmp_path / "pid")
-        fleet.run_keys("rotate", "--emergency", "--publish-command", f"! kill -0 {process_id} && {fleet.publish_command}")
+        fleet.run_keys("rotate", "--emergency", "--publish-command",
+                       f"! kill -0 {process_id} && {fleet.publish_command}")
         assert planned.wait(TIMEOUT_S) == 1
 
 
 def test_publish_command_leaves_no_background_job(fleet, tmp_path):
     fleet.run_keys("publish", "--publish-command", f"(sleep 1; touch {tmp_path}/done) >/dev/null 2>&1 &")
     assert (tmp_path / "done").exists()
-    fleet.run_keys("publish", "--publish-command", f"sleep 600 & echo $! > {tmp_path}/pid; exit 1", expected_code=1)
+    fleet.run_keys("publish", "--publish-command", f"sleep 600 & echo $! > {tmp_path}/pid; exit 1",
+                   expected_code=1)
     assert has_ended(wait_for_process_id(tmp_path / "pid"))
 
 
@@ -85,6 +87,13 @@ def test_skew_below_the_clocks_spread_is_refused(tmp_path, nodes, command):
     assert fleet.read_master()["generation"] == 1
 
 
+def test_master_copy_of_another_fleet_is_not_rotated_into_this_one(fleet, keyring_path):
+    source = fleet.get_source_path("server1").read_text()
+    fleet.master_path = keyring_path
+    assert "has fleet id" in fleet.run_keys("rotate", "--emergency", expected_code=1)[0]["nodes"][0]["reason"]
+    assert fleet.get_source_path("server1").read_text() == source
+
+
 def test_install_keyring_refuses_an_older_or_truncated_keyring(keyring_path, tmp_path):
     source_path = tmp_path / "source/keyring.toml"
     source_path.parent.mkdir()
@@ -106,7 +115,8 @@ def test_install_keyring_refuses_an_older_or_truncated_keyring(keyring_path, tmp
 @pytest.mark.root
 def test_single_step_uses_the_default_inventory(fleet, tmp_path):
     def run_step(*arguments, **options):
-        script = f'mount -t tmpfs none /etc && mkdir /etc/syntick && cp {fleet.inventory_path} /etc/syntick && exec "$@"'
+        script = ("mount -t tmpfs none /etc && mkdir /etc/syntick && "
+                  f'cp {fleet.inventory_path} /etc/syntick && exec "$@"')
         return run_command("unshare", "--mount", "sh", "-c", script, "sh", SYNTICK, "keys", *arguments,
                            "--keyring", fleet.master_path, "--json", **options)
 

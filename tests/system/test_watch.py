@@ -80,9 +80,11 @@ def test_filter_that_misses_a_new_key_is_ejected(fleet, routed):
 
 def test_emergency_rotation_ejects_a_filter_while_its_delivery_hangs(fleet, routed, tmp_path):
     # The delivery to the filter ends only after the ejection.
-    command = (f'for name in server1 server2; do cp "$SYNTICK_KEYRING" {fleet.source_directory}/$name.toml; done; '
+    command = ("for name in server1 server2; do "
+               f'cp "$SYNTICK_KEYRING" {fleet.source_directory}/$name.toml; done; '
                f"until grep -q remove {tmp_path}/route-commands; do sleep 0.1; done")
-    events = fleet.run_keys("rotate", "--emergency", "--timeout", 0, "--publish-command", command, expected_code=1)
+    events = fleet.run_keys("rotate", "--emergency", "--timeout", 0, "--publish-command", command,
+                            expected_code=1)
     assert [event["event"] for event in events] == ["emergency", "ejected", "timeout"]
     routed.check_players()
 
@@ -100,9 +102,11 @@ def test_flood_is_logged_and_overload_ejects_nothing(fleet, routed, tmp_path):
         status = run_syntick("status", *fleet.get_flags(), expected_code=1).stdout
         assert "Flood:   SYN flood on 192.0.2.1:443, " in status and "sheds" in status
         time.sleep(DECISION_TIME_S)
-    end = wait_until(lambda: [event for event in watch.get_events("flood_ended") if event["service"] == start["service"]])[0]
+    end = wait_until(lambda: [event for event in watch.get_events("flood_ended")
+                              if event["service"] == start["service"]])[0]
     assert end["peak_rate"] >= start["peak_rate"] > 2000 and end["duration_ms"] >= DECISION_TIME_S * 1000
-    assert re.search(rf"SYN flood on 192.0.2.1:443 ended after \d+ s; peak {end['peak_rate']} ", watch.read_log())
+    assert re.search(rf"SYN flood on 192.0.2.1:443 ended after \d+ s; peak {end['peak_rate']} ",
+                     watch.read_log())
     assert routed.get_commands() == ["insert filter1"]
 
 
