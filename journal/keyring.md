@@ -49,3 +49,18 @@ next 100 ms tick. It then has none at all, because a partial list would make a s
 
 A latch in the watcher alone would miss a clock that passes the expiry and steps back between two ticks, so the first worker
 that sees the expiry sets a shared latch. The source has its own thread, so a stalled HTTPS request cannot delay slot keys.
+
+## Wiping secrets
+
+A destructor on `Secret` leaves the hexadecimal text in the buffers of the TOML parser, libcurl and OpenSSL. Masking the secret before
+parsing was considered, but covers only the parser. The program instead wipes every block that it frees, and the stack after each
+read. No packet path allocates. A test searches a node's memory after an emergency rotation: it finds the old secret in the first
+release with a file source, and nothing now.
+
+## A late delivery
+
+A publish command that timed out left its `ssh` running, which could restore a leaked key after an emergency rotation. Killing the
+process group at the timeout is not enough: the parent can be killed too, and a planned rotation's delivery can be slow without
+timing out. So a guard shell kills the group when its pipe from the parent closes, a delivery ends as soon as the master copy
+changes, and the next one waits for that. Bytes already in the network escape all three, so `install-keyring` also compares
+generations on the node.

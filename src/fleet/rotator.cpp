@@ -149,7 +149,7 @@ void Rotator::take_next_step() {
     throw std::runtime_error(fmt::format("cannot purge: the previous key may be valid for {} s more",
                                          (remaining_ms + 999) / 1000));
   }
-  const Keyring next = apply_next_step(keyring_, make_step_inputs(reports));
+  Keyring next = apply_next_step(keyring_, make_step_inputs(reports));
   if (step == RotationStep::kStage) check_publication(next, kStatusTimeoutMs);
   keyring_ = master_.update_keyring([&](const Keyring& keyring) {
     master_.check_unchanged(keyring_);

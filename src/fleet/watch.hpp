@@ -25,8 +25,6 @@ class Watch {
   // Call after each poll, with the same nodes in the same order and the latest known `routes`.
   WatchDecisions update(Keyring master, std::vector<NodeStatus> statuses, const RouteStates& routes,
                         int64_t monotonic_ms);
-  // That of the last update.
-  const FleetView& get_view() const { return *view_; }
 
  private:
   struct FilterRecord {

@@ -9,6 +9,7 @@ import pytest
 from harness.clock import FakeClock
 from support.fleet import Fleet
 from support.processes import SYNTICK, run_command
+from support.waiting import wait_until
 from support.watch import WatchProcess
 
 
@@ -42,7 +43,7 @@ def test_commands_cover_every_node(tmp_path, nodes, node_count):
 @pytest.mark.slow
 def test_watch_ejects_a_filter_from_600_servers(tmp_path, nodes):
     fleet = Fleet(tmp_path, nodes)
-    fleet.commands = {"insert_command": "true", "remove_command": "true"}
+    fleet.commands = {"insert_command": "true", "remove_command": f"touch {tmp_path}/ejected"}
     clock = FakeClock(tmp_path / "clock")
     fleet.start_node("filter1", environment=clock.environment)
     for index in range(600):
@@ -53,7 +54,8 @@ def test_watch_ejects_a_filter_from_600_servers(tmp_path, nodes):
     with WatchProcess([SYNTICK, "watch", *fleet.get_flags()], tmp_path) as watch:
         for count in (1, 2, 3):
             clock.set_offset(300)
-            print_durations("ejection", lambda: watch.wait_for_event("ejected", count), 1)
+            print_durations("ejection", lambda: wait_until((tmp_path / "ejected").exists), 1)
+            (tmp_path / "ejected").unlink()
             clock.set_offset(0)
             watch.wait_for_event("restored", count)
         print(run_command("ps", "-o", "pcpu,rss", watch.process.pid).stdout)

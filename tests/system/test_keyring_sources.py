@@ -225,7 +225,8 @@ def test_silent_name_server_delays_neither_the_timeout_nor_the_exit(nodes, tmp_p
         node = nodes.start_command(*namespace.wrap_command(
             "unshare", "--mount", "sh", "-c", script, "sh", SYNTICK, "filter",
             "--service", NodeLauncher.SERVICES[0], "--tunnel-listen", "127.0.0.1:0",
-            "--keyring", "https://keyring.test/", "--keyring-token-file", tmp_path / "token"), wait_for_ready=False)
+            "--keyring", "https://keyring.test/", "--keyring-token-file", tmp_path / "token"
+        ), wait_for_ready=False)
         wait_until(lambda: "request timed out" in node.read_log(), "the timeout")
         assert node.stop() == 0
 

@@ -1,0 +1,65 @@
+# Judging a filter from outside: `watch`, and the check after `insert`
+
+The released `insert` exited with 0 once its route command had, and nothing acted on a filter that missed an emergency rotation or
+whose clock was 300 s off: every new client was reset until a person noticed. Nodes send each other no messages, so only a
+third party can compare them.
+
+Times below are single runs unless stated, on a shared 32-core AMD EPYC machine with a load average of 25 to 90.
+`pytest -s tests/linux/test_fleet_routes.py tests/system/test_watch.py` prints them.
+
+## Where the operator's intent lives
+
+| Option | Result |
+|---|---|
+| In `watch`'s memory | Argued: a second or restarted `watch` cannot tell an ejection from a removal. |
+| A file beside the inventory, under a lock | Built, for inventories with only `insert_command` and `remove_command`. It cannot see a `remove` from another machine. |
+| Two independent blocks on the router, "removed" and "ejected" | Chosen. A restoration clears only the second, so no interleaving of any number of watches undoes a removal. |
+
+## Key, clock, services, revision
+
+A filter is compared with each server, not with the master copy or the operator's clock: what harms players is disagreement. A
+filter with a wrong key cannot authenticate, so one authenticated side is enough; with a stale master copy neither is, and
+nothing happens. Ejection needs more than half of the replying servers to refuse and restoration at most a tenth, so that a
+half-finished rollout does not flap the route. The 1.2 s delay is the nodes' reread interval plus a margin.
+
+## Data path
+
+| Option | Result |
+|---|---|
+| An active probe through the service address | Argued: the operator's machine is usually not behind the router's filter rule, and one flow tests one filter. |
+| Opened connections over the filters' valid completions | Argued: one client that replays its completion would eject the filter in the middle of a flood, and full servers look the same. |
+| A drop in opened connections alone | Argued: players also just stop. |
+| A drop, together with evidence that players still try | Chosen, with three rules that need no baseline: handshakes complete and nothing arrives; SYNs are passed and nothing arrives; one filter alone sees no completion. |
+
+`watch` counts a cookie that a server validated as delivered, so full servers eject nothing. `insert` counts only opened connections.
+
+Wrong guesses, in the order in which tests found them:
+
+- "Two polls in a row confirm a fault." With two filters and three of four servers cut off, the first windows mix both states, and
+  a fit filter was ejected (207/s to 80/s). A partial loss must now last a whole window, by when the stalled servers stand out.
+- "Total loss means zero." In the simulation one straggler made a loss partial, and lost SYN-ACKs took 3.1 to 3.4 s to eject at 50
+  connections/s. A tenth of the baseline now counts as total.
+- "`insert` should undo any large drop." Just after a failed insertion the baseline was 838/s for about 300/s of real demand, because
+  of retransmissions. With two filters a sound insertion would have been undone. A drop without evidence now fails only if it is total.
+- "The broken filter has the most completions per SYN." True only while a filter counted retransmissions as completions. The
+  suspect is now the filter whose counts moved farthest from its own baseline. That is tested on a model only; a wrong guess costs
+  a sound filter 10 s out of the path, and delays the right ejection by about 2 s.
+
+A filter outside the path has no traffic to judge by, so it returns on trial, with a backoff. Each failed trial stalls sessions for
+the 1.3 to 2 s of a detection and resets none.
+
+| On the example routing, about 300 connections/s | Two runs |
+|---|---|
+| `watch`: forwarded segments lost, until the router has no route | 1.27 s, 1.33 s |
+| `watch`: SYN-ACKs lost | 1.75 s, 2.02 s |
+| `insert`, whole command with its undoing: segments lost | 2.31 s, 2.33 s |
+| `insert`: SYN-ACKs lost | 2.77 s, 3.27 s |
+| `watch` on the tunnel: clock 300 s ahead | 1.49 s, 1.50 s |
+| `watch` on the tunnel: from the start of an emergency rotation, with up to 1 s for the servers to read it | 1.98 s, 2.51 s |
+
+## 600 servers
+
+With 20 of 600 servers paused, a poll lasts its 500 ms timeout plus about 150 ms, and an ejection takes four polls: 2.57, 2.65 and
+2.67 s, at 25% of a core (`pytest -s -m slow tests/system/test_fleet_scale.py -k watch`). Asking the silent nodes first, so that their
+timeouts overlap the other requests, gained nothing (3.34 to 3.38 s against 3.10 to 3.27 s, both timed to the log event, one poll
+later) and was dropped.
