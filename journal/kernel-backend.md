@@ -1,5 +1,7 @@
 # Kernel backend: steering, handoff and state
 
+This is the first design. [server-in-kernel.md](server-in-kernel.md) says what replaced it, and why.
+
 The job: give a completion that was validated in user space to an unmodified Linux listener, while no established
 packet depends on the process.
 

@@ -1,0 +1,113 @@
+# The server: Linux until a flood, cookies in the tc program
+
+[kernel-backend.md](kernel-backend.md) describes the first design, in which every handshake went through the process. Beside stock
+Linux with no flood it had 0.58 of the connection rate and three times the latency at 5,000 connections/s. It also reset clients
+at a restart or a burst, served clients that a SYN rule banned, and stopped the host whenever the process was down. Nearly all of
+that followed from the detour, so it was removed rather than repaired.
+
+## When to issue cookies
+
+| Trigger | Verdict |
+|---|---|
+| Always | Kept as an option. It pays every cost of a cookie without a flood: lost last ACK, deferred accept, Fast Open, MSS clamp. |
+| Half-open connections at half the backlog (the prototype) | A burst of real clients gets cookies where stock Linux would not use them. |
+| A SYN rate | Not built. A rate that real clients never reach (Linux alone opens 38,000 a second on three CPUs) is far above the rate that fills a backlog, so it would never fire first. |
+| 7/8 of the backlog, or 16,384 | Chosen. The last eighth absorbs a GRO batch, which the program sees before the count moves. The cap does what a rate would for a huge backlog. |
+
+## Knowing that a connection was created
+
+The replay memory may be written only once the socket exists. The first design read a private per-CPU counter, because a second
+lookup misses a connection that the application has already reset.
+
+| Option | Verdict |
+|---|---|
+| sockops `PASSIVE_ESTABLISHED_CB` | Exact, but it attaches to the root cgroup: state outside the interface, and untestable in a namespace. |
+| Record at the first later segment, with no copy | Exact for bytes and free. But a silent connection is never counted, and a client whose RST was lost would open a second connection instead of being reset. |
+| A second lookup by a copy of the completion | Has the race above. |
+| The same, and only a bare ACK may open | Chosen. |
+
+The first design had rejected "open with a bare ACK" because an application could still accept twice. That needs an application
+that aborts within microseconds without having read anything, and then nothing is delivered twice. The rewrite also cured three
+faults that looked unrelated: a first segment with FIN was invalid for conntrack, CWR selected Accurate ECN, and `rx-gro-list`
+broke the process's checksum check.
+
+The copy has a second use. With GRO the program sees a batch before TCP does, so a completion's followers find no socket. While a
+flow has any packet in the CPU's backlog, its later packets go there too. The prototype used a time limit instead, and still had 8
+retransmissions in 9,000 connections, I think from packets of the next batch overtaking the backlog.
+
+**Wrong guess:** that this ordering also covers a client that completes and resets at once. It did without a filter. Behind one, 29
+of 200 such connections stayed open. The inferred cause is that the filter's NAPI context moves between CPUs, and the RST is
+handled on one while the completion waits on another. An RST that finds the listener now leaves a fingerprint, which the copy
+checks: 0 of 200. That replaced a path that I had just written, by which RSTs cancelled held completions in the process.
+
+## Rewriting a packet whose checksum state is unknown
+
+BPF cannot read `ip_summed`. A SYN from a container or a neighbouring guest is `CHECKSUM_PARTIAL`, and a finished checksum in the
+reply would be finished again by the device. The reply therefore gets the partial sum, and `bpf_l4_csum_replace` adds the
+difference, which Linux skips exactly for such packets. A SYN with IP options goes to Linux, since the offset of that checksum
+cannot be moved. Packets for the host's own TCP always change size, which discards a card's `CHECKSUM_COMPLETE` sum.
+
+## Routing the SYN-ACK
+
+| Option | Verdict |
+|---|---|
+| Swap the MAC addresses (first design) | Fails under direct server return, and on a tunnel. |
+| `bpf_fib_lookup` | Refuses an interface on which forwarding is off, as on any server. |
+| `bpf_redirect_neigh` on the ingress interface | Wrong for a tunnel. With no route through that interface, IPv4 assumes that the forged source is on the link, and resolves it. |
+| The same, with the interface from a prefix map that the process fills | Chosen. A source without a route goes to Linux. |
+
+## Dead session, or a key that is late
+
+The two faults pull against each other: a forgotten session should be reset at once, and a completion under a key that is
+seconds away should not be reset at all. The packets have the same form.
+
+| Option | Verdict |
+|---|---|
+| Reset at once unless cookies were accepted lately | The first cookie of an insertion, if reordered, is reset. |
+| Delay every reset by 2.5 s | Covers too little of a slow rotation, and makes every dead session 20 times slower than stock. |
+| Judge by how the segment's numbers first appeared | Chosen. A handshake ends with a bare ACK, and a forgotten session begins with data. |
+
+A session that was moved in mid-download also begins with a bare ACK. So the wait is skipped when the host has answered a SYN in
+the last second: then no filter is answering, and no key can be missing.
+
+Without the process there is no search. TCP sends a segment that is not at the head of its stream at most twice before a reply
+(once, and as a loss probe), so a third transmission that has no cookie is a dead session. I meant to use that rule always, and
+drop the heartbeat. But a go-back-N stack repeats its second segment while we drop its first for a full accept queue, so the search
+still decides whenever it can.
+
+## Holding instead of timers
+
+A full accept queue, a late key, a failed open and an abandoned tuple each need "try again later" for a client that sends its
+completion once. One table holds a bare copy and submits it again every 300 ms. Since the program then looks at the socket afresh,
+the process needs no snapshot of it, no probe timer and no packet socket: it tags a copy, and the program turns that into the
+keepalive or the RST. The first design's probe tracker, prober and recent-opens table went with it.
+
+## Timestamps
+
+The socket's clock continues from the echo, so the first RTT sample is whatever we add to it. 3,000 s made Linux discard the
+sample, and a firewall that bounds timestamps hung every client. 0 gives BBR a minimum RTT of 1 ms. 100 ms gives a first timeout
+of 300 ms; stock Linux on a 30 ms path has about 230.
+
+After a zero echo the first design enumerated up to 3,000 candidate timestamps, which no verifier accepts. Only the top two bits
+matter, and a profile allows two values of them that are always adjacent, so there is a closed form.
+
+## The lease
+
+BPF has no Unix clock. Giving it slot keys and an offset would have put the selection of live keys into BPF a second time. The
+process instead runs the existing selection forward and writes epochs with boot-clock deadlines; the program does a binary search
+when its epoch ends. The lease is written under the keyring watcher's lock, so `/status` never reports a key that the program lacks.
+
+A previous key without an expiry is leased for one validity window from the last renewal. An active key cannot be capped like that
+once a successor is staged: the rotation then waits for the dead node, and the filters keep issuing with the old key.
+
+## Attachment
+
+cls_bpf runs after every tcx program, so the program moved to tcx, without a link so that it outlives the process. Linux cannot
+reorder an attached program or attach one twice, and detaching first leaves a gap of an RCU grace period. So two copies are
+loaded, and they take turns at the head. The tag of a requeued packet is in `tc_index` rather than the mark, which firewalls use.
+
+## Verifier
+
+Two refusals on 7.3: the option writer's variable offset on the stack (SYN-ACKs now use the branch-free builder, and other segments
+have two constant layouts), and a call chain of 576 stack bytes (the header parser became a function of its own).
+6.12 then loaded it as it was. Every function that hashes is global, so each is verified once.
