@@ -26,8 +26,12 @@ lookup misses a connection that the application has already reset.
 | A second lookup by a copy of the completion | Has the race above. |
 | The same, and only a bare ACK may open | Chosen. |
 
-The first design had rejected "open with a bare ACK" because an application could still accept twice. That needs an application
-that aborts within microseconds without having read anything, and then nothing is delivered twice. The rewrite also cured three
+The first design had rejected "open with a bare ACK" because an application could still accept twice. I thought that harmless, and
+also retried every failed open twice, for the race with the accept queue. So an application that aborts at once accepted each
+client three times. Now an open is retried only if the queue is over half full. Any other failure is a firewall's drop or an
+instant reset, and a second lookup cannot tell which: conntrack forgets a flow whose only reply is an RST, and watching for that RST
+would tax every outgoing packet. On a host without netfilter hooks it must be the reset, and is recorded as an attempt, which blocks
+bare ACKs and admits data. On other hosts its replay is accepted again, which the private counter had prevented. The rewrite also cured three
 faults that looked unrelated: a first segment with FIN was invalid for conntrack, CWR selected Accurate ECN, and `rx-gro-list`
 broke the process's checksum check.
 
@@ -39,6 +43,11 @@ retransmissions in 9,000 connections, I think from packets of the next batch ove
 of 200 such connections stayed open. The inferred cause is that the filter's NAPI context moves between CPUs, and the RST is
 handled on one while the completion waits on another. An RST that finds the listener now leaves a fingerprint, which the copy
 checks: 0 of 200. That replaced a path that I had just written, by which RSTs cancelled held completions in the process.
+
+**Wrong guess:** that an exact RST can hit only the socket that it was made for. When Linux and a cookie have answered the same
+SYN, the half-open socket and its replacement expect the same sequence number, and 1 client of 260 was reset. The inferred cause is
+a second CPU whose RST came after the replacement. An inexact RST within the window would spare the replacement, but Linux 7.3
+applies RFC 5961 to half-open sockets too, and ignored it. CPUs now claim the swap with an atomic mark.
 
 ## Rewriting a packet whose checksum state is unknown
 

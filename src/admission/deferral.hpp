@@ -19,7 +19,7 @@ struct Deferral {
 
   Segment segment;
   Origin origin;
-  // kUnknownSegment, kTupleInUse, kServerFull or kOpenFailed.
+  // kUnknownSegment, kTupleInUse or kServerFull.
   Reason reason;
   Sighting sighting;        // for kUnknownSegment
   int64_t last_receive_ms;  // for kTupleInUse: when the connection last got a segment in its window

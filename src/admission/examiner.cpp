@@ -9,8 +9,6 @@ namespace {
 constexpr uint32_t kMinProbeCount = 3;
 // Linux keeps a connection's last receive time in ticks of up to this length.
 constexpr int64_t kReceiveTimeErrorMs = 10;
-// Covers a race with the accept queue. Further attempts would only repeat a firewall's verdict.
-constexpr uint32_t kMaxFailedOpenCount = 3;
 // Most of the search budget is reserved for repeats, so that an ACK flood cannot starve dead sessions.
 constexpr uint32_t kFirstSearchDivisor = 64;
 constexpr int64_t kOwnHandshakeLifetimeMs = 1000;
@@ -40,10 +38,7 @@ Examiner::Examiner(const ExaminerConfig& config, const Responder& responder)
 Examiner::Result Examiner::examine_segment(const Deferral& deferral, const LiveKeys& keys, int64_t now_ms) {
   if (deferral.reason == Reason::kUnknownSegment) return {examine_unknown_segment(deferral, keys, now_ms)};
   if (deferral.reason == Reason::kTupleInUse) return probe_connection(deferral, now_ms);
-  HeldSegment* held = hold_segment(deferral, now_ms);
-  if (held != nullptr && deferral.reason == Reason::kOpenFailed) {
-    held->is_finished |= ++held->attempt_count >= kMaxFailedOpenCount;
-  }
+  hold_segment(deferral, now_ms);
   return {deferral.reason};
 }
 
@@ -98,13 +93,13 @@ Examiner::Result Examiner::probe_connection(const Deferral& deferral, int64_t no
   // A resubmission may come slightly less than an interval after the probe that the last one caused.
   const bool is_last_probe_old = now_ms - held->last_probe_ms >= kRetryIntervalMs - kRetryIntervalMs / 6;
   if (now_ms - held->start_ms >= kMinSilenceMs &&
-      held->attempt_count - (is_last_probe_old ? 0 : 1) >= kMinProbeCount) {
+      held->probe_count - (is_last_probe_old ? 0 : 1) >= kMinProbeCount) {
     held->is_finished = true;
     return {Reason::kReplacedAbandoned};
   }
-  if (held->attempt_count != 0 && !is_last_probe_old) return {Reason::kProbePending};
+  if (held->probe_count != 0 && !is_last_probe_old) return {Reason::kProbePending};
   held->last_probe_ms = now_ms;
-  return {held->attempt_count++ == 0 ? Reason::kProbeStarted : Reason::kProbePending, true};
+  return {held->probe_count++ == 0 ? Reason::kProbeStarted : Reason::kProbePending, true};
 }
 
 // A client that has only the SYN-ACK can send from offset -1 (a keepalive) to the end of the announced

@@ -55,8 +55,8 @@ class Examiner {
     Deferral deferral;
     int64_t start_ms;
     int64_t last_probe_ms = 0;
-    uint32_t attempt_count = 0;  // probes, or failed opens
-    bool is_renewed = true;      // since it was last submitted
+    uint32_t probe_count = 0;
+    bool is_renewed = true;  // since it was last submitted
     bool is_finished = false;
   };
 

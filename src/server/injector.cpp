@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <memory>
 
 #include "base/system_call.hpp"
 #include "packet/ethernet.hpp"

@@ -293,18 +293,14 @@ TEST_F(AdmissionTest, ThirdTransmissionResetsADeadSessionWithoutASearch) {
   EXPECT_EQ(decide_without_budget(segment), Reason::kDeadSession);
 }
 
-TEST_F(AdmissionTest, FailedOpenIsRetriedTwiceAndAFullQueueUntilItHasRoom) {
-  for (const auto& [reason, expected_count] :
-       {std::pair(Reason::kOpenFailed, 2), {Reason::kServerFull, 100}}) {
-    const Deferral deferral{draw_completion(), {}, reason, {}, 0};
-    int retry_count = 0;
-    for (; retry_count < 100; ++retry_count) {
-      examiner.examine_segment(deferral, keys, now_ms);
-      if (!examiner.pop_due_segment(now_ms += Examiner::kRetryIntervalMs)) break;
-    }
-    EXPECT_EQ(retry_count, expected_count);
+TEST_F(AdmissionTest, CompletionIsRetriedForAsLongAsTheAcceptQueueIsFull) {
+  const Deferral deferral{draw_completion(), {}, Reason::kServerFull, {}, 0};
+  for (int count = 0; count < 100; ++count) {
+    examiner.examine_segment(deferral, keys, now_ms);
+    now_ms += Examiner::kRetryIntervalMs;
+    ASSERT_TRUE(examiner.pop_due_segment(now_ms));
   }
-  EXPECT_FALSE(examiner.pop_due_segment(now_ms += Examiner::kRetryIntervalMs));
+  EXPECT_FALSE(examiner.pop_due_segment(now_ms + Examiner::kRetryIntervalMs));
   EXPECT_FALSE(examiner.get_next_due_ms());
 }
 

@@ -40,7 +40,7 @@ struct SharedState {
   alignas(64) uint64_t accepted_count;
   alignas(64) KeyLease leases[2];
   alignas(64) ReplayBucket replay_buckets[kReplayBucketCount];
-  uint32_t aborted_handshakes[1 << 16];  // fingerprints, direct-mapped
+  uint32_t handshake_marks[1 << 16];  // fingerprints, direct-mapped
   HistoryEntry history[kHistorySize];
 };
 

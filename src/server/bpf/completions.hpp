@@ -49,30 +49,39 @@ SYNTICK_INLINE ReplaySet get_replay_set(const Context& context) {
   return {context.state->replay_buckets, kReplayBucketCount, context.state->hash_key};
 }
 
-SYNTICK_BPF_FUNCTION int is_recorded_completion() {
+// The replay set also holds the completions whose result is unknown, under a number that no cookie has.
+enum Record : uint32_t { kOpened, kAttempted };
+
+SYNTICK_INLINE Segment get_replay_key(const Scratch& current, uint32_t record) {
+  return {current.segment.flow, current.segment.sequence, current.segment.acknowledgement + record};
+}
+
+SYNTICK_BPF_FUNCTION int is_recorded_completion(uint32_t record) {
   const Context context;
-  return context && get_replay_set(context).contains(context.current->segment);
+  return context && get_replay_set(context).contains(get_replay_key(*context.current, record));
 }
 
 // False if it was recorded already.
-SYNTICK_BPF_FUNCTION int record_completion() {
+SYNTICK_BPF_FUNCTION int record_completion(uint32_t record) {
   const Context context;
-  return context && get_replay_set(context).insert(context.current->segment);
+  return context && get_replay_set(context).insert(get_replay_key(*context.current, record));
 }
 
-// A client's RST finds no connection if its completion is on another CPU, or is held by the process. Records
-// the current packet as such an RST if `is_reset`, and returns whether its handshake has had one.
-SYNTICK_BPF_FUNCTION int track_abort(int is_reset) {
+// Tells other CPUs about the current packet's handshake. Returns whether it had `mark` already, and sets that
+// if `should_set`, with a full memory barrier.
+SYNTICK_BPF_FUNCTION int test_handshake_mark(uint32_t mark, int should_set) {
   const Context context;
   if (!context) return false;
   const Segment& segment = context.current->segment;
-  const uint64_t hash = hash_flow(context.state->hash_key, segment.flow, segment.acknowledgement);
-  uint32_t& entry = context.state->aborted_handshakes[static_cast<uint16_t>(hash)];
+  const uint64_t hash = hash_flow(context.state->hash_key, segment.flow, segment.acknowledgement + mark);
+  uint32_t& entry = context.state->handshake_marks[static_cast<uint16_t>(hash)];
   const auto fingerprint = static_cast<uint32_t>(hash >> 32);
-  // A full barrier: either the RST then finds the socket, or the confirming copy finds this entry.
-  if (is_reset) __sync_lock_test_and_set(&entry, fingerprint);
-  return entry == fingerprint;
+  return (should_set ? __sync_lock_test_and_set(&entry, fingerprint) : entry) == fingerprint;
 }
+
+// A client's RST finds no connection if its completion is on another CPU, or is held by the process. Either
+// the RST then finds the socket in TCP, or the confirming copy finds this mark.
+inline constexpr uint32_t kAbortMark = 0;
 
 // What decide_admission() asks about the current packet.
 struct Questions {
@@ -91,7 +100,11 @@ struct Questions {
     }
     return is_valid ? CookieState::kValid : CookieState::kInvalid;
   }
-  SYNTICK_INLINE bool is_replay() const { return is_recorded_completion(); }
+  // TCP retransmits data, which the application has never had, but not a bare ACK.
+  SYNTICK_INLINE bool is_replay() const {
+    return is_recorded_completion(kOpened) ||
+           (is_bare_ack(context.current->segment) && is_recorded_completion(kAttempted));
+  }
   SYNTICK_INLINE bool is_full() const { return listener != nullptr && is_accept_queue_full(listener); }
 };
 
@@ -154,37 +167,50 @@ SYNTICK_INLINE void count_linux_connection(const Context& context) {
 
 // Linux may still drop an assigned completion, for example in netfilter, and its retransmission must then not
 // be taken for a replay. So a completion is recorded only when its copy finds the connection.
-SYNTICK_BPF_FUNCTION int confirm_connection(__sk_buff* packet, int is_open) {
+SYNTICK_BPF_FUNCTION int confirm_connection(__sk_buff* packet) {
   const Context context;
   if (!context) return kDrop;
   Scratch& current = *context.current;
-  if (!is_open) {
-    if (current.tag == Tag::kConfirmLinuxCookie || !update_keys(context)) return kDrop;
-    load_options(packet, context);
-    return defer_segment(packet, static_cast<uint32_t>(Reason::kOpenFailed));
-  }
   if (current.tag == Tag::kConfirmLinuxCookie) {
     count_linux_connection(context);
-  } else if (record_completion()) {
+  } else if (record_completion(kOpened)) {
     __sync_fetch_and_add(&context.state->accepted_count, 1);
     ++context.cpu_counts->cookie_connections;
     ++context.cpu_counts->services[current.service_index].accepted;
     context.count(TrafficKind::kHandshake);
   }
-  if (track_abort(false)) {
+  if (test_handshake_mark(kAbortMark, false)) {
     current.output = {.flow = current.segment.flow, .sequence = current.segment.sequence, .flags = kRst};
     return substitute_output(packet) ? kPass : kDrop;
   }
   return current.tag == Tag::kConfirmAndDeliver ? kPass : kDrop;
 }
 
-// Queues the completion again, and turns the original into the RST that removes its tuple's old socket. The
-// RST has the exact sequence number, so it has no effect if that socket has received data since.
-SYNTICK_BPF_FUNCTION int discard_socket(__sk_buff* packet, uint32_t receive_next) {
+// For a copy that finds no connection. A completion is tried again if it has lost a race with a SYN or for
+// the accept queue. Otherwise a firewall has dropped it, or the application has already reset its connection.
+SYNTICK_INLINE int handle_failed_open(__sk_buff* packet, const Context& context, bpf_sock* socket) {
+  if (context.current->tag == Tag::kConfirmLinuxCookie) return kDrop;
+  const tcp_sock* listener = socket->state == BPF_TCP_LISTEN ? get_full_socket(socket) : nullptr;
+  load_options(packet, context);
+  if (listener == nullptr || get_accept_queue_length(listener) > get_backlog(listener) / 2) {
+    update_keys(context);
+    defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));
+  } else if (!has_input_hooks(listener, context.current->segment.flow.is_ipv4()) &&
+             verify_checksums(packet)) {
+    record_completion(kAttempted);
+  }
+  return context.count(Steering::kOpenFailed, kDrop);
+}
+
+// Queues the completion again, and turns the original into the RST that removes its tuple's old socket.
+SYNTICK_BPF_FUNCTION int discard_socket(__sk_buff* packet, uint32_t reset_sequence) {
   Scratch* current = find_value(scratch, 0);
   if (current == nullptr || current->tag == Tag::kSwapped || !verify_checksums(packet)) return kDrop;
   requeue_copy(packet, *current, Tag::kSwapped);
-  current->output = {.flow = current->segment.flow, .sequence = receive_next, .flags = kRst};
+  // A half-open socket's replacement has the same sequence number, so a second CPU's RST could reset that.
+  const uint32_t swap_mark = kAbortMark + 1 + static_cast<uint16_t>(current->now_ms >> 7);
+  if (test_handshake_mark(swap_mark, true)) return kDrop;
+  current->output = {.flow = current->segment.flow, .sequence = reset_sequence, .flags = kRst};
   return substitute_output(packet) ? kPass : kDrop;
 }
 
@@ -201,7 +227,7 @@ SYNTICK_INLINE int send_keepalive(__sk_buff* packet, const Context& context, con
 }
 
 SYNTICK_INLINE int steer_used_tuple(__sk_buff* packet, const Context& context, const tcp_sock* socket,
-                                    uint32_t receive_next) {
+                                    uint32_t reset_sequence) {
   Scratch& current = *context.current;
   Deferral& deferral = current.upcall.deferral;
   const uint64_t idle_ms = uint64_t{get_idle_jiffies(socket)} * context.configuration->jiffy_us / 1000;
@@ -218,7 +244,7 @@ SYNTICK_INLINE int steer_used_tuple(__sk_buff* packet, const Context& context, c
     ++context.cpu_counts->decisions[static_cast<uint32_t>(is_abandoned ? Reason::kReplacedAbandoned
                                                                        : Reason::kProbePending)];
   }
-  return is_abandoned ? discard_socket(packet, receive_next) : send_keepalive(packet, context, socket);
+  return is_abandoned ? discard_socket(packet, reset_sequence) : send_keepalive(packet, context, socket);
 }
 
 // For the current packet, which is not a SYN and does not fit `socket`.
@@ -234,22 +260,22 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
     case Reason::kAccepted:
       return full_socket == nullptr ? kDrop : open_connection(packet, context, full_socket);
     case Reason::kReplacedTimeWait:
-      return context.count(Reason::kReplacedTimeWait, discard_socket(packet, tuple.receive_next));
+      return context.count(Reason::kReplacedTimeWait, discard_socket(packet, tuple.reset_sequence));
     case Reason::kUnknownSegment:
       if (!has_linux_cookie(current, socket)) return sample_unknown_segment(packet);
       requeue_copy(packet, current, Tag::kConfirmLinuxCookie);
       return context.count(Steering::kLinuxHandshake, kPass);
     case Reason::kTupleInUse:
       return full_socket == nullptr ? kDrop
-                                    : steer_used_tuple(packet, context, full_socket, tuple.receive_next);
+                                    : steer_used_tuple(packet, context, full_socket, tuple.reset_sequence);
     case Reason::kServerFull:
       return context.count(Reason::kServerFull,
                            defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull)));
     case Reason::kFastOpenConflict:  // Linux resets the client, and no retransmission may open a connection
-      record_completion();
+      record_completion(kOpened);
       return context.count(Reason::kFastOpenConflict, kPass);
     case Reason::kReplay:  // its connection is gone, so Linux resets it
-      return context.count(Reason::kReplay, is_unused ? kPass : kDrop);
+      return context.count(Reason::kReplay, is_unused && is_recorded_completion(kOpened) ? kPass : kDrop);
     case Reason::kOutsideWindow:
       return context.count(Reason::kOutsideWindow, kDrop);
     case Reason::kNoKeyring:
@@ -259,7 +285,7 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
       context.count(Reason::kNotCompletion, context.count(Steering::kNotCompletion, 0));
       if (!update_keys(context)) return kPass;
       if ((current.segment.flags & kRst) == 0) return kDrop;
-      track_abort(true);
+      test_handshake_mark(kAbortMark, true);
       return kPass;  // its SYN or completion may be just ahead of it, on the way to TCP
     default:
       return context.count(Reason::kExistingConnection, kPass);

@@ -38,7 +38,7 @@ SYNTICK_INLINE int steer_segment(__sk_buff* packet, const Context& context, bpf_
   const Tuple tuple = inspect_tuple(socket, current.segment);
   const bool is_matching = tuple.state == TupleState::kMatching;
   if (current.tag >= Tag::kConfirm && current.tag <= Tag::kConfirmLinuxCookie) {
-    return confirm_connection(packet, is_matching);
+    return is_matching ? confirm_connection(packet) : handle_failed_open(packet, context, socket);
   }
   if (is_matching) [[likely]] {
     if (current.tag >= Tag::kResubmit) return kDrop;

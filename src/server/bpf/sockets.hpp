@@ -5,7 +5,17 @@
 #include "server/bpf/context.hpp"
 
 // The members that are read from the kernel's structures. libbpf relocates them by name.
+struct nf_hook_entries {};
+struct net {
+  struct {
+    nf_hook_entries* hooks_ipv4[5];
+    nf_hook_entries* hooks_ipv6[5];
+  } nf;
+};
 struct sock_common {
+  struct {
+    struct net* net;
+  } skc_net;
   uint32_t skc_tw_rcv_nxt;
   uint32_t skc_tw_snd_nxt;
 };
@@ -100,13 +110,28 @@ SYNTICK_INLINE bool can_take_cookies(const tcp_sock* listener) {
          !SYNTICK_IS_KERNEL_MEMBER_SET(listener->ao_info);
 }
 
+// False if netfilter cannot have dropped a packet on its way to `listener`.
+SYNTICK_INLINE bool has_input_hooks(const tcp_sock* listener, bool is_ipv4) {
+  const net* host = SYNTICK_READ_KERNEL(reinterpret_cast<const sock_common*>(listener)->skc_net.net);
+  // The hooks PREROUTING and INPUT.
+  const bool has_ipv4 =
+      SYNTICK_READ_KERNEL(host->nf.hooks_ipv4[0]) || SYNTICK_READ_KERNEL(host->nf.hooks_ipv4[1]);
+  const bool has_ipv6 =
+      SYNTICK_READ_KERNEL(host->nf.hooks_ipv6[0]) || SYNTICK_READ_KERNEL(host->nf.hooks_ipv6[1]);
+  return is_ipv4 ? has_ipv4 : has_ipv6;
+}
+
 SYNTICK_INLINE uint32_t get_backlog(const tcp_sock* listener) {
   return SYNTICK_READ_KERNEL(reinterpret_cast<const sock*>(listener)->sk_max_ack_backlog);
 }
 
+SYNTICK_INLINE uint32_t get_accept_queue_length(const tcp_sock* listener) {
+  return SYNTICK_READ_KERNEL(reinterpret_cast<const sock*>(listener)->sk_ack_backlog);
+}
+
 // Linux accepts one connection beyond the backlog.
 SYNTICK_INLINE bool is_accept_queue_full(const tcp_sock* listener) {
-  return SYNTICK_READ_KERNEL(reinterpret_cast<const sock*>(listener)->sk_ack_backlog) > get_backlog(listener);
+  return get_accept_queue_length(listener) > get_backlog(listener);
 }
 
 SYNTICK_INLINE uint32_t get_half_open_count(const tcp_sock* listener) {
@@ -130,7 +155,7 @@ struct SocketWindow {
 
 struct Tuple {
   TupleState state;
-  uint32_t receive_next;
+  uint32_t reset_sequence;  // of an RST that removes this socket, unless it has received data since
 };
 
 SYNTICK_INLINE Tuple inspect_tuple(bpf_sock* socket, const Segment& segment) {
@@ -147,7 +172,7 @@ SYNTICK_INLINE Tuple inspect_tuple(bpf_sock* socket, const Segment& segment) {
                                SYNTICK_READ_KERNEL(full->write_seq)},
                               TupleState::kOpen);
     const bool is_fast_open = tuple.state == TupleState::kOpen && SYNTICK_READ_KERNEL(full->fastopen_rsk);
-    return {is_fast_open ? TupleState::kFastOpen : tuple.state, tuple.receive_next};
+    return {is_fast_open ? TupleState::kFastOpen : tuple.state, tuple.reset_sequence};
   }
   if (const auto* closed = call_helper<BPF_FUNC_skc_to_tcp_timewait_sock, sock_common*>(socket)) {
     constexpr uint32_t kTimeWaitSlack = 1 << 12;

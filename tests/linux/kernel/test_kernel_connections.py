@@ -201,11 +201,9 @@ def test_connection_that_the_application_resets_at_once_is_not_replayed(host, se
         assert link.receive_packet(connection.port)[TCP].flags.R
 
     link.send_packets(*completions)
-    for connection, completion in zip(connections, completions):
-        connection.expect_reset(completion)
+    wait_until(lambda: node.get_counters()["admission_decisions"]["replay"] >= len(connections), "the replays")
     time.sleep(1)  # a held completion would be submitted again meanwhile
     assert len(application.peers) == len(connections)
-    assert node.get_counters()["admission_decisions"]["replay"] >= len(connections)
 
 
 @pytest.mark.guest
