@@ -47,8 +47,9 @@ ten minutes.
 A listed /24 or wider prefix goes into a bitmap instead: an ISP's /10 alone would be 4 M entries. A file of 4 M addresses delays the
 start by 2.8 s on a busy host; it is parsed twice, since checking a configuration reads it too.
 
-A worker that lacks CPU time skips the lookup, which costs more than answering a bundled SYN. Priority therefore applies to the caps,
-not to CPU overload. A filter on standby sees no cookie, so it needs the file.
+A lookup costs more than answering a bundled SYN, so priority applies to the caps, not to CPU overload. At first, a worker that was
+short of CPU time skipped every lookup. At 100 times the cap, a brief backlog then cut the players' share from 1 to 0.01, and on a busy
+host `reply-cap.toml` fell to 98.5% in its worst second. Such a worker now looks up the share of its SYNs that it has time for. A filter on standby sees no cookie, so it needs the file.
 
 ## One completion for each connection
 

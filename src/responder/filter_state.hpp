@@ -50,7 +50,7 @@ struct FilterState {
                                 uint32_t queue_share, uint64_t now_ns) {
     if (!shares.is_selecting(queue_share)) return shares.admit_all_syns(queue, 1, now_ns) != 0;
     const SourceClass source_class =
-        shares.should_classify_sources(queue_share)
+        shares.should_classify_sources(queue, queue_share)
             ? sources.classify_syn(flow.source, sources.hash_source(flow.source), now_ns)
             : SourceClass::kUnproven;
     return shares.admit_syn(queue, flow, sequence, source_class, queue_share, now_ns);

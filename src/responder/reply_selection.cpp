@@ -53,7 +53,7 @@ void classify_sources(ProvenSources& sources, const IndexList& syns, const Batch
 
 // Returns how many of `syns` stay answered.
 uint32_t select_in_class(ReplyShares& shares, QueueShedState& queue, const Selection selection,
-                         uint32_t queue_share, uint64_t now_ns, const IndexList& syns, BatchResult& result) {
+                         uint64_t now_ns, const IndexList& syns, BatchResult& result) {
   uint16_t selected[kMaxBatchSize];
   uint16_t unselected[kMaxBatchSize];
   uint32_t selected_count = 0;
@@ -65,7 +65,7 @@ uint32_t select_in_class(ReplyShares& shares, QueueShedState& queue, const Selec
     result.outcomes[index] = Outcome::kShed;
     selected[selected_count] = unselected[unselected_count] = index;
     selected_count += draw < selection.share;
-    unselected_count += draw - selection.share < queue_share - selection.share;
+    unselected_count += draw - selection.share < selection.max_share - selection.share;
   }
   selected_count = shares.admit_selected_syns(queue, selection, syns.count, selected_count, now_ns);
   unselected_count = shares.admit_unselected_syns(queue, selection, unselected_count, now_ns);
@@ -87,9 +87,9 @@ void select_replies(FilterState& state, QueueShedState& queue, uint32_t queue_sh
   uint32_t reply_count = 0;
   const auto select_syns = [&](SourceClass source_class, const IndexList& list) {
     const Selection selection = state.shares.get_selection(source_class, queue_share, now_ns);
-    reply_count += select_in_class(state.shares, queue, selection, queue_share, now_ns, list, result);
+    reply_count += select_in_class(state.shares, queue, selection, now_ns, list, result);
   };
-  if (state.shares.should_classify_sources(queue_share)) {
+  if (state.shares.should_classify_sources(queue, queue_share)) {
     IndexList classes[kSourceClassCount];
     classify_sources(state.sources, syns, result, now_ns, classes);
     for (uint32_t index = 0; index < kSourceClassCount; ++index)

@@ -27,6 +27,7 @@ struct Selection {
   bool is_random;
   uint32_t phase;
   uint32_t share;
+  uint32_t max_share;  // with the tokens that are left over
 };
 
 // Ascending, like the debt that each may run up in a token bucket.
@@ -39,6 +40,7 @@ struct QueueShedState {
   SelectionCounts<uint64_t> counts[kSourceClassCount];
   uint32_t reply_tokens[3];     // by ReplyPriority
   uint32_t unproven_tokens[2];  // likewise
+  uint32_t lookup_counter;
 };
 
 // One for all queues of a node. All zeros, with a random `hash`, is the initial state.
@@ -103,9 +105,11 @@ struct ReplyShares {
     return queue_share < kFullShare || is_limited.load() != 0;
   }
 
-  // While this is false, every source is kUnproven. A queue that lacks CPU time cannot afford the cache miss.
-  SYNTICK_INLINE bool should_classify_sources(uint32_t queue_share) const {
-    return queue_share >= kFullShare && needs_lookups.load() != 0;
+  // Where this is false, a source is kUnproven. A lookup misses the cache, so a queue that lacks CPU time
+  // makes only its share of them.
+  SYNTICK_INLINE bool should_classify_sources(QueueShedState& queue, uint32_t queue_share) const {
+    constexpr uint32_t kGoldenShare = 40'503;  // of kFullShare; spreads consecutive counts evenly
+    return needs_lookups.load() != 0 && ++queue.lookup_counter * kGoldenShare % kFullShare < queue_share;
   }
 
   // Returns how many of `count` SYNs may be answered.
@@ -123,7 +127,7 @@ struct ReplyShares {
                                    uint32_t{flow.source_port} << 16 | flow.destination_port, sequence);
     if (draw < selection.share) return admit_selected_syns(queue, selection, 1, 1, now_ns) != 0;
     admit_selected_syns(queue, selection, 1, 0, now_ns);
-    return draw < queue_share && admit_unselected_syns(queue, selection, 1, now_ns) != 0;
+    return draw < selection.max_share && admit_unselected_syns(queue, selection, 1, now_ns) != 0;
   }
 
   // The steps of admit_syn(), which a batch takes once for each class.
@@ -131,8 +135,10 @@ struct ReplyShares {
   SYNTICK_INLINE Selection get_selection(SourceClass source_class, uint32_t queue_share,
                                          uint64_t now_ns) const {
     const ClassState& state = classes[get_class_index(source_class)];
-    const uint64_t share = uint64_t{kFullShare - state.shed_share.load()} * queue_share / kFullShare;
-    return {source_class, now_ns < random_until_ns.load(), state.phase.load(), static_cast<uint32_t>(share)};
+    const uint32_t max_share = source_class == SourceClass::kUnproven ? queue_share : kFullShare;
+    const uint64_t share = uint64_t{kFullShare - state.shed_share.load()} * max_share / kFullShare;
+    return {source_class, now_ns < random_until_ns.load(), state.phase.load(), static_cast<uint32_t>(share),
+            max_share};
   }
 
   // Below kFullShare. The SYN is selected if this is below `selection.share`.

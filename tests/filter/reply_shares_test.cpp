@@ -87,6 +87,13 @@ TEST(ReplyShares, ProvenPlayersGetInAtAnyLoad) {
   }
 }
 
+TEST(ReplyShares, SlightLackOfCpuTimeCostsProvenPlayersLittle) {
+  SheddingModel model({.max_reply_rate = kBudget});
+  model.prove_players();
+  model.queue_share = kFullShare * 9 / 10;
+  EXPECT_GE(run_load(model, 10, 3).success, 0.99);
+}
+
 TEST(ReplyShares, FloodFromPlayersAddressesLeavesMostOfRandomSheddingsSuccess) {
   for (const double load : {2.0, 10.0}) {
     const double random_success = measure_random_shedding(load);
