@@ -44,7 +44,7 @@ class Lab(contextlib.ExitStack):
 
     def start_clients(self):
         self.network.clients.namespace.cpus = [random.choice(list(os.sched_getaffinity(0)))]
-        SocketClients(self.launcher, self.network.clients, self.directory, CONNECTION_RATE)
+        SocketClients(self.launcher, self.network.clients.namespace, self.directory, CONNECTION_RATE)
         wait_until(lambda: self.run_json("status", expected_code=None)["players"] == "connecting", "players")
 
     def make_command(self, *arguments):
