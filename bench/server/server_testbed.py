@@ -21,6 +21,7 @@ from harness.frames import FrameFlood
 from harness.host import BIN_DIRECTORY
 from harness.launcher import Launcher
 from harness.namespace import Namespace, add_veth
+from harness.plans import make_flood_plan
 from harness.processes import run_command
 from harness.waiting import wait_until
 from linux.attempts import IPV6_FRACTION
@@ -101,10 +102,9 @@ class Testbed(contextlib.ExitStack):
 
     @contextlib.contextmanager
     def run_flood(self, kind: str, rate_pps: float, warm_up_s: float) -> Iterator[FrameFlood]:
-        plan = {"seed": int.from_bytes(os.urandom(4), "little"), "duration_s": 600,
-                "fleet": {"service_endpoints": SERVICES}, "clients": {"ipv6_fraction": IPV6_FRACTION},
-                "flood": [{"kind": kind, "interval_s": [0, 600], "rate_pps": rate_pps,
-                           "source_prefixes": FLOOD_PREFIXES}]}
+        plan = make_flood_plan(SERVICES, 600, {kind: rate_pps}, ipv6_fraction=IPV6_FRACTION)
+        plan["seed"] = int.from_bytes(os.urandom(4), "little")
+        plan["flood"][0]["source_prefixes"] = FLOOD_PREFIXES
         with FrameFlood(self._generator, BIN_DIRECTORY / "syntick-lab", plan,
                         "--interface", "lab-flood", "--keyring", self._keyring_path,
                         "--gateway-mac", self.server.get_mac_address(SERVER_INTERFACE),

@@ -8,10 +8,10 @@ import secrets
 import numpy as np
 import numpy.typing as npt
 
+from harness.host import get_binary
+from harness.launcher import Launcher
 from harness.namespace import Namespace
 from linux.network import CLIENT_PREFIXES, GENERATOR_INTERFACE, SERVICES
-from linux.processes import Launcher
-from runner.process import get_binary
 
 # AttemptRecord and AttemptOutcome in lab/src/socket_clients/attempts.hpp.
 RECORD_TYPE = np.dtype([("scheduled_ns", "<i8"), ("start_delay_s", "<f4"), ("connect_delay_s", "<f4"),

@@ -1,8 +1,8 @@
 """Finds the highest load that the machine sustains. The clients' success plays no part in the search."""
 
+from harness.errors import LabError
 from linux.sessions import Sessions
 from linux.testbed import Rates, Testbed
-from runner.process import LabError
 
 TRIAL_DURATION_S = 2
 MAX_TRIAL_COUNT = 16

@@ -1,7 +1,6 @@
 """The filter, the servers and the operator's commands, as packaging/examples/routing configures them."""
 
 import ctypes
-import http.client
 import json
 import os
 import pathlib
@@ -9,24 +8,23 @@ import shlex
 import shutil
 import socket
 import tomllib
-from typing import Any
 
+from harness.admin import DEFAULT_ADMIN_PORT, Status, fetch_status
 from harness.errors import LabError
+from harness.host import get_binary
+from harness.inventory import write_inventory
+from harness.launcher import Launcher, Process
+from harness.waiting import wait_until
 from linux.network import NODE_INTERFACE, SERVICES, Host, Network
-from linux.processes import Launcher, Process, wait_until
 from linux.router import EXAMPLE_DIRECTORY, Router, start_bird
-from runner.process import get_binary
 
 SERVICE_ROUTE = EXAMPLE_DIRECTORY / "service-route"
 NGINX_CONFIGURATION = pathlib.Path(__file__).resolve().with_name("nginx.conf")
-ADMIN_PORT = 9765
 BPF_TCX_INGRESS = 46
 MAX_INSERTION_COUNT = 5
 ROUTE_COMMANDS = ("insert", "remove", "eject", "restore", "route_status")
 # A rotation waits for one validity window, which is 120 s by default.
 KEY_OPTIONS = ("--validity-s", 10, "--max-clock-skew-s", 1)
-
-Status = dict[str, Any]
 
 
 class Node:
@@ -38,7 +36,7 @@ class Node:
                  arguments: tuple[object, ...] = ()) -> None:
         self.name, self.role, self.host = name, role, host
         self.arguments = arguments
-        self.admin_endpoint = f"{host.addresses[0]}:{ADMIN_PORT}"
+        self.admin_endpoint = f"{host.addresses[0]}:{DEFAULT_ADMIN_PORT}"
         self.directory = fleet_directory / name
         self._launcher = launcher
         self.keyring_path = fleet_directory / "keyring.toml"
@@ -62,16 +60,8 @@ class Node:
 
     def fetch_status(self) -> Status:
         """Return an empty status if the daemon does not answer."""
-        connection = http.client.HTTPConnection(self.admin_endpoint, timeout=5)
-        try:
-            with self.host.namespace.enter():
-                connection.request("GET", "/status")
-            status: Status = json.load(connection.getresponse())
-            return status
-        except (OSError, http.client.HTTPException):
-            return {}
-        finally:
-            connection.close()
+        with self.host.namespace.enter():
+            return fetch_status(self.admin_endpoint)
 
     def wait_until_ready(self) -> None:
         def is_ready() -> bool:
@@ -102,7 +92,7 @@ class Server(Node):
         configuration = self.directory / "server.toml"
         configuration.write_text(f"service = {json.dumps(SERVICES)}\n")
         self.route_watcher = self.start_process("route", SERVICE_ROUTE, "watch", self.host.addresses[0],
-                                                ADMIN_PORT, "--config", configuration)
+                                                DEFAULT_ADMIN_PORT, "--config", configuration)
 
 
 class Fleet:
@@ -159,11 +149,9 @@ class Fleet:
     def _write_inventory(self) -> None:
         """With the example's route commands. The nodes read the master copy, so nothing is published."""
         example = tomllib.loads((EXAMPLE_DIRECTORY / "inventory.toml").read_text())
-        lines = [f"{name}_command = {json.dumps(example[f'{name}_command'])}" for name in ROUTE_COMMANDS]
-        for node in self.nodes:
-            lines += ["[[node]]", f'name = "{node.name}"', f'role = "{node.role}"',
-                      f'admin = "{node.admin_endpoint}"']
-        self.inventory_path.write_text("\n".join(lines) + "\n")
+        commands = {f"{name}_command": example[f"{name}_command"] for name in ROUTE_COMMANDS}
+        tables = [{"name": node.name, "role": node.role, "admin": node.admin_endpoint} for node in self.nodes]
+        write_inventory(self.inventory_path, tables, **commands)
 
     def _write_ssh(self) -> None:
         """Stands in for `ssh -o OPTION HOST COMMAND...`."""

@@ -5,7 +5,7 @@ import os
 import socket
 import struct
 
-from linux.namespace import Namespace
+from harness.namespace import Namespace
 
 _NETLINK_GENERIC = 16
 _REQUEST, _ACKNOWLEDGE, _DUMP = 0x1, 0x4, 0x300

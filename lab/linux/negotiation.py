@@ -4,9 +4,9 @@ import concurrent.futures
 import os
 import socket
 
-from linux.namespace import Namespace
+from harness.namespace import Namespace
+from harness.waiting import TIMEOUT_S, wait_until
 from linux.network import NARROW_PATH_ADDRESSES, NARROW_PATH_MTU, SERVICES, WORKSTATION_ADDRESSES
-from linux.processes import TIMEOUT_S, wait_until
 from linux.sessions import create_client_socket
 from linux.testbed import Testbed
 

@@ -12,9 +12,9 @@ import dataclasses
 import itertools
 import json
 
-from linux.namespace import Namespace, add_veth
+from harness.frames import prepare_filter_link
+from harness.namespace import Namespace, add_veth
 from linux.placement import Placement, set_receive_cpus, set_transmit_cpus
-from linux.xdp import prepare_filter_link
 
 SERVICE_ADDRESSES = ("192.0.2.1", "2001:db8::1")
 SERVICE_PORT = 80

@@ -8,7 +8,7 @@ import dataclasses
 import itertools
 from collections.abc import Sequence
 
-from linux.namespace import Namespace
+from harness.namespace import Namespace
 
 # In the order of Placement's fields. With offload, the router's CPUs answer the SYNs.
 AF_XDP_CPU_SHARES = (15, 4, 4, 7)

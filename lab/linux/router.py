@@ -5,10 +5,11 @@ import pathlib
 import shutil
 import socket
 
-from linux.namespace import Namespace
+from harness.host import REPOSITORY_ROOT
+from harness.launcher import Launcher, Process
+from harness.namespace import Namespace
+from harness.waiting import wait_until
 from linux.network import SERVICE_ADDRESSES
-from linux.processes import Launcher, Process, wait_until
-from runner.process import REPOSITORY_ROOT
 
 EXAMPLE_DIRECTORY = REPOSITORY_ROOT / "packaging/examples/routing"
 SYNC_SERVER_GROUPS = EXAMPLE_DIRECTORY / "sync-server-groups"

@@ -11,9 +11,9 @@ import socket
 import threading
 from collections.abc import AsyncIterator, Callable, Coroutine
 
-from linux.namespace import Namespace
+from harness.namespace import Namespace
+from harness.waiting import TIMEOUT_S, wait_until
 from linux.network import NARROW_PATH_ADDRESSES, SERVICE_ADDRESSES, SERVICE_PORT, WORKSTATION_ADDRESSES
-from linux.processes import TIMEOUT_S, wait_until
 
 TRANSFER_ADDRESSES = 2 * (*WORKSTATION_ADDRESSES, *NARROW_PATH_ADDRESSES)
 CHUNK_BYTES = 32 * 1024

@@ -5,15 +5,15 @@ import signal
 import time
 from collections.abc import Callable, Iterator
 
+from harness.host import get_binary
+from harness.waiting import wait_until
 from linux.attempts import measure_outage_ms
 from linux.calibration import calibrate_rates, get_unlimited_rate
 from linux.checks import SETTLE_TIME_S, check_load, keep_sessions, restart_daemon, rotate_keys
 from linux.fleet import SERVICE_ROUTE, Server
 from linux.negotiation import check_negotiation
 from linux.network import NODE_INTERFACE
-from linux.processes import wait_until
 from linux.testbed import Rates, Testbed
-from runner.process import get_binary
 
 MAX_PROCESS_OUTAGE_MS = 100
 MAX_HOST_OUTAGE_MS = 300

@@ -4,22 +4,23 @@ import contextlib
 import dataclasses
 import os
 import pathlib
-import resource
 import secrets
 import tempfile
 import time
 from collections.abc import Iterator
 
+from harness.frames import FrameFlood
+from harness.host import get_binary, raise_file_limit
+from harness.launcher import Launcher
+from harness.plans import make_flood_plan
+from harness.processes import Message
 from linux.attempts import (IPV6_FRACTION, MAX_DURATION_S, MIN_GENERATED_SHARE, AttemptSummary, Records,
                             SocketClients, summarize_attempts)
 from linux.fleet import Fleet
 from linux.network import FLOOD_PREFIXES, GENERATOR_INTERFACE, SERVICES, Network
 from linux.placement import Placement
-from linux.processes import Launcher
 from linux.results import Results
-from linux.xdp import Event, FrameFlood
 from linux.xdp_router import attach_xdp_router
-from runner.process import get_binary
 
 
 @dataclasses.dataclass(frozen=True)
@@ -47,7 +48,7 @@ class FloodSummary:
     wrong_count: int  # replies with a bad field, checksum or cookie
 
     @staticmethod
-    def parse_event(event: Event) -> "FloodSummary":
+    def parse_event(event: Message) -> "FloodSummary":
         return FloodSummary(event["packets_sent"] / event["time_s"],
                             event["packets_sent"] / max(1, event["packets_scheduled"]),
                             event["replies"]["syn_ack"] / event["time_s"],
@@ -79,8 +80,7 @@ class Testbed(contextlib.ExitStack):
 
     def start_hosts(self) -> None:
         settings = self.settings
-        _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
-        resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
+        raise_file_limit()
         self._directory = pathlib.Path(self.enter_context(tempfile.TemporaryDirectory(prefix="syntick-")))
         self.network = self.enter_context(Network(settings.server_count, settings.placement,
                                                   settings.has_xdp_router))
@@ -100,10 +100,10 @@ class Testbed(contextlib.ExitStack):
         `flood_keys` are those of a scenario's flood entry.
         """
         self.network.set_server_replies_blocked(is_filtered)
-        plan = {"seed": secrets.randbits(63), "duration_s": MAX_DURATION_S,
-                "fleet": {"service_endpoints": SERVICES},
-                "clients": {"ipv6_fraction": IPV6_FRACTION, "source_prefixes": FLOOD_PREFIXES},
-                "flood": [{"kind": "syn", "interval_s": [0, MAX_DURATION_S], "rate_pps": rate} | flood_keys]}
+        plan = make_flood_plan(SERVICES, MAX_DURATION_S, {"syn": rate}, ipv6_fraction=IPV6_FRACTION,
+                               source_prefixes=FLOOD_PREFIXES)
+        plan["seed"] = secrets.randbits(63)
+        plan["flood"][0] |= flood_keys
         cpus = self.settings.placement.router_cpus
         flood = FrameFlood(self.network.flood.namespace, pathlib.Path(get_binary("syntick-lab")), plan,
                            "--interface", GENERATOR_INTERFACE, "--workers", len(cpus), "--cpu", *cpus,

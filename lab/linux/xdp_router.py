@@ -3,9 +3,9 @@
 import json
 import pathlib
 
+from harness.host import get_binary
 from linux.network import GENERATOR_INTERFACE, NODE_INTERFACE, Host, Network
 from linux.placement import Placement, defer_receive, set_transmit_cpus
-from runner.process import get_binary
 
 PORT_MAC_PREFIX = "02:00:00:58"  # kPortMacPrefix in router.bpf.cpp
 PORT_PROGRAMS = {"flood": "route_inbound", "clients": "route_inbound", "filters": "route_filtered"}

@@ -10,6 +10,7 @@ import socket
 import threading
 import time
 
+from harness.admin import parse_endpoint
 from harness.frames import FrameFlood
 from harness.inventory import write_inventory
 from harness.namespace import Namespace
@@ -22,7 +23,7 @@ from harness.clock import FakeClock, remove_libfaketime_files
 from audit.socket_clients import serve_slowly
 from support.kernel_host import SERVICE_PORT, Application
 from support.lab_programs import LabProgram, Router
-from support.processes import SYNTICK, SYNTICK_LAB, NodeLauncher, parse_endpoint, run_syntick
+from support.processes import SYNTICK, SYNTICK_LAB, NodeLauncher, run_syntick
 from support.waiting import TIMEOUT_S
 
 # No host owns this address, so no kernel answers the replies to raw packets.
@@ -115,7 +116,7 @@ class TunnelDeployment(Deployment):
     def measure_flood_share(self):
         """Return the share of its scheduled packets that the flood has sent."""
         elapsed_s = (time.monotonic_ns() - self._flood_start_ns) / 1e9
-        while (progress := self._flood.read_event("progress"))["time_s"] < elapsed_s:
+        while (progress := self._flood.wait_for_event("progress"))["time_s"] < elapsed_s:
             pass
         return progress["packets_sent"] / sum(entry["scheduled"] for entry in progress["entries"])
 
@@ -131,7 +132,8 @@ class TunnelDeployment(Deployment):
                    else [SYNTICK_LAB, "server", "--app", "echo"])
         number = list(CLOCK_OFFSETS_S).index(name)
         return [*self.clocks[name].make_command_prefix(), *program,
-                "--tunnel-listen", f"127.0.0.1:{4000 + number}", "--admin-listen", f"127.0.0.1:{9000 + number}"]
+                "--tunnel-listen", f"127.0.0.1:{4000 + number}",
+                "--admin-listen", f"127.0.0.1:{9000 + number}"]
 
 
 class KernelDeployment(Deployment):

@@ -13,11 +13,12 @@ import threading
 import time
 from collections import namedtuple
 
+from harness.admin import parse_endpoint
 from linux.network import GENERATOR_INTERFACE
 
 from audit.deployments import RAW_CLIENT_ADDRESS
 from support.kernel_host import SO_ATTACH_FILTER
-from support.processes import NodeLauncher, parse_endpoint
+from support.processes import NodeLauncher
 
 SERVICE_ADDRESS, SERVICE_PORT = parse_endpoint(NodeLauncher.SERVICES[0])
 ADDRESSES = socket.inet_aton(RAW_CLIENT_ADDRESS) + socket.inet_aton(SERVICE_ADDRESS)

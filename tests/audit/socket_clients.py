@@ -8,7 +8,7 @@ import socket
 import struct
 import time
 
-from support.processes import parse_endpoint
+from harness.admin import parse_endpoint
 
 # Longer than any fault plus TCP's retransmission backoff after it.
 RESPONSE_TIMEOUT_S = 20

@@ -11,6 +11,7 @@ import pytest
 
 from harness.frames import FrameFlood
 from harness.launcher import Launcher
+from harness.plans import make_flood_plan
 from harness.processes import run_command
 from linux.attempts import SocketClients
 from linux.fleet import Fleet
@@ -159,9 +160,7 @@ def test_mss_above_a_servers_mtu_is_refused_before_anything_is_written(lab):
 
 def test_ack_flood_is_named_by_status_and_watch(lab):
     watch = lab.start_watch()
-    plan = {"duration_s": 60, "fleet": {"service_endpoints": SERVICES[:1]},
-            "clients": {"ipv6_fraction": 0, "source_prefixes": FLOOD_PREFIXES},
-            "flood": [{"kind": "ack", "interval_s": [0, 60], "rate_pps": 20_000}]}
+    plan = make_flood_plan(SERVICES[:1], 60, {"ack": 20_000}, ipv6_fraction=0, source_prefixes=FLOOD_PREFIXES)
     with FrameFlood(lab.network.flood.namespace, SYNTICK_LAB, plan, "--interface", GENERATOR_INTERFACE,
                     "--gateway-mac", lab.network.router.get_mac_address("flood")) as flood:
         flood.start_flood()

@@ -4,8 +4,9 @@ import json
 
 import pytest
 
-from linux.namespace import Namespace, add_veth
-from linux.xdp import FrameFlood
+from harness.frames import FrameFlood
+from harness.namespace import Namespace, add_veth
+from harness.plans import make_flood_plan
 from support.frames import FILTER_INTERFACE, ROUTER_INTERFACE, FilterLink
 from support.processes import SYNTICK_LAB, NodeLauncher, run_command, run_syntick
 
@@ -13,9 +14,7 @@ pytestmark = pytest.mark.root
 
 
 def make_plan(kind="syn"):
-    return {"duration_s": 1, "fleet": {"service_endpoints": NodeLauncher.SERVICES},
-            "clients": {"ipv6_fraction": 0.3},
-            "flood": [{"kind": kind, "interval_s": [0, 1], "rate_pps": 4000}]}
+    return make_flood_plan(NodeLauncher.SERVICES, 1, {kind: 4000}, ipv6_fraction=0.3)
 
 
 def run_flood(link, plan, keyring_path, shape=None):

@@ -11,10 +11,10 @@ import subprocess
 import numpy as np
 import pytest
 
+from harness.host import REPOSITORY_ROOT
+from harness.namespace import Namespace, add_veth
 from linux.attempts import RECORD_TYPE, measure_outage_ms, summarize_attempts
-from linux.namespace import Namespace, add_veth
 from linux.placement import assign_cpus
-from runner.process import REPOSITORY_ROOT
 from support.processes import SYNTICK_LAB, run_command
 from support.waiting import wait_until
 

@@ -5,10 +5,11 @@ import os
 
 import pytest
 
-from linux.namespace import Namespace
+from harness.host import REPOSITORY_ROOT
+from harness.namespace import Namespace
 from support.frames import FILTER_INTERFACE, FilterLink
 from support.kernel_host import INTERFACE, KernelHost
-from support.processes import REPOSITORY_DIRECTORY, SYNTICK, run_command, run_syntick
+from support.processes import SYNTICK, run_command, run_syntick
 
 pytestmark = pytest.mark.root
 
@@ -16,7 +17,7 @@ pytestmark = pytest.mark.root
 def check_removal_needs_detach(role, interface, root_directory):
     def run_prerm(action, **options):
         # With DPKG_ROOT, the script leaves this machine's units alone.
-        return run_command("sh", REPOSITORY_DIRECTORY / "packaging/debian/syntick.prerm", action,
+        return run_command("sh", REPOSITORY_ROOT / "packaging/debian/syntick.prerm", action,
                            env={**os.environ, "DPKG_ROOT": str(root_directory),
                                 "PATH": f"{os.path.dirname(SYNTICK)}:{os.environ['PATH']}"}, **options)
 

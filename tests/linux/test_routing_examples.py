@@ -12,13 +12,15 @@ import time
 
 import pytest
 
-from linux.fleet import ADMIN_PORT, SERVICE_ROUTE, Fleet, Server
-from linux.namespace import Namespace, add_veth
+from harness.admin import DEFAULT_ADMIN_PORT
+from harness.host import get_binary
+from harness.launcher import Launcher
+from harness.namespace import Namespace, add_veth
+from harness.waiting import TIMEOUT_S, wait_until
+from linux.fleet import SERVICE_ROUTE, Fleet, Server
 from linux.network import NODE_INTERFACE, SERVICE_ADDRESSES, SERVICE_PORT, WORKSTATION_ADDRESSES, Network
-from linux.processes import TIMEOUT_S, Launcher, wait_until
 from linux.router import EXAMPLE_DIRECTORY, SYNC_SERVER_GROUPS, Router
 from linux.sessions import Sessions, create_client_socket
-from runner.process import get_binary
 
 pytestmark = pytest.mark.root
 
@@ -183,7 +185,7 @@ def test_no_fault_of_syntick_or_bird_moves_a_session(network, launcher, fleet):
     launcher.kill_process(servers[0].daemon)
     launcher.kill_process(servers[0].route_watcher)
     # The released invocation, which now cannot learn the services.
-    servers[0].start_process("route", SERVICE_ROUTE, "watch", "127.0.0.1", ADMIN_PORT)
+    servers[0].start_process("route", SERVICE_ROUTE, "watch", "127.0.0.1", DEFAULT_ADMIN_PORT)
     servers[1].daemon.send_signal(signal.SIGSTOP)
     servers[1].host.namespace.set_sysctl("net.ipv4.tcp_rfc1337", 1)
     servers[2].host.namespace.run_command(get_binary("syntick"), "server", "detach", "--force",

@@ -7,10 +7,11 @@ import socket
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from linux.namespace import Namespace
+from harness.admin import parse_endpoint
+from harness.namespace import Namespace
 
 from support.lab_programs import Router, SynFlood
-from support.processes import NodeLauncher, parse_endpoint
+from support.processes import NodeLauncher
 from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.root

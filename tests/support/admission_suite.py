@@ -20,7 +20,7 @@ from scapy.layers.inet import ICMP, IP, TCP
 from scapy.layers.inet6 import ICMPv6PacketTooBig, IPv6
 from scapy.packet import Padding
 
-from support.clock import FakeClock
+from harness.clock import FakeClock
 from support.processes import NodeLauncher, run_syntick
 from support.scripted_tcp import (SILENCE_S, WINDOWS_SYN_OPTIONS, Connector, PortDemultiplexer,
                                   ScriptedConnection, get_option, get_payload, subtract_sequences)

@@ -5,8 +5,8 @@ import json
 import socket
 import struct
 
-from linux.namespace import Namespace, add_veth
-from linux.xdp import prepare_filter_link
+from harness.frames import prepare_filter_link
+from harness.namespace import Namespace, add_veth
 from support.processes import SYNTICK, NodeLauncher, run_command
 from support.waiting import TIMEOUT_S
 

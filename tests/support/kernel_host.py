@@ -12,9 +12,10 @@ import struct
 import threading
 import time
 
+from harness.admin import parse_endpoint
 from harness.namespace import add_veth
 from support.admission_suite import GREETING
-from support.processes import SYNTICK, NodeLauncher, parse_endpoint
+from support.processes import SYNTICK, NodeLauncher
 from support.tcx import list_ingress_programs
 from support.tunnel import parse_packet
 from support.waiting import TIMEOUT_S

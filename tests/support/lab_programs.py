@@ -23,13 +23,13 @@ class Router(LabProgram):
 
     def run_command(self, name, **fields):
         self.send_command(name, **fields)
-        event = self.read_event("done", "error")
+        event = self.wait_for_event("done", "error")
         assert event["event"] == "done", event
 
     def get_counters(self):
         self.send_command("stats")
-        counters = self.read_event("stats")["counters"]
-        self.read_event("done")
+        counters = self.wait_for_event("stats")["counters"]
+        self.wait_for_event("done")
         return counters
 
 

@@ -5,7 +5,7 @@ import socket
 from scapy.layers.inet import IP, TCP
 from scapy.layers.inet6 import IPv6
 
-from support.processes import parse_endpoint
+from harness.admin import parse_endpoint
 from support.waiting import TIMEOUT_S
 
 CLIENT_IPV4 = "198.18.0.1"

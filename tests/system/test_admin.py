@@ -9,7 +9,8 @@ import socket
 
 import pytest
 
-from support.processes import SYNTICK, parse_endpoint, run_syntick
+from harness.admin import parse_endpoint
+from support.processes import SYNTICK, run_syntick
 from support.tunnel import make_syn
 from support.waiting import TIMEOUT_S, wait_until
 

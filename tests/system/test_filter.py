@@ -8,8 +8,9 @@ import time
 import pytest
 from scapy.layers.inet import ICMP, IP, TCP, UDP
 
+from harness.admin import parse_endpoint
 from support.lab_programs import SynFlood
-from support.processes import NodeLauncher, parse_endpoint, run_syntick
+from support.processes import NodeLauncher, run_syntick
 from support.tunnel import CLIENT_IPV4, make_reply, make_syn, split_datagram
 from support.waiting import wait_until
 

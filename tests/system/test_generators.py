@@ -14,7 +14,7 @@ def test_flood_delivers_what_it_reports_and_stops_by_itself(tmp_path, nodes, pac
     node = nodes.start_filter()
     arguments = ("--workers", 2, "--packets-per-datagram", packets_per_datagram)
     with SynFlood(tmp_path, node.tunnel, 1000, 1, *arguments) as flood:
-        [entry] = flood.read_event("finished")["entries"]
+        [entry] = flood.wait_for_event("finished")["entries"]
         assert flood.process.wait(TIMEOUT_S) == 0
     assert 0 < entry["sent"] <= entry["scheduled"] == 1000
 
@@ -27,7 +27,7 @@ def test_flood_delivers_what_it_reports_and_stops_by_itself(tmp_path, nodes, pac
 
 def test_flood_stops_when_its_input_closes(tmp_path, nodes):
     with SynFlood(tmp_path, nodes.start_filter().tunnel, 1000, 3600) as flood:
-        assert flood.read_event("progress")["entries"][0]["scheduled"] > 0
+        assert flood.wait_for_event("progress")["entries"][0]["scheduled"] > 0
     assert flood.process.returncode == 0
 
 

@@ -4,7 +4,8 @@ import re
 
 import pytest
 
-from support.processes import BIN_DIRECTORY, run_command
+from harness.host import BIN_DIRECTORY
+from support.processes import run_command
 
 
 @pytest.fixture(scope="module")

@@ -8,11 +8,12 @@ import urllib.request
 
 import pytest
 
-from support.processes import REPOSITORY_DIRECTORY, NodeLauncher, run_command
+from harness.host import REPOSITORY_ROOT
+from support.processes import NodeLauncher, run_command
 from support.tunnel import make_reply, make_syn
 from support.waiting import wait_until
 
-MONITORING_DIRECTORY = REPOSITORY_DIRECTORY / "packaging/monitoring"
+MONITORING_DIRECTORY = REPOSITORY_ROOT / "packaging/monitoring"
 RULES_PATH = MONITORING_DIRECTORY / "alerts.yml"
 
 
@@ -178,7 +179,7 @@ def test_traffic_that_both_roles_see_is_counted_once(tmp_path):
 
 
 def test_every_alert_links_to_a_runbook_section():
-    headings = re.findall(r"^## (.*)", (REPOSITORY_DIRECTORY / "docs/runbook.md").read_text(), re.MULTILINE)
+    headings = re.findall(r"^## (.*)", (REPOSITORY_ROOT / "docs/runbook.md").read_text(), re.MULTILINE)
     rules = RULES_PATH.read_text()
     anchors = re.findall(r"runbook\.md#(\S+)", rules)
     assert len(anchors) == rules.count("- alert:")

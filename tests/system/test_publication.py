@@ -8,11 +8,12 @@ import signal
 import pytest
 
 from harness.clock import FakeClock
+from harness.host import REPOSITORY_ROOT
 from support.fleet import Fleet, parse_events, wait_for_generation
-from support.processes import REPOSITORY_DIRECTORY, SYNTICK, run_command, run_syntick
+from support.processes import SYNTICK, run_command, run_syntick
 from support.waiting import TIMEOUT_S, wait_until
 
-INSTALL_KEYRING = REPOSITORY_DIRECTORY / "packaging/examples/routing/install-keyring"
+INSTALL_KEYRING = REPOSITORY_ROOT / "packaging/examples/routing/install-keyring"
 
 
 def make_hanging_command(process_id_path):

@@ -9,8 +9,9 @@ import pytest
 from scapy.layers.inet import ICMP, IP, TCP
 from scapy.layers.inet6 import ICMPv6PacketTooBig, IPv6
 
+from harness.admin import parse_endpoint
 from support.lab_programs import Router, SynFlood
-from support.processes import NodeLauncher, parse_endpoint
+from support.processes import NodeLauncher
 from support.tunnel import make_reply, make_syn, parse_packet, split_datagram
 from support.waiting import TIMEOUT_S, wait_until
 
@@ -62,7 +63,7 @@ class Network:
         return self.receive_at_servers(1)[bytes(packet)]
 
     def wait_for_path_change(self):
-        event = self.router.read_event("path")
+        event = self.router.wait_for_event("path")
         return event["filter"], event["is_in_path"]
 
 
@@ -121,7 +122,7 @@ def test_planned_changes_lose_no_packet(network):
                 network.router.send_command(name, indexes=indexes)
             network.send_packet(packet)
         assert set(network.receive_at_servers(len(packets))) == set(packets)
-        network.router.read_event("done")
+        network.router.wait_for_event("done")
 
 
 def test_killed_filter_leaves_the_path_until_it_is_inserted_again(network, nodes):
@@ -157,7 +158,7 @@ def test_overloaded_filter_stays_in_the_path(nodes, tmp_path):
         router.run_command("set_filters", endpoints=[node.tunnel])
         router.run_command("insert", indexes=[0])
         with SynFlood(tmp_path, router.edge, 2_000_000, 3) as flood:
-            flood.read_event("finished")
+            flood.wait_for_event("finished")
         assert router.get_counters()["to_servers"] == 0
     assert node.get_counters()["packets"]["shed"] > 0
     assert [event["is_in_path"] for event in router.events if event["event"] == "path"] == [True]
@@ -197,5 +198,5 @@ def test_invalid_command_is_reported_and_changes_nothing(network):
                          ("partition", {"role": "client", "indexes": [0]}),
                          ("set_servers", {"endpoints": ["no address"]})]:
         network.router.send_command(name, **fields)
-        assert network.router.read_event("done", "error")["event"] == "error"
+        assert network.router.wait_for_event("done", "error")["event"] == "error"
     network.find_server(make_ack(0))

@@ -7,10 +7,11 @@ import pathlib
 
 import pytest
 
+from harness.host import REPOSITORY_ROOT
 from harness.namespace import add_veth
 from support.kernel_host import INTERFACE, SERVICES, check_echo
 from support.linux_clients import ClientStream, get_tcp_info, make_mss_option, make_scale_option, run_clients
-from support.processes import REPOSITORY_DIRECTORY, run_command
+from support.processes import run_command
 from support.routed_host import SERVICE_ADDRESSES, configure_subnet, get_subnet_addresses
 
 pytestmark = [pytest.mark.root, pytest.mark.slow]
@@ -25,7 +26,7 @@ def released_syntick():
     """Built once into build-release/, unless $SYNTICK_RELEASE_BIN_DIRECTORY names a build."""
     if bin_directory := os.environ.get("SYNTICK_RELEASE_BIN_DIRECTORY"):
         return pathlib.Path(bin_directory, "syntick")
-    directory = REPOSITORY_DIRECTORY / "build-release"
+    directory = REPOSITORY_ROOT / "build-release"
     directory.mkdir(exist_ok=True)
     program = directory / "build/bin/syntick"
     with open(directory / "lock", "w") as lock:
