@@ -30,7 +30,7 @@ void Supervisor::set_config(std::shared_ptr<const ServiceConfig> config) {
   config_ = std::move(config);
   eventfd_write(config_event_.get(), 1);
   // /status must not list a service early: operators then let the filters answer for it.
-  for (int waited_ms = 0; waited_ms < 1000 && published_config_ && published_config_ != config_;
+  for (int waited_ms = 0; waited_ms < 2000 && published_config_ && published_config_ != config_;
        ++waited_ms) {
     lock.unlock();
     sleep_ms(1);
@@ -74,7 +74,7 @@ void Supervisor::run(WorkerContext& context) {
     }
     publish_problems(problems);
     // A ruleset or a routing table that changes all the time may take a tenth of a core.
-    context.wait_for_input(std::span<const int>(), 9 * duration_ns);
+    context.wait_for_input(config_event_.get(), 9 * duration_ns);
     context.wait_for_input(
         std::array{inspector_.get_descriptor(), reply_routes_.get_descriptor(), config_event_.get()},
         kCheckIntervalNs);

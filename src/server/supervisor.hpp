@@ -23,7 +23,7 @@ class Supervisor {
   Supervisor(const Interface& interface, Programs& programs, const Injector& injector,
              const KeyReader& key_reader);
 
-  // For any thread. If run() is at work, returns once `config` is in effect, or after a second.
+  // For any thread. If run() is at work, returns once `config` is in effect, or after 2 s.
   void set_config(std::shared_ptr<const ServiceConfig> config);
   // Returns after `syntick server detach`.
   void run(WorkerContext& context);
