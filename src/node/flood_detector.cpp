@@ -1,6 +1,7 @@
 #include "node/flood_detector.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/endpoint.hpp"
 #include "base/services.hpp"

@@ -3,6 +3,8 @@
 #include <poll.h>
 #include <unistd.h>
 
+#include <fmt/core.h>
+
 #include "base/clock.hpp"
 #include "base/json.hpp"
 #include "node/metrics.hpp"
