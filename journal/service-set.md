@@ -19,6 +19,9 @@ A service keeps its index across a reload, so workers and BPF programs count by 
 The end-to-end reload test found that removing an address's last service made the XDP program give its frames to the host, which
 dropped them. The program's copy of the set therefore keeps such an address, with an empty range of ports.
 
+In the XDP program, single SYNs through `BPF_PROG_TEST_RUN` took a median of 277 ns (238 to 303 in 5 alternated rounds) with 2
+services, 284 (262 to 309) with 256, and 300 (230 to 378) with the SYNs spread over all of them: within that machine's noise.
+
 ## Vector code
 
 One scalar lookup serves a whole vector while its packets go to one service; otherwise each lane gets its own. A source
