@@ -106,10 +106,11 @@ class Namespace:
 
 
 def add_veth(left: Namespace, left_interface: str, right: Namespace, right_interface: str,
-             queue_count: int = 1) -> None:
-    """Link two namespaces and bring both ends up."""
+             queue_count: int = 1, left_index: int = 0) -> None:
+    """Link two namespaces and bring both ends up. Linux chooses the interface index if `left_index` is 0."""
     queues = f"numtxqueues {queue_count} numrxqueues {queue_count}"
-    left.run_ip(f"link add {left_interface} {queues} type veth "
+    index = f"index {left_index}" if left_index else ""
+    left.run_ip(f"link add {left_interface} {index} {queues} type veth "
                 f"peer name {right_interface} {queues} netns {right.path}",
                 f"link set {left_interface} up")
     right.run_ip(f"link set {right_interface} up")

@@ -12,6 +12,10 @@ POLL_INTERVAL_S = 0.02
 _Result = TypeVar("_Result")
 
 
+def sleep_until(monotonic_time: float) -> None:
+    time.sleep(max(0, monotonic_time - time.monotonic()))
+
+
 def wait_until(condition: Callable[[], _Result | None], description: str = "the condition",
                timeout_s: float = TIMEOUT_S) -> _Result:
     """Return the first truthy result of `condition()`, or raise LabError after `timeout_s`."""

@@ -4,6 +4,7 @@ import signal
 import time
 from collections.abc import Callable
 
+from harness.waiting import sleep_until
 from linux.attempts import MAX_DURATION_S, measure_outage_ms
 from linux.calibration import measure_full_rate
 from linux.checks import SETTLE_TIME_S, check_load, keep_sessions, restart_daemon, rotate_keys
@@ -90,7 +91,7 @@ def run_pulses(testbed: Testbed) -> None:
     passed_counts = []
 
     def count_passed_syns(at_time: float) -> int:
-        time.sleep(max(0, at_time - time.monotonic()))
+        sleep_until(at_time)
         return int(node.fetch_status()["counters"]["packets"]["standby"])
 
     first_pulse_s = PULSE_GAP_S + 2 * SETTLE_TIME_S  # once the sessions are open

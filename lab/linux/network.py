@@ -58,14 +58,65 @@ class Host:
         set_receive_cpus(self.namespace, self.interface, cpus)
 
 
-def _configure_host(namespace: Namespace, interface: str, link: int, host_number: int = 1) -> Host:
+def configure_host(namespace: Namespace, interface: str, link: int, host_number: int = 1) -> Host:
     host = Host(namespace, interface, get_addresses(link, host_number), get_addresses(link, GATEWAY_NUMBER))
     namespace.add_addresses(interface, *get_prefixes(link, host_number))
     namespace.run_ip(*(f"route add default via {gateway}" for gateway in host.gateways))
     return host
 
 
-class Network(contextlib.ExitStack):
+class Topology(contextlib.ExitStack):
+    """Hosts around the namespace `router`, which forwards between them."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.router = self.enter_context(Namespace())
+
+    def _add_bridge(self, name: str, options: str = "") -> None:
+        self.router.run_ip(f"link add {name} {options} type bridge mcast_snooping 0", f"link set {name} up")
+        with contextlib.suppress(FileNotFoundError):  # br_netfilter is not loaded
+            for table in ("iptables", "ip6tables"):
+                self.router.set_sysctl(f"net.bridge.bridge-nf-call-{table}", 0)  # the bridge is only a switch
+
+    def _add_flood(self, queue_count: int) -> None:
+        self.flood = self._add_host(self.router, "flood", GENERATOR_INTERFACE, FLOOD_LINK, queue_count)
+        self.router.run_command("ethtool", "-K", "flood", "tx", "off")  # the flood checks reply checksums
+        self._add_routes(FLOOD_PREFIXES, self.flood)
+
+    def _add_host(self, gateway: Namespace, gateway_interface: str, interface: str, link: int,
+                  queue_count: int = 1) -> Host:
+        namespace = self.enter_context(Namespace())
+        namespace.set_sysctl("net.ipv6.conf.all.keep_addr_on_down", 1)
+        add_veth(gateway, gateway_interface, namespace, interface, queue_count)
+        gateway.add_addresses(gateway_interface, *get_prefixes(link, GATEWAY_NUMBER))
+        return configure_host(namespace, interface, link)
+
+    def _add_routes(self, prefixes: tuple[str, str], host: Host) -> None:
+        self.router.run_ip(*(f"route add {prefix} via {address}"
+                             for prefix, address in zip(prefixes, host.addresses)))
+
+    def _add_clients(self, queue_count: int) -> None:
+        self.clients = self._add_host(self.router, "clients", GENERATOR_INTERFACE, CLIENT_LINK, queue_count)
+        clients = self.clients.namespace
+        clients.run_ip(*(f"route add local {prefix} dev {GENERATOR_INTERFACE}" for prefix in CLIENT_PREFIXES))
+        self._add_routes(CLIENT_PREFIXES, self.clients)
+
+        self.workstation = self._add_host(clients, "workstation", NODE_INTERFACE, WORKSTATION_LINK)
+        self.workstation.namespace.add_addresses(NODE_INTERFACE, *get_prefixes(WORKSTATION_LINK, 2))
+        self._add_routes(get_prefixes(WORKSTATION_LINK), self.clients)
+        for family in ("ipv4", "ipv6"):
+            clients.set_sysctl(f"net.{family}.conf.all.forwarding", 1)
+        clients.run_ip(*(f"route add {address} dev workstation mtu lock {NARROW_PATH_MTU}"
+                         for address in NARROW_PATH_ADDRESSES))
+
+    def _add_server(self, number: int) -> Host:
+        namespace = self.enter_context(Namespace())
+        add_veth(self.router, f"port{number}", namespace, NODE_INTERFACE)
+        self.router.run_ip(f"link set port{number} master servers")
+        return configure_host(namespace, NODE_INTERFACE, SERVER_LINK, number)
+
+
+class Network(Topology):
     def __init__(self, server_count: int, placement: Placement | None = None,
                  has_xdp_router: bool = False) -> None:
         """Without `placement`, every link has one queue and the hosts share all CPUs."""
@@ -74,20 +125,13 @@ class Network(contextlib.ExitStack):
         queue_count = 1
         if placement:
             queue_count = len(placement.router_cpus) if has_xdp_router else max(placement.router_cpus) + 1
-        self.router = self.enter_context(Namespace())
         self.router.set_sysctl("net.ipv4.ip_early_demux", 0)  # saves a socket lookup per forwarded packet
         self.filter = self._add_host(self.router, "filters", NODE_INTERFACE, FILTER_LINK, queue_count)
         prepare_filter_link(self.router, "filters", self.filter.namespace, NODE_INTERFACE)
-        self.flood = self._add_host(self.router, "flood", GENERATOR_INTERFACE, FLOOD_LINK, queue_count)
-        self.router.run_command("ethtool", "-K", "flood", "tx", "off")  # the flood checks reply checksums
-        self._add_routes(FLOOD_PREFIXES, self.flood)
+        self._add_flood(queue_count)
         self._add_clients(len(placement.client_cpus) if placement and has_xdp_router else 1)
 
-        self.router.run_ip("link add servers address 02:00:00:00:01:fe type bridge mcast_snooping 0",
-                           "link set servers up")
-        with contextlib.suppress(FileNotFoundError):  # br_netfilter is not loaded
-            for table in ("iptables", "ip6tables"):
-                self.router.set_sysctl(f"net.bridge.bridge-nf-call-{table}", 0)  # the bridge is only a switch
+        self._add_bridge("servers", "address 02:00:00:00:01:fe")
         self.router.add_addresses("servers", *get_prefixes(SERVER_LINK, GATEWAY_NUMBER))
         self.servers = [self._add_server(number) for number in range(1, server_count + 1)]
         if placement:
@@ -141,35 +185,3 @@ class Network(contextlib.ExitStack):
         set_transmit_cpus(self.router, "flood", range(cpu_count))
         # RPS and the choice of a transmit queue scale the same hash, so these frames follow the same mapping.
         set_receive_cpus(self.router, "clients", router_cpus)
-
-    def _add_host(self, gateway: Namespace, gateway_interface: str, interface: str, link: int,
-                  queue_count: int = 1) -> Host:
-        namespace = self.enter_context(Namespace())
-        namespace.set_sysctl("net.ipv6.conf.all.keep_addr_on_down", 1)
-        add_veth(gateway, gateway_interface, namespace, interface, queue_count)
-        gateway.add_addresses(gateway_interface, *get_prefixes(link, GATEWAY_NUMBER))
-        return _configure_host(namespace, interface, link)
-
-    def _add_routes(self, prefixes: tuple[str, str], host: Host) -> None:
-        self.router.run_ip(*(f"route add {prefix} via {address}"
-                             for prefix, address in zip(prefixes, host.addresses)))
-
-    def _add_clients(self, queue_count: int) -> None:
-        self.clients = self._add_host(self.router, "clients", GENERATOR_INTERFACE, CLIENT_LINK, queue_count)
-        clients = self.clients.namespace
-        clients.run_ip(*(f"route add local {prefix} dev {GENERATOR_INTERFACE}" for prefix in CLIENT_PREFIXES))
-        self._add_routes(CLIENT_PREFIXES, self.clients)
-
-        self.workstation = self._add_host(clients, "workstation", NODE_INTERFACE, WORKSTATION_LINK)
-        self.workstation.namespace.add_addresses(NODE_INTERFACE, *get_prefixes(WORKSTATION_LINK, 2))
-        self._add_routes(get_prefixes(WORKSTATION_LINK), self.clients)
-        for family in ("ipv4", "ipv6"):
-            clients.set_sysctl(f"net.{family}.conf.all.forwarding", 1)
-        clients.run_ip(*(f"route add {address} dev workstation mtu lock {NARROW_PATH_MTU}"
-                         for address in NARROW_PATH_ADDRESSES))
-
-    def _add_server(self, number: int) -> Host:
-        namespace = self.enter_context(Namespace())
-        add_veth(self.router, f"port{number}", namespace, NODE_INTERFACE)
-        self.router.run_ip(f"link set port{number} master servers")
-        return _configure_host(namespace, NODE_INTERFACE, SERVER_LINK, number)

@@ -7,8 +7,10 @@ import dataclasses
 import hashlib
 import itertools
 import os
+import random
 import socket
 import threading
+import time
 from collections.abc import AsyncIterator, Callable, Coroutine
 
 from harness.namespace import Namespace
@@ -23,6 +25,7 @@ IDLE_SESSIONS_PER_SERVER = 4
 # The time from connect() to the completion's arrival. Its ratio to the interval is the number in flight.
 COMPLETION_DELAY_S = 1
 HANDSHAKE_INTERVAL_S = 0.01
+TIMED_REQUEST_INTERVAL_S = 0.1
 
 _DROP_MARK = 1
 _DROP_RULES = f"""
@@ -131,7 +134,9 @@ class SessionSummary:
 class Sessions:
     """Runs in a background thread, from construction, which waits for the sessions, to `finish_sessions`."""
 
-    def __init__(self, workstation: Namespace, server_count: int) -> None:
+    def __init__(self, workstation: Namespace, server_count: int, timed_session_count: int = 0) -> None:
+        self.timed_requests: list[tuple[float, float]] = []  # monotonic start time and delay, in seconds
+        self._timed_session_count = timed_session_count
         self.transfer_server_names: list[str] = []
         self._summary = SessionSummary()
         self._idle_session_count = IDLE_SESSIONS_PER_SERVER * server_count
@@ -141,7 +146,7 @@ class Sessions:
         self._thread = threading.Thread(target=asyncio.run, args=[self._run_sessions()], daemon=True)
         with workstation.enter():
             self._thread.start()
-        expected_count = len(TRANSFER_ADDRESSES) + self._idle_session_count
+        expected_count = len(TRANSFER_ADDRESSES) + self._idle_session_count + timed_session_count
         wait_until(lambda: self._open_count == expected_count or self._summary.errors, "sessions are open")
 
     def finish_sessions(self) -> SessionSummary:
@@ -157,6 +162,8 @@ class Sessions:
                 tasks.create_task(self._record_error(self._run_transfer, address))
             for _ in range(self._idle_session_count):
                 tasks.create_task(self._record_error(self._run_idle_session, next(addresses)))
+            for _ in range(self._timed_session_count):
+                tasks.create_task(self._record_error(self._run_timed_session, next(addresses)))
             while not self._stopped.done():
                 tasks.create_task(self._record_error(self._run_slow_handshake, next(addresses)))
                 await asyncio.sleep(HANDSHAKE_INTERVAL_S)
@@ -186,6 +193,15 @@ class Sessions:
             await self._stopped
             await connection.check_echo()
         self._summary.idle_session_count += 1
+
+    async def _run_timed_session(self, address: str) -> None:
+        async with open_connection(address) as connection:
+            self._open_count += 1
+            while not self._stopped.done():
+                start_time = time.monotonic()
+                await connection.check_echo()
+                self.timed_requests.append((start_time, time.monotonic() - start_time))
+                await asyncio.sleep(random.expovariate(1 / TIMED_REQUEST_INTERVAL_S))
 
     async def _run_slow_handshake(self, address: str) -> None:
         async with open_connection(address, COMPLETION_DELAY_S) as connection:

@@ -8,6 +8,7 @@ import secrets
 import tempfile
 import time
 from collections.abc import Iterator
+from typing import IO
 
 from harness.frames import FrameFlood
 from harness.host import get_binary, raise_file_limit
@@ -17,7 +18,7 @@ from harness.processes import Message
 from linux.attempts import (IPV6_FRACTION, MAX_DURATION_S, MIN_GENERATED_SHARE, AttemptSummary, Records,
                             SocketClients, summarize_attempts)
 from linux.fleet import Fleet
-from linux.network import FLOOD_PREFIXES, GENERATOR_INTERFACE, SERVICES, Network
+from linux.network import FLOOD_PREFIXES, GENERATOR_INTERFACE, SERVICES, Network, Topology
 from linux.placement import Placement
 from linux.results import Results
 from linux.xdp_router import attach_xdp_router
@@ -71,6 +72,20 @@ class Load:
         return self.flood.sent_share >= MIN_GENERATED_SHARE and self.attempts.is_on_schedule()
 
 
+def create_flood(network: Topology, rate: float, keyring_path: pathlib.Path | None, log: IO[bytes],
+                 **flood_keys: object) -> FrameFlood:
+    """With a worker on each CPU of the flood's namespace. With `keyring_path`, it checks the cookies."""
+    plan = make_flood_plan(SERVICES, MAX_DURATION_S, {"syn": rate}, ipv6_fraction=IPV6_FRACTION,
+                           source_prefixes=FLOOD_PREFIXES)
+    plan["seed"] = secrets.randbits(63)
+    plan["flood"][0] |= flood_keys
+    cpus = network.flood.namespace.cpus
+    return FrameFlood(network.flood.namespace, pathlib.Path(get_binary("syntick-lab")), plan,
+                      "--interface", GENERATOR_INTERFACE, "--workers", len(cpus), "--cpu", *cpus,
+                      "--gateway-mac", network.router.get_mac_address("flood"),
+                      *(("--keyring", keyring_path) if keyring_path else ()), log=log)
+
+
 class Testbed(contextlib.ExitStack):
     def __init__(self, settings: Settings, results: Results, log_directory: pathlib.Path) -> None:
         super().__init__()
@@ -100,16 +115,8 @@ class Testbed(contextlib.ExitStack):
         `flood_keys` are those of a scenario's flood entry.
         """
         self.network.set_server_replies_blocked(is_filtered)
-        plan = make_flood_plan(SERVICES, MAX_DURATION_S, {"syn": rate}, ipv6_fraction=IPV6_FRACTION,
-                               source_prefixes=FLOOD_PREFIXES)
-        plan["seed"] = secrets.randbits(63)
-        plan["flood"][0] |= flood_keys
-        cpus = self.settings.placement.router_cpus
-        flood = FrameFlood(self.network.flood.namespace, pathlib.Path(get_binary("syntick-lab")), plan,
-                           "--interface", GENERATOR_INTERFACE, "--workers", len(cpus), "--cpu", *cpus,
-                           "--gateway-mac", self.network.router.get_mac_address("flood"),
-                           *("--keyring", self.fleet.keyring_path) * is_filtered,
-                           log=self._flood_log)
+        flood = create_flood(self.network, rate, self.fleet.keyring_path if is_filtered else None,
+                             self._flood_log, **flood_keys)
         flood.start_flood()
         return flood
 

@@ -4,35 +4,44 @@ import json
 import pathlib
 
 from harness.host import get_binary
-from linux.network import GENERATOR_INTERFACE, NODE_INTERFACE, Host, Network
+from linux.network import GENERATOR_INTERFACE, NODE_INTERFACE, Host, Network, Topology
 from linux.placement import Placement, defer_receive, set_transmit_cpus
 
 PORT_MAC_PREFIX = "02:00:00:58"  # kPortMacPrefix in router.bpf.cpp
-PORT_PROGRAMS = {"flood": "route_inbound", "clients": "route_inbound", "filters": "route_filtered"}
 BATCH_INTERVAL_NS = 100_000
 
 
-def _connect_port(network: Network, port: str, router_interface: str, host: Host) -> None:
+def get_port_mac_address(port_index: int) -> str:
+    return f"{PORT_MAC_PREFIX}:{port_index.to_bytes(2, 'big').hex(':')}"
+
+
+def connect_port(network: Topology, port: str, router_interface: str, host: Host) -> None:
     """Let `host` take XDP frames from `port`. The kernel's hash differs, so no frame may wait for ARP."""
     index = json.loads(network.router.run_command("ip", "-json", "link", "show", port))[0]["ifindex"]
-    mac_address = f"{PORT_MAC_PREFIX}:{index.to_bytes(2, 'big').hex(':')}"
+    mac_address = get_port_mac_address(index)
     host.namespace.run_ip(f"link set {host.interface} address {mac_address}")
     host.namespace.run_command("ethtool", "-K", host.interface, "gro", "on")  # provides a NAPI instance
     network.router.run_ip(*(f"neighbour replace {address} lladdr {mac_address} dev {router_interface}"
                             for address in host.addresses))
 
 
+def attach_programs(network: Topology, filter_host: Host, inbound_ports: tuple[str, ...]) -> None:
+    """Forward the frames from `inbound_ports`, and those from `filter_host` on the port "filters"."""
+    program = pathlib.Path(get_binary("syntick-lab")).with_name("lab-router.bpf.o")
+    names = dict.fromkeys(inbound_ports, "route_inbound") | {"filters": "route_filtered"}
+    network.router.run_ip(*(f"link set {port} xdpdrv object {program} program {name}"
+                            for port, name in names.items()))
+    defer_receive(filter_host.namespace, NODE_INTERFACE, BATCH_INTERVAL_NS)
+    for port in inbound_ports:
+        defer_receive(network.router, port, BATCH_INTERVAL_NS)
+
+
 def attach_xdp_router(network: Network, placement: Placement) -> None:
     """A frame goes to the queue of the CPU that forwards it, so the clients share queues with the flood."""
-    _connect_port(network, "filters", "filters", network.filter)
-    _connect_port(network, "flood", "flood", network.flood)
+    connect_port(network, "filters", "filters", network.filter)
+    connect_port(network, "flood", "flood", network.flood)
     for number, server in enumerate(network.servers, start=1):
-        _connect_port(network, f"port{number}", "servers", server)
+        connect_port(network, f"port{number}", "servers", server)
     network.clients.namespace.run_command("ethtool", "-K", GENERATOR_INTERFACE, "tx", "off")
-    program = pathlib.Path(get_binary("syntick-lab")).with_name("lab-router.bpf.o")
-    network.router.run_ip(*(f"link set {port} xdpdrv object {program} program {name}"
-                            for port, name in PORT_PROGRAMS.items()))
+    attach_programs(network, network.filter, ("flood", "clients"))
     set_transmit_cpus(network.clients.namespace, GENERATOR_INTERFACE, placement.client_cpus)
-    defer_receive(network.filter.namespace, NODE_INTERFACE, BATCH_INTERVAL_NS)
-    for port in ("flood", "clients"):
-        defer_receive(network.router, port, BATCH_INTERVAL_NS)

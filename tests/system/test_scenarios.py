@@ -44,6 +44,7 @@ EXPECTED_PROMISES = {
     "machines": "P1 P2 P4",
     "rotation": "P1 P2 P4 P5 P6",
     "rotation-emergency": "P4 P5",
+    "scaling": "P1 P2 P4",
 }
 SCALE = 0.001 if IS_SANITIZED else 0.004
 # Random bursts must stay small beside a connection limit.
