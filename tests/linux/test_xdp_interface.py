@@ -1,16 +1,14 @@
 """The filter and its interface: refusals at start, changes while it runs, and lost frames."""
 
 import contextlib
-import ctypes
 import functools
 import pathlib
-import socket
-import struct
 import time
 
 import pytest
 from scapy.layers.inet import TCP
 
+from support.foreign_programs import XDP_FLAGS, attach_xdp_program
 from support.frames import FILTER_INTERFACE, ROUTER_INTERFACE, FilterLink
 from support.processes import NodeLauncher, run_command, run_syntick
 from support.tunnel import make_syn
@@ -20,7 +18,6 @@ pytestmark = pytest.mark.root
 
 SERVICE = NodeLauncher.SERVICES[0]
 LOSS_REPORT_TIMEOUT_S = 2
-XDP_FLAGS = {"xdp": 4, "xdpgeneric": 2}
 CAP_SYS_ADMIN = 21
 LACP_DISTRIBUTING = "ad_partner_oper_port_state 63"
 TCP_FLAGS_OFFSET, SYN_ACK_FLAGS = 33, 0x12
@@ -62,17 +59,6 @@ def get_refusal(link, *arguments, prefix=()):
     return error
 
 
-def attach_foreign_program(mode, interface=FILTER_INTERFACE):
-    """Attach a program named "foreign" that passes every frame."""
-    libbpf = ctypes.CDLL("libbpf.so.1")
-    program_type_xdp = 6
-    return_xdp_pass = struct.pack("<BBhiBBhi", 0xb7, 0, 0, 2, 0x95, 0, 0, 0)
-    program = libbpf.bpf_prog_load(program_type_xdp, b"foreign", b"MIT", return_xdp_pass, ctypes.c_size_t(2),
-                                   None)
-    with open(program, "rb"):
-        assert libbpf.bpf_xdp_attach(socket.if_nametoindex(interface), program, XDP_FLAGS[mode], None) == 0
-
-
 def require_cookies_on_every_queue(link):
     """The veth hashes 64 flows over its queues. A SYN may be returned unanswered, but never lost."""
     for port in range(2000, 2064):
@@ -111,7 +97,7 @@ def wait_for_recovery(link, node):
 
 @pytest.mark.parametrize("mode", XDP_FLAGS)
 def test_a_foreign_program_is_never_replaced_or_detached(link, mode):
-    attach_foreign_program(mode)
+    attach_xdp_program(link.host, FILTER_INTERFACE, mode)
     error = get_refusal(link)
     assert "'foreign'" in error and f"ip link set {FILTER_INTERFACE} {mode} off" in error
     assert "CAP_SYS_ADMIN" in get_refusal(link, prefix=("setpriv", "--bounding-set=-sys_admin"))
@@ -229,8 +215,7 @@ def test_a_removed_interface_is_reported(link):
                                   "active-backup fail_over_mac active"], ids=["lacp", "active_backup"])
 def test_a_bond_is_filtered_before_and_after_a_member_fails(nodes, keyring_path, filter_arguments, mode):
     with FilterLink(nodes, keyring_path, filter_arguments, bond_options=f"miimon 20 mode {mode}") as link:
-        with link.router.enter():  # on older kernels, XDP_TX wakes only a peer that has a program
-            attach_foreign_program("xdp", ROUTER_INTERFACE)
+        attach_xdp_program(link.router, ROUTER_INTERFACE)
         node = link.start_filter()
         if mode.startswith("802.3ad"):
             wait_until(lambda: all(end.run_command("ip", "-details", "link").count(LACP_DISTRIBUTING) == 2

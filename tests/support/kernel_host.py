@@ -7,6 +7,7 @@
 import contextlib
 import ctypes
 import os
+import re
 import socket
 import struct
 import threading
@@ -15,8 +16,8 @@ import time
 from harness.admin import parse_endpoint
 from harness.namespace import add_veth
 from support.admission_suite import GREETING
+from support.foreign_programs import list_tcx_programs
 from support.processes import SYNTICK, NodeLauncher
-from support.tcx import list_ingress_programs
 from support.tunnel import parse_packet
 from support.waiting import TIMEOUT_S
 
@@ -56,7 +57,7 @@ def add_static_neighbours(*ends):
     # Reading a device also completes its carrier change, which would flush its IPv6 neighbours.
     mac_addresses = [namespace.get_mac_address(interface) for namespace, interface, _ in ends]
     for (namespace, interface, _), (_, _, addresses), mac_address in zip(ends[::-1], ends, mac_addresses):
-        if ":" in mac_address:  # a TUN device has none
+        if re.fullmatch(r"(\w\w:){5}\w\w", mac_address):  # a tunnel device has none
             namespace.run_ip(*(f"neighbour replace {address} lladdr {mac_address} dev {interface}"
                                for address in addresses))
 
@@ -214,7 +215,7 @@ class KernelHost:
         return client
 
     def is_attached(self):
-        return bool(list_ingress_programs(self.server, INTERFACE))
+        return bool(list_tcx_programs(self.server, INTERFACE))
 
     def get_socket_details(self, state="established"):
         """The words that `ss -ti` prints for the service's one connection, as {name: value}."""

@@ -24,6 +24,7 @@ import pytest
 from cookie_reference.packets import Segment, encode_packet
 from harness.frames import prepare_filter_link
 from harness.namespace import Namespace, add_veth
+from support.foreign_programs import attach_xdp_program
 from support.kernel_host import (INTERFACE, SERVICE_PORT, SERVICES, KernelHost, add_static_neighbours,
                                  check_echo, get_family)
 from support.linux_clients import has_cookie
@@ -50,6 +51,7 @@ STATEFUL_FIREWALL = f"""table inet firewall {{ chain input {{
 # For what no stateless handshake can do.
 without_cookies = pytest.mark.parametrize("mode", [STOCK, AUTO])
 with_syntick = pytest.mark.parametrize("mode", [AUTO, ALWAYS, FILTER])
+ONLY_IN_GUEST = (pytest.mark.guest, pytest.mark.drivers)
 also_in_guest = pytest.mark.parametrize(
     "mode", [STOCK, AUTO, pytest.param("always", marks=pytest.mark.guest), FILTER])
 
@@ -170,6 +172,7 @@ class RoutedHost(KernelHost):
             self.filter_host = self.create_namespace()
             add_veth(self.gateway, "filters", self.filter_host, INTERFACE)
             prepare_filter_link(self.gateway, "filters", self.filter_host, INTERFACE)
+            attach_xdp_program(self.gateway, "filters")
             configure_subnet(FILTER_SUBNET, self.filter_host, INTERFACE, self.gateway, "filters")
             for family in ("-4", "-6"):
                 self.gateway.run_command("ip", family, "rule", "add", "not", "iif", "filters",

@@ -201,7 +201,7 @@ def test_connection_that_the_application_resets_at_once_is_not_replayed(host, se
         assert link.receive_packet(connection.port)[TCP].flags.R
 
     link.send_packets(*completions)
-    wait_until(lambda: node.get_counters()["admission_decisions"]["replay"] >= len(connections), "the replays")
+    wait_until(lambda: node.get_counters()["admission_decisions"]["replay"] >= len(connections))
     time.sleep(1)  # a held completion would be submitted again meanwhile
     assert len(application.peers) == len(connections)
 

@@ -2,8 +2,9 @@
 
 import pytest
 
-from linux.namespace import add_veth
+from harness.namespace import add_veth
 from support.kernel_host import INTERFACE, SERVICES, check_echo
+from support.routed_host import ONLY_IN_GUEST
 from support.waiting import wait_until
 
 pytestmark = pytest.mark.root
@@ -19,19 +20,14 @@ LINK_COMMANDS = {
 }
 
 
-# Many kernels for virtual machines lack the last two drivers, so those cases are outside the default run.
-@pytest.mark.parametrize("kind", ["macvlan", "bridge", pytest.param("vlan", marks=pytest.mark.slow),
-                                  pytest.param("bond", marks=pytest.mark.slow)])
+# Many kernels for virtual machines lack the last two drivers.
+@pytest.mark.parametrize("kind", ["macvlan", "bridge",
+                                  *(pytest.param(kind, marks=ONLY_IN_GUEST) for kind in ("vlan", "bond"))])
 def test_connections_open_on_a_stacked_device(host, kind):
     add_veth(host.gateway, "eth1", host.server, "eth1")
     for namespace in (host.gateway, host.server):
         namespace.run_ip(f"address flush dev {INTERFACE} scope global")
-        try:
-            namespace.run_ip(*LINK_COMMANDS[kind], f"link set {DEVICE} up")
-        except RuntimeError as error:
-            if "Unknown device type" not in str(error):
-                raise
-            pytest.skip(f"needs the {kind} driver")
+        namespace.run_ip(*LINK_COMMANDS[kind], f"link set {DEVICE} up")
     host.configure_addresses(DEVICE)
     host.start_application()
     node = host.start_server(interface=DEVICE)

@@ -4,9 +4,9 @@ import socket
 
 import pytest
 
+from support.foreign_programs import detach_tcx_programs
 from support.kernel_host import INTERFACE, SERVICE_IPV4, SERVICE_IPV6, check_echo
 from support.processes import run_command
-from support.tcx import detach_first_program
 from support.waiting import wait_until
 
 pytestmark = pytest.mark.root
@@ -86,7 +86,7 @@ def test_readiness_follows_the_host(host):
 
     host.server.set_sysctl("net.ipv4.tcp_sack", 0)
     wait_for_problem(node, "net.ipv4.tcp_sack")
-    detach_first_program(host.server, INTERFACE)
+    detach_tcx_programs(host.server, INTERFACE)
     wait_for_problem(node, "tcx program was removed")
 
 

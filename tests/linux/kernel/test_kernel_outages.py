@@ -8,8 +8,8 @@ import time
 
 import pytest
 
-from support.kernel_host import SERVICES, check_echo
-from support.linux_clients import ClientStream, run_clients
+from support.kernel_host import SERVICES, Application, check_echo, receive_exactly
+from support.linux_clients import ClientStream, close_silently, run_clients
 from support.processes import run_command, run_syntick
 from support.routed_host import get_network_statistics, with_syntick
 from support.waiting import wait_until
@@ -97,6 +97,31 @@ def test_restarts_under_load_do_not_overflow_a_small_backlog(testbed):
             clients.wait_for_new_clients(200)
             testbed.node = testbed.start_server()
         clients.wait_for_new_clients()
+
+
+def test_forgotten_connections_are_cleared_without_the_process(testbed):
+    """The server has forgotten one group's sessions, and the other group has forgotten its own."""
+    def continue_session(service, port):
+        if port // 2 % 2:
+            testbed.request_echo(service, port)
+        else:
+            with pytest.raises(ConnectionResetError):
+                check_echo(clients[port])
+
+    listener = testbed.create_listener()
+    testbed.start_syntick()
+    clients = {client.getsockname()[1]: client for client in run_clients(testbed.connect)}
+    connections = {peer[1]: connection for connection, peer in (listener.accept() for _ in clients)}
+    for port, client in clients.items():
+        connections[port].sendall(b"state")
+        assert receive_exactly(client, 5) == b"state"
+    time.sleep(0.5)  # for the delayed ACKs
+    for port in clients:
+        close_silently((clients if port // 2 % 2 else connections)[port])
+    if testbed.node:
+        testbed.node.stop(signal.SIGKILL)
+    Application(listener, "echo")
+    run_clients(continue_session)
 
 
 def get_capability_sets(process):

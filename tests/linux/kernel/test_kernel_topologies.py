@@ -4,14 +4,15 @@ import functools
 
 import pytest
 
+from harness.namespace import add_veth
+from support.foreign_programs import TCX_NEXT, TCX_PASS, attach_marking_program
 from support.kernel_host import INTERFACE, SERVICES, check_echo, get_family
 from support.linux_clients import run_clients
 from support.packet_relay import DROP
-from support.processes import parse_endpoint, run_syntick
-from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, CONTAINER_SERVICES, PUBLISHED_PORT,
-                                 SERVICE_ADDRESSES, also_in_guest, configure_subnet, get_subnet_addresses,
-                                 load_ruleset)
-from support.tcx import TCX_NEXT, TCX_PASS, attach_marking_program
+from support.processes import parse_endpoint, run_command, run_syntick
+from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, CONTAINER_SERVICES, ONLY_IN_GUEST,
+                                 PUBLISHED_PORT, SERVICE_ADDRESSES, also_in_guest, configure_subnet,
+                                 get_subnet_addresses, load_ruleset)
 from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.root
@@ -20,8 +21,8 @@ TUNNEL, TUNNEL_SUBNET, UNDERLAY_SUBNET = "tunnel0", 7, 8
 MARK = 0x77
 
 
-def check_transfers(testbed):
-    testbed.check_issuer(run_clients(functools.partial(testbed.request_echo, size=30_000)))
+def check_transfers(testbed, services=SERVICES):
+    testbed.check_issuer(run_clients(functools.partial(testbed.request_echo, size=30_000), services=services))
 
 
 def route_services_into_tunnel(testbed, has_direct_return):
@@ -51,6 +52,49 @@ def add_vxlan_tunnel(testbed):
                          f"link add {TUNNEL} type vxlan id 7 remote {remote_address} dstport 4789",
                          f"link set {TUNNEL} mtu 1500 up")
     route_services_into_tunnel(testbed, has_direct_return=False)
+
+
+def add_kernel_ip_tunnel(testbed, kind, family_index):
+    configure_subnet(UNDERLAY_SUBNET, testbed.server, INTERFACE, testbed.gateway, INTERFACE, False)
+    addresses = [get_subnet_addresses(UNDERLAY_SUBNET, number)[family_index] for number in (1, 254)]
+    for namespace, (local, remote) in ((testbed.server, addresses), (testbed.gateway, addresses[::-1])):
+        namespace.run_ip(f"link set {INTERFACE} mtu 1600",
+                         f"link add {TUNNEL} type {kind} local {local} remote {remote} mode any",
+                         f"link set {TUNNEL} mtu 1500 up")
+
+
+def add_wireguard_tunnel(testbed):
+    configure_subnet(UNDERLAY_SUBNET, testbed.server, INTERFACE, testbed.gateway, INTERFACE, False)
+    keys = [run_command("wg", "genkey").stdout for _ in range(2)]
+    for namespace, (key, peer_key), remote_number in ((testbed.server, keys, 254),
+                                                      (testbed.gateway, keys[::-1], 1)):
+        namespace.run_ip(f"link set {INTERFACE} mtu 1600", f"link add {TUNNEL} mtu 1500 type wireguard")
+        peer = run_command("wg", "pubkey", input=peer_key).stdout.strip()
+        endpoint = f"{get_subnet_addresses(UNDERLAY_SUBNET, remote_number)[0]}:51820"
+        namespace.run_command("wg", "set", TUNNEL, "listen-port", 51820, "private-key", "/dev/stdin", "peer",
+                              peer, "endpoint", endpoint, "allowed-ips", "0.0.0.0/0,::/0", standard_input=key)
+        namespace.run_ip(f"link set {TUNNEL} up")
+    route_services_into_tunnel(testbed, has_direct_return=False)
+
+
+@pytest.mark.parametrize("mode", [pytest.param("always", marks=ONLY_IN_GUEST)])
+def test_server_runs_on_a_wireguard_device(testbed):
+    add_wireguard_tunnel(testbed)
+    testbed.start_application()
+    testbed.start_syntick(interface=TUNNEL)
+    check_transfers(testbed)
+
+
+@pytest.mark.parametrize("mode", [pytest.param("always", marks=ONLY_IN_GUEST)])
+@pytest.mark.parametrize("kind, family_index, has_direct_return", [
+    ("ipip", 0, True), ("sit", 0, False), ("ip6tnl", 1, True), ("ip6tnl", 1, False)])
+def test_server_runs_on_an_ip_in_ip_device(testbed, kind, family_index, has_direct_return):
+    services = SERVICES[:1] if kind == "ipip" else SERVICES
+    add_kernel_ip_tunnel(testbed, kind, family_index)
+    route_services_into_tunnel(testbed, has_direct_return)
+    testbed.start_application()
+    testbed.start_syntick(interface=TUNNEL)
+    check_transfers(testbed, services)
 
 
 @also_in_guest
@@ -86,6 +130,25 @@ def test_replies_take_the_route_when_a_balancer_sent_the_syn(testbed):
                         f"neighbour replace {address} lladdr {server_mac} dev balancer")))
     load_ruleset(testbed.gateway, "table inet balancer { chain replies { "
                                   "type filter hook prerouting priority 0; iif balancer drop; }; }")
+    testbed.start_application()
+    testbed.start_syntick()
+    check_transfers(testbed)
+
+
+@pytest.mark.parametrize("selector", ["to", "from"], ids=["by_destination", "by_source"])
+def test_replies_leave_by_another_interface_if_routed_there(testbed, selector):
+    """The gateway takes no reply from the service's interface."""
+    add_veth(testbed.server, "eth1", testbed.gateway, "eth1")
+    configure_subnet(UNDERLAY_SUBNET, testbed.server, "eth1", testbed.gateway, "eth1", False)
+    for family, next_hop, client_address, service_address in zip(
+            ("-4", "-6"), get_subnet_addresses(UNDERLAY_SUBNET, 254), CLIENT_ADDRESSES, SERVICE_ADDRESSES):
+        if selector == "to":
+            testbed.server.run_ip(f"route add {client_address} via {next_hop}")
+        else:
+            testbed.server.run_ip(f"route add default via {next_hop} table 7")
+            testbed.server.run_command("ip", family, "rule", "add", "from", service_address, "table", 7)
+    load_ruleset(testbed.gateway, "table inet router { chain replies { type filter hook forward priority 0; "
+                                  f"iif {INTERFACE} drop; }}; }}")
     testbed.start_application()
     testbed.start_syntick()
     check_transfers(testbed)

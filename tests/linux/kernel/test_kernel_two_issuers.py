@@ -3,7 +3,9 @@
 import collections
 import contextlib
 import itertools
+import os
 import socket
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -13,6 +15,7 @@ from support.kernel_host import SERVICES, receive_exactly
 from support.linux_clients import FAST_OPEN_CONNECT, FIRST_CLIENT_PORT, run_clients
 from support.packet_relay import DROP
 from support.routed_host import STATEFUL_FIREWALL, get_network_statistics, load_ruleset
+from support.scripted_tcp import Connector, PortDemultiplexer
 from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.root
@@ -164,6 +167,7 @@ def test_client_connects_once_for_every_order_and_loss(create_testbed, change_is
     gate, failures = PacketGate(testbed.relay, ports), []
     with contextlib.closing(change_issuer(testbed)) as stages, ThreadPoolExecutor() as executor:
         next(stages)
+        start_time = time.monotonic()
         clients = executor.submit(run_clients, run_case, len(DELIVERY_ORDERS))
         try:
             syn_acks = [gate.collect_syn_acks()]
@@ -172,8 +176,11 @@ def test_client_connects_once_for_every_order_and_loss(create_testbed, change_is
             deliver_in_each_order(testbed.relay, gate, syn_acks)
         finally:
             gate.held_ports = set()
+        hold_time_s = time.monotonic() - start_time
         clients.result()
 
+    # A client's timeout grows with the hold time. Waiting for Linux's socket to expire would take a minute.
+    assert time.monotonic() - start_time < 20 + 10 * hold_time_s, f"{hold_time_s=}, {failures[:8]}"
     assert not failures, f"{len(failures)} of {len(ports)} failed: {failures[:8]}"
     assert sorted(port for _, port in application.peers if port in ports) == list(ports)
     if testbed.mode == "auto" and change_issuer in (insert_filter, remove_filter, end_flood):
@@ -218,3 +225,41 @@ def test_fast_open_data_is_delivered_once(create_testbed, change_issuer):
     assert sorted(port for _, port in application.peers if port in ports) == list(ports)
     # A filter cannot know that Linux has the data. Its client can then only be reset.
     assert all(is_served) or change_issuer is insert_filter
+
+
+def delay_resets(namespace):
+    """Make each incoming RST spend milliseconds in netfilter, between the tc program and TCP."""
+    load_ruleset(namespace, f"""table inet delay {{
+        chain inner {{ {"counter; " * 100} }}
+        chain middle {{ {"jump inner; " * 100} }}
+        chain outer {{ {"jump middle; " * 30} }}
+        chain input {{ type filter hook input priority 0; tcp flags & rst == rst jump outer; }}
+    }}""")
+
+
+@pytest.mark.parametrize("service", SERVICES)
+def test_completions_on_two_cpus_replace_a_half_open_connection_once(host, nodes, connect_tunnel, service):
+    """Each removes Linux's socket with an RST. The later RST must not reach the new connection."""
+    def send_frame(cpu, frame, delay_s):
+        os.sched_setaffinity(0, [cpu])  # a veth receives on the sender's CPU
+        barrier.wait()
+        time.sleep(delay_s)
+        frames.socket.send(frame)
+
+    delay_resets(host.server)
+    application = host.start_application()
+    host.mode = "auto"
+    host.start_server()
+    frames = host.open_link()
+    link = PortDemultiplexer(frames)
+    connector = Connector(PortDemultiplexer(connect_tunnel(nodes.start_filter())), link, service)
+    cpus, barrier, connection_count = itertools.cycle(os.sched_getaffinity(0)), threading.Barrier(2), 20
+    for _ in range(connection_count):
+        syn = connector.make_syn()
+        Connector(link, link, service).request_cookie(syn)
+        connection = connector.request_cookie(syn)
+        segments = [frames.make_frame(connection.make_segment(payload)) for payload in (b"", b"request")]
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(send_frame, [next(cpus), next(cpus)], segments, [0, 0.0005]))
+        connection.expect_echo(b"request")
+    assert len(application.peers) == connection_count

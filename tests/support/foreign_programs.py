@@ -1,0 +1,54 @@
+"""BPF programs that stand for another product's, on the lab's devices. Each ends with its device."""
+
+import ctypes
+import socket
+import struct
+
+PROGRAM_TYPE_TC, PROGRAM_TYPE_XDP = 3, 6
+XDP_FLAGS = {"xdpgeneric": 2, "xdp": 4}
+XDP_PASS = 2
+TCX_INGRESS, ATTACH_BEFORE = 46, 8
+TCX_NEXT, TCX_PASS = -1, 0
+MAX_TCX_PROGRAM_COUNT = 64
+SKB_MARK_OFFSET = 8
+
+libbpf = ctypes.CDLL("libbpf.so.1")
+
+
+def load_program(program_type, verdict, instructions=()):
+    """Return the open program "foreign", which runs `instructions` and returns `verdict`."""
+    instructions = [*instructions, (0xb7, 0x00, 0, verdict), (0x95, 0x00, 0, 0)]  # r0 = verdict; exit
+    code = b"".join(struct.pack("<BBhi", *fields) for fields in instructions)
+    return open(libbpf.bpf_prog_load(program_type, b"foreign", b"MIT", code,
+                                     ctypes.c_size_t(len(instructions)), None), "rb")
+
+
+def attach_xdp_program(namespace, interface, mode="xdp"):
+    """It passes every frame. On older kernels, a veth's XDP_TX wakes only a peer that has a program."""
+    with namespace.enter(), load_program(PROGRAM_TYPE_XDP, XDP_PASS) as program:
+        index = socket.if_nametoindex(interface)
+        assert libbpf.bpf_xdp_attach(index, program.fileno(), XDP_FLAGS[mode], None) == 0
+
+
+def attach_marking_program(namespace, interface, mark, verdict, is_first=False):
+    """A tcx ingress program that sets each packet's mark."""
+    instructions = [(0xb7, 0x02, 0, mark), (0x63, 0x21, SKB_MARK_OFFSET, 0)]  # r2 = mark; skb->mark = r2
+    with namespace.enter(), load_program(PROGRAM_TYPE_TC, verdict, instructions) as program:
+        assert libbpf.bpf_prog_attach(program.fileno(), socket.if_nametoindex(interface), TCX_INGRESS,
+                                      ATTACH_BEFORE if is_first else 0) == 0
+
+
+def list_tcx_programs(namespace, interface):
+    """Return the ids of the ingress programs, in order."""
+    ids, count = (ctypes.c_uint32 * MAX_TCX_PROGRAM_COUNT)(), ctypes.c_uint32(MAX_TCX_PROGRAM_COUNT)
+    with namespace.enter():
+        index = socket.if_nametoindex(interface)
+        assert libbpf.bpf_prog_query(index, TCX_INGRESS, 0, None, ids, ctypes.byref(count)) == 0
+    return ids[:count.value]
+
+
+def detach_tcx_programs(namespace, interface):
+    for program_id in list_tcx_programs(namespace, interface):
+        with namespace.enter(), open(libbpf.bpf_prog_get_fd_by_id(program_id), "rb") as program:
+            index = socket.if_nametoindex(interface)
+            assert libbpf.bpf_prog_detach2(program.fileno(), index, TCX_INGRESS) == 0
