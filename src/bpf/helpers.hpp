@@ -43,7 +43,7 @@ SYNTICK_INLINE Value make_opaque(Value value) {
 template <uint32_t kMinSize, uint32_t kMaxSize>
 SYNTICK_INLINE uint64_t clamp_size(uint32_t size) {
   const uint64_t excess = make_opaque(uint64_t{size - kMinSize});
-  return excess <= kMaxSize - kMinSize ? excess + kMinSize : kMaxSize;
+  return make_opaque(excess <= kMaxSize - kMinSize ? excess : kMaxSize - kMinSize) + kMinSize;
 }
 
 // Makes the compiler load from memory again. With ten registers, it would otherwise keep copies on the stack.

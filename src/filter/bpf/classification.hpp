@@ -24,7 +24,7 @@ struct HeaderCopy {
   static constexpr uint32_t kMaxSize =
       kMaxLinkHeaderSize + kMaxIpHeaderSize + kTcpHeaderSize + kMaxTcpOptionsSize;
 
-  uint8_t bytes[4096];  // the verifier does not know that the parser stays within kMaxSize
+  uint8_t bytes[12288];  // the verifier assumes the longest IPv6 extension headers
 };
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, HeaderCopy, 1> header_copies{};
 

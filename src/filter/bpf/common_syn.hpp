@@ -25,7 +25,8 @@ struct SynContext {
   const SlotKey* key;
   uint64_t hash;
   uint32_t ip_offset;
-  uint32_t tcp_size;
+  uint32_t tcp_size;  // of the header
+  uint32_t total_size;
 };
 
 template <bool kIsIpv4>
@@ -42,8 +43,8 @@ class CommonSyn {
   // Call after is_syn(). True if the SYN is for a service and its fixed headers are valid, apart from the TCP
   // checksum.
   SYNTICK_INLINE bool check_headers(const ServiceSet& services, uint8_t& service_index) const {
-    return get_tcp_size() >= kTcpHeaderSize && check_ip_header(get_tcp_size()) &&
-           check_endpoints(services, service_index);
+    return get_tcp_size() >= kTcpHeaderSize && get_total_size() >= 4 * kTcpIndex + get_tcp_size() &&
+           check_ip_header() && check_endpoints(services, service_index);
   }
 
   SYNTICK_INLINE Identity load_identity() const {
@@ -60,10 +61,14 @@ class CommonSyn {
   }
 
   SYNTICK_INLINE uint32_t get_tcp_size() const { return packet_[4 * kTcpIndex + 12] >> 4 << 2; }
+  SYNTICK_INLINE uint32_t get_total_size() const {
+    return kIsIpv4 ? load_be16(packet_ + 2) : kIpv6HeaderSize + load_be16(packet_ + 4);
+  }
 
-  // Call after check_headers(). Returns false, and leaves the packet unchanged, for a rare layout or a SYN
-  // that Responder would not answer.
+  // Call after check_headers(). Returns false, and leaves the packet unchanged, for a rare layout, a payload
+  // or a SYN that Responder would not answer.
   SYNTICK_INLINE bool write_reply(const SynContext& state) {
+    if (state.total_size != 4 * kTcpIndex + state.tcp_size) return false;
     // BPF has no conditional move. With a constant size, the selections of the lane code fold away.
     switch (get_tcp_size()) {
       case kTcpHeaderSize + 12:
@@ -134,11 +139,9 @@ class CommonSyn {
     return kIsIpv4 ? Address::load_ipv4(packet_ + 4 * index) : Address::load_ipv6(packet_ + 4 * index);
   }
 
-  SYNTICK_INLINE bool check_ip_header(uint32_t tcp_size) const {
-    if constexpr (!kIsIpv4)
-      return packet_[0] >> 4 == 6 && load_be16(packet_ + 4) == tcp_size && packet_[6] == kProtocolTcp;
-    return packet_[0] == 0x45 && load_be16(packet_ + 2) == kIpv4HeaderSize + tcp_size &&
-           (load_word(1) & to_wire(0x3fff)) == 0 && packet_[9] == kProtocolTcp &&
+  SYNTICK_INLINE bool check_ip_header() const {
+    if constexpr (!kIsIpv4) return packet_[0] >> 4 == 6 && packet_[6] == kProtocolTcp;
+    return packet_[0] == 0x45 && (load_word(1) & to_wire(0x3fff)) == 0 && packet_[9] == kProtocolTcp &&
            finish_checksum(sum_bytes(packet_, kIpv4HeaderSize)) == 0;
   }
 
@@ -154,8 +157,11 @@ class CommonSyn {
     const Address destination = load_address(kAddressIndex + Identity::kAddressWords);
     const ServiceMatch match = services.find_service(destination, load_be16(packet_ + 4 * kTcpIndex + 2));
     service_index = match.index;
+    const AddressPattern& pattern = services.patterns[kIsIpv4];
+    const bool is_like_service = (source.words[3] & pattern.mask.words[3]) == pattern.bits.words[3];
     return match.is_service && source.is_ipv4() == kIsIpv4 && destination.is_ipv4() == kIsIpv4 &&
-           is_unicast_source(source) && !services.contains_address(source);
+           is_unicast_source(source) &&
+           (!__builtin_expect(is_like_service, 0) || !services.contains_address(source));
   }
 
   uint8_t* packet_;

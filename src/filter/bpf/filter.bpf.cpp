@@ -39,7 +39,8 @@ SYNTICK_INLINE void prefetch_headers(const uint8_t* frame, const uint8_t* end) {
 // Reads the clock once per kernel tick (1 to 10 ms): the verifier inlines the tick count, but not the clock.
 SYNTICK_INLINE void update_clock(XdpQueueState& queue) {
   const uint64_t jiffies = call_helper<BPF_FUNC_jiffies64, uint64_t>();
-  if (jiffies == queue.jiffies) return;
+  if (jiffies == queue.jiffies) [[likely]]
+    return;
   const uint64_t now_ns = get_monotonic_ns();
   queue.validation_budget.add_time(now_ns - queue.monotonic_ns, kValidationIntervalNs);
   queue.jiffies = jiffies;
@@ -57,7 +58,8 @@ SYNTICK_INLINE xdp_action answer_syn(xdp_md* context, XdpQueueState& queue, cons
 template <bool kIsIpv4>
 SYNTICK_INLINE xdp_action handle_common_syn(CommonSyn<kIsIpv4> syn, SynContext& state) {
   uint8_t service_index = 0;
-  if (!syn.is_syn() || !syn.check_headers(get_services(), service_index)) return XDP_PASS;
+  if (!syn.is_syn() || !syn.check_headers(get_services(), service_index)) [[unlikely]]
+    return XDP_PASS;
   // Nothing else is live during the hash, which needs every register.
   keep_on_stack(syn);
   const auto get_key = [&]() __attribute__((always_inline)) { return syn.load_key(); };
@@ -66,16 +68,18 @@ SYNTICK_INLINE xdp_action handle_common_syn(CommonSyn<kIsIpv4> syn, SynContext& 
   discard_loaded_values();
   state.key = get_keys(*state.queue).keys;
   state.tcp_size = syn.get_tcp_size();
+  state.total_size = syn.get_total_size();
   discard_loaded_values();
   state.hash = hash_identity(state.key->hash_key, syn.load_identity());
   discard_loaded_values();
   const bool is_answered = CommonSyn<kIsIpv4>(syn).write_reply(state);
   discard_loaded_values();
-  if (is_answered) return apply_outcome(*state.queue, Outcome::kSynAnswered);
+  if (is_answered) [[likely]]
+    return apply_outcome(*state.queue, Outcome::kSynAnswered);
   const uint32_t tcp_offset = state.ip_offset + (kIsIpv4 ? kIpv4HeaderSize : kIpv6HeaderSize);
-  const uint32_t end_offset = tcp_offset + state.tcp_size;
-  return answer_syn<kIsIpv4>(state.context, *state.queue,
-                             {state.ip_offset, tcp_offset, end_offset, end_offset}, *state.key, state.hash);
+  const SynLocation location{state.ip_offset, tcp_offset, tcp_offset + state.tcp_size,
+                             state.ip_offset + state.total_size};
+  return answer_syn<kIsIpv4>(state.context, *state.queue, location, *state.key, state.hash);
 }
 
 SYNTICK_INLINE xdp_action redirect_syn(XdpQueueState& queue) {
@@ -153,7 +157,8 @@ SYNTICK_INLINE xdp_action try_fast_path(SynContext& state) {
   state.ip_offset = ip_offset;
   uint8_t* packet = frame + ip_offset;
   const uint16_t type = load_be16(packet - 2);
-  if (type == kEtherTypeIpv4) return handle_common_syn<true>({packet, end}, state);
+  if (type == kEtherTypeIpv4) [[likely]]
+    return handle_common_syn<true>({packet, end}, state);
   return type == kEtherTypeIpv6 ? handle_common_syn<false>({packet, end}, state) : XDP_PASS;
 }
 

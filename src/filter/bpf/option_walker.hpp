@@ -37,16 +37,17 @@ class OptionWalker {
       store_raw(steps_ + offset, get_steps(data + offset));
     values_[kOptionMss] = values_[kOptionWindowScale] = values_[kOptionSackPermitted] =
         values_[kOptionTimestamps] = 0;
-    size = clamp_size<0, kMaxTcpOptionsSize>(size);
     uint64_t offset = 0;
 #pragma nounroll
     for (uint32_t count = 0; count < kMaxTcpOptionsSize && offset < size; ++count) {
+      offset = make_opaque(offset);
+      if (offset >= kMaxTcpOptionsSize) return false;  // for the verifier
       const uint64_t kind = data[offset];
       if (kind == kOptionEnd) break;
       const uint64_t step = steps_[offset];
       if (step - kOptionSizes.kinds[kind].minimum > kOptionSizes.kinds[kind].range) return false;
       values_[kind] = load_raw<uint64_t>(data + offset);
-      offset = make_opaque(offset + step);
+      offset += step;
     }
     if (offset > size) return false;
     discard_loaded_values();
