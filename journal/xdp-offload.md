@@ -93,10 +93,10 @@ AF_XDP in copy mode did not get measurably faster. The process and the XDP progr
 the kernel's allocation, copying and freeing. Frames 2176 bytes apart instead of 2048, to use more cache sets, seemed to
 gain 5 to 15% in 7 rounds and gained nothing in 13, so they were not kept.
 
-## Why it is off by default
+## Why it was off by default
 
-The program cannot see how full the driver's ring is. Past its capacity the driver drops sessions and BFD along with SYNs,
-unless `--max-reply-rate` is set low enough. With AF_XDP, the excess is dropped at the socket, where only SYNs queue.
+The program cannot see how full the driver's ring is, so past its capacity the driver dropped sessions and BFD along with SYNs.
+It became the default once it answered [every SYN](xdp-every-syn.md) and [shed by itself](xdp-overload.md).
 
 ## What went wrong in the benchmark
 

@@ -1,5 +1,6 @@
 // The XDP programs of the veth benchmark: the relays of SYNs and of replies, and two baselines.
 #include "bpf/helpers.hpp"
+#include "cookie/cookie.hpp"
 #include "packet/ethernet.hpp"
 #include "packet/lanes.hpp"
 #include "packet/write.hpp"
@@ -14,7 +15,15 @@ namespace {
 constexpr uint32_t kLinkInterfaceIndex = 100;  // LINK_INTERFACE_INDEX in testbed.py
 constexpr uint32_t kCheckerCount = 3;          // CHECKER_COUNT in testbed.py
 constexpr uint32_t kRepliesPerTurn = 16;       // the kernel's batch size for redirected frames
+constexpr uint32_t kSlowHashCount = 20;
 constexpr uint32_t kReplyTcpSize = kTcpHeaderSize + 4;
+
+// Spreads the replies over the checkers without reading them, so its cost is equal for all responders.
+SYNTICK_INLINE int distribute_reply() {
+  const uint32_t checker_index = reply_count++ / kRepliesPerTurn % kCheckerCount;
+  return static_cast<int>(
+      call_helper<BPF_FUNC_redirect>(kLinkInterfaceIndex + 1 + checker_index, uint64_t{0}));
+}
 
 // Does as little as a cookie responder can: it checks no checksum, address or port, expects no VLAN tag,
 // reads only the MSS option, negotiates nothing else, counts nothing, and leaves the frame's size unchanged.
@@ -63,11 +72,14 @@ SYNTICK_BPF_SECTION("xdp") int relay([[maybe_unused]] xdp_md* context) {
   return static_cast<int>(call_helper<BPF_FUNC_redirect>(kLinkInterfaceIndex, uint64_t{0}));
 }
 
-// Spreads the replies over the checkers without reading them, so its cost is equal for all responders.
-SYNTICK_BPF_SECTION("xdp") int distributor([[maybe_unused]] xdp_md* context) {
-  const uint32_t checker_index = reply_count++ / kRepliesPerTurn % kCheckerCount;
-  return static_cast<int>(
-      call_helper<BPF_FUNC_redirect>(kLinkInterfaceIndex + 1 + checker_index, uint64_t{0}));
+SYNTICK_BPF_SECTION("xdp") int distributor([[maybe_unused]] xdp_md* context) { return distribute_reply(); }
+
+SYNTICK_BPF_SECTION("xdp") int slow_distributor([[maybe_unused]] xdp_md* context) {
+  SipKey key{reply_count, 0};
+#pragma nounroll
+  for (uint32_t index = 0; index < kSlowHashCount; ++index)
+    key.low = make_opaque(hash_identity(key, SynIdentity<uint32_t, true>{}));
+  return distribute_reply();
 }
 
 // The upper bound for any responder.

@@ -9,15 +9,17 @@ would be the limit.
 """
 
 import contextlib
+import json
 import os
 import pathlib
 import subprocess
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
-from linux.namespace import Namespace
+from harness.admin import Status, fetch_status
+from harness.frames import FrameFlood, prepare_filter_link
+from harness.namespace import Namespace
 from linux.napi import defer_polling, start_polling_threads
-from linux.xdp import FrameFlood, prepare_filter_link
 
 LINK_INTERFACE_INDEX = 100  # kLinkInterfaceIndex in programs.bpf.cpp
 CHECKER_COUNT = 3  # kCheckerCount in programs.bpf.cpp
@@ -42,30 +44,38 @@ table inet bench {
 """
 
 
-def make_plan(rate_pps: float) -> dict[str, object]:
+def make_plan(rates_pps: dict[str, float]) -> dict[str, object]:
     return {"seed": int.from_bytes(os.urandom(4), "little"), "duration_s": MAX_DURATION_S,
             "fleet": {"service_endpoints": SERVICES},
             "clients": {"ipv6_fraction": IPV6_FRACTION,
                         "stack_mix": {"windows": 55, "linux": 25, "apple": 12, "freebsd": 6, "mss_only": 2},
                         "mss_mix": [[1460, 60], [1440, 15], [1400, 10], [1360, 10], [1240, 5]]},
-            "flood": [{"kind": "syn", "interval_s": [0, MAX_DURATION_S], "rate_pps": rate_pps}]}
+            "flood": [{"kind": kind, "interval_s": [0, MAX_DURATION_S], "rate_pps": rate_pps}
+                      for kind, rate_pps in rates_pps.items()]}
 
 
 class Testbed(contextlib.ExitStack):
     def __init__(self, bin_directory: pathlib.Path, responder_cpu: int, reply_cpus: list[int],
-                 generator_cpus: list[int]) -> None:
+                 generator_cpus: list[int], is_slowed: bool = False,
+                 rates_pps: dict[str, float] | None = None) -> None:
+        """`rates_pps` is by flood kind.
+
+        With `is_slowed`, the responder's core also runs the distributor, which spends 20 hashes on each
+        returned frame. The filter's process then gets the distributor's core.
+        """
         super().__init__()
         self._bin_directory = bin_directory
-        self._responder_cpu = responder_cpu
+        self._process_cpu = reply_cpus[0] if is_slowed else responder_cpu
         self._keyring_path = pathlib.Path(self.enter_context(tempfile.TemporaryDirectory()), "keyring.toml")
         subprocess.run([bin_directory / "syntick", "keys", "init", "--keyring", self._keyring_path],
                        stdout=subprocess.DEVNULL, check=True)
         self._generator = self.enter_context(Namespace())
         self._responder = self.enter_context(Namespace())
-        self._create_links(len(generator_cpus))
+        self._create_links(len(generator_cpus), "slow_distributor" if is_slowed else "distributor")
         self._configure_synproxy()
         self.flood = self.enter_context(FrameFlood(
-            self._generator, bin_directory / "syntick-lab", make_plan(1e6 * len(generator_cpus)),
+            self._generator, bin_directory / "syntick-lab",
+            make_plan(rates_pps or {"syn": 1e6 * len(generator_cpus)}),
             "--interface", "lab-flood", "--keyring", self._keyring_path,
             "--reply-interface", *CHECKER_INTERFACES,
             "--gateway-mac", self._responder.get_mac_address("lab-filter"),
@@ -74,7 +84,7 @@ class Testbed(contextlib.ExitStack):
         self.callback(self._generator.run_ip, *(f"link delete {name}" for name in REPLY_INTERFACES))
         [self._responder_thread_id], _ = start_polling_threads(self._responder, "lab-filter")
         os.sched_setaffinity(self._responder_thread_id, [responder_cpu])
-        for name, cpu in zip(REPLY_INTERFACES, reply_cpus, strict=True):
+        for name, cpu in list(zip(REPLY_INTERFACES, reply_cpus, strict=True))[is_slowed:]:
             [thread_id], self.is_busy_polling = start_polling_threads(self._generator, name)
             os.sched_setaffinity(thread_id, [cpu])
         self.flood.start_flood()
@@ -86,24 +96,38 @@ class Testbed(contextlib.ExitStack):
         self._responder.run_ip("link set lab-filter xdpdrv off")
 
     @contextlib.contextmanager
-    def run_filter(self, is_offload: bool, napi_policy: int = os.SCHED_OTHER) -> Iterator[None]:
-        """Run the whole filter process on the responder's core, beside the NAPI thread."""
+    def run_filter(self, is_offload: bool, napi_policy: int = os.SCHED_OTHER,
+                   is_shedding: bool = False) -> Iterator[Callable[[], Status]]:
+        """Run the filter's process; unless slowed, on the responder's core, beside the NAPI thread.
+
+        Yield a function that returns its counters."""
         # In this session's scheduling group, the filter would share its weight with the generator.
         command = self._responder.wrap_command(
             "setsid", "setpriv", "--pdeathsig", "TERM",
-            "taskset", "--cpu-list", self._responder_cpu, self._bin_directory / "syntick", "filter",
+            "taskset", "--cpu-list", self._process_cpu, self._bin_directory / "syntick", "filter",
             "--interface", "lab-filter", "--keyring", self._keyring_path, "--admin-listen", "127.0.0.1:0",
-            *(f"--service={service}" for service in SERVICES), f"--offload={str(is_offload).lower()}")
+            *(f"--service={service}" for service in SERVICES), f"--offload={str(is_offload).lower()}",
+            f"--overload-shedding={str(is_shedding).lower()}")
         self._set_napi_policy(napi_policy)
         with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
             try:
-                if not (process.stdout and process.stdout.readline()):
+                if not (line := process.stdout.readline() if process.stdout else ""):
                     raise RuntimeError(f"the filter did not start: {process.communicate()[1]}")
-                yield
+                yield lambda: self._fetch_counters(json.loads(line)["admin"])
             finally:
                 process.terminate()
         self._set_napi_policy(os.SCHED_OTHER)
         self._responder.run_ip("link set lab-filter xdpdrv off")
+
+    def count_received_frames(self) -> int:
+        """The frames that the responder has taken from its ring."""
+        with self._responder.enter():
+            table = pathlib.Path("/proc/thread-self/net/dev").read_text()
+        return int(table.partition("lab-filter:")[2].split()[1])
+
+    def _fetch_counters(self, admin_endpoint: str) -> Status:
+        with self._responder.enter():
+            return Status(fetch_status(admin_endpoint)["counters"])
 
     def _set_napi_policy(self, policy: int) -> None:
         os.sched_setscheduler(self._responder_thread_id, policy, os.sched_param(0))
@@ -112,7 +136,7 @@ class Testbed(contextlib.ExitStack):
         namespace.run_command("ip", "link", "set", interface, "xdpdrv", "object",
                               self._bin_directory / "bench-veth.bpf.o", "program", program_name)
 
-    def _create_links(self, generator_count: int) -> None:
+    def _create_links(self, generator_count: int, distributor: str) -> None:
         queues, one_queue = (f"numtxqueues {count} numrxqueues {count}" for count in (generator_count, 1))
         self._generator.run_ip(
             f"link add lab-flood {queues} type veth peer name lab-relay {queues}",
@@ -127,7 +151,7 @@ class Testbed(contextlib.ExitStack):
         prepare_filter_link(self._generator, "lab-link", self._responder, "lab-filter")
         self._responder.run_command("ethtool", "-K", "lab-filter", "gro", "on")  # NAPI without a program
         self._attach_program(self._generator, "lab-relay", "relay")
-        self._attach_program(self._generator, "lab-link", "distributor")
+        self._attach_program(self._generator, "lab-link", distributor)
         # Frame by frame, the generator cores would contend for the lock of the responder's ring.
         defer_polling(self._generator, "lab-relay", RELAY_INTERVAL_NS)
 

@@ -57,6 +57,9 @@ underscores or dashes. A flag overrides its key. An unknown key is an error. *sy
 	A filter answers SYNs inside its XDP program. The default is true; with false,
 	its workers answer them through AF_XDP.
 
+*overload_shedding*
+	With offload, a filter sheds SYNs while its card drops frames. The default is true.
+
 # EXAMPLE
 
 ```

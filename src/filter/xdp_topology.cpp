@@ -57,6 +57,7 @@ Link parse_link(const nlmsghdr& message) {
   // Drivers choose between these counters, and some repeat one in another.
   link.overflow_count =
       std::max({statistics.rx_missed_errors, statistics.rx_fifo_errors, statistics.rx_over_errors});
+  if (link.kind == "veth") link.overflow_count = statistics.rx_dropped;
   return link;
 }
 
@@ -113,6 +114,14 @@ Topology read_topology(const Interface& interface) {
       if (error.code() != std::errc::interrupted) throw;
     }
   }
+}
+
+std::optional<uint64_t> read_overflow_count(const Interface& interface) try {
+  const std::vector<Link> links = read_links();
+  const auto link = std::ranges::find(links, interface.index, &Link::index);
+  return link == links.end() ? std::nullopt : std::optional(link->overflow_count);
+} catch (const std::system_error&) {
+  return std::nullopt;
 }
 
 }  // namespace syntick

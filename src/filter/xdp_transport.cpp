@@ -6,6 +6,7 @@
 #include "filter/xdp_attachment.hpp"
 #include "filter/xdp_driver_features.hpp"
 #include "filter/xdp_link_monitor.hpp"
+#include "filter/xdp_overload_monitor.hpp"
 #include "filter/xdp_requirements.hpp"
 #include "keyring/watcher.hpp"
 
@@ -34,6 +35,9 @@ class XdpTransport final : public FilterTransport {
       parse(text);
       is_offload_requested_ = is_offload_;
     };
+    options.add_flag("overload-shedding",
+                     "With offload: shed SYNs while the card's receive rings overflow, which is the default",
+                     is_overload_shedding_);
     options.add_validator([this] {
       if (is_offload_requested_ && !is_selected()) throw InputError("--offload requires --interface");
     });
@@ -80,6 +84,11 @@ class XdpTransport final : public FilterTransport {
                       [this, index](WorkerContext& context) { workers_[index].run_loop(context); });
     }
     node.add_worker("link-monitor", [this](WorkerContext& context) { monitor_->run_loop(context); });
+    if (is_offload_ && is_overload_shedding_) {
+      node.add_worker("overload", [this](WorkerContext& context) {
+        OverloadMonitor(interface_, *program_).run_loop(context);
+      });
+    }
     node.add_readiness_check([this] { return join_problems(monitor_->get_report().problems); });
     node.add_readiness_check([this, &watcher = node.get_keyring_watcher()]() -> std::optional<std::string> {
       if (!watcher.is_ready() || std::ranges::all_of(workers_, &XdpWorker::has_written_keys))
@@ -167,6 +176,7 @@ class XdpTransport final : public FilterTransport {
   Interface interface_;
   bool is_offload_ = true;
   bool is_offload_requested_ = false;
+  bool is_overload_shedding_ = true;
   Topology initial_topology_;
   std::optional<FilterProgram> program_;
   std::optional<XdpSocket> interface_lock_;  // on queue 0, where Linux allows one socket

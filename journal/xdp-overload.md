@@ -1,0 +1,52 @@
+# Overload of the XDP program
+
+## Problem
+
+With AF_XDP only SYNs queue for the worker. When the program answers, a saturated CPU makes the card drop frames blindly:
+at twice the capacity, half of the sessions' packets. The program cannot see the card's ring, and an operator cannot know
+the right `max_reply_rate`, which depends on the SYNs' shape and on the rate of the flood itself.
+
+## Signals considered
+
+| Signal | Why not |
+|---|---|
+| Gaps between frames | The gap after an empty ring and the one between two full polls are both a few microseconds, and depend on the driver. |
+| The CPU's idle time, or running in `ksoftirqd` | Busy polling or any other load would shed real SYNs for nothing. |
+| The `napi_poll` tracepoint | It attaches to every device of the host. |
+| Hardware receive timestamps | They need a program bound to one device, which a bond excludes. |
+| **The card's overflow counter** | Chosen. It is late, and not per queue, but it is evidence of real loss. |
+
+Only the last was built. The process reads it every 20 ms while a queue gets over 100,000 SYN/s, and sets the share that
+the flooded queues answer. The program selects that share by the staggered hash, without table lookups.
+
+## Wrong guesses
+
+Most of the controller guards against shedding that does not help. Each rule came from a trace or a model run.
+
+- On a plain veth a drop costs about as much as a reply, so a controller that only reduces loss ends with no replies and
+  the same loss. It stops if a shed SYN saves under 35%, and tries again after 5 to 80 s.
+- Judged by one window, that rule fired on every pause of the CPU. It takes three.
+- It also fired when shedding had worked: once the loss is gone, the frame rate is the offered rate and shows no saving.
+- A ring of 256 frames overflows in any pause of 130 us. That loss drove the share to its minimum. The share now falls no
+  further than the load can require, and the capacity is measured again after 1 s, or after 16 s at twice the capacity.
+- The counter's read once waited 900 ms for the RTNL lock, and its loss was charged to the 20 ms before. It is now read first.
+
+## Results
+
+`bench/run veth --overload` charges the filter's core 20 hashes for each returned frame, which models a card on which a drop
+is cheap. On a busy machine, session delivery at twice the capacity rose from 43% to 85%.
+
+In a profile at the minimum share, the selection takes 1% of the core, the rest of the program 11%, and the kernel's receive
+and free about 55%.
+
+## Proven sources
+
+A lookup misses the cache and the TLB, and BPF cannot batch or prefetch. On the busy machine, one core processed 3.3 and
+3.8 M frames/s without a cap, 3.3 and 4.3 with a cap above the load, and 2.5 and 1.7 with a lookup for every SYN: 100 to
+320 ns more than a reply costs. That is why an overflowing queue skips the lookups.
+
+## Unproven
+
+No physical card was available. Open are the cost of a drop on one, whether its driver reports overflows in
+`rx_missed_errors`, `rx_fifo_errors` or `rx_over_errors` and how often, and pause frames, which would hide the overload.
+A saturated transmit path is not detected.
