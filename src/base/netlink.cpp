@@ -20,6 +20,13 @@ int call_reply_handler(const nlmsghdr* message, void* handle_reply) {
   return MNL_CB_OK;
 }
 
+void clear_interruption_flags(char* messages, int size) {
+  for (auto* message = reinterpret_cast<nlmsghdr*>(messages); mnl_nlmsg_ok(message, size);
+       message = mnl_nlmsg_next(message, &size)) {
+    message->nlmsg_flags &= ~NLM_F_DUMP_INTR;
+  }
+}
+
 }  // namespace
 
 NetlinkSocket::NetlinkSocket(int protocol, unsigned groups)
@@ -40,6 +47,7 @@ void NetlinkSocket::request_dump(uint16_t type, const void* request, size_t size
   for (int status = MNL_CB_OK; status == MNL_CB_OK;) {
     const ssize_t reply_size = check_system_call(
         mnl_socket_recvfrom(socket_.get(), buffer.data(), buffer.size()), "cannot {}", operation);
+    if (allows_concurrent_changes_) clear_interruption_flags(buffer.data(), static_cast<int>(reply_size));
     status = check_system_call(mnl_cb_run(buffer.data(), reply_size, 0, 0, call_reply_handler, &handle_reply),
                                "cannot {}", operation);
   }

@@ -18,6 +18,9 @@ class NetlinkSocket {
 
   int get_descriptor() const { return mnl_socket_get_fd(socket_.get()); }
 
+  // Otherwise a dump fails with EINTR if its objects change meanwhile.
+  void allow_concurrent_changes() { allows_concurrent_changes_ = true; }
+
   using ReplyHandler = std::function<void(const nlmsghdr&)>;
   // May also replace the message's flags: with NLM_F_ACK instead of NLM_F_DUMP, it requests one object.
   using AttributeWriter = std::function<void(nlmsghdr&)>;
@@ -38,6 +41,7 @@ class NetlinkSocket {
                     ReplyHandler handle_reply, const AttributeWriter& add_attributes);
 
   std::unique_ptr<mnl_socket, int (*)(mnl_socket*)> socket_;
+  bool allows_concurrent_changes_ = false;
 };
 
 // By type. The pointers are into the message.

@@ -7,10 +7,12 @@
 #include <fstream>
 #include <span>
 #include <sstream>
+#include <utility>
 
 #include "base/capabilities.hpp"
 #include "base/services.hpp"
 #include "packet/segment.hpp"
+#include "server/routes.hpp"
 #include "server/tcp_sockets.hpp"
 
 namespace syntick::kernel {
@@ -66,6 +68,15 @@ void check_listeners(const std::vector<Listener>& listeners, ServiceReport& repo
   }
 }
 
+// The program would find a wildcard listener even for packets that the host forwards or discards.
+void check_address(ServiceReport& report) {
+  if (is_local_address(report.service.address)) return;
+  report.add_problem(
+      Policy::kStock,
+      fmt::format("this host does not have the address of {}; add it to an interface, or correct --service",
+                  format_service(report.service)));
+}
+
 void apply_findings(const firewall::Findings& findings, ServiceReport& report) {
   const std::string name = format_service(report.service);
   if (findings.syn_rule) {
@@ -107,33 +118,48 @@ Problems HostReport::list_all_problems() const {
 HostInspector::HostInspector(Interface interface)
     : interface_(std::move(interface)), notifications_(NETLINK_NETFILTER, 1U << (NFNLGRP_NFTABLES - 1)) {}
 
-HostReport HostInspector::inspect_host(const ServiceSet& services, const LiveKeys& keys) {
+HostReport HostInspector::inspect_host(const ServiceSet& services, const LiveKeys& keys,
+                                       const std::function<void()>& report_progress) {
   HostReport report{check_sysctls(), {}};
   append_problems(report.problems, check_mtu(interface_, keys));
-  if (notifications_.discard_notifications()) nftables_findings_.clear();
-  std::optional<firewall::Ruleset> nftables_rules;
+  const std::vector<Service> service_list = list_services(services);
+  update_nftables_findings(service_list, report_progress);
   const firewall::Ruleset legacy_rules = firewall::read_legacy_iptables_rules();
   const std::vector<Listener> listeners = list_listeners();
 
-  for (const Service& service : list_services(services)) {
-    auto cached =
-        std::ranges::find(nftables_findings_, service, [](const auto& entry) { return entry.first; });
-    if (cached == nftables_findings_.end()) {
-      if (!nftables_rules) nftables_rules = firewall::read_nftables_rules();
-      firewall::Findings findings;
-      firewall::analyze_ruleset(*nftables_rules, interface_, service, findings);
-      cached = nftables_findings_.insert(cached, {service, findings});
-    }
-    firewall::Findings findings = cached->second;
+  for (const Service& service : service_list) {
+    report_progress();
+    firewall::Findings findings = nftables_findings_[report.services.size()];
     firewall::analyze_ruleset(legacy_rules, interface_, service, findings);
 
     ServiceReport& entry = report.services.emplace_back(
         ServiceReport{services.find_service(service.address, service.first_port).index, service});
     if (!report.problems.empty()) entry.policy = Policy::kAcceptOnly;
     apply_findings(findings, entry);
-    if (!findings.translation_rule) check_listeners(listeners, entry);
+    if (findings.translation_rule) continue;
+    check_listeners(listeners, entry);
+    check_address(entry);
   }
   return report;
+}
+
+// A reading that overlapped a change may have missed a rule, so it is repeated before it alters a finding.
+void HostInspector::update_nftables_findings(const std::vector<Service>& services,
+                                             const std::function<void()>& report_progress) {
+  constexpr int kMaxReadCount = 3;
+  if (!notifications_.discard_notifications() && services == analyzed_services_) return;
+  analyzed_services_.clear();  // so that a failure is retried
+  for (int read_count = 1;; ++read_count) {
+    const firewall::Ruleset rules = firewall::read_nftables_rules();
+    std::vector<firewall::Findings> findings;
+    for (const Service& service : services) {
+      report_progress();
+      firewall::analyze_ruleset(rules, interface_, service, findings.emplace_back());
+    }
+    const bool is_unchanged = std::exchange(nftables_findings_, findings) == findings;
+    if (is_unchanged || read_count == kMaxReadCount || !notifications_.discard_notifications()) break;
+  }
+  analyzed_services_ = services;
 }
 
 Problems check_kernel_release(std::string_view release) {

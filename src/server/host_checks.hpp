@@ -37,14 +37,20 @@ class HostInspector {
 
   // Readable when the nftables ruleset has changed.
   int get_descriptor() const { return notifications_.get_descriptor(); }
-  // Checks the sysctls, the MTU, the listeners and the firewall. Throws std::system_error if it cannot.
-  HostReport inspect_host(const ServiceSet& services, const LiveKeys& keys);
+  // Checks the sysctls, the MTU, the addresses, the listeners and the firewall. Throws std::system_error if
+  // it cannot. Calls `report_progress` for each service, because large rulesets take seconds.
+  HostReport inspect_host(
+      const ServiceSet& services, const LiveKeys& keys, const std::function<void()>& report_progress = [] {});
 
  private:
+  void update_nftables_findings(const std::vector<Service>& services,
+                                const std::function<void()>& report_progress);
+
   Interface interface_;
   NetlinkSocket notifications_;
-  // Under the nftables ruleset, which can be large. Empty once that has changed.
-  std::vector<std::pair<Service, firewall::Findings>> nftables_findings_;
+  // The ruleset can be large, so its findings are kept until it changes, which empties `analyzed_services_`.
+  std::vector<Service> analyzed_services_;
+  std::vector<firewall::Findings> nftables_findings_;
 };
 
 // `release` is as printed by `uname -r`.

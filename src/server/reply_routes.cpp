@@ -2,14 +2,16 @@
 
 #include <bpf/bpf.h>
 #include <linux/rtnetlink.h>
+#include <netinet/in.h>
 
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <set>
 
 #include "base/endpoint.hpp"
 #include "base/services.hpp"
-#include "bpf/object.hpp"
+#include "server/routes.hpp"
 
 namespace syntick::kernel {
 namespace {
@@ -17,54 +19,96 @@ namespace {
 constexpr unsigned kRouteGroups = RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR | RTMGRP_IPV4_ROUTE |
                                   RTMGRP_IPV6_ROUTE | RTMGRP_IPV4_RULE | 1U << (RTNLGRP_IPV6_RULE - 1);
 
-uint8_t get_family(const Address& address) { return address.is_ipv4() ? AF_INET : AF_INET6; }
+// The bits of a RouteKey that precede its address.
+constexpr uint32_t kFamilyBitCount = 32;
 
-uint32_t get_number(const NetlinkAttributes& attributes, uint16_t type) {
-  const auto attribute = attributes.find(type);
-  return attribute == attributes.end() ? 0 : mnl_attr_get_u32(attribute->second);
+// The destinations of one family that some route or rule names. Between them, no lookup changes its result.
+struct Prefixes {
+  std::set<ReplyRoutes::Key> keys;
+  std::set<uint32_t> lengths;
+  bool depends_on_source = false;
+};
+
+// `host` with its leading bits replaced by those of `prefix`.
+Address replace_prefix(Address host, const Address& prefix, uint32_t prefix_length) {
+  for (int index = 0; index < 4; ++index) {
+    const int bit_count = std::clamp(static_cast<int>(prefix_length - kFamilyBitCount) - 32 * index, 0, 32);
+    const uint32_t mask = htonl(static_cast<uint32_t>(~uint64_t{0} << (32 - bit_count)));
+    host.words[index] = (prefix.words[index] & mask) | (host.words[index] & ~mask);
+  }
+  return host;
 }
 
-// The table that routes packets from `source` to the Internet. The destination is only looked up.
-uint32_t find_routing_table(const Address& source) {
-  const Address destination =
-      parse_endpoint(source.is_ipv4() ? "198.51.100.1:1" : "[2001:db8:ffff::1]:1").address;
-  const uint32_t size = source.is_ipv4() ? 4 : 16;
+// Of larger tables, the shortest prefixes are kept. A rule's header and destination have a route's layout.
+Prefixes list_prefixes(uint8_t family) {
+  const bool is_ipv4 = family == AF_INET;
+  Prefixes prefixes;
+  const auto add_prefix = [&](const nlmsghdr& reply) {
+    const auto& header = *static_cast<const rtmsg*>(mnl_nlmsg_get_payload(&reply));
+    if (header.rtm_family != family) return;
+    uint8_t bytes[sizeof(Address)] = {};
+    if (const nlattr* destination = parse_attributes(reply, sizeof(header))[RTA_DST]) {
+      std::memcpy(bytes, mnl_attr_get_payload(destination), mnl_attr_get_payload_len(destination));
+    }
+    const uint32_t length = kFamilyBitCount + (is_ipv4 ? 96 : 0) + header.rtm_dst_len;
+    const Address prefix = is_ipv4 ? Address::load_ipv4(bytes) : Address::load_ipv6(bytes);
+    prefixes.keys.insert(
+        std::bit_cast<ReplyRoutes::Key>(RouteKey{length, is_ipv4, replace_prefix({}, prefix, length)}));
+    prefixes.lengths.insert(length);
+    prefixes.depends_on_source |= header.rtm_src_len != 0;
+    if (prefixes.keys.size() > kMaxRouteCount / 2) prefixes.keys.erase(std::prev(prefixes.keys.end()));
+  };
   rtmsg request{};
-  request.rtm_family = get_family(source);
-  request.rtm_src_len = request.rtm_dst_len = 8 * size;
-  request.rtm_flags = source.is_ipv4() ? RTM_F_LOOKUP_TABLE : 0;
-  uint32_t table = RT_TABLE_MAIN;
-  try {
-    NetlinkSocket(NETLINK_ROUTE)
-        .request_dump(
-            RTM_GETROUTE, request, "look up a route",
-            [&](const nlmsghdr& reply) {
-              table = get_number(parse_attributes(reply, sizeof(rtmsg)), RTA_TABLE);
-            },
-            [&](nlmsghdr& message) {
-              message.nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK;
-              mnl_attr_put(&message, RTA_SRC, size, source.words + 4 - size / 4);
-              mnl_attr_put(&message, RTA_DST, size, destination.words + 4 - size / 4);
-            });
-  } catch (const std::system_error&) {
-    return RT_TABLE_MAIN;  // there is no default route, or `source` is not assigned yet
+  request.rtm_family = family;
+  for (const uint16_t type : {RTM_GETROUTE, RTM_GETRULE}) {
+    NetlinkSocket(NETLINK_ROUTE).request_dump(type, request, "list the routes and their rules", add_prefix);
   }
-  return table;
+  return prefixes;
 }
 
-// Of a multipath route, any live next hop will do.
-uint32_t get_output_interface(const NetlinkAttributes& attributes) {
-  const auto multipath = attributes.find(RTA_MULTIPATH);
-  if (multipath == attributes.end()) return get_number(attributes, RTA_OIF);
-  const auto* hops = static_cast<const uint8_t*>(mnl_attr_get_payload(multipath->second));
-  uint32_t interface_index = 0;
-  for (size_t offset = 0; offset < mnl_attr_get_payload_len(multipath->second);) {
-    const auto& hop = *reinterpret_cast<const rtnexthop*>(hops + offset);
-    if ((hop.rtnh_flags & (RTNH_F_DEAD | RTNH_F_LINKDOWN)) == 0) return hop.rtnh_ifindex;
-    interface_index = hop.rtnh_ifindex;
-    offset += RTNH_ALIGN(hop.rtnh_len);
+// An address whose longest prefix is `key`. Nothing if longer prefixes cover all that are tried.
+std::optional<Address> find_example_address(const RouteKey& key, const Prefixes& prefixes) {
+  constexpr const char* kIpv4Hosts[] = {"198.51.100.1:1", "198.18.219.102:1", "203.0.113.171:1"};
+  constexpr const char* kIpv6Hosts[] = {"[2001:db8:ffff::1]:1", "[2001:db8:5555:5555::5556]:1",
+                                        "[2001:db8:aaaa:aaaa::aaab]:1"};
+  for (const char* host : key.is_ipv4 ? kIpv4Hosts : kIpv6Hosts) {
+    const Address address = replace_prefix(parse_endpoint(host).address, key.address, key.prefix_length);
+    const auto covers_address = [&](uint32_t length) {
+      return prefixes.keys.contains(std::bit_cast<ReplyRoutes::Key>(
+          RouteKey{length, key.is_ipv4, replace_prefix({}, address, length)}));
+    };
+    if (std::none_of(prefixes.lengths.upper_bound(key.prefix_length), prefixes.lengths.end(),
+                     covers_address)) {
+      return address;
+    }
   }
-  return interface_index;
+  return std::nullopt;
+}
+
+// 0 unless the replies of all `sources` leave by the same interface. Linux then answers the client's SYN.
+uint32_t find_common_interface(const Address& client, const std::vector<std::optional<Address>>& sources) {
+  std::set<uint32_t> interface_indexes;
+  for (const std::optional<Address>& source : sources) {
+    const Route route = look_up_route(client, source);
+    interface_indexes.insert(route.type == RTN_UNICAST ? route.interface_index : 0);
+  }
+  return interface_indexes.size() == 1 ? *interface_indexes.begin() : 0;
+}
+
+// Linux evaluates its own rules and tables, for one address of each prefix.
+void add_routes(uint8_t family, const std::vector<Address>& addresses,
+                const std::function<void()>& report_progress, std::map<ReplyRoutes::Key, uint32_t>& routes) {
+  std::vector<std::optional<Address>> sources;
+  std::ranges::copy_if(addresses, std::back_inserter(sources),
+                       [&](const Address& address) { return get_family(address) == family; });
+  if (sources.empty()) return;
+  const Prefixes prefixes = list_prefixes(family);
+  if (!prefixes.depends_on_source) sources = {std::nullopt};
+  for (const ReplyRoutes::Key& key : prefixes.keys) {
+    report_progress();
+    const std::optional<Address> client = find_example_address(std::bit_cast<RouteKey>(key), prefixes);
+    routes[key] = client ? find_common_interface(*client, sources) : 0;
+  }
 }
 
 }  // namespace
@@ -72,57 +116,28 @@ uint32_t get_output_interface(const NetlinkAttributes& attributes) {
 ReplyRoutes::ReplyRoutes(int route_map)
     : route_map_(route_map), notifications_(NETLINK_ROUTE, kRouteGroups) {}
 
-void ReplyRoutes::update_routes(const ServiceSet& services) {
-  std::vector<Address> sources;  // one for each family
+void ReplyRoutes::update_routes(const ServiceSet& services, const std::function<void()>& report_progress) {
+  std::vector<Address> sources;
   for (const Service& service : list_services(services)) {
-    if (std::ranges::count(sources, get_family(service.address), get_family) == 0)
-      sources.push_back(service.address);
+    if (std::ranges::count(sources, service.address) == 0) sources.push_back(service.address);
   }
   if (!notifications_.discard_notifications() && sources == sources_) return;
   sources_.clear();  // so that a failure is retried
-  std::map<Key, Route> routes;
-  for (const Address& source : sources) read_routes(source, routes);
+  std::map<Key, uint32_t> routes;
+  for (const uint8_t family : {AF_INET, AF_INET6}) add_routes(family, sources, report_progress, routes);
 
   // New routes come first, so that a replaced route leaves no gap, and again last, if the map was full.
   const auto write_routes = [&] {
-    for (const auto& [key, route] : routes)
-      bpf_map_update_elem(route_map_, &key, &route.interface_index, BPF_ANY);
+    for (const auto& [key, interface_index] : routes)
+      bpf_map_update_elem(route_map_, &key, &interface_index, BPF_ANY);
   };
   write_routes();
-  for (const auto& [key, route] : routes_) {
+  for (const auto& [key, interface_index] : routes_) {
     if (!routes.contains(key)) bpf_map_delete_elem(route_map_, &key);
   }
   if (routes.size() + routes_.size() > kMaxRouteCount) write_routes();
   routes_ = std::move(routes);
   sources_ = std::move(sources);
-}
-
-// Of a larger table, the shortest prefixes are kept. A client that they miss gets Linux's own handshake.
-void ReplyRoutes::read_routes(const Address& source, std::map<Key, Route>& routes) {
-  const uint32_t table = find_routing_table(source);
-  rtmsg request{};
-  request.rtm_family = get_family(source);
-  NetlinkSocket(NETLINK_ROUTE)
-      .request_dump(RTM_GETROUTE, request, "list the routes", [&](const nlmsghdr& reply) {
-        const auto& header = *static_cast<const rtmsg*>(mnl_nlmsg_get_payload(&reply));
-        const NetlinkAttributes attributes = parse_attributes(reply, sizeof(header));
-        if (get_number(attributes, RTA_TABLE) != table ||
-            (header.rtm_flags & (RTM_F_CLONED | RTNH_F_DEAD)) != 0)
-          return;
-        uint8_t prefix[sizeof(Address)] = {};
-        if (const auto destination = attributes.find(RTA_DST); destination != attributes.end()) {
-          std::memcpy(prefix, mnl_attr_get_payload(destination->second),
-                      mnl_attr_get_payload_len(destination->second));
-        }
-        const bool is_ipv4 = source.is_ipv4();
-        const RouteKey key{(is_ipv4 ? 128U : 32U) + header.rtm_dst_len, is_ipv4,
-                           is_ipv4 ? Address::load_ipv4(prefix) : Address::load_ipv6(prefix)};
-        const Route route{header.rtm_type == RTN_UNICAST ? get_output_interface(attributes) : 0,
-                          get_number(attributes, RTA_PRIORITY)};
-        Route& best = routes.try_emplace(std::bit_cast<Key>(key), route).first->second;
-        if (route.metric < best.metric) best = route;
-        if (routes.size() > kMaxRouteCount) routes.erase(std::prev(routes.end()));
-      });
 }
 
 }  // namespace syntick::kernel

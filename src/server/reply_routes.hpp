@@ -12,25 +12,19 @@ namespace syntick::kernel {
 
 class ReplyRoutes {
  public:
+  using Key = std::array<uint32_t, sizeof(RouteKey) / sizeof(uint32_t)>;  // sorts by prefix length
+
   explicit ReplyRoutes(int route_map);
 
   // Readable when a route or a rule has changed.
   int get_descriptor() const { return notifications_.get_descriptor(); }
-  void update_routes(const ServiceSet& services);
+  void update_routes(const ServiceSet& services, const std::function<void()>& report_progress);
 
  private:
-  using Key = std::array<uint32_t, sizeof(RouteKey) / sizeof(uint32_t)>;  // sorts by prefix length
-  struct Route {
-    uint32_t interface_index;  // 0 if the destination is unreachable
-    uint32_t metric;
-  };
-
-  static void read_routes(const Address& source, std::map<Key, Route>& routes);
-
   int route_map_;
   NetlinkSocket notifications_;
   std::vector<Address> sources_;
-  std::map<Key, Route> routes_;
+  std::map<Key, uint32_t> routes_;  // to an interface index, or 0
 };
 
 }  // namespace syntick::kernel

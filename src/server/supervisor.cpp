@@ -9,8 +9,10 @@
 namespace syntick::kernel {
 namespace {
 
-constexpr int64_t kKeyPollIntervalNs = 10 * kNanosecondsPerMillisecond;
+constexpr int64_t kPollIntervalNs = 10 * kNanosecondsPerMillisecond;
 constexpr int64_t kCheckIntervalNs = 500 * kNanosecondsPerMillisecond;
+// In milliseconds. A ruleset or a routing table that changes all the time may take a tenth of a core.
+constexpr RateLimit kCheckTimeLimit{100, 20'000};
 
 }  // namespace
 
@@ -38,34 +40,44 @@ void Supervisor::set_config(std::shared_ptr<const ServiceConfig> config) {
   }
 }
 
+std::shared_ptr<const ServiceConfig> Supervisor::get_config() const {
+  const std::scoped_lock lock(mutex_);
+  return config_;
+}
+
 std::optional<std::string> Supervisor::get_problem() const {
   const std::scoped_lock lock(mutex_);
   return problem_;
 }
 
-// Until the node has keys the interface keeps what it has: stock Linux, or the previous program.
+// Until the node has keys and policies, the interface keeps what it has: stock Linux, or the previous
+// program.
 void Supervisor::run(WorkerContext& context) {
   bool is_attached = false;
+  TokenBucket check_time_bucket;
   while (context.continue_running()) {
     if (std::atomic_ref(programs_.get_state().is_detached).load() != 0) {
       log_info("detached from interface {}", interface_.name);
       return;
     }
     const LiveKeys& keys = key_reader_.get_live_keys(get_unix_time_ms());
-    if (!is_attached && keys.count == 0) {
-      context.wait_for_input(std::span<const int>(), kKeyPollIntervalNs);
+    const bool may_check = check_time_bucket.take_tokens(kCheckTimeLimit, get_boot_time_ms(), 0) ||
+                           get_config() != applied_config_;
+    if ((!is_attached && keys.count == 0) || !may_check) {
+      context.wait_for_input(std::span<const int>(), kPollIntervalNs);
       continue;
     }
-    const int64_t start_ns = get_monotonic_ns();
-    Problems problems = update_settings(keys);
-    const int64_t duration_ns = get_monotonic_ns() - start_ns;
-    if (!std::exchange(is_attached, true)) {
+    require_same_interface();
+    const int64_t start_ms = get_boot_time_ms();
+    Problems problems = update_settings(keys, context);
+    check_time_bucket.take_tokens(kCheckTimeLimit, start_ms, get_boot_time_ms() - start_ms);
+    if (has_policies_ && !std::exchange(is_attached, true)) {
       require_no_problems(check_mtu(interface_, keys));
       programs_.attach_steering();
       log_info("attached to interface {}", interface_.name);
     }
     try {
-      if (!programs_.keep_steering_first()) {
+      if (is_attached && !programs_.keep_steering_first()) {
         problems = {fmt::format("the tcx program was removed from interface {}; restart the process",
                                 interface_.name)};
       }
@@ -73,22 +85,26 @@ void Supervisor::run(WorkerContext& context) {
       problems.emplace_back(error.what());
     }
     publish_problems(problems);
-    // A ruleset or a routing table that changes all the time may take a tenth of a core.
-    context.wait_for_input(config_event_.get(), 9 * duration_ns);
+    // Merges a burst of changes. A failed check may also have left its notifications unread.
+    context.wait_for_input(std::span<const int>(), kPollIntervalNs);
     context.wait_for_input(
         std::array{inspector_.get_descriptor(), reply_routes_.get_descriptor(), config_event_.get()},
         kCheckIntervalNs);
   }
 }
 
+// All state ended with the old device, and loading the programs again needs a new process's capabilities.
+void Supervisor::require_same_interface() const {
+  const uint32_t index = if_nametoindex(interface_.name.c_str());
+  if (index == 0 || index == interface_.index) return;
+  throw std::runtime_error(fmt::format("interface {} was recreated; restart the process", interface_.name));
+}
+
 // If a check fails, the policies stay as they were: at first, Policy::kStock.
-Problems Supervisor::update_settings(const LiveKeys& keys) {
+Problems Supervisor::update_settings(const LiveKeys& keys, WorkerContext& context) {
   eventfd_t event_count = 0;
   eventfd_read(config_event_.get(), &event_count);
-  const std::shared_ptr<const ServiceConfig> config = [&] {
-    const std::scoped_lock lock(mutex_);
-    return config_;
-  }();
+  const std::shared_ptr<const ServiceConfig> config = get_config();
   bool has_changed = std::exchange(applied_config_, config) != config;
   if (has_changed) {
     for (uint32_t index = 0; index < kMaxServices; ++index) {
@@ -102,8 +118,9 @@ Problems Supervisor::update_settings(const LiveKeys& keys) {
   Problems problems;
   try {
     injector_.set_device_up();
-    reply_routes_.update_routes(config->services);
-    HostReport report = inspector_.inspect_host(config->services, keys);
+    const auto report_progress = [&] { static_cast<void>(context.continue_running()); };  // for the watchdog
+    reply_routes_.update_routes(config->services, report_progress);
+    HostReport report = inspector_.inspect_host(config->services, keys, report_progress);
     traffic_checks_.add_findings(config->services, !injector_.has_sibling(), report);
     for (const ServiceReport& service : report.services) {
       const bool is_raised = service.policy == Policy::kIssueUnderFlood && config->is_always_issuing;
@@ -111,6 +128,7 @@ Problems Supervisor::update_settings(const LiveKeys& keys) {
       has_changed |= std::exchange(settings_->policies[service.index], policy) != policy;
     }
     problems = report.list_all_problems();
+    has_policies_ = true;
   } catch (const std::system_error& error) {
     problems = {error.what()};
   }

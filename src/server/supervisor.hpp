@@ -31,7 +31,9 @@ class Supervisor {
   std::optional<std::string> get_problem() const;
 
  private:
-  Problems update_settings(const LiveKeys& keys);
+  std::shared_ptr<const ServiceConfig> get_config() const;
+  Problems update_settings(const LiveKeys& keys, WorkerContext& context);
+  void require_same_interface() const;
   void publish_problems(const Problems& problems);
 
   Interface interface_;
@@ -44,6 +46,7 @@ class Supervisor {
   FileDescriptor config_event_;
   std::unique_ptr<ServiceSettings> settings_ = std::make_unique<ServiceSettings>();
   std::shared_ptr<const ServiceConfig> applied_config_;
+  bool has_policies_ = false;  // the host's checks have succeeded once
 
   mutable std::mutex mutex_;
   std::shared_ptr<const ServiceConfig> config_;

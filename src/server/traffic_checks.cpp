@@ -1,15 +1,14 @@
 #include "server/traffic_checks.hpp"
 
 #include <fmt/core.h>
-#include <ifaddrs.h>
-#include <netinet/in.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/clock.hpp"
 #include "base/services.hpp"
-#include "base/system_call.hpp"
 #include "responder/classify.hpp"
+#include "server/routes.hpp"
 #include "server/tcp_sockets.hpp"
 
 namespace syntick::kernel {
@@ -22,23 +21,6 @@ constexpr int64_t kFailureLifetimeMs = 30'000;
 constexpr int64_t kSearchIntervalMs = 1500;
 // Listing the sockets is expensive, and needless for a service that sees this many packets between searches.
 constexpr uint64_t kBusyPacketCount = 1000;
-
-std::vector<Address> list_local_addresses() {
-  ifaddrs* first = nullptr;
-  check_system_call(getifaddrs(&first), "cannot list the host's addresses");
-  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(first, freeifaddrs);
-  std::vector<Address> addresses;
-  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
-    const auto* bytes = reinterpret_cast<const uint8_t*>(entry->ifa_addr);
-    if (bytes == nullptr) continue;
-    if (entry->ifa_addr->sa_family == AF_INET) {
-      addresses.push_back(Address::load_ipv4(bytes + offsetof(sockaddr_in, sin_addr)));
-    } else if (entry->ifa_addr->sa_family == AF_INET6) {
-      addresses.push_back(Address::load_ipv6(bytes + offsetof(sockaddr_in6, sin6_addr)));
-    }
-  }
-  return addresses;
-}
 
 }  // namespace
 

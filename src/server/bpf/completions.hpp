@@ -174,6 +174,7 @@ SYNTICK_BPF_FUNCTION int confirm_connection(__sk_buff* packet) {
   if (current.tag == Tag::kConfirmLinuxCookie) {
     count_linux_connection(context);
   } else if (record_completion(kOpened)) {
+    mark_flow_replied(packet);
     __sync_fetch_and_add(&context.state->accepted_count, 1);
     ++context.cpu_counts->cookie_connections;
     ++context.cpu_counts->services[current.service_index].accepted;
@@ -284,7 +285,8 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
       context.count(get_traffic_kind(current.segment.flags));
       context.count(Reason::kNotCompletion, context.count(Steering::kNotCompletion, 0));
       if (!update_keys(context)) return kPass;
-      if ((current.segment.flags & kRst) == 0) return kDrop;
+      // Masquerading may give another host's outgoing connection a service's port.
+      if ((current.segment.flags & kRst) == 0) return is_translated_flow(packet) ? kPass : kDrop;
       test_handshake_mark(kAbortMark, true);
       return kPass;  // its SYN or completion may be just ahead of it, on the way to TCP
     default:

@@ -1,4 +1,4 @@
-// Reads and expires netfilter's connection-tracking entries.
+// Reads and adjusts netfilter's connection-tracking entries.
 #pragma once
 
 #include <linux/netfilter/nf_conntrack_common.h>
@@ -21,6 +21,7 @@ __attribute__((section(".ksyms"))) nf_conn* bpf_skb_ct_lookup(__sk_buff* packet,
                                                               uint32_t tuple_size, bpf_ct_opts* options,
                                                               uint32_t options_size);
 __attribute__((section(".ksyms"))) int bpf_ct_change_timeout(nf_conn* entry, uint32_t timeout_ms);
+__attribute__((section(".ksyms"))) int bpf_ct_change_status(nf_conn* entry, uint32_t status);
 __attribute__((section(".ksyms"))) void bpf_ct_release(nf_conn* entry);
 }
 
@@ -46,6 +47,14 @@ SYNTICK_INLINE bool with_tracked_flow(__sk_buff* packet, auto use_entry) {
 SYNTICK_BPF_FUNCTION int expire_tracked_flow(__sk_buff* packet) {
   return with_tracked_flow(packet, [](nf_conn* entry) __attribute__((always_inline)) {
     return bpf_ct_change_timeout(entry, 0) == 0;
+  });
+}
+
+// Netfilter saw no SYN-ACK, so until the server's first segment it would take each of the client's for a new
+// connection, and charge it to the firewall's limits on those.
+SYNTICK_BPF_FUNCTION int mark_flow_replied(__sk_buff* packet) {
+  return with_tracked_flow(packet, [](nf_conn* entry) __attribute__((always_inline)) {
+    return bpf_ct_change_status(entry, SYNTICK_READ_KERNEL(entry->status) | IPS_SEEN_REPLY) == 0;
   });
 }
 

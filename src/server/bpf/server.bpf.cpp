@@ -11,8 +11,16 @@ SYNTICK_BPF_LICENSE;
 
 namespace {
 
-SYNTICK_INLINE bool is_for_this_interface(const __sk_buff* packet) {
+SYNTICK_INLINE bool has_tag(const __sk_buff* packet) {
+  return packet->tc_index - kTagBase <= static_cast<uint32_t>(Tag::kReplace);
+}
+
+SYNTICK_INLINE bool is_for_this_interface(__sk_buff* packet) {
   constexpr uint32_t kVlanIdMask = 0x0fff;
+  // A bridge or bond also receives for its members' addresses, but a redirect compares only its own.
+  if (packet->pkt_type == PACKET_OTHERHOST && has_tag(packet)) [[unlikely]] {
+    call_helper<BPF_FUNC_skb_change_type>(packet, PACKET_HOST);
+  }
   return packet->pkt_type == PACKET_HOST &&
          (!packet->vlan_present || (packet->vlan_tci & kVlanIdMask) == 0) &&
          (packet->protocol == __builtin_bswap16(kEtherTypeIpv4) ||
@@ -123,7 +131,7 @@ SYNTICK_INLINE int steer_packet(__sk_buff* packet) {
     return kPass;
   }
   current.tag = Tag::kNone;
-  if (packet->tc_index - kTagBase <= static_cast<uint32_t>(Tag::kReplace)) {
+  if (has_tag(packet)) {
     current.tag = static_cast<Tag>(packet->tc_index - kTagBase);
     packet->tc_index = 0;
   }

@@ -22,12 +22,13 @@ class ChainWalker {
     bool may_have_returned = false;
     for (const Rule& rule : chain->second) {
       for (const Effect& effect : examine_rule(rule)) {
-        const bool is_final =
-            effect.action == Action::kJump ? walk_chain(effect.detail) : effect.action == Action::kVerdict;
-        may_have_returned |= effect.action == Action::kReturn;
-        if (effect.match == Match::kAlways && (is_final || effect.action == Action::kReturn)) {
+        const bool is_call = effect.action == Action::kJump || effect.action == Action::kGoto;
+        const bool is_final = is_call ? walk_chain(effect.detail) : effect.action == Action::kVerdict;
+        const bool is_return =
+            effect.action == Action::kReturn || (effect.action == Action::kGoto && !is_final);
+        may_have_returned |= is_return;
+        if (effect.match == Match::kAlways && (is_final || is_return))
           return results_[name] = !may_have_returned;
-        }
       }
     }
     return false;

@@ -14,6 +14,8 @@ struct Findings {
   std::optional<std::string> translation_rule;
   std::optional<std::string> syn_proxy_rule;
   std::optional<std::string> untracking_rule;
+
+  bool operator==(const Findings&) const = default;
 };
 
 // Adds to `findings`. A condition that cannot be evaluated may match, so it errs towards a finding.

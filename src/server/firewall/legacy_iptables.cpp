@@ -86,7 +86,9 @@ std::vector<Effect> list_entry_effects(const uint8_t* entries, uint32_t offset, 
   const int verdict = view_bytes<int>(target.data);
   if (verdict < 0) return {{verdict == XT_RETURN ? Action::kReturn : Action::kVerdict, match}};
   if (static_cast<uint32_t>(verdict) == offset + entry.next_offset) return {};  // the rule only counts
-  return {{Action::kJump, match, std::to_string(verdict)}};
+  constexpr uint8_t kGotoFlag = std::is_same_v<Entry, ipt_entry> ? IPT_F_GOTO : IP6T_F_GOTO;
+  return {{(get_selector(entry).flags & kGotoFlag) != 0 ? Action::kGoto : Action::kJump, match,
+           std::to_string(verdict)}};
 }
 
 template <class Family>

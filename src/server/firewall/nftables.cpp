@@ -25,9 +25,10 @@ void dump_objects(uint16_t type, const std::function<void(const TableId&, Netlin
            mnl_attr_get_str(attributes[1])},
           attributes);
   };
-  NetlinkSocket(NETLINK_NETFILTER)
-      .request_dump(NFNL_SUBSYS_NFTABLES << 8 | type, nfgenmsg{family, NFNETLINK_V0, 0},
-                    "read the nftables ruleset", visit_reply, add_attributes);
+  NetlinkSocket socket(NETLINK_NETFILTER);
+  socket.allow_concurrent_changes();  // even a new set element is one, so a busy ruleset could never be read
+  socket.request_dump(NFNL_SUBSYS_NFTABLES << 8 | type, nfgenmsg{family, NFNETLINK_V0, 0},
+                      "read the nftables ruleset", visit_reply, add_attributes);
 }
 
 void decrement_key(Bytes& key) {

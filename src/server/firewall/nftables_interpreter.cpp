@@ -322,7 +322,8 @@ std::optional<Effect> parse_data_verdict(const nlattr* data) {
   if (verdict.empty()) return std::nullopt;
   const auto code = static_cast<int32_t>(parse_number(verdict[NFTA_VERDICT_CODE]));
   if (code == NFT_JUMP || code == NFT_GOTO) {
-    return Effect{Action::kJump, Match::kAlways, mnl_attr_get_str(verdict[NFTA_VERDICT_CHAIN])};
+    return Effect{code == NFT_JUMP ? Action::kJump : Action::kGoto, Match::kAlways,
+                  mnl_attr_get_str(verdict[NFTA_VERDICT_CHAIN])};
   }
   if (code == NFT_CONTINUE) return std::nullopt;
   return Effect{code == NFT_RETURN ? Action::kReturn : Action::kVerdict, Match::kAlways,

@@ -38,7 +38,8 @@ Match match_range(const Value& low, const Value& high, const Value& first, const
 enum class Action : uint8_t {
   kVerdict,    // accepts, drops or rejects
   kReturn,     // from the chain
-  kJump,       // or goes to another chain
+  kJump,       // to another chain
+  kGoto,       // the same, and then returns from this one
   kTranslate,  // sends the packet to another address, port or socket
   kSynProxy,
   kUntrack,
@@ -67,7 +68,8 @@ struct Table {
 
 using Ruleset = std::vector<Table>;
 
-// Both throw std::system_error. The first includes the rules of iptables-nft.
+// Both throw std::system_error. The first includes the rules of iptables-nft, and may mix those from before
+// and after a concurrent change.
 Ruleset read_nftables_rules();
 Ruleset read_legacy_iptables_rules();
 

@@ -75,6 +75,9 @@ NFTABLES_CASES = [
     (make_table(f"jump other; {SYN} drop", declarations="chain other { accept; }"), set()),
     (make_table(f"jump other; {SYN} drop",
                 declarations="chain other { ip saddr 198.18.0.1 return; accept; }"), IPV4),
+    (make_table(f"jump zone; {SYN} drop", declarations="chain audit { counter; }; "
+                "chain zone { ip saddr 198.18.0.1 goto audit; accept; }"), IPV4),
+    (make_table(f"goto audit; {SYN} drop", declarations="chain audit { counter; }"), set()),
     (make_table("ct state vmap { established : accept, new : jump other }",
                 declarations=f"chain other {{ {SYN} drop; }}"), ALL),
     (make_table("tcp dport vmap { 22 : jump other }", declarations=f"chain other {{ {SYN} drop; }}"), set()),
@@ -104,6 +107,8 @@ IPTABLES_CASES = [
       "-A INPUT -p tcp --syn -j DROP"], {RANGE_SERVICE}),
     (["-N other", "-A other -p tcp --syn -j DROP"], set()),
     (["-N other", "-A other -p tcp --syn -j DROP", "-A INPUT -j other"], IPV4),
+    (["-N audit", "-N zone", "-A zone -s 198.18.0.1 -g audit", "-A zone -j ACCEPT", "-A INPUT -j zone",
+      "-A INPUT -p tcp --syn -j DROP"], IPV4),
     (["-t nat -N ports", "-t nat -A PREROUTING -m addrtype --dst-type LOCAL -j ports",
       f"-t nat -A ports ! -i bridge0 -p tcp --dport {SERVICE_PORT} -j DNAT --to 198.18.9.1"], {SERVICE}),
 ]

@@ -1,0 +1,173 @@
+"""Hosts that limit connections, forward for others, route by policy, or change while the server runs."""
+
+import socket
+import subprocess
+import threading
+
+import pytest
+
+from harness.namespace import add_veth
+from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, check_echo, get_family
+from support.linux_clients import get_tcp_info, has_cookie
+from support.routed_host import (ALWAYS, AUTO, CLIENT_ADDRESSES, CONTAINER_SUBNET, SERVICE_ADDRESSES, STOCK,
+                                 also_in_guest, configure_subnet, get_subnet_addresses, load_ruleset,
+                                 without_cookies)
+from support.waiting import TIMEOUT_S, wait_until
+
+pytestmark = pytest.mark.root
+with_own_cookies = pytest.mark.parametrize("mode", [STOCK, ALWAYS])
+
+UPLINK_SUBNET = 5
+UPLINK_ROUTERS = get_subnet_addresses(UPLINK_SUBNET, 254)
+
+
+@also_in_guest
+def test_firewall_sees_one_new_packet_for_each_connection(testbed):
+    """Limits such as `ufw limit` count these packets, and reject the excess."""
+    load_ruleset(testbed.server, "table inet host { chain rules { type filter hook input priority 0; "
+                                 f"tcp dport {SERVICE_PORT} ct state new counter; }}; }}")
+    testbed.start_application()
+    testbed.start_syntick()
+    testbed.check_issuer([testbed.request_echo(service, size=5000) for service in SERVICES * 3])
+    assert f"packets {3 * len(SERVICES)} " in testbed.server.run_command("nft", "list", "ruleset")
+
+
+@without_cookies
+def test_masqueraded_connection_may_use_a_service_port(testbed):
+    remote_port = 9000
+    container = testbed.create_container()
+    load_ruleset(testbed.server, "table inet host { chain rules { type nat hook postrouting priority srcnat; "
+                                 "iifname containers masquerade; }; }")
+    testbed.start_application()
+    remote = testbed.start_application(namespace=testbed.clients, port=remote_port)
+    testbed.start_syntick()
+    for address in CLIENT_ADDRESSES:
+        with container.create_socket(get_family(address)) as client:
+            client.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            client.bind(("", SERVICE_PORT))
+            client.settimeout(TIMEOUT_S)
+            client.connect((address, remote_port))
+            check_echo(client)
+    assert remote.peers == [(address, SERVICE_PORT) for address in SERVICE_ADDRESSES]
+
+
+@pytest.mark.parametrize("mode", [AUTO])
+def test_address_that_the_host_forwards_is_stock_and_not_ready(testbed):
+    container = testbed.create_container()
+    addresses = get_subnet_addresses(CONTAINER_SUBNET)
+    services = (f"{addresses[0]}:{SERVICE_PORT}", f"[{addresses[1]}]:{SERVICE_PORT}")
+    testbed.gateway.run_ip(*(f"route add {address} via {next_hop}"
+                             for address, next_hop in zip(addresses, SERVICE_ADDRESSES)))
+    testbed.start_application()  # its wildcard address matches the services too
+    application = testbed.start_application(namespace=container)
+    node = testbed.start_server(services=services, wait_for_ready=False)
+    wait_until(lambda: str(node.get_status()["problems"]).count("does not have the address") == 2,
+               "a problem for each service")
+    for service in services:
+        testbed.request_echo(service)
+    assert len(application.peers) == len(services)
+
+    testbed.server.run_ip(*(f"route add local {address} dev lo" for address in addresses))
+    wait_until(node.is_ready, "readiness with local routes")
+
+
+def add_uplink(testbed, dropped_replies):
+    """A second link to the gateway, which drops the `dropped_replies` (IPv4, IPv6) of the first."""
+    add_veth(testbed.gateway, "uplink", testbed.server, "eth1")
+    configure_subnet(UPLINK_SUBNET, testbed.server, "eth1", testbed.gateway, "uplink", False)
+    rules = "; ".join(f"iifname {INTERFACE} {family} {match} drop"
+                      for family, match in zip(("ip", "ip6"), dropped_replies))
+    load_ruleset(testbed.gateway, "table inet ingress_filter { chain replies { "
+                                  f"type filter hook prerouting priority 0; {rules}; }}; }}")
+
+
+@with_own_cookies
+@pytest.mark.parametrize("route, rule", [("{client}", "from all"), ("default", "to {client}"),
+                                         ("default", "from {service}")])
+def test_replies_follow_routing_rules(testbed, route, rule):
+    add_uplink(testbed, [f"daddr {address}" for address in CLIENT_ADDRESSES])
+    testbed.start_application()
+    for family, client, service, router in zip("46", CLIENT_ADDRESSES, SERVICE_ADDRESSES, UPLINK_ROUTERS):
+        for command in (f"route add {route} via {router} table 5", f"rule add {rule} table 5"):
+            testbed.server.run_command("ip", f"-{family}",
+                                       *command.format(client=client, service=service).split())
+    testbed.start_syntick()
+    testbed.check_issuer([testbed.request_echo(service) for service in SERVICES])
+
+
+@with_own_cookies
+def test_services_whose_replies_take_different_uplinks_are_served(testbed):
+    addresses = ("192.0.2.2", "2001:db8::2")
+    services = (f"{addresses[0]}:{SERVICE_PORT}", f"[{addresses[1]}]:{SERVICE_PORT}")
+    add_uplink(testbed, [f"saddr {address}" for address in addresses])
+    testbed.server.add_addresses("lo", *addresses)
+    for family, address, next_hop, router in zip("46", addresses, SERVICE_ADDRESSES, UPLINK_ROUTERS):
+        testbed.gateway.run_ip(f"route add {address} via {next_hop}")
+        testbed.server.run_ip(f"route add default via {router} table 5")
+        testbed.server.run_command("ip", f"-{family}", "rule", "add", "from", address, "table", 5)
+    testbed.start_application()
+    testbed.start_syntick(*(f"--service={service}" for service in services))
+    for service in (*SERVICES, *services):
+        testbed.request_echo(service)
+
+
+@with_own_cookies
+def test_frames_for_the_address_of_a_bridge_port_open_connections(testbed):
+    mac_address = testbed.server.get_mac_address(INTERFACE)
+    testbed.server.run_ip(f"address flush dev {INTERFACE}",
+                          "link add bridge0 address 02:00:00:00:00:99 up type bridge",
+                          f"link set {INTERFACE} master bridge0")
+    testbed.gateway.run_ip(f"address flush dev {INTERFACE}", f"link set {INTERFACE} name bridge0")
+    testbed.configure_addresses("bridge0")
+    testbed.gateway.run_ip(*(f"neighbour replace {address} lladdr {mac_address} dev bridge0"
+                             for address in SERVICE_ADDRESSES))
+    testbed.start_application()
+    testbed.start_syntick(interface="bridge0")
+    for service in SERVICES:
+        client = testbed.connect(service, options=[(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 1)])
+        testbed.check_issuer([has_cookie(client)])
+        check_echo(client)
+        assert get_tcp_info(client).retransmission_count == 0
+
+
+@pytest.mark.parametrize("mode", ["filter"])
+def test_restarts_reset_nobody_while_a_ban_list_grows(testbed):
+    def add_bans():
+        while not is_stopping.wait(0.01):
+            address = addresses.pop()
+            testbed.server.run_command("nft", f"add element ip host banned {{ {address} }}")
+
+    addresses = [f"198.19.{index // 256}.{index % 256}" for index in range(1 << 16)]
+    rules = "".join(f"tcp dport {1000 + index} counter accept\n" for index in range(2000))
+    load_ruleset(testbed.server, "table ip host { set banned { type ipv4_addr; }\n"
+                                 f"chain rules {{ type filter hook input priority 0\n{rules}}}\n}}")
+    testbed.start_application()
+    testbed.start_syntick()
+    is_stopping = threading.Event()
+    thread = threading.Thread(target=add_bans)
+    thread.start()
+    try:
+        node = testbed.node
+        for _ in range(3):
+            node.process.kill()
+            node.process.wait()
+            node = testbed.start_server(wait_for_ready=False)
+            wait_until(lambda: testbed.request_echo(SERVICES[0]) and node.is_ready(), "readiness")
+            for _ in range(20):
+                testbed.request_echo(SERVICES[0])
+                assert node.get_status()["problems"] == []
+    finally:
+        is_stopping.set()
+        thread.join()
+
+
+def test_process_exits_for_a_restart_when_its_interface_is_recreated(host):
+    with subprocess.Popen(host.get_server_command(), stderr=subprocess.PIPE, text=True) as process:
+        try:
+            wait_until(host.is_attached, "the program")
+            host.server.run_ip(f"link delete {INTERFACE}")
+            add_veth(host.gateway, INTERFACE, host.server, INTERFACE)
+            assert "was recreated" in process.communicate(timeout=TIMEOUT_S)[1]
+            assert process.returncode == 1
+        finally:
+            process.kill()
