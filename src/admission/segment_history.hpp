@@ -19,7 +19,7 @@ inline constexpr uint32_t kHistoryTickMs = 64;
 
 struct Sighting {
   bool is_repeat;
-  // Its numbers first came in a bare ACK. That is how a handshake ends; a forgotten session begins with data.
+  // Its numbers have come in a bare ACK. That is how a handshake ends; a forgotten session begins with data.
   bool began_bare;
   // TCP sends any other segment at most twice before a reply: once, and as a loss probe. So this one starts
   // at the client's oldest unacknowledged byte, and is no later segment of a handshake.
@@ -51,7 +51,8 @@ SYNTICK_INLINE Sighting record_sighting(HistoryEntry* table, const SipKey& hash_
   const auto fingerprint = static_cast<uint32_t>(hash >> 48);
   HistoryEntry entry = table[hash % kHistorySize];
   const bool is_repeat = entry.fingerprint == fingerprint;
-  if (!is_repeat) entry = {fingerprint, tick, 0, is_bare_ack(segment)};
+  if (!is_repeat) entry = {fingerprint, tick, 0, 0};
+  if (is_bare_ack(segment)) entry.began_bare = 1;  // also if its data overtook it
   if (!is_bare_ack(segment) && entry.data_count < kMaxDataCount) ++entry.data_count;
   table[hash % kHistorySize] = entry;
 

@@ -216,11 +216,13 @@ def test_old_key_ends_with_its_window_when_the_process_is_killed_during_a_rotati
 
 @pytest.mark.parametrize("mode", ["filter"])
 @pytest.mark.parametrize("has_old_key", [True, False], ids=["emergency_rotation", "restart_without_keyring"])
-def test_client_is_not_reset_while_the_server_lacks_the_key_for_seconds(testbed, keyring_path, has_old_key):
+def test_client_is_not_reset_while_the_server_lacks_the_key_for_seconds(
+        relayed_testbed, keyring_path, has_old_key):
     """Two new keyrings with one fleet id are what an emergency rotation leaves on two nodes."""
     def install_keyring():
         shutil.copy(new_path, keyring_path.with_suffix(".new")).replace(keyring_path)
 
+    testbed = relayed_testbed
     new_path = keyring_path.with_name("new.toml")
     fleet_id = tomllib.loads(keyring_path.read_text())["fleet_id"]
     run_syntick("keys", "init", "--keyring", new_path, "--fleet-id", fleet_id, "--generation", 2)
@@ -231,6 +233,8 @@ def test_client_is_not_reset_while_the_server_lacks_the_key_for_seconds(testbed,
     if not has_old_key:
         node.stop()
         keyring_path.unlink()
+        # Half of the clients' data overtakes their bare ACK.
+        testbed.relay.rule = lambda segment: 0.02 * (segment.is_bare_ack and segment.client_port & 2 != 0)
         testbed.start_server(wait_for_ready=False)
     threading.Timer(2, install_keyring).start()
     with ClientStream(testbed.request_echo, 200) as clients:
