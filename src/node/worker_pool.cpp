@@ -3,9 +3,20 @@
 #include <pthread.h>
 #include <sys/eventfd.h>
 
+#include <cstring>
+
 #include "base/system_call.hpp"
 
 namespace syntick {
+namespace {
+
+// The deepest calls run only under overload, which is when a worker has no time for page faults.
+__attribute__((noinline)) void prefault_stack() {
+  char pages[256 * 1024];
+  explicit_bzero(pages, sizeof(pages));
+}
+
+}  // namespace
 
 constexpr size_t kMaxThreadNameLength = 15;
 
@@ -53,6 +64,7 @@ std::optional<std::string> WorkerPool::find_stalled_worker() const {
 }
 
 void WorkerPool::run_worker_thread(Worker& worker) {
+  prefault_stack();
   pthread_setname_np(pthread_self(), worker.name.substr(0, kMaxThreadNameLength).c_str());
   try {
     worker.run(worker.context);
