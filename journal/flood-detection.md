@@ -14,7 +14,7 @@ Three of four 250 ms intervals must exceed the threshold, so the burst of a few 
 The price of the slack is that a SYN flood under half of the real connection rate goes unnamed; it is harmless too.
 
 A lab run with 12 simulated servers, 200,000 sessions, 30,000 connections/s, a storm of 300,000/s, an insertion and a removal wrote no
-flood line. In a run that overloaded the machine until handshakes took 9 s, the servers did name SYN and ACK floods: to a node, SYNs
+flood line, nor did one with 30 servers and 4 M sessions at 400,000 requests/s. In a run that overloaded the machine until handshakes took 9 s, the servers did name SYN and ACK floods: to a node, SYNs
 that do not complete for seconds are one. The threshold is per node, so 100,000 ACK/s over 60 servers goes unnamed.
 
 A filter cannot name an ACK flood. Counting flows that it sees for the first time would work in a steady state, but at insertion

@@ -36,6 +36,11 @@ Parsing into a second daemon object would need every daemon to copy settings bet
 reloadable, `OptionSet` changes its target on the main thread and undoes all changes if anything throws. A change to any other
 key refuses the whole file: applying half of it would leave a node in a state that no file describes.
 
+## Worker stacks
+
+The billion-SYN memory test failed in two of three runs, by 4 and 12 KiB. I suspected the flood monitor's heap; `smaps` showed up to
+60 KiB of anonymous memory appearing at once. It went away, in 8 of 8 runs, when each worker touched its stack at its start.
+
 ## Capabilities
 
 `capset` acts on one thread. libpsx extends it to all, but in Debian 12 only to threads created through a linker wrapper, which
