@@ -112,3 +112,21 @@ the 27 zeros; scalar code decodes the rare matches.
 - SYNs behind IPv4 options or IPv6 extension headers take the general parser, at about 100 ns. Loading their TCP headers
   into lanes would need more readable bytes after every packet.
 - AVX2 spends 5% in its gather and, having no rotation, a third in the hash.
+
+## IP options, service ranges and cookie revision 2
+
+A SYN with IP options or extension headers took the scalar code, at 108 ns. Lanes read fixed offsets, and a second set of
+kernels for each header length would not fit the instruction cache. Such a packet is now copied without them, and the IP checksum
+absorbs what was removed, so that lanes still verify it: 47 ns with random lengths (`with_ip_options` in `bench/run core`). A first
+version, with the general IP parser and variable-length copies, took 67 ns.
+
+Three features together had made ordinary SYNs 14 to 27% slower, and none showed alone on a busy host. Separate processes
+were too noisy to compare, so the builds were loaded as shared libraries into one process and alternated every 150 us.
+
+| Change | Cost at first | Fix |
+|---|---|---|
+| Cookie revision 2 without a branch | 4 to 6% | One branch for each vector, taken only if it has a rare scale: 1 to 2%. Lanes of the other address family first took it by accident. |
+| A service lookup for each vector | 4 to 19% | Compare with the previous service, and call the lookup last, when no vector register is live. |
+| Storing each packet's flags and service, and more flag checks | 3 to 6% | Counts of the gather in registers. |
+
+What remains is 6 to 9% with AVX-512, about 0.7 ns, and nothing with AVX2.

@@ -57,6 +57,10 @@ up to 6% late, and 70% of clients limited to two tries.
 | 2 | 77.5% | 98.6% | 77.6% |
 | 10 | 21.4% | | 21.5% |
 
+With real processes on a busy host, a cap of 100,000/s, 3,000 unknown players per second who all have two tries, and 0.1% loss each way,
+three runs gave 99.66%, 99.88% and 99.91% at 1.3 times the cap, and 96.6%, 96.8% and 97.5% at twice. Most seconds were at 99.9%
+and 98%; the rest had stalls that lost part of the budget. The previous token bucket gave 94.1% and 74.8%.
+
 | Decision | Why |
 |---|---|
 | Its own hash, not the cookie | The cookie is free on lanes, but changes with the slot between 1.4% of retransmissions, is visible to the attacker, and costs the XDP program most of an answer. |

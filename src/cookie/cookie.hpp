@@ -111,21 +111,35 @@ SYNTICK_INLINE uint64_t hash_flow(const SipKey& key, const Flow& flow, uint32_t 
                         : hash_identity(key, get_identity<false>(flow, client_sequence));
 }
 
+// Replaces the unscaled profile where `is_exact` is 0, and returns the timestamp's tag.
+template <class Lanes, class Word>
+SYNTICK_INLINE Word refine_profile(const SynOffer<Word>& offer, Word table_index, Word is_exact,
+                                   Word& profile_index, Word& mss) {
+  Word scaled_index = Lanes::look_up(kScaledProfiles.values, table_index);
+  scaled_index = offer.has_timestamps != 0 ? scaled_index % kProfileCount : scaled_index;
+  profile_index = is_exact != 0 ? profile_index : scaled_index < kProfileCount ? scaled_index : profile_index;
+  mss = profile_index == kAnyScaleProfile ? get_min(mss, broadcast<Word>(kAnyScaleMaxMss)) : mss;
+  const Word refinement =
+      offer.sack_permitted != 0 ? offer.window_scale + (1 + kRefinementSack) : offer.window_scale + 1;
+  return is_exact != 0 ? Word{} : refinement << kRefinementCopyShift | refinement;
+}
+
 template <class Lanes, class Word>
 SYNTICK_INLINE Cookie<Word> encode_cookie(Word hash_low, Word hash_high, const SynOffer<Word>& offer,
                                           uint32_t server_mss) {
   Word mss = get_min(offer.mss, broadcast<Word>(server_mss));
-  const ProfileChoice<Word> profile =
-      select_profile<Lanes>(mss, offer.window_scale, offer.sack_permitted, offer.has_timestamps);
-  mss = profile.index == kAnyScaleProfile ? get_min(mss, broadcast<Word>(kAnyScaleMaxMss)) : mss;
-  const Word exact_options =
-      offer.sack_permitted != 0 ? offer.window_scale + (1 + kRefinementSack) : offer.window_scale + 1;
-  const Word tag = profile.is_inexact != 0 ? exact_options << kRefinementCopyShift | exact_options : Word{};
+  const Word table_index = ProfileTable::get_index(mss, offer.window_scale, offer.sack_permitted);
+  Word profile_index = Lanes::look_up(kExactProfiles.values, table_index);
+  const Word is_exact =
+      offer.window_scale >= kNoWindowScale ? offer.window_scale : profile_index / kFirstScaledProfile;
+  Word tag{};
+  if (Lanes::find_zeros(is_exact) != 0)
+    tag = refine_profile<Lanes>(offer, table_index, is_exact, profile_index, mss);
   // A SYN requests ECN with ECE and CWR, and only the timestamp has a bit to remember it.
   const Word has_ecn = offer.has_timestamps != 0 ? offer.tcp_flags >> 6 & offer.tcp_flags >> 7 & 1 : Word{};
-  return {.sequence = hash_low ^ profile.index << kSequenceTagBits,
+  return {.sequence = hash_low ^ profile_index << kSequenceTagBits,
           .timestamp = hash_high ^ (mss << kTimestampMssShift | has_ecn << kTimestampTagBits | tag),
-          .profile_index = profile.index,
+          .profile_index = profile_index,
           .has_ecn = has_ecn};
 }
 

@@ -60,6 +60,19 @@ inline constexpr uint32_t kAnyScaleProfile = 30;
 // zero echo, a server needs a timestamp that is not before any of them.
 inline constexpr uint32_t kAnyScaleMaxMss = 1535;
 
+// The last profile with the client's SACK, a floor up to `mss`, and the client's scale or none.
+constexpr uint32_t find_exact_profile(uint32_t mss, uint32_t window_scale, bool sack_permitted) {
+  uint32_t selected = 0;
+  for (uint32_t index = 0; index < kProfileCount; ++index) {
+    const Profile& profile = kProfiles[index];
+    if (index != kAnyScaleProfile && profile.mss_floor <= mss && profile.sack_permitted == sack_permitted &&
+        (profile.window_scale == kNoWindowScale || profile.window_scale == window_scale)) {
+      selected = index;
+    }
+  }
+  return selected;
+}
+
 // The scaled profile that is closest to an offer without overstating it: the highest scale, then floor.
 constexpr uint32_t find_scaled_profile(uint32_t mss, uint32_t window_scale, bool sack_permitted) {
   uint32_t selected = kAnyScaleProfile;
@@ -73,62 +86,48 @@ constexpr uint32_t find_scaled_profile(uint32_t mss, uint32_t window_scale, bool
   return selected;
 }
 
-// find_scaled_profile() for every input. A row is a window scale with SACK, and the last row is for clients
+// A function of an offer, for every input. A row is a window scale with SACK, and the last row is for clients
 // without SACK. A column is a step of 4 in the MSS, which separates all floors.
 struct ProfileTable {
   static constexpr uint32_t kFirstMss = 1216;
   static constexpr uint32_t kColumnCount = 64;
-  static constexpr uint32_t kNoSackRow = kNoWindowScale;
+  static constexpr uint32_t kNoSackRow = kNoWindowScale + 1;
   static constexpr uint32_t kSize = (kNoSackRow + 1) * kColumnCount;
-
-  // Flags of an entry, above its profile index.
-  static constexpr uint32_t kIsInexact = kProfileCount;
-  // A scale that is understated by more than 2 gains little over no scaling (journal/cookie-layout.md).
-  static constexpr uint32_t kNeedsTimestamps = 2 * kProfileCount;
 
   // A plain struct: clang writes invalid BTF for a global whose type has static or function members.
   struct Entries {
-    alignas(64) uint8_t values[kSize];
-    uint8_t padding[3];  // a gather loads four bytes
+    alignas(64) uint8_t values[kSize + 64];  // vector code reads past the last entry
   };
 
-  static constexpr Entries make_entries() {
+  static constexpr Entries make_entries(uint32_t (*get_value)(uint32_t, uint32_t, bool)) {
     Entries entries{};
     for (uint32_t index = 0; index < kSize; ++index) {
       const uint32_t row = index / kColumnCount;
-      uint32_t value = find_scaled_profile(kFirstMss + index % kColumnCount * 4, row, row != kNoSackRow);
-      const uint32_t shortfall = row - kProfiles[value].window_scale;
-      if (value == kAnyScaleProfile || shortfall > 2) value |= kIsInexact | kNeedsTimestamps;
-      entries.values[index] = static_cast<uint8_t>(shortfall == 0 ? value : value | kIsInexact);
+      entries.values[index] =
+          static_cast<uint8_t>(get_value(kFirstMss + index % kColumnCount * 4, row, row != kNoSackRow));
     }
     return entries;
   }
+
+  template <class Word>
+  static SYNTICK_INLINE Word get_index(Word mss, Word window_scale, Word sack_permitted) {
+    const Word row = sack_permitted != 0 ? get_min(window_scale, broadcast<Word>(uint32_t{kNoWindowScale}))
+                                         : broadcast<Word>(kNoSackRow);
+    const Word step = (get_max(mss, broadcast<Word>(kFirstMss)) - kFirstMss) >> 2;
+    return row * kColumnCount + get_min(step, broadcast<Word>(kColumnCount - 1));
+  }
 };
-inline constexpr ProfileTable::Entries kProfileTable = ProfileTable::make_entries();
 
-template <class Word>
-struct ProfileChoice {
-  Word index;
-  Word is_inexact;  // nonzero if the profile understates the window scale or SACK
-};
+inline constexpr ProfileTable::Entries kExactProfiles = ProfileTable::make_entries(find_exact_profile);
 
-template <class Lanes, class Word>
-SYNTICK_INLINE ProfileChoice<Word> select_profile(Word mss, Word window_scale, Word sack_permitted,
-                                                  Word has_timestamps) {
-  constexpr uint32_t kFloorCount = kFirstScaledProfile / 2;
-  Word unscaled = sack_permitted != 0 ? broadcast<Word>(kFloorCount) : Word{};
-  SYNTICK_UNROLL
-  for (uint32_t index = 1; index < kFloorCount; ++index)
-    unscaled = mss >= kProfiles[index].mss_floor ? unscaled + 1 : unscaled;
-
-  const Word no_sack_row = broadcast<Word>(ProfileTable::kNoSackRow);
-  const Word row = sack_permitted != 0 ? get_min(window_scale, no_sack_row) : no_sack_row;
-  const Word step = (get_max(mss, broadcast<Word>(ProfileTable::kFirstMss)) - ProfileTable::kFirstMss) >> 2;
-  const Word column = get_min(step, broadcast<Word>(ProfileTable::kColumnCount - 1));
-  Word entry = Lanes::look_up(kProfileTable.values, row * ProfileTable::kColumnCount + column);
-  entry = has_timestamps != 0 ? entry : entry >= ProfileTable::kNeedsTimestamps ? unscaled : entry;
-  entry = window_scale >= kNoWindowScale ? unscaled : entry;
-  return {.index = entry % kProfileCount, .is_inexact = entry & ProfileTable::kIsInexact};
-}
+// Has kProfileCount added where only a timestamp echo makes the profile better than no scaling: a scale that
+// is understated by more than 2 gains little (journal/cookie-layout.md).
+inline constexpr ProfileTable::Entries kScaledProfiles =
+    ProfileTable::make_entries([](uint32_t mss, uint32_t window_scale, bool sack_permitted) {
+      const uint32_t index = find_scaled_profile(mss, window_scale, sack_permitted);
+      const bool needs_timestamps =
+          index == kAnyScaleProfile || window_scale - kProfiles[index].window_scale > 2;
+      return needs_timestamps ? index + kProfileCount : index;
+    });
 
 }  // namespace syntick

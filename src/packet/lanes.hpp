@@ -11,6 +11,8 @@ struct ScalarLanes {
   using Word = uint32_t;
 
   static SYNTICK_INLINE Word swap_bytes(Word word) { return __builtin_bswap32(word); }
+  // One bit for each lane.
+  static SYNTICK_INLINE uint32_t find_zeros(Word word) { return word == 0 ? 1 : 0; }
   static SYNTICK_INLINE Word look_up(const uint8_t* table, Word index) { return table[index]; }
 };
 

@@ -54,14 +54,21 @@ void classify_sources(ProvenSources& sources, const IndexList& syns, const Batch
 // Returns how many of `syns` stay answered.
 uint32_t select_in_class(ReplyShares& shares, QueueShedState& queue, const Selection selection,
                          uint64_t now_ns, const IndexList& syns, BatchResult& result) {
+  // A pass of its own, so that the hashes do not wait for stores whose addresses depend on earlier hashes.
+  uint32_t draws[kMaxBatchSize];
+  const uint32_t syn_count = syns.count;
+  for (uint32_t position = 0; position < syn_count; ++position) {
+    const ReplyView reply(result.replies[syns.indexes[position]]);
+    draws[position] =
+        shares.draw_syn(queue, selection, reply.get_client(), reply.load_tcp_word(0), reply.load_tcp_word(2));
+  }
   uint16_t selected[kMaxBatchSize];
   uint16_t unselected[kMaxBatchSize];
   uint32_t selected_count = 0;
   uint32_t unselected_count = 0;
-  for (const uint16_t index : std::span(syns.indexes, syns.count)) {
-    const ReplyView reply(result.replies[index]);
-    const uint32_t draw =
-        shares.draw_syn(queue, selection, reply.get_client(), reply.load_tcp_word(0), reply.load_tcp_word(2));
+  for (uint32_t position = 0; position < syn_count; ++position) {
+    const uint16_t index = syns.indexes[position];
+    const uint32_t draw = draws[position];
     result.outcomes[index] = Outcome::kShed;
     selected[selected_count] = unselected[unselected_count] = index;
     selected_count += draw < selection.share;

@@ -62,9 +62,9 @@ struct PacketList {
   uint16_t indexes[kMaxBatchSize];
   uint32_t count = 0;
 
-  void add_packet(PacketView packet, uint32_t index) {
-    packets[count] = packet;
-    indexes[count++] = static_cast<uint16_t>(index);
+  void set_packet(uint32_t position, PacketView packet, uint32_t index) {
+    packets[position] = packet;
+    indexes[position] = static_cast<uint16_t>(index);
   }
 
   // `output` is a copy, which the byte stores cannot alias.
@@ -159,11 +159,21 @@ void run_kernels(const LaneKernels& kernels, const LaneJob& job) {
 
   StrippedPackets stripped;
   PacketList lists[2];  // indexed by is_ipv4
+  PacketList& minority = lists[!is_mostly_ipv4];
+  PacketList& majority = lists[is_mostly_ipv4];
+  uint32_t minority_count = 0;  // in a register
+  uint32_t majority_count = 0;
   visit_outcomes(job.outcomes, job.count, kUndecided, [&, all = job.packets](uint32_t index) {
     const bool is_ipv4 = !is_ipv6_packet(all[index]);
     const PacketView packet = stripped.strip_packet(all[index], is_ipv4);
-    if (is_ipv4 != is_mostly_ipv4 || packet.data != all[index].data) lists[is_ipv4].add_packet(packet, index);
+    if (is_ipv4 != is_mostly_ipv4) {
+      minority.set_packet(minority_count++, packet, index);
+    } else if (packet.data != all[index].data) {
+      majority.set_packet(majority_count++, packet, index);
+    }
   });
+  minority.count = minority_count;
+  majority.count = majority_count;
   for (const bool is_ipv4 : {false, true}) {
     const PacketList& list = lists[is_ipv4];
     if (list.count < kMinLanePackets) continue;

@@ -10,36 +10,14 @@ namespace {
 
 constexpr int kSampleCount = 100'000;
 
-// The last profile with the client's SACK and either its scale or none, which is revision 1's whole rule.
-uint32_t find_exact_or_unscaled_profile(uint32_t mss, uint32_t scale, bool sack_permitted) {
-  uint32_t selected = 0;
-  for (uint32_t index = 0; index < kAnyScaleProfile; ++index) {
-    const Profile& profile = kProfiles[index];
-    if (profile.mss_floor <= mss && profile.sack_permitted == sack_permitted &&
-        (profile.window_scale == kNoWindowScale || profile.window_scale == scale)) {
-      selected = index;
-    }
-  }
-  return selected;
-}
-
-TEST(Profile, DiffersFromRevision1OnlyWhereThatDeclinedTheScale) {
+TEST(Profile, TablesAgreeWithTheListForEveryInput) {
   for (uint32_t mss = kMinMssIpv4; mss <= kMaxFleetMss; ++mss) {
-    for (uint32_t bits = 0; bits < 1024; ++bits) {
-      const uint32_t scale = bits >> 2;
-      const uint32_t sack = bits & 1;
-      const uint32_t has_timestamps = bits & 2;
-      const auto choice = select_profile<ScalarLanes>(mss, scale, sack, has_timestamps);
-      const uint32_t earlier_index = find_exact_or_unscaled_profile(mss, scale, sack != 0);
-      const uint32_t scaled_index = find_scaled_profile(mss, scale, sack != 0);
-      const bool is_close =
-          scaled_index != kAnyScaleProfile && scale - kProfiles[scaled_index].window_scale <= 2;
-      if (earlier_index < kFirstScaledProfile && scale < kNoWindowScale &&
-          (has_timestamps != 0 || is_close)) {
-        ASSERT_EQ(choice.index, scaled_index);
-      } else {
-        ASSERT_EQ(choice.index, earlier_index);
-        ASSERT_EQ(choice.is_inexact, 0U);
+    for (uint32_t scale = 0; scale < 256; ++scale) {
+      for (const uint32_t sack : {0U, 1U}) {
+        const uint32_t index = ProfileTable::get_index(mss, scale, sack);
+        ASSERT_EQ(kExactProfiles.values[index], find_exact_profile(mss, scale, sack != 0));
+        if (scale >= kNoWindowScale) continue;
+        ASSERT_EQ(kScaledProfiles.values[index] % kProfileCount, find_scaled_profile(mss, scale, sack != 0));
       }
     }
   }

@@ -8,6 +8,14 @@
 
 namespace syntick {
 
+// The service of the latest packet that was looked up. While a batch's packets go to it, they need no lookup.
+struct ExpectedService {
+  Address address{};
+  uint32_t first_port = 1 << 16;  // matches no packet
+  uint32_t port_span = 0;
+  uint32_t index = 0;
+};
+
 template <class Lanes, bool kIsIpv4>
 class Group {
  public:
@@ -49,16 +57,29 @@ class Group {
            kAllLanes;
   }
 
-  SYNTICK_INLINE void read_packets(const PacketView* packets, const ServiceSet& services) {
+  static SYNTICK_INLINE void expect_service(PacketView packet, const ServiceSet& services,
+                                            ExpectedService& expected) {
+    const uint32_t index = find_service(packet, services);
+    if (index == kMaxServices) return;
+    const Service& service = services.services[index];
+    expected = {service.address, service.first_port, uint32_t{service.last_port} - service.first_port, index};
+  }
+
+  SYNTICK_INLINE void read_packets(const PacketView* packets, const ServiceSet& services,
+                                   ExpectedService& expected) {
     Word words[32];
     load_words<Lanes>(packets, 0, words);
     if constexpr (!kIsIpv4) load_words<Lanes>(packets, 16, words);
     const Word header_size = words[kTcpIndex + 3] >> 2 & 0x3c;
     const Word tcp_size = kIsIpv4 ? (Lanes::swap_bytes(words[0]) & 0xffff) - kIpv4HeaderSize
                                   : Lanes::swap_bytes(words[1]) >> 16;
-    Word errors = check_sizes(header_size, tcp_size, Lanes::load_sizes(packets)) | check_ip_header(words);
-    errors |= check_source(packets, words + kAddressIndex, errors, services) |
-              find_services(packets, words, errors, services);
+    const Word errors = check_sizes(header_size, tcp_size, Lanes::load_sizes(packets)) |
+                        check_ip_header(words) | check_source(words + kAddressIndex);
+    const uint32_t valid_lanes = Lanes::find_zeros(errors);
+    const uint32_t unexpected_lanes = valid_lanes & ~Lanes::find_zeros(compare_destination(words, expected));
+    const uint32_t suspect_lanes =
+        valid_lanes & Lanes::find_zeros(compare_source(words + kAddressIndex, services));
+    service_index = broadcast<Word>(expected.index);
     option_word_count = errors == 0 ? (header_size - kTcpHeaderSize) >> 2 : Word{};
 
     WordSum<Word> sum;
@@ -85,14 +106,19 @@ class Group {
     outcome = flags == kSyn ? to_word(Outcome::kSynAnswered) : to_word(Outcome::kSegment);
     outcome = sum.finish_checksum() != 0 ? to_word(Outcome::kBadChecksum) : outcome;
     outcome = flags == (kSyn | kAck) ? to_word(Outcome::kSynAck) : outcome;
-    const Word usable_flags =
-        (flags & kSyn) != 0 ? ((flags & (kRst | kFin)) != 0 ? Word{} : flags) : flags & ~uint32_t{kFin};
-    outcome = usable_flags == 0 ? to_word(Outcome::kBadFlags) : outcome;
+    outcome = (broadcast<Word>(kBadFlagValues) >> flags & 1) != 0 ? to_word(Outcome::kBadFlags) : outcome;
     outcome = errors != 0 ? to_word(kUndecided) : outcome;
+    if ((unexpected_lanes | suspect_lanes) != 0) [[unlikely]]
+      look_up_endpoints(packets, services, unexpected_lanes, suspect_lanes, expected);
   }
 
  private:
   static constexpr uint32_t kAllLanes = (1U << Lanes::kCount) - 1;
+  // Bit n is set if the flags n have none of SYN, ACK and RST, or SYN with FIN or RST.
+  static constexpr uint32_t kBadFlagValues = [] {
+    const uint32_t with_syn = 1U << (kSyn | kFin) | 1U << (kSyn | kRst) | 1U << (kSyn | kFin | kRst);
+    return 1U << 0 | 1U << kFin | with_syn | with_syn << kAck;
+  }();
   static constexpr int kMaxOptionWords = kMaxTcpOptionsSize / 4;
   static constexpr int kUsualOptionWords = 6;  // real clients send no more
   static constexpr int kAddressWords = Identity::kAddressWords;
@@ -135,50 +161,56 @@ class Group {
     return kIsIpv4 ? Address::load_ipv4(address) : Address::load_ipv6(address);
   }
 
-  static SYNTICK_INLINE ServiceMatch find_service(PacketView packet, const ServiceSet& services) {
-    return services.find_service(load_address(packet, kAddressIndex + kAddressWords),
-                                 load_be16(packet.data + 4 * kTcpIndex + 2));
+  // kMaxServices for none. An IPv4-mapped destination must not match an IPv4 service.
+  static SYNTICK_INLINE uint32_t find_service(PacketView packet, const ServiceSet& services) {
+    const Address destination = load_address(packet, kAddressIndex + kAddressWords);
+    const ServiceMatch match = services.find_service(destination, load_be16(packet.data + 4 * kTcpIndex + 2));
+    return match.is_service && destination.is_ipv4() == kIsIpv4 ? match.index : kMaxServices;
   }
 
-  // kMaxServices for no service. Not inlined, or the compiler spills every packet pointer on the usual path.
-  __attribute__((noinline)) static Word find_each_service(const PacketView* packets,
-                                                          const ServiceSet& services) {
-    uint32_t results[Lanes::kCount];
-    for (uint32_t lane = 0; lane < Lanes::kCount; ++lane) {
-      const ServiceMatch match = find_service(packets[lane], services);
-      results[lane] = match.is_service ? match.index : kMaxServices;
+  // Called last and not inlined, or the compiler spills the packets' words and pointers on the usual path.
+  __attribute__((noinline)) void look_up_endpoints(const PacketView* packets, const ServiceSet& services,
+                                                   uint32_t unexpected_lanes, uint32_t suspect_lanes,
+                                                   ExpectedService& expected) {
+    if (unexpected_lanes != 0) {
+      uint32_t indexes[Lanes::kCount];
+      for (uint32_t lane = 0; lane < Lanes::kCount; ++lane)
+        indexes[lane] = find_service(packets[lane], services);
+      service_index = __builtin_bit_cast(Word, indexes) % kMaxServices;
+      outcome = __builtin_bit_cast(Word, indexes) == kMaxServices ? to_word(kUndecided) : outcome;
+      expect_service(packets[__builtin_ctz(unexpected_lanes)], services, expected);
     }
-    return __builtin_bit_cast(Word, results);
+    for (; suspect_lanes != 0; suspect_lanes &= suspect_lanes - 1) {
+      const int lane = __builtin_ctz(suspect_lanes);
+      if (services.contains_address(load_address(packets[lane], kAddressIndex)))
+        outcome[lane] = static_cast<uint32_t>(kUndecided);
+    }
   }
 
-  // Sets `service_index`. Returns zero for a packet to a service; lanes with `errors` may get either result.
-  // One lookup serves the whole vector while its packets go to one service.
-  SYNTICK_INLINE Word find_services(const PacketView* packets, const Word* words, Word errors,
-                                    const ServiceSet& services) {
-    const Word* destination = words + kAddressIndex + kAddressWords;
-    // An IPv4-mapped destination must not match an IPv4 service.
-    const Word is_mapped = kIsIpv4 ? Word{} : destination[0] == 0 ? broadcast<Word>(1U) : Word{};
-    const uint32_t lanes = Lanes::find_zeros(errors);
-    const ServiceMatch first =
-        find_service(packets[__builtin_ctz(lanes | 1U << (Lanes::kCount - 1))], services);
-    const Service& service = services.services[first.index];
-    const Word port_offset = (Lanes::swap_bytes(words[kTcpIndex]) & 0xffff) - uint32_t{service.first_port};
-    Word difference =
-        get_min(port_offset, broadcast<Word>(uint32_t{service.last_port} - service.first_port)) ^ port_offset;
+  // Zero for a packet to the expected service.
+  static SYNTICK_INLINE Word compare_destination(const Word* words, const ExpectedService& expected) {
+    const Word port_offset = (Lanes::swap_bytes(words[kTcpIndex]) & 0xffff) - expected.first_port;
+    Word difference = get_min(port_offset, broadcast<Word>(expected.port_span)) ^ port_offset;
     SYNTICK_UNROLL
     for (int index = 0; index < kAddressWords; ++index)
-      difference |= destination[index] ^ service.address.words[4 - kAddressWords + index];
-    service_index = broadcast<Word>(uint32_t{first.index});
-    if (lanes == 0 || (first.is_service && (lanes & ~Lanes::find_zeros(difference)) == 0)) return is_mapped;
-
-    const Word results = find_each_service(packets, services);
-    service_index = results % kMaxServices;
-    return results / kMaxServices | is_mapped;
+      difference |=
+          words[kAddressIndex + kAddressWords + index] ^ expected.address.words[4 - kAddressWords + index];
+    return difference;
   }
 
-  // Zero for an address that is certainly a valid source.
-  static SYNTICK_INLINE Word check_source(const PacketView* packets, const Word* source, Word errors,
-                                          const ServiceSet& services) {
+  // Zero for a source that may be a service's address.
+  static SYNTICK_INLINE Word compare_source(const Word* source, const ServiceSet& services) {
+    const AddressPattern& pattern = services.patterns[kIsIpv4];
+    Word difference{};
+    SYNTICK_UNROLL
+    for (int index = 4 - kAddressWords; index < 4; ++index)
+      difference |=
+          (source[index + kAddressWords - 4] ^ pattern.bits.words[index]) & pattern.mask.words[index];
+    return difference;
+  }
+
+  // Zero for an address that is certainly unicast.
+  static SYNTICK_INLINE Word check_source(const Word* source) {
     const Word one = broadcast<Word>(1U);
     Word bad_source = source[0] == 0 ? one : Word{};
     if constexpr (kIsIpv4) {
@@ -187,16 +219,6 @@ class Group {
       bad_source = (source[0] & 0xff) == 127 ? one : bad_source;
     } else {
       bad_source = (source[0] & 0xff) == 0xff ? one : bad_source;
-    }
-    const AddressPattern& pattern = services.patterns[kIsIpv4];
-    Word difference = errors;
-    SYNTICK_UNROLL
-    for (int index = 4 - kAddressWords; index < 4; ++index)
-      difference |=
-          (source[index + kAddressWords - 4] ^ pattern.bits.words[index]) & pattern.mask.words[index];
-    for (uint32_t lanes = Lanes::find_zeros(difference); lanes != 0; lanes &= lanes - 1) {
-      const int lane = __builtin_ctz(lanes);
-      if (services.contains_address(load_address(packets[lane], kAddressIndex))) bad_source[lane] = 1;
     }
     return bad_source;
   }

@@ -29,7 +29,9 @@ class Pipeline {
   static constexpr uint32_t kPrefetchDistance = 192;  // in packets
   static_assert(kMaxChunkSize % kChunkSize == 0);
 
-  SYNTICK_INLINE explicit Pipeline(const LaneJob& job) : job_(job) {}
+  SYNTICK_INLINE explicit Pipeline(const LaneJob& job) : job_(job) {
+    PacketGroup::expect_service(job.packets[0], *job.services, expected_service_);
+  }
 
   SYNTICK_INLINE void process_chunk(uint32_t first) {
     const uint32_t count = get_min(job_.count - first, kChunkSize);
@@ -77,7 +79,7 @@ class Pipeline {
         padded[lane] = packets[get_min(lane, job_.count - first - 1)];
       packets = padded;
     }
-    group.read_packets(packets, *job_.services);
+    group.read_packets(packets, *job_.services, expected_service_);
   }
 
   __attribute__((noinline)) static void scan_options(PacketGroup* const* groups) {
@@ -128,7 +130,8 @@ class Pipeline {
       const Word if_malformed = outcome <= PacketGroup::to_word(Outcome::kSegment)
                                     ? PacketGroup::to_word(Outcome::kBadOptions)
                                     : outcome;
-      outcome = values[index] >> 24 != 0 ? if_malformed : with_options;
+      const Word scanned = values[index] >> 24 != 0 ? if_malformed : with_options;
+      outcome = outcome == PacketGroup::to_word(kUndecided) ? outcome : scanned;
     }
   }
 
@@ -149,15 +152,20 @@ class Pipeline {
   // Lanes with another outcome are written too; nothing reads their replies.
   SYNTICK_INLINE void write_replies(const PacketGroup& group, uint32_t first) {
     using Reply = SynAck<Word, kIsIpv4>;
+    // Their scales must not send the group down the slower path for rare ones.
+    SynOffer<Word> offer = group.offer;
+    offer.window_scale = group.outcome == PacketGroup::to_word(Outcome::kSynAnswered)
+                             ? offer.window_scale
+                             : broadcast<Word>(uint32_t{kNoWindowScale});
     Reply reply;
-    build_syn_ack<Lanes>(job_.key->server, group.identity, group.offer, group.hash_low, group.hash_high,
-                         reply);
+    build_syn_ack<Lanes>(job_.key->server, group.identity, offer, group.hash_low, group.hash_high, reply);
     Lanes::store_bytes(reply.size, job_.reply_sizes + first);
     packet_prefetcher_.prefetch_step();
     store_words<Lanes, Reply::kWordCount>(reply.words, job_.replies + first);
   }
 
   const LaneJob job_;
+  ExpectedService expected_service_;
   // The transposing loads touch packets out of order, which the hardware prefetcher does not follow. Packets
   // usually lie back to back, so a fixed distance needs no pointer loads and reaches into the next batch. A
   // chunk has ten steps, which cover 90 bytes for each packet.
