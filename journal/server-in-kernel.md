@@ -120,3 +120,40 @@ loaded, and they take turns at the head. The tag of a requeued packet is in `tc_
 Two refusals on 7.3: the option writer's variable offset on the stack (SYN-ACKs now use the branch-free builder, and other segments
 have two constant layouts), and a call chain of 576 stack bytes (the header parser became a function of its own).
 6.12 then loaded it as it was. Every function that hashes is global, so each is verified once.
+
+## Speed
+
+`bench/run server`, veth, one frame per packet, an idle 32-vCPU EPYC guest; ratios to stock Linux in the same run, as the median
+(range) of three runs of two rounds, alternated with the release.
+
+| | Release | First version of this design |
+|---|---|---|
+| Connection rate | 0.78 (0.73 to 0.84) | 0.98 (0.94 to 1.09) |
+| Median latency at 5,000/s | 2.36 (2.32 to 2.43) | 1.05 (1.00 to 1.13) |
+| CPU per established packet | 1.09 (1.08 to 1.10) | 1.09 (1.00 to 1.13) |
+| SYNs per core | 1.58 (1.43 to 1.58) | 1.54 (1.47 to 1.59) |
+| Forged ACKs per core | 1.76 (1.73 to 1.79) | 1.92 (1.69 to 2.26) |
+| Connection rate under 250,000 SYN/s | 0.01 | 1.17 (0.97 to 1.24) |
+
+The release's last figure is real: its one default SYN worker on three CPUs falls behind, and the closed-loop clients wait a second
+for each lost SYN.
+
+**Established packets.** In a test run of the program alone, on a loaded machine, one took 204 ns (the release: 219), of which about
+130 were the socket lookup. Assigning the socket to the packet would save Linux's own lookup, but lose its cached route. A per-CPU
+table of the flows that were looked up in this tick halved the figure to 100 ns for a bulk flow. It does nothing for many slow
+sessions, and the benchmark's noise hides it.
+
+**SYNs** miss the goal of 2.2, and the connection rate under a flood misses its 2. In a profile of the receive thread the programs
+and their helpers are about 22%, routing the reply 15%, the socket lookup 11%, and the rest is veth and GRO, which Linux's cookies pay
+too. With all of the first two free the ratio would be 2.4. Two gains were left:
+
+| Option | Worth | Why not |
+|---|---|---|
+| Skip the lookup for most SYNs of a flood | 11% | A repeated SYN would get a cookie although Linux holds its Fast Open data, and that client would be reset. |
+| Swap the MAC addresses when the sender is the route's gateway | 15% | A second reply path, and the process would have to follow the neighbour table. Together they reach about 2.0. |
+
+The prototype reached 2.15 without routing, and its baseline was 190,000 SYN/s where this one's is 210,000
+to 300,000.
+
+**Forged ACKs** were 14% the cache miss in the table of sightings and 11% the conntrack lookup, which now waits for a retransmission
+while the samples are exhausted.

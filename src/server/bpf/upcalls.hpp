@@ -26,11 +26,14 @@ SYNTICK_BPF_FUNCTION int note_sighting() {
   return 0;
 }
 
+// A held segment has had its token.
+SYNTICK_INLINE bool take_token(const Scratch& current, TokenBucket& bucket, RateLimit limit) {
+  return current.tag == Tag::kResubmit || bucket.take_tokens(limit, current.now_ms);
+}
+
 // The caller has copied the headers, and set the other members of the scratch's deferral.
-SYNTICK_INLINE bool send_upcall(__sk_buff* packet, const Context& context, Reason reason, TokenBucket& bucket,
-                                RateLimit limit) {
+SYNTICK_INLINE bool send_upcall(__sk_buff* packet, const Context& context, Reason reason) {
   Scratch& current = *context.current;
-  if (current.tag != Tag::kResubmit && !bucket.take_tokens(limit, current.now_ms)) return false;
   // Half of the queue stays free for genuine completions.
   if (reason == Reason::kUnknownSegment &&
       call_helper<BPF_FUNC_ringbuf_query>(&upcalls, uint64_t{BPF_RB_AVAIL_DATA}) > kUpcallQueueSize / 2) {
@@ -52,8 +55,9 @@ SYNTICK_INLINE bool send_upcall(__sk_buff* packet, const Context& context, Reaso
 // For a segment with a valid cookie. Returns the verdict.
 SYNTICK_BPF_FUNCTION int defer_segment(__sk_buff* packet, uint32_t reason) {
   const Context context;
-  if (!context || send_upcall(packet, context, static_cast<Reason>(reason),
-                              context.current->completion_bucket, kCompletionLimit)) {
+  if (!context) return kDrop;
+  if (take_token(*context.current, context.current->completion_bucket, kCompletionLimit) &&
+      send_upcall(packet, context, static_cast<Reason>(reason))) {
     return kDrop;
   }
   return context.count(Steering::kSegmentQueueFull, kDrop);
@@ -64,16 +68,21 @@ SYNTICK_BPF_FUNCTION int sample_unknown_segment(__sk_buff* packet) {
   const Context context;
   if (!context) return kPass;
   Scratch& current = *context.current;
-  // The process's checks find a NAT rule only later, and not at all while it is down.
-  if (is_translated_flow(packet)) return context.count(Steering::kUnprotected, kPass);
-  if (current.tag != Tag::kResubmit) context.count(TrafficKind::kAck);
   note_sighting();
   const Sighting& sighting = current.upcall.deferral.sighting;
-  const bool is_queued = sighting.is_repeat ? send_upcall(packet, context, Reason::kUnknownSegment,
-                                                          current.repeat_sample_bucket, kRepeatSampleLimit)
-                                            : send_upcall(packet, context, Reason::kUnknownSegment,
-                                                          current.first_sample_bucket, kFirstSampleLimit);
-  if (is_queued && is_process_running(context)) return kDrop;
+  TokenBucket& bucket = sighting.is_repeat ? current.repeat_sample_bucket : current.first_sample_bucket;
+  TokenBucket charged_bucket = bucket;
+  const bool is_sampled =
+      take_token(current, charged_bucket, sighting.is_repeat ? kRepeatSampleLimit : kFirstSampleLimit);
+  // The process's checks find a NAT rule only later, and not at all while it is down. Under an ACK flood this
+  // lookup would be a tenth of the cost, so it then waits for the retransmission.
+  if ((is_sampled || sighting.is_repeat) && is_translated_flow(packet)) {
+    return context.count(Steering::kUnprotected, kPass);
+  }
+  bucket = charged_bucket;  // a translated flow is no flood, however busy
+  if (current.tag != Tag::kResubmit) context.count(TrafficKind::kAck);
+  if (is_sampled && send_upcall(packet, context, Reason::kUnknownSegment) && is_process_running(context))
+    return kDrop;
   return sighting.is_stream_head ? context.count(Reason::kDeadSession, kPass)
                                  : context.count(Reason::kSearchBudgetExhausted, kDrop);
 }
