@@ -10,7 +10,7 @@ CPUs that the lab did not use, and **each figure is a single run.**
 |---|---|---|
 | BIRD 2.0.12 installs only hash-threshold ECMP, which moves other servers' flows when one leaves | Mirror a kernel table that BIRD fills; read BIRD's control socket | The socket. A mirror could see a half-written IPv6 route and evict live servers (reasoned, not tried). The socket also reveals a restart of BIRD, after which no member is removed for 20 s. |
 | Announce only a ready node | `birdc enable`; a kernel route that BIRD learns | The route, which does not depend on BIRD's run-time state and is cleared by a reboot. |
-| When to withdraw a server | At once; after a timeout | After 15 s. A withdrawal breaks sessions that a restart of the process does not. |
+| When to withdraw a server | At once; after a timeout | At first after 15 s, which was wrong: see routing.md. |
 | "Packet too big" hashes unlike its connection | Layer-3 hashing, which follows the quoted header but sends a whole NAT to one server; broadcast | Broadcast, rate-limited. Transfers behind an MTU of 1280 complete. |
 
 ## Loss on the filter's link
