@@ -209,13 +209,14 @@ class KernelDeployment(Deployment):
         host = self._hosts[name]
         filter_flags = ["--workers", len(self._placement.filter_cpus),
                         f"--offload={str(self.IS_OFFLOAD).lower()}"]
+        server_flags = ["--syn-cookies", "auto" if self.IS_OFFLOAD else "always"]
         return host.namespace.wrap_command(*self.clocks[name].make_command_prefix(), SYNTICK, name[:-1],
                                            "--interface", NODE_INTERFACE,
                                            "--admin-listen", f"{host.addresses[0]}:9765",
-                                           *(filter_flags if name == FILTER else []))
+                                           *(filter_flags if name == FILTER else server_flags))
 
 
 class OffloadDeployment(KernelDeployment):
-    """The same, with SYNs answered inside the XDP program."""
+    """The same with the defaults: the offload, and servers' cookies only in a flood."""
 
     IS_OFFLOAD = True

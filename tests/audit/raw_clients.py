@@ -25,6 +25,7 @@ ADDRESSES = socket.inet_aton(RAW_CLIENT_ADDRESS) + socket.inet_aton(SERVICE_ADDR
 SYN, RST, ACK = 0x02, 0x04, 0x10
 WINDOWS_SYN_OPTIONS = bytes.fromhex("020405b4 01030308 01010402")
 COOKIE_TAG_BITS = 27
+COOKIE_WINDOW = 16384  # the keyring's default; Linux announces more
 ETH_P_IP = 0x0800
 SO_TIMESTAMP, SO_RCVBUFFORCE = 29, 33
 TIMEVAL = struct.Struct("qq")
@@ -36,7 +37,7 @@ RETRANSMISSION_INTERVAL_S = 0.5
 MAX_TRANSMISSIONS = 30
 POLL_INTERVAL_S = 0.05
 
-Segment = namedtuple("Segment", "port sequence acknowledgement flags payload")
+Segment = namedtuple("Segment", "port sequence acknowledgement flags payload window", defaults=[65535])
 
 
 def compute_checksum(data):
@@ -46,7 +47,8 @@ def compute_checksum(data):
 def encode_segment(segment):
     options = WINDOWS_SYN_OPTIONS if segment.flags == SYN else b""
     tcp = struct.pack("!HHIIBBH4x", segment.port, SERVICE_PORT, segment.sequence % 2**32,
-                      segment.acknowledgement % 2**32, (20 + len(options)) << 2, segment.flags, 65535)
+                      segment.acknowledgement % 2**32, (20 + len(options)) << 2, segment.flags,
+                      segment.window)
     tcp += options + segment.payload
     tcp = tcp[:16] + compute_checksum(ADDRESSES + struct.pack("!HH", 6, len(tcp)) + tcp) + tcp[18:]
     header = struct.pack("!BxH4xBB", 0x45, 20 + len(tcp), 64, 6)
@@ -54,9 +56,9 @@ def encode_segment(segment):
 
 
 def decode_segment(packet):
-    port, sequence, acknowledgement, offset, flags = struct.unpack_from("!HIIBB", packet, 22)
+    port, sequence, acknowledgement, offset, flags, window = struct.unpack_from("!HIIBBH", packet, 22)
     payload = packet[20 + (offset >> 4) * 4:int.from_bytes(packet[2:4], "big")]
-    return Segment(port, sequence, acknowledgement, flags, payload)
+    return Segment(port, sequence, acknowledgement, flags, payload, window)
 
 
 class RawClients(contextlib.ExitStack):
@@ -159,12 +161,19 @@ class RawClients(contextlib.ExitStack):
         return Segment(syn_ack.port, syn_ack.acknowledgement, syn_ack.sequence + 1, ACK, os.urandom(16))
 
     def _request_cookie(self, entry):
-        syn = self._make_syn()
-        for entry.syn_count in range(1, MAX_TRANSMISSIONS + 1):
+        """Try a new port if Linux answers, as it does without a filter until its half-open queue fills."""
+        syn, entry.syn_count = self._make_syn(), 0
+        for _ in range(MAX_TRANSMISSIONS):
             self._send_segment(syn)
-            if syn_ack := self._wait_for_segment(syn.port, lambda reply: reply.flags & SYN):
+            entry.syn_count += 1
+            syn_ack = self._wait_for_segment(syn.port, lambda reply: reply.flags & SYN)
+            if syn_ack and syn_ack.window == COOKIE_WINDOW:
                 return self._make_completion(syn_ack)
-        raise TimeoutError(f"no SYN-ACK for port {syn.port} after {MAX_TRANSMISSIONS} SYNs")
+            if syn_ack:
+                self._send_segment(Segment(syn.port, syn_ack.acknowledgement, 0, RST, b""))
+                time.sleep(RETRANSMISSION_INTERVAL_S)
+                syn, entry.syn_count = self._make_syn(), 0
+        raise TimeoutError(f"no cookie for port {syn.port} after {MAX_TRANSMISSIONS} SYNs")
 
     def _send_completion(self, entry, completion, max_transmissions=MAX_TRANSMISSIONS):
         entry.sent_s, entry.sent, entry.received = self._record.get_time_s(), completion.payload.hex(), None

@@ -16,7 +16,6 @@ MAX_CLIENT_DELAY_S = 0.1
 # A SYN-ACK that is read late ages its cookie, and the longest hold is 1 s short of the validity.
 MAX_RECEIVE_DELAY_S = 1 - MAX_CLIENT_DELAY_S
 MIN_FLOOD_SHARE = 0.98
-RESET_ERRORS = ("ConnectionResetError", "BrokenPipeError")
 # A completion sent this long before the old key's expiry reaches the server in time.
 DELIVERY_MARGIN_S = 0.2
 
@@ -104,7 +103,7 @@ def check_old_secret(record):
 
 
 def check_statelessness(record):
-    """P6: nobody retransmits a SYN-ACK, and a SYN adds less than one byte to the filter's memory."""
+    """P6: nobody retransmits a cookie, and a SYN adds less than one byte to the filter's memory."""
     assert [probe for probe in record.select_entries("held") if probe.extra_syn_ack_count > 0] == []
     first, last = record.select_entries("sample", node=FILTER)
     syn_count = last.counters["packets"]["syn_answered"] - first.counters["packets"]["syn_answered"]
@@ -162,18 +161,16 @@ def check_first_flights(record):
     return f"{reordered_count} of {len(flights)} reordered"
 
 
-def check_refusals(record):
-    """A full server answers no SYN, or resets the completion and neither acknowledges nor delivers a byte."""
+def check_full_accept_queue(record):
+    """A full server makes clients wait, as Linux does. It resets none, and delivers no request twice."""
     attempts = record.select_entries("slow_attempt")
-    connected = [attempt for attempt in attempts if attempt.is_connected]
-    refused = [attempt for attempt in connected if attempt.received != attempt.sent]
+    served = [attempt for attempt in attempts if attempt.error is None]
     delivered = record.select_entries("deployment")[0].slow_service_requests
-    assert refused and len(set(delivered)) == len(delivered) > 0
-    assert [attempt for attempt in refused if attempt.error not in RESET_ERRORS or attempt.acknowledged_size
-            or attempt.sent in delivered] == []
-    timeout_count = sum(attempt.error == "TimeoutError" for attempt in attempts)
-    return (f"{len(connected) - len(refused)} served, {len(attempts) - len(connected) + len(refused)} "
-            f"refused ({timeout_count} without a SYN-ACK); no refused byte acknowledged or delivered")
+    assert {attempt.error for attempt in attempts} == {None, "TimeoutError"}
+    assert [attempt for attempt in served if attempt.received != attempt.sent] == []
+    assert len(set(delivered)) == len(delivered) >= len(served)
+    return (f"{len(served)} served, {len(attempts) - len(served)} timed out "
+            f"({sum(not attempt.is_connected for attempt in attempts)} without a SYN-ACK), 0 reset")
 
 
 def check_rollback(record):
@@ -188,7 +185,7 @@ def check_rollback(record):
 CHECKS = [check_held_completions, check_sessions, check_forgeries, check_attempts, check_old_secret,
           check_statelessness, check_replays, check_killed_server, check_early_segments, check_dead_sessions,
           check_keyring_publication]
-KERNEL_BACKEND_CHECKS = [check_first_flights, check_refusals, check_rollback]
+KERNEL_BACKEND_CHECKS = [check_first_flights, check_full_accept_queue, check_rollback]
 
 
 @pytest.mark.parametrize("deployment_type", [TunnelDeployment, KernelDeployment, OffloadDeployment])
