@@ -129,7 +129,7 @@ class Network(Topology):
         self.filter = self._add_host(self.router, "filters", NODE_INTERFACE, FILTER_LINK, queue_count)
         prepare_filter_link(self.router, "filters", self.filter.namespace, NODE_INTERFACE)
         self._add_flood(queue_count)
-        self._add_clients(len(placement.client_cpus) if placement and has_xdp_router else 1)
+        self._add_clients(queue_count=1)
 
         self._add_bridge("servers", "address 02:00:00:00:01:fe")
         self.router.add_addresses("servers", *get_prefixes(SERVER_LINK, GATEWAY_NUMBER))

@@ -5,7 +5,7 @@ import pathlib
 
 from harness.host import get_binary
 from linux.network import GENERATOR_INTERFACE, NODE_INTERFACE, Host, Network, Topology
-from linux.placement import Placement, defer_receive, set_transmit_cpus
+from linux.placement import Placement, defer_receive, set_receive_cpus, set_transmit_cpus
 
 PORT_MAC_PREFIX = "02:00:00:58"  # kPortMacPrefix in router.bpf.cpp
 BATCH_INTERVAL_NS = 100_000
@@ -25,23 +25,33 @@ def connect_port(network: Topology, port: str, router_interface: str, host: Host
                             for address in host.addresses))
 
 
+def _attach_program(network: Topology, port: str, mode: str, name: str) -> None:
+    path = pathlib.Path(get_binary("syntick-lab")).with_name("lab-router.bpf.o")
+    network.router.run_ip(f"link set {port} {mode} object {path} program {name}")
+
+
 def attach_programs(network: Topology, filter_host: Host, inbound_ports: tuple[str, ...]) -> None:
     """Forward the frames from `inbound_ports`, and those from `filter_host` on the port "filters"."""
-    program = pathlib.Path(get_binary("syntick-lab")).with_name("lab-router.bpf.o")
-    names = dict.fromkeys(inbound_ports, "route_inbound") | {"filters": "route_filtered"}
-    network.router.run_ip(*(f"link set {port} xdpdrv object {program} program {name}"
-                            for port, name in names.items()))
+    _attach_program(network, "filters", "xdpdrv", "route_filtered")
     defer_receive(filter_host.namespace, NODE_INTERFACE, BATCH_INTERVAL_NS)
     for port in inbound_ports:
+        _attach_program(network, port, "xdpdrv", "route_inbound")
         defer_receive(network.router, port, BATCH_INTERVAL_NS)
 
 
 def attach_xdp_router(network: Network, placement: Placement) -> None:
-    """A frame goes to the queue of the CPU that forwards it, so the clients share queues with the flood."""
+    """Each of the filter's queues has one producing CPU, which sends it both forged and real frames."""
     connect_port(network, "filters", "filters", network.filter)
     connect_port(network, "flood", "flood", network.flood)
     for number, server in enumerate(network.servers, start=1):
         connect_port(network, f"port{number}", "servers", server)
     network.clients.namespace.run_command("ethtool", "-K", GENERATOR_INTERFACE, "tx", "off")
-    attach_programs(network, network.filter, ("flood", "clients"))
-    set_transmit_cpus(network.clients.namespace, GENERATOR_INTERFACE, placement.client_cpus)
+    _attach_program(network, "filters", "xdpdrv", "route_filtered")
+    _attach_program(network, "flood", "xdpdrv", "route_inbound")
+    defer_receive(network.router, "flood", 2 * BATCH_INTERVAL_NS)
+    # Generic XDP runs after RPS, which moves the clients' frames to the flood's CPUs through a deep queue.
+    _attach_program(network, "clients", "xdpgeneric", "route_inbound")
+    cpus = placement.router_cpus
+    set_receive_cpus(network.router, "clients", cpus)
+    # XDP takes the queue whose index is the CPU's number modulo the number of queues.
+    set_transmit_cpus(network.router, "filters", sorted(cpus, key=lambda cpu: cpu % len(cpus)))
