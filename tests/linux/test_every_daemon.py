@@ -64,6 +64,8 @@ def send_flood(daemon, endpoint, flags, is_done):
         time.sleep(0.01)
 
 
+@pytest.mark.slow
+@pytest.mark.sanitized
 @select_daemons(FILTERS + SERVERS)
 def test_each_flood_is_named_at_its_start_and_end(daemon):
     node = daemon.start_node(service=SERVICES)

@@ -22,7 +22,7 @@ from support.processes import SYNTICK_LAB
 from support.waiting import wait_until
 from support.watch import WatchProcess
 
-pytestmark = pytest.mark.root
+pytestmark = [pytest.mark.root, pytest.mark.slow, pytest.mark.sanitized]
 
 CONNECTION_RATE = 200
 # What the router drops, as nftables matches.

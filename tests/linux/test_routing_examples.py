@@ -22,7 +22,7 @@ from linux.network import NODE_INTERFACE, SERVICE_ADDRESSES, SERVICE_PORT, WORKS
 from linux.router import EXAMPLE_DIRECTORY, SYNC_SERVER_GROUPS, Router
 from linux.sessions import Sessions, create_client_socket
 
-pytestmark = pytest.mark.root
+pytestmark = [pytest.mark.root, pytest.mark.slow]
 
 BUCKET_COUNT = 4096
 # Beyond the 15 s of service-route and the 20 s that sync-server-groups waits after its start.
@@ -175,7 +175,6 @@ def echo_fleet(network, launcher, directory):
         yield fleet
 
 
-@pytest.mark.slow
 def test_no_fault_of_syntick_or_bird_moves_a_session(network, launcher, fleet):
     router, servers = fleet.router, fleet.servers
     router.wait_for_group_size(len(servers))
@@ -214,7 +213,6 @@ def test_no_fault_of_syntick_or_bird_moves_a_session(network, launcher, fleet):
     assert [error for error in sessions.finish_sessions().errors if "Connect call failed" not in error] == []
 
 
-@pytest.mark.slow
 def test_a_route_goes_only_after_its_last_session(launcher, echo_fleet):
     fleet, router = echo_fleet, echo_fleet.router
     closing, draining = fleet.servers[:2]
@@ -251,7 +249,6 @@ def test_a_route_goes_only_after_its_last_session(launcher, echo_fleet):
     fleet.check_sessions()
 
 
-@pytest.mark.slow
 def test_every_bucket_keeps_its_server_through_faults_of_the_router(network, launcher, echo_fleet):
     fleet, router = echo_fleet, echo_fleet.router
     fleet.open_sessions(200)
@@ -327,7 +324,6 @@ def announce_server(namespace, ipv4_address, ipv6_address, router_address):
     return session
 
 
-@pytest.mark.slow
 def test_600_servers_share_the_buckets_and_keep_them(launcher, directory):
     addresses = [(f"198.18.{8 + index // 200}.{1 + index % 200}", f"2001:db8:1::1:{index:x}")
                  for index in range(600)]

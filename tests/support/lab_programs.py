@@ -10,8 +10,6 @@ from support.waiting import TIMEOUT_S
 
 
 class LabProgram(EventProcess):
-    read_event = EventProcess.wait_for_event
-
     def __init__(self, *arguments):
         super().__init__([SYNTICK_LAB, *arguments], timeout_s=TIMEOUT_S)
 

@@ -8,11 +8,10 @@ import signal
 import subprocess
 
 from harness import processes
-from harness.admin import parse_endpoint, request_path  # noqa: F401
-from harness.host import BIN_DIRECTORY, REPOSITORY_ROOT, get_own_loopback_address
+from harness.admin import request_path
+from harness.host import BIN_DIRECTORY, get_own_loopback_address
 from support.waiting import TIMEOUT_S, wait_until
 
-REPOSITORY_DIRECTORY = REPOSITORY_ROOT
 SYNTICK = BIN_DIRECTORY / "syntick"
 SYNTICK_LAB = BIN_DIRECTORY / "syntick-lab"
 

@@ -22,6 +22,7 @@ import time
 import pytest
 
 from cookie_reference.packets import Segment, encode_packet
+from harness.admin import parse_endpoint
 from harness.frames import prepare_filter_link
 from harness.namespace import Namespace, add_veth
 from support.foreign_programs import attach_xdp_program
@@ -29,7 +30,7 @@ from support.kernel_host import (INTERFACE, SERVICE_PORT, SERVICES, KernelHost, 
                                  check_echo, get_family)
 from support.linux_clients import has_cookie
 from support.packet_relay import PacketRelay
-from support.processes import SYNTICK, parse_endpoint
+from support.processes import SYNTICK
 from support.waiting import TIMEOUT_S
 
 # The default run has the two modes in which the server decides who answers.

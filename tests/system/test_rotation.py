@@ -64,6 +64,8 @@ def test_rotation_changes_key_and_parameters_and_shows_no_secret(fleet):
     assert not any(secret in output for secret in secrets for output in outputs)
 
 
+@pytest.mark.slow
+@pytest.mark.sanitized
 @pytest.mark.parametrize("generation", [2, 3, 4, 5], ids=STEPS)
 def test_rotation_resumes_after_sigkill_with_a_step_half_published(fleet, generation):
     old_filter = fleet.start_outside_filter()

@@ -192,6 +192,8 @@ def test_activation_without_staging_fails_the_run_from_that_moment(tmp_path):
     assert report["per_second"]["success"][0] == 1 and report["per_second"]["success"][2] < 0.5
 
 
+@pytest.mark.slow
+@pytest.mark.sanitized
 @pytest.mark.parametrize("time_s", [2, 1.5])
 def test_clock_step_beyond_the_skew_fails_the_run(tmp_path, time_s):
     events = make_event(0, "insert", "filter"), make_event(time_s, "step_clock", "server", value=3_600_000)

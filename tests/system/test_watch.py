@@ -40,6 +40,8 @@ def routed(fleet, tmp_path):
         yield routed
 
 
+@pytest.mark.slow
+@pytest.mark.sanitized
 def test_wrong_clock_ejects_the_filter_until_it_is_right_or_removed(fleet, routed, clock):
     first, second = routed.start_watch("first"), routed.start_watch("second")
     start_s = time.monotonic()
@@ -110,6 +112,8 @@ def test_flood_is_logged_and_overload_ejects_nothing(fleet, routed, tmp_path):
     assert routed.get_commands() == ["insert filter1"]
 
 
+@pytest.mark.slow
+@pytest.mark.sanitized
 def test_failed_servers_eject_nothing_and_a_cut_off_watch_does_nothing(fleet, routed, clock):
     watch = routed.start_watch()
     time.sleep(2)  # its baseline

@@ -14,10 +14,10 @@ import pytest
 from scapy.layers.inet import TCP, fragment
 from scapy.layers.l2 import Dot1Q, Ether
 
+from harness.admin import parse_endpoint
 from support.admission_suite import GREETING
 from support.kernel_host import (GATEWAY_IPV4, INTERFACE, SERVICE_IPV4, SERVICE_PORT, SERVICES, Application,
                                  check_echo, receive_exactly)
-from support.processes import parse_endpoint
 from support.scripted_tcp import Connector, PortDemultiplexer
 from support.tunnel import make_reply, make_syn
 from support.waiting import TIMEOUT_S, wait_until

@@ -137,12 +137,16 @@ def find_affected_services(host):
     return find
 
 
+@pytest.mark.slow
+@pytest.mark.sanitized
 def test_nftables_rules(host, find_affected_services):
     for ruleset, expected_services in NFTABLES_CASES:
         host.server.run_command("nft", "-f", "-", standard_input=f"flush ruleset\n{ruleset}\n")
         assert find_affected_services() == expected_services, ruleset
 
 
+@pytest.mark.slow
+@pytest.mark.sanitized
 @pytest.mark.parametrize("program", ["iptables-nft", "iptables-legacy"])
 def test_iptables_rules(host, find_affected_services, program):
     for commands, expected_services in IPTABLES_CASES:

@@ -4,12 +4,13 @@ import functools
 
 import pytest
 
+from harness.admin import parse_endpoint
 from harness.namespace import add_veth
 from support.foreign_programs import TCX_NEXT, TCX_PASS, attach_marking_program
 from support.kernel_host import INTERFACE, SERVICES, check_echo, get_family
 from support.linux_clients import run_clients
 from support.packet_relay import DROP
-from support.processes import parse_endpoint, run_command, run_syntick
+from support.processes import run_command, run_syntick
 from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, CONTAINER_SERVICES, ONLY_IN_GUEST,
                                  PUBLISHED_PORT, SERVICE_ADDRESSES, also_in_guest, configure_subnet,
                                  get_subnet_addresses, load_ruleset)
