@@ -25,13 +25,15 @@ FILTER_PORT_INDEX_OFFSET = 100
 HOST_CPU_SHARE = 0.25
 
 
-def _add_vxlan(namespace: Namespace, name: str, link: int, peers: list[Machine]) -> None:
+def _add_vxlan(network: Topology, name: str, link: int, peers: list[Machine]) -> None:
     """Without learning, a datagram from another host would make that host a destination."""
-    run_command("ip", "link", "add", name, "netns", namespace.path, "type", "vxlan", "id", link,
+    run_command("ip", "link", "add", name, "netns", network.router.path, "type", "vxlan", "id", link,
                 "dstport", VXLAN_PORT, "nolearning")
+    # A closed socket whose peer is gone keeps the namespace, and so the device and its id, for minutes.
+    network.callback(network.router.run_ip, f"link delete {name}")
     for peer in peers:
-        _add_destination(namespace, name, "00:00:00:00:00:00", peer)  # broadcasts and unknown addresses
-    namespace.run_ip(f"link set {name} up")
+        _add_destination(network.router, name, "00:00:00:00:00:00", peer)  # broadcasts and unknown addresses
+    network.router.run_ip(f"link set {name} up")
 
 
 def _add_destination(namespace: Namespace, interface: str, mac_address: str, machine: Machine) -> None:
@@ -50,7 +52,7 @@ class RouterNetwork(Topology):
         self.clients.namespace.niceness = GENERATOR_NICENESS
         for name, link, machines in (("filters", FILTER_LINK, inventory.list_machines("filter")),
                                      ("servers", SERVER_LINK, inventory.list_machines("server"))):
-            _add_vxlan(self.router, name, link, machines)
+            _add_vxlan(self, name, link, machines)
             self.router.add_addresses(name, *get_prefixes(link, GATEWAY_NUMBER))
             for machine in machines:
                 for number in inventory.get_host_numbers(machine):
@@ -65,7 +67,7 @@ class _NodeNetwork(Topology):
     def __init__(self, inventory: Inventory, bridge: str, link: int) -> None:
         super().__init__()
         self._add_bridge(bridge)
-        _add_vxlan(self.router, "overlay", link, inventory.list_machines("router"))
+        _add_vxlan(self, "overlay", link, inventory.list_machines("router"))
         self.router.run_ip(f"link set overlay master {bridge}")
 
 

@@ -45,9 +45,9 @@ def test_clients_survive_a_partition_during_a_rotation_and_the_loss_of_a_filter_
         switch.run_ip("link add underlay type bridge", "link set underlay up")
         launcher = stack.enter_context(Launcher(tmp_path))
         start_time = int(time.time()) + LEAD_TIME_S
-        processes = {}
+        machines, processes = {}, {}
         for number, name in enumerate(MACHINES, start=1):
-            machine = stack.enter_context(Namespace())
+            machine = machines[name] = stack.enter_context(Namespace())
             add_veth(switch, name, machine, "eth0")
             switch.run_ip(f"link set {name} mtu 9000 master underlay")
             machine.run_ip("link set eth0 mtu 9000")
@@ -63,6 +63,8 @@ def test_clients_survive_a_partition_during_a_rotation_and_the_loss_of_a_filter_
         assert (tmp_path / "router/report.json").exists(), (tmp_path / "router.log").read_text()
         for name in ("servers-a", "servers-b", "filter-a"):
             launcher.wait_for_exit(processes[name])
+        # The router still has sockets to the lost machine, but must have released the overlay's port.
+        assert machines["router"].run_command("ss", "--no-header", "--udp", "--listening") == ""
 
     checks = json.loads((tmp_path / "router/report.json").read_text())["checks"]
     assert [(check["stage"], check["name"], check["verdict"]) for check in checks
