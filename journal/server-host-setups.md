@@ -12,5 +12,11 @@ The server was read against Linux 6.12's source, and each suspicion was tried in
 | Masquerading onto a service's port | The outgoing connection timed out. | Its SYN-ACK had no socket, and was dropped. |
 | `goto` before an `accept` | A later SYN rule was missed, and a cookie bypassed it. | `goto` was followed like `jump`. |
 | Frames for a bridge port's MAC address | First data was retransmitted, and the server turned not ready. | A redirect marks the copies as another host's. |
+| The server on a bridge's port, or before an `ifb` shaper | Ready, and every cookie's client was reset. | Inferred: the completion loses its assigned listener on the way through the second device. Both are now checked. |
+| A VRF, on Linux 6.12 | Ready, although all 41 packets found no listener. | Routing the replies in the VRF was written first, and removed when the lookup proved to be the fault. It is now reported. |
+| A listener with an MD5 key, or bound to another device | Ready, and a filter's cookies were reset. | The program declined them, but the readiness check did not. |
+| A `u32` match on the SYN flag | A cookie bypassed the ban. | It was "maybe" for both packets. `u32` and `bpf` now count as tests of the flags. Lengths do not, because most such rules drop large packets, and `--length 60` is still bypassed. |
+
+RPS over 8 CPUs with two `SO_REUSEPORT` listeners needed no retransmission in 4,000 connections, with and without a filter and a firewall.
 
 **Wrong guess:** that listing the sockets makes an idle server expensive. It used 0.7% of a core, and 1.7% with 9,000 idle sessions.

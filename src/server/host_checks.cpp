@@ -12,6 +12,7 @@
 #include "base/capabilities.hpp"
 #include "base/services.hpp"
 #include "packet/segment.hpp"
+#include "server/devices.hpp"
 #include "server/routes.hpp"
 #include "server/tcp_sockets.hpp"
 
@@ -46,19 +47,52 @@ constexpr Capability kCapabilities[] = {
     {CAP_SYS_ADMIN, "CAP_SYS_ADMIN", "load the BPF programs and open the maps of attached ones"},
 };
 
-void check_listeners(const std::vector<Listener>& listeners, ServiceReport& report) {
+// The completion loses its listener on the way through a second device, and Linux resets it.
+// In a VRF the program does not even find the listener.
+Problems check_later_devices(const Interface& interface) {
+  const std::optional<Link> master = find_master(interface);
+  if (master && master->kind == "vrf") {
+    return {fmt::format(
+        "interface {} is in the VRF {}, where no cookie opens a connection; use a network namespace instead",
+        interface.name, master->name)};
+  }
+  if (master) {
+    return {
+        fmt::format("interface {0} is a member of {1}, which receives its packets; set --interface to {1}",
+                    interface.name, master->name)};
+  }
+  if (const std::optional<Link> device = find_shaping_device(interface)) {
+    return {fmt::format(
+        "a tc filter redirects the packets of interface {} to {}, through which no cookie opens a "
+        "connection; remove the ingress shaper, or use a `police` action",
+        interface.name, device->name)};
+  }
+  return {};
+}
+
+void check_listeners(const std::vector<Listener>& listeners, const Interface& interface,
+                     ServiceReport& report) {
   bool has_listener = false;
   bool has_mptcp_listener = false;
+  bool has_md5_listener = false;
   for (const Listener& listener : listeners) {
-    if (!listener.can_accept(report.service)) continue;
+    if (!listener.can_accept(report.service) ||
+        (listener.device_index != 0 && listener.device_index != interface.index))
+      continue;
     has_listener = true;
     has_mptcp_listener |= listener.is_mptcp;
+    has_md5_listener |= listener.has_md5_keys;
   }
-  // Neither limits the policy, because the program examines the listener of each packet.
+  // None limits the policy, because the program examines the listener of each packet.
   const std::string name = format_service(report.service);
   if (!has_listener) {
     report.problems.push_back(
         fmt::format("no socket listens on {}; start the application, or correct --service", name));
+  }
+  if (has_md5_listener) {
+    report.problems.push_back(fmt::format(
+        "the listener of {} has TCP-MD5 keys, so it cannot accept a cookie; remove them, or the service",
+        name));
   }
   if (has_mptcp_listener) {
     report.problems.push_back(fmt::format(
@@ -122,6 +156,7 @@ HostReport HostInspector::inspect_host(const ServiceSet& services, const LiveKey
                                        const std::function<void()>& report_progress) {
   HostReport report{check_sysctls(), {}};
   append_problems(report.problems, check_mtu(interface_, keys));
+  append_problems(report.problems, check_later_devices(interface_));
   const std::vector<Service> service_list = list_services(services);
   update_nftables_findings(service_list, report_progress);
   const firewall::Ruleset legacy_rules = firewall::read_legacy_iptables_rules();
@@ -137,7 +172,7 @@ HostReport HostInspector::inspect_host(const ServiceSet& services, const LiveKey
     if (!report.problems.empty()) entry.policy = Policy::kAcceptOnly;
     apply_findings(findings, entry);
     if (findings.translation_rule) continue;
-    check_listeners(listeners, entry);
+    check_listeners(listeners, interface_, entry);
     check_address(entry);
   }
   return report;

@@ -37,8 +37,9 @@ class HostInspector {
 
   // Readable when the nftables ruleset has changed.
   int get_descriptor() const { return notifications_.get_descriptor(); }
-  // Checks the sysctls, the MTU, the addresses, the listeners and the firewall. Throws std::system_error if
-  // it cannot. Calls `report_progress` for each service, because large rulesets take seconds.
+  // Checks the sysctls, the interface, the addresses, the listeners and the firewall. Throws
+  // std::system_error if it cannot. Calls `report_progress` for each service, because large rulesets take
+  // seconds.
   HostReport inspect_host(
       const ServiceSet& services, const LiveKeys& keys, const std::function<void()>& report_progress = [] {});
 

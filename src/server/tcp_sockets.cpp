@@ -51,7 +51,8 @@ std::vector<Listener> list_listeners() {
     const nlattr* protocol = parse_nested_attributes(attributes[INET_DIAG_ULP_INFO])[INET_ULP_INFO_NAME];
     listeners.push_back({load_endpoint(socket.idiag_family, socket.id.idiag_src, socket.id.idiag_sport),
                          is_ipv6_only != nullptr && mnl_attr_get_u8(is_ipv6_only) != 0,
-                         protocol != nullptr && std::string_view(mnl_attr_get_str(protocol)) == "mptcp"});
+                         protocol != nullptr && std::string_view(mnl_attr_get_str(protocol)) == "mptcp",
+                         attributes.contains(INET_DIAG_MD5SIG), socket.id.idiag_if});
   });
   return listeners;
 }

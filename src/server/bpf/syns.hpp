@@ -75,7 +75,7 @@ SYNTICK_INLINE bool is_flooded(const tcp_sock* listener) {
   constexpr uint32_t kMaxHalfOpenCount = 16384;  // 50,000 connections/s over a path of 300 ms
   const uint32_t backlog = get_backlog(listener);
   const uint32_t count = get_half_open_count(listener);
-  return count >= backlog - backlog / 8 || count >= kMaxHalfOpenCount;
+  return (count != 0 && count >= backlog - backlog / 8) || count >= kMaxHalfOpenCount;
 }
 
 SYNTICK_INLINE int steer_syn(__sk_buff* packet, const Context& context, bpf_sock* socket, Policy policy) {

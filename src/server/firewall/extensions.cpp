@@ -85,7 +85,8 @@ Match evaluate_match(std::string_view name, uint32_t revision, std::span<const u
     const uint32_t state = packet.is_tracked ? XT_STATE_BIT(IP_CT_NEW) : XT_STATE_UNTRACKED;
     return to_match((load_structure<xt_state_info>(data).statemask & state) != 0);
   }
-  if (name == "osf" && packet.tcp_flags != kSyn) return Match::kNever;
+  // The last two are programs, which may read the flags.
+  if ((name == "osf" || name == "u32" || name == "bpf") && packet.tcp_flags != kSyn) return Match::kNever;
   return name == "comment" ? Match::kAlways : Match::kMaybe;
 }
 

@@ -36,3 +36,11 @@ def test_connections_open_on_a_stacked_device(host, kind):
         with host.connect(service) as client:
             check_echo(client, 50_000)
     wait_until(lambda: node.get_counters()["connections_accepted"] == 10 * len(SERVICES), "the accepts")
+
+
+@pytest.mark.guest
+@pytest.mark.drivers
+def test_member_of_a_vrf_is_not_ready(host):
+    host.server.run_ip(f"link add {DEVICE} up type vrf table 5", f"link set {INTERFACE} master {DEVICE}")
+    node = host.start_server(wait_for_ready=False)
+    wait_until(lambda: f"is in the VRF {DEVICE}" in str(node.get_status()["problems"]), "the problem")

@@ -107,6 +107,8 @@ IPTABLES_CASES = [
       "-A INPUT -p tcp --syn -j DROP"], {RANGE_SERVICE}),
     (["-N other", "-A other -p tcp --syn -j DROP"], set()),
     (["-N other", "-A other -p tcp --syn -j DROP", "-A INPUT -j other"], IPV4),
+    (["-A INPUT -p tcp -m u32 --u32 0>>22&0x3C@12>>16&0x3F=0x02 -j DROP"], IPV4),
+    (["-A INPUT -p udp -m u32 --u32 28=0xffffffff -j DROP"], set()),
     (["-N audit", "-N zone", "-A zone -s 198.18.0.1 -g audit", "-A zone -j ACCEPT", "-A INPUT -j zone",
       "-A INPUT -p tcp --syn -j DROP"], IPV4),
     (["-t nat -N ports", "-t nat -A PREROUTING -m addrtype --dst-type LOCAL -j ports",

@@ -1,6 +1,7 @@
 """The server refuses a host on which it would fail handshakes, and names what to change."""
 
 import socket
+import struct
 
 import pytest
 
@@ -59,6 +60,41 @@ def test_documented_capabilities_suffice(host, nodes):
 def test_mptcp_listener_is_named(host):
     host.create_listener(protocol=socket.IPPROTO_MPTCP)
     wait_for_problem(host.start_server(wait_for_ready=False), f"the listener of {SERVICE_IPV4} uses MPTCP")
+
+
+def test_listener_with_an_md5_key_is_named(host):
+    tcp_md5sig = 14
+    peer = struct.pack("H6x16s", socket.AF_INET6, socket.inet_pton(socket.AF_INET6, "2001:db8:7::1"))
+    key = struct.pack("128s2xH4x80s", peer, 3, b"key")
+    host.create_listener(options=[(socket.IPPROTO_TCP, tcp_md5sig, key)])
+    wait_for_problem(host.start_server(wait_for_ready=False), f"the listener of {SERVICE_IPV4} has TCP-MD5")
+
+
+def test_listener_that_is_bound_to_another_device_does_not_count(host):
+    host.create_listener(options=[(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"lo")])
+    wait_for_problem(host.start_server(wait_for_ready=False), f"no socket listens on {SERVICE_IPV4}")
+
+
+def test_bridge_port_is_named(host):
+    host.create_listener()
+    node = host.start_server()
+    host.server.run_ip("link add bridge0 up type bridge", f"link set {INTERFACE} master bridge0")
+    wait_for_problem(node, "set --interface to bridge0")
+
+
+@pytest.mark.parametrize("qdisc", ["ingress", "clsact"])
+def test_ingress_shaper_is_named_and_its_clients_are_served(host, qdisc):
+    host.start_application()
+    node = host.start_server()
+    host.server.run_ip("link add shaper0 up type ifb")
+    host.server.run_command("tc", "-batch", "-", standard_input=(
+        f"qdisc add dev {INTERFACE} {qdisc}\n"
+        f"filter add dev {INTERFACE} ingress u32 match u32 0 0 action mirred egress redirect dev shaper0\n"))
+    wait_for_problem(node, f"packets of interface {INTERFACE} to shaper0")
+    with host.connect() as client:
+        check_echo(client)
+    host.server.run_command("tc", "qdisc", "delete", "dev", INTERFACE, qdisc)
+    wait_until(node.is_ready, "readiness without the shaper")
 
 
 def test_mss_that_exceeds_the_mtu_is_refused(host):

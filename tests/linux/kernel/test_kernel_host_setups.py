@@ -130,6 +130,13 @@ def test_frames_for_the_address_of_a_bridge_port_open_connections(testbed):
         assert get_tcp_info(client).retransmission_count == 0
 
 
+@without_cookies
+def test_listener_without_a_backlog_is_not_flooded_when_idle(testbed):
+    testbed.start_application(backlog=0)
+    testbed.start_syntick()
+    assert not testbed.request_echo(SERVICES[0])
+
+
 @pytest.mark.parametrize("mode", ["filter"])
 def test_restarts_reset_nobody_while_a_ban_list_grows(testbed):
     def add_bans():

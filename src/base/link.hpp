@@ -1,0 +1,34 @@
+// Reads the network devices of this namespace.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/interface.hpp"
+#include "packet/ethernet.hpp"
+
+namespace syntick {
+
+// A network device, as `ip -details -statistics link` shows it.
+struct Link : Interface {
+  std::string kind;  // such as "bond", "veth" or "vlan"; empty for hardware
+  MacAddress mac_address{};
+  uint32_t mtu = 0;
+  bool is_enabled = false;  // administratively up
+  bool is_running = false;
+  uint32_t master_index = 0;
+  uint32_t parent_index = 0;
+  uint8_t bond_mode = 0;
+  uint8_t bond_hash_policy = 0;
+  uint32_t program_id = 0;          // of the native XDP program, or 0
+  uint32_t generic_program_id = 0;  // of the generic one
+  uint64_t transmitted_count = 0;
+  uint64_t transmit_failure_count = 0;
+  uint64_t overflow_count = 0;  // frames that found the receive ring or the card's buffer full
+};
+
+// Both throw std::system_error.
+std::vector<Link> read_links();
+Link read_link(uint32_t index);
+
+}  // namespace syntick
