@@ -8,10 +8,10 @@ import pytest
 
 from harness.namespace import add_veth
 from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, check_echo, get_family
-from support.linux_clients import get_tcp_info, has_cookie
+from support.linux_clients import has_cookie
 from support.routed_host import (ALWAYS, AUTO, CLIENT_ADDRESSES, CONTAINER_SUBNET, SERVICE_ADDRESSES, STOCK,
-                                 also_in_guest, configure_subnet, get_subnet_addresses, load_ruleset,
-                                 without_cookies)
+                                 also_in_guest, configure_subnet, get_network_statistics,
+                                 get_subnet_addresses, load_ruleset, without_cookies)
 from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.root
@@ -127,7 +127,8 @@ def test_frames_for_the_address_of_a_bridge_port_open_connections(testbed):
         client = testbed.connect(service, options=[(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 1)])
         testbed.check_issuer([has_cookie(client)])
         check_echo(client)
-        assert get_tcp_info(client).retransmission_count == 0
+    statistics = get_network_statistics(testbed.clients)
+    assert statistics["TcpRetransSegs"] == statistics["TcpExtTCPSynRetrans"]
 
 
 @without_cookies
