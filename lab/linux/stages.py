@@ -183,8 +183,8 @@ def run_overload(testbed: Testbed) -> None:
     restart_daemon(testbed, fleet.filter)
     with _insert_filter(testbed), _check_bfd(testbed), testbed.start_flood(get_unlimited_rate(testbed)):
         time.sleep(testbed.settings.duration_s)
-    packets = fleet.filter.fetch_status()["counters"]["packets"]
-    shed_share = packets["shed"] / (packets["shed"] + packets["syn_answered"])
+    packets = wait_until(fleet.filter.fetch_status, "the filter answers")["counters"]["packets"]
+    shed_share = packets["shed"] / max(1, packets["shed"] + packets["syn_answered"])
     testbed.results.add_check("saturation", shed_share > 0, f"one worker shed {shed_share:.1%} of the SYNs",
                               is_speed=True, failure_verdict="invalid")
     fleet.filter.arguments, namespace.cpus = arguments, placement.filter_cpus
