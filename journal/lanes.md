@@ -129,4 +129,5 @@ were too noisy to compare, so the builds were loaded as shared libraries into on
 | A service lookup for each vector | 4 to 19% | Compare with the previous service, and call the lookup last, when no vector register is live. |
 | Storing each packet's flags and service, and more flag checks | 3 to 6% | Counts of the gather in registers. |
 
-What remains is 6 to 9% with AVX-512, about 0.7 ns, and nothing with AVX2.
+What remains is 6 to 9% with AVX-512, about 0.7 ns, and nothing with AVX2. On an idle guest with AVX2, `vs_scalar_siphash` was 0.76, 0.76
+and 0.59 before the three, and 0.80, 0.79 and 0.57 after. Scalar code is 7% slower.

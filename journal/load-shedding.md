@@ -59,7 +59,11 @@ up to 6% late, and 70% of clients limited to two tries.
 
 With real processes on a busy host, a cap of 100,000/s, 3,000 unknown players per second who all have two tries, and 0.1% loss each way,
 three runs gave 99.66%, 99.88% and 99.91% at 1.3 times the cap, and 96.6%, 96.8% and 97.5% at twice. Most seconds were at 99.9%
-and 98%; the rest had stalls that lost part of the budget. The previous token bucket gave 94.1% and 74.8%.
+and 98%; the rest had stalls that lost part of the budget. The previous token bucket gave 94.1% and 74.8%. On an idle
+32-core guest, with a cap of 3 M/s, 30,000 players per second and no loss, twice the cap gave 99.2%, 99.1% and 98.6%.
+
+In memory on that guest (AVX2), a SYN costs 19 ns without a cap, 0 to 1% more below the cap, 32 to 46 ns with staggering and 57 ns
+with lookups.
 
 | Decision | Why |
 |---|---|
@@ -77,3 +81,7 @@ timer was not built: it adds the timer's period to the onset, and needs a live p
 only every 100 ms, so the queues do not share a written cache line. SYNs are dated by their queue delay, or a worker that was
 descheduled for 100 ms would take the players for a flood. The hold time is 10 s: returning too early costs only the next
 pulse's first 40 ms at the standby rate.
+
+`pulses.toml` at full size, on the tunnel with one packet per datagram and about 115 datagrams per send, answered all 1.79 M attempts
+on their first SYN in two runs, with 2.6 to 2.8 filter cores. A third run was invalid: the guest's vCPUs waited for the host's, two
+pulses fell short, and its worst second had 97.9%.

@@ -37,6 +37,9 @@ In the lab the previous token bucket let 49% in at ten times the cap, not 21%. I
 the likely cause is the order in which the lab's router sends players' and forged packets. Under a flood from players' addresses the
 lab now measures 21%.
 
+`reply-cap.toml` at full size answered all 483,634 attempts in each of three runs, 99.95% to 99.99% on the first SYN. On a host with a
+load average of 40, four runs ranged from 60% to 100%: the filter's workers did not get their cores.
+
 ## The table
 
 A bucket is one cache line of 16 entries, each an 18-bit fingerprint and a count. With 32 MiB, 4 M sources would lose 0.05% to full
