@@ -19,6 +19,8 @@ from collections.abc import Callable, Iterator
 from harness.admin import Status, fetch_status
 from harness.frames import FrameFlood, prepare_filter_link
 from harness.namespace import Namespace
+from harness.plans import make_flood_plan
+from harness.processes import run_command
 from linux.napi import defer_polling, start_polling_threads
 
 LINK_INTERFACE_INDEX = 100  # kLinkInterfaceIndex in programs.bpf.cpp
@@ -45,13 +47,10 @@ table inet bench {
 
 
 def make_plan(rates_pps: dict[str, float]) -> dict[str, object]:
-    return {"seed": int.from_bytes(os.urandom(4), "little"), "duration_s": MAX_DURATION_S,
-            "fleet": {"service_endpoints": SERVICES},
-            "clients": {"ipv6_fraction": IPV6_FRACTION,
-                        "stack_mix": {"windows": 55, "linux": 25, "apple": 12, "freebsd": 6, "mss_only": 2},
-                        "mss_mix": [[1460, 60], [1440, 15], [1400, 10], [1360, 10], [1240, 5]]},
-            "flood": [{"kind": kind, "interval_s": [0, MAX_DURATION_S], "rate_pps": rate_pps}
-                      for kind, rate_pps in rates_pps.items()]}
+    plan = make_flood_plan(SERVICES, MAX_DURATION_S, rates_pps, ipv6_fraction=IPV6_FRACTION,
+                           stack_mix={"windows": 55, "linux": 25, "apple": 12, "freebsd": 6, "mss_only": 2},
+                           mss_mix=[[1460, 60], [1440, 15], [1400, 10], [1360, 10], [1240, 5]])
+    return plan | {"seed": int.from_bytes(os.urandom(4), "little")}
 
 
 class Testbed(contextlib.ExitStack):
@@ -67,8 +66,7 @@ class Testbed(contextlib.ExitStack):
         self._bin_directory = bin_directory
         self._process_cpu = reply_cpus[0] if is_slowed else responder_cpu
         self._keyring_path = pathlib.Path(self.enter_context(tempfile.TemporaryDirectory()), "keyring.toml")
-        subprocess.run([bin_directory / "syntick", "keys", "init", "--keyring", self._keyring_path],
-                       stdout=subprocess.DEVNULL, check=True)
+        run_command(bin_directory / "syntick", "keys", "init", "--keyring", self._keyring_path)
         self._generator = self.enter_context(Namespace())
         self._responder = self.enter_context(Namespace())
         self._create_links(len(generator_cpus), "slow_distributor" if is_slowed else "distributor")
