@@ -34,8 +34,9 @@ function(syntick_add_test name)
   syntick_add_executable(${name} GTest::gtest_main GTest::gmock syntick_base ${ARGN})
   syntick_configure_test_program(${name})
   add_test(NAME ${name} COMMAND ${name})
-  # Optimizing a test's own sources takes longer than running them.
+  # Parsing and optimizing a test's own sources takes longer than running them.
   target_compile_options(${name} PRIVATE $<$<CONFIG:Release>:-Og>)
+  syntick_enable_unity_build(${name})
 endfunction()
 
 # syntick_enable_unity_build(NAME): compiles a component's sources as one unit, so that its headers are parsed
