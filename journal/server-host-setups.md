@@ -20,3 +20,9 @@ The server was read against Linux 6.12's source, and each suspicion was tried in
 RPS over 8 CPUs with two `SO_REUSEPORT` listeners needed no retransmission in 4,000 connections, with and without a filter and a firewall.
 
 **Wrong guess:** that listing the sockets makes an idle server expensive. It used 0.7% of a core, and 1.7% with 9,000 idle sessions.
+
+Three false results came from idle servers. Five connections from a client that the firewall bans looked like a host that opens
+nothing; under a ruleset that selects clients it now takes 100 in a row. Counting distinct addresses instead would have missed a
+real fault on a host with one test client. One connection from a local container looked like a bypass until the next packet arrived;
+that finding now expires. And with the process dead, a forgotten session that sent only keepalives was never reset, because bare ACKs
+did not count as transmissions.

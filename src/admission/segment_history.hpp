@@ -14,7 +14,7 @@ SYNTICK_INLINE bool is_bare_ack(const Segment& segment) {
   return segment.payload_size == 0 && (segment.flags & kFin) == 0;
 }
 
-inline constexpr uint32_t kMaxDataCount = 3;
+inline constexpr uint32_t kMaxSightingCount = 3;
 inline constexpr uint32_t kHistoryTickMs = 64;
 
 struct Sighting {
@@ -24,15 +24,15 @@ struct Sighting {
   // TCP sends any other segment at most twice before a reply: once, and as a loss probe. So this one starts
   // at the client's oldest unacknowledged byte, and is no later segment of a handshake.
   bool is_stream_head;
-  uint8_t data_count;  // the times that it came with data or FIN, up to kMaxDataCount
-  uint32_t age_ms;     // since it first came, within kHistoryTickMs
+  uint8_t count;    // the times that it came, up to kMaxSightingCount
+  uint32_t age_ms;  // since it first came, within kHistoryTickMs
 };
 
 // One entry of a direct-mapped table that is zero-filled at first. A race or a collision loses a sighting.
 struct HistoryEntry {
   uint32_t fingerprint : 16;
   uint32_t first_tick : 13;
-  uint32_t data_count : 2;  // saturates
+  uint32_t count : 2;  // saturates
   uint32_t began_bare : 1;
 };
 
@@ -53,13 +53,13 @@ SYNTICK_INLINE Sighting record_sighting(HistoryEntry* table, const SipKey& hash_
   const bool is_repeat = entry.fingerprint == fingerprint;
   if (!is_repeat) entry = {fingerprint, tick, 0, 0};
   if (is_bare_ack(segment)) entry.began_bare = 1;  // also if its data overtook it
-  if (!is_bare_ack(segment) && entry.data_count < kMaxDataCount) ++entry.data_count;
+  if (entry.count < kMaxSightingCount) ++entry.count;
   table[hash % kHistorySize] = entry;
 
   const uint32_t age_ms = ((tick - entry.first_tick) & kTickMask) * kHistoryTickMs;
   const bool is_stream_head =
-      entry.data_count == kMaxDataCount && age_ms >= (entry.began_bare ? kKeyGraceMs : kMinHeadAgeMs);
-  return {is_repeat, entry.began_bare != 0, is_stream_head, static_cast<uint8_t>(entry.data_count), age_ms};
+      entry.count == kMaxSightingCount && age_ms >= (entry.began_bare ? kKeyGraceMs : kMinHeadAgeMs);
+  return {is_repeat, entry.began_bare != 0, is_stream_head, static_cast<uint8_t>(entry.count), age_ms};
 }
 
 }  // namespace syntick

@@ -113,6 +113,7 @@ void check_address(ServiceReport& report) {
 
 void apply_findings(const firewall::Findings& findings, ServiceReport& report) {
   const std::string name = format_service(report.service);
+  report.may_ban_clients = findings.selective_rule.has_value();
   if (findings.syn_rule) {
     report.add_problem(
         Policy::kStock,

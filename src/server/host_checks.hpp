@@ -19,6 +19,7 @@ struct ServiceReport {
   Service service;
   Policy policy = Policy::kIssueUnderFlood;  // the most that is safe, unless the operator asks for more
   Problems problems{};
+  bool may_ban_clients = false;  // in the firewall
 
   void add_problem(Policy max_policy, std::string problem);
 };

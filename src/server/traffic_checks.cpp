@@ -14,10 +14,13 @@
 namespace syntick::kernel {
 namespace {
 
-// Fewer may be clients that the firewall bans.
+// With no success between them. Under a firewall that selects clients, fewer than the second may be banned
+// ones.
 constexpr uint64_t kMinFailureCount = 5;
-// A service that has stopped issuing cookies learns nothing more without a filter, so it tries again.
-constexpr int64_t kFailureLifetimeMs = 30'000;
+constexpr uint64_t kMinFailureCountWithBans = 100;
+// A service that has stopped issuing cookies learns nothing more without a filter, so it tries again. Unseen
+// packets may have been those of one local container.
+constexpr int64_t kFindingLifetimeMs = 30'000;
 constexpr int64_t kSearchIntervalMs = 1500;
 // Listing the sockets is expensive, and needless for a service that sees this many packets between searches.
 constexpr uint64_t kBusyPacketCount = 1000;
@@ -31,14 +34,15 @@ void TrafficChecks::add_findings(const ServiceSet& services, bool can_see_all, H
   const int64_t now_ms = get_boot_time_ms();
   if (can_see_all) find_unseen_packets(services, now_ms);
   for (ServiceReport& service : report.services) {
-    if (are_opens_failing(service.index, now_ms)) {
+    if (count_failed_opens(service.index, now_ms) >=
+        (service.may_ban_clients ? kMinFailureCountWithBans : kMinFailureCount)) {
       service.add_problem(
           Policy::kAcceptOnly,
           fmt::format("valid cookies for {} open no connections; allow a new connection to begin "
                       "with an ACK in the firewall, in later tc programs and in rp_filter",
                       format_service(service.service)));
     }
-    if (can_see_all && states_[service.index].is_bypassed) {
+    if (can_see_all && now_ms < states_[service.index].bypass_end_ms) {
       service.problems.push_back(fmt::format(
           "connections of {} get packets that do not arrive on interface {}; set --interface to the "
           "device that delivers them, such as the tunnel, VLAN or bridge",
@@ -52,22 +56,22 @@ uint64_t TrafficChecks::get_count(uint32_t service_index, uint64_t ServiceCounts
       [=](CpuCounts& counts) -> auto& { return counts.services[service_index].*member; });
 }
 
-bool TrafficChecks::are_opens_failing(uint32_t service_index, int64_t now_ms) {
+uint64_t TrafficChecks::count_failed_opens(uint32_t service_index, int64_t now_ms) {
   ServiceState& state = states_[service_index];
   // Judged one call late, so that a completion that is still on its way to TCP is no failure.
   const uint64_t accepted = get_count(service_index, &ServiceCounts::accepted);
   if (std::exchange(state.counts.accepted, accepted) != accepted ||
-      now_ms - state.last_failure_ms > kFailureLifetimeMs) {
+      now_ms - state.last_failure_ms > kFindingLifetimeMs) {
     state.failure_count = 0;
     state.counts.assigned = get_count(service_index, &ServiceCounts::assigned);
     state.last_failure_ms = now_ms;
-    return false;
+    return 0;
   }
-  const bool is_failing = state.failure_count >= kMinFailureCount;
+  const uint64_t failure_count = state.failure_count;
   const uint64_t assigned = get_count(service_index, &ServiceCounts::assigned);
   if (assigned != state.counts.assigned) state.last_failure_ms = now_ms;
   state.failure_count += assigned - std::exchange(state.counts.assigned, assigned);
-  return is_failing;
+  return failure_count;
 }
 
 // Each active connection has had a packet, so a service cannot have more of them than the program saw
@@ -100,7 +104,7 @@ void TrafficChecks::find_unseen_packets(const ServiceSet& services, int64_t now_
   for (uint32_t index = 0; index < kMaxServices; ++index) {
     const uint64_t packet_count = get_new_packet_count(index);
     if (packet_count != 0 || flow_counts[index] != 0)
-      states_[index].is_bypassed = flow_counts[index] > packet_count;
+      states_[index].bypass_end_ms = flow_counts[index] > packet_count ? now_ms + kFindingLifetimeMs : 0;
     states_[index].counts.packets = start_counts[index];
   }
   last_search_ms_ = now_ms;

@@ -23,11 +23,11 @@ class TrafficChecks {
     ServiceCounts counts{};      // `packets` is of the last search for unseen packets
     uint64_t failure_count = 0;  // since a completion last became a connection
     int64_t last_failure_ms = 0;
-    bool is_bypassed = false;
+    int64_t bypass_end_ms = 0;  // until then, packets count as unseen
   };
 
   uint64_t get_count(uint32_t service_index, uint64_t ServiceCounts::* member) const;
-  bool are_opens_failing(uint32_t service_index, int64_t now_ms);
+  uint64_t count_failed_opens(uint32_t service_index, int64_t now_ms);
   void find_unseen_packets(const ServiceSet& services, int64_t now_ms);
 
   const Programs& programs_;

@@ -239,8 +239,7 @@ SYNTICK_INLINE int steer_used_tuple(__sk_buff* packet, const Context& context, c
     // Without the process's timer, each transmission of the new client becomes one probe.
     note_sighting();
     const Sighting& sighting = deferral.sighting;
-    is_abandoned = sighting.data_count == kMaxDataCount &&
-                   sighting.age_ms >= kMinSilenceMs + kHistoryTickMs &&
+    is_abandoned = sighting.count == kMaxSightingCount && sighting.age_ms >= kMinSilenceMs + kHistoryTickMs &&
                    idle_ms + kHistoryTickMs >= sighting.age_ms;
     ++context.cpu_counts->decisions[static_cast<uint32_t>(is_abandoned ? Reason::kReplacedAbandoned
                                                                        : Reason::kProbePending)];

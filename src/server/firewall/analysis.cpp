@@ -45,6 +45,7 @@ class ChainWalker {
       return std::ranges::count(effects, action, &Effect::action) != 0;
     };
     if (has_action(Action::kTranslate)) record(findings_.translation_rule);
+    if (std::ranges::count(effects, Match::kMaybe, &Effect::match) != 0) record(findings_.selective_rule);
     if (has_action(Action::kUntrack)) {
       record(findings_.untracking_rule);
     } else if (has_action(Action::kSynProxy)) {

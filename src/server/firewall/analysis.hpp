@@ -14,6 +14,7 @@ struct Findings {
   std::optional<std::string> translation_rule;
   std::optional<std::string> syn_proxy_rule;
   std::optional<std::string> untracking_rule;
+  std::optional<std::string> selective_rule;  // it applies to some clients only
 
   bool operator==(const Findings&) const = default;
 };

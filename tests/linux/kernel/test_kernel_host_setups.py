@@ -3,15 +3,16 @@
 import socket
 import subprocess
 import threading
+import time
 
 import pytest
 
 from harness.namespace import add_veth
 from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, check_echo, get_family
 from support.linux_clients import has_cookie
-from support.routed_host import (ALWAYS, AUTO, CLIENT_ADDRESSES, CONTAINER_SUBNET, SERVICE_ADDRESSES, STOCK,
-                                 also_in_guest, configure_subnet, get_network_statistics,
-                                 get_subnet_addresses, load_ruleset, without_cookies)
+from support.routed_host import (ALWAYS, AUTO, CLIENT_ADDRESSES, CONTAINER_SUBNET, HOST_CHECK_TIMEOUT_S,
+                                 SERVICE_ADDRESSES, STOCK, also_in_guest, configure_subnet,
+                                 get_network_statistics, get_subnet_addresses, load_ruleset, without_cookies)
 from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.root
@@ -179,3 +180,16 @@ def test_process_exits_for_a_restart_when_its_interface_is_recreated(host):
             assert process.returncode == 1
         finally:
             process.kill()
+
+
+@pytest.mark.parametrize("mode", [ALWAYS])
+def test_banned_client_leaves_an_idle_server_ready(testbed):
+    load_ruleset(testbed.server, "table inet host { chain rules { type filter hook input priority 0; "
+                                 f"ct state new ip saddr {CLIENT_ADDRESSES[0]} drop; }}; }}")
+    testbed.start_application()
+    testbed.start_syntick()
+    for _ in range(20):
+        testbed.connect(SERVICES[0])
+    wait_until(lambda: testbed.node.get_counters()["steering"]["open_failed"] >= 20)
+    time.sleep(HOST_CHECK_TIMEOUT_S)
+    assert testbed.node.is_ready()
