@@ -1,4 +1,4 @@
-"""The plans that the traffic generators read (docs/generators.md)."""
+"""The plans that the traffic generators read (lab/src/commands/)."""
 
 from collections.abc import Mapping, Sequence
 
