@@ -72,3 +72,33 @@ routing lock. With each netlink request delayed by 1.5 s, 75 handshakes were res
 - **Early demultiplexing** on the router was 5% of the flood cores' profile, and bridge netfilter ran for every server
   packet. Both are off in the lab; their gains were not measured alone.
 - **Stock Linux retransmits SYN-ACKs** to forged sources for a minute, which the next flood counted as wrong replies.
+
+## A router that forwards in XDP
+
+Linux forwarding limited the lab to 240,000 SYN/s, and to 520,000 with the offload and the in-kernel server. Static routes in an
+XDP program would be fastest, but would bypass BIRD and the routing files, so the program asks the kernel's tables instead.
+Evaluating the policy rules was about a tenth of the flood CPUs' profile, so it names the two tables itself. The kernel hashes a
+lookup from BPF differently from a packet, so all inbound TCP must take the program, and every neighbour is permanent.
+
+An unlimited flood from 17 CPUs with 30,000 connections/s, 4 s each, one run in each of three divisions of the other CPUs, on a host
+whose steal time reached 3 cores. The clients' frames still entered through native XDP:
+
+| NAPI deferred on | M SYN/s answered | Connections that retransmitted |
+|---|---|---|
+| Nothing | 3.4, 3.6, 3.8 | 41%, 28%, 30% |
+| The flood's port, 100 us | 5.9, 5.2, 4.6 | 30%, 27%, 28% |
+| And the filter's interface | 5.7, 4.7, 4.6 | 7%, 37%, 21% |
+| And the clients' port | 5.9, 5.1, 4.7 | 0.15%, 15%, 18% |
+| And the servers' interfaces, 500 us | 5.0, 5.4, 4.3 | 41%, 22%, 50% |
+
+I took the one good run for the rule and the others for steal time, which was wrong: with sessions added, half of all connections
+retransmitted and 11 to 25% failed. It was the first lesson of this file again. A ring of 256 frames with several producers is emptied by
+whichever CPU owns its NAPI instance, and deferral lets a busy CPU keep it. The clients' frames now reach the flood's CPUs through
+RPS and generic XDP, so each of the filter's queues has one producer, and only the flood's port is deferred, by 200 us.
+
+## Resets that were the lab's
+
+With the server in `auto` mode, 3 of 5 runs of `faults` on shared CPUs reset 4 to 8 slow handshakes. A capture showed Linux's own
+SYN-ACK, no retransmission of it, and a reset. I first suspected the check of Linux's cookies at a minute's boundary, but the times did not
+fit. Linux discards a half-open connection if it cannot send a retransmission, the flood's retransmissions come in bursts of
+thousands, and a veth without a qdisc reports a full backlog to TCP. With a qdisc on each server, 8 of 8 runs had no reset.
