@@ -95,8 +95,8 @@ class Topology(contextlib.ExitStack):
         self.router.run_ip(*(f"route add {prefix} via {address}"
                              for prefix, address in zip(prefixes, host.addresses)))
 
-    def _add_clients(self, queue_count: int) -> None:
-        self.clients = self._add_host(self.router, "clients", GENERATOR_INTERFACE, CLIENT_LINK, queue_count)
+    def _add_clients(self) -> None:
+        self.clients = self._add_host(self.router, "clients", GENERATOR_INTERFACE, CLIENT_LINK)
         clients = self.clients.namespace
         clients.run_ip(*(f"route add local {prefix} dev {GENERATOR_INTERFACE}" for prefix in CLIENT_PREFIXES))
         self._add_routes(CLIENT_PREFIXES, self.clients)
@@ -129,7 +129,7 @@ class Network(Topology):
         self.filter = self._add_host(self.router, "filters", NODE_INTERFACE, FILTER_LINK, queue_count)
         prepare_filter_link(self.router, "filters", self.filter.namespace, NODE_INTERFACE)
         self._add_flood(queue_count)
-        self._add_clients(queue_count=1)
+        self._add_clients()
 
         self._add_bridge("servers", "address 02:00:00:00:01:fe")
         self.router.add_addresses("servers", *get_prefixes(SERVER_LINK, GATEWAY_NUMBER))

@@ -47,7 +47,7 @@ def _get_server_mac_address(number: int) -> str:
 class RouterNetwork(Topology):
     def __init__(self, inventory: Inventory) -> None:
         super().__init__()
-        self._add_clients(queue_count=1)
+        self._add_clients()
         self.clients.namespace.cpus = sorted(os.sched_getaffinity(0))[-1:]
         self.clients.namespace.niceness = GENERATOR_NICENESS
         for name, link, machines in (("filters", FILTER_LINK, inventory.list_machines("filter")),
