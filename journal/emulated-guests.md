@@ -50,6 +50,12 @@ must come back.
 
 A passing case takes 16 to 28 s on a quiet host. After the fixes, all 26 cases passed in 199 s, six at a time, at a load average of 75.
 
+## A guest without a timer
+
+One of about 150 boots, at a load average of 60, hung: from 2 s into the boot, CPU 0 got no timer interrupt, and RCU reported
+a stall every 21 s. The cause was not found. The guest now sleeps once on each CPU before it starts the command, and a boot that stalls
+before that point is repeated. Nothing is repeated once the command has started.
+
 ## Mistakes
 
 - The newest kernel is split into four packages. Without `linux-base-RELEASE`, modprobe has no list of built-in modules.

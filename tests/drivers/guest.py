@@ -8,12 +8,18 @@ import socket
 import subprocess
 
 from drivers import images
-from harness.processes import tie_to_parent
+from harness.errors import LabError
+from harness.processes import describe_exit, tie_to_parent
+from harness.waiting import wait_until
 
 # The guest sees the `shared_directory` of boot_guest here, and can write nowhere else on the host.
 GUEST_SHARED_DIRECTORY = "/run/shared"
 KERNEL_ARGUMENTS = "console=ttyS0 loglevel=5 panic=-1 mitigations=off cryptomgr.notests no_timer_check"
 MEMORY_MIB_PER_CPU = 1024
+BOOT_TIMEOUT_S = 180
+# On a busy host, an emulated CPU occasionally gets no timer interrupt from the boot onwards.
+MAX_BOOT_COUNT = 3
+STALL_MESSAGE = "detected stalls on CPUs"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -38,6 +44,8 @@ def _make_job_script(kernel_name, command, cards):
         ln -sf {shlex.quote(str(images.fetch_tools() / "modprobe"))} /sbin/modprobe
         for driver in tun {" ".join(card.driver for card in cards)}; do /sbin/modprobe $driver; done
         /bin/ip link set lo up
+        for cpu in $(seq 0 $(($(nproc) - 1))); do /usr/bin/taskset --cpu-list $cpu /bin/sleep 0.01; done
+        touch {GUEST_SHARED_DIRECTORY}/booted
         /usr/bin/{shlex.join(map(str, full_command))} <>$(echo /dev/vport*p1) >&0 2>&0
         echo $? >{GUEST_SHARED_DIRECTORY}/exit-status
         /run/busybox poweroff -f
@@ -54,6 +62,20 @@ def _make_card_arguments(cards):
                                f"mac=02:00:00:00:01:{index:02x}"]
 
 
+def _wait_for_boot(process, shared_directory):
+    """Return False if the guest stalled before it started the command."""
+    console_path, marker_path = shared_directory / "console.log", shared_directory / "booted"
+
+    def has_stalled():
+        return STALL_MESSAGE in console_path.read_text(errors="replace")
+
+    wait_until(lambda: process.poll() is not None or marker_path.exists() or has_stalled(),
+               f"the boot in {console_path}", BOOT_TIMEOUT_S)
+    if process.poll() is not None and not marker_path.exists():
+        raise LabError(describe_exit("QEMU", process.returncode, console_path))
+    return marker_path.exists()
+
+
 @contextlib.contextmanager
 def boot_guest(kernel_name, command, shared_directory, namespace, cards=(), cpu_count=2):
     """Yield a socket connected to the standard streams of `command`. The taps of `cards` are in `namespace`.
@@ -61,8 +83,20 @@ def boot_guest(kernel_name, command, shared_directory, namespace, cards=(), cpu_
     The guest powers off when `command` exits, and leaves `console.log` and `exit-status` in
     `shared_directory`. It is killed at the end of the `with` block.
     """
-    tools = images.fetch_tools()
     (shared_directory / "job").write_text(_make_job_script(kernel_name, command, cards))
+    for _ in range(MAX_BOOT_COUNT):
+        (shared_directory / "booted").unlink(missing_ok=True)
+        (shared_directory / "console.log").write_text("")
+        with _start_qemu(kernel_name, shared_directory, namespace, cards, cpu_count) as (process, stream):
+            if _wait_for_boot(process, shared_directory):
+                yield stream
+                return
+    raise LabError(f"the guest stalled in each of {MAX_BOOT_COUNT} boots; see {shared_directory}/console.log")
+
+
+@contextlib.contextmanager
+def _start_qemu(kernel_name, shared_directory, namespace, cards, cpu_count):
+    tools = images.fetch_tools()
     stream, guest_stream = socket.socketpair()
     qemu_command = [
         *images.get_tool_command("usr/bin/qemu-system-x86_64"), "-L", tools / "usr/share/qemu",
@@ -82,7 +116,7 @@ def boot_guest(kernel_name, command, shared_directory, namespace, cards=(), cpu_
                 stdin=subprocess.DEVNULL, pass_fds=[guest_stream.fileno()],
                 env={"PATH": os.environ["PATH"], "QEMU_MODULE_DIR": f"{tools}/usr/lib/x86_64-linux-gnu/qemu"})
         try:
-            yield stream
+            yield process, stream
         finally:
             process.kill()
             process.wait()

@@ -11,8 +11,8 @@ from drivers.guest import GUEST_SHARED_DIRECTORY, boot_guest
 from harness.admin import DEFAULT_ADMIN_PORT
 from support.waiting import wait_until
 
-# Covers a boot on a busy host.
-REPLY_TIMEOUT_S = 300
+# Longer than the agent's timeout for a command.
+REPLY_TIMEOUT_S = 120
 PROCESS_TIMEOUT_S = 60
 
 

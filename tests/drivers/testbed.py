@@ -105,7 +105,7 @@ class Testbed:
             interface = "bond1"
             guest.run_ip(f"link add {interface} type bond mode balance-xor xmit_hash_policy layer3+4",
                          *(f"link set eth{index} master {interface}" for index in range(len(cards))))
-        guest.run_ip("link set eth0 up")  # also waits for the boot
+        guest.run_ip("link set eth0 up")
         self.machines[role], self.interfaces[role] = guest, interface
         self.router_interfaces[role] = [card.tap for card in cards]
 
