@@ -95,7 +95,9 @@ def test_workers_leave_cores_for_the_servers(path, core_count):
     machine = make_local_inventory(scenario, core_count).machine[0]
     pinned_filter_count = machine.filters * (estimate_peak_cores(scenario).filter >= MIN_PINNED_FILTER_CORES)
     lab_worker_count = machine.router_workers + machine.flood_workers + machine.client_workers
-    assert pinned_filter_count * machine.filter_workers + lab_worker_count <= core_count * 7 / 8
+    min_worker_count = pinned_filter_count + 3  # many filters may not fit even with one worker per process
+    worker_count = pinned_filter_count * machine.filter_workers + lab_worker_count
+    assert worker_count <= max(core_count * 7 / 8, min_worker_count)
 
 
 def test_floods_that_reach_the_servers_need_more_of_the_router():
