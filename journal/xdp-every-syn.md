@@ -41,6 +41,22 @@ Rate relative to the client mix, on a busy machine whose rates drift by a third.
   address resembles a service's. Reading only once per tick whether any limit is set gained nothing measurable, and let a
   new cap start a tick late, so it was removed.
 
+Three runs on an idle guest with Linux 6.18, alternated with the release:
+
+| | Release | Now |
+|---|---|---|
+| Worst shape | not measured; 0.09 earlier | 0.63 (0.62 to 0.63), with 40 bytes of TCP or IP options |
+| No options; 120 bytes of data; rare layouts | | 0.99; 0.70; 0.68 |
+| Client mix, million SYN/s | 3.15 (2.77 to 4.00) | 3.68 (2.91 to 3.77) |
+| Client mix against the kernel's helper | 1.09 (1.03 to 1.11) | 1.05 (1.04 to 1.09) |
+| Client mix against nftables synproxy | 14.7 (13.7 to 15.5) | 13.3 (13.2 to 14.1) |
+
+The ranges overlap, but both ratios point to a loss of a few percent on the common path.
+
+The reflector is now counted at its own interface, so that the return path does not limit it. That raised it to 5.95 M/s, and
+the filter reaches 0.60 of it. 0.8 would leave 42 ns for the program, about what the hash alone takes
+([xdp-offload.md](xdp-offload.md)).
+
 ## The verifier
 
 Linux 7.3 accepted the first version in 12,000 steps and with 1,072 bytes of stack, which says nothing about older kernels.
@@ -52,7 +68,7 @@ Linux 7.3 accepted the first version in 12,000 steps and with 1,072 bytes of sta
 | 6.12 | 306,000 steps for a loop over chunks, whose remaining size it tracked | One global function per chunk: 194,000 in all, from 508,000 |
 | 6.1 | No range from comparing two registers, or for a copy made before the comparison | Comparisons with constants; a larger buffer |
 
-The final program takes 254,000 of the million steps on 6.12 and 298,000 on 6.1, and 480 bytes of stack on 6.1.
+The final program takes 250,000 of the million steps on 6.12 and 307,000 on 6.1, and 480 bytes of stack on 6.1.
 
 ## A paused or dead process
 

@@ -34,7 +34,17 @@ Most of the controller guards against shedding that does not help. Each rule cam
 ## Results
 
 `bench/run veth --overload` charges the filter's core 20 hashes for each returned frame, which models a card on which a drop
-is cheap. On a busy machine, session delivery at twice the capacity rose from 43% to 85%.
+is cheap. Three runs at twice the capacity, on an idle guest with Linux 6.18:
+
+| | Session packets delivered | Million replies per second |
+|---|---|---|
+| Without shedding | 45% (40 to 50) | 0.89 (0.79 to 0.97) |
+| With shedding | 98.2% (97.9 to 98.7) | 0.09 (0.09 to 0.12) |
+
+The goal of 99% is missed. The loss falls to about 2% in the first step, at a share of a quarter, and stays there down to the
+minimum. So it comes from bursts or pauses against the 256-frame ring, whose source was not found; at 0.4 M frames/s there is
+none, with or without the monitor. Chasing it costs three quarters of the replies that the core could send. A higher target
+would fit this testbed, but would give up sessions on a card with a ring of 4,096.
 
 In a profile at the minimum share, the selection takes 1% of the core, the rest of the program 11%, and the kernel's receive
 and free about 55%.
@@ -43,7 +53,11 @@ and free about 55%.
 
 A lookup misses the cache and the TLB, and BPF cannot batch or prefetch. On the busy machine, one core processed 3.3 and
 3.8 M frames/s without a cap, 3.3 and 4.3 with a cap above the load, and 2.5 and 1.7 with a lookup for every SYN: 100 to
-320 ns more than a reply costs. That is why an overflowing queue skips the lookups.
+320 ns more than a reply costs. That is why an overflowing queue skips the lookups. A cap and standby that do not bind
+gave 3.11 M/s (2.54 to 3.54) against 2.89 (2.65 to 3.62) without, in 8 alternated rounds: too noisy to resolve 3%.
+
+With frames run through the loaded program one by one, 3,000 clients tried twice, 1 s apart. At 1.3 and 2 times the cap, 100%
+and 99.5% of unproven ones were answered. At 10 and 100 times, all proven ones were.
 
 ## Unproven
 
