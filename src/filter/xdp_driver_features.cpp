@@ -22,12 +22,13 @@ constexpr uint64_t kMultiBufferFeature = 1 << 5;
 std::map<uint32_t, uint64_t> read_xdp_features() {
   NetlinkSocket socket(NETLINK_GENERIC);
   std::optional<uint16_t> family_id;
-  socket.request_dump(GENL_ID_CTRL, genlmsghdr{CTRL_CMD_GETFAMILY, 1, 0}, "list the netlink families",
-                      [&](const nlmsghdr& message) {
-                        NetlinkAttributes attributes = parse_attributes(message, sizeof(genlmsghdr));
-                        if (std::string_view(mnl_attr_get_str(attributes.at(CTRL_ATTR_FAMILY_NAME))) == "netdev")
-                          family_id = mnl_attr_get_u16(attributes.at(CTRL_ATTR_FAMILY_ID));
-                      });
+  socket.request_dump(
+      GENL_ID_CTRL, genlmsghdr{CTRL_CMD_GETFAMILY, 1, 0}, "list the netlink families",
+      [&](const nlmsghdr& message) {
+        NetlinkAttributes attributes = parse_attributes(message, sizeof(genlmsghdr));
+        if (std::string_view(mnl_attr_get_str(attributes.at(CTRL_ATTR_FAMILY_NAME))) == "netdev")
+          family_id = mnl_attr_get_u16(attributes.at(CTRL_ATTR_FAMILY_ID));
+      });
   std::map<uint32_t, uint64_t> features;
   if (!family_id) return features;
   socket.request_dump(*family_id, genlmsghdr{kGetDeviceCommand, 1, 0}, "read the drivers' XDP features",
@@ -45,20 +46,22 @@ uint32_t get_single_buffer_mtu(const std::string& driver) {
   return limits.contains(driver) ? limits.at(driver) : 3498;
 }
 
-std::optional<std::string> find_driver_problem(const Topology& topology, const Member& member, uint64_t features) {
+std::optional<std::string> find_driver_problem(const Topology& topology, const Member& member,
+                                               uint64_t features) {
   if ((features & kNativeXdpFeature) == 0) {
     return fmt::format("{} (driver {}) has no native XDP; {}", member.name, member.driver,
-                       member.driver == "veth" ? "give it as many receive queues as its peer has transmit queues"
-                                               : "use a device whose driver has it");
+                       member.driver == "veth"
+                           ? "give it as many receive queues as its peer has transmit queues"
+                           : "use a device whose driver has it");
   }
   const uint32_t max_mtu = get_single_buffer_mtu(member.driver);
   if ((features & kMultiBufferFeature) == 0 && member.mtu > max_mtu) {
-    return fmt::format("{} (driver {}) has no native XDP above MTU {}; run `ip link set {} mtu {}`", member.name,
-                       member.driver, max_mtu, topology.interface.name, ETH_DATA_LEN);
+    return fmt::format("{} (driver {}) has no native XDP above MTU {}; run `ip link set {} mtu {}`",
+                       member.name, member.driver, max_mtu, topology.interface.name, ETH_DATA_LEN);
   }
   if ((member.driver == "ixgbe" || member.driver == "mlx5_core") && has_large_receive_offload(member)) {
-    return fmt::format("{0} (driver {1}) has no native XDP with LRO; run `ethtool -K {0} lro off`", member.name,
-                       member.driver);
+    return fmt::format("{0} (driver {1}) has no native XDP with LRO; run `ethtool -K {0} lro off`",
+                       member.name, member.driver);
   }
   return std::nullopt;
 }
@@ -69,7 +72,8 @@ void check_driver_features(const Topology& topology, HostCheck& check) {
   const std::map<uint32_t, uint64_t> features = read_xdp_features();
   for (const Member& member : topology.members) {
     if (!features.contains(member.index)) {
-      check.omissions.push_back(fmt::format("whether {} has native XDP: Linux tells from 6.3 on", member.name));
+      check.omissions.push_back(
+          fmt::format("whether {} has native XDP: Linux tells from 6.3 on", member.name));
     } else if (auto problem = find_driver_problem(topology, member, features.at(member.index))) {
       check.problems.push_back(*problem);
     }

@@ -1,4 +1,5 @@
-// Predicts whether a driver would accept the XDP program, without the link reset that an attachment can cause.
+// Predicts whether a driver would accept the XDP program, without the link reset that an attachment can
+// cause.
 #pragma once
 
 #include "filter/xdp_topology.hpp"

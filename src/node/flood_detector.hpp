@@ -23,7 +23,7 @@ class FloodDetector {
   struct Series {
     uint64_t count = 0;
     std::vector<uint64_t> samples{};  // of `count`, newest first
-    std::optional<Flood> flood{};    // current, or ended within kRetentionMs
+    std::optional<Flood> flood{};     // current, or ended within kRetentionMs
     int64_t start_monotonic_ms = 0;
     int64_t last_seen_monotonic_ms = 0;
   };

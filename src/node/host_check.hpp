@@ -27,7 +27,9 @@ struct HostCheck {
   // The highest MSS of the keyring's keys. If the keyring is unavailable, records an omission instead.
   std::optional<uint16_t> read_keyring_mss(const KeyringSourceOptions& source);
 
-  bool is_protectable(const ServiceResult& result) const { return problems.empty() && result.problems.empty(); }
+  bool is_protectable(const ServiceResult& result) const {
+    return problems.empty() && result.problems.empty();
+  }
   bool are_all_protectable() const;
   std::string format_text() const;
   nlohmann::json to_json() const;
