@@ -88,7 +88,9 @@ class Namespace:
         for address in addresses:
             if not any(ipaddress.ip_interface(address).ip in network for network in LAB_NETWORKS):
                 raise ValueError(f"{address} is outside the lab's networks {[*map(str, LAB_NETWORKS)]}")
-        self.run_ip(*(f"address add {address} dev {interface}" for address in addresses))
+        # Without nodad, an IPv6 address is tentative until a kernel work queue has run.
+        self.run_ip(*(f"address add {address} dev {interface}" + (" nodad" if ":" in address else "")
+                      for address in addresses))
 
     def set_sysctl(self, name: str, value: object) -> None:
         """Set a per-namespace sysctl. Linux makes the global ones read-only or absent here."""
