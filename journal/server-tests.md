@@ -4,7 +4,7 @@
 the design expected, and had no control.
 
 **Decision.** `tests/linux/kernel` puts real Linux clients a hop away and runs the same assertions in four modes: stock, no flood,
-cookies always, and behind a real filter. The tests were written before the new server, from its promises. All passed on stock
+cookies always, and behind a real filter. The tests were written before the new server, from its promises. The control cases passed on stock
 Linux. Of 148 cases without a flood or behind a filter, the release failed 114, a few of them only for lack of a new flag.
 
 ## What they found in the new server
@@ -13,7 +13,7 @@ Linux. Of 148 cases without a flood or behind a filter, the release failed 114, 
 |---|---|
 | An application that resets at once | The reset came before the confirming copy, so the completion was not recorded and was accepted again. |
 | Two issuers, 260 orders and losses | One reset in about 11,000 cases. With a completion on each of two CPUs, the later swap RST ended the new connection. |
-| A key that is seconds away | 4 of 31 runs reset a client whose data had overtaken its bare ACK. |
+| A key that is seconds away | 3 of 30 runs reset a client whose data had overtaken its bare ACK. |
 
 The second became repeatable when an nftables chain of 300,000 counters held each RST for milliseconds between tc and TCP.
 
