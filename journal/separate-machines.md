@@ -89,3 +89,72 @@ woke each every millisecond. [whole-system-speed.md](whole-system-speed.md) has 
 
 The unchanged scenario, bundled, passed on 30 machines (10 of them with 60 servers each): 99.9988% of 4,253,832 attempts,
 worst second 99.95%, nothing broken, and all 200,000 completions accepted after 120 s. The servers used 12.2 cores.
+
+## Scaling that passes
+
+The failed runs above lost most at the first filters, where all routers send to one machine. The guess was that the datagram rate did
+it: 12 routers with rounds of 250 us send up to 48,000 datagrams/s, and the network echoed 40,000. `lab/scenarios/scaling.toml`
+therefore has rounds of 4 ms. That was at best half of the cause: run C still lost packets in every step, and halving the rate ended it.
+The long rounds were not tried alone at the old rate, or left out at the new one.
+
+Each filter has a machine of 4 vCPUs, there are as many load machines (6 vCPUs), and 60 servers are on 10 machines (2 vCPUs). The players
+are 10,000 connections/s and 50,000 sessions. A step lasts 6 s; the rates are of 4 s of it, counted at the receivers. Commit e6b31cf.
+
+| Million SYN-ACKs/s with this many filters | 1 | 2 | 4 | 8 | 16 | 32 | 64 |
+|---|---|---|---|---|---|---|---|
+| C: 4.7 M SYN/s per filter | 4.22 | 9.08 | 18.4 | 36.6 | 74.2 | 133.6 | |
+| D: 2.35 M, the same machines | 2.35 | 4.70 | 9.40 | 18.8 | 37.6 | 75.2 | |
+| E: 2.35 M, with 64 more machines | 2.39 | 4.66 | 9.40 | 18.8 | 37.1 | 75.2 | 149.6 |
+
+| Run | Verdict | Answered within 3 s | First SYN | Worst second | Lost between router and filter | Filter cores |
+|---|---|---|---|---|---|---|
+| C | Failed | 99.05% of 372,675 | 95.9% | 96.0% | 5.3%, of which 0.3% was shed | 16.2 |
+| D | Passed | all 372,675 | 99.9987% | 100% | 0.004% | 11.7 |
+| E | Passed | 99.9995% of 433,438 | 99.66% | 99.99% | 0.33%, of which 0.28% was shed | 25.8 |
+
+Nothing was broken or half-accepted in any. Each is one run. Another attempt at E had no traffic, because its start time was too near.
+
+- In C, six load machines lost 25 to 37% with one filter, half of that with two and a quarter with four: the loss was between them
+  and the first filter's machine. In the last step 13 load machines lost 10 to 29%. The filters answered 148.7 M/s even so.
+- This is scaling of an offered load that the network carries, not of the filters' capacity: a filter used 0.4 cores.
+- E's p99 was 397 ms net of RTT, against 102 ms in D, and 1.0 to 1.4 s in its last four seconds. It has little margin.
+
+## Real hosts over an overlay
+
+The tunnel runs have simulated servers, and bundles. The goal was `syntick server`, the filter's XDP program and kernel clients on
+separate machines, under 10 M single frames/s.
+
+| Option | Outcome |
+|---|---|
+| The flood crosses the network, frame by frame | Not tried: at 40,000 packets/s per machine it needs 250 machines at each end. |
+| The flood crosses in bundles and is unpacked at the filter | Not tried: it would measure the unpacker. |
+| A flood source on each filter machine; everything else over VXLAN | Chosen. The flood shares the filter's queues with the clients. It does not move when its filter fails, so these runs say nothing about the survivors' extra load; the namespace lab does. |
+| A router on each filter machine | Rejected: failover would bypass the examples' BIRD and BFD. |
+
+On a filter machine the namespace lab's XDP router forwards the flood and its replies, and passes every other frame to a bridge with the
+VXLAN device. The route to the service is only in the table that the flood's port uses; otherwise returned segments would loop.
+`syntick keys rotate` and `syntick watch` run on the router machine. The others fetch the keyring from it and post their floods' counters,
+so a partition blocks the keyring, and a destroyed machine's counters survive. The timeline is monotonic, because the real clocks are set.
+
+One router machine (8 vCPUs), 6 machines of 10 servers (2 vCPUs) and 12 filter machines (8 vCPUs, 6 for the flood), Linux 7.3.
+1,000 connections/s, a rate chosen for the network, since the router machine handles about 20 packets for each; no higher one was tried.
+Runs 1 and 2 had the binaries of d2369d1, and run 3 those of e6b31cf.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Million SYN-ACKs/s; worst second after the loss | 15.5; 14.2 | 12.0; 11.0 | 12.0; 11.0 |
+| The filter was cut off | for 17 s, during `stage` | for 10 s, just after it had fetched `activate` | for 10 s, and missed `activate` |
+| The rotation took | 36 s | 19 s | 28 s |
+| Slowest connection; slowest session request, ms: no fault | 230; 22 | 62; 33 | 75; 57 |
+| Partition | 1,042; 218 | 1,036; 217 | 1,050; 37 |
+| Clocks 5 s apart | 232; 83 | 95; 49 | 90; 43 |
+| Clocks swapped by steps of 5 s, twice | 61; 47 | 36; 65 | 56; 67 |
+| Machine destroyed | 1,044; 221 | 1,039; 69 | 1,048; 222 |
+| Verdict | Invalid | Passed | Passed |
+
+In all three, each of about 93,000 connections was answered within 3 s, no session broke, no reply to the flood was wrong, BFD went down
+only for the two lost filters, and `watch` ejected nothing. A slowest connection of 1 s is one SYN retransmission: 7 to 14 connections
+retransmitted in a phase with a lost filter. Run 1 is invalid because one source reached only 97.7% of its 1.3 M frames/s.
+
+An attempt between runs 1 and 2 did not start: the old VXLAN device still existed, a minute after its run. The likely cause is that closed
+sockets to the destroyed machine kept the router's namespace alive. The lab now deletes the device itself; after SIGKILL it can still linger.
