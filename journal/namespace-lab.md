@@ -102,3 +102,25 @@ With the server in `auto` mode, 3 of 5 runs of `faults` on shared CPUs reset 4 t
 SYN-ACK, no retransmission of it, and a reset. I first suspected the check of Linux's cookies at a minute's boundary, but the times did not
 fit. Linux discards a half-open connection if it cannot send a retransmission, the flood's retransmissions come in bursts of
 thousands, and a veth without a qdisc reports a full backlog to TCP. With a qdisc on each server, 8 of 8 runs had no reset.
+
+## The full-rate stages
+
+30 CPUs, 60 servers, 30,000 connections/s, one run for each division of the CPUs, at 90% of the unlimited rate and the faults at 72%.
+No session broke in any. Rates are in M SYN/s.
+
+| Server, client and flood CPUs | 8, 3, 19 | 9, 3, 18 | 10, 3, 17 |
+|---|---|---|---|
+| Unlimited flood, answered | 5.42 | 5.02 | 5.04 |
+| Client-like SYNs: sent; share of the schedule | 4.72; 96.3% | 4.40; 97.7% | 4.33; 96.1% |
+| Without options: the same | 4.74; 96.8% | 4.44; 98.8% | 4.32; 96.1% |
+| Both: answered in 3 s; retransmitted | 100%; 6 to 8% | 100%; 0.1 to 1.2% | 100%; 0.1% |
+| Faults: sent; answered in 3 s | 3.89; **81%** | 3.58; 100% | 3.58; 100% |
+| Faults: longest time in which most connections retransmitted | 3.6 s | 1.9 s | 0.6 s |
+| Pulses: answered in 3 s; passed of a pulse | 100%; 0.7 ms | 100%; 0.8 ms | 100%; 0.9 ms |
+
+Five of the six constant loads and one run of pulses are invalid, because the senders fell more than 2% short. The lab therefore
+runs at 75% of the unlimited rate, with 10 CPUs for the servers, which need that slack to work off the retransmissions after a fault.
+
+The goal was 6 M, and 5 M through faults. A flood CPU carries 0.29 M here, against 0.37 M in a prototype with static routes that
+checked the replies in the router and had no sessions. The route lookups, the hop to the reply checker and the clients' generic XDP
+were not measured apart. Without a filter the servers answer only part of such a flood, so a fault that lasts over 1 s would fail.

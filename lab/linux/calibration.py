@@ -11,8 +11,8 @@ FLOOD_ONLY_TRIAL_COUNT = 3
 RATE_FACTOR = 0.8
 # At the end of a trial, so a path whose queues hold more than 5 ms of the flood also falls short.
 MIN_ANSWERED_SHARE = 0.9975
-# Behind the XDP router, the senders are the only limit.
-FULL_RATE_FACTOR = 0.9
+# Behind the XDP router the senders are the limit. At 0.9 they fall 1 to 4% short of their schedule.
+FULL_RATE_FACTOR = 0.75
 # More than one core can send.
 UNLIMITED_RATE_PER_CPU = 1e6
 

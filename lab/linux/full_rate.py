@@ -10,7 +10,7 @@ from linux.calibration import measure_full_rate
 from linux.checks import SETTLE_TIME_S, check_load, keep_sessions, restart_daemon, rotate_keys
 from linux.testbed import Rates, Testbed
 
-FAULT_FLOOD_SHARE = 0.8
+FAULT_FLOOD_SHARE = 0.9
 # The servers' CPUs answer only part of this flood, so a client gets in with its retransmission after 1 s.
 FAULT_DURATION_S = 0.5
 PULSE_COUNT = 4

@@ -13,7 +13,7 @@ from harness.namespace import Namespace
 # In the order of Placement's fields. With offload, the router's CPUs answer the SYNs.
 AF_XDP_CPU_SHARES = (15, 4, 4, 7)
 OFFLOAD_CPU_SHARES = (15, 1, 4, 10)
-XDP_ROUTER_CPU_SHARES = (8, 0, 3, 19)
+XDP_ROUTER_CPU_SHARES = (10, 0, 3, 17)
 
 
 @dataclasses.dataclass(frozen=True)
