@@ -9,6 +9,7 @@ namespace {
 
 constexpr int64_t kRenewalIntervalMs = 1000;
 constexpr int64_t kMaxClockErrorMs = 5;
+constexpr int64_t kMinCompletionTimeMs = 1000;
 
 }  // namespace
 
@@ -42,6 +43,8 @@ void KeyLessor::renew_lease(const KeyringState& keyring, int64_t unix_time_ms) {
   for (size_t index = 0; index < lease.epoch_count; ++index) {
     lease.epochs[index] = {selections[index].end_unix_time_ms - clock_offset_ms, selections[index].keys};
   }
+  const int64_t end_ms = lease.epoch_count == 0 ? 0 : lease.epochs[lease.epoch_count - 1].end_ms;
+  lease.issue_end_ms = end_ms - std::max(kMinCompletionTimeMs, lease_ms_ / 16);
   std::atomic_ref(state_.lease_version).store(version);
 }
 

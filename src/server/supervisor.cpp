@@ -100,6 +100,18 @@ void Supervisor::require_same_interface() const {
   throw std::runtime_error(fmt::format("interface {} was recreated; restart the process", interface_.name));
 }
 
+// Linux would reset the handshakes that hold this server's cookies, so they get time to complete. Their SYNs
+// arrived before the host changed. Behind a filter the server issues none, and a new rule applies at once.
+Policy Supervisor::defer_stock_policy(uint32_t service_index, Policy policy, bool has_issued_cookie) {
+  constexpr int64_t kCompletionTimeMs = 1000;
+  const int64_t now_ms = get_boot_time_ms();
+  int64_t& deadline_ms = accept_deadlines_ms_[service_index];
+  if (has_issued_cookie && settings_->policies[service_index] >= Policy::kIssueUnderFlood) {
+    deadline_ms = now_ms + kCompletionTimeMs;
+  }
+  return policy == Policy::kStock && now_ms < deadline_ms ? Policy::kAcceptOnly : policy;
+}
+
 // If a check fails, the policies stay as they were: at first, Policy::kStock.
 Problems Supervisor::update_settings(const LiveKeys& keys, WorkerContext& context) {
   eventfd_t event_count = 0;
@@ -110,6 +122,7 @@ Problems Supervisor::update_settings(const LiveKeys& keys, WorkerContext& contex
     for (uint32_t index = 0; index < kMaxServices; ++index) {
       if (settings_->services.services[index] != config->services.services[index]) {
         settings_->policies[index] = Policy::kStock;
+        accept_deadlines_ms_[index] = 0;
       }
     }
     settings_->services = config->services;
@@ -122,9 +135,14 @@ Problems Supervisor::update_settings(const LiveKeys& keys, WorkerContext& contex
     reply_routes_.update_routes(config->services, report_progress);
     HostReport report = inspector_.inspect_host(config->services, keys, report_progress);
     traffic_checks_.add_findings(config->services, !injector_.has_sibling(), report);
+    const uint64_t issued_count = programs_.sum_counts([](CpuCounts& counts) -> auto& {
+      return counts.outcomes[static_cast<uint32_t>(Outcome::kSynAnswered)];
+    });
+    const bool has_issued_cookie = std::exchange(issued_count_, issued_count) != issued_count;
     for (const ServiceReport& service : report.services) {
       const bool is_raised = service.policy == Policy::kIssueUnderFlood && config->is_always_issuing;
-      const Policy policy = is_raised ? Policy::kIssueAlways : service.policy;
+      const Policy policy = defer_stock_policy(
+          service.index, is_raised ? Policy::kIssueAlways : service.policy, has_issued_cookie);
       has_changed |= std::exchange(settings_->policies[service.index], policy) != policy;
     }
     problems = report.list_all_problems();

@@ -33,6 +33,7 @@ class Supervisor {
  private:
   std::shared_ptr<const ServiceConfig> get_config() const;
   Problems update_settings(const LiveKeys& keys, WorkerContext& context);
+  Policy defer_stock_policy(uint32_t service_index, Policy policy, bool has_issued_cookie);
   void require_same_interface() const;
   void publish_problems(const Problems& problems);
 
@@ -46,6 +47,8 @@ class Supervisor {
   FileDescriptor config_event_;
   std::unique_ptr<ServiceSettings> settings_ = std::make_unique<ServiceSettings>();
   std::shared_ptr<const ServiceConfig> applied_config_;
+  uint64_t issued_count_ = 0;  // of cookies, at the last check
+  std::array<int64_t, kMaxServices> accept_deadlines_ms_{};
   bool has_policies_ = false;  // the host's checks have succeeded once
 
   mutable std::mutex mutex_;

@@ -32,6 +32,7 @@ TrafficChecks::TrafficChecks(const Programs& programs, std::string interface_nam
 
 void TrafficChecks::add_findings(const ServiceSet& services, bool can_see_all, HostReport& report) {
   const int64_t now_ms = get_boot_time_ms();
+  reset_changed_services(services, now_ms);
   if (can_see_all) find_unseen_packets(services, now_ms);
   for (ServiceReport& service : report.services) {
     if (count_failed_opens(service.index, now_ms) >=
@@ -54,6 +55,14 @@ void TrafficChecks::add_findings(const ServiceSet& services, bool can_see_all, H
 uint64_t TrafficChecks::get_count(uint32_t service_index, uint64_t ServiceCounts::* member) const {
   return programs_.sum_counts(
       [=](CpuCounts& counts) -> auto& { return counts.services[service_index].*member; });
+}
+
+void TrafficChecks::reset_changed_services(const ServiceSet& services, int64_t now_ms) {
+  for (uint32_t index = 0; index < kMaxServices; ++index) {
+    ServiceState& state = states_[index];
+    if (state.service == services.services[index]) continue;
+    state = {.service = services.services[index], .reload_ms = last_search_ms_ ? now_ms : 0};
+  }
 }
 
 uint64_t TrafficChecks::count_failed_opens(uint32_t service_index, int64_t now_ms) {
@@ -103,7 +112,9 @@ void TrafficChecks::find_unseen_packets(const ServiceSet& services, int64_t now_
   }
   for (uint32_t index = 0; index < kMaxServices; ++index) {
     const uint64_t packet_count = get_new_packet_count(index);
-    if (packet_count != 0 || flow_counts[index] != 0)
+    // The program has not counted the packets that a service's connections got before its reload.
+    const bool is_counted = states_[index].reload_ms < last_search_ms_;
+    if (is_counted && (packet_count != 0 || flow_counts[index] != 0))
       states_[index].bypass_end_ms = flow_counts[index] > packet_count ? now_ms + kFindingLifetimeMs : 0;
     states_[index].counts.packets = start_counts[index];
   }

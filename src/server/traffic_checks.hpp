@@ -20,6 +20,8 @@ class TrafficChecks {
 
  private:
   struct ServiceState {
+    Service service{};
+    int64_t reload_ms = 0;       // when a reload put `service` at this index
     ServiceCounts counts{};      // `packets` is of the last search for unseen packets
     uint64_t failure_count = 0;  // since a completion last became a connection
     int64_t last_failure_ms = 0;
@@ -27,6 +29,7 @@ class TrafficChecks {
   };
 
   uint64_t get_count(uint32_t service_index, uint64_t ServiceCounts::* member) const;
+  void reset_changed_services(const ServiceSet& services, int64_t now_ms);
   uint64_t count_failed_opens(uint32_t service_index, int64_t now_ms);
   void find_unseen_packets(const ServiceSet& services, int64_t now_ms);
 

@@ -27,6 +27,7 @@ struct KeyLease {
   static constexpr uint32_t kMaxEpochCount = 4096;  // 16 minutes of the shortest slots
 
   uint64_t epoch_count;
+  int64_t issue_end_ms;  // earlier than the last epoch's end, after which Linux resets a cookie in flight
   KeyEpoch epochs[kMaxEpochCount];
 };
 

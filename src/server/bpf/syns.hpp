@@ -51,7 +51,9 @@ SYNTICK_BPF_FUNCTION int answer_syn(__sk_buff* packet) {
     return context.count(Outcome::kNoKeyring, context.count(Steering::kUnprotected, kPass));
   // Linux may have noted where a device must put the checksum, so the TCP header cannot move.
   const bool has_plain_header = syn.tcp_offset == (syn.flow.is_ipv4() ? kIpv4HeaderSize : kIpv6HeaderSize);
-  if (current.now_ms < context.state->drain_deadline_ms || !has_plain_header || current.is_fragment) {
+  const bool is_draining = current.now_ms < context.state->drain_deadline_ms ||
+                           current.now_ms >= context.state->leases[current.lease_version & 1].issue_end_ms;
+  if (is_draining || !has_plain_header || current.is_fragment) {
     return context.count(Steering::kLinuxHandshake, kPass);
   }
   if (!is_unicast_source(syn.flow.source) ||

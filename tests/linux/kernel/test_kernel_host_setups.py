@@ -8,8 +8,9 @@ import time
 import pytest
 
 from harness.namespace import add_veth
+from support.daemons import reload_node, write_config
 from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, check_echo, get_family
-from support.linux_clients import has_cookie
+from support.linux_clients import ClientStream, has_cookie
 from support.routed_host import (ALWAYS, AUTO, CLIENT_ADDRESSES, CONTAINER_SUBNET, HOST_CHECK_TIMEOUT_S,
                                  SERVICE_ADDRESSES, STOCK, also_in_guest, configure_subnet,
                                  get_network_statistics, get_subnet_addresses, load_ruleset, without_cookies)
@@ -193,3 +194,45 @@ def test_banned_client_leaves_an_idle_server_ready(testbed):
     wait_until(lambda: testbed.node.get_counters()["steering"]["open_failed"] >= 20)
     time.sleep(HOST_CHECK_TIMEOUT_S)
     assert testbed.node.is_ready()
+
+
+@with_own_cookies
+def test_new_syn_rule_resets_no_handshake_in_flight(relayed_testbed):
+    testbed = relayed_testbed
+    testbed.start_application()
+    testbed.start_syntick()
+    with ClientStream(testbed.request_echo, rate=300) as clients:
+        clients.wait_for_new_clients()
+        load_ruleset(testbed.server, "table inet host { chain rules { type filter hook input priority 0; "
+                                     "ip saddr 240.0.0.0/4 tcp flags syn drop; }; }")
+        wait_until(lambda: not (testbed.node and testbed.node.is_ready()), "the server to notice the rule")
+        clients.wait_for_new_clients()
+
+
+@pytest.mark.parametrize("mode", [ALWAYS])
+def test_end_of_the_key_lease_resets_no_handshake_in_flight(relayed_testbed):
+    testbed, lease_s = relayed_testbed, 3
+    testbed.start_application()
+    testbed.start_syntick("--key-lease-s", lease_s)
+    with ClientStream(testbed.request_echo, rate=300) as clients:
+        clients.wait_for_new_clients()
+        testbed.node.stop()
+        time.sleep(lease_s)
+        clients.wait_for_new_clients()
+    assert clients.results[0] and not clients.results[-1]
+
+
+@pytest.mark.parametrize("mode", [AUTO])
+def test_reload_of_a_service_with_connections_leaves_the_server_ready(testbed, tmp_path):
+    search_interval_s = 1.5
+    config_path = tmp_path / "server.toml"
+    testbed.start_application()
+    write_config(config_path, service=SERVICES[:1])
+    testbed.start_syntick("--config", config_path, services=())
+    time.sleep(search_interval_s / 3)
+    check_echo(session := testbed.connect(SERVICES[1]))
+    write_config(config_path, service=SERVICES)
+    assert reload_node(testbed.node) == ""
+    time.sleep(2 * search_interval_s)
+    assert "do not arrive" not in testbed.node.read_log() and testbed.node.is_ready()
+    check_echo(session)

@@ -149,7 +149,8 @@ def test_host_is_stock_linux_once_the_key_lease_has_ended(host):
             check_echo(client)
         return not is_cookie
 
-    wait_until(is_answered_by_linux, "the lease to end")
+    wait_until(is_answered_by_linux, "the program to stop issuing cookies")
+    time.sleep(1.1)  # it accepts them for the lease's last second
     link = host.open_link()
     assert link.exchange_packet(make_reply(syn_ack))[TCP].flags.R
 
