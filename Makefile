@@ -69,8 +69,9 @@ test-forgery: build-tests
 test-long: build-tests
 	$(PYTEST) --numprocesses $(LONG_TEST_JOBS) -m 'slow and not drivers' --ignore tests/audit
 
+# Each run keeps about one core busy, and is invalid without slack.
 test-audit: build-tests
-	$(PYTEST) --numprocesses 1 tests/audit
+	$(PYTEST) --numprocesses $(shell expr $(JOBS) / 2 + 1) --maxprocesses 7 -rA tests/audit
 
 # Downloads QEMU and the kernels once, into $SYNTICK_GUEST_CACHE or .cache/guests. CI=true fails on a skip.
 test-drivers: build-tests

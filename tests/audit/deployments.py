@@ -16,10 +16,10 @@ from harness.inventory import write_inventory
 from harness.namespace import Namespace
 from harness.plans import make_flood_plan
 from linux.network import FLOOD_PREFIXES, GENERATOR_INTERFACE, NODE_INTERFACE, SERVICE_ADDRESSES, Network
-from linux.placement import assign_cpus
 from linux.router import EXAMPLE_DIRECTORY, FILTER_TABLE
 from harness.clock import FakeClock, remove_libfaketime_files
 
+from audit.scheduling import CLIENT_NICENESS, start_pinned
 from audit.socket_clients import serve_slowly
 from support.kernel_host import SERVICE_PORT, Application
 from support.lab_programs import LabProgram, Router
@@ -31,11 +31,25 @@ RAW_CLIENT_ADDRESS = "198.18.9.1"
 FILTER = "filter1"
 SERVERS = ("server1", "server2", "server3")
 CLOCK_OFFSETS_S = {FILTER: 2.4, "server1": -2.4, "server2": 0, "server3": 2.4}
+SYN_RATE = int(os.environ.get("SYNTICK_AUDIT_SYN_RATE", 10_000))
 MAX_FLOOD_DURATION_S = 600
 BFD_DETECTION_S = 0.15
 TUNNEL_SYN_RATE_PER_WORKER = 2_500_000
 SLOW_SERVICE_BACKLOG = 4
 DRAIN_TIME_S = 3
+
+
+def make_audit_flood_plan(services, syn_rate=SYN_RATE):
+    return make_flood_plan(services, MAX_FLOOD_DURATION_S, {"syn": syn_rate, "ack": syn_rate // 20},
+                           ipv6_fraction=0.2, source_prefixes=FLOOD_PREFIXES)
+
+
+def start_frame_flood(network, plan):
+    network.flood.namespace.niceness = CLIENT_NICENESS
+    flood = FrameFlood(network.flood.namespace, SYNTICK_LAB, plan, "--interface", GENERATOR_INTERFACE,
+                       "--gateway-mac", network.router.get_mac_address("flood"))
+    flood.start_flood()
+    return flood
 
 
 class Deployment(contextlib.ExitStack):
@@ -76,17 +90,11 @@ class Deployment(contextlib.ExitStack):
         tables = [{"name": name, "role": name[:-1], "admin": node.admin} for name, node in self.nodes.items()]
         write_inventory(self._inventory_path, tables, publish_command=publish_command)
 
-    def _make_flood_plan(self):
-        return make_flood_plan(NodeLauncher.SERVICES, MAX_FLOOD_DURATION_S,
-                               {"syn": self.SYN_RATE, "ack": self.SYN_RATE // 20},
-                               ipv6_fraction=0.2, source_prefixes=FLOOD_PREFIXES)
-
 
 class TunnelDeployment(Deployment):
     """The lab's router with a TUN device, a tunnel filter and simulated servers."""
 
     HAS_KERNEL_BACKEND = False
-    SYN_RATE = int(os.environ.get("SYNTICK_AUDIT_TUNNEL_SYN_RATE", 100_000))
     WORKER_COUNT = math.ceil(SYN_RATE / TUNNEL_SYN_RATE_PER_WORKER)
 
     def start_fleet(self):
@@ -106,7 +114,7 @@ class TunnelDeployment(Deployment):
 
     def start_flood(self):
         plan_path = self._directory / "flood-plan.json"
-        plan_path.write_text(json.dumps(self._make_flood_plan()))
+        plan_path.write_text(json.dumps(make_audit_flood_plan(NodeLauncher.SERVICES)))
         edge_flags = [f"--router={edge}" for edge in self._router.listening["edges"]]
         self._flood = self.enter_context(
             LabProgram("flood", "--plan", plan_path, "--workers", self.WORKER_COUNT, *edge_flags))
@@ -140,15 +148,10 @@ class KernelDeployment(Deployment):
     """A Linux router with static routes, the AF_XDP filter, and the kernel backend on each server."""
 
     HAS_KERNEL_BACKEND = True
-    SYN_RATE = int(os.environ.get("SYNTICK_AUDIT_FRAME_SYN_RATE", 100_000))
     SLOW_SERVICE = "192.0.2.1:444"
 
     def start_fleet(self):
-        placement = self._placement = assign_cpus(sorted(os.sched_getaffinity(0)), self.IS_OFFLOAD)
-        # On the flood's CPUs, a preempted thread would hold the interpreter's lock and stall every client.
-        self.callback(os.sched_setaffinity, 0, os.sched_getaffinity(0))
-        os.sched_setaffinity(0, placement.client_cpus)
-        network = self._network = self.enter_context(Network(len(SERVERS), placement))
+        network = self._network = self.enter_context(Network(len(SERVERS)))
         self._hosts = {FILTER: network.filter, **dict(zip(SERVERS, network.servers))}
         network.router.run_command(EXAMPLE_DIRECTORY / "configure-router")
         for index, address in enumerate(SERVICE_ADDRESSES):
@@ -157,22 +160,18 @@ class KernelDeployment(Deployment):
         network.router.run_ip(f"route add {RAW_CLIENT_ADDRESS} via {network.clients.addresses[0]}")
         network.clients.namespace.run_ip(f"route add blackhole {RAW_CLIENT_ADDRESS}")
         for server in network.servers:
-            server.set_cpus(placement.server_cpus)
             server.namespace.run_command(EXAMPLE_DIRECTORY / "configure-server")
-            Application(self._create_listener(server, SERVICE_PORT, 4096), "echo")
+            start_pinned(Application, self._create_listener(server, SERVICE_PORT, 4096), "echo")
             listener = self._create_listener(server, parse_endpoint(self.SLOW_SERVICE)[1],
                                              SLOW_SERVICE_BACKLOG)
-            threading.Thread(target=serve_slowly, args=[listener, self.slow_service_requests]).start()
+            thread = threading.Thread(target=serve_slowly, args=[listener, self.slow_service_requests])
+            start_pinned(thread.start)
         self.enter_context(network.clients.namespace.enter())
         self._start_nodes()
 
     def start_flood(self):
-        cpus = self._placement.router_cpus
-        self._flood = self.enter_context(FrameFlood(
-            self._network.flood.namespace, SYNTICK_LAB, self._make_flood_plan(), "--interface",
-            GENERATOR_INTERFACE, "--workers", len(cpus), "--cpu", *cpus,
-            "--gateway-mac", self._network.router.get_mac_address("flood")))
-        self._flood.start_flood()
+        plan = make_audit_flood_plan(NodeLauncher.SERVICES)
+        self._flood = self.enter_context(start_frame_flood(self._network, plan))
 
     def measure_flood_share(self):
         report = self._flood.request_report()
@@ -207,9 +206,9 @@ class KernelDeployment(Deployment):
 
     def _make_command(self, name):
         host = self._hosts[name]
-        filter_flags = ["--workers", len(self._placement.filter_cpus),
-                        f"--offload={str(self.IS_OFFLOAD).lower()}"]
-        server_flags = ["--syn-cookies", "auto" if self.IS_OFFLOAD else "always"]
+        filter_flags = [f"--offload={str(self.IS_OFFLOAD).lower()}"]
+        # The raw clients hold their SYN-ACKs, which only a cookie allows. test_operations.py covers `auto`.
+        server_flags = ["--syn-cookies=always"]
         return host.namespace.wrap_command(*self.clocks[name].make_command_prefix(), SYNTICK, name[:-1],
                                            "--interface", NODE_INTERFACE,
                                            "--admin-listen", f"{host.addresses[0]}:9765",

@@ -8,12 +8,12 @@ from types import SimpleNamespace
 
 
 class Record:
-    def __init__(self):
-        self._start_time = time.monotonic()
+    def __init__(self, start_time=None):
+        self.start_time = start_time or time.monotonic()
         self._entries = collections.defaultdict(list)  # by kind
 
     def get_time_s(self):
-        return time.monotonic() - self._start_time
+        return time.monotonic() - self.start_time
 
     def sleep_until(self, time_s):
         time.sleep(max(0, time_s - self.get_time_s()))
@@ -35,3 +35,19 @@ class Record:
     def write_file(self, path):
         entries = sorted(sum(self._entries.values(), []), key=lambda entry: entry.start_s)
         path.write_text("".join(json.dumps(vars(entry)) + "\n" for entry in entries))
+
+    def read_file(self, path):
+        for fields in map(json.loads, path.read_text().splitlines()):
+            self._entries[fields["kind"]].append(SimpleNamespace(**fields))
+
+
+def run_checks(checks, *records):
+    """Print the result of every check, and then fail if any has failed."""
+    failed_names = []
+    for check in checks:
+        try:
+            print(f"{check.__name__}: {check(*records)}")
+        except AssertionError as error:
+            print(f"{check.__name__}: FAILED: {error}")
+            failed_names.append(check.__name__)
+    assert not failed_names, f"failed checks: {failed_names}"

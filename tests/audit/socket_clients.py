@@ -10,6 +10,8 @@ import time
 
 from harness.admin import parse_endpoint
 
+from support.linux_clients import RESET_ON_CLOSE
+
 # Longer than any fault plus TCP's retransmission backoff after it.
 RESPONSE_TIMEOUT_S = 20
 MAX_MESSAGE_SIZE = 30_000
@@ -54,6 +56,8 @@ def send_request(entry, service, size, connect_timeout_s):
         connection.settimeout(RESPONSE_TIMEOUT_S)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         exchange_message(connection, entry, size, FLIGHT_WRITE_SIZE)
+        if entry.error:  # an orphaned socket would go on retransmitting its completion
+            connection.setsockopt(*RESET_ON_CLOSE)
         acknowledged_size, entry.reordering_count = TCP_INFO_FIELDS.unpack(
             connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_FIELDS.size))
         entry.acknowledged_size = acknowledged_size - 1  # Linux counts the SYN

@@ -3,7 +3,7 @@
 import pytest
 
 from audit.deployments import FILTER, SERVERS, KernelDeployment, OffloadDeployment, TunnelDeployment
-from audit.record import Record
+from audit.record import Record, run_checks
 from audit.socket_clients import FLIGHT_SIZE
 from audit.timeline import MAX_CLOCK_SKEW_S, SESSION_COUNT, VALIDITY_S, Timeline
 from support.processes import NodeLauncher, run_syntick
@@ -208,11 +208,4 @@ def test_record_satisfies_every_promise(deployment_type, tmp_path):
     print(f"record: {tmp_path / 'record.jsonl'}")
     print(f"check_validity: {check_validity(record)}")
     timeline.raise_task_errors()
-    failed_checks = []
-    for check in CHECKS + (KERNEL_BACKEND_CHECKS if deployment.HAS_KERNEL_BACKEND else []):
-        try:
-            print(f"{check.__name__}: {check(record)}")
-        except AssertionError as error:
-            print(f"{check.__name__}: FAILED: {error}")
-            failed_checks.append(check.__name__)
-    assert failed_checks == []
+    run_checks(CHECKS + (KERNEL_BACKEND_CHECKS if deployment.HAS_KERNEL_BACKEND else []), record)

@@ -8,12 +8,14 @@ import random
 import shutil
 import signal
 import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from audit.deployments import CLOCK_OFFSETS_S, FILTER, SERVERS
 from audit.raw_clients import RawClients
+from audit.scheduling import pin_thread, raise_priority, start_pinned
 from audit.socket_clients import run_attempt, run_session, run_slow_attempt
 from support.processes import SYNTICK, NodeLauncher, run_syntick
 from support.waiting import wait_until
@@ -26,6 +28,8 @@ LOAD_END_S = ROTATION_START_S + VALIDITY_S + MAX_CLOCK_SKEW_S + 9
 SESSION_COUNT = 24
 ATTEMPT_RATE = int(os.environ.get("SYNTICK_AUDIT_ATTEMPT_RATE", 40))
 SLOW_ATTEMPT_RATE = 25
+# The completions that the servers hold meanwhile must have opened before the rollback, or `detach` refuses.
+SLOW_LOAD_END_S = 30
 PROBE_RATE = 5
 HEARTBEAT_INTERVAL_S = 0.01
 FAULT_DURATION_S = 1.5
@@ -46,7 +50,7 @@ class Timeline:
         self._launcher = launcher
         self._keyring_path = keyring_path
         self._record = record
-        self._executor = ThreadPoolExecutor(max_workers=4096)
+        self._executor = ThreadPoolExecutor(max_workers=4096, initializer=pin_thread)
         self._futures = []
 
     def run_audit(self):
@@ -55,8 +59,11 @@ class Timeline:
         attempts_stop_event, stop_event = threading.Event(), threading.Event()
         gc.disable()  # a collection stops every client
         self._deployment.callback(gc.enable)
+        self._deployment.callback(sys.setswitchinterval, sys.getswitchinterval())
+        sys.setswitchinterval(0.1)  # each thread that waits for the interpreter's lock wakes this often
         self._deployment.start_flood()
-        with RawClients(self._record, old_issuer) as raw_clients, self._executor:
+        raw_clients = start_pinned(RawClients, self._record, old_issuer)
+        with raise_priority(), raw_clients, self._executor:
             try:
                 self._start_task(self._measure_stalls, stop_event)
                 for index in range(SESSION_COUNT):
@@ -115,7 +122,7 @@ class Timeline:
                      (clients.run_replay_probe, random.random() * max_delay_s),
                      (clients.run_forgery_probe,), (clients.run_old_secret_probe,),
                      (clients.run_early_segment_probe,), (clients.run_dead_session_probe,)]
-            if service := self._deployment.SLOW_SERVICE:
+            if (service := self._deployment.SLOW_SERVICE) and time_s < SLOW_LOAD_END_S:
                 tasks += [(run_slow_attempt, self._record, service)] * (SLOW_ATTEMPT_RATE // PROBE_RATE)
             probes += itertools.starmap(self._start_task, tasks)
         wait_for_tasks(probes)

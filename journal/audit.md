@@ -1,0 +1,30 @@
+# The audit
+
+The first audit predated the in-kernel server, and used static routes, a link without delay and no operator commands. It could
+not see a fault that needs a handshake in flight at the moment of a change. `tests/audit/test_operations.py` adds the shipped
+routing files and a round trip of 20 ms.
+
+## What the record contradicted
+
+| Record | Cause | Fix |
+|---|---|---|
+| 2 connections reset after `connect()` when a SYN rule was added under a flood; stock Linux reset none. `service-route drain` adds such a rule. | The service turned to stock Linux at once, with the server's own cookies in flight. | A server that has just issued cookies accepts them for 1 s more. Behind a filter it issues none, so a ban still applies at once. |
+| 2 connections reset at the end of a key lease | The program issued cookies up to the lease's last millisecond. | It stops a sixteenth of the lease earlier, at least 1 s. |
+| `status --service` failed after a reload: "packets do not arrive on interface" | Connections from before the reload were compared with packets counted since. | An added service is judged from its first whole interval. |
+
+An unconditional grace period was rejected: with a filter inserted, a banned client would get in during it.
+
+## Seen and left
+
+- Stock Linux under the same flood failed 2 of about 6,600 attempts, one reset and one hang. The servers' own cookies failed none.
+- A drain under a flood takes up to 63 s longer, because forged half-open sockets count as sessions.
+- A restarted `watch` does not know why a filter was ejected, and restores it after 10 s instead of 2 s.
+- A serial application at 25 connections/s and a capacity of 15/s, behind a filter for 69 s, served 321 of 1,725 clients within
+  20 s. The probable cause is that a held completion opens without its data, for whose retransmission the application then waits.
+
+## Wrong guesses
+
+- Handshakes of 0.5 to 2 s during a filter's restart looked like a fault of the filter. The likely cause was the audit's own delay
+  line, starved of CPU: they have not recurred in a valid run. The heartbeat now crosses that line.
+- The raw clients' 1,700 threads seemed not to need pinning at a lower flood rate. Unpinned and at a raised priority, their
+  contention for the interpreter's lock took the machine to a load of 500.
