@@ -12,7 +12,16 @@ included every scenario, 940 s of real time.
 | The scenarios, the namespace lab's stages and the long routing tests move to `make test-slow` | About 1,330 s of test time leave the default run. |
 | Four workers on two cores, not one | 743 s of test time took 202 s, on a busy host. |
 | A unit test's own sources compile at `-Og` | Four files: 17.7 CPU seconds at `-O2`, 12.9 at `-O1`, 11.0 at `-Og`, 10.3 at `-O0`. The test programs' run times did not change noticeably. The simulation stays at `-O2`. |
+| The route, firewall-table and longest watch tests move too | 391 s became 275 s for the Python tests, on a busy host. |
+| Each unit test program compiles as one unit | Not shown: the builds before and after ran under different loads. |
 | A precompiled header for GoogleTest and JSON (not used) | 10.3 s became 9.8 s, and each test program would pay 8 s to build it. |
+
+From a fresh clone on two cores, while other work loaded all 32 and slowed those two:
+
+| Load average | Build | CTest | pytest | Total |
+|---|---|---|---|---|
+| 20 to 70 | 296 s | 44 s | 276 s | 616 s |
+| 45 to 180 | 287 s | 54 s | 367 s | 708 s |
 
 Wrong guess: that the forgery test could have one core of CI's test phase. It takes 28 CPU minutes, so it runs on all cores
 beside the linter.
