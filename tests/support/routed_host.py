@@ -233,6 +233,7 @@ class RoutedHost(KernelHost):
             while not is_stopping.wait(batch_size / rate):
                 self.send_forged_syns(batch_size)
 
+        self.send_forged_syns(1024)  # a slow machine's rate may never fill the default backlog
         thread = threading.Thread(target=send_syns)
         thread.start()
         try:
