@@ -47,7 +47,9 @@ checks: 0 of 200. That replaced a path that I had just written, by which RSTs ca
 **Wrong guess:** that an exact RST can hit only the socket that it was made for. When Linux and a cookie have answered the same
 SYN, the half-open socket and its replacement expect the same sequence number, and 1 client of 260 was reset. The inferred cause is
 a second CPU whose RST came after the replacement. An inexact RST within the window would spare the replacement, but Linux 7.3
-applies RFC 5961 to half-open sockets too, and ignored it. CPUs now claim the swap with an atomic mark.
+applies RFC 5961 to half-open sockets too, and ignored it. CPUs now claim the swap with an atomic mark. The mark
+names a 128 ms period so that it lapses. I took two CPUs on either side of a boundary to be too rare to matter; with the RST delayed, 2 of
+48 runs of 20 connections lost one. The neighbouring periods are now tested too: 0 of 96.
 
 ## Rewriting a packet whose checksum state is unknown
 

@@ -209,8 +209,13 @@ SYNTICK_BPF_FUNCTION int discard_socket(__sk_buff* packet, uint32_t reset_sequen
   if (current == nullptr || current->tag == Tag::kSwapped || !verify_checksums(packet)) return kDrop;
   requeue_copy(packet, *current, Tag::kSwapped);
   // A half-open socket's replacement has the same sequence number, so a second CPU's RST could reset that.
-  const uint32_t swap_mark = kAbortMark + 1 + static_cast<uint16_t>(current->now_ms >> 7);
-  if (test_handshake_mark(swap_mark, true)) return kDrop;
+  // The claim names a period of 128 ms, so that it lapses, and the other CPU's clock may be in the next or
+  // last.
+  const uint32_t swap_mark = kAbortMark + 2 + (static_cast<uint64_t>(current->now_ms) >> 7 & 0x3fff'ffff);
+  if (test_handshake_mark(swap_mark, true) || test_handshake_mark(swap_mark - 1, false) ||
+      test_handshake_mark(swap_mark + 1, false)) {
+    return kDrop;
+  }
   current->output = {.flow = current->segment.flow, .sequence = reset_sequence, .flags = kRst};
   return substitute_output(packet) ? kPass : kDrop;
 }
