@@ -17,6 +17,9 @@ An unconditional grace period was rejected: with a filter inserted, a banned cli
 ## Seen and left
 
 - Stock Linux under the same flood failed 2 of about 6,600 attempts, one reset and one hang. The servers' own cookies failed none.
+- A banned client was served 31 ms after a new SYN rule: the loaded server took about 100 ms to notice the rule, and was ready
+  meanwhile. Comparing nftables' generation in BPF would not cover a filter's cookies, and would stop cookies at each update of
+  a ban list. The window is therefore a documented limit of 0.5 s, which `check_bans` allows for SYN rules alone.
 - A drain under a flood takes up to 63 s longer, because forged half-open sockets count as sessions.
 - A restarted `watch` does not know why a filter was ejected, and restores it after 10 s instead of 2 s.
 - A serial application at 25 connections/s and a capacity of 15/s, behind a filter for 69 s, served 321 of 1,725 clients within
