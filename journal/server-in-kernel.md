@@ -93,6 +93,10 @@ completion once. One table holds a bare copy and submits it again every 300 ms. 
 the process needs no snapshot of it, no probe timer and no packet socket: it tags a copy, and the program turns that into the
 keepalive or the RST. The first design's probe tracker, prober and recent-opens table went with it.
 
+**Wrong guess:** that holding helps every client. A serial application that was overloaded behind a filter served 357 of 750. The
+probable cause is that a held copy opens the connection without its request, and the application then waits for the client's
+backed-off retransmission. A completion is now dropped from the table once its client has sent data, as with Linux's cookies.
+
 ## Timestamps
 
 The socket's clock continues from the echo, so the first RTT sample is whatever we add to it. 3,000 s made Linux discard the

@@ -38,7 +38,9 @@ Examiner::Examiner(const ExaminerConfig& config, const Responder& responder)
 Examiner::Result Examiner::examine_segment(const Deferral& deferral, const LiveKeys& keys, int64_t now_ms) {
   if (deferral.reason == Reason::kUnknownSegment) return {examine_unknown_segment(deferral, keys, now_ms)};
   if (deferral.reason == Reason::kTupleInUse) return probe_connection(deferral, now_ms);
-  hold_segment(deferral, now_ms);
+  // A client with data retransmits it. Opened without, its connection would occupy the application until
+  // then.
+  if (HeldSegment* held = hold_segment(deferral, now_ms)) held->is_finished |= !is_bare_ack(deferral.segment);
   return {deferral.reason};
 }
 

@@ -304,6 +304,14 @@ TEST_F(AdmissionTest, CompletionIsRetriedForAsLongAsTheAcceptQueueIsFull) {
   EXPECT_FALSE(examiner.get_next_due_ms());
 }
 
+TEST_F(AdmissionTest, CompletionIsNotRetriedOnceItsClientHasSentData) {
+  const Segment completion = draw_completion();
+  for (const Segment& segment : {completion, shift_segment(completion, 0), completion}) {
+    examiner.examine_segment({segment, {}, Reason::kServerFull, {}, 0}, keys, now_ms);
+  }
+  EXPECT_FALSE(examiner.pop_due_segment(now_ms + Examiner::kRetryIntervalMs));
+}
+
 TEST_F(AdmissionTest, ElapsedTimeWithoutProbesReplacesNothing) {
   const Segment completion = draw_completion();
   decide(completion, silent_connection);
