@@ -131,3 +131,69 @@ workers up to the routers. A forged ACK costs the router twice what a SYN does, 
 `lab/runner/sizing.py` now adds up the costs above for each kind of packet, at each change of the load or the path, and gives
 all roles the same utilization. The target is 55%, because at 90% the slow phases of a core built queues of 10 ms and more.
 The router count is a multiple of the filter's workers, so that a router worker has one output and need not hash.
+
+## Full-size runs of 0.2.0
+
+Two 32-vCPU EPYC guests with AVX2 and Linux 6.18, which ran nothing else. Every run is listed, and none was alternated with 0.1.0.
+`large-fleet`, `rotation`, `forged-completions` and the command times were not run; [their figures](release-figures.md) are of 0.1.0.
+
+### `make demo-linux`
+
+The first run, at 10d2a3d, had 2,262 s of steal time in 562 s. An outer timeout then ended it, at the start of `one-server`. The
+second, at d6896a4, had 31 s in 231 s. It ran the stages that the first had not reached, and `faults` again to separate the host's
+share of that failure. No session broke in either.
+
+| Run | Stage | SYN/s | Verdict | Answered in 3 s; p99 | Details |
+|---|---|---|---|---|---|
+| 1, 2 | `start` | | passed | | Unlimited flood: 712,000 and 1,015,000 answered/s. |
+| 1 | `curl` | 300,000 | passed | | |
+| 1 | `connections` | 300,000 | passed | 100%; 11 ms | |
+| 1 | `faults` | 284,000 | failed, load invalid | 73.6%; 8.0 s | 73% started on time. Outages in ms: kill 262, carrier back 4,282, host lost 1,486, host back 1,869, removal 977. |
+| 1 | `maintenance` | 300,000 | passed | 100%; 13 and 18 ms | The rolling restart took 124 s. |
+| 1 | `rollout`: detach | 120,000 | passed | 100%; 24 ms | |
+| 1 | `rollout`: attach | 120,000 | failed, load invalid | 87.2%; 9.0 s | 196 s; 83% started on time; 74,606 timeouts and 15 resets. |
+| 1 | `overload` | | passed | | 92% shed, and BFD stayed up. |
+| 2 | `faults` | 650,000 | failed | 100%; 1.7 s | 23% retransmitted. Outages in ms: insertion 1,282, removal 1,414, kill 43, carrier lost 5, host lost 147, the others at most 9. |
+| 2 | `one-server` | 250,000 | passed | 100%; 6 ms | SYNs and ACKs alike. |
+| 2 | `full-rate` | 3.49 M | passed | 100%; 46 and 37 ms | Unlimited flood: 4.66 M answered/s. |
+| 2 | `full-rate-faults` | 3.13 M | failed | 94.7%; 3.7 s | 6,040 of 965,542 not started. Most connections retransmitted for 2.3 to 3.4 s after each fault of 0.5 s. |
+| 2 | `pulses` | 3.5 M | passed | 100%; 22 ms | At most 1.1 ms of a pulse passed. |
+
+- Host contention was the first guess for `faults`, and does not explain run 2, which had no steal time during that stage. Its two outages
+  are in the intervals without the filter. The likely cause, not confirmed, is that the calibration overrates the direct path:
+  `_find_sustained_rates` accepted 812,000 SYN/s from a trial of 2 s that ignores the clients' success.
+- `full-rate-faults` had 5 to 8 idle cores and at most one of steal time; its cause is not diagnosed. Earlier
+  single runs of that stage passed at 3.6 M (p99 1.1 s) and failed at 3.9 M with 8 server cores (81%), and `faults` passed at 520,000.
+- The cause of the 15 resets in `rollout` is unknown, and that stage has not run on a quiet host.
+
+### Scenarios
+
+`demo` and its controls are `make demo` at 10d2a3d, which passed with P1 to P4 and P6 held. The others are at d6896a4.
+
+| Scenario | M SYN/s | In 3 s | First SYN | Worst second | p99; p99.9, ms | Filter cores; MiB | Steal, s | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| `demo` | 10 | 99.9997% | 99.93% | 99.997% | 5.8; 61 | 1.99; 121 | 6 | passed |
+| Control with the filter | 10 | 100% | 100% | 100% | 2.9; 3.3 | 1.46; 122 | | passed |
+| Control without it | 10 | 17.3% | 0.26% | 0% | 7,002; 7,004 | | | failed, as it must |
+| `peak` | 15 | 100% | 100% | 100% | 4.0; 12 | 2.94; 133 | 0 | passed |
+| `kill-at-peak` | 15 | 100% | 99.87% | 100% | 7.5; 11 | 2.81; 121 | 15 | passed |
+| `few-tuples` | 15 | 100% | 100% | 100% | 6.6; 7.4 | 2.83; 121 | 5 | passed |
+| `reconnect-storm` | 15 | 100% | 98.91% | 100% | 1,002; 1,009 | 3.00; 121 | 22 | passed |
+| `filter-changes` | 10 | 99.996% | 99.25% | 99.95% | 5.6; 137 | 2.30; 122 | 8 | passed |
+| `overload`, outside it | 14.9 | 100% | 100% | 100% | 3.0; 19 | 1.00; 98 | 0 | passed |
+| `line-rate` with `flood.0.rate_pps=70e6` | 70 | 77.8% | 52.1% | 55.9% | 7,014; 7,025 | 5.00; 144 | 20 | failed P4 |
+| `no-filter` | 10 | 99.9997% | 99.998% | 99.99% | 5.4; 7.2 | | 6 | passed |
+| `full-servers` | 10 | 99.994% | 99.90% | 99.95% | 4.9; 17 | 2.40; 122 | 8 | passed |
+
+- In `line-rate` the filter was saturated at 5.00 cores, answered at most 52 M/s and shed 341 M of 700 M SYNs. The release's pass at
+  this rate was with AVX-512. The AVX2 run above had 8 workers, used 5.2 cores and answered 99.85%.
+- In `overload` the measured capacity was 7.4 M SYN/s, and the worker answered 0.2 to 0.6 M/s of twice that, against 2.3 M/s in the
+  release. Both results suggest that a saturated tunnel worker now answers less than it did; neither has been profiled.
+
+### One core
+
+One run each at d6896a4; million packets/s, median (range) of its rounds. The core's speed changed by a factor of 1.8 within
+`bench/run core`, so its medians are not comparable with each other: `ordinary` 31 (29 to 55), `filter` 53 (28 to 55), `hostile` 19
+(17 to 29), `forged_acks` 31 (19 to 33), `filter_lookups` 17 (11 to 18), `ordinary_scalar` 13 (8 to 14). `below_cap_vs_no_cap` was 1.00.
+[The performance page](../docs/performance.md#one-filter-core-on-a-tunnel) has the other ratios and `bench/run tunnel`. The four goal
+ratios are within 0.05 of the release's on AVX2.
