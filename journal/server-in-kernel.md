@@ -79,7 +79,9 @@ seconds away should not be reset at all. The packets have the same form.
 | Judge by how the segment's numbers first appeared | Chosen. A handshake ends with a bare ACK, and a forgotten session begins with data. |
 
 A session that was moved in mid-download also begins with a bare ACK. So the wait is skipped when the host has answered a SYN in
-the last second: then no filter is answering, and no key can be missing.
+the last second: then no filter is answering, and no key can be missing. At first one such beginning made every segment wait, for the
+sake of clients whose bare ACK was lost, and behind a filter only 2,671 of 5,000 forgotten sessions were once reset within 3 s. Now
+each lets one other segment wait.
 
 Without the process there is no search. TCP sends a segment that is not at the head of its stream at most twice before a reply
 (once, and as a loss probe), so a third transmission that has no cookie is a dead session. I meant to use that rule always, and

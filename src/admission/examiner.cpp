@@ -112,7 +112,7 @@ Reason Examiner::examine_unknown_segment(const Deferral& deferral, const LiveKey
   const int32_t first_offset = -1;
   const int32_t last_offset = get_max_announced_window(keys) + 1;
   const uint32_t hash_count = keys.count * static_cast<uint32_t>(last_offset - first_offset + 1);
-  const bool should_wait = may_lack_key(deferral, now_ms);
+  count_suspected_handshake(deferral, now_ms);
 
   HeldSegment* held = find_held_segment(segment);
   if (held != nullptr && !held->is_finished && held->deferral.reason == Reason::kUnknownSegment &&
@@ -127,7 +127,7 @@ Reason Examiner::examine_unknown_segment(const Deferral& deferral, const LiveKey
     if (!is_charged) {
       return deferral.sighting.is_stream_head ? Reason::kDeadSession : Reason::kSearchBudgetExhausted;
     }
-    if (should_wait && held == nullptr) {
+    if (held == nullptr && may_lack_key(deferral.sighting, now_ms)) {
       // Half of the table stays free for genuine completions.
       if (held_segments_.size() >= kMaxHeldCount / 2) return Reason::kSearchBudgetExhausted;
       hold_segment(deferral, now_ms);
@@ -139,15 +139,25 @@ Reason Examiner::examine_unknown_segment(const Deferral& deferral, const LiveKey
                                                                             : Reason::kDeadSession;
 }
 
+void Examiner::count_suspected_handshake(const Deferral& deferral, int64_t now_ms) {
+  constexpr uint32_t kMaxCount = 64;
+  if (now_ms >= suspicion_end_ms_) suspected_handshake_count_ = 0;
+  if (!deferral.sighting.began_bare || is_bare_ack(deferral.segment) || deferral.sighting.is_stream_head)
+    return;
+  suspected_handshake_count_ = std::min(suspected_handshake_count_ + 1, kMaxCount);
+  suspicion_end_ms_ = now_ms + kKeyGraceMs;
+}
+
 // A completion under a key that has not arrived yet differs from a forgotten session only in how it begins.
-// Once one has begun like a handshake and gone on with data, so may those whose bare ACK was lost.
-bool Examiner::may_lack_key(const Deferral& deferral, int64_t now_ms) {
+// Each segment that follows a bare ACK with data also lets one wait whose bare ACK may have been lost. So a
+// few sessions that look like handshakes do not delay the resets of thousands.
+bool Examiner::may_lack_key(const Sighting& sighting, int64_t now_ms) {
   if (own_handshake_ms_ && now_ms - *own_handshake_ms_ < kOwnHandshakeLifetimeMs) return false;
-  const Sighting& sighting = deferral.sighting;
-  if (sighting.began_bare && !is_bare_ack(deferral.segment) && !sighting.is_stream_head) {
-    suspicion_end_ms_ = now_ms + kKeyGraceMs;
-  }
-  return !sighting.is_stream_head && (sighting.began_bare || now_ms < suspicion_end_ms_);
+  if (sighting.is_stream_head) return false;
+  if (sighting.began_bare) return true;
+  if (suspected_handshake_count_ == 0) return false;
+  --suspected_handshake_count_;
+  return true;
 }
 
 }  // namespace syntick

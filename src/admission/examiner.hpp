@@ -64,7 +64,8 @@ class Examiner {
   HeldSegment* hold_segment(const Deferral& deferral, int64_t now_ms);
   Result probe_connection(const Deferral& deferral, int64_t now_ms);
   Reason examine_unknown_segment(const Deferral& deferral, const LiveKeys& keys, int64_t now_ms);
-  bool may_lack_key(const Deferral& deferral, int64_t now_ms);
+  void count_suspected_handshake(const Deferral& deferral, int64_t now_ms);
+  bool may_lack_key(const Sighting& sighting, int64_t now_ms);
 
   const Responder& responder_;
   SipKey hash_key_;
@@ -75,6 +76,7 @@ class Examiner {
   std::map<uint64_t, HeldSegment> held_segments_;       // by a keyed hash of the flow
   std::deque<std::pair<int64_t, uint64_t>> due_times_;  // and keys: one for each held segment, in order
   std::optional<int64_t> own_handshake_ms_;
+  uint32_t suspected_handshake_count_ = 0;
   int64_t suspicion_end_ms_ = 0;
   Counter search_count_;
 };

@@ -267,6 +267,14 @@ TEST_F(AdmissionTest, CompletionIsHeldUntilItsKeyArrives) {
   EXPECT_EQ(decide(examiner.pop_due_segment(now_ms).value_or(Deferral{}).make_bare_ack()), Reason::kAccepted);
 }
 
+TEST_F(AdmissionTest, OneSessionThatLooksLikeAHandshakeDelaysOneOtherReset) {
+  const Segment data = draw_forged_ack();
+  EXPECT_EQ(decide(Deferral{data, {}, {}, {}, 0}.make_bare_ack()), Reason::kAwaitingKey);
+  EXPECT_EQ(decide(data), Reason::kAwaitingKey);
+  EXPECT_EQ(decide(draw_forged_ack()), Reason::kAwaitingKey);
+  for (int count = 0; count < 10; ++count) EXPECT_EQ(decide(draw_forged_ack()), Reason::kDeadSession);
+}
+
 TEST_F(AdmissionTest, BareAckOfAForgottenSessionIsResetAfterTheGraceOrAtOnceWithoutAFilter) {
   Segment keepalive = draw_forged_ack();
   keepalive.payload_size = 0;
