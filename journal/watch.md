@@ -41,6 +41,9 @@ Wrong guesses, in the order in which tests found them:
   connections/s. A tenth of the baseline now counts as total.
 - "`insert` should undo any large drop." Just after a failed insertion the baseline was 838/s for about 300/s of real demand, because
   of retransmissions. With two filters a sound insertion would have been undone. A drop without evidence now fails only if it is total.
+- "Any connection in the window verifies an insertion." Just after a failed one, its clients still retransmit their completions:
+  with every SYN-ACK dropped, `insert` reported 110 connections/s of 200 as verified. If the rate has fallen by a quarter, it now
+  discards the window and judges by a later one. A real drop in demand costs a wait of 3 s.
 - "The broken filter has the most completions per SYN." True only while a filter counted retransmissions as completions. The
   suspect is now the filter whose counts moved farthest from its own baseline. That is tested on a model only; a wrong guess costs
   a sound filter 10 s out of the path, and delays the right ejection by about 2 s.

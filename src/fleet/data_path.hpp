@@ -26,6 +26,8 @@ class DataPath {
   }
   // Whether the connections all but stopped, beyond chance. Players may simply have stopped connecting.
   bool have_connections_stopped() const { return is_total_loss() && has_lost_share(0); }
+  // Whether the connections are below the baseline, beyond chance.
+  bool have_connections_fallen() const { return has_lost_share(0.25); }
   // Whether the servers opened no connection, apart from those that were in flight.
   bool is_total_loss() const { return connection_count_ <= expected_connection_count_ / 10; }
   std::string describe_connection_rate() const;

@@ -54,6 +54,9 @@ std::optional<InsertionResult> InsertionCheck::update(const FleetView& view) {
       if (is_timed_out) return make_failure(path.get_stalled_servers());
     } else if (path.have_connections_stopped()) {
       if (is_timed_out) return make_failure(view, filters, path.describe_connection_rate());
+    } else if (path.have_connections_fallen() && !is_timed_out) {
+      // These may all be retransmitted completions from before the insertion, so judge by later ones.
+      if (start_monotonic_ms_ + kTimeoutMs - view.monotonic_ms >= kMinWindowMs) window_.emplace();
     } else if (path.get_connection_rate() > 0 && std::ranges::all_of(filters, has_traffic)) {
       return InsertionResult{
           InsertionResult::Kind::kVerified,

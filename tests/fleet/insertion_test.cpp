@@ -1,5 +1,7 @@
 #include "fleet/insertion.hpp"
 
+#include <functional>
+
 #include <gmock/gmock.h>
 
 #include "fleet/fleet_model.hpp"
@@ -11,7 +13,8 @@ using testing::HasSubstr;
 
 // "verified", "unverified: EXPLANATION" or "failed: NODE: REASON". `apply_route_command` changes the model.
 template <class Change>
-std::string check_insertion(FleetModel fleet, Change apply_route_command) {
+std::string check_insertion(FleetModel fleet, Change apply_route_command,
+                            const std::function<void(FleetModel&, int64_t elapsed_ms)>& before_poll = {}) {
   fleet.set_routes(RouteState::kAbsent);
   std::optional<FleetView> view;
   const auto poll_nodes = [&] {
@@ -29,6 +32,7 @@ std::string check_insertion(FleetModel fleet, Change apply_route_command) {
   InsertionCheck check(baseline, start_ms);
   std::optional<InsertionResult> result;
   while (!result) {
+    if (before_poll) before_poll(fleet, fleet.time_ms - start_ms);
     poll_nodes();
     result = check.update(*view);
   }
@@ -85,6 +89,14 @@ TEST(InsertionCheck, FailsIfConnectionsStop) {
   }
   EXPECT_THAT(check_insertion(make_fleet(50), [](FleetModel& fleet) { fleet.player_rate = 0; }),
               HasSubstr("failed: filter0: no traffic reaches it, and the servers' connections fell"));
+}
+
+TEST(InsertionCheck, FailsIfOnlyEarlierHandshakesComplete) {
+  const auto change_fleet = [](FleetModel& fleet, int64_t elapsed_ms) {
+    fleet.nodes[0].drops_syn_acks = elapsed_ms > 1000;
+    fleet.player_rate = elapsed_ms > 1000 ? 200 : 110;
+  };
+  EXPECT_THAT(check_insertion(make_fleet(200), change_nothing, change_fleet), HasSubstr("failed: filter0"));
 }
 
 TEST(InsertionCheck, JudgesByConnectionsAndNotByValidCookies) {
