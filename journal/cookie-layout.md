@@ -63,3 +63,10 @@ clients' MSS to 536.
   hash them with no byte swap. Putting the service address first would let IPv6 precompute 4 of its 16 rounds; not built.
 - Fragments. Dropping all of them is simplest, but breaks an established session on a path that fragments. Only those
   that could reassemble into a SYN are dropped.
+
+## The margin after a zero echo
+
+Revision 1 knew the low 20 bits of TSval, so the server's first timestamp was at least 17 minutes short of wrapping past the
+SYN-ACK's. The refinement hides 10 of those bits. Setting all 20 left no margin, which a review of the loosened test found. Taking
+the other 10 from the hash guarantees 32 s. A first segment that is t ms later than that is discarded with a probability of about
+t / 2^30. Adding the MSS instead of XORing it would restore the margin, but changes the released format.

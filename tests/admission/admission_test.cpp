@@ -135,7 +135,7 @@ TEST_F(AdmissionTest, TimestampsAfterAZeroEchoAreNotBeforeTheSynAck) {
       const uint32_t syn_ack_timestamp = std::exchange(completion.options.timestamp_echo, 0);
       const Decision decision = admission.decide(completion, {}, 0, keys, now_ms);
       ASSERT_EQ(decision.reason, Reason::kAccepted);
-      ASSERT_LT(decision.initial_timestamp - syn_ack_timestamp, 1U << 31);
+      ASSERT_LE(decision.initial_timestamp - syn_ack_timestamp, (1U << 31) - 32'000);
     }
   }
 }
