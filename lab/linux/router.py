@@ -40,7 +40,8 @@ class Router:
         def is_listening() -> bool:
             self._launcher.check_processes()
             with socket.socket(socket.AF_UNIX) as connection:
-                return connection.connect_ex(str(self.control_socket)) == 0
+                return (connection.connect_ex(str(self.control_socket)) == 0
+                        and bool(self.namespace.run_command("ss", "-Htln", "sport = :179")))
 
         wait_until(is_listening, "the router's BIRD has started")
         self.group_synchronizer = self._launcher.start_process(

@@ -40,6 +40,10 @@ class Lab(contextlib.ExitStack):
         for node in self.fleet.nodes:
             node.wait_until_ready()
         self.router = self.fleet.router
+        # Only the command under test may change the route, and BFD would after a stall of 150 ms.
+        configuration = self.router.configuration
+        configuration.write_text(configuration.read_text().replace("interval 50 ms", "interval 1000 ms"))
+        self.router.namespace.run_command("birdc", "-s", self.router.control_socket, "configure")
         wait_until(lambda: self.router.count_bgp_sessions() == len(self.fleet.nodes), "every BGP session")
         self.router.wait_for_group_size(len(self.fleet.servers))
 
