@@ -14,7 +14,9 @@ CLIENT_MSS = 1400
 # Without timestamps, a cookie rounds the MSS down, at worst to this.
 MIN_ROUNDED_MSS = 1220
 TIMESTAMPS_OPTION_BYTES = 12
-ASSUMED_RTT_MS = "100"
+ASSUMED_RTT_MS = 100
+# The kernel reads its clock again after the server's program has.
+RTT_TOLERANCE_MS = 1
 LARGE_RESPONSE_BYTES = 4000
 
 SocketDetails = dict[str, str]
@@ -53,11 +55,12 @@ def _check_options(testbed: Testbed, address: str, has_timestamps: bool,
         own = read_socket_details(workstation, f"src {endpoint}")
         server = _find_server_details(testbed, f"dst {endpoint}")
     mss = int(server["mss"]) + TIMESTAMPS_OPTION_BYTES * has_timestamps
+    rtt_excess_ms = float(server.get("minrtt", 0 if has_timestamps else ASSUMED_RTT_MS)) - ASSUMED_RTT_MS
     is_correct = ((mss == CLIENT_MSS if has_timestamps else MIN_ROUNDED_MSS <= mss <= CLIENT_MSS)
                   and server["wscale"].split(",") == own["wscale"].split(",")[::-1]
                   and "sack" in server and ("ts" in server) == has_timestamps
                   # Behind a filter the server has sent nothing, so any other sample would be false.
-                  and (not is_filtered or server.get("minrtt", ASSUMED_RTT_MS) == ASSUMED_RTT_MS))
+                  and (not is_filtered or 0 <= rtt_excess_ms <= RTT_TOLERANCE_MS))
     return is_correct, (f"MSS {mss} of {CLIENT_MSS}, wscale {server['wscale']} (client {own['wscale']}), "
                         f"{'' if 'sack' in server else 'no '}SACK, RTT sample {server.get('minrtt', 'none')}")
 
