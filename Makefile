@@ -69,7 +69,7 @@ test-forgery: build-tests
 test-long: build-tests
 	$(PYTEST) --numprocesses $(LONG_TEST_JOBS) -m 'slow and not drivers' --ignore tests/audit
 
-# Each run keeps about one core busy, and is invalid without slack.
+# A run is invalid unless its flood and its clients have idle cores.
 test-audit: build-tests
 	$(PYTEST) --numprocesses $(shell expr $(JOBS) / 2 + 1) --maxprocesses 7 -rA tests/audit
 

@@ -19,7 +19,8 @@ An unconditional grace period was rejected: with a filter inserted, a banned cli
 - Stock Linux under the same flood failed 2 of about 6,600 attempts, one reset and one hang. The servers' own cookies failed none.
 - A banned client was served 31 ms after a new SYN rule: the loaded server took about 100 ms to notice the rule, and was ready
   meanwhile. Comparing nftables' generation in BPF would not cover a filter's cookies, and would stop cookies at each update of
-  a ban list. The window is therefore a documented limit of 0.5 s, which `check_bans` allows for SYN rules alone.
+  a ban list. This is an open fault, since stock Linux applies a rule at once. A margin of 0.5 s in `check_bans` was tried and
+  withdrawn after a review: it only hid the fault. The check can therefore fail on a loaded machine.
 - A drain under a flood takes up to 63 s longer, because forged half-open sockets count as sessions.
 - A restarted `watch` does not know why a filter was ejected, and restores it after 10 s instead of 2 s.
 - A serial application at 25 connections/s and a capacity of 15/s, behind a filter for 69 s, served 321 of 1,725 clients within
@@ -29,5 +30,8 @@ An unconditional grace period was rejected: with a filter inserted, a banned cli
 
 - Handshakes of 0.5 to 2 s during a filter's restart looked like a fault of the filter. The likely cause was the audit's own delay
   line, starved of CPU: they have not recurred in a valid run. The heartbeat now crosses that line.
+- A flood of 10,000 SYN/s and a shorter overload of the slow service seemed a fair price for sharing the machine. A review called
+  both a weaker test, and they were restored. With one sender at 100,000 SYN/s the clients stalled for 1 to 4 s; with senders on
+  their own CPUs, for 0.03 s. Neither the garbage collector nor the interpreter's switch interval was the cause.
 - The raw clients' 1,700 threads seemed not to need pinning at a lower flood rate. Unpinned and at a raised priority, their
   contention for the interpreter's lock took the machine to a load of 500.

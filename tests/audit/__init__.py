@@ -4,7 +4,7 @@ Each run writes what its clients sent and received to record.jsonl, and one func
 A run whose clients, links or flood fell behind ends as INVALID, without a verdict.
 
 test_promises.py holds, forges and replays raw completions during one rotation with the default keyring, on
-the tunnel and on Linux servers behind each interface filter. SYNTICK_AUDIT_SYN_RATE (10,000) sets its flood.
+the tunnel and on Linux servers behind each interface filter. SYNTICK_AUDIT_SYN_RATE (100,000) sets its flood.
   P1  Completions that were held for up to 119 s are accepted, with clocks 4.8 s apart.
   P3  No completion with an inverted bit, and no replay, is accepted. The bound itself is `make test-forgery`.
   P5  The old secret is accepted for 120 s, and refused after 125 s.

@@ -16,6 +16,7 @@ from harness.inventory import write_inventory
 from harness.namespace import Namespace
 from harness.plans import make_flood_plan
 from linux.network import FLOOD_PREFIXES, GENERATOR_INTERFACE, NODE_INTERFACE, SERVICE_ADDRESSES, Network
+from linux.placement import assign_cpus
 from linux.router import EXAMPLE_DIRECTORY, FILTER_TABLE
 from harness.clock import FakeClock, remove_libfaketime_files
 
@@ -31,7 +32,7 @@ RAW_CLIENT_ADDRESS = "198.18.9.1"
 FILTER = "filter1"
 SERVERS = ("server1", "server2", "server3")
 CLOCK_OFFSETS_S = {FILTER: 2.4, "server1": -2.4, "server2": 0, "server3": 2.4}
-SYN_RATE = int(os.environ.get("SYNTICK_AUDIT_SYN_RATE", 10_000))
+SYN_RATE = int(os.environ.get("SYNTICK_AUDIT_SYN_RATE", 100_000))
 MAX_FLOOD_DURATION_S = 600
 BFD_DETECTION_S = 0.15
 TUNNEL_SYN_RATE_PER_WORKER = 2_500_000
@@ -44,10 +45,10 @@ def make_audit_flood_plan(services, syn_rate=SYN_RATE):
                            ipv6_fraction=0.2, source_prefixes=FLOOD_PREFIXES)
 
 
-def start_frame_flood(network, plan):
+def start_frame_flood(network, plan, *flags):
     network.flood.namespace.niceness = CLIENT_NICENESS
     flood = FrameFlood(network.flood.namespace, SYNTICK_LAB, plan, "--interface", GENERATOR_INTERFACE,
-                       "--gateway-mac", network.router.get_mac_address("flood"))
+                       "--gateway-mac", network.router.get_mac_address("flood"), *flags)
     flood.start_flood()
     return flood
 
@@ -151,7 +152,10 @@ class KernelDeployment(Deployment):
     SLOW_SERVICE = "192.0.2.1:444"
 
     def start_fleet(self):
-        network = self._network = self.enter_context(Network(len(SERVERS)))
+        # `pin_thread` takes the last CPUs, and a sender of the flood must not preempt its threads.
+        cpus = sorted(os.sched_getaffinity(0))
+        placement = self._placement = assign_cpus(cpus[:max(1, len(cpus) * 3 // 4)], self.IS_OFFLOAD)
+        network = self._network = self.enter_context(Network(len(SERVERS), placement))
         self._hosts = {FILTER: network.filter, **dict(zip(SERVERS, network.servers))}
         network.router.run_command(EXAMPLE_DIRECTORY / "configure-router")
         for index, address in enumerate(SERVICE_ADDRESSES):
@@ -160,6 +164,7 @@ class KernelDeployment(Deployment):
         network.router.run_ip(f"route add {RAW_CLIENT_ADDRESS} via {network.clients.addresses[0]}")
         network.clients.namespace.run_ip(f"route add blackhole {RAW_CLIENT_ADDRESS}")
         for server in network.servers:
+            server.set_cpus(placement.server_cpus)
             server.namespace.run_command(EXAMPLE_DIRECTORY / "configure-server")
             start_pinned(Application, self._create_listener(server, SERVICE_PORT, 4096), "echo")
             listener = self._create_listener(server, parse_endpoint(self.SLOW_SERVICE)[1],
@@ -171,7 +176,9 @@ class KernelDeployment(Deployment):
 
     def start_flood(self):
         plan = make_audit_flood_plan(NodeLauncher.SERVICES)
-        self._flood = self.enter_context(start_frame_flood(self._network, plan))
+        cpus = self._placement.router_cpus
+        self._flood = self.enter_context(
+            start_frame_flood(self._network, plan, "--workers", len(cpus), "--cpu", *cpus))
 
     def measure_flood_share(self):
         report = self._flood.request_report()
@@ -206,7 +213,8 @@ class KernelDeployment(Deployment):
 
     def _make_command(self, name):
         host = self._hosts[name]
-        filter_flags = [f"--offload={str(self.IS_OFFLOAD).lower()}"]
+        filter_flags = ["--workers", len(self._placement.filter_cpus),
+                        f"--offload={str(self.IS_OFFLOAD).lower()}"]
         # The raw clients hold their SYN-ACKs, which only a cookie allows. test_operations.py covers `auto`.
         server_flags = ["--syn-cookies=always"]
         return host.namespace.wrap_command(*self.clocks[name].make_command_prefix(), SYNTICK, name[:-1],

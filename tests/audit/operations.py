@@ -20,8 +20,6 @@ MAX_CRASH_INTERVAL_S = 0.8
 # At a server's share of the attempts, this fills the listener's backlog twice.
 STALL_DURATION_S = 4
 BAN_DURATION_S = 4
-# docs/kernel-backend.md: cookies bypass a new SYN rule until the server has read it.
-SYN_RULE_DELAY_S = 0.5
 KEY_LEASE_S = 3
 CLOCK_ERROR_S = 60
 EMERGENCY_TIMEOUT_S = 2
@@ -135,13 +133,12 @@ class Operations:
         time.sleep(SETTLE_TIME_S)
 
     @contextlib.contextmanager
-    def _add_ban(self, condition, delay_s=0):
+    def _add_ban(self, condition):
         rules = "".join(f"{family} saddr {address} {condition} drop;"
                         for family, address in zip(("ip", "ip6"), BANNED_ADDRESSES))
         for server in self._fleet.servers:
             server.host.namespace.run_command(
                 "nft", f"table inet ban {{ chain input {{ type filter hook input priority 1; {rules} }}; }}")
-        time.sleep(delay_s)
         with self._record.add_entry("ban", condition=condition):
             time.sleep(BAN_DURATION_S)
             yield
@@ -260,7 +257,7 @@ class Operations:
 
     def ban_syns(self):
         """A cookie would bypass this rule."""
-        with self._add_ban("tcp flags & (syn | ack) == syn", SYN_RULE_DELAY_S):
+        with self._add_ban("tcp flags & (syn | ack) == syn"):
             fields = {"ready_nodes": self._list_ready_nodes()}
             if self._fleet.has_syntick:
                 fields["insert_exit_code"] = self._fleet.run_command("insert", expected_code=None).returncode

@@ -28,8 +28,6 @@ LOAD_END_S = ROTATION_START_S + VALIDITY_S + MAX_CLOCK_SKEW_S + 9
 SESSION_COUNT = 24
 ATTEMPT_RATE = int(os.environ.get("SYNTICK_AUDIT_ATTEMPT_RATE", 40))
 SLOW_ATTEMPT_RATE = 25
-# The completions that the servers hold meanwhile must have opened before the rollback, or `detach` refuses.
-SLOW_LOAD_END_S = 30
 PROBE_RATE = 5
 HEARTBEAT_INTERVAL_S = 0.01
 FAULT_DURATION_S = 1.5
@@ -122,7 +120,7 @@ class Timeline:
                      (clients.run_replay_probe, random.random() * max_delay_s),
                      (clients.run_forgery_probe,), (clients.run_old_secret_probe,),
                      (clients.run_early_segment_probe,), (clients.run_dead_session_probe,)]
-            if (service := self._deployment.SLOW_SERVICE) and time_s < SLOW_LOAD_END_S:
+            if service := self._deployment.SLOW_SERVICE:
                 tasks += [(run_slow_attempt, self._record, service)] * (SLOW_ATTEMPT_RATE // PROBE_RATE)
             probes += itertools.starmap(self._start_task, tasks)
         wait_for_tasks(probes)

@@ -17,7 +17,7 @@ TCP_REPAIR = 19
 FIRST_CLIENT_PORT = 20000  # below the ephemeral range
 COOKIE_WINDOW = 16384  # the keyring's default, which Linux's own SYN-ACK does not announce
 
-TcpInfo = collections.namedtuple("TcpInfo", "options send_scale receive_scale send_mss unacknowledged_count "
+TcpInfo = collections.namedtuple("TcpInfo", "options send_scale receive_scale send_mss retransmission_count "
                                             "send_window")
 
 
@@ -32,7 +32,7 @@ def make_mss_option(mss):
 
 def get_tcp_info(connection):
     data = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 232)
-    options, scales, *other_fields = struct.unpack("5xBB9xI4xI200xI", data)
+    options, scales, *other_fields = struct.unpack("5xBB9xI80xI124xI", data)
     return TcpInfo(options, scales & 15, scales >> 4, *other_fields)
 
 

@@ -9,7 +9,7 @@ import pytest
 from cookie_reference.packets import RST
 from support.admission_suite import GREETING
 from support.kernel_host import SERVICE_PORT, SERVICES, check_echo, receive_exactly
-from support.linux_clients import RESET_ON_CLOSE, close_silently, get_tcp_info, run_clients
+from support.linux_clients import RESET_ON_CLOSE, close_silently, run_clients
 from support.packet_relay import drop_first_match
 from support.routed_host import STATEFUL_FIREWALL, also_in_guest, load_ruleset
 from support.waiting import wait_until
@@ -63,16 +63,14 @@ def test_client_learns_of_an_abort_whose_reset_was_lost(relayed_testbed, request
 def test_thousands_of_forgotten_sessions_are_reset_at_once(testbed):
     listener = testbed.create_listener()
     testbed.start_syntick()
-    clients, connections = [], []
+    clients = []
     for service in SERVICES * 2500:
         clients.append(testbed.connect(service))
-        connections.append(listener.accept()[0])
-        connections[-1].sendall(b"state")
-        assert receive_exactly(clients[-1], 5) == b"state"
-    for connection in connections:
-        # An ACK without a connection would look like a handshake whose key is still on the way.
-        wait_until(lambda: get_tcp_info(connection).unacknowledged_count == 0, "the client's ACK")
-        close_silently(connection)
+        with listener.accept()[0] as connection:
+            connection.sendall(b"state")
+            assert receive_exactly(clients[-1], 5) == b"state"
+            clients[-1].setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)
+            close_silently(connection)
 
     with select.epoll() as poller:
         start_time = time.monotonic()
