@@ -85,3 +85,21 @@ pulse's first 40 ms at the standby rate.
 `pulses.toml` at full size, on the tunnel with one packet per datagram and about 115 datagrams per send, answered all 1.79 M attempts
 on their first SYN in two runs, with 2.6 to 2.8 filter cores. A third run was invalid: the guest's vCPUs waited for the host's, two
 pulses fell short, and its worst second had 97.9%.
+
+## Open: a saturated tunnel worker
+
+The `overload` scenario, alternated with 0.1.0 on 32 vCPUs with AVX2. Each run offers twice its own calibrated capacity, and only the
+third pair had a quiet host. All six pass, because the scenario exempts the overload itself.
+
+| Pair | 0.1.0: M SYN/s answered of offered | Players within 3 s | Now | Players within 3 s |
+|---|---|---|---|---|
+| 1 | 3.45 of 10.1 | 88% | 2.17 of 8.0 | 50% |
+| 2 | 0.92 of 18.2 | 42% | 1.23 of 10.2 | 23% |
+| 3 | 5.84 of 12.7 | 94% | 1.38 of 13.5 | 19% |
+
+The wrong guess was that selecting among finished replies costs little. 0.1.0 stopped hashing at its budget; now a shed SYN is
+hashed twice and saves only the send. The selection has 7.4% of the profile. That this is the cause is inferred, not confirmed by a
+patch. 0.1.0 also answered players more often than the flood, probably by their index in a batch, which real traffic would not repeat.
+
+To try: give the responder the budget when the core, and not a cap, is the limit; or select before the cookie's hash. Compare at a
+fixed offered rate, and give the scenario a criterion for the overload.
