@@ -4,9 +4,13 @@
 #include <fmt/core.h>
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <system_error>
+#include <vector>
 
 #include "base/log.hpp"
+#include "bpf/inspection.hpp"
+#include "bpf/map_layout.hpp"
 
 namespace syntick {
 namespace {
@@ -30,6 +34,18 @@ bpf_object* open_object(std::span<const uint8_t> image) {
   return object;
 }
 
+// libbpf binds read-only sections to every program, whether it uses them or not.
+std::vector<MapLayout> read_layouts(const std::map<std::string, FileDescriptor>& maps) {
+  const auto section = maps.find(SYNTICK_LAYOUT_SECTION);
+  if (section == maps.end()) return {};
+  const uint32_t size = get_object_info<bpf_map_info>(section->second.get()).value_size;
+  std::vector<MapLayout> layouts((size + sizeof(MapLayout) - 1) / sizeof(MapLayout));
+  const uint32_t key = 0;
+  check_bpf_result(bpf_map_lookup_elem(section->second.get(), &key, layouts.data()),
+                   "read the layouts of the attached program's maps");
+  return layouts;
+}
+
 }  // namespace
 
 int check_bpf_result(int result, std::string_view operation) {
@@ -42,6 +58,22 @@ BpfObject::BpfObject(std::span<const uint8_t> image) : object_(open_object(image
 
 void BpfObject::reuse_map(const char* name, int descriptor) {
   check_bpf_result(bpf_map__reuse_fd(get_map(name), descriptor), fmt::format("reuse the BPF map {}", name));
+}
+
+std::set<std::string> BpfObject::reuse_maps(int old_program) {
+  const auto old_maps = open_program_maps(old_program);
+  const std::vector<MapLayout> old_layouts = read_layouts(old_maps);
+  size_t size = 0;
+  const auto* layouts =
+      static_cast<const MapLayout*>(bpf_map__initial_value(get_map(SYNTICK_LAYOUT_SECTION), &size));
+  std::set<std::string> names;
+  for (const MapLayout& layout : std::span(layouts, size / sizeof(MapLayout))) {
+    const auto old_map = old_maps.find(layout.map_name);
+    if (old_map == old_maps.end() || std::ranges::count(old_layouts, layout) == 0) continue;
+    reuse_map(layout.map_name, old_map->second.get());
+    names.insert(layout.map_name);
+  }
+  return names;
 }
 
 void BpfObject::load() {

@@ -3,7 +3,9 @@
 
 #include <cstdint>
 #include <memory>
+#include <set>
 #include <span>
+#include <string>
 #include <string_view>
 
 struct bpf_map;
@@ -24,6 +26,9 @@ class BpfObject {
 
   // Before load(): uses an existing map, which must have the same definition.
   void reuse_map(const char* name, int descriptor);
+  // Before load(): takes over each SYNTICK_BPF_PERSISTENT map of `old_program` whose layout is unchanged, and
+  // returns their names. Requires CAP_SYS_ADMIN.
+  std::set<std::string> reuse_maps(int old_program);
   // Before load(): sets the read-only section ".rodata.NAME", which must hold one `const volatile Value`.
   template <class Value>
   void set_constant(const char* section, const Value& value) {
