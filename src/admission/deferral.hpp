@@ -10,7 +10,7 @@ namespace syntick {
 // long.
 inline constexpr int64_t kMinSilenceMs = 1000;
 
-// A segment that decide_admission() could not settle, as an Examiner gets it. It has no payload.
+// A segment that decide_admission() could not settle, as an DeferralHandler gets it. It has no payload.
 struct Deferral {
   // Where the segment came from, in the server's own terms: a link-layer header or a tunnel peer.
   struct Origin {
@@ -21,7 +21,7 @@ struct Deferral {
   Origin origin;
   // kUnknownSegment, kTupleInUse or kServerFull.
   Reason reason;
-  Sighting sighting;        // for kUnknownSegment
+  RetransmissionRecord retransmission;  // for kUnknownSegment
   int64_t last_receive_ms;  // for kTupleInUse: when the connection last got a segment in its window
 
   SYNTICK_INLINE Segment make_bare_ack() const {

@@ -35,7 +35,7 @@ enum class Reason : uint8_t {
   kSearchBudgetExhausted,
   kNotCompletion,  // an RST, a SYN-ACK, no ACK flag, or a source that cannot be answered
   kNoKeyring,
-  // An Examiner turns these into one of the above.
+  // An DeferralHandler turns these into one of the above.
   kUnknownSegment,
   kTupleInUse,
 };

@@ -14,21 +14,21 @@ SYNTICK_INLINE bool is_bare_ack(const Segment& segment) {
   return segment.payload_size == 0 && (segment.flags & kFin) == 0;
 }
 
-inline constexpr uint32_t kMaxSightingCount = 3;
+inline constexpr uint32_t kMaxTransmissionCount = 3;
 inline constexpr uint32_t kHistoryTickMs = 64;
 
-struct Sighting {
+struct RetransmissionRecord {
   bool is_repeat;
   // Its numbers have come in a bare ACK. That is how a handshake ends; a forgotten session begins with data.
   bool began_bare;
   // TCP sends any other segment at most twice before a reply: once, and as a loss probe. So this one starts
   // at the client's oldest unacknowledged byte, and is no later segment of a handshake.
   bool is_stream_head;
-  uint8_t count;    // the times that it came, up to kMaxSightingCount
+  uint8_t count;    // the times that it came, up to kMaxTransmissionCount
   uint32_t age_ms;  // since it first came, within kHistoryTickMs
 };
 
-// One entry of a direct-mapped table that is zero-filled at first. A race or a collision loses a sighting.
+// One entry of a direct-mapped table that is zero-filled at first. A race or a collision loses a record.
 struct HistoryEntry {
   uint32_t fingerprint : 16;
   uint32_t first_tick : 13;
@@ -41,8 +41,8 @@ struct HistoryEntry {
 inline constexpr uint32_t kHistorySize = 1 << 23;
 
 // `hash_key` is secret.
-SYNTICK_INLINE Sighting record_sighting(HistoryEntry* table, const SipKey& hash_key, const Segment& segment,
-                                        int64_t now_ms) {
+SYNTICK_INLINE RetransmissionRecord record_transmission(HistoryEntry* table, const SipKey& hash_key,
+                                                        const Segment& segment, int64_t now_ms) {
   constexpr uint32_t kTickMask = (1 << 13) - 1;
   constexpr int64_t kMinHeadAgeMs = 500;  // excludes copies that the network made
 
@@ -53,12 +53,12 @@ SYNTICK_INLINE Sighting record_sighting(HistoryEntry* table, const SipKey& hash_
   const bool is_repeat = entry.fingerprint == fingerprint;
   if (!is_repeat) entry = {fingerprint, tick, 0, 0};
   if (is_bare_ack(segment)) entry.began_bare = 1;  // also if its data overtook it
-  if (entry.count < kMaxSightingCount) ++entry.count;
+  if (entry.count < kMaxTransmissionCount) ++entry.count;
   table[hash % kHistorySize] = entry;
 
   const uint32_t age_ms = ((tick - entry.first_tick) & kTickMask) * kHistoryTickMs;
   const bool is_stream_head =
-      entry.count == kMaxSightingCount && age_ms >= (entry.began_bare ? kKeyGraceMs : kMinHeadAgeMs);
+      entry.count == kMaxTransmissionCount && age_ms >= (entry.began_bare ? kKeyGraceMs : kMinHeadAgeMs);
   return {is_repeat, entry.began_bare != 0, is_stream_head, static_cast<uint8_t>(entry.count), age_ms};
 }
 

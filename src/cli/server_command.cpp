@@ -6,9 +6,9 @@
 #include "base/endpoint.hpp"
 #include "base/errors.hpp"
 #include "node/daemon_command.hpp"
-#include "server/backend.hpp"
 #include "server/detach.hpp"
 #include "server/host_checks.hpp"
+#include "server/server.hpp"
 
 namespace syntick {
 namespace {
@@ -39,14 +39,14 @@ class ServerDaemon : public Daemon {
         .set_repeatable();
     options.add_integer("key-lease-s", "Seconds for which cookies keep working without this process",
                         config_.key_lease_s, 3, 86'400);
-    options.add_validator([this] { kernel::validate_public_endpoints(config_); });
+    options.add_validator([this] { server::validate_public_endpoints(config_); });
   }
 
-  void run() override { kernel::run_backend(config_); }
-  HostCheck check_host() override { return kernel::check_server_host(config_); }
+  void run() override { server::run_server(config_); }
+  HostCheck check_host() override { return server::check_server_host(config_); }
 
  private:
-  kernel::BackendConfig config_;
+  server::ServerConfig config_;
 };
 
 struct DetachArguments {
@@ -58,16 +58,16 @@ struct DetachArguments {
 
 void run_detach(const DetachArguments& arguments) {
   const Interface interface = find_any_interface(arguments.interface_name);
-  kernel::require_no_problems(kernel::check_capabilities());
-  const bool is_attached = kernel::is_attached(interface);
+  server::require_no_problems(server::check_capabilities());
+  const bool is_attached = server::is_attached(interface);
   if (!is_attached || arguments.is_dry_run) {
     fmt::print("{}: {}\n", interface.name, is_attached ? "attached" : "not attached");
     return;
   }
   if (arguments.is_forced) {
-    kernel::force_detach(interface);
+    server::force_detach(interface);
   } else {
-    kernel::drain_and_detach(interface, std::chrono::duration<double>(arguments.drain_time_s));
+    server::drain_and_detach(interface, std::chrono::duration<double>(arguments.drain_time_s));
   }
   fmt::print("{}: detached\n", interface.name);
 }

@@ -7,7 +7,7 @@
 
 #include "bpf/inspection.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 namespace {
 
 // Debian 12's headers predate tcx.
@@ -84,4 +84,4 @@ void remove_version_0_1_filter(uint32_t interface_index) {
   apply_to_version_0_1_filter(interface_index, bpf_tc_detach);
 }
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

@@ -7,7 +7,7 @@
 
 #include "base/file_descriptor.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 
 // In the order in which they run.
 std::vector<uint32_t> list_ingress_program_ids(uint32_t interface_index);
@@ -24,4 +24,4 @@ void detach_program(uint32_t interface_index, int program);
 bool has_version_0_1_filter(uint32_t interface_index);
 void remove_version_0_1_filter(uint32_t interface_index);
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

@@ -6,10 +6,10 @@
 #include <thread>
 
 #include "base/clock.hpp"
-#include "server/key_lessor.hpp"
+#include "server/lease_writer.hpp"
 #include "server/programs.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 namespace {
 
 constexpr std::chrono::milliseconds kPollInterval(20);
@@ -91,4 +91,4 @@ void force_detach(const Interface& interface) {
   remove_version_0_1_filter(interface.index);
 }
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

@@ -5,7 +5,7 @@
 
 #include "base/interface.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 
 bool is_attached(const Interface& interface);
 
@@ -16,4 +16,4 @@ void drain_and_detach(const Interface& interface, std::chrono::duration<double> 
 // Detaches at once. Linux resets the completion of every cookie in flight.
 void force_detach(const Interface& interface);
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

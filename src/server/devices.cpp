@@ -8,7 +8,7 @@
 
 #include "base/netlink.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 namespace {
 
 // The attribute that holds a classifier's actions.
@@ -54,4 +54,4 @@ std::optional<Link> find_shaping_device(const Interface& interface) {
   return std::nullopt;
 }
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

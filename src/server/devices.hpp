@@ -5,7 +5,7 @@
 
 #include "base/link.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 
 // Both throw std::system_error.
 // The bridge, bond or VRF of which `interface` is a member.
@@ -13,4 +13,4 @@ std::optional<Link> find_master(const Interface& interface);
 // The ifb device to which a tc ingress filter sends packets, as traffic shapers do.
 std::optional<Link> find_shaping_device(const Interface& interface);
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

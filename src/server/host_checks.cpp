@@ -16,7 +16,7 @@
 #include "server/routes.hpp"
 #include "server/tcp_sockets.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 namespace {
 
 struct SysctlRule {
@@ -261,4 +261,4 @@ void require_no_problems(const Problems& problems) {
       fmt::format("this host does not meet the requirements:\n  {}", fmt::join(problems, "\n  ")));
 }
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

@@ -10,7 +10,7 @@
 #include "server/bpf/abi.hpp"
 #include "server/firewall/analysis.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 
 using Problems = std::vector<std::string>;
 
@@ -67,4 +67,4 @@ void append_problems(Problems& problems, const Problems& more);
 // Throws std::runtime_error with all of `problems`, if there are any.
 void require_no_problems(const Problems& problems);
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

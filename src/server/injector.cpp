@@ -13,7 +13,7 @@
 #include "packet/write.hpp"
 #include "server/attachment.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 namespace {
 
 constexpr std::string_view kDevicePrefix = "syntick";
@@ -65,4 +65,4 @@ bool Injector::inject_bare_ack(const Deferral& deferral, Tag tag) const {
   return write(device_.get(), frame, size + sizeof(tag)) >= 0;
 }
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

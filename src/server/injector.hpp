@@ -5,7 +5,7 @@
 #include "base/interface.hpp"
 #include "server/bpf/abi.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 
 class Injector {
  public:
@@ -27,4 +27,4 @@ class Injector {
   FileDescriptor device_;
 };
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

@@ -18,7 +18,7 @@ namespace syntick {
 
 std::span<const uint8_t> get_server_bpf_object();
 
-namespace kernel {
+namespace server {
 namespace {
 
 // The programs call functions of this module, and any request makes Linux load it. Loading it tracks nothing.
@@ -120,5 +120,5 @@ std::shared_ptr<SharedState> map_program_state(int program) {
   return std::static_pointer_cast<SharedState>(map_bpf_array(state->second.get(), sizeof(SharedState)));
 }
 
-}  // namespace kernel
+}  // namespace server
 }  // namespace syntick

@@ -10,7 +10,7 @@
 #include "server/attachment.hpp"
 #include "server/bpf/abi.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 
 class Programs {
  public:
@@ -57,4 +57,4 @@ Interface find_server_interface(const std::string& name);
 // Null if `program` is of a version with another layout.
 std::shared_ptr<SharedState> map_program_state(int program);
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

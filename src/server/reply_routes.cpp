@@ -13,7 +13,7 @@
 #include "base/services.hpp"
 #include "server/routes.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 namespace {
 
 constexpr unsigned kRouteGroups = RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR | RTMGRP_IPV4_ROUTE |
@@ -140,4 +140,4 @@ void ReplyRoutes::update_routes(const ServiceSet& services, const std::function<
   sources_ = std::move(sources);
 }
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

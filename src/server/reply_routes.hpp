@@ -8,7 +8,7 @@
 #include "base/netlink.hpp"
 #include "server/bpf/abi.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 
 class ReplyRoutes {
  public:
@@ -27,4 +27,4 @@ class ReplyRoutes {
   std::map<Key, uint32_t> routes_;  // to an interface index, or 0
 };
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

@@ -4,7 +4,7 @@
 
 #include "bpf/object.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 namespace {
 
 int call_handler(void* handler, void* record, size_t size) {
@@ -22,4 +22,4 @@ RingReader::RingReader(int descriptor, Handler handler)
 
 void RingReader::read_records() { ring_buffer__consume(ring_.get()); }
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

@@ -8,7 +8,7 @@
 
 struct ring_buffer;
 
-namespace syntick::kernel {
+namespace syntick::server {
 
 class RingReader {
  public:
@@ -30,4 +30,4 @@ class RingReader {
   std::unique_ptr<ring_buffer, void (*)(ring_buffer*)> ring_;
 };
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

@@ -9,7 +9,7 @@
 #include "base/netlink.hpp"
 #include "base/system_call.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 namespace {
 
 // Of a multipath route, any live next hop will do.
@@ -82,4 +82,4 @@ bool is_local_address(const Address& address) {
   return look_up_route(address).type == RTN_LOCAL || std::ranges::count(list_local_addresses(), address) != 0;
 }
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

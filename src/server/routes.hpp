@@ -6,7 +6,7 @@
 
 #include "packet/address.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 
 struct Route {
   uint8_t type;  // an RTN_ constant
@@ -23,4 +23,4 @@ std::vector<Address> list_local_addresses();
 // Also true for an address that only a local route covers.
 bool is_local_address(const Address& address);
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

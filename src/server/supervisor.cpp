@@ -6,7 +6,7 @@
 #include "base/log.hpp"
 #include "base/system_call.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 namespace {
 
 constexpr int64_t kPollIntervalNs = 10 * kNanosecondsPerMillisecond;
@@ -160,4 +160,4 @@ void Supervisor::publish_problems(const Problems& problems) {
   problem_ = problems.empty() ? std::nullopt : std::optional(fmt::to_string(fmt::join(problems, "; ")));
 }
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

@@ -10,7 +10,7 @@
 #include "server/reply_routes.hpp"
 #include "server/traffic_checks.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 
 struct ServiceConfig {
   ServiceSet services;
@@ -57,4 +57,4 @@ class Supervisor {
   std::optional<std::string> problem_ = "the BPF programs are attached once the keyring has been read";
 };
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

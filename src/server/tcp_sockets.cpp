@@ -10,7 +10,7 @@
 #include "base/endpoint.hpp"
 #include "base/netlink.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 namespace {
 
 Endpoint load_endpoint(uint8_t family, const uint32_t* words, uint16_t port) {
@@ -77,4 +77,4 @@ std::vector<Flow> list_active_flows(uint32_t max_idle_ms) {
   return flows;
 }
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

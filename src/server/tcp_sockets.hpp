@@ -5,7 +5,7 @@
 
 #include "packet/service_set.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 
 struct Listener {
   Endpoint endpoint;
@@ -23,4 +23,4 @@ std::vector<Listener> list_listeners();
 // The incoming flows of the connections, open or closing, that got a segment within the last `max_idle_ms`.
 std::vector<Flow> list_active_flows(uint32_t max_idle_ms);
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

@@ -11,7 +11,7 @@
 #include "server/routes.hpp"
 #include "server/tcp_sockets.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 namespace {
 
 // With no success between them. Under a firewall that selects clients, fewer than the second may be banned
@@ -121,4 +121,4 @@ void TrafficChecks::find_unseen_packets(const ServiceSet& services, int64_t now_
   last_search_ms_ = now_ms;
 }
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

@@ -8,7 +8,7 @@
 #include "server/host_checks.hpp"
 #include "server/programs.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 
 class TrafficChecks {
  public:
@@ -39,4 +39,4 @@ class TrafficChecks {
   std::optional<int64_t> last_search_ms_;
 };
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

@@ -2,7 +2,7 @@
 
 #include "admission/random_key.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 namespace {
 
 constexpr int64_t kMaxSleepMs = 250;
@@ -21,9 +21,9 @@ UpcallWorker::UpcallWorker(const Programs& programs, const Injector& injector, c
       injector_(injector),
       key_reader_(key_reader),
       responder_(ServiceSet{}),
-      examiner_({.hash_key = generate_random_key(), .search_burst_ms = kSearchBurstMs}, responder_),
+      deferral_handler_({.hash_key = generate_random_key(), .search_burst_ms = kSearchBurstMs}, responder_),
       queue_(programs.get_upcall_queue(), [this](std::span<const uint8_t> record) {
-        examine_upcall(*reinterpret_cast<const Upcall*>(record.data()));
+        handle_upcall(*reinterpret_cast<const Upcall*>(record.data()));
         return ++batch_size_ < kMaxUpcallBatchSize;
       }) {}
 
@@ -41,22 +41,22 @@ void UpcallWorker::run(WorkerContext& context) {
     queue_.read_records();
     // Only with an empty queue, because a held segment lapses unless its last submission has come back.
     if (batch_size_ == kMaxUpcallBatchSize) continue;
-    while (const std::optional<Deferral> held = examiner_.pop_due_segment(now_ms)) {
+    while (const std::optional<Deferral> held = deferral_handler_.pop_due_segment(now_ms)) {
       inject_segment(*held, Tag::kResubmit);
     }
-    const std::optional<int64_t> due_ms = examiner_.get_next_due_ms();
+    const std::optional<int64_t> due_ms = deferral_handler_.get_next_due_ms();
     const int64_t timeout_ms = std::min(due_ms.value_or(INT64_MAX) - now_ms, kMaxSleepMs);
     context.wait_for_input(queue_.get_descriptor(), timeout_ms * kNanosecondsPerMillisecond);
   }
 }
 
-void UpcallWorker::examine_upcall(const Upcall& upcall) {
+void UpcallWorker::handle_upcall(const Upcall& upcall) {
   const int64_t now_ms = get_boot_time_ms();
   const Deferral& deferral = upcall.deferral;
   const bool is_probing = deferral.reason == Reason::kTupleInUse;
   if (now_ms - upcall.time_ms > (is_probing ? kMaxProbeAgeMs : kMaxUpcallAgeMs)) return;
-  const Examiner::Result result =
-      examiner_.examine_segment(deferral, key_reader_.get_live_keys(get_unix_time_ms()), now_ms);
+  const DeferralHandler::Result result =
+      deferral_handler_.handle_segment(deferral, key_reader_.get_live_keys(get_unix_time_ms()), now_ms);
   // The program has counted the former.
   if (result.reason != Reason::kServerFull) decision_counts_[static_cast<size_t>(result.reason)].add();
   if (result.is_probe_due) inject_segment(deferral, Tag::kProbe);
@@ -71,11 +71,11 @@ void UpcallWorker::track_own_handshakes(int64_t now_ms) {
   }) + programs_.sum_counts([](CpuCounts& counts) -> auto& {
     return counts.outcomes[static_cast<size_t>(Outcome::kSynAnswered)];
   });
-  if (std::exchange(own_handshake_count_, count) != count) examiner_.record_own_handshake(now_ms);
+  if (std::exchange(own_handshake_count_, count) != count) deferral_handler_.record_own_handshake(now_ms);
 }
 
 void UpcallWorker::inject_segment(const Deferral& deferral, Tag tag) {
   if (!injector_.inject_bare_ack(deferral, tag)) injection_failure_count_.add();
 }
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

@@ -1,14 +1,14 @@
-// Runs the examiner on the segments that the steering program defers, and carries out its decisions.
+// Runs the handler on the segments that the steering program defers, and carries out its decisions.
 #pragma once
 
-#include "admission/examiner.hpp"
+#include "admission/deferral_handler.hpp"
 #include "keyring/reader.hpp"
 #include "node/worker_context.hpp"
 #include "server/injector.hpp"
 #include "server/programs.hpp"
 #include "server/ring_reader.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 
 class UpcallWorker {
  public:
@@ -20,11 +20,11 @@ class UpcallWorker {
   uint64_t get_decision_count(Reason reason) const {
     return decision_counts_[static_cast<size_t>(reason)].get();
   }
-  uint64_t get_search_count() const { return examiner_.get_search_count(); }
+  uint64_t get_search_count() const { return deferral_handler_.get_search_count(); }
   uint64_t get_injection_failure_count() const { return injection_failure_count_.get(); }
 
  private:
-  void examine_upcall(const Upcall& upcall);
+  void handle_upcall(const Upcall& upcall);
   void track_own_handshakes(int64_t now_ms);
   void inject_segment(const Deferral& deferral, Tag tag);
 
@@ -32,7 +32,7 @@ class UpcallWorker {
   const Injector& injector_;
   KeyReader key_reader_;
   Responder responder_;
-  Examiner examiner_;
+  DeferralHandler deferral_handler_;
   RingReader queue_;
   uint32_t batch_size_ = 0;
   uint64_t own_handshake_count_ = 0;
@@ -40,4 +40,4 @@ class UpcallWorker {
   Counter injection_failure_count_;
 };
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

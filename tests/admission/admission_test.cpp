@@ -50,7 +50,7 @@ class AdmissionTest : public testing::Test {
     std::optional<Reason> reason;
     for (const int64_t end_ms = now_ms + duration_ms; now_ms < end_ms;) {
       ++now_ms;
-      while (const auto held = examiner.pop_due_segment(now_ms))
+      while (const auto held = deferral_handler.pop_due_segment(now_ms))
         reason = decide(held->make_bare_ack(), tuple);
     }
     return reason;
@@ -63,7 +63,7 @@ class AdmissionTest : public testing::Test {
   ReplaySet replay_set{storage.data(), 256, {1, 2}};
   lab::SimulatedAdmission admission{
       {kMaxConnections, {{3, 4}, kSearchRate * 3 * (kWindow + 3)}}, responder, replay_set};
-  Examiner& examiner = admission.get_examiner();
+  DeferralHandler& deferral_handler = admission.get_deferral_handler();
   int64_t now_ms = 100'000;
   uint32_t probe_count = 0;
   const Tuple silent_connection{TupleState::kOpen, now_ms - 1};
@@ -112,7 +112,7 @@ TEST_F(AdmissionTest, ReplaySetEvictsItsOldestEntryAndSurvivesInItsStorage) {
 
 TEST_F(AdmissionTest, KernelReplaySetCoversACookiesLifeAtTwiceTheTargetRate) {
   constexpr uint32_t kConnectionCount = 10'000 * 200;
-  storage.resize(kernel::kReplayBucketCount);
+  storage.resize(server::kReplayBucketCount);
   ReplaySet kernel_set(storage.data(), storage.size(), {1, 2});
   Segment completion = draw_completion();
   for (completion.sequence = 0; completion.sequence < kConnectionCount; ++completion.sequence) {
@@ -172,20 +172,20 @@ TEST_F(AdmissionTest, SearchesStayWithinTheBudgetWhateverTheirResult) {
   for (int step = 0; step < 10'000; ++step, ++now_ms) {
     for (const Segment& segment : {early_segment, dead_segment, draw_forged_ack()}) decide(segment);
   }
-  EXPECT_NEAR(examiner.get_search_count(), 10 * kSearchRate, 60);
+  EXPECT_NEAR(deferral_handler.get_search_count(), 10 * kSearchRate, 60);
 }
 
 TEST_F(AdmissionTest, MoreKeysAndALargerWindowMeanFewerSearches) {
   keys = generator.draw_keys(6, {1460, 10 * kWindow, 7});
   const Segment segment = draw_forged_ack();
   for (int step = 0; step < 10'000; ++step, ++now_ms) decide(segment);
-  EXPECT_NEAR(examiner.get_search_count(), 10.0 * kSearchRate / 20, 10);
+  EXPECT_NEAR(deferral_handler.get_search_count(), 10.0 * kSearchRate / 20, 10);
 }
 
 TEST_F(AdmissionTest, MostDeadSessionsAreRecognizedAfterFourSecondsOfAckFlood) {
   std::vector<HistoryEntry> history(kHistorySize);
   const auto is_repeat = [&](const Segment& segment) {
-    return record_sighting(history.data(), {1, 2}, segment, now_ms).is_repeat;
+    return record_transmission(history.data(), {1, 2}, segment, now_ms).is_repeat;
   };
   std::vector<Segment> dead_segments(200);
   for (Segment& segment : dead_segments) is_repeat(segment = draw_forged_ack());
@@ -205,7 +205,7 @@ TEST_F(AdmissionTest, AckFloodDoesNotStarveRetransmittingDeadSessions) {
     std::erase_if(pending, [&](const Segment& segment) { return decide(segment) == Reason::kDeadSession; });
   }
   EXPECT_TRUE(pending.empty());
-  EXPECT_LT(examiner.get_search_count(), 300U);
+  EXPECT_LT(deferral_handler.get_search_count(), 300U);
 }
 
 TEST_F(AdmissionTest, HeadroomIsKeptForIssuedCookies) {
@@ -263,8 +263,9 @@ TEST_F(AdmissionTest, CompletionIsHeldUntilItsKeyArrives) {
   }
   EXPECT_EQ(decide(draw_forged_ack()), Reason::kAwaitingKey) << "its bare ACK may have been lost";
   keys = issuer_keys;
-  now_ms += Examiner::kRetryIntervalMs;
-  EXPECT_EQ(decide(examiner.pop_due_segment(now_ms).value_or(Deferral{}).make_bare_ack()), Reason::kAccepted);
+  now_ms += DeferralHandler::kRetryIntervalMs;
+  EXPECT_EQ(decide(deferral_handler.pop_due_segment(now_ms).value_or(Deferral{}).make_bare_ack()),
+            Reason::kAccepted);
 }
 
 TEST_F(AdmissionTest, OneSessionThatLooksLikeAHandshakeDelaysOneOtherReset) {
@@ -281,7 +282,7 @@ TEST_F(AdmissionTest, BareAckOfAForgottenSessionIsResetAfterTheGraceOrAtOnceWith
   EXPECT_EQ(decide(keepalive), Reason::kAwaitingKey);
   EXPECT_EQ(advance_time(kKeyGraceMs - 1), Reason::kAwaitingKey);
   EXPECT_EQ(advance_time(1000), Reason::kDeadSession);
-  examiner.record_own_handshake(now_ms);
+  deferral_handler.record_own_handshake(now_ms);
   ++keepalive.flow.source_port;
   EXPECT_EQ(decide(keepalive), Reason::kDeadSession);
 }
@@ -304,20 +305,20 @@ TEST_F(AdmissionTest, ThirdTransmissionResetsADeadSessionWithoutASearch) {
 TEST_F(AdmissionTest, CompletionIsRetriedForAsLongAsTheAcceptQueueIsFull) {
   const Deferral deferral{draw_completion(), {}, Reason::kServerFull, {}, 0};
   for (int count = 0; count < 100; ++count) {
-    examiner.examine_segment(deferral, keys, now_ms);
-    now_ms += Examiner::kRetryIntervalMs;
-    ASSERT_TRUE(examiner.pop_due_segment(now_ms));
+    deferral_handler.handle_segment(deferral, keys, now_ms);
+    now_ms += DeferralHandler::kRetryIntervalMs;
+    ASSERT_TRUE(deferral_handler.pop_due_segment(now_ms));
   }
-  EXPECT_FALSE(examiner.pop_due_segment(now_ms + Examiner::kRetryIntervalMs));
-  EXPECT_FALSE(examiner.get_next_due_ms());
+  EXPECT_FALSE(deferral_handler.pop_due_segment(now_ms + DeferralHandler::kRetryIntervalMs));
+  EXPECT_FALSE(deferral_handler.get_next_due_ms());
 }
 
 TEST_F(AdmissionTest, CompletionIsNotRetriedOnceItsClientHasSentData) {
   const Segment completion = draw_completion();
   for (const Segment& segment : {completion, shift_segment(completion, 0), completion}) {
-    examiner.examine_segment({segment, {}, Reason::kServerFull, {}, 0}, keys, now_ms);
+    deferral_handler.handle_segment({segment, {}, Reason::kServerFull, {}, 0}, keys, now_ms);
   }
-  EXPECT_FALSE(examiner.pop_due_segment(now_ms + Examiner::kRetryIntervalMs));
+  EXPECT_FALSE(deferral_handler.pop_due_segment(now_ms + DeferralHandler::kRetryIntervalMs));
 }
 
 TEST_F(AdmissionTest, ElapsedTimeWithoutProbesReplacesNothing) {

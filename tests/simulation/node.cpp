@@ -30,10 +30,11 @@ void Node::start_process() {
     filter_ = std::make_unique<Filter>(test::kServices);
     return;
   }
-  const lab::ServerConfig config{.services = test::kServices,
-                                 .admission = {.examiner = {.hash_key = {context_.random.draw_bits(), 0},
-                                                            .max_search_hash_rate = kSearchHashRate}},
-                                 .replay_capacity = 1 << 14};
+  const lab::ServerConfig config{
+      .services = test::kServices,
+      .admission = {.deferral_handler = {.hash_key = {context_.random.draw_bits(), 0},
+                                         .max_search_hash_rate = kSearchHashRate}},
+      .replay_capacity = 1 << 14};
   server_ = std::make_unique<lab::SimulatedServer>(config, static_cast<PacketSink&>(*this), start_time_ms_);
 }
 

@@ -8,7 +8,7 @@
 
 namespace syntick::lab {
 
-// With a file, it outlives the process, as the kernel backend's BPF map does. Unused pages take no memory.
+// With a file, it outlives the process, as the server's BPF map does. Unused pages take no memory.
 class ReplayStorage {
  public:
   // `path` may be empty. `hash_key` is used unless the file already has one.

@@ -130,7 +130,7 @@ class ServerDaemon final : public Daemon {
     Node node("server", node_config_);
     listener_.open_ports(node, 1);
     config_.services = node_config_.services;
-    config_.admission.examiner.hash_key = generate_random_key();
+    config_.admission.deferral_handler.hash_key = generate_random_key();
     ServerWorker worker(config_, listener_.get_port(0));
     add_server_metrics(node.get_metrics(), worker.get_server());
     node.add_traffic_source(

@@ -31,7 +31,7 @@ Action get_action(Reason reason, TupleState tuple) {
 
 }  // namespace
 
-struct SimulatedAdmission::Questions {
+struct SimulatedAdmission::AdmissionChecks {
   SimulatedAdmission& admission;
   const Segment& segment;
   uint32_t connection_count;
@@ -61,7 +61,7 @@ SimulatedAdmission::SimulatedAdmission(const AdmissionConfig& config, const Resp
     : config_(config),
       replay_set_(replay_set),
       history_(map_zeroed_array<HistoryEntry>(kHistorySize)),
-      examiner_(config.examiner, responder) {}
+      deferral_handler_(config.deferral_handler, responder) {}
 
 bool SimulatedAdmission::should_answer_syns(uint32_t connection_count) const {
   return connection_count < config_.max_connections - config_.max_connections / kHeadroomDivisor;
@@ -70,14 +70,15 @@ bool SimulatedAdmission::should_answer_syns(uint32_t connection_count) const {
 Decision SimulatedAdmission::decide(const Segment& segment, const Tuple& tuple, uint32_t connection_count,
                                     const LiveKeys& keys, int64_t now_ms, const Deferral::Origin& origin) {
   Decision decision{};
-  Questions questions{*this, segment, connection_count, keys, now_ms, decision.handshake};
-  Examiner::Result result{decide_admission(segment, tuple.state, questions)};
+  AdmissionChecks checks{*this, segment, connection_count, keys, now_ms, decision.handshake};
+  DeferralHandler::Result result{decide_admission(segment, tuple.state, checks)};
   if (result.reason >= Reason::kUnknownSegment) {
     Deferral deferral{segment, origin, result.reason, {}, tuple.last_receive_ms};
     if (result.reason == Reason::kUnknownSegment) {
-      deferral.sighting = record_sighting(history_.get(), config_.examiner.hash_key, segment, now_ms);
+      deferral.retransmission =
+          record_transmission(history_.get(), config_.deferral_handler.hash_key, segment, now_ms);
     }
-    result = examiner_.examine_segment(deferral, keys, now_ms);
+    result = deferral_handler_.handle_segment(deferral, keys, now_ms);
   }
   decision.reason = result.reason;
   decision.action = result.is_probe_due ? Action::kProbe : get_action(result.reason, tuple.state);

@@ -1,11 +1,11 @@
-// Admission for the simulated server: the rules and the examiner of `syntick server`, called in turn, with a
+// Admission for the simulated server: the rules and the handler of `syntick server`, called in turn, with a
 // connection limit where Linux has an accept queue. It has no sockets or clocks, and serves one thread.
 #pragma once
 
 #include <array>
 #include <memory>
 
-#include "admission/examiner.hpp"
+#include "admission/deferral_handler.hpp"
 #include "admission/replay_set.hpp"
 #include "server/recent_refusals.hpp"
 
@@ -35,7 +35,7 @@ struct Decision {
 
 struct AdmissionConfig {
   uint32_t max_connections = UINT32_MAX;
-  ExaminerConfig examiner{};
+  DeferralHandlerConfig deferral_handler{};
 };
 
 // Written by the server's thread, read by any.
@@ -60,17 +60,17 @@ class SimulatedAdmission {
   void record_connection(const Segment& completion);
 
   // The server calls decide() again for each of its due segments.
-  Examiner& get_examiner() { return examiner_; }
-  const Examiner& get_examiner() const { return examiner_; }
+  DeferralHandler& get_deferral_handler() { return deferral_handler_; }
+  const DeferralHandler& get_deferral_handler() const { return deferral_handler_; }
   const AdmissionCounters& get_counters() const { return counters_; }
 
  private:
-  struct Questions;
+  struct AdmissionChecks;
 
   AdmissionConfig config_;
   ReplaySet& replay_set_;
   std::shared_ptr<HistoryEntry[]> history_;
-  Examiner examiner_;
+  DeferralHandler deferral_handler_;
   RecentRefusals recent_refusals_;
   AdmissionCounters counters_;
 };

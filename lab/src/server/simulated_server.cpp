@@ -77,7 +77,7 @@ SimulatedServer::SimulatedServer(const ServerConfig& config, PacketSink& sink, i
     : config_(config),
       sink_(sink),
       responder_(config.services),
-      replay_storage_(config.replay_path, config.replay_capacity, config.admission.examiner.hash_key),
+      replay_storage_(config.replay_path, config.replay_capacity, config.admission.deferral_handler.hash_key),
       replay_set_(replay_storage_.make_set()),
       admission_(config.admission, responder_, replay_set_),
       timers_(now_ms) {}
@@ -95,7 +95,7 @@ const BatchResult& SimulatedServer::process_batch(std::span<const PacketView> pa
   responder_.process_batch(packets, keys, reply_budget, result_);
   counters_.packets[static_cast<size_t>(Outcome::kSynAnswered)].add(result_.reply_count);
   counters_.packets[static_cast<size_t>(Outcome::kShed)].add(result_.shed_count);
-  if (result_.reply_count != 0) admission_.get_examiner().record_own_handshake(now_ms);
+  if (result_.reply_count != 0) admission_.get_deferral_handler().record_own_handshake(now_ms);
 
   // Three passes overlap the cache misses of a batch: table slots, then sessions, then the work.
   size_t segment_count = 0;
@@ -126,7 +126,7 @@ void SimulatedServer::run_timers(const LiveKeys& keys, int64_t now_ms) {
     SessionHost host(*this, index, now_ms);
     update_session(index, sessions_[index].connection.handle_timer(host));
   }
-  while (const std::optional<Deferral> held = admission_.get_examiner().pop_due_segment(now_ms)) {
+  while (const std::optional<Deferral> held = admission_.get_deferral_handler().pop_due_segment(now_ms)) {
     const uint32_t index = sessions_.find(held->segment.flow);
     if (index != kNoIndex && sessions_[index].connection.is_in_window(held->segment)) continue;
     process_segment(held->make_bare_ack(), nullptr, std::bit_cast<Endpoint>(held->origin), keys, now_ms);
@@ -134,8 +134,9 @@ void SimulatedServer::run_timers(const LiveKeys& keys, int64_t now_ms) {
 }
 
 int64_t SimulatedServer::get_next_deadline_ms(int64_t now_ms) const {
-  return timers_.get_next_deadline_ms(std::max(
-      now_ms + 1, admission_.get_examiner().get_next_due_ms().value_or(now_ms + kMaxTimerIntervalMs)));
+  return timers_.get_next_deadline_ms(
+      std::max(now_ms + 1,
+               admission_.get_deferral_handler().get_next_due_ms().value_or(now_ms + kMaxTimerIntervalMs)));
 }
 
 Reason SimulatedServer::process_segment(const Segment& segment, const uint8_t* payload, const Endpoint& peer,

@@ -69,7 +69,7 @@ class SimulatedServer {
 
   const ServerCounters& get_counters() const { return counters_; }
   const AdmissionCounters& get_admission_counters() const { return admission_.get_counters(); }
-  uint64_t get_search_count() const { return admission_.get_examiner().get_search_count(); }
+  uint64_t get_search_count() const { return admission_.get_deferral_handler().get_search_count(); }
 
   static constexpr int64_t kMaxTimerIntervalMs = 1000;
 

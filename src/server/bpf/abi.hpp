@@ -7,7 +7,7 @@
 #include "admission/token_bucket.hpp"
 #include "packet/traffic.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 
 // SharedState and the queue of Upcalls outlive the process: rename the map when either layout changes.
 inline constexpr char kStateMapName[] = "state_v4";
@@ -139,4 +139,4 @@ struct alignas(64) CpuCounts {
   TrafficCounts traffic;
 };
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

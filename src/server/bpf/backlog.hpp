@@ -4,7 +4,7 @@
 
 #include "server/bpf/context.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 
 // Cheap and unkeyed, since a collision costs only a retransmission. The high bits are the best.
 SYNTICK_INLINE uint32_t hash_client(const Flow& flow) {
@@ -12,16 +12,16 @@ SYNTICK_INLINE uint32_t hash_client(const Flow& flow) {
   return (flow.source.words[3] * kMultiplier + flow.source_port) * kMultiplier;
 }
 
-SYNTICK_INLINE PendingFlow& get_pending_flow(Scratch& current, uint32_t flow_hash) {
-  return current.pending_flows[flow_hash >> 24];
+SYNTICK_INLINE PendingFlow& get_pending_flow(Scratch& scratch, uint32_t flow_hash) {
+  return scratch.pending_flows[flow_hash >> 24];
 }
 
 // True while earlier packets of `flow` are in the backlog. A full backlog loses packets, so this also
 // expires.
-SYNTICK_INLINE bool is_flow_pending(Scratch& current, const Flow& flow) {
+SYNTICK_INLINE bool is_flow_pending(Scratch& scratch, const Flow& flow) {
   constexpr uint16_t kMaxAgeJiffies = 4;
   const uint32_t flow_hash = hash_client(flow);
-  PendingFlow& pending = get_pending_flow(current, flow_hash);
+  PendingFlow& pending = get_pending_flow(scratch, flow_hash);
   if (pending.flow_hash != flow_hash || pending.packet_count == 0) [[likely]]
     return false;
   if (static_cast<uint16_t>(call_helper<BPF_FUNC_jiffies64>() - pending.jiffies) <= kMaxAgeJiffies)
@@ -30,35 +30,35 @@ SYNTICK_INLINE bool is_flow_pending(Scratch& current, const Flow& flow) {
   return false;
 }
 
-SYNTICK_INLINE void add_pending_packet(Scratch& current, const Flow& flow) {
+SYNTICK_INLINE void add_pending_packet(Scratch& scratch, const Flow& flow) {
   const uint32_t flow_hash = hash_client(flow);
   const uint16_t count =
-      is_flow_pending(current, flow) ? get_pending_flow(current, flow_hash).packet_count : 0;
-  get_pending_flow(current, flow_hash) = {flow_hash, static_cast<uint16_t>(count + 1),
+      is_flow_pending(scratch, flow) ? get_pending_flow(scratch, flow_hash).packet_count : 0;
+  get_pending_flow(scratch, flow_hash) = {flow_hash, static_cast<uint16_t>(count + 1),
                                           call_helper<BPF_FUNC_jiffies64, uint16_t>()};
 }
 
-SYNTICK_INLINE void remove_pending_packet(Scratch& current, const Flow& flow) {
+SYNTICK_INLINE void remove_pending_packet(Scratch& scratch, const Flow& flow) {
   const uint32_t flow_hash = hash_client(flow);
-  PendingFlow& pending = get_pending_flow(current, flow_hash);
+  PendingFlow& pending = get_pending_flow(scratch, flow_hash);
   if (pending.flow_hash == flow_hash && pending.packet_count != 0) --pending.packet_count;
 }
 
 // Returns the verdict.
-SYNTICK_INLINE int requeue_packet(__sk_buff* packet, Scratch& current, const Flow& flow) {
-  add_pending_packet(current, flow);
+SYNTICK_INLINE int requeue_packet(__sk_buff* packet, Scratch& scratch, const Flow& flow) {
+  add_pending_packet(scratch, flow);
   packet->tc_index = kTagBase + static_cast<uint32_t>(Tag::kRequeued);
   return call_helper<BPF_FUNC_redirect, int>(packet->ifindex, uint64_t{BPF_F_INGRESS});
 }
 
 // Queues one copy of the current packet.
-SYNTICK_INLINE void requeue_copy(__sk_buff* packet, Scratch& current, Tag tag) {
+SYNTICK_INLINE void requeue_copy(__sk_buff* packet, Scratch& scratch, Tag tag) {
   const uint32_t tc_index = packet->tc_index;
   packet->tc_index = kTagBase + static_cast<uint32_t>(tag);
   if (call_helper<BPF_FUNC_clone_redirect>(packet, packet->ifindex, uint64_t{BPF_F_INGRESS}) == 0) {
-    add_pending_packet(current, current.segment.flow);
+    add_pending_packet(scratch, scratch.segment.flow);
   }
   packet->tc_index = tc_index;
 }
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

@@ -25,15 +25,15 @@ __attribute__((section(".ksyms"))) int bpf_ct_change_status(nf_conn* entry, uint
 __attribute__((section(".ksyms"))) void bpf_ct_release(nf_conn* entry);
 }
 
-namespace syntick::kernel {
+namespace syntick::server {
 
 // Returns `use_entry(entry)` for the current packet's entry, or false if it has none.
 SYNTICK_INLINE bool with_tracked_flow(__sk_buff* packet, auto use_entry) {
-  const Scratch* current = find_value(scratch, 0);
-  if (current == nullptr) return false;
+  const Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr) return false;
   bpf_ct_opts options{BPF_F_CURRENT_NETNS, 0, kProtocolTcp, 0, {}};
   nf_conn* entry = with_tuple(
-      current->segment.flow, [&](bpf_sock_tuple* tuple, uint32_t tuple_size) __attribute__((always_inline)) {
+      scratch->segment.flow, [&](bpf_sock_tuple* tuple, uint32_t tuple_size) __attribute__((always_inline)) {
         return bpf_skb_ct_lookup(packet, tuple, tuple_size, &options, sizeof(options));
       });
   if (entry == nullptr) return false;
@@ -65,4 +65,4 @@ SYNTICK_BPF_FUNCTION int is_translated_flow(__sk_buff* packet) {
   });
 }
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

@@ -6,7 +6,7 @@
 #include "bpf/helpers.hpp"
 #include "server/bpf/abi.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 
 using bpf::call_helper;
 using bpf::find_value;
@@ -81,20 +81,20 @@ SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, SharedState, 1, BPF_F_MMAPABLE
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, Settings, 1, BPF_F_MMAPABLE> settings{};
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, CpuCounts, 1, BPF_F_MMAPABLE>
     counts{};  // resized on loading
-SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, Scratch, 1> scratch{};
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, Scratch, 1> scratch_map{};
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_LPM_TRIE, RouteKey, uint32_t, kMaxRouteCount, BPF_F_NO_PREALLOC> routes{};
 SYNTICK_BPF_MAP UpcallQueue upcalls{};
 
 struct Context {
   SharedState* state = find_value(state_v4, 0);
   Settings* configuration = find_value(settings, 0);
-  Scratch* current = find_value(scratch, 0);
+  Scratch* scratch = find_value(scratch_map, 0);
   CpuCounts* cpu_counts = find_value(counts, call_helper<BPF_FUNC_get_smp_processor_id, uint32_t>());
 
   SYNTICK_INLINE Context() = default;
 
   // Always true, but the verifier must see it checked.
-  SYNTICK_INLINE explicit operator bool() const { return state && configuration && current && cpu_counts; }
+  SYNTICK_INLINE explicit operator bool() const { return state && configuration && scratch && cpu_counts; }
 
   SYNTICK_INLINE const ServiceSettings& get_service_settings() const {
     return configuration->service_settings[configuration->service_version & 1];
@@ -114,8 +114,8 @@ struct Context {
     return verdict;
   }
   SYNTICK_INLINE void count(TrafficKind kind) const {
-    ++cpu_counts->traffic.get_count(current->service_index, kind);
+    ++cpu_counts->traffic.get_count(scratch->service_index, kind);
   }
 };
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

@@ -6,7 +6,7 @@
 #include "packet/write.hpp"
 #include "server/bpf/context.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 
 inline constexpr uint32_t kTcpChecksumOffset = 16;
 
@@ -16,27 +16,27 @@ SYNTICK_INLINE bool copy_packet(__sk_buff* packet, const Context& context, uint6
   if (size > Scratch::kMaxPacketSize) return false;
   size = make_opaque(size);  // Linux 6.12 cannot follow the two checks once the compiler merges them
   return size != 0 && call_helper<BPF_FUNC_skb_load_bytes>(packet, context.configuration->link_header_size,
-                                                           context.current->bytes, size) == 0;
+                                                           context.scratch->bytes, size) == 0;
 }
 
 // The copy's TCP header.
-SYNTICK_INLINE uint8_t* get_tcp_header(Scratch& current) {
-  return current.bytes + (current.segment.tcp_offset & (2 * kMaxIpHeaderSize - 1));
+SYNTICK_INLINE uint8_t* get_tcp_header(Scratch& scratch) {
+  return scratch.bytes + (scratch.segment.tcp_offset & (2 * kMaxIpHeaderSize - 1));
 }
 
 // Sets the segment's options from the copy. False if they are malformed.
 SYNTICK_BPF_FUNCTION int parse_any_options() {
-  Scratch* current = find_value(scratch, 0);
-  if (current == nullptr) return false;
-  Segment& segment = current->segment;
+  Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr) return false;
+  Segment& segment = scratch->segment;
   const uint32_t size = make_opaque<uint32_t>(segment.payload_offset - segment.tcp_offset - kTcpHeaderSize);
-  return size <= kMaxTcpOptionsSize && parse_tcp_options(get_tcp_header(*current) + kTcpHeaderSize, size,
+  return size <= kMaxTcpOptionsSize && parse_tcp_options(get_tcp_header(*scratch) + kTcpHeaderSize, size,
                                                          segment.options) == ParseStatus::kOk;
 }
 
-SYNTICK_INLINE bool parse_options(Scratch& current) {
-  Segment& segment = current.segment;
-  const uint8_t* options = get_tcp_header(current) + kTcpHeaderSize;
+SYNTICK_INLINE bool parse_options(Scratch& scratch) {
+  Segment& segment = scratch.segment;
+  const uint8_t* options = get_tcp_header(scratch) + kTcpHeaderSize;
   const uint32_t size = segment.payload_offset - segment.tcp_offset - kTcpHeaderSize;
   segment.options = {};
   if (size == 0) return true;
@@ -57,12 +57,12 @@ SYNTICK_INLINE uint16_t get_partial_checksum(const Flow& flow, uint32_t tcp_size
 SYNTICK_BPF_FUNCTION int verify_checksums(__sk_buff* packet) {
   const Context context;
   if (!context) return false;
-  Scratch& current = *context.current;
-  const Segment& segment = current.segment;
+  Scratch& scratch = *context.scratch;
+  const Segment& segment = scratch.segment;
   const uint64_t size = make_opaque<uint64_t>(segment.payload_offset + segment.payload_size);
-  if (current.is_fragment || packet->gso_size != 0 || size > Scratch::kMaxPacketSize) return true;
+  if (scratch.is_fragment || packet->gso_size != 0 || size > Scratch::kMaxPacketSize) return true;
   if (segment.payload_size != 0 && !copy_packet(packet, context, size)) return false;
-  store_raw<uint32_t>(current.bytes + size, 0);
+  store_raw<uint32_t>(scratch.bytes + size, 0);
 
   constexpr uint64_t kChunkSize = 512;  // the helper's limit
   uint32_t sum = 0;
@@ -70,15 +70,15 @@ SYNTICK_BPF_FUNCTION int verify_checksums(__sk_buff* packet) {
     const int64_t remaining_size = make_opaque<int64_t>((size + 3 - offset) & ~uint64_t{3});
     if (remaining_size <= 0) break;
     const uint64_t chunk_size = remaining_size < int64_t{kChunkSize} ? remaining_size : kChunkSize;
-    sum = call_helper<BPF_FUNC_csum_diff>(nullptr, 0, current.bytes + offset, chunk_size, sum);
+    sum = call_helper<BPF_FUNC_csum_diff>(nullptr, 0, scratch.bytes + offset, chunk_size, sum);
   }
   const uint64_t header_size = make_opaque<uint64_t>(segment.tcp_offset);
   if (header_size > kMaxIpHeaderSize) return false;
-  const uint32_t header_sum = call_helper<BPF_FUNC_csum_diff>(nullptr, 0, current.bytes, header_size, 0);
+  const uint32_t header_sum = call_helper<BPF_FUNC_csum_diff>(nullptr, 0, scratch.bytes, header_size, 0);
   if (segment.flow.is_ipv4() && finish_checksum(header_sum) != 0) return false;
   const uint16_t partial_checksum = get_partial_checksum(segment.flow, size - header_size);
   return finish_checksum(uint64_t{sum} + uint32_t{~header_sum} + partial_checksum) == 0 ||
-         load_raw<uint16_t>(get_tcp_header(current) + kTcpChecksumOffset) == partial_checksum;
+         load_raw<uint16_t>(get_tcp_header(scratch) + kTcpChecksumOffset) == partial_checksum;
 }
 
 // Replaces the packet, after its link-layer header, with the first `size` of the scratch's output bytes: an
@@ -86,18 +86,18 @@ SYNTICK_BPF_FUNCTION int verify_checksums(__sk_buff* packet) {
 SYNTICK_BPF_FUNCTION int store_output(__sk_buff* packet, uint64_t size, int is_outgoing) {
   const Context context;
   if (!context || size > sizeof(Scratch::output_bytes) || make_opaque(size) == 0) return false;
-  Scratch& current = *context.current;
-  uint8_t* bytes = current.output_bytes;
+  Scratch& scratch = *context.scratch;
+  uint8_t* bytes = scratch.output_bytes;
   const uint32_t link_size = context.configuration->link_header_size;
-  const uint32_t tcp_offset = current.segment.flow.is_ipv4() ? kIpv4HeaderSize : kIpv6HeaderSize;
+  const uint32_t tcp_offset = scratch.segment.flow.is_ipv4() ? kIpv4HeaderSize : kIpv6HeaderSize;
   const uint32_t checksum_offset = tcp_offset + kTcpChecksumOffset;
   const uint16_t checksum = load_raw<uint16_t>(bytes + checksum_offset);
-  const uint16_t partial_checksum = get_partial_checksum(current.segment.flow, size - tcp_offset);
+  const uint16_t partial_checksum = get_partial_checksum(scratch.segment.flow, size - tcp_offset);
   store_raw(bytes + checksum_offset, partial_checksum);
 
   // The packet cannot end before its old TCP header. A change of size also discards the device's sum of the
   // old contents, which would mislead this host's TCP, so padding forces one.
-  uint32_t new_size = link_size + (size > current.segment.tcp_offset ? size : current.segment.tcp_offset);
+  uint32_t new_size = link_size + (size > scratch.segment.tcp_offset ? size : scratch.segment.tcp_offset);
   if (new_size == packet->len && !is_outgoing) new_size += 4;
   if (new_size != packet->len && call_helper<BPF_FUNC_skb_change_tail>(packet, new_size, uint64_t{0}) != 0) {
     return false;
@@ -112,11 +112,11 @@ SYNTICK_BPF_FUNCTION int store_output(__sk_buff* packet, uint64_t size, int is_o
 // Writes the scratch's output segment, which has no payload and no option but timestamps, to its output
 // bytes. Returns their size.
 SYNTICK_BPF_FUNCTION uint32_t serialize_output() {
-  Scratch* current = find_value(scratch, 0);
-  if (current == nullptr) return 0;
-  Segment segment = current->output;
+  Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr) return 0;
+  Segment segment = scratch->output;
   segment.payload_size = 0;
-  if (!segment.options.has_timestamps) return write_segment(segment, {}, nullptr, current->output_bytes);
+  if (!segment.options.has_timestamps) return write_segment(segment, {}, nullptr, scratch->output_bytes);
   segment.options = {.timestamp_value = segment.options.timestamp_value,
                      .timestamp_echo = segment.options.timestamp_echo,
                      .mss = 0,
@@ -125,7 +125,7 @@ SYNTICK_BPF_FUNCTION uint32_t serialize_output() {
                      .has_window_scale = false,
                      .sack_permitted = false,
                      .has_timestamps = true};
-  return write_segment(segment, nullptr, current->output_bytes);
+  return write_segment(segment, nullptr, scratch->output_bytes);
 }
 
 // Gives the scratch's output segment to this host's TCP instead of the packet.
@@ -134,8 +134,8 @@ SYNTICK_INLINE bool substitute_output(__sk_buff* packet) {
 }
 
 // The interface by which a reply to the current packet leaves, or 0 if it has no route.
-SYNTICK_INLINE uint32_t find_reply_interface(const Scratch& current) {
-  const Flow& flow = current.segment.flow;
+SYNTICK_INLINE uint32_t find_reply_interface(const Scratch& scratch) {
+  const Flow& flow = scratch.segment.flow;
   const uint32_t* interface_index =
       find_value(routes, {8 * (sizeof(RouteKey) - sizeof(uint32_t)), flow.is_ipv4(), flow.source});
   return interface_index == nullptr ? 0 : *interface_index;
@@ -154,4 +154,4 @@ SYNTICK_INLINE int send_output(__sk_buff* packet, const Context& context, uint32
   return call_helper<BPF_FUNC_redirect_neigh, int>(interface_index, nullptr, 0, uint64_t{0});
 }
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

@@ -5,7 +5,7 @@
 #include "server/bpf/completions.hpp"
 #include "server/bpf/syns.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 
 SYNTICK_BPF_LICENSE;
 
@@ -27,34 +27,34 @@ SYNTICK_INLINE bool is_for_this_interface(__sk_buff* packet) {
           packet->protocol == __builtin_bswap16(kEtherTypeIpv6));
 }
 
-SYNTICK_INLINE RecentSegment& get_recent_segment(Scratch& current) {
-  return current.recent_segments[hash_client(current.segment.flow) >> 24];
+SYNTICK_INLINE RecentSegment& get_recent_segment(Scratch& scratch) {
+  return scratch.recent_segments[hash_client(scratch.segment.flow) >> 24];
 }
 
 // True if the current packet continues a connection that was looked up in this tick, which spares a bulk
 // transfer most lookups. If the connection has ended since, Linux's reset is the right answer.
-SYNTICK_INLINE bool follows_recent_segment(Scratch& current) {
+SYNTICK_INLINE bool follows_recent_segment(Scratch& scratch) {
   constexpr uint32_t kMaxAdvance = 1 << 17;
-  const RecentSegment& recent = get_recent_segment(current);
-  return recent.flow_hash == hash_client(current.segment.flow) &&
-         current.segment.acknowledgement - recent.acknowledgement <= kMaxAdvance &&
+  const RecentSegment& recent = get_recent_segment(scratch);
+  return recent.flow_hash == hash_client(scratch.segment.flow) &&
+         scratch.segment.acknowledgement - recent.acknowledgement <= kMaxAdvance &&
          recent.jiffies == call_helper<BPF_FUNC_jiffies64, uint64_t>();
 }
 
 SYNTICK_INLINE int steer_segment(__sk_buff* packet, const Context& context, bpf_sock* socket, Policy policy) {
-  Scratch& current = *context.current;
-  const Tuple tuple = inspect_tuple(socket, current.segment);
+  Scratch& scratch = *context.scratch;
+  const Tuple tuple = inspect_tuple(socket, scratch.segment);
   const bool is_matching = tuple.state == TupleState::kMatching;
-  if (current.tag >= Tag::kConfirm && current.tag <= Tag::kConfirmLinuxCookie) {
+  if (scratch.tag >= Tag::kConfirm && scratch.tag <= Tag::kConfirmLinuxCookie) {
     return is_matching ? confirm_connection(packet) : handle_failed_open(packet, context, socket);
   }
   if (is_matching) [[likely]] {
-    if (current.tag >= Tag::kResubmit) return kDrop;
+    if (scratch.tag >= Tag::kResubmit) return kDrop;
     if (socket->state == BPF_TCP_ESTABLISHED) {
-      get_recent_segment(current) = {hash_client(current.segment.flow), current.segment.acknowledgement,
+      get_recent_segment(scratch) = {hash_client(scratch.segment.flow), scratch.segment.acknowledgement,
                                      call_helper<BPF_FUNC_jiffies64, uint64_t>()};
-    } else if (socket->state == BPF_TCP_NEW_SYN_RECV && current.segment.is_completion_candidate() &&
-               is_new_handshake(current)) {
+    } else if (socket->state == BPF_TCP_NEW_SYN_RECV && scratch.segment.is_completion_candidate() &&
+               is_new_handshake(scratch)) {
       count_linux_connection(context);
     }
     return context.count(Steering::kExistingSocket, kPass);
@@ -68,17 +68,17 @@ SYNTICK_INLINE int steer_segment(__sk_buff* packet, const Context& context, bpf_
 
 // Sets the scratch's segment, except for its options. Returns a ParseStatus.
 SYNTICK_BPF_FUNCTION uint32_t parse_linear_headers(__sk_buff* packet, uint32_t link_header_size) {
-  Scratch* current = find_value(scratch, 0);
+  Scratch* scratch = find_value(scratch_map, 0);
   const uint8_t* data = bpf::get_packet_pointer(packet->data) + (link_header_size & 15);
   const uint8_t* end = bpf::get_packet_pointer(packet->data_end);
   IpHeader header;
   ParseStatus status = parse_ip_header(data, end, header);
   if (status != ParseStatus::kOk) return static_cast<uint32_t>(status);
-  if (header.protocol != kProtocolTcp || header.fragment_offset != 0 || current == nullptr) {
+  if (header.protocol != kProtocolTcp || header.fragment_offset != 0 || scratch == nullptr) {
     return static_cast<uint32_t>(ParseStatus::kNotTcp);
   }
-  current->is_fragment = header.is_fragment;
-  return static_cast<uint32_t>(parse_tcp_header(data + header.header_size, end, header, current->segment));
+  scratch->is_fragment = header.is_fragment;
+  return static_cast<uint32_t>(parse_tcp_header(data + header.header_size, end, header, scratch->segment));
 }
 
 // Linearizing copies data, so it is done only if the headers are not already contiguous.
@@ -92,24 +92,24 @@ SYNTICK_INLINE bool parse_headers(__sk_buff* packet, uint32_t link_header_size) 
 
 // For the scratch's segment, which is a service's.
 SYNTICK_INLINE int steer_service_packet(__sk_buff* packet, const Context& context) {
-  Scratch& current = *context.current;
-  const Segment& segment = current.segment;
-  if (current.tag == Tag::kNone) {
-    ++context.cpu_counts->services[current.service_index].packets;
-    if (is_flow_pending(current, segment.flow)) [[unlikely]] {
-      return context.count(Steering::kRequeued, requeue_packet(packet, current, segment.flow));
+  Scratch& scratch = *context.scratch;
+  const Segment& segment = scratch.segment;
+  if (scratch.tag == Tag::kNone) {
+    ++context.cpu_counts->services[scratch.service_index].packets;
+    if (is_flow_pending(scratch, segment.flow)) [[unlikely]] {
+      return context.count(Steering::kRequeued, requeue_packet(packet, scratch, segment.flow));
     }
-    if (follows_recent_segment(current)) return context.count(Steering::kExistingSocket, kPass);
-  } else if (current.tag == Tag::kDeliver) {
+    if (follows_recent_segment(scratch)) return context.count(Steering::kExistingSocket, kPass);
+  } else if (scratch.tag == Tag::kDeliver) {
     return kPass;
-  } else if (current.tag < Tag::kResubmit) {
-    remove_pending_packet(current, segment.flow);
+  } else if (scratch.tag < Tag::kResubmit) {
+    remove_pending_packet(scratch, segment.flow);
   }
 
   if (segment.is_syn()) context.count(TrafficKind::kSyn);
   bpf_sock* socket = find_socket(packet, segment.flow);
   if (socket == nullptr) return context.count(Steering::kNoListener, kPass);
-  const Policy policy = context.get_service_settings().policies[current.service_index];
+  const Policy policy = context.get_service_settings().policies[scratch.service_index];
   const int verdict = segment.is_syn() ? steer_syn(packet, context, socket, policy)
                                        : steer_segment(packet, context, socket, policy);
   release_socket(socket);
@@ -121,18 +121,18 @@ SYNTICK_INLINE int steer_packet(__sk_buff* packet) {
   const Context context;
   if (!context || !is_for_this_interface(packet)) return kPass;
   if (!parse_headers(packet, context.configuration->link_header_size)) return kPass;
-  Scratch& current = *context.current;
-  const Flow& flow = current.segment.flow;
+  Scratch& scratch = *context.scratch;
+  const Flow& flow = scratch.segment.flow;
   const ServiceMatch match =
       context.get_service_settings().services.find_service(flow.destination, flow.destination_port);
-  current.service_index = match.index;
+  scratch.service_index = match.index;
   if (!match.is_service) {
-    if (match.has_address && current.segment.is_syn()) context.count(TrafficKind::kOtherPort);
+    if (match.has_address && scratch.segment.is_syn()) context.count(TrafficKind::kOtherPort);
     return kPass;
   }
-  current.tag = Tag::kNone;
+  scratch.tag = Tag::kNone;
   if (has_tag(packet)) {
-    current.tag = static_cast<Tag>(packet->tc_index - kTagBase);
+    scratch.tag = static_cast<Tag>(packet->tc_index - kTagBase);
     packet->tc_index = 0;
   }
   return steer_service_packet(packet, context);
@@ -158,4 +158,4 @@ SYNTICK_BPF_SECTION("tc") int syntick_inject(__sk_buff* packet) {
   return call_helper<BPF_FUNC_redirect, int>(configuration->interface_index, uint64_t{BPF_F_INGRESS});
 }
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

@@ -68,9 +68,9 @@ struct tcp_request_sock {
   (__builtin_preserve_field_info(member, /* BPF_CORE_FIELD_EXISTS */ 2) && SYNTICK_READ_KERNEL(member))
 
 extern "C" __attribute__((section(".ksyms"))) int bpf_sk_assign_tcp_reqsk(
-    __sk_buff* packet, sock* listener, syntick::kernel::ConnectionAttributes* attributes, int size);
+    __sk_buff* packet, sock* listener, syntick::server::ConnectionAttributes* attributes, int size);
 
-namespace syntick::kernel {
+namespace syntick::server {
 
 // Calls `use_tuple(tuple, tuple_size)` with `flow` in the form that the kernel's lookups take.
 SYNTICK_INLINE auto with_tuple(const Flow& flow, auto use_tuple) {
@@ -208,4 +208,4 @@ SYNTICK_INLINE void make_keepalive(const tcp_sock* socket, const Flow& flow, Seg
   keepalive.options.timestamp_echo = SYNTICK_READ_KERNEL(socket->rx_opt.ts_recent);
 }
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

@@ -7,37 +7,37 @@
 #include "server/bpf/leased_keys.hpp"
 #include "server/bpf/sockets.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 
 template <bool kIsIpv4>
-SYNTICK_INLINE uint32_t write_syn_ack(Scratch& current) {
-  const SlotKey& key = current.epoch.keys.keys[0];
-  const Segment& syn = current.segment;
-  const uint64_t hash = hash_identity(key.hash_key, get_identity<kIsIpv4>(current.public_flow, syn.sequence));
-  auto& reply = *reinterpret_cast<SynAck<uint32_t, kIsIpv4>*>(current.output_bytes);
+SYNTICK_INLINE uint32_t write_syn_ack(Scratch& scratch) {
+  const SlotKey& key = scratch.epoch.keys.keys[0];
+  const Segment& syn = scratch.segment;
+  const uint64_t hash = hash_identity(key.hash_key, get_identity<kIsIpv4>(scratch.public_flow, syn.sequence));
+  auto& reply = *reinterpret_cast<SynAck<uint32_t, kIsIpv4>*>(scratch.output_bytes);
   build_syn_ack<ScalarLanes, uint32_t>(key.server, get_identity<kIsIpv4>(syn.flow, syn.sequence),
-                                       current.offer, hash, hash >> 32, reply);
+                                       scratch.offer, hash, hash >> 32, reply);
   return reply.size;
 }
 
 // Sets the scratch's output bytes for its offer, and returns their size.
 SYNTICK_BPF_FUNCTION uint32_t write_cookie_reply() {
-  Scratch* current = find_value(scratch, 0);
-  if (current == nullptr) return 0;
-  return current->segment.flow.is_ipv4() ? write_syn_ack<true>(*current) : write_syn_ack<false>(*current);
+  Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr) return 0;
+  return scratch->segment.flow.is_ipv4() ? write_syn_ack<true>(*scratch) : write_syn_ack<false>(*scratch);
 }
 
 // Sets the scratch's offer from its copy of the SYN. False if the options are malformed.
 SYNTICK_BPF_FUNCTION int parse_offer() {
-  Scratch* current = find_value(scratch, 0);
-  if (current == nullptr) return false;
-  const Segment& syn = current->segment;
-  const auto* options = reinterpret_cast<const uint32_t*>(get_tcp_header(*current) + kTcpHeaderSize);
+  Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr) return false;
+  const Segment& syn = scratch->segment;
+  const auto* options = reinterpret_cast<const uint32_t*>(get_tcp_header(*scratch) + kTcpHeaderSize);
   const uint32_t word_count = (syn.payload_offset - syn.tcp_offset - kTcpHeaderSize) / 4;
-  current->offer.tcp_flags = syn.flags;
-  if (match_syn_layout<ScalarLanes, uint32_t>(options, word_count, current->offer) == 0) return true;
-  if (!parse_options(*current)) return false;
-  current->offer = get_offer(syn);
+  scratch->offer.tcp_flags = syn.flags;
+  if (match_syn_layout<ScalarLanes, uint32_t>(options, word_count, scratch->offer) == 0) return true;
+  if (!parse_options(*scratch)) return false;
+  scratch->offer = get_offer(syn);
   return true;
 }
 
@@ -45,15 +45,15 @@ SYNTICK_BPF_FUNCTION int parse_offer() {
 SYNTICK_BPF_FUNCTION int answer_syn(__sk_buff* packet) {
   const Context context;
   if (!context) return kPass;
-  Scratch& current = *context.current;
-  const Segment& syn = current.segment;
+  Scratch& scratch = *context.scratch;
+  const Segment& syn = scratch.segment;
   if (!update_keys(context))
     return context.count(Outcome::kNoKeyring, context.count(Steering::kUnprotected, kPass));
   // Linux may have noted where a device must put the checksum, so the TCP header cannot move.
   const bool has_plain_header = syn.tcp_offset == (syn.flow.is_ipv4() ? kIpv4HeaderSize : kIpv6HeaderSize);
-  const bool is_draining = current.now_ms < context.state->drain_deadline_ms ||
-                           current.now_ms >= context.state->leases[current.lease_version & 1].issue_end_ms;
-  if (is_draining || !has_plain_header || current.is_fragment) {
+  const bool is_draining = scratch.now_ms < context.state->drain_deadline_ms ||
+                           scratch.now_ms >= context.state->leases[scratch.lease_version & 1].issue_end_ms;
+  if (is_draining || !has_plain_header || scratch.is_fragment) {
     return context.count(Steering::kLinuxHandshake, kPass);
   }
   if (!is_unicast_source(syn.flow.source) ||
@@ -63,8 +63,8 @@ SYNTICK_BPF_FUNCTION int answer_syn(__sk_buff* packet) {
   if (!copy_packet(packet, context, syn.payload_offset)) return context.count(Outcome::kTruncated, kDrop);
   if (!verify_checksums(packet)) return context.count(Outcome::kBadChecksum, kDrop);
   if (!parse_offer()) return context.count(Outcome::kBadOptions, kPass);
-  if (current.offer.mss < get_min_mss(syn.flow.is_ipv4())) return context.count(Outcome::kMssTooSmall, kPass);
-  const uint32_t interface_index = find_reply_interface(current);
+  if (scratch.offer.mss < get_min_mss(syn.flow.is_ipv4())) return context.count(Outcome::kMssTooSmall, kPass);
+  const uint32_t interface_index = find_reply_interface(scratch);
   if (interface_index == 0) return context.count(Steering::kLinuxHandshake, kPass);
   set_public_flow(context);
   return context.count(Outcome::kSynAnswered,
@@ -98,4 +98,4 @@ SYNTICK_INLINE int steer_syn(__sk_buff* packet, const Context& context, bpf_sock
   return answer_syn(packet);
 }
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

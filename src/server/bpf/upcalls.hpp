@@ -4,7 +4,7 @@
 #include "server/bpf/conntrack.hpp"
 #include "server/bpf/frames.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 
 // For each CPU. The bursts cover a server that has forgotten thousands of sessions.
 inline constexpr RateLimit kFirstSampleLimit{200, 8192};
@@ -13,27 +13,27 @@ inline constexpr RateLimit kCompletionLimit{20'000, 8192};
 
 SYNTICK_INLINE bool is_process_running(const Context& context) {
   constexpr int64_t kMaxHeartbeatAgeMs = 1000;
-  return context.current->now_ms - context.state->heartbeat_ms < kMaxHeartbeatAgeMs;
+  return context.scratch->now_ms - context.state->heartbeat_ms < kMaxHeartbeatAgeMs;
 }
 
-// Sets the sighting of the scratch's deferral.
-SYNTICK_BPF_FUNCTION int note_sighting() {
+// Sets the retransmission record of the scratch's deferral.
+SYNTICK_BPF_FUNCTION int update_retransmission_record() {
   const Context context;
   if (!context) return 0;
-  Scratch& current = *context.current;
-  current.upcall.deferral.sighting =
-      record_sighting(context.state->history, context.state->hash_key, current.segment, current.now_ms);
+  Scratch& scratch = *context.scratch;
+  scratch.upcall.deferral.retransmission =
+      record_transmission(context.state->history, context.state->hash_key, scratch.segment, scratch.now_ms);
   return 0;
 }
 
 // A held segment has had its token.
-SYNTICK_INLINE bool take_token(const Scratch& current, TokenBucket& bucket, RateLimit limit) {
-  return current.tag == Tag::kResubmit || bucket.take_tokens(limit, current.now_ms);
+SYNTICK_INLINE bool take_token(const Scratch& scratch, TokenBucket& bucket, RateLimit limit) {
+  return scratch.tag == Tag::kResubmit || bucket.take_tokens(limit, scratch.now_ms);
 }
 
 // The caller has copied the headers, and set the other members of the scratch's deferral.
 SYNTICK_INLINE bool send_upcall(__sk_buff* packet, const Context& context, Reason reason) {
-  Scratch& current = *context.current;
+  Scratch& scratch = *context.scratch;
   // Half of the queue stays free for genuine completions.
   if (reason == Reason::kUnknownSegment &&
       call_helper<BPF_FUNC_ringbuf_query>(&upcalls, uint64_t{BPF_RB_AVAIL_DATA}) > kUpcallQueueSize / 2) {
@@ -41,9 +41,9 @@ SYNTICK_INLINE bool send_upcall(__sk_buff* packet, const Context& context, Reaso
   }
   // The process makes a new segment of it, which Linux could not tell was corrupted.
   if (!verify_checksums(packet)) return context.count(Outcome::kBadChecksum, false);
-  Upcall& upcall = current.upcall;
-  upcall.time_ms = current.now_ms;
-  upcall.deferral.segment = current.segment;
+  Upcall& upcall = scratch.upcall;
+  upcall.time_ms = scratch.now_ms;
+  upcall.deferral.segment = scratch.segment;
   upcall.deferral.reason = reason;
   if (context.configuration->link_header_size != 0) {
     call_helper<BPF_FUNC_skb_load_bytes>(packet, 0, upcall.deferral.origin.bytes, kEthernetHeaderSize);
@@ -56,7 +56,7 @@ SYNTICK_INLINE bool send_upcall(__sk_buff* packet, const Context& context, Reaso
 SYNTICK_BPF_FUNCTION int defer_segment(__sk_buff* packet, uint32_t reason) {
   const Context context;
   if (!context) return kDrop;
-  if (take_token(*context.current, context.current->completion_bucket, kCompletionLimit) &&
+  if (take_token(*context.scratch, context.scratch->completion_bucket, kCompletionLimit) &&
       send_upcall(packet, context, static_cast<Reason>(reason))) {
     return kDrop;
   }
@@ -67,24 +67,24 @@ SYNTICK_BPF_FUNCTION int defer_segment(__sk_buff* packet, uint32_t reason) {
 SYNTICK_BPF_FUNCTION int sample_unknown_segment(__sk_buff* packet) {
   const Context context;
   if (!context) return kPass;
-  Scratch& current = *context.current;
-  note_sighting();
-  const Sighting& sighting = current.upcall.deferral.sighting;
-  TokenBucket& bucket = sighting.is_repeat ? current.repeat_sample_bucket : current.first_sample_bucket;
+  Scratch& scratch = *context.scratch;
+  update_retransmission_record();
+  const RetransmissionRecord& retransmission = scratch.upcall.deferral.retransmission;
+  TokenBucket& bucket = retransmission.is_repeat ? scratch.repeat_sample_bucket : scratch.first_sample_bucket;
   TokenBucket charged_bucket = bucket;
   const bool is_sampled =
-      take_token(current, charged_bucket, sighting.is_repeat ? kRepeatSampleLimit : kFirstSampleLimit);
+      take_token(scratch, charged_bucket, retransmission.is_repeat ? kRepeatSampleLimit : kFirstSampleLimit);
   // The process's checks find a NAT rule only later, and not at all while it is down. Under an ACK flood this
   // lookup would be a tenth of the cost, so it then waits for the retransmission.
-  if ((is_sampled || sighting.is_repeat) && is_translated_flow(packet)) {
+  if ((is_sampled || retransmission.is_repeat) && is_translated_flow(packet)) {
     return context.count(Steering::kUnprotected, kPass);
   }
   bucket = charged_bucket;  // a translated flow is no flood, however busy
-  if (current.tag != Tag::kResubmit) context.count(TrafficKind::kAck);
+  if (scratch.tag != Tag::kResubmit) context.count(TrafficKind::kAck);
   if (is_sampled && send_upcall(packet, context, Reason::kUnknownSegment) && is_process_running(context))
     return kDrop;
-  return sighting.is_stream_head ? context.count(Reason::kDeadSession, kPass)
-                                 : context.count(Reason::kSearchBudgetExhausted, kDrop);
+  return retransmission.is_stream_head ? context.count(Reason::kDeadSession, kPass)
+                                       : context.count(Reason::kSearchBudgetExhausted, kDrop);
 }
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

@@ -1,10 +1,10 @@
-#include "server/key_lessor.hpp"
+#include "server/lease_writer.hpp"
 
 #include <atomic>
 
 #include "base/clock.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 namespace {
 
 constexpr int64_t kRenewalIntervalMs = 1000;
@@ -13,16 +13,16 @@ constexpr int64_t kMinCompletionTimeMs = 1000;
 
 }  // namespace
 
-KeyLessor::KeyLessor(KeyringWatcher& watcher, SharedState& state, int64_t lease_ms)
+LeaseWriter::LeaseWriter(KeyringWatcher& watcher, SharedState& state, int64_t lease_ms)
     : watcher_(watcher), state_(state), lease_ms_(lease_ms) {
   watcher_.set_listener(
       [this](const KeyringState& keyring, ClockReading now) { renew_lease(keyring, now.unix_time_ms); });
 }
 
-KeyLessor::~KeyLessor() { watcher_.set_listener({}); }
+LeaseWriter::~LeaseWriter() { watcher_.set_listener({}); }
 
 // BPF cannot read Unix time, so the deadlines are converted to the boot clock.
-void KeyLessor::renew_lease(const KeyringState& keyring, int64_t unix_time_ms) {
+void LeaseWriter::renew_lease(const KeyringState& keyring, int64_t unix_time_ms) {
   const int64_t boot_time_ms = get_boot_time_ms();
   const int64_t clock_offset_ms = get_unix_time_ms() - boot_time_ms;
   // A pause between the two readings would shift every deadline.
@@ -53,4 +53,4 @@ bool has_key_lease(SharedState& state) {
   return lease.epoch_count != 0 && get_boot_time_ms() < lease.epochs[lease.epoch_count - 1].end_ms;
 }
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

@@ -13,7 +13,7 @@
 
 namespace syntick {
 
-struct ExaminerConfig {
+struct DeferralHandlerConfig {
   SipKey hash_key{};  // random
   // Hashes per second for dead-session searches, each of which costs one per live key and byte of the
   // announced window. The default is about a third of a core on the responder's instruction set.
@@ -22,15 +22,15 @@ struct ExaminerConfig {
   uint32_t search_burst_ms = 40;
 };
 
-// A client that waits for a greeting sends its completion once. So the examiner holds a copy, and the server
+// A client that waits for a greeting sends its completion once. So the handler holds a copy, and the server
 // submits that to admission again every kRetryIntervalMs for as long as it comes back here.
-class Examiner {
+class DeferralHandler {
  public:
   static constexpr int64_t kRetryIntervalMs = 300;
   static constexpr size_t kMaxHeldCount = 16384;
 
   // Keeps a reference to `responder`. Times are monotonic.
-  Examiner(const ExaminerConfig& config, const Responder& responder);
+  DeferralHandler(const DeferralHandlerConfig& config, const Responder& responder);
 
   // Returns the final reason. The server then resets the segment for kDeadSession, replaces the connection
   // for kReplacedAbandoned, and sends it a keepalive if `is_probe_due`.
@@ -38,7 +38,7 @@ class Examiner {
     Reason reason;
     bool is_probe_due = false;
   };
-  Result examine_segment(const Deferral& deferral, const LiveKeys& keys, int64_t now_ms);
+  Result handle_segment(const Deferral& deferral, const LiveKeys& keys, int64_t now_ms);
 
   // Call when the server has answered a client's SYN itself. No filter is answering then, so no key is
   // missing.
@@ -63,9 +63,9 @@ class Examiner {
   HeldSegment* find_held_segment(const Segment& segment);
   HeldSegment* hold_segment(const Deferral& deferral, int64_t now_ms);
   Result probe_connection(const Deferral& deferral, int64_t now_ms);
-  Reason examine_unknown_segment(const Deferral& deferral, const LiveKeys& keys, int64_t now_ms);
+  Reason handle_unknown_segment(const Deferral& deferral, const LiveKeys& keys, int64_t now_ms);
   void count_suspected_handshake(const Deferral& deferral, int64_t now_ms);
-  bool may_lack_key(const Sighting& sighting, int64_t now_ms);
+  bool may_lack_key(const RetransmissionRecord& retransmission, int64_t now_ms);
 
   const Responder& responder_;
   SipKey hash_key_;

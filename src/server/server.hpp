@@ -6,9 +6,9 @@
 
 #include "node/host_check.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 
-struct BackendConfig {
+struct ServerConfig {
   NodeConfig node;
   std::string interface_name;
   // Empty, or one for each service in order: its first port as clients address it, ahead of destination NAT.
@@ -18,13 +18,13 @@ struct BackendConfig {
 };
 
 // Throws InputError unless `config.public_endpoints` fits the services.
-void validate_public_endpoints(const BackendConfig& config);
+void validate_public_endpoints(const ServerConfig& config);
 
 // What would prevent a start or readiness. Loads the BPF programs, but does not attach them.
-HostCheck check_server_host(const BackendConfig& config);
+HostCheck check_server_host(const ServerConfig& config);
 
 // Checks the host, then serves until a signal or `syntick server detach` stops the node. The BPF programs
 // stay attached after a signal.
-void run_backend(const BackendConfig& config);
+void run_server(const ServerConfig& config);
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

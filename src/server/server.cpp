@@ -1,4 +1,4 @@
-#include "server/backend.hpp"
+#include "server/server.hpp"
 
 #include <fmt/format.h>
 #include <sys/utsname.h>
@@ -8,15 +8,15 @@
 #include "base/errors.hpp"
 #include "node/node.hpp"
 #include "server/admission_metrics.hpp"
-#include "server/key_lessor.hpp"
+#include "server/lease_writer.hpp"
 #include "server/supervisor.hpp"
 #include "server/upcall_worker.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 namespace {
 
 // As clients address them, in the order of list_services().
-std::vector<Service> list_public_services(const BackendConfig& config) {
+std::vector<Service> list_public_services(const ServerConfig& config) {
   std::vector<Service> services = list_services(config.node.services);
   for (size_t index = 0; index < config.public_endpoints.size(); ++index) {
     const auto& [address, port] = config.public_endpoints[index];
@@ -26,7 +26,7 @@ std::vector<Service> list_public_services(const BackendConfig& config) {
   return services;
 }
 
-std::shared_ptr<ServiceConfig> make_service_config(const BackendConfig& config) {
+std::shared_ptr<ServiceConfig> make_service_config(const ServerConfig& config) {
   auto result = std::make_shared<ServiceConfig>();
   result->services = config.node.services;
   result->is_always_issuing = config.is_always_issuing;
@@ -83,7 +83,7 @@ void add_traffic_counts(const Programs& programs, TrafficCounts& totals) {
   }
 }
 
-void add_status_sections(Node& node, const BackendConfig& config, const Interface& interface,
+void add_status_sections(Node& node, const ServerConfig& config, const Interface& interface,
                          SharedState& state) {
   node.add_status_section("kernel", [&] {
     return nlohmann::json{{"interface", interface.name},
@@ -115,7 +115,7 @@ Problems check_loading_requirements() {
 
 }  // namespace
 
-void validate_public_endpoints(const BackendConfig& config) {
+void validate_public_endpoints(const ServerConfig& config) {
   if (config.public_endpoints.empty()) return;
   const std::vector<Service> services = list_services(config.node.services);
   if (config.public_endpoints.size() != services.size()) {
@@ -137,7 +137,7 @@ void validate_public_endpoints(const BackendConfig& config) {
   }
 }
 
-HostCheck check_server_host(const BackendConfig& config) {
+HostCheck check_server_host(const ServerConfig& config) {
   HostCheck check(config.node.services);
   check.add_problems(check_loading_requirements());
   const bool can_load = check.problems.empty();
@@ -157,7 +157,7 @@ HostCheck check_server_host(const BackendConfig& config) {
   return check;
 }
 
-void run_backend(const BackendConfig& config) {
+void run_server(const ServerConfig& config) {
   const Interface interface = find_server_interface(config.interface_name);
   Problems problems = check_loading_requirements();
   append_problems(problems, check_sysctls());
@@ -170,7 +170,7 @@ void run_backend(const BackendConfig& config) {
   Node::drop_capabilities({CAP_NET_ADMIN});
 
   KeyringWatcher& watcher = node.get_keyring_watcher();
-  const KeyLessor lessor(watcher, programs.get_state(), int64_t{config.key_lease_s} * 1000);
+  const LeaseWriter lease_writer(watcher, programs.get_state(), int64_t{config.key_lease_s} * 1000);
   Supervisor supervisor(interface, programs, injector, watcher.make_reader());
   supervisor.set_config(make_service_config(config));
   UpcallWorker worker(programs, injector, watcher.make_reader());
@@ -191,4 +191,4 @@ void run_backend(const BackendConfig& config) {
   node.run();
 }
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

@@ -4,15 +4,15 @@
 #include "keyring/watcher.hpp"
 #include "server/bpf/abi.hpp"
 
-namespace syntick::kernel {
+namespace syntick::server {
 
 // Until `watcher` has read its keyring, an earlier process's lease runs on.
-class KeyLessor {
+class LeaseWriter {
  public:
-  KeyLessor(KeyringWatcher& watcher, SharedState& state, int64_t lease_ms);
-  KeyLessor(const KeyLessor&) = delete;
-  KeyLessor& operator=(const KeyLessor&) = delete;
-  ~KeyLessor();
+  LeaseWriter(KeyringWatcher& watcher, SharedState& state, int64_t lease_ms);
+  LeaseWriter(const LeaseWriter&) = delete;
+  LeaseWriter& operator=(const LeaseWriter&) = delete;
+  ~LeaseWriter();
 
  private:
   void renew_lease(const KeyringState& keyring, int64_t unix_time_ms);
@@ -28,4 +28,4 @@ class KeyLessor {
 
 bool has_key_lease(SharedState& state);
 
-}  // namespace syntick::kernel
+}  // namespace syntick::server

@@ -1,4 +1,4 @@
-#include "admission/examiner.hpp"
+#include "admission/deferral_handler.hpp"
 
 #include <algorithm>
 #include <utility>
@@ -27,7 +27,7 @@ int32_t get_max_announced_window(const LiveKeys& keys) {
 
 }  // namespace
 
-Examiner::Examiner(const ExaminerConfig& config, const Responder& responder)
+DeferralHandler::DeferralHandler(const DeferralHandlerConfig& config, const Responder& responder)
     : responder_(responder), hash_key_(config.hash_key) {
   const uint32_t rate = config.max_search_hash_rate.value_or(get_default_search_hash_rate(responder));
   const auto burst_size = static_cast<uint32_t>(uint64_t{rate} * config.search_burst_ms / 1000);
@@ -35,8 +35,9 @@ Examiner::Examiner(const ExaminerConfig& config, const Responder& responder)
   repeat_search_limit_ = {rate - rate / kFirstSearchDivisor, burst_size};
 }
 
-Examiner::Result Examiner::examine_segment(const Deferral& deferral, const LiveKeys& keys, int64_t now_ms) {
-  if (deferral.reason == Reason::kUnknownSegment) return {examine_unknown_segment(deferral, keys, now_ms)};
+DeferralHandler::Result DeferralHandler::handle_segment(const Deferral& deferral, const LiveKeys& keys,
+                                                        int64_t now_ms) {
+  if (deferral.reason == Reason::kUnknownSegment) return {handle_unknown_segment(deferral, keys, now_ms)};
   if (deferral.reason == Reason::kTupleInUse) return probe_connection(deferral, now_ms);
   // A client with data retransmits it. Opened without, its connection would occupy the application until
   // then.
@@ -44,7 +45,7 @@ Examiner::Result Examiner::examine_segment(const Deferral& deferral, const LiveK
   return {deferral.reason};
 }
 
-std::optional<Deferral> Examiner::pop_due_segment(int64_t now_ms) {
+std::optional<Deferral> DeferralHandler::pop_due_segment(int64_t now_ms) {
   while (!due_times_.empty() && due_times_.front().first <= now_ms) {
     const uint64_t key = due_times_.front().second;
     due_times_.pop_front();
@@ -59,17 +60,17 @@ std::optional<Deferral> Examiner::pop_due_segment(int64_t now_ms) {
   return std::nullopt;
 }
 
-std::optional<int64_t> Examiner::get_next_due_ms() const {
+std::optional<int64_t> DeferralHandler::get_next_due_ms() const {
   return due_times_.empty() ? std::nullopt : std::optional(due_times_.front().first);
 }
 
-Examiner::HeldSegment* Examiner::find_held_segment(const Segment& segment) {
+DeferralHandler::HeldSegment* DeferralHandler::find_held_segment(const Segment& segment) {
   const auto entry = held_segments_.find(hash_flow(hash_key_, segment.flow, 0));
   return entry == held_segments_.end() ? nullptr : &entry->second;
 }
 
 // A tuple holds one segment. Another cookie or another reason starts over.
-Examiner::HeldSegment* Examiner::hold_segment(const Deferral& deferral, int64_t now_ms) {
+DeferralHandler::HeldSegment* DeferralHandler::hold_segment(const Deferral& deferral, int64_t now_ms) {
   HeldSegment* held = find_held_segment(deferral.segment);
   if (held == nullptr) {
     if (held_segments_.size() == kMaxHeldCount) return nullptr;
@@ -86,7 +87,7 @@ Examiner::HeldSegment* Examiner::hold_segment(const Deferral& deferral, int64_t 
 }
 
 // The old connection yields only if its peer ignores several keepalives.
-Examiner::Result Examiner::probe_connection(const Deferral& deferral, int64_t now_ms) {
+DeferralHandler::Result DeferralHandler::probe_connection(const Deferral& deferral, int64_t now_ms) {
   HeldSegment* held = hold_segment(deferral, now_ms);
   if (held == nullptr) return {Reason::kProbePending};
   held->is_finished |= deferral.last_receive_ms > held->start_ms + kReceiveTimeErrorMs;
@@ -106,7 +107,8 @@ Examiner::Result Examiner::probe_connection(const Deferral& deferral, int64_t no
 
 // A client that has only the SYN-ACK can send from offset -1 (a keepalive) to the end of the announced
 // window.
-Reason Examiner::examine_unknown_segment(const Deferral& deferral, const LiveKeys& keys, int64_t now_ms) {
+Reason DeferralHandler::handle_unknown_segment(const Deferral& deferral, const LiveKeys& keys,
+                                               int64_t now_ms) {
   if (keys.count == 0) return Reason::kNoKeyring;
   const Segment& segment = deferral.segment;
   const int32_t first_offset = -1;
@@ -121,13 +123,13 @@ Reason Examiner::examine_unknown_segment(const Deferral& deferral, const LiveKey
     if (now_ms - held->start_ms < kKeyGraceMs) return Reason::kAwaitingKey;
     held->is_finished = true;  // its search was charged when it was held
   } else {
-    const bool is_charged = deferral.sighting.is_repeat
+    const bool is_charged = deferral.retransmission.is_repeat
                                 ? repeat_search_bucket_.take_tokens(repeat_search_limit_, now_ms, hash_count)
                                 : first_search_bucket_.take_tokens(first_search_limit_, now_ms, hash_count);
     if (!is_charged) {
-      return deferral.sighting.is_stream_head ? Reason::kDeadSession : Reason::kSearchBudgetExhausted;
+      return deferral.retransmission.is_stream_head ? Reason::kDeadSession : Reason::kSearchBudgetExhausted;
     }
-    if (held == nullptr && may_lack_key(deferral.sighting, now_ms)) {
+    if (held == nullptr && may_lack_key(deferral.retransmission, now_ms)) {
       // Half of the table stays free for genuine completions.
       if (held_segments_.size() >= kMaxHeldCount / 2) return Reason::kSearchBudgetExhausted;
       hold_segment(deferral, now_ms);
@@ -139,10 +141,11 @@ Reason Examiner::examine_unknown_segment(const Deferral& deferral, const LiveKey
                                                                             : Reason::kDeadSession;
 }
 
-void Examiner::count_suspected_handshake(const Deferral& deferral, int64_t now_ms) {
+void DeferralHandler::count_suspected_handshake(const Deferral& deferral, int64_t now_ms) {
   constexpr uint32_t kMaxCount = 64;
   if (now_ms >= suspicion_end_ms_) suspected_handshake_count_ = 0;
-  if (!deferral.sighting.began_bare || is_bare_ack(deferral.segment) || deferral.sighting.is_stream_head)
+  if (!deferral.retransmission.began_bare || is_bare_ack(deferral.segment) ||
+      deferral.retransmission.is_stream_head)
     return;
   suspected_handshake_count_ = std::min(suspected_handshake_count_ + 1, kMaxCount);
   suspicion_end_ms_ = now_ms + kKeyGraceMs;
@@ -151,10 +154,10 @@ void Examiner::count_suspected_handshake(const Deferral& deferral, int64_t now_m
 // A completion under a key that has not arrived yet differs from a forgotten session only in how it begins.
 // Each segment that follows a bare ACK with data also lets one wait whose bare ACK may have been lost. So a
 // few sessions that look like handshakes do not delay the resets of thousands.
-bool Examiner::may_lack_key(const Sighting& sighting, int64_t now_ms) {
+bool DeferralHandler::may_lack_key(const RetransmissionRecord& retransmission, int64_t now_ms) {
   if (own_handshake_ms_ && now_ms - *own_handshake_ms_ < kOwnHandshakeLifetimeMs) return false;
-  if (sighting.is_stream_head) return false;
-  if (sighting.began_bare) return true;
+  if (retransmission.is_stream_head) return false;
+  if (retransmission.began_bare) return true;
   if (suspected_handshake_count_ == 0) return false;
   --suspected_handshake_count_;
   return true;
