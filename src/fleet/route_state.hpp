@@ -11,12 +11,14 @@ namespace syntick {
 enum class RouteState : uint8_t {
   kUnknown,
   kInPath,
-  kEjected,  // by `watch` or an emergency rotation, until it is fit
-  kRemoved,  // by the operator; takes precedence over kEjected
-  kAbsent,   // not announced
+  kEjected,    // by `watch` or an emergency rotation, until it is fit
+  kRemoved,    // by the operator; takes precedence over kEjected
+  kAbsent,     // not announced
+  kWithdrawn,  // a server that the router no longer uses
 };
 
-inline constexpr std::string_view kRouteStateNames[] = {"unknown", "in_path", "ejected", "removed", "absent"};
+inline constexpr std::string_view kRouteStateNames[] = {"unknown", "in_path", "ejected",
+                                                        "removed", "absent",  "withdrawn"};
 
 inline std::string_view get_name(RouteState state) { return kRouteStateNames[static_cast<size_t>(state)]; }
 

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <charconv>
 #include <fstream>
 
 #include <fmt/format.h>
@@ -30,6 +31,12 @@ int64_t get_resident_bytes() {
 bool is_valid_nonce(std::string_view nonce) {
   return !nonce.empty() && nonce.size() <= kMaxNonceLength &&
          nonce.find_first_not_of("0123456789abcdefABCDEF") == std::string_view::npos;
+}
+
+std::optional<uint64_t> parse_index(std::string_view text) {
+  uint64_t index = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), index);
+  return error == std::errc() && end == text.end() ? std::optional(index) : std::nullopt;
 }
 
 template <class Value>
@@ -82,6 +89,10 @@ void StatusPages::set_services(const ServiceSet& services) {
   for (const Service& service : list_services(services)) services_.push_back(format_service(service));
 }
 
+void StatusPages::update_probe_log(const KeyringSnapshot& keyring) {
+  if (probe_reporter_) probe_reporter_->update_log(keyring.status_keys, keyring.report);
+}
+
 std::vector<std::string> StatusPages::find_readiness_problems() const {
   std::vector<std::string> problems;
   if (!keyring_watcher_.is_ready()) {
@@ -107,13 +118,19 @@ HttpResponse StatusPages::serve_ready() const {
   return {status, format_readiness(problems) + '\n'};
 }
 
-HttpResponse StatusPages::serve_status(const HttpRequest& request) const {
+HttpResponse StatusPages::serve_status(const HttpRequest& request) {
   const std::optional<std::string_view> nonce = request.find_query_parameter("nonce");
   if (nonce && !is_valid_nonce(*nonce)) {
     return {MHD_HTTP_BAD_REQUEST, fmt::format("nonce must be 1 to {} hexadecimal digits\n", kMaxNonceLength)};
   }
+  const std::optional<std::string_view> probe_index = request.find_query_parameter("probe_index");
+  if (probe_index && !parse_index(*probe_index))
+    return {MHD_HTTP_BAD_REQUEST, "probe_index must be a decimal number below 2^64\n"};
   const KeyringSnapshot keyring = keyring_watcher_.get_snapshot();
-  HttpResponse response{MHD_HTTP_OK, format_json_line(build_status(keyring.report)), "application/json"};
+  update_probe_log(keyring);
+  nlohmann::json status = build_status(keyring.report);
+  if (probe_reporter_) status["probes"] = probe_reporter_->read_report(parse_index(probe_index.value_or("")));
+  HttpResponse response{MHD_HTTP_OK, format_json_line(status), "application/json"};
   if (nonce && !keyring.status_keys.empty()) {
     const std::string admin_address = format_endpoint(request.get_server_endpoint());
     response.headers.emplace_back(kStatusMacHeader,

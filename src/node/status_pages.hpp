@@ -7,6 +7,7 @@
 #include "node/flood_monitor.hpp"
 #include "node/http_server.hpp"
 #include "node/metrics.hpp"
+#include "node/probe_reporter.hpp"
 #include "packet/service_set.hpp"
 
 namespace syntick {
@@ -26,6 +27,8 @@ class StatusPages {
   void set_services(const ServiceSet& services);
   void add_readiness_check(ReadinessCheck check) { readiness_checks_.push_back(std::move(check)); }
   void add_section(std::string name, Section section) { sections_[std::move(name)] = std::move(section); }
+  void set_probe_log(ProbeLog& log) { probe_reporter_.emplace(log); }
+  void update_probe_log(const KeyringSnapshot& keyring);
 
   // Empty if the node is ready.
   std::vector<std::string> find_readiness_problems() const;
@@ -33,7 +36,7 @@ class StatusPages {
 
  private:
   HttpResponse serve_ready() const;
-  HttpResponse serve_status(const HttpRequest& request) const;
+  HttpResponse serve_status(const HttpRequest& request);
   HttpResponse serve_metrics();
   nlohmann::json build_status(const KeyringReport& keyring) const;
   double get_uptime_seconds() const;
@@ -46,6 +49,7 @@ class StatusPages {
   FloodMonitor flood_monitor_;
   std::vector<ReadinessCheck> readiness_checks_;
   std::map<std::string, Section> sections_;
+  std::optional<ProbeReporter> probe_reporter_;
 };
 
 }  // namespace syntick
