@@ -93,6 +93,17 @@ SYNTICK_INLINE SynOffer<uint32_t> get_offer(const Segment& syn) {
   return get_offer(syn.options, syn.flags, syn.flow.is_ipv4());
 }
 
+// `offer` without the options that the fleet declines.
+template <class Word>
+SYNTICK_INLINE SynOffer<Word> restrict_offer(SynOffer<Word> offer, const ServerOptions& server) {
+  if (server.disabled_options == 0) [[likely]]
+    return offer;
+  if (!server.offers(kTimestampsOption)) offer.has_timestamps = Word{};
+  if (!server.offers(kEcnOption)) offer.tcp_flags = broadcast<Word>(uint32_t{kSyn});
+  if (!server.offers(kWindowScalingOption)) offer.window_scale = broadcast<Word>(uint32_t{kNoWindowScale});
+  return offer;
+}
+
 SYNTICK_INLINE uint64_t join_words(uint32_t low, uint32_t high) { return uint64_t{high} << 32 | low; }
 
 // Vector word types supply their own join_words().
@@ -145,7 +156,7 @@ SYNTICK_INLINE Cookie<Word> encode_cookie(Word hash_low, Word hash_high, const S
 
 // Builds the SYN-ACK for `syn` in parsed form. Returns false if its MSS is below the minimum.
 SYNTICK_INLINE bool make_syn_ack(const SlotKey& key, const Segment& syn, Segment& reply) {
-  const SynOffer<uint32_t> offer = get_offer(syn);
+  const SynOffer<uint32_t> offer = restrict_offer(get_offer(syn), key.server);
   if (offer.mss < get_min_mss(syn.flow.is_ipv4())) return false;
   const uint16_t server_mss = key.server.get_mss(syn.flow.is_ipv4());
   const uint64_t hash = hash_flow(key.hash_key, syn.flow, syn.sequence);
@@ -163,7 +174,7 @@ SYNTICK_INLINE bool make_syn_ack(const SlotKey& key, const Segment& syn, Segment
                    .has_mss = true,
                    .has_window_scale = cookie.profile_index >= kFirstScaledProfile,
                    .sack_permitted = syn.options.sack_permitted,
-                   .has_timestamps = syn.options.has_timestamps};
+                   .has_timestamps = offer.has_timestamps != 0};
   return true;
 }
 
@@ -173,7 +184,8 @@ SYNTICK_INLINE bool decode_cookie(uint64_t hash, const ServerOptions& server, co
   const uint32_t sequence_bits = (completion.acknowledgement - 1) ^ static_cast<uint32_t>(hash);
   const uint32_t profile_index = sequence_bits >> kSequenceTagBits;
   if (sequence_bits << (32 - kSequenceTagBits) != 0) return false;
-  const bool has_echo = completion.options.has_timestamps && completion.options.timestamp_echo != 0;
+  const bool has_timestamps = completion.options.has_timestamps && server.offers(kTimestampsOption);
+  const bool has_echo = has_timestamps && completion.options.timestamp_echo != 0;
   const uint32_t timestamp_bits =
       has_echo ? completion.options.timestamp_echo ^ static_cast<uint32_t>(hash >> 32) : 0;
   const uint32_t refinement = timestamp_bits % (2 * kRefinementSack);
@@ -195,10 +207,10 @@ SYNTICK_INLINE bool decode_cookie(uint64_t hash, const ServerOptions& server, co
   if (mss > server.get_mss(is_ipv4)) mss = server.get_mss(is_ipv4);
   handshake.server = server;
   handshake.client_mss = static_cast<uint16_t>(mss);
-  handshake.client_window_scale = profile.window_scale;
+  handshake.client_window_scale = server.offers(kWindowScalingOption) ? profile.window_scale : kNoWindowScale;
   handshake.sack_permitted = profile.sack_permitted;
-  handshake.has_timestamps = completion.options.has_timestamps;
-  handshake.has_ecn = (timestamp_bits >> kTimestampTagBits & 1) != 0;
+  handshake.has_timestamps = has_timestamps;
+  handshake.has_ecn = (timestamp_bits >> kTimestampTagBits & 1) != 0 && server.offers(kEcnOption);
   handshake.profile_index = static_cast<uint8_t>(profile_index);
   return true;
 }

@@ -18,12 +18,22 @@ inline constexpr uint16_t kIpv6MssReduction = 20;  // the larger IP header
 inline constexpr uint16_t kMinFleetMss = kMinMssIpv6 + kIpv6MssReduction;
 inline constexpr uint16_t kMaxFleetMss = 2047;  // 11 bits of the timestamp
 
+// The options that a fleet can decline, for servers that have disabled them.
+inline constexpr uint8_t kTimestampsOption = 1;
+inline constexpr uint8_t kEcnOption = 2;
+inline constexpr uint8_t kWindowScalingOption = 4;
+
 // The fleet parameters that a SYN-ACK announces for the server.
 struct ServerOptions {
   uint16_t mss;  // for IPv4, in [kMinFleetMss, kMaxFleetMss]
   uint16_t window;
   uint8_t window_scale;
+  uint8_t disabled_options = 0;
 
+  // Only the timestamp has a bit to remember ECN.
+  SYNTICK_INLINE bool offers(uint8_t option) const {
+    return (disabled_options & (option == kEcnOption ? kEcnOption | kTimestampsOption : option)) == 0;
+  }
   SYNTICK_INLINE uint16_t get_mss(bool is_ipv4) const { return is_ipv4 ? mss : mss - kIpv6MssReduction; }
   bool operator==(const ServerOptions&) const = default;
 };

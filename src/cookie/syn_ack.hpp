@@ -40,10 +40,11 @@ SYNTICK_INLINE Word build_syn_ack_options(const SynOffer<Word>& offer, const Coo
 
 template <class Lanes, class Word, bool kIsIpv4>
 SYNTICK_INLINE void build_syn_ack(const ServerOptions& server, const SynIdentity<Word, kIsIpv4>& identity,
-                                  const SynOffer<Word>& offer, Word hash_low, Word hash_high,
+                                  const SynOffer<Word>& client_offer, Word hash_low, Word hash_high,
                                   SynAck<Word, kIsIpv4>& reply) {
   using Identity = SynIdentity<Word, kIsIpv4>;
   using Reply = SynAck<Word, kIsIpv4>;
+  const SynOffer<Word> offer = restrict_offer(client_offer, server);
   const uint32_t mss = server.get_mss(kIsIpv4);
   const Cookie<Word> cookie = encode_cookie<Lanes>(hash_low, hash_high, offer, mss);
   Word* const ip = reply.words;

@@ -15,10 +15,11 @@ namespace {
 // HKDF-SHA256 without a salt. A shorter output is a prefix of this one.
 Secret derive_bytes(const BaseKey& key, std::string_view purpose) {
   const FleetParameters& parameters = key.parameters;
-  std::string info = fmt::format(
-      "syntick v{} mss={} window={} window_scale={} validity_s={} max_clock_skew_s={} {}",
-      kCookieFormatVersion, parameters.server.mss, parameters.server.window, parameters.server.window_scale,
-      parameters.validity_s, parameters.max_clock_skew_s, purpose);
+  std::string info =
+      fmt::format("syntick v{} mss={} window={} window_scale={} validity_s={} max_clock_skew_s={}{} {}",
+                  kCookieFormatVersion, parameters.server.mss, parameters.server.window,
+                  parameters.server.window_scale, parameters.validity_s, parameters.max_clock_skew_s,
+                  format_disabled_options(parameters.server, " ", "=0"), purpose);
   char digest_name[] = "SHA256";
   Secret secret = key.secret;
   const OSSL_PARAM inputs[] = {

@@ -28,17 +28,32 @@ Integer get_integer(const TomlValue& table, std::string_view key, int64_t minimu
   return static_cast<Integer>(table.get_member(key).get_integer(minimum, maximum));
 }
 
+uint8_t parse_disabled_options(const TomlValue& table) {
+  uint8_t options = 0;
+  for (const auto& [name, option] : kOptionParameters) {
+    const TomlValue* value = table.find_member(name);
+    if (value == nullptr) continue;
+    if (value->get_type() != TomlValue::Type::kBoolean) value->throw_error("expected true or false");
+    if (value->get_scalar_text() == "false") options |= option;
+  }
+  return options;
+}
+
 FleetParameters parse_parameters(const TomlValue& table) {
   return {.server = {.mss = get_integer<uint16_t>(table, "mss", kMinFleetMss, kMaxFleetMss),
                      .window = get_integer<uint16_t>(table, "window", kMinFleetWindow),
-                     .window_scale = get_integer<uint8_t>(table, "window_scale", 0, kMaxFleetWindowScale)},
+                     .window_scale = get_integer<uint8_t>(table, "window_scale", 0, kMaxFleetWindowScale),
+                     .disabled_options = parse_disabled_options(table)},
           .validity_s = get_integer<uint32_t>(table, "validity_s", 1, kMaxValiditySeconds),
           .max_clock_skew_s = get_integer<uint32_t>(table, "max_clock_skew_s", 1, kMaxClockSkewSeconds)};
 }
 
 BaseKey parse_key(const TomlValue& table) {
-  table.reject_unknown_keys({"role", "expiry_unix_time_ms", "mss", "window", "window_scale", "validity_s",
-                             "max_clock_skew_s", "secret"});
+  std::vector<std::string_view> known_keys{
+      "role",       "expiry_unix_time_ms", "mss",   "window", "window_scale",
+      "validity_s", "max_clock_skew_s",    "secret"};
+  for (const OptionParameter& parameter : kOptionParameters) known_keys.emplace_back(parameter.name);
+  table.reject_unknown_keys(known_keys);
   const TomlValue& role_value = table.get_member("role");
   const std::optional<KeyRole> role = find_key_role(role_value.get_string());
   if (!role) role_value.throw_error(R"(expected "active", "staged" or "previous")");
@@ -83,9 +98,10 @@ std::string format_key(const BaseKey& key) {
   const FleetParameters& parameters = key.parameters;
   return text + fmt::format(
                     "mss = {}\nwindow = {}\nwindow_scale = {}\nvalidity_s = {}\nmax_clock_skew_s = {}\n"
-                    "secret = \"{}\"\n",
+                    "{}secret = \"{}\"\n",
                     parameters.server.mss, parameters.server.window, parameters.server.window_scale,
-                    parameters.validity_s, parameters.max_clock_skew_s, format_hex(key.secret));
+                    parameters.validity_s, parameters.max_clock_skew_s,
+                    format_disabled_options(parameters.server, "", " = false\n"), format_hex(key.secret));
 }
 
 // Once for each file and mode, since a node rereads its files every second.

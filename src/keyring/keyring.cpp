@@ -9,6 +9,15 @@
 
 namespace syntick {
 
+std::string format_disabled_options(const ServerOptions& server, std::string_view prefix,
+                                    std::string_view suffix) {
+  std::string text;
+  for (const auto& [name, option] : kOptionParameters) {
+    if ((server.disabled_options & option) != 0) text += fmt::format("{}{}{}", prefix, name, suffix);
+  }
+  return text;
+}
+
 const BaseKey& Keyring::get_active_key() const {
   return *std::ranges::find(keys, KeyRole::kActive, &BaseKey::role);
 }

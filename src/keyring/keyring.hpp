@@ -31,6 +31,19 @@ struct FleetParameters {
   bool operator==(const FleetParameters&) const = default;
 };
 
+// A boolean fleet parameter, which is true unless ServerOptions::disabled_options has `option`.
+struct OptionParameter {
+  const char* name;
+  uint8_t option;
+};
+// Only a false one is in a keyring or in the input of the key derivation, and there in this order.
+inline constexpr OptionParameter kOptionParameters[] = {
+    {"timestamps", kTimestampsOption}, {"ecn", kEcnOption}, {"window_scaling", kWindowScalingOption}};
+
+// The name of each false parameter, between `prefix` and `suffix`.
+std::string format_disabled_options(const ServerOptions& server, std::string_view prefix,
+                                    std::string_view suffix);
+
 // Each copy is wiped when it is destroyed.
 struct Secret : std::array<uint8_t, 32> {
   ~Secret() { explicit_bzero(data(), size()); }

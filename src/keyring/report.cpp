@@ -35,6 +35,8 @@ void to_json(nlohmann::json& json, const KeyReport& report) {
           {"max_clock_skew_s", report.parameters.max_clock_skew_s},
           {"expiry_unix_time_ms", nullptr},
           {"expired", report.is_expired}};
+  for (const auto& [name, option] : kOptionParameters)
+    json[name] = (report.parameters.server.disabled_options & option) == 0;
   if (report.expiry_unix_time_ms) json["expiry_unix_time_ms"] = *report.expiry_unix_time_ms;
 }
 
@@ -49,6 +51,9 @@ void from_json(const nlohmann::json& json, KeyReport& report) {
                            .validity_s = json.at("validity_s"),
                            .max_clock_skew_s = json.at("max_clock_skew_s")},
             .is_expired = json.at("expired")};
+  for (const auto& [name, option] : kOptionParameters) {
+    if (!json.value(name, true)) report.parameters.server.disabled_options |= option;
+  }
   if (const nlohmann::json& expiry = json.at("expiry_unix_time_ms"); !expiry.is_null()) {
     report.expiry_unix_time_ms = expiry.get<int64_t>();
   }

@@ -21,6 +21,11 @@ KEYS = {
     "jumbo": Key(bytes(range(32, 64)), 2047, 65535, 14, validity_s=3600, max_clock_skew_s=300),
     "small": Key(bytes(range(64, 96)), 1240, 2048, 0, validity_s=1, max_clock_skew_s=1),
 }
+RESTRICTED_KEYS = {
+    f"no {', '.join(names)}": replace(KEYS["default"], **dict.fromkeys(names, False))
+    for names in [["timestamps"], ["ecn"], ["window_scaling"], ["timestamps", "ecn", "window_scaling"]]
+}
+ALL_KEYS = KEYS | RESTRICTED_KEYS
 UNIX_TIME_MS = 1_800_000_000_000
 SERVICE_PORT = 443
 # Clients' network, and the service's address.
@@ -35,17 +40,17 @@ def make_completion(syn, syn_ack):
         syn, flags=ACK, sequence_number=syn_ack.acknowledgement_number,
         acknowledgement_number=(syn_ack.sequence_number + 1) & MASK_32,
         mss=None, window_scale=None, has_sack=False, payload=b"",
-        timestamps=syn.timestamps and ((syn.timestamps[0] + 1) & MASK_32, syn_ack.timestamps[0]))
+        timestamps=syn_ack.timestamps and ((syn.timestamps[0] + 1) & MASK_32, syn_ack.timestamps[0]))
 
 
 def make_completion_vector(name, completion, key_names=("default",), unix_time_ms=UNIX_TIME_MS):
-    options = reference.validate_completion([KEYS[key] for key in key_names], unix_time_ms, completion)
+    options = reference.validate_completion([ALL_KEYS[key] for key in key_names], unix_time_ms, completion)
     return {"type": "completion", "name": name, "keys": list(key_names), "unix_time_ms": unix_time_ms,
             "packet": encode_packet(completion).hex(), "options": options and asdict(options)}
 
 
 def generate_handshake(name, syn, key_name="default", unix_time_ms=UNIX_TIME_MS):
-    syn_ack = reference.answer_syn(KEYS[key_name], unix_time_ms, syn)
+    syn_ack = reference.answer_syn(ALL_KEYS[key_name], unix_time_ms, syn)
     yield {"type": "syn", "name": name, "keys": [key_name], "unix_time_ms": unix_time_ms,
            "packet": encode_packet(syn).hex(), "syn_ack": syn_ack and encode_packet(syn_ack).hex()}
     if syn_ack:
@@ -151,9 +156,22 @@ class FamilyVectors:
                 unix_time_ms = first_live_ms + edge_ms + offset_ms
                 yield make_completion_vector(name, completion, [key_name], unix_time_ms)
 
+    def generate_disabled_options(self):
+        for (key_name, key), scale in itertools.product(RESTRICTED_KEYS.items(), [1, 4, 7]):
+            name = f"{key_name}, window scale {scale}"
+            syn = self.make_syn(mss=1400, window_scale=scale, flags=SYN | ECE | CWR)
+            yield from generate_handshake(name, syn, key_name)
+            # The cookie's holder claims every option.
+            low, high = reference.compute_hash_halves(key, reference.get_slot(key, UNIX_TIME_MS), syn,
+                                                      syn.sequence_number)
+            altered = replace(syn, flags=ACK, sequence_number=syn.sequence_number + 1,
+                              acknowledgement_number=(low ^ 29 << 27) + 1, timestamps=(1, high ^ 1 << 20),
+                              mss=None, window_scale=None, has_sack=False)
+            yield make_completion_vector(f"{name}, every option claimed", altered, [key_name])
+
 
 def generate_vectors():
-    for name, key in KEYS.items():
+    for name, key in ALL_KEYS.items():
         yield {"type": "key", "name": name, **asdict(key), "secret": key.secret.hex()}
         for slot in [-1, 0, 1, reference.get_slot(key, UNIX_TIME_MS), 2**32]:
             yield {"type": "slot_key", "name": f"{name} key, slot {slot}", "key": name, "slot": slot,
@@ -162,7 +180,8 @@ def generate_vectors():
         vectors = FamilyVectors(family)
         for vector in itertools.chain(vectors.generate_profiles(), vectors.generate_offers(),
                                       vectors.generate_altered_completions(),
-                                      vectors.generate_altered_refinements(), vectors.generate_slot_edges()):
+                                      vectors.generate_altered_refinements(), vectors.generate_slot_edges(),
+                                      vectors.generate_disabled_options()):
             yield {**vector, "name": f"{family}, {vector['name']}"}
 
 

@@ -3,7 +3,7 @@
 import hashlib
 import hmac
 import struct
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from cookie_reference.packets import ACK, CWR, ECE, RST, SYN, Segment
 
@@ -19,6 +19,9 @@ class Key:
     window_scale: int = 7
     validity_s: int = 120
     max_clock_skew_s: int = 5
+    timestamps: bool = True
+    ecn: bool = True
+    window_scaling: bool = True
 
 
 @dataclass(frozen=True)
@@ -111,8 +114,11 @@ def get_live_slots(key, unix_time_ms):
 
 
 def derive_slot_key(key, slot):
+    disabled_options = "".join(f" {name}=0" for name in ("timestamps", "ecn", "window_scaling")
+                               if not getattr(key, name))
     info = (f"syntick v1 mss={key.mss} window={key.window} window_scale={key.window_scale} "
-            f"validity_s={key.validity_s} max_clock_skew_s={key.max_clock_skew_s} slot={slot}")
+            f"validity_s={key.validity_s} max_clock_skew_s={key.max_clock_skew_s}"
+            f"{disabled_options} slot={slot}")
     return compute_hkdf_sha256(key.secret, info.encode("ascii"), 16)
 
 
@@ -153,6 +159,9 @@ def compute_refinement(profile_index, syn):
 
 def answer_syn(key, unix_time_ms, syn):
     """Returns the SYN-ACK, or None if the SYN gets no reply."""
+    syn = replace(syn, timestamps=syn.timestamps if key.timestamps else None,
+                  flags=syn.flags if key.ecn else SYN,
+                  window_scale=syn.window_scale if key.window_scaling else None)
     client_mss = get_minimum_mss(syn) if syn.mss is None else syn.mss
     if client_mss < get_minimum_mss(syn):
         return None
@@ -180,6 +189,8 @@ def answer_syn(key, unix_time_ms, syn):
 
 
 def validate_with_slot(key, slot, completion):
+    if not key.timestamps:
+        completion = replace(completion, timestamps=None)
     low, high = compute_hash_halves(key, slot, completion, completion.sequence_number - 1)
     bits = (completion.acknowledgement_number - 1) & MASK_32 ^ low
     echo = completion.timestamps[1] if completion.timestamps else 0
@@ -196,10 +207,10 @@ def validate_with_slot(key, slot, completion):
     mss = max(extra >> 21, profile.mss_floor, get_minimum_mss(completion))
     return ConnectionOptions(
         mss=min(mss, get_server_mss(key, completion)),
-        window_scale=profile.window_scale,
+        window_scale=profile.window_scale if key.window_scaling else None,
         has_sack=profile.has_sack,
         has_timestamps=completion.timestamps is not None,
-        has_ecn=bool(extra >> 20 & 1))
+        has_ecn=key.ecn and bool(extra >> 20 & 1))
 
 
 def validate_completion(keys, unix_time_ms, completion):

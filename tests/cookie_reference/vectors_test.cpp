@@ -36,6 +36,9 @@ BaseKey get_key(const json& name) {
   BaseKey key{.parameters = {.server = {fields["mss"], fields["window"], fields["window_scale"]},
                              .validity_s = fields["validity_s"],
                              .max_clock_skew_s = fields["max_clock_skew_s"]}};
+  for (const auto& [parameter_name, option] : kOptionParameters) {
+    if (!fields[parameter_name].get<bool>()) key.parameters.server.disabled_options |= option;
+  }
   EXPECT_TRUE(parse_hex(fields["secret"].get<std::string>(), key.secret));
   return key;
 }

@@ -27,6 +27,19 @@ TEST(KeyringFile, RoundTripsEveryPhase) {
   }
 }
 
+// Earlier releases refuse unknown keys, so a default is not written.
+TEST(KeyringFile, StoresOnlyTheDisabledOptions) {
+  Keyring keyring = make_keyring();
+  const std::string text = format_keyring(keyring);
+  for (const auto& [name, option] : kOptionParameters) {
+    EXPECT_THAT(text, Not(HasSubstr(name)));
+    EXPECT_EQ(parse_keyring(text + name + " = true\n", "keyring"), make_keyring());
+    EXPECT_THAT(get_parse_error(text + name + " = 0\n"), HasSubstr("expected true or false"));
+    keyring.keys[0].parameters.server.disabled_options |= option;
+    EXPECT_EQ(parse_keyring(format_keyring(keyring), "keyring"), keyring);
+  }
+}
+
 TEST(KeyringFile, ReadsKeysInEitherOrder) {
   for (int step_count = 1; step_count <= 3; ++step_count) {
     Keyring swapped = make_keyring(step_count);
