@@ -19,6 +19,7 @@ std::string format_key(const KeyReport& key) {
       "  {:<8}  {}  mss {}, window {}, window scale {}, validity {} s, skew {} s", get_name(key.role),
       format_fingerprint(key.fingerprint), parameters.server.mss, parameters.server.window,
       parameters.server.window_scale, parameters.validity_s, parameters.max_clock_skew_s);
+  text += format_disabled_options(parameters.server, ", ", " off");
   if (const std::optional<int64_t> expiry_ms = key.expiry_unix_time_ms) {
     text += fmt::format(", {} {:%FT%T}.{:03}Z", key.is_expired ? "expired" : "expires",
                         fmt::gmtime(*expiry_ms / 1000), *expiry_ms % 1000);

@@ -1,3 +1,6 @@
+#include <algorithm>
+#include <map>
+
 #include "base/errors.hpp"
 #include "base/log.hpp"
 #include "cli/commands.hpp"
@@ -15,6 +18,7 @@ struct ParameterFlags {
   std::optional<int64_t> window_scale;
   std::optional<int64_t> validity_s;
   std::optional<int64_t> max_clock_skew_s;
+  std::map<uint8_t, bool> option_states;  // by OptionParameter::option
 
   void add_flags(CLI::App& command) {
     const auto add_flag = [&](const char* name, std::optional<int64_t>& value, const char* description,
@@ -30,12 +34,30 @@ struct ParameterFlags {
              kMaxValiditySeconds);
     add_flag("--max-clock-skew-s", max_clock_skew_s,
              "Largest difference between two nodes' clocks (initially 5)", 1, kMaxClockSkewSeconds);
+    for (const OptionParameter& parameter : kOptionParameters) {
+      std::string name = fmt::format("--{}", parameter.name);
+      std::ranges::replace(name, '_', '-');
+      const auto parse_state = [this, &parameter](const std::string& text) {
+        if (text != "on" && text != "off")
+          throw InputError(fmt::format("expected on or off, got '{}'", text));
+        option_states[parameter.option] = text == "on";
+      };
+      add_parsed_flag(
+          command, name, "on|off",
+          fmt::format("Must be off if a server has net.ipv4.tcp_{}=0 (initially on)", parameter.name),
+          parse_state)
+          ->group("Fleet parameters");
+    }
   }
 
   FleetParameters apply_to(const FleetParameters& base) const {
+    uint8_t disabled_options = base.server.disabled_options;
+    for (const auto& [option, is_enabled] : option_states)
+      disabled_options = is_enabled ? disabled_options & ~option : disabled_options | option;
     return {.server = {.mss = static_cast<uint16_t>(mss.value_or(base.server.mss)),
                        .window = static_cast<uint16_t>(window.value_or(base.server.window)),
-                       .window_scale = static_cast<uint8_t>(window_scale.value_or(base.server.window_scale))},
+                       .window_scale = static_cast<uint8_t>(window_scale.value_or(base.server.window_scale)),
+                       .disabled_options = disabled_options},
             .validity_s = static_cast<uint32_t>(validity_s.value_or(base.validity_s)),
             .max_clock_skew_s = static_cast<uint32_t>(max_clock_skew_s.value_or(base.max_clock_skew_s))};
   }

@@ -19,6 +19,9 @@ std::string format_hex(const Bytes& bytes) { return fmt::format("{:02x}", fmt::j
 
 class XdpEqualityTest : public testing::Test {
  protected:
+  explicit XdpEqualityTest(uint8_t disabled_options = 0)
+      : keys_(generator_.draw_keys(kMaxLiveKeys, {1460, 16384, 7, disabled_options})) {}
+
   Bytes draw_bytes(uint32_t size) {
     Bytes bytes(size);
     for (uint8_t& byte : bytes) byte = static_cast<uint8_t>(generator_.draw_word());
@@ -136,7 +139,9 @@ class XdpEqualityTest : public testing::Test {
     if (outcome == Outcome::kSynAnswered) {
       const PacketView reply = result_->get_reply(0);
       expected = make_frame({reply.data, reply.data + reply.size}, is_ipv4, tag_count);
-      ASSERT_LE(result.frame.size(), expected.size() + 2 * size_t{kMaxPaddingSize});
+      // Declined timestamps and a declined window scale also become padding.
+      const size_t declined_size = keys_.keys[0].server.disabled_options == 0 ? 0 : 16;
+      ASSERT_LE(result.frame.size(), expected.size() + 2 * size_t{kMaxPaddingSize} + declined_size);
       result.frame.resize(std::min(expected.size(), result.frame.size()));  // without link-layer padding
     }
     swap_mac_addresses(expected.data());
@@ -157,7 +162,7 @@ class XdpEqualityTest : public testing::Test {
   }
 
   SynGenerator generator_{11};
-  LiveKeys keys_ = generator_.draw_keys(kMaxLiveKeys);
+  LiveKeys keys_;
   LoadedProgram program_{keys_};
   std::shared_ptr<FilterState> state_ = program_.get_program().map_filter_state();
   Responder responder_{kServices, InstructionSet::kScalar};
@@ -168,6 +173,15 @@ class XdpEqualityTest : public testing::Test {
 TEST_F(XdpEqualityTest, LinearFramesGetTheRespondersBytes) { compare_frames(false); }
 
 TEST_F(XdpEqualityTest, FramesWithHeadersInFragmentsGetTheRespondersBytes) { compare_frames(true); }
+
+class XdpDisabledOptionsTest : public XdpEqualityTest {
+ protected:
+  XdpDisabledOptionsTest() : XdpEqualityTest(kTimestampsOption | kWindowScalingOption) {}
+};
+
+TEST_F(XdpDisabledOptionsTest, FramesGetTheRespondersBytes) {
+  for (uint32_t index = 0; index < kPacketCount / 20; ++index) ASSERT_NO_FATAL_FAILURE(compare_frame(false));
+}
 
 }  // namespace
 }  // namespace syntick::test
