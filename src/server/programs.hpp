@@ -25,6 +25,8 @@ class Programs {
   bool keep_steering_first();
 
   SharedState& get_state() const { return *state_; }
+  // Gives any map or program by its name: get_map_descriptor(), map_value() and get_program_descriptor().
+  const BpfObject& get_object() const { return object_; }
   int get_injection_program() const { return object_.get_program_descriptor("syntick_inject"); }
   int get_upcall_queue() const { return object_.get_map_descriptor("upcalls"); }
   int get_route_map() const { return object_.get_map_descriptor("routes"); }

@@ -2,48 +2,13 @@
 // milliseconds, which no clock step moves.
 #pragma once
 
-#include "admission/deferral.hpp"
-#include "admission/replay_set.hpp"
 #include "admission/token_bucket.hpp"
 #include "packet/traffic.hpp"
+#include "server/bpf/route_abi.hpp"
+#include "server/bpf/stage.hpp"
+#include "server/bpf/state_abi.hpp"
 
 namespace syntick::server {
-
-// SharedState and the queue of Upcalls outlive the process: rename the map when either layout changes.
-inline constexpr char kStateMapName[] = "state_v4";
-
-// Covers a cookie's 200 s at 10,000 connections/s, twice a server's share of a reconnect storm.
-inline constexpr uint32_t kReplayBucketCount = 1 << 16;
-inline constexpr uint32_t kUpcallQueueSize = 4 << 20;
-
-// The live keys from the end of the previous epoch. They change twice in a slot.
-struct KeyEpoch {
-  int64_t end_ms;
-  LiveKeys keys;
-};
-
-// What the program needs to do without its process. After the last epoch the host is stock Linux.
-struct KeyLease {
-  static constexpr uint32_t kMaxEpochCount = 4096;  // 16 minutes of the shortest slots
-
-  uint64_t epoch_count;
-  int64_t issue_end_ms;  // earlier than the last epoch's end, after which Linux resets a cookie in flight
-  KeyEpoch epochs[kMaxEpochCount];
-};
-
-// Also mapped by `syntick server detach`.
-struct SharedState {
-  uint64_t lease_version;     // its lowest bit selects the current lease; the process writes the other
-  int64_t heartbeat_ms;       // when the process last read its queue
-  int64_t drain_deadline_ms;  // until then, Linux answers every SYN
-  uint64_t is_detached;
-  SipKey hash_key;
-  alignas(64) uint64_t accepted_count;
-  alignas(64) KeyLease leases[2];
-  alignas(64) ReplayBucket replay_buckets[kReplayBucketCount];
-  uint32_t handshake_marks[1 << 16];  // fingerprints, direct-mapped
-  HistoryEntry history[kHistorySize];
-};
 
 // What the host's checks allow for a service.
 enum class Policy : uint8_t {
@@ -66,37 +31,6 @@ struct Settings {
   uint32_t jiffy_us;
   uint32_t service_version;  // its lowest bit selects the current ServiceSettings
   ServiceSettings service_settings[2];
-};
-
-// The key of the longest-prefix map from a client's address to the interface by which replies leave.
-struct RouteKey {
-  uint32_t prefix_length;  // includes all of `is_ipv4`
-  uint32_t is_ipv4;
-  Address address;
-};
-inline constexpr uint32_t kMaxRouteCount = 1 << 16;
-
-// Why a packet comes back to the steering program. It is kept in tc_index, above kTagBase: that field
-// is 0 on the wire, or a class number from a lower device.
-inline constexpr uint32_t kTagBase = 0xf900;
-enum class Tag : uint8_t {
-  kNone,
-  // From the program, through the CPU's backlog.
-  kRequeued,            // it followed one of these
-  kSwapped,             // a completion, behind the RST that has removed its tuple's old socket
-  kConfirm,             // a copy of a completion, which finds out whether it opened a connection
-  kConfirmAndDeliver,   // the same, and the original was reduced to a bare ACK
-  kConfirmLinuxCookie,  // the same for Linux's own cookie
-  // From the process, as the last byte of a frame with a bare ACK.
-  kResubmit,
-  kDeliver,  // to Linux, which resets it unless it has a connection after all
-  kProbe,    // send a keepalive on the tuple's connection
-  kReplace,  // discard that connection
-};
-
-struct Upcall {
-  Deferral deferral;
-  int64_t time_ms;
 };
 
 // What the steering program did with a service's packet, apart from the decisions of admission.

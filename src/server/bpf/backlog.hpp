@@ -47,14 +47,14 @@ SYNTICK_INLINE void remove_pending_packet(Scratch& scratch, const Flow& flow) {
 // Returns the verdict.
 SYNTICK_INLINE int requeue_packet(__sk_buff* packet, Scratch& scratch, const Flow& flow) {
   add_pending_packet(scratch, flow);
-  packet->tc_index = kTagBase + static_cast<uint32_t>(Tag::kRequeued);
+  packet->tc_index = kStageBase + static_cast<uint32_t>(Stage::kRequeued);
   return call_helper<BPF_FUNC_redirect, int>(packet->ifindex, uint64_t{BPF_F_INGRESS});
 }
 
 // Queues one copy of the current packet.
-SYNTICK_INLINE void requeue_copy(__sk_buff* packet, Scratch& scratch, Tag tag) {
+SYNTICK_INLINE void requeue_copy(__sk_buff* packet, Scratch& scratch, Stage stage) {
   const uint32_t tc_index = packet->tc_index;
-  packet->tc_index = kTagBase + static_cast<uint32_t>(tag);
+  packet->tc_index = kStageBase + static_cast<uint32_t>(stage);
   if (call_helper<BPF_FUNC_clone_redirect>(packet, packet->ifindex, uint64_t{BPF_F_INGRESS}) == 0) {
     add_pending_packet(scratch, scratch.segment.flow);
   }

@@ -30,20 +30,6 @@ struct RecentSegment {
   uint64_t jiffies;
 };
 
-// The kernel's struct bpf_tcp_req_attrs.
-struct ConnectionAttributes {
-  uint32_t timestamp_value;
-  uint32_t timestamp_echo;
-  uint16_t client_mss;
-  uint8_t server_window_scale;
-  uint8_t client_window_scale;
-  uint8_t has_ecn;
-  uint8_t has_window_scale;
-  uint8_t sack_permitted;
-  uint8_t has_timestamps;
-  uint8_t reserved[4];
-};
-
 // Functions that the verifier checks by themselves take no pointers, so they exchange data here.
 struct Scratch {
   static constexpr uint32_t kMaxPacketSize = 2560;  // above any client's segment at the largest fleet MSS
@@ -63,7 +49,7 @@ struct Scratch {
   int64_t now_ms;
   uint8_t service_index;
   bool is_fragment;
-  Tag tag;
+  Stage stage;
   SynOffer<uint32_t> offer;
   Handshake handshake;
   Upcall upcall;
@@ -72,18 +58,11 @@ struct Scratch {
   alignas(8) uint8_t output_bytes[128];
 };
 
-struct UpcallQueue {
-  int (*type)[BPF_MAP_TYPE_RINGBUF];
-  int (*max_entries)[kUpcallQueueSize];
-};
-
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, SharedState, 1, BPF_F_MMAPABLE> state_v4{};
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, Settings, 1, BPF_F_MMAPABLE> settings{};
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, CpuCounts, 1, BPF_F_MMAPABLE>
     counts{};  // resized on loading
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, Scratch, 1> scratch_map{};
-SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_LPM_TRIE, RouteKey, uint32_t, kMaxRouteCount, BPF_F_NO_PREALLOC> routes{};
-SYNTICK_BPF_MAP UpcallQueue upcalls{};
 
 struct Context {
   SharedState* state = find_value(state_v4, 0);
@@ -100,20 +79,16 @@ struct Context {
     return configuration->service_settings[configuration->service_version & 1];
   }
 
-  // These return `verdict`.
-  SYNTICK_INLINE int count(Steering steering, int verdict) const {
+  SYNTICK_INLINE void count_packet(Steering steering) const {
     ++cpu_counts->steering[static_cast<uint32_t>(steering)];
-    return verdict;
   }
-  SYNTICK_INLINE int count(Outcome outcome, int verdict) const {
+  SYNTICK_INLINE void count_packet(Outcome outcome) const {
     ++cpu_counts->outcomes[static_cast<uint32_t>(outcome)];
-    return verdict;
   }
-  SYNTICK_INLINE int count(Reason reason, int verdict) const {
+  SYNTICK_INLINE void count_packet(Reason reason) const {
     ++cpu_counts->decisions[static_cast<uint32_t>(reason)];
-    return verdict;
   }
-  SYNTICK_INLINE void count(TrafficKind kind) const {
+  SYNTICK_INLINE void count_packet(TrafficKind kind) const {
     ++cpu_counts->traffic.get_count(scratch->service_index, kind);
   }
 };

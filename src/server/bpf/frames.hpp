@@ -8,6 +8,8 @@
 
 namespace syntick::server {
 
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_LPM_TRIE, RouteKey, uint32_t, kMaxRouteCount, BPF_F_NO_PREALLOC> routes{};
+
 inline constexpr uint32_t kTcpChecksumOffset = 16;
 
 // Copies `size` bytes from the IP header onwards to the scratch.

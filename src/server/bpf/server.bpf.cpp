@@ -11,14 +11,14 @@ SYNTICK_BPF_LICENSE;
 
 namespace {
 
-SYNTICK_INLINE bool has_tag(const __sk_buff* packet) {
-  return packet->tc_index - kTagBase <= static_cast<uint32_t>(Tag::kReplace);
+SYNTICK_INLINE bool has_stage(const __sk_buff* packet) {
+  return packet->tc_index - kStageBase < kMaxStageCount;
 }
 
 SYNTICK_INLINE bool is_for_this_interface(__sk_buff* packet) {
   constexpr uint32_t kVlanIdMask = 0x0fff;
   // A bridge or bond also receives for its members' addresses, but a redirect compares only its own.
-  if (packet->pkt_type == PACKET_OTHERHOST && has_tag(packet)) [[unlikely]] {
+  if (packet->pkt_type == PACKET_OTHERHOST && has_stage(packet)) [[unlikely]] {
     call_helper<BPF_FUNC_skb_change_type>(packet, PACKET_HOST);
   }
   return packet->pkt_type == PACKET_HOST &&
@@ -44,12 +44,8 @@ SYNTICK_INLINE bool follows_recent_segment(Scratch& scratch) {
 SYNTICK_INLINE int steer_segment(__sk_buff* packet, const Context& context, bpf_sock* socket, Policy policy) {
   Scratch& scratch = *context.scratch;
   const Tuple tuple = inspect_tuple(socket, scratch.segment);
-  const bool is_matching = tuple.state == TupleState::kMatching;
-  if (scratch.tag >= Tag::kConfirm && scratch.tag <= Tag::kConfirmLinuxCookie) {
-    return is_matching ? confirm_connection(packet) : handle_failed_open(packet, context, socket);
-  }
-  if (is_matching) [[likely]] {
-    if (scratch.tag >= Tag::kResubmit) return kDrop;
+  if (tuple.state == TupleState::kMatching) [[likely]] {
+    if (get_stage_source(scratch.stage) == StageSource::kProcess) return kDrop;
     if (socket->state == BPF_TCP_ESTABLISHED) {
       get_recent_segment(scratch) = {hash_client(scratch.segment.flow), scratch.segment.acknowledgement,
                                      call_helper<BPF_FUNC_jiffies64, uint64_t>()};
@@ -57,10 +53,14 @@ SYNTICK_INLINE int steer_segment(__sk_buff* packet, const Context& context, bpf_
                is_new_handshake(scratch)) {
       count_linux_connection(context);
     }
-    return context.count(Steering::kExistingSocket, kPass);
+    context.count_packet(Steering::kExistingSocket);
+    return kPass;
   }
-  if (policy == Policy::kStock) return context.count(Steering::kUnprotected, kPass);
-  context.count(Outcome::kSegment, 0);
+  if (policy == Policy::kStock) {
+    context.count_packet(Steering::kUnprotected);
+    return kPass;
+  }
+  context.count_packet(Outcome::kSegment);
   return admit_segment(packet, context, socket, tuple);
 }
 
@@ -90,30 +90,51 @@ SYNTICK_INLINE bool parse_headers(__sk_buff* packet, uint32_t link_header_size) 
   return static_cast<ParseStatus>(parse_linear_headers(packet, link_header_size)) == ParseStatus::kOk;
 }
 
-// For the scratch's segment, which is a service's.
-SYNTICK_INLINE int steer_service_packet(__sk_buff* packet, const Context& context) {
-  Scratch& scratch = *context.scratch;
+SYNTICK_INLINE int steer_by_socket(__sk_buff* packet, const Context& context) {
+  const Scratch& scratch = *context.scratch;
   const Segment& segment = scratch.segment;
-  if (scratch.tag == Tag::kNone) {
-    ++context.cpu_counts->services[scratch.service_index].packets;
-    if (is_flow_pending(scratch, segment.flow)) [[unlikely]] {
-      return context.count(Steering::kRequeued, requeue_packet(packet, scratch, segment.flow));
-    }
-    if (follows_recent_segment(scratch)) return context.count(Steering::kExistingSocket, kPass);
-  } else if (scratch.tag == Tag::kDeliver) {
-    return kPass;
-  } else if (scratch.tag < Tag::kResubmit) {
-    remove_pending_packet(scratch, segment.flow);
-  }
-
-  if (segment.is_syn()) context.count(TrafficKind::kSyn);
+  if (segment.is_syn()) context.count_packet(TrafficKind::kSyn);
   bpf_sock* socket = find_socket(packet, segment.flow);
-  if (socket == nullptr) return context.count(Steering::kNoListener, kPass);
+  if (socket == nullptr) {
+    context.count_packet(Steering::kNoListener);
+    return kPass;
+  }
   const Policy policy = context.get_service_settings().policies[scratch.service_index];
   const int verdict = segment.is_syn() ? steer_syn(packet, context, socket, policy)
                                        : steer_segment(packet, context, socket, policy);
   release_socket(socket);
   return verdict;
+}
+
+// Runs one step of the state machine (stage.hpp) for the scratch's segment, which is a service's.
+SYNTICK_INLINE int run_stage(__sk_buff* packet, const Context& context) {
+  Scratch& scratch = *context.scratch;
+  const Flow& flow = scratch.segment.flow;
+  if (get_stage_source(scratch.stage) == StageSource::kBacklog) remove_pending_packet(scratch, flow);
+  switch (scratch.stage) {
+    [[likely]] case Stage::kArrived:
+      ++context.cpu_counts->services[scratch.service_index].packets;
+      if (is_flow_pending(scratch, flow)) [[unlikely]] {
+        context.count_packet(Steering::kRequeued);
+        return requeue_packet(packet, scratch, flow);
+      }
+      if (!follows_recent_segment(scratch)) break;
+      context.count_packet(Steering::kExistingSocket);
+      return kPass;
+    case Stage::kRequeued:
+    case Stage::kTupleFreed:
+    case Stage::kResubmit:
+    case Stage::kProbe:
+    case Stage::kReplace:
+      break;
+    case Stage::kConfirm:
+    case Stage::kConfirmAndDeliver:
+    case Stage::kConfirmLinuxCookie:
+      return check_opening(packet);
+    case Stage::kDeliver:
+      return kPass;
+  }
+  return steer_by_socket(packet, context);
 }
 
 // Malformed packets and all other traffic go to Linux.
@@ -127,15 +148,15 @@ SYNTICK_INLINE int steer_packet(__sk_buff* packet) {
       context.get_service_settings().services.find_service(flow.destination, flow.destination_port);
   scratch.service_index = match.index;
   if (!match.is_service) {
-    if (match.has_address && scratch.segment.is_syn()) context.count(TrafficKind::kOtherPort);
+    if (match.has_address && scratch.segment.is_syn()) context.count_packet(TrafficKind::kOtherPort);
     return kPass;
   }
-  scratch.tag = Tag::kNone;
-  if (has_tag(packet)) {
-    scratch.tag = static_cast<Tag>(packet->tc_index - kTagBase);
+  scratch.stage = Stage::kArrived;
+  if (has_stage(packet)) {
+    scratch.stage = static_cast<Stage>(packet->tc_index - kStageBase);
     packet->tc_index = 0;
   }
-  return steer_service_packet(packet, context);
+  return run_stage(packet, context);
 }
 
 SYNTICK_BPF_SECTION("tc") int syntick_steer(__sk_buff* packet) { return steer_packet(packet); }
@@ -147,12 +168,12 @@ SYNTICK_BPF_SECTION("tc") int syntick_steer_2(__sk_buff* packet) { return steer_
 // are bound to a device see it there.
 SYNTICK_BPF_SECTION("tc") int syntick_inject(__sk_buff* packet) {
   const Settings* configuration = find_value(settings, 0);
-  Tag tag = Tag::kNone;
+  Stage stage = Stage::kArrived;
   if (configuration == nullptr ||
-      call_helper<BPF_FUNC_skb_load_bytes>(packet, packet->len - 1, &tag, 1) != 0) {
+      call_helper<BPF_FUNC_skb_load_bytes>(packet, packet->len - 1, &stage, 1) != 0) {
     return kDrop;
   }
-  packet->tc_index = kTagBase + static_cast<uint32_t>(tag);
+  packet->tc_index = kStageBase + static_cast<uint32_t>(stage);
   // Only the redirect to an Ethernet device reads the frame's destination address again.
   call_helper<BPF_FUNC_skb_change_type>(packet, PACKET_HOST);
   return call_helper<BPF_FUNC_redirect, int>(configuration->interface_index, uint64_t{BPF_F_INGRESS});

@@ -5,17 +5,7 @@
 #include "server/bpf/context.hpp"
 
 // The members that are read from the kernel's structures. libbpf relocates them by name.
-struct nf_hook_entries {};
-struct net {
-  struct {
-    nf_hook_entries* hooks_ipv4[5];
-    nf_hook_entries* hooks_ipv6[5];
-  } nf;
-};
 struct sock_common {
-  struct {
-    struct net* net;
-  } skc_net;
   uint32_t skc_tw_rcv_nxt;
   uint32_t skc_tw_snd_nxt;
 };
@@ -67,9 +57,6 @@ struct tcp_request_sock {
 #define SYNTICK_IS_KERNEL_MEMBER_SET(member) \
   (__builtin_preserve_field_info(member, /* BPF_CORE_FIELD_EXISTS */ 2) && SYNTICK_READ_KERNEL(member))
 
-extern "C" __attribute__((section(".ksyms"))) int bpf_sk_assign_tcp_reqsk(
-    __sk_buff* packet, sock* listener, syntick::server::ConnectionAttributes* attributes, int size);
-
 namespace syntick::server {
 
 // Calls `use_tuple(tuple, tuple_size)` with `flow` in the form that the kernel's lookups take.
@@ -108,17 +95,6 @@ SYNTICK_INLINE bool can_take_cookies(const tcp_sock* listener) {
   return !SYNTICK_IS_KERNEL_MEMBER_SET(listener->is_mptcp) &&
          !SYNTICK_IS_KERNEL_MEMBER_SET(listener->md5sig_info) &&
          !SYNTICK_IS_KERNEL_MEMBER_SET(listener->ao_info);
-}
-
-// False if netfilter cannot have dropped a packet on its way to `listener`.
-SYNTICK_INLINE bool has_input_hooks(const tcp_sock* listener, bool is_ipv4) {
-  const net* host = SYNTICK_READ_KERNEL(reinterpret_cast<const sock_common*>(listener)->skc_net.net);
-  // The hooks PREROUTING and INPUT.
-  const bool has_ipv4 =
-      SYNTICK_READ_KERNEL(host->nf.hooks_ipv4[0]) || SYNTICK_READ_KERNEL(host->nf.hooks_ipv4[1]);
-  const bool has_ipv6 =
-      SYNTICK_READ_KERNEL(host->nf.hooks_ipv6[0]) || SYNTICK_READ_KERNEL(host->nf.hooks_ipv6[1]);
-  return is_ipv4 ? has_ipv4 : has_ipv6;
 }
 
 SYNTICK_INLINE uint32_t get_backlog(const tcp_sock* listener) {

@@ -47,28 +47,48 @@ SYNTICK_BPF_FUNCTION int answer_syn(__sk_buff* packet) {
   if (!context) return kPass;
   Scratch& scratch = *context.scratch;
   const Segment& syn = scratch.segment;
-  if (!update_keys(context))
-    return context.count(Outcome::kNoKeyring, context.count(Steering::kUnprotected, kPass));
+  if (!update_keys(context)) {
+    context.count_packet(Outcome::kNoKeyring);
+    context.count_packet(Steering::kUnprotected);
+    return kPass;
+  }
   // Linux may have noted where a device must put the checksum, so the TCP header cannot move.
   const bool has_plain_header = syn.tcp_offset == (syn.flow.is_ipv4() ? kIpv4HeaderSize : kIpv6HeaderSize);
   const bool is_draining = scratch.now_ms < context.state->drain_deadline_ms ||
                            scratch.now_ms >= context.state->leases[scratch.lease_version & 1].issue_end_ms;
   if (is_draining || !has_plain_header || scratch.is_fragment) {
-    return context.count(Steering::kLinuxHandshake, kPass);
+    context.count_packet(Steering::kLinuxHandshake);
+    return kPass;
   }
   if (!is_unicast_source(syn.flow.source) ||
       context.get_service_settings().services.contains_address(syn.flow.source)) {
-    return context.count(Outcome::kBadSource, kPass);
+    context.count_packet(Outcome::kBadSource);
+    return kPass;
   }
-  if (!copy_packet(packet, context, syn.payload_offset)) return context.count(Outcome::kTruncated, kDrop);
-  if (!verify_checksums(packet)) return context.count(Outcome::kBadChecksum, kDrop);
-  if (!parse_offer()) return context.count(Outcome::kBadOptions, kPass);
-  if (scratch.offer.mss < get_min_mss(syn.flow.is_ipv4())) return context.count(Outcome::kMssTooSmall, kPass);
+  if (!copy_packet(packet, context, syn.payload_offset)) {
+    context.count_packet(Outcome::kTruncated);
+    return kDrop;
+  }
+  if (!verify_checksums(packet)) {
+    context.count_packet(Outcome::kBadChecksum);
+    return kDrop;
+  }
+  if (!parse_offer()) {
+    context.count_packet(Outcome::kBadOptions);
+    return kPass;
+  }
+  if (scratch.offer.mss < get_min_mss(syn.flow.is_ipv4())) {
+    context.count_packet(Outcome::kMssTooSmall);
+    return kPass;
+  }
   const uint32_t interface_index = find_reply_interface(scratch);
-  if (interface_index == 0) return context.count(Steering::kLinuxHandshake, kPass);
+  if (interface_index == 0) {
+    context.count_packet(Steering::kLinuxHandshake);
+    return kPass;
+  }
   set_public_flow(context);
-  return context.count(Outcome::kSynAnswered,
-                       send_output(packet, context, write_cookie_reply(), interface_index));
+  context.count_packet(Outcome::kSynAnswered);
+  return send_output(packet, context, write_cookie_reply(), interface_index);
 }
 
 // Linux turns to its own cookies when a listener has as many half-open connections as its backlog. Ours begin
@@ -84,16 +104,20 @@ SYNTICK_INLINE int steer_syn(__sk_buff* packet, const Context& context, bpf_sock
   if (socket->state != BPF_TCP_LISTEN) {
     // Linux repeats its own SYN-ACK, or has the client reset a connection that it has forgotten.
     const bool is_closed = socket->state == BPF_TCP_TIME_WAIT;
-    return is_closed && policy == Policy::kIssueAlways ? answer_syn(packet)
-                                                       : context.count(Steering::kExistingSocket, kPass);
+    if (is_closed && policy == Policy::kIssueAlways) return answer_syn(packet);
+    context.count_packet(Steering::kExistingSocket);
+    return kPass;
   }
   const tcp_sock* listener = get_full_socket(socket);
   if (policy < Policy::kIssueUnderFlood || listener == nullptr ||
       (policy == Policy::kIssueUnderFlood && !is_flooded(listener)) || !can_take_cookies(listener)) {
-    return context.count(Steering::kLinuxHandshake, kPass);
+    context.count_packet(Steering::kLinuxHandshake);
+    return kPass;
   }
   if (is_accept_queue_full(listener)) {
-    return context.count(Outcome::kShed, context.count(Steering::kSynAcceptQueueFull, kDrop));
+    context.count_packet(Outcome::kShed);
+    context.count_packet(Steering::kSynAcceptQueueFull);
+    return kDrop;
   }
   return answer_syn(packet);
 }

@@ -6,6 +6,13 @@
 
 namespace syntick::server {
 
+struct UpcallQueue {
+  int (*type)[BPF_MAP_TYPE_RINGBUF];
+  int (*max_entries)[kUpcallQueueSize];
+};
+
+SYNTICK_BPF_MAP UpcallQueue upcalls{};
+
 // For each CPU. The bursts cover a server that has forgotten thousands of sessions.
 inline constexpr RateLimit kFirstSampleLimit{200, 8192};
 inline constexpr RateLimit kRepeatSampleLimit{4000, 8192};
@@ -28,7 +35,7 @@ SYNTICK_BPF_FUNCTION int update_retransmission_record() {
 
 // A held segment has had its token.
 SYNTICK_INLINE bool take_token(const Scratch& scratch, TokenBucket& bucket, RateLimit limit) {
-  return scratch.tag == Tag::kResubmit || bucket.take_tokens(limit, scratch.now_ms);
+  return scratch.stage == Stage::kResubmit || bucket.take_tokens(limit, scratch.now_ms);
 }
 
 // The caller has copied the headers, and set the other members of the scratch's deferral.
@@ -40,7 +47,10 @@ SYNTICK_INLINE bool send_upcall(__sk_buff* packet, const Context& context, Reaso
     return false;
   }
   // The process makes a new segment of it, which Linux could not tell was corrupted.
-  if (!verify_checksums(packet)) return context.count(Outcome::kBadChecksum, false);
+  if (!verify_checksums(packet)) {
+    context.count_packet(Outcome::kBadChecksum);
+    return false;
+  }
   Upcall& upcall = scratch.upcall;
   upcall.time_ms = scratch.now_ms;
   upcall.deferral.segment = scratch.segment;
@@ -48,8 +58,9 @@ SYNTICK_INLINE bool send_upcall(__sk_buff* packet, const Context& context, Reaso
   if (context.configuration->link_header_size != 0) {
     call_helper<BPF_FUNC_skb_load_bytes>(packet, 0, upcall.deferral.origin.bytes, kEthernetHeaderSize);
   }
-  return call_helper<BPF_FUNC_ringbuf_output>(&upcalls, &upcall, sizeof(upcall), uint64_t{0}) == 0 &&
-         context.count(Steering::kSegmentQueued, true);
+  if (call_helper<BPF_FUNC_ringbuf_output>(&upcalls, &upcall, sizeof(upcall), uint64_t{0}) != 0) return false;
+  context.count_packet(Steering::kSegmentQueued);
+  return true;
 }
 
 // For a segment with a valid cookie. Returns the verdict.
@@ -60,7 +71,8 @@ SYNTICK_BPF_FUNCTION int defer_segment(__sk_buff* packet, uint32_t reason) {
       send_upcall(packet, context, static_cast<Reason>(reason))) {
     return kDrop;
   }
-  return context.count(Steering::kSegmentQueueFull, kDrop);
+  context.count_packet(Steering::kSegmentQueueFull);
+  return kDrop;
 }
 
 // For a segment with neither a socket nor a cookie, which Linux would reset. Returns the verdict.
@@ -77,14 +89,15 @@ SYNTICK_BPF_FUNCTION int sample_unknown_segment(__sk_buff* packet) {
   // The process's checks find a NAT rule only later, and not at all while it is down. Under an ACK flood this
   // lookup would be a tenth of the cost, so it then waits for the retransmission.
   if ((is_sampled || retransmission.is_repeat) && is_translated_flow(packet)) {
-    return context.count(Steering::kUnprotected, kPass);
+    context.count_packet(Steering::kUnprotected);
+    return kPass;
   }
   bucket = charged_bucket;  // a translated flow is no flood, however busy
-  if (scratch.tag != Tag::kResubmit) context.count(TrafficKind::kAck);
+  if (scratch.stage != Stage::kResubmit) context.count_packet(TrafficKind::kAck);
   if (is_sampled && send_upcall(packet, context, Reason::kUnknownSegment) && is_process_running(context))
     return kDrop;
-  return retransmission.is_stream_head ? context.count(Reason::kDeadSession, kPass)
-                                       : context.count(Reason::kSearchBudgetExhausted, kDrop);
+  context.count_packet(retransmission.is_stream_head ? Reason::kDeadSession : Reason::kSearchBudgetExhausted);
+  return retransmission.is_stream_head ? kPass : kDrop;
 }
 
 }  // namespace syntick::server

@@ -1,0 +1,46 @@
+// Validates the current packet's cookie.
+#pragma once
+
+#include "admission/initial_timestamp.hpp"
+#include "server/bpf/frames.hpp"
+#include "server/bpf/leased_keys.hpp"
+
+namespace syntick::server {
+
+SYNTICK_INLINE Segment get_public_segment(const Scratch& scratch) {
+  Segment segment = scratch.segment;
+  segment.flow = scratch.public_flow;
+  return segment;
+}
+
+// Copies the headers. Malformed options count as absent.
+SYNTICK_INLINE void load_options(__sk_buff* packet, const Context& context) {
+  Scratch& scratch = *context.scratch;
+  if (!copy_packet(packet, context, scratch.segment.payload_offset) || !parse_options(scratch)) {
+    scratch.segment.options = {};
+  }
+}
+
+// Sets the scratch's handshake.
+SYNTICK_BPF_FUNCTION int has_valid_cookie() {
+  Scratch* scratch = find_value(scratch_map, 0);
+  return scratch != nullptr &&
+         validate_completion(scratch->epoch.keys, get_public_segment(*scratch), scratch->handshake);
+}
+
+// The value from which the server's timestamps continue.
+SYNTICK_BPF_FUNCTION uint32_t find_initial_timestamp() {
+  // Linux takes the echo's age for the first RTT sample, and a cookie has no time of issue. At 0, BBR would
+  // keep a minimum RTT of 1 ms; without a sample, a lost first response would take a second.
+  constexpr uint32_t kAssumedRttMs = 100;
+  const Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr) return 0;
+  const uint32_t echo = scratch->segment.options.timestamp_echo;
+  const uint64_t key_index = make_opaque<uint64_t>(scratch->handshake.live_key_index);
+  if (echo != 0 || !scratch->handshake.has_timestamps || key_index >= kMaxLiveKeys)
+    return echo + kAssumedRttMs;
+  return find_latest_timestamp(scratch->epoch.keys.keys[key_index], get_public_segment(*scratch),
+                               scratch->handshake);
+}
+
+}  // namespace syntick::server

@@ -1,0 +1,164 @@
+// Opens the connection of an accepted completion, and confirms that it exists.
+#pragma once
+
+#include "server/bpf/backlog.hpp"
+#include "server/bpf/cookies.hpp"
+#include "server/bpf/hooks.hpp"
+#include "server/bpf/records.hpp"
+#include "server/bpf/upcalls.hpp"
+
+namespace syntick::server {
+
+// The kernel's struct bpf_tcp_req_attrs.
+struct ConnectionAttributes {
+  uint32_t timestamp_value;
+  uint32_t timestamp_echo;
+  uint16_t client_mss;
+  uint8_t server_window_scale;
+  uint8_t client_window_scale;
+  uint8_t has_ecn;
+  uint8_t has_window_scale;
+  uint8_t sack_permitted;
+  uint8_t has_timestamps;
+  uint8_t reserved[4];
+};
+
+extern "C" __attribute__((section(".ksyms"))) int bpf_sk_assign_tcp_reqsk(__sk_buff* packet, sock* listener,
+                                                                          ConnectionAttributes* attributes,
+                                                                          int size);
+
+// The application may get no data before the completion is recorded, or a connection that it closed at once
+// could be replayed. So only a bare ACK opens a connection, and anything more follows as the confirming copy.
+// That also keeps a FIN from being the first packet that conntrack sees, and CWR from selecting Accurate ECN.
+SYNTICK_BPF_FUNCTION int prepare_completion(__sk_buff* packet) {
+  constexpr uint8_t kReservedAndAeMask = 0x0f;
+  Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr) return false;
+  const Segment& segment = scratch->segment;
+  const bool is_plain = segment.payload_size == 0 && segment.flags == kAck && !scratch->is_fragment &&
+                        (get_tcp_header(*scratch)[12] & kReservedAndAeMask) == 0;
+  if (!is_plain && !verify_checksums(packet)) return false;
+  requeue_copy(packet, *scratch, is_plain ? Stage::kConfirm : Stage::kConfirmAndDeliver);
+  expire_tracked_flow(packet);
+  if (is_plain) return true;
+  scratch->output = segment;
+  scratch->output.flags = kAck;
+  return substitute_output(packet);
+}
+
+// For counting: a client's ACK, its first data and their retransmissions all complete one handshake.
+SYNTICK_INLINE bool is_new_handshake(Scratch& scratch) {
+  const uint32_t acknowledgement = scratch.segment.acknowledgement;
+  uint32_t& counted = scratch.counted_handshakes[acknowledgement % 256];
+  if (counted == acknowledgement) return false;
+  counted = acknowledgement;
+  return true;
+}
+
+SYNTICK_INLINE int open_connection(__sk_buff* packet, const Context& context, tcp_sock* listener) {
+  Scratch& scratch = *context.scratch;
+  if (!prepare_completion(packet)) {
+    context.count_packet(Outcome::kBadChecksum);
+    return kDrop;
+  }
+  const Handshake& handshake = scratch.handshake;
+  const bool has_window_scale = handshake.client_window_scale != kNoWindowScale;
+  ConnectionAttributes attributes{
+      .timestamp_value = scratch.segment.options.timestamp_value,
+      .timestamp_echo = find_initial_timestamp(),
+      .client_mss = handshake.client_mss,
+      .server_window_scale = has_window_scale ? handshake.server.window_scale : uint8_t{0},
+      .client_window_scale = has_window_scale ? handshake.client_window_scale : uint8_t{0},
+      .has_ecn = handshake.has_ecn,
+      .has_window_scale = has_window_scale,
+      .sack_permitted = handshake.sack_permitted,
+      .has_timestamps = handshake.has_timestamps,
+      .reserved = {}};
+  if (is_new_handshake(scratch)) ++context.cpu_counts->services[scratch.service_index].assigned;
+  if (bpf_sk_assign_tcp_reqsk(packet, reinterpret_cast<sock*>(listener), &attributes, sizeof(attributes)) !=
+      0) {
+    context.count_packet(Steering::kOpenFailed);
+    return kDrop;
+  }
+  context.count_packet(Reason::kAccepted);
+  return kPass;
+}
+
+SYNTICK_INLINE void count_linux_connection(const Context& context) {
+  ++context.cpu_counts->linux_connections;
+  context.count_packet(TrafficKind::kHandshake);
+}
+
+// Linux may still drop an assigned completion, for example in netfilter, and its retransmission must then not
+// be taken for a replay. So a completion is recorded only when its copy finds the connection.
+SYNTICK_BPF_FUNCTION int confirm_connection(__sk_buff* packet) {
+  const Context context;
+  if (!context) return kDrop;
+  Scratch& scratch = *context.scratch;
+  if (scratch.stage == Stage::kConfirmLinuxCookie) {
+    count_linux_connection(context);
+  } else if (record_completion(kOpened)) {
+    mark_flow_replied(packet);
+    __sync_fetch_and_add(&context.state->accepted_count, 1);
+    ++context.cpu_counts->cookie_connections;
+    ++context.cpu_counts->services[scratch.service_index].accepted;
+    context.count_packet(TrafficKind::kHandshake);
+  }
+  if (test_handshake_mark(kAbortMark, false)) {
+    scratch.output = {.flow = scratch.segment.flow, .sequence = scratch.segment.sequence, .flags = kRst};
+    return substitute_output(packet) ? kPass : kDrop;
+  }
+  return scratch.stage == Stage::kConfirmAndDeliver ? kPass : kDrop;
+}
+
+// For a copy that finds no connection. A completion is tried again if it has lost a race with a SYN or for
+// the accept queue. Otherwise a firewall has dropped it, or the application has already reset its connection.
+SYNTICK_INLINE int handle_failed_open(__sk_buff* packet, const Context& context, bpf_sock* socket) {
+  if (context.scratch->stage == Stage::kConfirmLinuxCookie) return kDrop;
+  const tcp_sock* listener = socket->state == BPF_TCP_LISTEN ? get_full_socket(socket) : nullptr;
+  load_options(packet, context);
+  if (listener == nullptr || get_accept_queue_length(listener) > get_backlog(listener) / 2) {
+    update_keys(context);
+    defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));
+  } else if (!has_input_hooks(packet, context.scratch->segment.flow.is_ipv4()) && verify_checksums(packet)) {
+    record_completion(kAttempted);
+  }
+  context.count_packet(Steering::kOpenFailed);
+  return kDrop;
+}
+
+// For Stage::kConfirm and its variants. Returns the verdict.
+SYNTICK_BPF_FUNCTION int check_opening(__sk_buff* packet) {
+  const Context context;
+  if (!context) return kDrop;
+  const Segment& segment = context.scratch->segment;
+  bpf_sock* socket = find_socket(packet, segment.flow);
+  if (socket == nullptr) {
+    context.count_packet(Steering::kNoListener);
+    return kPass;
+  }
+  const int verdict = inspect_tuple(socket, segment).state == TupleState::kMatching
+                          ? confirm_connection(packet)
+                          : handle_failed_open(packet, context, socket);
+  release_socket(socket);
+  return verdict;
+}
+
+// Queues the completion again, and turns the original into the RST that removes its tuple's old socket.
+SYNTICK_BPF_FUNCTION int discard_socket(__sk_buff* packet, uint32_t reset_sequence) {
+  Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr || scratch->stage == Stage::kTupleFreed || !verify_checksums(packet)) return kDrop;
+  requeue_copy(packet, *scratch, Stage::kTupleFreed);
+  // A half-open socket's replacement has the same sequence number, so a second CPU's RST could reset that.
+  // The claim names a period of 128 ms, so that it lapses, and the other CPU's clock may be in the next or
+  // last.
+  const uint32_t swap_mark = kAbortMark + 2 + (static_cast<uint64_t>(scratch->now_ms) >> 7 & 0x3fff'ffff);
+  if (test_handshake_mark(swap_mark, true) || test_handshake_mark(swap_mark - 1, false) ||
+      test_handshake_mark(swap_mark + 1, false)) {
+    return kDrop;
+  }
+  scratch->output = {.flow = scratch->segment.flow, .sequence = reset_sequence, .flags = kRst};
+  return substitute_output(packet) ? kPass : kDrop;
+}
+
+}  // namespace syntick::server

@@ -1,0 +1,36 @@
+// Probes a connection whose tuple a new handshake claims.
+#pragma once
+
+#include "server/bpf/opening.hpp"
+#include "server/bpf/upcalls.hpp"
+
+namespace syntick::server {
+
+SYNTICK_INLINE int send_keepalive(__sk_buff* packet, const Context& context, const tcp_sock* socket) {
+  make_keepalive(socket, context.scratch->segment.flow, context.scratch->output);
+  const uint32_t interface_index = find_reply_interface(*context.scratch);
+  return interface_index == 0 ? kDrop : send_output(packet, context, serialize_output(), interface_index);
+}
+
+SYNTICK_INLINE int steer_used_tuple(__sk_buff* packet, const Context& context, const tcp_sock* socket,
+                                    uint32_t reset_sequence) {
+  Scratch& scratch = *context.scratch;
+  Deferral& deferral = scratch.upcall.deferral;
+  const uint64_t idle_ms = uint64_t{get_idle_jiffies(socket)} * context.configuration->jiffy_us / 1000;
+  deferral.last_receive_ms = scratch.now_ms - static_cast<int64_t>(idle_ms);
+  bool is_abandoned = scratch.stage == Stage::kReplace;
+  if (!is_abandoned && scratch.stage != Stage::kProbe) {
+    if (is_process_running(context)) return defer_segment(packet, static_cast<uint32_t>(Reason::kTupleInUse));
+    // Without the process's timer, each transmission of the new client becomes one probe.
+    update_retransmission_record();
+    const RetransmissionRecord& retransmission = deferral.retransmission;
+    is_abandoned = retransmission.count == kMaxTransmissionCount &&
+                   retransmission.age_ms >= kMinSilenceMs + kHistoryTickMs &&
+                   idle_ms + kHistoryTickMs >= retransmission.age_ms;
+    ++context.cpu_counts->decisions[static_cast<uint32_t>(is_abandoned ? Reason::kReplacedAbandoned
+                                                                       : Reason::kProbePending)];
+  }
+  return is_abandoned ? discard_socket(packet, reset_sequence) : send_keepalive(packet, context, socket);
+}
+
+}  // namespace syntick::server
