@@ -13,7 +13,6 @@ from support.processes import SYNTICK, run_command, run_syntick
 pytestmark = pytest.mark.root
 
 ADDRESS = "192.0.2.1"
-IPPROTO_MPTCP = 262
 
 
 @pytest.fixture
@@ -41,8 +40,8 @@ def check_host(path, expected_code, prefix=()):
     return json.loads(result.stdout)["host"]
 
 
-def listen_on_port(port, protocol=0):
-    listener = socket.socket(socket.AF_INET, socket.SOCK_STREAM, protocol)
+def listen_on_port(port):
+    listener = socket.socket(socket.AF_INET)
     listener.bind((ADDRESS, port))
     listener.listen()
     return listener
@@ -88,16 +87,16 @@ def test_each_service_of_a_server_gets_its_own_verdict(host, write_config):
             tcp dport 4 dnat to 198.18.0.2:80
           }
         }""")
-    path = write_config("server", ports=range(1, 6))
+    path = write_config("server", ports=(1, 3, 4, 5))
     with contextlib.ExitStack() as listeners:
-        for port in (1, 2, 3, 4):
-            listeners.enter_context(listen_on_port(port, IPPROTO_MPTCP if port == 2 else 0))
+        for port in (1, 3, 4):
+            listeners.enter_context(listen_on_port(port))
         report = check_host(path, 1)
         text = run_syntick("check", path, "--host", expected_code=1).stdout
 
     assert report["problems"] == []
     assert report["services"][0] == {"service": f"{ADDRESS}:1", "protectable": True, "problems": []}
-    fixes = ["GODEBUG=multipathtcp=0", "ct state new", "--public-address", "start the application"]
+    fixes = ["ct state new", "--public-address", "start the application"]
     for service, fix in zip(report["services"][1:], fixes, strict=True):
         [problem] = service["problems"]
         assert fix in problem and not service["protectable"]

@@ -52,6 +52,7 @@ STATEFUL_FIREWALL = f"""table inet firewall {{ chain input {{
 # For what no stateless handshake can do.
 without_cookies = pytest.mark.parametrize("mode", [STOCK, AUTO])
 with_syntick = pytest.mark.parametrize("mode", [AUTO, ALWAYS, FILTER])
+# For what a development machine's kernel may lack, such as MPTCP, IPVS, bonds and VLANs.
 ONLY_IN_GUEST = (pytest.mark.guest, pytest.mark.drivers)
 also_in_guest = pytest.mark.parametrize(
     "mode", [STOCK, AUTO, pytest.param("always", marks=pytest.mark.guest), FILTER])
@@ -153,7 +154,7 @@ class RoutedHost(KernelHost):
             self.follow_readiness(is_ready_expected=True)
 
     def follow_readiness(self, is_ready_expected=False):
-        """Let the server check its host, and keep the filter in the path only if the server is ready."""
+        """Give the server the time that it may take to check its host."""
         def has_checked_host():
             if is_ready_expected:
                 return self.node.is_ready()
@@ -164,8 +165,6 @@ class RoutedHost(KernelHost):
         deadline = time.monotonic() + HOST_CHECK_TIMEOUT_S
         while not has_checked_host() and time.monotonic() < deadline:
             time.sleep(0.05)
-        if self.mode == "filter" and not self.node.is_ready():
-            self.remove_filter()
 
     def start_filter(self, keyring=None, program=SYNTICK):
         """Start the filter outside the path."""

@@ -57,6 +57,8 @@ def test_documented_capabilities_suffice(host, nodes):
         check_echo(client)
 
 
+@pytest.mark.guest
+@pytest.mark.drivers
 def test_mptcp_listener_is_named(host):
     host.create_listener(protocol=socket.IPPROTO_MPTCP)
     wait_for_problem(host.start_server(wait_for_ready=False), f"the listener of {SERVICE_IPV4} uses MPTCP")

@@ -234,5 +234,5 @@ def test_reload_of_a_service_with_connections_leaves_the_server_ready(testbed, t
     write_config(config_path, service=SERVICES)
     assert reload_node(testbed.node) == ""
     time.sleep(2 * search_interval_s)
-    assert "do not arrive" not in testbed.node.read_log() and testbed.node.is_ready()
+    assert "arrive on interface" not in testbed.node.read_log() and testbed.node.is_ready()
     check_echo(session)
