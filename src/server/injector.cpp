@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <fstream>
-#include <memory>
 
 #include "base/system_call.hpp"
 #include "packet/ethernet.hpp"
@@ -16,12 +15,12 @@
 namespace syntick::server {
 namespace {
 
-constexpr std::string_view kDevicePrefix = "syntick";
+std::string get_device_name(uint32_t interface_index) { return fmt::format("syntick{}", interface_index); }
 
 }  // namespace
 
 Injector::Injector(const Interface& interface)
-    : name_(fmt::format("{}{}", kDevicePrefix, interface.index)),
+    : name_(get_device_name(interface.index)),
       device_(check_system_call(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC),
                                 "cannot open /dev/net/tun (load the tun module and allow the device)")) {
   ifreq request{};
@@ -46,15 +45,6 @@ void Injector::set_device_up() const {
   control_interface(name_, SIOCSIFFLAGS, request);
 }
 
-bool Injector::has_sibling() const {
-  const std::unique_ptr<struct if_nameindex, decltype(&if_freenameindex)> names(if_nameindex(),
-                                                                                if_freenameindex);
-  for (const auto* entry = names.get(); entry != nullptr && entry->if_index != 0; ++entry) {
-    if (std::string_view(entry->if_name).starts_with(kDevicePrefix) && entry->if_name != name_) return true;
-  }
-  return false;
-}
-
 bool Injector::inject_bare_ack(const Deferral& deferral, Tag tag) const {
   const Segment segment = deferral.make_bare_ack();
   uint8_t frame[kEthernetHeaderSize + kMaxHeadersSize + sizeof(tag)];
@@ -63,6 +53,10 @@ bool Injector::inject_bare_ack(const Deferral& deferral, Tag tag) const {
   const uint32_t size = kEthernetHeaderSize + write_segment(segment, nullptr, frame + kEthernetHeaderSize);
   frame[size] = static_cast<uint8_t>(tag);  // the IP layer discards it as padding
   return write(device_.get(), frame, size + sizeof(tag)) >= 0;
+}
+
+bool has_server_process(uint32_t interface_index) {
+  return if_nametoindex(get_device_name(interface_index).c_str()) != 0;
 }
 
 }  // namespace syntick::server

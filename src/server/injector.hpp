@@ -15,8 +15,6 @@ class Injector {
   void attach_program(int program) const;
   // Also undoes an `ip link set down`.
   void set_device_up() const;
-  // True if a process serves another interface of this network namespace.
-  bool has_sibling() const;
 
   // Submits the deferral's segment without its payload. Linux normally processes it before this returns.
   // False if the device refused it.
@@ -26,5 +24,8 @@ class Injector {
   std::string name_;
   FileDescriptor device_;
 };
+
+// True if some `syntick server` process has an Injector for the interface.
+bool has_server_process(uint32_t interface_index);
 
 }  // namespace syntick::server

@@ -167,11 +167,12 @@ void run_server(const ServerConfig& config) {
   const Injector injector(interface);  // first, because it excludes other processes from the attached maps
   Programs programs(interface);
   injector.attach_program(programs.get_injection_program());
+  BypassMonitor bypass_monitor(interface);
   Node::drop_capabilities({CAP_NET_ADMIN});
 
   KeyringWatcher& watcher = node.get_keyring_watcher();
   const LeaseWriter lease_writer(watcher, programs.get_state(), int64_t{config.key_lease_s} * 1000);
-  Supervisor supervisor(interface, programs, injector, watcher.make_reader());
+  Supervisor supervisor(interface, programs, injector, bypass_monitor, watcher.make_reader());
   supervisor.set_config(make_service_config(config));
   UpcallWorker worker(programs, injector, watcher.make_reader());
   injector.set_device_up();

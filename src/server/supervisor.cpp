@@ -17,13 +17,13 @@ constexpr RateLimit kCheckTimeLimit{100, 20'000};
 }  // namespace
 
 Supervisor::Supervisor(const Interface& interface, Programs& programs, const Injector& injector,
-                       const KeyReader& key_reader)
+                       BypassMonitor& bypass_monitor, const KeyReader& key_reader)
     : interface_(interface),
       programs_(programs),
       injector_(injector),
       key_reader_(key_reader),
       inspector_(interface),
-      traffic_checks_(programs, interface.name),
+      bypass_monitor_(bypass_monitor),
       reply_routes_(programs.get_route_map()),
       config_event_(check_system_call(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot create an eventfd")) {}
 
@@ -134,7 +134,7 @@ Problems Supervisor::update_settings(const LiveKeys& keys, WorkerContext& contex
     const auto report_progress = [&] { static_cast<void>(context.continue_running()); };  // for the watchdog
     reply_routes_.update_routes(config->services, report_progress);
     HostReport report = inspector_.inspect_host(config->services, keys, report_progress);
-    traffic_checks_.add_findings(config->services, !injector_.has_sibling(), report);
+    bypass_monitor_.add_problems(config->services, report);
     const uint64_t issued_count = programs_.sum_counts([](CpuCounts& counts) -> auto& {
       return counts.outcomes[static_cast<uint32_t>(Outcome::kSynAnswered)];
     });

@@ -6,9 +6,10 @@
 
 #include "keyring/reader.hpp"
 #include "node/worker_context.hpp"
+#include "server/bypass_monitor.hpp"
 #include "server/injector.hpp"
+#include "server/programs.hpp"
 #include "server/reply_routes.hpp"
-#include "server/traffic_checks.hpp"
 
 namespace syntick::server {
 
@@ -21,7 +22,7 @@ struct ServiceConfig {
 class Supervisor {
  public:
   Supervisor(const Interface& interface, Programs& programs, const Injector& injector,
-             const KeyReader& key_reader);
+             BypassMonitor& bypass_monitor, const KeyReader& key_reader);
 
   // For any thread. If run() is at work, returns once `config` is in effect, or after 2 s.
   void set_config(std::shared_ptr<const ServiceConfig> config);
@@ -42,7 +43,7 @@ class Supervisor {
   const Injector& injector_;
   KeyReader key_reader_;
   HostInspector inspector_;
-  TrafficChecks traffic_checks_;
+  BypassMonitor& bypass_monitor_;
   ReplyRoutes reply_routes_;
   FileDescriptor config_event_;
   std::unique_ptr<ServiceSettings> settings_ = std::make_unique<ServiceSettings>();

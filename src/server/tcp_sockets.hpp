@@ -1,4 +1,4 @@
-// Lists the TCP sockets of this network namespace.
+// Lists the TCP listeners of this network namespace.
 #pragma once
 
 #include <vector>
@@ -19,8 +19,5 @@ struct Listener {
 };
 
 std::vector<Listener> list_listeners();
-
-// The incoming flows of the connections, open or closing, that got a segment within the last `max_idle_ms`.
-std::vector<Flow> list_active_flows(uint32_t max_idle_ms);
 
 }  // namespace syntick::server

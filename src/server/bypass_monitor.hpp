@@ -1,0 +1,39 @@
+// Finds the services whose handshakes arrive on another interface than the server's, where the steering
+// program cannot see them. The cost does not depend on the number of connections.
+#pragma once
+
+#include <array>
+
+#include "base/file_descriptor.hpp"
+#include "bpf/object.hpp"
+#include "server/host_checks.hpp"
+#include "server/observers/abi.hpp"
+
+namespace syntick::server {
+
+class BypassMonitor {
+ public:
+  // Needs the capabilities that load a BPF program.
+  explicit BypassMonitor(Interface interface);
+
+  // Call about twice a second.
+  void add_problems(const ServiceSet& services, HostReport& report);
+
+ private:
+  struct ServiceState {
+    Service service{};
+    int64_t own_arrival_ms = 0;
+    int64_t other_arrival_ms = 0;
+    uint32_t other_interface_index = 0;
+  };
+
+  void read_arrivals(uint32_t service_index, int64_t now_ms);
+
+  Interface interface_;
+  BpfObject object_;
+  std::shared_ptr<BypassState> shared_state_;
+  FileDescriptor link_;
+  std::array<ServiceState, kMaxServices> states_{};
+};
+
+}  // namespace syntick::server
