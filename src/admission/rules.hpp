@@ -26,6 +26,8 @@ enum class Reason : uint8_t {
   kProbeStarted,
   kProbePending,
   kServerFull,
+  kFirewallDropped,  // the host's rules dropped the connection's SYN
+  kRefused,          // a completion that cannot be held any longer
   kFastOpenConflict,
   kDeadSession,
   kReplay,
@@ -42,14 +44,24 @@ enum class Reason : uint8_t {
 inline constexpr uint32_t kReasonCount = static_cast<uint32_t>(Reason::kNoKeyring) + 1;
 
 // The metric label of each final Reason.
-inline constexpr const char* kReasonNames[kReasonCount] = {"existing_connection", "accepted",
-                                                           "replaced_time_wait",  "replaced_abandoned",
-                                                           "probe_started",       "probe_pending",
-                                                           "server_full",         "fast_open_conflict",
-                                                           "dead_session",        "replay",
-                                                           "early_segment",       "outside_window",
-                                                           "awaiting_key",        "search_budget_exhausted",
-                                                           "not_completion",      "no_keyring"};
+inline constexpr const char* kReasonNames[kReasonCount] = {"existing_connection",
+                                                           "accepted",
+                                                           "replaced_time_wait",
+                                                           "replaced_abandoned",
+                                                           "probe_started",
+                                                           "probe_pending",
+                                                           "server_full",
+                                                           "firewall_dropped",
+                                                           "refused",
+                                                           "fast_open_conflict",
+                                                           "dead_session",
+                                                           "replay",
+                                                           "early_segment",
+                                                           "outside_window",
+                                                           "awaiting_key",
+                                                           "search_budget_exhausted",
+                                                           "not_completion",
+                                                           "no_keyring"};
 
 // `server` answers three questions about `segment`, each only if it is needed: validate_cookie(), is_replay()
 // and is_full(). The connection comes first and the cookie second: some mid-stream segments validate by
