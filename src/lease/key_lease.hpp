@@ -12,13 +12,25 @@ struct KeyEpoch {
   LiveKeys keys;
 };
 
+// A slot key with which the program has issued cookies.
+struct IssuedSlot {
+  uint64_t fingerprint;  // of the base key
+  int64_t slot;
+  int64_t retention_end_ms;  // until then it validates, wherever the wall clock steps
+};
+
 // After the last epoch the program has no keys.
 struct KeyLease {
   static constexpr uint32_t kMaxEpochCount = 4096;  // 16 minutes of the shortest slots
+  static constexpr uint32_t kMaxIssuedSlotCount = 4;
 
   uint64_t epoch_count;
   int64_t issue_end_ms;  // for a server, which must still accept the cookies that it has issued
   KeyEpoch epochs[kMaxEpochCount];
+
+  // Only for the writer of the next lease, which may be another process.
+  uint64_t issuer_fingerprint;
+  IssuedSlot issued_slots[kMaxIssuedSlotCount];  // under earlier leases, newest first
 };
 
 // All zeros is a lease that has ended.

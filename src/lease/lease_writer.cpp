@@ -3,27 +3,27 @@
 #include <atomic>
 
 #include "base/clock.hpp"
+#include "lease/lease_access.hpp"
 
 namespace syntick {
 namespace {
 
 constexpr int64_t kMaxRenewalIntervalMs = 1000;
 constexpr int64_t kMaxClockErrorMs = 5;
-constexpr int64_t kMinCompletionTimeMs = 1000;
 
 }  // namespace
 
 LeaseWriter::LeaseWriter(KeyringWatcher& watcher, KeyLeases& leases, DurationFunction get_duration_ms)
     : watcher_(watcher), leases_(leases), get_duration_ms_(std::move(get_duration_ms)) {
-  watcher_.set_listener([this](const KeyringState& keyring, ClockReading now) {
-    if (keyring.get_keyring()) renew_lease(keyring, now.unix_time_ms);
+  watcher_.set_listener([this](const KeyringState& keyring, ClockReading) {
+    if (keyring.get_keyring()) renew_lease(keyring);
   });
 }
 
 LeaseWriter::~LeaseWriter() { watcher_.set_listener({}); }
 
 // BPF cannot read Unix time, so the deadlines are converted to the boot clock.
-void LeaseWriter::renew_lease(const KeyringState& keyring, int64_t unix_time_ms) {
+void LeaseWriter::renew_lease(const KeyringState& keyring) {
   int64_t boot_time_ms = 0;
   int64_t clock_offset_ms = 0;
   do {  // a pause between the two readings would shift every deadline
@@ -39,16 +39,7 @@ void LeaseWriter::renew_lease(const KeyringState& keyring, int64_t unix_time_ms)
   schedule_version_ = keyring.get_schedule_version();
   boot_time_ms_ = boot_time_ms;
   clock_offset_ms_ = clock_offset_ms;
-
-  const uint64_t version = leases_.version + 1;
-  KeyLease& lease = leases_.leases[version % 2];
-  const std::vector<KeySelection> selections = keyring.list_future_keys(unix_time_ms, duration_ms);
-  lease.epoch_count = std::min<size_t>(selections.size(), KeyLease::kMaxEpochCount);
-  for (size_t index = 0; index < lease.epoch_count; ++index)
-    lease.epochs[index] = {selections[index].end_unix_time_ms - clock_offset_ms, selections[index].keys};
-  const int64_t end_ms = lease.epoch_count == 0 ? 0 : lease.epochs[lease.epoch_count - 1].end_ms;
-  lease.issue_end_ms = end_ms - std::max(kMinCompletionTimeMs, duration_ms / 16);
-  std::atomic_ref(leases_.version).store(version);
+  write_lease(keyring, {boot_time_ms + clock_offset_ms, boot_time_ms}, duration_ms, leases_);
 }
 
 int64_t get_remaining_lease_ms(KeyLeases& leases) {

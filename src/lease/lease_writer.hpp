@@ -18,7 +18,7 @@ class LeaseWriter {
   ~LeaseWriter();
 
  private:
-  void renew_lease(const KeyringState& keyring, int64_t unix_time_ms);
+  void renew_lease(const KeyringState& keyring);
 
   KeyringWatcher& watcher_;
   KeyLeases& leases_;

@@ -1,0 +1,140 @@
+#include "lease/lease_access.hpp"
+
+#include <algorithm>
+#include <atomic>
+#include <span>
+
+#include "keyring/derive.hpp"
+
+namespace syntick {
+namespace {
+
+constexpr int64_t kMinCompletionTimeMs = 1000;
+
+struct RetainedKey {
+  SlotKey key;
+  int64_t end_ms;
+};
+
+// A reader may overlap with the writer, and then discards its copy.
+void copy_epoch(const KeyEpoch& source, KeyEpoch& destination) {
+  using Word [[gnu::may_alias]] = uint64_t;
+  for (size_t index = 0; index < sizeof(KeyEpoch) / sizeof(Word); ++index) {
+    __atomic_store_n(reinterpret_cast<Word*>(&destination) + index,
+                     __atomic_load_n(reinterpret_cast<const Word*>(&source) + index, __ATOMIC_ACQUIRE),
+                     __ATOMIC_RELEASE);
+  }
+}
+
+// The slots with which `lease` or its predecessors have issued cookies lately, newest first.
+std::vector<IssuedSlot> list_issued_slots(const KeyLease& lease, int64_t now_ms, int64_t retention_ms) {
+  std::vector<IssuedSlot> candidates;
+  for (const KeyEpoch& epoch : std::span(lease.epochs, lease.epoch_count)) {
+    candidates.push_back(
+        {lease.issuer_fingerprint, epoch.keys.keys[0].slot, std::min(epoch.end_ms, now_ms) + retention_ms});
+    if (now_ms < epoch.end_ms) break;
+  }
+  std::ranges::reverse(candidates);
+  std::ranges::copy(lease.issued_slots, std::back_inserter(candidates));
+
+  std::vector<IssuedSlot> slots;
+  for (const IssuedSlot& candidate : candidates) {
+    const auto is_same_slot = [&](const IssuedSlot& slot) {
+      return slot.fingerprint == candidate.fingerprint && slot.slot == candidate.slot;
+    };
+    if (now_ms < candidate.retention_end_ms && slots.size() < KeyLease::kMaxIssuedSlotCount &&
+        std::ranges::none_of(slots, is_same_slot)) {
+      slots.push_back(candidate);
+    }
+  }
+  return slots;
+}
+
+// Leaves out the slots of base keys that have expired or left the keyring.
+std::vector<RetainedKey> derive_retained_keys(const KeySchedule& schedule, const Keyring& keyring,
+                                              std::span<const IssuedSlot> slots) {
+  std::vector<RetainedKey> keys;
+  for (const IssuedSlot& issued : slots) {
+    for (const SlotWindow& window : std::span(schedule.windows, schedule.window_count)) {
+      if (window.fingerprint != Fingerprint{issued.fingerprint}) continue;
+      const SipKey hash_key = derive_slot_key(keyring.keys[window.base_key_index], issued.slot);
+      keys.push_back({{hash_key, issued.slot, window.parameters.server, window.base_key_index},
+                      issued.retention_end_ms});
+    }
+  }
+  return keys;
+}
+
+// Adds to `epoch`, which starts at `start_ms`, the retained keys that it lacks, and ends it no later than
+// them. The forgery bound allows no more than kMaxLiveKeys, so during a rotation they replace each base key's
+// oldest slot, whose cookies predate the clock step.
+void add_retained_keys(std::span<const RetainedKey> retained_keys, int64_t start_ms, KeyEpoch& epoch) {
+  const auto is_retained = [&](const SlotKey& key) {
+    return std::ranges::any_of(retained_keys, [&](const RetainedKey& retained) {
+      return retained.key == key && start_ms < retained.end_ms;
+    });
+  };
+  for (const auto& [key, end_ms] : retained_keys) {
+    const std::span keys(epoch.keys.keys, epoch.keys.count);
+    if (end_ms <= start_ms || std::ranges::count(keys, key) != 0 ||
+        std::ranges::count(keys, key.base_key_index, &SlotKey::base_key_index) == 0) {
+      continue;
+    }
+    if (keys.size() < kMaxLiveKeys) {
+      epoch.keys.keys[epoch.keys.count++] = key;
+    } else {
+      const std::span oldest_keys = keys.last(kMaxBaseKeys);
+      const auto replaced = std::ranges::find_if_not(oldest_keys, is_retained);
+      if (replaced == oldest_keys.end()) return;
+      *replaced = key;
+    }
+    epoch.end_ms = std::min(epoch.end_ms, end_ms);
+  }
+}
+
+}  // namespace
+
+void write_lease(const KeyringState& state, ClockReading now, int64_t duration_ms, KeyLeases& leases) {
+  const std::optional<Keyring>& keyring = state.get_keyring();
+  if (!keyring) return;
+  const SlotWindow& issuer = state.get_schedule().windows[0];
+  std::vector<IssuedSlot> issued_slots = list_issued_slots(
+      leases.leases[leases.version % 2], now.monotonic_ms, issuer.parameters.get_validity_ms() / 2);
+  const std::vector<RetainedKey> retained_keys =
+      derive_retained_keys(state.get_schedule(), *keyring, issued_slots);
+
+  const uint64_t version = leases.version + 1;
+  KeyLease& lease = leases.leases[version % 2];
+  uint64_t epoch_count = 0;
+  int64_t end_ms = now.monotonic_ms;
+  for (const KeySelection& selection : state.list_future_keys(now.unix_time_ms, duration_ms)) {
+    const int64_t selection_end_ms = selection.end_unix_time_ms - now.unix_time_ms + now.monotonic_ms;
+    while (end_ms < selection_end_ms && epoch_count < KeyLease::kMaxEpochCount) {
+      KeyEpoch epoch{selection_end_ms, selection.keys};
+      add_retained_keys(retained_keys, end_ms, epoch);
+      copy_epoch(epoch, lease.epochs[epoch_count++]);
+      end_ms = epoch.end_ms;
+    }
+  }
+  std::atomic_ref(lease.epoch_count).store(epoch_count);
+  lease.issue_end_ms = end_ms - std::max(kMinCompletionTimeMs, duration_ms / 16);
+  lease.issuer_fingerprint = static_cast<uint64_t>(issuer.fingerprint);
+  issued_slots.resize(KeyLease::kMaxIssuedSlotCount);
+  std::ranges::copy(issued_slots, lease.issued_slots);
+  std::atomic_ref(leases.version).store(version);
+}
+
+LiveKeys read_leased_keys(KeyLeases& leases, int64_t boot_time_ms) {
+  while (true) {
+    const uint64_t version = std::atomic_ref(leases.version).load();
+    KeyLease& lease = leases.leases[version % 2];
+    const uint64_t epoch_count = std::atomic_ref(lease.epoch_count).load();
+    KeyEpoch epoch{};
+    for (uint64_t index = 0; index < epoch_count && boot_time_ms >= epoch.end_ms; ++index)
+      copy_epoch(lease.epochs[index], epoch);
+    if (version == std::atomic_ref(leases.version).load())
+      return boot_time_ms < epoch.end_ms ? epoch.keys : LiveKeys{};
+  }
+}
+
+}  // namespace syntick

@@ -1,0 +1,1 @@
+syntick_add_test(lease_test syntick_fleet syntick_lease)
