@@ -45,14 +45,17 @@ void Injector::set_device_up() const {
   control_interface(name_, SIOCSIFFLAGS, request);
 }
 
-bool Injector::inject_bare_ack(const Deferral& deferral, Tag tag) const {
-  const Segment segment = deferral.make_bare_ack();
-  uint8_t frame[kEthernetHeaderSize + kMaxHeadersSize + sizeof(tag)];
-  std::copy_n(deferral.origin.bytes, 2 * kMacAddressSize, frame);
+bool Injector::inject_bare_ack(const Deferral& deferral, Stage stage) const {
+  return inject_segment(deferral.make_bare_ack(), deferral.origin.bytes, stage);
+}
+
+bool Injector::inject_segment(const Segment& segment, const uint8_t* mac_addresses, Stage stage) const {
+  uint8_t frame[kEthernetHeaderSize + kMaxHeadersSize + sizeof(stage)];
+  std::copy_n(mac_addresses, 2 * kMacAddressSize, frame);
   store_be16(frame + 2 * kMacAddressSize, segment.flow.is_ipv4() ? kEtherTypeIpv4 : kEtherTypeIpv6);
   const uint32_t size = kEthernetHeaderSize + write_segment(segment, nullptr, frame + kEthernetHeaderSize);
-  frame[size] = static_cast<uint8_t>(tag);  // the IP layer discards it as padding
-  return write(device_.get(), frame, size + sizeof(tag)) >= 0;
+  frame[size] = static_cast<uint8_t>(stage);  // the IP layer discards it as padding
+  return write(device_.get(), frame, size + sizeof(stage)) >= 0;
 }
 
 bool has_server_process(uint32_t interface_index) {

@@ -16,9 +16,11 @@ class Injector {
   // Also undoes an `ip link set down`.
   void set_device_up() const;
 
-  // Submits the deferral's segment without its payload. Linux normally processes it before this returns.
-  // False if the device refused it.
-  bool inject_bare_ack(const Deferral& deferral, Tag tag) const;
+  // Linux normally processes the segment, which has no payload, before this returns. False if the device
+  // refused it. `mac_addresses` is the frame's destination, then its source.
+  bool inject_segment(const Segment& segment, const uint8_t* mac_addresses, Stage stage) const;
+  // The same for the deferral's segment without its payload.
+  bool inject_bare_ack(const Deferral& deferral, Stage stage) const;
 
  private:
   std::string name_;

@@ -30,29 +30,33 @@ void load_conntrack_module() {
 
 }  // namespace
 
-Programs::Programs(const Interface& interface)
+Programs::Programs(const Interface& interface, Purpose purpose)
     : interface_(interface),
       cpu_count_(check_bpf_result(libbpf_num_possible_cpus(), "count the CPUs")),
       object_(get_server_bpf_object()),
-      old_programs_(open_steering_programs(interface.index)) {
+      old_programs_(purpose == Purpose::kServing ? open_steering_programs(interface.index)
+                                                 : std::vector<FileDescriptor>()) {
   std::map<std::string, FileDescriptor> old_maps;
   if (!old_programs_.empty()) old_maps = open_program_maps(old_programs_.front().get());
   const bool is_restart = old_maps.contains(kStateMapName);
   if (is_restart) {
     for (const char* name : {kStateMapName, "upcalls"}) object_.reuse_map(name, old_maps.at(name).get());
   }
-  check_bpf_result(bpf_map__set_max_entries(object_.get_map("counts"), cpu_count_), "size the BPF counters");
+  check_bpf_result(bpf_map__set_max_entries(object_.get_map("counts"), cpu_count_ + 1),
+                   "size the BPF counters");
   load_conntrack_module();
   object_.load();
 
   state_ = object_.map_value<SharedState>(kStateMapName);
   if (!is_restart) state_->hash_key = generate_random_key();
   counts_ = std::static_pointer_cast<CpuCounts>(
-      map_bpf_array(object_.get_map_descriptor("counts"), cpu_count_ * sizeof(CpuCounts)));
+      map_bpf_array(object_.get_map_descriptor("counts"), (cpu_count_ + 1) * sizeof(CpuCounts)));
   settings_ = object_.map_value<Settings>("settings");
   timespec jiffy{};
   clock_getres(CLOCK_MONOTONIC_COARSE, &jiffy);
   settings_->jiffy_us = jiffy.tv_nsec / 1000;
+  settings_->cpu_count = cpu_count_;
+  settings_->self_test.ignores_clients = purpose == Purpose::kHostCheck;
   settings_->interface_index = interface.index;
   settings_->link_header_size = get_link_type(interface) == ARPHRD_ETHER ? kEthernetHeaderSize : 0;
 }

@@ -12,11 +12,16 @@
 
 namespace syntick::server {
 
+enum class Purpose : uint8_t {
+  kServing,
+  kHostCheck,  // the programs share no state with attached ones, and handle only the self-test's packets
+};
+
 class Programs {
  public:
   // Takes over the lease, the replay memory and the queue of the attached program, which runs on until
   // attach_steering(). Nothing after the constructor needs more than CAP_NET_ADMIN.
-  explicit Programs(const Interface& interface);
+  explicit Programs(const Interface& interface, Purpose purpose = Purpose::kServing);
 
   // Takes effect atomically. One thread at a time may call it.
   void set_services(const ServiceSettings& services);
@@ -27,6 +32,9 @@ class Programs {
   SharedState& get_state() const { return *state_; }
   // Gives any map or program by its name: get_map_descriptor(), map_value() and get_program_descriptor().
   const BpfObject& get_object() const { return object_; }
+  SelfTestSettings& get_self_test_settings() const { return settings_->self_test; }
+  CpuCounts& get_self_test_counts() const { return counts_.get()[cpu_count_]; }
+  int get_steering_program(uint32_t copy_index = 0) const;
   int get_injection_program() const { return object_.get_program_descriptor("syntick_inject"); }
   int get_upcall_queue() const { return object_.get_map_descriptor("upcalls"); }
   int get_route_map() const { return object_.get_map_descriptor("routes"); }
@@ -41,8 +49,6 @@ class Programs {
   }
 
  private:
-  int get_steering_program(uint32_t copy_index) const;
-
   Interface interface_;
   uint32_t cpu_count_;
   BpfObject object_;

@@ -3,16 +3,18 @@
 #pragma once
 
 #include "admission/token_bucket.hpp"
+#include "packet/ethernet.hpp"
 #include "packet/traffic.hpp"
 #include "server/bpf/route_abi.hpp"
 #include "server/bpf/stage.hpp"
 #include "server/bpf/state_abi.hpp"
+#include "server/self_test/flows.hpp"
 
 namespace syntick::server {
 
 // What the host's checks allow for a service.
 enum class Policy : uint8_t {
-  kStock,       // a cookie would bypass the host's rules, or take a packet that is not for this host
+  kStock,       // the service's packets may not be for a socket of this host
   kAcceptOnly,  // a cookie might not open a connection, so none is issued
   kIssueUnderFlood,
   kIssueAlways,
@@ -23,12 +25,15 @@ struct ServiceSettings {
   ServiceSet services;
   Endpoint public_endpoints[kMaxServices];  // of the first port: what clients connect to, and cookies cover
   Policy policies[kMaxServices];
+  MacAddress mac_addresses[kMaxServices];  // of the macvlan that has the service's address, or 0
 };
 
 struct Settings {
   uint32_t interface_index;
   uint32_t link_header_size;
   uint32_t jiffy_us;
+  uint32_t cpu_count;
+  SelfTestSettings self_test;
   uint32_t service_version;  // its lowest bit selects the current ServiceSettings
   ServiceSettings service_settings[2];
 };
@@ -44,14 +49,18 @@ enum class Steering : uint8_t {
   kSegmentQueued,
   kSegmentQueueFull,
   kNotCompletion,
+  kSynSubmitted,
+  kFirewallDropped,
+  kFirewallRejected,
   kOpenFailed,
 };
 inline constexpr uint32_t kSteeringCount = static_cast<uint32_t>(Steering::kOpenFailed) + 1;
 
 // The metric label of each Steering.
 inline constexpr const char* kSteeringNames[kSteeringCount] = {
-    "existing_socket", "no_listener",    "unprotected",        "linux_handshake", "syn_accept_queue_full",
-    "requeued",        "segment_queued", "segment_queue_full", "not_completion",  "open_failed"};
+    "existing_socket",  "no_listener",       "unprotected",        "linux_handshake", "syn_accept_queue_full",
+    "requeued",         "segment_queued",    "segment_queue_full", "not_completion",  "syn_submitted",
+    "firewall_dropped", "firewall_rejected", "open_failed"};
 
 struct ServiceCounts {
   uint64_t packets;
@@ -59,7 +68,7 @@ struct ServiceCounts {
   uint64_t accepted;  // and became connections
 };
 
-// One for each CPU, written only by it.
+// One for each CPU, written only by it, and then one for the self-test.
 struct alignas(64) CpuCounts {
   uint64_t steering[kSteeringCount];
   uint64_t outcomes[kOutcomeCount];

@@ -49,6 +49,7 @@ struct Scratch {
   int64_t now_ms;
   uint8_t service_index;
   bool is_fragment;
+  bool is_self_test;  // false outside the steering program
   Stage stage;
   SynOffer<uint32_t> offer;
   Handshake handshake;
@@ -68,12 +69,18 @@ struct Context {
   SharedState* state = find_value(state_v4, 0);
   Settings* configuration = find_value(settings, 0);
   Scratch* scratch = find_value(scratch_map, 0);
-  CpuCounts* cpu_counts = find_value(counts, call_helper<BPF_FUNC_get_smp_processor_id, uint32_t>());
+  CpuCounts* cpu_counts = find_value(counts, get_counts_index());
 
   SYNTICK_INLINE Context() = default;
 
   // Always true, but the verifier must see it checked.
   SYNTICK_INLINE explicit operator bool() const { return state && configuration && scratch && cpu_counts; }
+
+  SYNTICK_INLINE uint32_t get_counts_index() const {
+    if (scratch != nullptr && configuration != nullptr && scratch->is_self_test) [[unlikely]]
+      return configuration->cpu_count;
+    return call_helper<BPF_FUNC_get_smp_processor_id, uint32_t>();
+  }
 
   SYNTICK_INLINE const ServiceSettings& get_service_settings() const {
     return configuration->service_settings[configuration->service_version & 1];

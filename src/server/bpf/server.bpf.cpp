@@ -4,6 +4,7 @@
 
 #include "server/bpf/completions.hpp"
 #include "server/bpf/syns.hpp"
+#include "server/self_test/steering.hpp"
 
 namespace syntick::server {
 
@@ -15,13 +16,9 @@ SYNTICK_INLINE bool has_stage(const __sk_buff* packet) {
   return packet->tc_index - kStageBase < kMaxStageCount;
 }
 
-SYNTICK_INLINE bool is_for_this_interface(__sk_buff* packet) {
+SYNTICK_INLINE bool is_untagged_unicast_ip(const __sk_buff* packet) {
   constexpr uint32_t kVlanIdMask = 0x0fff;
-  // A bridge or bond also receives for its members' addresses, but a redirect compares only its own.
-  if (packet->pkt_type == PACKET_OTHERHOST && has_stage(packet)) [[unlikely]] {
-    call_helper<BPF_FUNC_skb_change_type>(packet, PACKET_HOST);
-  }
-  return packet->pkt_type == PACKET_HOST &&
+  return (packet->pkt_type == PACKET_HOST || packet->pkt_type == PACKET_OTHERHOST) &&
          (!packet->vlan_present || (packet->vlan_tci & kVlanIdMask) == 0) &&
          (packet->protocol == __builtin_bswap16(kEtherTypeIpv4) ||
           packet->protocol == __builtin_bswap16(kEtherTypeIpv6));
@@ -99,7 +96,8 @@ SYNTICK_INLINE int steer_by_socket(__sk_buff* packet, const Context& context) {
     context.count_packet(Steering::kNoListener);
     return kPass;
   }
-  const Policy policy = context.get_service_settings().policies[scratch.service_index];
+  const Policy policy = scratch.is_self_test ? Policy::kAcceptOnly
+                                             : context.get_service_settings().policies[scratch.service_index];
   const int verdict = segment.is_syn() ? steer_syn(packet, context, socket, policy)
                                        : steer_segment(packet, context, socket, policy);
   release_socket(socket);
@@ -121,42 +119,68 @@ SYNTICK_INLINE int run_stage(__sk_buff* packet, const Context& context) {
       if (!follows_recent_segment(scratch)) break;
       context.count_packet(Steering::kExistingSocket);
       return kPass;
+    case Stage::kResubmit:
+      if (scratch.is_self_test && !has_usable_listener(packet)) return kDrop;
+      break;
     case Stage::kRequeued:
     case Stage::kTupleFreed:
-    case Stage::kResubmit:
     case Stage::kProbe:
     case Stage::kReplace:
       break;
     case Stage::kConfirm:
     case Stage::kConfirmAndDeliver:
     case Stage::kConfirmLinuxCookie:
-      return check_opening(packet);
+      return scratch.is_self_test ? kDrop : check_opening(packet);
     case Stage::kDeliver:
       return kPass;
   }
   return steer_by_socket(packet, context);
 }
 
+// For a frame of the scratch's service with another destination than the interface's MAC address. Returns
+// whether it is for this host all the same, and then marks it so.
+SYNTICK_BPF_FUNCTION int claim_frame(__sk_buff* packet) {
+  const Context context;
+  if (!context) return false;
+  MacAddress destination{};
+  call_helper<BPF_FUNC_skb_load_bytes>(packet, 0, &destination, kMacAddressSize);
+  // A bridge or bond also receives for its members' addresses, but a redirect compares only its own.
+  return (has_stage(packet) ||
+          (destination != MacAddress{} &&
+           destination == context.get_service_settings().mac_addresses[context.scratch->service_index])) &&
+         call_helper<BPF_FUNC_skb_change_type>(packet, PACKET_HOST) == 0;
+}
+
 // Malformed packets and all other traffic go to Linux.
 SYNTICK_INLINE int steer_packet(__sk_buff* packet) {
   const Context context;
-  if (!context || !is_for_this_interface(packet)) return kPass;
+  if (!context || !is_untagged_unicast_ip(packet)) return kPass;
   if (!parse_headers(packet, context.configuration->link_header_size)) return kPass;
   Scratch& scratch = *context.scratch;
   const Flow& flow = scratch.segment.flow;
+  const bool is_self_test = is_self_test_flow(flow);
+  const SelfTestSettings& self_test = context.configuration->self_test;
+  if (is_self_test ? flow.source_port != self_test.source_port : self_test.ignores_clients) return kPass;
   const ServiceMatch match =
       context.get_service_settings().services.find_service(flow.destination, flow.destination_port);
   scratch.service_index = match.index;
   if (!match.is_service) {
-    if (match.has_address && scratch.segment.is_syn()) context.count_packet(TrafficKind::kOtherPort);
+    if (match.has_address && scratch.segment.is_syn() && packet->pkt_type == PACKET_HOST)
+      context.count_packet(TrafficKind::kOtherPort);
     return kPass;
   }
+  if (packet->pkt_type != PACKET_HOST && !claim_frame(packet)) return kPass;
   scratch.stage = Stage::kArrived;
   if (has_stage(packet)) {
     scratch.stage = static_cast<Stage>(packet->tc_index - kStageBase);
     packet->tc_index = 0;
   }
-  return run_stage(packet, context);
+  // Only the process may use its flow, which neither the policy nor the firewall's SYN rules apply to.
+  if (is_self_test && scratch.stage == Stage::kArrived) return kDrop;
+  scratch.is_self_test = is_self_test;
+  const int verdict = run_stage(packet, context);
+  scratch.is_self_test = false;
+  return verdict;
 }
 
 SYNTICK_BPF_SECTION("tc") int syntick_steer(__sk_buff* packet) { return steer_packet(packet); }

@@ -1,0 +1,30 @@
+// Identifies the connections that a process opens to its own host (self_test.hpp). Freestanding.
+#pragma once
+
+#include "packet/address.hpp"
+
+namespace syntick::server {
+
+// Each process of a network namespace uses one of these source ports.
+inline constexpr uint16_t kFirstSelfTestPort = 1024;
+inline constexpr uint16_t kSelfTestPortCount = 32;
+
+// 198.19.255.253 or 2001:db8:fffd::1, from the ranges for benchmarks and documentation.
+SYNTICK_INLINE Address get_self_test_address(bool is_ipv4) {
+  if (is_ipv4) return {{0, 0, Address::kIpv4Marker, __builtin_bswap32(0xc613'fffd)}};
+  return {{__builtin_bswap32(0x2001'0db8), __builtin_bswap32(0xfffd'0000), 0, __builtin_bswap32(1)}};
+}
+
+// True for the flows of every process, from the client to the server.
+SYNTICK_INLINE bool is_self_test_flow(const Flow& flow) {
+  return static_cast<uint16_t>(flow.source_port - kFirstSelfTestPort) < kSelfTestPortCount &&
+         flow.source == get_self_test_address(flow.is_ipv4());
+}
+
+struct SelfTestSettings {
+  Endpoint listener;  // where the application must listen for the current test's service
+  uint16_t source_port;
+  bool ignores_clients;  // for `check --host`: every other packet passes untouched
+};
+
+}  // namespace syntick::server
