@@ -126,6 +126,13 @@ SYNTICK_INLINE int run_stage(__sk_buff* packet, const Context& context) {
     case Stage::kTupleFreed:
     case Stage::kProbe:
     case Stage::kReplace:
+    case Stage::kRefuse:
+    case Stage::kWaiting:
+    case Stage::kSynSent:
+    case Stage::kProxiedSynSent:
+    case Stage::kTracked:
+    case Stage::kTrackedOnInterface:
+    case Stage::kPickedUp:
       break;
     case Stage::kConfirm:
     case Stage::kConfirmAndDeliver:

@@ -3,16 +3,28 @@
 // A tc program cannot wait for Linux to handle a packet. Instead it queues a copy behind that packet in the
 // CPU's backlog (backlog.hpp), and continues when the copy comes back with its next Stage.
 //
-//   kArrived ──(the flow has packets in the backlog)──► kRequeued
-//      │                                                   │
-//      ▼                                                   │
-//   admission ◄────────────────────────────────────────────┴──────────────────────┐
+//   kArrived ──(the flow has packets in the backlog)──► kRequeued ────────────────┐
+//      ▼                                                                          │
+//   admission (completions.hpp) ◄─────────────────────────────────────────────────┤
 //      ├─ the tuple has an old socket: an RST removes it ──► kTupleFreed ─────────┤
-//      ├─ undecided: the process holds it ─┬─► kResubmit, kProbe or kReplace ─────┘
-//      │                                   └─► kDeliver ──► Linux
-//      ├─ Linux's own cookie ──► kConfirmLinuxCookie
-//      ▼ accepted
-//   a bare ACK opens the connection ──► kConfirm or kConfirmAndDeliver
+//      ├─ undecided: the process holds it ─┬─► kResubmit, kProbe or kReplace ─────┤
+//      │                                   └─► kDeliver or kRefuse ──► reset      │
+//      ├─ Linux's own cookie ──► kConfirmLinuxCookie                              │
+//      ▼ accepted                                                                 │
+//   the firewall, if there is one (firewall.hpp)                                  │
+//      ├─ another packet has claimed the handshake ──► kWaiting ──────────────────┘
+//      ▼ netfilter gets the reconstructed SYN
+//   kSynSent ──(SYNPROXY answered)──► kProxiedSynSent
+//      │◄───────────────────────────────────┘
+//      ├─ dropped: the process holds the completion
+//      ├─ rejected ──► reset
+//      ▼ accepted: conntrack, if it has an entry, gets the SYN-ACK (tracking.hpp)
+//   kTracked ──(conntrack missed it)──► kTrackedOnInterface ──(again)──► kPickedUp
+//      │◄──────────────────────────────────────┴────────────────────────────┘
+//      ▼ a bare ACK opens the connection (opening.hpp)
+//   kConfirm or kConfirmAndDeliver
+//
+// The stages from kSynSent to kPickedUp repeat admission first, because the sockets may have changed.
 #pragma once
 
 #include "packet/bytes.hpp"
@@ -31,11 +43,20 @@ enum class Stage : uint8_t {
   kDeliver = 7,  // to Linux, which resets it unless it has a connection after all
   kProbe = 8,    // send a keepalive on the tuple's connection
   kReplace = 9,  // discard that connection
+  kRefuse = 10,  // reset the client of a completion that cannot be held any longer
+  kWaiting = 11,
+  kSynSent = 12,
+  kProxiedSynSent = 13,      // through the loopback device
+  kTracked = 14,             // the SYN-ACK went through the loopback device
+  kTrackedOnInterface = 15,  // it went through the service interface
+  kPickedUp = 16,            // conntrack got an ACK instead, as in the middle of a connection
 };
 
 // A packet's tc_index is kStageBase plus its Stage. Otherwise that field is 0, or a lower device's class.
 inline constexpr uint32_t kStageBase = 0xf900;
-inline constexpr uint32_t kMaxStageCount = 32;
+// Added to that, it sends the packet through the backlog twice, and so behind those that were queued next.
+inline constexpr uint32_t kSecondPassFlag = 32;
+inline constexpr uint32_t kMaxStageCount = 2 * kSecondPassFlag;
 
 // How a packet reaches the steering program.
 enum class StageSource : uint8_t { kWire, kBacklog, kProcess };
@@ -48,10 +69,16 @@ SYNTICK_INLINE StageSource get_stage_source(Stage stage) {
     case Stage::kDeliver:
     case Stage::kProbe:
     case Stage::kReplace:
+    case Stage::kRefuse:
       return StageSource::kProcess;
     default:
       return StageSource::kBacklog;
   }
+}
+
+// False if admission has seen the packet before, and must not count it again.
+SYNTICK_INLINE bool is_first_admission(Stage stage) {
+  return stage == Stage::kArrived || stage == Stage::kRequeued;
 }
 
 using Tag = Stage;
