@@ -26,6 +26,9 @@ front of the servers during a flood, and removed afterwards, without disturbing 
 *filter detach*, *server detach* *--interface* _name_
 	Return an interface to stock Linux.
 
+*reload* _pid_
+	Send SIGHUP to a node or to *watch*, and exit with 1 and the reason if it refuses its file. *systemctl reload* runs this.
+
 *check* [*--host*] _file_
 	Validate a configuration, inventory or keyring file. With *--host*, also say whether this host can protect each
 	service, and the fix. Attaches nothing.

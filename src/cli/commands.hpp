@@ -11,6 +11,7 @@ namespace syntick {
 CLI::App& add_filter_command(CLI::App& app);
 void add_filter_detach_command(CLI::App& filter);
 void add_server_command(CLI::App& app);
+void add_reload_command(CLI::App& app);
 void add_keys_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_insert_command(CLI::App& app);

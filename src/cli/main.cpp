@@ -24,6 +24,7 @@ std::vector<FileFormat> get_file_formats() {
 void add_commands(CLI::App& app) {
   add_filter_detach_command(add_filter_command(app));
   add_server_command(app);
+  add_reload_command(app);
   add_keys_command(app);
   add_status_command(app);
   add_insert_command(app);

@@ -13,6 +13,7 @@
 #include "base/json.hpp"
 #include "base/log.hpp"
 #include "base/system_call.hpp"
+#include "node/reload_request.hpp"
 #include "node/status_pages.hpp"
 #include "node/worker_pool.hpp"
 
@@ -46,7 +47,6 @@ struct Node::Runtime {
   WorkerPool workers;
   nlohmann::json listening_event = {{"event", "listening"}};
   std::string announced_state;
-  bool has_started = false;
   decltype(NodeConfig::reload_options) reload_options;
   ReloadHandler reload_handler = [](const ServiceSet&) {
     throw std::runtime_error("this daemon cannot reload its options; restart it");
@@ -72,6 +72,7 @@ struct Node::Runtime {
       if (now_ms >= next_check_ms) {
         next_check_ms = now_ms + kCheckIntervalMs;
         if (workers.check_progress()) sd_notify(0, "WATCHDOG=1");
+        pages.update_probe_log(keyring_watcher.get_snapshot());
         announce_readiness();
       } else if (announced_state.empty() && pages.find_readiness_problems().empty()) {
         announce_readiness();
@@ -90,6 +91,7 @@ struct Node::Runtime {
     if (information.ssi_signo != SIGHUP) return false;
     keyring_watcher.request_read();
     reload_configuration();
+    send_reload_result(information.ssi_int, reload_error);
     return true;
   }
 
@@ -113,12 +115,10 @@ struct Node::Runtime {
   void announce_readiness() {
     const std::vector<std::string> problems = pages.find_readiness_problems();
     const std::string state = format_readiness(problems);
-    // Any other problem may last, and must not keep `systemctl start` waiting.
-    const bool is_starting_now = keyring_watcher.is_ready() && !std::exchange(has_started, true);
-    if (std::exchange(announced_state, state) == state && !is_starting_now) return;
+    if (std::exchange(announced_state, state) == state) return;
     write_log(problems.empty() ? LogLevel::kInfo : LogLevel::kWarning, state);
-    sd_notifyf(0, "%sSTATUS=%s", is_starting_now ? "READY=1\n" : "",
-               state.substr(0, state.find('\n')).c_str());
+    // A problem, such as a missing keyring, may last, and must not keep `systemctl start` waiting.
+    sd_notifyf(0, "READY=1\nSTATUS=%s", state.substr(0, state.find('\n')).c_str());
   }
 };
 
@@ -157,6 +157,8 @@ void Node::add_status_section(std::string name, std::function<nlohmann::json()> 
 void Node::add_traffic_source(std::function<void(TrafficCounts&)> add_counts) {
   runtime_->pages.get_flood_monitor().add_source(std::move(add_counts));
 }
+
+void Node::set_probe_log(ProbeLog& log) { runtime_->pages.set_probe_log(log); }
 
 void Node::drop_capabilities(std::vector<int> retained) {
   // Root may have been given a keyring or a configuration that another user owns.

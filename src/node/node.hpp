@@ -20,6 +20,7 @@
 namespace syntick {
 
 class KeyringWatcher;
+struct ProbeLog;
 
 // Construct it before any other thread starts, register everything, then call run. Callbacks other than
 // workers run on the thread that calls run, and only during it, so they may refer to objects that are
@@ -42,6 +43,8 @@ class Node {
   void add_status_section(std::string name, std::function<nlohmann::json()> get_section);
   // `add_counts` adds the daemon's cumulative counts to `totals`, four times per second and for each scrape.
   void add_traffic_source(std::function<void(TrafficCounts& totals)> add_counts);
+  // Keeps the keys of `log` current, and reports its records in /status.
+  void set_probe_log(ProbeLog& log);
   // Irreversibly drops all but the `retained` CAP_ constants. Call before run, so that every thread inherits
   // it.
   static void drop_capabilities(std::vector<int> retained);

@@ -57,10 +57,10 @@ def test_node_is_not_ready_until_it_has_a_keyring(nodes, keyring_path, tmp_path,
     response = node.request_path("/ready")
     assert response.status == 503 and str(late_path) in response.body
     assert get_samples(node)["syntick_ready"] == 0
-    assert not any(b"READY=1" in message for message in messages)
+    assert b"READY=1" in messages[-1] and b"no keyring" in messages[-1]  # `systemctl start` returns
 
     shutil.copy(keyring_path, late_path)
-    wait_until(lambda: b"READY=1" in notify_socket.recv(4096))
+    wait_until(lambda: b"STATUS=ready" in notify_socket.recv(4096))
     assert node.is_ready()
     wait_until(lambda: notify_socket.recv(4096) == b"WATCHDOG=1")
 
