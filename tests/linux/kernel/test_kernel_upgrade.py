@@ -1,42 +1,24 @@
 """A fleet of the released version upgrades under load, one node at a time."""
 
-import fcntl
 import itertools
-import os
-import pathlib
 
 import pytest
 
-from harness.host import REPOSITORY_ROOT
 from harness.namespace import add_veth
 from support.kernel_host import INTERFACE, SERVICES, check_echo
 from support.linux_clients import ClientStream, get_tcp_info, make_mss_option, make_scale_option, run_clients
 from support.processes import run_command
+from support.release import get_released_syntick
 from support.routed_host import SERVICE_ADDRESSES, configure_subnet, get_subnet_addresses
 
 pytestmark = [pytest.mark.root, pytest.mark.slow]
 
-RELEASE_COMMIT = "ca2dd01"
-BUILD_TIMEOUT_S = 3600
 SECOND_SERVER_SUBNET = 5
 
 
 @pytest.fixture(scope="module")
 def released_syntick():
-    """Built once into build-release/, unless $SYNTICK_RELEASE_BIN_DIRECTORY names a build."""
-    if bin_directory := os.environ.get("SYNTICK_RELEASE_BIN_DIRECTORY"):
-        return pathlib.Path(bin_directory, "syntick")
-    directory = REPOSITORY_ROOT / "build-release"
-    directory.mkdir(exist_ok=True)
-    program = directory / "build/bin/syntick"
-    with open(directory / "lock", "w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        if not program.exists():
-            for command in (f"git -C .. archive -o {directory.name}/source.tar {RELEASE_COMMIT}",
-                            "tar -xf source.tar", "cmake -S . -B build -G Ninja -DBUILD_TESTING=OFF",
-                            "cmake --build build --target syntick"):
-                run_command(*command.split(), cwd=directory, timeout_s=BUILD_TIMEOUT_S)
-    return program
+    return get_released_syntick()
 
 
 @pytest.fixture
@@ -112,5 +94,7 @@ def test_released_filter_cookie_keeps_its_options(testbed, released_syntick):
                 client_info, server_info = get_tcp_info(client), get_tcp_info(connection)
             assert server_info.send_mss <= mss
             assert server_info.options == client_info.options
-            assert server_info.send_scale == client_info.receive_scale
+            # Without timestamps, a cookie may understate the scale.
+            understatement = client_info.receive_scale - server_info.send_scale
+            assert understatement == 0 or (understatement > 0 and not has_timestamps)
     assert testbed.node.get_counters()["connections_accepted"] > 200  # of 240
