@@ -22,7 +22,9 @@ int lock_byte(const FileDescriptor& file, int command, off_t offset) {
 }
 
 // Of fixed size, so that one write replaces it.
-std::string format_record(int64_t generation) { return fmt::format("{:020}\n", generation); }
+std::string format_record(int64_t generation, RotationKind kind) {
+  return fmt::format("{:020}{}", generation, static_cast<char>(kind));
+}
 
 // Resolves symbolic links, so that every name of the file has the same lock and a write keeps the link.
 std::filesystem::path resolve_keyring_path(const std::string& path) {
@@ -59,19 +61,23 @@ FileDescriptor MasterCopy::lock_publications() const {
   return file;
 }
 
-void MasterCopy::set_unconfirmed_generation(int64_t generation) {
-  const std::string record = format_record(generation);
+void MasterCopy::set_unconfirmed_generation(int64_t generation, RotationKind kind) {
+  const std::string record = format_record(generation, kind);
   check_system_call(pwrite(lock_file_.get(), record.data(), record.size(), 0), "cannot write {}", lock_path_);
   check_system_call(fsync(lock_file_.get()), "cannot sync {}", lock_path_);
 }
 
-bool MasterCopy::is_unconfirmed_generation(int64_t generation) const {
-  return read_file(lock_path_, kMaxKeyringSize) == format_record(generation);
+std::optional<RotationKind> MasterCopy::find_unconfirmed_rotation(int64_t generation) const {
+  const std::string record = read_file(lock_path_, kMaxKeyringSize);
+  for (const RotationKind kind : {RotationKind::kPlanned, RotationKind::kEmergency}) {
+    if (record == format_record(generation, kind)) return kind;
+  }
+  return std::nullopt;
 }
 
 void MasterCopy::clear_unconfirmed_generation(int64_t generation) {
   const FileDescriptor write_lock = lock_writes();
-  if (is_unconfirmed_generation(generation)) set_unconfirmed_generation(0);
+  if (find_unconfirmed_rotation(generation)) set_unconfirmed_generation(0, RotationKind::kPlanned);
 }
 
 FileDescriptor MasterCopy::open_lock_file() const {

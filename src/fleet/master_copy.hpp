@@ -8,6 +8,9 @@
 
 namespace syntick {
 
+// The value ends the record in the lock file.
+enum class RotationKind : char { kPlanned = '\n', kEmergency = '!' };
+
 class MasterCopy {
  public:
   explicit MasterCopy(const std::string& path);
@@ -34,8 +37,8 @@ class MasterCopy {
 
   // A rotation's last generation looks like that of a fleet at rest. This record tells a resumed run to
   // finish it instead of starting another rotation.
-  void set_unconfirmed_generation(int64_t generation);
-  bool is_unconfirmed_generation(int64_t generation) const;
+  void set_unconfirmed_generation(int64_t generation, RotationKind kind);
+  std::optional<RotationKind> find_unconfirmed_rotation(int64_t generation) const;
   void clear_unconfirmed_generation(int64_t generation);
 
  private:

@@ -123,4 +123,20 @@ int64_t compute_rotation_time_ms(const Keyring& master, std::span<const NodeRepo
                   max_activation_ms + max_offset_ms);
 }
 
+bool is_behind_master(const Keyring& master, const NodeReport& report) {
+  const KeyringReport& keyring = report.keyring;
+  // Without an error, it has not finished its first read.
+  if (!keyring.is_loaded()) return !keyring.read_error.empty();
+  return keyring.fleet_id == master.fleet_id && keyring.generation < master.generation;
+}
+
+bool is_master_in_use(const Keyring& master, std::span<const NodeReport> reports) {
+  if (std::ranges::none_of(reports, &KeyringReport::is_loaded, &NodeReport::keyring)) return true;
+  const auto is_ahead = [&](const NodeReport& report) {
+    return report.keyring.fleet_id == master.fleet_id && report.keyring.generation > master.generation;
+  };
+  return std::ranges::none_of(reports, is_ahead) &&
+         find_unconfirmed_nodes(master, reports).size() < reports.size();
+}
+
 }  // namespace syntick

@@ -7,7 +7,9 @@
 #include "base/clock.hpp"
 #include "base/errors.hpp"
 #include "base/log.hpp"
-#include "fleet/shell_command.hpp"
+#include "fleet/compatibility.hpp"
+#include "fleet/exclusion.hpp"
+#include "fleet/publication.hpp"
 #include "fleet/status_client.hpp"
 
 namespace syntick {
@@ -16,11 +18,7 @@ namespace {
 constexpr int64_t kMinPollIntervalMs = 100;
 constexpr int64_t kMaxPollIntervalMs = 1000;
 constexpr int64_t kPublishRetryIntervalMs = 5000;
-constexpr int64_t kTrafficSampleMs = 500;
 constexpr long kUrgentStatusTimeoutMs = 300;  // for the commands that wait for no node
-
-// Thrown to end a publish command whose keyring is no longer the master copy.
-struct PublicationSuperseded : std::exception {};
 
 // From now until the retired key has expired on every node, by this machine's clock.
 int64_t get_remaining_window_ms(const Keyring& keyring) {
@@ -53,7 +51,7 @@ void Rotator::run_step(RotationStep step) {
 void Rotator::run_rotation() {
   begin_planned_change();
   if (keyring_.get_phase() != RotationPhase::kStable ||
-      master_.is_unconfirmed_generation(keyring_.generation)) {
+      master_.find_unconfirmed_rotation(keyring_.generation)) {
     resume_rotation();
   } else {
     take_next_step();
@@ -70,13 +68,14 @@ void Rotator::run_emergency_rotation() {
                                                         : kStatusTimeoutMs);
   master_.try_lock_rotation();  // if a planned rotation holds it, that one stops when it sees the new keyring
   keyring_ = master_.update_keyring([&](const Keyring& keyring) {
-    if (has_nodes()) master_.set_unconfirmed_generation(keyring.generation + 1);
+    if (has_nodes()) master_.set_unconfirmed_generation(keyring.generation + 1, RotationKind::kEmergency);
     return replace_all_keys(keyring, key);
   });
   observer_.report_keyring("emergency", keyring_);
-  guard_filters(true);
+  guard_filters();
   publish_keyring();
   confirm_keyring();
+  check_excluded_nodes();  // last, so that it cannot delay the new key
 }
 
 void Rotator::run_publication() {
@@ -84,8 +83,8 @@ void Rotator::run_publication() {
   observer_.report_keyring("publish", run_publish_command());
 }
 
-void Rotator::guard_filters(bool is_emergency) {
-  filter_guard_.emplace(options_.inventory, keyring_, is_emergency,
+void Rotator::guard_filters() {
+  filter_guard_.emplace(options_.inventory, keyring_,
                         [this](const NodeProblem& filter) { observer_.report_ejection(filter); });
 }
 
@@ -99,20 +98,13 @@ void Rotator::begin_planned_change() {
   check_excluded_nodes();
 }
 
-// An excluded node that still receives traffic would issue or refuse cookies with the wrong keys.
-void Rotator::check_excluded_nodes() const {
-  const std::vector<InventoryNode>& nodes = options_.inventory.excluded_nodes;
-  const std::vector<NodeStatus> earlier = fetch_statuses(nodes);
-  if (std::ranges::none_of(earlier, &NodeStatus::has_reply)) return;
-  sleep_ms(kTrafficSampleMs);
-  const std::vector<NodeStatus> later = fetch_statuses(nodes);
-  for (size_t index = 0; index < nodes.size(); ++index) {
-    const auto rates = compute_rates(earlier[index], later[index]);
-    if (!rates || rates->service_packets == 0) continue;
-    throw std::runtime_error(
-        fmt::format("cannot exclude {}: it receives {:.0f} packets/s; withdraw its route first",
-                    nodes[index].name, rates->service_packets));
+void Rotator::check_excluded_nodes() {
+  if (options_.inventory.excluded_nodes.empty()) return;
+  const std::vector<NodeProblem> problems = find_exclusion_problems(options_.inventory);
+  if (!problems.empty()) {
+    throw std::runtime_error(fmt::format("cannot exclude {}: {}", problems[0].name, problems[0].reason));
   }
+  exclusion_monotonic_ms_ = get_monotonic_ms();
 }
 
 void Rotator::check_publication(const Keyring& keyring, long timeout_ms, bool may_change_fleet) const {
@@ -135,8 +127,7 @@ void Rotator::resume_rotation() {
   }
   check_publication(keyring_, kUrgentStatusTimeoutMs);
   observer_.report_keyring("resume", keyring_);
-  // It may be an interrupted emergency rotation.
-  if (keyring_.get_phase() == RotationPhase::kStable) guard_filters(false);
+  if (master_.find_unconfirmed_rotation(keyring_.generation) == RotationKind::kEmergency) guard_filters();
   publish_keyring();
 }
 
@@ -149,19 +140,27 @@ void Rotator::take_next_step() {
     throw std::runtime_error(fmt::format("cannot purge: the previous key may be valid for {} s more",
                                          (remaining_ms + 999) / 1000));
   }
-  Keyring next = apply_next_step(keyring_, make_step_inputs(reports));
+  Keyring next = apply_next_step(keyring_, make_step_inputs(std::move(reports)));
   if (step == RotationStep::kStage) check_publication(next, kStatusTimeoutMs);
   keyring_ = master_.update_keyring([&](const Keyring& keyring) {
     master_.check_unchanged(keyring_);
     if (step == RotationStep::kPurge && has_nodes())
-      master_.set_unconfirmed_generation(keyring.generation + 1);
+      master_.set_unconfirmed_generation(keyring.generation + 1, RotationKind::kPlanned);
     return next;
   });
   observer_.report_keyring(get_name(step), keyring_);
   publish_keyring();
 }
 
-StepInputs Rotator::make_step_inputs(std::span<const NodeReport> reports) const {
+StepInputs Rotator::make_step_inputs(std::vector<NodeReport> reports) const {
+  // An excluded node may have issued old cookies until it was found to be out of the path.
+  if (exclusion_monotonic_ms_) {
+    for (NodeReport& report : reports) {
+      const int64_t report_age_ms = get_unix_time_ms() - report.request_time_ms;
+      report.keyring.activation_age_ms = std::min(
+          report.keyring.activation_age_ms, get_monotonic_ms() - *exclusion_monotonic_ms_ - report_age_ms);
+    }
+  }
   const int64_t local_time_ms = get_unix_time_ms() + keyring_.get_max_clock_skew_ms();
   return {.new_key = generate_key(keyring_),
           .rotation_time_ms = reports.empty() ? options_.rotation_time_ms.value_or(local_time_ms)
@@ -173,31 +172,13 @@ BaseKey Rotator::generate_key(const Keyring& keyring) const {
           .parameters = options_.change_parameters(keyring.get_active_key().parameters)};
 }
 
-// Starts over as soon as another command changes the master copy, so that an older copy is never delivered
-// after a newer one.
 Keyring Rotator::run_publish_command() {
-  const std::string node_names = fmt::to_string(fmt::join(get_node_names(options_.inventory.nodes), " "));
-  Keyring published;
-  while (published != master_.read_keyring()) {
-    const FileDescriptor publication_lock = master_.lock_publications();
-    published = master_.read_keyring();
-    const auto check_progress = [&] {
-      if (master_.read_keyring() != published) throw PublicationSuperseded();
-      if (filter_guard_) filter_guard_->check_filters();
-    };
-    try {
-      run_shell_command({.description = "the publish command",
-                         .text = options_.inventory.publish_command,
-                         .variables = {{"SYNTICK_KEYRING", master_.get_path()},
-                                       {"SYNTICK_GENERATION", std::to_string(published.generation)},
-                                       {"SYNTICK_NODES", node_names}},
-                         .waits_for_background_jobs = true,
-                         .on_wait = check_progress});
-    } catch (const PublicationSuperseded&) {
-      filter_guard_.reset();  // its keyring is out of date
-    }
-  }
-  return published;
+  const auto check_filters = [this](const Keyring& published) {
+    if (filter_guard_ && published == keyring_) filter_guard_->check_filters();
+  };
+  return publish_master_copy(master_, {.command = options_.inventory.publish_command,
+                                       .nodes = options_.inventory.nodes,
+                                       .on_wait = check_filters});
 }
 
 // With nodes, their reports decide whether the keyring arrived, and a failed command is only retried.
@@ -235,7 +216,8 @@ std::vector<NodeReport> Rotator::wait_for_nodes(FindProblems& find_problems, int
       observer_.report_timeout(keyring_, problems);
       throw std::runtime_error(
           fmt::format("timed out at generation {} waiting for {} of {} nodes; repair them, or withdraw their "
-                      "routes and pass --exclude, then run the command again",
+                      "routes and pass --exclude, then run the command again. Until then they use their "
+                      "present keys, even without a process",
                       keyring_.generation, problems.size(), reports.size()));
     }
     observer_.report_waiting(keyring_, problems);

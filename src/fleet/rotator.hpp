@@ -48,13 +48,13 @@ class Rotator {
   using FindProblems = std::vector<NodeProblem>(const Keyring&, std::span<const NodeReport>);
 
   bool has_nodes() const { return !options_.inventory.nodes.empty(); }
-  void guard_filters(bool is_emergency);
+  void guard_filters();
   void begin_planned_change();
-  void check_excluded_nodes() const;
+  void check_excluded_nodes();
   void check_publication(const Keyring& keyring, long timeout_ms, bool may_change_fleet = false) const;
   void resume_rotation();
   void take_next_step();
-  StepInputs make_step_inputs(std::span<const NodeReport> reports) const;
+  StepInputs make_step_inputs(std::vector<NodeReport> reports) const;
   BaseKey generate_key(const Keyring& keyring) const;
   Keyring run_publish_command();
   void publish_keyring();
@@ -67,6 +67,7 @@ class Rotator {
   Keyring keyring_;
   std::optional<StaleFilterGuard> filter_guard_;      // in an emergency rotation
   std::optional<int64_t> next_publish_monotonic_ms_;  // set while the publish command is due
+  std::optional<int64_t> exclusion_monotonic_ms_;     // when the excluded nodes were checked
 };
 
 }  // namespace syntick

@@ -6,11 +6,14 @@
 
 #include "base/clock.hpp"
 #include "base/log.hpp"
-#include "fleet/watch.hpp"
+#include "fleet/publication.hpp"
+#include "fleet/status_client.hpp"
 
 namespace syntick {
 namespace {
 
+constexpr int64_t kGuardPollIntervalMs = 250;
+constexpr long kGuardStatusTimeoutMs = 500;
 constexpr int64_t kEjectionRetryIntervalMs = 2000;
 
 // An excluded filter gets no keyring, so it is the likeliest to be stale.
@@ -22,32 +25,39 @@ std::vector<InventoryNode> list_guarded_nodes(const Inventory& inventory) {
 
 }  // namespace
 
-StaleFilterGuard::StaleFilterGuard(const Inventory& inventory, Keyring master, bool ejects_silent_filters,
+StaleFilterGuard::StaleFilterGuard(const Inventory& inventory, Keyring master,
                                    std::function<void(const NodeProblem&)> report_ejection)
     : routes_(inventory, true),
       master_(std::move(master)),
-      ejects_silent_filters_(ejects_silent_filters),
       report_ejection_(std::move(report_ejection)),
-      poller_(list_guarded_nodes(inventory)) {}
+      nodes_(list_guarded_nodes(inventory)) {}
 
 void StaleFilterGuard::check_filters(bool is_final) {
   if (!is_final && get_monotonic_ms() < next_poll_ms_) return;
-  const FleetView& view = poller_.poll_nodes(master_, 0, is_final ? kStatusTimeoutMs : kWatchStatusTimeoutMs);
-  next_poll_ms_ = get_monotonic_ms() + kWatchPollIntervalMs;
+  const std::vector<NodeStatus> statuses = fetch_statuses(
+      nodes_, derive_status_keys(master_), is_final ? kStatusTimeoutMs : kGuardStatusTimeoutMs);
+  const int64_t now_ms = get_monotonic_ms();
+  next_poll_ms_ = now_ms + kGuardPollIntervalMs;
+  const auto is_confirmed_server = [](const NodeStatus& status) {
+    return !status.node.is_filter && status.report.is_authenticated();
+  };
+  if (!server_confirmation_ms_ && std::ranges::any_of(statuses, is_confirmed_server))
+    server_confirmation_ms_ = now_ms;
+  const bool is_overdue =
+      server_confirmation_ms_ && (is_final || now_ms - *server_confirmation_ms_ >= kSourceRereadTimeMs);
   std::vector<InventoryNode> filters;
   std::vector<NodeProblem> problems;
-  for (const NodeStatus& status : view.statuses) {
-    const std::optional<std::string> problem = find_authentication_problem(master_, status.report);
-    if (!status.node.is_filter && !problem && !server_confirmation_ms_)
-      server_confirmation_ms_ = view.monotonic_ms;
-    if (!problem) handled_names_.insert(status.node.name);
+  for (const NodeStatus& status : statuses) {
     if (!status.node.is_filter || handled_names_.contains(status.node.name)) continue;
-    if (!status.has_reply() && !ejects_silent_filters_) continue;
-    filters.push_back(status.node);
-    problems.push_back({status.node.name, *problem});
+    const std::optional<std::string> problem = find_authentication_problem(master_, status.report);
+    if (!problem) {
+      handled_names_.insert(status.node.name);
+    } else if (is_overdue || status.is_connection_refused) {  // without a process, it cannot get the key
+      filters.push_back(status.node);
+      problems.push_back({status.node.name, *problem});
+    }
   }
-  if (filters.empty() || !server_confirmation_ms_) return;
-  if (!is_final && view.monotonic_ms - *server_confirmation_ms_ < kKeyringPropagationMs) return;
+  if (filters.empty()) return;
   try {
     eject_filters(filters, problems);
     for (const InventoryNode& filter : filters) handled_names_.insert(filter.name);

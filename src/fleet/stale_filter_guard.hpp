@@ -1,10 +1,10 @@
 // During an emergency rotation, takes out of the path each filter that still lacks the new key after the
-// servers have it: the servers would refuse all of its cookies.
+// servers have it: the servers would refuse all of its cookies. A silent filter may issue them too.
 #pragma once
 
 #include <set>
 
-#include "fleet/poller.hpp"
+#include "fleet/node_report.hpp"
 #include "fleet/routes.hpp"
 
 namespace syntick {
@@ -12,7 +12,7 @@ namespace syntick {
 class StaleFilterGuard {
  public:
   // `report_ejection` is called for each filter that has left the path.
-  StaleFilterGuard(const Inventory& inventory, Keyring master, bool ejects_silent_filters,
+  StaleFilterGuard(const Inventory& inventory, Keyring master,
                    std::function<void(const NodeProblem&)> report_ejection);
 
   // Call often; it limits its own polls. At the rotation's end, `is_final` makes it wait for no server.
@@ -23,9 +23,8 @@ class StaleFilterGuard {
 
   Routes routes_;
   Keyring master_;
-  bool ejects_silent_filters_;
   std::function<void(const NodeProblem&)> report_ejection_;
-  FleetPoller poller_;
+  std::vector<InventoryNode> nodes_;
   int64_t next_poll_ms_ = 0;
   std::optional<int64_t> server_confirmation_ms_;  // of the first server
   std::set<std::string> handled_names_;            // confirmed or ejected

@@ -89,13 +89,6 @@ std::vector<KeySelection> KeyringState::list_future_keys(int64_t unix_time_ms, i
   if (!keyring_) return selections;
   KeySchedule schedule = schedule_;
   const std::span windows(schedule.windows, schedule.window_count);
-  for (SlotWindow& window : windows) {
-    // The expiry that is set later, when the key is retired, cannot be sooner than this.
-    if (keyring_->keys[window.base_key_index].role == KeyRole::kPrevious &&
-        window.expiry_unix_time_ms == kNoExpiry) {
-      window.expiry_unix_time_ms = unix_time_ms + window.parameters.get_validity_ms();
-    }
-  }
   const int64_t end_ms = unix_time_ms + duration_ms;
   for (int64_t time_ms = unix_time_ms; time_ms < end_ms; time_ms = selections.back().end_unix_time_ms) {
     KeySelection selection = select_live_keys(schedule, time_ms);

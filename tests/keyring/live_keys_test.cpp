@@ -224,11 +224,11 @@ const LiveKeys& find_leased_keys(const std::vector<KeySelection>& lease, int64_t
   return std::ranges::upper_bound(lease, unix_time_ms, {}, &KeySelection::end_unix_time_ms)->keys;
 }
 
-TEST(FutureKeysTest, EqualThoseOfARunningNodeUnlessAPreviousKeyHasNoExpiryYet) {
+TEST(FutureKeysTest, EqualThoseOfARunningNode) {
   constexpr int64_t kStartMs = kSlotStartMs + 1234;
   constexpr int64_t kDurationMs = 960'000;
   for (const FleetParameters& parameters : {FleetParameters{}, {.validity_s = 3, .max_clock_skew_s = 1}}) {
-    for (const int step_count : {0, 1, 3}) {
+    for (const int step_count : {0, 1, 2, 3}) {
       KeyringState state = make_state(make_keyring(step_count, kSlotStartMs, parameters), kStartMs);
       const std::vector<KeySelection> lease = state.list_future_keys(kStartMs, kDurationMs);
       ASSERT_EQ(lease.back().end_unix_time_ms, kStartMs + kDurationMs);
@@ -237,13 +237,6 @@ TEST(FutureKeysTest, EqualThoseOfARunningNodeUnlessAPreviousKeyHasNoExpiryYet) {
       }
     }
   }
-}
-
-TEST(FutureKeysTest, HoldAPreviousKeyForOneValidityWindow) {
-  const std::vector<KeySelection> lease = make_state(make_keyring(2)).list_future_keys(kSlotStartMs, 960'000);
-  EXPECT_TRUE(is_valid(find_leased_keys(lease, kExpiryMs - 1), issue_old_cookie(kSlotStartMs)));
-  EXPECT_FALSE(is_valid(find_leased_keys(lease, kExpiryMs), issue_old_cookie(kExpiryMs)));
-  EXPECT_EQ(find_leased_keys(lease, kExpiryMs).count, kMaxLiveSlots);
 }
 
 }  // namespace

@@ -57,6 +57,24 @@ TEST(Rotation, EachStepWaitsForTheLastNode) {
   }
 }
 
+TEST(Rotation, OnlyAMasterCopyThatTheFleetUsesIsPublishedUnattended) {
+  Fleet fleet(make_keyring(), {0, 0});
+  const auto is_in_use = [&](const Keyring& master) {
+    return is_master_in_use(master, fleet.get_reports(master));
+  };
+  const Keyring staged = make_keyring(1);
+  EXPECT_FALSE(is_in_use(staged));
+  EXPECT_FALSE(is_in_use(generate_keyring()));
+  fleet.deliver_keyring(0, staged, kSlotStartMs);
+  EXPECT_TRUE(is_in_use(staged));
+  EXPECT_FALSE(is_in_use(make_keyring()));
+  EXPECT_FALSE(is_behind_master(staged, fleet.get_reports(staged)[0]));
+  EXPECT_TRUE(is_behind_master(staged, fleet.get_reports(staged)[1]));
+  fleet.restart_node(0);
+  fleet.restart_node(1);
+  EXPECT_TRUE(is_in_use(staged));
+}
+
 TEST(Rotation, RotationTimeIsTheEarliestReadingAtTheLastActivationPlusTheSkew) {
   Fleet fleet(make_keyring(1), {-2000, 0, 3000});
   const Keyring master = make_keyring(2);

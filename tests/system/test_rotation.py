@@ -147,6 +147,27 @@ def test_unreachable_node_blocks_the_rotation_until_it_is_excluded(fleet):
     assert fleet.is_cookie_accepted(fleet.nodes["filter1"], fleet.nodes["server1"])
 
 
+def test_window_starts_after_the_last_cookie_of_an_excluded_filter(fleet):
+    fleet.run_keys("stage")
+    fleet.run_keys("activate", "--exclude", "filter1", "--publish-command",
+                   f"cd {fleet.source_directory}; tee server1.toml < $SYNTICK_KEYRING > server2.toml")
+    time.sleep(2)
+    assert fleet.is_cookie_accepted(fleet.nodes["filter1"], fleet.nodes["server1"])
+    last_cookie_s = time.time()
+    fleet.run_keys("retire", "--exclude", "filter1")
+    key = fleet.read_master()["key"][0]
+    assert key["expiry_unix_time_ms"] / 1000 >= last_cookie_s + key["validity_s"]
+
+
+def test_resumed_emergency_rotation_takes_a_silent_filter_out_of_the_path(fleet, tmp_path):
+    fleet.run_keys("rotate", "--emergency", "--publish-command", "true", "--timeout", 0, expected_code=1)
+    fleet.nodes["filter1"].process.send_signal(signal.SIGSTOP)
+    fleet.commands = {"remove_command": f"echo $SYNTICK_FILTERS > {tmp_path}/removed"}
+    fleet.write_inventory()
+    events = fleet.run_keys("rotate", "--timeout", 3, expected_code=1)
+    assert list(get_blockers(events)) == ["filter1"] and (tmp_path / "removed").read_text() == "filter1\n"
+
+
 def test_failed_publish_command_is_retried(fleet, tmp_path):
     marker = tmp_path / "failed"
     command = f"if [ -e {marker} ]; then {fleet.publish_command}; else touch {marker}; exit 3; fi"

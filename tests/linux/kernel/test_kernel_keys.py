@@ -40,7 +40,8 @@ def read_key_tables(keyring_path):
 
 def read_key(keyring_path, role="active"):
     table = read_key_tables(keyring_path)[role]
-    parameters = {field.name: table[field.name] for field in dataclasses.fields(reference.Key)}
+    parameters = {field.name: table.get(field.name, field.default)
+                  for field in dataclasses.fields(reference.Key)}
     return reference.Key(**parameters | {"secret": bytes.fromhex(table["secret"])})
 
 
@@ -205,11 +206,13 @@ def test_old_key_ends_with_its_window_when_the_process_is_killed_during_a_rotati
 
     expiry_ms = read_key_tables(keyring_path)["previous"]["expiry_unix_time_ms"]
     time.sleep(max(expiry_ms - get_unix_time_ms(-0.1), 0) / 1000)
-    # A process that died before the activation last knew the old key as the active one.
-    assert last_step == "stage" or not is_old_key_accepted()
+    # A process that died before `retire` leaves the old key to its lease: the rotation may have stopped too.
+    # With an inventory, such a server blocks these steps.
+    has_no_expiry = last_step in ("stage", "activate")
+    assert is_old_key_accepted() == has_no_expiry
     time.sleep(old_key.max_clock_skew_s)  # which `purge` allows for
     run_step("purge")
-    assert last_step == "stage" or not is_old_key_accepted()
+    assert is_old_key_accepted() == has_no_expiry
     host.start_server(keyring=keyring_path)
     assert not is_old_key_accepted()
 

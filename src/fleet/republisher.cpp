@@ -1,0 +1,60 @@
+#include "fleet/republisher.hpp"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+
+#include "base/clock.hpp"
+#include "base/log.hpp"
+#include "fleet/publication.hpp"
+#include "fleet/rotation.hpp"
+
+namespace syntick {
+namespace {
+
+constexpr int64_t kMinDeliveryIntervalMs = 2000;
+constexpr int64_t kMaxDeliveryIntervalMs = 60'000;
+
+}  // namespace
+
+void KeyringRepublisher::update_nodes(const Keyring& master, std::span<const NodeStatus> statuses) {
+  if (command_.empty() || is_publishing_) return;
+  const int64_t now_ms = get_monotonic_ms();
+  std::vector<InventoryNode> due_nodes;
+  for (const NodeStatus& status : statuses) {
+    if (!is_behind_master(master, status.report)) {
+      deliveries_.erase(status.node.name);
+      continue;
+    }
+    // In a rotation, each node is behind until it rereads its source.
+    const int64_t delay_ms = status.report.keyring.is_loaded() ? kSourceRereadTimeMs : 0;
+    const auto entry = deliveries_.try_emplace(status.node.name, Delivery{now_ms, now_ms + delay_ms}).first;
+    if (now_ms >= entry->second.next_attempt_ms) due_nodes.push_back(status.node);
+  }
+  if (due_nodes.empty() || !is_master_in_use(master, get_reports(statuses))) return;
+  for (const InventoryNode& node : due_nodes) {
+    Delivery& delivery = deliveries_.at(node.name);
+    delivery.next_attempt_ms =
+        now_ms + std::clamp((now_ms - delivery.start_ms) / 4, kMinDeliveryIntervalMs, kMaxDeliveryIntervalMs);
+  }
+  log_info("publishing keyring generation {} to {}", master.generation,
+           fmt::join(get_node_names(due_nodes), ", "));
+  is_publishing_ = true;
+  thread_ = std::jthread(std::bind_front(&KeyringRepublisher::publish_keyring, this), std::move(due_nodes));
+}
+
+void KeyringRepublisher::publish_keyring(const std::stop_token& stop_token,
+                                         const std::vector<InventoryNode>& nodes) {
+  const auto check_stop = [&](const Keyring&) {
+    if (stop_token.stop_requested()) throw std::runtime_error("interrupted by a stop or a reload");
+  };
+  try {
+    publish_master_copy(MasterCopy(keyring_path_),
+                        {.command = command_, .nodes = nodes, .is_unattended = true, .on_wait = check_stop});
+  } catch (const std::exception& error) {
+    log_warning("cannot publish the keyring to {}: {}", fmt::join(get_node_names(nodes), ", "), error.what());
+  }
+  is_publishing_ = false;
+}
+
+}  // namespace syntick

@@ -1,0 +1,36 @@
+// For `syntick watch`: delivers the keyring to the nodes that lack it, such as those that have rebooted.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <thread>
+
+#include "fleet/node_status.hpp"
+
+namespace syntick {
+
+class KeyringRepublisher {
+ public:
+  // Does nothing if `inventory` has no publish_command.
+  KeyringRepublisher(std::string keyring_path, const Inventory& inventory)
+      : keyring_path_(std::move(keyring_path)), command_(inventory.publish_command) {}
+
+  // Call after each poll. The command runs on another thread, which logs its failure.
+  void update_nodes(const Keyring& master, std::span<const NodeStatus> statuses);
+
+ private:
+  struct Delivery {
+    int64_t start_ms;  // when the node was first seen without the keyring
+    int64_t next_attempt_ms;
+  };
+
+  void publish_keyring(const std::stop_token& stop_token, const std::vector<InventoryNode>& nodes);
+
+  const std::string keyring_path_;
+  const std::string command_;
+  std::map<std::string, Delivery> deliveries_;  // by node name
+  std::atomic<bool> is_publishing_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace syntick
