@@ -3,6 +3,8 @@
 import collections
 import contextlib
 import json
+import random
+import runpy
 import signal
 import socket
 import struct
@@ -18,15 +20,18 @@ from harness.launcher import Launcher
 from harness.namespace import Namespace, add_veth
 from harness.waiting import TIMEOUT_S, wait_until
 from linux.fleet import SERVICE_ROUTE, Fleet, Server
-from linux.network import NODE_INTERFACE, SERVICE_ADDRESSES, SERVICE_PORT, WORKSTATION_ADDRESSES, Network
+from linux.network import (NODE_INTERFACE, SERVICE_ADDRESSES, SERVICE_PORT, SERVICES, WORKSTATION_ADDRESSES,
+                           Network)
 from linux.router import EXAMPLE_DIRECTORY, SYNC_SERVER_GROUPS, Router
 from linux.sessions import Sessions, create_client_socket
+from support.daemons import write_config
 
 pytestmark = [pytest.mark.root, pytest.mark.slow]
 
 BUCKET_COUNT = 4096
 # Beyond the 15 s of service-route and the 20 s that sync-server-groups waits after its start.
 WITHDRAWAL_TIME_S = 22
+SETTLE_TIME_S = 6  # of a new group
 
 
 @pytest.fixture
@@ -87,6 +92,11 @@ def flap_carrier(network, router):
     network.router.run_ip(*(f"link set {port} up" for port in ports))
 
 
+def write_services(server):
+    write_config(config_path := server.directory / "server.toml", service=SERVICES)
+    return config_path
+
+
 class EchoServer(Server):
     """A server without syntick. Its application answers each byte with its name, on a dual-stack socket."""
 
@@ -124,7 +134,8 @@ class EchoFleet(contextlib.ExitStack):
         for server in self.servers:
             server.start_application()
             self.callback(server.close_listener)
-            server.start_route_watcher()
+            server.start_process("route", SERVICE_ROUTE, "watch", "127.0.0.1", DEFAULT_ADMIN_PORT,
+                                 "--config", write_services(server), "--keyring-timeout", 0)
         self.router.wait_for_group_size(len(self.servers))
 
     def open_sessions(self, attempt_count):
@@ -183,7 +194,7 @@ def test_no_fault_of_syntick_or_bird_moves_a_session(network, launcher, fleet):
 
     launcher.kill_process(servers[0].daemon)
     launcher.kill_process(servers[0].route_watcher)
-    # The released invocation, which now cannot learn the services.
+    # Without its daemon and its configuration file, this cannot learn the services.
     servers[0].start_process("route", SERVICE_ROUTE, "watch", "127.0.0.1", DEFAULT_ADMIN_PORT)
     servers[1].daemon.send_signal(signal.SIGSTOP)
     servers[1].host.namespace.set_sysctl("net.ipv4.tcp_rfc1337", 1)
@@ -372,7 +383,6 @@ def test_the_router_alone_removes_a_filter_and_remembers_why(launcher, fleet):
 
     check_command("status", "absent")
     check_command("restore", "absent", expected_status=1)
-    # As the released inventory does.
     for action in ("withdraw", "announce", "announce", "withdraw", "withdraw", "announce"):
         fleet.filter.host.namespace.run_command(SERVICE_ROUTE, action)
         router.wait_for_filter_route(is_expected=action == "announce")
@@ -416,3 +426,93 @@ def test_the_example_inventory_leaves_no_insertion_pending_and_needs_one_host_to
         run_in_namespace(router.namespace, *fleet.get_syntick_command("remove"))
         router.wait_for_filter_route(is_expected=False)
         fleet.ssh_path.write_text(script)
+
+
+def test_configure_router_can_be_repeated(network):
+    def read_configuration():
+        network.router.run_command(EXAMPLE_DIRECTORY / "configure-router")
+        return network.router.run_command(
+            "sh", "-ec", "nft list ruleset; for family in -4 -6; do ip $family rule; "
+                         "ip $family route show table 102; done")
+
+    configuration = read_configuration()
+    assert configuration.count("iif filters lookup main") == 2 and read_configuration() == configuration
+
+
+@pytest.mark.parametrize("uses_nexthop_objects", [False, True], ids=["multipath", "nexthop_group"])
+def test_a_live_route_stays_until_its_servers_announce(network, launcher, directory, uses_nexthop_objects):
+    for index, address in enumerate(SERVICE_ADDRESSES):
+        gateways = dict(enumerate((host.addresses[index] for host in network.servers), start=10 * index + 1))
+        target = " ".join(f"nexthop via {gateway}" for gateway in gateways.values())
+        if uses_nexthop_objects:
+            network.router.run_ip(
+                *(f"nexthop add id {key} via {gateway} dev servers" for key, gateway in gateways.items()),
+                f"nexthop add id {100 + index} group {'/'.join(map(str, gateways))}")
+            target = f"nhid {100 + index}"
+        network.router.run_ip(f"route add {address} metric 32 {target}")
+    router = Router(network.router, launcher, directory)
+    router.start_daemons()
+    servers = [Server(f"server{index + 1}", "server", host, launcher, directory)
+               for index, host in enumerate(network.servers)]
+    for server in servers:
+        server.host.namespace.run_command(EXAMPLE_DIRECTORY / "configure-server")
+    servers[0].host.namespace.run_command(SERVICE_ROUTE, "announce")
+    wait_until(lambda: "until 198.18.1.2, 198.18.1.3, 198.18.1.4" in read_log(launcher, "router-groups"))
+    time.sleep(SETTLE_TIME_S + 1)
+    assert "routed to group" not in read_log(launcher, "router-groups")
+
+    for server in servers[1:]:
+        server.host.namespace.run_command(SERVICE_ROUTE, "announce")
+    wait_until(lambda: read_log(launcher, "router-groups").count("routed to group") == 2)
+    assert list(collections.Counter(get_bucket_gateways(router)).values()) == [BUCKET_COUNT // 4] * 8
+    for address in SERVICE_ADDRESSES:
+        assert " nhid 10000" in network.router.run_command("ip", "route", "get", "fibmatch", address)
+
+
+def test_a_server_without_a_keyring_is_announced_after_the_timeout(network, launcher, directory):
+    server = EchoServer("server1", "server", network.servers[0], launcher, directory)
+    server.start_application()
+    server.start_daemon()
+    start_s = time.monotonic()
+    server.start_process("route", SERVICE_ROUTE, "watch", server.host.addresses[0], DEFAULT_ADMIN_PORT,
+                         "--keyring-timeout", 3)
+    wait_until(lambda: "announced 192.0.2.1" in read_log(launcher, "server1-route"))
+    server.close_listener()
+    assert time.monotonic() - start_s >= 3 and "no keyring after 3 s" in read_log(launcher, "server1-route")
+
+
+@pytest.mark.parametrize("run_length", [4, 1])
+def test_a_fragmented_group_of_600_servers_is_restored_updated_and_rebalanced(run_length):
+    """After rolling maintenance, every member is newer than the group, and has its buckets in many runs."""
+    script = runpy.run_path(SYNC_SERVER_GROUPS)
+    read_kernel = script["Kernel"]
+    paths = [(f"198.18.{1 + index // 250}.{1 + index % 250}", "servers") for index in range(600)]
+    with Namespace() as router, Namespace() as hosts, router.enter():
+        add_veth(router, "servers", hosts, NODE_INTERFACE)
+        router.add_addresses("servers", "198.18.0.1/16")
+        router.set_sysctl("net.ipv4.nexthop_compat_mode", 0)
+        group_id = None
+        for _ in range(3):
+            group_id = read_kernel().write_group(group_id, [], [(path, 1) for path in paths])
+        assert read_kernel().get_members(group_id).keys() == set(paths)
+        assert len(router.run_command("ip", "nexthop", "show").splitlines()) == len(paths) + 1
+
+        router.run_ip("link set servers down", "link set servers up")
+        wait_until(lambda: "state UP" in router.run_ip("link show servers"), "the carrier")
+        run_paths = paths + random.choices(paths[1:], k=BUCKET_COUNT // run_length - len(paths))
+        saved_paths = [path for path in run_paths for _ in range(run_length)]
+        group_id = read_kernel().write_group(None, [], script["plan_members"](saved_paths))
+        restored_paths = read_kernel().read_bucket_paths(group_id)
+        moved_count = sum(old != new for old, new in zip(saved_paths, restored_paths, strict=True))
+        assert moved_count <= max(len(run_paths) - script["MAX_MEMBER_COUNT"], 0)
+
+        members = read_kernel().get_members(group_id)
+        del members[dead_path := restored_paths[-1]]
+        read_kernel().write_group(group_id, sum(members.values(), []), [])
+        new_paths = read_kernel().read_bucket_paths(group_id)
+        assert {old for old, new in zip(restored_paths, new_paths) if old != new} == {dead_path}
+
+        router.run_ip(f"route add {SERVICE_ADDRESSES[0]} nhid {group_id}")
+        script["rebalance_group"](f"{SERVICE_ADDRESSES[0]}/32", {})
+        counts = collections.Counter(read_kernel().read_bucket_paths(group_id))
+        assert counts.keys() == members.keys() and set(counts.values()) <= {5, 6, 7}
