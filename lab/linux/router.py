@@ -23,18 +23,27 @@ def start_bird(launcher: Launcher, name: str, namespace: Namespace, configuratio
 
 
 class Router:
-    """Its daemons start with `start_daemons`."""
+    """Nothing is configured or started until `start_daemons`, or its three steps."""
 
-    def __init__(self, namespace: Namespace, launcher: Launcher, directory: pathlib.Path) -> None:
+    def __init__(self, namespace: Namespace, launcher: Launcher, directory: pathlib.Path,
+                 script_directory: pathlib.Path = EXAMPLE_DIRECTORY) -> None:
         self.namespace = namespace
-        self.configuration = pathlib.Path(shutil.copy(EXAMPLE_DIRECTORY / "router-bird.conf", directory))
+        self.configuration = pathlib.Path(shutil.copy(script_directory / "router-bird.conf", directory))
         self.control_socket = directory / "bird.ctl"
-        self.filter_route = (EXAMPLE_DIRECTORY / "filter-route", "--socket", self.control_socket,
+        self.filter_route = (script_directory / "filter-route", "--socket", self.control_socket,
                              "--config-directory", directory)
         self._launcher = launcher
-        namespace.run_command(EXAMPLE_DIRECTORY / "configure-router")
+        self._script_directory = script_directory
 
     def start_daemons(self) -> None:
+        self.configure_host()
+        self.start_bird()
+        self.start_group_synchronizer()
+
+    def configure_host(self) -> None:
+        self.namespace.run_command(self._script_directory / "configure-router")
+
+    def start_bird(self) -> None:
         self.bird = start_bird(self._launcher, "router", self.namespace, self.configuration)
 
         def is_listening() -> bool:
@@ -44,9 +53,11 @@ class Router:
                         and bool(self.namespace.run_command("ss", "-Htln", "sport = :179")))
 
         wait_until(is_listening, "the router's BIRD has started")
+
+    def start_group_synchronizer(self) -> None:
         self.group_synchronizer = self._launcher.start_process(
-            "router-groups", self.namespace, SYNC_SERVER_GROUPS, self.control_socket,
-            "--state", self.configuration.with_name("buckets.json"))
+            "router-groups", self.namespace, self._script_directory / SYNC_SERVER_GROUPS.name,
+            self.control_socket, "--state", self.configuration.with_name("buckets.json"))
 
     def count_filter_routes(self) -> int:
         routes = json.loads(self.namespace.run_command("ip", "-json", "route", "show", "table", "all"))
