@@ -24,7 +24,8 @@ install(DIRECTORY ../docs/ examples DESTINATION ${CMAKE_INSTALL_DOCDIR} USE_SOUR
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME syntick-lab)
 syntick_install_manual(syntick-lab.1 syntick-lab)
 install(PROGRAMS ../lab/run ../lab/demo DESTINATION ${CMAKE_INSTALL_DATADIR}/syntick-lab)
-install(DIRECTORY ../lab/harness ../lab/runner ../lab/scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/syntick-lab
+install(DIRECTORY ../lab/harness ../lab/linux ../lab/runner ../lab/scenarios
+  DESTINATION ${CMAKE_INSTALL_DATADIR}/syntick-lab
         PATTERN __pycache__ EXCLUDE)
 foreach(name run demo)
   install(PROGRAMS lab-wrapper RENAME syntick-lab-${name} TYPE BIN)

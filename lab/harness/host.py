@@ -3,12 +3,15 @@
 import ipaddress
 import os
 import resource
+from collections.abc import Collection
 from pathlib import Path
 
 from harness.errors import LabError
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 BIN_DIRECTORY = Path(os.environ.get("SYNTICK_BIN_DIRECTORY", REPOSITORY_ROOT / "build/bin"))
+# A failed run is invalid if the hypervisor withheld more than this share of a machine's CPU time.
+MAX_STOLEN_SHARE = 0.1
 
 
 def get_binary(name: str) -> str:
@@ -26,6 +29,13 @@ def get_usable_core_count() -> int:
         return max(1, min(core_count, int(quota) // int(period)))
     except (OSError, ValueError):  # no cgroup v2, or a quota of "max"
         return core_count
+
+
+def read_stolen_seconds(cpus: Collection[int] = ()) -> float:
+    """The time since boot that the hypervisor withheld: the mean over `cpus`, or over the affinity mask."""
+    names = {f"cpu{cpu}" for cpu in cpus or os.sched_getaffinity(0)}
+    rows = map(str.split, Path("/proc/stat").read_text().splitlines())
+    return sum(int(row[8]) for row in rows if row[0] in names) / len(names) / os.sysconf("SC_CLK_TCK")
 
 
 def get_own_loopback_address() -> str:

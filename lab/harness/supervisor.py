@@ -27,6 +27,10 @@ def format_options(options: Mapping[str, object]) -> list[str]:
     ]
 
 
+def read_cpu_clock(pid: int) -> float:
+    return time.clock_gettime(~pid << 3 | 2)  # as clock_getcpuclockid(3)
+
+
 class Process:
     """`role` groups processes in the report. Create them with Supervisor.start_process."""
 
@@ -81,6 +85,10 @@ class Process:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(self.pid, number)
 
+    def pause(self) -> None:
+        self.is_paused = True
+        self.send_signal(signal.SIGSTOP)
+
     async def kill(self) -> None:
         self.is_exit_expected = True
         self.read_cpu_seconds()
@@ -91,7 +99,7 @@ class Process:
         """User and kernel time of all threads; after the exit, the last value read."""
         if self.is_running():
             with contextlib.suppress(OSError):
-                self._cpu_seconds = time.clock_gettime(~self.pid << 3 | 2)  # as clock_getcpuclockid(3)
+                self._cpu_seconds = read_cpu_clock(self.pid)
         return self._cpu_seconds
 
     def read_resident_bytes(self) -> int:

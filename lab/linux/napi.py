@@ -77,6 +77,12 @@ def start_polling_threads(namespace: Namespace, interface: str) -> tuple[list[in
     return [struct.unpack("I", napi[_NAPI_THREAD_ID])[0] for napi in napis], is_busy_polling
 
 
+def start_receive_threads(namespace: Namespace, interface: str) -> list[int]:
+    """Give each NAPI instance a thread that runs only while frames wait, and return the thread ids."""
+    napis = _configure_napis(namespace, interface, {_NAPI_THREADED: _THREADED_ENABLED})
+    return [struct.unpack("I", napi[_NAPI_THREAD_ID])[0] for napi in napis]
+
+
 def defer_polling(namespace: Namespace, interface: str, interval_ns: int) -> None:
     """Under load, process the frames of `interface` in one batch per `interval_ns`, instead of one by one."""
     _configure_napis(namespace, interface, {_NAPI_DEFER_HARD_IRQS: 2, _NAPI_GRO_FLUSH_TIMEOUT: interval_ns})

@@ -1,20 +1,22 @@
 """The command line of lab/run."""
 import argparse
 from pathlib import Path
+from typing import get_args
 
 from harness.command_line import EXIT_CODES, parse_scale, run_main
 from harness.errors import LabError
+from runner.applicability import adapt_scenario
 from runner.keyrings import make_shared_keyrings
 from runner.loader import load_scenario, scale_scenario
 from runner.machine import MachineRun
 from runner.placement import load_inventory
 from runner.records import RunSettings
 from runner.run import judge_directories, run_locally
-from runner.scenario import Scenario
+from runner.scenario import NodeKind, Scenario, ServerKind
 from runner.schema import require
 
 USAGE = """
-  lab/run SCENARIO --output DIR [--scale F] [--packets-per-datagram N] [--set KEY=VALUE]...
+  lab/run SCENARIO --output DIR [--nodes KIND] [--servers KIND] [--scale F] [--set KEY=VALUE]... [...]
   lab/run SCENARIO --output DIR --inventory FILE --machine NAME --start-time T --keyrings DIR [...]
   lab/run --make-keyrings DIR
   lab/run --judge DIR... --output DIR"""
@@ -37,6 +39,12 @@ def _parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument(
         "--output", type=Path, metavar="DIR", help="receives report.json, report.html and the logs"
+    )
+    parser.add_argument(
+        "--nodes", choices=get_args(NodeKind), help="linux runs real hosts, as root (default: simulated)"
+    )
+    parser.add_argument(
+        "--servers", choices=get_args(ServerKind), help="what the Linux servers run (default: syntick)"
     )
     parser.add_argument(
         "--scale", type=parse_scale, default=1, metavar="F", help="multiplies rates and counts"
@@ -67,7 +75,8 @@ def _run_share(arguments: argparse.Namespace, scenario: Scenario) -> int:
     require(
         arguments.machine in machines, f"--machine {arguments.machine} is not one of {', '.join(machines)}"
     )
-    settings = RunSettings(arguments.scenario.stem, scenario, arguments.scale, inventory)
+    scenario, notes = adapt_scenario(scenario)
+    settings = RunSettings(arguments.scenario.stem, scenario, arguments.scale, inventory, None, notes)
     directory = arguments.output / arguments.machine
     record = MachineRun(
         settings, machines[arguments.machine], directory, arguments.start_time, arguments.keyrings
@@ -85,8 +94,9 @@ def _run_command() -> int:
         return 0
     if arguments.judge:
         return EXIT_CODES[judge_directories(arguments.judge, arguments.output).verdict]
-    if arguments.packets_per_datagram is not None:
-        arguments.set.append(f"lab.packets_per_datagram={arguments.packets_per_datagram}")
+    for key in ("nodes", "servers", "packets_per_datagram"):
+        if (value := getattr(arguments, key)) is not None:
+            arguments.set.append(f"lab.{key}={value!r}")
     scenario = scale_scenario(load_scenario(arguments.scenario, arguments.set), arguments.scale)
     if arguments.inventory:
         return _run_share(arguments, scenario)

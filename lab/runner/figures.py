@@ -6,13 +6,18 @@ from typing import get_args
 import numpy
 
 from runner.client_records import Kind, Mask, Outcome, Records, has_happened, is_within
-from runner.outages import find_killed_connections, find_omitted_samples, list_faults
+from runner.outages import find_killed_connections, find_omitted_samples, list_server_losses
 from runner.results import Results
 from runner.scenario import Stack
 
 SUCCESS_TIMEOUT_S = 3
 BUSIEST_ADDRESS_COUNT = 10
 FORGERY_QUANTILE = 0.999
+# Of accepted connections and of received segments.
+SERVER_COUNTER_NAMES = {
+    "simulated": ("connections_accepted", "packets.segment"),
+    "linux": ("application.accepted", "gateway.segments_to_node"),
+}
 
 
 @dataclass
@@ -83,6 +88,12 @@ def compute_share(mask: Mask) -> float | None:
     return float(mask.mean()) if len(mask) else None
 
 
+def compute_worst_window_share(times_s: Records, mask: Mask) -> float | None:
+    windows = times_s.astype(int)
+    totals = zip(numpy.bincount(windows, mask), numpy.bincount(windows))
+    return min((float(count / size) for count, size in totals if size), default=None)
+
+
 def compute_quantile_ms(values_s: Records, quantile: float) -> float | None:
     return 1000 * float(numpy.quantile(values_s, quantile, method="inverted_cdf")) if len(values_s) else None
 
@@ -119,9 +130,6 @@ class Analysis:
     def measure_attempts(self) -> Attempts:
         connections = self._connections
         is_success = self.is_success[self.is_scored]
-        windows = connections["scheduled_s"][self.is_scored].astype(int)
-        window_totals = zip(numpy.bincount(windows, is_success), numpy.bincount(windows))
-        window_success = [float(success_count / size) for success_count, size in window_totals if size]
         stacks = connections["stack"][self.is_scored]
         addresses = connections["address_index"][self.is_scored]
         unique_addresses, attempt_counts = numpy.unique(addresses, return_counts=True)
@@ -135,7 +143,9 @@ class Analysis:
             first_syn_success=compute_share(
                 (self.is_success & ~needed_second_syn)[self.is_scored & is_unimpaired]
             ),
-            worst_window_success=min(window_success, default=None),
+            worst_window_success=compute_worst_window_share(
+                connections["scheduled_s"][self.is_scored], is_success
+            ),
             success_by_stack={
                 name: share
                 for index, name in enumerate(get_args(Stack))
@@ -184,7 +194,7 @@ class Analysis:
     def count_forgeries(self) -> Forgeries:
         """Accepts that no client explains. A killed server's last counts are unknown, so it is left out."""
         results, connections = self.results, self._connections
-        killed = {fault.index for fault in list_faults(results, "kill", "restart") if fault.role == "server"}
+        killed = {fault.index for fault in list_server_losses(results)}
         is_on_surviving_server = ~numpy.isin(results.server_indexes, list(killed))
         totals = [
             node.counters
@@ -200,8 +210,9 @@ class Analysis:
         is_unknown = (connections["outcome"] >= Outcome.RESET) & ~is_reject
         genuine_count = int((is_on_surviving_server & (self._is_accepted | is_unknown)).sum())
         genuine_count += self._criteria.external_connections
-        accepts = int(sum(counters.get("connections_accepted", 0) for counters in totals)) - genuine_count
-        segment_count = int(sum(counters.get("packets.segment", 0) for counters in totals))
+        accept_name, segment_name = SERVER_COUNTER_NAMES[results.scenario.lab.nodes]
+        accepts = int(sum(counters.get(accept_name, 0) for counters in totals)) - genuine_count
+        segment_count = int(sum(counters.get(segment_name, 0) for counters in totals))
         genuine_segment_count = int(connections["sent_segment_count"][is_on_surviving_server].sum())
         delivered = max(0, min(self._count_sent_packets("ack"), segment_count - genuine_segment_count))
         limit = compute_poisson_quantile(delivered * 2**self._criteria.max_forged_accept_log2)

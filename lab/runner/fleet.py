@@ -1,5 +1,6 @@
 """This machine's share of the filters and servers."""
 import asyncio
+import contextlib
 import time
 from collections.abc import Iterable
 
@@ -8,6 +9,7 @@ from harness.errors import LabError
 from harness.supervisor import START_TIMEOUT_S, Supervisor
 from runner.clock import NodeClock, RunClock
 from runner.keyrings import MasterKeyring
+from runner.linux_node import LinuxNode
 from runner.nodes import Node
 from runner.placement import Machine, NodePlacement, place_nodes
 from runner.records import MachineRecord, NodeSample, NodeTotals, flatten_counters
@@ -41,14 +43,16 @@ class LocalFleet:
             for placement in self._placements
             if placement.machine_name == machine.name
         }
+        self.linux_nodes = [node for node in self.nodes.values() if isinstance(node, LinuxNode)]
         self.old_secret_filter: Node | None = None
         if machine.client_workers and self._scenario.has_probe("old_secret"):
             any_port = machine.format_endpoint(0)
             placement = NodePlacement("filter", 0, machine.name, any_port, any_port)
             self.old_secret_filter = self._make_node("old-secret-filter", placement, 0, is_clock_cached=True)
 
-    async def start(self) -> None:
-        """Returns once the nodes of every machine are ready."""
+    async def start(self, resources: contextlib.ExitStack) -> None:
+        """Returns once the nodes of every machine are ready. Linux hosts end with `resources`."""
+        await asyncio.gather(*(node.start_host(self._supervisor, resources) for node in self.linux_nodes))
         await self.start_nodes(self.nodes.values())
         endpoints = [self._locate_node(placement).admin_endpoint for placement in self._placements]
         if self.old_secret_filter:
@@ -56,9 +60,10 @@ class LocalFleet:
             endpoints.append(self.old_secret_filter.admin_endpoint)
         deadline = max(time.time() + START_TIMEOUT_S, self._clock.start_time)
         for endpoint in endpoints:
-            while not (await fetch_status_async(endpoint)).get("ready"):
+            while not (status := await fetch_status_async(endpoint)).get("ready"):
                 if time.time() > deadline:
-                    raise LabError(f"the node with admin address {endpoint} did not become ready")
+                    reason = "; ".join(status.get("problems", ["no answer"]))
+                    raise LabError(f"the node with admin address {endpoint} did not become ready: {reason}")
                 await asyncio.sleep(0.1)
 
     async def start_nodes(self, nodes: Iterable[Node]) -> None:
@@ -82,9 +87,13 @@ class LocalFleet:
             clock.set_offset(clock.offset_ms)
 
     async def sample_nodes(self, nodes: Iterable[Node] | None = None) -> None:
-        await asyncio.gather(*map(self._sample_node, self.nodes.values() if nodes is None else nodes))
+        nodes = list(self.nodes.values() if nodes is None else nodes)
+        await asyncio.gather(
+            *(self._sample_daemon(node) for node in nodes if node.has_daemon),
+            *(self._sample_host(node) for node in nodes if isinstance(node, LinuxNode)),
+        )
 
-    async def _sample_node(self, node: Node) -> None:
+    async def _sample_daemon(self, node: Node) -> None:
         async with self._semaphore:
             process = node.process
             request_time_s = self._clock.get_time_s()
@@ -93,24 +102,33 @@ class LocalFleet:
         if not status or process is not node.process:
             return
         counters = flatten_counters(status["counters"])
-        if process.pid not in self._totals_by_pid:
-            self._totals_by_pid[process.pid] = NodeTotals(node.role, node.index, {})
-            self._record.node_totals.append(self._totals_by_pid[process.pid])
-        self._totals_by_pid[process.pid].counters = counters
-        self._record.node_samples.append(
-            NodeSample(
-                node.role,
-                node.index,
-                process.pid,
-                request_time_s,
-                self._clock.get_time_s(),
-                status["ready"],
-                status["resident_bytes"],
-                syns=int(sum(counters.get(f"packets.{outcome}", 0) for outcome in SYN_OUTCOMES)),
-                syns_answered=int(counters.get("packets.syn_answered", 0)),
-                connections_accepted=int(counters.get("connections_accepted", 0)),
-            )
-        )
+        sample = self._record_sample(node, process.pid, request_time_s, counters)
+        sample.is_ready, sample.resident_bytes = status["ready"], status["resident_bytes"]
+        if not isinstance(node, LinuxNode):
+            sample.syns = int(sum(counters.get(f"packets.{outcome}", 0) for outcome in SYN_OUTCOMES))
+            sample.syns_answered = int(counters.get("packets.syn_answered", 0))
+            sample.connections_accepted = int(counters.get("connections_accepted", 0))
+
+    async def _sample_host(self, node: LinuxNode) -> None:
+        """Its packets are counted on its link, because it also answers them without a daemon."""
+        request_time_s = self._clock.get_time_s()
+        if counters := await node.read_host_counters():
+            sample = self._record_sample(node, node.gateway.pid, request_time_s, counters)
+            sample.syns = int(counters["gateway.syns_to_node"])
+            sample.syns_answered = int(counters["gateway.syn_acks_from_node"])
+            sample.established_count = int(counters.get("kernel.CurrEstab", 0))
+
+    def _record_sample(
+        self, node: Node, pid: int, request_time_s: float, counters: dict[str, float]
+    ) -> NodeSample:
+        """Stores `counters` as the totals of `pid`, and returns a new sample whose values are still zero."""
+        if pid not in self._totals_by_pid:
+            self._totals_by_pid[pid] = NodeTotals(node.role, node.index, {})
+            self._record.node_totals.append(self._totals_by_pid[pid])
+        self._totals_by_pid[pid].counters = counters
+        sample = NodeSample(node.role, node.index, pid, request_time_s, self._clock.get_time_s())
+        self._record.node_samples.append(sample)
+        return sample
 
     def _locate_node(self, placement: NodePlacement) -> Node | NodePlacement:
         return self.nodes.get((placement.role, placement.index), placement)
@@ -122,22 +140,22 @@ class LocalFleet:
             for event in self._scenario.event
         )
         offset_ms = self._scenario.fleet.get_clock_offset_ms(*key)
-        return self._make_node(
-            f"{placement.role}-{placement.index}", placement, offset_ms, not has_fractional_step
-        )
+        name, is_linux = f"{placement.role}-{placement.index}", self._scenario.lab.nodes == "linux"
+        return self._make_node(name, placement, offset_ms, not has_fractional_step, is_linux)
 
     def _make_node(
-        self, name: str, placement: NodePlacement, offset_ms: float, is_clock_cached: bool
+        self,
+        name: str,
+        placement: NodePlacement,
+        offset_ms: float,
+        is_clock_cached: bool,
+        is_linux: bool = False,
     ) -> Node:
-        options: dict[str, object] = {
-            "service": self._scenario.fleet.service_endpoints,
-            "tunnel-peer": sorted({machine.address for machine in self._record.settings.inventory.machine}),
-            "datagrams-per-send": self._scenario.lab.datagrams_per_send,
-        }
+        fleet, settings = self._scenario.fleet, self._record.settings
+        options: dict[str, object] = {"service": fleet.service_endpoints}
         if placement.role == "filter":
-            fleet = self._scenario.fleet
             options |= {
-                "workers": self._machine.filter_workers,
+                "workers": None if is_linux else self._machine.filter_workers,
                 "standby-rate": fleet.standby_rate,
                 "standby-hold-s": fleet.standby_hold_s,
                 "max-reply-rate": fleet.max_reply_rate,
@@ -146,7 +164,17 @@ class LocalFleet:
             if fleet.proven_sources:
                 options["proven-sources"] = path = self._master.directory / f"{name}.sources"
                 path.write_text("\n".join(fleet.proven_sources))
+        elif is_linux:
+            options |= {
+                "syn-cookies": fleet.syn_cookies,
+                "xdp": "true" if self._scenario.lab.servers == "xdp" else None,
+            }
         else:
-            options |= {"app": "game", "max-connections": self._scenario.fleet.max_connections}
+            options |= {"app": "game", "max-connections": fleet.max_connections}
         clock = NodeClock(self._master.directory / f"{name}.clock", self._clock, offset_ms, is_clock_cached)
-        return Node(name, placement, options, clock, self._master.make_source(name))
+        source = self._master.make_source(name)
+        if is_linux:
+            return LinuxNode(name, placement, options, clock, source, settings, self._machine)
+        options["tunnel-peer"] = sorted({machine.address for machine in settings.inventory.machine})
+        options["datagrams-per-send"] = self._scenario.lab.datagrams_per_send
+        return Node(name, placement, options, clock, source)

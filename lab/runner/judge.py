@@ -12,12 +12,13 @@ from runner.figures import (
     ProbeCounts,
     compute_poisson_quantile,
 )
-from runner.leaks import count_leaked_syns
+from runner.leaks import count_leaked_syns, has_protected_interval
 from runner.outages import list_faults
-from runner.resources import Usage, measure_memory_growth, measure_usage
+from runner.phases import PhaseFigures, measure_phase
+from runner.resources import Usage, count_established_sockets, measure_memory_growth, measure_usage
 from runner.results import Results
-from runner.scenario import Event, PassCriteria, Probe, Scenario
-from runner.validity import list_shortfalls
+from runner.scenario import Event, Probe, Scenario
+from runner.validity import list_shortfalls, list_starved_machines, measure_stolen_shares
 
 Verdict = Literal["passed", "failed", "invalid"]
 PROMISES = {
@@ -31,17 +32,21 @@ PROMISES = {
 MIN_PROBE_SYN_ACK_SHARE = 0.99
 # P6 is exercised by this many SYNs, which must add less than one byte each to a filter's memory.
 MIN_STATELESS_SYN_COUNT = 1_000_000
-PATH_ACTIONS = ("insert", "remove", "kill", "pause", "partition")
+PATH_ACTIONS = ("insert", "remove", "kill", "destroy", "pause", "partition")
 
 
 @dataclass
 class Check:
-    """`promises` are those for which this check is evidence in this scenario."""
+    """`promises` are those for which this check is evidence in this scenario.
+
+    A check whose figure is missing has not passed, and makes the run invalid unless another check failed.
+    """
 
     name: str
     has_passed: bool
     detail: str
     promises: tuple[str, ...] = ()
+    is_measured: bool = True
 
 
 @dataclass
@@ -62,6 +67,9 @@ class Figures:
     handshakes_in_flight: dict[str, int]
     leaked_syns: int | None
     usage: dict[str, Usage]
+    established_sockets: int
+    stolen_shares: dict[str, float]
+    phases: list[PhaseFigures]
 
 
 @dataclass
@@ -88,18 +96,26 @@ def judge_run(analysis: Analysis) -> Judgement:
             for event in _list_path_changes(scenario)
         },
         count_leaked_syns(results),
-        measure_usage(results),
+        measure_usage(results, 0, max(1, int(scenario.duration_s))),
+        count_established_sockets(results),
+        measure_stolen_shares(results),
+        [measure_phase(analysis, phase) for phase in scenario.phase],
     )
     crashes = [crash for machine in results.machines for crash in machine.node_crashes]
     checks = [
         *_check_success(scenario, figures.attempts),
         *_check_counts(scenario, figures),
-        *_check_costs(scenario.pass_, figures),
+        *_check_leaks(results, figures.leaked_syns),
+        *_check_costs(scenario, figures),
         *(_check_probe(scenario, index, counts) for index, counts in enumerate(figures.probes)),
         *_check_rotations(results),
         Check("crashes", not crashes, "; ".join(crashes) or "none"),
     ]
     invalid_reasons = list_shortfalls(results)
+    if any(check.is_measured and not check.has_passed for check in checks):
+        invalid_reasons += list_starved_machines(results)
+    elif not invalid_reasons:
+        invalid_reasons = [f"{check.name} was not measured" for check in checks if not check.is_measured]
     verdict: Verdict = "passed" if all(check.has_passed for check in checks) else "failed"
     if invalid_reasons and not crashes:
         verdict = "invalid"
@@ -122,17 +138,29 @@ def _select_promises(**conditions: object) -> tuple[str, ...]:
     return tuple(promise for promise, condition in conditions.items() if condition)
 
 
+def _make_unmeasured_check(name: str) -> Check:
+    return Check(name, False, "not measured", is_measured=False)
+
+
 def _check_share(
     name: str, share: float | None, minimum: float | None, promises: tuple[str, ...] = ()
 ) -> Iterator[Check]:
-    if share is not None and minimum is not None:
+    if minimum is None:
+        return
+    if share is None:
+        yield _make_unmeasured_check(name)
+    else:
         yield Check(name, share >= minimum, f"{share:.4%}, at least {100 * minimum:g}% required", promises)
 
 
 def _check_maximum(
     name: str, value: float | None, maximum: float | None, promises: tuple[str, ...] = ()
 ) -> Iterator[Check]:
-    if value is not None and maximum is not None:
+    if maximum is None:
+        return
+    if value is None:
+        yield _make_unmeasured_check(name)
+    else:
         yield Check(
             name, value <= maximum, f"{round(value, 2):,}, at most {round(maximum, 2):,} allowed", promises
         )
@@ -150,11 +178,13 @@ def _has_syn_flood(scenario: Scenario) -> bool:
 def _check_success(scenario: Scenario, attempts: Attempts) -> Iterator[Check]:
     criteria = scenario.pass_
     promises = _select_promises(P4=_has_syn_flood(scenario))
-    yield from _check_share("success", attempts.success, criteria.min_success, promises)
+    # This criterion has a default, so it is also set in a scenario that schedules no attempt.
+    min_success = criteria.min_success if scenario.get_expected_attempt_count() else None
+    yield from _check_share("success", attempts.success, min_success, promises)
     worst_stack = min(attempts.success_by_stack.values(), default=None)
-    yield from _check_share("success of the worst stack", worst_stack, criteria.min_success)
+    yield from _check_share("success of the worst stack", worst_stack, min_success)
     yield from _check_share(
-        "success of the busiest addresses", attempts.busiest_addresses_success, criteria.min_success
+        "success of the busiest addresses", attempts.busiest_addresses_success, min_success
     )
     yield from _check_share(
         "success in the worst window", attempts.worst_window_success, criteria.min_window_success
@@ -190,7 +220,6 @@ def _check_counts(scenario: Scenario, figures: Figures) -> Iterator[Check]:
     )
     if criteria.require_forged_timeouts:
         yield from _check_minimum("false connections timed out", forgeries.server_timeouts, forgeries.accepts)
-    yield from _check_maximum("SYNs past healthy filters", figures.leaked_syns, 0)
     fewest_in_flight = min(figures.handshakes_in_flight.values(), default=0)
     yield from _check_minimum(
         "handshakes in flight at each change", fewest_in_flight, criteria.min_handshakes_in_flight
@@ -200,18 +229,23 @@ def _check_counts(scenario: Scenario, figures: Figures) -> Iterator[Check]:
     )
 
 
-def _check_costs(criteria: PassCriteria, figures: Figures) -> Iterator[Check]:
+def _check_leaks(results: Results, leaked_syns: int | None) -> Iterator[Check]:
+    if leaked_syns is not None or has_protected_interval(results):
+        yield from _check_maximum("SYNs past healthy filters", leaked_syns, 0)
+
+
+def _check_costs(scenario: Scenario, figures: Figures) -> Iterator[Check]:
+    criteria = scenario.pass_
     yield from _check_maximum(
         "handshake excess p99 (ms)", figures.handshake_excess.p99_ms, criteria.max_handshake_excess_p99_ms
     )
     yield from _check_maximum(
         "session excess p99 (ms)", figures.session_excess.p99_ms, criteria.max_session_excess_p99_ms
     )
-    if usage := figures.usage.get("filter"):
-        yield from _check_maximum("filter cores", usage.peak_cores, criteria.max_filter_cores)
-        yield from _check_maximum(
-            "filter memory (MiB)", usage.peak_resident_mib, criteria.max_filter_memory_mib
-        )
+    usage = figures.usage.get("filter")
+    cores, memory_mib = (usage.peak_cores, usage.peak_resident_mib) if usage else (None, None)
+    yield from _check_maximum("filter cores", cores, criteria.max_filter_cores)
+    yield from _check_maximum("filter memory (MiB)", memory_mib, criteria.max_filter_memory_mib)
 
 
 def _check_probe(scenario: Scenario, index: int, counts: ProbeCounts) -> Check:
@@ -239,7 +273,7 @@ def _check_rotations(results: Results) -> Iterator[Check]:
         if event.expected_step:
             detail = f"ended at step {record.step}, expected {event.expected_step}"
             yield Check(f"{event.action} at {event.at_s:g} s", record.step == event.expected_step, detail)
-    for fault in list_faults(results, "stop_source"):
+    for fault in list_faults(results, "stop_source") if results.scenario.lab.nodes == "simulated" else []:
         samples = [sample for sample in results.get_node_samples(fault.role) if sample.index == fault.index]
         earlier_pids = {sample.pid for sample in samples if sample.time_s < fault.start_s}
         new_samples = [
@@ -259,7 +293,8 @@ def _check_rotations(results: Results) -> Iterator[Check]:
 def _check_memory(results: Results) -> Iterator[Check]:
     """Evidence for P6. It is no pass criterion, because a scenario cannot set its limit."""
     syn_count, growth_bytes = measure_memory_growth(results)
-    if syn_count >= MIN_STATELESS_SYN_COUNT:
+    # On a Linux node, any state would be in the kernel.
+    if results.scenario.lab.nodes == "simulated" and syn_count >= MIN_STATELESS_SYN_COUNT:
         detail = f"{growth_bytes:,} bytes over {syn_count:,} SYNs"
         yield Check("filter memory growth", growth_bytes < syn_count, detail, ("P6",))
 

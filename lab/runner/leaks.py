@@ -2,7 +2,7 @@
 import itertools
 import math
 
-from runner.outages import list_faults, list_outages
+from runner.outages import PROCESS_ACTIONS, list_faults, list_outages
 from runner.results import Results
 from runner.series import group_by_process
 
@@ -10,21 +10,28 @@ from runner.series import group_by_process
 SOURCE_READ_DELAY_S = 1.5
 # The unprotected intervals start this early, because machines' clocks differ slightly.
 MARGIN_S = 0.02
+# Nodes are sampled once a second.
+MIN_SAMPLED_INTERVAL_S = 4
 # The CPU time in which a server reads a full receive queue.
 QUEUE_DRAIN_CPU_S = 0.01
 # A filter on standby answers once the excess amounts to this long at its standby rate, or to this many SYNs.
 STANDBY_ONSET_S = 0.05
 STANDBY_ONSET_SYN_COUNT = 64
+# An XDP filter answers for 60 s after its process last renewed the key lease, which it does every second.
+MIN_FILTER_LEASE_S = 59
 
 
 def _list_inserted_intervals(results: Results, filter_index: int) -> list[tuple[float, float]]:
     intervals = []
     start_s = math.inf
+    removing_actions = {"remove", "destroy"}
+    if results.scenario.lab.nodes == "simulated":
+        removing_actions |= {"kill", "restart"}
     for event, applied_s in results.list_events():
         if ("filter", filter_index) in event.get_nodes():
             if event.action == "insert":
                 start_s = min(start_s, applied_s)
-            elif event.action in ("remove", "kill", "restart"):
+            elif event.action in removing_actions:
                 intervals.append((start_s, event.at_s))
                 start_s = math.inf
     return [*intervals, (start_s, math.inf)]
@@ -51,14 +58,33 @@ def list_unprotected_intervals(results: Results) -> list[tuple[float, float]]:
         if not any(is_in_path(index, start_s) for index in range(fleet.filters))
     ]
     # A filter that started without its keyring passes SYNs.
+    restarts = list_faults(results, "restart")
     intervals += [
         (restart.start_s, fault.end_s + SOURCE_READ_DELAY_S)
-        for fault, restart in itertools.product(list_faults(results, "stop_source"), outages)
-        if restart.action == "restart"
-        and (fault.role, fault.index) == ("filter", restart.index)
+        for fault, restart in itertools.product(list_faults(results, "stop_source"), restarts)
+        if fault.role == restart.role == "filter"
+        and fault.index == restart.index
         and fault.start_s <= restart.start_s < fault.end_s
     ]
+    if results.scenario.lab.nodes == "linux":
+        intervals += [
+            (fault.start_s + MIN_FILTER_LEASE_S, fault.end_s + SOURCE_READ_DELAY_S)
+            for fault in list_faults(results, *PROCESS_ACTIONS)
+            if fault.role == "filter" and fault.start_s + MIN_FILTER_LEASE_S < fault.end_s
+        ]
     return [(start_s - MARGIN_S, end_s + failover_s) for start_s, end_s in intervals]
+
+
+def has_protected_interval(results: Results) -> bool:
+    """True if filters were in the path for long enough that every server must have two samples of it."""
+    free_from_s = 0.0
+    for start_s, end_s in sorted(
+        [*list_unprotected_intervals(results), (results.scenario.duration_s, math.inf)]
+    ):
+        if start_s - free_from_s >= MIN_SAMPLED_INTERVAL_S:
+            return True
+        free_from_s = max(free_from_s, end_s)
+    return False
 
 
 def _compute_drain_time_s(results: Results, server_index: int) -> float:

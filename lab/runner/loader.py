@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from harness.errors import InputError
-from runner.scenario import Event, Scenario
+from runner.scenario import Event, Role, Scenario
 from runner.schema import parse_document, read_toml, require
 
 SCENARIO_DIRECTORY = Path(__file__).resolve().parents[1] / "scenarios"
@@ -47,6 +47,17 @@ def parse_scenario(document: dict[str, Any]) -> Scenario:
         require(
             not event.action.endswith("_secret"), f"{event.action} at {event.at_s} s follows a rotate event"
         )
+    destroyed_nodes: set[tuple[Role, int]] = set()
+    for event in scenario.event:
+        require(
+            event.action != "restart" or destroyed_nodes.isdisjoint(event.get_nodes()),
+            f"{event.format_label()} at {event.at_s} s includes a node that has been destroyed",
+        )
+        destroyed_nodes.update(event.get_nodes() if event.action == "destroy" else [])
+    require(
+        scenario.lab.servers == "syntick" or scenario.lab.nodes == "linux",
+        f"--servers {scenario.lab.servers} needs --nodes linux",
+    )
     return scenario
 
 
@@ -170,6 +181,8 @@ def _check_traffic(scenario: Scenario) -> None:
         )
     for index, probe in enumerate(scenario.probe):
         intervals[f"probe[{index}].interval_s"] = probe.interval_s
+    for index, (start, end) in enumerate(phase.interval_s for phase in scenario.phase):
+        require(start < end, f"phase[{index}].interval_s is [{start}, {end}]; the start must precede the end")
     for key, (start, end) in intervals.items():
         require(start <= end, f"{key} is [{start}, {end}]; the start must not follow the end")
 

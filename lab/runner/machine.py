@@ -1,5 +1,6 @@
 """Runs one machine's share of a scenario, and records what happened."""
 import asyncio
+import contextlib
 import math
 import os
 import shutil
@@ -70,19 +71,21 @@ class MachineRun:
         return self._record
 
     async def _supervise(self, master: MasterKeyring) -> None:
+        resources = contextlib.ExitStack()
         try:
-            await self._run_scenario(master)
+            await self._run_scenario(master, resources)
         except* LabError as group:
             self._record.lab_errors += map(str, list_errors(group))
         finally:
             await self._supervisor.kill_all()
+            resources.close()
 
-    async def _run_scenario(self, master: MasterKeyring) -> None:
+    async def _run_scenario(self, master: MasterKeyring, resources: contextlib.ExitStack) -> None:
         record, supervisor, clock = self._record, self._supervisor, self._clock
         fleet = LocalFleet(record, self._machine, supervisor, clock, master)
         traffic = Traffic(record, self._machine, supervisor, clock, self._directory)
         monitor = Monitor(record, supervisor, clock, fleet, traffic)
-        await fleet.start()
+        await fleet.start(resources)
         await traffic.start(fleet)
         pinner = CorePinner(self._machine, self._scenario)
         pinner.assign_cores(supervisor.processes)

@@ -2,6 +2,7 @@
 
 from harness.clock import remove_libfaketime_files
 from harness.host import get_binary
+from harness.processes import Message
 from harness.supervisor import Process, Supervisor, format_options
 from runner.clock import NodeClock
 from runner.keyrings import KeyringSource
@@ -12,6 +13,7 @@ class Node:
     """A filter or server of this machine. It keeps its ports, clock and keyring source across restarts."""
 
     process: Process
+    has_daemon = True
 
     def __init__(
         self,
@@ -32,16 +34,24 @@ class Node:
         self._options = options
 
     async def start(self, supervisor: Supervisor, usage_role: str | None = None) -> None:
-        binary = get_binary("syntick" if self.role == "filter" else "syntick-lab")
-        options = self._options | {
-            "keyring": self.source.path,
-            "tunnel-listen": self.tunnel_endpoint,
-            "admin-listen": self.admin_endpoint,
-        }
-        command = [*self.clock.fake_clock.make_command_prefix(), binary, self.role, *format_options(options)]
-        self.process = await supervisor.start_process(self.name, usage_role or self.role, command)
+        command = self._make_command(
+            "syntick" if self.role == "filter" else "syntick-lab",
+            {"tunnel-listen": self.tunnel_endpoint, "admin-listen": self.admin_endpoint},
+        )
+        event = await self._start_process(supervisor, usage_role or self.role, command)
+        self.tunnel_endpoint, self.admin_endpoint = event["tunnel"], event["admin"]
+
+    async def destroy(self) -> None:
+        await self.process.kill()
+
+    def _make_command(self, program: str, options: dict[str, object]) -> list[str]:
+        arguments = format_options(self._options | options | {"keyring": self.source.path})
+        return [*self.clock.fake_clock.make_command_prefix(), get_binary(program), self.role, *arguments]
+
+    async def _start_process(self, supervisor: Supervisor, usage_role: str, command: list[str]) -> Message:
+        """Returns its `listening` event."""
+        self.process = await supervisor.start_process(self.name, usage_role, command)
         try:
-            event = await self.process.wait_for_event("listening")
+            return await self.process.wait_for_event("listening")
         finally:
             remove_libfaketime_files(self.process.pid)
-        self.tunnel_endpoint, self.admin_endpoint = event["tunnel"], event["admin"]

@@ -14,8 +14,10 @@ from runner.scenario import Action, Role
 QUEUE_DELAY_S = 0.01
 SYN_OFFSETS_S = (0, 1, 3, 7)
 LOOKBACK_S = 3
+PROCESS_ACTIONS: tuple[Action, ...] = ("kill", "restart", "pause")
 ENDING_ACTIONS: dict[Action, tuple[Action, ...]] = {
     "kill": ("restart",),
+    "destroy": (),
     "restart": ("restart",),
     "pause": ("resume", "restart"),
     "partition": ("heal",),
@@ -50,7 +52,15 @@ def list_faults(results: Results, *actions: Action) -> list[Fault]:
 
 
 def list_outages(results: Results) -> list[Fault]:
-    return list_faults(results, "kill", "restart", "pause", "partition")
+    """The faults that stop a node's packets. A Linux node's process is not in the data path."""
+    process_actions = PROCESS_ACTIONS if results.scenario.lab.nodes == "simulated" else ()
+    return list_faults(results, "partition", "destroy", *process_actions)
+
+
+def list_server_losses(results: Results) -> list[Fault]:
+    """The faults that end a server's connections."""
+    outages = (outage for outage in list_outages(results) if outage.role == "server")
+    return [outage for outage in outages if outage.action in ("kill", "restart", "destroy")]
 
 
 def list_paths(results: Results) -> Iterator[tuple[float, float, list[int]]]:
@@ -120,11 +130,10 @@ def find_killed_connections(results: Results) -> Mask:
     connections = results.clients.connections
     arrival_s = connections["completion_s"] + connections["rtt_s"] / 2
     is_killed = numpy.zeros(len(connections), bool)
-    for outage in list_faults(results, "kill", "restart"):
-        if outage.role == "server":
-            rows = numpy.flatnonzero(results.server_indexes == outage.index)
-            # With a lost acknowledgement, the client cannot tell; a completion that arrived in time counts.
-            is_killed[rows] |= (arrival_s[rows] <= outage.applied_s) & (
-                connections["end_s"][rows] >= outage.start_s
-            )
+    for outage in list_server_losses(results):
+        rows = numpy.flatnonzero(results.server_indexes == outage.index)
+        # With a lost acknowledgement, the client cannot tell; a completion that arrived in time counts.
+        is_killed[rows] |= (arrival_s[rows] <= outage.applied_s) & (
+            connections["end_s"][rows] >= outage.start_s
+        )
     return is_killed

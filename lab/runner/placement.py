@@ -20,6 +20,7 @@ class Machine:
     servers: Count = 0
     filters: Count = 0
     filter_workers: PositiveCount = 1
+    server_queues: PositiveCount = 1
     router_workers: PositiveCount = 1
     flood_workers: Count = 0
     client_workers: Count = 0

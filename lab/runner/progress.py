@@ -5,6 +5,7 @@ import itertools
 
 import numpy
 
+from harness.host import read_stolen_seconds
 from harness.supervisor import Supervisor
 from runner.clock import RunClock
 from runner.fleet import LocalFleet
@@ -52,11 +53,14 @@ class Monitor:
                 print(self._format_progress(second, sample_offsets[0]), flush=True)
 
     async def take_samples(self) -> None:
-        usage = UsageSample(self._clock.get_time_s(), {}, {})
+        usage = UsageSample(self._clock.get_time_s(), {}, {}, read_stolen_seconds())
         for process in self._supervisor.processes:
             role = process.role
             usage.cpu_seconds[role] = usage.cpu_seconds.get(role, 0) + process.read_cpu_seconds()
             usage.resident_bytes[role] = usage.resident_bytes.get(role, 0) + process.read_resident_bytes()
+        for node in self._fleet.linux_nodes:
+            for role, cpu_seconds in node.read_kernel_cpu_seconds().items():
+                usage.cpu_seconds[role] = usage.cpu_seconds.get(role, 0) + cpu_seconds
         self._record.usage_samples.append(usage)
         await asyncio.gather(self._traffic.command_routers("stats"), self._fleet.sample_nodes())
 

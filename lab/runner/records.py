@@ -16,18 +16,19 @@ RECORD_FILE_NAME = "machine.json"
 
 @dataclass
 class NodeSample:
-    """One /status reply. Counts are totals of the process `pid`."""
+    """One /status reply, or a Linux host's counters. Counts are totals of the process `pid`."""
 
     role: Role
     index: int
     pid: int
     request_time_s: float
     time_s: float
-    is_ready: bool
-    resident_bytes: int
-    syns: int
-    syns_answered: int
-    connections_accepted: int
+    is_ready: bool = False
+    resident_bytes: int = 0
+    syns: int = 0
+    syns_answered: int = 0
+    connections_accepted: int = 0
+    established_count: int = 0
 
 
 @dataclass
@@ -41,11 +42,12 @@ class NodeTotals:
 
 @dataclass
 class UsageSample:
-    """CPU time so far and resident memory, summed over a role's processes."""
+    """CPU time so far and resident memory, summed over a role's processes; and steal time for each CPU."""
 
     time_s: float
     cpu_seconds: dict[str, float]
     resident_bytes: dict[str, int]
+    stolen_seconds: float = 0
 
 
 @dataclass
@@ -93,6 +95,7 @@ class RunSettings:
     scale: float
     inventory: Inventory
     filter_capacity_pps: float | None = None
+    not_applicable: list[str] = field(default_factory=list)
 
 
 @dataclass

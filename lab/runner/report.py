@@ -10,11 +10,14 @@ import numpy
 from runner.client_records import Mask, Records, has_happened
 from runner.figures import Analysis, compute_quantile_ms, compute_share
 from runner.judge import Judgement, judge_run
+from runner.phases import Tail
 from runner.records import Hardware, RunSettings
 from runner.resources import Transport, measure_transport
 from runner.results import Results
 from runner.schema import make_document
 from runner.series import compute_counter_rates, compute_node_rates, format_count
+
+PHASE_HEADING = "Phases (p99 / p99.9 / slowest, net of RTT, no sample omitted)"
 
 
 @dataclass
@@ -107,6 +110,23 @@ def format_optional(value: float | None, format_spec: str) -> str:
     return "n/a" if value is None else format(value, format_spec)
 
 
+def _format_tail(tail: Tail) -> str:
+    quantiles = " / ".join(
+        format_optional(value, ",.0f") for value in (tail.p99_ms, tail.p999_ms, tail.slowest_ms)
+    )
+    return f"{quantiles} ms" + (f" ({tail.unanswered_count:,} unanswered)" if tail.unanswered_count else "")
+
+
+def list_phase_figures(report: Report) -> dict[str, str]:
+    return {
+        phase.name: f"{format_count(phase.forged_syn_acks_pps)} of {format_count(phase.flood_pps)} forged "
+        f"packets/s answered; {format_optional(phase.success, '.4%')} within 3 s, worst second "
+        f"{format_optional(phase.worst_window_success, '.4%')}; handshakes {_format_tail(phase.handshakes)}; "
+        f"session requests {_format_tail(phase.session_requests)}"
+        for phase in report.figures.phases
+    }
+
+
 def list_key_figures(report: Report) -> dict[str, str]:
     """The flood rate, and everything that must be read beside it."""
     figures, transport, settings = report.figures, report.transport, report.settings
@@ -143,6 +163,8 @@ def list_key_figures(report: Report) -> dict[str, str]:
     }
     if any(apart.values()):
         rows["counted apart"] = ", ".join(f"{count:,} {name}" for name, count in apart.items() if count)
+    if figures.established_sockets:
+        rows["kernel sessions"] = f"at least {figures.established_sockets:,} established throughout"
     rows["peak cores"] = ", ".join(f"{role} {usage.peak_cores:.2f}" for role, usage in figures.usage.items())
     rows["peak memory (MiB)"] = ", ".join(
         f"{role} {usage.peak_resident_mib:,.0f}" for role, usage in figures.usage.items()
@@ -155,11 +177,16 @@ def list_key_figures(report: Report) -> dict[str, str]:
             }
         )
     )
+    rows["stolen CPU time"] = f"{max(figures.stolen_shares.values()):.1%} on the worst machine"
     return rows
 
 
 def format_title(settings: RunSettings) -> str:
-    return settings.name if settings.scale == 1 else f"{settings.name} (scaled by {settings.scale:g})"
+    lab = settings.scenario.lab
+    notes = [] if settings.scale == 1 else [f"scaled by {settings.scale:g}"]
+    if lab.nodes == "linux":
+        notes.append("Linux nodes" if lab.servers == "syntick" else f"Linux nodes, {lab.servers} servers")
+    return f"{settings.name} ({', '.join(notes)})" if notes else settings.name
 
 
 def print_promises(report: Report) -> None:
@@ -171,7 +198,13 @@ def print_summary(report: Report) -> None:
     print()
     for name, text in list_key_figures(report).items():
         print(f"{name:<22}{text}")
+    if report.figures.phases:
+        print(f"\n{PHASE_HEADING}")
+        for name, text in list_phase_figures(report).items():
+            print(f"{name}: {text}")
     print()
+    for note in report.settings.not_applicable:
+        print(f"n/a     {note}")
     for check in report.checks:
         print(f"{'ok' if check.has_passed else 'FAILED':<8}{check.name}: {check.detail}")
     for reason in report.invalid_reasons:

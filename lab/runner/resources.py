@@ -9,7 +9,7 @@ from runner.series import compute_rates, group_by_process
 
 @dataclass
 class Usage:
-    """Cores are user plus kernel time over [0, duration_s]. The peak is that of a whole second."""
+    """Cores are user plus kernel time, receive threads included. The peak is that of a whole second."""
 
     mean_cores: float
     peak_cores: float
@@ -25,8 +25,8 @@ class Transport:
     filter_datagrams_per_send: float | None
 
 
-def measure_usage(results: Results) -> dict[str, Usage]:
-    edges_s = numpy.arange(max(1, int(results.scenario.duration_s)) + 1.0)
+def measure_usage(results: Results, start_s: int, end_s: int) -> dict[str, Usage]:
+    edges_s = numpy.arange(start_s, end_s + 1.0)
     sample_lists = [machine.usage_samples for machine in results.machines if machine.usage_samples]
     usage = {}
     for role in sorted({role for samples in sample_lists for role in samples[-1].cpu_seconds}):
@@ -46,11 +46,21 @@ def measure_usage(results: Results) -> dict[str, Usage]:
     return usage
 
 
+def count_established_sockets(results: Results) -> int:
+    """The sum over the Linux servers of the fewest that each had during the run."""
+    samples = results.get_node_samples("server")
+    groups = group_by_process(item for item in samples if 0 <= item.time_s <= results.scenario.duration_s)
+    return sum(min(sample.established_count for sample in group) for group in groups)
+
+
 def measure_transport(results: Results) -> Transport:
     router, filters = results.sum_router_counters(), results.sum_node_counters("filter")
     machine_count = len(results.settings.inventory.machine)
+    name = "UDP tunnel on loopback" if machine_count == 1 else f"UDP tunnel between {machine_count} machines"
     return Transport(
-        "UDP tunnel on loopback" if machine_count == 1 else f"UDP tunnel between {machine_count} machines",
+        name
+        if results.scenario.lab.nodes == "simulated"
+        else f"one frame per packet on each node's veth, {name}",
         results.scenario.lab.packets_per_datagram,
         results.scenario.lab.datagrams_per_send,
         router["datagrams_to_filters"] / router["sends_to_filters"] if router["sends_to_filters"] else None,

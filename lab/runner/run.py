@@ -7,6 +7,7 @@ import numpy
 
 from harness.errors import LabError
 from harness.host import get_usable_core_count
+from runner.applicability import adapt_scenario
 from runner.html_report import render_html_report
 from runner.machine import MachineRun
 from runner.placement import make_local_inventory
@@ -43,6 +44,7 @@ def run_locally(name: str, scenario: Scenario, scale: float, output_directory: P
     """`scenario` is already scaled; `scale` labels the run."""
     for file_name in REPORT_FILE_NAMES:
         (output_directory / file_name).unlink(missing_ok=True)
+    scenario, notes = adapt_scenario(scenario)
     capacity_pps = None
     if relative_floods := [flood for flood in scenario.flood if flood.capacity_multiple is not None]:
         capacity_pps = _measure_filter_capacity(
@@ -51,7 +53,7 @@ def run_locally(name: str, scenario: Scenario, scale: float, output_directory: P
         for flood in relative_floods:
             flood.rate_pps = capacity_pps * (flood.capacity_multiple or 0)
     inventory = make_local_inventory(scenario, get_usable_core_count())
-    settings = RunSettings(name, scenario, scale, inventory, capacity_pps)
+    settings = RunSettings(name, scenario, scale, inventory, capacity_pps, notes)
     return judge_directories([_run_machine(settings, output_directory)], output_directory)
 
 

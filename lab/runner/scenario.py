@@ -12,6 +12,7 @@ Action = Literal[
     "insert",
     "remove",
     "kill",
+    "destroy",
     "pause",
     "resume",
     "restart",
@@ -28,6 +29,8 @@ Action = Literal[
     "rotate",
     "rotate_emergency",
 ]
+NodeKind = Literal["simulated", "linux"]
+ServerKind = Literal["syntick", "xdp", "stock"]
 ProbeMode = Literal[
     "delay_completion", "drop_first_segment", "other_server", "reuse_tuple", "wrong_tuple", "old_secret"
 ]
@@ -53,6 +56,7 @@ class Fleet:
     server_clock_offsets_ms: list[float] = default_to([0])
     filter_clock_offsets_ms: list[float] = default_to([0])
     max_connections: PositiveCount | None = None
+    syn_cookies: Literal["auto", "always"] | None = None
     failover_ms: PositiveCount = 300
     standby_rate: PositiveCount | None = None
     standby_hold_s: PositiveCount | None = None
@@ -107,7 +111,7 @@ class Flood:
     interval_s: Interval
     rate_pps: NonNegative
     pulse_s: Interval | None = None
-    layout: Literal["client_mix", "no_options"] = "client_mix"
+    layout: Literal["client_mix", "no_options", "unusual_options", "ip_options", "payload"] = "client_mix"
     source: Literal["random", "client_addresses", "session_tuples"] = "random"
     source_prefixes: list[str] | None = None
     tuple_count: PositiveCount | None = None
@@ -146,6 +150,12 @@ class Event:
 
 
 @dataclass
+class Phase:
+    name: str
+    interval_s: Interval
+
+
+@dataclass
 class PassCriteria:
     min_success: Probability = 0.99
     min_window_success: Probability | None = None
@@ -170,6 +180,8 @@ class PassCriteria:
 class LabSettings:
     """Settings that are None follow from the load and the usable cores."""
 
+    nodes: NodeKind = "simulated"
+    servers: ServerKind = "syntick"
     packets_per_datagram: Annotated[int, Range(1, 1000)] = 1
     bundle_size: Annotated[int, Range(1472, 65507)] = 1472
     datagrams_per_send: Annotated[int, Range(1, 128)] = 128
@@ -194,6 +206,7 @@ class Scenario:
     flood: list[Flood] = default_to([])
     probe: list[Probe] = default_to([])
     event: list[Event] = default_to([])
+    phase: list[Phase] = default_to([])
     pass_: PassCriteria = field(default_factory=PassCriteria)
     lab: LabSettings = field(default_factory=LabSettings)
 

@@ -47,6 +47,10 @@ FILTER_SEND_NS = RoleCpu(router=12_000, filter=10_000)
 SERVER_SEND_NS = RoleCpu(router=14_000, server=12_000)
 # A server gets few of the players' packets, so each takes a send and a wakeup, up to the router's flush rate.
 PLAYER_SEND_NS = RoleCpu(router=14_000, clients=8000, server=30_000)
+# Nanoseconds that a Linux node and its gateway add (journal/linux-nodes.md).
+LINUX_FILTER_FRAME_NS = RoleCpu(filter=2000)
+LINUX_SERVER_FRAME_NS = RoleCpu(server=5000)
+LINUX_REQUEST_NS = RoleCpu(filter=4000, server=40_000)
 MAX_PLAYER_SEND_RATE = 100_000
 SENDS_PER_CONNECTION = 3
 MAX_PACKETS_PER_SEND = 1000
@@ -68,16 +72,17 @@ def _count_packets_per_send(settings: LabSettings) -> float:
     return min(packets_per_datagram * settings.datagrams_per_send, MAX_PACKETS_PER_SEND)
 
 
-def _estimate_packet_ns(flood: Flood, has_filter: bool, packets_per_send: float) -> RoleCpu:
+def _estimate_packet_ns(flood: Flood, has_filter: bool, settings: LabSettings) -> RoleCpu:
     """A filter answers SYNs, drops malformed packets, and passes the other kinds to the servers."""
     is_segment = flood.kind not in ("syn", "malformed")
+    packets_per_send, is_linux = _count_packets_per_send(settings), settings.nodes == "linux"
     cost_ns = FORGED_PACKET_NS
     if flood.source != "random":
         cost_ns += TABLE_SOURCE_NS
     if has_filter:
-        cost_ns += FILTER_PASS_NS + FILTER_SEND_NS * (1 / packets_per_send)
+        cost_ns += FILTER_PASS_NS + FILTER_SEND_NS * (1 / packets_per_send) + LINUX_FILTER_FRAME_NS * is_linux
     if is_segment or not has_filter:
-        cost_ns += SERVER_PASS_NS + SERVER_SEND_NS * (1 / packets_per_send)
+        cost_ns += SERVER_PASS_NS + SERVER_SEND_NS * (1 / packets_per_send) + LINUX_SERVER_FRAME_NS * is_linux
     if flood.kind == "syn":
         cost_ns += FORGED_REPLY_NS
     return cost_ns + SERVER_LOOKUP_NS if is_segment else cost_ns
@@ -90,7 +95,7 @@ def _count_filters_in_path(scenario: Scenario, time_s: float) -> int:
         indexes = {index for role, index in event.get_nodes() if role == "filter"}
         if event.action == "insert":
             inserted |= indexes
-        elif event.action in ("remove", "kill", "restart"):
+        elif event.action in ("remove", "kill", "destroy", "restart"):
             inserted -= indexes
         if event.action in ("pause", "partition"):
             silent |= indexes
@@ -107,9 +112,11 @@ def _estimate_cores(scenario: Scenario, time_s: float) -> RoleCpu:
     send_rate = min(SENDS_PER_CONNECTION * arrival_rate + request_rate, MAX_PLAYER_SEND_RATE)
     total_ns = CONNECTION_NS * arrival_rate + REQUEST_NS * request_rate + PLAYER_SEND_NS * send_rate
     total_ns += SERVER_NS * scenario.fleet.servers + FILTER_NS * filter_count
+    if scenario.lab.nodes == "linux":
+        total_ns += LINUX_REQUEST_NS * (SENDS_PER_CONNECTION * arrival_rate + request_rate)
     for flood in scenario.flood:
         if flood.interval_s[0] <= time_s < flood.interval_s[1]:
-            packet_ns = _estimate_packet_ns(flood, filter_count > 0, _count_packets_per_send(scenario.lab))
+            packet_ns = _estimate_packet_ns(flood, filter_count > 0, scenario.lab)
             total_ns += packet_ns * flood.rate_pps
     cores = total_ns * 1e-9
     return replace(cores, filter=cores.filter / filter_count if filter_count else 0)

@@ -94,7 +94,7 @@ class Timeline:
         return {
             time_s
             for event in self._scenario.event
-            if event.action in ("insert", "remove", "kill", "restart", "pause", "resume")
+            if event.action in ("insert", "remove", "kill", "destroy", "restart", "pause", "resume")
             for time_s in (event.at_s - SAMPLE_LEAD_S, event.at_s + failover_s + SAMPLE_LEAD_S)
             if 0 < time_s < self._scenario.duration_s
         }
@@ -127,8 +127,10 @@ class Timeline:
                 await self._traffic.command_routers(event.action, indexes=indexes)
             case "kill":
                 await asyncio.gather(*(node.process.kill() for node in nodes))
+            case "destroy":
+                await asyncio.gather(*(node.destroy() for node in nodes))
             case "restart":
-                if event.role == "filter":
+                if event.role == "filter" and self._scenario.lab.nodes == "simulated":
                     await self._traffic.command_routers("remove", indexes=indexes)
                 await self._restart_nodes(nodes)
             case "pause" | "resume":

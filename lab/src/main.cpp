@@ -1,8 +1,10 @@
 #include <sys/prctl.h>
 
+#include "commands/application_command.hpp"
 #include "commands/clients_command.hpp"
 #include "commands/flood_command.hpp"
 #include "commands/frame_flood_command.hpp"
+#include "commands/gateway_command.hpp"
 #include "commands/router_command.hpp"
 #include "commands/socket_clients_command.hpp"
 #include "node/daemon_command.hpp"
@@ -13,9 +15,11 @@ namespace syntick::lab {
 namespace {
 
 void add_commands(CLI::App& app) {
+  add_application_command(app);
   add_clients_command(app);
   add_flood_command(app);
   add_frame_flood_command(app);
+  add_gateway_command(app);
   add_router_command(app);
   add_server_command(app);
   add_socket_clients_command(app);

@@ -86,6 +86,19 @@ TEST_F(FloodTest, EveryForgedSynIsBytewiseOneThatAClientCouldSend) {
   }
 }
 
+TEST_F(FloodTest, ReshapedSynsAreValidAndHaveTheirLayoutsShape) {
+  flood_.layout = FloodLayout::kPayload;
+  EXPECT_EQ(
+      get_share(forge_segments(Outcome::kSynAnswered), [](auto& syn) { return syn.payload_size == 11; }), 1);
+  flood_.layout = FloodLayout::kIpOptions;
+  EXPECT_EQ(
+      get_share(forge_segments(Outcome::kSynAnswered), [](auto& syn) { return syn.tcp_offset % 20 == 8; }),
+      1);
+  flood_.layout = FloodLayout::kUnusualOptions;
+  const auto get_header_size = [](auto& syn) { return syn.payload_offset - syn.tcp_offset; };
+  EXPECT_EQ(count_distinct(forge_segments(Outcome::kSynAnswered), get_header_size), 4U);
+}
+
 TEST_F(FloodTest, SynsFollowTheClientDistributions) {
   const std::vector<Segment> syns = forge_segments(Outcome::kSynAnswered);
   EXPECT_EQ(count_distinct(syns, get_tuple_hash), kPacketCount);

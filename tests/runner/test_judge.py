@@ -28,7 +28,7 @@ from runner.records import (
 )
 from runner.report import make_report, write_json_report
 from runner.results import Results
-from runner.scenario import Event, Flood
+from runner.scenario import Event, Flood, Phase
 
 DURATION_S = 10
 RTT_S = 0.05
@@ -215,7 +215,7 @@ def test_a_paused_server_explains_only_its_own_latency(run):
 
 @pytest.mark.parametrize("outcome", [outcome for outcome in Outcome if outcome >= Outcome.RESET])
 def test_broken_session_counts_even_in_an_exempt_interval(run, outcome):
-    run.criteria.exempt_intervals_s = [(0, DURATION_S)]
+    run.criteria.exempt_intervals_s = [(-1, DURATION_S - 1)]
     run.connections["outcome"][FIRST_SESSION] = outcome
     run.check_failures("broken sessions", violated="P2")
 
@@ -374,6 +374,60 @@ def test_node_that_restarts_without_its_source_must_issue_nothing(run):
     run.add_event(8, "stop_source", "server")
     run.machine.node_samples.append(NodeSample("server", 0, 3, 9, 9, False, 0, 1, 1, 0))
     run.check_failures("server 0 without a keyring")
+
+
+def test_criterion_without_a_figure_is_invalid(run):
+    run.connections["is_impaired"] = True
+    run.check_invalid("handshake excess p99 (ms) was not measured")
+
+
+def test_exemption_of_every_attempt_is_invalid(run):
+    run.criteria.exempt_intervals_s = [(0, DURATION_S)]
+    run.check_invalid("success was not measured")
+
+
+def test_servers_without_samples_behind_a_filter_are_invalid(run):
+    run.machine.node_samples = run.filter_samples
+    run.check_invalid("SYNs past healthy filters was not measured")
+
+
+def test_filter_limit_without_usage_samples_is_invalid(run):
+    run.criteria.max_filter_cores = 3
+    run.machine.usage_samples = []
+    run.check_invalid("filter cores was not measured")
+
+
+def test_stolen_cpu_time_makes_a_failure_invalid_but_not_a_pass(run):
+    for sample in run.machine.usage_samples:
+        sample.stolen_seconds = sample.time_s / 2
+    run.check_failures()
+    run.delay_responses(slice(0, ATTEMPT_COUNT, 2))
+    run.check_invalid("50% of the CPU time of machine local was stolen")
+
+
+def test_phase_has_its_own_tail_without_omissions(run):
+    run.scenario.phase = [Phase("early", (0, 5)), Phase("late", (5, 10))]
+    run.delay_responses(ATTEMPT_COUNT - 1, delay_s=2)
+    early, late = run.judge().figures.phases
+    assert early.handshakes.slowest_ms < 1 and late.handshakes.p999_ms < 1
+    assert late.handshakes.slowest_ms == pytest.approx(2000)
+
+
+def test_killed_process_of_a_linux_server_explains_no_failure(run):
+    run.scenario.lab.nodes = "linux"
+    run.add_event(5, "kill", "server")
+    run.connections[["outcome", "end_s"]][FIRST_SESSION] = (Outcome.RESET, 6)
+    run.check_failures("broken sessions", violated="P2")
+    run.add_event(5, "destroy", "server")
+    run.check_failures()
+
+
+def test_syns_past_a_linux_filter_whose_process_is_killed_are_a_leak(run):
+    run.add_event(5, "kill", "filter")
+    run.server_samples[-1].syns += 1
+    run.check_failures()
+    run.scenario.lab.nodes = "linux"
+    run.check_failures("SYNs past healthy filters")
 
 
 def test_crash_fails_even_an_invalid_run(run):

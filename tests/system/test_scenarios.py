@@ -35,6 +35,7 @@ DEFAULT_PROMISES = "P1 P4"
 EXPECTED_PROMISES = {
     "demo": "P1 P2 P3 P4",
     "difficult-handshakes": "P1 P2 P3 P4",
+    "faults-at-peak": "P1 P2 P4",
     "filter-changes": "P1 P2 P4",
     "forged-completions": "P1 P3 P4 P6",
     "full-servers": "P1 P2 P4 P6",
@@ -148,7 +149,8 @@ def start_lab(tmp_path):
 def test_shipped_scenario_passes_scaled_down(tmp_path, name):
     scale = LARGER_SCALES.get(name, SCALE)
     path = SCENARIO_DIRECTORY / f"{name}.toml"
-    overrides = [f"pass.{key}=1e9" for key in SPEED_CRITERIA] + [f"lab.router_round_us={ROUTER_ROUND_US}"]
+    overrides = [f"pass.{key}=1e9" for key in SPEED_CRITERIA if getattr(load_scenario(path).pass_, key)]
+    overrides.append(f"lab.router_round_us={ROUTER_ROUND_US}")
     overrides += list_sample_size_overrides(path, scale) + EXTRA_OVERRIDES.get(name, [])  # the last one wins
     report = run_lab(tmp_path, path, f"--scale={scale}", *(f"--set={override}" for override in overrides))
     assert report["settings"]["scale"] == scale

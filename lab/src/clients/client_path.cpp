@@ -1,6 +1,7 @@
 // Packets between the connections and the tunnel: the emulated path, and the discarding of forged traffic.
 #include "base/clock.hpp"
 #include "clients/client_host.hpp"
+#include "model/replies.hpp"
 #include "packet/parse.hpp"
 #include "responder/responder.hpp"
 
@@ -10,13 +11,6 @@ namespace {
 constexpr int64_t kReorderDelayNs = 10 * kNanosecondsPerMillisecond;
 // One forged SYN-ACK is verified in this many batches.
 constexpr uint32_t kBatchesPerCheck = 4;
-
-bool is_syn_ack(uint8_t flags) { return (flags & (kSyn | kAck | kRst | kFin)) == (kSyn | kAck); }
-
-// Replies have no IP options or extension headers, so this reads at a fixed offset.
-bool is_syn_ack(PacketView packet) {
-  return is_syn_ack(packet.data[kIpv4HeaderSize + 13 + count_extra_ipv6_bytes(packet)]);
-}
 
 }  // namespace
 
@@ -28,7 +22,7 @@ void ClientHost::receive_packets(std::span<const PacketView> packets) {
     if (population_.may_contain_address(load_last_destination_word(packet))) [[unlikely]] {
       candidates[candidate_count++] = packet;
     } else {
-      discarded_syn_ack_count += static_cast<uint32_t>(is_syn_ack(packet));
+      discarded_syn_ack_count += static_cast<uint32_t>(is_syn_ack_reply(packet));
     }
   }
   counters_.packets_received.add(packets.size());
@@ -77,7 +71,7 @@ void ClientHost::receive_candidate(PacketView packet, const Segment& segment) {
 }
 
 void ClientHost::check_forged_syn_ack(PacketView packet) {
-  if (!is_syn_ack(packet)) return;
+  if (!is_syn_ack_reply(packet)) return;
   Segment segment;
   const bool is_parsed = parse_segment(packet, segment) == ParseStatus::kOk;
   if (is_parsed && table_.find(segment.flow) != kNoIndex) return;

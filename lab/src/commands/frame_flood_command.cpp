@@ -7,12 +7,12 @@
 
 #include "base/clock.hpp"
 #include "base/errors.hpp"
+#include "base/link.hpp"
 #include "base/system_call.hpp"
 #include "control/control.hpp"
-#include "filter/xdp_device.hpp"
 #include "frame_flood/frame_sender.hpp"
-#include "frame_flood/interface_guard.hpp"
 #include "frame_flood/reply_checker.hpp"
+#include "frames/interface_guard.hpp"
 
 namespace syntick::lab {
 namespace {
@@ -83,7 +83,7 @@ void run_frame_flood(const FrameFloodOptions& options) {
   const FrameFloodContext context{population,
                                   start_signal,
                                   interface,
-                                  get_mac_address(interface),
+                                  read_link(interface.index).mac_address,
                                   parse_mac_address(options.gateway_mac),
                                   options.worker_count,
                                   shape};

@@ -42,4 +42,13 @@ void write_event(std::string_view name, nlohmann::json fields) {
   print_json_line(fields);
 }
 
+void serve_stats_commands(const std::function<nlohmann::json()>& read_counters) {
+  for (CommandReader commands; !commands.is_closed();) {
+    const std::optional<nlohmann::json> command = commands.read_command(std::chrono::hours(1));
+    if (!command) continue;
+    if (command->at("command") != "stats") throw std::runtime_error("unknown command " + command->dump());
+    write_event("stats", {{"counters", read_counters()}});
+  }
+}
+
 }  // namespace syntick::lab

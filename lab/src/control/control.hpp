@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <string>
@@ -27,5 +28,8 @@ class CommandReader {
 
 // Prints `fields` and "event": `name` as one line, and flushes it. Thread-safe.
 void write_event(std::string_view name, nlohmann::json fields = nlohmann::json::object());
+
+// Answers each "stats" command with a "stats" event that has `read_counters()`, until stdin ends.
+void serve_stats_commands(const std::function<nlohmann::json()>& read_counters);
 
 }  // namespace syntick::lab

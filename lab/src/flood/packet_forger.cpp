@@ -21,12 +21,30 @@ uint64_t sum_halves(uint64_t value) { return (value & 0xffffffff) + (value >> 32
 // The sum that a checksum field was computed from.
 uint32_t recover_sum(const uint8_t* checksum_field) { return load_raw<uint16_t>(checksum_field) ^ 0xffffU; }
 
+// Every shape fits kSmallPacketSize.
+std::optional<SynShape> make_shape(const FloodPlan& flood) {
+  if (flood.kind != FloodKind::kSyn) return std::nullopt;
+  if (flood.layout == FloodLayout::kIpOptions) return SynShape(8, 0);
+  if (flood.layout == FloodLayout::kPayload) return SynShape(0, 11);
+  if (flood.layout != FloodLayout::kUnusualOptions) return std::nullopt;
+  // Orders that no common stack uses, odd alignments, an experimental kind (253) and a Fast Open request
+  // (34).
+  return SynShape(
+      0, 0,
+      {{{4, 2, 1, 3, 3, 9, 2, 4, 5, 160, 1, 1}, 12},
+       {{1, 2, 4, 5, 180, 253, 6, 1, 2, 3, 4, 3, 3, 2, 4, 2}, 16},
+       {{8, 10, 0, 0, 0, 1, 0, 0, 0, 0, 3, 3, 7, 2, 4, 5, 120, 34, 2, 0}, 20},
+       {{1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 2, 4, 5, 180},
+        32}});
+}
+
 }  // namespace
 
 PacketForger::PacketForger(const Population& population, uint32_t flood_index)
     : flood_(population.get_plan().floods[flood_index]),
       tuple_source_(population, flood_index),
-      sequence_mask_(is_syn_kind(flood_.kind) ? kFirstFieldMask : kBothFieldsMask) {
+      sequence_mask_(is_syn_kind(flood_.kind) ? kFirstFieldMask : kBothFieldsMask),
+      shape_(make_shape(flood_)) {
   const ClientsPlan& clients = population.get_plan().clients;
   std::vector<double> weights;
   for (uint32_t stack = 0; stack < kStackCount; ++stack) {
@@ -47,7 +65,7 @@ PacketForger::Template PacketForger::make_template(Family family, Stack stack, u
   const SynLayout& layout = get_syn_layout(stack);
   const SynFields fields{{zero_address, zero_address, 0, 0}, 0, 0, mss, stack, layout.initial_ttl};
   const bool is_syn = is_syn_kind(flood_.kind);
-  const bool has_options = flood_.layout == FloodLayout::kClientMix;
+  const bool has_options = flood_.layout != FloodLayout::kNoOptions;
   const bool has_timestamps = has_options && layout.timestamp_offset != 0;
 
   Template result{};
@@ -117,6 +135,13 @@ SYNTICK_INLINE void PacketForger::fill_templates(GetFamily get_family, GetFlow g
     fill_template<Family::kIpv6>(get_flow(index, Family::kIpv6), random, packets[index]);
 }
 
+[[gnu::noinline]] void PacketForger::reshape_syn(const SynShape& shape, Random& random,
+                                                 ForgedPacket& packet) {
+  Segment syn;
+  if (parse_segment(packet.get_view(), syn) == ParseStatus::kOk)
+    packet.size = shape.write_syn(syn, packet.bytes.data(), random, packet.bytes.data());
+}
+
 [[gnu::flatten]] void PacketForger::forge_packets(uint64_t seed, std::span<ForgedPacket> packets) const {
   // A local generator stays in a register, although packet stores may alias anything.
   Random random(seed);
@@ -129,6 +154,10 @@ SYNTICK_INLINE void PacketForger::fill_templates(GetFamily get_family, GetFlow g
     tuple_source_.draw_flows(Random(random.draw_bits()), std::span(flows).first(packets.size()));
     fill_templates([&](size_t index) { return get_family(flows[index].source); },
                    [&](size_t index, Family) -> const Flow& { return flows[index]; }, random, packets);
+  }
+  if (shape_) {
+    Random shape_random(random.draw_bits());
+    for (ForgedPacket& packet : packets) reshape_syn(*shape_, shape_random, packet);
   }
   if (flood_.kind != FloodKind::kMalformed) return;
   for (ForgedPacket& packet : packets)

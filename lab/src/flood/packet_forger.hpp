@@ -1,9 +1,11 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <span>
 #include <vector>
 
+#include "flood/syn_shape.hpp"
 #include "flood/tuple_source.hpp"
 #include "tunnel/framing.hpp"
 
@@ -42,12 +44,14 @@ class PacketForger {
   template <class GetFamily, class GetFlow>
   void fill_templates(GetFamily get_family, GetFlow get_flow, Random& random,
                       std::span<ForgedPacket> packets) const;
+  static void reshape_syn(const SynShape& shape, Random& random, ForgedPacket& packet);
 
   const FloodPlan& flood_;
   TupleSource tuple_source_;
   uint64_t sequence_mask_;                          // over the sequence and acknowledgement numbers
   std::array<std::vector<Template>, 2> templates_;  // by Family
   WeightedSampler template_sampler_;
+  std::optional<SynShape> shape_;
 };
 
 }  // namespace syntick::lab

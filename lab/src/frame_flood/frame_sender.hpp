@@ -5,10 +5,10 @@
 
 #include "base/counter.hpp"
 #include "base/interface.hpp"
-#include "filter/xdp_socket.hpp"
 #include "flood/pacer.hpp"
 #include "flood/packet_forger.hpp"
-#include "frame_flood/syn_shape.hpp"
+#include "flood/syn_shape.hpp"
+#include "frames/xdp_socket.hpp"
 #include "generator/supervisor.hpp"
 #include "packet/ethernet.hpp"
 

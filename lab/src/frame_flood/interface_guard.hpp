@@ -1,11 +1,3 @@
 #pragma once
 
-#include "base/interface.hpp"
-
-namespace syntick::lab {
-
-// Throws InputError unless `name` is a veth whose name starts with "lab", and every address in this network
-// namespace is a lab, loopback or IPv6 link-local address.
-Interface find_lab_interface(const std::string& name);
-
-}  // namespace syntick::lab
+#include "frames/interface_guard.hpp"

@@ -149,7 +149,8 @@ FloodPlan parse_flood(const Json& table, const Plan& plan) {
     flood.pulse_on_s = check_range<double>(pulse.at(0), "on time of pulse_s", 1e-6, kMaxPlanTimeS);
     flood.pulse_off_s = check_range<double>(pulse.at(1), "off time of pulse_s", 0, kMaxPlanTimeS);
   }
-  read_enum(table, "layout", {"client_mix", "no_options"}, flood.layout);
+  read_enum(table, "layout", {"client_mix", "no_options", "unusual_options", "ip_options", "payload"},
+            flood.layout);
   read_enum(table, "source", {"random", "client_addresses", "session_tuples"}, flood.source);
   read_array(table, "source_prefixes", flood.source_prefixes, parse_source_prefix);
   read_number(table, "tuple_count", 0, 1e18, flood.tuple_count);

@@ -65,7 +65,7 @@ struct SessionsPlan {
 };
 
 enum class FloodKind : uint8_t { kSyn, kReplay, kAck, kRst, kMalformed };
-enum class FloodLayout : uint8_t { kClientMix, kNoOptions };
+enum class FloodLayout : uint8_t { kClientMix, kNoOptions, kUnusualOptions, kIpOptions, kPayload };
 enum class FloodSource : uint8_t { kRandom, kClientAddresses, kSessionTuples };
 
 struct FloodPlan {

@@ -11,10 +11,6 @@
 namespace syntick::lab {
 namespace {
 
-// A bare IPv4 header from 192.0.2.254 to itself, with the experimental protocol number 253 (RFC 3692).
-constexpr std::array<uint8_t, 20> kProbePacket = {0x45, 0,    0,   20, 0, 0,   0x40, 0, 64, 253,
-                                                  0xb3, 0xf0, 192, 0,  2, 254, 192,  0, 2,  254};
-
 // A longer gap between checks means that the router stalled, which says nothing about the filter.
 constexpr int64_t kMaxCountedGapNs = 5 * kProbeIntervalNs;
 

@@ -1,14 +1,25 @@
 // Checks that a filter forwards, by sending it a packet that it passes back.
 #pragma once
 
+#include <algorithm>
+#include <array>
+
 #include "base/clock.hpp"
 #include "base/file_descriptor.hpp"
-#include "packet/address.hpp"
+#include "packet/segment.hpp"
 
 namespace syntick::lab {
 
 // Short, so that some probes of each timeout get through a filter whose queue overflows.
 inline constexpr int64_t kProbeIntervalNs = 2 * kNanosecondsPerMillisecond;
+
+// A bare IPv4 header from 192.0.2.254 to itself, with the experimental protocol number 253 (RFC 3692).
+inline constexpr std::array<uint8_t, 20> kProbePacket = {0x45, 0,    0,   20, 0, 0,   0x40, 0, 64, 253,
+                                                         0xb3, 0xf0, 192, 0,  2, 254, 192,  0, 2,  254};
+
+inline bool is_filter_probe(PacketView packet) {
+  return std::equal(kProbePacket.begin(), kProbePacket.end(), packet.data, packet.data + packet.size);
+}
 
 enum class FilterHealth : uint8_t { kAlive, kSilent, kPortClosed };
 

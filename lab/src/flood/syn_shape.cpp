@@ -1,4 +1,4 @@
-#include "frame_flood/syn_shape.hpp"
+#include "flood/syn_shape.hpp"
 
 #include <fmt/core.h>
 

@@ -14,6 +14,9 @@ class SynShape {
   static constexpr uint32_t kMaxIpOptionsSize = 40;
   static constexpr uint32_t kMaxPayloadSize = 1360;
 
+  // With empty `layouts`, a SYN keeps its TCP options.
+  SynShape(uint32_t ip_options_size, uint32_t payload_size, std::vector<EncodedOptions> layouts = {})
+      : ip_options_size_(ip_options_size), payload_(payload_size, 'x'), layouts_(std::move(layouts)) {}
   // Takes the fields of a "shape" command. Throws InputError.
   explicit SynShape(const nlohmann::json& command);
 
@@ -25,7 +28,7 @@ class SynShape {
 
   uint32_t ip_options_size_;
   std::vector<uint8_t> payload_;
-  std::vector<EncodedOptions> layouts_;  // empty: the SYN keeps its options
+  std::vector<EncodedOptions> layouts_;
 };
 
 }  // namespace syntick::lab

@@ -1,4 +1,4 @@
-#include "frame_flood/interface_guard.hpp"
+#include "frames/interface_guard.hpp"
 
 #include <ifaddrs.h>
 
@@ -7,12 +7,11 @@
 
 #include "base/endpoint.hpp"
 #include "base/errors.hpp"
+#include "base/link.hpp"
 #include "base/system_call.hpp"
-#include "filter/xdp_device.hpp"
 #include "model/lab_addresses.hpp"
 
 namespace syntick::lab {
-namespace {
 
 void require_lab_namespace() {
   ifaddrs* entries = nullptr;
@@ -32,11 +31,9 @@ void require_lab_namespace() {
   }
 }
 
-}  // namespace
-
 Interface find_lab_interface(const std::string& name) {
   Interface interface = find_interface(name);
-  if (!name.starts_with("lab") || get_driver_name(interface) != "veth") {
+  if (!name.starts_with("lab") || read_link(interface.index).kind != "veth") {
     throw InputError(
         fmt::format("interface '{}' is not the lab's: expected a veth whose name starts with \"lab\"", name));
   }

@@ -1,1 +1,0 @@
-"""The namespace lab on separate machines, joined by VXLAN (docs/overlay-lab.md)."""

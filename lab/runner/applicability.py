@@ -1,0 +1,69 @@
+"""Removes from a scenario what cannot apply to Linux nodes, and names each part."""
+
+import copy
+
+from runner.scenario import Action, Event, PassCriteria, Probe, Role, Scenario
+
+# Linux forgets a half-open connection after its last SYN-ACK, with the default tcp_synack_retries.
+LINUX_HANDSHAKE_TIMEOUT_S = 60
+CRITERION_REASONS = {
+    "min_killed_sessions_reset": "a Linux host keeps its sessions when its syntick process is killed",
+    "require_forged_timeouts": "Linux keeps an idle connection until the application closes it",
+}
+
+
+def _find_event_reason(event: Event, is_stock: bool) -> str | None:
+    if event.action == "limit_cpu":
+        return "packets are processed in the kernel, which a limit on the process does not slow"
+    if is_stock and not (event.role == "server" and event.action in ("partition", "heal", "destroy")):
+        return "stock servers have no syntick process or keyring, and would reset a filter's cookies"
+    return None
+
+
+def _select_nodes(scenario: Scenario, action: Action) -> set[tuple[Role, int]]:
+    return {node for event in scenario.event if event.action == action for node in event.get_nodes()}
+
+
+def _needs_cookie(probe: Probe) -> bool:
+    is_held_long = probe.mode == "delay_completion" and probe.delay_s > LINUX_HANDSHAKE_TIMEOUT_S
+    return probe.mode == "other_server" or is_held_long
+
+
+def adapt_scenario(original: Scenario) -> tuple[Scenario, list[str]]:
+    """Returns the scenario to run, and one note for each part of `original` that it leaves out or changes."""
+    if original.lab.nodes == "simulated":
+        return original, []
+    scenario = copy.deepcopy(original)
+    is_stock = scenario.lab.servers == "stock"
+    notes = []
+    criterion_reasons = dict(CRITERION_REASONS)
+
+    scenario.event = []
+    for event in original.event:
+        if reason := _find_event_reason(event, is_stock):
+            notes.append(f"{event.format_label()} at {event.at_s:g} s: {reason}")
+        else:
+            scenario.event.append(event)
+    if scenario.fleet.max_connections:
+        notes.append("fleet.max_connections: `syntick server` has no connection limit")
+        scenario.fleet.max_connections = None
+        criterion_reasons["min_refused_attempts"] = "no server becomes full"
+    if is_stock:
+        criterion_reasons["min_handshakes_in_flight"] = "the path never changes"
+    for key, reason in criterion_reasons.items():
+        if getattr(scenario.pass_, key):
+            notes.append(f"pass.{key}: {reason}")
+            setattr(scenario.pass_, key, getattr(PassCriteria, key))
+    if _select_nodes(scenario, "stop_source") & _select_nodes(scenario, "restart"):
+        notes.append("the check of a node that restarts without its keyring: its BPF program has a key lease")
+
+    for index, probe in enumerate(scenario.probe):
+        if is_stock and (_needs_cookie(probe) or probe.mode == "old_secret"):
+            notes.append(
+                f"probe[{index}].expected: {probe.mode} needs the fleet's cookies, so it is not scored"
+            )
+            probe.expected = "report"
+        elif _needs_cookie(probe) and scenario.fleet.syn_cookies is None:
+            notes.append(f'Linux\'s own handshake: probe[{index}] needs fleet.syn_cookies = "always"')
+            scenario.fleet.syn_cookies = "always"
+    return scenario, notes

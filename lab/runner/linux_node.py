@@ -1,0 +1,186 @@
+"""A filter or server on a Linux host of its own: a network namespace, whose veth ends at a gateway."""
+
+import asyncio
+import collections
+import contextlib
+import math
+import resource
+import socket
+
+from harness.admin import DEFAULT_ADMIN_PORT, parse_endpoint
+from harness.frames import prepare_filter_link
+from harness.host import get_binary
+from harness.namespace import Namespace, add_veth
+from harness.supervisor import Process, Supervisor, format_options, read_cpu_clock
+from linux.napi import start_receive_threads
+from linux.network import GENERATOR_INTERFACE, NODE_INTERFACE, SERVER_LINK, configure_host
+from runner.clock import NodeClock
+from runner.keyrings import KeyringSource
+from runner.nodes import Node
+from runner.placement import Machine, NodePlacement
+from runner.records import RunSettings
+
+# The same as in lab/src/gateway/router_table.hpp.
+DEFAULT_GATEWAY_MAC = "02:00:00:00:00:00"
+NODE_MAC = "02:01:00:00:00:00"
+# As on a host with 16 GiB. In a shared table, each server's socket dump would walk every other's sockets.
+TCP_HASH_TABLE_SIZE = 131_072
+# Leaves room for an uneven hash, and for connections that outlive their clients.
+MAX_DESCRIPTOR_SHARE = 0.7
+KERNEL_COUNTERS = ("RetransSegs", "OutRsts", "ListenOverflows", "SyncookiesSent", "TCPSynRetrans")
+STOCK_STATUS = b'HTTP/1.0 200 OK\r\n\r\n{"ready": true}'
+
+
+async def _copy_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    with contextlib.closing(writer), contextlib.suppress(OSError):
+        while data := await reader.read(65536):
+            writer.write(data)
+
+
+class LinuxNode(Node):
+    """Events act on its syntick process. The host, its BPF programs and its application outlive that."""
+
+    gateway: Process
+
+    def __init__(
+        self,
+        name: str,
+        placement: NodePlacement,
+        options: dict[str, object],
+        clock: NodeClock,
+        source: KeyringSource,
+        settings: RunSettings,
+        machine: Machine,
+    ) -> None:
+        super().__init__(name, placement, options, clock, source)
+        self.has_daemon = self.role == "filter" or settings.scenario.lab.servers != "stock"
+        self._scenario = settings.scenario
+        self._inventory = settings.inventory
+        self._machine = machine
+        self._queue_count = machine.filter_workers if self.role == "filter" else machine.server_queues
+        self._applications: list[Process] = []
+        self._receive_thread_ids: dict[str, list[int]] = {}
+        self._stats_lock = asyncio.Lock()
+
+    async def start_host(self, supervisor: Supervisor, resources: contextlib.ExitStack) -> None:
+        """Call once, before `start`. The namespaces and the admin address end with `resources`."""
+        await asyncio.to_thread(self._create_network, resources)
+        await self._start_gateway(supervisor)
+        for _ in range(self._count_application_processes()):
+            options = format_options({"service": self._scenario.fleet.service_endpoints})
+            command = self._host.wrap_command(get_binary("syntick-lab"), "application", *options)
+            process = await supervisor.start_process(f"{self.name}-application", "application", command)
+            self._applications.append(process)
+            await process.wait_for_event("listening")
+        relay = await asyncio.start_server(self._relay_admin_request, *parse_endpoint(self.admin_endpoint))
+        resources.callback(relay.close)
+        self.admin_endpoint = self._machine.format_endpoint(relay.sockets[0].getsockname()[1])
+
+    async def destroy(self) -> None:
+        """The gateway only stops, because a closed port would tell the routers at once."""
+        async with self._stats_lock:
+            self.gateway.pause()
+        if self.has_daemon:
+            await super().destroy()
+
+    def read_kernel_cpu_seconds(self) -> dict[str, float]:
+        """Of the threads that process received frames, by role."""
+        return {role: sum(map(read_cpu_clock, ids)) for role, ids in self._receive_thread_ids.items()}
+
+    async def read_host_counters(self) -> dict[str, float]:
+        """Of the gateway, the application and the kernel. Empty once the node is destroyed."""
+        counters: dict[str, float] = collections.defaultdict(int)
+        async with self._stats_lock:
+            if self.gateway.is_paused:
+                return {}
+            for process in (self.gateway, *self._applications):
+                process.send_command("stats")
+            for process in (self.gateway, *self._applications):
+                for name, value in (await process.wait_for_event("stats"))["counters"].items():
+                    counters[f"{process.role}.{name}"] += value
+        if self._applications:
+            statistics = self._read_tcp_statistics(self._applications[0].pid)
+            counters |= {f"kernel.{name}": statistics[name] for name in ("CurrEstab", *KERNEL_COUNTERS)}
+        return dict(counters)
+
+    @staticmethod
+    def _read_tcp_statistics(pid: int) -> dict[str, int]:
+        statistics: dict[str, int] = {}
+        for file_name in ("snmp", "netstat"):
+            with open(f"/proc/{pid}/net/{file_name}") as file:
+                names, values = (line.split()[1:] for line in file if line.startswith("Tcp"))
+            statistics.update(zip(names, map(int, values)))
+        return statistics
+
+    async def start(self, supervisor: Supervisor, usage_role: str | None = None) -> None:
+        if self.has_daemon:
+            command = self._make_command("syntick", {"interface": NODE_INTERFACE})
+            await self._start_process(supervisor, self.role, self._host.wrap_command(*command))
+
+    def _create_network(self, resources: contextlib.ExitStack) -> None:
+        link = self._link = resources.enter_context(Namespace())
+        link.set_sysctl("net.ipv4.tcp_child_ehash_entries", TCP_HASH_TABLE_SIZE)
+        with link.enter():
+            host = self._host = resources.enter_context(Namespace())
+        add_veth(link, GENERATOR_INTERFACE, host, NODE_INTERFACE, self._queue_count)
+        host.run_ip(f"link set {NODE_INTERFACE} address {NODE_MAC}")
+        prepare_filter_link(link, GENERATOR_INTERFACE, host, NODE_INTERFACE)
+        host.run_command("ethtool", "-K", NODE_INTERFACE, "gro", "on")
+        ends = {"gateway": (link, GENERATOR_INTERFACE), self.role: (host, NODE_INTERFACE)}
+        for role, (namespace, interface) in ends.items():
+            # With a qdisc, a full ring stops the sender instead of dropping its frames.
+            namespace.run_command("tc", "qdisc", "add", "dev", interface, "root", "pfifo_fast")
+            # Otherwise the sender of a frame would also pay for its reception.
+            self._receive_thread_ids[role] = start_receive_threads(namespace, interface)
+        host.run_ip(
+            *(
+                f"neighbour replace {address} lladdr {DEFAULT_GATEWAY_MAC} dev {NODE_INTERFACE}"
+                for address in configure_host(host, NODE_INTERFACE, SERVER_LINK).gateways
+            )
+        )
+        if self.role == "server":
+            endpoints = self._scenario.fleet.service_endpoints
+            host.add_addresses("lo", *{parse_endpoint(endpoint)[0] for endpoint in endpoints})
+
+    async def _start_gateway(self, supervisor: Supervisor) -> None:
+        settings = self._scenario.lab
+        options = {
+            "listen": self.tunnel_endpoint,
+            "namespace": self._link.path,
+            "interface": GENERATOR_INTERFACE,
+            "client-host": [
+                item.address for item in self._inventory.machine for _ in range(item.client_workers)
+            ],
+            "workers": self._queue_count,
+            # The routers, too, send to servers only every other round.
+            "flush-interval-us": settings.router_round_us * (1 if self.role == "filter" else 2),
+            "packets-per-datagram": settings.packets_per_datagram,
+            "bundle-size": settings.bundle_size,
+            "datagrams-per-send": settings.datagrams_per_send,
+        }
+        command = [get_binary("syntick-lab"), "gateway", *format_options(options)]
+        self.gateway = await supervisor.start_process(f"{self.name}-gateway", "gateway", command)
+        self.tunnel_endpoint = (await self.gateway.wait_for_event("listening"))["tunnel"]
+
+    def _count_application_processes(self) -> int:
+        """Each holds no more connections than its descriptor limit allows."""
+        if self.role == "filter":
+            return 0
+        scenario = self._scenario
+        arrival_count = scenario.get_peak_arrival_rate() * (scenario.clients.lifetime_s + 1)
+        probe_count = sum(probe.count for probe in scenario.probe)
+        connection_count = (scenario.sessions.count + arrival_count + probe_count) / scenario.fleet.servers
+        descriptor_count = MAX_DESCRIPTOR_SHARE * resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        return max(1, math.ceil(connection_count / descriptor_count))
+
+    async def _relay_admin_request(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        """Stands in for a management network, so that the namespace needs no link to the outside."""
+        with contextlib.closing(writer), contextlib.suppress(OSError, EOFError, asyncio.CancelledError):
+            if not self.has_daemon:
+                await reader.readuntil(b"\r\n\r\n")
+                return writer.write(STOCK_STATUS)
+            with self._host.create_socket(socket.AF_INET) as connection:
+                connection.setblocking(False)
+                await asyncio.get_running_loop().sock_connect(connection, ("127.0.0.1", DEFAULT_ADMIN_PORT))
+                node_reader, node_writer = await asyncio.open_connection(sock=connection.dup())
+            await asyncio.gather(_copy_stream(reader, node_writer), _copy_stream(node_reader, writer))

@@ -1,0 +1,69 @@
+"""The figures of each named interval of a scenario. No sample is omitted or exempt."""
+import math
+from dataclasses import dataclass
+
+import numpy
+
+from runner.client_records import Records, has_happened, is_within
+from runner.figures import Analysis, compute_quantile_ms, compute_share, compute_worst_window_share
+from runner.resources import measure_usage
+from runner.scenario import Phase
+from runner.series import compute_counter_rates
+
+
+@dataclass
+class Tail:
+    """Response times net of the path's round trips, of the requests that were answered."""
+
+    count: int
+    unanswered_count: int
+    p50_ms: float | None
+    p99_ms: float | None
+    p999_ms: float | None
+    slowest_ms: float | None
+
+
+@dataclass
+class PhaseFigures:
+    name: str
+    flood_pps: float
+    forged_syn_acks_pps: float
+    success: float | None
+    worst_window_success: float | None
+    retransmitted_syn_share: float | None
+    handshakes: Tail
+    session_requests: Tail
+    mean_cores: dict[str, float]
+
+
+def _summarize_tail(excess_s: Records) -> Tail:
+    samples = excess_s[has_happened(excess_s)]
+    quantiles_ms = (compute_quantile_ms(samples, quantile) for quantile in (0.5, 0.99, 0.999, 1))
+    return Tail(len(excess_s), len(excess_s) - len(samples), *quantiles_ms)
+
+
+def measure_phase(analysis: Analysis, phase: Phase) -> PhaseFigures:
+    results, (start_s, end_s) = analysis.results, phase.interval_s
+    clients, edges_s = results.clients, numpy.array([start_s, end_s], float)
+    is_selected = analysis.is_attempt & is_within(clients.connections["scheduled_s"], start_s, end_s)
+    attempts, is_success = clients.connections[is_selected], analysis.is_success[is_selected]
+    is_request_selected = is_within(clients.requests["scheduled_s"], start_s, end_s)
+    requests = clients.requests[is_request_selected]
+    request_rtts_s = clients.connections["rtt_s"][clients.request_rows[is_request_selected]]
+    usage = measure_usage(results, math.floor(start_s), math.ceil(end_s))
+    return PhaseFigures(
+        phase.name,
+        sum(
+            compute_counter_rates(item.flood_samples, "packets_sent", edges_s)[0] for item in results.machines
+        ),
+        sum(
+            compute_counter_rates(item.client_samples, "forged_syn_acks", edges_s)[0]
+            for item in results.machines
+        ),
+        compute_share(is_success),
+        compute_worst_window_share(attempts["scheduled_s"], is_success),
+        compute_share(attempts["syn_count"] > 1),
+        _summarize_tail(attempts["response_s"] - attempts["scheduled_s"] - 2 * attempts["rtt_s"]),
+        _summarize_tail(requests["response_s"] - requests["scheduled_s"] - request_rtts_s),
+        {role: item.mean_cores for role, item in usage.items()},
+    )

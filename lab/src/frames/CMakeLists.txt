@@ -1,0 +1,3 @@
+pkg_check_modules(lab_libxdp REQUIRED IMPORTED_TARGET GLOBAL libxdp)
+syntick_add_library(syntick_lab_frames syntick_bpf PkgConfig::lab_libxdp)
+syntick_enable_unity_build(syntick_lab_frames)

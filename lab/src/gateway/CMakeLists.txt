@@ -1,0 +1,4 @@
+add_library(syntick_lab_gateway STATIC gateway.cpp gateway_worker.cpp)
+target_link_libraries(syntick_lab_gateway PUBLIC syntick_lab_frames syntick_tunnel)
+syntick_embed_bpf_object(syntick_lab_gateway gateway gateway.bpf.cpp)
+syntick_enable_unity_build(syntick_lab_gateway)

@@ -1,0 +1,72 @@
+"""lab/run --nodes linux: real servers and XDP filters behind gateways."""
+
+import json
+
+import pytest
+
+from harness.host import REPOSITORY_ROOT, get_binary
+from harness.namespace import Namespace, add_veth
+from support.processes import run_command
+
+pytestmark = pytest.mark.root
+
+SESSION_COUNT = 600
+SCENARIO = f"""
+duration_s = 7
+fleet = {{ servers = 2, filters = 2, server_clock_offsets_ms = [-2500, 2500], max_connections = 10 }}
+clients = {{ arrival_rate = [[0, 100]], lifetime_s = 0.1, response_bytes = 3000 }}
+sessions = {{ count = {SESSION_COUNT}, request_rate = 100 }}
+flood = [{{ kind = "syn", interval_s = [0, 7], rate_pps = 3000 }},
+         {{ kind = "syn", interval_s = [0, 7], rate_pps = 300, layout = "ip_options" }},
+         {{ kind = "ack", interval_s = [0, 7], rate_pps = 300 }}]
+probe = [{{ mode = "delay_completion", interval_s = [0, 5], count = 50, delay_s = 1.5, expected = "accept" }},
+         {{ mode = "other_server", interval_s = [0, 2], count = 20, expected = "accept" }}]
+event = [{{ at_s = 1, action = "insert", role = "filter", index_range = [0, 1] }},
+         {{ at_s = 1, action = "limit_cpu", role = "server", index_range = [0, 0], value = 0.1 }},
+         {{ at_s = 2, action = "kill", role = "server", index_range = [0, 0] }},
+         {{ at_s = 5.5, action = "destroy", role = "filter", index_range = [1, 1] }},
+         {{ at_s = 6.5, action = "remove", role = "filter", index_range = [0, 0] }}]
+phase = [{{ name = "filtered", interval_s = [2, 5] }}]
+lab = {{ packets_per_datagram = 20, router_round_us = 1000 }}
+"""
+
+
+def run_scenario(directory, *arguments):
+    """The descriptor limit is below a server's sessions, so its application needs several processes."""
+    (directory / "scenario.toml").write_text(SCENARIO)
+    result = run_command("prlimit", "--nofile=256", REPOSITORY_ROOT / "lab/run", directory / "scenario.toml",
+                         "--nodes=linux", *arguments, "--output", directory,
+                         expected_code=None, timeout_s=300)
+    assert result.returncode == 0, result.stdout + result.stderr
+    return json.loads((directory / "report.json").read_text())
+
+
+@pytest.mark.parametrize("servers", ["syntick"])
+def test_sessions_survive_a_killed_daemon_and_a_destroyed_filter(tmp_path, servers):
+    report = run_scenario(tmp_path, f"--servers={servers}")
+    assert [report["promises"][name]["verdict"] for name in ("P1", "P2", "P3", "P4")] == ["held"] * 4
+    figures, counters = report["figures"], report["counters"]
+    assert figures["established_sockets"] >= SESSION_COUNT and figures["leaked_syns"] == 0
+    assert figures["failures"]["on_killed_servers"] == 0
+    assert figures["phases"][0]["flood_pps"] == pytest.approx(3600, rel=0.1)
+    assert {"gateway", "filter", "server", "application"} <= figures["usage"].keys()
+    assert counters["filter"]["gateway.syn_acks_from_node"] > 10_000
+    assert counters["server"]["connections_accepted"] > 0
+    assert counters["server"]["gateway.to_node"] == pytest.approx(counters["router"]["to_servers"], rel=0.01)
+    names = [note.partition(":")[0] for note in report["settings"]["not_applicable"]]
+    assert names == ["limit_cpu server 0 (0.1) at 1 s", "fleet.max_connections", "Linux's own handshake"]
+
+
+@pytest.mark.slow
+def test_stock_servers_take_the_flood_with_linux_cookies(tmp_path):
+    counters = run_scenario(tmp_path, "--servers=stock", "--set=flood.0.rate_pps=20_000")["counters"]
+    assert counters["server"]["kernel.SyncookiesSent"] > 0
+    assert "connections_accepted" not in counters["server"] and "to_filters" not in counters["router"]
+
+
+def test_gateway_refuses_an_interface_that_is_not_the_labs():
+    with Namespace() as left, Namespace() as right:
+        add_veth(left, "eth0", right, "eth0")
+        result = run_command(get_binary("syntick-lab"), "gateway", "--listen=127.0.0.1:0", "--interface=eth0",
+                             f"--namespace={left.path}", "--client-host=127.0.0.1", expected_code=2)
+    assert "interface 'eth0' is not the lab's" in result.stderr
