@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 #include <CLI/CLI.hpp>
 
-#include "filter/xdp_attachment.hpp"
+#include "filter/xdp/detach.hpp"
 
 namespace syntick {
 

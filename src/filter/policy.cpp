@@ -42,10 +42,16 @@ void FilterPolicy::declare_options(OptionSet& options) {
 }
 
 void FilterPolicy::initialize_state(FilterState& state) const {
-  for (KeyedHash* hash : {&state.shares.hash, &state.sources.hash})
-    check_system_call(getrandom(hash, sizeof(*hash), 0), "cannot generate a random key");
+  for (KeyedHash* hash : {&state.shares.hash, &state.sources.hash}) {
+    if (hash->keys[0] == 0)
+      check_system_call(getrandom(hash, sizeof(*hash), 0), "cannot generate a random key");
+  }
   apply_limits(state);
-  if (!proven_sources_path.empty()) load_source_file(proven_sources_path, state.sources);
+  if (proven_sources_path.empty()) {
+    state.sources.clear_networks();
+  } else {
+    load_source_file(proven_sources_path, state.sources);
+  }
 }
 
 void FilterPolicy::apply_limits(FilterState& state) const {

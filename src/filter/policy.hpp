@@ -19,8 +19,8 @@ struct FilterPolicy {
 
   void declare_options(OptionSet& options);
 
-  // For a state of all zeros that no packet has reached yet: sets its hash keys and limits, and loads the
-  // file of proven sources. Throws InputError.
+  // For a state of all zeros, or that of an earlier process: sets any missing hash key and the limits, and
+  // loads the file of proven sources. Throws InputError.
   void initialize_state(FilterState& state) const;
   // Safe while packets are processed.
   void apply_limits(FilterState& state) const;

@@ -83,7 +83,9 @@ std::vector<Prefix> read_prefixes(const std::string& path) {
 void check_source_file(const std::string& path) { read_prefixes(path); }
 
 void load_source_file(const std::string& path, ProvenSources& sources) {
-  for (const Prefix& prefix : read_prefixes(path)) {
+  const std::vector<Prefix> prefixes = read_prefixes(path);
+  sources.clear_networks();
+  for (const Prefix& prefix : prefixes) {
     const Expansion expansion(prefix);
     for (uint64_t index = 0; index < expansion.count; ++index) {
       const Address address = expansion.get_address(index);

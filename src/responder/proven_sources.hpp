@@ -18,8 +18,10 @@ inline constexpr uint32_t kSourceClassCount = 3;
 
 // A source is an IPv4 address or an IPv6 /48. All zeros is the empty table. A race between CPUs can lose an
 // entry or a count, which costs one source its priority until its next completion.
-struct ProvenSources {
+struct alignas(4096) ProvenSources {
   static constexpr uint32_t kBucketCount = 1 << 20;
+  static constexpr uint32_t kShardCount = 32;
+  static constexpr uint32_t kShardSize = kBucketCount / kShardCount;
   static constexpr uint32_t kBucketSize = 16;
   static constexpr uint32_t kNetworkBitCount = 24;
   // In each period of 134 ms, a source's first SYN is kProven, and those up to kMaxKnownCount are kKnown. A
@@ -36,17 +38,32 @@ struct ProvenSources {
     SharedWord<uint32_t> entries[kBucketSize];  // the latest completion first
   };
 
+  struct Shard {
+    Bucket buckets[kShardSize];
+  };
+
   KeyedHash hash;
   SharedWord<uint32_t> has_networks;
-  Bucket buckets[kBucketCount];
   SharedWord<uint64_t> networks[(2 << kNetworkBitCount) / 64];  // one bit for each get_network_index()
+#ifdef __bpf__
+  // The program defines it, because each shard is a map of its own there.
+  static SYNTICK_INLINE Shard* find_shard(uint32_t index);
+#else
+  alignas(4096) Shard shards[kShardCount];
+
+  Shard* find_shard(uint32_t index) { return &shards[index]; }
+#endif
 
   SYNTICK_INLINE uint64_t hash_source(const Address& source) const {
     return hash.hash_word(source.is_ipv4()
                               ? join_words(source.words[3], ~0U)
                               : join_words(source.words[0], source.words[1] & to_wire(0xffff0000)));
   }
-  SYNTICK_INLINE Bucket& get_bucket(uint64_t source_hash) { return buckets[source_hash % kBucketCount]; }
+  // Never null, but the BPF verifier requires a check.
+  SYNTICK_INLINE Bucket* find_bucket(uint64_t source_hash) {
+    Shard* shard = find_shard(source_hash % kBucketCount / kShardSize);
+    return shard == nullptr ? nullptr : &shard->buckets[source_hash % kShardSize];
+  }
 
   // Of an IPv4 /24 or an IPv6 /32.
   SYNTICK_INLINE uint32_t get_network_index(const Address& source) const {
@@ -57,20 +74,26 @@ struct ProvenSources {
 
   // Returns true if the source was present. A full bucket evicts the one with the oldest completion.
   SYNTICK_INLINE bool insert_source(uint64_t source_hash) {
-    Bucket& bucket = get_bucket(source_hash);
-    const uint32_t found_index = find_entry(bucket, source_hash);
+    Bucket* bucket = find_bucket(source_hash);
+    if (bucket == nullptr) return false;
+    const uint32_t found_index = find_entry(*bucket, source_hash);
     if (found_index == 0) return true;
-    const uint32_t entry = found_index < kBucketSize ? bucket.entries[found_index].load()
+    const uint32_t entry = found_index < kBucketSize ? bucket->entries[found_index].load()
                                                      : get_fingerprint(source_hash) << kFingerprintShift;
     SYNTICK_UNROLL
     for (uint32_t index = kBucketSize - 1; index != 0; --index) {
-      if (index <= found_index) bucket.entries[index].store(bucket.entries[index - 1].load());
+      if (index <= found_index) bucket->entries[index].store(bucket->entries[index - 1].load());
     }
-    bucket.entries[0].store(entry);
+    bucket->entries[0].store(entry);
     return found_index < kBucketSize;
   }
 
-  // Only one thread may call this.
+  // Only one thread may call these two.
+  SYNTICK_INLINE void clear_networks() {
+    if (has_networks.load() == 0) return;
+    has_networks.store(0);
+    for (SharedWord<uint64_t>& word : networks) word.store(0);
+  }
   SYNTICK_INLINE void insert_network(const Address& source) {
     const uint32_t index = get_network_index(source);
     networks[index / 64].store(networks[index / 64].load() | uint64_t{1} << index % 64);
@@ -79,15 +102,16 @@ struct ProvenSources {
 
   // Counts one SYN of `source`, whose hash_source() is `source_hash`.
   SYNTICK_INLINE SourceClass classify_syn(const Address& source, uint64_t source_hash, uint64_t now_ns) {
-    Bucket& bucket = get_bucket(source_hash);
-    const uint32_t index = find_entry(bucket, source_hash);
+    Bucket* bucket = find_bucket(source_hash);
+    if (bucket == nullptr) return SourceClass::kUnproven;
+    const uint32_t index = find_entry(*bucket, source_hash);
     if (index >= kBucketSize) return has_network(source) ? SourceClass::kKnown : SourceClass::kUnproven;
-    const uint32_t entry = bucket.entries[index].load();
+    const uint32_t entry = bucket->entries[index].load();
     const uint32_t period =
         static_cast<uint32_t>(now_ns >> kPeriodNsShift) * (kMaxKnownCount + 1) & kPeriodMask;
     const uint32_t count = (entry & kPeriodMask) == period ? entry & kMaxKnownCount : 0;
     if (count == kMaxKnownCount) return SourceClass::kUnproven;
-    bucket.entries[index].compare_and_swap(
+    bucket->entries[index].compare_and_swap(
         entry, entry >> kFingerprintShift << kFingerprintShift | period | (count + 1));
     return count == 0 ? SourceClass::kProven : SourceClass::kKnown;
   }

@@ -40,7 +40,7 @@ void classify_sources(ProvenSources& sources, const IndexList& syns, const Batch
   uint64_t hashes[kMaxBatchSize];
   for (uint32_t position = 0; position < syns.count; ++position) {
     hashes[position] = sources.hash_source(ReplyView(result.replies[syns.indexes[position]]).get_client());
-    __builtin_prefetch(&sources.get_bucket(hashes[position]), 0, 2);
+    __builtin_prefetch(sources.find_bucket(hashes[position]), 0, 2);
   }
   for (uint32_t position = 0; position < syns.count; ++position) {
     const uint16_t index = syns.indexes[position];

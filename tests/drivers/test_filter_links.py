@@ -8,7 +8,7 @@ import pytest
 from scapy.layers.inet import IP, TCP
 from scapy.layers.l2 import Dot1Q, Ether
 
-from drivers.test_filter_drivers import CONFIGURATIONS, check_handshakes
+from drivers.test_filter_drivers import check_handshakes
 from drivers.testbed import SERVICE_ADDRESSES, SERVICE_PORT, SERVICES
 from drivers.traffic import keep_sessions_busy
 from support.frames import ETH_P_ALL, PACKET_AUXDATA, PACKET_IGNORE_OUTGOING, SOL_PACKET, restore_vlan_tag
@@ -17,15 +17,14 @@ from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = [pytest.mark.root, pytest.mark.drivers]
 
-# Shorter than the heartbeat timeout, so the SYNs wait for the worker.
 PAUSE_DURATION_S = 0.04
 BURST_SYN_COUNT = 400
 IGB_MAX_XDP_MTU = 3046
 
 
-def start_nodes(testbed, mode):
+def start_nodes(testbed):
     testbed.start_node("server")
-    node = testbed.start_node("filter", configuration=CONFIGURATIONS[mode])
+    node = testbed.start_node("filter")
     testbed.set_diversion(True)
     return node
 
@@ -53,11 +52,10 @@ def open_tap_socket(testbed):
     return tap
 
 
-@pytest.mark.parametrize("mode", CONFIGURATIONS)
-def test_a_bond_is_filtered_and_keeps_its_sessions_while_its_members_change(boot_testbed, mode):
+def test_a_bond_is_filtered_and_keeps_its_sessions_while_its_members_change(boot_testbed):
     testbed = boot_testbed("6.12", "bond", "filter")
     guest, bond = testbed.machines["filter"], testbed.interfaces["filter"]
-    node = start_nodes(testbed, mode)
+    node = start_nodes(testbed)
 
     def remove_member(index):
         testbed.select_filter_ports(f"tap{1 - index}")
@@ -117,12 +115,12 @@ def test_unsuitable_interfaces_are_refused_with_their_fix(boot_testbed):
     testbed.start_node("filter")
 
 
-def test_tags_are_kept_and_a_late_worker_costs_no_session_frame(boot_testbed):
+def test_tags_are_kept_and_bursts_during_a_pause_cost_no_session_frame(boot_testbed):
     testbed = boot_testbed("newest", "igb", "filter")
     testbed.machines["filter"].run_ip("link add vlan7 link eth0 up type vlan id 7")
-    # A burst must fit the receive ring, and overfill the transmit ring.
-    testbed.machines["filter"].run_command("ethtool", "-G", "eth0", "rx", 4096, "tx", 256)
-    node = start_nodes(testbed, "af_xdp")
+    # A burst must fit the rings.
+    testbed.machines["filter"].run_command("ethtool", "-G", "eth0", "rx", 4096, "tx", 4096)
+    node = start_nodes(testbed)
 
     with open_tap_socket(testbed) as tap:
         for flags in ("A", "S"):

@@ -1,1 +1,1 @@
-syntick_add_test(filter_test syntick_filter)
+syntick_add_test(filter_test syntick_filter_xdp)

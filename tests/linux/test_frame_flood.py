@@ -25,16 +25,13 @@ def run_flood(link, plan, keyring_path, shape=None):
         return flood.wait_for_event("finished")
 
 
-@pytest.mark.parametrize("arguments", [("--offload=false",), ()], ids=["af_xdp", "offload"])
-def test_the_flood_and_the_filter_agree_on_every_packet(nodes, keyring_path, arguments):
-    with FilterLink(nodes, keyring_path, arguments) as link:
-        node = link.start_filter("--workers", 3)
+def test_the_flood_and_the_filter_agree_on_every_packet(nodes, keyring_path):
+    with FilterLink(nodes, keyring_path) as link:
+        node = link.start_filter()
         result = run_flood(link, make_plan(), keyring_path)
-        counters = node.get_counters()
-        answered_count, bypassed_count = counters["packets"]["syn_answered"], counters["bypassed_syns"]
-        assert 0 < result["packets_sent"] == answered_count + bypassed_count <= result["packets_scheduled"]
-        assert result["replies"] == {"syn_ack": answered_count, "returned": bypassed_count,
-                                     "reset": 0, "wrong": 0}
+        answered_count = node.get_counters()["packets"]["syn_answered"]
+        assert 0 < result["packets_sent"] == answered_count <= result["packets_scheduled"]
+        assert result["replies"] == {"syn_ack": answered_count, "returned": 0, "reset": 0, "wrong": 0}
         assert result["cookies"]["valid"] > 0 == result["cookies"]["invalid"]
 
         result = run_flood(link, make_plan("ack"), keyring_path)
@@ -51,7 +48,7 @@ def test_the_shape_command_changes_every_syn(nodes, keyring_path, options, outco
         result = run_flood(link, make_plan(), keyring_path, shape)
         counters = node.get_counters()
         statistics = json.loads(run_command("ip", "-json", "-s", "link", "show", FILTER_INTERFACE).stdout)
-    assert 0 < counters["packets"][outcome] == result["packets_sent"] - counters["bypassed_syns"]
+    assert 0 < counters["packets"][outcome] == result["packets_sent"]
     assert result["replies"]["syn_ack"] == counters["packets"]["syn_answered"]
     assert statistics[0]["stats64"]["rx"]["bytes"] >= result["packets_sent"] * (60 + 20 + len(options) + 121)
 

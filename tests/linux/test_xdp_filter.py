@@ -1,9 +1,8 @@
-"""`syntick filter --interface` on a veth, with and without offload."""
+"""`syntick filter --interface` on a veth."""
 
 import collections
 import concurrent.futures
 import itertools
-import os
 import random
 import signal
 import socket
@@ -15,6 +14,7 @@ from scapy.layers.inet import ICMP, IP, TCP, UDP, fragment
 from scapy.layers.inet6 import ICMPv6PacketTooBig, IPv6, IPv6ExtHdrDestOpt
 from scapy.packet import Raw
 
+from support.daemons import reload_node
 from support.frames import FILTER_INTERFACE, ROUTER_INTERFACE, FilterLink, strip_padding
 from support.processes import SYNTICK, NodeLauncher, run_command, run_syntick
 from support.tunnel import CLIENT_IPV4, CLIENT_IPV6, make_reply, make_syn, parse_packet, split_datagram
@@ -24,7 +24,6 @@ pytestmark = pytest.mark.root
 
 IPV4_SERVICE, IPV6_SERVICE = SERVICES = NodeLauncher.SERVICES
 TAG_STACKS = [bytes.fromhex(tags) for tags in ("", "81000064", "88a8a00581000fa0", "8100000781000008")]
-FAIL_OPEN_TIMEOUT_S = 0.1
 SETTLE_TIME_S = 0.2
 
 # What follows the MSS option.
@@ -35,19 +34,14 @@ RARE_LAYOUTS = ["01010402", "010303{scale}", "0101080a{clock}", "0402010303{scal
                 "0402080a{clock}010303{scale}1e040101", "0101080a{clock}0101080a{clock}0101080a{clock}"]
 
 
-@pytest.fixture(params=[("--offload=false",), ()], ids=["af_xdp", "offload"])
-def link(request, nodes, keyring_path):
-    with FilterLink(nodes, keyring_path, request.param) as filter_link:
+@pytest.fixture
+def link(nodes, keyring_path):
+    with FilterLink(nodes, keyring_path) as filter_link:
         yield filter_link
 
 
 def request_cookie(link, syn):
-    """Retransmit `syn` as a client would if a stalled worker let it bypass the filter."""
-    def exchange_syn():
-        reply = link.exchange_packet(syn)
-        return reply != bytes(syn) and parse_packet(reply)
-
-    syn_ack = wait_until(exchange_syn, "a SYN-ACK")
+    syn_ack = parse_packet(link.exchange_packet(syn))
     assert syn_ack[TCP].flags == "SA" and syn_ack[TCP].ack == syn[TCP].seq + 1
     return syn_ack
 
@@ -104,8 +98,7 @@ def draw_syn(generator):
 
 
 def count_packets(node):
-    counters = node.get_counters()
-    return collections.Counter(counters["packets"], bypassed=counters.get("bypassed_syns", 0))
+    return collections.Counter(node.get_counters()["packets"])
 
 
 def get_reference_replies(client, packets):
@@ -125,25 +118,24 @@ def get_reference_replies(client, packets):
 
 
 def test_output_equals_the_tunnel_filters_byte_for_byte(link, nodes, connect_tunnel):
-    node = link.start_filter("--workers", 2)
+    node = link.start_filter()
     reference = nodes.start_filter()
     client = connect_tunnel(reference)
     client.socket.settimeout(TIMEOUT_S)
     generator = random.Random(1)
 
     def compare_batch(packets, tag_stacks, paddings):
-        """Return False if a slot boundary or a stalled worker made the comparison meaningless."""
+        """Return False if a slot boundary made the comparison meaningless."""
         counts_before, reference_counts_before = count_packets(node), count_packets(reference)
         replies = get_reference_replies(client, packets)
         expected_counts = count_packets(reference) - reference_counts_before
         del expected_counts["segment"]
-        time.sleep(FAIL_OPEN_TIMEOUT_S)  # the program's keys lag by up to one heartbeat timeout
         for packet, tags, padding in zip(packets, tag_stacks, paddings):
             link.send_frame(link.make_frame(packet, tags) + padding)
         wait_until(lambda: (count_packets(node) - counts_before).total() == len(packets), "every verdict")
         frames = [strip_padding(frame) for frame in iter(lambda: link.receive_frame(SETTLE_TIME_S), None)]
         counts = count_packets(node) - counts_before
-        if counts["bypassed"] or replies != get_reference_replies(client, packets):
+        if replies != get_reference_replies(client, packets):
             return False
         assert counts == expected_counts
         assert sorted(frames) == sorted(link.make_frame(reply, tags, is_returned=True)
@@ -193,13 +185,9 @@ def test_completions_are_counted_and_returned_unchanged(link, service):
         else:
             forged[TCP].options[2] = ("Timestamp", (8, dict(syn_ack[TCP].options)["Timestamp"][0] ^ 1))
         for packet, result in ((forged, "invalid"), (genuine, "valid"), (genuine / b"request", "invalid")):
-            def find_result():
-                before = collections.Counter(node.get_counters()["completions"])
-                assert link.exchange_packet(packet) == bytes(packet)
-                [counted_result] = collections.Counter(node.get_counters()["completions"]) - before
-                return counted_result != "skipped" and counted_result
-
-            assert wait_until(find_result, "a validation") == result
+            before = collections.Counter(node.get_counters()["completions"])
+            assert link.exchange_packet(packet) == bytes(packet)
+            assert collections.Counter(node.get_counters()["completions"]) - before == {result: 1}
 
 
 def test_other_traffic_for_a_service_address_is_returned_unchanged(link):
@@ -239,17 +227,11 @@ def test_truncated_packets_are_dropped_and_counted(link, service):
     header_size = 20 if service == IPV4_SERVICE else 40
     packets = [bytes(packet)[:size] for packet in (make_syn(service), make_segment(service))
                for size in range(header_size, len(packet))]
-
-    def send_packets():
-        before = count_packets(node)
-        for packet in packets:
-            link.send_frame(link.make_frame(packet))
-        wait_until(lambda: (count_packets(node) - before).total() == len(packets), "every verdict")
-        frames = list(iter(lambda: link.receive_frame(SETTLE_TIME_S), None))
-        counts = count_packets(node) - before
-        return not counts["bypassed"] and (counts, frames)
-
-    assert wait_until(send_packets) == ({"truncated": len(packets)}, [])
+    for packet in packets:
+        link.send_frame(link.make_frame(packet))
+    wait_until(lambda: count_packets(node).total() == len(packets), "every verdict")
+    assert link.receive_frame(SETTLE_TIME_S) is None
+    assert +count_packets(node) == {"truncated": len(packets)}
 
 
 def test_frames_for_another_station_are_not_returned(link):
@@ -274,26 +256,6 @@ def test_the_host_keeps_neighbour_resolution_and_its_own_traffic(link, family, r
         peer.sendall(b"open")
         with listener.accept()[0] as connection:
             assert connection.recv(4) == b"open"
-
-
-@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM])
-def test_the_program_fails_open(link, signal_number):
-    node = link.start_filter("--workers", 2)
-    syns = [make_syn(service, source_port=port) for service in SERVICES for port in range(2000, 2016)]
-    request_cookie(link, syns[0])
-    node.process.send_signal(signal_number)
-    os.waitid(os.P_PID, node.process.pid, os.WEXITED | os.WSTOPPED | os.WNOWAIT)
-    time.sleep(FAIL_OPEN_TIMEOUT_S)
-    for packet in [*syns, make_segment(IPV4_SERVICE)]:
-        assert link.exchange_packet(packet) == bytes(packet)
-
-    if signal_number == signal.SIGSTOP:
-        node.process.send_signal(signal.SIGCONT)
-        assert node.get_counters()["bypassed_syns"] >= len(syns)
-    else:
-        link.start_filter()
-    for syn in syns:
-        request_cookie(link, syn)
 
 
 def test_restarts_replace_the_program_without_losing_a_session_packet(link):
@@ -371,7 +333,7 @@ def test_max_reply_rate_sheds_syns_but_not_segments(link):
     wait_until(lambda: count_packets(node).total() == 4000, "every verdict")
     counts = count_packets(node)
     assert 0 < counts["syn_answered"] <= 200 * (time.monotonic() - start_s + 0.1)
-    assert counts["shed"] == 2000 - counts["syn_answered"] - counts["bypassed"]
+    assert counts["shed"] == 2000 - counts["syn_answered"]
     assert counts["segment"] == 2000
 
 
@@ -386,7 +348,7 @@ def test_a_reload_changes_the_services_and_the_standby_rate(link, nodes, tmp_pat
                "a SYN to pass on standby")
     program_id = link.get_program_id()
     config_path.write_text("service = '192.0.2.1:7000-7999'\n")
-    node.process.send_signal(signal.SIGHUP)
+    assert reload_node(node) == ""
     request_cookie(link, make_syn("192.0.2.1:7500"))
     assert link.exchange_packet(syn) == bytes(syn)
     assert link.get_program_id() == program_id
@@ -424,12 +386,11 @@ def test_readiness_follows_the_link(link):
     request_cookie(link, make_syn(IPV4_SERVICE))
 
 
-def test_only_af_xdp_needs_a_queue_for_each_worker(nodes, keyring_path):
-    with FilterLink(nodes, keyring_path) as link:
-        command = link.make_filter_command("--workers", 5, "--offload=false")
-        assert "--workers (5)" in run_command(*command, expected_code=2).stderr
-        assert link.start_filter("--workers", 5).get_status()["xdp"]["offload"]
-        request_cookie(link, make_syn(IPV4_SERVICE))
+def test_the_options_of_af_xdp_are_ignored_or_refused(link):
+    assert "delete that setting" in run_command(*link.make_filter_command("--offload=false"),
+                                                expected_code=2).stderr
+    assert link.start_filter("--workers", 5, "--offload").get_status()["xdp"]["offload"]
+    request_cookie(link, make_syn(IPV4_SERVICE))
 
 
 def test_start_up_names_the_setting_to_change(link):

@@ -23,16 +23,9 @@ LACP_DISTRIBUTING = "ad_partner_oper_port_state 63"
 TCP_FLAGS_OFFSET, SYN_ACK_FLAGS = 33, 0x12
 
 
-@pytest.fixture(params=["false", "true"], ids=["af_xdp", "offload"])
-def filter_arguments(request, tmp_path):
-    config_path = tmp_path / "filter.toml"
-    config_path.write_text(f"offload = {request.param}\n")
-    return "--config", config_path
-
-
 @pytest.fixture
-def link(nodes, keyring_path, filter_arguments):
-    with FilterLink(nodes, keyring_path, filter_arguments) as filter_link:
+def link(nodes, keyring_path):
+    with FilterLink(nodes, keyring_path) as filter_link:
         yield filter_link
 
 
@@ -182,7 +175,7 @@ def test_added_queues_are_served(link):
 
 def test_receive_queues_without_a_transmit_queue_are_served(link):
     link.host.run_command("ethtool", "-L", FILTER_INTERFACE, "tx", 1)
-    link.start_filter("--workers", 2)
+    link.start_filter()
     require_cookies_on_every_queue(link)
 
 
@@ -213,8 +206,8 @@ def test_a_removed_interface_is_reported(link):
 @pytest.mark.drivers
 @pytest.mark.parametrize("mode", ["802.3ad lacp_rate fast xmit_hash_policy layer3+4",
                                   "active-backup fail_over_mac active"], ids=["lacp", "active_backup"])
-def test_a_bond_is_filtered_before_and_after_a_member_fails(nodes, keyring_path, filter_arguments, mode):
-    with FilterLink(nodes, keyring_path, filter_arguments, bond_options=f"miimon 20 mode {mode}") as link:
+def test_a_bond_is_filtered_before_and_after_a_member_fails(nodes, keyring_path, mode):
+    with FilterLink(nodes, keyring_path, bond_options=f"miimon 20 mode {mode}") as link:
         attach_xdp_program(link.router, ROUTER_INTERFACE)
         node = link.start_filter()
         if mode.startswith("802.3ad"):

@@ -1,4 +1,4 @@
-"""Starts any of the five daemons from a configuration file, behind one interface."""
+"""Starts any of the four daemons from a configuration file, behind one interface."""
 
 import contextlib
 import json
@@ -12,7 +12,7 @@ from support.processes import SYNTICK, SYNTICK_LAB
 from support.tunnel import TunnelClient, parse_packet
 from support.waiting import TIMEOUT_S, wait_until
 
-FILTERS = ("tunnel_filter", "offload_filter", "af_xdp_filter")
+FILTERS = ("tunnel_filter", "xdp_filter")
 SERVERS = ("simulated_server", "server")
 UNPRIVILEGED_DAEMONS = ("tunnel_filter", "simulated_server")
 
@@ -58,7 +58,7 @@ class Daemon(contextlib.ExitStack):
             self._options["tunnel_listen"] = "127.0.0.1:0"
         elif name in FILTERS:
             self.link = FilterFrames(self.enter_context(FilterLink(nodes, keyring_path)))
-            self._options |= {"interface": FILTER_INTERFACE, "offload": name == "offload_filter"}
+            self._options["interface"] = FILTER_INTERFACE
         else:
             gateway, server = self.enter_context(Namespace()), self.enter_context(Namespace())
             self.enter_context(server.enter())

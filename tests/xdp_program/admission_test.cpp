@@ -17,10 +17,10 @@ class XdpAdmissionTest : public testing::Test {
 
   // Checks that the frame agrees with the outcome that was counted.
   Outcome run_segment(const Segment& segment) {
-    const XdpCounters before = program_.get_queue().counters;
+    const XdpCounters before = program_.get_cpu_state().counters;
     Bytes frame = make_frame(segment);
     const RunResult result = program_.run_frame(frame);
-    const uint64_t* counts = program_.get_queue().counters.packets;
+    const uint64_t* counts = program_.get_cpu_state().counters.packets;
     const auto outcome =
         static_cast<Outcome>(std::mismatch(counts, counts + kOutcomeCount, before.packets).first - counts);
     swap_mac_addresses(frame.data());
@@ -40,12 +40,12 @@ class XdpAdmissionTest : public testing::Test {
   SynGenerator generator_{12};
   LiveKeys keys_ = generator_.draw_keys(kMaxLiveKeys);
   LoadedProgram program_{keys_};
-  std::shared_ptr<FilterState> state_ = program_.get_program().map_filter_state();
+  std::shared_ptr<FilterState> state_ = program_.get_program().get_filter_state();
   int64_t start_ns_ = get_monotonic_ns();
 };
 
 TEST_F(XdpAdmissionTest, KeysAreUnusedAfterTheirDeadline) {
-  program_.get_queue().heartbeat.deadline_ns = get_monotonic_ns() - 20 * kNanosecondsPerMillisecond;
+  program_.set_lease({{get_boot_time_ms(), keys_}});
   for (uint32_t index = 0; index < 1000; ++index) {
     Bytes frame = make_frame(draw_syn());
     const RunResult result = program_.run_frame(frame);
@@ -53,7 +53,7 @@ TEST_F(XdpAdmissionTest, KeysAreUnusedAfterTheirDeadline) {
     ASSERT_EQ(result.action, XDP_TX);
     ASSERT_EQ(result.frame, frame);
   }
-  EXPECT_EQ(program_.get_queue().counters.bypassed_syns, 1000);
+  EXPECT_EQ(program_.get_cpu_state().counters.bypassed_syns, 1000);
 }
 
 TEST_F(XdpAdmissionTest, SynsWithATinyMssPassAtABoundedRate) {
@@ -78,7 +78,7 @@ TEST_F(XdpAdmissionTest, AHandshakeIsCountedOnce) {
       ASSERT_EQ(run_segment(completion), Outcome::kSegment);
     }
   }
-  EXPECT_THAT(program_.get_queue().counters.completions, testing::ElementsAre(100, 200, 0));
+  EXPECT_THAT(program_.get_cpu_state().counters.completions, testing::ElementsAre(100, 200, 0));
   EXPECT_EQ(get_traffic_count(kIpv4Service, TrafficKind::kHandshake), 100);
 }
 
@@ -144,7 +144,7 @@ TEST_F(XdpAdmissionTest, ProvenSourcesComeFirstBeyondTheReplyCap) {
 }
 
 TEST_F(XdpAdmissionTest, AQueuesShedShareAppliesToSynsAlone) {
-  program_.get_queue().shed_share.store(kFullShare / 4 * 3);
+  program_.get_cpu_state().shed_share.store(kFullShare / 4 * 3);
   for (uint32_t index = 0; index < 8000; ++index) {
     Segment segment = draw_syn();
     run_segment(segment);

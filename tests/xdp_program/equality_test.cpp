@@ -164,7 +164,7 @@ class XdpEqualityTest : public testing::Test {
   SynGenerator generator_{11};
   LiveKeys keys_;
   LoadedProgram program_{keys_};
-  std::shared_ptr<FilterState> state_ = program_.get_program().map_filter_state();
+  std::shared_ptr<FilterState> state_ = program_.get_program().get_filter_state();
   Responder responder_{kServices, InstructionSet::kScalar};
   std::unique_ptr<BatchResult> result_ = std::make_unique<BatchResult>();
   std::map<Outcome, uint32_t> outcome_counts_;

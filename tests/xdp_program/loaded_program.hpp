@@ -2,13 +2,14 @@
 #pragma once
 
 #include <bpf/bpf.h>
+#include <sched.h>
 
 #include <algorithm>
 #include <limits>
 #include <vector>
 
 #include "filter/policy.hpp"
-#include "filter/xdp_program.hpp"
+#include "filter/xdp/program.hpp"
 #include "support/random_syns.hpp"
 
 namespace syntick::test {
@@ -45,12 +46,22 @@ struct RunResult {
 
 class LoadedProgram {
  public:
-  explicit LoadedProgram(const LiveKeys& keys) : program_({.is_offload = true, .is_aggregate = false}) {
-    FilterPolicy{}.initialize_state(*program_.map_filter_state());
+  explicit LoadedProgram(const LiveKeys& keys) {
+    cpu_set_t cpus{};
+    CPU_SET(cpu_index_, &cpus);
+    sched_setaffinity(0, sizeof(cpus), &cpus);
+    FilterPolicy{}.initialize_state(*program_.get_filter_state());
     program_.set_services(kServices);
     program_.set_mac_address(kFilterMac);
-    get_queue().heartbeat.key_sets[0] = keys;
-    get_queue().heartbeat.deadline_ns = std::numeric_limits<int64_t>::max();
+    set_lease({{std::numeric_limits<int64_t>::max(), keys}});
+  }
+
+  void set_lease(const std::vector<KeyEpoch>& epochs) {
+    KeyLeases& leases = program_.get_lease();
+    KeyLease& lease = leases.leases[++leases.version % 2];
+    lease.epoch_count = epochs.size();
+    std::ranges::copy(epochs, lease.epochs);
+    get_cpu_state().jiffies = 0;  // the program reads the lease once per tick
   }
 
   // The bytes after the first `linear_size` are in fragments, which needs Linux 6.18. 0 means all.
@@ -72,12 +83,13 @@ class LoadedProgram {
   }
 
   FilterProgram& get_program() { return program_; }
-  XdpQueueState& get_queue() const { return program_.get_queue_state(0); }
+  XdpCpuState& get_cpu_state() const { return program_.get_cpu_states()[cpu_index_]; }
   uint64_t get_count(Outcome outcome) const {
-    return get_queue().counters.packets[static_cast<size_t>(outcome)];
+    return get_cpu_state().counters.packets[static_cast<size_t>(outcome)];
   }
 
  private:
+  int cpu_index_ = sched_getcpu();  // the thread stays on it
   FilterProgram program_;
 };
 

@@ -1,36 +1,12 @@
 // The memory that the filter process shares with its XDP program. Freestanding: also compiled to BPF.
 #pragma once
 
-#include "cookie/keys.hpp"
+#include "lease/key_lease.hpp"
 #include "packet/ethernet.hpp"
 #include "packet/traffic.hpp"
 #include "responder/filter_state.hpp"
 
 namespace syntick {
-
-inline constexpr uint32_t kMaxXdpQueues = 512;
-// The state of a bond's member that the process does not know yet. It never has a heartbeat, so its SYNs are
-// returned, and it is the only one that several CPUs may write at once.
-inline constexpr uint32_t kUnassignedQueueIndex = kMaxXdpQueues - 1;
-
-// The states of one member's receive queues.
-struct XdpQueueRange {
-  uint32_t first_index;
-  uint32_t count;
-};
-
-// Fixed when the program is loaded, so the verifier removes the code that they disable.
-struct XdpSettings {
-  bool is_offload;
-  bool is_aggregate;  // the program runs on several devices, such as a bond's members
-};
-
-// Written by the worker that serves the queue.
-struct alignas(64) XdpHeartbeat {
-  uint64_t deadline_ns;  // CLOCK_MONOTONIC; later SYNs are forwarded to the servers, and the keys are unused
-  uint32_t key_set_index;
-  LiveKeys key_sets[2];  // the worker writes the one that is not in use
-};
 
 // A token bucket in which a token is one nanosecond.
 struct TimeBudget {
@@ -50,10 +26,9 @@ struct TimeBudget {
 };
 
 struct XdpCounters {
-  uint64_t packets[kOutcomeCount];  // excludes bypassed and redirected SYNs
+  uint64_t packets[kOutcomeCount];  // excludes bypassed SYNs
   uint64_t completions[kValidationCount];
-  uint64_t bypassed_syns;    // forwarded because the process was dead or paused
-  uint64_t redirected_syns;  // given to an AF_XDP socket
+  uint64_t bypassed_syns;  // returned because the key lease had ended
 
   // The frames whose verdict was XDP_TX.
   uint64_t get_returned_count() const {
@@ -64,11 +39,10 @@ struct XdpCounters {
   }
 };
 
-// One receive queue. The kernel polls a queue on one CPU at a time, so the program needs no atomics.
-struct XdpQueueState {
-  XdpHeartbeat heartbeat;
+// Only the program on that CPU writes it, so it needs no atomics. Each process starts with new ones.
+struct alignas(64) XdpCpuState {
+  CachedEpoch lease;       // as of `jiffies`
   MacAddress mac_address;  // the interface's
-  uint32_t index;          // of this state, and of the queue's socket
   uint64_t jiffies;
   uint64_t monotonic_ns;            // as of `jiffies`
   SharedWord<uint32_t> shed_share;  // of kFullShare; the process raises it while the queue overflows

@@ -1,10 +1,10 @@
 // Classifies a frame by its link, IP and fixed TCP headers, wherever the driver has put them.
 #pragma once
 
-#include "filter/bpf/frame.hpp"
 #include "filter/bpf/state.hpp"
 #include "packet/write.hpp"
 #include "responder/classify.hpp"
+#include "xdp/bpf/frame.hpp"
 
 namespace syntick::bpf {
 
@@ -68,10 +68,9 @@ SYNTICK_INLINE Recipient classify_ip_packet(const uint8_t* packet, const uint8_t
 
 // The offset of the IP header, or 0 for a frame that is short or addressed to another station. A switch
 // floods frames for unknown stations; returning one would teach it a wrong port.
-SYNTICK_INLINE uint32_t find_own_packet(const uint8_t* frame, const uint8_t* end,
-                                        const XdpQueueState& queue) {
+SYNTICK_INLINE uint32_t find_own_packet(const uint8_t* frame, const uint8_t* end, const XdpCpuState& cpu) {
   const uint32_t ip_offset = get_link_header_size(frame, end);
-  return ip_offset != 0 && load_mac_address(frame) == queue.mac_address ? ip_offset : 0;
+  return ip_offset != 0 && load_mac_address(frame) == cpu.mac_address ? ip_offset : 0;
 }
 
 SYNTICK_INLINE Recipient classify_packet_at(const uint8_t* frame, uint32_t ip_offset, const uint8_t* end,
@@ -87,18 +86,18 @@ SYNTICK_INLINE Recipient classify_packet_at(const uint8_t* frame, uint32_t ip_of
 
 // Classifies a copy of the frame's start. Returns whether the frame is for a service's address.
 SYNTICK_BPF_FUNCTION int classify_header_copy(xdp_md* context) {
-  const XdpQueueState* queue = find_queue(context);
+  const XdpCpuState* cpu = find_cpu_state();
   Classification* result = find_value(classifications, 0U);
   HeaderCopy* copy = find_value(header_copies, 0U);
   const uint64_t size =
       clamp_size<1, HeaderCopy::kMaxSize>(call_helper<BPF_FUNC_xdp_get_buff_len, uint32_t>(context));
-  if (queue == nullptr || result == nullptr || copy == nullptr ||
+  if (cpu == nullptr || result == nullptr || copy == nullptr ||
       call_helper<BPF_FUNC_xdp_load_bytes>(context, 0, copy->bytes, size) != 0) {
     return 0;
   }
   const uint8_t* end = copy->bytes + size;
   const Recipient recipient =
-      classify_packet_at(copy->bytes, find_own_packet(copy->bytes, end, *queue), end, *result);
+      classify_packet_at(copy->bytes, find_own_packet(copy->bytes, end, *cpu), end, *result);
   return recipient == Recipient::kService || recipient == Recipient::kServiceIfShort;
 }
 

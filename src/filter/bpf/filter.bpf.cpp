@@ -1,12 +1,33 @@
 // The filter's XDP program. Frames for a service address go back to their sender, except SYNs, which are
-// answered here or by a worker, and malformed TCP. All other frames belong to the host: ARP, neighbour
+// answered here, and malformed TCP. All other frames belong to the host: ARP, neighbour
 // discovery, BGP, BFD.
+#include "filter/bpf/admission.hpp"
 #include "filter/bpf/classification.hpp"
-#include "filter/bpf/general_syn.hpp"
+#include "lease/load_epoch.hpp"
+#include "xdp/bpf/general_syn.hpp"
 
 namespace syntick::bpf {
 
 SYNTICK_BPF_LICENSE;
+
+// Beyond 250,000 segments per second and CPU, only a sample is validated: about 4% of a CPU.
+constexpr uint64_t kValidationIntervalNs = 4'000;
+
+// Reads the clocks and the key lease, once per kernel tick (1 to 10 ms): the verifier inlines the tick count,
+// but not a clock.
+SYNTICK_BPF_FUNCTION int start_tick(Words<XdpCpuState>* cpu_words, uint64_t jiffies) {
+  const KeyLeases* lease = find_value(key_lease, 0U);
+  if (cpu_words == nullptr || lease == nullptr) return 0;
+  XdpCpuState& cpu = get_value(cpu_words);
+  const uint64_t now_ns = get_monotonic_ns();
+  cpu.validation_budget.add_time(now_ns - cpu.monotonic_ns, kValidationIntervalNs);
+  cpu.jiffies = jiffies;
+  cpu.monotonic_ns = now_ns;
+  const auto boot_ms =
+      static_cast<int64_t>(call_helper<BPF_FUNC_ktime_get_boot_ns, uint64_t>() / kMillisecondNs);
+  if (!cpu.lease.is_current(*lease, boot_ms)) load_epoch(*lease, boot_ms, cpu.lease);
+  return 0;
+}
 
 // Returns whether `segment` is the first to complete its handshake.
 SYNTICK_BPF_FUNCTION int record_completion(const Words<LiveKeys>* keys, const Words<Segment>* segment) {
@@ -22,8 +43,9 @@ SYNTICK_BPF_FUNCTION int record_completion(const Words<LiveKeys>* keys, const Wo
 // The functions that return XDP_TX leave the MAC addresses to syntick_filter().
 namespace {
 
-// Beyond 250,000 segments per second and queue, only a sample is validated: about 4% of a CPU.
-constexpr uint64_t kValidationIntervalNs = 4'000;
+struct FrameContext : SynContext {
+  XdpCpuState* cpu;
+};
 
 // Starts the cache misses on the next lines of the frame, so that they overlap the miss on the first. BPF has
 // no prefetch instruction. Do not move it to the start of the program: see journal/xdp-offload.md.
@@ -36,37 +58,26 @@ SYNTICK_INLINE void prefetch_headers(const uint8_t* frame, const uint8_t* end) {
   }
 }
 
-// Reads the clock once per kernel tick (1 to 10 ms): the verifier inlines the tick count, but not the clock.
-SYNTICK_INLINE void update_clock(XdpQueueState& queue) {
-  const uint64_t jiffies = call_helper<BPF_FUNC_jiffies64, uint64_t>();
-  if (jiffies == queue.jiffies) [[likely]]
-    return;
-  const uint64_t now_ns = get_monotonic_ns();
-  queue.validation_budget.add_time(now_ns - queue.monotonic_ns, kValidationIntervalNs);
-  queue.jiffies = jiffies;
-  queue.monotonic_ns = now_ns;
-}
-
 template <bool kIsIpv4>
-SYNTICK_INLINE xdp_action answer_syn(xdp_md* context, XdpQueueState& queue, const SynLocation& syn,
+SYNTICK_INLINE xdp_action answer_syn(xdp_md* context, XdpCpuState& cpu, const SynLocation& syn,
                                      const SlotKey& key, uint64_t hash) {
   const int outcome = (kIsIpv4 ? answer_ipv4_syn : answer_ipv6_syn)(context, &syn, get_words(key), hash);
-  return finish_syn(queue, static_cast<Outcome>(outcome));
+  return finish_syn(cpu, static_cast<Outcome>(outcome));
 }
 
 // Returns XDP_PASS if the frame needs classify_packet_at().
 template <bool kIsIpv4>
-SYNTICK_INLINE xdp_action handle_common_syn(CommonSyn<kIsIpv4> syn, SynContext& state) {
+SYNTICK_INLINE xdp_action handle_common_syn(CommonSyn<kIsIpv4> syn, FrameContext& state) {
   uint8_t service_index = 0;
   if (!syn.is_syn() || !syn.check_headers(get_services(), service_index)) [[unlikely]]
     return XDP_PASS;
   // Nothing else is live during the hash, which needs every register.
   keep_on_stack(syn);
   const auto get_key = [&]() __attribute__((always_inline)) { return syn.load_key(); };
-  if (const xdp_action action = admit_syn(*state.queue, service_index, get_key); action != XDP_PASS)
+  if (const xdp_action action = admit_syn(*state.cpu, service_index, get_key); action != XDP_PASS)
     return action;
   discard_loaded_values();
-  state.key = get_keys(*state.queue).keys;
+  state.key = state.cpu->lease.epoch.keys.keys;
   state.tcp_size = syn.get_tcp_size();
   state.total_size = syn.get_total_size();
   discard_loaded_values();
@@ -75,84 +86,72 @@ SYNTICK_INLINE xdp_action handle_common_syn(CommonSyn<kIsIpv4> syn, SynContext& 
   const bool is_answered = CommonSyn<kIsIpv4>(syn).write_reply(state);
   discard_loaded_values();
   if (is_answered) [[likely]]
-    return apply_outcome(*state.queue, Outcome::kSynAnswered);
+    return apply_outcome(*state.cpu, Outcome::kSynAnswered);
   const uint32_t tcp_offset = state.ip_offset + (kIsIpv4 ? kIpv4HeaderSize : kIpv6HeaderSize);
   const SynLocation location{state.ip_offset, tcp_offset, tcp_offset + state.tcp_size,
                              state.ip_offset + state.total_size};
-  return answer_syn<kIsIpv4>(state.context, *state.queue, location, *state.key, state.hash);
+  return answer_syn<kIsIpv4>(state.context, *state.cpu, location, *state.key, state.hash);
 }
 
-SYNTICK_INLINE xdp_action redirect_syn(XdpQueueState& queue) {
-  // The redirect fails for a dead process at once, because the kernel removes its sockets from the map.
-  if (!is_worker_alive(queue) ||
-      call_helper<BPF_FUNC_redirect_map>(&sockets, queue.index, uint64_t{XDP_TX}) != XDP_REDIRECT) {
-    return bypass_syn(queue);
-  }
-  ++queue.counters.redirected_syns;
-  return XDP_REDIRECT;
-}
-
-SYNTICK_INLINE xdp_action handle_syn(xdp_md* context, XdpQueueState& queue, const Classification& frame) {
-  if (!get_settings().is_offload) return redirect_syn(queue);
+SYNTICK_INLINE xdp_action handle_syn(xdp_md* context, XdpCpuState& cpu, const Classification& frame) {
   const Segment& syn = frame.segment;
   const auto get_key = [&]() __attribute__((always_inline)) { return SynKey{syn.flow, syn.sequence}; };
-  if (const xdp_action action = admit_syn(queue, frame.service.index, get_key); action != XDP_PASS)
+  if (const xdp_action action = admit_syn(cpu, frame.service.index, get_key); action != XDP_PASS)
     return action;
   const uint32_t ip_offset = frame.ip_offset;
   const SynLocation location{ip_offset, ip_offset + syn.tcp_offset, ip_offset + syn.payload_offset,
                              frame.get_end_offset()};
-  const SlotKey& key = get_keys(queue).keys[0];
-  return syn.flow.is_ipv4() ? answer_syn<true>(context, queue, location, key, 0)
-                            : answer_syn<false>(context, queue, location, key, 0);
+  const SlotKey& key = cpu.lease.epoch.keys.keys[0];
+  return syn.flow.is_ipv4() ? answer_syn<true>(context, cpu, location, key, 0)
+                            : answer_syn<false>(context, cpu, location, key, 0);
 }
 
-SYNTICK_INLINE void count_completion(XdpQueueState& queue, const Classification& frame) {
-  ++queue.sample_weight;
-  if (!is_worker_alive(queue) || !queue.validation_budget.try_charge(kValidationIntervalNs))
-    return increment_counter(queue.counters.completions, Validation::kSkipped);
-  const bool is_valid = record_completion(get_words(get_keys(queue)), get_words(frame.segment)) != 0;
-  increment_counter(queue.counters.completions, is_valid ? Validation::kValid : Validation::kInvalid);
-  if (is_valid) queue.traffic.get_count(frame.service.index, TrafficKind::kHandshake) += queue.sample_weight;
-  queue.sample_weight = 0;
+SYNTICK_INLINE void count_completion(XdpCpuState& cpu, const Classification& frame) {
+  ++cpu.sample_weight;
+  if (cpu.lease.epoch.keys.count == 0 || !cpu.validation_budget.try_charge(kValidationIntervalNs))
+    return increment_counter(cpu.counters.completions, Validation::kSkipped);
+  const bool is_valid = record_completion(get_words(cpu.lease.epoch.keys), get_words(frame.segment)) != 0;
+  increment_counter(cpu.counters.completions, is_valid ? Validation::kValid : Validation::kInvalid);
+  if (is_valid) cpu.traffic.get_count(frame.service.index, TrafficKind::kHandshake) += cpu.sample_weight;
+  cpu.sample_weight = 0;
 }
 
-SYNTICK_INLINE void count_traffic(XdpQueueState& queue, const Classification& frame) {
+SYNTICK_INLINE void count_traffic(XdpCpuState& cpu, const Classification& frame) {
   const Segment& segment = frame.segment;
   if (!frame.service.is_service) {
-    if (segment.is_syn()) ++queue.traffic.get_count(frame.service.index, TrafficKind::kOtherPort);
+    if (segment.is_syn()) ++cpu.traffic.get_count(frame.service.index, TrafficKind::kOtherPort);
   } else if ((segment.flags & (kSyn | kRst)) != 0 || frame.outcome == Outcome::kBadFlags) {
-    increment_counter(queue.traffic.counts[frame.service.index], get_traffic_kind(segment.flags));
+    increment_counter(cpu.traffic.counts[frame.service.index], get_traffic_kind(segment.flags));
   }
 }
 
-SYNTICK_INLINE xdp_action handle_frame(xdp_md* context, XdpQueueState& queue) {
+SYNTICK_INLINE xdp_action handle_frame(xdp_md* context, XdpCpuState& cpu) {
   Classification* frame = find_value(classifications, 0U);
   if (frame == nullptr) return XDP_ABORTED;
   const uint8_t* data = Frame(context).get_pointer(0);
   const uint8_t* end = Frame(context).get_end();
-  const Recipient recipient = classify_packet_at(data, find_own_packet(data, end, queue), end, *frame);
+  const Recipient recipient = classify_packet_at(data, find_own_packet(data, end, cpu), end, *frame);
   if (recipient == Recipient::kHost ||
       (recipient != Recipient::kService && classify_header_copy(context) == 0))
     return XDP_PASS;
   discard_loaded_values();
-  if (frame->outcome == Outcome::kSynAnswered) return handle_syn(context, queue, *frame);
+  if (frame->outcome == Outcome::kSynAnswered) return handle_syn(context, cpu, *frame);
   if (frame->outcome == Outcome::kSegment) {
     const bool is_truncated = Frame(context).get_size(frame->get_end_offset()) < frame->get_end_offset();
     frame->outcome = is_truncated ? Outcome::kTruncated : screen_segment(frame->segment.flags);
   }
-  count_traffic(queue, *frame);
+  count_traffic(cpu, *frame);
   if (frame->outcome == Outcome::kSegment && frame->segment.is_completion_candidate())
-    count_completion(queue, *frame);
-  return apply_outcome(queue, frame->outcome);
+    count_completion(cpu, *frame);
+  return apply_outcome(cpu, frame->outcome);
 }
 
 // Returns XDP_PASS if the frame needs handle_frame().
-SYNTICK_INLINE xdp_action try_fast_path(SynContext& state) {
+SYNTICK_INLINE xdp_action try_fast_path(FrameContext& state) {
   uint8_t* frame = get_packet_pointer(state.context->data);
   const uint8_t* end = get_packet_pointer(state.context->data_end);
   prefetch_headers(frame, end);
-  if (!get_settings().is_offload) return XDP_PASS;
-  const uint32_t ip_offset = find_own_packet(frame, end, *state.queue);
+  const uint32_t ip_offset = find_own_packet(frame, end, *state.cpu);
   if (ip_offset == 0) return XDP_PASS;
   state.ip_offset = ip_offset;
   uint8_t* packet = frame + ip_offset;
@@ -165,15 +164,17 @@ SYNTICK_INLINE xdp_action try_fast_path(SynContext& state) {
 }  // namespace
 
 SYNTICK_BPF_SECTION("xdp.frags") int syntick_filter(xdp_md* context) {
-  SynContext state;
+  FrameContext state;
   state.context = context;
-  state.queue = find_queue(context);
-  if (state.queue == nullptr) return XDP_ABORTED;
-  update_clock(*state.queue);
+  state.cpu = find_cpu_state();
+  if (state.cpu == nullptr) return XDP_ABORTED;
+  if (const auto jiffies = call_helper<BPF_FUNC_jiffies64, uint64_t>(); jiffies != state.cpu->jiffies)
+      [[unlikely]]
+    start_tick(get_words(*state.cpu), jiffies);
   keep_on_stack(state);
   xdp_action action = try_fast_path(state);
   discard_loaded_values();
-  if (action == XDP_PASS) action = handle_frame(state.context, *state.queue);
+  if (action == XDP_PASS) action = handle_frame(state.context, *state.cpu);
   if (action == XDP_TX) Frame(state.context).swap_addresses();
   return action;
 }

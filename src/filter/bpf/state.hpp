@@ -2,18 +2,34 @@
 #pragma once
 
 #include "bpf/helpers.hpp"
+#include "bpf/map_layout.hpp"
 #include "filter/bpf/abi.hpp"
 
 namespace syntick::bpf {
 
-SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_XSKMAP, uint32_t, uint32_t, kMaxXdpQueues> sockets{};
-SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, XdpQueueState, kMaxXdpQueues, BPF_F_MMAPABLE> queues{};
-SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_HASH, uint32_t, XdpQueueRange, kMaxXdpQueues> members{};  // by ifindex
-SYNTICK_BPF_SECTION(".rodata.settings") const volatile uint8_t kSettingsBytes[sizeof(XdpSettings)]{};
+// The process sets the number of entries.
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, XdpCpuState, 1, BPF_F_MMAPABLE> cpu_states{};
 SYNTICK_BPF_SECTION(".bss") uint64_t service_words[sizeof(XdpServices) / 8]{};
-SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, FilterState, 1, BPF_F_MMAPABLE> filter_state{};
 
-SYNTICK_INLINE const XdpSettings& get_settings() { return read_constant<XdpSettings>(kSettingsBytes); }
+// A map of its own, so that the keys survive an upgrade that changes FilterState.
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, KeyLeases, 1, BPF_F_MMAPABLE> key_lease{};
+SYNTICK_BPF_PERSISTENT(key_lease);
+
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, FilterState, 1, BPF_F_MMAPABLE> filter_state{};
+SYNTICK_BPF_PERSISTENT(filter_state);
+
+// Each value is an array of one ProvenSources::Shard.
+struct ShardMap {
+  using Key = uint32_t;
+  using Value = ProvenSources::Shard;
+
+  int (*type)[BPF_MAP_TYPE_ARRAY_OF_MAPS];
+  int (*key_size)[sizeof(Key)];
+  int (*value_size)[sizeof(uint32_t)];
+  int (*max_entries)[ProvenSources::kShardCount];
+};
+SYNTICK_BPF_MAP ShardMap source_shards{};
+SYNTICK_BPF_PERSISTENT(source_shards);
 
 SYNTICK_INLINE const ServiceSet& get_services() {
   const auto& services = *reinterpret_cast<const XdpServices*>(make_opaque(service_words));
@@ -22,21 +38,8 @@ SYNTICK_INLINE const ServiceSet& get_services() {
 
 SYNTICK_INLINE FilterState* find_filter_state() { return find_value(filter_state, 0U); }
 
-SYNTICK_INLINE XdpQueueState* find_queue(const xdp_md* context) {
-  uint32_t index = context->rx_queue_index;
-  if (get_settings().is_aggregate) {
-    const XdpQueueRange* range = find_value(members, uint32_t{context->ingress_ifindex});
-    index = range != nullptr && index < range->count ? range->first_index + index : kUnassignedQueueIndex;
-  }
-  return find_value(queues, index % kMaxXdpQueues);
-}
-
-SYNTICK_INLINE bool is_worker_alive(const XdpQueueState& queue) {
-  return queue.monotonic_ns < queue.heartbeat.deadline_ns;
-}
-
-SYNTICK_INLINE const LiveKeys& get_keys(const XdpQueueState& queue) {
-  return queue.heartbeat.key_sets[queue.heartbeat.key_set_index & 1];
+SYNTICK_INLINE XdpCpuState* find_cpu_state() {
+  return find_value(cpu_states, call_helper<BPF_FUNC_get_smp_processor_id, uint32_t>());
 }
 
 template <size_t kCount>
@@ -46,9 +49,15 @@ SYNTICK_INLINE void increment_counter(uint64_t (&counters)[kCount], auto label) 
   if (index < kCount) ++counters[index];
 }
 
-SYNTICK_INLINE xdp_action apply_outcome(XdpQueueState& queue, Outcome outcome) {
-  increment_counter(queue.counters.packets, outcome);
+SYNTICK_INLINE xdp_action apply_outcome(XdpCpuState& cpu, Outcome outcome) {
+  increment_counter(cpu.counters.packets, outcome);
   return get_verdict(outcome) == Verdict::kDrop ? XDP_DROP : XDP_TX;
 }
 
 }  // namespace syntick::bpf
+
+SYNTICK_INLINE syntick::ProvenSources::Shard* syntick::ProvenSources::find_shard(uint32_t index) {
+  const uint32_t key = 0;
+  void* array = bpf::find_value(bpf::source_shards, index);
+  return array == nullptr ? nullptr : bpf::call_helper<BPF_FUNC_map_lookup_elem, Shard*>(array, &key);
+}

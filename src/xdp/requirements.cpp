@@ -1,14 +1,10 @@
-#include "filter/xdp_requirements.hpp"
+#include "xdp/requirements.hpp"
 
 #include <linux/if_bonding.h>
-#include <sys/socket.h>
 
 #include <fmt/core.h>
 
-#include "base/capabilities.hpp"
-#include "base/file_descriptor.hpp"
-#include "filter/bpf/abi.hpp"
-#include "filter/xdp_device.hpp"
+#include "xdp/device.hpp"
 
 namespace syntick {
 namespace {
@@ -54,30 +50,6 @@ std::optional<std::string> find_member_problem(const Topology& topology, const M
 
 }  // namespace
 
-std::vector<std::string> find_process_problems() {
-  constexpr std::pair<int, const char*> kCapabilities[] = {{CAP_BPF, "CAP_BPF"},
-                                                           {CAP_PERFMON, "CAP_PERFMON"},
-                                                           {CAP_NET_ADMIN, "CAP_NET_ADMIN"},
-                                                           {CAP_NET_RAW, "CAP_NET_RAW"},
-                                                           {CAP_IPC_LOCK, "CAP_IPC_LOCK"}};
-  std::vector<std::string> problems;
-  for (const auto& [capability, name] : kCapabilities) {
-    const bool is_implied =
-        (capability == CAP_BPF || capability == CAP_PERFMON) && has_capability(CAP_SYS_ADMIN);
-    if (!is_implied && !has_capability(capability))
-      problems.push_back(fmt::format("the process lacks {}; grant it, or run as root", name));
-  }
-  for (const auto& [family, name] : {std::pair(AF_PACKET, "AF_PACKET"), std::pair(AF_XDP, "AF_XDP")}) {
-    if (!FileDescriptor(socket(family, SOCK_RAW | SOCK_CLOEXEC, 0)).is_open() && errno == EAFNOSUPPORT) {
-      problems.push_back(
-          fmt::format("{} sockets are unavailable; add that family to the unit's RestrictAddressFamilies, or "
-                      "to the kernel",
-                      name));
-    }
-  }
-  return problems;
-}
-
 std::optional<std::string> find_stacking_problem(const Topology& topology) {
   const Link& interface = topology.interface;
   if (topology.parent && (interface.kind == "vlan" || interface.kind == "macvlan")) {
@@ -104,28 +76,6 @@ std::vector<std::string> find_interface_problems(const Topology& topology) {
   if (auto problem = find_bond_problem(interface)) problems.push_back(*problem);
   for (const Member& member : topology.members) {
     if (auto problem = find_member_problem(topology, member)) problems.push_back(*problem);
-  }
-  if (topology.count_queues() > kUnassignedQueueIndex) {
-    problems.push_back(fmt::format("{} has {} receive queues, more than {}; run `ethtool -L {} combined N`",
-                                   interface.name, topology.count_queues(), kUnassignedQueueIndex,
-                                   topology.members.front().name));
-  }
-  return problems;
-}
-
-std::vector<std::string> find_link_problems(const Topology& topology, uint32_t mss) {
-  const Link& interface = topology.interface;
-  std::vector<std::string> problems;
-  if (!interface.is_running) {
-    problems.push_back(fmt::format("the link of {} is down; {}", interface.name,
-                                   interface.is_enabled
-                                       ? "check its cable and the router's port"
-                                       : fmt::format("run `ip link set {} up`", interface.name)));
-  }
-  if (mss > topology.get_max_mss()) {
-    problems.push_back(fmt::format(
-        "the keyring announces MSS {}, but {} carries at most {}; raise its MTU, or rotate to a lower --mss",
-        mss, interface.name, topology.get_max_mss()));
   }
   return problems;
 }

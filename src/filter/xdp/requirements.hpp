@@ -4,17 +4,13 @@
 #include <string>
 #include <vector>
 
-#include "filter/xdp_topology.hpp"
+#include "xdp/requirements.hpp"
 
 namespace syntick {
 
 // Missing capabilities and socket families.
 std::vector<std::string> find_process_problems();
 
-// Why another interface must be named instead.
-std::optional<std::string> find_stacking_problem(const Topology& topology);
-// Settings with which the filter would lose frames, or could not attach.
-std::vector<std::string> find_interface_problems(const Topology& topology);
 // What prevents readiness, but not a start. `mss` is the keyring's, or 0.
 std::vector<std::string> find_link_problems(const Topology& topology, uint32_t mss);
 

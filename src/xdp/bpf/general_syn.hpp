@@ -2,9 +2,9 @@
 // classify_headers().
 #pragma once
 
-#include "filter/bpf/common_syn.hpp"
-#include "filter/bpf/frame.hpp"
-#include "filter/bpf/option_walker.hpp"
+#include "xdp/bpf/common_syn.hpp"
+#include "xdp/bpf/frame.hpp"
+#include "xdp/bpf/option_walker.hpp"
 
 namespace syntick::bpf {
 

@@ -1,4 +1,4 @@
-#include "filter/xdp_driver_features.hpp"
+#include "xdp/driver_features.hpp"
 
 #include <linux/genetlink.h>
 #include <linux/if_ether.h>
@@ -6,7 +6,7 @@
 #include <fmt/core.h>
 
 #include "base/netlink.hpp"
-#include "filter/xdp_device.hpp"
+#include "xdp/device.hpp"
 
 namespace syntick {
 namespace {

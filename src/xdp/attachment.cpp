@@ -1,24 +1,18 @@
-#include "filter/xdp_attachment.hpp"
+#include "xdp/attachment.hpp"
 
 #include <bpf/libbpf.h>
 #include <linux/if_ether.h>
 #include <linux/if_link.h>
 
 #include <cstring>
-#include <numeric>
-#include <thread>
 
 #include <fmt/format.h>
 
-#include "base/clock.hpp"
 #include "base/errors.hpp"
 #include "bpf/inspection.hpp"
-#include "filter/xdp_program.hpp"
 
 namespace syntick {
 namespace {
-
-constexpr auto kTrafficSampleDuration = std::chrono::milliseconds(500);
 
 // libbpf passes the driver's explanation only to its print function, which has no context parameter.
 thread_local std::string kernel_message;
@@ -59,52 +53,9 @@ std::string suggest_attachment_fix(const Topology& topology, int error) {
   return fmt::format("{}", fmt::join(fixes, ", or "));
 }
 
-FileDescriptor open_queue_map(int program) {
-  auto maps = open_program_maps(program);
-  const auto queues = maps.find("queues");
-  if (queues != maps.end() &&
-      get_object_info<bpf_map_info>(queues->second.get()).value_size == sizeof(XdpQueueState)) {
-    return std::move(queues->second);
-  }
-  throw std::runtime_error("the attached program is from another version of syntick; pass --force");
-}
-
-struct Activity {
-  uint64_t packet_count = 0;
-  bool has_live_worker = false;
-};
-
-Activity read_activity(int queue_map) {
-  Activity activity;
-  for (uint32_t index = 0; index < kMaxXdpQueues; ++index) {
-    XdpQueueState queue{};
-    check_bpf_result(bpf_map_lookup_elem(queue_map, &index, &queue), "read the XDP program's counters");
-    activity.packet_count += std::accumulate(std::begin(queue.counters.packets),
-                                             std::end(queue.counters.packets), queue.counters.bypassed_syns);
-    activity.has_live_worker |= static_cast<int64_t>(queue.heartbeat.deadline_ns) > get_monotonic_ns();
-  }
-  return activity;
-}
-
-void require_idle_program(const Interface& interface, int program) {
-  const FileDescriptor queue_map = open_queue_map(program);
-  const Activity before = read_activity(queue_map.get());
-  std::this_thread::sleep_for(kTrafficSampleDuration);
-  const Activity after = read_activity(queue_map.get());
-  if (after.has_live_worker) {
-    throw std::runtime_error(
-        fmt::format("a filter is running on {}; stop it first, or pass --force", interface.name));
-  }
-  if (after.packet_count != before.packet_count) {
-    throw std::runtime_error(fmt::format(
-        "{} received {} packets for a service in {} ms; run `syntick remove` first, or pass --force",
-        interface.name, after.packet_count - before.packet_count, kTrafficSampleDuration.count()));
-  }
-}
-
 }  // namespace
 
-FileDescriptor open_attached_program(const Link& interface) {
+FileDescriptor open_attached_program(const Link& interface, std::string_view program_name) {
   const uint32_t id = interface.program_id != 0 ? interface.program_id : interface.generic_program_id;
   if (id == 0) return {};
   FileDescriptor program(bpf_prog_get_fd_by_id(id));
@@ -116,14 +67,14 @@ FileDescriptor open_attached_program(const Link& interface) {
   }
   check_bpf_result(program.get() < 0 ? -errno : 0, fmt::format("open the XDP program of {}", interface.name));
   const auto info = get_object_info<bpf_prog_info>(program.get());
-  if (std::string_view(info.name) == kFilterProgramName && interface.program_id != 0) return program;
+  if (info.name == program_name && interface.program_id != 0) return program;
   throw InputError(fmt::format(
       "{0} has the XDP program '{1}', which is not syntick's; remove it with `ip link set {0} {2} "
       "off`, or use another interface",
       interface.name, info.name, interface.program_id != 0 ? "xdp" : "xdpgeneric"));
 }
 
-void attach_filter_program(const Topology& topology, int program, int previous_program) {
+void attach_xdp_program(const Topology& topology, int program, int previous_program) {
   const int error = -replace_program(topology.interface, program, previous_program);
   if (error == 0) return;
   std::vector<std::string> drivers;
@@ -135,13 +86,9 @@ void attach_filter_program(const Topology& topology, int program, int previous_p
                   suggest_attachment_fix(topology, error)));
 }
 
-bool detach_filter_program(const Interface& interface, bool is_forced) {
-  const FileDescriptor program = open_attached_program(read_topology(interface).interface);
-  if (!program.is_open()) return false;
-  if (!is_forced) require_idle_program(interface, program.get());
-  check_bpf_result(replace_program(interface, -1, program.get()),
+void detach_xdp_program(const Interface& interface, int program) {
+  check_bpf_result(replace_program(interface, -1, program),
                    fmt::format("detach the XDP program from {}", interface.name));
-  return true;
 }
 
 }  // namespace syntick

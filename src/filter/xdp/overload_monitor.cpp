@@ -1,9 +1,9 @@
-#include "filter/xdp_overload_monitor.hpp"
+#include "filter/xdp/overload_monitor.hpp"
 
 #include <atomic>
 #include <utility>
 
-#include "filter/xdp_topology.hpp"
+#include "xdp/topology.hpp"
 
 namespace syntick {
 namespace {
@@ -26,13 +26,13 @@ void OverloadMonitor::take_sample() {
   const std::optional<uint64_t> overflow_total = controller_ ? read_overflow_count(interface_) : std::nullopt;
   const int64_t now_ns = get_monotonic_ns();
   const int64_t duration_ns = now_ns - std::exchange(sample_ns_, now_ns);
-  std::array<QueueCounts, kMaxXdpQueues> counts{};
+  std::vector<QueueCounts> counts(totals_.size());
   double min_syn_count = kMinFloodRate * convert_to_seconds(duration_ns);
-  for (uint32_t index = 0; index < kMaxXdpQueues; ++index) {
+  for (uint32_t index = 0; index < counts.size(); ++index) {
     QueueCounts total;
     for (uint32_t outcome = 0; outcome < kOutcomeCount; ++outcome) {
       const uint64_t count =
-          std::atomic_ref(program_.get_queue_state(index).counters.packets[outcome]).load();
+          std::atomic_ref(program_.get_cpu_states()[index].counters.packets[outcome]).load();
       total.frames += count;
       total.syns += is_syn_outcome(static_cast<Outcome>(outcome)) ? count : 0;
     }
@@ -56,8 +56,8 @@ void OverloadMonitor::take_sample() {
 
   const auto shed_share =
       static_cast<uint32_t>(controller_ ? kFullShare * (1 - controller_->get_reply_share()) : 0);
-  for (uint32_t index = 0; index < kMaxXdpQueues; ++index) {
-    SharedWord<uint32_t>& word = program_.get_queue_state(index).shed_share;
+  for (uint32_t index = 0; index < counts.size(); ++index) {
+    SharedWord<uint32_t>& word = program_.get_cpu_states()[index].shed_share;
     if (const uint32_t share = is_flooded(counts[index]) ? shed_share : 0; share != word.load())
       word.store(share);
   }

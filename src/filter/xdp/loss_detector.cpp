@@ -1,4 +1,4 @@
-#include "filter/xdp_loss_detector.hpp"
+#include "filter/xdp/loss_detector.hpp"
 
 #include <algorithm>
 

@@ -2,8 +2,8 @@
 // cause.
 #pragma once
 
-#include "filter/xdp_topology.hpp"
 #include "node/host_check.hpp"
+#include "xdp/topology.hpp"
 
 namespace syntick {
 

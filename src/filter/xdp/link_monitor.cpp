@@ -1,4 +1,4 @@
-#include "filter/xdp_link_monitor.hpp"
+#include "filter/xdp/link_monitor.hpp"
 
 #include <linux/rtnetlink.h>
 
@@ -6,8 +6,9 @@
 
 #include <fmt/core.h>
 
-#include "filter/xdp_device.hpp"
-#include "filter/xdp_requirements.hpp"
+#include "base/log.hpp"
+#include "filter/xdp/requirements.hpp"
+#include "xdp/device.hpp"
 
 namespace syntick {
 namespace {
@@ -49,18 +50,16 @@ std::string describe_loss(const FrameLoss& loss, const Topology& topology) {
 
 }  // namespace
 
-LinkMonitor::LinkMonitor(const Topology& topology, const ServiceSet& services, const FilterProgram& program,
-                         const std::deque<XdpWorker>& workers, QueueTable& queues, KeyReader key_reader)
+LinkMonitor::LinkMonitor(const Topology& topology, const ServiceSet& services, FilterProgram& program,
+                         KeyReader key_reader)
     : interface_(topology.interface),
       program_(program),
-      workers_(workers),
-      queues_(queues),
       key_reader_(key_reader),
       notifications_(NETLINK_ROUTE, RTMGRP_LINK),
       host_tap_(interface_),
       services_(std::make_shared<ServiceSet>(services)),
-      report_{topology, {}} {
-  update_report();
+      report_{topology, {"the XDP program has no keys yet"}} {
+  apply_topology(topology);
 }
 
 void LinkMonitor::run_loop(WorkerContext& context) {
@@ -88,10 +87,10 @@ void LinkMonitor::update_report() {
   if (is_sample_due) next_sample_ms_ = get_monotonic_ms() + LossDetector::kSampleIntervalMs;
   Report report = get_report();
   try {
-    const uint64_t returned_before = count_returned_frames();
+    const uint64_t returned_before = program_.read_counters().get_returned_count();
     const Topology previous = std::exchange(report.topology, read_topology(interface_));
     report.overflow_count += count_new_overflows(previous, report.topology);
-    queues_.update_queues(report.topology);
+    apply_topology(report.topology);
     if (is_sample_due) sample_frame_counts(report.topology, returned_before);
     report.problems = find_problems(report.topology);
   } catch (const std::runtime_error& error) {
@@ -99,6 +98,15 @@ void LinkMonitor::update_report() {
   }
   const std::lock_guard lock(mutex_);
   report_ = std::move(report);
+}
+
+void LinkMonitor::apply_topology(const Topology& topology) {
+  if (std::exchange(mac_address_, topology.interface.mac_address) != topology.interface.mac_address)
+    program_.set_mac_address(mac_address_);
+  for (const Member& member : topology.members) {
+    if (disable_vlan_stripping(member))
+      log_info("turned rxvlan off on {}, so that frames return with their VLAN tags", member.name);
+  }
 }
 
 std::vector<std::string> LinkMonitor::find_problems(const Topology& topology) {
@@ -124,21 +132,14 @@ void LinkMonitor::sample_frame_counts(const Topology& topology, uint64_t returne
     if (!counts_xdp_frames(member)) counts.transmit_failures += count_xdp_transmit_failures(member);
   }
   if (!std::ranges::all_of(topology.members, counts_xdp_frames)) counts.transmitted.reset();
-  for (const XdpWorker& worker : workers_) counts.transmit_failures += worker.get_transmit_drop_count();
   std::unique_lock lock(mutex_);
   const std::shared_ptr<const ServiceSet> services = services_;
   lock.unlock();
   counts.unhandled = host_tap_.count_service_frames(*services);
-  counts.returned_after = count_returned_frames();
+  counts.returned_after = program_.read_counters().get_returned_count();
 
   if (std::exchange(sampled_members_, members) != members) loss_detector_.discard_samples();
   loss_detector_.add_sample(get_monotonic_ms(), counts);
-}
-
-uint64_t LinkMonitor::count_returned_frames() const {
-  uint64_t count = program_.read_counters().get_returned_count();
-  for (const XdpWorker& worker : workers_) count += worker.get_reply_count();
-  return count;
 }
 
 }  // namespace syntick

@@ -1,12 +1,12 @@
-#include "filter/xdp_topology.hpp"
+#include "xdp/topology.hpp"
 
 #include <algorithm>
 #include <system_error>
 
 #include <fmt/core.h>
 
-#include "filter/xdp_device.hpp"
 #include "packet/segment.hpp"
+#include "xdp/device.hpp"
 
 namespace syntick {
 namespace {

@@ -1,4 +1,4 @@
-#include "filter/xdp_device.hpp"
+#include "xdp/device.hpp"
 
 #include <linux/ethtool.h>
 #include <linux/sockios.h>

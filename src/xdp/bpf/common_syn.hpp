@@ -4,9 +4,8 @@
 
 #include "cookie/common_layouts.hpp"
 #include "cookie/syn_ack.hpp"
-#include "filter/bpf/admission.hpp"
-#include "filter/bpf/frame.hpp"
 #include "responder/classify.hpp"
+#include "xdp/bpf/frame.hpp"
 
 namespace syntick::bpf {
 
@@ -18,10 +17,14 @@ struct BpfLanes : ScalarLanes {
   }
 };
 
+struct SynKey {
+  Flow flow;  // its destination address is not set
+  uint32_t sequence;
+};
+
 // What the fast path needs besides the packet. It stays on the stack, so that it takes no registers.
 struct SynContext {
   xdp_md* context;
-  XdpQueueState* queue;
   const SlotKey* key;
   uint64_t hash;
   uint32_t ip_offset;

@@ -2,10 +2,11 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "base/interface.hpp"
 #include "filter/overload_controller.hpp"
-#include "filter/xdp_program.hpp"
+#include "filter/xdp/program.hpp"
 #include "node/worker_context.hpp"
 
 namespace syntick {
@@ -28,7 +29,7 @@ class OverloadMonitor {
 
   Interface interface_;
   const FilterProgram& program_;
-  std::array<QueueCounts, kMaxXdpQueues> totals_{};
+  std::vector<QueueCounts> totals_{program_.get_cpu_states().size()};
   std::optional<OverloadController> controller_;  // during a flood
   std::optional<uint64_t> overflow_total_;
   int64_t sample_ns_ = 0;

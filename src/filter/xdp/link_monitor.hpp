@@ -4,9 +4,12 @@
 #include <mutex>
 
 #include "base/netlink.hpp"
-#include "filter/xdp_host_tap.hpp"
-#include "filter/xdp_loss_detector.hpp"
-#include "filter/xdp_queue_table.hpp"
+#include "filter/xdp/host_tap.hpp"
+#include "filter/xdp/loss_detector.hpp"
+#include "filter/xdp/program.hpp"
+#include "keyring/reader.hpp"
+#include "node/worker_context.hpp"
+#include "xdp/topology.hpp"
 
 namespace syntick {
 
@@ -18,10 +21,11 @@ class LinkMonitor {
     uint64_t overflow_count = 0;  // frames that the members dropped before the program saw them
   };
 
-  // `program`, `workers` and `queues` must outlive the monitor.
-  LinkMonitor(const Topology& topology, const ServiceSet& services, const FilterProgram& program,
-              const std::deque<XdpWorker>& workers, QueueTable& queues, KeyReader key_reader);
+  // Prepares `program`, which must outlive the monitor, and the devices for the attachment.
+  LinkMonitor(const Topology& topology, const ServiceSet& services, FilterProgram& program,
+              KeyReader key_reader);
 
+  // Call once the program is attached.
   void run_loop(WorkerContext& context);
 
   // Thread-safe.
@@ -30,14 +34,13 @@ class LinkMonitor {
 
  private:
   void update_report();
+  void apply_topology(const Topology& topology);
   std::vector<std::string> find_problems(const Topology& topology);
   void sample_frame_counts(const Topology& topology, uint64_t returned_before);
-  uint64_t count_returned_frames() const;
 
   Interface interface_;
-  const FilterProgram& program_;
-  const std::deque<XdpWorker>& workers_;
-  QueueTable& queues_;
+  FilterProgram& program_;
+  MacAddress mac_address_{};
   KeyReader key_reader_;
   NetlinkSocket notifications_;
   HostTap host_tap_;

@@ -1,4 +1,4 @@
-#include "filter/xdp_host_tap.hpp"
+#include "filter/xdp/host_tap.hpp"
 
 #include <arpa/inet.h>
 #include <linux/if_ether.h>

@@ -1,0 +1,3 @@
+syntick_add_library(syntick_filter_xdp syntick_filter syntick_lease syntick_xdp)
+syntick_embed_bpf_object(syntick_filter_xdp filter ../bpf/filter.bpf.cpp)
+syntick_mark_control_plane(syntick_filter_xdp)

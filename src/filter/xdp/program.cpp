@@ -1,0 +1,80 @@
+#include "filter/xdp/program.hpp"
+
+#include <bpf/libbpf.h>
+
+#include <atomic>
+#include <bit>
+
+#include "base/services.hpp"
+#include "bpf/inspection.hpp"
+#include "filter/xdp/state_maps.hpp"
+
+namespace syntick {
+
+std::span<const uint8_t> get_filter_bpf_object();
+
+namespace {
+
+uint64_t read_counter(uint64_t& counter) { return std::atomic_ref(counter).load(std::memory_order_relaxed); }
+
+}  // namespace
+
+FilterProgram::FilterProgram(int previous_program)
+    : cpu_count_(check_bpf_result(libbpf_num_possible_cpus(), "count the CPUs")),
+      object_(get_filter_bpf_object()) {
+  const auto reused_maps =
+      previous_program < 0 ? std::set<std::string>() : object_.reuse_maps(previous_program);
+  check_bpf_result(bpf_map__set_max_entries(object_.get_map(kCpuStatesMapName), cpu_count_),
+                   "size the map of the CPUs' states");
+  const FileDescriptor shard_template = create_shard_map();
+  check_bpf_result(bpf_map__set_inner_map_fd(object_.get_map("source_shards"), shard_template.get()),
+                   "define the maps of the proven sources");
+  object_.load();
+
+  is_lease_reused_ = reused_maps.contains("key_lease");
+  lease_ = object_.map_value<KeyLeases>("key_lease");
+  // The shards' entries depend on a hash key in the state.
+  state_ = map_filter_state(object_.get_map_descriptor("filter_state"),
+                            object_.get_map_descriptor("source_shards"),
+                            !reused_maps.contains("filter_state") || !reused_maps.contains("source_shards"));
+  cpu_states_ = std::static_pointer_cast<XdpCpuState>(
+      map_bpf_array(object_.get_map_descriptor(kCpuStatesMapName), cpu_count_ * sizeof(XdpCpuState)));
+  services_ = object_.map_value<XdpServices>(".bss");
+}
+
+int FilterProgram::get_descriptor() const { return object_.get_program_descriptor(kFilterProgramName); }
+
+uint32_t FilterProgram::get_id() const { return get_object_info<bpf_prog_info>(get_descriptor()).id; }
+
+void FilterProgram::set_services(const ServiceSet& services) {
+  const uint32_t next_index = services_->set_index ^ 1;
+  // The router may still send the sessions of a removed address here, and the host would drop them.
+  services_->sets[next_index] = retain_addresses(services, services_->sets[next_index ^ 1]);
+  std::atomic_ref(services_->set_index).store(next_index, std::memory_order_release);
+}
+
+void FilterProgram::set_mac_address(MacAddress address) {
+  for (XdpCpuState& cpu : get_cpu_states())
+    std::atomic_ref(cpu.mac_address).store(address, std::memory_order_relaxed);
+}
+
+XdpCounters FilterProgram::read_counters() const {
+  std::array<uint64_t, sizeof(XdpCounters) / sizeof(uint64_t)> sums{};
+  for (XdpCpuState& cpu : get_cpu_states()) {
+    auto* counters = reinterpret_cast<uint64_t*>(&cpu.counters);
+    for (size_t index = 0; index < sums.size(); ++index) sums[index] += read_counter(counters[index]);
+  }
+  return std::bit_cast<XdpCounters>(sums);
+}
+
+void FilterProgram::add_traffic_counts(TrafficCounts& totals) const {
+  for (XdpCpuState& cpu : get_cpu_states()) {
+    if (read_counter(cpu.monotonic_ns) == 0) continue;  // the CPU has received no frame
+    for (uint32_t index = 0; index < kMaxServices; ++index) {
+      for (uint32_t kind = 0; kind < kTrafficKindCount; ++kind)
+        totals.counts[index][kind] += read_counter(cpu.traffic.counts[index][kind]);
+    }
+  }
+}
+
+}  // namespace syntick

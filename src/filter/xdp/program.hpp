@@ -1,0 +1,45 @@
+// Loads the filter's XDP program, and gives access to its maps.
+#pragma once
+
+#include <memory>
+
+#include "bpf/object.hpp"
+#include "filter/bpf/abi.hpp"
+
+namespace syntick {
+
+inline constexpr const char* kFilterProgramName = "syntick_filter";
+inline constexpr const char* kCpuStatesMapName = "cpu_states";
+
+// An attached program stays attached after this object is destroyed, and answers SYNs until its lease ends.
+class FilterProgram {
+ public:
+  // Shares the key lease and the FilterState of `previous_program`, unless that is -1 or their layout has
+  // changed. They are then all zeros.
+  explicit FilterProgram(int previous_program = -1);
+
+  int get_descriptor() const;
+  uint32_t get_id() const;
+
+  const std::shared_ptr<FilterState>& get_filter_state() const { return state_; }
+  KeyLeases& get_lease() const { return *lease_; }
+  bool is_lease_reused() const { return is_lease_reused_; }
+  // Takes effect atomically.
+  void set_services(const ServiceSet& services);
+  void set_mac_address(MacAddress address);
+  std::span<XdpCpuState> get_cpu_states() const { return {cpu_states_.get(), cpu_count_}; }
+  // The sums over all CPUs.
+  XdpCounters read_counters() const;
+  void add_traffic_counts(TrafficCounts& totals) const;
+
+ private:
+  uint32_t cpu_count_;
+  BpfObject object_;
+  bool is_lease_reused_ = false;
+  std::shared_ptr<KeyLeases> lease_;
+  std::shared_ptr<FilterState> state_;
+  std::shared_ptr<XdpCpuState> cpu_states_;
+  std::shared_ptr<XdpServices> services_;
+};
+
+}  // namespace syntick

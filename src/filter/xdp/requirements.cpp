@@ -1,0 +1,49 @@
+#include "filter/xdp/requirements.hpp"
+
+#include <sys/socket.h>
+
+#include <fmt/core.h>
+
+#include "base/capabilities.hpp"
+#include "base/file_descriptor.hpp"
+
+namespace syntick {
+
+std::vector<std::string> find_process_problems() {
+  constexpr std::pair<int, const char*> kCapabilities[] = {{CAP_BPF, "CAP_BPF"},
+                                                           {CAP_PERFMON, "CAP_PERFMON"},
+                                                           {CAP_NET_ADMIN, "CAP_NET_ADMIN"},
+                                                           {CAP_NET_RAW, "CAP_NET_RAW"}};
+  std::vector<std::string> problems;
+  for (const auto& [capability, name] : kCapabilities) {
+    const bool is_implied =
+        (capability == CAP_BPF || capability == CAP_PERFMON) && has_capability(CAP_SYS_ADMIN);
+    if (!is_implied && !has_capability(capability))
+      problems.push_back(fmt::format("the process lacks {}; grant it, or run as root", name));
+  }
+  if (!FileDescriptor(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0)).is_open() && errno == EAFNOSUPPORT) {
+    problems.emplace_back(
+        "AF_PACKET sockets are unavailable; add that family to the unit's RestrictAddressFamilies, or to the "
+        "kernel");
+  }
+  return problems;
+}
+
+std::vector<std::string> find_link_problems(const Topology& topology, uint32_t mss) {
+  const Link& interface = topology.interface;
+  std::vector<std::string> problems;
+  if (!interface.is_running) {
+    problems.push_back(fmt::format("the link of {} is down; {}", interface.name,
+                                   interface.is_enabled
+                                       ? "check its cable and the router's port"
+                                       : fmt::format("run `ip link set {} up`", interface.name)));
+  }
+  if (mss > topology.get_max_mss()) {
+    problems.push_back(fmt::format(
+        "the keyring announces MSS {}, but {} carries at most {}; raise its MTU, or rotate to a lower --mss",
+        mss, interface.name, topology.get_max_mss()));
+  }
+  return problems;
+}
+
+}  // namespace syntick

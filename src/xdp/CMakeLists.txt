@@ -1,0 +1,2 @@
+syntick_add_library(syntick_xdp syntick_bpf syntick_node)
+syntick_mark_control_plane(syntick_xdp)
