@@ -35,6 +35,7 @@ const BatchResult& Filter::process_batch(std::span<const PacketView> packets, co
     visit_outcomes(result_.outcomes, packet_count, Outcome::kMssTooSmall,
                    [&](uint32_t index) { result_.outcomes[index] = state_->admit_small_mss_syn(now_ns_); });
   }
+  if (probe_log_ != nullptr) handle_probes(packets, keys);
 
   const uint32_t segment_count = count_outcomes();
   if (segment_count != 0) validate_segments(packets, keys, segment_count);
@@ -63,6 +64,28 @@ bool Filter::pass_syns_on_standby(uint32_t packet_count) {
   }
   result_.count_outcomes(packet_count);
   return true;
+}
+
+// A probe's outcome overrides standby and shedding.
+void Filter::handle_probes(std::span<const PacketView> packets, const LiveKeys& keys) {
+  const auto packet_count = static_cast<uint32_t>(packets.size());
+  const auto handle_probe = [&](uint16_t index) {
+    Outcome& outcome = result_.outcomes[index];
+    if (!is_syn_outcome(outcome) && outcome != Outcome::kSegment) return;
+    const ProbeAction action =
+        probe_log_->record_probe(ProbeRole::kFilter, packets[index].data, packets[index].size);
+    if (action == ProbeAction::kNone || outcome == Outcome::kNoKeyring) return;
+    if (action == ProbeAction::kPass) {
+      outcome = Outcome::kStandby;
+    } else {
+      responder_.answer_syns(packets, keys, {&index, 1}, result_);
+    }
+    result_.count_outcomes(packet_count);
+  };
+  for (uint32_t first = 0; first < packet_count; first += kMaxChunkSize) {
+    visit_bits(find_bytes(result_.probe_flags + first, uint8_t{1}) & get_chunk_mask(first, packet_count),
+               first, handle_probe);
+  }
 }
 
 // Returns the number of kSegment packets.

@@ -3,6 +3,7 @@
 
 #include "filter/policy.hpp"
 #include "node/published.hpp"
+#include "probe/log.hpp"
 #include "responder/shedder.hpp"
 #include "responder/traffic_counter.hpp"
 
@@ -28,6 +29,9 @@ class Filter {
   // Takes its services from `updates` from the next update_load() on. `updates` must outlive the filter.
   void follow_services(const Published<ServiceSet>& updates) { service_updates_ = &updates; }
 
+  // Recognizes probes, unless `log` is null. It must outlive the filter.
+  void set_probe_log(ProbeLog* log) { probe_log_ = log; }
+
   // Call before the batches of each receive call.
   void update_load(int64_t monotonic_ns, const QueueState& queue);
 
@@ -40,12 +44,14 @@ class Filter {
 
  private:
   bool pass_syns_on_standby(uint32_t packet_count);
+  void handle_probes(std::span<const PacketView> packets, const LiveKeys& keys);
   uint32_t count_outcomes();
   void validate_segments(std::span<const PacketView> packets, const LiveKeys& keys, uint32_t segment_count);
 
   Responder responder_;
   const Published<ServiceSet>* service_updates_ = nullptr;
   uint64_t services_version_ = 0;
+  ProbeLog* probe_log_ = nullptr;
   Shedder shedder_;
   std::shared_ptr<FilterState> state_;
   QueueShedState shed_state_{};

@@ -15,9 +15,11 @@ class TunnelTransport final : public FilterTransport {
   void add_workers(Node& node, const NodeConfig& config, std::deque<Filter>& filters) override {
     listener_.open_ports(node, config.worker_count);
     Node::drop_capabilities({});  // the receive buffers have their size now
+    node.set_probe_log(probe_log_);
     backlogs_.emplace(listener_.get_sockets());
     for (uint32_t index = 0; index < config.worker_count; ++index) {
       listener_.get_port(index).prefault_memory();
+      filters[index].set_probe_log(&probe_log_);
       node.add_worker("filter-" + std::to_string(index), [&, index](WorkerContext& context) {
         TunnelWorker{index, listener_.get_port(index), filters[index], *backlogs_,
                      node.get_keyring_watcher().make_reader()}
@@ -28,6 +30,7 @@ class TunnelTransport final : public FilterTransport {
 
  private:
   TunnelListener listener_;
+  ProbeLog probe_log_{};
   std::optional<BacklogSignals> backlogs_;
 };
 

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "cookie/syn_ack.hpp"
+#include "probe/format.hpp"
 #include "responder/byte_masks.hpp"
 #include "responder/classify.hpp"
 
@@ -53,7 +54,8 @@ LaneJob make_job(std::span<const PacketView> packets, const ServiceSet* services
           result.reply_sizes + first,
           result.outcomes + first,
           result.service_indexes + first,
-          result.tcp_flags + first};
+          result.tcp_flags + first,
+          result.probe_flags + first};
 }
 
 // Some of a batch's packets, each with its index in the batch.
@@ -74,6 +76,7 @@ struct PacketList {
       output.outcomes[index] = result.outcomes[position];
       output.service_indexes[index] = result.service_indexes[position];
       output.tcp_flags[index] = result.tcp_flags[position];
+      output.probe_flags[index] = result.probe_flags[position];
       std::memcpy(output.reply_sizes + index, result.reply_sizes + position, 1);
       std::memcpy(output.replies[index], result.replies[position], sizeof(SynAck<uint32_t, false>::words));
     }
@@ -265,6 +268,7 @@ Outcome Responder::process_packet(PacketView packet, const LiveKeys& keys, bool 
   Segment syn;
   const Outcome outcome = classify_packet(packet, services_, syn);
   result.tcp_flags[index] = syn.flags;
+  result.probe_flags[index] = has_probe_window(syn.window) ? 1 : 0;
   result.service_indexes[index] =
       services_.find_service(syn.flow.destination, syn.flow.destination_port).index;
   if (outcome != Outcome::kSynAnswered) return outcome;
@@ -276,6 +280,17 @@ Outcome Responder::process_packet(PacketView packet, const LiveKeys& keys, bool 
   result.reply_sizes[index] = is_ipv4 ? write_reply<true>(keys.keys[0], syn, offer, result.replies[index])
                                       : write_reply<false>(keys.keys[0], syn, offer, result.replies[index]);
   return Outcome::kSynAnswered;
+}
+
+void Responder::answer_syns(std::span<const PacketView> packets, const LiveKeys& keys,
+                            std::span<const uint16_t> indexes, BatchResult& result) const {
+  PacketList syns;
+  for (const uint16_t index : indexes) syns.set_packet(syns.count++, packets[index], index);
+  BatchResult answers;
+  process_range({syns.packets, syns.count}, 0, syns.count, keys, false, answers);
+  syns.scatter_results(answers, make_job(packets, nullptr, nullptr, result));
+  result.reply_count += syns.count;
+  result.shed_count -= syns.count;
 }
 
 CompletionCounts Responder::count_completions(std::span<const PacketView> packets, const BatchResult& result,

@@ -27,6 +27,7 @@ struct BatchResult {
   // 0 unless the packet has a TCP header and a service's address.
   uint8_t tcp_flags[kMaxBatchSize];
   uint8_t service_indexes[kMaxBatchSize];  // as ServiceMatch::index, for those packets
+  uint8_t probe_flags[kMaxBatchSize];      // 1 if has_probe_window(), for those packets
   uint32_t reply_count;
   // Ascending indexes of the packets that were neither answered nor shed; few during a SYN flood.
   uint16_t other_indexes[kMaxBatchSize];
@@ -56,6 +57,10 @@ class Responder {
   // kPacketReadSize bytes must be readable at each packet.
   void process_batch(std::span<const PacketView> packets, const LiveKeys& keys, uint32_t reply_budget,
                      BatchResult& result) const;
+
+  // Answers the kShed SYNs at `indexes` of a batch that process_batch() has classified.
+  void answer_syns(std::span<const PacketView> packets, const LiveKeys& keys,
+                   std::span<const uint16_t> indexes, BatchResult& result) const;
 
   // Validates the kSegment packets of a batch that process_batch() has classified.
   CompletionCounts count_completions(std::span<const PacketView> packets, const BatchResult& result,

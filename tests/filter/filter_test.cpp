@@ -4,7 +4,7 @@
 
 #include "base/clock.hpp"
 #include "packet/parse.hpp"
-#include "support/random_syns.hpp"
+#include "support/probe_segments.hpp"
 
 namespace syntick::test {
 namespace {
@@ -139,6 +139,31 @@ TEST_F(FilterTest, BeyondTheCapCompletedSourcesGetTheirCorrectReplies) {
     }
   }
   EXPECT_NEAR(count_packets(Outcome::kSynAnswered), 6500, 500);
+}
+
+TEST_F(FilterTest, AProbeOverridesStandbyAndSheddingOnce) {
+  const auto log = std::make_unique<ProbeLog>();
+  set_probe_key(*log);
+  filter_.set_probe_log(log.get());
+  uint32_t stamp = 0;
+  for (const Outcome usual_outcome : {Outcome::kSynAnswered, Outcome::kStandby, Outcome::kShed}) {
+    state_->standby.rate.store(usual_outcome == Outcome::kStandby ? 1'000'000 : 0);
+    filter_.update_load(1, {.overflow_count = usual_outcome == Outcome::kShed ? 1U : 0U});
+    for (const bool is_ipv4 : {true, false}) {
+      for (const size_t batch_size : {2, 100}) {  // without and with vector lanes
+        const auto process_copies = [&](uint8_t flags, ProbeKind kind) {
+          const Segment probe = make_probe(generator_.draw_syn(is_ipv4).flow, flags, kind, ++stamp);
+          const BatchResult& result = process_segments(std::vector(batch_size, probe));
+          EXPECT_EQ(result.outcomes[1], flags == kSyn ? usual_outcome : Outcome::kSegment);
+          EXPECT_EQ(log->next_index.load(), stamp);
+          return result.outcomes[0];
+        };
+        EXPECT_EQ(process_copies(kSyn, ProbeKind::kPath), Outcome::kSynAnswered);
+        EXPECT_EQ(process_copies(kSyn, ProbeKind::kServerPath), Outcome::kStandby);
+        EXPECT_EQ(process_copies(kAck, ProbeKind::kPath), Outcome::kSegment);
+      }
+    }
+  }
 }
 
 TEST_F(FilterTest, CountsTrafficByServiceAndKind) {

@@ -6,6 +6,7 @@
 
 #include "base/clock.hpp"
 #include "packet/parse.hpp"
+#include "support/probe_segments.hpp"
 #include "xdp_program/loaded_program.hpp"
 
 namespace syntick::test {
@@ -141,6 +142,29 @@ TEST_F(XdpAdmissionTest, ProvenSourcesComeFirstBeyondTheReplyCap) {
   EXPECT_EQ(answered_count, kPlayerCount);
   EXPECT_LE(program_.get_count(Outcome::kSynAnswered), kCap * (get_elapsed_s() + 0.1));
   EXPECT_GT(program_.get_count(Outcome::kShed), program_.get_count(Outcome::kSynAnswered));
+}
+
+TEST_F(XdpAdmissionTest, AProbeOverridesStandbyAndTheReplyCapOnce) {
+  ProbeLog& log = program_.get_program().get_probe_log();
+  set_probe_key(log);
+  uint32_t stamp = 0;
+  for (const Outcome usual_outcome : {Outcome::kStandby, Outcome::kShed}) {
+    FilterPolicy{.max_reply_rate = 1, .standby_rate = usual_outcome == Outcome::kStandby ? 1000U : 0U}
+        .apply_limits(*state_);
+    state_->shares.replies.repayment_ns.store(INT64_MAX);
+    for (const bool is_ipv4 : {true, false}) {
+      const auto run_twice = [&](uint8_t flags, ProbeKind kind) {
+        const Segment probe = make_probe(generator_.draw_syn(is_ipv4).flow, flags, kind, ++stamp);
+        const Outcome outcome = run_segment(probe);
+        EXPECT_EQ(run_segment(probe), flags == kSyn ? usual_outcome : Outcome::kSegment);
+        EXPECT_EQ(log.next_index.load(), stamp);
+        return outcome;
+      };
+      EXPECT_EQ(run_twice(kSyn, ProbeKind::kPath), Outcome::kSynAnswered);
+      EXPECT_EQ(run_twice(kSyn, ProbeKind::kServerPath), Outcome::kStandby);
+      EXPECT_EQ(run_twice(kAck, ProbeKind::kPath), Outcome::kSegment);
+    }
+  }
 }
 
 TEST_F(XdpAdmissionTest, AQueuesShedShareAppliesToSynsAlone) {

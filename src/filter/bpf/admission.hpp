@@ -2,6 +2,7 @@
 #pragma once
 
 #include "filter/bpf/state.hpp"
+#include "probe/bpf.hpp"
 #include "xdp/bpf/common_syn.hpp"
 
 namespace syntick::bpf {
@@ -31,12 +32,14 @@ SYNTICK_INLINE xdp_action pass_syn_without_keys(XdpCpuState& cpu) {
 
 // Returns XDP_PASS if the program is to answer a SYN, and otherwise the SYN's verdict. It comes before the
 // checksum and the options are read, so that a shed SYN costs little. `get_key()` returns a SynKey.
-SYNTICK_INLINE xdp_action admit_syn(XdpCpuState& cpu, uint8_t service_index, const auto& get_key) {
+SYNTICK_INLINE xdp_action admit_syn(XdpCpuState& cpu, uint8_t service_index, ProbeAction probe_action,
+                                    const auto& get_key) {
   ++cpu.traffic.get_count(service_index, TrafficKind::kSyn);
   FilterState* state = find_filter_state();
   if (state == nullptr || cpu.lease.epoch.keys.count == 0) [[unlikely]]
     return pass_syn_without_keys(cpu);
-  if (state->standby.should_pass_syns(1, cpu.monotonic_ns)) {
+  if (probe_action == ProbeAction::kAnswer) return XDP_PASS;
+  if (probe_action == ProbeAction::kPass || state->standby.should_pass_syns(1, cpu.monotonic_ns)) {
     ++cpu.traffic.get_count(service_index, TrafficKind::kHandshake);
     return apply_outcome(cpu, Outcome::kStandby);
   }

@@ -69,12 +69,14 @@ SYNTICK_INLINE xdp_action answer_syn(xdp_md* context, XdpCpuState& cpu, const Sy
 template <bool kIsIpv4>
 SYNTICK_INLINE xdp_action handle_common_syn(CommonSyn<kIsIpv4> syn, FrameContext& state) {
   uint8_t service_index = 0;
-  if (!syn.is_syn() || !syn.check_headers(get_services(), service_index)) [[unlikely]]
+  if (!syn.is_syn() || has_probe_window(syn.get_window()) ||
+      !syn.check_headers(get_services(), service_index)) [[unlikely]]
     return XDP_PASS;
   // Nothing else is live during the hash, which needs every register.
   keep_on_stack(syn);
   const auto get_key = [&]() __attribute__((always_inline)) { return syn.load_key(); };
-  if (const xdp_action action = admit_syn(*state.cpu, service_index, get_key); action != XDP_PASS)
+  if (const xdp_action action = admit_syn(*state.cpu, service_index, ProbeAction::kNone, get_key);
+      action != XDP_PASS)
     return action;
   discard_loaded_values();
   state.key = state.cpu->lease.epoch.keys.keys;
@@ -93,10 +95,16 @@ SYNTICK_INLINE xdp_action handle_common_syn(CommonSyn<kIsIpv4> syn, FrameContext
   return answer_syn<kIsIpv4>(state.context, *state.cpu, location, *state.key, state.hash);
 }
 
+SYNTICK_INLINE ProbeAction detect_probe(xdp_md* context, const Classification& frame) {
+  return has_probe_window(frame.segment.window) ? record_probe(ProbeRole::kFilter, context, frame.ip_offset)
+                                                : ProbeAction::kNone;
+}
+
 SYNTICK_INLINE xdp_action handle_syn(xdp_md* context, XdpCpuState& cpu, const Classification& frame) {
   const Segment& syn = frame.segment;
   const auto get_key = [&]() __attribute__((always_inline)) { return SynKey{syn.flow, syn.sequence}; };
-  if (const xdp_action action = admit_syn(cpu, frame.service.index, get_key); action != XDP_PASS)
+  if (const xdp_action action = admit_syn(cpu, frame.service.index, detect_probe(context, frame), get_key);
+      action != XDP_PASS)
     return action;
   const uint32_t ip_offset = frame.ip_offset;
   const SynLocation location{ip_offset, ip_offset + syn.tcp_offset, ip_offset + syn.payload_offset,
@@ -141,8 +149,10 @@ SYNTICK_INLINE xdp_action handle_frame(xdp_md* context, XdpCpuState& cpu) {
     frame->outcome = is_truncated ? Outcome::kTruncated : screen_segment(frame->segment.flags);
   }
   count_traffic(cpu, *frame);
-  if (frame->outcome == Outcome::kSegment && frame->segment.is_completion_candidate())
+  if (frame->outcome == Outcome::kSegment && frame->segment.is_completion_candidate()) {
+    detect_probe(context, *frame);
     count_completion(cpu, *frame);
+  }
   return apply_outcome(cpu, frame->outcome);
 }
 

@@ -39,6 +39,7 @@ FilterProgram::FilterProgram(int previous_program)
                             !reused_maps.contains("filter_state") || !reused_maps.contains("source_shards"));
   cpu_states_ = std::static_pointer_cast<XdpCpuState>(
       map_bpf_array(object_.get_map_descriptor(kCpuStatesMapName), cpu_count_ * sizeof(XdpCpuState)));
+  probe_log_ = object_.map_value<ProbeLog>("probe_log");
   services_ = object_.map_value<XdpServices>(".bss");
 }
 

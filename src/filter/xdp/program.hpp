@@ -5,6 +5,7 @@
 
 #include "bpf/object.hpp"
 #include "filter/bpf/abi.hpp"
+#include "probe/log.hpp"
 
 namespace syntick {
 
@@ -23,6 +24,7 @@ class FilterProgram {
 
   const std::shared_ptr<FilterState>& get_filter_state() const { return state_; }
   KeyLeases& get_lease() const { return *lease_; }
+  ProbeLog& get_probe_log() const { return *probe_log_; }
   bool is_lease_reused() const { return is_lease_reused_; }
   // Takes effect atomically.
   void set_services(const ServiceSet& services);
@@ -39,6 +41,7 @@ class FilterProgram {
   std::shared_ptr<KeyLeases> lease_;
   std::shared_ptr<FilterState> state_;
   std::shared_ptr<XdpCpuState> cpu_states_;
+  std::shared_ptr<ProbeLog> probe_log_;
   std::shared_ptr<XdpServices> services_;
 };
 

@@ -85,6 +85,7 @@ class XdpTransport final : public FilterTransport {
     node.add_status_section("xdp", [this] { return describe_transport(); });
     node.add_status_section("max_mss", [this] { return monitor_->get_report().topology.get_max_mss(); });
     node.add_traffic_source([this](TrafficCounts& totals) { program_->add_traffic_counts(totals); });
+    node.set_probe_log(program_->get_probe_log());
     add_metrics(node.get_metrics());
   }
 

@@ -28,6 +28,7 @@ struct LaneJob {
   Outcome* outcomes;
   uint8_t* service_indexes;
   uint8_t* tcp_flags;
+  uint8_t* probe_flags;
 };
 
 struct FamilyKernels {

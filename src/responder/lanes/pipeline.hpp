@@ -3,6 +3,7 @@
 #pragma once
 
 #include "packet/option_scanner.hpp"
+#include "probe/format.hpp"
 #include "responder/lanes/group.hpp"
 #include "responder/lanes/hash_lanes.hpp"
 #include "responder/lanes/prefetcher.hpp"
@@ -64,6 +65,8 @@ class Pipeline {
       const uint32_t offset = first + index * Lanes::kCount;
       Lanes::store_bytes(groups_[index].service_index, job_.service_indexes + offset);
       Lanes::store_bytes(groups_[index].offer.tcp_flags & 0xff, job_.tcp_flags + offset);
+      const Word raw_window = groups_[index].offer.tcp_flags >> 8;  // it follows the flags
+      Lanes::store_bytes(Word(raw_window == to_wire(kProbeWindow) >> 16) & 1, job_.probe_flags + offset);
       Lanes::store_bytes(outcome == PacketGroup::to_word(Outcome::kSynAnswered) ? syn_outcome : outcome,
                          job_.outcomes + offset);
     }

@@ -63,6 +63,7 @@ class CommonSyn {
     return {{load_address(kAddressIndex), {}, load_be16(tcp), load_be16(tcp + 2)}, load_be32(tcp + 4)};
   }
 
+  SYNTICK_INLINE uint16_t get_window() const { return load_be16(packet_ + 4 * kTcpIndex + 14); }
   SYNTICK_INLINE uint32_t get_tcp_size() const { return packet_[4 * kTcpIndex + 12] >> 4 << 2; }
   SYNTICK_INLINE uint32_t get_total_size() const {
     return kIsIpv4 ? load_be16(packet_ + 2) : kIpv6HeaderSize + load_be16(packet_ + 4);
