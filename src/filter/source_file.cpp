@@ -9,14 +9,13 @@
 #include "base/endpoint.hpp"
 #include "base/errors.hpp"
 #include "base/file.hpp"
-#include "base/text.hpp"
+#include "filter/source_rows.hpp"
 
 namespace syntick {
 namespace {
 
 constexpr size_t kMaxFileSize = size_t{1} << 30;
 constexpr size_t kMaxNamedLines = 10;
-constexpr size_t kMaxLineSize = 100;
 // Half of the table, beyond which full buckets lose more than 1 in 1,000.
 constexpr uint64_t kMaxSourceCount = uint64_t{ProvenSources::kBucketCount} * ProvenSources::kBucketSize / 2;
 constexpr uint64_t kMaxNetworkCount = uint64_t{2} << ProvenSources::kNetworkBitCount;
@@ -45,35 +44,28 @@ struct Expansion {
 
 std::vector<Prefix> read_prefixes(const std::string& path) {
   const std::string contents = read_file(path, kMaxFileSize);
-  std::string_view rest = contents;
-  if (rest.starts_with(kByteOrderMark)) rest.remove_prefix(kByteOrderMark.size());
+  SourceRowReader reader(contents);
   std::vector<Prefix> prefixes;
   std::vector<std::string> errors;
   uint64_t counts[2] = {};  // indexed by is_networks
-  for (size_t line_number = 1; !rest.empty() && errors.size() < kMaxNamedLines; ++line_number) {
-    const auto line_size = static_cast<size_t>(
-        std::ranges::find_if(rest, [](char character) { return character == '\n' || character == '\r'; }) -
-        rest.begin());
-    const std::string_view line = rest.substr(0, line_size);
-    rest.remove_prefix(line_size);
-    rest.remove_prefix(rest.starts_with("\r\n") ? 2 : std::min<size_t>(rest.size(), 1));
-    const std::string_view text = trim_whitespace(line.substr(0, line.find('#')));
-    if (text.empty()) continue;
+  while (reader.has_rows() && errors.size() < kMaxNamedLines) {
     try {
-      if (text.find('\0') != std::string_view::npos)
-        throw InputError("has a NUL byte; save the file as UTF-8");
-      const Expansion expansion(prefixes.emplace_back(parse_prefix(text.substr(0, kMaxLineSize))));
+      const std::optional<Prefix> prefix = reader.read_row();
+      if (!prefix) continue;
+      const Expansion expansion(prefixes.emplace_back(*prefix));
       counts[expansion.is_networks] += expansion.count;
     } catch (const InputError& error) {
-      errors.push_back(fmt::format("{}:{}: {}", path, line_number, error.what()));
+      errors.push_back(fmt::format("{}:{}: {}", path, reader.get_line_number(), error.what()));
     }
     if (counts[0] > kMaxSourceCount || counts[1] > kMaxNetworkCount) {
       errors.push_back(fmt::format(
           "{}:{}: the file exceeds {} sources (IPv4 addresses and IPv6 /48s) or {} networks (/24s and /32s)",
-          path, line_number, kMaxSourceCount, kMaxNetworkCount));
+          path, reader.get_line_number(), kMaxSourceCount, kMaxNetworkCount));
       break;
     }
   }
+  if (errors.empty() && prefixes.empty() && reader.has_header())
+    errors.push_back(fmt::format("{}: has text, but no IP address", path));
   if (!errors.empty()) throw InputError(fmt::format("{}", fmt::join(errors, "\n")));
   return prefixes;
 }

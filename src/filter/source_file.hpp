@@ -1,4 +1,4 @@
-// Reads a file of proven sources: one address or prefix per line, with blank lines and # comments.
+// Reads a file of proven sources: one address or prefix on each line.
 #pragma once
 
 #include <string>

@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -8,6 +8,7 @@
 #include "base/file_descriptor.hpp"
 #include "filter/policy.hpp"
 #include "filter/source_file.hpp"
+#include "filter/source_rows.hpp"
 #include "support/input_error.hpp"
 
 namespace syntick::test {
@@ -88,6 +89,35 @@ TEST_F(ProvenSourcesTest, FileHasAddressesAndPrefixesOfBothFamilies) {
     EXPECT_EQ(classify_syn(source), kUnproven) << source;
   load_text("2001:db8::/32");
   EXPECT_EQ(classify_syn("2001:db8:2::"), kKnown);
+}
+
+TEST_F(ProvenSourcesTest, ExportsReadLikeThePlainList) {
+  for (const std::string_view text :
+       {"client_ip\n198.19.0.7\n2001:db8:3::1\n", "\"client ip\"\r\n\"198.19.0.7\"\r\n'2001:db8:3::1',\r\n",
+        "198.19.0.7:50123\n[2001:db8:3::1]:443", "::ffff:198.19.0.7\n[2001:db8:3::1]",
+        "\ufeffip\r\n198.19.0.7\r\n\ufeffip\r\n2001:db8:3::1\r\n",
+        "Logins, January\n\nday;note;ip\n08.01.2027 12:30:05;\"a "
+        "\"\"b\"\";\n1.2.3.4\";198.19.0.7\n;;\n;;2001:db8:3::1",
+        " id | ip\n----+----\n  1 | 198.19.0.7/32\n  2 | 2001:db8:3::1/128\n(2 rows)\n",
+        "     12 198.19.0.7\n      3\t2001:db8:3::1\u00a0\n"}) {
+    std::vector<std::string> prefixes;
+    for (SourceRowReader reader(text); reader.has_rows();) {
+      if (const std::optional<Prefix> prefix = reader.read_row()) prefixes.push_back(format_prefix(*prefix));
+    }
+    EXPECT_THAT(prefixes, testing::ElementsAre("198.19.0.7/32", "2001:db8:3::1/128")) << text;
+  }
+}
+
+TEST_F(ProvenSourcesTest, MistypedAndAmbiguousRowsAreNotSkipped) {
+  for (const auto& [text, message] : std::vector<std::pair<std::string, std::string>>{
+           {"198.19.0\n198.19.0.7", ":1: expected an IP address"},
+           {"198.19.O.7\n198.19.0.7", ":1: expected an IP address"},
+           {"ip\n198.19.0.7\nlocalhost", ":3: expected an IP address"},
+           {"198.19.0.7:http", ":1: expected an IP address"},
+           {"client,server\n198.19.0.7,192.0.2.1", ":2: has the addresses 198.19.0.7 and 192.0.2.1"},
+           {"user\nname", "no IP address"}}) {
+    EXPECT_THAT(get_input_error([&, &contents = text] { load_text(contents); }), testing::HasSubstr(message));
+  }
 }
 
 TEST_F(ProvenSourcesTest, FileWithBadLinesNamesThemAndLoadsNothing) {
