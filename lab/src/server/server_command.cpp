@@ -60,8 +60,10 @@ void add_server_metrics(MetricRegistry& metrics, const SimulatedServer& server) 
 
 class ServerWorker final : PacketSink {
  public:
-  ServerWorker(const ServerConfig& config, TunnelPort& port)
-      : port_(port), server_(config, *this, get_monotonic_ms()) {}
+  ServerWorker(const ServerConfig& config, TunnelPort& port, ProbeLog& probe_log)
+      : port_(port), server_(config, *this, get_monotonic_ms()) {
+    server_.set_probe_log(&probe_log);
+  }
 
   void run(WorkerContext& context, KeyReader keys) {
     while (context.continue_running()) {
@@ -127,11 +129,13 @@ class ServerDaemon final : public Daemon {
   }
 
   void run() override {
+    const auto probe_log = std::make_unique<ProbeLog>();
     Node node("server", node_config_);
     listener_.open_ports(node, 1);
     config_.services = node_config_.services;
     config_.admission.deferral_handler.hash_key = generate_random_key();
-    ServerWorker worker(config_, listener_.get_port(0));
+    node.set_probe_log(*probe_log);
+    ServerWorker worker(config_, listener_.get_port(0), *probe_log);
     add_server_metrics(node.get_metrics(), worker.get_server());
     node.add_traffic_source(
         [&](TrafficCounts& totals) { worker.get_server().get_counters().traffic.add_to_totals(totals); });

@@ -89,13 +89,15 @@ void SimulatedServer::update_load(int64_t monotonic_ns, const QueueState& queue)
 
 const BatchResult& SimulatedServer::process_batch(std::span<const PacketView> packets, const Endpoint& peer,
                                                   const LiveKeys& keys, int64_t now_ms) {
-  const uint32_t reply_budget = admission_.should_answer_syns(get_open_count())
-                                    ? shedder_.get_reply_budget(static_cast<uint32_t>(packets.size()))
-                                    : 0;
+  const bool has_room = admission_.should_answer_syns(get_open_count());
+  const uint32_t reply_budget =
+      has_room ? shedder_.get_reply_budget(static_cast<uint32_t>(packets.size())) : 0;
   responder_.process_batch(packets, keys, reply_budget, result_);
+  const uint32_t probe_count = answer_probes(packets, keys, has_room);
   counters_.packets[static_cast<size_t>(Outcome::kSynAnswered)].add(result_.reply_count);
   counters_.packets[static_cast<size_t>(Outcome::kShed)].add(result_.shed_count);
-  if (result_.reply_count != 0) admission_.get_deferral_handler().record_own_handshake(now_ms);
+  // An answering filter passes some probes too.
+  if (result_.reply_count > probe_count) admission_.get_deferral_handler().record_own_handshake(now_ms);
 
   // Three passes overlap the cache misses of a batch: table slots, then sessions, then the work.
   size_t segment_count = 0;
@@ -105,6 +107,7 @@ const BatchResult& SimulatedServer::process_batch(std::span<const PacketView> pa
     if (outcome == Outcome::kOtherTraffic) process_other_traffic(packets[index], now_ms);
     auto& [segment, payload, service_index] = segments_[segment_count];
     if (outcome != Outcome::kSegment || parse_segment(packets[index], segment) != ParseStatus::kOk) continue;
+    if (record_probe(packets, index) == ProbeAction::kDrop) continue;
     payload = packets[index].data + segment.payload_offset;
     service_index = result_.service_indexes[index];
     sessions_.prefetch(segment.flow);
@@ -119,6 +122,32 @@ const BatchResult& SimulatedServer::process_batch(std::span<const PacketView> pa
   }
   counters_.traffic.count_batch(result_, static_cast<uint32_t>(packets.size()), true);
   return result_;
+}
+
+// Their SYNs are not shed under overload. Returns how many have a reply.
+uint32_t SimulatedServer::answer_probes(std::span<const PacketView> packets, const LiveKeys& keys,
+                                        bool has_room) {
+  const auto packet_count = static_cast<uint32_t>(packets.size());
+  uint32_t reply_count = 0;
+  const auto answer_probe = [&](uint16_t index) {
+    const Outcome& outcome = result_.outcomes[index];
+    if (!is_syn_outcome(outcome)) return;
+    if (record_probe(packets, index) == ProbeAction::kAnswer && outcome == Outcome::kShed && has_room) {
+      responder_.answer_syns(packets, keys, {&index, 1}, result_);
+      result_.count_outcomes(packet_count);
+    }
+    reply_count += outcome == Outcome::kSynAnswered;
+  };
+  for (uint32_t first = 0; first < packet_count; first += kMaxChunkSize) {
+    visit_bits(find_bytes(result_.probe_flags + first, uint8_t{1}) & get_chunk_mask(first, packet_count),
+               first, answer_probe);
+  }
+  return reply_count;
+}
+
+ProbeAction SimulatedServer::record_probe(std::span<const PacketView> packets, uint32_t index) {
+  if (probe_log_ == nullptr || result_.probe_flags[index] == 0) return ProbeAction::kNone;
+  return probe_log_->record_probe(ProbeRole::kServer, packets[index].data, packets[index].size);
 }
 
 void SimulatedServer::run_timers(const LiveKeys& keys, int64_t now_ms) {
@@ -152,7 +181,7 @@ Reason SimulatedServer::process_segment(const Segment& segment, const uint8_t* p
       send_segment(peer, make_reset(segment), nullptr);
       return decision.reason;
     case Action::kProbe:
-      send_probe(index, now_ms);
+      send_keepalive(index, now_ms);
       return decision.reason;
     case Action::kReplace:
       count_close(sessions_[index], CloseReason::kReplaced);
@@ -196,7 +225,7 @@ uint32_t SimulatedServer::open_session(const Segment& completion, const Decision
   return index;
 }
 
-void SimulatedServer::send_probe(uint32_t index, int64_t now_ms) {
+void SimulatedServer::send_keepalive(uint32_t index, int64_t now_ms) {
   SessionHost host(*this, index, now_ms);
   sessions_[index].connection.send_keepalive(host);
 }

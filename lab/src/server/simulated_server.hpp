@@ -4,6 +4,7 @@
 
 #include <string>
 
+#include "probe/log.hpp"
 #include "responder/shedder.hpp"
 #include "responder/traffic_counter.hpp"
 #include "server/application.hpp"
@@ -55,6 +56,9 @@ class SimulatedServer {
   // Ends no connection, but those of a removed service get no more segments.
   void set_services(const ServiceSet& services) { responder_.set_services(services); }
 
+  // Optional. Keeps the pointer.
+  void set_probe_log(ProbeLog* log) { probe_log_ = log; }
+
   // Optional. Call before the batches of each receive call, so that SYNs are shed under overload.
   void update_load(int64_t monotonic_ns, const QueueState& queue);
 
@@ -88,12 +92,14 @@ class SimulatedServer {
   };
   class SessionHost;
 
+  uint32_t answer_probes(std::span<const PacketView> packets, const LiveKeys& keys, bool has_room);
+  ProbeAction record_probe(std::span<const PacketView> packets, uint32_t index);
   Reason process_segment(const Segment& segment, const uint8_t* payload, const Endpoint& peer,
                          const LiveKeys& keys, int64_t now_ms);
   void process_other_traffic(PacketView packet, int64_t now_ms);
   uint32_t open_session(const Segment& completion, const Decision& decision, const Endpoint& peer,
                         int64_t now_ms);
-  void send_probe(uint32_t index, int64_t now_ms);
+  void send_keepalive(uint32_t index, int64_t now_ms);
   // Call after every operation on a connection. May erase it.
   void update_session(uint32_t index, TcpEvents events);
   void count_close(Session& session, CloseReason reason);
@@ -103,6 +109,7 @@ class SimulatedServer {
 
   ServerConfig config_;
   PacketSink& sink_;
+  ProbeLog* probe_log_ = nullptr;
   Responder responder_;
   Shedder shedder_;
   ReplayStorage replay_storage_;
