@@ -18,7 +18,7 @@ SYNTICK_INLINE void load_epoch(const KeyLeases& leases, int64_t now_ms, CachedEp
     const uint64_t last_skipped = make_opaque(index + step - 1) % KeyLease::kMaxEpochCount;
     const int64_t is_past = ~(now_ms - lease.epochs[last_skipped].end_ms) &
                             static_cast<int64_t>(last_skipped - lease.epoch_count);
-    index += step & make_opaque(is_past >> 63);
+    index += step * make_opaque(static_cast<uint64_t>(is_past) >> 63);  // a mask would count as a branch
   }
   cache.epoch = lease.epochs[make_opaque(index) % KeyLease::kMaxEpochCount];
   if (index >= lease.epoch_count || now_ms >= cache.epoch.end_ms) {
