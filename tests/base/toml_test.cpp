@@ -36,6 +36,19 @@ TEST(Toml, ReadsUntidyFilesLikeCleanOnes) {
   }
 }
 
+TEST(Toml, ReadsNonAsciiTextInEveryKindOfString) {
+  const std::pair<std::string, std::string> cases[] = {{R"("λ\t\\😀\"")", "λ\t\\😀\""},
+                                                       {R"('λ\t"\')", R"(λ\t"\)"},
+                                                       {"\"\"\"\nα\\\n  λ\"\"\"\"", "αλ\""},
+                                                       {"'''\nα\\\n\"\"\"λ''''", "α\\\n\"\"\"λ'"}};
+  for (const auto& [literal, expected] : cases) {
+    EXPECT_EQ(parse_toml("a = " + literal, "a.toml").get_member("a").get_string(), expected);
+  }
+  for (const std::string literal : {"'λ", "\"λ\\\"", "\"\\λ\"", "'\xe9'", "'''λ", "'\xed\xa0\x80'"}) {
+    EXPECT_THAT(get_parse_error("\na = " + literal), StartsWith("a.toml:2: ")) << literal;
+  }
+}
+
 TEST(Toml, ErrorsNameFileLineValueAndFix) {
   const TomlValue root = parse_toml("count = 12\n\n[[node]]\nadmin = 'x'\nnmae = 1\n", "a.toml");
   const TomlValue& node = root.get_member("node").get_elements().front();
