@@ -8,6 +8,8 @@
 #   make fuzz         each libFuzzer target for FUZZ_SECONDS
 #   make lint         clang-format, clang-tidy, flake8 and mypy
 #   make package      Debian packages in dist/
+#   make package-trixie, make package-bookworm
+#                     the same in dist/SUITE, built in a new system of that release; needs root
 
 BUILD_DIRECTORY ?= build
 JOBS ?= $(shell nproc)
@@ -29,7 +31,7 @@ PYTEST := $(PYTHON) -m pytest --dist loadgroup --durations 10 $(PYTEST_OPTIONS)
 export SYNTICK_BIN_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/bin
 
 .PHONY: build demo demo-linux build-benchmark build-tests test test-slow test-forgery test-long test-audit
-.PHONY: test-drivers fuzz lint package clean
+.PHONY: test-drivers fuzz lint package package-bookworm package-trixie clean
 .NOTPARALLEL:
 
 build:
@@ -74,7 +76,7 @@ test-audit: build-tests
 	$(PYTEST) --numprocesses $(shell expr $(JOBS) / 2 + 1) --maxprocesses 7 -rA tests/audit
 
 # Downloads QEMU and the kernels once, into $SYNTICK_GUEST_CACHE or .cache/guests. CI=true fails on a skip.
-test-drivers: build-tests
+test-drivers: build-tests package-trixie
 	CI=true $(PYTEST) --numprocesses $(LONG_TEST_JOBS) --tb=short tests/drivers
 
 fuzz:
@@ -92,6 +94,10 @@ lint:
 package:
 	@$(INSTALL_PACKAGES) build package
 	packaging/build-packages
+
+package-bookworm package-trixie: package-%:
+	@$(INSTALL_PACKAGES) package-suite
+	packaging/build-packages-for $*
 
 clean:
 	rm -rf $(BUILD_DIRECTORY) $(addprefix $(BUILD_DIRECTORY)-,address thread fuzz lint) dist

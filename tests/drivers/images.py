@@ -16,7 +16,8 @@ from harness.processes import run_command
 CACHE_DIRECTORY = pathlib.Path(os.environ.get("SYNTICK_GUEST_CACHE", REPOSITORY_ROOT / ".cache/guests"))
 
 BASE_SUITE = "bookworm"
-KERNEL_SUITES = {"6.12": "bookworm-backports", "newest": "trixie-backports"}
+PACKAGE_SUITE = "trixie"  # the first whose own kernel runs the server
+KERNEL_SUITES = {"6.12": PACKAGE_SUITE, "newest": "trixie-backports"}
 # The base suite's QEMU has no igb model.
 TOOL_PACKAGES = ["qemu-system-x86", "busybox-static", "kmod"]
 # What the initramfs needs to mount the host's file system. The guest loads other modules from there.
@@ -29,12 +30,7 @@ def _run_command(*command, **options):
 
 
 def _find_debian_mirror():
-    # `apt-get update --print-uris` works before the host has downloaded any index.
-    uris = _run_command("apt-get", "update", "--print-uris")
-    match = re.search(r"^'(\S+)/dists/(bookworm|trixie|stable|oldstable)/InRelease'", uris, re.MULTILINE)
-    if not match:
-        raise RuntimeError("the host's apt sources name no Debian mirror to download the guest kernels from")
-    return match[1]
+    return _run_command(REPOSITORY_ROOT / "packaging/get-debian-mirror").strip()
 
 
 class _PrivateApt:
@@ -121,7 +117,15 @@ def fetch_kernel(name):
         (path / "vmlinuz").symlink_to(next(path.glob("**/vmlinuz*")).relative_to(path))
         _run_command(*get_tool_command("depmod"), "--basedir", path, release)
 
-    return _get_cached_directory(f"linux-{name}", populate_directory)
+    return _get_cached_directory(f"linux-{KERNEL_SUITES[name]}", populate_directory)
+
+
+def install_system(root, package_path):
+    """Create a Debian system of PACKAGE_SUITE at `root`, with systemd and the package at `package_path`."""
+    _run_command("mmdebstrap", "--variant=apt", "--dpkgopt=force-unsafe-io", "--include=systemd",
+                 f"--customize-hook=upload {package_path} /tmp/package.deb",
+                 '--customize-hook=chroot "$1" apt-get install --yes /tmp/package.deb',
+                 "--aptopt=APT::Install-Recommends false", PACKAGE_SUITE, root, _find_debian_mirror())
 
 
 def build_initramfs(kernel_name):
