@@ -1,6 +1,7 @@
 """Runs `syntick-lab socket-clients`, and summarizes its records."""
 
 import dataclasses
+import errno
 import json
 import pathlib
 import secrets
@@ -15,14 +16,15 @@ from linux.network import CLIENT_PREFIXES, GENERATOR_INTERFACE, SERVICES
 
 # AttemptRecord and AttemptOutcome in lab/src/socket_clients/attempts.hpp.
 RECORD_TYPE = np.dtype([("scheduled_ns", "<i8"), ("start_delay_s", "<f4"), ("connect_delay_s", "<f4"),
-                        ("end_delay_s", "<f4"), ("outcome", "<u4")])
+                        ("end_delay_s", "<f4"), ("outcome", "<u2"), ("error_number", "u1"),
+                        ("has_retransmitted", "?")])
 OUTCOMES = ("answered", "not_started", "connect_timeout", "response_timeout", "reset", "wrong_response")
 
 DEADLINE_S = 3
 MAX_START_DELAY_S = 0.1
 MIN_GENERATED_SHARE = 0.98
 # Linux retransmits after 200 ms at the earliest, so an attempt that lost a packet takes longer than this.
-RETRANSMISSION_DELAY_S = 0.19
+SLOW_DELAY_S = 0.19
 MAX_DURATION_S = 900
 IPV6_FRACTION = 0.1
 
@@ -35,7 +37,8 @@ class AttemptSummary:
     rate: float
     started_share: float  # within MAX_START_DELAY_S of their scheduled time
     success_share: float  # answered within DEADLINE_S of their scheduled time
-    retransmitted_share: float
+    slow_share: float  # took longer than SLOW_DELAY_S
+    retransmitted_count: int  # by the client's kernel
     failures: dict[str, int]  # never answered, by outcome
     p99_ms: float
     p999_ms: float
@@ -46,24 +49,31 @@ class AttemptSummary:
     def __str__(self) -> str:
         failures = ", ".join(f"{count} {outcome}" for outcome, count in self.failures.items())
         return (f"{self.success_share:.4%} of {self.attempt_count:,} ({self.rate:,.0f}/s) answered within "
-                f"{DEADLINE_S} s; failed: {failures or 0}; {self.retransmitted_share:.3%} retransmitted; "
-                f"p99 {self.p99_ms:.1f} ms, p99.9 {self.p999_ms:.1f} ms")
+                f"{DEADLINE_S} s; failed: {failures or 0}; {self.retransmitted_count:,} retransmitted; "
+                f"{self.slow_share:.3%} slow; p99 {self.p99_ms:.1f} ms, p99.9 {self.p999_ms:.1f} ms")
 
 
-def _has_retransmitted(records: Records) -> npt.NDArray[np.bool_]:
-    return np.asarray(records["end_delay_s"] - records["start_delay_s"] > RETRANSMISSION_DELAY_S)
+def _is_slow(records: Records) -> npt.NDArray[np.bool_]:
+    return np.asarray(records["end_delay_s"] - records["start_delay_s"] > SLOW_DELAY_S)
+
+
+def _count_failures(records: Records) -> dict[str, int]:
+    failures, counts = np.unique(records[records["outcome"] != 0][["outcome", "error_number"]],
+                                 return_counts=True)
+    return {OUTCOMES[outcome] + (f" ({errno.errorcode[number]})" if number else ""): int(count)
+            for (outcome, number), count in zip(failures, counts)}
 
 
 def summarize_attempts(records: Records) -> AttemptSummary:
-    counts = np.bincount(records["outcome"], minlength=len(OUTCOMES))
     p99_s, p999_s = np.quantile(records["end_delay_s"], [0.99, 0.999])
     return AttemptSummary(
         attempt_count=len(records),
         rate=len(records) * 1e9 / max(1, int(np.ptp(records["scheduled_ns"]))),
         started_share=float(np.mean(records["start_delay_s"] <= MAX_START_DELAY_S)),
         success_share=float(np.mean((records["outcome"] == 0) & (records["end_delay_s"] <= DEADLINE_S))),
-        retransmitted_share=float(np.mean(_has_retransmitted(records))),
-        failures={outcome: int(count) for outcome, count in zip(OUTCOMES[1:], counts[1:]) if count},
+        slow_share=float(np.mean(_is_slow(records))),
+        retransmitted_count=int(np.sum(records["has_retransmitted"])),
+        failures=_count_failures(records),
         p99_ms=float(p99_s) * 1e3, p999_ms=float(p999_s) * 1e3)
 
 
@@ -73,7 +83,7 @@ def measure_outage_ms(records: Records, start_ns: int, end_ns: int) -> float:
     indexes = np.flatnonzero((start_ns <= times_ns) & (times_ns < end_ns))
     indexes = indexes[np.argsort(times_ns[indexes])]
     # The maximum subarray of +1 for a loss and -1 for none, which isolated losses do not extend.
-    sums = np.concatenate(([0], np.cumsum(np.where(_has_retransmitted(records[indexes]), 1, -1))))
+    sums = np.concatenate(([0], np.cumsum(np.where(_is_slow(records[indexes]), 1, -1))))
     end_index = int(np.argmax(sums - np.minimum.accumulate(sums)))
     if end_index == 0:
         return 0

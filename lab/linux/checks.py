@@ -1,9 +1,11 @@
 """The checks and steps that the stages share."""
 
 import contextlib
+import dataclasses
 import time
 from collections.abc import Iterator
 
+from harness.host import MAX_STOLEN_SHARE, read_stolen_seconds
 from linux.fleet import Node
 from linux.sessions import COMPLETION_DELAY_S, Sessions
 from linux.testbed import Load, Testbed
@@ -11,6 +13,23 @@ from linux.testbed import Load, Testbed
 MIN_SUCCESS_SHARE = 0.999
 # Long enough for the handshakes that were in flight at an event to complete before the next.
 SETTLE_TIME_S = 1.5 * COMPLETION_DELAY_S
+
+
+@contextlib.contextmanager
+def check_stage(testbed: Testbed) -> Iterator[None]:
+    """BFD and `watch` must leave the filter in the path, and the hypervisor must supply the CPUs."""
+    cpus = {cpu for role_cpus in dataclasses.astuple(testbed.settings.placement) for cpu in role_cpus}
+    start_time, old_stolen_s = time.monotonic(), read_stolen_seconds(cpus)
+    yield
+    count = testbed.fleet.router.count_bfd_failures() - testbed.checked_bfd_failure_count
+    testbed.checked_bfd_failure_count += count
+    testbed.results.add_check("BFD", count == 0, f"went down {count} times by itself", is_speed=True)
+    count = testbed.fleet.count_ejections() - testbed.checked_ejection_count
+    testbed.checked_ejection_count += count
+    testbed.results.add_check("watch", count == 0, f"ejected the filter {count} times", is_speed=True)
+    share = (read_stolen_seconds(cpus) - old_stolen_s) / (time.monotonic() - start_time)
+    testbed.results.add_check("CPUs", share <= MAX_STOLEN_SHARE, f"{share:.1%} of their time was stolen",
+                              is_speed=True, failure_verdict="invalid")
 
 
 def check_load(testbed: Testbed, name: str, load: Load, allows_refusals: bool = False) -> None:
@@ -43,12 +62,12 @@ def restart_daemon(testbed: Testbed, node: Node) -> None:
     node.wait_until_ready()
 
 
-def rotate_keys(testbed: Testbed) -> None:
+def rotate_keys(testbed: Testbed, *options: object) -> None:
     def get_generations() -> set[int]:
         return {node.fetch_status()["keyring"]["generation"] for node in testbed.fleet.nodes}
 
     old_generations = get_generations()
-    testbed.fleet.run_syntick("keys", "rotate")
+    testbed.fleet.run_syntick("keys", "rotate", *options)
     generations = get_generations()
     testbed.results.add_check("rotation, keyring",
                               min(generations) == max(generations) > max(old_generations),

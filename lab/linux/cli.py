@@ -10,6 +10,7 @@ from collections.abc import Callable
 from harness.command_line import EXIT_CODES, parse_scale, run_main
 from harness.errors import LabError
 from harness.host import REPOSITORY_ROOT, get_usable_core_count
+from linux.checks import check_stage
 from linux.full_rate import FULL_RATE_STAGES, start_full_rate
 from linux.network import MAX_SERVER_COUNT
 from linux.placement import assign_cpus
@@ -38,8 +39,6 @@ def _parse_arguments(core_count: int) -> argparse.Namespace:
                         help="frames per second (default: the highest that the machine sustains)")
     parser.add_argument("--duration-s", type=parse_scale, default=5, metavar="N",
                         help="of each measurement at a constant load (default: 5)")
-    parser.add_argument("--offload", action=argparse.BooleanOptionalAction, default=True,
-                        help="behind the Linux router, answer SYNs in the XDP program instead of over AF_XDP")
     arguments = parser.parse_args()
     if not 1 <= arguments.servers <= MAX_SERVER_COUNT:
         parser.error(f"--servers is {arguments.servers}; expected 1 to {MAX_SERVER_COUNT}")
@@ -55,8 +54,9 @@ def _run_stages(testbed: Testbed, stages: dict[str, Callable[[Testbed], None]]) 
     for name, run_stage in stages.items():
         testbed.results.start_stage(name, run_stage.__doc__ or "")
         try:
-            run_stage(testbed)
-        except (LabError, RuntimeError, subprocess.TimeoutExpired) as error:
+            with check_stage(testbed):
+                run_stage(testbed)
+        except (LabError, OSError, RuntimeError, subprocess.TimeoutExpired) as error:
             testbed.results.add_check("stage completed", False, error)
             break
 
@@ -82,9 +82,8 @@ def _run_demo() -> int:
         stages = {name: stage for name, stage in choices.items() if name in (arguments.stage or choices)}
         if not stages:
             continue
-        is_offload = arguments.offload or has_xdp_router
-        settings = Settings(arguments.servers, rates, rates, assign_cpus(cpus, is_offload, has_xdp_router),
-                            is_offload, arguments.duration_s, has_xdp_router)
+        placement = assign_cpus(cpus, has_xdp_router=has_xdp_router)
+        settings = Settings(arguments.servers, rates, rates, placement, arguments.duration_s, has_xdp_router)
         with Testbed(settings, results, arguments.output) as testbed:
             _run_stages(testbed, first_stage | stages)
         values = dataclasses.asdict(settings)

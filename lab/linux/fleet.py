@@ -10,7 +10,6 @@ import socket
 import tomllib
 
 from harness.admin import DEFAULT_ADMIN_PORT, Status, fetch_status
-from harness.errors import LabError
 from harness.host import get_binary
 from harness.inventory import write_inventory
 from harness.launcher import Launcher, Process
@@ -21,7 +20,6 @@ from linux.router import EXAMPLE_DIRECTORY, Router, start_bird
 SERVICE_ROUTE = EXAMPLE_DIRECTORY / "service-route"
 NGINX_CONFIGURATION = pathlib.Path(__file__).resolve().with_name("nginx.conf")
 BPF_TCX_INGRESS = 46
-MAX_INSERTION_COUNT = 5
 ROUTE_COMMANDS = ("insert", "remove", "eject", "restore", "route_status")
 # A rotation waits for one validity window, which is 120 s by default.
 KEY_OPTIONS = ("--validity-s", 10, "--max-clock-skew-s", 1)
@@ -88,18 +86,19 @@ class Server(Node):
                 ctypes.byref(program_id), ctypes.byref(count))
         return program_id.value
 
-    def start_route_watcher(self) -> None:
+    def start_route_watcher(self, *options: object) -> None:
         configuration = self.directory / "server.toml"
         configuration.write_text(f"service = {json.dumps(SERVICES)}\n")
         self.route_watcher = self.start_process("route", SERVICE_ROUTE, "watch", self.host.addresses[0],
-                                                DEFAULT_ADMIN_PORT, "--config", configuration)
+                                                DEFAULT_ADMIN_PORT, "--config", configuration, *options)
 
 
 class Fleet:
     """Starts every host without a keyring. The operator's commands run on the router."""
 
     def __init__(self, network: Network, launcher: Launcher, directory: pathlib.Path,
-                 filter_arguments: tuple[object, ...]) -> None:
+                 filter_arguments: tuple[object, ...] = ()) -> None:
+        self._launcher = launcher
         self.router = Router(network.router, launcher, directory)
         self.router.start_daemons()
         self.filter = Node("filter1", "filter", network.filter, launcher, directory, filter_arguments)
@@ -109,7 +108,7 @@ class Fleet:
         for server in self.servers:
             server.start_application()
             server.start_daemon()
-            server.start_route_watcher()
+            server.start_route_watcher("--keyring-timeout", 1)
         self.nodes = [self.filter, *self.servers]
         self.keyring_path = directory / "keyring.toml"
         self.inventory_path = directory / "inventory.toml"
@@ -129,17 +128,16 @@ class Fleet:
     def run_syntick(self, *arguments: object) -> str:
         return self.router.namespace.run_command(*self.get_syntick_command(*arguments))
 
+    def start_watch(self) -> None:
+        self._launcher.start_process("watch", self.router.namespace,
+                                     *self.get_syntick_command("watch", "--json"))
+
+    def count_ejections(self) -> int:
+        return self._launcher.get_log_path("watch").read_text().count('"event":"ejected"')
+
     def insert_filter(self) -> None:
-        """On a busy machine BFD may fail meanwhile, and `insert` then rightly undoes the insertion."""
-        for remaining_count in reversed(range(MAX_INSERTION_COUNT)):
-            wait_until(lambda: self.router.has_bgp_session(self.filter.host.addresses[0]), "BGP is up")
-            old_failure_count = self.router.count_bfd_failures()
-            try:
-                self.run_syntick("insert")
-                break
-            except LabError:
-                if not remaining_count or self.router.count_bfd_failures() == old_failure_count:
-                    raise
+        wait_until(lambda: self.router.has_bgp_session(self.filter.host.addresses[0]), "BGP is up")
+        self.run_syntick("insert")
         self.router.wait_for_filter_route(is_expected=True)
 
     def remove_filter(self) -> None:

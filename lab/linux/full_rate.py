@@ -2,17 +2,20 @@
 
 import signal
 import time
-from collections.abc import Callable
 
 from harness.waiting import sleep_until
-from linux.attempts import MAX_DURATION_S, measure_outage_ms
+from linux.attempts import MAX_DURATION_S
+from linux.bans import check_ban
 from linux.calibration import measure_full_rate
 from linux.checks import SETTLE_TIME_S, check_load, keep_sessions, restart_daemon, rotate_keys
 from linux.testbed import Rates, Testbed
 
 FAULT_FLOOD_SHARE = 0.9
 # The servers' CPUs answer only part of this flood, so a client gets in with its retransmission after 1 s.
-FAULT_DURATION_S = 0.5
+REMOVAL_DURATION_S = 0.5
+REMOVAL_MEASUREMENT_S = 3
+DEFAULT_VALIDITY_S = 120
+MAX_PAUSE_S = 30
 PULSE_COUNT = 4
 PULSE_DURATION_S = 1
 STANDBY_HOLD_S = 1
@@ -30,6 +33,7 @@ def start_full_rate(testbed: Testbed) -> None:
     fleet.router.wait_for_group_size(len(fleet.servers))
     for node in fleet.nodes:
         node.wait_until_ready()
+    fleet.start_watch()
     fleet.insert_filter()
     testbed.results.add_check("fleet", True, f"{len(fleet.servers)} servers are ready behind the filter")
     if not settings.filtered_rates.flood_rate:
@@ -37,48 +41,66 @@ def start_full_rate(testbed: Testbed) -> None:
 
 
 def run_full_rate(testbed: Testbed) -> None:
-    """kernel sockets during the fastest flood that the senders sustain"""
+    """kernel sockets during the fastest flood that the senders sustain, and a ban on a client's SYNs"""
     for name, layout in (("client-like SYNs", "client_mix"), ("SYNs without options", "no_options")):
         with testbed.apply_load(testbed.settings.filtered_rates, layout=layout) as load:
             with keep_sessions(testbed, name):
-                time.sleep(testbed.settings.duration_s)
+                check_ban(testbed)
         check_load(testbed, name, load, allows_refusals=True)
 
 
-def run_full_rate_faults(testbed: Testbed) -> None:
-    """a removal, an insertion, a pause, a crash and a rotation"""
-    fleet, rates = testbed.fleet, testbed.settings.filtered_rates
-    intervals = []
+def _check_process_faults(testbed: Testbed, rates: Rates) -> None:
+    node = testbed.fleet.filter
 
-    def apply_fault(name: str, begin: Callable[[], object], end: Callable[[], object]) -> None:
-        testbed.results.print_progress(name)
-        start_ns = time.monotonic_ns()
-        begin()
-        time.sleep(max(0, FAULT_DURATION_S - (time.monotonic_ns() - start_ns) / 1e9))
-        end()
-        time.sleep(2 * SETTLE_TIME_S)
-        intervals.append((name, start_ns, time.monotonic_ns()))
+    def count_server_syns() -> int:
+        """No flood has reached a server yet, so it would leave any SYN but a probe's to Linux."""
+        return sum(server.fetch_status()["counters"]["steering"]["linux_handshake"]
+                   for server in testbed.fleet.servers)
 
+    old_syn_count = count_server_syns()
+    with testbed.apply_load(rates) as load, keep_sessions(testbed, "process faults"):
+        rotate_keys(testbed, "--validity-s", DEFAULT_VALIDITY_S)  # which sets the length of the key lease
+        pause_s = min(MAX_PAUSE_S, 6 * testbed.settings.duration_s)
+        testbed.results.print_progress(f"SIGSTOP for {pause_s:g} s")
+        node.daemon.send_signal(signal.SIGSTOP)
+        time.sleep(pause_s)
+        node.daemon.send_signal(signal.SIGCONT)
+        time.sleep(SETTLE_TIME_S)
+        testbed.results.print_progress("SIGKILL and restart")
+        testbed.launcher.kill_process(node.daemon)
+        time.sleep(SETTLE_TIME_S)
+        node.start_daemon()
+        node.wait_until_ready()
+        testbed.results.print_progress("SIGTERM and a new program, as in an upgrade")
+        restart_daemon(testbed, node)
+    check_load(testbed, "process faults", load)
+    syn_count = count_server_syns() - old_syn_count
+    testbed.results.add_check("process faults, servers", syn_count == 0, f"{syn_count:,} SYNs reached them",
+                              is_speed=True)  # BFD and `watch` remove a filter that lacks CPU time
+    testbed.results.add_check("process faults, clients", load.attempts.retransmitted_count == 0,
+                              f"{load.attempts.retransmitted_count:,} retransmitted", is_speed=True)
+
+
+def _check_removal(testbed: Testbed, rates: Rates) -> None:
     def route_filter(command: str) -> None:
         """`syntick remove` and `insert` would spend seconds on their checks."""
-        router = fleet.router
-        router.namespace.run_command(*router.filter_route, command, fleet.filter.host.addresses[0])
+        router = testbed.fleet.router
+        router.namespace.run_command(*router.filter_route, command, testbed.fleet.filter.host.addresses[0])
 
-    def kill_filter() -> None:
-        testbed.launcher.kill_process(fleet.filter.daemon)
-        fleet.filter.start_daemon()
+    with testbed.apply_load(rates, is_filtered=False) as load, keep_sessions(testbed, "removal"):
+        start_time = time.monotonic()
+        route_filter("remove")
+        sleep_until(start_time + REMOVAL_DURATION_S)
+        route_filter("insert")
+        time.sleep(REMOVAL_MEASUREMENT_S)
+    check_load(testbed, "removal", load, allows_refusals=True)
 
-    rates = Rates(FAULT_FLOOD_SHARE * rates.flood_rate, rates.connection_rate)
-    with testbed.apply_load(rates, is_filtered=False) as load, keep_sessions(testbed, "all faults"):
-        apply_fault("removal and insertion", lambda: route_filter("remove"), lambda: route_filter("insert"))
-        apply_fault("SIGSTOP and SIGCONT", lambda: fleet.filter.daemon.send_signal(signal.SIGSTOP),
-                    lambda: fleet.filter.daemon.send_signal(signal.SIGCONT))
-        apply_fault("SIGKILL and restart", kill_filter, fleet.filter.wait_until_ready)
-        rotate_keys(testbed)
-    for name, start_ns, end_ns in intervals:
-        outage_ms = measure_outage_ms(load.records, start_ns, end_ns)
-        testbed.results.print_progress(f"{name}: most connections retransmitted for {outage_ms:.0f} ms")
-    check_load(testbed, "all faults", load, allows_refusals=True)
+
+def run_full_rate_faults(testbed: Testbed) -> None:
+    """a rotation; a pause, a crash and a restart of the filter's process; a removal and an insertion"""
+    rates = testbed.settings.filtered_rates
+    _check_process_faults(testbed, rates)
+    _check_removal(testbed, Rates(FAULT_FLOOD_SHARE * rates.flood_rate, rates.connection_rate))
 
 
 def run_pulses(testbed: Testbed) -> None:

@@ -11,10 +11,14 @@ import contextlib
 import dataclasses
 import itertools
 import json
+import os
+from collections.abc import Iterator
 
 from harness.frames import prepare_filter_link
 from harness.namespace import Namespace, add_veth
-from linux.placement import Placement, set_receive_cpus, set_transmit_cpus
+from linux.napi import start_receive_threads
+from linux.placement import (Placement, merge_transmit_queues, set_receive_cpus, set_transmit_cpus,
+                             stop_receive_threads)
 
 SERVICE_ADDRESSES = ("192.0.2.1", "2001:db8::1")
 SERVICE_PORT = 80
@@ -43,6 +47,7 @@ def get_prefixes(link: int, host_number: int = 0) -> tuple[str, str]:
 
 WORKSTATION_ADDRESSES = get_addresses(WORKSTATION_LINK, 1)
 NARROW_PATH_ADDRESSES = get_addresses(WORKSTATION_LINK, 2)
+BANNED_ADDRESSES = get_addresses(WORKSTATION_LINK, 3)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -71,6 +76,7 @@ class Topology(contextlib.ExitStack):
     def __init__(self) -> None:
         super().__init__()
         self.router = self.enter_context(Namespace())
+        self.router.set_sysctl("net.ipv4.tcp_child_ehash_entries", 65536)
 
     def _add_bridge(self, name: str, options: str = "") -> None:
         self.router.run_ip(f"link add {name} {options} type bridge mcast_snooping 0", f"link set {name} up")
@@ -102,7 +108,8 @@ class Topology(contextlib.ExitStack):
         self._add_routes(CLIENT_PREFIXES, self.clients)
 
         self.workstation = self._add_host(clients, "workstation", NODE_INTERFACE, WORKSTATION_LINK)
-        self.workstation.namespace.add_addresses(NODE_INTERFACE, *get_prefixes(WORKSTATION_LINK, 2))
+        self.workstation.namespace.add_addresses(NODE_INTERFACE, *get_prefixes(WORKSTATION_LINK, 2),
+                                                 *get_prefixes(WORKSTATION_LINK, 3))
         self._add_routes(get_prefixes(WORKSTATION_LINK), self.clients)
         for family in ("ipv4", "ipv6"):
             clients.set_sysctl(f"net.{family}.conf.all.forwarding", 1)
@@ -110,7 +117,8 @@ class Topology(contextlib.ExitStack):
                          for address in NARROW_PATH_ADDRESSES))
 
     def _add_server(self, number: int) -> Host:
-        namespace = self.enter_context(Namespace())
+        with self.router.enter():  # the parent's sysctl gives the server its own TCP hash table
+            namespace = self.enter_context(Namespace())
         add_veth(self.router, f"port{number}", namespace, NODE_INTERFACE)
         self.router.run_ip(f"link set port{number} master servers")
         return configure_host(namespace, NODE_INTERFACE, SERVER_LINK, number)
@@ -137,7 +145,7 @@ class Network(Topology):
         if placement:
             self._assign_cpus(placement)
             if not has_xdp_router:
-                self._steer_queues(placement.router_cpus, queue_count)
+                self._steer_queues(placement.router_cpus)
 
     def set_filter_carrier(self, is_up: bool) -> None:
         self.filter.namespace.run_ip(f"link set {NODE_INTERFACE} {'up' if is_up else 'down'}")
@@ -147,6 +155,16 @@ class Network(Topology):
         for namespace, interface in ((self.router, "filters"), (self.filter.namespace, NODE_INTERFACE)):
             action = "add dev {} root pfifo limit 0" if drops_frames else "delete dev {} root"
             namespace.run_command("tc", "qdisc", *action.format(interface).split())
+
+    @contextlib.contextmanager
+    def confine_filter(self, placement: Placement) -> Iterator[None]:
+        """Run the filter's XDP program on one queue and one CPU, so that the senders can outrun it."""
+        merge_transmit_queues(self.router, "filters", placement.router_cpus)
+        for thread_id in start_receive_threads(self.filter.namespace, NODE_INTERFACE):
+            os.sched_setaffinity(thread_id, placement.filter_cpus[:1])
+        yield
+        stop_receive_threads(self.filter.namespace, NODE_INTERFACE)
+        set_transmit_cpus(self.router, "filters", placement.router_cpus)
 
     def count_server_drops(self) -> int:
         """Return the frames that found a server's receive queue full."""
@@ -175,16 +193,15 @@ class Network(Topology):
             # whose SYN-ACK it was retransmitting. A flood's retransmissions come in bursts of thousands.
             server.namespace.run_command("tc", "qdisc", "add", "dev", NODE_INTERFACE, "root", "pfifo_fast")
 
-    def _steer_queues(self, router_cpus: list[int], cpu_count: int) -> None:
+    def _steer_queues(self, router_cpus: list[int]) -> None:
         """The filter's and the flood's links have a ring of only 256 frames per queue. It cannot overflow
         while one CPU alone sends on the queue, because that CPU also empties it after each frame."""
         # The router keeps a receive queue for each CPU, because XDP_TX uses the one with its CPU's number.
-        # The filter's workers send on the lowest queues, and the router has the highest CPUs.
         queue_count = len(router_cpus)
         self.router.run_command("ethtool", "-L", "filters", "tx", queue_count)
         self.filter.namespace.run_command("ethtool", "-L", NODE_INTERFACE, "rx", queue_count,
                                           "tx", queue_count)
         set_transmit_cpus(self.router, "filters", router_cpus)
-        set_transmit_cpus(self.router, "flood", range(cpu_count))
+        set_transmit_cpus(self.router, "flood", range(max(router_cpus) + 1))
         # RPS and the choice of a transmit queue scale the same hash, so these frames follow the same mapping.
         set_receive_cpus(self.router, "clients", router_cpus)

@@ -10,24 +10,22 @@ from collections.abc import Sequence
 
 from harness.namespace import Namespace
 
-# In the order of Placement's fields. With offload, the router's CPUs answer the SYNs.
-AF_XDP_CPU_SHARES = (15, 4, 4, 7)
-OFFLOAD_CPU_SHARES = (15, 1, 4, 10)
+# In the order of Placement's fields.
+LINUX_ROUTER_CPU_SHARES = (15, 1, 4, 10)
 XDP_ROUTER_CPU_SHARES = (10, 0, 3, 17)
 
 
 @dataclasses.dataclass(frozen=True)
 class Placement:
     server_cpus: list[int]
-    filter_cpus: list[int]  # of its process, with one for each AF_XDP worker
+    filter_cpus: list[int]  # of its process and its BIRD
     client_cpus: list[int]  # also run the lab's own process, with its sessions and the operator's commands
     router_cpus: list[int]  # each also sends the flood, and runs the filter's XDP program for one queue
 
 
-def assign_cpus(cpus: list[int], is_offload: bool, has_xdp_router: bool = False) -> Placement:
+def assign_cpus(cpus: list[int], *, has_xdp_router: bool = False) -> Placement:
     """Divide `cpus` among the roles. A role whose share rounds to zero uses the next role's first CPU."""
-    shares = (XDP_ROUTER_CPU_SHARES if has_xdp_router else
-              OFFLOAD_CPU_SHARES if is_offload else AF_XDP_CPU_SHARES)
+    shares = XDP_ROUTER_CPU_SHARES if has_xdp_router else LINUX_ROUTER_CPU_SHARES
     bounds = [round(len(cpus) * total / sum(shares)) for total in itertools.accumulate(shares, initial=0)]
     return Placement(*(cpus[start:end] or [cpus[min(start, len(cpus) - 1)]]
                        for start, end in itertools.pairwise(bounds)))
@@ -41,7 +39,8 @@ def _write_device_files(namespace: Namespace, interface: str, values: dict[str, 
 
 def _write_cpu_masks(namespace: Namespace, interface: str, cpus_by_file: dict[str, list[int]]) -> None:
     def format_mask(cpus: list[int]) -> str:
-        return sum(1 << cpu for cpu in cpus).to_bytes(4 * (max(cpus) // 32 + 1), "big").hex(",", 4)
+        size = 4 * (max(cpus, default=0) // 32 + 1)
+        return sum(1 << cpu for cpu in cpus).to_bytes(size, "big").hex(",", 4)
 
     _write_device_files(namespace, interface,
                         {f"queues/{name}": format_mask(cpus) for name, cpus in cpus_by_file.items()})
@@ -50,6 +49,10 @@ def _write_cpu_masks(namespace: Namespace, interface: str, cpus_by_file: dict[st
 def defer_receive(namespace: Namespace, interface: str, interval_ns: int) -> None:
     """Under load, process the frames of `interface` in one batch per `interval_ns`, instead of one by one."""
     _write_device_files(namespace, interface, {"napi_defer_hard_irqs": 2, "gro_flush_timeout": interval_ns})
+
+
+def stop_receive_threads(namespace: Namespace, interface: str) -> None:
+    _write_device_files(namespace, interface, {"threaded": 0})
 
 
 def set_receive_cpus(namespace: Namespace, interface: str, cpus: list[int]) -> None:
@@ -62,3 +65,10 @@ def set_transmit_cpus(namespace: Namespace, interface: str, cpus: Sequence[int])
     if len(cpus) > 1:  # a device with one queue has no xps_cpus file
         _write_cpu_masks(namespace, interface,
                          {f"tx-{index}/xps_cpus": [cpu] for index, cpu in enumerate(cpus)})
+
+
+def merge_transmit_queues(namespace: Namespace, interface: str, cpus: list[int]) -> None:
+    """Make all of `cpus` send on queue 0. Reducing the number of queues would drop the carrier."""
+    if len(cpus) > 1:
+        masks: dict[str, list[int]] = {f"tx-{index}/xps_cpus": [] for index in range(len(cpus))}
+        _write_cpu_masks(namespace, interface, masks | {"tx-0/xps_cpus": cpus})

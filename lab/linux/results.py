@@ -12,7 +12,7 @@ from runner.records import read_hardware
 class Check:
     stage: str
     name: str
-    verdict: str  # "passed", "failed", or "invalid" if a generator fell short
+    verdict: str  # "passed", "failed", or "invalid" if the lab lacked the CPU time for its load
     is_speed: bool  # depends on the machine's speed, not only on correctness
     details: str
 
@@ -37,7 +37,10 @@ class Results:
         print(f"   {'ok' if has_passed else verdict.upper():<8}{name}: {details}", flush=True)
 
     def get_verdict(self, stage: str | None = None) -> str:
-        verdicts = {check.verdict for check in self.checks if stage in (None, check.stage)}
+        """An invalid stage's speed is not judged, but its other checks are."""
+        invalid_stages = {check.stage for check in self.checks if check.verdict == "invalid"}
+        verdicts = {"invalid" if check.is_speed and check.stage in invalid_stages else check.verdict
+                    for check in self.checks if stage in (None, check.stage)}
         return next((verdict for verdict in ("failed", "invalid") if verdict in verdicts), "passed")
 
     def write_report(self, path: pathlib.Path, settings: dict[str, object]) -> None:

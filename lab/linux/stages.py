@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from harness.host import get_binary
 from harness.waiting import wait_until
 from linux.attempts import measure_outage_ms
+from linux.bans import check_ban
 from linux.calibration import calibrate_rates, get_unlimited_rate
 from linux.checks import SETTLE_TIME_S, check_load, keep_sessions, restart_daemon, rotate_keys
 from linux.fleet import SERVICE_ROUTE, Server
@@ -34,14 +35,6 @@ def _insert_filter(testbed: Testbed) -> Iterator[None]:
     testbed.fleet.remove_filter()
 
 
-@contextlib.contextmanager
-def _check_bfd(testbed: Testbed) -> Iterator[None]:
-    old_count = testbed.fleet.router.count_bfd_failures()
-    yield
-    count = testbed.fleet.router.count_bfd_failures() - old_count
-    testbed.results.add_check("BFD", count == 0, f"went down {count} times", is_speed=True)
-
-
 def start_fleet(testbed: Testbed) -> None:
     """every node starts without a keyring, and the servers are announced regardless"""
     testbed.start_hosts()
@@ -53,6 +46,7 @@ def start_fleet(testbed: Testbed) -> None:
         fleet.create_keyring()
         for node in fleet.nodes:
             node.wait_until_ready()
+    fleet.start_watch()
     testbed.results.add_check("readiness", ready_count == 0,
                               f"{ready_count} nodes without the keyring, {len(fleet.nodes)} with it")
     if not settings.filtered_rates.flood_rate:
@@ -68,9 +62,9 @@ def run_curl(testbed: Testbed) -> None:
 
 
 def run_connections(testbed: Testbed) -> None:
-    """kernel sockets during the flood"""
-    with _insert_filter(testbed), _check_bfd(testbed):
-        load = testbed.measure_load(testbed.settings.duration_s, testbed.settings.filtered_rates)
+    """kernel sockets during the flood, and a ban on a client's SYNs"""
+    with _insert_filter(testbed), testbed.apply_load(testbed.settings.filtered_rates) as load:
+        check_ban(testbed)
     check_load(testbed, "with the filter", load, allows_refusals=True)
 
 
@@ -91,9 +85,15 @@ def run_faults(testbed: Testbed) -> None:
         fleet.filter.start_daemon()
         fleet.filter.wait_until_ready()
 
-    def repair_link(action: Callable[[], None]) -> None:
-        action()
-        fleet.router.wait_for_filter_route(is_expected=True)
+    def fail_link(name: str, set_failed: Callable[[bool], None]) -> None:
+        def repair_link() -> None:
+            set_failed(False)
+            fleet.router.wait_for_filter_route(is_expected=True)
+
+        old_count = fleet.router.count_bfd_failures()
+        apply_event(f"loss of {name}", lambda: set_failed(True), MAX_HOST_OUTAGE_MS)
+        testbed.checked_bfd_failure_count += min(1, fleet.router.count_bfd_failures() - old_count)
+        apply_event(f"return of {name}", repair_link)
 
     def crash_server(server: Server) -> None:
         testbed.results.print_progress(f"SIGKILL and restart of syntick on {server.name}")
@@ -112,12 +112,8 @@ def run_faults(testbed: Testbed) -> None:
         apply_event("SIGCONT of the filter", lambda: fleet.filter.daemon.send_signal(signal.SIGCONT))
         apply_event("SIGKILL of the filter", lambda: testbed.launcher.kill_process(fleet.filter.daemon))
         apply_event("restart of the filter", start_filter)
-        apply_event("loss of the filter's carrier", lambda: network.set_filter_carrier(False),
-                    MAX_HOST_OUTAGE_MS)
-        apply_event("return of the carrier", lambda: repair_link(lambda: network.set_filter_carrier(True)))
-        apply_event("silent loss of the filter's host", lambda: network.set_filter_link_loss(True),
-                    MAX_HOST_OUTAGE_MS)
-        apply_event("return of the host", lambda: repair_link(lambda: network.set_filter_link_loss(False)))
+        fail_link("the filter's carrier", lambda is_failed: network.set_filter_carrier(not is_failed))
+        fail_link("the filter's host", network.set_filter_link_loss)
         crash_server(servers[0])
         apply_event("removal", fleet.remove_filter)
         crash_server(servers[-1])
@@ -175,20 +171,18 @@ def run_rollout(testbed: Testbed) -> None:
 
 def run_overload(testbed: Testbed) -> None:
     """BFD on a saturated filter"""
-    fleet, placement = testbed.fleet, testbed.settings.placement
-    arguments, namespace = fleet.filter.arguments, fleet.filter.host.namespace
-    fleet.filter.arguments = ("--offload=false", "--workers", 1)  # the flood saturates nothing faster
-    if len(placement.router_cpus) == 1:
-        namespace.cpus = placement.router_cpus  # one sender does not outrun a worker that has a faster CPU
-    restart_daemon(testbed, fleet.filter)
-    with _insert_filter(testbed), _check_bfd(testbed), testbed.start_flood(get_unlimited_rate(testbed)):
+    def count_syns() -> tuple[int, int]:
+        packets = wait_until(testbed.fleet.filter.fetch_status, "the filter answers")["counters"]["packets"]
+        return packets["shed"], packets["shed"] + packets["syn_answered"]
+
+    old_counts = count_syns()
+    with (testbed.network.confine_filter(testbed.settings.placement), _insert_filter(testbed),
+          testbed.start_flood(get_unlimited_rate(testbed))):
         time.sleep(testbed.settings.duration_s)
-    packets = wait_until(fleet.filter.fetch_status, "the filter answers")["counters"]["packets"]
-    shed_share = packets["shed"] / max(1, packets["shed"] + packets["syn_answered"])
-    testbed.results.add_check("saturation", shed_share > 0, f"one worker shed {shed_share:.1%} of the SYNs",
+    shed_count, syn_count = (new - old for new, old in zip(count_syns(), old_counts))
+    testbed.results.add_check("saturation", shed_count > 0,
+                              f"one CPU shed {shed_count / max(1, syn_count):.1%} of the SYNs",
                               is_speed=True, failure_verdict="invalid")
-    fleet.filter.arguments, namespace.cpus = arguments, placement.filter_cpus
-    restart_daemon(testbed, fleet.filter)
 
 
 def run_one_server(testbed: Testbed) -> None:
@@ -198,7 +192,7 @@ def run_one_server(testbed: Testbed) -> None:
         server.host.namespace.run_command(SERVICE_ROUTE, "withdraw", "--force")
     fleet.router.wait_for_group_size(1)
     fleet.servers[0].host.set_cpus(settings.placement.server_cpus)
-    restart_daemon(testbed, fleet.servers[0])  # its default number of workers depends on its CPUs
+    restart_daemon(testbed, fleet.servers[0])  # moves it to those CPUs
     connection_rate = settings.filtered_rates.connection_rate
     rates = Rates(SERVER_FLOOD_RATE * min(1, connection_rate / FULL_CONNECTION_RATE),
                   min(SERVER_CONNECTION_RATE, connection_rate))

@@ -36,7 +36,6 @@ class Settings:
     filtered_rates: Rates
     direct_rates: Rates  # for stages in which the servers receive the flood
     placement: Placement
-    is_offload: bool
     duration_s: float
     has_xdp_router: bool = False
 
@@ -91,6 +90,8 @@ class Testbed(contextlib.ExitStack):
         super().__init__()
         self.settings = settings
         self.results = results
+        self.checked_bfd_failure_count = 0  # reported already, or caused by a stage on purpose
+        self.checked_ejection_count = 0
         self._log_directory = log_directory
 
     def start_hosts(self) -> None:
@@ -103,9 +104,7 @@ class Testbed(contextlib.ExitStack):
             attach_xdp_router(self.network, settings.placement)
         self.launcher = self.enter_context(Launcher(self._log_directory))
         self._flood_log = self.enter_context(self.launcher.get_log_path("frame-flood").open("ab"))
-        worker_count = len(settings.placement.filter_cpus)
-        filter_arguments = ("--workers", worker_count, f"--offload={str(settings.is_offload).lower()}")
-        self.fleet = Fleet(self.network, self.launcher, self._directory, filter_arguments)
+        self.fleet = Fleet(self.network, self.launcher, self._directory)
         self.callback(os.sched_setaffinity, 0, os.sched_getaffinity(0))
         os.sched_setaffinity(0, settings.placement.client_cpus)
 

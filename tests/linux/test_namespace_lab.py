@@ -15,6 +15,7 @@ from harness.host import REPOSITORY_ROOT
 from harness.namespace import Namespace, add_veth
 from linux.attempts import RECORD_TYPE, measure_outage_ms, summarize_attempts
 from linux.placement import assign_cpus
+from linux.results import Results
 from support.processes import SYNTICK_LAB, run_command
 from support.waiting import wait_until
 
@@ -29,8 +30,12 @@ DEMO = [REPOSITORY_ROOT / "lab/linux/demo", "--servers=3", "--connection-rate=24
                                     ("rollout", "overload", "one-server"),
                                     ("full-rate", "full-rate-faults", "pulses")], ids="+".join)
 def test_every_check_passes_that_does_not_depend_on_speed(tmp_path, stages):
-    subprocess.run([*DEMO, "--output", tmp_path, *(f"--stage={stage}" for stage in stages)], timeout=600)
-    checks = json.loads((tmp_path / "report.json").read_text())["checks"]
+    demo = subprocess.run([*DEMO, "--output", tmp_path, *(f"--stage={stage}" for stage in stages)],
+                          timeout=600)
+    report = json.loads((tmp_path / "report.json").read_text())
+    checks = report["checks"]
+    assert demo.returncode == {"passed": 0, "failed": 1, "invalid": 2}[report["verdict"]]
+    assert (demo.returncode == 0) == all(check["verdict"] == "passed" for check in checks)
     assert [check for check in checks if check["verdict"] != "passed" and not check["is_speed"]] == []
     assert {check["stage"] for check in checks} == {"xdp-router" if "pulses" in stages else "start", *stages}
 
@@ -78,13 +83,24 @@ def test_socket_clients_refuse_targets_outside_the_lab(tmp_path, interface, serv
     assert expected_error in result.stderr
 
 
-@pytest.mark.parametrize("is_offload, has_xdp_router", [(False, False), (True, False), (True, True)])
-def test_every_role_has_a_cpu_and_no_cpu_is_unused(is_offload, has_xdp_router):
+@pytest.mark.parametrize("has_xdp_router", [False, True])
+def test_every_role_has_a_cpu_and_no_cpu_is_unused(has_xdp_router):
     for cpu_count in range(1, 65):
         cpus = list(range(3, 3 + cpu_count))
-        roles = dataclasses.astuple(assign_cpus(cpus, is_offload, has_xdp_router))
+        roles = dataclasses.astuple(assign_cpus(cpus, has_xdp_router=has_xdp_router))
         assert all(roles) and {cpu for role in roles for cpu in role} == set(cpus)
         assert cpu_count < 30 or sum(map(len, roles)) == cpu_count + has_xdp_router
+
+
+@pytest.mark.parametrize("failed_stage, is_speed, expected_verdict", [
+    ("starved", True, "invalid"), ("starved", False, "failed"), ("other", True, "failed")])
+def test_an_invalid_stage_excuses_only_its_own_speed(failed_stage, is_speed, expected_verdict):
+    results = Results()
+    results.start_stage("starved", "")
+    results.add_check("CPUs", False, "", is_speed=True, failure_verdict="invalid")
+    results.start_stage(failed_stage, "")
+    results.add_check("connections", False, "", is_speed=is_speed)
+    assert results.get_verdict() == expected_verdict
 
 
 def make_records(lost_indexes):

@@ -11,7 +11,7 @@
 #include "base/clock.hpp"
 #include "base/errors.hpp"
 #include "control/control.hpp"
-#include "frame_flood/interface_guard.hpp"
+#include "frames/interface_guard.hpp"
 #include "socket_clients/attempts.hpp"
 
 namespace syntick::lab {

@@ -1,5 +1,6 @@
 #include "socket_clients/attempts.hpp"
 
+#include <netinet/tcp.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
@@ -17,6 +18,13 @@ constexpr float kAttemptTimeoutS = 8;
 bool enable_option(int socket, int option) {
   const int value = 1;
   return setsockopt(socket, IPPROTO_IP, option, &value, sizeof(value)) == 0;
+}
+
+bool has_retransmitted(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_total_retrans != 0;
 }
 
 }  // namespace
@@ -40,8 +48,10 @@ void Attempts::start_attempt(int64_t scheduled_ns, Random& random) {
   attempt.record.connect_delay_s = -1;
   attempt.source = population_.get_address(population_.draw_address_index(family, random));
   attempt.nonce = random.draw_bits();
-  if (!open_socket(attempt, population_.draw_service(family, random)))
+  if (!open_socket(attempt, population_.draw_service(family, random))) {
+    attempt.record.error_number = static_cast<uint8_t>(errno);
     end_attempt(attempt, AttemptOutcome::kNotStarted);
+  }
 }
 
 bool Attempts::open_socket(Attempt& attempt, const Endpoint& service) {
@@ -105,6 +115,7 @@ void Attempts::receive_response(Attempt& attempt) {
 void Attempts::end_attempt(Attempt& attempt, AttemptOutcome outcome) {
   attempt.record.end_delay_s = attempt.get_delay_s();
   attempt.record.outcome = outcome;
+  attempt.record.has_retransmitted = has_retransmitted(attempt.socket.get());
   --open_count_;
   attempt.socket = FileDescriptor();
   attempt.response = std::string();

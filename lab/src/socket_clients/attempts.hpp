@@ -10,7 +10,7 @@
 
 namespace syntick::lab {
 
-enum class AttemptOutcome : uint32_t {
+enum class AttemptOutcome : uint16_t {
   kAnswered,
   kNotStarted,       // the client ran out of descriptors or ports
   kConnectTimeout,   // no SYN-ACK
@@ -26,6 +26,8 @@ struct AttemptRecord {
   float connect_delay_s;  // negative if it never connected
   float end_delay_s;
   AttemptOutcome outcome;
+  uint8_t error_number;  // the errno of kNotStarted
+  bool has_retransmitted;
 };
 static_assert(sizeof(AttemptRecord) == 24);
 

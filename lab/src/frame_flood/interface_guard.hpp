@@ -1,3 +1,0 @@
-#pragma once
-
-#include "frames/interface_guard.hpp"
