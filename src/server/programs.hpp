@@ -37,7 +37,6 @@ class Programs {
   int get_steering_program(uint32_t copy_index = 0) const;
   int get_injection_program() const { return object_.get_program_descriptor("syntick_inject"); }
   int get_upcall_queue() const { return object_.get_map_descriptor("upcalls"); }
-  int get_route_map() const { return object_.get_map_descriptor("routes"); }
 
   // The sum over all CPUs of the counter that `select_count(CpuCounts&)` returns.
   uint64_t sum_counts(const auto& select_count) const {

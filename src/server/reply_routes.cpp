@@ -2,31 +2,37 @@
 
 #include <bpf/bpf.h>
 #include <linux/rtnetlink.h>
+#include <net/if_arp.h>
 #include <netinet/in.h>
+#include <sys/epoll.h>
+
+#include <linux/xfrm.h>  // after glibc's definition of in6_addr
 
 #include <algorithm>
+#include <atomic>
 #include <bit>
-#include <cstring>
 #include <set>
 
 #include "base/endpoint.hpp"
 #include "base/services.hpp"
-#include "server/routes.hpp"
+#include "base/system_call.hpp"
+#include "server/routing_policy.hpp"
 
 namespace syntick::server {
 namespace {
 
 constexpr unsigned kRouteGroups = RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR | RTMGRP_IPV4_ROUTE |
-                                  RTMGRP_IPV6_ROUTE | RTMGRP_IPV4_RULE | 1U << (RTNLGRP_IPV6_RULE - 1);
+                                  RTMGRP_IPV6_ROUTE | RTMGRP_IPV4_RULE | 1U << (RTNLGRP_IPV6_RULE - 1) |
+                                  1U << (RTNLGRP_NEXTHOP - 1);
 
 // The bits of a RouteKey that precede its address.
 constexpr uint32_t kFamilyBitCount = 32;
 
-// The destinations of one family that some route or rule names. Between them, no lookup changes its result.
+// The destinations of one family that some route, rule or policy names. Between them, no lookup changes its
+// result.
 struct Prefixes {
   std::set<ReplyRoutes::Key> keys;
   std::set<uint32_t> lengths;
-  bool depends_on_source = false;
 };
 
 // `host` with its leading bits replaced by those of `prefix`.
@@ -39,31 +45,35 @@ Address replace_prefix(Address host, const Address& prefix, uint32_t prefix_leng
   return host;
 }
 
-// Of larger tables, the shortest prefixes are kept. A rule's header and destination have a route's layout.
-Prefixes list_prefixes(uint8_t family) {
-  const bool is_ipv4 = family == AF_INET;
+// Of larger tables, the shortest prefixes are kept.
+void add_prefix(const Prefix& prefix, bool is_ipv4, Prefixes& prefixes) {
+  const uint32_t length = kFamilyBitCount + prefix.length;
+  prefixes.keys.insert(
+      std::bit_cast<ReplyRoutes::Key>(RouteKey{length, is_ipv4, replace_prefix({}, prefix.address, length)}));
+  prefixes.lengths.insert(length);
+  if (prefixes.keys.size() > kMaxRouteCount / 2) prefixes.keys.erase(std::prev(prefixes.keys.end()));
+}
+
+Prefixes list_route_prefixes(uint8_t family) {
   Prefixes prefixes;
-  const auto add_prefix = [&](const nlmsghdr& reply) {
-    const auto& header = *static_cast<const rtmsg*>(mnl_nlmsg_get_payload(&reply));
-    if (header.rtm_family != family) return;
-    uint8_t bytes[sizeof(Address)] = {};
-    if (const nlattr* destination = parse_attributes(reply, sizeof(header))[RTA_DST]) {
-      std::memcpy(bytes, mnl_attr_get_payload(destination), mnl_attr_get_payload_len(destination));
-    }
-    const uint32_t length = kFamilyBitCount + (is_ipv4 ? 96 : 0) + header.rtm_dst_len;
-    const Address prefix = is_ipv4 ? Address::load_ipv4(bytes) : Address::load_ipv6(bytes);
-    prefixes.keys.insert(
-        std::bit_cast<ReplyRoutes::Key>(RouteKey{length, is_ipv4, replace_prefix({}, prefix, length)}));
-    prefixes.lengths.insert(length);
-    prefixes.depends_on_source |= header.rtm_src_len != 0;
-    if (prefixes.keys.size() > kMaxRouteCount / 2) prefixes.keys.erase(std::prev(prefixes.keys.end()));
-  };
   rtmsg request{};
   request.rtm_family = family;
-  for (const uint16_t type : {RTM_GETROUTE, RTM_GETRULE}) {
-    NetlinkSocket(NETLINK_ROUTE).request_dump(type, request, "list the routes and their rules", add_prefix);
-  }
+  NetlinkSocket(NETLINK_ROUTE)
+      .request_dump(RTM_GETROUTE, request, "list the routes", [&](const nlmsghdr& reply) {
+        const auto& header = *static_cast<const rtmsg*>(mnl_nlmsg_get_payload(&reply));
+        if (header.rtm_family != family) return;
+        add_prefix(load_prefix(family, parse_attributes(reply, sizeof(header))[RTA_DST], header.rtm_dst_len),
+                   family == AF_INET, prefixes);
+      });
   return prefixes;
+}
+
+// True if `prefixes` has one of at least `min_length` for `address`.
+bool covers_address(const Prefixes& prefixes, uint32_t min_length, uint32_t is_ipv4, const Address& address) {
+  return std::any_of(prefixes.lengths.lower_bound(min_length), prefixes.lengths.end(), [&](uint32_t length) {
+    return prefixes.keys.contains(
+        std::bit_cast<ReplyRoutes::Key>(RouteKey{length, is_ipv4, replace_prefix({}, address, length)}));
+  });
 }
 
 // An address whose longest prefix is `key`. Nothing if longer prefixes cover all that are tried.
@@ -73,71 +83,165 @@ std::optional<Address> find_example_address(const RouteKey& key, const Prefixes&
                                         "[2001:db8:aaaa:aaaa::aaab]:1"};
   for (const char* host : key.is_ipv4 ? kIpv4Hosts : kIpv6Hosts) {
     const Address address = replace_prefix(parse_endpoint(host).address, key.address, key.prefix_length);
-    const auto covers_address = [&](uint32_t length) {
-      return prefixes.keys.contains(std::bit_cast<ReplyRoutes::Key>(
-          RouteKey{length, key.is_ipv4, replace_prefix({}, address, length)}));
-    };
-    if (std::none_of(prefixes.lengths.upper_bound(key.prefix_length), prefixes.lengths.end(),
-                     covers_address)) {
-      return address;
-    }
+    if (!covers_address(prefixes, key.prefix_length + 1, key.is_ipv4, address)) return address;
   }
   return std::nullopt;
 }
 
-// 0 unless the replies of all `sources` leave by the same interface. Linux then answers the client's SYN.
-uint32_t find_common_interface(const Address& client, const std::vector<std::optional<Address>>& sources) {
-  std::set<uint32_t> interface_indexes;
-  for (const std::optional<Address>& source : sources) {
-    const Route route = look_up_route(client, source);
-    interface_indexes.insert(route.type == RTN_UNICAST ? route.interface_index : 0);
+// That of the first of `rules.queries` that has a path.
+NextHop find_next_hop(NetlinkSocket& socket, const Address& client, const RoutingRules& rules,
+                      uint32_t service_interface_index) {
+  NextHop next_hop{};
+  next_hop.is_ambiguous = !rules.are_queries_complete;
+  std::vector<Route::Path> paths;
+  for (RouteQuery query : rules.queries) {
+    query.destination = client;
+    const Route route = look_up_route(socket, query);
+    if (route.type == RTN_LOCAL && query.mark != 0) continue;  // TPROXY's mark, for incoming packets
+    if (paths.empty() && route.type == RTN_UNICAST) paths = route.paths;
+    if (route.type != RTN_UNICAST || paths.empty() || paths != route.paths) next_hop.is_ambiguous = true;
   }
-  return interface_indexes.size() == 1 ? *interface_indexes.begin() : 0;
+  if (paths.empty()) return {};
+  auto path = std::ranges::find(paths, service_interface_index, &Route::Path::interface_index);
+  if (path == paths.end()) path = paths.begin();
+  next_hop.interface_index = path->interface_index;
+  if (const std::optional<Address>& gateway = path->gateway) next_hop.gateway = make_neighbour(*gateway);
+  next_hop.is_multipath = paths.size() > 1;
+  next_hop.is_service_interface = next_hop.interface_index == service_interface_index;
+  next_hop.suits_bound_listener = next_hop.is_service_interface && !rules.has_output_interface_rule;
+  return next_hop;
 }
 
-// Linux evaluates its own rules and tables, for one address of each prefix.
-void add_routes(uint8_t family, const std::vector<Address>& addresses,
-                const std::function<void()>& report_progress, std::map<ReplyRoutes::Key, uint32_t>& routes) {
-  std::vector<std::optional<Address>> sources;
-  std::ranges::copy_if(addresses, std::back_inserter(sources),
-                       [&](const Address& address) { return get_family(address) == family; });
-  if (sources.empty()) return;
-  const Prefixes prefixes = list_prefixes(family);
-  if (!prefixes.depends_on_source) sources = {std::nullopt};
+std::set<uint32_t> list_ethernet_interfaces() {
+  std::set<uint32_t> indexes;
+  NetlinkSocket(NETLINK_ROUTE)
+      .request_dump(RTM_GETLINK, ifinfomsg{}, "list the network interfaces", [&](const nlmsghdr& reply) {
+        const auto& link = *static_cast<const ifinfomsg*>(mnl_nlmsg_get_payload(&reply));
+        if (link.ifi_type == ARPHRD_ETHER) indexes.insert(link.ifi_index);
+      });
+  return indexes;
+}
+
+// Linux evaluates its own rules and tables, for one address of each prefix. `services` are of one family.
+void add_routes(std::span<const Service> services, const std::vector<Prefix>& ipsec_clients,
+                uint32_t interface_index, const std::function<void()>& report_progress,
+                std::map<ReplyRoutes::Key, ReplyRoutes::Value>& routes) {
+  const bool is_ipv4 = services.front().address.is_ipv4();
+  const RoutingRules rules = read_routing_rules(services);
+  Prefixes prefixes = list_route_prefixes(get_family(services.front().address));
+  Prefixes ipsec_prefixes;
+  for (const Prefix& prefix : rules.destinations) add_prefix(prefix, is_ipv4, prefixes);
+  for (const Prefix& prefix : ipsec_clients) {
+    add_prefix(prefix, is_ipv4, prefixes);
+    add_prefix(prefix, is_ipv4, ipsec_prefixes);
+  }
+  const std::set<uint32_t> ethernet_indexes = list_ethernet_interfaces();
+  NetlinkSocket socket(NETLINK_ROUTE);
   for (const ReplyRoutes::Key& key : prefixes.keys) {
     report_progress();
+    ReplyRoutes::Value& route = routes[key];
     const std::optional<Address> client = find_example_address(std::bit_cast<RouteKey>(key), prefixes);
-    routes[key] = client ? find_common_interface(*client, sources) : 0;
+    if (!client || covers_address(ipsec_prefixes, 0, is_ipv4, *client)) continue;
+    NextHop next_hop = find_next_hop(socket, *client, rules, interface_index);
+    next_hop.is_ethernet = ethernet_indexes.contains(next_hop.interface_index);
+    route = std::bit_cast<ReplyRoutes::Value>(next_hop);
   }
+}
+
+// `routes` is sorted by prefix length, so each overrides those that contain it.
+void store_blocks(const std::map<ReplyRoutes::Key, uint16_t>& routes, RouteTable& table) {
+  std::vector<std::array<uint16_t, kRouteBlockCount>> blocks(2);
+  for (const auto& [words, index] : routes) {
+    const auto key = std::bit_cast<RouteKey>(words);
+    const uint32_t length = key.prefix_length - kFamilyBitCount - (key.is_ipv4 ? 96 : 0);
+    std::fill_n(&blocks[key.is_ipv4][get_route_block(key.address, key.is_ipv4)],
+                kRouteBlockCount >> std::min(length, kRouteBlockBitCount),
+                length > kRouteBlockBitCount ? 0 : index);
+  }
+  for (const int is_ipv4 : {0, 1}) {
+    for (uint32_t block = 0; block < kRouteBlockCount; ++block)
+      std::atomic_ref(table.blocks[is_ipv4][block]).store(blocks[is_ipv4][block], std::memory_order_release);
+  }
+}
+
+std::optional<NetlinkSocket> subscribe_to_ipsec_policies() try {
+  return NetlinkSocket(NETLINK_XFRM, XFRMGRP_POLICY | XFRMGRP_EXPIRE);
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::protocol_not_supported) throw;
+  return std::nullopt;
 }
 
 }  // namespace
 
-ReplyRoutes::ReplyRoutes(int route_map)
-    : route_map_(route_map), notifications_(NETLINK_ROUTE, kRouteGroups) {}
+ReplyRoutes::ReplyRoutes(const BpfObject& object, uint32_t interface_index)
+    : interface_index_(interface_index),
+      route_map_(object.get_map_descriptor("routes")),
+      table_(object.map_value<RouteTable>("route_table")),
+      epoll_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "cannot create an epoll instance")),
+      route_notifications_(NETLINK_ROUTE, kRouteGroups),
+      ipsec_notifications_(subscribe_to_ipsec_policies()) {
+  const auto watch_socket = [&](const NetlinkSocket& socket) {
+    epoll_event event{EPOLLIN, {}};
+    check_system_call(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, socket.get_descriptor(), &event),
+                      "cannot watch a netlink socket");
+  };
+  watch_socket(route_notifications_);
+  if (ipsec_notifications_) watch_socket(*ipsec_notifications_);
+}
 
-void ReplyRoutes::update_routes(const ServiceSet& services, const std::function<void()>& report_progress) {
-  std::vector<Address> sources;
-  for (const Service& service : list_services(services)) {
-    if (std::ranges::count(sources, service.address) == 0) sources.push_back(service.address);
+void ReplyRoutes::update_routes(const ServiceSet& service_set, const std::function<void()>& report_progress) {
+  std::vector<Service> all_services = list_services(service_set);
+  const bool has_new_policy = ipsec_notifications_ && ipsec_notifications_->discard_notifications();
+  if (!route_notifications_.discard_notifications() && !has_new_policy && all_services == services_) return;
+  services_.clear();  // so that a failure is retried
+  std::map<Key, Value> routes;
+  for (const bool is_ipv4 : {true, false}) {
+    std::vector<Service> services = all_services;
+    std::erase_if(services, [&](const Service& service) { return service.address.is_ipv4() != is_ipv4; });
+    if (services.empty()) continue;
+    add_routes(services, ipsec_notifications_ ? list_ipsec_clients(services) : std::vector<Prefix>(),
+               interface_index_, report_progress, routes);
   }
-  if (!notifications_.discard_notifications() && sources == sources_) return;
-  sources_.clear();  // so that a failure is retried
-  std::map<Key, uint32_t> routes;
-  for (const uint8_t family : {AF_INET, AF_INET6}) add_routes(family, sources, report_progress, routes);
+  store_routes(routes);
+  services_ = std::move(all_services);
+}
 
+// Returns its index, or 0 if the table is full. Indexes rotate, since a freed entry may still have a reader.
+uint16_t ReplyRoutes::store_next_hop(const Value& next_hop) {
+  if (const auto entry = next_hop_indexes_.find(next_hop); entry != next_hop_indexes_.end())
+    return entry->second;
+  if (next_hop == Value{} || next_hop_indexes_.size() == kMaxNextHopCount - 1) return 0;
+  uint16_t& index = last_next_hop_index_;
+  do {
+    index = index % (kMaxNextHopCount - 1) + 1;
+  } while (table_->entries[index].next_hop.interface_index != 0);
+  table_->entries[index].next_hop = std::bit_cast<NextHop>(next_hop);
+  return next_hop_indexes_[next_hop] = index;
+}
+
+void ReplyRoutes::store_routes(const std::map<Key, Value>& routes) {
+  std::map<Key, uint16_t> indexes;
+  std::set<uint16_t> used_indexes;
+  for (const auto& [key, next_hop] : routes) used_indexes.insert(indexes[key] = store_next_hop(next_hop));
   // New routes come first, so that a replaced route leaves no gap, and again last, if the map was full.
   const auto write_routes = [&] {
-    for (const auto& [key, interface_index] : routes)
-      bpf_map_update_elem(route_map_, &key, &interface_index, BPF_ANY);
+    for (const auto& [key, index] : indexes) bpf_map_update_elem(route_map_, &key, &index, BPF_ANY);
   };
   write_routes();
-  for (const auto& [key, interface_index] : routes_) {
-    if (!routes.contains(key)) bpf_map_delete_elem(route_map_, &key);
+  for (const auto& [key, index] : routes_) {
+    if (!indexes.contains(key)) bpf_map_delete_elem(route_map_, &key);
   }
-  if (routes.size() + routes_.size() > kMaxRouteCount) write_routes();
-  routes_ = std::move(routes);
-  sources_ = std::move(sources);
+  if (indexes.size() + routes_.size() > kMaxRouteCount) write_routes();
+  routes_ = std::move(indexes);
+  store_blocks(routes_, *table_);
+  for (const auto& [next_hop, index] : std::exchange(next_hop_indexes_, {})) {
+    if (used_indexes.contains(index)) {
+      next_hop_indexes_.emplace(next_hop, index);
+    } else {
+      table_->entries[index].next_hop.interface_index = 0;
+    }
+  }
+  ++std::atomic_ref(table_->version);
 }
 
 }  // namespace syntick::server

@@ -1,30 +1,44 @@
-// Tells the BPF program by which interface a reply leaves. Linux routes the reply, but only once it has an
-// interface.
+// Tells the BPF programs where a reply to each client goes. A client has no route, so that Linux answers its
+// SYNs, unless every SYN-ACK that Linux might send to it takes the same path.
 #pragma once
 
 #include <array>
 #include <map>
 
+#include "base/file_descriptor.hpp"
 #include "base/netlink.hpp"
-#include "server/bpf/abi.hpp"
+#include "bpf/object.hpp"
+#include "packet/service_set.hpp"
+#include "server/bpf/route_abi.hpp"
 
 namespace syntick::server {
 
 class ReplyRoutes {
  public:
   using Key = std::array<uint32_t, sizeof(RouteKey) / sizeof(uint32_t)>;  // sorts by prefix length
+  using Value = std::array<uint32_t, sizeof(NextHop) / sizeof(uint32_t)>;
 
-  explicit ReplyRoutes(int route_map);
+  // Of several paths, replies prefer one by the service interface `interface_index`.
+  ReplyRoutes(const BpfObject& object, uint32_t interface_index);
 
-  // Readable when a route or a rule has changed.
-  int get_descriptor() const { return notifications_.get_descriptor(); }
-  void update_routes(const ServiceSet& services, const std::function<void()>& report_progress);
+  // Readable when a route, a rule or an IPsec policy has changed.
+  int get_descriptor() const { return epoll_.get(); }
+  void update_routes(const ServiceSet& service_set, const std::function<void()>& report_progress);
 
  private:
+  uint16_t store_next_hop(const Value& next_hop);
+  void store_routes(const std::map<Key, Value>& routes);
+
+  uint32_t interface_index_;
   int route_map_;
-  NetlinkSocket notifications_;
-  std::vector<Address> sources_;
-  std::map<Key, uint32_t> routes_;  // to an interface index, or 0
+  std::shared_ptr<RouteTable> table_;
+  FileDescriptor epoll_;
+  NetlinkSocket route_notifications_;
+  std::optional<NetlinkSocket> ipsec_notifications_;  // absent if the kernel has no IPsec
+  std::vector<Service> services_;
+  std::map<Key, uint16_t> routes_;
+  std::map<Value, uint16_t> next_hop_indexes_;
+  uint16_t last_next_hop_index_ = 0;
 };
 
 }  // namespace syntick::server

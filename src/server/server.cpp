@@ -10,6 +10,7 @@
 #include "server/admission_metrics.hpp"
 #include "server/lease_writer.hpp"
 #include "server/supervisor.hpp"
+#include "server/syn_path.hpp"
 #include "server/upcall_worker.hpp"
 
 namespace syntick::server {
@@ -168,6 +169,7 @@ void run_server(const ServerConfig& config) {
   Programs programs(interface);
   injector.attach_program(programs.get_injection_program());
   BypassMonitor bypass_monitor(interface);
+  SynPath syn_path(node, programs);
   Node::drop_capabilities({CAP_NET_ADMIN});
 
   KeyringWatcher& watcher = node.get_keyring_watcher();

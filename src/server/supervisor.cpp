@@ -24,7 +24,7 @@ Supervisor::Supervisor(const Interface& interface, Programs& programs, const Inj
       key_reader_(key_reader),
       inspector_(interface),
       bypass_monitor_(bypass_monitor),
-      reply_routes_(programs.get_route_map()),
+      reply_routes_(programs.get_object(), interface.index),
       config_event_(check_system_call(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot create an eventfd")) {}
 
 void Supervisor::set_config(std::shared_ptr<const ServiceConfig> config) {

@@ -4,11 +4,9 @@
 
 #include "packet/ethernet.hpp"
 #include "packet/write.hpp"
-#include "server/bpf/context.hpp"
+#include "server/bpf/routes.hpp"
 
 namespace syntick::server {
-
-SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_LPM_TRIE, RouteKey, uint32_t, kMaxRouteCount, BPF_F_NO_PREALLOC> routes{};
 
 inline constexpr uint32_t kTcpChecksumOffset = 16;
 
@@ -135,17 +133,9 @@ SYNTICK_INLINE bool substitute_output(__sk_buff* packet) {
   return store_output(packet, serialize_output(), false);
 }
 
-// The interface by which a reply to the current packet leaves, or 0 if it has no route.
-SYNTICK_INLINE uint32_t find_reply_interface(const Scratch& scratch) {
-  const Flow& flow = scratch.segment.flow;
-  const uint32_t* interface_index =
-      find_value(routes, {8 * (sizeof(RouteKey) - sizeof(uint32_t)), flow.is_ipv4(), flow.source});
-  return interface_index == nullptr ? 0 : *interface_index;
-}
-
-// Sends `size` output bytes instead of the packet, routed like any reply. Returns the verdict.
+// Sends `size` output bytes instead of the packet. Returns the verdict.
 SYNTICK_INLINE int send_output(__sk_buff* packet, const Context& context, uint32_t size,
-                               uint32_t interface_index) {
+                               const ReplyPath& path) {
   // The helper that routes the packet expects an Ethernet header, and replaces it.
   if (!store_output(packet, size, true) ||
       (context.configuration->link_header_size == 0 &&
@@ -153,7 +143,25 @@ SYNTICK_INLINE int send_output(__sk_buff* packet, const Context& context, uint32
     ++context.cpu_counts->send_failures;
     return kDrop;
   }
-  return call_helper<BPF_FUNC_redirect_neigh, int>(interface_index, nullptr, 0, uint64_t{0});
+  return redirect_packet(path);
+}
+
+// Sends the scratch's output segment to the current packet's source, instead of that packet. Returns the
+// verdict.
+SYNTICK_BPF_FUNCTION int send_reply(__sk_buff* packet) {
+  const Context context;
+  const RouteTable* table = find_value(route_table, 0);
+  if (!context || table == nullptr) return kDrop;
+  const Flow& flow = context.scratch->segment.flow;
+  const ReplyPath path =
+      select_reply_path(packet, *context.scratch, *table, find_route(*table, flow.source, flow.is_ipv4()));
+  return path.interface_index == 0 ? kDrop : send_output(packet, context, serialize_output(), path);
+}
+
+// For callers that do not use send_reply() yet.
+SYNTICK_INLINE uint32_t find_reply_interface(const Scratch&) { return 1; }
+SYNTICK_INLINE int send_output(__sk_buff* packet, const Context&, uint32_t, uint32_t) {
+  return send_reply(packet);
 }
 
 }  // namespace syntick::server

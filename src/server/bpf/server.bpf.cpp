@@ -112,6 +112,7 @@ SYNTICK_INLINE int run_stage(__sk_buff* packet, const Context& context) {
   switch (scratch.stage) {
     [[likely]] case Stage::kArrived:
       ++context.cpu_counts->services[scratch.service_index].packets;
+      if (consume_probe(packet, context)) return kDrop;
       if (is_flow_pending(scratch, flow)) [[unlikely]] {
         context.count_packet(Steering::kRequeued);
         return requeue_packet(packet, scratch, flow);

@@ -3,9 +3,9 @@
 
 #include "cookie/common_layouts.hpp"
 #include "cookie/syn_ack.hpp"
+#include "probe/bpf.hpp"
 #include "server/bpf/frames.hpp"
-#include "server/bpf/leased_keys.hpp"
-#include "server/bpf/sockets.hpp"
+#include "server/bpf/syn_rules.hpp"
 
 namespace syntick::server {
 
@@ -41,10 +41,23 @@ SYNTICK_BPF_FUNCTION int parse_offer() {
   return true;
 }
 
-// Returns the verdict. Whatever gets no cookie goes to Linux, and so fares as on a stock host.
-SYNTICK_BPF_FUNCTION int answer_syn(__sk_buff* packet) {
+// Linux may have noted where a device must put the checksum, so the TCP header cannot move. This moves the
+// Ethernet and IP headers up to it instead.
+SYNTICK_BPF_FUNCTION int remove_ip_options(__sk_buff* packet) {
   const Context context;
-  if (!context) return kPass;
+  if (!context || context.configuration->link_header_size == 0) return false;
+  Segment& syn = context.scratch->segment;
+  const uint16_t header_size = syn.flow.is_ipv4() ? kIpv4HeaderSize : kIpv6HeaderSize;
+  const int size_change = header_size - syn.tcp_offset;
+  syn.tcp_offset = header_size;
+  return call_helper<BPF_FUNC_skb_adjust_room>(packet, size_change, BPF_ADJ_ROOM_NET, uint64_t{0}) == 0;
+}
+
+// Returns the verdict. Whatever gets no cookie goes to Linux, and so fares as on a stock host.
+SYNTICK_BPF_FUNCTION int answer_syn(__sk_buff* packet, int is_listener_bound) {
+  const Context context;
+  const RouteTable* table = find_value(route_table, 0);
+  if (!context || table == nullptr) return kPass;
   Scratch& scratch = *context.scratch;
   const Segment& syn = scratch.segment;
   if (!update_keys(context)) {
@@ -52,11 +65,8 @@ SYNTICK_BPF_FUNCTION int answer_syn(__sk_buff* packet) {
     context.count_packet(Steering::kUnprotected);
     return kPass;
   }
-  // Linux may have noted where a device must put the checksum, so the TCP header cannot move.
   const bool has_plain_header = syn.tcp_offset == (syn.flow.is_ipv4() ? kIpv4HeaderSize : kIpv6HeaderSize);
-  const bool is_draining = scratch.now_ms < context.state->drain_deadline_ms ||
-                           scratch.now_ms >= context.state->leases[scratch.lease_version & 1].issue_end_ms;
-  if (is_draining || !has_plain_header || scratch.is_fragment) {
+  if (is_draining(context) || scratch.is_fragment) {
     context.count_packet(Steering::kLinuxHandshake);
     return kPass;
   }
@@ -71,7 +81,7 @@ SYNTICK_BPF_FUNCTION int answer_syn(__sk_buff* packet) {
   }
   if (!verify_checksums(packet)) {
     context.count_packet(Outcome::kBadChecksum);
-    return kDrop;
+    return has_plain_header ? kDrop : kPass;  // a routing header may name another destination
   }
   if (!parse_offer()) {
     context.count_packet(Outcome::kBadOptions);
@@ -81,45 +91,53 @@ SYNTICK_BPF_FUNCTION int answer_syn(__sk_buff* packet) {
     context.count_packet(Outcome::kMssTooSmall);
     return kPass;
   }
-  const uint32_t interface_index = find_reply_interface(scratch);
-  if (interface_index == 0) {
+  const RouteEntry& route = find_route(*table, syn.flow.source, syn.flow.is_ipv4());
+  const ReplyPath path = select_reply_path(packet, scratch, *table, route);
+  if (path.interface_index == 0 || !can_carry_syn_ack(route, is_listener_bound != 0) ||
+      (!has_plain_header && !remove_ip_options(packet))) {
     context.count_packet(Steering::kLinuxHandshake);
     return kPass;
   }
   set_public_flow(context);
   context.count_packet(Outcome::kSynAnswered);
-  return send_output(packet, context, write_cookie_reply(), interface_index);
+  return send_output(packet, context, write_cookie_reply(), path);
 }
 
-// Linux turns to its own cookies when a listener has as many half-open connections as its backlog. Ours begin
-// just before that, and before a large backlog has let a flood draw many repeated SYN-ACKs.
-SYNTICK_INLINE bool is_flooded(const tcp_sock* listener) {
-  constexpr uint32_t kMaxHalfOpenCount = 16384;  // 50,000 connections/s over a path of 300 ms
-  const uint32_t backlog = get_backlog(listener);
-  const uint32_t count = get_half_open_count(listener);
-  return (count != 0 && count >= backlog - backlog / 8) || count >= kMaxHalfOpenCount;
+// Call once for each packet from the wire. Returns true for a probe's completion that must open no
+// connection.
+SYNTICK_INLINE bool consume_probe(__sk_buff* packet, const Context& context) {
+  if (!has_probe_window(context.scratch->segment.window)) [[likely]]
+    return false;
+  const ProbeAction action =
+      bpf::record_probe(ProbeRole::kServer, packet, context.configuration->link_header_size);
+  if (CpuSynState* state = find_value(cpu_syn_state, 0)) state->is_probe_syn = action == ProbeAction::kAnswer;
+  return action == ProbeAction::kDrop;
+}
+
+SYNTICK_INLINE bool is_probe_syn(const Scratch& scratch) {
+  if (!has_probe_window(scratch.segment.window) || scratch.stage != Stage::kArrived) [[likely]]
+    return false;
+  const CpuSynState* state = find_value(cpu_syn_state, 0);
+  return state != nullptr && state->is_probe_syn;
 }
 
 SYNTICK_INLINE int steer_syn(__sk_buff* packet, const Context& context, bpf_sock* socket, Policy policy) {
-  if (socket->state != BPF_TCP_LISTEN) {
-    // Linux repeats its own SYN-ACK, or has the client reset a connection that it has forgotten.
-    const bool is_closed = socket->state == BPF_TCP_TIME_WAIT;
-    if (is_closed && policy == Policy::kIssueAlways) return answer_syn(packet);
-    context.count_packet(Steering::kExistingSocket);
-    return kPass;
+  if (policy == Policy::kIssueUnderFlood && is_probe_syn(*context.scratch)) policy = Policy::kIssueAlways;
+  switch (decide_syn(*context.scratch, socket, policy)) {
+    case SynAction::kAnswer:
+      return answer_syn(packet, is_bound_to_device(socket));
+    case SynAction::kLeaveToSocket:
+      context.count_packet(Steering::kExistingSocket);
+      break;
+    case SynAction::kLeaveToListener:
+      context.count_packet(Steering::kLinuxHandshake);
+      break;
+    case SynAction::kRefuse:
+      context.count_packet(Outcome::kShed);
+      context.count_packet(Steering::kSynAcceptQueueFull);
+      return kDrop;
   }
-  const tcp_sock* listener = get_full_socket(socket);
-  if (policy < Policy::kIssueUnderFlood || listener == nullptr ||
-      (policy == Policy::kIssueUnderFlood && !is_flooded(listener)) || !can_take_cookies(listener)) {
-    context.count_packet(Steering::kLinuxHandshake);
-    return kPass;
-  }
-  if (is_accept_queue_full(listener)) {
-    context.count_packet(Outcome::kShed);
-    context.count_packet(Steering::kSynAcceptQueueFull);
-    return kDrop;
-  }
-  return answer_syn(packet);
+  return kPass;
 }
 
 }  // namespace syntick::server

@@ -1,0 +1,39 @@
+// What the server's BPF programs and its process know about floods. Freestanding.
+#pragma once
+
+#include "packet/ethernet.hpp"
+#include "packet/service_set.hpp"
+
+namespace syntick::server {
+
+struct ServiceFlood {
+  int64_t hold_end_ms;      // on CLOCK_BOOTTIME, or 0; until then, every listener counts as flooded
+  uint64_t has_overflowed;  // the programs set it for a flooded listener, and the process clears it
+};
+
+// A bit for each hash of a client's address and port.
+struct TupleBitmap {
+  static constexpr uint32_t kHashBitCount = 20;
+  static constexpr uint32_t kBitCount = 1 << kHashBitCount;
+
+  // Unkeyed, since a collision costs only a socket lookup.
+  static SYNTICK_INLINE uint32_t get_index(uint32_t last_address_word, uint16_t port) {
+    constexpr uint32_t kMultiplier = 0x9e37'79b1;
+    return (last_address_word * kMultiplier + port) * kMultiplier >> (32 - kHashBitCount);
+  }
+
+  uint64_t words[kBitCount / 64];
+};
+
+struct FloodState {
+  // In jiffies. The tc program extends them, and the XDP program reads no frame once both have passed.
+  uint64_t syn_flood_end;
+  uint64_t segment_flood_end;
+  MacAddress mac_address;  // the interface's; zero while the XDP program must pass every frame
+  uint32_t tracks_tuples;
+  uint32_t tuple_version;  // its lowest bit selects the bitmap in use; the process rebuilds the other
+  alignas(64) ServiceFlood services[kMaxServices];
+  TupleBitmap used_tuples[2];  // those that may have a socket
+};
+
+}  // namespace syntick::server

@@ -1,0 +1,84 @@
+// Decides who answers a SYN. The tc and the XDP program share these rules.
+#pragma once
+
+#include "server/bpf/floods.hpp"
+#include "server/bpf/leased_keys.hpp"
+#include "server/bpf/routes.hpp"
+#include "server/bpf/sockets.hpp"
+
+struct xfrm_policy {};
+struct sock_common___syns {
+  int skc_bound_dev_if;
+};
+struct sock___syns {
+  xfrm_policy* sk_policy[2];
+};
+
+namespace syntick::server {
+
+enum class SynAction : uint8_t { kAnswer, kLeaveToSocket, kLeaveToListener, kRefuse };
+
+// Linux turns to its own cookies when a listener has as many half-open connections as its backlog. Ours begin
+// just before that, and before a large backlog has let a flood draw many repeated SYN-ACKs.
+SYNTICK_INLINE bool is_flooded(const tcp_sock* listener) {
+  constexpr uint32_t kMaxHalfOpenCount = 16384;  // 50,000 connections/s over a path of 300 ms
+  const uint32_t backlog = get_backlog(listener);
+  const uint32_t count = get_half_open_count(listener);
+  return (count != 0 && count >= backlog - backlog / 8) || count >= kMaxHalfOpenCount;
+}
+
+SYNTICK_INLINE bool detect_flood(const Scratch& scratch, const tcp_sock* listener) {
+  FloodState* floods = find_value(flood_state, 0);
+  if (floods == nullptr) return false;
+  ServiceFlood& flood = floods->services[scratch.service_index];
+  if (!is_flooded(listener)) {
+    return flood.hold_end_ms != 0 &&
+           call_helper<BPF_FUNC_ktime_get_boot_ns>() < flood.hold_end_ms * 1'000'000;
+  }
+  if (flood.has_overflowed == 0) flood.has_overflowed = 1;
+  return true;
+}
+
+SYNTICK_INLINE bool has_ipsec_policy(const tcp_sock* listener) {
+  return SYNTICK_IS_KERNEL_MEMBER_SET(reinterpret_cast<const sock___syns*>(listener)->sk_policy[1]);
+}
+
+// `socket` is the result of find_socket().
+SYNTICK_INLINE SynAction decide_syn(const Scratch& scratch, bpf_sock* socket, Policy policy) {
+  if (socket->state != BPF_TCP_LISTEN) {
+    // Linux repeats its own SYN-ACK, or has the client reset a connection that it has forgotten.
+    const bool is_closed = socket->state == BPF_TCP_TIME_WAIT;
+    return is_closed && policy == Policy::kIssueAlways ? SynAction::kAnswer : SynAction::kLeaveToSocket;
+  }
+  const tcp_sock* listener = get_full_socket(socket);
+  if (policy < Policy::kIssueUnderFlood || listener == nullptr ||
+      (policy == Policy::kIssueUnderFlood && !detect_flood(scratch, listener)) ||
+      !can_take_cookies(listener) || has_ipsec_policy(listener)) {
+    return SynAction::kLeaveToListener;
+  }
+  return is_accept_queue_full(listener) ? SynAction::kRefuse : SynAction::kAnswer;
+}
+
+SYNTICK_INLINE bool is_bound_to_device(bpf_sock* socket) {
+  const auto* common = reinterpret_cast<const sock_common___syns*>(get_full_socket(socket));
+  // One instruction may not read through pointers of two kinds.
+  if (common != nullptr) return make_opaque(SYNTICK_READ_KERNEL(common->skc_bound_dev_if)) != 0;
+  common = call_helper<BPF_FUNC_skc_to_tcp_timewait_sock, sock_common___syns*>(socket);
+  return common != nullptr && SYNTICK_READ_KERNEL(common->skc_bound_dev_if) != 0;
+}
+
+// True if Linux would send its own SYN-ACK by `route`. Of several gateways, it may avoid a silent one.
+SYNTICK_INLINE bool can_carry_syn_ack(const RouteEntry& route, bool is_listener_bound) {
+  const NextHop& next_hop = route.next_hop;
+  return !next_hop.is_ambiguous && (!is_listener_bound || next_hop.suits_bound_listener) &&
+         (route.gateway_mac_address != MacAddress{} || !next_hop.is_multipath || !next_hop.is_ethernet);
+}
+
+// Call after update_keys().
+SYNTICK_INLINE bool is_draining(const Context& context) {
+  const Scratch& scratch = *context.scratch;
+  return scratch.now_ms < context.state->drain_deadline_ms ||
+         scratch.now_ms >= context.state->leases[scratch.lease_version & 1].issue_end_ms;
+}
+
+}  // namespace syntick::server

@@ -1,0 +1,29 @@
+#include "server/syn_path.hpp"
+
+namespace syntick::server {
+namespace {
+
+constexpr int64_t kMinPollIntervalNs = 5 * kNanosecondsPerMillisecond;
+constexpr int64_t kMaxPollIntervalNs = 50 * kNanosecondsPerMillisecond;
+
+}  // namespace
+
+SynPath::SynPath(Node& node, const Programs& programs)
+    : probe_log_(programs.get_object().map_value<ProbeLog>("probe_log")),
+      floods_(programs.get_object().map_value<FloodState>("flood_state")),
+      neighbour_monitor_(programs.get_object().map_value<RouteTable>("route_table")),
+      flood_holds_(programs, *floods_) {
+  node.set_probe_log(*probe_log_);
+  node.add_worker("replies", [this](WorkerContext& context) { run(context); });
+}
+
+void SynPath::run(WorkerContext& context) {
+  while (context.continue_running()) {
+    neighbour_monitor_.update_gateways();
+    flood_holds_.update_holds();
+    context.wait_for_input(std::span<const int>(), kMinPollIntervalNs);
+    context.wait_for_input(neighbour_monitor_.get_descriptor(), kMaxPollIntervalNs);
+  }
+}
+
+}  // namespace syntick::server

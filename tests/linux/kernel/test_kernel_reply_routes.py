@@ -1,0 +1,172 @@
+"""A cookie's SYN-ACK takes the path of Linux's own, or Linux answers the SYN."""
+
+import pathlib
+import re
+import socket
+
+import pytest
+
+from harness.namespace import add_veth
+from support.kernel_host import GATEWAY_IPV4, GATEWAY_IPV6, INTERFACE, SERVICE_PORT, SERVICES
+from support.linux_clients import run_clients
+from support.routed_host import (CLIENT_ADDRESSES, ONLY_IN_GUEST, SERVICE_ADDRESSES, STOCK, configure_subnet,
+                                 get_subnet_addresses, load_ruleset)
+from support.waiting import wait_until
+
+pytestmark = pytest.mark.root
+
+UNDERLAY_SUBNET, REPLY_TABLE = 8, 50
+GATEWAYS = (GATEWAY_IPV4, GATEWAY_IPV6)
+CONNECTION_MARKS = f"""table inet marks {{
+  chain prerouting {{ type filter hook prerouting priority mangle; iif {INTERFACE} ct mark set 5; }}
+  chain output {{ type route hook output priority mangle; meta mark set ct mark; }}
+}}"""
+BIND_TO_DEVICE = (socket.SOL_SOCKET, socket.SO_BINDTODEVICE, INTERFACE.encode())
+
+beside_stock = pytest.mark.parametrize("mode", [STOCK, "always"])
+beside_stock_in_guest = pytest.mark.parametrize(
+    "mode", [pytest.param(mode, marks=ONLY_IN_GUEST) for mode in ("stock", "always")])
+
+
+def add_dead_uplink(testbed):
+    """The preferred default routes lead to a provider that forwards nothing."""
+    provider = testbed.create_namespace()
+    add_veth(testbed.server, "eth1", provider, "eth1")
+    configure_subnet(UNDERLAY_SUBNET, testbed.server, "eth1", provider, "eth1")
+    testbed.server.run_ip(*(f"route add default via {gateway} {suffix}" for gateway in GATEWAYS
+                            for suffix in (f"table {REPLY_TABLE}", "metric 5000")))
+
+
+def change_rules(testbed, command):
+    for family in ("-4", "-6"):
+        testbed.server.run_command("ip", family, "rule", *command.split())
+
+
+def check_clients(testbed, has_cookies):
+    assert set(run_clients(testbed.request_echo)) == {has_cookies and testbed.mode != "stock"}
+
+
+@beside_stock
+@pytest.mark.parametrize("selector, options, has_cookies", [
+    ("fwmark 5", [], False),
+    ("fwmark 0x100/0xf00", [(socket.SOL_SOCKET, socket.SO_MARK, 0x101)], False),
+    ("not fwmark 0/0xff", [(socket.SOL_SOCKET, socket.SO_MARK, 1)], False),
+    ("dport 1024-65000", [], False),
+    ("uidrange 0-10", [], False),
+    (f"oif {INTERFACE}", [BIND_TO_DEVICE], False),
+    ("ipproto udp", [BIND_TO_DEVICE], False),
+    (f"sport {SERVICE_PORT}", [], True),
+    ("ipproto tcp", [], True)])
+def test_clients_connect_if_a_rule_routes_the_replies(testbed, selector, options, has_cookies):
+    add_dead_uplink(testbed)
+    change_rules(testbed, f"add {selector} table {REPLY_TABLE}")
+    if selector == "fwmark 5":
+        load_ruleset(testbed.server, CONNECTION_MARKS)
+    testbed.start_application(options=options)
+    testbed.start_syntick()
+    check_clients(testbed, has_cookies)
+
+
+@pytest.mark.parametrize("mode", ["always"])
+def test_rules_and_policies_that_affect_no_reply_leave_cookies_on(testbed):
+    testbed.server.run_ip(*(f"route add local {prefix} dev lo table 100" for prefix in ("0.0.0.0/0", "::/0")),
+                          "xfrm policy add src 0.0.0.0/0 dst 0.0.0.0/0 proto udp dir out action block",
+                          "xfrm policy add src ::/0 dst 2001:db8:77::/48 dir out action block")
+    for rule in ("fwmark 1 table 100", "fwmark 2 table main", "sport 22 prohibit", "ipproto udp prohibit"):
+        change_rules(testbed, f"add {rule}")
+    testbed.start_application(options=[BIND_TO_DEVICE])
+    testbed.start_syntick()
+    check_clients(testbed, has_cookies=True)
+
+
+@pytest.mark.parametrize("mode", ["always"])
+def test_cookies_follow_a_rule_that_comes_and_goes(testbed):
+    testbed.start_application()
+    testbed.start_syntick()
+    for verb, has_cookies in (("add", False), ("delete", True)):
+        change_rules(testbed, f"{verb} fwmark 9 prohibit")
+        wait_until(lambda: set(run_clients(testbed.request_echo)) == {has_cookies}, f"{has_cookies=}")
+
+
+@beside_stock
+@pytest.mark.parametrize("direction", ["in", "out"])
+def test_client_that_must_use_ipsec_gets_no_syn_ack_in_clear(testbed, direction):
+    def is_refused(service):
+        try:
+            testbed.connect(service, timeout_s=0.3).close()
+        except TimeoutError:
+            return True
+        return False
+
+    testbed.start_application()
+    testbed.start_syntick()
+    for service, addresses in zip(SERVICES, zip(SERVICE_ADDRESSES, CLIENT_ADDRESSES)):
+        testbed.request_echo(service)
+        source, destination = addresses if direction == "out" else addresses[::-1]
+        testbed.server.run_ip(f"xfrm policy add src {source} dst {destination} proto tcp dir {direction} "
+                              "tmpl proto esp mode transport")
+        wait_until(lambda: is_refused(service), f"the policy to apply to {service}")
+        assert is_refused(service)
+
+
+@beside_stock_in_guest
+def test_ipsec_clients_are_served(testbed):
+    configure_subnet(UNDERLAY_SUBNET, testbed.server, INTERFACE, testbed.gateway, INTERFACE, False)
+    tunnels = zip(get_subnet_addresses(UNDERLAY_SUBNET, 254), get_subnet_addresses(UNDERLAY_SUBNET))
+    for outer, inner in zip(tunnels, zip(CLIENT_ADDRESSES, SERVICE_ADDRESSES)):
+        for step, directions in ((1, ("in", "out")), (-1, ("out", "fwd"))):
+            template = "src {} dst {} proto esp".format(*outer[::step])
+            for namespace, direction in zip((testbed.server, testbed.gateway), directions):
+                namespace.run_ip(
+                    f"xfrm state add {template} spi 256 mode tunnel aead rfc4106(gcm(aes)) 0x{'11' * 20} 128",
+                    "xfrm policy add src {} dst {} ".format(*inner[::step])
+                    + f"dir {direction} tmpl {template} mode tunnel")
+    testbed.start_application()
+    testbed.start_syntick()
+    check_clients(testbed, has_cookies=False)
+
+
+@beside_stock
+def test_replies_avoid_the_silent_gateway_of_a_multipath_route(testbed):
+    testbed.server.set_sysctl("net.ipv4.fib_multipath_use_neigh", 1)
+    testbed.server.run_ip(f"neighbour add 192.0.2.253 dev {INTERFACE} nud failed",
+                          f"route replace default nexthop via 192.0.2.253 nexthop via {GATEWAY_IPV4}")
+    testbed.start_application()
+    testbed.start_syntick()
+    assert not any(run_clients(testbed.request_echo, services=SERVICES[:1]))
+
+
+@pytest.mark.parametrize("mode", ["always"])
+def test_replies_follow_a_new_gateway_without_the_process(testbed):
+    testbed.start_application()
+    testbed.start_syntick()
+    check_clients(testbed, has_cookies=True)
+    testbed.node.stop()
+    configure_subnet(UNDERLAY_SUBNET, testbed.server, INTERFACE, testbed.gateway, INTERFACE)
+    testbed.server.run_ip(*(f"neighbour replace {gateway} lladdr 02:00:00:00:00:99 dev {INTERFACE}"
+                            for gateway in GATEWAYS))
+    check_clients(testbed, has_cookies=True)
+
+
+@beside_stock_in_guest
+def test_syns_with_tunnel_metadata_leak_no_kernel_memory(testbed):
+    """A leak would be 250 bytes for each SYN. Only a guest's slab statistics are this test's alone."""
+    def get_slab_size():
+        return 1024 * int(re.search(r"SUnreclaim:\s*(\d+)", pathlib.Path("/proc/meminfo").read_text())[1])
+
+    syn_count = 16_000
+    configure_subnet(UNDERLAY_SUBNET, testbed.server, INTERFACE, testbed.gateway, INTERFACE, False)
+    remote_address, _ = get_subnet_addresses(UNDERLAY_SUBNET)
+    for namespace, mode in ((testbed.server, "external"), (testbed.gateway, f"id 7 remote {remote_address}")):
+        namespace.run_ip(f"link set {INTERFACE} mtu 1600", f"link add tunnel0 type vxlan {mode} dstport 4789",
+                         "link set tunnel0 mtu 1500 up")
+    configure_subnet(7, testbed.server, "tunnel0", testbed.gateway, "tunnel0", False)
+    testbed.gateway.run_ip(*(f"route add {address} via {next_hop}"
+                             for address, next_hop in zip(SERVICE_ADDRESSES, get_subnet_addresses(7))))
+    testbed.start_application(backlog=128)
+    testbed.start_syntick(interface="tunnel0")
+    testbed.send_forged_syns(1000)
+    initial_size = get_slab_size()
+    testbed.send_forged_syns(syn_count)
+    assert get_slab_size() - initial_size < 80 * syn_count
+    check_clients(testbed, has_cookies=True)
