@@ -88,6 +88,7 @@ void force_detach(const Interface& interface) {
     detach_program(interface.index, program.get());
     if (const auto state = map_program_state(program.get())) std::atomic_ref(state->is_detached).store(1);
   }
+  AttachedSynObservers(interface.index, programs).remove();
   remove_version_0_1_filter(interface.index);
 }
 

@@ -1,8 +1,6 @@
 #include "server/programs.hpp"
 
 #include <bpf/libbpf.h>
-#include <linux/netfilter/nfnetlink.h>
-#include <linux/netfilter/nfnetlink_conntrack.h>
 #include <net/if_arp.h>
 
 #include <algorithm>
@@ -10,25 +8,15 @@
 #include "admission/random_key.hpp"
 #include "base/errors.hpp"
 #include "base/log.hpp"
-#include "base/netlink.hpp"
 #include "bpf/inspection.hpp"
 #include "packet/ethernet.hpp"
+#include "server/netfilter_modules.hpp"
 
 namespace syntick {
 
 std::span<const uint8_t> get_server_bpf_object();
 
 namespace server {
-namespace {
-
-// The programs call functions of this module, and any request makes Linux load it. Loading it tracks nothing.
-void load_conntrack_module() {
-  NetlinkSocket(NETLINK_NETFILTER)
-      .request_dump(NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_GET_STATS_CPU, nfgenmsg{},
-                    "load the nf_conntrack_netlink module", [](const nlmsghdr&) {});
-}
-
-}  // namespace
 
 Programs::Programs(const Interface& interface, Purpose purpose)
     : interface_(interface),
@@ -44,7 +32,7 @@ Programs::Programs(const Interface& interface, Purpose purpose)
   }
   check_bpf_result(bpf_map__set_max_entries(object_.get_map("counts"), cpu_count_ + 1),
                    "size the BPF counters");
-  load_conntrack_module();
+  load_netfilter_modules();
   object_.load();
 
   state_ = object_.map_value<SharedState>(kStateMapName);
@@ -69,8 +57,9 @@ void Programs::set_services(const ServiceSettings& services) {
 
 void Programs::attach_steering() {
   const int program = get_steering_program(attached_copy_index_);
+  observers_.attach();
   // `syntick server detach` may have run since the constructor.
-  const std::vector<uint32_t> ids = list_ingress_program_ids(interface_.index);
+  const std::vector<uint32_t> ids = list_program_ids(interface_.index);
   std::erase_if(old_programs_, [&](const FileDescriptor& old_program) {
     return std::ranges::count(ids, get_object_info<bpf_prog_info>(old_program.get()).id) == 0;
   });
@@ -83,14 +72,16 @@ void Programs::attach_steering() {
   for (const FileDescriptor& old_program : std::exchange(old_programs_, {})) {
     detach_program(interface_.index, old_program.get());
   }
+  old_observers_.remove();
   remove_version_0_1_filter(interface_.index);
 }
 
 bool Programs::keep_steering_first() {
   const int program = get_steering_program(attached_copy_index_);
-  const std::vector<uint32_t> ids = list_ingress_program_ids(interface_.index);
+  const std::vector<uint32_t> ids = list_program_ids(interface_.index);
   const auto position = std::ranges::find(ids, get_object_info<bpf_prog_info>(program).id);
   if (position == ids.end()) return false;
+  observers_.restore_sentinels();
   if (position != ids.begin()) {
     attach_first(interface_.index, get_steering_program(attached_copy_index_ ^ 1));
     attached_copy_index_ ^= 1;

@@ -9,6 +9,7 @@
 #include "bpf/object.hpp"
 #include "server/attachment.hpp"
 #include "server/bpf/abi.hpp"
+#include "server/syn_observers.hpp"
 
 namespace syntick::server {
 
@@ -25,6 +26,8 @@ class Programs {
 
   // Takes effect atomically. One thread at a time may call it.
   void set_services(const ServiceSettings& services);
+  // Before attach_steering(): for how long the programs must work without this process.
+  void set_key_lease(uint32_t key_lease_s) { observers_.set_key_lease(key_lease_s); }
   void attach_steering();
   // Another program that runs first could hide packets. Returns false if the steering program was removed.
   bool keep_steering_first();
@@ -52,6 +55,8 @@ class Programs {
   uint32_t cpu_count_;
   BpfObject object_;
   std::vector<FileDescriptor> old_programs_;
+  SynObservers observers_{object_, interface_.index};
+  AttachedSynObservers old_observers_{interface_.index, old_programs_};
   uint32_t attached_copy_index_ = 0;
   std::shared_ptr<SharedState> state_;
   std::shared_ptr<Settings> settings_;

@@ -9,6 +9,7 @@
 #include "node/node.hpp"
 #include "server/admission_metrics.hpp"
 #include "server/lease_writer.hpp"
+#include "server/stale_sockets.hpp"
 #include "server/supervisor.hpp"
 #include "server/syn_path.hpp"
 #include "server/upcall_worker.hpp"
@@ -167,6 +168,7 @@ void run_server(const ServerConfig& config) {
   Node node("server", config.node);
   const Injector injector(interface);  // first, because it excludes other processes from the attached maps
   Programs programs(interface);
+  programs.set_key_lease(config.key_lease_s);
   injector.attach_program(programs.get_injection_program());
   BypassMonitor bypass_monitor(interface);
   SynPath syn_path(node, programs);
@@ -180,6 +182,8 @@ void run_server(const ServerConfig& config) {
   injector.set_device_up();
   node.add_worker("supervisor", [&](WorkerContext& context) { supervisor.run(context); });
   node.add_worker("admission", [&](WorkerContext& context) { worker.run(context); });
+  node.add_worker("stale-sockets",
+                  [&](WorkerContext& context) { destroy_stale_sockets(programs, interface, context); });
   node.set_reload_handler([&](const ServiceSet&) {
     // The two lists pair by position, which a reload does not keep.
     if (!config.public_endpoints.empty()) {

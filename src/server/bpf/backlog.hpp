@@ -13,7 +13,7 @@ SYNTICK_INLINE uint32_t hash_client(const Flow& flow) {
 }
 
 SYNTICK_INLINE PendingFlow& get_pending_flow(Scratch& scratch, uint32_t flow_hash) {
-  return scratch.pending_flows[flow_hash >> 24];
+  return scratch.pending_flows[flow_hash >> 22];
 }
 
 // True while earlier packets of `flow` are in the backlog. A full backlog loses packets, so this also
@@ -30,33 +30,47 @@ SYNTICK_INLINE bool is_flow_pending(Scratch& scratch, const Flow& flow) {
   return false;
 }
 
-SYNTICK_INLINE void add_pending_packet(Scratch& scratch, const Flow& flow) {
-  const uint32_t flow_hash = hash_client(flow);
-  const uint16_t count =
-      is_flow_pending(scratch, flow) ? get_pending_flow(scratch, flow_hash).packet_count : 0;
-  get_pending_flow(scratch, flow_hash) = {flow_hash, static_cast<uint16_t>(count + 1),
-                                          call_helper<BPF_FUNC_jiffies64, uint16_t>()};
+SYNTICK_INLINE void add_pending_packet(Scratch& scratch, Stage stage) {
+  const uint32_t flow_hash = hash_client(scratch.segment.flow);
+  PendingFlow& pending = get_pending_flow(scratch, flow_hash);
+  if (!is_flow_pending(scratch, scratch.segment.flow)) pending = {flow_hash, 0, 0, 0};
+  ++pending.packet_count;
+  pending.completion_count += stage != Stage::kRequeued;
+  // More segments must not prolong the wait for a completion that was lost.
+  if (stage != Stage::kRequeued || pending.completion_count == 0)
+    pending.jiffies = call_helper<BPF_FUNC_jiffies64, uint16_t>();
 }
 
-SYNTICK_INLINE void remove_pending_packet(Scratch& scratch, const Flow& flow) {
-  const uint32_t flow_hash = hash_client(flow);
-  PendingFlow& pending = get_pending_flow(scratch, flow_hash);
-  if (pending.flow_hash == flow_hash && pending.packet_count != 0) --pending.packet_count;
+// For a packet that comes back from the backlog. False if it must stay there, behind a completion.
+SYNTICK_INLINE bool remove_pending_packet(Scratch& scratch) {
+  if (!is_flow_pending(scratch, scratch.segment.flow)) return true;
+  PendingFlow& pending = get_pending_flow(scratch, hash_client(scratch.segment.flow));
+  if (pending.completion_count != 0) {
+    if (scratch.stage == Stage::kRequeued) return false;
+    --pending.completion_count;
+  }
+  --pending.packet_count;
+  return true;
 }
 
 // Returns the verdict.
-SYNTICK_INLINE int requeue_packet(__sk_buff* packet, Scratch& scratch, const Flow& flow) {
-  add_pending_packet(scratch, flow);
-  packet->tc_index = kStageBase + static_cast<uint32_t>(Stage::kRequeued);
+SYNTICK_INLINE int redirect_to_backlog(__sk_buff* packet, Stage stage) {
+  packet->tc_index = kStageBase + static_cast<uint32_t>(stage);
   return call_helper<BPF_FUNC_redirect, int>(packet->ifindex, uint64_t{BPF_F_INGRESS});
 }
 
-// Queues one copy of the current packet.
-SYNTICK_INLINE void requeue_copy(__sk_buff* packet, Scratch& scratch, Stage stage) {
+// Returns the verdict.
+SYNTICK_INLINE int requeue_packet(__sk_buff* packet, Scratch& scratch, Stage stage) {
+  add_pending_packet(scratch, stage);
+  return redirect_to_backlog(packet, stage);
+}
+
+// Queues one copy of the current packet. `flags` is 0 or kSecondPassFlag.
+SYNTICK_INLINE void requeue_copy(__sk_buff* packet, Scratch& scratch, Stage stage, uint32_t flags = 0) {
   const uint32_t tc_index = packet->tc_index;
-  packet->tc_index = kStageBase + static_cast<uint32_t>(stage);
+  packet->tc_index = kStageBase + static_cast<uint32_t>(stage) + flags;
   if (call_helper<BPF_FUNC_clone_redirect>(packet, packet->ifindex, uint64_t{BPF_F_INGRESS}) == 0) {
-    add_pending_packet(scratch, scratch.segment.flow);
+    add_pending_packet(scratch, stage);
   }
   packet->tc_index = tc_index;
 }

@@ -2,24 +2,58 @@
 #pragma once
 
 #include <linux/netfilter/nf_conntrack_common.h>
+#include <linux/netfilter/nf_conntrack_tcp.h>
 
+#include "bpf/map_layout.hpp"
 #include "server/bpf/sockets.hpp"
 
-struct nf_conn {
-  unsigned long status;
+union nf_inet_addr {
+  uint32_t all[4];
 };
+union nf_conntrack_man_proto {
+  uint16_t all;
+};
+struct nf_conntrack_man {
+  nf_inet_addr u3;
+  nf_conntrack_man_proto u;
+};
+struct nf_conntrack_tuple_hash {
+  struct {
+    nf_conntrack_man src;
+  } tuple;
+};
+struct nf_conn {
+  nf_conntrack_tuple_hash tuplehash[2];
+  unsigned long status;
+  uint32_t mark;
+  union {
+    struct {
+      uint8_t state;
+    } tcp;
+  } proto;
+};
+enum nf_nat_manip_type { NF_NAT_MANIP_SRC, NF_NAT_MANIP_DST };
 struct bpf_ct_opts {
   int32_t netns_id;
   int32_t error;
   uint8_t l4proto;
   uint8_t dir;
-  uint8_t reserved[2];
+  uint16_t ct_zone_id;
+  uint32_t reserved;
 };
 
 extern "C" {
 __attribute__((section(".ksyms"))) nf_conn* bpf_skb_ct_lookup(__sk_buff* packet, bpf_sock_tuple* tuple,
                                                               uint32_t tuple_size, bpf_ct_opts* options,
                                                               uint32_t options_size);
+__attribute__((section(".ksyms"))) nf_conn* bpf_skb_ct_alloc(__sk_buff* packet, bpf_sock_tuple* tuple,
+                                                             uint32_t tuple_size, bpf_ct_opts* options,
+                                                             uint32_t options_size);
+__attribute__((section(".ksyms"))) void bpf_ct_set_timeout(nf_conn* entry, uint32_t timeout_ms);
+__attribute__((section(".ksyms"))) int bpf_ct_set_status(const nf_conn* entry, uint32_t status);
+__attribute__((section(".ksyms"))) int bpf_ct_set_nat_info(nf_conn* entry, nf_inet_addr* address, int port,
+                                                           nf_nat_manip_type manipulation);
+__attribute__((section(".ksyms"))) nf_conn* bpf_ct_insert_entry(nf_conn* entry);
 __attribute__((section(".ksyms"))) int bpf_ct_change_timeout(nf_conn* entry, uint32_t timeout_ms);
 __attribute__((section(".ksyms"))) int bpf_ct_change_status(nf_conn* entry, uint32_t status);
 __attribute__((section(".ksyms"))) void bpf_ct_release(nf_conn* entry);
@@ -27,42 +61,163 @@ __attribute__((section(".ksyms"))) void bpf_ct_release(nf_conn* entry);
 
 namespace syntick::server {
 
-// Returns `use_entry(entry)` for the current packet's entry, or false if it has none.
-SYNTICK_INLINE bool with_tracked_flow(__sk_buff* packet, auto use_entry) {
-  const Scratch* scratch = find_value(scratch_map, 0);
+// What the program has learned about the host's use of conntrack.
+struct ConntrackState {
+  static constexpr uint32_t kZoneCount = 8;
+
+  bool has_translated_flows;  // destination NAT has rewritten a reconstructed SYN
+  bool has_reversed_entries;
+  bool has_failed_open;        // since the last search of the zones
+  uint16_t zones[kZoneCount];  // other than 0, the most recently found first
+  int64_t failed_search_ms;
+};
+
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, ConntrackState, 1> conntrack_state{};
+SYNTICK_BPF_PERSISTENT(conntrack_state);
+
+// Calls bpf_skb_ct_lookup() or bpf_skb_ct_alloc().
+template <auto kFunction>
+SYNTICK_INLINE nf_conn* acquire_entry(__sk_buff* packet, const Flow& flow, uint16_t zone,
+                                      bpf_ct_opts& options) {
+  constexpr uint32_t kSizeWithoutZone = 12;  // the only one before Linux 6.11
+  options = {BPF_F_CURRENT_NETNS, 0, kProtocolTcp, 0, zone, 0};
+  return with_tuple(flow, [&](bpf_sock_tuple* tuple, uint32_t tuple_size) __attribute__((always_inline)) {
+    return kFunction(packet, tuple, tuple_size, &options, zone == 0 ? kSizeWithoutZone : sizeof(options));
+  });
+}
+
+enum EntryAction : uint32_t {
+  kReadEntry,         // into the scratch's `tracked`
+  kExpireEntry,       // the next lookup deletes it
+  kMarkEntryReplied,  // its packets are no longer NEW
+};
+
+// Returns false if the current packet has no entry in `zone`.
+SYNTICK_BPF_FUNCTION int apply_in_zone(__sk_buff* packet, uint32_t zone, uint32_t action) {
+  Scratch* scratch = find_value(scratch_map, 0);
   if (scratch == nullptr) return false;
-  bpf_ct_opts options{BPF_F_CURRENT_NETNS, 0, kProtocolTcp, 0, {}};
-  nf_conn* entry = with_tuple(
-      scratch->segment.flow, [&](bpf_sock_tuple* tuple, uint32_t tuple_size) __attribute__((always_inline)) {
-        return bpf_skb_ct_lookup(packet, tuple, tuple_size, &options, sizeof(options));
-      });
+  bpf_ct_opts options;
+  nf_conn* entry = acquire_entry<bpf_skb_ct_lookup>(packet, scratch->segment.flow, zone, options);
   if (entry == nullptr) return false;
-  const bool result = use_entry(entry);
+  TrackedFlow& tracked = scratch->tracked;
+  if (action == kExpireEntry) {
+    bpf_ct_change_timeout(entry, 0);
+  } else if (action == kMarkEntryReplied) {
+    bpf_ct_change_status(entry, SYNTICK_READ_KERNEL(entry->status) | IPS_SEEN_REPLY);
+  } else {
+    tracked = {.local_flow = scratch->segment.flow,
+               .status = static_cast<uint32_t>(SYNTICK_READ_KERNEL(entry->status)),
+               .mark = SYNTICK_READ_KERNEL(entry->mark),
+               .zone = static_cast<uint16_t>(zone),
+               .tcp_state = SYNTICK_READ_KERNEL(entry->proto.tcp.state),
+               .is_reply = options.dir != 0};
+    const auto set_destination = [&](const volatile nf_conntrack_man& server) __attribute__((always_inline)) {
+      Flow& flow = tracked.local_flow;
+      const Address address{{server.u3.all[0], server.u3.all[1], server.u3.all[2], server.u3.all[3]}};
+      flow.destination_port = __builtin_bswap16(server.u.all);
+      flow.destination = flow.is_ipv4() ? Address{{0, 0, Address::kIpv4Marker, address.words[0]}} : address;
+    };
+    set_destination(options.dir == 0 ? SYNTICK_READ_KERNEL(entry->tuplehash[1].tuple.src)
+                                     : SYNTICK_READ_KERNEL(entry->tuplehash[0].tuple.src));
+  }
   bpf_ct_release(entry);
-  return result;
+  return true;
 }
 
-// An entry from an earlier handshake or connection on the tuple would mark a completion invalid. Without it,
-// the firewall judges the completion as a new connection.
-SYNTICK_BPF_FUNCTION int expire_tracked_flow(__sk_buff* packet) {
-  return with_tracked_flow(packet, [](nf_conn* entry) __attribute__((always_inline)) {
-    return bpf_ct_change_timeout(entry, 0) == 0;
-  });
+// Returns false if the current packet has no entry in a known zone.
+SYNTICK_BPF_FUNCTION int apply_to_entry(__sk_buff* packet, uint32_t action) {
+  const ConntrackState* state = find_value(conntrack_state, 0);
+  if (state == nullptr) return false;
+  for (const uint16_t zone : state->zones) {
+    if (zone == 0) break;
+    if (apply_in_zone(packet, zone, action)) return true;
+  }
+  return apply_in_zone(packet, 0, action);
 }
 
-// Netfilter saw no SYN-ACK, so until the server's first segment it would take each of the client's for a new
-// connection, and charge it to the firewall's limits on those.
-SYNTICK_BPF_FUNCTION int mark_flow_replied(__sk_buff* packet) {
-  return with_tracked_flow(packet, [](nf_conn* entry) __attribute__((always_inline)) {
-    return bpf_ct_change_status(entry, SYNTICK_READ_KERNEL(entry->status) | IPS_SEEN_REPLY) == 0;
-  });
+inline constexpr uint32_t kZoneBlockSize = 256;  // keeps the loops short for the verifier
+
+SYNTICK_BPF_FUNCTION int search_zone_block(__sk_buff* packet, uint32_t first_zone) {
+  for (uint32_t offset = 0; offset < kZoneBlockSize; ++offset) {
+    if (apply_in_zone(packet, first_zone + offset, kReadEntry)) return true;
+  }
+  return false;
 }
 
-// True if netfilter sends the flow elsewhere, so that it has no socket under the service's address.
+// Reads the current packet's entry from whichever zone has it, and remembers that zone. Nothing tells a tc
+// program which zone the rules select. A search in vain takes milliseconds, and every NOTRACK flow would
+// cause one, so it is repeated early only if a connection has failed to open.
+SYNTICK_BPF_FUNCTION int search_zones(__sk_buff* packet) {
+  const Scratch* scratch = find_value(scratch_map, 0);
+  ConntrackState* state = find_value(conntrack_state, 0);
+  if (scratch == nullptr || state == nullptr) return false;
+  const int64_t interval_ms = state->has_failed_open ? 1000 : 60'000;
+  if (state->failed_search_ms != 0 && scratch->now_ms - state->failed_search_ms < interval_ms) return false;
+  state->failed_search_ms = scratch->now_ms;
+  state->has_failed_open = false;
+  for (uint32_t first_zone = 0; first_zone <= UINT16_MAX; first_zone += kZoneBlockSize) {
+    if (!search_zone_block(packet, first_zone)) continue;
+    for (uint32_t index = ConntrackState::kZoneCount - 1; index != 0; --index)
+      state->zones[index] = state->zones[index - 1];
+    state->zones[0] = scratch->tracked.zone;
+    state->failed_search_ms = 0;
+    return true;
+  }
+  return false;
+}
+
+// Replaces the current packet's entry by one for the scratch's `tracked` in which the server is the
+// originator.
+SYNTICK_BPF_FUNCTION int insert_reversed_entry(__sk_buff* packet) {
+  constexpr uint32_t kTimeoutMs = 10'000;  // until its first packet
+  Scratch* scratch = find_value(scratch_map, 0);
+  ConntrackState* state = find_value(conntrack_state, 0);
+  if (scratch == nullptr || state == nullptr) return false;
+  TrackedFlow& tracked = scratch->tracked;
+  if (!state->has_reversed_entries && !scratch->is_self_test) state->has_reversed_entries = true;
+  if (apply_in_zone(packet, tracked.zone, kExpireEntry)) apply_in_zone(packet, tracked.zone, kExpireEntry);
+  bpf_ct_opts options;
+  nf_conn* entry =
+      acquire_entry<bpf_skb_ct_alloc>(packet, tracked.local_flow.get_reverse(), tracked.zone, options);
+  if (entry == nullptr) return false;
+  bpf_ct_set_timeout(entry, kTimeoutMs);
+  bpf_ct_set_status(entry, IPS_SEEN_REPLY);
+  if ((tracked.status & IPS_DST_NAT) != 0) {
+    const Flow& flow = scratch->segment.flow;
+    nf_inet_addr address;
+    __builtin_memcpy(address.all, flow.destination.words, sizeof(address));
+    if (flow.is_ipv4()) address.all[0] = flow.destination.words[3];
+    bpf_ct_set_nat_info(entry, &address, flow.destination_port, NF_NAT_MANIP_SRC);
+  }
+  entry = bpf_ct_insert_entry(entry);
+  if (entry == nullptr) return false;
+  SYNTICK_READ_KERNEL(entry->mark) = tracked.mark;
+  bpf_ct_release(entry);
+  tracked.is_reply = true;
+  return true;
+}
+
+// True for an entry from insert_reversed_entry(). Unlike a reply's, it has never been through a NAT chain.
+SYNTICK_INLINE bool is_reversed(const TrackedFlow& tracked) {
+  return tracked.is_reply && (tracked.status & IPS_DST_NAT_DONE) == 0;
+}
+
+// True if netfilter sends the flow to a socket that the program has not looked up. False for the entry of a
+// reconstructed handshake, whose early segments Linux would reset.
 SYNTICK_BPF_FUNCTION int is_translated_flow(__sk_buff* packet) {
-  return with_tracked_flow(packet, [](nf_conn* entry) __attribute__((always_inline)) {
-    return (SYNTICK_READ_KERNEL(entry->status) & IPS_NAT_MASK) != 0;
-  });
+  const Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr || !apply_to_entry(packet, kReadEntry)) return false;
+  const TrackedFlow& tracked = scratch->tracked;
+  return (tracked.status & IPS_NAT_MASK) != 0 &&
+         (tracked.is_reply ? !is_reversed(tracked) : (tracked.status & IPS_SEEN_REPLY) != 0);
+}
+
+// The current packet's flow after this host's destination NAT.
+SYNTICK_INLINE const Flow& find_local_flow(__sk_buff* packet, const Scratch& scratch) {
+  const ConntrackState* state = find_value(conntrack_state, 0);
+  if (state == nullptr || !state->has_translated_flows) [[likely]]
+    return scratch.segment.flow;
+  return apply_to_entry(packet, kReadEntry) ? scratch.tracked.local_flow : scratch.segment.flow;
 }
 
 }  // namespace syntick::server

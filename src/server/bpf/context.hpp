@@ -20,7 +20,8 @@ inline constexpr int kDrop = TC_ACT_SHOT;
 struct PendingFlow {
   uint32_t flow_hash;
   uint16_t packet_count;
-  uint16_t jiffies;  // of the last one
+  uint16_t completion_count;  // those that are not Stage::kRequeued, and that no other may overtake
+  uint16_t jiffies;           // of the last one
 };
 
 // A segment that was found to belong to an established connection.
@@ -30,11 +31,21 @@ struct RecentSegment {
   uint64_t jiffies;
 };
 
+// A copy of a conntrack entry.
+struct TrackedFlow {
+  Flow local_flow{};  // from the client, after this host's destination NAT
+  uint32_t status = 0;
+  uint32_t mark = 0;
+  uint16_t zone = 0;
+  uint8_t tcp_state = 0;
+  bool is_reply = false;  // the direction of the client's packets
+};
+
 // Functions that the verifier checks by themselves take no pointers, so they exchange data here.
 struct Scratch {
   static constexpr uint32_t kMaxPacketSize = 2560;  // above any client's segment at the largest fleet MSS
 
-  PendingFlow pending_flows[256];
+  PendingFlow pending_flows[1024];
   RecentSegment recent_segments[256];
   uint32_t counted_handshakes[256];  // acknowledgement numbers
   uint64_t lease_version;
@@ -53,6 +64,7 @@ struct Scratch {
   Stage stage;
   SynOffer<uint32_t> offer;
   Handshake handshake;
+  TrackedFlow tracked;
   Upcall upcall;
   alignas(8) uint8_t bytes[kMaxPacketSize + 8];  // a copy that starts at the IP header
   Segment output;

@@ -1,38 +1,113 @@
-// Finds out whether netfilter has anything to do with a packet.
+// Finds out which parts of netfilter an incoming packet will meet.
 #pragma once
 
+#include "packet/ethernet.hpp"
 #include "server/bpf/sockets.hpp"
 
-struct nf_hook_entries {};
-struct net {
-  struct {
-    nf_hook_entries* hooks_ipv4[5];
-    nf_hook_entries* hooks_ipv6[5];
-  } nf;
+struct hlist_node {};
+struct hlist_head {
+  hlist_node* first;
+};
+struct nf_hook_ops {
+  int priority;
+};
+struct nf_hook_entries {
+  uint16_t num_hook_entries;
+};
+struct ipv4_devconf {
+  int data[8];
+};
+struct in_device {
+  ipv4_devconf cnf;
 };
 struct net_device {
   struct {
     struct net* net;
   } nd_net;
+  nf_hook_entries* nf_hooks_ingress;
+  in_device* ip_ptr;
+};
+struct net {
+  net_device* loopback_dev;
+  struct {
+    ipv4_devconf* devconf_all;
+    uint8_t sysctl_tcp_sack;
+  } ipv4;
+  struct {
+    nf_hook_entries* hooks_ipv4[5];
+    nf_hook_entries* hooks_ipv6[5];
+  } nf;
 };
 struct sk_buff {
   net_device* dev;
 };
 
-extern "C" __attribute__((section(".ksyms"))) void* bpf_cast_to_kern_ctx(void* context);
+extern "C" {
+__attribute__((section(".ksyms"))) void* bpf_cast_to_kern_ctx(void* context);
+__attribute__((section(".ksyms"))) void* bpf_rdonly_cast(const void* address, uint32_t type_id);
+}
 
 namespace syntick::server {
 
-// False if netfilter cannot drop `packet` on its way to TCP.
-SYNTICK_BPF_FUNCTION int has_input_hooks(__sk_buff* packet, int is_ipv4) {
-  const net_device* device = SYNTICK_READ_KERNEL(static_cast<sk_buff*>(bpf_cast_to_kern_ctx(packet))->dev);
-  const net* host = SYNTICK_READ_KERNEL(device->nd_net.net);
-  // The hooks PREROUTING and INPUT.
-  const bool has_ipv4 =
-      SYNTICK_READ_KERNEL(host->nf.hooks_ipv4[0]) || SYNTICK_READ_KERNEL(host->nf.hooks_ipv4[1]);
-  const bool has_ipv6 =
-      SYNTICK_READ_KERNEL(host->nf.hooks_ipv6[0]) || SYNTICK_READ_KERNEL(host->nf.hooks_ipv6[1]);
-  return is_ipv4 ? has_ipv4 : has_ipv6;
+inline constexpr uint32_t kLoopbackIndex = 1;
+
+enum HookMask : uint32_t { kAnyHook = 1, kConntrackHook = 2, kNatHook = 4 };
+
+#define SYNTICK_CAST_KERNEL(Type, address) \
+  static_cast<const Type*>(                \
+      bpf_rdonly_cast(address, __builtin_btf_type_id(*(Type*)0, /* BPF_TYPE_ID_TARGET */ 1)))
+
+// After its count, a list has a function and an argument for each hook, and then their nf_hook_ops.
+SYNTICK_INLINE bool has_hook_with_priority(const nf_hook_entries* list, int priority) {
+  constexpr uint64_t kMaxHookCount = 32;
+  const uint64_t count = SYNTICK_READ_KERNEL(list->num_hook_entries);
+  const auto* pointers = reinterpret_cast<const void* const*>(list) + 1 + 2 * count;
+  for (uint64_t index = 0; index < count && index < kMaxHookCount; ++index) {
+    // The verifier reads memory only as a structure, and this one is a single pointer.
+    const void* hook = SYNTICK_READ_KERNEL(SYNTICK_CAST_KERNEL(hlist_head, pointers + index)->first);
+    if (SYNTICK_READ_KERNEL(SYNTICK_CAST_KERNEL(nf_hook_ops, hook)->priority) == priority) return true;
+  }
+  return false;
+}
+
+SYNTICK_INLINE const net_device* get_device(__sk_buff* packet) {
+  return SYNTICK_READ_KERNEL(static_cast<sk_buff*>(bpf_cast_to_kern_ctx(packet))->dev);
+}
+
+SYNTICK_INLINE const net* get_namespace(__sk_buff* packet) {
+  return SYNTICK_READ_KERNEL(get_device(packet)->nd_net.net);
+}
+
+SYNTICK_INLINE uint32_t inspect_ip_hooks(const nf_hook_entries* prerouting, const nf_hook_entries* input) {
+  constexpr int kConntrackPriority = -200;
+  constexpr int kSourceNatPriority = 100;
+  if (prerouting == nullptr) return input == nullptr ? 0 : kAnyHook;
+  if (!has_hook_with_priority(prerouting, kConntrackPriority)) return kAnyHook;
+  const bool has_nat = input != nullptr && has_hook_with_priority(input, kSourceNatPriority);
+  return kAnyHook | kConntrackHook | (has_nat ? kNatHook : 0);
+}
+
+// Returns a HookMask, which is 0 if netfilter cannot drop `packet` on its way to TCP.
+SYNTICK_BPF_FUNCTION uint32_t find_hooks(__sk_buff* packet) {
+  const net_device* device = get_device(packet);
+  const net* host = get_namespace(packet);
+  const uint32_t device_hooks = SYNTICK_IS_KERNEL_MEMBER_SET(device->nf_hooks_ingress) ? kAnyHook : 0;
+  // The verifier needs a constant offset for each load.
+  const nf_hook_entries* lists[] = {make_opaque(SYNTICK_READ_KERNEL(host->nf.hooks_ipv4[0])),
+                                    make_opaque(SYNTICK_READ_KERNEL(host->nf.hooks_ipv4[1])),
+                                    make_opaque(SYNTICK_READ_KERNEL(host->nf.hooks_ipv6[0])),
+                                    make_opaque(SYNTICK_READ_KERNEL(host->nf.hooks_ipv6[1]))};
+  const bool is_ipv4 = packet->protocol == __builtin_bswap16(kEtherTypeIpv4);
+  return device_hooks | inspect_ip_hooks(is_ipv4 ? lists[0] : lists[2], is_ipv4 ? lists[1] : lists[3]);
+}
+
+// True if rp_filter would drop `packet` on the loopback device, between PREROUTING and INPUT.
+SYNTICK_BPF_FUNCTION int has_strict_loopback(__sk_buff* packet) {
+  constexpr int kRpFilterIndex = 7;
+  const net* host = get_namespace(packet);
+  const int host_mode = SYNTICK_READ_KERNEL(host->ipv4.devconf_all->data[kRpFilterIndex]);
+  const int device_mode = SYNTICK_READ_KERNEL(host->loopback_dev->ip_ptr->cnf.data[kRpFilterIndex]);
+  return packet->protocol == __builtin_bswap16(kEtherTypeIpv4) && (host_mode | device_mode) == 1;
 }
 
 }  // namespace syntick::server

@@ -3,7 +3,7 @@
 
 #include "server/bpf/backlog.hpp"
 #include "server/bpf/cookies.hpp"
-#include "server/bpf/hooks.hpp"
+#include "server/bpf/firewall.hpp"
 #include "server/bpf/records.hpp"
 #include "server/bpf/upcalls.hpp"
 
@@ -29,7 +29,7 @@ extern "C" __attribute__((section(".ksyms"))) int bpf_sk_assign_tcp_reqsk(__sk_b
 
 // The application may get no data before the completion is recorded, or a connection that it closed at once
 // could be replayed. So only a bare ACK opens a connection, and anything more follows as the confirming copy.
-// That also keeps a FIN from being the first packet that conntrack sees, and CWR from selecting Accurate ECN.
+// That also keeps CWR from selecting Accurate ECN.
 SYNTICK_BPF_FUNCTION int prepare_completion(__sk_buff* packet) {
   constexpr uint8_t kReservedAndAeMask = 0x0f;
   Scratch* scratch = find_value(scratch_map, 0);
@@ -39,7 +39,6 @@ SYNTICK_BPF_FUNCTION int prepare_completion(__sk_buff* packet) {
                         (get_tcp_header(*scratch)[12] & kReservedAndAeMask) == 0;
   if (!is_plain && !verify_checksums(packet)) return false;
   requeue_copy(packet, *scratch, is_plain ? Stage::kConfirm : Stage::kConfirmAndDeliver);
-  expire_tracked_flow(packet);
   if (is_plain) return true;
   scratch->output = segment;
   scratch->output.flags = kAck;
@@ -57,6 +56,7 @@ SYNTICK_INLINE bool is_new_handshake(Scratch& scratch) {
 
 SYNTICK_INLINE int open_connection(__sk_buff* packet, const Context& context, tcp_sock* listener) {
   Scratch& scratch = *context.scratch;
+  if (const int verdict = check_firewall(packet); verdict != kMayOpen) return verdict;
   if (!prepare_completion(packet)) {
     context.count_packet(Outcome::kBadChecksum);
     return kDrop;
@@ -71,10 +71,10 @@ SYNTICK_INLINE int open_connection(__sk_buff* packet, const Context& context, tc
       .client_window_scale = has_window_scale ? handshake.client_window_scale : uint8_t{0},
       .has_ecn = handshake.has_ecn,
       .has_window_scale = has_window_scale,
-      .sack_permitted = handshake.sack_permitted,
+      .sack_permitted =
+          handshake.sack_permitted && SYNTICK_READ_KERNEL(get_namespace(packet)->ipv4.sysctl_tcp_sack),
       .has_timestamps = handshake.has_timestamps,
       .reserved = {}};
-  if (is_new_handshake(scratch)) ++context.cpu_counts->services[scratch.service_index].assigned;
   if (bpf_sk_assign_tcp_reqsk(packet, reinterpret_cast<sock*>(listener), &attributes, sizeof(attributes)) !=
       0) {
     context.count_packet(Steering::kOpenFailed);
@@ -98,10 +98,8 @@ SYNTICK_BPF_FUNCTION int confirm_connection(__sk_buff* packet) {
   if (scratch.stage == Stage::kConfirmLinuxCookie) {
     count_linux_connection(context);
   } else if (record_completion(kOpened)) {
-    mark_flow_replied(packet);
     __sync_fetch_and_add(&context.state->accepted_count, 1);
     ++context.cpu_counts->cookie_connections;
-    ++context.cpu_counts->services[scratch.service_index].accepted;
     context.count_packet(TrafficKind::kHandshake);
   }
   if (test_handshake_mark(kAbortMark, false)) {
@@ -112,7 +110,7 @@ SYNTICK_BPF_FUNCTION int confirm_connection(__sk_buff* packet) {
 }
 
 // For a copy that finds no connection. A completion is tried again if it has lost a race with a SYN or for
-// the accept queue. Otherwise a firewall has dropped it, or the application has already reset its connection.
+// the accept queue. Otherwise the application has already reset its connection.
 SYNTICK_INLINE int handle_failed_open(__sk_buff* packet, const Context& context, bpf_sock* socket) {
   if (context.scratch->stage == Stage::kConfirmLinuxCookie) return kDrop;
   const tcp_sock* listener = socket->state == BPF_TCP_LISTEN ? get_full_socket(socket) : nullptr;
@@ -120,9 +118,11 @@ SYNTICK_INLINE int handle_failed_open(__sk_buff* packet, const Context& context,
   if (listener == nullptr || get_accept_queue_length(listener) > get_backlog(listener) / 2) {
     update_keys(context);
     defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));
-  } else if (!has_input_hooks(packet, context.scratch->segment.flow.is_ipv4()) && verify_checksums(packet)) {
+  } else if (verify_checksums(packet)) {
     record_completion(kAttempted);
+    if (ConntrackState* state = find_value(conntrack_state, 0)) state->has_failed_open = true;
   }
+  release_handshake();
   context.count_packet(Steering::kOpenFailed);
   return kDrop;
 }
@@ -132,7 +132,7 @@ SYNTICK_BPF_FUNCTION int check_opening(__sk_buff* packet) {
   const Context context;
   if (!context) return kDrop;
   const Segment& segment = context.scratch->segment;
-  bpf_sock* socket = find_socket(packet, segment.flow);
+  bpf_sock* socket = find_socket(packet, find_local_flow(packet, *context.scratch));
   if (socket == nullptr) {
     context.count_packet(Steering::kNoListener);
     return kPass;
@@ -144,10 +144,30 @@ SYNTICK_BPF_FUNCTION int check_opening(__sk_buff* packet) {
   return verdict;
 }
 
+struct StaleSocketQueue {
+  int (*type)[BPF_MAP_TYPE_RINGBUF];
+  int (*max_entries)[1 << 18];
+};
+SYNTICK_BPF_MAP StaleSocketQueue stale_sockets{};
+
+// Has the process destroy the socket that discard_socket() did not remove (server/stale_sockets.hpp).
+SYNTICK_BPF_FUNCTION int report_stale_socket(__sk_buff* packet) {
+  const Context context;
+  if (!context || !update_keys(context)) return 0;
+  StaleSocket report{};
+  report.flow = find_local_flow(packet, *context.scratch);
+  report.time_ms = context.scratch->now_ms;
+  return call_helper<BPF_FUNC_ringbuf_output>(&stale_sockets, &report, sizeof(report), uint64_t{0});
+}
+
 // Queues the completion again, and turns the original into the RST that removes its tuple's old socket.
 SYNTICK_BPF_FUNCTION int discard_socket(__sk_buff* packet, uint32_t reset_sequence) {
   Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr || scratch->stage == Stage::kTupleFreed || !verify_checksums(packet)) return kDrop;
+  if (scratch == nullptr || !verify_checksums(packet)) return kDrop;
+  if (scratch->stage == Stage::kTupleFreed)
+    return defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));
+  // Behind destination NAT, the old socket may become known only after the SYN.
+  if (!is_first_admission(scratch->stage) && scratch->stage != Stage::kWaiting) release_handshake();
   requeue_copy(packet, *scratch, Stage::kTupleFreed);
   // A half-open socket's replacement has the same sequence number, so a second CPU's RST could reset that.
   // The claim names a period of 128 ms, so that it lapses, and the other CPU's clock may be in the next or

@@ -3,6 +3,7 @@
 #include <linux/if_packet.h>
 
 #include "server/bpf/completions.hpp"
+#include "server/bpf/nat.hpp"
 #include "server/bpf/syns.hpp"
 #include "server/self_test/steering.hpp"
 
@@ -57,7 +58,8 @@ SYNTICK_INLINE int steer_segment(__sk_buff* packet, const Context& context, bpf_
     context.count_packet(Steering::kUnprotected);
     return kPass;
   }
-  context.count_packet(Outcome::kSegment);
+  if (scratch.stage == Stage::kTupleFreed && tuple.state != TupleState::kUnused) report_stale_socket(packet);
+  if (is_first_admission(scratch.stage)) context.count_packet(Outcome::kSegment);
   return admit_segment(packet, context, socket, tuple);
 }
 
@@ -91,31 +93,29 @@ SYNTICK_INLINE int steer_by_socket(__sk_buff* packet, const Context& context) {
   const Scratch& scratch = *context.scratch;
   const Segment& segment = scratch.segment;
   if (segment.is_syn()) context.count_packet(TrafficKind::kSyn);
-  bpf_sock* socket = find_socket(packet, segment.flow);
-  if (socket == nullptr) {
-    context.count_packet(Steering::kNoListener);
-    return kPass;
-  }
-  const Policy policy = scratch.is_self_test ? Policy::kAcceptOnly
-                                             : context.get_service_settings().policies[scratch.service_index];
+  bpf_sock* socket = find_socket(packet, find_local_flow(packet, scratch));
+  if (socket == nullptr) return steer_without_listener(packet);
+  const Policy policy = scratch.is_self_test || (segment.is_syn() && !has_sentinels())
+                            ? Policy::kAcceptOnly
+                            : context.get_service_settings().policies[scratch.service_index];
   const int verdict = segment.is_syn() ? steer_syn(packet, context, socket, policy)
                                        : steer_segment(packet, context, socket, policy);
   release_socket(socket);
-  return verdict;
+  return verdict == kPass && segment.is_syn() ? pass_syn(packet) : verdict;
 }
 
 // Runs one step of the state machine (stage.hpp) for the scratch's segment, which is a service's.
 SYNTICK_INLINE int run_stage(__sk_buff* packet, const Context& context) {
   Scratch& scratch = *context.scratch;
   const Flow& flow = scratch.segment.flow;
-  if (get_stage_source(scratch.stage) == StageSource::kBacklog) remove_pending_packet(scratch, flow);
+  if (get_stage_source(scratch.stage) == StageSource::kBacklog && !remove_pending_packet(scratch))
+    return redirect_to_backlog(packet, scratch.stage);
   switch (scratch.stage) {
     [[likely]] case Stage::kArrived:
-      ++context.cpu_counts->services[scratch.service_index].packets;
       if (consume_probe(packet, context)) return kDrop;
       if (is_flow_pending(scratch, flow)) [[unlikely]] {
         context.count_packet(Steering::kRequeued);
-        return requeue_packet(packet, scratch, flow);
+        return requeue_packet(packet, scratch, Stage::kRequeued);
       }
       if (!follows_recent_segment(scratch)) break;
       context.count_packet(Steering::kExistingSocket);
@@ -161,6 +161,9 @@ SYNTICK_BPF_FUNCTION int claim_frame(__sk_buff* packet) {
 
 // Malformed packets and all other traffic go to Linux.
 SYNTICK_INLINE int steer_packet(__sk_buff* packet) {
+  if (const uint32_t stage = packet->tc_index - kStageBase - kSecondPassFlag; stage < kMaxStageCount)
+      [[unlikely]]
+    return redirect_to_backlog(packet, static_cast<Stage>(stage));
   const Context context;
   if (!context || !is_untagged_unicast_ip(packet)) return kPass;
   if (!parse_headers(packet, context.configuration->link_header_size)) return kPass;

@@ -54,9 +54,9 @@ enum class Stage : uint8_t {
 
 // A packet's tc_index is kStageBase plus its Stage. Otherwise that field is 0, or a lower device's class.
 inline constexpr uint32_t kStageBase = 0xf900;
-// Added to that, it sends the packet through the backlog twice, and so behind those that were queued next.
-inline constexpr uint32_t kSecondPassFlag = 32;
-inline constexpr uint32_t kMaxStageCount = 2 * kSecondPassFlag;
+inline constexpr uint32_t kMaxStageCount = 32;
+// Added to the Stage, it sends a packet through the backlog twice, and so behind those that are queued next.
+inline constexpr uint32_t kSecondPassFlag = kMaxStageCount;
 
 // How a packet reaches the steering program.
 enum class StageSource : uint8_t { kWire, kBacklog, kProcess };

@@ -1,0 +1,94 @@
+// Brings conntrack from an accepted SYN to the state in which it expects the completion.
+#pragma once
+
+#include "server/bpf/backlog.hpp"
+#include "server/bpf/conntrack.hpp"
+#include "server/bpf/hooks.hpp"
+#include "server/bpf/reconstruction.hpp"
+
+namespace syntick::server {
+
+// Instead of a verdict: the current packet may open its connection.
+inline constexpr int kMayOpen = 100;
+
+// Turns the completion into the segments that the scratch's `tracked` has missed, and queues it again behind
+// them with `next_stage`, which also selects their path. Returns the verdict.
+SYNTICK_BPF_FUNCTION int send_missed_segments(__sk_buff* packet, uint32_t next_stage) {
+  Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr) return kDrop;
+  const auto stage = static_cast<Stage>(next_stage);
+  requeue_copy(packet, *scratch, stage, kSecondPassFlag);
+  if (!make_broadcast(packet)) return kDrop;
+  uint32_t interface_index = packet->ifindex;
+  if (stage != Stage::kTrackedOnInterface) {
+    interface_index = kLoopbackIndex;
+    bypass_loopback_rps(packet);
+  }
+  const auto send_copy = [&](Sender sender, uint8_t flags) __attribute__((always_inline)) {
+    return store_broadcast_segment(packet, sender, flags) &&
+           call_helper<BPF_FUNC_clone_redirect>(packet, interface_index, uint64_t{BPF_F_INGRESS}) == 0;
+  };
+  bool is_stored = false;
+  if (stage == Stage::kProxiedSynSent || stage == Stage::kPickedUp) {
+    is_stored = store_broadcast_segment(packet, kClient, stage == Stage::kPickedUp ? kAck : kSyn);
+  } else if (scratch->tracked.is_reply) {
+    is_stored = send_copy(kServer, kSyn) && send_copy(kClient, kSyn | kAck) &&
+                store_broadcast_segment(packet, kServer, kAck);
+  } else {
+    is_stored = store_broadcast_segment(packet, kServer, kSyn | kAck);
+  }
+  return is_stored ? call_helper<BPF_FUNC_redirect, int>(interface_index, uint64_t{BPF_F_INGRESS}) : kDrop;
+}
+
+SYNTICK_INLINE int track_reversed_handshake(__sk_buff* packet) {
+  if (!insert_reversed_entry(packet)) return kDrop;
+  return send_missed_segments(packet, static_cast<uint32_t>(Stage::kTracked));
+}
+
+// For a handshake whose SYN has left no entry, but whose segments need one. Returns the verdict.
+SYNTICK_BPF_FUNCTION int track_handshake_without_syn(__sk_buff* packet) {
+  Scratch* scratch = find_value(scratch_map, 0);
+  const ConntrackState* state = find_value(conntrack_state, 0);
+  if (scratch == nullptr || state == nullptr) return kDrop;
+  scratch->tracked = {.local_flow = scratch->segment.flow, .zone = state->zones[0]};
+  return track_reversed_handshake(packet);
+}
+
+// After the firewall has accepted the SYN. Returns kMayOpen or the verdict.
+SYNTICK_BPF_FUNCTION int track_handshake(__sk_buff* packet, uint32_t hooks) {
+  const Scratch* scratch = find_value(scratch_map, 0);
+  ConntrackState* state = find_value(conntrack_state, 0);
+  if (scratch == nullptr || state == nullptr) return kDrop;
+  if ((hooks & kConntrackHook) == 0 || (!apply_to_entry(packet, kReadEntry) && !search_zones(packet)))
+    return kMayOpen;
+  const uint32_t status = scratch->tracked.status;
+  if ((status & IPS_SEEN_REPLY) != 0) return kMayOpen;  // an earlier completion has come this far
+  if ((status & IPS_DST_NAT) != 0 && !state->has_translated_flows) state->has_translated_flows = true;
+  // With any NAT chain, nf_nat_ipv4_local_in() compares a packet's source port with that of its socket, which
+  // bpf_sk_assign_tcp_reqsk() leaves uninitialized, and detaches the socket. It skips the reply direction.
+  if ((status & IPS_SRC_NAT_DONE) != 0) return track_reversed_handshake(packet);
+  return send_missed_segments(packet, static_cast<uint32_t>(Stage::kTracked));
+}
+
+// For the stages of send_missed_segments(). The rules may have dropped those segments, or put them in another
+// zone, so each path is followed by a less exact one. Returns kMayOpen or the verdict.
+SYNTICK_BPF_FUNCTION int verify_tracking(__sk_buff* packet) {
+  const Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr) return kDrop;
+  if (scratch->stage == Stage::kPickedUp) {
+    apply_to_entry(packet, kMarkEntryReplied);
+    return kMayOpen;
+  }
+  if (!apply_to_entry(packet, kReadEntry)) return kDrop;  // the client has reset it, or the table is full
+  const TrackedFlow& tracked = scratch->tracked;
+  const bool has_seen_segments = tracked.is_reply ? tracked.tcp_state == TCP_CONNTRACK_ESTABLISHED
+                                                  : (tracked.status & IPS_SEEN_REPLY) != 0;
+  if (has_seen_segments) [[likely]]
+    return kMayOpen;
+  if (scratch->stage == Stage::kTracked)
+    return send_missed_segments(packet, static_cast<uint32_t>(Stage::kTrackedOnInterface));
+  apply_to_entry(packet, kExpireEntry);
+  return send_missed_segments(packet, static_cast<uint32_t>(Stage::kPickedUp));
+}
+
+}  // namespace syntick::server
