@@ -11,7 +11,7 @@ from harness.admin import DEFAULT_ADMIN_PORT, parse_endpoint
 from harness.frames import prepare_filter_link
 from harness.host import get_binary
 from harness.namespace import Namespace, add_veth
-from harness.supervisor import Process, Supervisor, format_options, read_cpu_clock
+from harness.supervisor import Process, Supervisor, format_options
 from linux.napi import start_receive_threads
 from linux.network import GENERATOR_INTERFACE, NODE_INTERFACE, SERVER_LINK, configure_host
 from runner.clock import NodeClock
@@ -41,6 +41,7 @@ class LinuxNode(Node):
     """Events act on its syntick process. The host, its BPF programs and its application outlive that."""
 
     gateway: Process
+    receive_thread_ids: list[int]
 
     def __init__(
         self,
@@ -59,7 +60,6 @@ class LinuxNode(Node):
         self._machine = machine
         self._queue_count = machine.filter_workers if self.role == "filter" else machine.server_queues
         self._applications: list[Process] = []
-        self._receive_thread_ids: dict[str, list[int]] = {}
         self._stats_lock = asyncio.Lock()
 
     async def start_host(self, supervisor: Supervisor, resources: contextlib.ExitStack) -> None:
@@ -82,10 +82,6 @@ class LinuxNode(Node):
             self.gateway.pause()
         if self.has_daemon:
             await super().destroy()
-
-    def read_kernel_cpu_seconds(self) -> dict[str, float]:
-        """Of the threads that process received frames, by role."""
-        return {role: sum(map(read_cpu_clock, ids)) for role, ids in self._receive_thread_ids.items()}
 
     async def read_host_counters(self) -> dict[str, float]:
         """Of the gateway, the application and the kernel. Empty once the node is destroyed."""
@@ -126,12 +122,11 @@ class LinuxNode(Node):
         host.run_ip(f"link set {NODE_INTERFACE} address {NODE_MAC}")
         prepare_filter_link(link, GENERATOR_INTERFACE, host, NODE_INTERFACE)
         host.run_command("ethtool", "-K", NODE_INTERFACE, "gro", "on")
-        ends = {"gateway": (link, GENERATOR_INTERFACE), self.role: (host, NODE_INTERFACE)}
-        for role, (namespace, interface) in ends.items():
+        for namespace, interface in ((link, GENERATOR_INTERFACE), (host, NODE_INTERFACE)):
             # With a qdisc, a full ring stops the sender instead of dropping its frames.
             namespace.run_command("tc", "qdisc", "add", "dev", interface, "root", "pfifo_fast")
-            # Otherwise the sender of a frame would also pay for its reception.
-            self._receive_thread_ids[role] = start_receive_threads(namespace, interface)
+        # Without threads, the node's work would count as the gateway's. Linux lists the last queue first.
+        self.receive_thread_ids = start_receive_threads(host, NODE_INTERFACE)[::-1]
         host.run_ip(
             *(
                 f"neighbour replace {address} lladdr {DEFAULT_GATEWAY_MAC} dev {NODE_INTERFACE}"

@@ -14,7 +14,7 @@ from harness.supervisor import Process, Supervisor
 from runner.clock import RunClock
 from runner.fleet import LocalFleet
 from runner.keyrings import MasterKeyring, make_shared_keyrings
-from runner.pinning import CorePinner
+from runner.pinning import CorePinner, pin_queues
 from runner.placement import Machine
 from runner.progress import Monitor
 from runner.records import RECORD_FILE_NAME, MachineRecord, RunSettings, read_hardware, write_machine_record
@@ -86,6 +86,9 @@ class MachineRun:
         traffic = Traffic(record, self._machine, supervisor, clock, self._directory)
         monitor = Monitor(record, supervisor, clock, fleet, traffic)
         await fleet.start(resources)
+        is_dedicated = len(fleet.linux_nodes) == 1 and not self._machine.client_workers
+        if is_dedicated and self._scenario.lab.pin_workers is not False:
+            pin_queues(fleet.linux_nodes[0])
         await traffic.start(fleet)
         pinner = CorePinner(self._machine, self._scenario)
         pinner.assign_cores(supervisor.processes)

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from harness.host import get_usable_core_count
 from harness.supervisor import Process
+from runner.linux_node import LinuxNode
 from runner.placement import Machine
 from runner.scenario import Scenario
 from runner.sizing import MIN_PINNED_FILTER_CORES, estimate_peak_cores
@@ -24,9 +25,21 @@ def _list_packet_workers(process: Process) -> list[int]:
     if process.role == "filter":
         names = {item: Path(f"/proc/{item}/comm").read_text() for item in _list_threads(process)}
         return [thread_id for thread_id, name in names.items() if name.startswith("filter-")]
-    if process.role in ("router", "flood", "clients"):
+    if process.role in ("router", "flood", "clients", "gateway"):
         return [thread_id for thread_id in _list_threads(process) if thread_id != process.pid]
     return []
+
+
+def pin_queues(node: LinuxNode) -> None:
+    """Gives each queue one CPU for its gateway worker and its receive thread, if another CPU remains."""
+    queue_count, cpus = len(node.receive_thread_ids), sorted(os.sched_getaffinity(0))
+    if queue_count >= len(cpus):
+        return
+    # XDP returns a frame on the queue whose index is the CPU's number modulo the number of queues.
+    queue_cpus = sorted(cpus[-queue_count:], key=lambda cpu: cpu % queue_count)
+    for thread_ids in (_list_packet_workers(node.gateway), node.receive_thread_ids):
+        for thread_id, cpu in zip(thread_ids, queue_cpus):
+            os.sched_setaffinity(thread_id, [cpu])
 
 
 class CorePinner:

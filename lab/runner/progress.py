@@ -6,7 +6,7 @@ import itertools
 import numpy
 
 from harness.host import read_stolen_seconds
-from harness.supervisor import Supervisor
+from harness.supervisor import Supervisor, read_cpu_clock
 from runner.clock import RunClock
 from runner.fleet import LocalFleet
 from runner.records import MachineRecord, UsageSample
@@ -59,8 +59,8 @@ class Monitor:
             usage.cpu_seconds[role] = usage.cpu_seconds.get(role, 0) + process.read_cpu_seconds()
             usage.resident_bytes[role] = usage.resident_bytes.get(role, 0) + process.read_resident_bytes()
         for node in self._fleet.linux_nodes:
-            for role, cpu_seconds in node.read_kernel_cpu_seconds().items():
-                usage.cpu_seconds[role] = usage.cpu_seconds.get(role, 0) + cpu_seconds
+            cpu_seconds = sum(map(read_cpu_clock, node.receive_thread_ids))
+            usage.cpu_seconds[node.role] = usage.cpu_seconds.get(node.role, 0) + cpu_seconds
         self._record.usage_samples.append(usage)
         await asyncio.gather(self._traffic.command_routers("stats"), self._fleet.sample_nodes())
 

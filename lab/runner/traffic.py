@@ -97,8 +97,9 @@ class Traffic:
 
     async def _start_router(self, name: str, worker_count: int, servers: list[str]) -> list[str]:
         """Returns its edge endpoints."""
+        machines = self._record.settings.inventory.machine
         # A filter's workers are loaded evenly if their count divides the router's number of source ports.
-        filter_workers = max(machine.filter_workers for machine in self._record.settings.inventory.machine)
+        filter_workers = max(machine.filter_workers for machine in machines)
         port_count = filter_workers // math.gcd(filter_workers, worker_count)
         router = await self._start_program(
             name,
@@ -108,6 +109,9 @@ class Traffic:
                 "listen-address": self._machine.address,
                 "workers": worker_count,
                 "filter-ports": self._scenario.lab.router_ports or port_count,
+                "filter-queues": filter_workers,
+                "server-queues": max(machine.server_queues for machine in machines),
+                "router-index": [item for item in machines if item.client_workers].index(self._machine),
                 "round-interval-us": self._scenario.lab.router_round_us,
                 "packets-per-datagram": self._scenario.lab.packets_per_datagram,
                 "bundle-size": self._scenario.lab.bundle_size,

@@ -138,6 +138,10 @@ void add_router_command(CLI::App& app) {
   add_number("--workers", config.worker_count, 64, "Forwarding threads");
   add_number("--filter-ports", config.filter_port_count, 64,
              "Source ports of each worker towards the filters");
+  add_number("--filter-queues", config.forwarding.filter_queue_count, 256, "Queues of each filter");
+  add_number("--server-queues", config.forwarding.server_queue_count, 256, "Queues of each server");
+  command.add_option("--router-index", config.forwarding.router_index,
+                     "Selects the queues that this router uses");
   add_number("--packets-per-datagram", config.forwarding.node_format.packets_per_datagram, kMaxUdpPayloadSize,
              "Most packets in a datagram to a filter or server");
   add_number("--bundle-size", config.forwarding.node_format.bundle_size, kMaxUdpPayloadSize,

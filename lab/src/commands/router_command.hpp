@@ -6,6 +6,8 @@
 //   --workers N                     default 1; each has its own edge socket
 //   --filter-ports N                source ports of each worker towards the filters; default 1. A filter's
 //                                   workers are loaded evenly if their count divides --workers times N
+//   --filter-queues N, --server-queues N, --router-index I   routers with consecutive indexes use
+//                                   consecutive queues of each node; default 1, 1, 0
 //   --inventory-host ADDR (repeats) a test machine; every other tunnel peer must be on loopback
 //   --packets-per-datagram N, --bundle-size BYTES   towards filters and servers; default 1, 1472
 //   --client-bundle-size BYTES      bundles the packets to the clients; by default a datagram has one

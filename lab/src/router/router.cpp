@@ -13,7 +13,8 @@ Router::Router(const RouterConfig& config) : config_(config), mailboxes_(config.
   if (!config.tun_name.empty()) tun_.emplace(config.tun_name);
   const uint32_t port_count = config.filter_port_count;
   std::vector<UdpSocket> sockets =
-      UdpSocket::bind_consecutive(config.listen_address, config.worker_count * port_count);
+      bind_for_queues(config.listen_address, config.worker_count * port_count,
+                      config.forwarding.filter_queue_count, config.forwarding.router_index);
   auto next_socket = std::make_move_iterator(sockets.begin());
   for (uint32_t index = 0; index < config.worker_count; ++index, next_socket += port_count) {
     WorkerThread& thread = threads_.emplace_back();

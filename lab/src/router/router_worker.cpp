@@ -16,6 +16,15 @@ constexpr size_t kMaxRoundsPerFilterFlush = 4;
 
 }  // namespace
 
+std::vector<UdpSocket> bind_for_queues(const Address& address, uint32_t socket_count, uint32_t queue_count,
+                                       uint32_t router_index) {
+  std::vector<UdpSocket> sockets = UdpSocket::bind_consecutive(address, socket_count + queue_count - 1);
+  const auto first = std::make_move_iterator(std::ranges::find_if(sockets, [&](const UdpSocket& socket) {
+    return socket.get_local_endpoint().port % queue_count == router_index * socket_count % queue_count;
+  }));
+  return {first, first + socket_count};
+}
+
 RouterWorker::RouterWorker(const RouterOptions& options, std::vector<UdpSocket> filter_sockets,
                            std::span<Mailbox> mailboxes, uint32_t worker_index, const TunDevice* tun)
     : options_(options),
@@ -24,7 +33,8 @@ RouterWorker::RouterWorker(const RouterOptions& options, std::vector<UdpSocket> 
       worker_index_(worker_index),
       tun_(tun),
       edge_(UdpSocket({filter_sockets.at(0).get_local_endpoint().address, 0})),
-      server_side_(UdpSocket({get_edge_endpoint().address, 0})),
+      server_side_(std::move(bind_for_queues(get_edge_endpoint().address, 1, options.server_queue_count,
+                                             options.router_index)[0])),
       owner_groups_(mailboxes.size()),
       outboxes_(mailboxes.begin(), mailboxes.end()) {
   const auto add_input = [&](const auto& source) { inputs_.push_back({source.get_descriptor(), POLLIN, 0}); };

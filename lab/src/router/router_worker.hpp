@@ -41,6 +41,11 @@ struct SocketDrops {
   uint64_t server_side = 0;
 };
 
+// A node selects its queue by the source port. These sockets reach consecutive queues, and those of the next
+// `router_index` continue from there.
+std::vector<UdpSocket> bind_for_queues(const Address& address, uint32_t socket_count, uint32_t queue_count,
+                                       uint32_t router_index);
+
 class alignas(64) RouterWorker {
  public:
   // `mailboxes` has one for each worker. All workers write to `tun`, if there is one, and worker 0 reads it.

@@ -17,6 +17,9 @@ struct RouterOptions {
   DatagramFormat client_format;
   uint32_t datagrams_per_send = kMaxDatagramsPerSend;
   uint32_t round_interval_us = 250;
+  uint32_t filter_queue_count = 1;
+  uint32_t server_queue_count = 1;
+  uint32_t router_index = 0;
   std::vector<Prefix> tun_prefixes;
 };
 
