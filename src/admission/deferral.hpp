@@ -10,7 +10,7 @@ namespace syntick {
 // long.
 inline constexpr int64_t kMinSilenceMs = 1000;
 
-// A segment that decide_admission() could not settle, as an DeferralHandler gets it. It has no payload.
+// A segment that decide_admission() could not settle, as a DeferralHandler gets it. It has no payload.
 struct Deferral {
   // Where the segment came from, in the server's own terms: a link-layer header or a tunnel peer.
   struct Origin {
@@ -19,9 +19,11 @@ struct Deferral {
 
   Segment segment;
   Origin origin;
-  // kUnknownSegment, kTupleInUse or kServerFull.
+  Endpoint public_endpoint;  // the destination that a cookie covers, before any destination NAT
+  // kUnknownSegment, kTupleInUse, kServerFull or kFirewallDropped.
   Reason reason;
   RetransmissionRecord retransmission;  // for kUnknownSegment
+  int64_t time_ms;                      // when the segment was deferred
   int64_t last_receive_ms;  // for kTupleInUse: when the connection last got a segment in its window
 
   SYNTICK_INLINE Segment make_bare_ack() const {
@@ -29,6 +31,13 @@ struct Deferral {
     bare.flags = kAck;
     bare.payload_size = 0;
     return bare;
+  }
+
+  SYNTICK_INLINE Segment make_public_segment() const {
+    Segment result = segment;
+    result.flow.destination = public_endpoint.address;
+    result.flow.destination_port = public_endpoint.port;
+    return result;
   }
 };
 

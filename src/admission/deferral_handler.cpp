@@ -6,12 +6,29 @@
 namespace syntick {
 namespace {
 
+constexpr int32_t kFirstSearchOffset = -1;
 constexpr uint32_t kMinProbeCount = 3;
 // Linux keeps a connection's last receive time in ticks of up to this length.
 constexpr int64_t kReceiveTimeErrorMs = 10;
 // Most of the search budget is reserved for repeats, so that an ACK flood cannot starve dead sessions.
 constexpr uint32_t kFirstSearchDivisor = 64;
 constexpr int64_t kOwnHandshakeLifetimeMs = 1000;
+// An older report of a connection's silence would miss its answers since.
+constexpr int64_t kMaxSilenceReportAgeMs = 200;
+// Under overload, a submission or its result may be lost on the way.
+constexpr uint8_t kMaxUnansweredCount = 3;
+// A firewall's verdict on a handshake is cached for a second.
+constexpr int64_t kFirewallRetryIntervalMs = 1100;
+constexpr int64_t kMaxSubmissionsPerMs = 20;
+
+// A valid completion for which the host has no room or no permission yet.
+bool is_blocked(Reason reason) { return reason == Reason::kServerFull || reason == Reason::kFirewallDropped; }
+
+// Forged ACKs and banned clients cannot take the room of those that wait for the application.
+uint32_t get_max_held_count(Reason reason) {
+  if (reason == Reason::kUnknownSegment) return HeldSegments::kCapacity / 4;
+  return reason == Reason::kFirewallDropped ? HeldSegments::kCapacity / 2 : HeldSegments::kCapacity;
+}
 
 // Measured in journal/dead-session-search.md.
 uint32_t get_default_search_hash_rate(const Responder& responder) {
@@ -19,16 +36,17 @@ uint32_t get_default_search_hash_rate(const Responder& responder) {
   return responder.get_instruction_set() == InstructionSet::kAvx2 ? 60'000'000 : 20'000'000;
 }
 
-int32_t get_max_announced_window(const LiveKeys& keys) {
+int32_t get_last_search_offset(const LiveKeys& keys) {
   uint16_t window = 0;
   for (const SlotKey& key : std::span(keys.keys, keys.count)) window = std::max(window, key.server.window);
-  return window;
+  return window + 1;
 }
 
 }  // namespace
 
-DeferralHandler::DeferralHandler(const DeferralHandlerConfig& config, const Responder& responder)
-    : responder_(responder), hash_key_(config.hash_key) {
+DeferralHandler::DeferralHandler(const DeferralHandlerConfig& config, const Responder& responder,
+                                 const ReplaySet& replay_set, HeldSegments& storage)
+    : responder_(responder), replay_set_(replay_set), held_segments_(storage, config.hash_key) {
   const uint32_t rate = config.max_search_hash_rate.value_or(get_default_search_hash_rate(responder));
   const auto burst_size = static_cast<uint32_t>(uint64_t{rate} * config.search_burst_ms / 1000);
   first_search_limit_ = {rate / kFirstSearchDivisor, burst_size};
@@ -39,64 +57,107 @@ DeferralHandler::Result DeferralHandler::handle_segment(const Deferral& deferral
                                                         int64_t now_ms) {
   if (deferral.reason == Reason::kUnknownSegment) return {handle_unknown_segment(deferral, keys, now_ms)};
   if (deferral.reason == Reason::kTupleInUse) return probe_connection(deferral, now_ms);
-  // A client with data retransmits it. Opened without, its connection would occupy the application until
-  // then.
-  if (HeldSegment* held = hold_segment(deferral, now_ms)) held->is_finished |= !is_bare_ack(deferral.segment);
-  return {deferral.reason};
+  return {hold_completion(deferral, now_ms)};
 }
 
-std::optional<Deferral> DeferralHandler::pop_due_segment(int64_t now_ms) {
-  while (!due_times_.empty() && due_times_.front().first <= now_ms) {
-    const uint64_t key = due_times_.front().second;
-    due_times_.pop_front();
-    HeldSegment& held = held_segments_.at(key);
-    if (!std::exchange(held.is_renewed, false) || held.is_finished) {
-      held_segments_.erase(key);
+// A client that has only the SYN-ACK can send from offset -1 (a keepalive) to the end of the announced
+// window.
+Reason DeferralHandler::search_segment(const Deferral& deferral, const LiveKeys& keys) {
+  search_count_.add();
+  return responder_.search_cookie(keys, deferral.make_public_segment(), kFirstSearchOffset,
+                                  get_last_search_offset(keys))
+             ? Reason::kEarlySegment
+             : Reason::kDeadSession;
+}
+
+std::optional<DeferralHandler::DueSegment> DeferralHandler::pop_due_segment(const LiveKeys& keys,
+                                                                            int64_t now_ms) {
+  while (HeldSegment* held = held_segments_.pop_due_segment(now_ms)) {
+    if (is_obsolete(*held)) {
+      held_segments_.erase_segment(*held);
       continue;
     }
-    due_times_.emplace_back(now_ms + kRetryIntervalMs, key);
-    return held.deferral;
+    held_segments_.schedule_segment(*held, compute_due_ms(*held, now_ms));
+    const int64_t age_ms = now_ms - held->start_ms;
+    // Opened without its data, the connection would occupy the application until the client retransmits.
+    if (held->has_data) {
+      held->is_finished = age_ms >= kMaxHoldMs;
+      if (held->is_finished && held->deferral.reason == Reason::kServerFull)
+        return DueSegment{held->deferral, true};
+      continue;
+    }
+    if (Handshake handshake; held->deferral.reason == Reason::kUnknownSegment && age_ms < kKeyGraceMs &&
+                             !validate_completion(keys, held->deferral.make_public_segment(), handshake)) {
+      continue;
+    }
+    ++held->unanswered_count;
+    return DueSegment{held->deferral};
   }
   return std::nullopt;
 }
 
-std::optional<int64_t> DeferralHandler::get_next_due_ms() const {
-  return due_times_.empty() ? std::nullopt : std::optional(due_times_.front().first);
-}
-
-DeferralHandler::HeldSegment* DeferralHandler::find_held_segment(const Segment& segment) {
-  const auto entry = held_segments_.find(hash_flow(hash_key_, segment.flow, 0));
-  return entry == held_segments_.end() ? nullptr : &entry->second;
-}
-
-// A tuple holds one segment. Another cookie or another reason starts over.
-DeferralHandler::HeldSegment* DeferralHandler::hold_segment(const Deferral& deferral, int64_t now_ms) {
-  HeldSegment* held = find_held_segment(deferral.segment);
+// A tuple holds one segment. Another cookie or another kind of reason starts over. Null if there is no room.
+HeldSegment* DeferralHandler::hold_segment(const Deferral& deferral, int64_t now_ms) {
+  HeldSegment fresh{};
+  fresh.deferral = deferral;
+  fresh.start_ms = is_blocked(deferral.reason) ? deferral.time_ms : now_ms;
+  fresh.is_used = true;
+  HeldSegment* held = held_segments_.find_segment(deferral.segment.flow);
   if (held == nullptr) {
-    if (held_segments_.size() == kMaxHeldCount) return nullptr;
-    const uint64_t key = hash_flow(hash_key_, deferral.segment.flow, 0);
-    due_times_.emplace_back(now_ms + kRetryIntervalMs, key);
-    return &held_segments_.emplace(key, HeldSegment{deferral, now_ms}).first->second;
+    if (held_segments_.get_size() >= get_max_held_count(deferral.reason)) return nullptr;
+    return &held_segments_.insert_segment(fresh, compute_due_ms(fresh, now_ms));
   }
+  const Reason held_reason = std::exchange(held->deferral.reason, deferral.reason);
   if (held->deferral.segment.acknowledgement != deferral.segment.acknowledgement ||
-      held->deferral.reason != deferral.reason) {
-    *held = {deferral, now_ms};
+      (held_reason != deferral.reason && !(is_blocked(held_reason) && is_blocked(deferral.reason)))) {
+    *held = fresh;
   }
-  held->is_renewed = true;
+  held->unanswered_count = 0;
   return held;
+}
+
+bool DeferralHandler::is_obsolete(const HeldSegment& held) const {
+  // A client with data is served without its entry, so it makes room for those that are not.
+  if (held.has_data && held_segments_.get_size() > HeldSegments::kCapacity / 4 * 3) return true;
+  return held.is_finished ||
+         held.unanswered_count >= (is_blocked(held.deferral.reason) ? kMaxUnansweredCount : 1) ||
+         replay_set_.contains(held.deferral.segment);
+}
+
+// A firewall sees attempts about as often as a Linux client retransmits its SYN: five times at the base
+// interval, which then doubles.
+int64_t DeferralHandler::compute_due_ms(const HeldSegment& held, int64_t now_ms) const {
+  if (!is_blocked(held.deferral.reason)) return now_ms + kRetryIntervalMs;
+  const int64_t interval_ms =
+      held.deferral.reason == Reason::kServerFull
+          ? kRetryIntervalMs
+          : std::max(kFirewallRetryIntervalMs, now_ms - held.start_ms - 3 * kFirewallRetryIntervalMs);
+  const int64_t due_ms = now_ms + std::max(interval_ms, held_segments_.get_size() / kMaxSubmissionsPerMs);
+  return std::max(now_ms + kRetryIntervalMs, std::min(due_ms, held.start_ms + kMaxHoldMs));
+}
+
+// A refusal needs an attempt that failed after the deadline, so a completion that has waited for the process
+// gets one more. A client that the firewall drops gets no reply.
+Reason DeferralHandler::hold_completion(const Deferral& deferral, int64_t now_ms) {
+  const Reason final_reason = deferral.reason == Reason::kServerFull ? Reason::kRefused : deferral.reason;
+  HeldSegment* held = hold_segment(deferral, now_ms);
+  if (held == nullptr) return is_bare_ack(deferral.segment) ? final_reason : deferral.reason;
+  held->has_data |= !is_bare_ack(deferral.segment);
+  held->is_finished = deferral.time_ms - held->start_ms >= kMaxHoldMs;
+  return held->is_finished ? final_reason : deferral.reason;
 }
 
 // The old connection yields only if its peer ignores several keepalives.
 DeferralHandler::Result DeferralHandler::probe_connection(const Deferral& deferral, int64_t now_ms) {
   HeldSegment* held = hold_segment(deferral, now_ms);
-  if (held == nullptr) return {Reason::kProbePending};
+  if (held == nullptr || now_ms - deferral.time_ms > kMaxSilenceReportAgeMs) return {Reason::kProbePending};
   held->is_finished |= deferral.last_receive_ms > held->start_ms + kReceiveTimeErrorMs;
   if (held->is_finished) return {Reason::kProbePending};
 
   // A resubmission may come slightly less than an interval after the probe that the last one caused.
   const bool is_last_probe_old = now_ms - held->last_probe_ms >= kRetryIntervalMs - kRetryIntervalMs / 6;
   if (now_ms - held->start_ms >= kMinSilenceMs &&
-      held->probe_count - (is_last_probe_old ? 0 : 1) >= kMinProbeCount) {
+      held->probe_count >= kMinProbeCount + (is_last_probe_old ? 0 : 1)) {
     held->is_finished = true;
     return {Reason::kReplacedAbandoned};
   }
@@ -105,21 +166,22 @@ DeferralHandler::Result DeferralHandler::probe_connection(const Deferral& deferr
   return {held->probe_count++ == 0 ? Reason::kProbeStarted : Reason::kProbePending, true};
 }
 
-// A client that has only the SYN-ACK can send from offset -1 (a keepalive) to the end of the announced
-// window.
 Reason DeferralHandler::handle_unknown_segment(const Deferral& deferral, const LiveKeys& keys,
                                                int64_t now_ms) {
   if (keys.count == 0) return Reason::kNoKeyring;
   const Segment& segment = deferral.segment;
-  const int32_t first_offset = -1;
-  const int32_t last_offset = get_max_announced_window(keys) + 1;
-  const uint32_t hash_count = keys.count * static_cast<uint32_t>(last_offset - first_offset + 1);
-  count_suspected_handshake(deferral, now_ms);
+  HeldSegment* held = held_segments_.find_segment(segment.flow);
+  const bool is_held = held != nullptr && !held->is_finished &&
+                       held->deferral.segment.acknowledgement == segment.acknowledgement;
+  const bool is_awaiting_key = is_held && held->deferral.reason == Reason::kUnknownSegment;
+  if (is_held && !is_awaiting_key && held->deferral.segment.sequence != segment.sequence)
+    return Reason::kEarlySegment;
 
-  HeldSegment* held = find_held_segment(segment);
-  if (held != nullptr && !held->is_finished && held->deferral.reason == Reason::kUnknownSegment &&
-      held->deferral.segment.acknowledgement == segment.acknowledgement) {
-    held->is_renewed = true;
+  const uint32_t hash_count =
+      keys.count * static_cast<uint32_t>(get_last_search_offset(keys) - kFirstSearchOffset + 1);
+  count_suspected_handshake(deferral, now_ms);
+  if (is_awaiting_key) {
+    held->unanswered_count = 0;
     if (now_ms - held->start_ms < kKeyGraceMs) return Reason::kAwaitingKey;
     held->is_finished = true;  // its search was charged when it was held
   } else {
@@ -130,15 +192,10 @@ Reason DeferralHandler::handle_unknown_segment(const Deferral& deferral, const L
       return deferral.retransmission.is_stream_head ? Reason::kDeadSession : Reason::kSearchBudgetExhausted;
     }
     if (held == nullptr && may_lack_key(deferral.retransmission, now_ms)) {
-      // Half of the table stays free for genuine completions.
-      if (held_segments_.size() >= kMaxHeldCount / 2) return Reason::kSearchBudgetExhausted;
-      hold_segment(deferral, now_ms);
-      return Reason::kAwaitingKey;
+      return hold_segment(deferral, now_ms) ? Reason::kAwaitingKey : Reason::kSearchBudgetExhausted;
     }
   }
-  search_count_.add();
-  return responder_.search_cookie(keys, segment, first_offset, last_offset) ? Reason::kEarlySegment
-                                                                            : Reason::kDeadSession;
+  return Reason::kUnknownSegment;
 }
 
 void DeferralHandler::count_suspected_handshake(const Deferral& deferral, int64_t now_ms) {

@@ -25,7 +25,7 @@ struct RetransmissionRecord {
   // at the client's oldest unacknowledged byte, and is no later segment of a handshake.
   bool is_stream_head;
   uint8_t count;    // the times that it came, up to kMaxTransmissionCount
-  uint32_t age_ms;  // since it first came, within kHistoryTickMs
+  uint32_t age_ms;  // since it first came or last was a stream head, within kHistoryTickMs
 };
 
 // One entry of a direct-mapped table that is zero-filled at first. A race or a collision loses a record.
@@ -54,11 +54,12 @@ SYNTICK_INLINE RetransmissionRecord record_transmission(HistoryEntry* table, con
   if (!is_repeat) entry = {fingerprint, tick, 0, 0};
   if (is_bare_ack(segment)) entry.began_bare = 1;  // also if its data overtook it
   if (entry.count < kMaxTransmissionCount) ++entry.count;
-  table[hash % kHistorySize] = entry;
 
   const uint32_t age_ms = ((tick - entry.first_tick) & kTickMask) * kHistoryTickMs;
   const bool is_stream_head =
       entry.count == kMaxTransmissionCount && age_ms >= (entry.began_bare ? kKeyGraceMs : kMinHeadAgeMs);
+  if (is_stream_head) entry.first_tick = tick;  // so a flood of one segment draws few resets
+  table[hash % kHistorySize] = entry;
   return {is_repeat, entry.began_bare != 0, is_stream_head, static_cast<uint8_t>(entry.count), age_ms};
 }
 

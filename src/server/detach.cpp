@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "base/clock.hpp"
-#include "server/lease_writer.hpp"
+#include "lease/lease_writer.hpp"
 #include "server/programs.hpp"
 
 namespace syntick::server {
@@ -60,7 +60,7 @@ void drain_and_detach(const Interface& interface, std::chrono::duration<double> 
         "not detached: the attached programs are from another version; restart `syntick server`, or pass "
         "--force");
   }
-  if (!has_key_lease(*state)) return force_detach(interface);  // it accepts no cookie
+  if (get_remaining_lease_ms(state->leases) == 0) return force_detach(interface);  // it accepts no cookie
 
   fmt::print(stderr, "{}: draining for {} s\n", interface.name, drain_time.count());
   const auto start_time = std::chrono::steady_clock::now();

@@ -24,12 +24,8 @@ Programs::Programs(const Interface& interface, Purpose purpose)
       object_(get_server_bpf_object()),
       old_programs_(purpose == Purpose::kServing ? open_steering_programs(interface.index)
                                                  : std::vector<FileDescriptor>()) {
-  std::map<std::string, FileDescriptor> old_maps;
-  if (!old_programs_.empty()) old_maps = open_program_maps(old_programs_.front().get());
-  const bool is_restart = old_maps.contains(kStateMapName);
-  if (is_restart) {
-    for (const char* name : {kStateMapName, "upcalls"}) object_.reuse_map(name, old_maps.at(name).get());
-  }
+  const bool is_restart =
+      !old_programs_.empty() && object_.reuse_maps(old_programs_.front().get()).contains(kStateMapName);
   check_bpf_result(bpf_map__set_max_entries(object_.get_map("counts"), cpu_count_ + 1),
                    "size the BPF counters");
   load_netfilter_modules();
@@ -109,10 +105,9 @@ Interface find_server_interface(const std::string& name) {
 }
 
 std::shared_ptr<SharedState> map_program_state(int program) {
-  const auto maps = open_program_maps(program);
-  const auto state = maps.find(kStateMapName);
-  if (state == maps.end()) return nullptr;
-  return std::static_pointer_cast<SharedState>(map_bpf_array(state->second.get(), sizeof(SharedState)));
+  BpfObject object(get_server_bpf_object());
+  return object.reuse_maps(program).contains(kStateMapName) ? object.map_value<SharedState>(kStateMapName)
+                                                            : nullptr;
 }
 
 }  // namespace server

@@ -6,9 +6,9 @@
 
 #include "base/endpoint.hpp"
 #include "base/errors.hpp"
+#include "lease/lease_writer.hpp"
 #include "node/node.hpp"
 #include "server/admission_metrics.hpp"
-#include "server/lease_writer.hpp"
 #include "server/stale_sockets.hpp"
 #include "server/supervisor.hpp"
 #include "server/syn_path.hpp"
@@ -175,7 +175,8 @@ void run_server(const ServerConfig& config) {
   Node::drop_capabilities({CAP_NET_ADMIN});
 
   KeyringWatcher& watcher = node.get_keyring_watcher();
-  const LeaseWriter lease_writer(watcher, programs.get_state(), int64_t{config.key_lease_s} * 1000);
+  const LeaseWriter lease_writer(watcher, programs.get_state().leases,
+                                 [&](const Keyring&) { return int64_t{config.key_lease_s} * 1000; });
   Supervisor supervisor(interface, programs, injector, bypass_monitor, watcher.make_reader());
   supervisor.set_config(make_service_config(config));
   UpcallWorker worker(programs, injector, watcher.make_reader());

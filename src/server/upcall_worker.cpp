@@ -1,17 +1,15 @@
 #include "server/upcall_worker.hpp"
 
 #include "admission/random_key.hpp"
+#include "lease/lease_access.hpp"
 
 namespace syntick::server {
 namespace {
 
 constexpr int64_t kMaxSleepMs = 250;
 constexpr uint32_t kMaxUpcallBatchSize = 64;
-// A completion may have waited for a restart. Its client has given up long before this.
-constexpr int64_t kMaxUpcallAgeMs = 60'000;
-// An old report of a connection's silence would miss its answers since.
-constexpr int64_t kMaxProbeAgeMs = 200;
-// The thread has nothing more urgent to do, so 8,000 forgotten sessions are searched at once.
+constexpr int64_t kWorkerPollIntervalMs = 10;
+// Lets 8,000 forgotten sessions queue for a search at once.
 constexpr uint32_t kSearchBurstMs = 2500;
 
 }  // namespace
@@ -21,48 +19,76 @@ UpcallWorker::UpcallWorker(const Programs& programs, const Injector& injector, c
       injector_(injector),
       key_reader_(key_reader),
       responder_(ServiceSet{}),
-      deferral_handler_({.hash_key = generate_random_key(), .search_burst_ms = kSearchBurstMs}, responder_),
+      deferral_handler_({.hash_key = generate_random_key(), .search_burst_ms = kSearchBurstMs}, responder_,
+                        programs.get_state().get_replay_set(), programs.get_state().held_segments),
       queue_(programs.get_upcall_queue(), [this](std::span<const uint8_t> record) {
-        handle_upcall(*reinterpret_cast<const Upcall*>(record.data()));
+        handle_upcall(*reinterpret_cast<const Deferral*>(record.data()));
         return ++batch_size_ < kMaxUpcallBatchSize;
       }) {}
 
 void UpcallWorker::run(WorkerContext& context) {
   SharedState& state = programs_.get_state();
+  bool has_keyring = false;
   while (context.continue_running()) {
-    if (key_reader_.get_live_keys(get_unix_time_ms()).count == 0) {
-      context.wait_for_input(std::span<const int>(), kMaxSleepMs * kNanosecondsPerMillisecond);
+    // A lease that an earlier process wrote may lack the key of a segment that would be reset.
+    has_keyring = has_keyring || key_reader_.get_live_keys(get_unix_time_ms()).count != 0;
+    if (!has_keyring) {
+      context.wait_for_input(std::span<const int>(), kWorkerPollIntervalMs * kNanosecondsPerMillisecond);
       continue;
     }
     const int64_t now_ms = get_boot_time_ms();
-    std::atomic_ref(state.heartbeat_ms).store(now_ms, std::memory_order_relaxed);
-    track_own_handshakes(now_ms);
+    if (std::atomic_ref(state.heartbeat_ms).exchange(now_ms, std::memory_order_relaxed) != now_ms)
+      track_own_handshakes(now_ms);
+    keys_ = read_leased_keys(state.leases, now_ms);
     batch_size_ = 0;
     queue_.read_records();
-    // Only with an empty queue, because a held segment lapses unless its last submission has come back.
-    if (batch_size_ == kMaxUpcallBatchSize) continue;
-    while (const std::optional<Deferral> held = deferral_handler_.pop_due_segment(now_ms)) {
-      inject_segment(*held, Tag::kResubmit);
-    }
-    const std::optional<int64_t> due_ms = deferral_handler_.get_next_due_ms();
-    const int64_t timeout_ms = std::min(due_ms.value_or(INT64_MAX) - now_ms, kMaxSleepMs);
+    // In the order of urgency. A held segment lapses unless its last submission has come back.
+    if (batch_size_ == kMaxUpcallBatchSize || submit_due_segments(now_ms) || run_search(now_ms)) continue;
+    const int64_t timeout_ms = std::min(deferral_handler_.get_next_due_ms().value_or(INT64_MAX) - now_ms,
+                                        searches_.is_empty() ? kMaxSleepMs : kWorkerPollIntervalMs);
     context.wait_for_input(queue_.get_descriptor(), timeout_ms * kNanosecondsPerMillisecond);
   }
 }
 
-void UpcallWorker::handle_upcall(const Upcall& upcall) {
-  const int64_t now_ms = get_boot_time_ms();
-  const Deferral& deferral = upcall.deferral;
-  const bool is_probing = deferral.reason == Reason::kTupleInUse;
-  if (now_ms - upcall.time_ms > (is_probing ? kMaxProbeAgeMs : kMaxUpcallAgeMs)) return;
+void UpcallWorker::handle_upcall(const Deferral& deferral) {
   const DeferralHandler::Result result =
-      deferral_handler_.handle_segment(deferral, key_reader_.get_live_keys(get_unix_time_ms()), now_ms);
-  // The program has counted the former.
-  if (result.reason != Reason::kServerFull) decision_counts_[static_cast<size_t>(result.reason)].add();
-  if (result.is_probe_due) inject_segment(deferral, Tag::kProbe);
-  if (result.reason == Reason::kReplacedAbandoned) inject_segment(deferral, Tag::kReplace);
+      deferral_handler_.handle_segment(deferral, keys_, get_boot_time_ms());
+  if (result.is_probe_due) inject_segment(deferral, Stage::kProbe);
+  if (result.reason != Reason::kUnknownSegment) return apply_decision(deferral, result.reason);
+  if (searches_.push_segment(deferral)) return;
+  apply_decision(deferral, deferral.retransmission.is_stream_head ? Reason::kDeadSession
+                                                                  : Reason::kSearchBudgetExhausted);
+}
+
+// Returns whether more may be due. Batches keep the results from overflowing the upcall queue.
+bool UpcallWorker::submit_due_segments(int64_t now_ms) {
+  for (uint32_t count = 0; count < kMaxUpcallBatchSize; ++count) {
+    const std::optional<DeferralHandler::DueSegment> due = deferral_handler_.pop_due_segment(keys_, now_ms);
+    if (!due) return false;
+    inject_segment(due->deferral, due->is_refused ? Stage::kRefuse : Stage::kResubmit);
+  }
+  return true;
+}
+
+// Returns whether one has run.
+bool UpcallWorker::run_search(int64_t now_ms) {
+  const std::optional<Deferral> deferral = searches_.pop_segment(now_ms);
+  if (!deferral) return false;
+  const int64_t start_ns = read_clock_ns(CLOCK_THREAD_CPUTIME_ID);
+  apply_decision(*deferral, deferral_handler_.search_segment(*deferral, keys_));
+  searches_.charge_time(now_ms, read_clock_ns(CLOCK_THREAD_CPUTIME_ID) - start_ns);
+  return true;
+}
+
+void UpcallWorker::apply_decision(const Deferral& deferral, Reason reason) {
+  // The program counts these.
+  if (reason == deferral.reason) return;
+  if (reason == Reason::kRefused) return inject_segment(deferral, Stage::kRefuse);
+
+  decision_counts_[static_cast<size_t>(reason)].add();
+  if (reason == Reason::kReplacedAbandoned) inject_segment(deferral, Stage::kReplace);
   // Linux repeats the lookup and applies the firewall, so this never resets a live connection.
-  if (result.reason == Reason::kDeadSession) inject_segment(deferral, Tag::kDeliver);
+  if (reason == Reason::kDeadSession) inject_segment(deferral, Stage::kDeliver);
 }
 
 void UpcallWorker::track_own_handshakes(int64_t now_ms) {
@@ -74,8 +100,8 @@ void UpcallWorker::track_own_handshakes(int64_t now_ms) {
   if (std::exchange(own_handshake_count_, count) != count) deferral_handler_.record_own_handshake(now_ms);
 }
 
-void UpcallWorker::inject_segment(const Deferral& deferral, Tag tag) {
-  if (!injector_.inject_bare_ack(deferral, tag)) injection_failure_count_.add();
+void UpcallWorker::inject_segment(const Deferral& deferral, Stage stage) {
+  if (!injector_.inject_bare_ack(deferral, stage)) injection_failure_count_.add();
 }
 
 }  // namespace syntick::server

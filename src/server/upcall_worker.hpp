@@ -7,6 +7,7 @@
 #include "server/injector.hpp"
 #include "server/programs.hpp"
 #include "server/ring_reader.hpp"
+#include "server/search_queue.hpp"
 
 namespace syntick::server {
 
@@ -24,16 +25,21 @@ class UpcallWorker {
   uint64_t get_injection_failure_count() const { return injection_failure_count_.get(); }
 
  private:
-  void handle_upcall(const Upcall& upcall);
+  void handle_upcall(const Deferral& deferral);
+  bool submit_due_segments(int64_t now_ms);
+  bool run_search(int64_t now_ms);
+  void apply_decision(const Deferral& deferral, Reason reason);
   void track_own_handshakes(int64_t now_ms);
-  void inject_segment(const Deferral& deferral, Tag tag);
+  void inject_segment(const Deferral& deferral, Stage stage);
 
   const Programs& programs_;
   const Injector& injector_;
   KeyReader key_reader_;
   Responder responder_;
   DeferralHandler deferral_handler_;
+  SearchQueue searches_;
   RingReader queue_;
+  LiveKeys keys_{};  // the program's
   uint32_t batch_size_ = 0;
   uint64_t own_handshake_count_ = 0;
   Counter decision_counts_[kReasonCount];

@@ -50,8 +50,8 @@ class AdmissionTest : public testing::Test {
     std::optional<Reason> reason;
     for (const int64_t end_ms = now_ms + duration_ms; now_ms < end_ms;) {
       ++now_ms;
-      while (const auto held = deferral_handler.pop_due_segment(now_ms))
-        reason = decide(held->make_bare_ack(), tuple);
+      while (const auto due = deferral_handler.pop_due_segment(keys, now_ms))
+        reason = decide(due->deferral.make_bare_ack(), tuple);
     }
     return reason;
   }
@@ -259,18 +259,18 @@ TEST_F(AdmissionTest, CompletionIsHeldUntilItsKeyArrives) {
   for (int count = 0; count < 4; ++count) {
     EXPECT_EQ(decide(shift_segment(completion, 0)), Reason::kAwaitingKey);
     EXPECT_EQ(decide(shift_segment(completion, 1000)), Reason::kAwaitingKey);
-    EXPECT_EQ(advance_time(1000), Reason::kAwaitingKey);
+    EXPECT_EQ(advance_time(1000), std::nullopt);
   }
   EXPECT_EQ(decide(draw_forged_ack()), Reason::kAwaitingKey) << "its bare ACK may have been lost";
   keys = issuer_keys;
-  now_ms += DeferralHandler::kRetryIntervalMs;
-  EXPECT_EQ(decide(deferral_handler.pop_due_segment(now_ms).value_or(Deferral{}).make_bare_ack()),
-            Reason::kAccepted);
+  EXPECT_EQ(advance_time(DeferralHandler::kRetryIntervalMs), Reason::kAccepted);
 }
 
 TEST_F(AdmissionTest, OneSessionThatLooksLikeAHandshakeDelaysOneOtherReset) {
   const Segment data = draw_forged_ack();
-  EXPECT_EQ(decide(Deferral{data, {}, {}, {}, 0}.make_bare_ack()), Reason::kAwaitingKey);
+  Segment bare_ack = data;
+  bare_ack.payload_size = 0;
+  EXPECT_EQ(decide(bare_ack), Reason::kAwaitingKey);
   EXPECT_EQ(decide(data), Reason::kAwaitingKey);
   EXPECT_EQ(decide(draw_forged_ack()), Reason::kAwaitingKey);
   for (int count = 0; count < 10; ++count) EXPECT_EQ(decide(draw_forged_ack()), Reason::kDeadSession);
@@ -280,7 +280,7 @@ TEST_F(AdmissionTest, BareAckOfAForgottenSessionIsResetAfterTheGraceOrAtOnceWith
   Segment keepalive = draw_forged_ack();
   keepalive.payload_size = 0;
   EXPECT_EQ(decide(keepalive), Reason::kAwaitingKey);
-  EXPECT_EQ(advance_time(kKeyGraceMs - 1), Reason::kAwaitingKey);
+  EXPECT_EQ(advance_time(kKeyGraceMs - 1), std::nullopt);
   EXPECT_EQ(advance_time(1000), Reason::kDeadSession);
   deferral_handler.record_own_handshake(now_ms);
   ++keepalive.flow.source_port;
@@ -302,23 +302,13 @@ TEST_F(AdmissionTest, ThirdTransmissionResetsADeadSessionWithoutASearch) {
   EXPECT_EQ(decide_without_budget(segment), Reason::kDeadSession);
 }
 
-TEST_F(AdmissionTest, CompletionIsRetriedForAsLongAsTheAcceptQueueIsFull) {
-  const Deferral deferral{draw_completion(), {}, Reason::kServerFull, {}, 0};
-  for (int count = 0; count < 100; ++count) {
-    deferral_handler.handle_segment(deferral, keys, now_ms);
-    now_ms += DeferralHandler::kRetryIntervalMs;
-    ASSERT_TRUE(deferral_handler.pop_due_segment(now_ms));
-  }
-  EXPECT_FALSE(deferral_handler.pop_due_segment(now_ms + DeferralHandler::kRetryIntervalMs));
-  EXPECT_FALSE(deferral_handler.get_next_due_ms());
-}
-
-TEST_F(AdmissionTest, CompletionIsNotRetriedOnceItsClientHasSentData) {
-  const Segment completion = draw_completion();
-  for (const Segment& segment : {completion, shift_segment(completion, 0), completion}) {
-    deferral_handler.handle_segment({segment, {}, Reason::kServerFull, {}, 0}, keys, now_ms);
-  }
-  EXPECT_FALSE(deferral_handler.pop_due_segment(now_ms + DeferralHandler::kRetryIntervalMs));
+TEST_F(AdmissionTest, FloodOfOneSegmentIsAStreamHeadTwiceASecond) {
+  std::vector<HistoryEntry> history(kHistorySize);
+  const Segment segment = draw_forged_ack();
+  uint32_t head_count = 0;
+  for (int step = 0; step < 10'000; ++step, ++now_ms)
+    head_count += record_transmission(history.data(), {1, 2}, segment, now_ms).is_stream_head;
+  EXPECT_NEAR(head_count, 20, 1);
 }
 
 TEST_F(AdmissionTest, ElapsedTimeWithoutProbesReplacesNothing) {

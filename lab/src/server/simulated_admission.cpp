@@ -61,7 +61,8 @@ SimulatedAdmission::SimulatedAdmission(const AdmissionConfig& config, const Resp
     : config_(config),
       replay_set_(replay_set),
       history_(map_zeroed_array<HistoryEntry>(kHistorySize)),
-      deferral_handler_(config.deferral_handler, responder) {}
+      held_segments_(map_zeroed_array<HeldSegments>(1)),
+      deferral_handler_(config.deferral_handler, responder, replay_set, held_segments_[0]) {}
 
 bool SimulatedAdmission::should_answer_syns(uint32_t connection_count) const {
   return connection_count < config_.max_connections - config_.max_connections / kHeadroomDivisor;
@@ -73,12 +74,20 @@ Decision SimulatedAdmission::decide(const Segment& segment, const Tuple& tuple, 
   AdmissionChecks checks{*this, segment, connection_count, keys, now_ms, decision.handshake};
   DeferralHandler::Result result{decide_admission(segment, tuple.state, checks)};
   if (result.reason >= Reason::kUnknownSegment) {
-    Deferral deferral{segment, origin, result.reason, {}, tuple.last_receive_ms};
+    Deferral deferral{segment,
+                      origin,
+                      {segment.flow.destination, segment.flow.destination_port},
+                      result.reason,
+                      {},
+                      now_ms,
+                      tuple.last_receive_ms};
     if (result.reason == Reason::kUnknownSegment) {
       deferral.retransmission =
           record_transmission(history_.get(), config_.deferral_handler.hash_key, segment, now_ms);
     }
     result = deferral_handler_.handle_segment(deferral, keys, now_ms);
+    if (result.reason == Reason::kUnknownSegment)
+      result.reason = deferral_handler_.search_segment(deferral, keys);
   }
   decision.reason = result.reason;
   decision.action = result.is_probe_due ? Action::kProbe : get_action(result.reason, tuple.state);

@@ -70,6 +70,7 @@ class SimulatedAdmission {
   AdmissionConfig config_;
   ReplaySet& replay_set_;
   std::shared_ptr<HistoryEntry[]> history_;
+  std::shared_ptr<HeldSegments[]> held_segments_;
   DeferralHandler deferral_handler_;
   RecentRefusals recent_refusals_;
   AdmissionCounters counters_;

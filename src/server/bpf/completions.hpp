@@ -39,6 +39,36 @@ SYNTICK_INLINE bool has_linux_cookie(Scratch& scratch, bpf_sock* listener) {
                                                    get_tcp_header(scratch), kTcpHeaderSize) == 0;
 }
 
+// Resets the client. The record keeps a retransmission from opening the connection after all. Linux's own RST
+// is the second choice, because a stateful firewall may drop an ACK whose SYN it has not seen.
+SYNTICK_BPF_FUNCTION int refuse_completion(__sk_buff* packet) {
+  const Context context;
+  if (!context || !record_completion(kOpened)) return kDrop;
+  context.count_packet(Reason::kRefused);
+  Scratch& scratch = *context.scratch;
+  scratch.output = {
+      .flow = scratch.segment.flow.get_reverse(), .sequence = scratch.segment.acknowledgement, .flags = kRst};
+  const int verdict = send_reply(packet);
+  return verdict == kDrop ? kPass : verdict;
+}
+
+// For an RST whose tuple had no socket. Returns the verdict. Its SYN or completion may be just ahead of it,
+// on the way to TCP, so only a flood's RSTs are dropped, and only after a second lookup.
+SYNTICK_BPF_FUNCTION int handle_unmatched_reset(__sk_buff* packet) {
+  constexpr RateLimit kReceivedResetLimit{1000, 1000};
+  Scratch* scratch = find_value(scratch_map, 0);
+  test_handshake_mark(kAbortMark, true);
+  if (scratch == nullptr || scratch->received_reset_bucket.take_tokens(kReceivedResetLimit, scratch->now_ms))
+    return kPass;
+  bpf_sock* socket = find_socket(packet, scratch->segment.flow);
+  if (socket == nullptr) return kPass;
+  const bool is_unused = socket->state == BPF_TCP_LISTEN;
+  release_socket(socket);
+  if (!is_unused || is_translated_flow(packet)) return kPass;
+  note_segment_flood();
+  return kDrop;
+}
+
 // For the current packet, which is not a SYN and does not fit `socket`.
 SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_sock* socket, Tuple tuple) {
   Scratch& scratch = *context.scratch;
@@ -48,6 +78,7 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
     context.count_packet(Steering::kUnprotected);
     return kPass;
   }
+  if (scratch.stage == Stage::kRefuse) return refuse_completion(packet);
   AdmissionChecks checks{packet, context, is_unused ? full_socket : nullptr};
   switch (decide_admission(scratch.segment, tuple.state, checks)) {
     case Reason::kAccepted:
@@ -72,7 +103,7 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
       return kPass;
     case Reason::kReplay:  // its connection is gone, so Linux resets it
       context.count_packet(Reason::kReplay);
-      return is_unused && is_recorded_completion(kOpened) ? kPass : kDrop;
+      return is_unused && is_recorded_completion(kOpened) ? request_reset(scratch) : kDrop;
     case Reason::kOutsideWindow:
       context.count_packet(Reason::kOutsideWindow);
       return kDrop;
@@ -87,8 +118,7 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
       if (!update_keys(context)) return kPass;
       // Masquerading may give another host's outgoing connection a service's port.
       if ((scratch.segment.flags & kRst) == 0) return is_translated_flow(packet) ? kPass : kDrop;
-      test_handshake_mark(kAbortMark, true);
-      return kPass;  // its SYN or completion may be just ahead of it, on the way to TCP
+      return handle_unmatched_reset(packet);
     default:
       context.count_packet(Reason::kExistingConnection);
       return kPass;

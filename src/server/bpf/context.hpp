@@ -4,6 +4,7 @@
 #include <linux/pkt_cls.h>
 
 #include "bpf/helpers.hpp"
+#include "bpf/map_layout.hpp"
 #include "server/bpf/abi.hpp"
 
 namespace syntick::server {
@@ -42,17 +43,17 @@ struct TrackedFlow {
 };
 
 // Functions that the verifier checks by themselves take no pointers, so they exchange data here.
-struct Scratch {
+struct Scratch : CachedEpoch {
   static constexpr uint32_t kMaxPacketSize = 2560;  // above any client's segment at the largest fleet MSS
 
   PendingFlow pending_flows[1024];
   RecentSegment recent_segments[256];
   uint32_t counted_handshakes[256];  // acknowledgement numbers
-  uint64_t lease_version;
-  KeyEpoch epoch;
   TokenBucket first_sample_bucket;
   TokenBucket repeat_sample_bucket;
   TokenBucket completion_bucket;
+  TokenBucket received_reset_bucket;
+  TokenBucket sent_reset_bucket;
 
   // Of the current packet.
   Segment segment;
@@ -65,20 +66,21 @@ struct Scratch {
   SynOffer<uint32_t> offer;
   Handshake handshake;
   TrackedFlow tracked;
-  Upcall upcall;
+  Deferral deferral;
   alignas(8) uint8_t bytes[kMaxPacketSize + 8];  // a copy that starts at the IP header
   Segment output;
   alignas(8) uint8_t output_bytes[128];
 };
 
-SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, SharedState, 1, BPF_F_MMAPABLE> state_v4{};
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, SharedState, 1, BPF_F_MMAPABLE> admission_state{};
+SYNTICK_BPF_PERSISTENT(admission_state);
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, Settings, 1, BPF_F_MMAPABLE> settings{};
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, CpuCounts, 1, BPF_F_MMAPABLE>
     counts{};  // resized on loading
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, Scratch, 1> scratch_map{};
 
 struct Context {
-  SharedState* state = find_value(state_v4, 0);
+  SharedState* state = find_value(admission_state, 0);
   Settings* configuration = find_value(settings, 0);
   Scratch* scratch = find_value(scratch_map, 0);
   CpuCounts* cpu_counts = find_value(counts, get_counts_index());

@@ -1,6 +1,7 @@
 // Selects the live keys from the process's lease.
 #pragma once
 
+#include "lease/load_epoch.hpp"
 #include "server/bpf/context.hpp"
 
 namespace syntick::server {
@@ -8,26 +9,7 @@ namespace syntick::server {
 // Copies the epoch of `now_ms` to this CPU's scratch. Its keys are empty once the lease has ended.
 SYNTICK_BPF_FUNCTION int load_key_epoch() {
   const Context context;
-  if (!context) return 0;
-  Scratch& scratch = *context.scratch;
-  const uint64_t version = context.state->lease_version;
-  bpf::discard_loaded_values();
-  const KeyLease& lease = context.state->leases[version & 1];
-  // A binary search, without a branch that the verifier would follow both ways.
-  uint64_t index = 0;
-  for (uint64_t step = KeyLease::kMaxEpochCount / 2; step != 0; step /= 2) {
-    const uint64_t last_skipped = make_opaque(index + step - 1) % KeyLease::kMaxEpochCount;
-    const int64_t is_past = ~(scratch.now_ms - lease.epochs[last_skipped].end_ms) &
-                            static_cast<int64_t>(last_skipped - lease.epoch_count);
-    index += step & make_opaque(is_past >> 63);
-  }
-  scratch.epoch = lease.epochs[make_opaque(index) % KeyLease::kMaxEpochCount];
-  if (index >= lease.epoch_count || scratch.now_ms >= scratch.epoch.end_ms) {
-    scratch.epoch.keys.count = 0;
-    scratch.epoch.end_ms = INT64_MAX;
-  }
-  // If the process has moved on meanwhile, the next packet copies again.
-  scratch.lease_version = version;
+  if (context) bpf::load_epoch(context.state->leases, context.scratch->now_ms, *context.scratch);
   return 0;
 }
 
@@ -35,9 +17,7 @@ SYNTICK_BPF_FUNCTION int load_key_epoch() {
 SYNTICK_INLINE bool update_keys(const Context& context) {
   Scratch& scratch = *context.scratch;
   scratch.now_ms = call_helper<BPF_FUNC_ktime_get_boot_ns, uint64_t>() / 1'000'000;
-  if (scratch.now_ms >= scratch.epoch.end_ms || scratch.lease_version != context.state->lease_version) {
-    load_key_epoch();
-  }
+  if (!scratch.is_current(context.state->leases, scratch.now_ms)) load_key_epoch();
   return scratch.epoch.keys.count != 0;
 }
 

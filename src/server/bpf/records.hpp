@@ -5,10 +5,6 @@
 
 namespace syntick::server {
 
-SYNTICK_INLINE ReplaySet get_replay_set(const Context& context) {
-  return {context.state->replay_buckets, kReplayBucketCount, context.state->hash_key};
-}
-
 // The replay set also holds the completions whose result is unknown, under a number that no cookie has.
 enum Record : uint32_t { kOpened, kAttempted };
 
@@ -18,13 +14,13 @@ SYNTICK_INLINE Segment get_replay_key(const Scratch& scratch, uint32_t record) {
 
 SYNTICK_BPF_FUNCTION int is_recorded_completion(uint32_t record) {
   const Context context;
-  return context && get_replay_set(context).contains(get_replay_key(*context.scratch, record));
+  return context && context.state->get_replay_set().contains(get_replay_key(*context.scratch, record));
 }
 
 // False if it was recorded already.
 SYNTICK_BPF_FUNCTION int record_completion(uint32_t record) {
   const Context context;
-  return context && get_replay_set(context).insert(get_replay_key(*context.scratch, record));
+  return context && context.state->get_replay_set().insert(get_replay_key(*context.scratch, record));
 }
 
 // Tells other CPUs about the current packet's handshake. Returns whether it had `mark` already, and sets that

@@ -78,7 +78,7 @@ SYNTICK_INLINE bool can_carry_syn_ack(const RouteEntry& route, bool is_listener_
 SYNTICK_INLINE bool is_draining(const Context& context) {
   const Scratch& scratch = *context.scratch;
   return scratch.now_ms < context.state->drain_deadline_ms ||
-         scratch.now_ms >= context.state->leases[scratch.lease_version & 1].issue_end_ms;
+         scratch.now_ms >= context.state->leases.leases[scratch.lease_version & 1].issue_end_ms;
 }
 
 }  // namespace syntick::server

@@ -2,21 +2,29 @@
 #pragma once
 
 #include "server/bpf/conntrack.hpp"
+#include "server/bpf/floods.hpp"
 #include "server/bpf/frames.hpp"
+#include "server/bpf/leased_keys.hpp"
 
 namespace syntick::server {
 
 struct UpcallQueue {
+  using Value = Deferral;
+
   int (*type)[BPF_MAP_TYPE_RINGBUF];
   int (*max_entries)[kUpcallQueueSize];
 };
 
 SYNTICK_BPF_MAP UpcallQueue upcalls{};
+SYNTICK_BPF_PERSISTENT(upcalls);
 
 // For each CPU. The bursts cover a server that has forgotten thousands of sessions.
 inline constexpr RateLimit kFirstSampleLimit{200, 8192};
 inline constexpr RateLimit kRepeatSampleLimit{4000, 8192};
 inline constexpr RateLimit kCompletionLimit{20'000, 8192};
+inline constexpr RateLimit kSentResetLimit{10'000, 16'384};
+// For all CPUs together, so that a flood's cost to the process does not grow with their number.
+inline constexpr RateLimit kUnknownSegmentLimit{8000, 32'768};
 
 SYNTICK_INLINE bool is_process_running(const Context& context) {
   constexpr int64_t kMaxHeartbeatAgeMs = 1000;
@@ -28,7 +36,7 @@ SYNTICK_BPF_FUNCTION int update_retransmission_record() {
   const Context context;
   if (!context) return 0;
   Scratch& scratch = *context.scratch;
-  scratch.upcall.deferral.retransmission =
+  scratch.deferral.retransmission =
       record_transmission(context.state->history, context.state->hash_key, scratch.segment, scratch.now_ms);
   return 0;
 }
@@ -51,14 +59,17 @@ SYNTICK_INLINE bool send_upcall(__sk_buff* packet, const Context& context, Reaso
     context.count_packet(Outcome::kBadChecksum);
     return false;
   }
-  Upcall& upcall = scratch.upcall;
-  upcall.time_ms = scratch.now_ms;
-  upcall.deferral.segment = scratch.segment;
-  upcall.deferral.reason = reason;
+  set_public_flow(context);
+  Deferral& deferral = scratch.deferral;
+  deferral.segment = scratch.segment;
+  deferral.public_endpoint = {scratch.public_flow.destination, scratch.public_flow.destination_port};
+  deferral.reason = reason;
+  deferral.time_ms = scratch.now_ms;
   if (context.configuration->link_header_size != 0) {
-    call_helper<BPF_FUNC_skb_load_bytes>(packet, 0, upcall.deferral.origin.bytes, kEthernetHeaderSize);
+    call_helper<BPF_FUNC_skb_load_bytes>(packet, 0, deferral.origin.bytes, kEthernetHeaderSize);
   }
-  if (call_helper<BPF_FUNC_ringbuf_output>(&upcalls, &upcall, sizeof(upcall), uint64_t{0}) != 0) return false;
+  if (call_helper<BPF_FUNC_ringbuf_output>(&upcalls, &deferral, sizeof(deferral), uint64_t{0}) != 0)
+    return false;
   context.count_packet(Steering::kSegmentQueued);
   return true;
 }
@@ -75,13 +86,19 @@ SYNTICK_BPF_FUNCTION int defer_segment(__sk_buff* packet, uint32_t reason) {
   return kDrop;
 }
 
+// Returns the verdict for a segment that Linux would reset. Without a limit, a flood of them would cost
+// admission's work on top of Linux's.
+SYNTICK_INLINE int request_reset(Scratch& scratch) {
+  return scratch.sent_reset_bucket.take_tokens(kSentResetLimit, scratch.now_ms) ? kPass : kDrop;
+}
+
 // For a segment with neither a socket nor a cookie, which Linux would reset. Returns the verdict.
 SYNTICK_BPF_FUNCTION int sample_unknown_segment(__sk_buff* packet) {
   const Context context;
   if (!context) return kPass;
   Scratch& scratch = *context.scratch;
   update_retransmission_record();
-  const RetransmissionRecord& retransmission = scratch.upcall.deferral.retransmission;
+  const RetransmissionRecord& retransmission = scratch.deferral.retransmission;
   TokenBucket& bucket = retransmission.is_repeat ? scratch.repeat_sample_bucket : scratch.first_sample_bucket;
   TokenBucket charged_bucket = bucket;
   const bool is_sampled =
@@ -93,11 +110,14 @@ SYNTICK_BPF_FUNCTION int sample_unknown_segment(__sk_buff* packet) {
     return kPass;
   }
   bucket = charged_bucket;  // a translated flow is no flood, however busy
+  if (!is_sampled) note_segment_flood();
   if (scratch.stage != Stage::kResubmit) context.count_packet(TrafficKind::kAck);
-  if (is_sampled && send_upcall(packet, context, Reason::kUnknownSegment) && is_process_running(context))
+  if (is_sampled && take_token(scratch, context.state->unknown_segment_bucket, kUnknownSegmentLimit) &&
+      send_upcall(packet, context, Reason::kUnknownSegment) && is_process_running(context)) {
     return kDrop;
+  }
   context.count_packet(retransmission.is_stream_head ? Reason::kDeadSession : Reason::kSearchBudgetExhausted);
-  return retransmission.is_stream_head ? kPass : kDrop;
+  return retransmission.is_stream_head ? request_reset(scratch) : kDrop;
 }
 
 }  // namespace syntick::server

@@ -8,14 +8,13 @@ namespace syntick::server {
 
 SYNTICK_INLINE int send_keepalive(__sk_buff* packet, const Context& context, const tcp_sock* socket) {
   make_keepalive(socket, context.scratch->segment.flow, context.scratch->output);
-  const uint32_t interface_index = find_reply_interface(*context.scratch);
-  return interface_index == 0 ? kDrop : send_output(packet, context, serialize_output(), interface_index);
+  return send_reply(packet);
 }
 
 SYNTICK_INLINE int steer_used_tuple(__sk_buff* packet, const Context& context, const tcp_sock* socket,
                                     uint32_t reset_sequence) {
   Scratch& scratch = *context.scratch;
-  Deferral& deferral = scratch.upcall.deferral;
+  Deferral& deferral = scratch.deferral;
   const uint64_t idle_ms = uint64_t{get_idle_jiffies(socket)} * context.configuration->jiffy_us / 1000;
   deferral.last_receive_ms = scratch.now_ms - static_cast<int64_t>(idle_ms);
   bool is_abandoned = scratch.stage == Stage::kReplace;

@@ -1,0 +1,42 @@
+// Indexes held segments by tuple and by due time. Only the segments themselves outlive the process.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <queue>
+#include <vector>
+
+#include "admission/held_segment.hpp"
+
+namespace syntick {
+
+class HeldSegmentTable {
+ public:
+  // Keeps a reference to `storage`. Its segments are due at once. `hash_key` is secret.
+  HeldSegmentTable(HeldSegments& storage, const SipKey& hash_key);
+
+  HeldSegment* find_segment(const Flow& flow);
+  // The table must have room, and no segment of the same flow.
+  HeldSegment& insert_segment(const HeldSegment& segment, int64_t due_ms);
+
+  // The caller must schedule or erase the result.
+  HeldSegment* pop_due_segment(int64_t now_ms);
+  void schedule_segment(HeldSegment& segment, int64_t due_ms) { due_times_.emplace(due_ms, &segment); }
+  void erase_segment(HeldSegment& segment);
+
+  std::optional<int64_t> get_next_due_ms() const;
+  uint32_t get_size() const { return static_cast<uint32_t>(segments_.size()); }
+
+ private:
+  using DueTime = std::pair<int64_t, HeldSegment*>;
+
+  uint64_t compute_key(const Flow& flow) const { return hash_flow(hash_key_, flow, 0); }
+
+  HeldSegments& storage_;
+  SipKey hash_key_;
+  std::map<uint64_t, HeldSegment*> segments_;
+  std::vector<HeldSegment*> free_entries_;
+  std::priority_queue<DueTime, std::vector<DueTime>, std::greater<>> due_times_;
+};
+
+}  // namespace syntick

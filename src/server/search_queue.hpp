@@ -1,0 +1,29 @@
+// The segments that wait for a dead-session search. Searches get a bounded share of the thread's time on any
+// CPU, so that an ACK flood neither takes a core nor delays a held completion.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "admission/deferral.hpp"
+#include "admission/token_bucket.hpp"
+
+namespace syntick::server {
+
+class SearchQueue {
+ public:
+  // False if the segment gets no search.
+  bool push_segment(const Deferral& deferral);
+  // Nothing if the queue is empty, or if the searches have used up their time for now.
+  std::optional<Deferral> pop_segment(int64_t now_ms);
+  void charge_time(int64_t now_ms, int64_t duration_ns);
+
+  bool is_empty() const { return repeats_.empty() && first_transmissions_.empty(); }
+
+ private:
+  std::deque<Deferral> repeats_;  // searched first, because randomly forged ACKs never repeat
+  std::deque<Deferral> first_transmissions_;
+  TokenBucket time_bucket_;
+};
+
+}  // namespace syntick::server

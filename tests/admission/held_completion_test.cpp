@@ -1,0 +1,177 @@
+// The cases that only `syntick server` defers: a full accept queue, a firewall's drop and destination NAT.
+#include <gtest/gtest.h>
+
+#include "admission/deferral_handler.hpp"
+#include "base/mapped_memory.hpp"
+#include "support/random_syns.hpp"
+
+namespace syntick::test {
+namespace {
+
+constexpr int64_t kRetryIntervalMs = DeferralHandler::kRetryIntervalMs;
+constexpr int64_t kMaxHoldMs = 60'000;  // as docs/admission.md states
+
+class HeldCompletionTest : public testing::Test {
+ protected:
+  HeldCompletionTest() { restart_process(); }
+
+  void restart_process() {
+    handler = std::make_unique<DeferralHandler>(DeferralHandlerConfig{{generator.draw_word(), 1}}, responder,
+                                                replay_set, storage[0]);
+  }
+
+  Segment draw_completion() {
+    return complete_handshake(keys.keys[0], generator.draw_syn(generator.draw_flag()));
+  }
+
+  static Segment add_data(Segment completion, uint32_t offset = 0) {
+    completion.sequence += offset;
+    completion.payload_size = 1;
+    return completion;
+  }
+
+  // The segment as the server receives it.
+  static Segment translate_segment(Segment segment) {
+    segment.flow.destination.words[3] ^= 1;
+    segment.flow.destination_port ^= 1;
+    return segment;
+  }
+
+  Deferral make_deferral(const Segment& segment, Reason reason) const {
+    return {translate_segment(segment),
+            {},
+            {segment.flow.destination, segment.flow.destination_port},
+            reason,
+            {},
+            now_ms,
+            0};
+  }
+
+  Reason defer_segment(const Segment& segment, Reason reason = Reason::kServerFull) {
+    return handler->handle_segment(make_deferral(segment, reason), keys, now_ms).reason;
+  }
+
+  // Each submission comes back with `reason`, or is lost without one.
+  void advance_time(int64_t duration_ms, std::optional<Reason> reason = Reason::kServerFull) {
+    for (const int64_t end_ms = now_ms + duration_ms; now_ms < end_ms;) {
+      ++now_ms;
+      while (std::optional<DeferralHandler::DueSegment> due = handler->pop_due_segment(keys, now_ms)) {
+        ++(due->is_refused ? refusal_count : submission_count);
+        if (due->is_refused || !reason) continue;
+        due->deferral.reason = *reason;
+        due->deferral.time_ms = now_ms;
+        refusal_count += handler->handle_segment(due->deferral, keys, now_ms).reason == Reason::kRefused;
+      }
+    }
+  }
+
+  SynGenerator generator{1};
+  LiveKeys keys = generator.draw_keys(3, {1460, 2048, 7});
+  Responder responder{kServices};
+  std::vector<ReplayBucket> replay_buckets = std::vector<ReplayBucket>(256);
+  ReplaySet replay_set{replay_buckets.data(), 256, {1, 2}};
+  std::shared_ptr<HeldSegments[]> storage = map_zeroed_array<HeldSegments>(1);
+  std::unique_ptr<DeferralHandler> handler;
+  int64_t now_ms = 100'000;
+  int64_t submission_count = 0;
+  int64_t refusal_count = 0;
+};
+
+TEST_F(HeldCompletionTest, IsRetriedWhileTheAcceptQueueIsFullAndRefusedAtTheDeadlineAcrossRestarts) {
+  defer_segment(draw_completion());
+  advance_time(100 * kRetryIntervalMs);
+  EXPECT_EQ(submission_count, 100);
+  restart_process();
+  advance_time(kMaxHoldMs - 100 * kRetryIntervalMs - 1);
+  EXPECT_EQ(submission_count, kMaxHoldMs / kRetryIntervalMs);
+  EXPECT_EQ(refusal_count, 0);
+  advance_time(kRetryIntervalMs);
+  EXPECT_EQ(refusal_count, 1);
+  advance_time(kRetryIntervalMs);
+  EXPECT_FALSE(handler->get_next_due_ms());
+}
+
+TEST_F(HeldCompletionTest, IsNotRetriedOnceItsClientHasSentDataButStillRefusedAtTheDeadline) {
+  const Segment completion = draw_completion();
+  for (const Segment& segment : {completion, add_data(completion), completion}) defer_segment(segment);
+  advance_time(kMaxHoldMs - 1);
+  EXPECT_EQ(refusal_count, 0);
+  advance_time(kRetryIntervalMs);
+  EXPECT_EQ(refusal_count, 1);
+  EXPECT_EQ(submission_count, 0);
+}
+
+TEST_F(HeldCompletionTest, IsForgottenOnceItsConnectionHasOpened) {
+  for (const Segment& segment : {draw_completion(), add_data(draw_completion())}) {
+    defer_segment(segment);
+    replay_set.insert(translate_segment(segment));
+  }
+  advance_time(kRetryIntervalMs);
+  EXPECT_EQ(submission_count + refusal_count, 0);
+  EXPECT_FALSE(handler->get_next_due_ms());
+}
+
+TEST_F(HeldCompletionTest, SurvivesTwoLostSubmissionsButNotThree) {
+  defer_segment(draw_completion());
+  advance_time(2 * kRetryIntervalMs, std::nullopt);
+  advance_time(kRetryIntervalMs);
+  advance_time(10 * kRetryIntervalMs, std::nullopt);
+  EXPECT_EQ(submission_count, 6);
+}
+
+TEST_F(HeldCompletionTest, GetsAnotherAttemptAfterAnOutageBeyondTheDeadline) {
+  defer_segment(draw_completion());
+  now_ms += 2 * kMaxHoldMs;
+  restart_process();
+  advance_time(1);
+  EXPECT_EQ(submission_count, 1);
+  EXPECT_EQ(refusal_count, 1);
+}
+
+TEST_F(HeldCompletionTest, FirewallSeesAsManyAttemptsAsALinuxClientSendsSynsAndItsDropStaysSilent) {
+  defer_segment(draw_completion(), Reason::kFirewallDropped);
+  defer_segment(add_data(draw_completion()), Reason::kFirewallDropped);
+  advance_time(6000, Reason::kFirewallDropped);
+  EXPECT_EQ(submission_count, 5);
+  advance_time(2 * kMaxHoldMs, Reason::kFirewallDropped);
+  EXPECT_EQ(submission_count, 10);
+  EXPECT_EQ(refusal_count, 0);
+  EXPECT_FALSE(handler->get_next_due_ms());
+}
+
+TEST_F(HeldCompletionTest, FullTableRefusesOnlyTheClientsThatWouldNotRetransmit) {
+  Segment completion = draw_completion();
+  const auto make_next_completion = [&] {
+    ++completion.flow.source.words[3];
+    return completion;
+  };
+  for (uint32_t count = 0; count < HeldSegments::kCapacity; ++count)
+    ASSERT_EQ(defer_segment(make_next_completion(), Reason::kFirewallDropped), Reason::kFirewallDropped);
+  ASSERT_EQ(defer_segment(add_data(make_next_completion())), Reason::kServerFull);
+  for (uint32_t count = 1; count < HeldSegments::kCapacity / 2; ++count)
+    ASSERT_EQ(defer_segment(make_next_completion()), Reason::kServerFull);
+  EXPECT_EQ(defer_segment(make_next_completion()), Reason::kRefused);
+  EXPECT_EQ(defer_segment(add_data(make_next_completion())), Reason::kServerFull);
+  advance_time(2000);
+  EXPECT_EQ(defer_segment(make_next_completion()), Reason::kServerFull) << "the entry with data was released";
+  EXPECT_EQ(refusal_count, 0);
+}
+
+TEST_F(HeldCompletionTest, LaterSegmentIsRecognizedByItsPublicTuple) {
+  const Segment completion = draw_completion();
+  EXPECT_EQ(handler->search_segment(make_deferral(add_data(completion, 1000), Reason::kUnknownSegment), keys),
+            Reason::kEarlySegment);
+  defer_segment(add_data(completion));
+  EXPECT_EQ(defer_segment(add_data(completion, 1000), Reason::kUnknownSegment), Reason::kEarlySegment);
+}
+
+TEST_F(HeldCompletionTest, LateKeyIsRecognizedByThePublicTuple) {
+  Deferral deferral = make_deferral(draw_completion(), Reason::kUnknownSegment);
+  deferral.retransmission.began_bare = true;
+  EXPECT_EQ(handler->handle_segment(deferral, keys, now_ms).reason, Reason::kAwaitingKey);
+  advance_time(kRetryIntervalMs, std::nullopt);
+  EXPECT_EQ(submission_count, 1);
+}
+
+}  // namespace
+}  // namespace syntick::test
