@@ -14,6 +14,10 @@ inline constexpr uint32_t kTimestampMssShift = kTimestampTagBits + 1;
 // timestamp's tag, so that an echo which was shifted on the path fails instead of overstating the scale.
 inline constexpr uint32_t kRefinementSack = 16;
 inline constexpr uint32_t kRefinementCopyShift = kTimestampTagBits - 5;
+// These bits of the tag repeat the TSval of the client's SYN, from which a server estimates the RTT. The flag
+// is clear before revision 3.
+inline constexpr uint32_t kSynTimestampMask = 0x7c0;
+inline constexpr uint32_t kSynTimestampFlag = 0x20;
 
 static_assert(kProfileCount == 1U << (32 - kSequenceTagBits));
 static_assert(kMaxLiveKeys << 24 <= 1U << kSequenceTagBits,
@@ -24,6 +28,7 @@ static_assert(kMaxFleetMss < 1U << (32 - kTimestampMssShift));
 struct Handshake {
   ServerOptions server;  // as announced in the SYN-ACK
   uint16_t client_mss;
+  uint16_t syn_timestamp;       // kSynTimestampFlag and the bits of kSynTimestampMask, or 0
   uint8_t client_window_scale;  // kNoWindowScale: neither side scales
   bool sack_permitted;
   bool has_timestamps;
@@ -146,6 +151,8 @@ SYNTICK_INLINE Cookie<Word> encode_cookie(Word hash_low, Word hash_high, const S
   Word tag{};
   if (Lanes::find_zeros(is_exact) != 0)
     tag = refine_profile<Lanes>(offer, table_index, is_exact, profile_index, mss);
+  tag |= (Lanes::swap_bytes(offer.timestamp_value) & kSynTimestampMask) | kSynTimestampFlag;
+  mss &= ~1U;  // see find_latest_timestamp()
   // A SYN requests ECN with ECE and CWR, and only the timestamp has a bit to remember it.
   const Word has_ecn = offer.has_timestamps != 0 ? offer.tcp_flags >> 6 & offer.tcp_flags >> 7 & 1 : Word{};
   return {.sequence = hash_low ^ profile_index << kSequenceTagBits,
@@ -189,7 +196,11 @@ SYNTICK_INLINE bool decode_cookie(uint64_t hash, const ServerOptions& server, co
   const uint32_t timestamp_bits =
       has_echo ? completion.options.timestamp_echo ^ static_cast<uint32_t>(hash >> 32) : 0;
   const uint32_t refinement = timestamp_bits % (2 * kRefinementSack);
-  if (timestamp_bits % (1U << kTimestampTagBits) != (refinement << kRefinementCopyShift | refinement))
+  const uint32_t syn_timestamp = (timestamp_bits & kSynTimestampFlag) != 0
+                                     ? timestamp_bits & (kSynTimestampMask | kSynTimestampFlag)
+                                     : 0;
+  if (timestamp_bits % (1U << kTimestampTagBits) !=
+      (refinement << kRefinementCopyShift | syn_timestamp | refinement))
     return false;
   Profile profile = kProfiles[profile_index];
   if (refinement != 0) {
@@ -207,6 +218,7 @@ SYNTICK_INLINE bool decode_cookie(uint64_t hash, const ServerOptions& server, co
   if (mss > server.get_mss(is_ipv4)) mss = server.get_mss(is_ipv4);
   handshake.server = server;
   handshake.client_mss = static_cast<uint16_t>(mss);
+  handshake.syn_timestamp = static_cast<uint16_t>(syn_timestamp);
   handshake.client_window_scale = server.offers(kWindowScalingOption) ? profile.window_scale : kNoWindowScale;
   handshake.sack_permitted = profile.sack_permitted;
   handshake.has_timestamps = has_timestamps;

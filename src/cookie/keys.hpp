@@ -7,7 +7,7 @@ namespace syntick {
 
 inline constexpr uint32_t kCookieFormatVersion = 1;
 // A node validates the cookies of its own revision and of all earlier ones.
-inline constexpr uint32_t kCookieRevision = 2;
+inline constexpr uint32_t kCookieRevision = 3;
 inline constexpr uint32_t kMaxLiveSlots = 3;
 inline constexpr uint32_t kMaxBaseKeys = 2;
 inline constexpr uint32_t kMaxLiveKeys = kMaxLiveSlots * kMaxBaseKeys;

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "admission/initial_timestamp.hpp"
 #include "server/bpf/abi.hpp"
 #include "support/random_syns.hpp"
 
@@ -127,16 +128,37 @@ TEST_F(AdmissionTest, KernelReplaySetCoversACookiesLifeAtTwiceTheTargetRate) {
 TEST_F(AdmissionTest, TimestampsAfterAZeroEchoAreNotBeforeTheSynAck) {
   for (const uint16_t server_mss : {uint16_t{1300}, uint16_t{1460}, uint16_t{kMaxFleetMss}}) {
     keys = generator.draw_keys(3, {server_mss, kWindow, 7});
-    for (int count = 0; count < 2000; ++count) {
-      Segment syn = generator.draw_syn(true);
+    // The worst case is one of several thousand.
+    for (int count = 0; count < 100'000; ++count) {
+      Segment syn = generator.draw_syn(count % 4 != 0);
+      const uint16_t min_mss = get_min_mss(syn.flow.is_ipv4());
       syn.options.has_mss = syn.options.has_timestamps = true;
-      syn.options.mss = kMinMssIpv4 + generator.draw_below(kMaxFleetMss - kMinMssIpv4);
+      syn.options.mss = min_mss + generator.draw_below(kMaxFleetMss + 1 - min_mss);
       Segment completion = complete_handshake(keys.keys[count % keys.count], syn);
       const uint32_t syn_ack_timestamp = std::exchange(completion.options.timestamp_echo, 0);
       const Decision decision = admission.decide(completion, {}, 0, keys, now_ms);
       ASSERT_EQ(decision.reason, Reason::kAccepted);
-      ASSERT_LE(decision.initial_timestamp - syn_ack_timestamp, (1U << 31) - 32'000);
+      ASSERT_LE(decision.initial_timestamp - syn_ack_timestamp, (1U << 31) - (1U << kTimestampMssShift));
     }
+  }
+}
+
+TEST_F(AdmissionTest, RttEstimateFollowsTheClientsClockAndIsBoundedForAnyClock) {
+  for (uint32_t rtt_ms = 0; rtt_ms < 1980; ++rtt_ms) {
+    Segment syn = generator.draw_syn(generator.draw_flag());
+    syn.options.has_timestamps = true;
+    syn.options.timestamp_value = generator.draw_word();
+    const auto estimate = [&](uint32_t elapsed_ticks) {
+      Segment completion = complete_handshake(keys.keys[0], syn);
+      completion.options.timestamp_value = syn.options.timestamp_value + elapsed_ticks;
+      const Decision decision = admission.decide(completion, {}, 0, keys, now_ms);
+      EXPECT_EQ(decision.reason, Reason::kAccepted);
+      return estimate_rtt_ms(completion, decision.handshake);
+    };
+    ASSERT_GE(estimate(rtt_ms), std::clamp(rtt_ms, 100U, 1000U));
+    ASSERT_LE(estimate(rtt_ms), std::clamp(rtt_ms + 63, 100U, 1000U));
+    for (const uint32_t ticks : {rtt_ms / 10, rtt_ms * 1000, -rtt_ms, generator.draw_word()})
+      ASSERT_EQ(estimate(ticks), std::clamp(estimate(ticks), 100U, 1000U));
   }
 }
 

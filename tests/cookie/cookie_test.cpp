@@ -42,7 +42,7 @@ TEST(Cookie, RecoversOptionsExactlyOrSafely) {
     ASSERT_LE(handshake.client_mss, exact_mss);
     const uint32_t max_mss = handshake.profile_index == kAnyScaleProfile ? kAnyScaleMaxMss : kMaxFleetMss;
     ASSERT_GE(handshake.client_mss,
-              syn.options.has_timestamps ? std::min(exact_mss, max_mss) : get_min_mss(is_ipv4));
+              syn.options.has_timestamps ? std::min(exact_mss, max_mss) / 2 * 2 : get_min_mss(is_ipv4));
     const uint32_t offered_scale = std::min<uint32_t>(get_offer(syn).window_scale, kNoWindowScale);
     ASSERT_EQ(syn_ack.options.has_window_scale, handshake.client_window_scale != kNoWindowScale);
     ASSERT_LE(syn_ack.options.has_window_scale, syn.options.has_window_scale);
@@ -140,7 +140,11 @@ TEST(Cookie, ZeroStrippedOrShiftedEchoNeverOverstatesScaleOrSack) {
       for (const uint32_t shift : {1U << bit, -(1U << bit), 1 + generator.draw_below(30'000)}) {
         Segment completion = genuine;
         completion.options.timestamp_echo += shift;
-        ASSERT_FALSE(validate_completion(keys, completion, handshake)) << "shift " << shift;
+        if (!validate_completion(keys, completion, handshake)) continue;
+        const uint32_t changed_bits = completion.options.timestamp_echo ^ genuine.options.timestamp_echo;
+        ASSERT_EQ(changed_bits & ~(kSynTimestampMask | kSynTimestampFlag), 0U) << "shift " << shift;
+        ASSERT_EQ(handshake.client_window_scale, syn.options.window_scale);
+        ASSERT_EQ(handshake.sack_permitted, syn.options.sack_permitted);
       }
     }
   }

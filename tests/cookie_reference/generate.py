@@ -118,7 +118,8 @@ class FamilyVectors:
                for index in [0, 29, 30, 31]},
             **{f"MSS replaced by {mss}": {"timestamps": (value, echo ^ (syn.mss ^ mss) << 21)}
                for mss in [0, 2047]},
-            **{f"TSecr bit {bit} inverted": {"timestamps": (value, echo ^ 1 << bit)} for bit in [0, 19, 20]},
+            **{f"TSecr bit {bit} inverted": {"timestamps": (value, echo ^ 1 << bit)}
+               for bit in [0, 5, 6, 10, 11, 19, 20]},
             "cookie bit 26 inverted":
                 {"acknowledgement_number": ((genuine.acknowledgement_number - 1) ^ 1 << 26) + 1},
             "TSecr zero": {"timestamps": (value, 0)},

@@ -185,7 +185,8 @@ def answer_syn(key, unix_time_ms, syn):
         window_scale=None if PROFILES[profile_index].window_scale is None else key.window_scale,
         has_sack=syn.has_sack,
         timestamps=syn.timestamps and (
-            high ^ mss << 21 ^ has_ecn << 20 ^ refinement << 15 ^ refinement, syn.timestamps[0]))
+            high ^ mss // 2 << 22 ^ has_ecn << 20 ^ refinement << 15 ^ (syn.timestamps[0] & 0x7C0 | 0x20)
+            ^ refinement, syn.timestamps[0]))
 
 
 def validate_with_slot(key, slot, completion):
@@ -196,7 +197,8 @@ def validate_with_slot(key, slot, completion):
     echo = completion.timestamps[1] if completion.timestamps else 0
     extra = echo ^ high if echo else 0
     refinement = extra % 32
-    if bits % 2**27 or extra % 2**20 != refinement << 15 | refinement:
+    syn_timestamp = extra & 0x7E0 if extra & 0x20 else 0
+    if bits % 2**27 or extra % 2**20 != refinement << 15 | syn_timestamp | refinement:
         return None
     profile = PROFILES[bits >> 27]
     if refinement:

@@ -69,9 +69,14 @@ TEST(CookieVectors, SlotKeysMatch) {
   }
 }
 
-// revision-1.jsonl is frozen: it has the valid completions that revision 1's own reference generated.
-TEST(CookieVectors, CookiesOfRevision1KeepTheirMeaning) {
-  for (const json& vector : read_vectors("completion", "revision-1.jsonl")) {
+// revision-N.jsonl is frozen: it has valid completions that revision N's own reference generated.
+TEST(CookieVectors, CookiesOfEarlierRevisionsKeepTheirMeaning) {
+  std::vector<json> vectors;
+  for (uint32_t revision = 1; revision < kCookieRevision; ++revision) {
+    std::ranges::copy(read_vectors("completion", fmt::format("revision-{}.jsonl", revision)),
+                      std::back_inserter(vectors));
+  }
+  for (const json& vector : vectors) {
     const std::string text = vector["packet"];
     std::vector<uint8_t> bytes(text.size() / 2);
     ASSERT_TRUE(parse_hex(text, bytes));

@@ -162,7 +162,7 @@ TEST_P(ResponderTest, HashAgreesWithLibsodium) {
     Segment reply;
     ASSERT_EQ(parse_segment(result_->get_reply(index), reply), ParseStatus::kOk);
     ASSERT_EQ(reply.sequence, load_raw<uint32_t>(hash) ^ 1U << 27);
-    ASSERT_EQ(reply.options.timestamp_value, load_raw<uint32_t>(hash + 4) ^ 1220U << 21);
+    ASSERT_EQ(reply.options.timestamp_value, load_raw<uint32_t>(hash + 4) ^ 1220U << 21 ^ kSynTimestampFlag);
   }
 }
 

@@ -28,17 +28,15 @@ SYNTICK_BPF_FUNCTION int has_valid_cookie() {
          validate_completion(scratch->epoch.keys, get_public_segment(*scratch), scratch->handshake);
 }
 
-// The value from which the server's timestamps continue.
+// The value from which the server's timestamps continue. Linux takes the echo's age for the first RTT sample,
+// and BBR for the path's minimum RTT.
 SYNTICK_BPF_FUNCTION uint32_t find_initial_timestamp() {
-  // Linux takes the echo's age for the first RTT sample, and a cookie has no time of issue. At 0, BBR would
-  // keep a minimum RTT of 1 ms; without a sample, a lost first response would take a second.
-  constexpr uint32_t kAssumedRttMs = 100;
   const Scratch* scratch = find_value(scratch_map, 0);
   if (scratch == nullptr) return 0;
   const uint32_t echo = scratch->segment.options.timestamp_echo;
   const uint64_t key_index = make_opaque<uint64_t>(scratch->handshake.live_key_index);
   if (echo != 0 || !scratch->handshake.has_timestamps || key_index >= kMaxLiveKeys)
-    return echo + kAssumedRttMs;
+    return echo + estimate_rtt_ms(scratch->segment, scratch->handshake);
   return find_latest_timestamp(scratch->epoch.keys.keys[key_index], get_public_segment(*scratch),
                                scratch->handshake);
 }

@@ -63,7 +63,7 @@ def test_curl_fetches_from_nginx(host, tmp_path, timestamps):
 @pytest.mark.parametrize("options, flags, expected", [
     ([("MSS", 1412), ("WScale", 8), ("SAckOK", b"")], "S", {"mss": "1412", "scale": "8", "sack": ""}),
     ([("MSS", 1333), ("SAckOK", b""), ("Timestamp", (7, 0)), ("WScale", 6)], "SEC",
-     {"mss": "1321", "scale": "6", "sack": "", "ts": "", "ecn": ""}),
+     {"mss": "1320", "scale": "6", "sack": "", "ts": "", "ecn": ""}),
     ([("MSS", 1370)], "S", {"mss": "1360"}),
 ], ids=["windows", "apple", "minimal"])
 def test_socket_has_the_negotiated_options(host, service, options, flags, expected):
