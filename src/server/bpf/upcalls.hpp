@@ -49,6 +49,7 @@ SYNTICK_INLINE bool take_token(const Scratch& scratch, TokenBucket& bucket, Rate
 // The caller has copied the headers, and set the other members of the scratch's deferral.
 SYNTICK_INLINE bool send_upcall(__sk_buff* packet, const Context& context, Reason reason) {
   Scratch& scratch = *context.scratch;
+  if (scratch.is_self_test) return false;  // the self-test repeats itself
   // Half of the queue stays free for genuine completions.
   if (reason == Reason::kUnknownSegment &&
       call_helper<BPF_FUNC_ringbuf_query>(&upcalls, uint64_t{BPF_RB_AVAIL_DATA}) > kUpcallQueueSize / 2) {
