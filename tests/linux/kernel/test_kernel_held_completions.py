@@ -1,0 +1,147 @@
+"""A client that connects while the accept queue is full is served or reset within a bounded time."""
+
+import contextlib
+import select
+import signal
+import socket
+import time
+
+import pytest
+
+from harness.admin import parse_endpoint
+from support.admission_suite import GREETING
+from support.cookie_modes import beside_stock, force_cookies
+from support.kernel_host import SERVICES, Application, receive_exactly
+from support.linux_clients import FIRST_CLIENT_PORT
+from support.routed_host import (CONTAINER_PORT, CONTAINER_SERVICES, PUBLISHED_PORT, STATEFUL_FIREWALL,
+                                 get_network_statistics, load_ruleset)
+from support.waiting import TIMEOUT_S, wait_until
+
+pytestmark = pytest.mark.root
+
+BACKLOG = 16  # Linux queues one connection more
+CLIENT_COUNT = 30
+WAITING_COUNT = CLIENT_COUNT - BACKLOG - 1
+MAX_HOLD_TIME_S = 60
+TIMER_SLACK_S = 2
+
+
+def is_connected(client):
+    return bool(select.select([], [client], [], 0)[1])
+
+
+def overflow_accept_queue(testbed):
+    """Return the clients. On stock Linux, those beyond the backlog still retransmit their SYNs."""
+    def start_client(service, port=0):
+        client = testbed.create_client(service, port, timeout_s=0)
+        client.connect_ex(parse_endpoint(service))
+        client.settimeout(TIMEOUT_S)
+        return client
+
+    services = SERVICES * (CLIENT_COUNT // len(SERVICES))
+    if testbed.mode == "stock":
+        clients = [testbed.connect(service) for service in services[:-WAITING_COUNT]]
+        time.sleep(0.2)  # for the last ACK
+        return clients + [start_client(service) for service in services[-WAITING_COUNT:]]
+
+    # A full server answers no SYN, so every client gets its cookie before any completion arrives.
+    completions = []
+    testbed.relay.rule = lambda segment: 0 if segment.is_syn else completions.append(segment)
+    with force_cookies(testbed):
+        clients = [start_client(service, port) for port, service in enumerate(services, FIRST_CLIENT_PORT)]
+        wait_until(lambda: len({segment.client_port for segment in completions}) == CLIENT_COUNT)
+    testbed.relay.rule = lambda segment: 0
+    for segment in completions:
+        testbed.relay.deliver_segment(segment)
+    wait_until(lambda: testbed.node.get_counters()["admission_decisions"]["server_full"] >= 2 * WAITING_COUNT,
+               "the process to submit the held completions again")
+    return clients
+
+
+@beside_stock
+@pytest.mark.parametrize("signal_number", [None, pytest.param(signal.SIGTERM, marks=pytest.mark.slow),
+                                           signal.SIGKILL], ids=["no_restart", "restart", "crash"])
+def test_greeting_follows_the_end_of_a_stall(relayed_testbed, signal_number):
+    testbed = relayed_testbed
+    listener = testbed.create_listener(backlog=BACKLOG)
+    testbed.start_syntick()
+    clients = overflow_accept_queue(testbed)
+    if signal_number and testbed.node:
+        testbed.node.stop(signal_number)
+        testbed.start_server()
+
+    start_time = time.monotonic()
+    application = Application(listener, "greeting")
+    for client in clients:
+        assert receive_exactly(client, len(GREETING)) == GREETING
+    assert time.monotonic() - start_time < 1 + TIMER_SLACK_S
+    assert len(application.peers) == CLIENT_COUNT
+
+
+@beside_stock
+def test_requests_of_several_segments_survive_a_stall_behind_dnat(relayed_testbed):
+    testbed, request = relayed_testbed, bytes(4000)
+    container = testbed.create_container()
+    load_ruleset(testbed.server, PUBLISHED_PORT)
+    listener = testbed.create_listener(CONTAINER_PORT, BACKLOG, namespace=container)
+    with container.enter():
+        testbed.start_syntick(*(f"--public-address={service}" for service in SERVICES),
+                              services=CONTAINER_SERVICES)
+        clients = overflow_accept_queue(testbed)
+    connected_clients = list(filter(is_connected, clients))
+    for client in connected_clients:
+        client.sendall(request)
+    time.sleep(0.5)
+    Application(listener, "echo")
+    for client in clients:
+        if client not in connected_clients:
+            client.sendall(request)
+        assert receive_exactly(client, len(request)) == request
+
+
+@pytest.mark.parametrize("mode", ["always", pytest.param("filter", marks=pytest.mark.slow)])
+def test_segment_that_overtakes_its_completion_is_not_reset_behind_dnat(relayed_testbed):
+    """No control: Linux resets such a segment if it has issued a cookie."""
+    testbed = relayed_testbed
+    container = testbed.create_container()
+    load_ruleset(testbed.server, PUBLISHED_PORT)
+    testbed.server.set_sysctl("net.netfilter.nf_conntrack_tcp_be_liberal", 1)
+    testbed.start_application(port=CONTAINER_PORT, namespace=container)
+    testbed.relay.rule = lambda segment: 0.1 * (segment.is_to_server and not 0 < segment.payload_size < 1000)
+    with container.enter():
+        testbed.start_syntick(*(f"--public-address={service}" for service in SERVICES),
+                              services=CONTAINER_SERVICES)
+        for service in SERVICES:
+            testbed.request_echo(service, size=1800, options=[(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)])
+        assert testbed.node.get_counters()["admission_decisions"]["early_segment"] >= len(SERVICES)
+    assert get_network_statistics(testbed.clients)["TcpEstabResets"] == 0
+
+
+@pytest.mark.slow
+@beside_stock
+def test_no_client_stays_half_accepted_during_an_endless_stall(relayed_testbed):
+    """Half of the clients send a request."""
+    testbed = relayed_testbed
+    load_ruleset(testbed.server, STATEFUL_FIREWALL)
+    listener = testbed.create_listener(backlog=BACKLOG)
+    testbed.start_syntick()
+    start_time = time.monotonic()
+    clients = list(filter(is_connected, overflow_accept_queue(testbed)))
+    deadline = time.monotonic() + MAX_HOLD_TIME_S + TIMER_SLACK_S
+    for index, client in enumerate(clients):
+        client.sendall(b"request" * (index // len(SERVICES) % 2))
+    if testbed.node:
+        testbed.node.stop(signal.SIGKILL)
+        testbed.start_server()
+        timeout_s = start_time + MAX_HOLD_TIME_S - time.monotonic()
+        assert not select.select(clients, [], [], timeout_s)[0], "a client was reset early"
+        time.sleep(max(deadline - time.monotonic(), 0))
+
+    for client in select.select(clients, [], [], 0)[0]:
+        with pytest.raises(ConnectionResetError):
+            client.recv(1)
+        clients.remove(client)
+    with contextlib.ExitStack() as connections:
+        accepted_ports = [connections.enter_context(listener.accept()[0]).getpeername()[1]
+                          for _ in range(BACKLOG + 1)]
+    assert sorted(client.getsockname()[1] for client in clients) == sorted(accepted_ports)
