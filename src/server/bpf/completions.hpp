@@ -20,7 +20,7 @@ struct AdmissionChecks {
     set_public_flow(context);
     load_options(packet, context);
     const bool is_valid = has_valid_cookie();
-    if (scratch.stage != Stage::kResubmit) {
+    if (is_first_admission(scratch.stage)) {
       ++(is_valid ? context.cpu_counts->valid_completions : context.cpu_counts->invalid_completions);
     }
     return is_valid ? CookieState::kValid : CookieState::kInvalid;
