@@ -1,0 +1,51 @@
+# Held completions: restarts, a deadline, and ACK floods
+
+## Problem
+
+- Held completions were in the process's heap. A restart during a stall left 51 of 60 clients without their greeting.
+- A hold had no deadline, a full table dropped completions silently, and one lost submission ended a hold.
+- The same thread ran dead-session searches as they came. 5 s into an ACK flood, 8,000 forged ACKs ended their wait for a key together,
+  and their searches took the thread for 2 s. Reports about abandoned tuples then became too old and were discarded, which ended those
+  holds too. With searches eight times as expensive, 8 of 10 such clients were not served within 30 s.
+
+## Where to hold
+
+| Option | Verdict |
+|---|---|
+| A file, written at SIGTERM | Loses everything at a crash. |
+| A second ring buffer, which the process reads only when its head is due | No state in the process, but a lost submission loses the client, and duplicates multiply. |
+| **An array in the map that outlives the process** | Chosen. The indexes are rebuilt at a start. A half-written entry is harmless, because each submission is validated again. |
+| A delaying qdisc on a private device, through which the packet circulates | Would work with no process, but needs a device and a module that outlive it. Not built. |
+| The program turns other clients' packets into submissions | Works only on a busy host, and taxes its packets. Not built. |
+
+BPF timers cannot send packets. So with the process down, a client that waits for a greeting is served only when the process is back. With
+Linux's own cookies it never is.
+
+## The deadline
+
+60 s is the least that Linux's cookies last, and close to the 63 s of its half-open connections. A shorter one would reset clients that stock
+Linux serves. The refusal is recorded like an opened connection, so that a retransmission after a lost RST is reset too. The program sends the
+RST itself, since a firewall that requires a SYN would drop the ACK before Linux could reset it.
+
+A client that has sent data keeps an entry only for its deadline. The process reads the replay set to learn that it has been served. Holding
+its payload too would serve it at the end of the stall instead of at its next retransmission. That was not built: stock Linux's SYN backoff is
+as slow, and acknowledging a segment that is 12 s old would give the client an RTT sample of 12 s.
+
+## Searches
+
+Wrong guess: that a budget counted in hashes bounds the CPU. It does on the machine where it was measured, averaged over seconds. The budget still
+decides which segments get a search, because the simulation needs that to be deterministic. The real server then queues them, runs one at a time
+after all other work, and charges the thread's measured CPU time to a bucket of 15% of a core.
+
+A segment that waits for a key is no longer submitted every 300 ms. The process has the keys, so three hashes replace a trip through the kernel:
+for 8,000 forged ACKs, 27,000 trips per second (calculated). The program's limit on samples was for each CPU, so the process's load grew with
+their number; there is now a common limit too.
+
+## Floods that cost more than on stock Linux
+
+Whatever the program passes costs its own work plus Linux's.
+
+- An RST without a socket was always passed, in case its connection was about to exist. Above 1,000 per second and CPU it is now dropped,
+  after the abort mark and a second lookup, so either that lookup finds the socket or the confirming copy finds the mark.
+- Every copy of a repeated segment was a "third transmission", and was passed to be reset. Now one in 500 ms is, and at most 10,000 per
+  second and CPU.
