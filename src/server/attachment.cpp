@@ -1,7 +1,6 @@
 #include "server/attachment.hpp"
 
 #include <bpf/bpf.h>
-#include <bpf/libbpf.h>
 
 #include <string_view>
 
@@ -21,22 +20,6 @@ void attach_program(uint32_t interface_index, TcxHook hook, int program, uint32_
   check_bpf_result(bpf_prog_attach_opts(program, static_cast<int>(interface_index),
                                         static_cast<bpf_attach_type>(hook), &options),
                    "attach a tcx program");
-}
-
-bool apply_to_version_0_1_filter(uint32_t interface_index, auto call_libbpf) {
-  bpf_tc_hook hook{};
-  hook.sz = sizeof(hook);
-  hook.ifindex = static_cast<int>(interface_index);
-  hook.attach_point = BPF_TC_INGRESS;
-  bpf_tc_opts options{};
-  options.sz = sizeof(options);
-  options.handle = 0x5359;
-  options.priority = 1;
-  // Failure is the normal case, so libbpf's warning is suppressed.
-  const libbpf_print_fn_t print_message = libbpf_set_print(nullptr);
-  const int result = call_libbpf(&hook, &options);
-  libbpf_set_print(print_message);
-  return result == 0;
 }
 
 }  // namespace
@@ -78,14 +61,6 @@ void detach_program(uint32_t interface_index, int program, TcxHook hook) {
   const int result =
       bpf_prog_detach2(program, static_cast<int>(interface_index), static_cast<bpf_attach_type>(hook));
   if (result != -ENOENT) check_bpf_result(result, "detach a tcx program");
-}
-
-bool has_version_0_1_filter(uint32_t interface_index) {
-  return apply_to_version_0_1_filter(interface_index, bpf_tc_query);
-}
-
-void remove_version_0_1_filter(uint32_t interface_index) {
-  apply_to_version_0_1_filter(interface_index, bpf_tc_detach);
 }
 
 }  // namespace syntick::server

@@ -27,8 +27,4 @@ void replace_program(uint32_t interface_index, int old_program, int new_program)
 // Does nothing if `program` is not attached.
 void detach_program(uint32_t interface_index, int program, TcxHook hook = TcxHook::kIngress);
 
-// The cls_bpf filter that version 0.1 leaves attached, which drops every SYN without its process.
-bool has_version_0_1_filter(uint32_t interface_index);
-void remove_version_0_1_filter(uint32_t interface_index);
-
 }  // namespace syntick::server

@@ -47,9 +47,7 @@ class Drain {
 
 }  // namespace
 
-bool is_attached(const Interface& interface) {
-  return !open_steering_programs(interface.index).empty() || has_version_0_1_filter(interface.index);
-}
+bool is_attached(const Interface& interface) { return !open_steering_programs(interface.index).empty(); }
 
 void drain_and_detach(const Interface& interface, std::chrono::duration<double> drain_time) {
   const std::vector<FileDescriptor> programs = open_steering_programs(interface.index);
@@ -89,7 +87,6 @@ void force_detach(const Interface& interface) {
     if (const auto state = map_program_state(program.get())) std::atomic_ref(state->is_detached).store(1);
   }
   AttachedSynObservers(interface.index, programs).remove();
-  remove_version_0_1_filter(interface.index);
 }
 
 }  // namespace syntick::server

@@ -69,7 +69,6 @@ void Programs::attach_steering() {
     detach_program(interface_.index, old_program.get());
   }
   old_observers_.remove();
-  remove_version_0_1_filter(interface_.index);
 }
 
 bool Programs::keep_steering_first() {

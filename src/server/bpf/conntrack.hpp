@@ -153,16 +153,17 @@ SYNTICK_BPF_FUNCTION int search_zones(__sk_buff* packet) {
   if (scratch == nullptr || state == nullptr) return false;
   const int64_t interval_ms = state->has_failed_open ? 1000 : 60'000;
   if (state->failed_search_ms != 0 && scratch->now_ms - state->failed_search_ms < interval_ms) return false;
-  state->failed_search_ms = scratch->now_ms;
-  state->has_failed_open = false;
   for (uint32_t first_zone = 0; first_zone <= UINT16_MAX; first_zone += kZoneBlockSize) {
     if (!search_zone_block(packet, first_zone)) continue;
+    if (state->zones[0] == scratch->tracked.zone || scratch->tracked.zone == 0)
+      return true;  // a race with another CPU
     for (uint32_t index = ConntrackState::kZoneCount - 1; index != 0; --index)
       state->zones[index] = state->zones[index - 1];
     state->zones[0] = scratch->tracked.zone;
-    state->failed_search_ms = 0;
     return true;
   }
+  state->failed_search_ms = scratch->now_ms;
+  state->has_failed_open = false;
   return false;
 }
 

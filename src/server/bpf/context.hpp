@@ -49,6 +49,7 @@ struct Scratch : CachedEpoch {
   PendingFlow pending_flows[1024];
   RecentSegment recent_segments[256];
   uint32_t counted_handshakes[256];  // acknowledgement numbers
+  uint64_t sentinel_jiffies[2];      // when can_check_firewall() last succeeded, for IPv6 and IPv4
   TokenBucket first_sample_bucket;
   TokenBucket repeat_sample_bucket;
   TokenBucket completion_bucket;

@@ -11,43 +11,48 @@
 
 namespace syntick::server {
 
-// False once a sentinel is known to be gone. Until the process replaces it, no cookie can pass a firewall.
-SYNTICK_INLINE bool has_sentinels() {
-  const uint32_t* plain_port = find_value(sentinel_ports, kPlainSentinel);
-  const uint32_t* transparent_port = find_value(sentinel_ports, kTransparentSentinel);
-  return plain_port != nullptr && *plain_port != 0 && transparent_port != nullptr && *transparent_port != 0;
-}
-
 // Returns a reference that release_socket() must drop, or null.
 SYNTICK_INLINE bpf_sock* find_sentinel(__sk_buff* packet, uint32_t hooks) {
   constexpr uint32_t kLoopbackAddress = __builtin_bswap32(0x7f00'0001);
   // NAT detaches any other socket than a transparent one, but rules may exempt the packets of those.
-  uint32_t* port =
+  const uint32_t* port =
       find_value(sentinel_ports, (hooks & kNatHook) != 0 ? kTransparentSentinel : kPlainSentinel);
   if (port == nullptr) return nullptr;
   const uint16_t wire_port = __builtin_bswap16(*port);
   decltype(bpf_sock_tuple::ipv4) tuple{kLoopbackAddress, kLoopbackAddress, wire_port, wire_port};
   auto* socket = call_helper<BPF_FUNC_skc_lookup_tcp, bpf_sock*>(packet, &tuple, sizeof(tuple),
                                                                  int64_t{BPF_F_CURRENT_NETNS}, uint64_t{0});
-  if (socket != nullptr) {
-    if (socket->state == BPF_TCP_ESTABLISHED || socket->state == BPF_TCP_FIN_WAIT1) return socket;
-    release_socket(socket);
-  }
-  *port = 0;
+  if (socket == nullptr || socket->state == BPF_TCP_ESTABLISHED || socket->state == BPF_TCP_FIN_WAIT1)
+    return socket;
+  release_socket(socket);
   return nullptr;
+}
+
+// False if the host has a firewall, and its sentinel is gone. A cookie could then open no connection.
+SYNTICK_BPF_FUNCTION int can_check_firewall(__sk_buff* packet) {
+  Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr) return false;
+  // A flood costs one check per tick and address family.
+  const uint64_t jiffies = call_helper<BPF_FUNC_jiffies64, uint64_t>();
+  uint64_t& checked_jiffies = scratch->sentinel_jiffies[scratch->segment.flow.is_ipv4() ? 1 : 0];
+  if (checked_jiffies == jiffies) return true;
+  if (const uint32_t hooks = find_hooks(packet); hooks != 0) {
+    bpf_sock* sentinel = find_sentinel(packet, hooks);
+    if (sentinel == nullptr) return false;
+    release_socket(sentinel);
+  }
+  checked_jiffies = jiffies;
+  return true;
 }
 
 // Queues the completion again, and turns the original into its SYN. Returns the verdict.
 SYNTICK_BPF_FUNCTION int submit_syn(__sk_buff* packet, uint32_t hooks, uint32_t hash) {
   const Context context;
   if (!context) return kDrop;
-  bpf_sock* sentinel = find_sentinel(packet, hooks);
-  if (sentinel == nullptr) {
-    context.count_packet(Steering::kOpenFailed);
-    return defer_segment(packet, static_cast<uint32_t>(Reason::kFirewallDropped));
-  }
   apply_to_entry(packet, kExpireEntry);  // an earlier connection's would make the SYN invalid or established
   requeue_copy(packet, *context.scratch, Stage::kSynSent);
+  bpf_sock* sentinel = find_sentinel(packet, hooks);
+  if (sentinel == nullptr) return kDrop;  // like a dropped SYN, it is tried again
   const bool is_assigned = substitute_syn(packet, *context.scratch) &&
                            call_helper<BPF_FUNC_sk_assign>(packet, sentinel, uint64_t{0}) == 0;
   release_socket(sentinel);

@@ -4,6 +4,7 @@
 
 #include "server/bpf/completions.hpp"
 #include "server/bpf/nat.hpp"
+#include "server/bpf/scratch_lock.hpp"
 #include "server/bpf/syns.hpp"
 #include "server/self_test/steering.hpp"
 
@@ -12,10 +13,6 @@ namespace syntick::server {
 SYNTICK_BPF_LICENSE;
 
 namespace {
-
-SYNTICK_INLINE bool has_stage(const __sk_buff* packet) {
-  return packet->tc_index - kStageBase < kMaxStageCount;
-}
 
 SYNTICK_INLINE bool is_untagged_unicast_ip(const __sk_buff* packet) {
   constexpr uint32_t kVlanIdMask = 0x0fff;
@@ -95,7 +92,7 @@ SYNTICK_INLINE int steer_by_socket(__sk_buff* packet, const Context& context) {
   if (segment.is_syn()) context.count_packet(TrafficKind::kSyn);
   bpf_sock* socket = find_socket(packet, find_local_flow(packet, scratch));
   if (socket == nullptr) return steer_without_listener(packet);
-  const Policy policy = scratch.is_self_test || (segment.is_syn() && !has_sentinels())
+  const Policy policy = scratch.is_self_test || (segment.is_syn() && !can_check_firewall(packet))
                             ? Policy::kAcceptOnly
                             : context.get_service_settings().policies[scratch.service_index];
   const int verdict = segment.is_syn() ? steer_syn(packet, context, socket, policy)
@@ -160,12 +157,9 @@ SYNTICK_BPF_FUNCTION int claim_frame(__sk_buff* packet) {
 }
 
 // Malformed packets and all other traffic go to Linux.
-SYNTICK_INLINE int steer_packet(__sk_buff* packet) {
-  if (const uint32_t stage = packet->tc_index - kStageBase - kSecondPassFlag; stage < kMaxStageCount)
-      [[unlikely]]
-    return redirect_to_backlog(packet, static_cast<Stage>(stage));
+SYNTICK_INLINE int steer_ip_packet(__sk_buff* packet) {
   const Context context;
-  if (!context || !is_untagged_unicast_ip(packet)) return kPass;
+  if (!context) return kPass;
   if (!parse_headers(packet, context.configuration->link_header_size)) return kPass;
   Scratch& scratch = *context.scratch;
   const Flow& flow = scratch.segment.flow;
@@ -192,6 +186,15 @@ SYNTICK_INLINE int steer_packet(__sk_buff* packet) {
   const int verdict = run_stage(packet, context);
   scratch.is_self_test = false;
   return verdict;
+}
+
+SYNTICK_INLINE int steer_packet(__sk_buff* packet) {
+  if (const uint32_t stage = packet->tc_index - kStageBase - kSecondPassFlag; stage < kMaxStageCount)
+      [[unlikely]]
+    return redirect_to_backlog(packet, static_cast<Stage>(stage));
+  if (!is_untagged_unicast_ip(packet)) return kPass;
+  return with_scratch_lock(packet,
+                           [packet]() __attribute__((always_inline)) { return steer_ip_packet(packet); });
 }
 
 SYNTICK_BPF_SECTION("tc") int syntick_steer(__sk_buff* packet) { return steer_packet(packet); }

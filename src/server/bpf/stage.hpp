@@ -81,6 +81,4 @@ SYNTICK_INLINE bool is_first_admission(Stage stage) {
   return stage == Stage::kArrived || stage == Stage::kRequeued;
 }
 
-using Tag = Stage;
-
 }  // namespace syntick::server

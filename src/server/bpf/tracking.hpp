@@ -76,6 +76,9 @@ SYNTICK_BPF_FUNCTION int verify_tracking(__sk_buff* packet) {
   const Scratch* scratch = find_value(scratch_map, 0);
   if (scratch == nullptr) return kDrop;
   if (scratch->stage == Stage::kPickedUp) {
+    // Without a SYN, this ACK is the first packet to reveal the self-test's zone.
+    if (scratch->is_self_test && !apply_to_entry(packet, kReadEntry) && search_zones(packet))
+      return track_handshake_without_syn(packet);
     apply_to_entry(packet, kMarkEntryReplied);
     return kMayOpen;
   }

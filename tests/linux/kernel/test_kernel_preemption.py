@@ -1,0 +1,50 @@
+"""With PREEMPT_RT, a packet may arrive while a preempted steering program is using the CPU's scratch."""
+
+import ctypes
+import re
+import select
+import subprocess
+
+import pytest
+
+from support.foreign_programs import libbpf
+from support.kernel_host import SERVICE_PORT, SERVICES, check_echo
+from support.linux_clients import has_cookie
+from support.routed_host import SERVICE_ADDRESSES, load_ruleset
+
+pytestmark = pytest.mark.root
+MAP_NAME_OFFSET = 24  # in struct bpf_map_info
+
+
+def set_scratch_locks(node, value):
+    text = subprocess.getoutput(f"grep map_id /proc/{node.process.pid}/fdinfo/*")
+    cpu_count = libbpf.libbpf_num_possible_cpus()
+    for map_id in re.findall(r"map_id:\s*(\d+)", text):
+        with open(libbpf.bpf_map_get_fd_by_id(int(map_id)), "rb") as bpf_map:
+            information = ctypes.create_string_buffer(MAP_NAME_OFFSET + 16)
+            size = ctypes.c_uint32(len(information))
+            assert libbpf.bpf_obj_get_info_by_fd(bpf_map.fileno(), information, ctypes.byref(size)) == 0
+            if information.raw[MAP_NAME_OFFSET:].startswith(b"scratch_lock"):
+                key, values = ctypes.c_uint32(0), (ctypes.c_uint64 * cpu_count)(*[value] * cpu_count)
+                assert libbpf.bpf_map_update_elem(bpf_map.fileno(), ctypes.byref(key), values,
+                                                  ctypes.c_uint64(0)) == 0
+
+
+@pytest.mark.parametrize("mode", ["always"])
+def test_packets_wait_for_the_scratch_and_none_is_lost(testbed):
+    testbed.start_application()
+    testbed.start_syntick()
+    clients = [testbed.create_client(service, timeout_s=0) for service in SERVICES]
+    set_scratch_locks(testbed.node, 1)
+    try:
+        for client, address in zip(clients, SERVICE_ADDRESSES):
+            client.connect_ex((address, SERVICE_PORT))
+        assert select.select([], clients, [], 0.2)[1] == []
+        load_ruleset(testbed.clients, "table inet host { chain rules { type filter hook output priority 0; "
+                                      "tcp flags syn drop; }; }")  # so that no retransmission can help
+    finally:
+        set_scratch_locks(testbed.node, 0)
+    for client in clients:
+        assert select.select([], [client], [], 5)[1] and has_cookie(client)
+        client.settimeout(5)
+        check_echo(client)
