@@ -98,6 +98,14 @@ def compute_quantile_ms(values_s: Records, quantile: float) -> float | None:
     return 1000 * float(numpy.quantile(values_s, quantile, method="inverted_cdf")) if len(values_s) else None
 
 
+def find_returning_sources(connections: Records) -> Mask:
+    """The connections whose address had a completion acknowledged before their first SYN."""
+    _, addresses = numpy.unique(connections["address_index"], return_inverse=True)
+    first_times_s = numpy.full(len(connections), math.inf)
+    numpy.fmin.at(first_times_s, addresses, connections["acknowledged_s"])
+    return numpy.asarray(first_times_s[addresses] < connections["scheduled_s"])
+
+
 class Analysis:
     """Classifies every connection and request once. Masks are over all connections unless named otherwise."""
 
@@ -109,6 +117,8 @@ class Analysis:
         self._is_on_exempt_server = numpy.isin(results.server_indexes, self._criteria.exempt_servers)
         self.is_attempt = connections["kind"] == Kind.ATTEMPT
         self.is_scored = self.is_attempt & ~self._is_exempt(connections) & ~self._is_on_exempt_server
+        if self._criteria.exempt_new_sources:
+            self.is_scored &= find_returning_sources(connections)
         self.is_request_scored = (
             ~requests["is_final"] & ~self._is_exempt(requests) & ~self._is_on_exempt_server[rows]
         )

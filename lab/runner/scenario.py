@@ -168,6 +168,7 @@ class PassCriteria:
     external_connections: Count = 0
     exempt_intervals_s: list[Interval] = default_to([])
     exempt_servers: list[Count] = default_to([])
+    exempt_new_sources: bool = False
     min_handshakes_in_flight: Count | None = None
     min_refused_attempts: Count | None = None
     min_killed_sessions_reset: Probability | None = None
