@@ -11,8 +11,8 @@
 #include "cli/route_flags.hpp"
 #include "fleet/insertion.hpp"
 #include "fleet/poller.hpp"
+#include "fleet/prober.hpp"
 #include "fleet/routes.hpp"
-#include "fleet/watch.hpp"
 
 namespace syntick {
 namespace {
@@ -29,10 +29,11 @@ class Insertion {
 
   // Returns false if the insertion was refused or failed.
   bool run() {
-    const FleetHealth health = poller_.poll_nodes(master_).health;
+    const FleetView& view = poller_.poll_nodes(master_);
+    const FleetHealth health = view.health;
     const std::vector<NodeProblem> blockers = health.get_problems(Severity::kPlayersAtRisk);
     std::optional<InsertionResult> result;
-    if (blockers.empty() && !is_dry_run_) result = insert_filters();
+    if (blockers.empty() && !is_dry_run_) result = insert_filters(view);
     const bool has_failed = result && result->kind == InsertionResult::Kind::kFailed;
     const bool is_undone = has_failed && undo_insertion(result->problems);
 
@@ -61,10 +62,14 @@ class Insertion {
   }
 
  private:
-  InsertionResult insert_filters() {
+  InsertionResult insert_filters(const FleetView& first_view) {
+    // The probes before the insertion show whether this machine can reach the service at all.
+    Prober prober(inventory_, ProbeRate::kBrief);
+    prober.update(first_view, {});
     auto earlier_routes =
         std::async(std::launch::async, [this] { return try_read_routes(Routes(inventory_, true)); });
     const FleetView& baseline = poller_.poll_nodes(master_, kBaselineIntervalMs);
+    prober.update(baseline, {});
     // A slow router must not delay the protection.
     const RouteStates routes = earlier_routes.wait_for(std::chrono::seconds(0)) == std::future_status::ready
                                    ? earlier_routes.get()
@@ -78,7 +83,7 @@ class Insertion {
     try {
       TrafficSample traffic = baseline.traffic;
       routes_.insert_filters(filters_);
-      return verify_insertion(std::move(traffic));
+      return verify_insertion(prober, std::move(traffic));
     } catch (const std::runtime_error& error) {
       log_warning("{}", error.what());
       has_command_failed_ = true;
@@ -88,12 +93,18 @@ class Insertion {
     }
   }
 
-  InsertionResult verify_insertion(TrafficSample baseline) {
+  InsertionResult verify_insertion(Prober& prober, TrafficSample baseline) {
+    RouteStates expected_routes;
+    for (const InventoryNode& filter : filters_) expected_routes[filter.name] = RouteState::kInPath;
     InsertionCheck check(std::move(baseline), get_monotonic_ms());
-    poller_.poll_nodes(master_, 0, kWatchStatusTimeoutMs);  // discards the traffic during the command
+    prober.get_monitor().restart_coverage(get_monotonic_ms());
+    // Discards the traffic during the command.
+    prober.update(poller_.poll_nodes(master_, 0, kProbePollTimeoutMs), expected_routes);
     std::optional<InsertionResult> result;
-    while (!result)
-      result = check.update(poller_.poll_nodes(master_, kWatchPollIntervalMs, kWatchStatusTimeoutMs));
+    while (!result) {
+      const FleetView& view = poller_.poll_nodes(master_, kProbePollIntervalMs, kProbePollTimeoutMs);
+      result = check.update(view, prober.update(view, expected_routes));
+    }
     if (result->kind == InsertionResult::Kind::kFailed) return *result;
     // Last, because `watch` may have ejected a filter and thereby restored the connections.
     const RouteStates routes = try_read_routes(routes_);

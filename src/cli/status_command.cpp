@@ -10,13 +10,13 @@
 #include "cli/fleet_flags.hpp"
 #include "cli/status_output.hpp"
 #include "fleet/poller.hpp"
+#include "fleet/prober.hpp"
 #include "fleet/routes.hpp"
 #include "keyring/file.hpp"
 
 namespace syntick {
 namespace {
 
-constexpr int64_t kRateIntervalMs = 250;
 constexpr int64_t kRepeatStatusIntervalMs = 1000;
 
 struct StatusFlags {
@@ -31,14 +31,9 @@ class StatusCommand {
       : flags_(flags), inventory_(flags.fleet.read_inventory()) {}
 
   void run() {
-    poller_.poll_nodes(flags_.fleet.read_master_copy());
+    prober_.update(poller_.poll_nodes(flags_.fleet.read_master_copy()), {});
     const char* separator = isatty(STDOUT_FILENO) != 0 ? "\x1b[H\x1b[2J" : "\n";
-    StatusReport report = fetch_report(kRateIntervalMs);
-    // So short a sample may miss sparse connections.
-    if (report.players.state == PlayerAccess::State::kUnconfirmed ||
-        report.players.state == PlayerAccess::State::kFailing) {
-      report = fetch_report(kRepeatStatusIntervalMs);
-    }
+    StatusReport report = fetch_report(0);
     while (true) {
       if (flags_.fleet.prints_json) {
         print_json_line(build_status_json(report));
@@ -47,51 +42,85 @@ class StatusCommand {
         std::fflush(stdout);
       }
       if (!flags_.is_watching) break;
+      prober_.get_monitor().set_rate(ProbeRate::kContinuous);
       report = fetch_report(kRepeatStatusIntervalMs);
     }
     if (!report.is_healthy()) throw CLI::RuntimeError(kExitFailure);
   }
 
  private:
-  StatusReport fetch_report(int64_t interval_ms) {
+  // Polls for `duration_ms`, or if that is 0, until the probes are conclusive.
+  StatusReport fetch_report(int64_t duration_ms) {
     auto route_query = std::async(std::launch::async,
                                   [this] { return routes_.read_states(select_filters(inventory_.nodes)); });
-    FleetView view = poller_.poll_nodes(read_keyring_file(flags_.fleet.keyring_path), interval_ms);
-    RouteStates routes;
-    bool is_from_router = false;
-    try {
-      routes = route_query.get();
-      is_from_router = routes_.has_router_state();
-    } catch (const std::runtime_error& error) {
-      log_warning("judging the routes by traffic alone: {}", error.what());
-    }
-    for (size_t index = 0; index < view.statuses.size(); ++index) {
-      const NodeStatus& status = view.statuses[index];
-      if (status.node.is_filter) {
-        routes[status.node.name] = infer_route_state(view, index, routes, is_from_router);
-      } else if (const auto service = find_uncovered_service(flags_.required_services, status.services);
-                 service && status.has_reply()) {
-        view.health.findings.push_back(
-            {{status.node.name, "does not protect " + *service}, Severity::kPromiseAtRisk});
+    const Keyring master = read_keyring_file(flags_.fleet.keyring_path);
+    TrafficSample traffic;
+    while (true) {
+      const FleetView& view = poller_.poll_nodes(master, kProbePollIntervalMs);
+      traffic.add_sample(view.traffic);
+      if (route_query.valid()) store_routes(route_query);
+      const ProbeDiagnosis& probes = prober_.update(view, is_from_router_ ? states_ : infer_routes(view));
+      PlayerAccess players = assess_player_access(traffic, probes);
+      // Without probes, so short a sample may miss sparse connections.
+      const bool needs_longer_sample = !players.has_open_path && traffic.count_flows() > 0 &&
+                                       traffic.duration_ms <= kRepeatStatusIntervalMs;
+      if (duration_ms > 0 ? traffic.duration_ms >= duration_ms
+                          : (probes.is_conclusive() && !needs_longer_sample) ||
+                                traffic.duration_ms >= kProbeCoverageTimeoutMs) {
+        return make_report(view, probes, std::move(players));
       }
     }
-    PlayerAccess players = assess_player_access(view, routes);
+  }
+
+  void store_routes(std::future<RouteStates>& query) {
+    try {
+      states_ = query.get();
+      is_from_router_ = routes_.has_router_state();
+    } catch (const std::runtime_error& error) {
+      states_.clear();
+      is_from_router_ = false;
+      log_warning("judging the routes by traffic alone: {}", error.what());
+    }
+  }
+
+  RouteStates infer_routes(const FleetView& view) const {
+    RouteStates routes;
+    for (size_t index = 0; index < view.statuses.size(); ++index) {
+      const InventoryNode& node = view.statuses[index].node;
+      if (node.is_filter) routes[node.name] = infer_route_state(view, index, states_, is_from_router_);
+    }
+    return routes;
+  }
+
+  StatusReport make_report(FleetView view, const ProbeDiagnosis& probes, PlayerAccess players) const {
+    std::vector<Finding>& findings = view.health.findings;
+    for (const NodeStatus& status : view.statuses) {
+      if (status.node.is_filter || !status.has_reply()) continue;
+      if (const auto service = find_uncovered_service(flags_.required_services, status.services))
+        findings.push_back({{status.node.name, "does not protect " + *service}, Severity::kPromiseAtRisk});
+    }
     for (const NodeProblem& problem : players.problems)
-      view.health.findings.push_back({problem, Severity::kPromiseAtRisk});
-    return {std::move(view), std::move(routes), std::move(players)};
+      findings.push_back({problem, Severity::kPromiseAtRisk});
+    for (const NodeProblem& problem : probes.idle_servers) findings.push_back({problem, Severity::kWarning});
+    RouteStates routes = infer_routes(view);
+    return {std::move(view), std::move(routes), std::move(players), probes.describe_gaps()};
   }
 
   const StatusFlags& flags_;
   const Inventory inventory_;
   const Routes routes_{inventory_};
   FleetPoller poller_{inventory_.nodes};
+  Prober prober_{inventory_, ProbeRate::kBrief};
+  RouteStates states_;
+  bool is_from_router_ = false;
 };
 
 }  // namespace
 
 void add_status_command(CLI::App& app) {
   const auto flags = std::make_shared<StatusFlags>();
-  CLI::App& command = *app.add_subcommand("status", "Show every node; exit with 1 if a promise is at risk");
+  CLI::App& command =
+      *app.add_subcommand("status", "Show and probe every node; exit with 1 if a promise is at risk");
   flags->fleet.add_keyring_flag(command);
   flags->fleet.add_inventory_flags(command);
   flags->fleet.add_json_flag(command);

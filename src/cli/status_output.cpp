@@ -88,8 +88,11 @@ std::string format_table(const FleetView& view) {
 }
 
 std::string describe_filters(const RouteStates& routes) {
-  constexpr std::string_view kDescriptions[] = {"unknown, with no traffic to judge by", "in the path",
-                                                "ejected as unfit", "not in the path (removed)",
+  constexpr std::string_view kDescriptions[] = {"unknown, with no traffic to judge by",
+                                                "in the path",
+                                                "ejected as unfit",
+                                                "not in the path (removed)",
+                                                "not in the path",
                                                 "not in the path"};
   std::map<RouteState, std::vector<std::string_view>> names_by_state;
   for (const auto& [name, state] : routes) names_by_state[state].push_back(name);
@@ -123,8 +126,8 @@ std::string describe_players(const PlayerAccess& players) {
     case PlayerAccess::State::kConnecting:
       return "getting in; " + rate;
     case PlayerAccess::State::kFailing:
-      return players.connection_rate > 0 ? "some are NOT getting in; " + rate
-                                         : "NOT getting in; handshakes complete, but no connection opens";
+      return players.has_open_path ? "some are NOT getting in; " + rate
+                                   : "NOT getting in; no connection opens";
     case PlayerAccess::State::kUnconfirmed:
       return "none got in; SYNs arrive, but no connection opens";
     case PlayerAccess::State::kIdle:
@@ -140,9 +143,12 @@ std::string format_verdict(const StatusReport& report) {
     text += "Warnings:\n" + format_problems(warnings);
   }
   if (report.is_healthy()) {
-    return text + fmt::format("OK: all {} nodes accept each other's cookies (generation {}, phase {}).\n",
-                              view.statuses.size(), view.master.generation,
-                              get_name(view.master.get_phase()));
+    const std::string agreement =
+        fmt::format("{} nodes accept each other's cookies (generation {}, phase {})", view.statuses.size(),
+                    view.master.generation, get_name(view.master.get_phase()));
+    return text + (report.is_verified() ? fmt::format("OK: all {}.\n", agreement)
+                                        : fmt::format("By their own reports, all {}.\nNot verified: {}.\n",
+                                                      agreement, report.probe_gaps));
   }
   const double share = view.health.share_at_risk;
   text += share > 0 ? fmt::format("AT RISK ({:.1f}% of players):\n", share * 100) : "AT RISK:\n";
@@ -153,16 +159,19 @@ std::string format_verdict(const StatusReport& report) {
 
 nlohmann::json build_status_json(const StatusReport& report) {
   const FleetView& view = report.view;
-  nlohmann::json json = {{"healthy", report.is_healthy()},
-                         {"generation", view.master.generation},
-                         {"phase", get_name(view.master.get_phase())},
-                         {"share_at_risk", view.health.share_at_risk},
-                         {"floods", sum_floods(view.statuses)},
-                         {"players", get_name(report.players.state)},
-                         {"connection_rate", report.players.connection_rate},
-                         {"nodes", nlohmann::json::array()},
-                         {"problems", view.health.get_problems(Severity::kPromiseAtRisk)},
-                         {"warnings", view.health.get_warnings()}};
+  nlohmann::json json = {
+      {"healthy", report.is_healthy()},
+      {"verified", report.is_verified()},
+      {"unverified_reason", report.probe_gaps.empty() ? nlohmann::json() : nlohmann::json(report.probe_gaps)},
+      {"generation", view.master.generation},
+      {"phase", get_name(view.master.get_phase())},
+      {"share_at_risk", view.health.share_at_risk},
+      {"floods", sum_floods(view.statuses)},
+      {"players", get_name(report.players.state)},
+      {"connection_rate", report.players.connection_rate},
+      {"nodes", nlohmann::json::array()},
+      {"problems", view.health.get_problems(Severity::kPromiseAtRisk)},
+      {"warnings", view.health.get_warnings()}};
   for (size_t index = 0; index < view.statuses.size(); ++index)
     json["nodes"].push_back(build_node_json(report, index));
   return json;

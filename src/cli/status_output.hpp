@@ -11,8 +11,10 @@ struct StatusReport {
   FleetView view;
   RouteStates routes;  // of every filter
   PlayerAccess players;
+  std::string probe_gaps;  // why the probes do not prove that players get in
 
   bool is_healthy() const { return view.health.get_problems(Severity::kPromiseAtRisk).empty(); }
+  bool is_verified() const { return is_healthy() && probe_gaps.empty(); }
 };
 
 nlohmann::json build_status_json(const StatusReport& report);

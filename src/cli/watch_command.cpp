@@ -1,38 +1,51 @@
 // `syntick watch`: the polls, signals and output around fleet/watch.hpp.
 #include <csignal>
+#include <set>
 
 #include <fmt/format.h>
+#include <microhttpd.h>
 #include <systemd/sd-daemon.h>
 
 #include "base/clock.hpp"
+#include "base/endpoint.hpp"
 #include "base/errors.hpp"
 #include "base/json.hpp"
 #include "base/log.hpp"
 #include "cli/commands.hpp"
 #include "cli/fleet_flags.hpp"
-#include "fleet/route_worker.hpp"
-#include "fleet/status_client.hpp"
+#include "fleet/poller.hpp"
+#include "fleet/prober.hpp"
+#include "fleet/watch_metrics.hpp"
 #include "keyring/file.hpp"
+#include "node/http_server.hpp"
 
 namespace syntick {
 namespace {
 
+constexpr const char* kDefaultWatchAdminEndpoint = "127.0.0.1:9766";
+
+struct WatchFlags : FleetFlags {
+  std::optional<Endpoint> admin_listen;
+};
+
 class WatchService {
  public:
-  explicit WatchService(const FleetFlags& flags) : flags_(flags), master_(flags.read_master_copy()) {
+  explicit WatchService(const WatchFlags& flags) : flags_(flags), master_(flags.read_master_copy()) {
     std::signal(SIGPIPE, SIG_IGN);
     sigemptyset(&signals_);
     for (const int signal : {SIGHUP, SIGINT, SIGTERM}) sigaddset(&signals_, signal);
     pthread_sigmask(SIG_BLOCK, &signals_, nullptr);  // before the worker's thread inherits the mask
+    open_admin_endpoint();
     load_inventory();
   }
 
   void run() {
     while (true) {
       const int64_t start_ms = get_monotonic_ms();
-      poll_fleet(start_ms);
+      poll_fleet();
+      if (http_server_) serve_requests();
       sd_notify(0, "READY=1\nWATCHDOG=1");
-      const timespec timeout{0, std::max<int64_t>(start_ms + kWatchPollIntervalMs - get_monotonic_ms(), 0) *
+      const timespec timeout{0, std::max<int64_t>(start_ms + kProbePollIntervalMs - get_monotonic_ms(), 0) *
                                     kNanosecondsPerMillisecond};
       const int signal = sigtimedwait(&signals_, nullptr, &timeout);
       if (signal == SIGINT || signal == SIGTERM) return;
@@ -41,6 +54,27 @@ class WatchService {
   }
 
  private:
+  void open_admin_endpoint() {
+    try {
+      http_server_.emplace(flags_.admin_listen.value_or(parse_endpoint(kDefaultWatchAdminEndpoint)),
+                           [this](const HttpRequest& request) -> HttpResponse {
+                             if (request.path != "/metrics")
+                               return {MHD_HTTP_NOT_FOUND, "not found; the path is /metrics\n"};
+                             return {MHD_HTTP_OK, metrics_.get_text(),
+                                     "text/plain; version=0.0.4; charset=utf-8"};
+                           });
+    } catch (const std::system_error& error) {
+      // A second watch may run on this machine.
+      if (flags_.admin_listen) throw;
+      log_warning("exporting no metrics: {}; pass --admin-listen", error.what());
+    }
+  }
+
+  // A new connection takes one call to be accepted, and another to be read.
+  void serve_requests() {
+    for (int count = 0; count < 3; ++count) http_server_->serve_requests();
+  }
+
   void load_inventory() {
     Inventory inventory = flags_.read_inventory();
     if (inventory.eject_command.empty() &&
@@ -52,10 +86,11 @@ class WatchService {
       throw InputError(fmt::format("{} has no server that is not excluded", flags_.inventory_path));
     }
     worker_.emplace(inventory);
-    nodes_ = std::move(inventory.nodes);
+    poller_.emplace(inventory.nodes);
+    prober_.emplace(inventory, ProbeRate::kContinuous);
     watch_ = {};
-    report_event(LogLevel::kInfo, fmt::format("watching {} nodes", nodes_.size()),
-                 {{"event", "watching"}, {"node_count", nodes_.size()}});
+    report_event(LogLevel::kInfo, fmt::format("watching {} nodes", inventory.nodes.size()),
+                 {{"event", "watching"}, {"node_count", inventory.nodes.size()}});
   }
 
   void reload_inventory() {
@@ -77,15 +112,21 @@ class WatchService {
     report_error(fmt::format("keeping keyring generation {}: {}", master_.generation, error));
   }
 
-  void poll_fleet(int64_t monotonic_ms) {
+  void poll_fleet() {
     reload_master_copy();
-    std::vector<NodeStatus> statuses =
-        fetch_statuses(nodes_, derive_status_keys(master_), kWatchStatusTimeoutMs);
+    const FleetView& view = poller_->poll_nodes(master_, 0, kProbePollTimeoutMs);
     WatchDecisions decisions;
-    const std::vector<RouteEvent> events = worker_->exchange_decisions([&](const RouteStates& routes) {
-      return decisions = watch_.update(master_, std::move(statuses), routes, monotonic_ms);
+    RouteStates routes;
+    const std::vector<RouteEvent> events = worker_->exchange_decisions([&](const RouteStates& states) {
+      routes = states;
+      return decisions = watch_.update(view, routes, prober_->update(view, routes));
     });
-    for (const RouteEvent& event : events) report_route_event(event);
+    for (const RouteEvent& event : events) {
+      metrics_.count_route_event(event);
+      report_route_event(event);
+    }
+    metrics_.record_poll(view, routes, prober_->get_monitor(), get_unix_time_ms());
+    report_probes(prober_->get_monitor().get_diagnosis());
     for (const Flood& flood : decisions.flood_events) print_event(log_flood(flood));
     if (std::exchange(is_cut_off_, decisions.is_cut_off) == decisions.is_cut_off) return;
     if (is_cut_off_) {
@@ -94,6 +135,25 @@ class WatchService {
     } else {
       report_event(LogLevel::kInfo, "the servers reply again", {{"event", "reconnected"}});
     }
+  }
+
+  void report_probes(const ProbeDiagnosis& probes) {
+    const std::string problem = probes.path_problems.empty() ? "" : probes.path_problems.front();
+    if (std::exchange(probe_path_problem_, problem) != problem) {
+      if (problem.empty()) {
+        report_event(LogLevel::kInfo, "probing the players' path again", {{"event", "probing"}});
+      } else {
+        report_event(LogLevel::kWarning, "cannot verify the players' path: " + problem,
+                     {{"event", "unverified"}, {"reason", problem}});
+      }
+    }
+    std::set<std::string> failing_names;
+    for (const NodeProblem& failure : probes.list_failures()) {
+      if (!failing_names.insert(failure.name).second || failing_names_.contains(failure.name)) continue;
+      report_event(LogLevel::kWarning, fmt::format("probes fail: {}: {}", failure.name, failure.reason),
+                   {{"event", "probes_failing"}, {"node", failure.name}, {"reason", failure.reason}});
+    }
+    failing_names_ = std::move(failing_names);
   }
 
   void report_route_event(const RouteEvent& event) const {
@@ -119,11 +179,16 @@ class WatchService {
     if (flags_.prints_json) print_json_line(event);
   }
 
-  const FleetFlags& flags_;
+  const WatchFlags& flags_;
   Keyring master_;
   std::string keyring_error_;
   sigset_t signals_{};
-  std::vector<InventoryNode> nodes_;
+  std::optional<FleetPoller> poller_;
+  std::optional<Prober> prober_;
+  std::string probe_path_problem_;
+  std::set<std::string> failing_names_;
+  WatchMetrics metrics_;
+  std::optional<HttpServer> http_server_;
   Watch watch_;
   bool is_cut_off_ = false;
   std::optional<RouteWorker> worker_;
@@ -132,11 +197,15 @@ class WatchService {
 }  // namespace
 
 void add_watch_command(CLI::App& app) {
-  const auto flags = std::make_shared<FleetFlags>();
+  const auto flags = std::make_shared<WatchFlags>();
   CLI::App& command = *app.add_subcommand("watch", "Keep harmful filters out of the path, and log floods");
   flags->add_keyring_flag(command);
   flags->add_inventory_flags(command);
   flags->add_json_flag(command);
+  add_parsed_flag(
+      command, "--admin-listen", "ADDR:PORT",
+      fmt::format("Serves /metrics (default {})", kDefaultWatchAdminEndpoint),
+      [&endpoint = flags->admin_listen](const std::string& text) { endpoint = parse_endpoint(text); });
   command.callback([flags] { WatchService(*flags).run(); });
 }
 

@@ -8,9 +8,10 @@
 namespace syntick {
 namespace {
 
-// A filter is unfit above the first share and fit up to the second, so that its route does not flap.
-constexpr double kMinUnfitRefusalShare = 0.5;
-constexpr double kMaxFitRefusalShare = 0.1;
+// A filter is incompatible above the first share and compatible up to the second, so that its route does not
+// flap.
+constexpr double kMinIncompatibleRefusalShare = 0.5;
+constexpr double kMaxCompatibleRefusalShare = 0.1;
 
 struct PortRange {
   std::string_view address;
@@ -116,7 +117,8 @@ FilterVerdict assess_filter(const Keyring& master, const NodeStatus& filter,
       statuses, [](const NodeStatus& status) { return status.report.is_authenticated(); });
   if (!are_servers_authenticated && !filter.report.is_authenticated()) return {};
   if (!filter.is_ready || filter.report.keyring.find_active_key() == nullptr) {
-    return {Fitness::kUnfit, fmt::format("is not ready: {}", fmt::join(filter.readiness_problems, "; "))};
+    return {Compatibility::kIncompatible,
+            fmt::format("is not ready: {}", fmt::join(filter.readiness_problems, "; "))};
   }
 
   double server_count = 0;
@@ -130,10 +132,11 @@ FilterVerdict assess_filter(const Keyring& master, const NodeStatus& filter,
       if (++refusal_count == 1) reason = std::move(*refusal);
     }
   }
-  if (refusal_count > kMinUnfitRefusalShare * server_count) return {Fitness::kUnfit, reason};
-  const bool is_fit = are_servers_authenticated && filter.report.is_authenticated() && filter.is_filter &&
-                      refusal_count <= kMaxFitRefusalShare * server_count;
-  return {is_fit ? Fitness::kFit : Fitness::kUnknown};
+  if (refusal_count > kMinIncompatibleRefusalShare * server_count)
+    return {Compatibility::kIncompatible, reason};
+  const bool is_compatible = are_servers_authenticated && filter.report.is_authenticated() &&
+                             filter.is_filter && refusal_count <= kMaxCompatibleRefusalShare * server_count;
+  return {is_compatible ? Compatibility::kCompatible : Compatibility::kUnknown};
 }
 
 std::vector<NodeProblem> find_publication_blockers(const Keyring& next,

@@ -5,15 +5,15 @@
 
 namespace syntick {
 
-enum class Fitness : uint8_t {
-  kUnknown,  // no reply, too few servers to compare with, or a minority of them refuses its cookies
-  kUnfit,    // it is not ready, or most servers refuse its cookies
-  kFit,
+enum class Compatibility : uint8_t {
+  kUnknown,       // no reply, too few servers to compare with, or a minority of them refuses its cookies
+  kIncompatible,  // it is not ready, or most servers refuse its cookies
+  kCompatible,
 };
 
 struct FilterVerdict {
-  Fitness fitness = Fitness::kUnknown;
-  std::string reason{};  // for kUnfit
+  Compatibility compatibility = Compatibility::kUnknown;
+  std::string reason{};  // for kIncompatible
 };
 
 // The first of `services` (ADDR:PORT or ADDR:FIRST-LAST) with a port that none of `covering` includes.

@@ -59,9 +59,9 @@ std::vector<Flood> FloodTracker::update(const FleetView& view) {
   }
   std::erase_if(entries_, [&](const auto& item) {
     const Entry& entry = item.second;
-    const bool has_witness = std::ranges::any_of(
+    const bool has_replying_reporter = std::ranges::any_of(
         entry.reporter_indexes, [&](size_t index) { return view.statuses[index].report.is_authenticated(); });
-    const int64_t delay_ms = has_witness ? kFloodEndDelayMs : kSilentReporterTimeoutMs;
+    const int64_t delay_ms = has_replying_reporter ? kFloodEndDelayMs : kSilentReporterTimeoutMs;
     if (view.monotonic_ms - entry.last_monotonic_ms < delay_ms) return false;
     events.push_back(entry.flood);
     events.back().rate = 0;

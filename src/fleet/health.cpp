@@ -54,6 +54,7 @@ class FleetBaseline {
     if (const auto clock = clock_problems_.find(status.node.name); clock != clock_problems_.end()) {
       add_finding(Severity::kPlayersAtRisk, clock->second);
     }
+    if (status.is_draining) add_finding(Severity::kWarning, "is draining, so it refuses new connections");
     const KeyringReport& keyring = status.report.keyring;
     if (keyring.generation != master_.generation) {
       const bool is_stale = keeps_retired_key(keyring);
@@ -209,7 +210,7 @@ FleetHealth assess_fleet(const Keyring& master, std::span<const NodeStatus> stat
     const auto is_healthy = [&] {
       return std::ranges::count(findings, Severity::kPlayersAtRisk, &Finding::severity) == 0;
     };
-    if (verdict.fitness == Fitness::kUnfit && is_healthy()) {
+    if (verdict.compatibility == Compatibility::kIncompatible && is_healthy()) {
       findings.push_back({{status.node.name, verdict.reason}, Severity::kPlayersAtRisk});
     }
     RoleTally& tally = status.node.is_filter ? filters : servers;

@@ -1,5 +1,7 @@
 #include "fleet/inventory.hpp"
 
+#include <net/if.h>
+
 #include <algorithm>
 #include <array>
 #include <cctype>
@@ -81,6 +83,28 @@ std::string get_optional_string(const TomlValue& table, std::string_view key) {
   return value != nullptr ? value->get_string() : "";
 }
 
+std::string parse_interface_name(const std::string& name) {
+  if (name.size() >= IFNAMSIZ)
+    throw InputError(fmt::format("an interface's name has at most {} bytes", IFNAMSIZ - 1));
+  return name;
+}
+
+// A name without a directory is one of `ip netns`.
+std::string parse_namespace_path(const std::string& text) {
+  return text.empty() || text.find('/') != std::string::npos ? text : "/run/netns/" + text;
+}
+
+void read_probe_keys(const TomlValue& root, Inventory& inventory) {
+  if (const TomlValue* value = root.find_member("probes")) {
+    if (value->get_type() != TomlValue::Type::kBoolean) value->throw_error("expected true or false");
+    inventory.allows_probes = value->get_scalar_text() == "true";
+  }
+  if (const TomlValue* value = root.find_member("probe_interface"))
+    inventory.probe_interface = value->parse_string(parse_interface_name);
+  if (const TomlValue* value = root.find_member("probe_namespace"))
+    inventory.probe_namespace = value->parse_string(parse_namespace_path);
+}
+
 void check_router_keys(const TomlValue& root, const Inventory& inventory) {
   const std::array is_set = {!inventory.eject_command.empty(), !inventory.restore_command.empty(),
                              !inventory.route_status_command.empty()};
@@ -113,7 +137,8 @@ std::vector<std::string> get_node_names(std::span<const InventoryNode> nodes) {
 Inventory read_inventory(const std::string& path, const std::vector<std::string>& excluded_names) {
   const TomlValue root = read_toml_file(path, {.max_size = kMaxInventorySize});
   root.reject_unknown_keys({"node", "publish_command", "insert_command", "remove_command", "eject_command",
-                            "restore_command", "route_status_command"});
+                            "restore_command", "route_status_command", "probes", "probe_interface",
+                            "probe_namespace"});
   if (root.find_member("node") == nullptr)
     root.throw_error("no node is listed; add a [[node]] table for each");
   Inventory inventory{.path = std::filesystem::canonical(path),
@@ -125,6 +150,7 @@ Inventory read_inventory(const std::string& path, const std::vector<std::string>
                       .eject_command = get_optional_string(root, "eject_command"),
                       .restore_command = get_optional_string(root, "restore_command"),
                       .route_status_command = get_optional_string(root, "route_status_command")};
+  read_probe_keys(root, inventory);
   check_router_keys(root, inventory);
   for (const std::string& name : std::set(excluded_names.begin(), excluded_names.end())) {
     const auto node = std::ranges::find(inventory.nodes, name, &InventoryNode::name);

@@ -28,6 +28,9 @@ struct Inventory {
   std::string eject_command;
   std::string restore_command;
   std::string route_status_command;
+  bool allows_probes = true;
+  std::string probe_interface{};
+  std::string probe_namespace{};  // the path of a network namespace
 };
 
 std::vector<InventoryNode> select_filters(std::span<const InventoryNode> nodes);

@@ -30,7 +30,6 @@ Traffic<uint64_t> parse_counts(const nlohmann::json& counters) {
     const auto outcome = static_cast<Outcome>(index);
     const uint64_t count = packets.value(kOutcomeNames[index], uint64_t{0});
     if (is_syn_outcome(outcome)) counts.syns += count;
-    if (outcome == Outcome::kSynAnswered) counts.answered_syns = count;
     if (outcome == Outcome::kShed) counts.shed_syns = count;
     if (get_verdict(outcome) == Verdict::kDrop) counts.drops += count;
     if (outcome != Outcome::kOtherTraffic) counts.service_packets += count;
@@ -45,8 +44,6 @@ Traffic<uint64_t> parse_counts(const nlohmann::json& counters) {
   }
   const nlohmann::json completions = counters.value("completions", nlohmann::json::object());
   counts.completions = completions.value("valid", uint64_t{0});
-  counts.overload_events = counts.shed_syns + completions.value("skipped", uint64_t{0}) +
-                           counters.value("queue_overflows", uint64_t{0});
   // An older server opens every connection by a cookie.
   counts.connections_opened =
       counters.value("connections_opened", counters.value("connections_accepted", uint64_t{0}));
@@ -61,6 +58,19 @@ std::vector<Flood> parse_floods(const nlohmann::json& array) {
   return floods;
 }
 
+Traffic<uint64_t> subtract_probes(const Traffic<uint64_t>& counts, const NodeStatus& status) {
+  if (!status.probes) return counts;
+  Traffic<uint64_t> probe_counts;
+  for (const ProbeRecord record : status.probes->records) {
+    const bool is_connection = record.is_completion() && opens_connection(record.get_kind());
+    if (!record.is_completion()) ++probe_counts.syns;
+    if (is_connection || (record.is_completion() && status.is_filter)) ++probe_counts.completions;
+    if (is_connection) ++probe_counts.connections_opened;
+  }
+  return combine_traffic<uint64_t>(
+      counts, probe_counts, [](uint64_t count, uint64_t part) { return count - std::min(count, part); });
+}
+
 }  // namespace
 
 void parse_status_body(std::string_view body, NodeStatus& status) try {
@@ -71,6 +81,7 @@ void parse_status_body(std::string_view body, NodeStatus& status) try {
   }
   status.is_filter = json.at("role") == "filter";
   status.is_ready = json.at("ready");
+  status.is_draining = json.value("draining", false);
   status.readiness_problems = json.value("problems", std::vector<std::string>{});
   json.at("services").get_to(status.services);
   std::ranges::sort(status.services);
@@ -81,6 +92,7 @@ void parse_status_body(std::string_view body, NodeStatus& status) try {
   }
   status.is_max_mss_unknown = !status.max_mss && json.contains("kernel");
   if (json.contains("floods")) status.floods = parse_floods(json.at("floods"));
+  if (json.contains("probes")) status.probes = json.at("probes").get<ProbeReport>();
   status.counts = parse_counts(json.at("counters"));
   status.report.keyring = keyring;
 } catch (const std::exception&) {
@@ -95,7 +107,7 @@ std::optional<Traffic<uint64_t>> subtract_counts(const NodeStatus& earlier, cons
         has_restarted |= end < start;
         return end - start;
       });
-  return has_restarted ? std::nullopt : std::optional(counts);
+  return has_restarted ? std::nullopt : std::optional(subtract_probes(counts, later));
 }
 
 std::optional<Traffic<double>> compute_rates(const NodeStatus& earlier, const NodeStatus& later) {

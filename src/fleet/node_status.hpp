@@ -5,15 +5,14 @@
 #include "fleet/inventory.hpp"
 #include "fleet/node_report.hpp"
 #include "node/flood.hpp"
+#include "node/probe_reporter.hpp"
 
 namespace syntick {
 
 template <class Value>
 struct Traffic {
   Value syns{};                // for a protected service, answered or not
-  Value answered_syns{};       // with a cookie
   Value shed_syns{};           // refused under overload
-  Value overload_events{};     // shed SYNs, skipped validations and queue overflows
   Value completions{};         // with a valid cookie
   Value connections_opened{};  // by Linux's handshake or by a cookie
   Value drops{};               // shed or malformed
@@ -25,9 +24,7 @@ template <class Result, class Combine>
 Traffic<Result> combine_traffic(const Traffic<uint64_t>& left, const Traffic<uint64_t>& right,
                                 Combine combine) {
   return {combine(left.syns, right.syns),
-          combine(left.answered_syns, right.answered_syns),
           combine(left.shed_syns, right.shed_syns),
-          combine(left.overload_events, right.overload_events),
           combine(left.completions, right.completions),
           combine(left.connections_opened, right.connections_opened),
           combine(left.drops, right.drops),
@@ -40,6 +37,7 @@ struct NodeStatus {
   bool is_connection_refused = false;  // the host is up and the daemon is not, so overload is not the cause
   bool is_filter = false;
   bool is_ready = false;
+  bool is_draining = false;  // a server that refuses new connections on purpose
   std::vector<std::string> readiness_problems{};
   std::vector<std::string> services{};  // sorted
   int64_t uptime_ms = 0;
@@ -48,14 +46,19 @@ struct NodeStatus {
   bool is_max_mss_unknown = false;             // an older server has a limit and does not report it
   std::optional<std::vector<Flood>> floods{};  // empty for an older node, which detects none
   Traffic<uint64_t> counts{};
+  std::optional<ProbeReport> probes{};  // empty for an older node
 
   bool has_reply() const { return report.error.empty(); }
+  std::optional<uint64_t> get_next_probe_index() const {
+    return probes ? std::optional(probes->get_end_index()) : std::nullopt;
+  }
 };
 
 // Fills `status` from the body of a reply. Throws if it is not a node's status.
 void parse_status_body(std::string_view body, NodeStatus& status);
 
-// What the node counted between two replies. Empty if a reply is missing or the node restarted in between.
+// What the node counted between two replies, apart from the handshakes of the probes that `later` reports.
+// Empty if a reply is missing or the node restarted in between.
 std::optional<Traffic<uint64_t>> subtract_counts(const NodeStatus& earlier, const NodeStatus& later);
 // The same per second.
 std::optional<Traffic<double>> compute_rates(const NodeStatus& earlier, const NodeStatus& later);

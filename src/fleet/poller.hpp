@@ -17,6 +17,7 @@ class FleetPoller {
  private:
   std::vector<InventoryNode> nodes_;
   std::optional<FleetView> view_;
+  std::vector<std::optional<uint64_t>> probe_indexes_;
 };
 
 }  // namespace syntick

@@ -11,7 +11,7 @@ namespace syntick {
 enum class RouteState : uint8_t {
   kUnknown,
   kInPath,
-  kEjected,    // by `watch` or an emergency rotation, until it is fit
+  kEjected,    // by `watch` or an emergency rotation, until it passes every check
   kRemoved,    // by the operator; takes precedence over kEjected
   kAbsent,     // not announced
   kWithdrawn,  // a server that the router no longer uses

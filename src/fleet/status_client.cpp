@@ -26,9 +26,11 @@ void raise_file_limit() {
 }
 
 struct StatusQuery {
-  StatusQuery(const InventoryNode& node, const std::string& nonce, long timeout_ms)
-      : transfer(fmt::format("http://{}/status?nonce={}", node.admin, nonce), "http", timeout_ms,
-                 kMaxStatusSize),
+  StatusQuery(const InventoryNode& node, const std::string& nonce, std::optional<uint64_t> probe_index,
+              long timeout_ms)
+      : transfer(fmt::format("http://{}/status?nonce={}{}", node.admin, nonce,
+                             probe_index ? fmt::format("&probe_index={}", *probe_index) : ""),
+                 "http", timeout_ms, kMaxStatusSize),
         status{.node = node, .report = {.name = node.name}} {
     transfer.set_option(CURLOPT_PRIVATE, this);
     transfer.set_option(CURLOPT_FORBID_REUSE, 1L);
@@ -41,8 +43,12 @@ struct StatusQuery {
 
 class StatusRound {
  public:
-  StatusRound(std::span<const InventoryNode> nodes, long timeout_ms) {
-    for (const InventoryNode& node : nodes) queries_.emplace_back(node, nonce_, timeout_ms);
+  StatusRound(std::span<const InventoryNode> nodes, std::span<const std::optional<uint64_t>> probe_indexes,
+              long timeout_ms) {
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      queries_.emplace_back(nodes[index], nonce_,
+                            index < probe_indexes.size() ? probe_indexes[index] : std::nullopt, timeout_ms);
+    }
   }
 
   // Starts the requests in small groups. A reply that waits for this thread to handle hundreds of others
@@ -119,9 +125,10 @@ class StatusRound {
 }  // namespace
 
 std::vector<NodeStatus> fetch_statuses(std::span<const InventoryNode> nodes, std::span<const StatusKey> keys,
-                                       long timeout_ms) {
+                                       long timeout_ms,
+                                       std::span<const std::optional<uint64_t>> probe_indexes) {
   raise_file_limit();
-  StatusRound round(nodes, timeout_ms);
+  StatusRound round(nodes, probe_indexes, timeout_ms);
   round.run_transfers();
   return round.take_statuses(keys);
 }

@@ -10,8 +10,10 @@ namespace syntick {
 inline constexpr long kStatusTimeoutMs = 1500;
 
 // One result for each node, in order; a failure is in its `report.error`. Replies are checked against `keys`.
+// A node that has an entry in `probe_indexes` also reports its probe records from that index on.
 std::vector<NodeStatus> fetch_statuses(std::span<const InventoryNode> nodes,
                                        std::span<const StatusKey> keys = {},
-                                       long timeout_ms = kStatusTimeoutMs);
+                                       long timeout_ms = kStatusTimeoutMs,
+                                       std::span<const std::optional<uint64_t>> probe_indexes = {});
 
 }  // namespace syntick

@@ -1,9 +1,5 @@
 #include "fleet/summary.hpp"
 
-#include <fmt/core.h>
-
-#include "fleet/data_path.hpp"
-
 namespace syntick {
 
 std::string_view get_name(PlayerAccess::State state) {
@@ -11,29 +7,21 @@ std::string_view get_name(PlayerAccess::State state) {
   return kNames[static_cast<size_t>(state)];
 }
 
-PlayerAccess assess_player_access(const FleetView& view, const RouteStates& routes) {
-  PlayerAccess access;
-  std::vector<size_t> filter_indexes;
-  bool has_attempts = false;
-  for (size_t index = 0; index < view.statuses.size(); ++index) {
-    const Traffic<uint64_t> counts = view.traffic.get_counts(index);
-    has_attempts |= counts.syns + counts.completions > 0;
-    if (view.statuses[index].node.is_filter) {
-      if (view.traffic.counts[index] && (counts.service_packets > 0 || view.is_in_path(index, routes)))
-        filter_indexes.push_back(index);
-    } else if (counts.connections_opened == 0 && counts.completions >= kMinHandshakeCount) {
-      access.problems.push_back(
-          {view.statuses[index].node.name, "validates cookies, but opens no connection"});
-    }
+PlayerAccess assess_player_access(const TrafficSample& traffic, const ProbeDiagnosis& probes) {
+  constexpr uint64_t kMinAttemptCount = 10;  // fewer may be a scanner's
+  PlayerAccess access{.connection_rate = static_cast<double>(traffic.count_connections()) * 1000 /
+                                         static_cast<double>(std::max<int64_t>(traffic.duration_ms, 1)),
+                      .has_open_path = traffic.count_connections() > 0 ||
+                                       (probes.has_opened_connection && probes.is_path_usable),
+                      .problems = probes.list_failures()};
+  if (!access.problems.empty()) {
+    access.state = PlayerAccess::State::kFailing;
+  } else if (access.has_open_path) {
+    access.state = PlayerAccess::State::kConnecting;
+  } else if (traffic.count_flows() >= kMinAttemptCount) {
+    access.state = PlayerAccess::State::kUnconfirmed;
+    access.problems.push_back({"fleet", "SYNs arrive, but no server opens a connection"});
   }
-  const TrafficSample no_baseline;
-  const DataPath path(view, filter_indexes, no_baseline, view.traffic, SuccessCriterion::kOpened);
-  if (access.problems.empty()) access.problems = path.find_faults();
-  access.connection_rate = path.get_connection_rate();
-  access.state = !access.problems.empty()     ? PlayerAccess::State::kFailing
-                 : access.connection_rate > 0 ? PlayerAccess::State::kConnecting
-                 : has_attempts               ? PlayerAccess::State::kUnconfirmed
-                                              : PlayerAccess::State::kIdle;
   return access;
 }
 

@@ -31,6 +31,13 @@ uint64_t TrafficSample::count_flows() const {
   return flow_count;
 }
 
+uint64_t TrafficSample::count_connections() const {
+  uint64_t connection_count = 0;
+  for (size_t index = 0; index < counts.size(); ++index)
+    connection_count += get_counts(index).connections_opened;
+  return connection_count;
+}
+
 bool FleetView::is_enough_for_each_filter(uint64_t flow_count) const {
   constexpr uint64_t kMinFlowsPerFilter = 20;  // a flow may count on two nodes; errs once in 20,000 times
   const auto filter_count = static_cast<uint64_t>(
@@ -38,11 +45,12 @@ bool FleetView::is_enough_for_each_filter(uint64_t flow_count) const {
   return flow_count >= (filter_count == 1 ? 3 : kMinFlowsPerFilter * filter_count);
 }
 
-bool FleetView::is_in_path(size_t index, const RouteStates& routes) const {
+bool FleetView::is_in_path(size_t index, const RouteStates& routes, bool was_in_path) const {
   const InventoryNode& node = statuses[index].node;
   const RouteState state = get_route_state(routes, node.name);
   if (!node.is_filter || state == RouteState::kEjected) return false;
-  return state == RouteState::kInPath || (rates[index] && rates[index]->service_packets > 0);
+  return state == RouteState::kInPath || (state == RouteState::kUnknown && was_in_path) ||
+         (rates[index] && rates[index]->service_packets > 0);
 }
 
 FleetView make_view(Keyring master, std::vector<NodeStatus> statuses, int64_t monotonic_ms,

@@ -6,7 +6,7 @@
 
 namespace syntick {
 
-// What each node counted during an interval.
+// What each node counted during an interval, apart from the handshakes of probes.
 struct TrafficSample {
   int64_t duration_ms = 0;
   // Indexed like the statuses. Empty for a node that was not authenticated and running throughout.
@@ -18,6 +18,7 @@ struct TrafficSample {
   Traffic<uint64_t> get_counts(size_t index) const;
   // The new flows that all nodes saw.
   uint64_t count_flows() const;
+  uint64_t count_connections() const;
 };
 
 struct FleetView {
@@ -29,8 +30,9 @@ struct FleetView {
   TrafficSample traffic{};
   std::vector<std::optional<Traffic<double>>> rates{};
 
-  // By the route's state or, where that is out of date or unknown, by the filter's traffic.
-  bool is_in_path(size_t index, const RouteStates& routes) const;
+  // By the route's state or, where that is out of date or unknown, by the filter's traffic. A filter of
+  // unknown state that `was_in_path` stays there through a pause in that traffic.
+  bool is_in_path(size_t index, const RouteStates& routes, bool was_in_path = false) const;
   // Whether the router's hash would give some of `flow_count` flows to each filter in the path.
   bool is_enough_for_each_filter(uint64_t flow_count) const;
 };

@@ -1,14 +1,11 @@
 // The decisions of `syntick watch`. Has no clock, socket or process, so that a simulation can drive it.
 #pragma once
 
-#include <deque>
-
 #include "fleet/floods.hpp"
+#include "fleet/probe_diagnosis.hpp"
 
 namespace syntick {
 
-inline constexpr int64_t kWatchPollIntervalMs = 250;
-inline constexpr long kWatchStatusTimeoutMs = 500;
 // Nodes reread their sources once a second, so they disagree for that long in any emergency rotation.
 inline constexpr int64_t kKeyringPropagationMs = 1200;
 
@@ -23,35 +20,25 @@ struct WatchDecisions {
 class Watch {
  public:
   // Call after each poll, with the same nodes in the same order and the latest known `routes`.
-  WatchDecisions update(Keyring master, std::vector<NodeStatus> statuses, const RouteStates& routes,
-                        int64_t monotonic_ms);
+  WatchDecisions update(const FleetView& view, const RouteStates& routes, const ProbeDiagnosis& probes);
 
  private:
   struct FilterRecord {
-    Fitness fitness = Fitness::kUnknown;
-    int64_t fitness_start_ms = 0;
+    Compatibility compatibility = Compatibility::kUnknown;
+    int64_t compatibility_start_ms = 0;
     bool is_in_path = false;
     RouteState state = RouteState::kUnknown;
     uint64_t bypass_flow_count = 0;  // of the other nodes, since the filter's last packet
-    std::optional<int64_t> path_fault_start_ms;
     int64_t route_change_ms = 0;
-    // A data path cannot be judged outside the path, so a filter that seems fit returns after a backoff.
+    // No probe reaches a filter outside the path, so one that seems sound returns after a backoff.
     int64_t backoff_ms = 0;
     bool is_backing_off = false;
+    int64_t uptime_ms = 0;
   };
 
-  struct PathFaults {
-    std::vector<NodeProblem> filters;
-    bool is_total_loss = false;
-  };
+  void update_record(const FleetView& view, size_t index, const RouteStates& routes);
 
-  void update_record(size_t index, const RouteStates& routes, bool has_restarted);
-  PathFaults find_path_faults() const;
-
-  std::optional<FleetView> view_;
   std::vector<FilterRecord> records_;  // indexed like the statuses
-  std::deque<TrafficSample> samples_;  // the newest first
-  int64_t stable_duration_ms_ = 0;     // since the set of filters in the path changed
   FloodTracker flood_tracker_;
 };
 

@@ -61,6 +61,7 @@ struct ProbeRecord {
   }
 
   SYNTICK_INLINE uint64_t get_id() const { return bits >> 30; }
+  SYNTICK_INLINE ProbeKind get_kind() const { return static_cast<ProbeKind>(get_id() & 3); }
   SYNTICK_INLINE bool is_completion() const { return (bits >> 29 & 1) != 0; }
   SYNTICK_INLINE uint32_t get_source_hash() const { return bits >> 5 & 0xffffff; }
 };

@@ -1,0 +1,295 @@
+#include "fleet/faulty_filters.hpp"
+
+#include <fmt/format.h>
+
+#include "fleet/floods.hpp"
+
+namespace syntick {
+namespace {
+
+using FaultReasons = std::map<size_t, std::string>;  // by filter index
+
+// The probes that started between these ages. The later ones show which servers were still receiving, which
+// takes longer in a large fleet.
+struct AgeRange {
+  int64_t max_age_ms;
+  int64_t min_age_ms;
+};
+constexpr AgeRange kLossAgeRanges[] = {
+    {1800, 800}, {2500, 1500}, {3000, 800}, {kProbeHistoryMs, 1000}, {kProbeHistoryMs, 3500}};
+
+constexpr double kMinPersistentLossCount = 14;
+// Heavy random loss also fails some flows every time, but more of them intermittently. Under a flood it is
+// overload, which an ejection makes worse.
+constexpr double kIntermittentLossWeight = 2;
+constexpr double kIntermittentLossWeightUnderFlood = 8;
+// Without a flood, random loss is a fault too, if it lasts and exceeds a peer's or this share.
+constexpr double kMaxRandomLossShare = 0.15;
+// A server's share of the flows, and a measured share, may be this much above the estimate.
+constexpr double kShareMargin = 1.5;
+// Until the router withdraws a dead host, a hash that is shared by both tiers may show it at one filter only.
+constexpr int64_t kDeadHostTimeoutMs = 30'000;
+
+constexpr int64_t kRefusalAgesMs[] = {1500, 4000};
+constexpr double kMinRefusalCount = 12;
+constexpr double kMinControlCount = 6;
+constexpr double kMinControlSuccessShare = 0.75;
+
+struct LossCounts {
+  double lost = 0;
+  double lost_in_first_half = 0;
+  double persistent = 0;
+  double intermittent = 0;
+};
+
+struct SampleCounts {
+  double total = 0;
+  std::map<ProbeResult, LossCounts> losses;
+
+  LossCounts get_losses(ProbeResult result) const {
+    return losses.contains(result) ? losses.at(result) : LossCounts();
+  }
+};
+
+// Judges the samples of one AgeRange.
+class LossAnalysis {
+ public:
+  LossAnalysis(const FleetView& view, const ProbeHistory& history, AgeRange ages, bool has_flood)
+      : view_(view),
+        history_(history),
+        start_ms_(history.now_ms - ages.max_age_ms),
+        end_ms_(history.now_ms - ages.min_age_ms),
+        has_flood_(has_flood) {
+    for (const size_t index : history.list_filters_in_path()) filters_[index] = {};
+    for (const ProbeOutcome& outcome : history.outcomes) count_outcome(outcome);
+    measure_servers();
+  }
+
+  void find_faults(FaultReasons& reasons) const {
+    for (const auto& [index, counts] : filters_) {
+      if (is_filter_at_fault(counts, ProbeResult::kReplyLost, 0)) {
+        reasons.emplace(index, describe_losses("its SYN-ACKs are lost", counts, ProbeResult::kReplyLost));
+      } else if (is_filter_at_fault(counts, ProbeResult::kForwardLost, unreached_server_share_)) {
+        reasons.emplace(index, describe_losses("what it forwards does not reach the servers", counts,
+                                               ProbeResult::kForwardLost));
+      }
+    }
+    for (const size_t index : select_unseen_loss_owners()) {
+      reasons.emplace(index, describe_losses("handshakes are lost on the way to it or through it", all_,
+                                             ProbeResult::kUnseen));
+    }
+  }
+
+ private:
+  static std::string describe_losses(std::string_view text, const SampleCounts& counts, ProbeResult result) {
+    return fmt::format("{} ({} of {} probes)", text, counts.get_losses(result).lost, counts.total);
+  }
+
+  void count_outcome(const ProbeOutcome& outcome) {
+    const int64_t time_ms = outcome.exchange.start_ms;
+    if (time_ms >= end_ms_) is_fleet_reached_ |= outcome.has_reached_fleet();
+    if (!outcome.is_sample() || time_ms < start_ms_ || time_ms >= end_ms_) return;
+    const auto add_to = [&](SampleCounts& counts) {
+      ++counts.total;
+      if (!outcome.is_lost() || outcome.pattern == LossPattern::kReturnPath) return;
+      LossCounts& losses = counts.losses[outcome.result];
+      ++losses.lost;
+      if (time_ms < (start_ms_ + end_ms_) / 2) ++losses.lost_in_first_half;
+      if (outcome.pattern == LossPattern::kPersistent) ++losses.persistent;
+      if (outcome.pattern == LossPattern::kIntermittent) ++losses.intermittent;
+    };
+    if (outcome.filter_index && filters_.contains(*outcome.filter_index))
+      add_to(filters_.at(*outcome.filter_index));
+    has_return_path_loss_ |= outcome.pattern == LossPattern::kReturnPath;
+    if (time_ms < history_.path_change_ms) return;
+    add_to(all_);
+    if (outcome.filter_index) ++received_counts_[*outcome.filter_index];
+  }
+
+  // A server that has received no probe since the range may have been the end of the lost ones. If none has,
+  // the filters are the likelier cause, except for the servers that have a problem of their own.
+  void measure_servers() {
+    auto server_count = static_cast<double>(history_.excluded_server_count);
+    double unreached_count = server_count;
+    double troubled_count = server_count;
+    double dead_host_count = 0;
+    bool is_any_reached = false;
+    for (size_t index = 0; index < view_.statuses.size(); ++index) {
+      const NodeStatus& status = view_.statuses[index];
+      if (status.node.is_filter) continue;
+      const ProbedNode& server = history_.nodes[index];
+      const bool is_reached = server.seen_ms >= end_ms_;
+      const bool has_reported = history_.tracker.has_reported_since(index, start_ms_);
+      ++server_count;
+      is_any_reached |= is_reached;
+      if (!has_reported || (!is_reached && !status.is_draining)) ++unreached_count;
+      if (!has_reported || !status.is_ready || status.is_draining) ++troubled_count;
+      if (server.host_reply_ms < history_.now_ms && server.host_reply_ms > end_ms_ - kDeadHostTimeoutMs)
+        ++dead_host_count;
+    }
+    if (server_count == 0) return;
+    unreached_server_share_ =
+        is_any_reached ? kShareMargin * unreached_count / server_count : troubled_count / server_count;
+    dead_host_share_ = dead_host_count / server_count;
+  }
+
+  bool is_persistent(const LossCounts& losses) const {
+    const double weight = has_flood_ ? kIntermittentLossWeightUnderFlood : kIntermittentLossWeight;
+    return losses.persistent >= kMinPersistentLossCount + weight * losses.intermittent;
+  }
+
+  bool is_lasting_random_loss(const LossCounts& losses) const {
+    const double min_half_count =
+        std::min(losses.lost_in_first_half, losses.lost - losses.lost_in_first_half);
+    return !has_flood_ && !has_return_path_loss_ && end_ms_ - start_ms_ > kProbeHistoryMs / 2 &&
+           min_half_count >= kMinPersistentLossCount && losses.intermittent >= 2;
+  }
+
+  bool exceeds_baseline(double lost_count, double total, double share) const {
+    return exceeds_share(lost_count, total, std::max(share, kShareMargin * history_.baseline_loss_share));
+  }
+
+  // `server_share` is the share of losses that the servers may have caused.
+  bool is_filter_at_fault(const SampleCounts& counts, ProbeResult result, double server_share) const {
+    const LossCounts losses = counts.get_losses(result);
+    // The servers and the rest of the network affect all filters alike.
+    const bool has_better_peer = std::ranges::any_of(filters_, [&](const auto& entry) {
+      const SampleCounts& peer = entry.second;
+      return exceeds_share(losses.lost, losses.lost + peer.get_losses(result).lost,
+                           counts.total / (counts.total + peer.total / kShareMargin));
+    });
+    if (has_better_peer)
+      server_share = std::min(server_share, dead_host_share_) * static_cast<double>(filters_.size());
+    if (is_persistent(losses)) return exceeds_baseline(losses.lost, counts.total, server_share);
+    return is_lasting_random_loss(losses) &&
+           exceeds_baseline(losses.lost, counts.total,
+                            server_share + (has_better_peer ? 0 : kMaxRandomLossShare));
+  }
+
+  // Probes that no node reported went to the filters that reported too few, or to the only one.
+  std::vector<size_t> select_unseen_loss_owners() const {
+    const LossCounts losses = all_.get_losses(ProbeResult::kUnseen);
+    if (!is_persistent(losses)) return {};
+    const auto get_received_count = [&](size_t index) {
+      return received_counts_.contains(index) ? received_counts_.at(index) : 0;
+    };
+    const auto filter_count = static_cast<double>(filters_.size());
+    std::vector<size_t> owners;
+    bool have_owners_reported = true;
+    for (const auto& [index, counts] : filters_) {
+      const bool has_reported = history_.tracker.has_reported_since(index, start_ms_);
+      const bool has_too_few =
+          exceeds_share(all_.total - get_received_count(index), all_.total, 1 - 0.9 / filter_count);
+      if (filter_count > 1 && has_reported && !has_too_few) continue;
+      if (!is_fleet_reached_ && !is_service_down_at(index)) continue;
+      owners.push_back(index);
+      have_owners_reported &= has_reported;
+    }
+    // Of several suspects, all must be losing nearly everything.
+    const double min_share =
+        owners.size() > 1 ? (static_cast<double>(owners.size()) - 0.5) / filter_count : 0;
+    const double server_share = have_owners_reported ? 0 : unreached_server_share_;
+    return exceeds_baseline(losses.lost, all_.total, std::max(min_share, server_share))
+               ? owners
+               : std::vector<size_t>();
+  }
+
+  // If no probe arrives anywhere, this machine may have lost its route, so the players' traffic decides.
+  bool is_service_down_at(size_t filter_index) const {
+    return view_.traffic.get_counts(filter_index).service_packets == 0 &&
+           history_.player_connection_ms < end_ms_;
+  }
+
+  const FleetView& view_;
+  const ProbeHistory& history_;
+  const int64_t start_ms_;
+  const int64_t end_ms_;
+  const bool has_flood_;
+  std::map<size_t, SampleCounts> filters_;  // those in the path
+  // Since the last change of the path.
+  SampleCounts all_;
+  std::map<size_t, double> received_counts_;
+  bool is_fleet_reached_ = false;  // since the range
+  bool has_return_path_loss_ = false;
+  double unreached_server_share_ = 1;
+  double dead_host_share_ = 0;
+};
+
+// The connection probes through one filter, from the first that a server did not open.
+struct RefusalCounts {
+  double total = 0;
+  double refused = 0;
+  double controls = 0;
+  double opened_controls = 0;
+  std::map<size_t, int> refusals_by_server;  // negative once the server has opened one
+
+  void add_outcome(const ProbeOutcome& outcome) {
+    const bool has_succeeded = outcome.result == ProbeResult::kSucceeded;
+    if (outcome.exchange.request.kind == ProbeKind::kControl) {
+      if (total > 0) ++controls;
+      if (total > 0 && has_succeeded) ++opened_controls;
+    } else if (total > 0 || !has_succeeded) {
+      ++total;
+      if (!has_succeeded) ++refused;
+      if (!outcome.server_index) return;
+      int& refusal_count = refusals_by_server[*outcome.server_index];
+      refusal_count = has_succeeded ? INT32_MIN : refusal_count + 1;
+    }
+  }
+
+  bool are_most_refused(double server_count) const {
+    const auto refusing_server_count =
+        std::ranges::count_if(refusals_by_server, [](const auto& entry) { return entry.second >= 2; });
+    return refused >= kMinRefusalCount && controls >= kMinControlCount &&
+           opened_controls >= kMinControlSuccessShare * controls &&
+           (exceeds_share(refused, total, 0.5) ||
+            2 * static_cast<double>(refusing_server_count) > server_count);
+  }
+};
+
+// Finds the filters whose cookies most servers do not open, although they open connections without them.
+void find_refused_cookies(const FleetView& view, const ProbeHistory& history, int64_t max_age_ms,
+                          FaultReasons& reasons) {
+  std::map<size_t, RefusalCounts> filters;
+  for (const ProbeOutcome& outcome : history.outcomes) {
+    if (outcome.exchange.start_ms < history.now_ms - max_age_ms || outcome.is_lost() ||
+        !opens_connection(outcome.exchange.request.kind) ||
+        (outcome.server_index && view.statuses[*outcome.server_index].is_draining)) {
+      continue;
+    }
+    if (const std::optional<size_t> index = history.find_crossed_filter(outcome))
+      filters[*index].add_outcome(outcome);
+  }
+  const auto server_count = static_cast<double>(std::ranges::count_if(
+      view.statuses, [](const NodeStatus& status) { return !status.node.is_filter && !status.is_draining; }));
+  if (std::ranges::none_of(filters,
+                           [&](const auto& entry) { return entry.second.are_most_refused(server_count); }))
+    return;
+  // If the servers are the cause, ejecting one filter would only move its players to the others.
+  for (const auto& [index, counts] : filters) {
+    if (counts.refused < kMinRefusalCount / 2 || 2 * counts.refused <= counts.total) continue;
+    reasons.emplace(index, fmt::format("most servers open no connection for its cookies, but do without them "
+                                       "({} of {} probes)",
+                                       counts.refused, counts.total));
+  }
+}
+
+}  // namespace
+
+std::vector<NodeProblem> select_faulty_filters(const FleetView& view, const ProbeHistory& history) {
+  const auto has_failed = [](const ProbeOutcome& outcome) {
+    return outcome.result != ProbeResult::kSucceeded;
+  };
+  if (std::ranges::none_of(history.outcomes, has_failed)) return {};
+  FaultReasons reasons;
+  const bool has_flood = !sum_floods(view.statuses).empty();
+  for (const AgeRange ages : kLossAgeRanges)
+    LossAnalysis(view, history, ages, has_flood).find_faults(reasons);
+  for (const int64_t max_age_ms : kRefusalAgesMs) find_refused_cookies(view, history, max_age_ms, reasons);
+  std::vector<NodeProblem> problems;
+  for (auto& [index, reason] : reasons)
+    problems.push_back({view.statuses[index].node.name, std::move(reason)});
+  return problems;
+}
+
+}  // namespace syntick

@@ -1,0 +1,111 @@
+// The TCP client of probes: SYN, completion, keepalive, RST. It sends no data and repeats no SYN. Has no
+// clock or socket, so that a simulation can drive it.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <random>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "probe/format.hpp"
+
+namespace syntick {
+
+enum class ProbePurpose : uint8_t {
+  kSample,  // a random flow; only these measure a share of the traffic
+  kRepeat,  // the flow of a sample that was lost
+  kTarget,  // a flow that is known to cross a given node
+};
+
+struct ProbeRequest {
+  ProbeKind kind = ProbeKind::kPath;
+  ProbePurpose purpose = ProbePurpose::kSample;
+  Flow flow{};               // the client sets its source address
+  uint64_t repeated_id = 0;  // for kRepeat
+  int64_t delay_ms = 0;
+};
+
+// What to send until the next plan.
+struct ProbePlan {
+  SipKey key{};
+  int64_t clock_offset_ms = 0;  // the fleet's Unix time minus the client's monotonic time
+  std::vector<Endpoint> services{};
+  double sample_rate = 0;  // per second
+  std::vector<ProbeRequest> requests{};
+};
+
+enum class ProbeReply : uint8_t {
+  kNone,
+  kRefused,  // an RST instead of a SYN-ACK
+  kSynAck,
+  kReset,      // a SYN-ACK, then an RST
+  kConfirmed,  // a SYN-ACK, then a segment of the open connection
+};
+
+// A finished probe, as its client saw it.
+struct ProbeExchange {
+  ProbeRequest request;
+  uint64_t id = 0;
+  int64_t start_ms = 0;
+  int64_t deadline_ms = 0;  // by when its packets have arrived, or are lost
+  ProbeReply reply = ProbeReply::kNone;
+};
+
+// What happened since the last plan.
+struct ProbeProgress {
+  std::vector<ProbeExchange> exchanges{};
+  std::string error{};  // why some or all services cannot be probed, with the setting to change
+};
+
+class ProbeNetwork {
+ public:
+  virtual ~ProbeNetwork() = default;
+
+  // Sets the source address of `flow`, and receives its replies until close_flow(). False if it cannot.
+  virtual bool open_flow(Flow& flow) = 0;
+  virtual void close_flow(const Flow& flow) = 0;
+  virtual void send_packet(const Flow& flow, PacketView packet) = 0;
+};
+
+class ProbeClient {
+ public:
+  ProbeClient(ProbeNetwork& network, uint64_t seed) : network_(network), random_(seed) {}
+
+  void apply_plan(ProbePlan plan, int64_t now_ms);
+  void receive_packet(PacketView packet, int64_t now_ms);
+  // Call every few milliseconds, after receiving all waiting packets.
+  void run_timers(int64_t now_ms);
+  std::vector<ProbeExchange> take_exchanges() { return std::exchange(finished_exchanges_, {}); }
+
+ private:
+  struct Handshake {
+    ProbeExchange exchange;
+    Segment segment;  // with the sequence number of the SYN
+    int64_t syn_ack_ms = 0;
+    int keepalive_count = 0;
+    bool is_finished = false;  // it stays for a while, to measure the RTT of a late SYN-ACK
+  };
+
+  void start_samples(int64_t now_ms);
+  void start_handshake(ProbeRequest request, int64_t now_ms);
+  void advance_handshake(Handshake& handshake, int64_t now_ms);
+  void finish_handshake(Handshake& handshake, ProbeReply reply);
+  void send_segment(const Handshake& handshake, uint8_t flags, uint32_t sequence_offset);
+  int64_t get_timeout_ms() const;
+
+  ProbeNetwork& network_;
+  std::mt19937_64 random_;
+  ProbePlan plan_;
+  int64_t plan_ms_ = 0;
+  int64_t sampled_until_ms_ = 0;
+  double due_sample_count_ = 0;
+  uint64_t sample_count_ = 0;
+  double peak_rtt_ms_ = 0;
+  std::multimap<int64_t, ProbeRequest> queued_requests_;  // by start time
+  std::multimap<uint16_t, Handshake> handshakes_;         // by source port
+  std::vector<ProbeExchange> finished_exchanges_;
+};
+
+}  // namespace syntick

@@ -1,0 +1,188 @@
+#include "fleet/probe_diagnosis.hpp"
+
+#include <fmt/format.h>
+
+#include "base/endpoint.hpp"
+#include "fleet/faulty_filters.hpp"
+
+namespace syntick {
+namespace {
+
+// A filter that loses a tenth of its flows passes this many samples once in 38,000 times.
+constexpr uint64_t kMinFilterSampleCount = 100;
+constexpr uint64_t kMinServiceSampleCount = 20;
+constexpr uint32_t kMinFailedOpenCount = 3;
+constexpr double kMinUnattributedLossCount = 4;
+constexpr double kMaxHarmlessLossShare = 0.05;
+constexpr double kIdleServerShare = 0.125;  // of the mean
+constexpr size_t kMaxListedNameCount = 5;
+
+void check_services(const ProbeHistory& history, ProbeDiagnosis& diagnosis) {
+  std::vector<std::string> unreached_services;
+  std::vector<std::string> unanswered_services;
+  for (const ProbedService& service : history.services) {
+    diagnosis.is_path_usable |= service.has_reply;
+    if (service.has_reply || service.sample_count < kMinServiceSampleCount) continue;
+    (service.has_reached_fleet ? unanswered_services : unreached_services)
+        .push_back(format_endpoint({service.service.address, service.port}));
+  }
+  if (!unreached_services.empty()) {
+    diagnosis.path_problems.push_back(fmt::format("no probe to {} reaches a node; {}",
+                                                  fmt::join(unreached_services, " or "), kProbePathAdvice));
+  }
+  // Otherwise the cause may be a filter that sends nothing at all.
+  const bool is_server_reached = std::ranges::any_of(history.outcomes, [](const ProbeOutcome& outcome) {
+    return outcome.result == ProbeResult::kUnanswered;
+  });
+  if (!unanswered_services.empty() && is_server_reached) {
+    diagnosis.path_problems.push_back(fmt::format("probes reach {}, but no reply comes back; {}",
+                                                  fmt::join(unanswered_services, " and "), kProbePathAdvice));
+  }
+}
+
+void check_filters(const FleetView& view, const ProbeHistory& history, ProbeDiagnosis& diagnosis) {
+  const std::vector<size_t> filters = history.list_filters_in_path();
+  const auto delivered_count = std::ranges::count_if(history.outcomes, [&](const ProbeOutcome& outcome) {
+    return outcome.is_sample() && outcome.server_index && outcome.exchange.start_ms >= history.path_change_ms;
+  });
+  std::vector<std::string> bypassed_names;
+  for (const size_t index : filters) {
+    const ProbedNode& filter = history.nodes[index];
+    const std::string& name = view.statuses[index].node.name;
+    const int64_t start_ms = std::max(history.path_change_ms, history.now_ms - kProbeHistoryMs);
+    if (filter.seen_ms < start_ms && history.tracker.has_reported_since(index, start_ms) &&
+        static_cast<uint64_t>(delivered_count) >= kMinFilterSampleCount * filters.size()) {
+      bypassed_names.push_back(name);
+    } else if (filter.sample_count < kMinFilterSampleCount) {
+      diagnosis.uncovered_names.push_back(name);
+    }
+  }
+  diagnosis.bypassed_filter_names = bypassed_names;
+  if (bypassed_names.empty()) return;
+  if (bypassed_names.size() == filters.size()) diagnosis.is_path_usable = false;
+  diagnosis.path_problems.push_back(fmt::format("probes reach the servers without crossing {}; {}",
+                                                fmt::join(bypassed_names, ", "), kProbePathAdvice));
+}
+
+void check_connections(const NodeStatus& status, const ProbedNode& server, ProbeDiagnosis& diagnosis) {
+  const std::string& name = status.node.name;
+  if (server.failed_open_count == 0) {
+    if (!server.has_opened) diagnosis.uncovered_names.push_back(name);
+    diagnosis.has_opened_connection |= server.has_opened;
+  } else if (server.failed_open_count < kMinFailedOpenCount || !server.has_opened_control) {
+    diagnosis.uncovered_names.push_back(name);
+    diagnosis.has_unexplained_failures = true;
+  } else if (*server.has_opened_control) {
+    diagnosis.cookie_refusing_servers.push_back({name, "opens connections, but none for a cookie"});
+  } else if (!server.has_players) {
+    diagnosis.failing_servers.push_back(
+        {name, "opens no connection, with or without a cookie; check its application, then its firewall"});
+  } else {
+    diagnosis.path_problems.push_back(
+        fmt::format("{} opens players' connections but no probe's; its accept queue is full, or its firewall "
+                    "must allow {}",
+                    name, format_address(server.flow.value_or(Flow{}).source)));
+  }
+}
+
+void check_servers(const FleetView& view, const ProbeHistory& history, ProbeDiagnosis& diagnosis) {
+  double server_count = 0;
+  double sample_count = 0;
+  for (size_t index = 0; index < view.statuses.size(); ++index) {
+    if (view.statuses[index].node.is_filter) continue;
+    ++server_count;
+    sample_count += static_cast<double>(history.nodes[index].sample_count);
+  }
+  const bool has_reply = std::ranges::any_of(history.services, &ProbedService::has_reply);
+  for (size_t index = 0; index < view.statuses.size(); ++index) {
+    const NodeStatus& status = view.statuses[index];
+    const ProbedNode& server = history.nodes[index];
+    if (status.node.is_filter || status.is_draining) continue;
+    const auto own_count = static_cast<double>(server.sample_count);
+    if (!has_reply || !history.tracker.has_reported_since(index, history.now_ms)) {
+      diagnosis.uncovered_names.push_back(status.node.name);
+    } else if (own_count <= kIdleServerShare * sample_count / server_count &&
+               exceeds_share(sample_count - own_count, sample_count, 1 - 1 / server_count,
+                             8 + std::log(server_count))) {
+      diagnosis.idle_servers.push_back(
+          {status.node.name,
+           "is idle: the router sends it few or no new connections; check its route, and "
+           "rebalance the router's server group"});
+    } else {
+      check_connections(status, server, diagnosis);
+    }
+  }
+}
+
+void check_losses(const ProbeHistory& history, ProbeDiagnosis& diagnosis) {
+  double sample_count = 0;
+  double lost_count = 0;
+  double persistent_count = 0;
+  for (const ProbeOutcome& outcome : history.outcomes) {
+    if (!outcome.is_sample() || outcome.exchange.start_ms < history.path_change_ms) continue;
+    ++sample_count;
+    if (!outcome.is_lost()) continue;
+    ++lost_count;
+    if (outcome.pattern == LossPattern::kPersistent) ++persistent_count;
+    diagnosis.has_unexplained_failures |=
+        outcome.pattern != LossPattern::kTransient && outcome.pattern != LossPattern::kReturnPath;
+  }
+  if (!diagnosis.faulty_filters.empty() || std::ranges::none_of(history.services, &ProbedService::has_reply))
+    return;
+  if (persistent_count >= kMinUnattributedLossCount ||
+      exceeds_share(lost_count, sample_count, kMaxHarmlessLossShare)) {
+    diagnosis.unattributed_loss = fmt::format(
+        "{} of {} probes were lost; look for a dead or overloaded node or link", lost_count, sample_count);
+  }
+}
+
+}  // namespace
+
+std::vector<NodeProblem> ProbeDiagnosis::list_failures() const {
+  std::vector<NodeProblem> failures = faulty_filters;
+  std::ranges::copy(cookie_refusing_servers, std::back_inserter(failures));
+  std::ranges::copy(failing_servers, std::back_inserter(failures));
+  if (!unattributed_loss.empty()) failures.push_back({"fleet", unattributed_loss});
+  return failures;
+}
+
+std::string ProbeDiagnosis::describe_gaps() const {
+  if (!path_problems.empty()) return path_problems.front();
+  std::vector<std::string> names = uncovered_names;
+  for (const NodeProblem& server : idle_servers) names.push_back(server.name);
+  if (names.empty()) {
+    if (!has_opened_connection) return "no probe opened a connection";
+    return has_unexplained_failures ? "some probes were lost" : "";
+  }
+  const size_t omitted_count = names.size() - std::min(names.size(), kMaxListedNameCount);
+  names.resize(names.size() - omitted_count);
+  return fmt::format("too few probes are known to have crossed {}{}", fmt::join(names, ", "),
+                     omitted_count == 0 ? "" : fmt::format(" and {} more", omitted_count));
+}
+
+bool ProbeDiagnosis::is_conclusive() const {
+  if (!faulty_filters.empty()) return true;
+  return !has_unexplained_failures &&
+         (awaited_node_count == 0 || (!is_path_usable && !path_problems.empty()));
+}
+
+ProbeDiagnosis diagnose_probes(const FleetView& view, const ProbeHistory& history,
+                               const std::string& send_error) {
+  ProbeDiagnosis diagnosis;
+  if (!send_error.empty()) diagnosis.path_problems.push_back(send_error);
+  diagnosis.faulty_filters = select_faulty_filters(view, history);
+  check_services(history, diagnosis);
+  check_filters(view, history, diagnosis);
+  check_servers(view, history, diagnosis);
+  check_losses(history, diagnosis);
+  for (size_t index = 0; index < view.statuses.size(); ++index) {
+    const NodeStatus& status = view.statuses[index];
+    if (std::ranges::count(diagnosis.uncovered_names, status.node.name) == 0) continue;
+    if (history.tracker.has_reported_since(index, history.now_ms)) ++diagnosis.awaited_node_count;
+    if (status.has_reply() && !status.probes)
+      diagnosis.path_problems.push_back(status.node.name + " does not report probes; upgrade it");
+  }
+  return diagnosis;
+}
+
+}  // namespace syntick

@@ -1,0 +1,77 @@
+// What the recent probes showed, from which the next ones are planned and the fleet is judged.
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+
+#include "fleet/probe_tracker.hpp"
+#include "fleet/view.hpp"
+#include "packet/service_set.hpp"
+
+namespace syntick {
+
+inline constexpr int64_t kProbeHistoryMs = 9000;
+inline constexpr int64_t kNeverMs = INT64_MIN / 2;
+
+// Times are those at which a probe started.
+struct ProbedNode {
+  int64_t seen_ms = kNeverMs;  // it last reported a probe
+  uint64_t sample_count = 0;
+  // Of a filter.
+  bool is_in_path = false;
+  // Of a server.
+  std::optional<Flow> flow{};  // one that reaches it
+  int64_t host_reply_ms = kNeverMs;
+  bool has_opened = false;                   // the connection of any probe with a cookie
+  uint32_t failed_open_count = 0;            // in a row
+  std::optional<bool> has_opened_control{};  // since the first of those failures
+  bool has_players = false;                  // it has opened others' connections since then
+};
+
+struct ProbedService {
+  Service service;
+  uint16_t port;  // an application need not listen on every port of a range
+  bool has_reached_fleet = false;
+  bool has_reply = false;
+  bool has_opened = false;
+  uint64_t sample_count = 0;
+};
+
+struct ProbeHistory {
+  ProbeTracker tracker;
+  int64_t now_ms = 0;
+  int64_t path_change_ms = kNeverMs;        // of the set of filters in the path
+  int64_t player_connection_ms = kNeverMs;  // a server last opened a connection that was no probe's
+  size_t excluded_server_count = 0;         // they may receive probes, and are not asked
+  std::vector<ProbeOutcome> outcomes;       // of the last kProbeHistoryMs, without repeats
+  std::vector<ProbedNode> nodes;            // indexed like the statuses
+  std::vector<ProbedService> services;
+  // The share of samples that failed while no filter was in the path. It lasts until the losses end.
+  double baseline_loss_share = 0;
+
+  std::vector<size_t> list_filters_in_path() const {
+    std::vector<size_t> indexes;
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      if (nodes[index].is_in_path) indexes.push_back(index);
+    }
+    return indexes;
+  }
+
+  std::optional<size_t> find_crossed_filter(const ProbeOutcome& outcome) const {
+    return outcome.filter_index && nodes[*outcome.filter_index].is_in_path ? outcome.filter_index
+                                                                           : std::nullopt;
+  }
+};
+
+// Whether `count` of `total` trials is more than a probability of `share` explains. By Chernoff's bound,
+// chance makes this true less often than once in e^`exponent`.
+inline bool exceeds_share(double count, double total, double share, double exponent = 9) {
+  if (count <= share * total) return false;
+  share = std::max(share, 0.001);
+  const double rest = total - count;
+  return count * std::log(count / (share * total)) +
+             (rest > 0 ? rest * std::log(rest / ((1 - share) * total)) : 0) >=
+         exponent;
+}
+
+}  // namespace syntick

@@ -1,0 +1,274 @@
+#include "fleet/probe_monitor.hpp"
+
+#include <ranges>
+
+#include "base/services.hpp"
+
+namespace syntick {
+namespace {
+
+// Random flows find each of 600 servers within 4 s at this many per second and server.
+constexpr double kDiscoveryRate = 4;
+constexpr int64_t kRediscoveryDelayMs = 3500;
+
+// The first shows a server that cannot report, and the second whether replies reach this machine at all.
+constexpr ProbeKind kRepeatKinds[] = {ProbeKind::kConnection, ProbeKind::kServerPath, ProbeKind::kPath,
+                                      ProbeKind::kPath, ProbeKind::kPath};
+constexpr int64_t kRepeatSpacingMs = 35;
+constexpr size_t kMaxRepeatedFlowsPerPoll = 20;  // for each filter
+
+constexpr double kMinBaselineSampleCount = 30;
+
+// The key that most nodes hold.
+std::optional<StatusKey> select_probe_key(const FleetView& view) {
+  std::optional<StatusKey> best_key;
+  int64_t best_count = 0;
+  for (const StatusKey& key : derive_status_keys(view.master)) {
+    const int64_t count = std::ranges::count_if(view.statuses, [&](const NodeStatus& status) {
+      return status.probes && status.report.is_authenticated_by(key.fingerprint);
+    });
+    if (count == 0 || count < best_count) continue;
+    best_key = key;
+    best_count = count;
+  }
+  return best_key;
+}
+
+// The median, since this machine's clock need not be right. At least one node is authenticated.
+int64_t get_fleet_unix_time_ms(const FleetView& view) {
+  std::vector<int64_t> times_ms;
+  for (const NodeStatus& status : view.statuses) {
+    if (status.report.is_authenticated()) times_ms.push_back(status.report.keyring.unix_time_ms);
+  }
+  std::ranges::sort(times_ms);
+  return times_ms[times_ms.size() / 2];
+}
+
+// Those of most servers, without any that the servers have ahead of the filters.
+std::vector<std::string> select_probed_services(const FleetView& view) {
+  std::map<std::vector<std::string>, size_t> server_counts;
+  const NodeStatus* filter = nullptr;
+  for (const NodeStatus& status : view.statuses) {
+    if (status.report.is_authenticated() && status.is_filter) filter = &status;
+    if (status.report.is_authenticated() && !status.is_filter) ++server_counts[status.services];
+  }
+  if (server_counts.empty()) return {};
+  const std::vector<std::string>& services =
+      std::ranges::max_element(server_counts, {}, [](const auto& entry) { return entry.second; })->first;
+  return filter != nullptr && !find_uncovered_service(filter->services, services) ? filter->services
+                                                                                  : services;
+}
+
+LossPattern classify_loss(const ProbeOutcome& sample, std::span<const ProbeOutcome> repeats) {
+  const bool is_server_path = sample.exchange.request.kind == ProbeKind::kServerPath;
+  bool is_first = true;
+  bool is_return_path_lost = false;
+  for (const ProbeOutcome& repeat : repeats) {
+    if ((repeat.exchange.request.kind == ProbeKind::kServerPath) != is_server_path) {
+      is_return_path_lost |= repeat.result == ProbeResult::kUnanswered;
+    } else if (!repeat.is_lost()) {
+      return is_first ? LossPattern::kTransient : LossPattern::kIntermittent;
+    } else {
+      is_first = false;
+    }
+  }
+  return is_return_path_lost && sample.exchange.reply == ProbeReply::kNone ? LossPattern::kReturnPath
+                                                                           : LossPattern::kPersistent;
+}
+
+}  // namespace
+
+ProbePlan ProbeMonitor::update(const FleetView& view, const RouteStates& routes,
+                               const ProbeProgress& progress, int64_t now_ms) {
+  history_.now_ms = now_ms;
+  update_services(view);
+  update_nodes(view, routes);
+  std::erase_if(history_.outcomes, [&](const ProbeOutcome& outcome) {
+    return outcome.exchange.start_ms < now_ms - kProbeHistoryMs;
+  });
+  std::erase_if(repeated_flows_,
+                [&](const auto& entry) { return entry.second.start_ms < now_ms - kProbeHistoryMs; });
+
+  const std::optional<StatusKey> key = select_probe_key(view);
+  const int64_t unix_time_ms = key ? get_fleet_unix_time_ms(view) : 0;
+  std::vector<ProbeOutcome> outcomes;
+  for (const ProbeOutcome& outcome :
+       history_.tracker.update(view.statuses, view.monotonic_ms, now_ms,
+                               key ? key->fingerprint : Fingerprint{}, unix_time_ms, progress.exchanges)) {
+    ++(outcome.result == ProbeResult::kSucceeded ? success_count_ : failure_count_);
+    if (!record_service_outcome(view, outcome) || outcome.exchange.start_ms < coverage_start_ms_) continue;
+    if (outcome.exchange.request.purpose == ProbePurpose::kRepeat) {
+      record_repeat(outcome);
+      continue;
+    }
+    record_node_outcome(outcome);
+    outcomes.push_back(outcome);
+    history_.outcomes.push_back(outcome);
+  }
+  update_baseline();
+  diagnosis_ = diagnose_probes(view, history_, progress.error);
+  if (!key) return {};
+
+  ProbePlan plan{.key = derive_probe_key(*key),
+                 .clock_offset_ms = unix_time_ms - view.monotonic_ms,
+                 .sample_rate = compute_sample_rate(view),
+                 .requests = planner_.plan_probes(view, history_, outcomes)};
+  for (const ProbedService& service : history_.services)
+    plan.services.push_back({service.service.address, service.port});
+  plan_repeats(outcomes, plan.requests);
+  return plan;
+}
+
+void ProbeMonitor::restart_coverage(int64_t now_ms) {
+  coverage_start_ms_ = history_.path_change_ms = now_ms;
+  history_.outcomes.clear();
+  for (ProbedNode& node : history_.nodes) node = {.is_in_path = node.is_in_path, .flow = node.flow};
+  planner_ = {};
+}
+
+void ProbeMonitor::update_services(const FleetView& view) {
+  std::vector<ProbedService> services;
+  for (const std::string& text : select_probed_services(view)) {
+    const Service service = parse_service(text);
+    const auto known = std::ranges::find(history_.services, service, &ProbedService::service);
+    services.push_back(known != history_.services.end() ? *known
+                                                        : ProbedService{service, service.first_port});
+  }
+  if (!services.empty()) history_.services = std::move(services);
+}
+
+void ProbeMonitor::update_nodes(const FleetView& view, const RouteStates& routes) {
+  history_.nodes.resize(view.statuses.size());
+  for (size_t index = 0; index < view.statuses.size(); ++index) {
+    const NodeStatus& status = view.statuses[index];
+    ProbedNode& node = history_.nodes[index];
+    if (status.has_reply() || status.is_connection_refused || node.host_reply_ms == kNeverMs)
+      node.host_reply_ms = history_.now_ms;
+    // One may be a probe's, counted just before its record was read.
+    if (!status.node.is_filter && view.traffic.get_counts(index).connections_opened > 1) {
+      history_.player_connection_ms = view.monotonic_ms - view.traffic.duration_ms;
+      node.has_players = true;
+    }
+    const bool is_in_path = view.is_in_path(index, routes, node.is_in_path);
+    if (std::exchange(node.is_in_path, is_in_path) == is_in_path) continue;
+    history_.path_change_ms = history_.now_ms;
+    if (is_in_path) continue;
+    std::erase_if(history_.outcomes,
+                  [&](const ProbeOutcome& outcome) { return outcome.filter_index == index; });
+  }
+}
+
+// Returns false if the outcome says nothing about the fleet.
+bool ProbeMonitor::record_service_outcome(const FleetView& view, const ProbeOutcome& outcome) {
+  const Flow& flow = outcome.exchange.request.flow;
+  const auto service = std::ranges::find_if(history_.services, [&](const ProbedService& candidate) {
+    return candidate.service.address == flow.destination && candidate.port == flow.destination_port;
+  });
+  if (service == history_.services.end()) return false;
+  if (outcome.is_sample()) ++service->sample_count;
+  service->has_reached_fleet |= outcome.filter_index || outcome.server_index;
+  service->has_reply |= service->has_reached_fleet && outcome.exchange.reply != ProbeReply::kNone;
+  service->has_opened |= outcome.exchange.reply == ProbeReply::kConfirmed;
+  if (outcome.result == ProbeResult::kRefused && !service->has_opened && outcome.server_index &&
+      !view.statuses[*outcome.server_index].is_draining) {
+    service->port =
+        service->port == service->service.last_port ? service->service.first_port : service->port + 1;
+  }
+  // This machine may have no route to the service, unless a filter that does not reply explains the silence.
+  return service->has_reached_fleet ||
+         (std::ranges::none_of(history_.services, &ProbedService::has_reached_fleet) &&
+          std::ranges::any_of(history_.list_filters_in_path(), [&](size_t index) {
+            return !view.statuses[index].has_reply() || outcome.exchange.reply == ProbeReply::kSynAck;
+          }));
+}
+
+void ProbeMonitor::record_node_outcome(const ProbeOutcome& outcome) {
+  for (const std::optional<size_t> index : {outcome.filter_index, outcome.server_index}) {
+    if (!index) continue;
+    ProbedNode& node = history_.nodes[*index];
+    node.seen_ms = std::max(node.seen_ms, outcome.exchange.start_ms);
+    if (outcome.is_sample()) ++node.sample_count;
+  }
+  if (!outcome.server_index || outcome.is_lost()) return;
+  ProbedNode& server = history_.nodes[*outcome.server_index];
+  if (outcome.is_sample()) server.flow = outcome.exchange.request.flow;
+  const bool has_succeeded = outcome.result == ProbeResult::kSucceeded;
+  const ProbeKind kind = outcome.exchange.request.kind;
+  if (kind == ProbeKind::kControl) server.has_opened_control = has_succeeded;
+  if (kind != ProbeKind::kConnection) return;
+  server.has_opened |= has_succeeded;
+  server.failed_open_count = has_succeeded ? 0 : server.failed_open_count + 1;
+  if (server.failed_open_count > 1) return;
+  server.has_opened_control.reset();
+  server.has_players = false;
+}
+
+void ProbeMonitor::record_repeat(const ProbeOutcome& outcome) {
+  const uint64_t id = outcome.exchange.request.repeated_id;
+  const auto entry = repeated_flows_.find(id);
+  if (entry == repeated_flows_.end()) return;
+  std::vector<ProbeOutcome>& repeats = entry->second.outcomes;
+  repeats.push_back(outcome);
+  if (repeats.size() < std::size(kRepeatKinds)) return;
+  std::ranges::sort(repeats, {}, [](const ProbeOutcome& repeat) { return repeat.exchange.request.delay_ms; });
+  for (ProbeOutcome& sample : std::views::reverse(history_.outcomes)) {
+    if (sample.exchange.id != id) continue;
+    sample.pattern = classify_loss(sample, repeats);
+    // A server that is not asked, or whose daemon is down, discards a sample's completion unreported.
+    if (repeats[0].result == ProbeResult::kSucceeded && !repeats[0].server_index)
+      sample.result = ProbeResult::kSucceeded;
+    break;
+  }
+  repeated_flows_.erase(entry);
+}
+
+void ProbeMonitor::update_baseline() {
+  double sample_count = 0;
+  double failure_count = 0;
+  for (const ProbeOutcome& outcome : history_.outcomes) {
+    if (!outcome.is_sample() || outcome.exchange.start_ms < history_.path_change_ms) continue;
+    ++sample_count;
+    if (outcome.is_lost()) ++failure_count;
+  }
+  if (sample_count < kMinBaselineSampleCount) return;
+  if (history_.list_filters_in_path().empty()) {
+    history_.baseline_loss_share = failure_count / sample_count;
+  } else if (exceeds_share(sample_count - failure_count, sample_count,
+                           1 - history_.baseline_loss_share / 2)) {
+    history_.baseline_loss_share = 0;
+  }
+}
+
+// Losses that follow a flow are a fault, and losses that do not are overload or noise.
+void ProbeMonitor::plan_repeats(std::span<const ProbeOutcome> outcomes, std::vector<ProbeRequest>& requests) {
+  std::map<std::optional<size_t>, size_t> flow_counts;  // by filter
+  for (const ProbeOutcome& outcome : outcomes) {
+    if (!outcome.is_sample() || !outcome.is_lost()) continue;
+    if (++flow_counts[outcome.filter_index] > kMaxRepeatedFlowsPerPoll) continue;
+    const ProbeRequest& sample = outcome.exchange.request;
+    repeated_flows_[outcome.exchange.id] = {history_.now_ms};
+    int64_t delay_ms = 0;
+    for (const ProbeKind kind : kRepeatKinds) {
+      requests.push_back({kind == ProbeKind::kPath ? sample.kind : kind, ProbePurpose::kRepeat, sample.flow,
+                          outcome.exchange.id, delay_ms});
+      delay_ms += kRepeatSpacingMs;
+    }
+  }
+}
+
+double ProbeMonitor::compute_sample_rate(const FleetView& view) const {
+  double server_count = 0;
+  bool needs_discovery = diagnosis_.has_unexplained_failures;
+  for (size_t index = 0; index < view.statuses.size(); ++index) {
+    const NodeStatus& status = view.statuses[index];
+    if (status.node.is_filter) continue;
+    ++server_count;
+    needs_discovery |= status.probes && !status.is_draining &&
+                       history_.nodes[index].seen_ms < history_.now_ms - kRediscoveryDelayMs;
+  }
+  const auto filter_count = static_cast<double>(std::max<size_t>(history_.list_filters_in_path().size(), 1));
+  return std::max(static_cast<double>(rate_) * filter_count,
+                  needs_discovery ? kDiscoveryRate * server_count : 0);
+}
+
+}  // namespace syntick

@@ -1,0 +1,60 @@
+// Keeps the history of a command's probes, and plans the next ones. Has no clock or socket, so that a
+// simulation can drive it.
+#pragma once
+
+#include "fleet/probe_diagnosis.hpp"
+#include "fleet/probe_planner.hpp"
+
+namespace syntick {
+
+inline constexpr int64_t kProbePollIntervalMs = 250;
+inline constexpr long kProbePollTimeoutMs = 500;
+// In which a command that ends covers 600 servers.
+inline constexpr int64_t kProbeCoverageTimeoutMs = 5000;
+
+// Samples per second for each filter in the path.
+enum class ProbeRate : uint16_t { kContinuous = 60, kBrief = 300 };
+
+class ProbeMonitor {
+ public:
+  explicit ProbeMonitor(ProbeRate rate, size_t excluded_server_count = 0) : rate_(rate) {
+    history_.excluded_server_count = excluded_server_count;
+  }
+
+  // Call at `now_ms`, after each poll, with the same nodes. Returns what the ProbeClient is to send next.
+  ProbePlan update(const FleetView& view, const RouteStates& routes, const ProbeProgress& progress,
+                   int64_t now_ms);
+  // Forgets which nodes the earlier probes covered, but not what they showed about this machine's path.
+  void restart_coverage(int64_t now_ms);
+  void set_rate(ProbeRate rate) { rate_ = rate; }
+
+  const ProbeDiagnosis& get_diagnosis() const { return diagnosis_; }
+  uint64_t get_success_count() const { return success_count_; }
+  uint64_t get_failure_count() const { return failure_count_; }
+
+ private:
+  struct RepeatedFlow {
+    int64_t start_ms = 0;
+    std::vector<ProbeOutcome> outcomes{};
+  };
+
+  void update_services(const FleetView& view);
+  void update_nodes(const FleetView& view, const RouteStates& routes);
+  bool record_service_outcome(const FleetView& view, const ProbeOutcome& outcome);
+  void record_node_outcome(const ProbeOutcome& outcome);
+  void record_repeat(const ProbeOutcome& outcome);
+  void update_baseline();
+  void plan_repeats(std::span<const ProbeOutcome> outcomes, std::vector<ProbeRequest>& requests);
+  double compute_sample_rate(const FleetView& view) const;
+
+  ProbeRate rate_;
+  ProbeHistory history_;
+  ConnectionProbePlanner planner_;
+  std::map<uint64_t, RepeatedFlow> repeated_flows_;  // by the id of the lost sample
+  int64_t coverage_start_ms_ = kNeverMs;
+  ProbeDiagnosis diagnosis_;
+  uint64_t success_count_ = 0;
+  uint64_t failure_count_ = 0;
+};
+
+}  // namespace syntick

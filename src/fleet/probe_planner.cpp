@@ -1,0 +1,88 @@
+#include "fleet/probe_planner.hpp"
+
+#include <ranges>
+#include <set>
+
+namespace syntick {
+namespace {
+
+constexpr int64_t kServerProbeIntervalMs = 2000;
+constexpr int64_t kFilterProbeIntervalMs = 500;
+// The probes that follow a server's failure at once.
+constexpr uint32_t kMaxImmediateRetryCount = 2;
+// After a refused cookie, a burst through its filter measures how many servers refuse. A third are controls.
+constexpr size_t kBurstSize = 27;
+constexpr int64_t kBurstIntervalMs = 2000;
+constexpr int64_t kBurstSpacingMs = 2;
+
+// The flows of the latest samples that crossed the filter, on as many different servers as possible.
+std::vector<Flow> select_flows(const ProbeHistory& history, size_t filter_index, size_t flow_count) {
+  std::multimap<size_t, Flow> flows_by_rank;
+  std::map<std::optional<size_t>, size_t> flow_counts;  // by server
+  for (const ProbeOutcome& outcome : std::views::reverse(history.outcomes)) {
+    if (!outcome.is_sample() || outcome.is_lost() || outcome.filter_index != filter_index) continue;
+    flows_by_rank.emplace(flow_counts[outcome.server_index]++, outcome.exchange.request.flow);
+    if (flows_by_rank.size() == 4 * flow_count) break;
+  }
+  std::vector<Flow> flows;
+  for (const auto& [rank, flow] : flows_by_rank) flows.push_back(flow);
+  flows.resize(std::min(flows.size(), flow_count));
+  return flows;
+}
+
+}  // namespace
+
+std::vector<ProbeRequest> ConnectionProbePlanner::plan_probes(const FleetView& view,
+                                                              const ProbeHistory& history,
+                                                              std::span<const ProbeOutcome> new_outcomes) {
+  std::set<size_t> retried_servers;
+  std::set<size_t> refused_filters;
+  for (const ProbeOutcome& outcome : new_outcomes) {
+    if (outcome.exchange.request.kind != ProbeKind::kConnection ||
+        outcome.result == ProbeResult::kSucceeded || outcome.is_lost() ||
+        (outcome.server_index && view.statuses[*outcome.server_index].is_draining)) {
+      continue;
+    }
+    if (outcome.filter_index) refused_filters.insert(*outcome.filter_index);
+    if (outcome.server_index &&
+        history.nodes[*outcome.server_index].failed_open_count <= kMaxImmediateRetryCount)
+      retried_servers.insert(*outcome.server_index);
+  }
+
+  std::vector<ProbeRequest> requests;
+  const auto add_request = [&](ProbeKind kind, const Flow& flow, int64_t delay_ms = 0) {
+    requests.push_back({.kind = kind, .purpose = ProbePurpose::kTarget, .flow = flow, .delay_ms = delay_ms});
+  };
+  // Polls come a little early or late.
+  const auto is_due = [&](int64_t last_ms, int64_t interval_ms) {
+    return history.now_ms - last_ms >= interval_ms * 9 / 10;
+  };
+  schedules_.resize(history.nodes.size());
+  for (size_t index = 0; index < schedules_.size(); ++index) {
+    const ProbedNode& node = history.nodes[index];
+    NodeSchedule& schedule = schedules_[index];
+    if (node.flow && !view.statuses[index].is_draining &&
+        (retried_servers.contains(index) || is_due(schedule.probe_ms, kServerProbeIntervalMs))) {
+      schedule.probe_ms = history.now_ms;
+      if (node.failed_open_count > 0) add_request(ProbeKind::kControl, *node.flow);
+      add_request(ProbeKind::kConnection, *node.flow, static_cast<int64_t>(requests.size()) / 4);
+    } else if (node.is_in_path && refused_filters.contains(index) &&
+               is_due(schedule.burst_ms, kBurstIntervalMs)) {
+      schedule.burst_ms = history.now_ms;
+      int64_t position = 0;
+      for (const Flow& flow : select_flows(history, index, kBurstSize)) {
+        add_request(position % 3 == 2 ? ProbeKind::kControl : ProbeKind::kConnection, flow,
+                    position * kBurstSpacingMs);
+        ++position;
+      }
+    } else if (node.is_in_path && is_due(schedule.probe_ms, kFilterProbeIntervalMs)) {
+      for (const Flow& flow : select_flows(history, index, 1)) {
+        schedule.probe_ms = history.now_ms;
+        add_request(ProbeKind::kConnection, flow);
+      }
+    }
+  }
+  return requests;
+}
+
+}  // namespace syntick

@@ -1,0 +1,95 @@
+#include "fleet/probe_tracker.hpp"
+
+#include <algorithm>
+
+namespace syntick {
+namespace {
+
+constexpr int64_t kRecordLifetimeMs = 5000;
+
+}  // namespace
+
+std::vector<ProbeOutcome> ProbeTracker::update(std::span<const NodeStatus> statuses, int64_t start_ms,
+                                               int64_t end_ms, Fingerprint fingerprint, int64_t unix_time_ms,
+                                               std::span<const ProbeExchange> exchanges) {
+  logs_.resize(statuses.size());
+  if (std::exchange(fingerprint_, fingerprint) != fingerprint) key_change_ms_ = end_ms;
+  for (size_t index = 0; index < statuses.size(); ++index) {
+    const NodeReport& report = statuses[index].report;
+    const bool has_same_time =
+        std::abs(report.keyring.unix_time_ms - unix_time_ms) < get_max_probe_age_ms(report.keyring) / 2;
+    read_log(index, statuses[index], report.is_authenticated_by(fingerprint) && has_same_time, end_ms);
+  }
+
+  std::ranges::copy(exchanges, std::back_inserter(pending_exchanges_));
+  std::vector<ProbeOutcome> outcomes;
+  std::erase_if(pending_exchanges_, [&](const ProbeExchange& exchange) {
+    if (exchange.deadline_ms > start_ms) return false;
+    // The nodes may have dropped the previous key before they received the probe.
+    if (exchange.start_ms >= key_change_ms_) outcomes.push_back(classify_exchange(exchange));
+    return true;
+  });
+  std::erase_if(records_,
+                [&](const auto& entry) { return end_ms - entry.second.read_ms > kRecordLifetimeMs; });
+  std::ranges::stable_sort(outcomes, {},
+                           [](const ProbeOutcome& outcome) { return outcome.exchange.start_ms; });
+  return outcomes;
+}
+
+void ProbeTracker::read_log(size_t index, const NodeStatus& status, bool recognizes_probes, int64_t now_ms) {
+  LogState& log = logs_[index];
+  if (!status.probes || !recognizes_probes) {
+    log = {};
+    return;
+  }
+  const ProbeReport& report = *status.probes;
+  if (log.log_id != report.log_id || log.end_index != report.first_index) log.complete_since_ms = now_ms;
+  log.log_id = report.log_id;
+  log.end_index = report.get_end_index();
+  for (const ProbeRecord record : report.records)
+    records_.emplace(record.get_id(), NodeRecord{record, index, status.node.is_filter, now_ms});
+}
+
+// Someone who sees a probe can send copies of it from other sources, which take other paths. Behind a NAT,
+// the probe's own source is unknown, and so no record counts unless all agree.
+std::vector<ProbeTracker::NodeRecord> ProbeTracker::select_own_records(const ProbeExchange& exchange) const {
+  std::vector<NodeRecord> records;
+  const auto [first, end] = records_.equal_range(exchange.id);
+  std::transform(first, end, std::back_inserter(records), [](const auto& entry) { return entry.second; });
+  const auto get_source_hash = [](const NodeRecord& entry) { return entry.record.get_source_hash(); };
+  if (std::ranges::adjacent_find(records, std::not_equal_to(), get_source_hash) == records.end())
+    return records;
+  const Flow& flow = exchange.request.flow;
+  std::erase_if(records, [&](const NodeRecord& entry) {
+    return get_source_hash(entry) != ProbeRecord::hash_source(flow.source.words[3], flow.source_port);
+  });
+  return records;
+}
+
+ProbeOutcome ProbeTracker::classify_exchange(const ProbeExchange& exchange) const {
+  ProbeOutcome outcome{exchange};
+  const bool has_syn_ack = exchange.reply >= ProbeReply::kSynAck;
+  bool is_last_packet_at_filter = false;
+  bool is_last_packet_at_server = false;
+  for (const NodeRecord& entry : select_own_records(exchange)) {
+    std::optional<size_t>& node_index = entry.is_filter ? outcome.filter_index : outcome.server_index;
+    const bool is_last_packet = entry.record.is_completion() == has_syn_ack;
+    if (is_last_packet || !node_index) node_index = entry.node_index;
+    (entry.is_filter ? is_last_packet_at_filter : is_last_packet_at_server) |= is_last_packet;
+  }
+  const ProbeKind kind = exchange.request.kind;
+  if (exchange.reply == ProbeReply::kConfirmed) {
+    outcome.result = ProbeResult::kSucceeded;
+  } else if (exchange.reply == ProbeReply::kRefused) {
+    outcome.result = ProbeResult::kRefused;
+  } else if (is_last_packet_at_server || exchange.reply == ProbeReply::kReset) {
+    const ProbeResult delivered = opens_connection(kind) ? ProbeResult::kNotOpened : ProbeResult::kSucceeded;
+    outcome.result = has_syn_ack ? delivered : ProbeResult::kUnanswered;
+  } else if (is_last_packet_at_filter) {
+    outcome.result =
+        has_syn_ack || is_passed_by_filter(kind) ? ProbeResult::kForwardLost : ProbeResult::kReplyLost;
+  }
+  return outcome;
+}
+
+}  // namespace syntick
