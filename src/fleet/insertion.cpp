@@ -6,7 +6,7 @@ namespace syntick {
 namespace {
 
 // A route may take this long to have an effect.
-constexpr int64_t kRouteConvergenceMs = 2500;
+constexpr int64_t kRouteConvergenceMs = 3000;
 constexpr int64_t kMinOutageMs = 1500;
 constexpr uint64_t kMinBaselineConnectionCount = 4;
 

@@ -57,8 +57,10 @@ void ProbeReporter::update_log(std::span<const StatusKey> keys, const KeyringRep
   };
   const uint32_t min_stamp = make_stamp(-get_max_probe_age_ms(keyring));
   const uint32_t stamp_range = make_stamp(get_max_probe_age_ms(keyring)) - min_stamp;
-  if (log_.min_stamp.load() == min_stamp) return;
   log_.min_stamp.store(min_stamp);
+  constexpr uint32_t kSweepIntervalSeconds = 8;
+  if (min_stamp - swept_stamp_ < make_probe_stamp(kSweepIntervalSeconds, 0)) return;
+  swept_stamp_ = min_stamp;
   // After a clock step, or once the stamps have wrapped, old entries would seem newer than every probe.
   for (auto& bucket : log_.seen_packets) {
     for (SharedWord<uint64_t>& entry : bucket) {

@@ -39,6 +39,7 @@ class ProbeReporter {
  private:
   ProbeLog& log_;
   std::string log_id_;
+  uint32_t swept_stamp_ = 0;
 };
 
 }  // namespace syntick

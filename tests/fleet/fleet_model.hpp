@@ -1,4 +1,4 @@
-// A fleet whose counters follow from a few rates and faults, for the pure judgements.
+// A fleet whose counters follow from a few rates and faults, for the judgements that need no probes.
 #pragma once
 
 #include <random>
@@ -15,7 +15,6 @@ struct ModelNode {
   bool drops_syn_acks = false;
   bool drops_segments = false;
   bool fails_to_open = false;  // after it has validated the cookie
-  bool is_on_standby = false;
   double shed_share = 0;
   NodeStatus status{};
 };
@@ -89,9 +88,7 @@ class FleetModel {
                                                   std::uniform_real_distribution()(random_));
     counts.syns += count;
     counts.service_packets += count;
-    counts.answered_syns += count - shed_count;
     counts.shed_syns += shed_count;
-    counts.overload_events += shed_count;
     return shed_count == 0;
   }
 
@@ -99,13 +96,8 @@ class FleetModel {
     if (filter != nullptr) {
       if (!count_syns(*filter, 1) || filter->drops_syn_acks) return;
       Traffic<uint64_t>& counts = filter->status.counts;
-      const uint64_t first_segment_count = filter->drops_segments ? 4 : 2;
-      counts.service_packets += filter->drops_segments ? first_segment_count : 8;
-      if (filter->is_on_standby) {
-        --counts.answered_syns;
-      } else {
-        counts.completions += filter->status.cookie_revision == 1 ? first_segment_count : 1;
-      }
+      ++counts.service_packets;
+      ++counts.completions;
       if (filter->drops_segments) return;
     }
     if (server.drops_segments) return;

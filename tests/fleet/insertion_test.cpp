@@ -11,7 +11,8 @@ namespace {
 
 using testing::HasSubstr;
 
-// "verified", "unverified: EXPLANATION" or "failed: NODE: REASON". `apply_route_command` changes the model.
+// Without probes, whose tests are in tests/simulation. Returns "verified", "unverified: EXPLANATION" or
+// "failed: NODE: REASON". `apply_route_command` changes the model.
 template <class Change>
 std::string check_insertion(FleetModel fleet, Change apply_route_command,
                             const std::function<void(FleetModel&, int64_t elapsed_ms)>& before_poll = {}) {
@@ -30,13 +31,15 @@ std::string check_insertion(FleetModel fleet, Change apply_route_command,
   apply_route_command(fleet);
   const int64_t start_ms = fleet.time_ms;
   InsertionCheck check(baseline, start_ms);
+  ProbeDiagnosis probes;
+  probes.path_problems = {"no probes"};
   std::optional<InsertionResult> result;
   while (!result) {
     if (before_poll) before_poll(fleet, fleet.time_ms - start_ms);
     poll_nodes();
-    result = check.update(*view);
+    result = check.update(*view, probes);
   }
-  EXPECT_LE(fleet.time_ms - start_ms, InsertionCheck::kTimeoutMs);
+  EXPECT_LE(fleet.time_ms - start_ms, 3000);
   if (result->kind == InsertionResult::Kind::kVerified) return "verified";
   if (result->kind == InsertionResult::Kind::kUnverified) return "unverified: " + result->explanation;
   return "failed: " + result->problems.at(0).name + ": " + result->problems.at(0).reason;
@@ -51,24 +54,14 @@ FleetModel make_fleet(double player_rate, uint64_t forged_syn_rate = 0, size_t f
 
 void change_nothing(FleetModel& /*fleet*/) {}
 
-TEST(InsertionCheck, VerifiesAWorkingPath) {
-  for (const double rate : {3, 20, 200, 20'000}) {
-    EXPECT_EQ(check_insertion(make_fleet(rate), change_nothing), "verified") << rate;
-    EXPECT_EQ(check_insertion(make_fleet(rate, 1'000'000, 4), change_nothing), "verified") << rate;
+TEST(InsertionCheck, NeitherVerifiesNorUndoesAWorkingPath) {
+  for (const double rate : {0, 3, 20, 200, 20'000}) {
+    EXPECT_EQ(check_insertion(make_fleet(rate), change_nothing), "unverified: no probes") << rate;
+    EXPECT_EQ(check_insertion(make_fleet(rate, 1'000'000, 4), change_nothing), "unverified: no probes")
+        << rate;
   }
-}
-
-TEST(InsertionCheck, VerifiesAlthoughFewerPlayersConnect) {
-  for (const size_t filter_count : {1, 2}) {
-    EXPECT_EQ(check_insertion(make_fleet(1000, 0, filter_count),
-                              [](FleetModel& fleet) { fleet.player_rate = 200; }),
-              "verified");
-  }
-}
-
-TEST(InsertionCheck, CannotVerifyWithoutPlayers) {
-  EXPECT_EQ(check_insertion(make_fleet(0), change_nothing), "unverified: there is no traffic to judge by");
-  EXPECT_THAT(check_insertion(make_fleet(0, 1000), change_nothing), HasSubstr("unverified: traffic reaches"));
+  EXPECT_EQ(check_insertion(make_fleet(1000), [](FleetModel& fleet) { fleet.player_rate = 200; }),
+            "unverified: no probes");
 }
 
 TEST(InsertionCheck, FailsIfTrafficBypassesAFilter) {
@@ -88,7 +81,7 @@ TEST(InsertionCheck, FailsIfConnectionsStop) {
     }
   }
   EXPECT_THAT(check_insertion(make_fleet(50), [](FleetModel& fleet) { fleet.player_rate = 0; }),
-              HasSubstr("failed: filter0: no traffic reaches it, and the servers' connections fell"));
+              HasSubstr("failed: filter0: the servers have stopped opening connections"));
 }
 
 TEST(InsertionCheck, FailsIfOnlyEarlierHandshakesComplete) {
@@ -103,10 +96,7 @@ TEST(InsertionCheck, JudgesByConnectionsAndNotByValidCookies) {
   const auto break_servers = [](FleetModel& fleet) {
     for (ModelNode& node : fleet.nodes) node.fails_to_open = true;
   };
-  EXPECT_THAT(check_insertion(make_fleet(4), break_servers), HasSubstr("no server opened a connection"));
-  EXPECT_THAT(
-      check_insertion(make_fleet(200), [](FleetModel& fleet) { fleet.nodes[2].fails_to_open = true; }),
-      HasSubstr("failed: server2: has stopped opening connections"));
+  EXPECT_THAT(check_insertion(make_fleet(4), break_servers), HasSubstr("stopped opening connections"));
 }
 
 }  // namespace

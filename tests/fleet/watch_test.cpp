@@ -12,14 +12,15 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-// Applies a watch's decisions to a model, as the router does.
+// Applies a watch's decisions to a model, as the router does. tests/simulation has the tests with probes.
 struct WatchedFleet : FleetModel {
   using FleetModel::FleetModel;
 
   void run_for(int64_t duration_ms) {
     for (const int64_t end_ms = time_ms + duration_ms; time_ms < end_ms;) {
       std::vector<NodeStatus> statuses = poll_nodes();
-      const WatchDecisions decisions = watch.update(master, std::move(statuses), routes, time_ms);
+      view = make_view(master, std::move(statuses), time_ms, view ? &*view : nullptr);
+      const WatchDecisions decisions = watch.update(*view, routes, {});
       for (const NodeProblem& ejection : decisions.ejections) {
         routes[ejection.name] = RouteState::kEjected;
         ejections.push_back(ejection);
@@ -29,6 +30,7 @@ struct WatchedFleet : FleetModel {
     }
   }
 
+  std::optional<FleetView> view;
   Watch watch;
   std::vector<NodeProblem> ejections;
   std::vector<Flood> flood_events;
@@ -41,8 +43,6 @@ struct Scenario {
 
 const Keyring kOtherKeyring = replace_all_keys(make_keyring(), make_key(9));
 
-void drop_segments(FleetModel& fleet) { fleet.nodes[0].drops_segments = true; }
-
 TEST(Watch, EjectsAHarmfulFilterInTimeAndRestoresItOnceFit) {
   const Scenario faults[] = {
       {"which the servers refuse", [](FleetModel& fleet) { fleet.nodes[0].keyring = kOtherKeyring; }},
@@ -51,15 +51,7 @@ TEST(Watch, EjectsAHarmfulFilterInTimeAndRestoresItOnceFit) {
       {"is not ready", [](FleetModel& fleet) { fleet.nodes[0].status.is_ready = false; }},
       {"upgrade the servers first", [](FleetModel& fleet) { fleet.nodes[0].status.cookie_revision = 2; }},
       {"answers for 192.0.2.1:443-444",
-       [](FleetModel& fleet) { fleet.nodes[0].status.services = {"192.0.2.1:443-444"}; }},
-      {"handshakes completed at the filters", drop_segments},
-      {"handshakes completed at the filters",
-       [](FleetModel& fleet) { drop_segments(fleet), fleet.forged_syn_rate = 1'000'000; }},
-      {"players' SYNs reach the filters", [](FleetModel& fleet) { fleet.nodes[0].drops_syn_acks = true; }},
-      {"no status reply",
-       [](FleetModel& fleet) { drop_segments(fleet), fleet.nodes[0].error = "timed out"; }},
-      {"handshakes complete at the filters",
-       [](FleetModel& fleet) { drop_segments(fleet), fleet.nodes[1].error = "refused"; }}};
+       [](FleetModel& fleet) { fleet.nodes[0].status.services = {"192.0.2.1:443-444"}; }}};
   for (const Scenario& fault : faults) {
     SCOPED_TRACE(fault.text);
     WatchedFleet fleet;
@@ -129,51 +121,6 @@ TEST(Watch, EjectsAFilterThatIsAheadOfTheServersInAnEmergencyRotation) {
   EXPECT_TRUE(fleet.ejections.empty());
   fleet.run_for(1000);
   EXPECT_EQ(fleet.ejections.size(), 1U);
-}
-
-TEST(Watch, EjectsOnlyTheFilterWithTheBrokenDataPath) {
-  for (const auto fault : {&ModelNode::drops_segments, &ModelNode::drops_syn_acks}) {
-    for (const int64_t revision : {1, 2}) {
-      WatchedFleet fleet(3);
-      fleet.player_rate = 2000;
-      fleet.forged_syn_rate = revision == 1 ? 0 : 1'000'000;
-      for (ModelNode& node : fleet.nodes) node.status.cookie_revision = revision;
-      fleet.run_for(6000);
-      fleet.nodes[1].*fault = true;
-      fleet.run_for(2500);
-      EXPECT_THAT(fleet.ejections, ElementsAre(testing::Field(&NodeProblem::name, "filter1"))) << revision;
-    }
-  }
-}
-
-TEST(Watch, EjectsAFilterOnStandbyOnlyIfItForwardsNothing) {
-  for (const bool is_broken : {false, true}) {
-    WatchedFleet fleet;
-    fleet.nodes[0].is_on_standby = true;
-    fleet.nodes[0].drops_segments = is_broken;
-    fleet.run_for(2000);
-    EXPECT_EQ(fleet.ejections.size(), is_broken ? 1U : 0U);
-  }
-}
-
-TEST(Watch, JudgesSparseTrafficOverALongerWindow) {
-  WatchedFleet fleet;
-  fleet.player_rate = 1;
-  fleet.run_for(60'000);
-  EXPECT_TRUE(fleet.ejections.empty());
-  drop_segments(fleet);
-  fleet.run_for(10'000);
-  EXPECT_EQ(fleet.ejections.size(), 1U);
-}
-
-TEST(Watch, RetriesABrokenDataPathWithExponentialBackoff) {
-  WatchedFleet fleet;
-  drop_segments(fleet);
-  fleet.run_for(90'000);  // after 10, 20 and 40 s
-  EXPECT_EQ(fleet.ejections.size(), 4U);
-  fleet.nodes[0].drops_segments = false;
-  fleet.run_for(80'000);
-  EXPECT_EQ(fleet.routes["filter0"], RouteState::kInPath);
 }
 
 TEST(Watch, NeverRestoresARemovedFilter) {

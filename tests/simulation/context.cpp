@@ -80,6 +80,20 @@ Segment Packet::parse() const {
   return segment;
 }
 
+void Packet::flip_tcp_bits(uint32_t offset, uint32_t mask) {
+  const Segment segment = parse();
+  uint8_t* tcp = bytes_.data() + segment.tcp_offset;
+  const uint32_t tcp_size = size_ - segment.tcp_offset;
+  store_be32(tcp + offset, load_be32(tcp + offset) ^ mask);
+  store_be16(tcp + 16, 0);
+  store_raw(tcp + 16, finish_checksum(sum_pseudo_header(segment.flow, tcp_size) + sum_bytes(tcp, tcp_size)));
+}
+
+Address get_operator_address(uint32_t machine_index, bool is_ipv4) {
+  return is_ipv4 ? Address{{0, 0, Address::kIpv4Marker, to_wire(0xc612ff00 | machine_index)}}
+                 : Address{{to_wire(0x20010db8), 0, to_wire(0xff), to_wire(machine_index)}};
+}
+
 uint64_t compute_flow_hash(const Flow& flow) { return hash_flow({}, flow, 0); }
 
 }  // namespace syntick::simulation

@@ -64,6 +64,8 @@ class Packet {
   const uint8_t* get_payload(const Segment& segment) const { return bytes_.data() + segment.payload_offset; }
   // Throws if the packet is malformed: only the code under test could have made it so.
   Segment parse() const;
+  // Changes the word at `offset` of the TCP header, and corrects the checksum.
+  void flip_tcp_bits(uint32_t offset, uint32_t mask);
 
  private:
   std::vector<uint8_t> bytes_;
@@ -71,5 +73,12 @@ class Packet {
 };
 
 uint64_t compute_flow_hash(const Flow& flow);
+
+// Of the machines that send probes.
+Address get_operator_address(uint32_t machine_index, bool is_ipv4);
+inline uint32_t get_machine_index(const Address& address) { return address.words[3] >> 24; }
+inline bool is_operator_address(const Address& address) {
+  return address == get_operator_address(get_machine_index(address), address.is_ipv4());
+}
 
 }  // namespace syntick::simulation

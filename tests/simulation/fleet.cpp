@@ -27,9 +27,9 @@ Fleet::Fleet(Context& context)
       nodes(make_nodes(context)),
       router(context, nodes),
       context_(context),
-      loss_probability_(0.02 * context.random.draw_fraction()),
+      loss_probability_(context.options.max_loss_probability * context.random.draw_fraction()),
       duplication_probability_(0.05 * context.random.draw_fraction()),
-      max_jitter_ms_(context.draw_between(1, 80)) {
+      max_jitter_ms_(context.draw_between(1, context.options.max_jitter_ms)) {
   const int64_t max_offset_ms = context.draw_with_bounds(0, kMaxClockSkewMs);
   for (Node& node : nodes) start_node(node, max_offset_ms);
   context.schedule_periodically(kTimerIntervalMs,
@@ -48,7 +48,10 @@ std::deque<Node> Fleet::make_nodes(Context& context) const {
 }
 
 void Fleet::start_node(Node& node, int64_t max_clock_offset_ms) {
-  node.send_to_client = [this](const Packet& packet) { transmit_packet(packet, &Fleet::deliver_to_client); };
+  node.send_to_client = [this, &node](Packet packet) {
+    if (cross_hop(node.is_server() ? Hop::kServerReply : Hop::kFilterReply, &node, packet))
+      transmit_packet(packet, &Fleet::deliver_to_client);
+  };
   node.set_clock_offset(context_.draw_with_bounds(0, max_clock_offset_ms));
   node.start_process();
   node.read_source();
@@ -65,7 +68,12 @@ void Fleet::schedule_source_reads(Node& node) {
 
 void Fleet::send_to_service(const Packet& packet) { transmit_packet(packet, &Fleet::route_packet); }
 
-std::vector<NodeStatus> Fleet::fetch_statuses(int64_t clock_offset_ms) {
+uint32_t Fleet::add_operator_machine(std::function<void(const Packet&)> receive_packet) {
+  operator_machines_.push_back(std::move(receive_packet));
+  return operator_machines_.size() - 1;
+}
+
+std::vector<NodeStatus> Fleet::fetch_statuses(int64_t clock_offset_ms, std::span<const NodeStatus> previous) {
   std::vector<Fingerprint> master_keys;
   std::ranges::transform(master.keys, std::back_inserter(master_keys), derive_fingerprint);
   const int64_t now_ms = context_.get_time_ms();
@@ -77,7 +85,7 @@ std::vector<NodeStatus> Fleet::fetch_statuses(int64_t clock_offset_ms) {
                    .report = {.name = node.get_name()},
                    .is_connection_refused = !node.has_daemon()});
     NodeReport& report = status.report;
-    if (!node.has_daemon() || now_ms < node.faults.pause_end_ms) {
+    if (!node.has_daemon() || now_ms < std::max(node.faults.pause_end_ms, node.faults.admin_outage_end_ms)) {
       report.error = status.is_connection_refused ? "connection refused" : "timed out";
       continue;
     }
@@ -92,6 +100,11 @@ std::vector<NodeStatus> Fleet::fetch_statuses(int64_t clock_offset_ms) {
     status.is_ready = node.is_ready();
     status.uptime_ms = now_ms - node.get_start_time_ms();
     status.counts = node.client_counts;
+    status.services = {"192.0.2.1:443", "[2001:db8::1]:8443"};
+    status.is_draining = node.is_draining;
+    status.floods = node.floods;
+    status.probes = node.read_probe_report(
+        previous.empty() ? std::nullopt : previous[statuses.size() - 1].get_next_probe_index());
   }
   return statuses;
 }
@@ -114,6 +127,11 @@ Node& Fleet::draw_server() {
   return nodes[context_.options.filter_count + context_.random.draw_below(context_.options.server_count)];
 }
 
+bool Fleet::cross_hop(Hop hop, const Node* node, Packet& packet) const {
+  return std::ranges::all_of(packet_faults,
+                             [&](const PacketFault& fault) { return fault(hop, node, packet); });
+}
+
 void Fleet::transmit_packet(const Packet& packet, Receiver receiver) {
   const auto schedule_copy = [&](int64_t max_extra_delay_ms) {
     context_.schedule_after(kBaseDelayMs + context_.draw_between(0, max_extra_delay_ms),
@@ -128,8 +146,10 @@ void Fleet::transmit_packet(const Packet& packet, Receiver receiver) {
   schedule_copy(context_.random.draw_bernoulli(0.5) ? max_jitter_ms_ : kMaxDuplicateDelayMs);
 }
 
-void Fleet::route_packet(const Packet& packet) {
-  Node* filter = router.select_filter(packet.parse().flow);
+void Fleet::route_packet(Packet packet) {
+  if (!cross_hop(Hop::kToRouter, nullptr, packet)) return;
+  const Flow flow = packet.parse().flow;
+  Node* filter = diverts_probes || !is_operator_address(flow.source) ? router.select_filter(flow) : nullptr;
   if (filter == nullptr) return deliver_to_server(packet);
   const int64_t delay_ms = std::max<int64_t>(filter->faults.pause_end_ms - context_.get_time_ms(), 1);
   context_.schedule_after(delay_ms, [this, filter, packet] { deliver_to_filter(*filter, packet); });
@@ -144,16 +164,17 @@ Node::Response Fleet::deliver_to_node(Node& node, const Packet& packet) {
   Traffic<uint64_t>& counts = node.client_counts;
   ++counts.service_packets;
   counts.syns += is_syn ? 1 : 0;
-  counts.answered_syns += response.syn_ack ? 1 : 0;
-  counts.overload_events += is_syn && response.verdict == Verdict::kDrop ? 1 : 0;
+  counts.shed_syns += is_syn && response.verdict == Verdict::kDrop ? 1 : 0;
   counts.completions += acceptance_count;
   counts.connections_opened += node.is_server() ? acceptance_count : 0;
   return response;
 }
 
-void Fleet::deliver_to_filter(Node& filter, const Packet& packet) {
+void Fleet::deliver_to_filter(Node& filter, Packet packet) {
+  if (!cross_hop(Hop::kToFilter, &filter, packet)) return;
   const Node::Response response = deliver_to_node(filter, packet);
-  if (response.verdict == Verdict::kPass) deliver_to_server(packet);
+  if (response.verdict == Verdict::kPass && cross_hop(Hop::kFilterForward, &filter, packet))
+    deliver_to_server(packet);
   if (!response.syn_ack) return;
   context_.count_event("client SYNs answered by a filter");
   const bool has_path_fault = context_.get_time_ms() < filter.faults.path_fault_end_ms;
@@ -167,9 +188,10 @@ void Fleet::deliver_to_filter(Node& filter, const Packet& packet) {
   filter.send_to_client(Packet(syn_ack));
 }
 
-void Fleet::deliver_to_server(const Packet& packet) {
+void Fleet::deliver_to_server(Packet packet) {
   const Segment segment = packet.parse();
   Node& server = router.select_server(segment.flow);
+  if (!cross_hop(Hop::kToServer, &server, packet)) return;
   // Cookies may open connections until the last has ended, which only delays the withdrawal.
   if (!server.has_listener() && (segment.is_syn() || server.get_connection_count() == 0)) {
     failed_flows_.insert(compute_flow_hash(segment.flow));
@@ -181,8 +203,11 @@ void Fleet::deliver_to_server(const Packet& packet) {
   server.send_to_client(*response.syn_ack);
 }
 
-void Fleet::deliver_to_client(const Packet& packet) {
-  if (test::kServices.contains_address(packet.parse().flow.destination)) {
+void Fleet::deliver_to_client(Packet packet) {
+  if (!cross_hop(Hop::kToClient, nullptr, packet)) return;
+  const Address destination = packet.parse().flow.destination;
+  if (is_operator_address(destination)) return operator_machines_.at(get_machine_index(destination))(packet);
+  if (test::kServices.contains_address(destination)) {
     context_.record_violation(Promise::kP6, "a node sent a packet to the service address");
   }
   on_client_packet(packet);

@@ -11,14 +11,30 @@ namespace syntick::simulation {
 // Half the longest round-trip time of a status request.
 inline constexpr int64_t kMaxStatusDelayMs = 25;
 
+enum class Hop : uint8_t {
+  kToRouter,
+  kToFilter,
+  kFilterReply,
+  kFilterForward,
+  kToServer,
+  kServerReply,
+  kToClient
+};
+
+// May alter the packet. Returns false to drop it. `node` is null for the first and the last hop.
+using PacketFault = std::function<bool(Hop hop, const Node* node, Packet& packet)>;
+
 class Fleet {
  public:
   explicit Fleet(Context& context);
 
   void send_to_service(const Packet& packet);
   bool is_inserted(const Node& filter) const { return router.get_state(filter) == RouteState::kInPath; }
-  // As a command gets them on a machine whose clock is `clock_offset_ms` ahead of get_time_ms().
-  std::vector<NodeStatus> fetch_statuses(int64_t clock_offset_ms);
+  // As a command gets them on a machine whose clock is `clock_offset_ms` ahead of get_time_ms(). They have
+  // the probe records that follow those of `previous`.
+  std::vector<NodeStatus> fetch_statuses(int64_t clock_offset_ms, std::span<const NodeStatus> previous = {});
+  // Returns the index of a machine whose packets go to `receive_packet`.
+  uint32_t add_operator_machine(std::function<void(const Packet&)> receive_packet);
 
   // True if the filter's key or clock differs from that of most servers.
   bool has_refused_cookies(const Node& filter) const;
@@ -43,25 +59,29 @@ class Fleet {
   Router router;
   std::function<void(const Packet&)> on_client_packet;
   std::function<void(Node&)> before_keyring_change;
+  std::vector<PacketFault> packet_faults;
+  bool diverts_probes = true;  // to the filters
 
  private:
-  using Receiver = void (Fleet::*)(const Packet&);
+  using Receiver = void (Fleet::*)(Packet);
 
   std::deque<Node> make_nodes(Context& context) const;
   void start_node(Node& node, int64_t max_clock_offset_ms);
   void schedule_source_reads(Node& node);
+  bool cross_hop(Hop hop, const Node* node, Packet& packet) const;
   void transmit_packet(const Packet& packet, Receiver receiver);
-  void route_packet(const Packet& packet);
+  void route_packet(Packet packet);
   Node::Response deliver_to_node(Node& node, const Packet& packet);
-  void deliver_to_filter(Node& filter, const Packet& packet);
-  void deliver_to_server(const Packet& packet);
-  void deliver_to_client(const Packet& packet);
+  void deliver_to_filter(Node& filter, Packet packet);
+  void deliver_to_server(Packet packet);
+  void deliver_to_client(Packet packet);
 
   Context& context_;
   double loss_probability_;
   double duplication_probability_;
   int64_t max_jitter_ms_;
   std::set<uint64_t> failed_flows_;
+  std::vector<std::function<void(const Packet&)>> operator_machines_;
 };
 
 }  // namespace syntick::simulation

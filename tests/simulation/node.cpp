@@ -27,8 +27,9 @@ Node::Node(Context& context, Role role, uint32_t index, Keyring keyring, std::sp
 void Node::start_process() {
   start_time_ms_ = context_.get_time_ms();
   if (role_ == Role::kFilter) {
-    filter_ = std::make_unique<Filter>(test::kServices);
-    return;
+    filter_ = std::make_unique<Filter>(test::kServices,
+                                       make_filter_state({.standby_rate = context_.options.standby_rate}));
+    return set_probe_log(std::make_unique<ProbeLog>());
   }
   const lab::ServerConfig config{
       .services = test::kServices,
@@ -36,6 +37,25 @@ void Node::start_process() {
                                          .max_search_hash_rate = kSearchHashRate}},
       .replay_capacity = 1 << 14};
   server_ = std::make_unique<lab::SimulatedServer>(config, static_cast<PacketSink&>(*this), start_time_ms_);
+  set_probe_log(std::make_unique<ProbeLog>());
+}
+
+void Node::set_probe_log(std::unique_ptr<ProbeLog> log) {
+  probe_log_ = std::move(log);
+  filter_ ? filter_->set_probe_log(probe_log_.get()) : server_->set_probe_log(probe_log_.get());
+  probe_reporter_.reset();
+  if (probe_log_) probe_reporter_.emplace(*probe_log_, std::to_string(start_time_ms_));
+}
+
+void Node::stop_reporting_probes() { set_probe_log(nullptr); }
+
+void Node::update_probe_log() {
+  if (probe_reporter_ && get_generation() != 0)
+    probe_reporter_->update_log(status_keys_, get_keyring_report());
+}
+
+std::optional<ProbeReport> Node::read_probe_report(std::optional<uint64_t> first_index) const {
+  return probe_reporter_ ? std::optional(probe_reporter_->read_report(first_index)) : std::nullopt;
 }
 
 void Node::kill_process() {
@@ -56,10 +76,12 @@ void Node::read_source() {
   const std::optional<Keyring>& held = keyring_.get_keyring();
   if (!held) ready_time_ms_ = now_ms;
   if (!held || held->get_active_key().secret != source_.get_active_key().secret) activation_time_ms_ = now_ms;
+  if (has_unread_keyring()) status_keys_ = derive_status_keys(source_);
   if (!keyring_.accept_keyring(source_, read_clock())) {
     context_.record_violation(Promise::kP1, fmt::format("{} refused the published keyring: {}", name_,
                                                         get_keyring_report().read_error));
   }
+  update_probe_log();
 }
 
 void Node::run_timers() {
@@ -71,6 +93,7 @@ void Node::set_clock_offset(int64_t offset_ms) {
   // A clock that was far ahead has irreversibly expired the previous key, whose cookies may still arrive.
   if (!is_within_skew(clock_offset_ms_)) clock_recovery_time_ms_ = clock_step_time_ms_ + kValidityMs;
   clock_offset_ms_ = offset_ms;
+  update_probe_log();
 }
 
 ClockReading Node::read_clock() const {
@@ -92,14 +115,15 @@ bool Node::is_healthy_since(int64_t time_ms) const {
 
 Node::Response Node::receive_packet(const Packet& packet) {
   if (!is_running()) return {};
-  const uint32_t batch_size = 1 + context_.random.draw_below(kMaxFloodSynsPerBatch + 1);
+  const Segment segment = packet.parse();
+  const bool is_alone = !context_.options.mixes_flood_syns || is_operator_address(segment.flow.source);
+  const uint32_t batch_size = is_alone ? 1 : 1 + context_.random.draw_below(kMaxFloodSynsPerBatch + 1);
   const size_t first_flood_index =
       context_.random.draw_below(static_cast<uint32_t>(flood_.size()) - batch_size);
   std::vector<PacketView> batch(batch_size);
   std::ranges::transform(flood_.subspan(first_flood_index, batch_size), batch.begin(), &Packet::get_view);
   const uint32_t index = context_.random.draw_below(batch_size);
   batch[index] = packet.get_view();
-  const Segment segment = packet.parse();
   const LiveKeys& keys = keyring_.get_live_keys(read_clock());
 
   const auto measure_state = [&] {

@@ -18,7 +18,8 @@ struct NodeFaults {
   int64_t source_outage_end_ms = 0;
   int64_t overload_end_ms = 0;
   int64_t pause_end_ms = 0;
-  int64_t path_fault_end_ms = 0;  // a filter's SYN-ACKs arrive altered
+  int64_t path_fault_end_ms = 0;    // a filter's SYN-ACKs arrive altered
+  int64_t admin_outage_end_ms = 0;  // status requests time out
   // Of a server, whose sessions need none of these.
   int64_t daemon_outage_end_ms = 0;  // its program continues with the keys that it has
   int64_t unready_end_ms = 0;        // a check of the host fails
@@ -40,6 +41,9 @@ class Node final : private lab::PacketSink {
   void publish_keyring(const Keyring& keyring);
   void read_source();
   void run_timers();
+  // As a release without probes.
+  void stop_reporting_probes();
+  std::optional<ProbeReport> read_probe_report(std::optional<uint64_t> first_index) const;
   // Offsets outside [0, kMaxClockSkewMs] are faults.
   void set_clock_offset(int64_t offset_ms);
 
@@ -72,11 +76,15 @@ class Node final : private lab::PacketSink {
   bool is_healthy_since(int64_t time_ms) const;
 
   NodeFaults faults;
+  std::vector<Flood> floods;
+  bool is_draining = false;
   Traffic<uint64_t> client_counts;  // without the checkers' packets
   std::function<void(Packet)> send_to_client;
 
  private:
   void send_packet(const Endpoint& peer, PacketView packet) override;
+  void set_probe_log(std::unique_ptr<ProbeLog> log);
+  void update_probe_log();
   const BatchResult& process_batch(std::span<const PacketView> batch, const LiveKeys& keys);
 
   Context& context_;
@@ -87,6 +95,9 @@ class Node final : private lab::PacketSink {
   KeyringState keyring_;
   std::unique_ptr<Filter> filter_;
   std::unique_ptr<lab::SimulatedServer> server_;
+  std::unique_ptr<ProbeLog> probe_log_;
+  std::optional<ProbeReporter> probe_reporter_;
+  std::vector<StatusKey> status_keys_;
   std::vector<Flow> syn_table_;  // for Defect::kSynTable
   uint64_t sent_packet_count_ = 0;
   int64_t clock_offset_ms_ = 0;

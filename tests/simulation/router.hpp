@@ -19,6 +19,8 @@ class Router {
   // The true time at which the flow's bucket last got another server, or -1.
   int64_t get_move_time_ms(const Flow& flow) const { return buckets_[get_bucket_index(flow)].move_time_ms; }
 
+  void withdraw_server(const Node& server);
+
   // The commands of filter-route.
   void insert_filter(Node& filter) { update_filter(filter, {.is_announced = true}); }
   void remove_filter(Node& filter);
@@ -48,7 +50,6 @@ class Router {
   size_t get_bucket_index(const Flow& flow) const;
   void update_filter(Node& filter, FilterRoute route);
   void update_server(ServerRoute& route);
-  void withdraw_server(const Node& server);
   void announce_server(Node& server);
 
   Context& context_;

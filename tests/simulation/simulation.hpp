@@ -36,6 +36,11 @@ struct Options {
   int64_t duration_ms = 400'000;  // of new connections and faults; the run continues until sessions end
   Defect defect = Defect::kNone;
   std::optional<Promise> stop_at_violation{};  // ends the run early
+  uint64_t standby_rate = 0;
+  // Each run draws its network from these limits.
+  double max_loss_probability = 0.02;
+  int64_t max_jitter_ms = 80;
+  bool mixes_flood_syns = true;  // into the batch of each packet that is no probe's
 };
 
 struct Report {

@@ -4,45 +4,21 @@
 #include "simulation/simulation.hpp"
 
 #include <gmock/gmock.h>
-#include <sys/prctl.h>
 
-#include <cstdlib>
 #include <iostream>
+
+#include "simulation/seeds.hpp"
 
 namespace syntick::simulation {
 namespace {
 
 using testing::IsEmpty;
 
-// Sanitizers multiply time and memory, and more seeds add no code paths for them.
-#ifdef SYNTICK_HAS_SANITIZERS
-constexpr bool kIsSanitized = true;
-#else
-constexpr bool kIsSanitized = false;
-#endif
-
-const char* get_setting(const char* name, const char* default_value) {
-  const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): no other thread exists
-  return value != nullptr ? value : default_value;
-}
-
-auto get_seeds() {
-  const char* text = get_setting("SYNTICK_SEEDS", kIsSanitized ? "3" : "1-3");
-  char* end = nullptr;
-  const uint64_t first = std::strtoull(text, &end, 10);
-  const uint64_t last = *end == '-' ? std::strtoull(end + 1, nullptr, 10) : first;
-  return testing::Range(first, last + 1);
-}
-
 Options make_small_options(Defect defect) {
   return {.server_count = 8, .duration_ms = 90'000, .defect = defect};
 }
 
-class SeedTest : public testing::TestWithParam<uint64_t> {
- protected:
-  // Huge pages would add 4 MiB to each of hundreds of nearly empty connection tables.
-  static void SetUpTestSuite() { prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0); }
-};
+using SeedTest = SeededTest;
 
 TEST_P(SeedTest, AllPromisesHold) {
   const uint32_t server_count = std::stoul(get_setting("SYNTICK_SERVER_COUNT", kIsSanitized ? "20" : "200"));
@@ -62,7 +38,8 @@ TEST_P(SeedTest, AllPromisesHold) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, SeedTest, get_seeds(), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Seeds, SeedTest, get_seeds(kIsSanitized ? "3" : "1-3"),
+                         testing::PrintToStringParamName());
 
 TEST(Simulation, SeedDeterminesTheRun) {
   Options options = make_small_options(Defect::kNone);

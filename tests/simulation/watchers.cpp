@@ -11,17 +11,20 @@ constexpr int64_t kMaxCommandDurationMs = 300;
 constexpr int64_t kEjectionDeadlineMs = 3000;
 // Includes the first two backoffs.
 constexpr int64_t kRestorationDeadlineMs = 25'000;
-// A fault shows in watch's samples for this long, and a new process needs this long for its baseline.
+// A fault shows in watch's samples for this long.
 constexpr int64_t kMemoryMs = 6000;
 
 }  // namespace
 
 Watchers::Watchers(Context& context, Fleet& fleet, const FaultInjector& faults)
-    : context_(context), fleet_(fleet), faults_(faults), histories_(context.options.filter_count) {
+    : context_(context),
+      fleet_(fleet),
+      faults_(faults),
+      processes_{{{context, fleet}, {context, fleet}}},
+      histories_(context.options.filter_count) {
   for (Process& process : processes_) {
-    process.clock_offset_ms = context.start_unix_time_ms + context.draw_between(-60'000, 60'000);
     context.schedule_after(context.draw_between(0, kRouteReadIntervalMs), [this, &process] {
-      context_.schedule_periodically(kWatchPollIntervalMs, [this, &process] { poll_nodes(process); });
+      context_.schedule_periodically(kProbePollIntervalMs, [this, &process] { poll_nodes(process); });
       context_.schedule_periodically(kRouteReadIntervalMs, [this, &process] {
         for (size_t index = 0; index < histories_.size(); ++index) {
           process.routes[fleet_.nodes[index].get_name()] = fleet_.router.get_state(fleet_.nodes[index]);
@@ -40,19 +43,19 @@ void Watchers::interrupt_process() {
   process.outage_end_ms = context_.get_time_ms() + context_.draw_between(1, 20'000);
   process.is_dead = context_.random.draw_bernoulli(0.5);
   context_.count_event(process.is_dead ? "watches killed" : "watches cut off");
-  if (process.is_dead) process.watch = {};
+  if (!process.is_dead) return;
+  process.watch = {};
+  process.command.restart();
 }
 
 void Watchers::poll_nodes(Process& process) {
   const bool has_outage = context_.get_time_ms() < process.outage_end_ms;
   if (!context_.is_active() || (has_outage && process.is_dead)) return;
-  std::vector<NodeStatus> statuses = fleet_.fetch_statuses(process.clock_offset_ms);
-  for (NodeStatus& status : statuses) {
-    if (has_outage)
-      status = {.node = status.node, .report = {.name = status.node.name, .error = "timed out"}};
-  }
+  Command& command = process.command;
+  command.is_cut_off = has_outage;
+  command.poll_nodes(process.routes);
   const WatchDecisions decisions =
-      process.watch.update(fleet_.master, std::move(statuses), process.routes, context_.get_time_ms());
+      process.watch.update(command.get_view(), process.routes, command.get_diagnosis());
   if (has_outage && !(decisions.ejections.empty() && decisions.restorations.empty())) {
     context_.record_violation(Promise::kWatch, "a watch that was cut off changed a route");
   }
@@ -102,10 +105,8 @@ void Watchers::check_filter(size_t index) {
 
   const bool is_watched = std::ranges::any_of(
       processes_, [&](const Process& process) { return process.outage_end_ms + kMemoryMs <= now_ms; });
-  // A faulty data path shows only in counts. They are too small here if several filters share them, and
-  // include older handshakes once a server has its listener again.
-  const bool is_path_fault_visible = has_path_fault && fleet_.router.count_filters_in_path() == 1 &&
-                                     !faults_.has_overload_since(now_ms - kMemoryMs) &&
+  // A server without a listener, or one that is overloaded, also opens no connection without a cookie.
+  const bool is_path_fault_visible = has_path_fault && !faults_.has_overload_since(now_ms - kMemoryMs) &&
                                      !has_listener_outage_since(now_ms - kMemoryMs);
   if (!is_watched || !is_in_path || is_stopped ||
       !(is_path_fault_visible || fleet_.has_refused_cookies(filter))) {

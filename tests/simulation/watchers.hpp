@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fleet/watch.hpp"
+#include "simulation/command.hpp"
 #include "simulation/faults.hpp"
 
 namespace syntick::simulation {
@@ -12,9 +13,11 @@ class Watchers {
 
  private:
   struct Process {
+    Process(Context& context, Fleet& fleet) : command(context, fleet, ProbeRate::kContinuous) {}
+
+    Command command;
     Watch watch{};
     RouteStates routes{};  // up to a second old
-    int64_t clock_offset_ms = 0;
     // It is dead or cut off until then.
     int64_t outage_end_ms = 0;
     bool is_dead = false;

@@ -1,0 +1,1 @@
+syntick_add_test(probe_test syntick_fleet)

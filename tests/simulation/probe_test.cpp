@@ -1,0 +1,398 @@
+// For 1,000 fault runs:  SYNTICK_SEEDS=1-1000 simulation_test --gtest_filter='FaultRuns/*'
+#include <gmock/gmock.h>
+
+#include <iostream>
+
+#include "simulation/probe_scenario.hpp"
+#include "simulation/seeds.hpp"
+
+namespace syntick::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+struct NamedFault {
+  const char* name;
+  std::function<void(ProbeScenario&, Node& filter)> apply;
+  int64_t ejection_deadline_ms = 3000;
+};
+
+void drop_flows(ProbeScenario& scenario, Hop hop, Node& filter, uint32_t percentage = 100) {
+  scenario.drop_packets(hop, &filter, scenario.match_flows(percentage));
+}
+
+const NamedFault kFilterFaults[] = {
+    {"SYN-ACKs", [](auto& scenario, Node& filter) { drop_flows(scenario, Hop::kFilterReply, filter); }},
+    {"forwarding", [](auto& scenario, Node& filter) { drop_flows(scenario, Hop::kFilterForward, filter); }},
+    {"a tenth of forwarding",
+     [](auto& scenario, Node& filter) { drop_flows(scenario, Hop::kFilterForward, filter, 10); }, 10'000},
+    {"half of forwarding",
+     [](auto& scenario, Node& filter) { drop_flows(scenario, Hop::kFilterForward, filter, 50); }},
+    {"a tenth of SYN-ACKs",
+     [](auto& scenario, Node& filter) { drop_flows(scenario, Hop::kFilterReply, filter, 10); }, 10'000},
+};
+
+Options make_options(uint64_t seed, uint32_t filter_count, uint32_t server_count, bool is_standby = false) {
+  return {.seed = seed,
+          .server_count = server_count,
+          .filter_count = filter_count,
+          .standby_rate = is_standby ? 200'000U : 0,
+          .max_loss_probability = 0.005,
+          .max_jitter_ms = 10,
+          .mixes_flood_syns = false};
+}
+
+std::string describe_problems(std::span<const NodeProblem> problems) {
+  std::string text;
+  for (const NodeProblem& problem : problems) text += problem.name + ": " + problem.reason + "\n";
+  return text;
+}
+
+std::string describe_ejections(const ProbeScenario& scenario) {
+  std::string text;
+  for (const auto& [problem, time_ms] : scenario.ejections)
+    text += fmt::format("{} ms: {}", time_ms, describe_problems({&problem, 1}));
+  return text;
+}
+
+std::string describe_status(ProbeScenario& scenario) {
+  const ProbeDiagnosis& diagnosis = scenario.run_status().get_diagnosis();
+  const std::string text =
+      describe_problems(diagnosis.list_failures()) + describe_problems(diagnosis.idle_servers);
+  if (!text.empty()) return text;
+  return diagnosis.describe_gaps().empty() ? "verified" : "unverified: " + diagnosis.describe_gaps();
+}
+
+std::string describe_insertion(const InsertionResult& result) {
+  if (result.kind == InsertionResult::Kind::kFailed) return "failed: " + describe_problems(result.problems);
+  return result.kind == InsertionResult::Kind::kVerified ? "verified" : "unverified: " + result.explanation;
+}
+
+using FaultRunTest = SeededTest;
+
+TEST_P(FaultRunTest, OnlyTheFaultyFilterIsEjectedInTime) {
+  lab::Random random(lab::derive_seed(GetParam(), 2));
+  const auto draw_from = [&](std::initializer_list<uint32_t> values) {
+    return values.begin()[random.draw_below(values.size())];
+  };
+  const NamedFault& fault = kFilterFaults[GetParam() % std::size(kFilterFaults)];
+  const uint32_t filter_count = 1 + random.draw_below(8);
+  const uint32_t server_count = draw_from({1, 2, 4, 10, 60});
+  const bool is_standby = random.draw_bernoulli(0.5);
+  const uint32_t player_rate = draw_from({0, 0, 200, kIsSanitized ? 1000 : 30'000});
+  const uint32_t flood_kind = random.draw_below(3);
+  const bool has_imitator = random.draw_bernoulli(0.25);
+  const bool is_older_than_watch = random.draw_bernoulli(0.5);
+
+  ProbeScenario scenario(make_options(GetParam(), filter_count, server_count, is_standby));
+  Node& filter = scenario.get_filter(random.draw_below(filter_count));
+  scenario.start_players(player_rate);
+  if (flood_kind == 1) scenario.start_syn_flood();
+  if (flood_kind == 2) scenario.start_ack_flood(0.01);
+  if (has_imitator) scenario.start_imitator();
+  is_older_than_watch ? fault.apply(scenario, filter) : scenario.start_watch();
+  scenario.run_for(500 + random.draw_below(is_older_than_watch ? 500 : 10'000));
+  is_older_than_watch ? scenario.start_watch() : fault.apply(scenario, filter);
+  const int64_t start_ms = scenario.context.get_time_ms();
+  while (scenario.ejections.empty() && scenario.context.get_time_ms() < start_ms + 15'000)
+    scenario.run_for(100);
+  scenario.run_for(3000);
+
+  const std::string description = fmt::format(
+      "loses {}; filters={} servers={} standby={} players={} flood={} imitator={} older={}", fault.name,
+      filter_count, server_count, is_standby, player_rate, flood_kind, has_imitator, is_older_than_watch);
+  ASSERT_EQ(scenario.ejections.size(), 1U) << description << "\n" << describe_ejections(scenario);
+  const int64_t delay_ms = scenario.ejections[0].time_ms - start_ms;
+  std::cout << "ejected after " << delay_ms << " ms: " << description << "\n";
+  EXPECT_EQ(scenario.ejections[0].problem.name, filter.get_name());
+  EXPECT_GT(delay_ms, 0);
+  EXPECT_LE(delay_ms, fault.ejection_deadline_ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(FaultRuns, FaultRunTest, get_seeds(kIsSanitized ? "1-5" : "1-15"),
+                         testing::PrintToStringParamName());
+
+class ProbeTest : public SeededTest {
+ protected:
+  static ProbeScenario make_scenario(uint32_t filter_count, uint32_t server_count = 4,
+                                     bool is_standby = false) {
+    return ProbeScenario(make_options(GetParam(), filter_count, server_count, is_standby));
+  }
+};
+
+void refuse_cookies_at(ProbeScenario& scenario, size_t server_count, bool refuses_own_handshakes = false) {
+  for (size_t index = 0; index < server_count; ++index)
+    scenario.refuse_cookies(scenario.get_server(index), refuses_own_handshakes);
+}
+
+void kill_host(ProbeScenario& scenario, Node& node) {
+  scenario.drop_packets(node.is_server() ? Hop::kToServer : Hop::kToFilter, &node);
+  node.faults.admin_outage_end_ms = INT64_MAX;
+}
+
+bool is_from_operator(const Segment& segment) { return is_operator_address(segment.flow.source); }
+bool is_for_operator(const Segment& segment) { return is_operator_address(segment.flow.destination); }
+
+TEST_P(ProbeTest, WatchEjectsNoFilterForOtherFaults) {
+  const NamedFault faults[] = {
+      {"a SYN flood", [](auto& scenario, Node&) { scenario.start_syn_flood(); }},
+      {"servers that lose 30% under an ACK flood",
+       [](auto& scenario, Node&) { scenario.start_ack_flood(0.3); }},
+      {"servers that lose 80% under an ACK flood",
+       [](auto& scenario, Node&) { scenario.start_ack_flood(0.8); }},
+      {"an imitator", [](auto& scenario, Node&) { scenario.start_imitator(), scenario.start_syn_flood(); }},
+      {"applications that accept nothing",
+       [](auto& scenario, Node&) { refuse_cookies_at(scenario, 4, true); }},
+      {"full accept queues",
+       [](auto& scenario, Node&) { scenario.drop_packets(Hop::kServerReply, nullptr); }},
+      {"half of the servers refuse cookies", [](auto& scenario, Node&) { refuse_cookies_at(scenario, 2); }},
+      {"a dead server host", [](auto& scenario, Node&) { kill_host(scenario, scenario.get_server(0)); }},
+      {"most servers get no traffic",
+       [](auto& scenario, Node&) {
+         for (const size_t index : {0, 1, 2})
+           scenario.drop_packets(Hop::kToServer, &scenario.get_server(index));
+       }},
+      {"a dead server daemon",
+       [](auto& scenario, Node&) { scenario.get_server(0).faults.daemon_outage_end_ms = INT64_MAX; }},
+      {"a dead filter daemon", [](auto&, Node& filter) { filter.faults.daemon_outage_end_ms = INT64_MAX; }},
+      {"a paused filter daemon and a dead server host",
+       [](auto& scenario, Node& filter) {
+         filter.faults.admin_outage_end_ms = INT64_MAX;
+         kill_host(scenario, scenario.get_server(0));
+       }},
+      {"a rollback to a release without probes",
+       [](auto& scenario, Node&) {
+         for (Node& node : scenario.fleet.nodes) {
+           if (&node != &scenario.get_server(0)) node.stop_reporting_probes();
+         }
+       }},
+      {"a filter without probes that sheds every SYN",
+       [](auto& scenario, Node& filter) { filter.stop_reporting_probes(), scenario.start_syn_flood(); }},
+      {"the operator's route is lost",
+       [](auto& scenario, Node&) { scenario.drop_packets(Hop::kToRouter, nullptr, is_from_operator); }},
+      {"the operator's IPv6 route is lost",
+       [](auto& scenario, Node&) {
+         scenario.drop_packets(Hop::kToRouter, nullptr, [](const Segment& segment) {
+           return is_from_operator(segment) && !segment.flow.is_ipv4();
+         });
+       }},
+      {"the route to the operator is lost",
+       [](auto& scenario, Node&) { scenario.drop_packets(Hop::kToClient, nullptr, is_for_operator); }},
+  };
+  for (const uint32_t filter_count : {1, 3}) {
+    for (const NamedFault& fault : faults) {
+      const bool is_standby = (GetParam() + filter_count) % 4 == 0;
+      ProbeScenario scenario = make_scenario(filter_count, 4, is_standby);
+      scenario.start_players(100);
+      scenario.start_watch();
+      scenario.run_for(scenario.context.draw_with_bounds(0, 3000));
+      fault.apply(scenario, scenario.get_filter(0));
+      scenario.run_for(12'000);
+      scenario.fleet.packet_faults.clear();
+      scenario.run_for(4000);
+      EXPECT_EQ(describe_ejections(scenario), "") << filter_count << " filters, " << fault.name;
+    }
+  }
+}
+
+TEST_P(ProbeTest, WatchEjectsAFilterWithALessCommonFault) {
+  const NamedFault faults[] = {
+      {"a dead host", [](auto& scenario, Node& filter) { kill_host(scenario, filter); }},
+      {"a dead link", [](auto& scenario, Node& filter) { scenario.drop_packets(Hop::kToFilter, &filter); }},
+      {"no transmission",
+       [](auto& scenario, Node& filter) {
+         for (const Hop hop : {Hop::kFilterReply, Hop::kFilterForward}) scenario.drop_packets(hop, &filter);
+       }},
+      {"altered cookies", [](auto&, Node& filter) { filter.faults.path_fault_end_ms = INT64_MAX; }},
+      {"lost IPv6 SYN-ACKs",
+       [](auto& scenario, Node& filter) {
+         scenario.drop_packets(Hop::kFilterReply, &filter,
+                               [](const Segment& reply) { return !reply.flow.is_ipv4(); });
+       }},
+      {"lost forwarding while a server's daemon is down",
+       [](auto& scenario, Node& filter) {
+         scenario.drop_packets(Hop::kFilterForward, &filter);
+         scenario.get_server(0).faults.daemon_outage_end_ms = INT64_MAX;
+       }},
+      {"lost forwarding of SYNs only",
+       [](auto& scenario, Node& filter) {
+         scenario.drop_packets(Hop::kFilterForward, &filter, &Segment::is_syn);
+       },
+       10'000},
+      {"half of its packets lost at random",
+       [](auto& scenario, Node& filter) {
+         scenario.drop_packets(Hop::kFilterForward, &filter, scenario.match_randomly(0.5));
+       },
+       10'000},
+  };
+  for (const uint32_t filter_count : {1, 3}) {
+    for (const NamedFault& fault : faults) {
+      ProbeScenario scenario = make_scenario(filter_count);
+      scenario.start_watch();
+      scenario.run_for(2000);
+      fault.apply(scenario, scenario.get_filter(0));
+      scenario.run_for(fault.ejection_deadline_ms);
+      EXPECT_EQ(scenario.ejections.size(), 1U) << filter_count << " filters, " << fault.name;
+      EXPECT_FALSE(scenario.fleet.is_inserted(scenario.get_filter(0)));
+    }
+  }
+}
+
+TEST_P(ProbeTest, WatchKeepsAllFiltersOutWhileMostServersRefuseCookies) {
+  for (const auto& [filter_count, server_count, refusing_count] :
+       {std::tuple(1U, 1U, 1U), std::tuple(3U, 4U, 3U), std::tuple(2U, 60U, 54U)}) {
+    SCOPED_TRACE(server_count);
+    ProbeScenario scenario = make_scenario(filter_count, server_count);
+    scenario.start_watch();
+    scenario.run_for(2000);
+    refuse_cookies_at(scenario, refusing_count);
+    scenario.run_for(8000);
+    EXPECT_EQ(scenario.fleet.router.count_filters_in_path(), 0U);
+    scenario.run_for(20'000);
+    EXPECT_EQ(scenario.ejections.size(), filter_count) << describe_ejections(scenario);
+    EXPECT_THAT(describe_ejections(scenario), HasSubstr("most servers open no connection for its cookies"));
+    scenario.fleet.packet_faults.clear();
+    scenario.run_for(6000);
+    EXPECT_EQ(scenario.fleet.router.count_filters_in_path(), filter_count);
+  }
+}
+
+TEST_P(ProbeTest, WatchRetriesABrokenFilterWithExponentialBackoff) {
+  ProbeScenario scenario = make_scenario(1);
+  scenario.drop_packets(Hop::kFilterForward, nullptr);
+  scenario.start_watch();
+  scenario.run_for(90'000);  // after 10, 20 and 40 s
+  EXPECT_EQ(scenario.ejections.size(), 4U) << describe_ejections(scenario);
+  scenario.fleet.packet_faults.clear();
+  scenario.run_for(80'000);
+  EXPECT_TRUE(scenario.fleet.is_inserted(scenario.get_filter(0)));
+}
+
+TEST_P(ProbeTest, WatchDoesNotRepeatAnEjectionThatDidNotHelp) {
+  ProbeScenario scenario = make_scenario(1);
+  scenario.drop_packets(Hop::kToServer, nullptr, scenario.match_flows(30));
+  scenario.start_watch();
+  scenario.run_for(60'000);
+  EXPECT_EQ(scenario.ejections.size(), 1U) << describe_ejections(scenario);
+  EXPECT_TRUE(scenario.fleet.is_inserted(scenario.get_filter(0)));
+  EXPECT_THAT(scenario.get_watch_command().get_diagnosis().unattributed_loss, HasSubstr("probes were lost"));
+}
+
+TEST_P(ProbeTest, StatusAndInsertNameAFaultyFilter) {
+  for (const uint32_t filter_count : {1, 3}) {
+    for (const NamedFault& fault : kFilterFaults) {
+      SCOPED_TRACE(fmt::format("{} filters, {}", filter_count, fault.name));
+      ProbeScenario scenario = make_scenario(filter_count, 4, true);
+      EXPECT_EQ(describe_insertion(scenario.run_insert()), "verified");
+      EXPECT_EQ(describe_status(scenario), "verified");
+      fault.apply(scenario, scenario.get_filter(0));
+      EXPECT_THAT(describe_status(scenario), testing::MatchesRegex("filter 0: [^\n]*\n"));
+      EXPECT_THAT(describe_insertion(scenario.run_insert()),
+                  testing::MatchesRegex("failed: filter 0: [^\n]*\n"));
+    }
+  }
+}
+
+TEST_P(ProbeTest, StatusAndInsertReportEachOtherStateAsWhatItIs) {
+  struct Case {
+    const char* status;
+    const char* insertion;
+    std::function<void(ProbeScenario&, Node& server)> apply;
+  };
+  const Case cases[] = {
+      {"server 1: opens connections, but none for a cookie", "failed: server 1",
+       [](auto& scenario, Node& server) { scenario.refuse_cookies(server); }},
+      {"server 1: opens no connection, with or without", "unverified: server 1: opens no",
+       [](auto& scenario, Node& server) { scenario.refuse_cookies(server, true); }},
+      {"verified", "verified",
+       [](auto& scenario, Node& server) {
+         scenario.refuse_cookies(server, true), server.is_draining = true;
+       }},
+      {"server 1: is idle", "unverified: too few probes are known to have crossed server 1",
+       [](auto& scenario, Node& server) { scenario.fleet.router.withdraw_server(server); }},
+      {"fleet: ", "unverified: fleet: ", [](auto& scenario, Node& server) { kill_host(scenario, server); }},
+      {"unverified: server 1 does not report probes", "unverified: server 1 does not report probes",
+       [](auto&, Node& server) { server.stop_reporting_probes(); }},
+      {"unverified: no probe to", "unverified: no probe to",
+       [](auto& scenario, Node&) { scenario.drop_packets(Hop::kToRouter, nullptr); }},
+      {"unverified: probes reach 192.0.2.1:443", "unverified: probes reach 192.0.2.1:443",
+       [](auto& scenario, Node&) { scenario.drop_packets(Hop::kToClient, nullptr); }},
+      {"unverified: probes reach the servers without crossing filter 0",
+       "unverified: probes reach the servers without crossing filter 0",
+       [](auto& scenario, Node&) { scenario.fleet.diverts_probes = false; }},
+  };
+  for (const Case& test_case : cases) {
+    ProbeScenario scenario = make_scenario(1);
+    test_case.apply(scenario, scenario.get_server(1));
+    EXPECT_THAT(describe_status(scenario), testing::StartsWith(test_case.status));
+    EXPECT_THAT(describe_insertion(scenario.run_insert()), testing::StartsWith(test_case.insertion));
+  }
+}
+
+TEST_P(ProbeTest, InsertFailsIfARouteHasNoEffect) {
+  for (const auto& [filter_count, player_rate] : {std::pair(1U, 100U), std::pair(2U, 0U)}) {
+    ProbeScenario scenario = make_scenario(filter_count);
+    scenario.start_players(player_rate);
+    const auto lose_route = [&] { scenario.fleet.router.withdraw_filter(scenario.get_filter(0)); };
+    EXPECT_THAT(describe_insertion(scenario.run_insert(lose_route)),
+                HasSubstr("failed: filter 0: no traffic reaches it"));
+  }
+}
+
+TEST_P(ProbeTest, InsertKeepsAFilterInFrontOfOverloadedServers) {
+  ProbeScenario scenario = make_scenario(1);
+  scenario.start_ack_flood(0.7);
+  EXPECT_THAT(describe_insertion(scenario.run_insert()), testing::StartsWith("unverified"));
+}
+
+TEST_P(ProbeTest, ProbesCrossANat) {
+  ProbeScenario scenario = make_scenario(2);
+  scenario.fleet.packet_faults.emplace_back([](Hop hop, const Node*, Packet& packet) {
+    if (hop == Hop::kToRouter || hop == Hop::kToClient)
+      packet.flip_tcp_bits(0, hop == Hop::kToRouter ? 0x12340000 : 0x1234);
+    return true;
+  });
+  EXPECT_EQ(describe_status(scenario), "verified");
+  scenario.drop_packets(Hop::kFilterReply, &scenario.get_filter(1));
+  EXPECT_THAT(describe_status(scenario), testing::StartsWith("filter 1: its SYN-ACKs are lost"));
+}
+
+TEST_P(ProbeTest, ALargeFleetIsCoveredAtAFewProbesPerServer) {
+  constexpr uint32_t kServerCount = kIsSanitized ? 100 : 600;
+  ProbeScenario scenario = make_scenario(1, kServerCount);
+  const Command& status = scenario.run_status();
+  const int64_t duration_ms = scenario.context.get_time_ms();
+  EXPECT_EQ(status.get_diagnosis().describe_gaps(), "");
+  EXPECT_LE(duration_ms, 5000);
+  EXPECT_LE(status.syn_count * 1000 / duration_ms, 5 * kServerCount);
+
+  const auto count_connections = [&] {
+    uint64_t count = 0;
+    for (size_t index = 0; index < kServerCount; ++index)
+      count += scenario.get_server(index).get_acceptance_count();
+    return count;
+  };
+  scenario.start_watch();
+  scenario.run_for(5000);
+  const uint64_t old_connection_count = count_connections();
+  const uint64_t old_syn_count = scenario.get_watch_command().syn_count;
+  scenario.run_for(4000);
+  const double connection_rate =
+      static_cast<double>(count_connections() - old_connection_count) / 4 / kServerCount;
+  const double syn_rate =
+      static_cast<double>(scenario.get_watch_command().syn_count - old_syn_count) / 4 / kServerCount;
+  std::cout << fmt::format(
+      "status: {} probes in {} ms; watch: {:.2f} probes/s and {:.2f} connections/s per server\n",
+      status.syn_count, duration_ms, syn_rate, connection_rate);
+  EXPECT_LE(syn_rate, 5);
+  EXPECT_LE(connection_rate, 0.7);
+
+  drop_flows(scenario, Hop::kFilterForward, scenario.get_filter(0), 10);
+  scenario.run_for(10'000);
+  EXPECT_EQ(scenario.ejections.size(), 1U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Probes, ProbeTest, get_seeds("1"), testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace syntick::simulation
