@@ -15,9 +15,11 @@
 #include "cli/fleet_flags.hpp"
 #include "fleet/poller.hpp"
 #include "fleet/prober.hpp"
+#include "fleet/republisher.hpp"
 #include "fleet/watch_metrics.hpp"
 #include "keyring/file.hpp"
 #include "node/http_server.hpp"
+#include "node/reload_request.hpp"
 
 namespace syntick {
 namespace {
@@ -47,9 +49,10 @@ class WatchService {
       sd_notify(0, "READY=1\nWATCHDOG=1");
       const timespec timeout{0, std::max<int64_t>(start_ms + kProbePollIntervalMs - get_monotonic_ms(), 0) *
                                     kNanosecondsPerMillisecond};
-      const int signal = sigtimedwait(&signals_, nullptr, &timeout);
+      siginfo_t information{};
+      const int signal = sigtimedwait(&signals_, &information, &timeout);
       if (signal == SIGINT || signal == SIGTERM) return;
-      if (signal == SIGHUP) reload_inventory();
+      if (signal == SIGHUP) send_reload_result(information.si_int, reload_inventory());
     }
   }
 
@@ -86,6 +89,7 @@ class WatchService {
       throw InputError(fmt::format("{} has no server that is not excluded", flags_.inventory_path));
     }
     worker_.emplace(inventory);
+    republisher_.emplace(flags_.keyring_path, inventory);
     poller_.emplace(inventory.nodes);
     prober_.emplace(inventory, ProbeRate::kContinuous);
     watch_ = {};
@@ -93,11 +97,14 @@ class WatchService {
                  {{"event", "watching"}, {"node_count", inventory.nodes.size()}});
   }
 
-  void reload_inventory() {
+  // Returns why the inventory was refused, if it was.
+  std::string reload_inventory() {
     try {
       load_inventory();
+      return "";
     } catch (const InputError& error) {
       report_error(fmt::format("keeping the present inventory: {}", error.what()));
+      return error.what();
     }
   }
 
@@ -115,6 +122,7 @@ class WatchService {
   void poll_fleet() {
     reload_master_copy();
     const FleetView& view = poller_->poll_nodes(master_, 0, kProbePollTimeoutMs);
+    republisher_->update_nodes(master_, view.statuses);
     WatchDecisions decisions;
     RouteStates routes;
     const std::vector<RouteEvent> events = worker_->exchange_decisions([&](const RouteStates& states) {
@@ -183,6 +191,7 @@ class WatchService {
   Keyring master_;
   std::string keyring_error_;
   sigset_t signals_{};
+  std::optional<KeyringRepublisher> republisher_;
   std::optional<FleetPoller> poller_;
   std::optional<Prober> prober_;
   std::string probe_path_problem_;

@@ -1,79 +1,31 @@
 """The fleet commands on the example routing, with Linux's servers and clients."""
 
-import contextlib
-import json
-import os
-import random
 import shutil
 import time
 
 import pytest
 
-from harness.frames import FrameFlood
-from harness.launcher import Launcher
-from harness.plans import make_flood_plan
-from harness.processes import run_command
-from linux.attempts import SocketClients
-from linux.fleet import Fleet
-from linux.network import FLOOD_PREFIXES, GENERATOR_INTERFACE, SERVICES, Network
+from linux.network import SERVICES
 from linux.sessions import Sessions
+from support.filter_tier import FILTER_SYN_ACKS, FORWARDED_SEGMENTS, FilterTier
 from support.fleet import parse_events
-from support.processes import SYNTICK_LAB
 from support.waiting import wait_until
-from support.watch import WatchProcess
 
 pytestmark = [pytest.mark.root, pytest.mark.slow, pytest.mark.sanitized]
 
 CONNECTION_RATE = 200
-# What the router drops, as nftables matches.
-FORWARDED_SEGMENTS = 'iifname "filters" oifname "servers"'
-FILTER_SYN_ACKS = 'iifname "filters" tcp flags == syn|ack'
 
 
-class Lab(contextlib.ExitStack):
-    def start_fleet(self, log_directory, directory):
-        self.network = self.enter_context(Network(2))
-        self.launcher = self.enter_context(Launcher(log_directory))
-        self.directory = directory
-        self.fleet = Fleet(self.network, self.launcher, directory, filter_arguments=())
-        self.fleet.create_keyring()
-        for node in self.fleet.nodes:
-            node.wait_until_ready()
-        self.router = self.fleet.router
-        # Only the command under test may change the route, and BFD would after a stall of 150 ms.
-        configuration = self.router.configuration
-        configuration.write_text(configuration.read_text().replace("interval 50 ms", "interval 1000 ms"))
-        self.router.namespace.run_command("birdc", "-s", self.router.control_socket, "configure")
-        wait_until(lambda: self.router.count_bgp_sessions() == len(self.fleet.nodes), "every BGP session")
-        self.router.wait_for_group_size(len(self.fleet.servers))
-
+class Lab(FilterTier):
     def start_clients(self):
-        self.network.clients.namespace.cpus = [random.choice(list(os.sched_getaffinity(0)))]
-        SocketClients(self.launcher, self.network.clients.namespace, self.directory, CONNECTION_RATE)
-        wait_until(lambda: self.run_json("status", expected_code=None)["players"] == "connecting", "players")
-
-    def make_command(self, *arguments):
-        return self.router.namespace.wrap_command(*self.fleet.get_syntick_command(*arguments))
-
-    def run_text(self, *arguments, **options):
-        return run_command(*self.make_command(*arguments), **options).stdout
-
-    def run_json(self, *arguments, **options):
-        return json.loads(self.run_text(*arguments, "--json", **options))
+        super().start_clients(CONNECTION_RATE)
+        wait_until(lambda: self.run_json("status", expected_code=None)["connection_rate"] > 10, "players")
 
     def start_watch(self, name="watch"):
-        return self.enter_context(WatchProcess(self.make_command("watch"), self.directory, name))
+        return self.enter_context(super().start_watch(name))
 
     def get_route_state(self):
         return self.run_json("status", expected_code=None)["nodes"][0]["route"]
-
-    @contextlib.contextmanager
-    def drop_packets(self, match):
-        chain = f"chain forward {{ type filter hook forward priority 0; {match} drop; }}"
-        rules = f"table inet fault {{ {chain}; }}\n"
-        self.router.namespace.run_command("nft", "--file", "-", standard_input=rules)
-        yield
-        self.router.namespace.run_command("nft", "delete table inet fault")
 
 
 @pytest.fixture
@@ -84,13 +36,13 @@ def lab(tmp_path, tmp_path_factory):
 
 
 def test_insert_verifies_its_effect_and_undoes_a_failure(lab):
-    assert "Could not verify the insertion: there is no traffic" in lab.run_text("insert")
+    assert "Verified: handshakes cross every filter" in lab.run_text("insert")
     assert "Filters: filter1 is in the path.\n" in lab.run_text("status")
     assert "The router has no route to filter1. Drained." in lab.run_text("remove")
 
     lab.start_clients()
     sessions = Sessions(lab.network.workstation.namespace, 2)
-    for match, reason in [(FORWARDED_SEGMENTS, "handshakes complete"), (FILTER_SYN_ACKS, "connections fell")]:
+    for match, reason in [(FORWARDED_SEGMENTS, "what it forwards"), (FILTER_SYN_ACKS, "its SYN-ACKs")]:
         with lab.drop_packets(match):
             start_s = time.monotonic()
             output = lab.run_text("insert", expected_code=1)
@@ -99,7 +51,7 @@ def test_insert_verifies_its_effect_and_undoes_a_failure(lab):
         assert lab.router.count_filter_routes() == 0
     assert "Filters: filter1 is not in the path (removed).\n" in lab.run_text("status")
 
-    assert "Verified: traffic reaches each filter" in lab.run_text("insert")
+    assert "Verified: handshakes cross every filter" in lab.run_text("insert")
     assert "Players: getting in; the servers open" in lab.run_text("status")
     assert sessions.finish_sessions().errors == []
     with lab.drop_packets(FORWARDED_SEGMENTS):
@@ -112,7 +64,6 @@ def test_two_watches_eject_a_broken_data_path_and_restore_it(lab, match):
     lab.run_text("insert")
     watches = [lab.start_watch(name) for name in ("first", "second")]
     sessions = Sessions(lab.network.workstation.namespace, 2)
-    time.sleep(2)  # their baseline
     with lab.drop_packets(match):
         start_s = time.monotonic()
         lab.router.wait_for_filter_route(is_expected=False)
@@ -164,10 +115,7 @@ def test_mss_above_a_servers_mtu_is_refused_before_anything_is_written(lab):
 
 def test_ack_flood_is_named_by_status_and_watch(lab):
     watch = lab.start_watch()
-    plan = make_flood_plan(SERVICES[:1], 60, {"ack": 20_000}, ipv6_fraction=0, source_prefixes=FLOOD_PREFIXES)
-    with FrameFlood(lab.network.flood.namespace, SYNTICK_LAB, plan, "--interface", GENERATOR_INTERFACE,
-                    "--gateway-mac", lab.network.router.get_mac_address("flood")) as flood:
-        flood.start_flood()
+    with lab.run_flood("ack", 20_000):
         assert watch.wait_for_event("flood_started")["kind"] == "ack"
         assert f"Flood:   ACK flood on {SERVICES[0]}, " in lab.run_text("status")
     assert watch.wait_for_event("flood_ended")["peak_rate"] > 0

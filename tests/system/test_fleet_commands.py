@@ -65,9 +65,10 @@ def get_reasons(result):
 
 def test_status_shows_rates_and_passes_a_healthy_fleet(fleet, connect_tunnel):
     with send_syns(connect_tunnel(fleet.nodes["filter1"])):
-        status, = fleet.run_json("status", expected_code=None)  # a descheduled worker may shed
+        status, = fleet.run_json("status", expected_code=1)
+    assert status["problems"].pop()["reason"] == "SYNs arrive, but no server opens a connection"
     assert [node["rates"]["syns"] > 0 for node in status["nodes"]] == [True, False, False]
-    for finding in status["problems"] + status["warnings"]:
+    for finding in status["problems"] + status["warnings"]:  # a descheduled worker may shed
         assert finding["reason"].startswith("sheds") and status["nodes"][0]["rates"]["drops"] > 0
     wait_until(lambda: fleet.run_json("status", expected_code=None)[0]["nodes"][0]["rates"]["syns"] == 0)
     status, = fleet.run_json("status")
@@ -75,7 +76,19 @@ def test_status_shows_rates_and_passes_a_healthy_fleet(fleet, connect_tunnel):
     table = run_syntick("status", *fleet.get_flags()).stdout
     fingerprint = status["nodes"][0]["keyring"]["keys"][0]["fingerprint"]
     assert re.search(rf"^server2 +server +yes +{fingerprint} +1 ", table, re.MULTILINE)
-    assert "OK: all 3 nodes" in table
+    assert "all 3 nodes accept each other's cookies" in table
+    assert "Not verified: no probe is sent to a fleet on this machine" in table and "OK" not in table
+    assert not status["verified"] and "probe_namespace" in status["unverified_reason"]
+
+
+@pytest.mark.parametrize("keys, message", [
+    ({"probes": "no"}, "probes: expected true or false"),
+    ({"probe_interface": "x" * 16}, "probe_interface: an interface's name has at most 15 bytes"),
+    ({"probe_namespace": 1}, "probe_namespace: expected a string")])
+def test_invalid_probe_setting_is_refused(fleet, keys, message):
+    fleet.commands = keys
+    fleet.write_inventory()
+    assert message in run_syntick("status", *fleet.get_flags(), expected_code=2).stderr
 
 
 def test_status_reports_shedding_but_insert_goes_ahead(fleet, connect_tunnel):

@@ -1,4 +1,7 @@
-"""`syntick watch`, and the commands that it cooperates with, on tunnel nodes under load."""
+"""`syntick watch`, and the commands that it cooperates with, on tunnel nodes under load.
+
+A fleet on this machine gets no probes; tests/linux/test_probes.py has those.
+"""
 
 import re
 import shutil
@@ -36,7 +39,7 @@ def fleet(tmp_path, nodes, clock):
 def routed(fleet, tmp_path):
     with RoutedFleet(fleet, tmp_path) as routed:
         routed.start_players()
-        assert fleet.run_json("insert")[0]["verified"]
+        assert fleet.run_json("insert")[0]["inserted"]
         yield routed
 
 
@@ -116,7 +119,6 @@ def test_flood_is_logged_and_overload_ejects_nothing(fleet, routed, tmp_path):
 @pytest.mark.sanitized
 def test_failed_servers_eject_nothing_and_a_cut_off_watch_does_nothing(fleet, routed, clock):
     watch = routed.start_watch()
-    time.sleep(2)  # its baseline
     fleet.nodes["server1"].stop(signal.SIGKILL)
     time.sleep(DECISION_TIME_S)
     fleet.nodes["server2"].process.send_signal(signal.SIGSTOP)

@@ -1,0 +1,77 @@
+"""Seeded faults of one filter among 1 to 8, which the real `watch` must find.
+
+For 100 runs with their delays: SYNTICK_SEEDS=1-100 pytest -s tests/linux/test_filter_faults.py
+"""
+
+import contextlib
+import os
+import random
+import time
+
+import pytest
+
+from linux.network import NODE_INTERFACE
+from support.filter_tier import FILTER_SYN_ACKS, FORWARDED_SEGMENTS, FilterTier
+
+pytestmark = [pytest.mark.root, pytest.mark.slow]
+
+FAULTS = {
+    "SYN-ACKs": FILTER_SYN_ACKS,
+    "forwarding": FORWARDED_SEGMENTS,
+    "a tenth of forwarding": f"{FORWARDED_SEGMENTS} jhash tcp sport mod 10 seed 1 == 0",
+    "half of forwarding": f"{FORWARDED_SEGMENTS} tcp sport & 1 == 0",
+    "a tenth of SYN-ACKs": f"{FILTER_SYN_ACKS} jhash tcp dport mod 10 seed 1 == 0",
+}
+FLOOD_RATE = 30_000
+
+
+def list_seeds():
+    first, _, last = os.environ.get("SYNTICK_SEEDS", "1-5").partition("-")
+    return range(int(first), int(last or first) + 1)
+
+
+def run_fault(tier, seed):
+    generator = random.Random(seed)
+    fault_name = list(FAULTS)[seed % len(FAULTS)]
+    filters = generator.sample(tier.fleet.filters, generator.randint(1, 8))
+    player_rate = generator.choice([0, 0, 200, 2000])
+    flood_kind = generator.choice([None, "syn", "ack"])
+    is_older_than_watch, is_on_router = generator.random() < 0.5, generator.random() < 0.5
+
+    for command, nodes in (("remove", tier.fleet.filters), ("insert", filters)):
+        tier.router.namespace.run_command(*tier.router.filter_route, command,
+                                          *(node.host.addresses[0] for node in nodes))
+    tier.set_inventory_keys(probe_namespace="" if is_on_router else tier.network.workstation.namespace.path)
+    mac_address = filters[0].host.namespace.get_mac_address(NODE_INTERFACE)
+    fault = tier.drop_packets(f"ether saddr {mac_address} {FAULTS[fault_name]}")
+    with contextlib.ExitStack() as stack:
+        if player_rate:
+            stack.callback(tier.start_clients(player_rate).finish_attempts)
+        if flood_kind:
+            stack.enter_context(tier.run_flood(flood_kind, FLOOD_RATE))
+        if is_older_than_watch:
+            stack.enter_context(fault)
+            start_s = time.time()
+            watch = stack.enter_context(tier.start_watch())
+        else:
+            watch = stack.enter_context(tier.start_watch())
+            time.sleep(generator.uniform(1, 4))
+            assert watch.get_events("ejected") == []
+            start_s = time.time()
+            stack.enter_context(fault)
+        delay_s = watch.wait_for_event("ejected")["unix_time_ms"] / 1000 - start_s
+        time.sleep(2)
+        print(f"seed {seed}: logged after {delay_s:.2f} s: loses {fault_name}; filters={len(filters)} "
+              f"players={player_rate} flood={flood_kind} older={is_older_than_watch} on_router={is_on_router}")
+        assert [event["node"] for event in watch.get_events("ejected")] == [filters[0].name], watch.read_log()
+
+
+@pytest.mark.parametrize("is_standby", [False, True], ids=["answering", "standby"])
+def test_only_the_faulty_filter_is_ejected(tmp_path, tmp_path_factory, is_standby):
+    with FilterTier() as tier:
+        tier.start_fleet(tmp_path, tmp_path_factory.mktemp("f"), filter_count=8, server_count=3,
+                         filter_arguments=("--standby-rate=3000", "--standby-hold-s=1") if is_standby else ())
+        assert tier.run_json("insert")["verified"]
+        for seed in list_seeds():
+            if seed % 2 == is_standby:
+                run_fault(tier, seed)
