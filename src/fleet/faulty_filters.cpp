@@ -257,8 +257,8 @@ void find_refused_cookies(const FleetView& view, const ProbeHistory& history, in
         (outcome.server_index && view.statuses[*outcome.server_index].is_draining)) {
       continue;
     }
-    if (const std::optional<size_t> index = history.find_crossed_filter(outcome))
-      filters[*index].add_outcome(outcome);
+    if (outcome.filter_index && history.nodes[*outcome.filter_index].is_in_path)
+      filters[*outcome.filter_index].add_outcome(outcome);
   }
   const auto server_count = static_cast<double>(std::ranges::count_if(
       view.statuses, [](const NodeStatus& status) { return !status.node.is_filter && !status.is_draining; }));

@@ -8,7 +8,8 @@ namespace {
 // A route may take this long to have an effect.
 constexpr int64_t kRouteConvergenceMs = 3000;
 constexpr int64_t kMinOutageMs = 1500;
-constexpr uint64_t kMinBaselineConnectionCount = 4;
+// Fewer may be one client's retransmissions.
+constexpr uint64_t kMinHandshakeCount = 4;
 
 InsertionResult make_failure(std::vector<NodeProblem> problems) {
   return {.kind = InsertionResult::Kind::kFailed, .problems = std::move(problems)};
@@ -46,8 +47,12 @@ std::optional<InsertionResult> InsertionCheck::update(const FleetView& view, con
 
 // These verify nothing, but no insertion should outlast them.
 std::vector<NodeProblem> InsertionCheck::find_problems_without_probes(const FleetView& view) const {
+  uint64_t completion_count = 0;
+  for (size_t index = 0; index < view.statuses.size(); ++index)
+    completion_count += total_.get_counts(index).completions;
   const bool have_connections_stopped =
-      baseline_.count_connections() >= kMinBaselineConnectionCount && connectionless_ms_ >= kMinOutageMs;
+      (baseline_.count_connections() >= kMinHandshakeCount && connectionless_ms_ >= kMinOutageMs) ||
+      (completion_count >= kMinHandshakeCount && total_.count_connections() == 0);
   std::vector<NodeProblem> problems;
   for (size_t index = 0; index < view.statuses.size(); ++index) {
     const InventoryNode& node = view.statuses[index].node;

@@ -34,6 +34,8 @@ struct ProbePlan {
   std::vector<Endpoint> services{};
   double sample_rate = 0;  // per second
   std::vector<ProbeRequest> requests{};
+  // The filters, if the router diverts players to them but not probes. Only the router itself can use these.
+  std::vector<Address> next_hops{};
 };
 
 enum class ProbeReply : uint8_t {

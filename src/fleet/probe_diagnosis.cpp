@@ -42,16 +42,11 @@ void check_services(const ProbeHistory& history, ProbeDiagnosis& diagnosis) {
 
 void check_filters(const FleetView& view, const ProbeHistory& history, ProbeDiagnosis& diagnosis) {
   const std::vector<size_t> filters = history.list_filters_in_path();
-  const auto delivered_count = std::ranges::count_if(history.outcomes, [&](const ProbeOutcome& outcome) {
-    return outcome.is_sample() && outcome.server_index && outcome.exchange.start_ms >= history.path_change_ms;
-  });
   std::vector<std::string> bypassed_names;
   for (const size_t index : filters) {
     const ProbedNode& filter = history.nodes[index];
     const std::string& name = view.statuses[index].node.name;
-    const int64_t start_ms = std::max(history.path_change_ms, history.now_ms - kProbeHistoryMs);
-    if (filter.seen_ms < start_ms && history.tracker.has_reported_since(index, start_ms) &&
-        static_cast<uint64_t>(delivered_count) >= kMinFilterSampleCount * filters.size()) {
+    if (history.is_bypassed(index, kMinFilterSampleCount)) {
       bypassed_names.push_back(name);
     } else if (filter.sample_count < kMinFilterSampleCount) {
       diagnosis.uncovered_names.push_back(name);

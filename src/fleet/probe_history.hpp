@@ -57,9 +57,16 @@ struct ProbeHistory {
     return indexes;
   }
 
-  std::optional<size_t> find_crossed_filter(const ProbeOutcome& outcome) const {
-    return outcome.filter_index && nodes[*outcome.filter_index].is_in_path ? outcome.filter_index
-                                                                           : std::nullopt;
+  // Whether `sample_count` samples for each filter in the path have reached the servers, and none this
+  // filter.
+  bool is_bypassed(size_t filter_index, size_t sample_count) const {
+    const int64_t start_ms = std::max(path_change_ms, nodes[filter_index].seen_ms);
+    const auto is_delivered = [&](const ProbeOutcome& outcome) {
+      return outcome.is_sample() && outcome.server_index && outcome.exchange.start_ms > start_ms &&
+             tracker.has_reported_since(filter_index, outcome.exchange.start_ms);
+    };
+    return static_cast<size_t>(std::ranges::count_if(outcomes, is_delivered)) >=
+           sample_count * list_filters_in_path().size();
   }
 };
 

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/endpoint.hpp"
 #include "base/services.hpp"
 
 namespace syntick {
@@ -18,6 +19,7 @@ constexpr int64_t kRepeatSpacingMs = 35;
 constexpr size_t kMaxRepeatedFlowsPerPoll = 20;  // for each filter
 
 constexpr double kMinBaselineSampleCount = 30;
+constexpr size_t kMinBypassSampleCount = 10;
 
 // The key that most nodes hold.
 std::optional<StatusKey> select_probe_key(const FleetView& view) {
@@ -106,13 +108,15 @@ ProbePlan ProbeMonitor::update(const FleetView& view, const RouteStates& routes,
     history_.outcomes.push_back(outcome);
   }
   update_baseline();
+  update_next_hops(view);
   diagnosis_ = diagnose_probes(view, history_, progress.error);
   if (!key) return {};
 
   ProbePlan plan{.key = derive_probe_key(*key),
                  .clock_offset_ms = unix_time_ms - view.monotonic_ms,
                  .sample_rate = compute_sample_rate(view),
-                 .requests = planner_.plan_probes(view, history_, outcomes)};
+                 .requests = planner_.plan_probes(view, history_, outcomes),
+                 .next_hops = next_hops_};
   for (const ProbedService& service : history_.services)
     plan.services.push_back({service.service.address, service.port});
   plan_repeats(outcomes, plan.requests);
@@ -124,6 +128,7 @@ void ProbeMonitor::restart_coverage(int64_t now_ms) {
   history_.outcomes.clear();
   for (ProbedNode& node : history_.nodes) node = {.is_in_path = node.is_in_path, .flow = node.flow};
   planner_ = {};
+  next_hops_.clear();
 }
 
 void ProbeMonitor::update_services(const FleetView& view) {
@@ -152,6 +157,7 @@ void ProbeMonitor::update_nodes(const FleetView& view, const RouteStates& routes
     const bool is_in_path = view.is_in_path(index, routes, node.is_in_path);
     if (std::exchange(node.is_in_path, is_in_path) == is_in_path) continue;
     history_.path_change_ms = history_.now_ms;
+    next_hops_.clear();
     if (is_in_path) continue;
     std::erase_if(history_.outcomes,
                   [&](const ProbeOutcome& outcome) { return outcome.filter_index == index; });
@@ -237,6 +243,19 @@ void ProbeMonitor::update_baseline() {
                            1 - history_.baseline_loss_share / 2)) {
     history_.baseline_loss_share = 0;
   }
+}
+
+// A router may divert only what arrives on its uplinks.
+void ProbeMonitor::update_next_hops(const FleetView& view) {
+  const std::vector<size_t> filters = history_.list_filters_in_path();
+  const auto has_only_players = [&](size_t index) {
+    return history_.nodes[index].seen_ms < history_.path_change_ms &&
+           view.traffic.get_counts(index).syns > 0 && history_.is_bypassed(index, kMinBypassSampleCount);
+  };
+  if (!next_hops_.empty() || filters.empty() || !std::ranges::all_of(filters, has_only_players)) return;
+  for (const size_t index : filters)
+    next_hops_.push_back(parse_address(view.statuses[index].node.route_address));
+  history_.path_change_ms = history_.now_ms;
 }
 
 // Losses that follow a flow are a fault, and losses that do not are overload or noise.

@@ -44,6 +44,7 @@ class ProbeMonitor {
   void record_node_outcome(const ProbeOutcome& outcome);
   void record_repeat(const ProbeOutcome& outcome);
   void update_baseline();
+  void update_next_hops(const FleetView& view);
   void plan_repeats(std::span<const ProbeOutcome> outcomes, std::vector<ProbeRequest>& requests);
   double compute_sample_rate(const FleetView& view) const;
 
@@ -52,6 +53,7 @@ class ProbeMonitor {
   ConnectionProbePlanner planner_;
   std::map<uint64_t, RepeatedFlow> repeated_flows_;  // by the id of the lost sample
   int64_t coverage_start_ms_ = kNeverMs;
+  std::vector<Address> next_hops_;
   ProbeDiagnosis diagnosis_;
   uint64_t success_count_ = 0;
   uint64_t failure_count_ = 0;

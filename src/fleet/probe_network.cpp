@@ -15,6 +15,7 @@
 #include "base/route.hpp"
 #include "base/system_call.hpp"
 #include "base/tun_device.hpp"
+#include "cookie/cookie.hpp"
 #include "fleet/probe_diagnosis.hpp"
 #include "packet/write.hpp"
 
@@ -36,6 +37,8 @@ FileDescriptor open_socket(const Address& address, int type, int protocol = 0) {
 int bind_to_interface(const FileDescriptor& socket, const std::string& name) {
   return name.empty() ? 0 : setsockopt(socket.get(), SOL_SOCKET, SO_BINDTODEVICE, name.data(), name.size());
 }
+
+bool is_neighbour(const Address& address) { return look_up_route(address).is_connected; }
 
 // The route ends with the device.
 void add_host_route(const Address& address, std::string interface_name) {
@@ -91,7 +94,6 @@ bool HostProbeNetwork::is_router_of(const Address& service) const {
   if (!is_forwarding || !interface_name_.empty()) return false;
   // A host with containers forwards too.
   const Route route = look_up_route(service);
-  const auto is_neighbour = [](const Address& address) { return look_up_route(address).is_connected; };
   return route.type == RTN_UNICAST && route.prefix_length != 0 &&
          (route.prefix_length == (service.is_ipv4() ? 32 : 128) ||
           std::ranges::any_of(filter_addresses_, is_neighbour));
@@ -129,6 +131,15 @@ HostProbeNetwork::Link HostProbeNetwork::open_tun_link(const Address& service) {
       parse_address((service.is_ipv4() ? "198.18.255." : "2001:db8:0:ff::") + std::to_string(host_number));
   add_host_route(source, tun_name_);
   return {service, source};
+}
+
+void HostProbeNetwork::set_next_hops(std::vector<Address> next_hops) {
+  if (next_hops == next_hops_) return;
+  next_hops_ = std::move(next_hops);
+  const bool is_usable = !next_hops_.empty() && std::ranges::all_of(next_hops_, [&](const Address& address) {
+    return address.is_ipv4() == next_hops_[0].is_ipv4() && is_neighbour(address);
+  });
+  next_hop_socket_ = is_usable ? open_socket(next_hops_[0], SOCK_RAW, IPPROTO_RAW) : FileDescriptor();
 }
 
 void HostProbeNetwork::receive_packets(const std::function<void(PacketView)>& handle_packet) {
@@ -186,6 +197,11 @@ void HostProbeNetwork::send_packet(const Flow& flow, PacketView packet) {
   const Link* link = find_link(flow.destination);
   if (link == nullptr) return;
   const bool is_raw = link->raw_socket.is_open();
+  if (!is_raw && next_hop_socket_.is_open() && flow.is_ipv4() == next_hops_[0].is_ipv4()) {
+    const SocketAddress next_hop({next_hops_[hash_flow({}, flow, 0) % next_hops_.size()], 0});
+    sendto(next_hop_socket_.get(), packet.data, packet.size, 0, next_hop.get(), next_hop.get_size());
+    return;
+  }
   const uint32_t offset = is_raw ? get_ip_header_size(flow.destination) : 0;
   [[maybe_unused]] const ssize_t size =
       write((is_raw ? link->raw_socket : tun_).get(), packet.data + offset, packet.size - offset);

@@ -18,6 +18,8 @@ class HostProbeNetwork final : public ProbeNetwork {
   // Follows changes of the routes, so call it repeatedly. Returns why a service cannot be probed, if one
   // cannot.
   std::string update_services(std::span<const Endpoint> services);
+  // Spreads the flows from behind the TUN device over these neighbours, instead of routing them.
+  void set_next_hops(std::vector<Address> next_hops);
   // Does not block.
   void receive_packets(const std::function<void(PacketView)>& handle_packet);
 
@@ -48,6 +50,8 @@ class HostProbeNetwork final : public ProbeNetwork {
   std::list<Link> links_;
   FileDescriptor tun_;
   std::string tun_name_;
+  std::vector<Address> next_hops_;
+  FileDescriptor next_hop_socket_;
   std::multimap<uint16_t, ReservedPort> reserved_ports_;
 };
 

@@ -88,6 +88,7 @@ void Prober::run_client(const std::stop_token& stop_token) {
         next_route_check_ms = now_ms + kRouteCheckIntervalMs;
         error = network.update_services(plan.services);
       }
+      network.set_next_hops(plan.next_hops);
       client.apply_plan(std::move(plan), now_ms);
     }
     sleep_ms(kClientTickMs);

@@ -80,10 +80,12 @@ std::vector<NodeStatus> Fleet::fetch_statuses(int64_t clock_offset_ms, std::span
   std::vector<NodeStatus> statuses;
   statuses.reserve(nodes.size());
   for (Node& node : nodes) {
-    NodeStatus& status = statuses.emplace_back(
-        NodeStatus{.node = {.name = node.get_name(), .admin = "", .is_filter = !node.is_server()},
-                   .report = {.name = node.get_name()},
-                   .is_connection_refused = !node.has_daemon()});
+    NodeStatus& status = statuses.emplace_back(NodeStatus{.node = {.name = node.get_name(),
+                                                                   .admin = "",
+                                                                   .is_filter = !node.is_server(),
+                                                                   .route_address = "198.18.2.1"},
+                                                          .report = {.name = node.get_name()},
+                                                          .is_connection_refused = !node.has_daemon()});
     NodeReport& report = status.report;
     if (!node.has_daemon() || now_ms < std::max(node.faults.pause_end_ms, node.faults.admin_outage_end_ms)) {
       report.error = status.is_connection_refused ? "connection refused" : "timed out";
