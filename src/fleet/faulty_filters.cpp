@@ -1,5 +1,7 @@
 #include "fleet/faulty_filters.hpp"
 
+#include <ranges>
+
 #include <fmt/format.h>
 
 #include "fleet/floods.hpp"
@@ -16,7 +18,12 @@ struct AgeRange {
   int64_t min_age_ms;
 };
 constexpr AgeRange kLossAgeRanges[] = {
-    {1800, 800}, {2500, 1500}, {3000, 800}, {kProbeHistoryMs, 1000}, {kProbeHistoryMs, 3500}};
+    {1800, 800}, {2500, 1500}, {3000, 800}, {kProbeHistoryMs, 2000}, {kProbeHistoryMs, 3500}};
+
+// A fault is known to have lasted until this many losses ago.
+constexpr size_t kOngoingLossCount = 4;
+constexpr int64_t kMaxReorderingMs = 50;
+constexpr size_t kMinLaterOutcomeCount = 30;
 
 constexpr double kMinPersistentLossCount = 14;
 // Heavy random loss also fails some flows every time, but more of them intermittently. Under a flood it is
@@ -51,6 +58,11 @@ struct SampleCounts {
   }
 };
 
+struct ServerShares {
+  double unreached = 1;  // the share of losses that servers may have caused
+  double dead_hosts = 1;
+};
+
 // Judges the samples of one AgeRange.
 class LossAnalysis {
  public:
@@ -61,15 +73,18 @@ class LossAnalysis {
         end_ms_(history.now_ms - ages.min_age_ms),
         has_flood_(has_flood) {
     for (const size_t index : history.list_filters_in_path()) filters_[index] = {};
+    for (const ProbeOutcome* outcome : list_later_outcomes(ProbeResult::kUnseen, {})) {
+      const Address& address = outcome->exchange.request.flow.destination;
+      if (outcome->has_reached_fleet() && !is_reached(address)) reached_addresses_.push_back(address);
+    }
     for (const ProbeOutcome& outcome : history.outcomes) count_outcome(outcome);
-    measure_servers();
   }
 
   void find_faults(FaultReasons& reasons) const {
     for (const auto& [index, counts] : filters_) {
-      if (is_filter_at_fault(counts, ProbeResult::kReplyLost, 0)) {
+      if (is_filter_at_fault(index, ProbeResult::kReplyLost)) {
         reasons.emplace(index, describe_losses("its SYN-ACKs are lost", counts, ProbeResult::kReplyLost));
-      } else if (is_filter_at_fault(counts, ProbeResult::kForwardLost, unreached_server_share_)) {
+      } else if (is_filter_at_fault(index, ProbeResult::kForwardLost)) {
         reasons.emplace(index, describe_losses("what it forwards does not reach the servers", counts,
                                                ProbeResult::kForwardLost));
       }
@@ -85,9 +100,32 @@ class LossAnalysis {
     return fmt::format("{} ({} of {} probes)", text, counts.get_losses(result).lost, counts.total);
   }
 
+  // The probes from the end of the range for as long as losses of `result` went on. What they reached is not
+  // the cause of those losses.
+  std::vector<const ProbeOutcome*> list_later_outcomes(ProbeResult result,
+                                                       std::optional<size_t> filter_index) const {
+    std::vector<const ProbeOutcome*> outcomes;
+    size_t loss_count = 0;
+    int64_t last_ms = kNeverMs;
+    for (const ProbeOutcome& outcome : std::views::reverse(history_.outcomes)) {
+      const int64_t time_ms = outcome.exchange.start_ms;
+      if (time_ms < end_ms_) continue;
+      if (time_ms < last_ms) outcomes.push_back(&outcome);
+      const bool is_ongoing_loss =
+          outcome.result == result && outcome.is_sample() &&
+          (!filter_index || outcome.filter_index == filter_index) &&
+          (outcome.pattern == LossPattern::kUntested || outcome.pattern == LossPattern::kPersistent);
+      if (is_ongoing_loss && ++loss_count == kOngoingLossCount) last_ms = time_ms - kMaxReorderingMs;
+    }
+    return outcomes;
+  }
+
+  bool is_reached(const Address& address) const {
+    return std::ranges::count(reached_addresses_, address) != 0;
+  }
+
   void count_outcome(const ProbeOutcome& outcome) {
     const int64_t time_ms = outcome.exchange.start_ms;
-    if (time_ms >= end_ms_) is_fleet_reached_ |= outcome.has_reached_fleet();
     if (!outcome.is_sample() || time_ms < start_ms_ || time_ms >= end_ms_) return;
     const auto add_to = [&](SampleCounts& counts) {
       ++counts.total;
@@ -102,13 +140,21 @@ class LossAnalysis {
       add_to(filters_.at(*outcome.filter_index));
     has_return_path_loss_ |= outcome.pattern == LossPattern::kReturnPath;
     if (time_ms < history_.path_change_ms) return;
+    // This machine may have lost its route to one address.
+    if (!reached_addresses_.empty() && !is_reached(outcome.exchange.request.flow.destination)) return;
     add_to(all_);
     if (outcome.filter_index) ++received_counts_[*outcome.filter_index];
   }
 
   // A server that has received no probe since the range may have been the end of the lost ones. If none has,
   // the filters are the likelier cause, except for the servers that have a problem of their own.
-  void measure_servers() {
+  ServerShares measure_servers(ProbeResult result, std::optional<size_t> filter_index) const {
+    const std::vector<const ProbeOutcome*> later_outcomes = list_later_outcomes(result, filter_index);
+    if (later_outcomes.size() < kMinLaterOutcomeCount) return {};
+    std::vector<bool> reached_flags(view_.statuses.size());
+    for (const ProbeOutcome* outcome : later_outcomes) {
+      if (outcome->server_index) reached_flags[*outcome->server_index] = true;
+    }
     auto server_count = static_cast<double>(history_.excluded_server_count);
     double unreached_count = server_count;
     double troubled_count = server_count;
@@ -118,7 +164,7 @@ class LossAnalysis {
       const NodeStatus& status = view_.statuses[index];
       if (status.node.is_filter) continue;
       const ProbedNode& server = history_.nodes[index];
-      const bool is_reached = server.seen_ms >= end_ms_;
+      const bool is_reached = reached_flags[index];
       const bool has_reported = history_.tracker.has_reported_since(index, start_ms_);
       ++server_count;
       is_any_reached |= is_reached;
@@ -127,10 +173,9 @@ class LossAnalysis {
       if (server.host_reply_ms < history_.now_ms && server.host_reply_ms > end_ms_ - kDeadHostTimeoutMs)
         ++dead_host_count;
     }
-    if (server_count == 0) return;
-    unreached_server_share_ =
-        is_any_reached ? kShareMargin * unreached_count / server_count : troubled_count / server_count;
-    dead_host_share_ = dead_host_count / server_count;
+    if (server_count == 0) return {};
+    return {is_any_reached ? kShareMargin * unreached_count / server_count : troubled_count / server_count,
+            dead_host_count / server_count};
   }
 
   bool is_persistent(const LossCounts& losses) const {
@@ -149,27 +194,31 @@ class LossAnalysis {
     return exceeds_share(lost_count, total, std::max(share, kShareMargin * history_.baseline_loss_share));
   }
 
-  // `server_share` is the share of losses that the servers may have caused.
-  bool is_filter_at_fault(const SampleCounts& counts, ProbeResult result, double server_share) const {
+  bool is_filter_at_fault(size_t index, ProbeResult result) const {
+    const SampleCounts& counts = filters_.at(index);
     const LossCounts losses = counts.get_losses(result);
+    if (!is_persistent(losses) && !is_lasting_random_loss(losses)) return false;
     // The servers and the rest of the network affect all filters alike.
     const bool has_better_peer = std::ranges::any_of(filters_, [&](const auto& entry) {
       const SampleCounts& peer = entry.second;
       return exceeds_share(losses.lost, losses.lost + peer.get_losses(result).lost,
                            counts.total / (counts.total + peer.total / kShareMargin));
     });
-    if (has_better_peer)
-      server_share = std::min(server_share, dead_host_share_) * static_cast<double>(filters_.size());
-    if (is_persistent(losses)) return exceeds_baseline(losses.lost, counts.total, server_share);
-    return is_lasting_random_loss(losses) &&
-           exceeds_baseline(losses.lost, counts.total,
-                            server_share + (has_better_peer ? 0 : kMaxRandomLossShare));
+    const ServerShares servers =
+        result == ProbeResult::kReplyLost ? ServerShares{0, 0} : measure_servers(result, index);
+    const double server_share =
+        has_better_peer ? servers.dead_hosts * static_cast<double>(filters_.size()) : servers.unreached;
+    return exceeds_baseline(
+        losses.lost, counts.total,
+        server_share + (has_better_peer || is_persistent(losses) ? 0 : kMaxRandomLossShare));
   }
 
   // Probes that no node reported went to the filters that reported too few, or to the only one.
   std::vector<size_t> select_unseen_loss_owners() const {
     const LossCounts losses = all_.get_losses(ProbeResult::kUnseen);
-    if (!is_persistent(losses)) return {};
+    if (!is_persistent(losses) ||
+        list_later_outcomes(ProbeResult::kUnseen, {}).size() < kMinLaterOutcomeCount)
+      return {};
     const auto get_received_count = [&](size_t index) {
       return received_counts_.contains(index) ? received_counts_.at(index) : 0;
     };
@@ -181,14 +230,15 @@ class LossAnalysis {
       const bool has_too_few =
           exceeds_share(all_.total - get_received_count(index), all_.total, 1 - 0.9 / filter_count);
       if (filter_count > 1 && has_reported && !has_too_few) continue;
-      if (!is_fleet_reached_ && !is_service_down_at(index)) continue;
+      if (reached_addresses_.empty() && !is_service_down_at(index)) continue;
       owners.push_back(index);
       have_owners_reported &= has_reported;
     }
     // Of several suspects, all must be losing nearly everything.
     const double min_share =
         owners.size() > 1 ? (static_cast<double>(owners.size()) - 0.5) / filter_count : 0;
-    const double server_share = have_owners_reported ? 0 : unreached_server_share_;
+    const double server_share =
+        have_owners_reported ? 0 : measure_servers(ProbeResult::kUnseen, {}).unreached;
     return exceeds_baseline(losses.lost, all_.total, std::max(min_share, server_share))
                ? owners
                : std::vector<size_t>();
@@ -209,10 +259,8 @@ class LossAnalysis {
   // Since the last change of the path.
   SampleCounts all_;
   std::map<size_t, double> received_counts_;
-  bool is_fleet_reached_ = false;  // since the range
+  std::vector<Address> reached_addresses_;  // since the range
   bool has_return_path_loss_ = false;
-  double unreached_server_share_ = 1;
-  double dead_host_share_ = 0;
 };
 
 // The connection probes through one filter, from the first that a server did not open.

@@ -19,6 +19,8 @@ InsertionResult make_failure(std::vector<NodeProblem> problems) {
 
 std::optional<InsertionResult> InsertionCheck::update(const FleetView& view, const ProbeDiagnosis& probes) {
   total_.add_sample(view.traffic);
+  for (const NodeStatus& status : view.statuses)
+    probe_record_count_ += status.probes ? status.probes->records.size() : 0;
   connectionless_ms_ =
       view.traffic.count_connections() > 0 ? 0 : connectionless_ms_ + view.traffic.duration_ms;
   std::vector<NodeProblem> problems = probes.faulty_filters;
@@ -50,6 +52,10 @@ std::vector<NodeProblem> InsertionCheck::find_problems_without_probes(const Flee
   uint64_t completion_count = 0;
   for (size_t index = 0; index < view.statuses.size(); ++index)
     completion_count += total_.get_counts(index).completions;
+  // The network may duplicate a probe's SYN, which then counts as a player's.
+  const uint64_t flow_count =
+      std::max(total_.count_connections(),
+               total_.count_flows() - std::min(total_.count_flows(), probe_record_count_ / 10));
   const bool have_connections_stopped =
       (baseline_.count_connections() >= kMinHandshakeCount && connectionless_ms_ >= kMinOutageMs) ||
       (completion_count >= kMinHandshakeCount && total_.count_connections() == 0);
@@ -61,7 +67,7 @@ std::vector<NodeProblem> InsertionCheck::find_problems_without_probes(const Flee
         verdict.compatibility == Compatibility::kIncompatible) {
       problems.push_back({node.name, verdict.reason});
     } else if (total_.counts[index] && total_.counts[index]->service_packets == 0 &&
-               view.is_enough_for_each_filter(total_.count_flows())) {
+               view.is_enough_for_each_filter(flow_count)) {
       problems.push_back({node.name, "no traffic reaches it, although other nodes receive some"});
     } else if (have_connections_stopped) {
       problems.push_back({node.name, "the servers have stopped opening connections"});

@@ -80,6 +80,7 @@ void ProbeClient::receive_packet(PacketView packet, int64_t now_ms) {
       if (reply.sequence == handshake.segment.acknowledgement)
         finish_handshake(handshake, ProbeReply::kReset);
     } else if (acknowledges_syn && (reply.flags & kSyn) == 0) {
+      if (exchange.request.purpose == ProbePurpose::kTarget) exchange.deadline_ms = now_ms + 1;
       finish_handshake(handshake, ProbeReply::kConfirmed);
     }
   }
@@ -122,8 +123,7 @@ void ProbeClient::start_handshake(ProbeRequest request, int64_t now_ms) {
   if (is_port_busy && request.purpose == ProbePurpose::kTarget)
     queued_requests_.emplace(now_ms + kKeepaliveDelayMs, request);
   if ((is_port_busy && request.purpose != ProbePurpose::kRepeat) || !network_.open_flow(request.flow)) return;
-  const uint32_t stamp = make_probe_stamp(static_cast<uint64_t>((now_ms + plan_.clock_offset_ms) / 1000),
-                                          static_cast<uint32_t>(random_()));
+  const uint32_t stamp = draw_stamp(now_ms);
   Handshake handshake{
       .exchange = {request, ProbeRecord::make_id(stamp, request.kind), now_ms, now_ms + get_timeout_ms()},
       .segment = {.flow = request.flow,
@@ -166,6 +166,13 @@ void ProbeClient::send_segment(const Handshake& handshake, uint8_t flags, uint32
   uint8_t packet[kMaxHeadersSize];
   network_.send_packet(segment.flow,
                        {packet, write_segment(segment, encode_probe_options(segment), nullptr, packet)});
+}
+
+// Stamps increase, because a node evicts the lowest. Their random part keeps concurrent commands apart.
+uint32_t ProbeClient::draw_stamp(int64_t now_ms) {
+  const uint32_t stamp = make_probe_stamp(now_ms + plan_.clock_offset_ms, random_() % make_probe_stamp(4, 0));
+  const bool is_behind = last_stamp_ - stamp < make_probe_stamp(1000, 0);
+  return last_stamp_ = is_behind ? last_stamp_ + 1 + random_() % 32 : stamp;
 }
 
 int64_t ProbeClient::get_timeout_ms() const {

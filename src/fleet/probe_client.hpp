@@ -95,6 +95,7 @@ class ProbeClient {
   void advance_handshake(Handshake& handshake, int64_t now_ms);
   void finish_handshake(Handshake& handshake, ProbeReply reply);
   void send_segment(const Handshake& handshake, uint8_t flags, uint32_t sequence_offset);
+  uint32_t draw_stamp(int64_t now_ms);
   int64_t get_timeout_ms() const;
 
   ProbeNetwork& network_;
@@ -104,6 +105,7 @@ class ProbeClient {
   int64_t sampled_until_ms_ = 0;
   double due_sample_count_ = 0;
   uint64_t sample_count_ = 0;
+  uint32_t last_stamp_ = 0;
   double peak_rtt_ms_ = 0;
   std::multimap<int64_t, ProbeRequest> queued_requests_;  // by start time
   std::multimap<uint16_t, Handshake> handshakes_;         // by source port

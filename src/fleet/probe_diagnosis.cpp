@@ -8,11 +8,12 @@
 namespace syntick {
 namespace {
 
-// A filter that loses a tenth of its flows passes this many samples once in 38,000 times.
-constexpr uint64_t kMinFilterSampleCount = 100;
+// A loss of a tenth looks like noise in this many samples once in 60,000 times.
+constexpr uint64_t kMinFilterSampleCount = 130;
 constexpr uint64_t kMinServiceSampleCount = 20;
 constexpr uint32_t kMinFailedOpenCount = 3;
 constexpr double kMinUnattributedLossCount = 4;
+constexpr double kMaxNoiseShare = 0.015;  // no reason to look for a fault
 constexpr double kMaxHarmlessLossShare = 0.05;
 constexpr double kIdleServerShare = 0.125;  // of the mean
 constexpr size_t kMaxListedNameCount = 5;
@@ -113,14 +114,27 @@ void check_losses(const ProbeHistory& history, ProbeDiagnosis& diagnosis) {
   double sample_count = 0;
   double lost_count = 0;
   double persistent_count = 0;
+  std::map<std::optional<size_t>, double> unexplained_counts;  // by filter
   for (const ProbeOutcome& outcome : history.outcomes) {
     if (!outcome.is_sample() || outcome.exchange.start_ms < history.path_change_ms) continue;
     ++sample_count;
     if (!outcome.is_lost()) continue;
     ++lost_count;
     if (outcome.pattern == LossPattern::kPersistent) ++persistent_count;
+    if (outcome.pattern != LossPattern::kTransient && outcome.pattern != LossPattern::kReturnPath)
+      ++unexplained_counts[outcome.filter_index];
+  }
+  const auto filter_count = static_cast<double>(history.list_filters_in_path().size());
+  for (const auto& [filter_index, count] : unexplained_counts) {
     diagnosis.has_unexplained_failures |=
-        outcome.pattern != LossPattern::kTransient && outcome.pattern != LossPattern::kReturnPath;
+        persistent_count > 0 || count > kMaxNoiseShare * sample_count / (filter_index ? filter_count : 1);
+  }
+  // A lost reply would look like a connection that was not opened.
+  if (lost_count > kMaxHarmlessLossShare * sample_count) {
+    for (auto* servers : {&diagnosis.cookie_refusing_servers, &diagnosis.failing_servers}) {
+      for (const NodeProblem& server : std::exchange(*servers, {}))
+        diagnosis.uncovered_names.push_back(server.name);
+    }
   }
   if (!diagnosis.faulty_filters.empty() || std::ranges::none_of(history.services, &ProbedService::has_reply))
     return;

@@ -7,6 +7,7 @@ namespace syntick {
 namespace {
 
 constexpr int64_t kServerProbeIntervalMs = 2000;
+constexpr int64_t kLostProbeIntervalMs = 500;
 constexpr int64_t kFilterProbeIntervalMs = 500;
 // The probes that follow a server's failure at once.
 constexpr uint32_t kMaxImmediateRetryCount = 2;
@@ -61,8 +62,10 @@ std::vector<ProbeRequest> ConnectionProbePlanner::plan_probes(const FleetView& v
   for (size_t index = 0; index < schedules_.size(); ++index) {
     const ProbedNode& node = history.nodes[index];
     NodeSchedule& schedule = schedules_[index];
+    const bool has_result = node.has_opened || node.failed_open_count > kMaxImmediateRetryCount;
     if (node.flow && !view.statuses[index].is_draining &&
-        (retried_servers.contains(index) || is_due(schedule.probe_ms, kServerProbeIntervalMs))) {
+        (retried_servers.contains(index) ||
+         is_due(schedule.probe_ms, has_result ? kServerProbeIntervalMs : kLostProbeIntervalMs))) {
       schedule.probe_ms = history.now_ms;
       if (node.failed_open_count > 0) add_request(ProbeKind::kControl, *node.flow);
       add_request(ProbeKind::kConnection, *node.flow, static_cast<int64_t>(requests.size()) / 4);

@@ -52,14 +52,12 @@ void ProbeReporter::update_log(std::span<const StatusKey> keys, const KeyringRep
     log_.keys[index][0].store(key.low);
     log_.keys[index][1].store(key.high);
   }
-  const auto make_stamp = [&](int64_t offset_ms) {
-    return make_probe_stamp(static_cast<uint64_t>((keyring.unix_time_ms + offset_ms) / 1000), 0);
-  };
-  const uint32_t min_stamp = make_stamp(-get_max_probe_age_ms(keyring));
-  const uint32_t stamp_range = make_stamp(get_max_probe_age_ms(keyring)) - min_stamp;
+  const int64_t max_age_ms = get_max_probe_age_ms(keyring);
+  const uint32_t min_stamp = make_probe_stamp(keyring.unix_time_ms - max_age_ms, 0);
+  const uint32_t stamp_range = make_probe_stamp(2 * max_age_ms, 0);
   log_.min_stamp.store(min_stamp);
-  constexpr uint32_t kSweepIntervalSeconds = 8;
-  if (min_stamp - swept_stamp_ < make_probe_stamp(kSweepIntervalSeconds, 0)) return;
+  constexpr uint32_t kSweepIntervalMs = 8000;
+  if (min_stamp - swept_stamp_ < make_probe_stamp(kSweepIntervalMs, 0)) return;
   swept_stamp_ = min_stamp;
   // After a clock step, or once the stamps have wrapped, old entries would seem newer than every probe.
   for (auto& bucket : log_.seen_packets) {

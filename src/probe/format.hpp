@@ -2,7 +2,7 @@
 // reasons for this format. Freestanding: also compiled to BPF.
 //
 //   window           kProbeWindow
-//   TSval            the stamp: Unix time in seconds (12 bits), then a nonce (20 bits)
+//   TSval            the stamp: Unix time in units of 2^-20 s, plus a small nonce
 //   sequence number  a constant of the key (8 bits), a MAC (21 bits), the kind (2 bits), the offset (1 bit)
 //
 // The MAC covers no address or port, so a probe may cross a NAT.
@@ -21,7 +21,6 @@ enum class ProbeKind : uint8_t {
 };
 
 inline constexpr uint16_t kProbeWindow = 0xfa4d;
-inline constexpr uint32_t kProbeNonceBits = 20;
 // Of TSval in the TCP header. It is where Linux has it in a SYN, and where no stack has it in an ACK.
 inline constexpr uint32_t kProbeStampOffset = 28;
 inline constexpr uint32_t kProbeMarkerMask = 0xff000000;
@@ -34,8 +33,8 @@ SYNTICK_INLINE bool is_passed_by_filter(ProbeKind kind) {
 }
 SYNTICK_INLINE bool opens_connection(ProbeKind kind) { return kind >= ProbeKind::kConnection; }
 
-SYNTICK_INLINE uint32_t make_probe_stamp(uint64_t unix_time_s, uint32_t nonce) {
-  return static_cast<uint32_t>(unix_time_s << kProbeNonceBits) | nonce % (1U << kProbeNonceBits);
+SYNTICK_INLINE uint32_t make_probe_stamp(uint64_t unix_time_ms, uint32_t nonce) {
+  return static_cast<uint32_t>((unix_time_ms << 20) / 1000) + nonce;
 }
 
 // The sequence number of a probe's SYN.

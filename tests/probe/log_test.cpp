@@ -22,7 +22,7 @@ class ProbeLogTest : public testing::Test {
   }
 
   Header make_header(uint8_t flags, ProbeKind kind, uint32_t nonce, int64_t time_s = 0) const {
-    const uint32_t stamp = make_probe_stamp(kSlotStartMs / 1000 + time_s, nonce);
+    const uint32_t stamp = make_probe_stamp(kSlotStartMs + 1000 * time_s, nonce);
     Header header{};
     store_be32(&header[4], make_probe_sequence(probe_key_, stamp, kind) + (flags == kSyn ? 0 : 1));
     store_be32(&header[12], uint32_t{flags} << 16 | kProbeWindow);
@@ -67,7 +67,7 @@ TEST_F(ProbeLogTest, ActionFollowsTheKindAndTheRole) {
   const auto report = nlohmann::json(reporter_.read_report(5)).get<ProbeReport>();
   ASSERT_EQ(report.records.size(), 11U);
   EXPECT_EQ(report.records[0].get_id(),
-            ProbeRecord::make_id(make_probe_stamp(kSlotStartMs / 1000, 1), ProbeKind::kServerPath));
+            ProbeRecord::make_id(make_probe_stamp(kSlotStartMs, 1), ProbeKind::kServerPath));
   EXPECT_TRUE(report.records[0].is_completion());
   EXPECT_EQ(report.records[0].get_source_hash(), ProbeRecord::hash_source(1, 0));
 }

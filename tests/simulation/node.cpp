@@ -164,7 +164,7 @@ void Node::send_packet(const Endpoint& /*peer*/, PacketView packet) {
 const BatchResult& Node::process_batch(std::span<const PacketView> batch, const LiveKeys& keys) {
   const int64_t now_ms = context_.get_time_ms();
   const QueueState overflowing_queue{
-      .delay_ns = 50 * kNanosecondsPerMillisecond, .overflow_count = 1, .fill_ratio = 1, .is_drained = false};
+      .delay_ns = 50 * kNanosecondsPerMillisecond, .overflow_count = 1, .is_drained = false};
   const QueueState queue = now_ms < faults.overload_end_ms ? overflowing_queue : QueueState{};
   if (filter_) {
     filter_->update_load(now_ms * kNanosecondsPerMillisecond, queue);
