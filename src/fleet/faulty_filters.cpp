@@ -32,6 +32,7 @@ constexpr double kIntermittentLossWeight = 2;
 constexpr double kIntermittentLossWeightUnderFlood = 8;
 // Without a flood, random loss is a fault too, if it lasts and exceeds a peer's or this share.
 constexpr double kMaxRandomLossShare = 0.15;
+constexpr int kMinIntermittentLossCount = 3;
 // A server's share of the flows, and a measured share, may be this much above the estimate.
 constexpr double kShareMargin = 1.5;
 // Until the router withdraws a dead host, a hash that is shared by both tiers may show it at one filter only.
@@ -127,6 +128,7 @@ class LossAnalysis {
   void count_outcome(const ProbeOutcome& outcome) {
     const int64_t time_ms = outcome.exchange.start_ms;
     if (!outcome.is_sample() || time_ms < start_ms_ || time_ms >= end_ms_) return;
+    first_sample_ms_ = std::min(first_sample_ms_, time_ms);
     const auto add_to = [&](SampleCounts& counts) {
       ++counts.total;
       if (!outcome.is_lost() || outcome.pattern == LossPattern::kReturnPath) return;
@@ -165,7 +167,7 @@ class LossAnalysis {
       if (status.node.is_filter) continue;
       const ProbedNode& server = history_.nodes[index];
       const bool is_reached = reached_flags[index];
-      const bool has_reported = history_.tracker.has_reported_since(index, start_ms_);
+      const bool has_reported = history_.tracker.has_reported_since(index, first_sample_ms_);
       ++server_count;
       is_any_reached |= is_reached;
       if (!has_reported || (!is_reached && !status.is_draining)) ++unreached_count;
@@ -187,7 +189,7 @@ class LossAnalysis {
     const double min_half_count =
         std::min(losses.lost_in_first_half, losses.lost - losses.lost_in_first_half);
     return !has_flood_ && !has_return_path_loss_ && end_ms_ - start_ms_ > kProbeHistoryMs / 2 &&
-           min_half_count >= kMinPersistentLossCount && losses.intermittent >= 2;
+           min_half_count >= kMinPersistentLossCount && losses.intermittent >= kMinIntermittentLossCount;
   }
 
   bool exceeds_baseline(double lost_count, double total, double share) const {
@@ -226,7 +228,7 @@ class LossAnalysis {
     std::vector<size_t> owners;
     bool have_owners_reported = true;
     for (const auto& [index, counts] : filters_) {
-      const bool has_reported = history_.tracker.has_reported_since(index, start_ms_);
+      const bool has_reported = history_.tracker.has_reported_since(index, first_sample_ms_);
       const bool has_too_few =
           exceeds_share(all_.total - get_received_count(index), all_.total, 1 - 0.9 / filter_count);
       if (filter_count > 1 && has_reported && !has_too_few) continue;
@@ -255,6 +257,7 @@ class LossAnalysis {
   const int64_t start_ms_;
   const int64_t end_ms_;
   const bool has_flood_;
+  int64_t first_sample_ms_ = end_ms_;
   std::map<size_t, SampleCounts> filters_;  // those in the path
   // Since the last change of the path.
   SampleCounts all_;
@@ -325,14 +328,15 @@ void find_refused_cookies(const FleetView& view, const ProbeHistory& history, in
 }  // namespace
 
 std::vector<NodeProblem> select_faulty_filters(const FleetView& view, const ProbeHistory& history) {
-  const auto has_failed = [](const ProbeOutcome& outcome) {
-    return outcome.result != ProbeResult::kSucceeded;
-  };
-  if (std::ranges::none_of(history.outcomes, has_failed)) return {};
   FaultReasons reasons;
-  const bool has_flood = !sum_floods(view.statuses).empty();
-  for (const AgeRange ages : kLossAgeRanges)
-    LossAnalysis(view, history, ages, has_flood).find_faults(reasons);
+  const auto is_repeatable_loss = [](const ProbeOutcome& outcome) {
+    return outcome.pattern == LossPattern::kPersistent || outcome.pattern == LossPattern::kIntermittent;
+  };
+  if (std::ranges::count_if(history.outcomes, is_repeatable_loss) >= kMinIntermittentLossCount) {
+    const bool has_flood = !sum_floods(view.statuses).empty();
+    for (const AgeRange ages : kLossAgeRanges)
+      LossAnalysis(view, history, ages, has_flood).find_faults(reasons);
+  }
   for (const int64_t max_age_ms : kRefusalAgesMs) find_refused_cookies(view, history, max_age_ms, reasons);
   std::vector<NodeProblem> problems;
   for (auto& [index, reason] : reasons)

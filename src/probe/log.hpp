@@ -13,7 +13,7 @@ enum class ProbeAction : uint8_t {
   kNone,    // treat the packet as any other
   kAnswer,  // a SYN: answer it with a cookie, also on standby, without a flood, or while shedding
   kPass,    // a SYN at a filter: pass it to the servers, also while answering or shedding
-  kDrop,    // an ACK at a server: drop it, so that the application gets no connection
+  kDrop,    // a repeated SYN at a filter, or an ACK at a server whose application is to get no connection
 };
 
 // Plain data of 192 KiB that starts as zeros, which all CPUs of a node share. node/probe_reporter.hpp gives
@@ -62,7 +62,8 @@ struct ProbeLog {
     }
     if (!is_syn)
       return role == ProbeRole::kServer && !opens_connection(kind) ? ProbeAction::kDrop : ProbeAction::kNone;
-    if (!is_first) return ProbeAction::kNone;
+    // If a filter on standby passed a copy, the server's reply would hide the loss of the filter's own.
+    if (!is_first) return role == ProbeRole::kFilter ? ProbeAction::kDrop : ProbeAction::kNone;
     if (role == ProbeRole::kFilter)
       return is_passed_by_filter(kind) ? ProbeAction::kPass : ProbeAction::kAnswer;
     return kind == ProbeKind::kControl ? ProbeAction::kNone : ProbeAction::kAnswer;

@@ -100,7 +100,7 @@ TEST_F(ProbeLogTest, NoReplayIsPreferredOrRecordedHoweverManyProbesThereWere) {
   const uint64_t end_index = reporter_.read_report({}).first_index;
   for (int64_t time_s = 0; time_s < 40; ++time_s) EXPECT_EQ(count_answered_syns(2000, time_s), 0U);
   EXPECT_EQ(record_header(make_header(kSyn, ProbeKind::kPath, 0, 39), ProbeRole::kFilter, 2),
-            ProbeAction::kNone);
+            ProbeAction::kDrop);
   EXPECT_TRUE(reporter_.read_report(end_index).records.empty());
 }
 
