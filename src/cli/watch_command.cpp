@@ -93,8 +93,11 @@ class WatchService {
     poller_.emplace(inventory.nodes);
     prober_.emplace(inventory, ProbeRate::kContinuous);
     watch_ = {};
-    report_event(LogLevel::kInfo, fmt::format("watching {} nodes", inventory.nodes.size()),
-                 {{"event", "watching"}, {"node_count", inventory.nodes.size()}});
+    report_event(
+        LogLevel::kInfo, fmt::format("watching {} nodes", inventory.nodes.size()),
+        {{"event", "watching"},
+         {"node_count", inventory.nodes.size()},
+         {"admin", http_server_ ? nlohmann::json(format_endpoint(http_server_->get_endpoint())) : nullptr}});
   }
 
   // Returns why the inventory was refused, if it was.

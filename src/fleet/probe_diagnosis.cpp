@@ -84,9 +84,11 @@ void check_connections(const NodeStatus& status, const ProbedNode& server, Probe
 void check_servers(const FleetView& view, const ProbeHistory& history, ProbeDiagnosis& diagnosis) {
   double server_count = 0;
   double sample_count = 0;
+  int64_t last_seen_ms = kNeverMs;
   for (size_t index = 0; index < view.statuses.size(); ++index) {
     if (view.statuses[index].node.is_filter) continue;
     ++server_count;
+    last_seen_ms = std::max(last_seen_ms, history.nodes[index].seen_ms);
     sample_count += static_cast<double>(history.nodes[index].sample_count);
   }
   const bool has_reply = std::ranges::any_of(history.services, &ProbedService::has_reply);
@@ -95,11 +97,13 @@ void check_servers(const FleetView& view, const ProbeHistory& history, ProbeDiag
     const ProbedNode& server = history.nodes[index];
     if (status.node.is_filter || status.is_draining) continue;
     const auto own_count = static_cast<double>(server.sample_count);
+    const bool is_idle = (own_count > 0 && server.seen_ms < last_seen_ms - kProbeHistoryMs) ||
+                         (own_count <= kIdleServerShare * sample_count / server_count &&
+                          exceeds_share(sample_count - own_count, sample_count, 1 - 1 / server_count,
+                                        8 + std::log(server_count)));
     if (!has_reply || !history.tracker.has_reported_since(index, history.now_ms)) {
       diagnosis.uncovered_names.push_back(status.node.name);
-    } else if (own_count <= kIdleServerShare * sample_count / server_count &&
-               exceeds_share(sample_count - own_count, sample_count, 1 - 1 / server_count,
-                             8 + std::log(server_count))) {
+    } else if (is_idle) {
       diagnosis.idle_servers.push_back(
           {status.node.name,
            "is idle: the router sends it few or no new connections; check its route, and "

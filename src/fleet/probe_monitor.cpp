@@ -11,6 +11,7 @@ namespace {
 // Random flows find each of 600 servers within 4 s at this many per second and server.
 constexpr double kDiscoveryRate = 4;
 constexpr int64_t kRediscoveryDelayMs = 3500;
+constexpr int kMinRediscoveryLossCount = 6;
 
 // The first shows a server that cannot report, and the second whether replies reach this machine at all.
 constexpr ProbeKind kRepeatKinds[] = {ProbeKind::kConnection, ProbeKind::kServerPath, ProbeKind::kPath,
@@ -128,6 +129,7 @@ void ProbeMonitor::restart_coverage(int64_t now_ms) {
   history_.outcomes.clear();
   for (ProbedNode& node : history_.nodes) node = {.is_in_path = node.is_in_path, .flow = node.flow};
   planner_ = {};
+  first_delivery_ms_ = INT64_MAX;
   next_hops_.clear();
 }
 
@@ -196,6 +198,7 @@ void ProbeMonitor::record_node_outcome(const ProbeOutcome& outcome) {
     if (outcome.is_sample()) ++node.sample_count;
   }
   if (!outcome.server_index || outcome.is_lost()) return;
+  first_delivery_ms_ = std::min(first_delivery_ms_, outcome.exchange.start_ms);
   ProbedNode& server = history_.nodes[*outcome.server_index];
   if (outcome.is_sample()) server.flow = outcome.exchange.request.flow;
   const bool has_succeeded = outcome.result == ProbeResult::kSucceeded;
@@ -277,13 +280,19 @@ void ProbeMonitor::plan_repeats(std::span<const ProbeOutcome> outcomes, std::vec
 
 double ProbeMonitor::compute_sample_rate(const FleetView& view) const {
   double server_count = 0;
-  bool needs_discovery = diagnosis_.has_unexplained_failures;
+  // Losses are blamed on a filter only once the servers are known to receive.
+  bool needs_discovery = std::ranges::count_if(history_.outcomes, [&](const ProbeOutcome& outcome) {
+                           return outcome.pattern == LossPattern::kPersistent &&
+                                  outcome.exchange.start_ms > history_.now_ms - kRediscoveryDelayMs;
+                         }) >= kMinRediscoveryLossCount;
   for (size_t index = 0; index < view.statuses.size(); ++index) {
     const NodeStatus& status = view.statuses[index];
     if (status.node.is_filter) continue;
     ++server_count;
+    const int64_t seen_ms = history_.nodes[index].seen_ms;
     needs_discovery |= status.probes && !status.is_draining &&
-                       history_.nodes[index].seen_ms < history_.now_ms - kRediscoveryDelayMs;
+                       seen_ms < history_.now_ms - kRediscoveryDelayMs &&
+                       std::max(seen_ms, first_delivery_ms_) > history_.now_ms - kProbeHistoryMs;
   }
   const auto filter_count = static_cast<double>(std::max<size_t>(history_.list_filters_in_path().size(), 1));
   return std::max(static_cast<double>(rate_) * filter_count,

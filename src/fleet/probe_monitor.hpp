@@ -53,6 +53,7 @@ class ProbeMonitor {
   ConnectionProbePlanner planner_;
   std::map<uint64_t, RepeatedFlow> repeated_flows_;  // by the id of the lost sample
   int64_t coverage_start_ms_ = kNeverMs;
+  int64_t first_delivery_ms_ = INT64_MAX;  // to any server
   std::vector<Address> next_hops_;
   ProbeDiagnosis diagnosis_;
   uint64_t success_count_ = 0;

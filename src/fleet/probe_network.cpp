@@ -38,7 +38,12 @@ int bind_to_interface(const FileDescriptor& socket, const std::string& name) {
   return name.empty() ? 0 : setsockopt(socket.get(), SOL_SOCKET, SO_BINDTODEVICE, name.data(), name.size());
 }
 
-bool is_neighbour(const Address& address) { return look_up_route(address).is_connected; }
+Route find_route(const Address& address) {
+  NetlinkSocket socket(NETLINK_ROUTE);
+  return look_up_route(socket, {address});
+}
+
+bool is_neighbour(const Address& address) { return find_route(address).is_connected; }
 
 // The route ends with the device.
 void add_host_route(const Address& address, std::string interface_name) {
@@ -93,7 +98,7 @@ bool HostProbeNetwork::is_router_of(const Address& service) const {
       is_forwarding;
   if (!is_forwarding || !interface_name_.empty()) return false;
   // A host with containers forwards too.
-  const Route route = look_up_route(service);
+  const Route route = find_route(service);
   return route.type == RTN_UNICAST && route.prefix_length != 0 &&
          (route.prefix_length == (service.is_ipv4() ? 32 : 128) ||
           std::ranges::any_of(filter_addresses_, is_neighbour));

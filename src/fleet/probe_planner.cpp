@@ -62,7 +62,10 @@ std::vector<ProbeRequest> ConnectionProbePlanner::plan_probes(const FleetView& v
   for (size_t index = 0; index < schedules_.size(); ++index) {
     const ProbedNode& node = history.nodes[index];
     NodeSchedule& schedule = schedules_[index];
-    const bool has_result = node.has_opened || node.failed_open_count > kMaxImmediateRetryCount;
+    const bool was_lost = history.now_ms - node.seen_ms > kServerProbeIntervalMs + kLostProbeIntervalMs &&
+                          history.now_ms - node.seen_ms < 2 * kServerProbeIntervalMs;
+    const bool has_result =
+        !was_lost && (node.has_opened || node.failed_open_count > kMaxImmediateRetryCount);
     if (node.flow && !view.statuses[index].is_draining &&
         (retried_servers.contains(index) ||
          is_due(schedule.probe_ms, has_result ? kServerProbeIntervalMs : kLostProbeIntervalMs))) {

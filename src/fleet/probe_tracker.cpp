@@ -5,7 +5,7 @@
 namespace syntick {
 namespace {
 
-constexpr int64_t kRecordLifetimeMs = 5000;
+constexpr int64_t kRecordLifetimeMs = 3500;  // outlasts the slowest exchange
 
 }  // namespace
 
@@ -29,8 +29,9 @@ std::vector<ProbeOutcome> ProbeTracker::update(std::span<const NodeStatus> statu
     if (exchange.start_ms >= key_change_ms_) outcomes.push_back(classify_exchange(exchange));
     return true;
   });
-  std::erase_if(records_,
-                [&](const auto& entry) { return end_ms - entry.second.read_ms > kRecordLifetimeMs; });
+  for (; !record_ids_.empty() && record_ids_.front().first < start_ms - kRecordLifetimeMs;
+       record_ids_.pop_front())
+    records_.erase(record_ids_.front().second);
   std::ranges::stable_sort(outcomes, {},
                            [](const ProbeOutcome& outcome) { return outcome.exchange.start_ms; });
   return outcomes;
@@ -46,8 +47,10 @@ void ProbeTracker::read_log(size_t index, const NodeStatus& status, bool recogni
   if (log.log_id != report.log_id || log.end_index != report.first_index) log.complete_since_ms = now_ms;
   log.log_id = report.log_id;
   log.end_index = report.get_end_index();
-  for (const ProbeRecord record : report.records)
-    records_.emplace(record.get_id(), NodeRecord{record, index, status.node.is_filter, now_ms});
+  for (const ProbeRecord record : report.records) {
+    records_.emplace(record.get_id(), NodeRecord{record, index, status.node.is_filter});
+    record_ids_.emplace_back(now_ms, record.get_id());
+  }
 }
 
 // Someone who sees a probe can send copies of it from other sources, which take other paths. Behind a NAT,

@@ -1,6 +1,7 @@
 // Joins each finished probe with the nodes' records of it, which shows where it was lost. Pure.
 #pragma once
 
+#include <deque>
 #include <unordered_map>
 
 #include "fleet/node_status.hpp"
@@ -68,7 +69,6 @@ class ProbeTracker {
     ProbeRecord record;
     size_t node_index;
     bool is_filter;
-    int64_t read_ms;
   };
 
   void read_log(size_t index, const NodeStatus& status, bool recognizes_probes, int64_t now_ms);
@@ -79,6 +79,7 @@ class ProbeTracker {
   int64_t key_change_ms_ = INT64_MIN;
   std::vector<LogState> logs_;                             // indexed like the statuses
   std::unordered_multimap<uint64_t, NodeRecord> records_;  // by probe id; also those of other commands
+  std::deque<std::pair<int64_t, uint64_t>> record_ids_;    // with the times at which they were read
   std::vector<ProbeExchange> pending_exchanges_;
 };
 
