@@ -62,8 +62,11 @@ def run_fault(tier, seed):
         delay_s = watch.wait_for_event("ejected")["unix_time_ms"] / 1000 - start_s
         time.sleep(2)
         print(f"seed {seed}: logged after {delay_s:.2f} s: loses {fault_name}; filters={len(filters)} "
-              f"players={player_rate} flood={flood_kind} older={is_older_than_watch} on_router={is_on_router}")
+              f"players={player_rate} flood={flood_kind} older={is_older_than_watch} router={is_on_router}")
         assert [event["node"] for event in watch.get_events("ejected")] == [filters[0].name], watch.read_log()
+        states = tier.router.namespace.run_command(*tier.router.filter_route, "status",
+                                                   *(node.host.addresses[0] for node in filters))
+        assert states.count("in_path") == len(filters) - 1
 
 
 @pytest.mark.parametrize("is_standby", [False, True], ids=["answering", "standby"])

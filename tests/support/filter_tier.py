@@ -44,8 +44,8 @@ class SwitchedFleet(Fleet):
         super().__init__(network, launcher, directory, filter_arguments)
         self.filters = [self.filter]
         for number in range(2, filter_count + 1):
-            host = network.add_filter(number)
-            self.filters.append(Node(f"filter{number}", "filter", host, launcher, directory, filter_arguments))
+            name, host = f"filter{number}", network.add_filter(number)
+            self.filters.append(Node(name, "filter", host, launcher, directory, filter_arguments))
             self.filters[-1].start_daemon()
         self.nodes = [*self.filters, *self.servers]
         self._write_inventory()
