@@ -229,6 +229,8 @@ class LossAnalysis {
     bool have_owners_reported = true;
     for (const auto& [index, counts] : filters_) {
       const bool has_reported = history_.tracker.has_reported_since(index, first_sample_ms_);
+      // An older release sheds probes like any SYN.
+      if (!has_reported && history_.nodes[index].shedding_ms >= start_ms_) return {};
       const bool has_too_few =
           exceeds_share(all_.total - get_received_count(index), all_.total, 1 - 0.9 / filter_count);
       if (filter_count > 1 && has_reported && !has_too_few) continue;

@@ -151,8 +151,11 @@ void ProbeMonitor::update_nodes(const FleetView& view, const RouteStates& routes
     ProbedNode& node = history_.nodes[index];
     if (status.has_reply() || status.is_connection_refused || node.host_reply_ms == kNeverMs)
       node.host_reply_ms = history_.now_ms;
-    // One may be a probe's, counted just before its record was read.
-    if (!status.node.is_filter && view.traffic.get_counts(index).connections_opened > 1) {
+    const Traffic<uint64_t> counts = view.traffic.get_counts(index);
+    if (counts.shed_syns > 0) node.shedding_ms = history_.now_ms;
+    // One may be a probe's, whose record came with the previous poll.
+    const bool is_probed = node.seen_ms > history_.now_ms - kRediscoveryDelayMs;
+    if (!status.node.is_filter && counts.connections_opened > (is_probed ? 1 : 0)) {
       history_.player_connection_ms = view.monotonic_ms - view.traffic.duration_ms;
       node.has_players = true;
     }

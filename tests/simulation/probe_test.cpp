@@ -181,7 +181,7 @@ TEST_P(ProbeTest, WatchEjectsNoFilterForOtherFaults) {
   };
   for (const uint32_t filter_count : {1, 3}) {
     for (const NamedFault& fault : faults) {
-      const bool is_standby = (GetParam() + filter_count) % 4 == 0;
+      const bool is_standby = (GetParam() + filter_count / 2) % 2 == 1;
       ProbeScenario scenario = make_scenario(filter_count, 4, is_standby);
       scenario.start_players(100);
       scenario.start_watch();
