@@ -72,6 +72,7 @@ void ProbeClient::receive_packet(PacketView packet, int64_t now_ms) {
       exchange.deadline_ms = now_ms + get_timeout_ms();
       handshake.syn_ack_ms = now_ms;
       handshake.segment.acknowledgement = reply.sequence + 1;
+      handshake.segment.options.timestamp_value += handshake.completion_offset;
       handshake.segment.options.timestamp_echo = reply.options.timestamp_value;
       send_segment(handshake, kAck, 1);
     } else if (exchange.reply == ProbeReply::kNone) {
@@ -130,6 +131,7 @@ void ProbeClient::start_handshake(ProbeRequest request, int64_t now_ms) {
                   .sequence = make_probe_sequence(plan_.key, stamp, request.kind),
                   .window = kProbeWindow}};
   handshake.segment.options.timestamp_value = stamp;
+  handshake.completion_offset = make_completion_offset(plan_.key, handshake.segment.sequence);
   send_segment(handshakes_.emplace(request.flow.source_port, handshake)->second, kSyn, 0);
 }
 

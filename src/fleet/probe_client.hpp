@@ -85,6 +85,7 @@ class ProbeClient {
   struct Handshake {
     ProbeExchange exchange;
     Segment segment;  // with the sequence number of the SYN
+    uint32_t completion_offset = 0;
     int64_t syn_ack_ms = 0;
     int keepalive_count = 0;
     bool is_finished = false;  // it stays for a while, to measure the RTT of a late SYN-ACK

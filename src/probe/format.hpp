@@ -2,7 +2,8 @@
 // reasons for this format. Freestanding: also compiled to BPF.
 //
 //   window           kProbeWindow
-//   TSval            the stamp: Unix time in units of 2^-20 s, plus a small nonce
+//   TSval            the stamp: Unix time in units of 2^-20 s, plus a small nonce; after the SYN, plus a
+//                    keyed offset
 //   sequence number  a constant of the key (8 bits), a MAC (21 bits), the kind (2 bits), the offset (1 bit)
 //
 // The MAC covers no address or port, so a probe may cross a NAT.
@@ -43,6 +44,14 @@ SYNTICK_INLINE uint32_t make_probe_sequence(const SipKey& key, uint32_t stamp, P
   hasher.add_word(uint64_t{stamp} << 2 | static_cast<uint32_t>(kind));
   const uint32_t mac = static_cast<uint32_t>(hasher.finish_hash(sizeof(uint64_t))) & ~kProbeMarkerMask & ~7U;
   return (static_cast<uint32_t>(key.low) & kProbeMarkerMask) | mac | static_cast<uint32_t>(kind) << 1;
+}
+
+// Added to the stamp after the SYN, so that whoever sees the SYN cannot forge the completion. It is small
+// enough for TCP to take the timestamp for a later one.
+SYNTICK_INLINE uint32_t make_completion_offset(const SipKey& key, uint32_t syn_sequence) {
+  SipHasher<uint64_t> hasher(key);
+  hasher.add_word(uint64_t{1} << 63 | syn_sequence);
+  return static_cast<uint32_t>(hasher.finish_hash(sizeof(uint64_t))) >> 2;
 }
 
 // A probe's SYN or completion as a node received it, in one word so that it is written atomically.

@@ -47,11 +47,11 @@ struct ProbeLog {
   SYNTICK_INLINE ProbeAction record_segment(ProbeRole role, uint32_t last_source_word, const uint8_t* tcp) {
     const bool is_syn = tcp[13] == kSyn;
     const uint32_t sequence = load_be32(tcp + 4) & ~1U;
-    const uint32_t stamp = load_be32(tcp + kProbeStampOffset);
+    uint32_t stamp = load_be32(tcp + kProbeStampOffset);
     const auto kind = static_cast<ProbeKind>(sequence >> 1 & 3);
     if ((!is_syn && tcp[13] != kAck) || !has_probe_window(load_be16(tcp + 14)) ||
         load_be16(tcp + kProbeStampOffset - 2) != (kOptionTimestamps << 8 | 10) ||
-        is_before(stamp, min_stamp.load()) || !is_authentic(sequence, stamp, kind)) {
+        !authenticate_stamp(is_syn, sequence, kind, stamp) || is_before(stamp, min_stamp.load())) {
       return ProbeAction::kNone;
     }
     const uint32_t is_completion = is_syn ? 0 : 1;
@@ -75,13 +75,16 @@ struct ProbeLog {
   }
 
  private:
-  SYNTICK_INLINE bool is_authentic(uint32_t sequence, uint32_t stamp, ProbeKind kind) const {
+  // Turns the packet's TSval, in `stamp`, into the probe's stamp. False if the packet is no probe's.
+  SYNTICK_INLINE bool authenticate_stamp(bool is_syn, uint32_t sequence, ProbeKind kind,
+                                         uint32_t& stamp) const {
     for (const auto& words : keys) {
       const SipKey key{words[0].load(), words[1].load()};
-      if (((key.low ^ sequence) & kProbeMarkerMask) == 0 && key.high != 0 &&
-          make_probe_sequence(key, stamp, kind) == sequence) {
-        return true;
-      }
+      if (((key.low ^ sequence) & kProbeMarkerMask) != 0 || key.high == 0) continue;
+      const uint32_t candidate = is_syn ? stamp : stamp - make_completion_offset(key, sequence);
+      if (make_probe_sequence(key, candidate, kind) != sequence) continue;
+      stamp = candidate;
+      return true;
     }
     return false;
   }

@@ -23,11 +23,13 @@ class ProbeLogTest : public testing::Test {
 
   Header make_header(uint8_t flags, ProbeKind kind, uint32_t nonce, int64_t time_s = 0) const {
     const uint32_t stamp = make_probe_stamp(kSlotStartMs + 1000 * time_s, nonce);
+    const uint32_t sequence = make_probe_sequence(probe_key_, stamp, kind);
     Header header{};
-    store_be32(&header[4], make_probe_sequence(probe_key_, stamp, kind) + (flags == kSyn ? 0 : 1));
+    store_be32(&header[4], sequence + (flags == kSyn ? 0 : 1));
     store_be32(&header[12], uint32_t{flags} << 16 | kProbeWindow);
     store_be16(&header[kProbeStampOffset - 2], kOptionTimestamps << 8 | 10);
-    store_be32(&header[kProbeStampOffset], stamp);
+    store_be32(&header[kProbeStampOffset],
+               stamp + (flags == kSyn ? 0 : make_completion_offset(probe_key_, sequence)));
     return header;
   }
 
@@ -81,6 +83,9 @@ TEST_F(ProbeLogTest, AnAlteredProbeIsAnOrdinaryPacket) {
       EXPECT_EQ(record_header(header), ProbeAction::kNone) << offset << " " << bit;
     }
   }
+  Header forged_completion = make_header(kSyn, ProbeKind::kPath, 1);
+  forged_completion[13] = kAck;
+  EXPECT_EQ(record_header(forged_completion, ProbeRole::kServer), ProbeAction::kNone);
   EXPECT_TRUE(reporter_.read_report(0).records.empty());
 }
 
