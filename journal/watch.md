@@ -24,6 +24,8 @@ half-finished rollout does not flap the route. The 1.2 s delay is the nodes' rer
 
 ## Data path
 
+[Probes](probes.md) have since replaced these rules. Commit 05db8d3 has their code.
+
 | Option | Result |
 |---|---|
 | An active probe through the service address | Argued: the operator's machine is usually not behind the router's filter rule, and one flow tests one filter. |

@@ -101,6 +101,12 @@ void ProbeClient::run_timers(int64_t now_ms) {
   start_samples(now_ms);
 }
 
+void ProbeClient::reset_handshakes() {
+  for (auto& [port, handshake] : handshakes_) {
+    if (!handshake.is_finished) finish_handshake(handshake, handshake.exchange.reply);
+  }
+}
+
 void ProbeClient::start_samples(int64_t now_ms) {
   const int64_t elapsed_ms = std::min(now_ms - std::exchange(sampled_until_ms_, now_ms), kMaxSampleBurstMs);
   if (plan_.services.empty() || now_ms - plan_ms_ > kPlanLifetimeMs) return;

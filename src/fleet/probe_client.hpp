@@ -79,6 +79,8 @@ class ProbeClient {
   void receive_packet(PacketView packet, int64_t now_ms);
   // Call every few milliseconds, after receiving all waiting packets.
   void run_timers(int64_t now_ms);
+  // Call last, so that no application is left with an open connection.
+  void reset_handshakes();
   std::vector<ProbeExchange> take_exchanges() { return std::exchange(finished_exchanges_, {}); }
 
  private:

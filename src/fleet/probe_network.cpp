@@ -181,7 +181,8 @@ bool HostProbeNetwork::open_flow(Flow& flow) {
   const Endpoint endpoint{flow.source, flow.source_port};
   const SocketAddress address(endpoint);
   FileDescriptor listener = open_socket(flow.source, SOCK_STREAM);
-  if (setsockopt(listener.get(), SOL_SOCKET, SO_ATTACH_FILTER, &drop_program, sizeof(drop_program)) != 0 ||
+  if (!listener.is_open() ||
+      setsockopt(listener.get(), SOL_SOCKET, SO_ATTACH_FILTER, &drop_program, sizeof(drop_program)) != 0 ||
       bind_to_interface(listener, interface_name_) != 0 ||
       bind(listener.get(), address.get(), address.get_size()) != 0 || listen(listener.get(), 0) != 0) {
     // If this machine has lost the address, the next update selects another.

@@ -32,8 +32,9 @@ std::vector<ProbeOutcome> ProbeTracker::update(std::span<const NodeStatus> statu
   for (; !record_ids_.empty() && record_ids_.front().first < start_ms - kRecordLifetimeMs;
        record_ids_.pop_front())
     records_.erase(record_ids_.front().second);
-  std::ranges::stable_sort(outcomes, {},
-                           [](const ProbeOutcome& outcome) { return outcome.exchange.start_ms; });
+  std::ranges::sort(outcomes, {}, [](const ProbeOutcome& outcome) {
+    return std::pair(outcome.exchange.start_ms, outcome.exchange.id);
+  });
   return outcomes;
 }
 

@@ -93,6 +93,7 @@ void Prober::run_client(const std::stop_token& stop_token) {
     }
     sleep_ms(kClientTickMs);
   }
+  client.reset_handshakes();
 }
 
 }  // namespace syntick

@@ -9,7 +9,6 @@
 namespace syntick::test {
 namespace {
 
-using testing::ElementsAre;
 using testing::HasSubstr;
 
 // Applies a watch's decisions to a model, as the router does. tests/simulation has the tests with probes.

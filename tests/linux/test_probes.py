@@ -50,6 +50,8 @@ def get_reasons(findings):
 @pytest.mark.sanitized
 def test_lost_syn_acks_of_a_standby_filter_are_found_before_a_flood(tier):
     assert "\nOK: " in tier.run_text("status")
+    for server in tier.fleet.servers:
+        assert server.host.namespace.run_command("ss", "-Htn", f"sport = :{SERVICE_PORT}") == ""
     mac_address = tier.fleet.filters[1].host.namespace.get_mac_address(NODE_INTERFACE)
     with tier.drop_packets(f"ether saddr {mac_address} {FILTER_SYN_ACKS}"):
         assert "filter2: its SYN-ACKs are lost" in tier.run_text("status", expected_code=1)

@@ -57,8 +57,7 @@ std::string describe_ejections(const ProbeScenario& scenario) {
 
 std::string describe_status(ProbeScenario& scenario) {
   const ProbeDiagnosis& diagnosis = scenario.run_status().get_diagnosis();
-  const std::string text =
-      describe_problems(diagnosis.list_failures()) + describe_problems(diagnosis.idle_servers);
+  std::string text = describe_problems(diagnosis.list_failures()) + describe_problems(diagnosis.idle_servers);
   if (!text.empty()) return text;
   return diagnosis.describe_gaps().empty() ? "verified" : "unverified: " + diagnosis.describe_gaps();
 }

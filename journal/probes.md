@@ -1,0 +1,66 @@
+# Health is a real handshake
+
+`insert`, `status` and `watch` judged a filter by counters and baselines ([watch.md](watch.md)). A standby filter whose SYN-ACKs the
+router dropped was "Verified", and 14,218 of 14,250 connections then failed under a flood. A filter that lost what it forwarded stayed
+in the path in 11 of 23 runs, and stalled applications got sound filters ejected. No counter can show what a standby filter *would* do.
+
+## Marking a probe
+
+| Option | Result |
+|---|---|
+| A kernel socket, recognized by its source address | Argued: needs no privilege, but anyone can forge the address, and so either evade shedding or use up the probes' allowance. Fails behind a NAT. |
+| A kernel socket, with a MAC in the port and the MSS | Argued: about 8 bits beyond the port. |
+| `TCP_REPAIR`, to choose the sequence number | Argued: needs `CAP_NET_ADMIN`, and cannot tell an open connection from a silent one without sending data. |
+| A raw socket, with a MAC in the sequence number and a stamp in TSval | Chosen. Needs `CAP_NET_RAW`. The MAC covers no address, so NAT works, and the simulation runs the same client. |
+
+Other packets pay one comparison of the TCP window with a constant. The probe key is stored in the node's log, so it needs no
+lease and works while the process is paused. Nodes report records by index in `/status`, so any number of commands can read them.
+
+A path probe ends at the server's program. Only about one probe per server every 2 s reaches the application, on a flow that an
+earlier probe showed to lead there. A keepalive proves that the connection exists, without any data.
+
+## Probes from the router itself
+
+The first plan was a raw socket with `accept_local`, without which the router drops its own packets when a filter returns them. But a
+SYN-ACK for the router's own address crosses the input chain, and not the forward chain: the very fault that started this work would
+have been "Verified" again. So on the router, probes come from behind a TUN device. If the router diverts by ingress interface, and
+the filters receive players' SYNs but no probes, the command hands its probes to the filters as next hops.
+
+## Judging
+
+- **Repeat a lost flow five times.** A fault follows the flow, and overload does not. Ejection needs 14 flows that failed every time,
+  plus 2 for each that failed only sometimes, or 8 under a flood. Servers that lose 80% of all packets then eject nothing.
+- **Servers explain losses first.** A server that has received no probe while the losses went on may be their end, unless another
+  filter loses significantly less.
+- **One repeat is answered by the server.** If that reply is lost too, the path back to the operator is at fault.
+- **Controls decide about cookies.** Filters are ejected for refused cookies only if most servers refuse, and probes without cookies
+  succeed at the same time. A stalled application fails both.
+- **An ejection is an experiment.** The loss without filters becomes a baseline, so one that did not help is not repeated.
+
+## Wrong guesses, in the order in which tests found them
+
+- "A server that receives probes now did not cause the earlier losses." When three of four servers came back, or the operator's route
+  did, every filter was ejected. A server now counts as reached only if losses went on afterwards, and each address is judged apart.
+- "A random nonce is enough." A node evicts the lowest stamp, and stamps within a second had no order. With that fixed, and a lost
+  connection probe repeated after 0.5 s instead of 2 s, `status` on 600 simulated servers went from 18,764 probes and two uncovered
+  servers at 5 s to 7,045 probes and 2.5 s. The two changes were not measured apart.
+- "A node must have reported since the start of the window." For the first 9 s of `watch` none had, so a tenth took 9.3 s to find.
+- "A replayed probe can be treated as any packet." A standby filter passes it, and the server's reply hides the lost SYN-ACK. The
+  filter now drops it.
+- "Recording each packet once defeats an imitator." Whoever saw the SYN could forge the completion, which came first and took the real
+  one's record. Of the first 983 fault runs, 15 failed: sound filters were ejected, and faults were found late or never. Every failure
+  that was examined had the imitator. The completion's TSval now has a keyed offset.
+- "An older filter's losses look random." One that sheds every SYN loses flows persistently, and was ejected in 15 of 20 seeds.
+- "Search at full rate while any server is unseen." A little random loss kept `watch` at 2.4 probes per second and server; it is 0.6 now.
+- "The example router ejects one filter." BIRD's `merge paths` exports nothing if the filter rejects the best route, so ejecting the
+  filter with the lowest address took all of them out. No test had had two filters.
+
+## Limits
+
+- A loss of a tenth on the way *to* one of several filters has no record anywhere. Telling it from the hash's variance would take about
+  4,000 probes per filter, so it is reported without an owner.
+- Behind a NAT, an imitator who sees the probes makes their records ambiguous. It causes no ejection, but a failure loses its owner.
+  One whose copy overtakes the probe is on the path, and could as well drop it. Both are argued, not tested.
+- With a sole filter, an idle or silent server explains 1.5 times its share of losses, and so masks a smaller fault.
+- Probes triple the time of the whole-fleet simulation, from 10 s to about 30 s a seed.
+
