@@ -13,6 +13,8 @@
 #define SYNTICK_BPF_MAP SYNTICK_BPF_SECTION(".maps")
 // A function that the verifier checks once, instead of once for each path that reaches a call.
 #define SYNTICK_BPF_FUNCTION extern "C" __attribute__((noinline))
+// Reads a member of a kernel structure, at its offset in the running kernel.
+#define SYNTICK_READ_KERNEL(member) (*__builtin_preserve_access_index(&(member)))
 // The kernel restricts some helpers and all kfuncs to GPL-compatible programs.
 #define SYNTICK_BPF_LICENSE SYNTICK_BPF_SECTION("license") const char kLicense[] = "Dual MIT/GPL"
 

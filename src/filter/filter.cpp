@@ -1,7 +1,9 @@
 #include "filter/filter.hpp"
 
+#include <utility>
+
 #include "packet/parse.hpp"
-#include "responder/reply_selection.hpp"
+#include "responder/syn_selection.hpp"
 
 namespace syntick {
 
@@ -15,20 +17,23 @@ void Filter::update_load(int64_t monotonic_ns, const QueueState& queue) {
   }
   now_ns_ = static_cast<uint64_t>(monotonic_ns);
   queue_delay_ns_ = static_cast<uint64_t>(std::max<int64_t>(queue.delay_ns, 0));
-  shedder_.update_load(monotonic_ns, queue);
+  shed_state_.update_load(now_ns_, queue);
   counters_.queue_overflows.add(queue.overflow_count);
   state_->shares.flush_counts(shed_state_, now_ns_);
 }
 
 const BatchResult& Filter::process_batch(std::span<const PacketView> packets, const LiveKeys& keys) {
   const auto packet_count = static_cast<uint32_t>(packets.size());
-  const uint32_t queue_share = shedder_.get_reply_budget(kFullShare);
-  // On lanes, a reply that is then shed costs less than gathering the selected SYNs for a second pass.
-  responder_.process_batch(packets, keys, queue_share == 0 ? 0 : kMaxBatchSize, result_);
+  const bool is_selecting =
+      state_->shares.is_selecting(shed_state_) && keys.count != 0 && !state_->standby.is_standing_by(now_ns_);
+  if (is_selecting) {
+    process_selected_packets(responder_, packets, keys, *state_, shed_state_, now_ns_, result_);
+  } else {
+    responder_.process_batch(packets, keys, kMaxBatchSize, result_);
+  }
+  shed_state_.shedder.count_packets(packet_count, result_.reply_count + result_.shed_count);
   if (!pass_syns_on_standby(packet_count)) {
-    if (state_->shares.is_selecting(queue_share)) {
-      select_replies(*state_, shed_state_, queue_share, now_ns_, packet_count, result_);
-    } else {
+    if (!is_selecting) {
       result_.limit_replies(packet_count,
                             state_->shares.admit_all_syns(shed_state_, result_.reply_count, now_ns_));
     }
@@ -75,8 +80,8 @@ void Filter::handle_probes(std::span<const PacketView> packets, const LiveKeys& 
     const ProbeAction action =
         probe_log_->record_probe(ProbeRole::kFilter, packets[index].data, packets[index].size);
     if (action == ProbeAction::kNone || outcome == Outcome::kNoKeyring) return;
-    if (action == ProbeAction::kPass) {
-      outcome = Outcome::kStandby;
+    if (action != ProbeAction::kAnswer) {
+      outcome = action == ProbeAction::kPass ? Outcome::kStandby : Outcome::kShed;
     } else {
       responder_.answer_syns(packets, keys, {&index, 1}, result_);
     }
@@ -114,8 +119,14 @@ void Filter::validate_segments(std::span<const PacketView> packets, const LiveKe
   const auto count_completions = [&](Validation validation, uint32_t count) {
     counters_.completions[static_cast<size_t>(validation)].add(count);
   };
-  if (shedder_.is_backlogged() && ++loaded_batch_count_ % kValidationSampleInterval != 0)
+  if (is_backlogged() &&
+      !validation_bucket_.take_tokens(kValidationLimit, static_cast<int64_t>(now_ns_ / kMillisecondNs),
+                                      segment_count)) {
+    skipped_segment_count_ += segment_count;
     return count_completions(Validation::kSkipped, segment_count);
+  }
+  // Without the weight, the SYNs of the skipped batches' handshakes would look like a flood.
+  const uint64_t weight = 1 + std::exchange(skipped_segment_count_, 0) / segment_count;
   const CompletionCounts counts = responder_.count_completions(packets, result_, keys);
   count_completions(Validation::kInvalid, counts.invalid);
   for (const uint16_t index : std::span(counts.valid_indexes, counts.valid)) {
@@ -123,11 +134,8 @@ void Filter::validate_segments(std::span<const PacketView> packets, const LiveKe
     parse_segment(packets[index], completion);
     const Validation validation = state_->record_completion(completion);
     count_completions(validation, 1);
-    // Without the weight, the SYNs of the skipped batches' handshakes would look like a flood.
-    if (validation == Validation::kValid) {
-      counters_.traffic.add_count(result_.service_indexes[index], TrafficKind::kHandshake,
-                                  shedder_.is_backlogged() ? kValidationSampleInterval : 1);
-    }
+    if (validation == Validation::kValid)
+      counters_.traffic.add_count(result_.service_indexes[index], TrafficKind::kHandshake, weight);
   }
 }
 

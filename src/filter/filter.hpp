@@ -4,7 +4,6 @@
 #include "filter/policy.hpp"
 #include "node/published.hpp"
 #include "probe/log.hpp"
-#include "responder/shedder.hpp"
 #include "responder/traffic_counter.hpp"
 
 namespace syntick {
@@ -19,9 +18,6 @@ struct FilterCounters {
 
 class Filter {
  public:
-  // Under load, the segments of one batch in this many are validated.
-  static constexpr uint32_t kValidationSampleInterval = 16;
-
   // All workers of a node share one `state`.
   explicit Filter(const ServiceSet& services, std::shared_ptr<FilterState> state = make_filter_state(),
                   InstructionSet instruction_set = get_supported_instruction_sets().back());
@@ -39,7 +35,7 @@ class Filter {
   // drops it, as get_verdict(outcomes[i]) says. The result is valid until the next call.
   const BatchResult& process_batch(std::span<const PacketView> packets, const LiveKeys& keys);
 
-  bool is_backlogged() const { return shedder_.is_backlogged(); }
+  bool is_backlogged() const { return shed_state_.shedder.is_backlogged(); }
   const FilterCounters& get_counters() const { return counters_; }
 
  private:
@@ -52,12 +48,12 @@ class Filter {
   const Published<ServiceSet>* service_updates_ = nullptr;
   uint64_t services_version_ = 0;
   ProbeLog* probe_log_ = nullptr;
-  Shedder shedder_;
   std::shared_ptr<FilterState> state_;
   QueueShedState shed_state_{};
   uint64_t now_ns_ = 0;
   uint64_t queue_delay_ns_ = 0;
-  uint32_t loaded_batch_count_ = 0;
+  TokenBucket validation_bucket_;
+  uint64_t skipped_segment_count_ = 0;  // since the last batch that was validated
   BatchResult result_{};
   FilterCounters counters_;
 };

@@ -29,7 +29,7 @@ bool TunnelWorker::serve_backlogged_queue() {
   if (socket == nullptr || !port.get_reader().receive_datagrams(*socket)) return false;
   // Only the socket's own worker tracks its delay and drops. An overflow also shows in the fill ratio.
   filter.update_load(get_monotonic_ns(),
-                     {.fill_ratio = socket->read_receive_buffer().get_fill_ratio(), .is_drained = false});
+                     {.fill_share = socket->read_receive_buffer().get_fill_share(), .is_drained = false});
   filter_received_packets(port, filter, keys.get_live_keys(get_unix_time_ms()));
   return true;
 }

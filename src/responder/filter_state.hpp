@@ -7,7 +7,16 @@
 
 namespace syntick {
 
-// Plain data of 69 MiB that starts as zeros; filter/policy.hpp then sets the hash keys and the limits. It
+// Of the segments that a CPU validates while it is busy: about 4% of its time.
+inline constexpr RateLimit kValidationLimit{250'000, 12'500};
+
+// For ReplyShares::admit_syn().
+SYNTICK_INLINE uint64_t get_syn_identity(uint64_t source_hash, const Flow& flow, uint32_t sequence) {
+  return source_hash ^
+         join_words(to_wire(uint32_t{flow.source_port} << 16 | flow.destination_port), to_wire(sequence));
+}
+
+// Plain data of 71 MiB that starts as zeros; filter/policy.hpp then sets the hash keys and the limits. It
 // holds nothing about an uncompleted handshake. Times are CLOCK_MONOTONIC, and may be 10 ms old.
 struct FilterState {
   // SYNs per second that go to the servers because no cookie can carry their MSS. Such clients are 0.3% of
@@ -17,14 +26,14 @@ struct FilterState {
   static constexpr uint32_t kRecentCompletionCount = 1 << 18;
 
   Standby standby;
-  RateLimiter small_mss_syns;
+  alignas(64) TokenBucket small_mss_syns;
   ReplyShares shares;
   SharedWord<uint32_t> recent_completions[kRecentCompletionCount];
   ProvenSources sources;
 
   // The outcome of a SYN whose MSS is below get_min_mss().
   SYNTICK_INLINE Outcome admit_small_mss_syn(uint64_t now_ns) {
-    return small_mss_syns.take_tokens(1, kSmallMssRate, kSmallMssBurstNs, now_ns) != 0
+    return small_mss_syns.take_available_tokens(1, kSmallMssRate, kSmallMssBurstNs, now_ns) != 0
                ? Outcome::kSmallMss
                : Outcome::kMssTooSmall;
   }
@@ -40,20 +49,21 @@ struct FilterState {
     if (entry.load() == fingerprint) return Validation::kInvalid;
     entry.store(fingerprint);
     const Address& source = completion.flow.source;
-    if (sources.insert_source(sources.hash_source(source)) || sources.has_network(source))
+    if (sources.insert_source(sources.hash_source(source)) ||
+        sources.has_network(ProvenSources::get_source_key(source)))
       shares.completions.add(kFullShare);
     return Validation::kValid;
   }
 
   // For one SYN at a time, after shares.flush_counts(): true if it is answered.
-  SYNTICK_INLINE bool admit_syn(QueueShedState& queue, const Flow& flow, uint32_t sequence,
-                                uint32_t queue_share, uint64_t now_ns) {
-    if (!shares.is_selecting(queue_share)) return shares.admit_all_syns(queue, 1, now_ns) != 0;
+  SYNTICK_INLINE bool admit_syn(QueueShedState& queue, const Flow& flow, uint32_t sequence, uint64_t now_ns) {
+    if (!shares.is_selecting(queue)) return shares.admit_all_syns(queue, 1, now_ns) != 0;
+    const uint64_t source_hash = sources.hash_source(flow.source);
     const SourceClass source_class =
-        shares.should_classify_sources(queue, queue_share)
-            ? sources.classify_syn(flow.source, sources.hash_source(flow.source), now_ns)
+        shares.should_classify_sources(queue)
+            ? sources.classify_syn(ProvenSources::get_source_key(flow.source), source_hash, now_ns)
             : SourceClass::kUnproven;
-    return shares.admit_syn(queue, flow, sequence, source_class, queue_share, now_ns);
+    return shares.admit_syn(queue, get_syn_identity(source_hash, flow, sequence), source_class, now_ns);
   }
 };
 

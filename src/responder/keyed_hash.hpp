@@ -10,9 +10,6 @@ namespace syntick {
 struct KeyedHash {
   uint64_t keys[4];
 
-  SYNTICK_INLINE uint64_t hash_words(uint64_t first, uint64_t second, uint64_t third) const {
-    return mix_word(mix_word(mix_word(first ^ keys[0], keys[1]) ^ second, keys[2]) ^ third, keys[3]);
-  }
   SYNTICK_INLINE uint64_t hash_word(uint64_t word) const {
     return mix_word(mix_word(word ^ keys[0], keys[1]), keys[2]);
   }

@@ -45,6 +45,8 @@ struct alignas(4096) ProvenSources {
   KeyedHash hash;
   SharedWord<uint32_t> has_networks;
   SharedWord<uint64_t> networks[(2 << kNetworkBitCount) / 64];  // one bit for each get_network_index()
+  // A Bloom filter of each bucket. Unlike the buckets, they stay in the CPU's cache and TLB.
+  SharedWord<uint16_t> summaries[kBucketCount];
 #ifdef __bpf__
   // The program defines it, because each shard is a map of its own there.
   static SYNTICK_INLINE Shard* find_shard(uint32_t index);
@@ -54,10 +56,21 @@ struct alignas(4096) ProvenSources {
   Shard* find_shard(uint32_t index) { return &shards[index]; }
 #endif
 
+  // The address's first 6 bytes, or an IPv4 address followed by ones.
+  static SYNTICK_INLINE uint64_t get_source_key(const Address& source) {
+    return source.is_ipv4() ? join_words(source.words[3], ~0U)
+                            : join_words(source.words[0], source.words[1] & to_wire(0xffff0000));
+  }
   SYNTICK_INLINE uint64_t hash_source(const Address& source) const {
-    return hash.hash_word(source.is_ipv4()
-                              ? join_words(source.words[3], ~0U)
-                              : join_words(source.words[0], source.words[1] & to_wire(0xffff0000)));
+    return hash.hash_word(get_source_key(source));
+  }
+
+  SYNTICK_INLINE SharedWord<uint16_t>& get_summary(uint64_t source_hash) {
+    return summaries[source_hash % kBucketCount];
+  }
+  // With 4 M sources in the table, false for 5 of 6 others.
+  SYNTICK_INLINE bool may_have_source(uint64_t source_hash) {
+    return (get_summary_bits(get_fingerprint(source_hash)) & ~get_summary(source_hash).load()) == 0;
   }
   // Never null, but the BPF verifier requires a check.
   SYNTICK_INLINE Bucket* find_bucket(uint64_t source_hash) {
@@ -66,9 +79,10 @@ struct alignas(4096) ProvenSources {
   }
 
   // Of an IPv4 /24 or an IPv6 /32.
-  SYNTICK_INLINE uint32_t get_network_index(const Address& source) const {
-    if (source.is_ipv4()) return __builtin_bswap32(source.words[3]) >> (32 - kNetworkBitCount);
-    return static_cast<uint32_t>(hash.hash_word(source.words[0]) >> (64 - kNetworkBitCount)) |
+  SYNTICK_INLINE uint32_t get_network_index(uint64_t source_key) const {
+    const auto first_word = static_cast<uint32_t>(source_key);
+    if (source_key >> 48 != 0) return __builtin_bswap32(first_word) >> (32 - kNetworkBitCount);
+    return static_cast<uint32_t>(hash.hash_word(first_word) >> (64 - kNetworkBitCount)) |
            1 << kNetworkBitCount;
   }
 
@@ -77,7 +91,7 @@ struct alignas(4096) ProvenSources {
     Bucket* bucket = find_bucket(source_hash);
     if (bucket == nullptr) return false;
     const uint32_t found_index = find_entry(*bucket, source_hash);
-    if (found_index == 0) return true;
+    if (found_index == 0 && may_have_source(source_hash)) return true;
     const uint32_t entry = found_index < kBucketSize ? bucket->entries[found_index].load()
                                                      : get_fingerprint(source_hash) << kFingerprintShift;
     SYNTICK_UNROLL
@@ -85,6 +99,13 @@ struct alignas(4096) ProvenSources {
       if (index <= found_index) bucket->entries[index].store(bucket->entries[index - 1].load());
     }
     bucket->entries[0].store(entry);
+    uint32_t summary = 0;
+    SYNTICK_UNROLL
+    for (const SharedWord<uint32_t>& other : bucket->entries) {
+      const uint32_t fingerprint = other.load() >> kFingerprintShift;
+      summary |= get_summary_bits(fingerprint) * ((0 - fingerprint) >> 31);  // none for an unused entry
+    }
+    get_summary(source_hash).store(static_cast<uint16_t>(summary));
     return found_index < kBucketSize;
   }
 
@@ -95,17 +116,16 @@ struct alignas(4096) ProvenSources {
     for (SharedWord<uint64_t>& word : networks) word.store(0);
   }
   SYNTICK_INLINE void insert_network(const Address& source) {
-    const uint32_t index = get_network_index(source);
+    const uint32_t index = get_network_index(get_source_key(source));
     networks[index / 64].store(networks[index / 64].load() | uint64_t{1} << index % 64);
     has_networks.store(1);
   }
 
-  // Counts one SYN of `source`, whose hash_source() is `source_hash`.
-  SYNTICK_INLINE SourceClass classify_syn(const Address& source, uint64_t source_hash, uint64_t now_ns) {
-    Bucket* bucket = find_bucket(source_hash);
-    if (bucket == nullptr) return SourceClass::kUnproven;
-    const uint32_t index = find_entry(*bucket, source_hash);
-    if (index >= kBucketSize) return has_network(source) ? SourceClass::kKnown : SourceClass::kUnproven;
+  // Counts one SYN of a source.
+  SYNTICK_INLINE SourceClass classify_syn(uint64_t source_key, uint64_t source_hash, uint64_t now_ns) {
+    Bucket* bucket = may_have_source(source_hash) ? find_bucket(source_hash) : nullptr;
+    const uint32_t index = bucket == nullptr ? kBucketSize : find_entry(*bucket, source_hash);
+    if (index >= kBucketSize) return has_network(source_key) ? SourceClass::kKnown : SourceClass::kUnproven;
     const uint32_t entry = bucket->entries[index].load();
     const uint32_t period =
         static_cast<uint32_t>(now_ns >> kPeriodNsShift) * (kMaxKnownCount + 1) & kPeriodMask;
@@ -116,15 +136,19 @@ struct alignas(4096) ProvenSources {
     return count == 0 ? SourceClass::kProven : SourceClass::kKnown;
   }
 
-  SYNTICK_INLINE bool has_network(const Address& source) const {
+  SYNTICK_INLINE bool has_network(uint64_t source_key) const {
     if (has_networks.load() == 0) return false;
-    const uint32_t index = get_network_index(source);
+    const uint32_t index = get_network_index(source_key);
     return (networks[index / 64].load() >> index % 64 & 1) != 0;
   }
 
   // Never 0, which marks an unused entry.
   static SYNTICK_INLINE uint32_t get_fingerprint(uint64_t source_hash) {
     return get_max(static_cast<uint32_t>(source_hash >> (32 + kFingerprintShift)), 1U);
+  }
+
+  static SYNTICK_INLINE uint32_t get_summary_bits(uint32_t fingerprint) {
+    return 1U << (fingerprint >> 14) | 1U << (fingerprint >> 10 & 15);
   }
 
   // kBucketSize if there is none. Has no branch, for the sake of the BPF verifier.

@@ -7,12 +7,34 @@
 #pragma once
 
 #include "responder/proven_sources.hpp"
-#include "responder/rate_limiter.hpp"
+#include "responder/shedder.hpp"
+#include "responder/token_bucket.hpp"
 
 namespace syntick {
 
-// Shares are fractions of this.
-inline constexpr uint32_t kFullShare = 1 << 16;
+// By SourceClass.
+struct ClassAmounts {
+  uint64_t amounts[kSourceClassCount];
+
+  SYNTICK_INLINE uint64_t get_total() const { return amounts[0] + amounts[1] + amounts[2]; }
+};
+
+// Each class's share of its demand, if `budget` replies are divided by strict priority. Unless `is_equal`,
+// the lower classes keep only 3/4 and 1/2 of an equal share: a flood that forges proven addresses must not
+// lock everybody else out.
+SYNTICK_INLINE ClassAmounts divide_budget(const ClassAmounts& demands, uint64_t budget, uint64_t unproven_cap,
+                                          bool is_equal) {
+  const auto [proven_demand, known_demand, unproven_demand] = demands.amounts;
+  const uint64_t equal_share = divide_share(budget, demands.get_total());
+  const uint64_t known_reserve = known_demand / 4 * (is_equal ? 4 : 3) * equal_share / kFullShare;
+  const uint64_t unproven_reserve =
+      get_min(unproven_demand / 2 * (is_equal ? 2 : 1) * equal_share / kFullShare, unproven_cap);
+  const uint64_t proven_budget = get_min(proven_demand, budget - known_reserve - unproven_reserve);
+  const uint64_t known_budget = get_min(known_demand, budget - proven_budget - unproven_reserve);
+  const uint64_t unproven_budget = get_min(budget - proven_budget - known_budget, unproven_cap);
+  return {divide_share(proven_budget, proven_demand), divide_share(known_budget, known_demand),
+          divide_share(unproven_budget, unproven_demand)};
+}
 
 // For one SourceClass, in units of 1 / kFullShare SYNs.
 template <class Count>
@@ -33,14 +55,25 @@ struct Selection {
 // Ascending, like the debt that each may run up in a token bucket.
 enum class ReplyPriority : uint8_t { kUnselected, kUnproven, kProven };
 
-// One worker's or receive queue's own part of ReplyShares. All zeros is the initial state.
+// One worker's or CPU's own part of ReplyShares. All zeros is the initial state.
 struct QueueShedState {
   uint64_t next_flush_ns;
   uint64_t random_counter;
   SelectionCounts<uint64_t> counts[kSourceClassCount];
   uint32_t reply_tokens[3];     // by ReplyPriority
   uint32_t unproven_tokens[2];  // likewise
-  uint32_t lookup_counter;
+  Shedder shedder;
+  ClassAmounts demands;     // the offered counts of the last 8 or so flushes
+  ClassAmounts max_shares;  // for which the CPU has time; valid while `shedder` is overloaded
+
+  SYNTICK_INLINE void update_load(uint64_t now_ns, const QueueState& queue) {
+    shedder.update_load(static_cast<int64_t>(now_ns), queue);
+    if (!shedder.is_overloaded()) return;
+    ClassAmounts offered = demands;
+    offered.amounts[kSourceClassCount - 1] += kFullShare;  // nothing is counted before an overload
+    const uint64_t budget = offered.get_total() * shedder.get_reply_share() / kFullShare;
+    max_shares = budget == 0 ? ClassAmounts{} : divide_budget(offered, budget, budget, false);
+  }
 };
 
 // One for all queues of a node. All zeros, with a random `hash`, is the initial state.
@@ -79,8 +112,8 @@ struct ReplyShares {
   ClassState classes[kSourceClassCount];
   alignas(64) SelectionCounts<SharedWord<uint64_t>> counts[kSourceClassCount];
   SharedWord<uint64_t> completions;  // of proven and known sources; in the same units
-  RateLimiter replies;
-  RateLimiter unproven_replies;
+  alignas(64) TokenBucket replies;
+  alignas(64) TokenBucket unproven_replies;
 
   // Call before the functions below, for each batch or SYN; or only when `queue.next_flush_ns` has passed.
   SYNTICK_INLINE void flush_counts(QueueShedState& queue, uint64_t now_ns) {
@@ -88,6 +121,7 @@ struct ReplyShares {
     queue.next_flush_ns = now_ns + kFlushIntervalNs;
     SYNTICK_UNROLL
     for (uint32_t index = 0; index < kSourceClassCount; ++index) {
+      queue.demands.amounts[index] += queue.counts[index].offered - queue.demands.amounts[index] / 8;
       if (queue.counts[index].offered == 0) continue;
       counts[index].offered.add(queue.counts[index].offered);
       counts[index].expected.add(queue.counts[index].expected);
@@ -99,17 +133,14 @@ struct ReplyShares {
       update_shares(get_min((now_ns - previous_ns) >> kTickShift, 16 * kWindowTicks), now_ns);
   }
 
-  // `queue_share` is the share of SYNs that the caller has the CPU time to answer. While this is false,
-  // admit_all_syns() replaces admit_syn().
-  SYNTICK_INLINE bool is_selecting(uint32_t queue_share) const {
-    return queue_share < kFullShare || is_limited.load() != 0;
+  // While this is false, admit_all_syns() replaces admit_syn().
+  SYNTICK_INLINE bool is_selecting(const QueueShedState& queue) const {
+    return queue.shedder.is_overloaded() || is_limited.load() != 0;
   }
 
-  // Where this is false, a source is kUnproven. A lookup misses the cache, so a queue that lacks CPU time
-  // makes only its share of them.
-  SYNTICK_INLINE bool should_classify_sources(QueueShedState& queue, uint32_t queue_share) const {
-    constexpr uint32_t kGoldenShare = 40'503;  // of kFullShare; spreads consecutive counts evenly
-    return needs_lookups.load() != 0 && ++queue.lookup_counter * kGoldenShare % kFullShare < queue_share;
+  // While this is false, every source is kUnproven.
+  SYNTICK_INLINE bool should_classify_sources(const QueueShedState& queue) const {
+    return queue.shedder.is_overloaded() || needs_lookups.load() != 0;
   }
 
   // Returns how many of `count` SYNs may be answered.
@@ -120,11 +151,11 @@ struct ReplyShares {
     return take_tokens<ReplyPriority::kUnproven>(queue, count, true, now_ns);
   }
 
-  SYNTICK_INLINE bool admit_syn(QueueShedState& queue, const Flow& flow, uint32_t sequence,
-                                SourceClass source_class, uint32_t queue_share, uint64_t now_ns) {
-    const Selection selection = get_selection(source_class, queue_share, now_ns);
-    const uint32_t draw = draw_syn(queue, selection, flow.source,
-                                   uint32_t{flow.source_port} << 16 | flow.destination_port, sequence);
+  // `identity` is the same for a SYN and its retransmissions, and seldom for two others.
+  SYNTICK_INLINE bool admit_syn(QueueShedState& queue, uint64_t identity, SourceClass source_class,
+                                uint64_t now_ns) {
+    const Selection selection = get_selection(queue, source_class, now_ns);
+    const uint32_t draw = draw_syn(queue, selection, identity);
     if (draw < selection.share) return admit_selected_syns(queue, selection, 1, 1, now_ns) != 0;
     admit_selected_syns(queue, selection, 1, 0, now_ns);
     return draw < selection.max_share && admit_unselected_syns(queue, selection, 1, now_ns) != 0;
@@ -132,22 +163,20 @@ struct ReplyShares {
 
   // The steps of admit_syn(), which a batch takes once for each class.
 
-  SYNTICK_INLINE Selection get_selection(SourceClass source_class, uint32_t queue_share,
+  SYNTICK_INLINE Selection get_selection(const QueueShedState& queue, SourceClass source_class,
                                          uint64_t now_ns) const {
     const ClassState& state = classes[get_class_index(source_class)];
-    const uint32_t max_share = source_class == SourceClass::kUnproven ? queue_share : kFullShare;
+    const auto max_share = static_cast<uint32_t>(
+        queue.shedder.is_overloaded() ? queue.max_shares.amounts[get_class_index(source_class)] : kFullShare);
     const uint64_t share = uint64_t{kFullShare - state.shed_share.load()} * max_share / kFullShare;
     return {source_class, now_ns < random_until_ns.load(), state.phase.load(), static_cast<uint32_t>(share),
             max_share};
   }
 
   // Below kFullShare. The SYN is selected if this is below `selection.share`.
-  SYNTICK_INLINE uint32_t draw_syn(QueueShedState& queue, const Selection& selection, const Address& source,
-                                   uint32_t ports, uint32_t sequence) const {
-    const uint64_t salt = selection.is_random ? ++queue.random_counter : 0;
-    const uint64_t syn_hash =
-        hash.hash_words(join_words(source.words[0], source.words[1]) + salt,
-                        join_words(source.words[2], source.words[3]), join_words(sequence, ports));
+  SYNTICK_INLINE uint32_t draw_syn(QueueShedState& queue, const Selection& selection,
+                                   uint64_t identity) const {
+    const uint64_t syn_hash = hash.hash_word(identity + (selection.is_random ? ++queue.random_counter : 0));
     return (static_cast<uint32_t>(syn_hash >> 32) + selection.phase) >> 16;
   }
 
@@ -186,7 +215,7 @@ struct ReplyShares {
   // Tops up a queue's own `tokens` in batches, so that the queues seldom write to the shared bucket. Returns
   // how many of `count` they cover.
   template <ReplyPriority kPriority>
-  static SYNTICK_INLINE uint32_t lease_tokens(RateLimiter& limiter, uint64_t rate, uint32_t& tokens,
+  static SYNTICK_INLINE uint32_t lease_tokens(TokenBucket& bucket, uint64_t rate, uint32_t& tokens,
                                               uint32_t count, uint64_t now_ns) {
     constexpr auto kIndex = static_cast<uint32_t>(kPriority);
     constexpr uint64_t kMaxDebtNs = kIndex == 0   ? kUnselectedDebtNs
@@ -197,7 +226,7 @@ struct ReplyShares {
       // At any rate, the priorities are at least a token apart.
       const uint64_t max_debt_ns = rate < 100 ? (3 + kIndex) * kSecondNs / rate : kMaxDebtNs;
       const auto spare_count = static_cast<uint32_t>(get_min<uint64_t>(rate >> 14, 64));
-      tokens += limiter.take_tokens(count - tokens + spare_count, rate, max_debt_ns, now_ns);
+      tokens += bucket.take_available_tokens(count - tokens + spare_count, rate, max_debt_ns, now_ns);
     }
     return get_min(tokens, count);
   }
@@ -216,11 +245,6 @@ struct ReplyShares {
     }
     if (rate != 0) queue.reply_tokens[kIndex] -= count;
     return count;
-  }
-
-  // `part` / `whole`, at most kFullShare.
-  static SYNTICK_INLINE uint64_t divide_share(uint64_t part, uint64_t whole) {
-    return part >= whole ? kFullShare : part * kFullShare / whole;
   }
 
   // What `rate` allows in `tick_count` ticks, in the units of SelectionCounts: 2^30 / 10^9 is 1099 / 1024.
@@ -256,40 +280,30 @@ struct ReplyShares {
   }
 
   SYNTICK_INLINE void update_shares(uint64_t elapsed_ticks, uint64_t now_ns) {
-    const uint64_t proven_demand = advance_class(0, elapsed_ticks, now_ns);
-    const uint64_t known_demand = advance_class(1, elapsed_ticks, now_ns);
-    const uint64_t unproven_demand = advance_class(2, elapsed_ticks, now_ns);
-    const uint64_t demand = proven_demand + known_demand + unproven_demand;
+    const ClassAmounts demands{advance_class(0, elapsed_ticks, now_ns),
+                               advance_class(1, elapsed_ticks, now_ns),
+                               advance_class(2, elapsed_ticks, now_ns)};
+    const uint64_t demand = demands.get_total();
     const uint64_t window_ticks = get_max(elapsed_ticks, kWindowTicks);
     const uint64_t budget = get_min(get_budget(max_reply_rate.load(), window_ticks), demand);
     const uint64_t unproven_cap = get_budget(max_unproven_reply_rate.load(), window_ticks);
 
-    // Strict priority, except that the lower classes keep 3/4 and 1/2 of an equal share: a flood that forges
-    // proven addresses must not lock everybody else out.
     const uint64_t equal_share = divide_share(budget, demand);
-    const bool is_forged =
-        proven_demand + known_demand > kMaxSynsPerCompletion * decay_count(completions, elapsed_ticks);
-    const bool is_equal = is_forged && equal_share >= kMinShareForEquality;
-    const uint64_t known_reserve = known_demand / 4 * (is_equal ? 4 : 3) * equal_share / kFullShare;
-    const uint64_t unproven_reserve =
-        get_min(unproven_demand / 2 * (is_equal ? 2 : 1) * equal_share / kFullShare, unproven_cap);
-    const uint64_t proven_budget = get_min(proven_demand, budget - known_reserve - unproven_reserve);
-    const uint64_t known_budget = get_min(known_demand, budget - proven_budget - unproven_reserve);
-    const uint64_t unproven_budget = get_min(budget - proven_budget - known_budget, unproven_cap);
+    const bool is_forged = demands.amounts[0] + demands.amounts[1] >
+                           kMaxSynsPerCompletion * decay_count(completions, elapsed_ticks);
+    const ClassAmounts shares =
+        divide_budget(demands, budget, unproven_cap, is_forged && equal_share >= kMinShareForEquality);
 
     const uint64_t debt_ns = get_max(replies.get_debt_ns(now_ns), unproven_replies.get_debt_ns(now_ns));
-    const auto get_ramp = [debt_ns](uint64_t start_ns, uint64_t end_ns) __attribute__((always_inline)) {
-      return divide_share(get_max(debt_ns, start_ns) - start_ns, end_ns - start_ns);
-    };
-    const uint64_t correction = kFullShare - get_ramp(kUnselectedDebtNs, kHighDebtNs) / 64 -
-                                get_ramp(kHighDebtNs, kUnprovenDebtNs) / 2;
+    const uint64_t correction = kFullShare - Ramp{kUnselectedDebtNs, kHighDebtNs}.get_share(debt_ns) / 64 -
+                                Ramp{kHighDebtNs, kUnprovenDebtNs}.get_share(debt_ns) / 2;
     const auto set_share = [&](uint32_t index, uint64_t share) __attribute__((always_inline)) {
       if (share < kFullShare || index == kSourceClassCount - 1) share = share * correction / kFullShare;
       classes[index].shed_share.store(static_cast<uint32_t>(kFullShare - share));
     };
-    set_share(0, divide_share(proven_budget, proven_demand));
-    set_share(1, divide_share(known_budget, known_demand));
-    set_share(2, divide_share(unproven_budget, unproven_demand));
+    set_share(0, shares.amounts[0]);
+    set_share(1, shares.amounts[1]);
+    set_share(2, shares.amounts[2]);
     const bool is_over_cap = demand > unproven_cap || debt_ns > kHighDebtNs;
     needs_lookups.store(is_over_cap || equal_share < kMinShareWithoutLookups ? 1 : 0);
     is_limited.store(is_over_cap || equal_share < kFullShare ? 1 : 0);

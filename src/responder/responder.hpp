@@ -58,7 +58,8 @@ class Responder {
   void process_batch(std::span<const PacketView> packets, const LiveKeys& keys, uint32_t reply_budget,
                      BatchResult& result) const;
 
-  // Answers the kShed SYNs at `indexes` of a batch that process_batch() has classified.
+  // Processes the packets at `indexes` of a batch, without a budget. The counts of `result` stay valid only
+  // if these are kShed SYNs.
   void answer_syns(std::span<const PacketView> packets, const LiveKeys& keys,
                    std::span<const uint16_t> indexes, BatchResult& result) const;
 

@@ -1,7 +1,7 @@
 // Decides whether a filter leaves SYNs to the servers. Freestanding: also compiled to BPF.
 #pragma once
 
-#include "responder/rate_limiter.hpp"
+#include "responder/token_bucket.hpp"
 
 namespace syntick {
 
@@ -17,7 +17,7 @@ struct Standby {
   SharedWord<uint64_t> rate;     // in SYNs per second; 0: the filter always answers
   SharedWord<uint64_t> hold_ns;  // above kRecheckIntervalNs
   SharedWord<uint64_t> answer_until_ns;
-  RateLimiter arrivals;
+  alignas(64) TokenBucket arrivals;
 
   SYNTICK_INLINE bool is_standing_by(uint64_t now_ns) const {
     return rate.load() != 0 && now_ns >= answer_until_ns.load();
@@ -33,7 +33,7 @@ struct Standby {
     if (until_ns + kRecheckIntervalNs > hold_until_ns) return false;
     const uint64_t burst_ns = get_max(kBurstNs, get_min(kMinBurstSize * kSecondNs / limit, kSecondNs));
     const uint64_t delay_ns = get_min(get_min(queue_delay_ns, kSecondNs / 2), now_ns);
-    if (arrivals.take_tokens(syn_count, limit, burst_ns + delay_ns, now_ns - delay_ns) == syn_count)
+    if (arrivals.take_available_tokens(syn_count, limit, burst_ns + delay_ns, now_ns - delay_ns) == syn_count)
       return now_ns >= until_ns;
     answer_until_ns.store(hold_until_ns);
     return false;

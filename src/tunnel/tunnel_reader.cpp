@@ -126,7 +126,7 @@ QueueState TunnelReader::measure_queue(int64_t monotonic_ns) {
   const UdpSocket::BufferState buffer = socket_->read_receive_buffer();
   return {.delay_ns = offset_ns - clock_offset_ns_,
           .overflow_count = buffer.drop_count - std::exchange(drop_count_, buffer.drop_count),
-          .fill_ratio = buffer.get_fill_ratio(),
+          .fill_share = buffer.get_fill_share(),
           .is_drained = is_drained(),
           .is_small = buffer.used_size < kTargetReceiveSize};
 }

@@ -9,6 +9,7 @@
 
 #include "base/file_descriptor.hpp"
 #include "packet/address.hpp"
+#include "responder/shedder.hpp"
 
 namespace syntick {
 
@@ -31,7 +32,9 @@ class UdpSocket {
     uint32_t capacity;
     uint32_t drop_count;  // sends that found the buffer full; a segmented send counts once
 
-    double get_fill_ratio() const { return capacity == 0 ? 0 : static_cast<double>(used_size) / capacity; }
+    uint32_t get_fill_share() const {
+      return capacity == 0 ? 0 : static_cast<uint32_t>(divide_share(used_size, capacity));
+    }
   };
   BufferState read_receive_buffer() const;
   uint32_t read_drop_count() const { return read_receive_buffer().drop_count; }

@@ -97,6 +97,19 @@ bool is_xdp_failure_counter(std::string_view name) {
          (name.ends_with("_tx_drops") || name.ends_with("_full") || name.ends_with("_err"));
 }
 
+uint64_t sum_driver_counters(const Interface& interface, const auto& is_selected) {
+  const std::vector<std::string> names = get_strings(interface, ETH_SS_STATS);
+  if (std::ranges::none_of(names, is_selected)) return 0;
+  ArrayCommand<ethtool_stats> counters(ETHTOOL_GSTATS, get_safe_capacity(names.size()) * sizeof(uint64_t));
+  run_ethtool(interface, counters.get());
+  if (counters->n_stats != names.size()) return 0;
+  uint64_t sum = 0;
+  for (size_t index = 0; index < names.size(); ++index) {
+    if (is_selected(names[index])) sum += counters->data[index];
+  }
+  return sum;
+}
+
 }  // namespace
 
 MacAddress get_mac_address(const Interface& interface) {
@@ -145,16 +158,19 @@ bool disable_vlan_stripping(const Interface& interface) {
 }
 
 uint64_t count_xdp_transmit_failures(const Interface& interface) {
-  const std::vector<std::string> names = get_strings(interface, ETH_SS_STATS);
-  if (std::ranges::none_of(names, is_xdp_failure_counter)) return 0;
-  ArrayCommand<ethtool_stats> counters(ETHTOOL_GSTATS, get_safe_capacity(names.size()) * sizeof(uint64_t));
-  run_ethtool(interface, counters.get());
-  if (counters->n_stats != names.size()) return 0;
-  uint64_t sum = 0;
-  for (size_t index = 0; index < names.size(); ++index) {
-    if (is_xdp_failure_counter(names[index])) sum += counters->data[index];
-  }
-  return sum;
+  return sum_driver_counters(interface, is_xdp_failure_counter);
+}
+
+uint64_t count_unlisted_overflows(const Interface& interface, std::string_view driver) {
+  constexpr std::pair<std::string_view, std::string_view> kCounters[] = {{"ena", "rx_drops"},
+                                                                         {"gve", "rx_no_buffers_posted"},
+                                                                         {"ice", "rx_dropped"},
+                                                                         {"ixgbe", "rx_no_dma_resources"}};
+  const auto* counter = std::ranges::find(kCounters, driver, [](const auto& entry) { return entry.first; });
+  if (counter == std::end(kCounters)) return 0;
+  // A counter of one queue has its index in brackets.
+  return sum_driver_counters(
+      interface, [&](std::string_view name) { return name.substr(0, name.find('[')) == counter->second; });
 }
 
 }  // namespace syntick

@@ -23,5 +23,7 @@ bool disable_vlan_stripping(const Interface& interface);
 
 // The sum of the driver's own counters of XDP frames that it could not transmit. Few drivers have any.
 uint64_t count_xdp_transmit_failures(const Interface& interface);
+// The frames that found a receive ring full, if `driver` leaves them out of Link::overflow_count.
+uint64_t count_unlisted_overflows(const Interface& interface, std::string_view driver);
 
 }  // namespace syntick

@@ -30,6 +30,8 @@ Topology build_topology(const Interface& interface, const std::vector<Link>& lin
     if (link.index == own_link->parent_index) topology.parent = link;
     if (link.kind == "vlan" && link.parent_index == interface.index) topology.vlan = link;
   }
+  for (Member& member : topology.members)
+    member.overflow_count += count_unlisted_overflows(member, member.driver);
   return topology;
 }
 
@@ -56,14 +58,6 @@ Topology read_topology(const Interface& interface) {
       if (error.code() != std::errc::interrupted) throw;
     }
   }
-}
-
-std::optional<uint64_t> read_overflow_count(const Interface& interface) try {
-  const std::vector<Link> links = read_links();
-  const auto link = std::ranges::find(links, interface.index, &Link::index);
-  return link == links.end() ? std::nullopt : std::optional(link->overflow_count);
-} catch (const std::system_error&) {
-  return std::nullopt;
 }
 
 }  // namespace syntick

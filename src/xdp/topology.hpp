@@ -32,7 +32,4 @@ struct Topology {
 // Throws std::system_error, also if `interface` no longer exists.
 Topology read_topology(const Interface& interface);
 
-// Link::overflow_count, which for a bond includes its members. Empty if `interface` cannot be read now.
-std::optional<uint64_t> read_overflow_count(const Interface& interface);
-
 }  // namespace syntick

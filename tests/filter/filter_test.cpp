@@ -4,6 +4,7 @@
 
 #include "base/clock.hpp"
 #include "packet/parse.hpp"
+#include "responder/classify.hpp"
 #include "support/probe_segments.hpp"
 
 namespace syntick::test {
@@ -47,12 +48,11 @@ TEST_F(FilterTest, CountsValidationsAndPassesWhateverTheResult) {
   EXPECT_EQ(count_completions(Validation::kInvalid), 1);
 }
 
-TEST_F(FilterTest, OverloadShedsSynsAndPassesSegmentsWithoutValidation) {
+TEST_F(FilterTest, OverloadShedsSynsAndStillLearnsSources) {
   filter_.update_load(1, {.overflow_count = 3});
   EXPECT_EQ(process_segment(syn_), Outcome::kShed);
   EXPECT_EQ(process_segment(complete_handshake(keys_.keys[0], syn_)), Outcome::kSegment);
-  EXPECT_EQ(count_completions(Validation::kValid), 0);
-  EXPECT_EQ(count_completions(Validation::kSkipped), 1);
+  EXPECT_EQ(count_completions(Validation::kValid), 1);
   EXPECT_EQ(filter_.get_counters().queue_overflows.get(), 3);
 
   filter_.update_load(2, {});
@@ -75,11 +75,45 @@ TEST_F(FilterTest, OneConnectionCountsAsOneCompletionOnAnyWorker) {
 }
 
 TEST_F(FilterTest, BackloggedWorkerValidatesASample) {
-  filter_.update_load(1, {.overflow_count = 1});
-  for (uint32_t index = 0; index < 10 * Filter::kValidationSampleInterval; ++index)
-    process_segment(complete_handshake(keys_.keys[0], generator_.draw_syn(true)));
-  EXPECT_EQ(count_completions(Validation::kValid), 10);
-  EXPECT_EQ(count_completions(Validation::kSkipped), 10 * Filter::kValidationSampleInterval - 10);
+  const std::vector segments(500, complete_handshake(keys_.keys[0], syn_));
+  for (int64_t time_ms = 0; time_ms < 200; ++time_ms) {
+    filter_.update_load(time_ms * kNanosecondsPerMillisecond, {.overflow_count = 1});
+    process_segments(segments);
+  }
+  const uint64_t validated_count =
+      count_completions(Validation::kValid) + count_completions(Validation::kInvalid);
+  EXPECT_NEAR(validated_count, kValidationLimit.burst_size + 0.2 * kValidationLimit.rate, 500);
+  EXPECT_EQ(count_completions(Validation::kSkipped), 200 * segments.size() - validated_count);
+}
+
+TEST_F(FilterTest, SheddingChangesOnlyTheOutcomesOfSynsForAService) {
+  const auto expected = std::make_unique<BatchResult>();
+  filter_.update_load(1, {.delay_ns = 4'000'000, .is_drained = false, .excludes_bursts = true});
+  for (int batch = 0; batch < 100; ++batch) {
+    bytes_.assign(kMaxBatchSize, {});
+    std::vector<PacketView> packets;
+    for (auto& bytes : bytes_) {
+      uint32_t size = write_segment(generator_.draw_syn(generator_.draw_flag()), kPayload, bytes.data());
+      if (generator_.draw_flag()) bytes[generator_.draw_below(size)] ^= 1 << generator_.draw_below(8);
+      if (generator_.draw_below(20) == 0) size = generator_.draw_below(size);
+      packets.push_back({bytes.data(), size});
+    }
+    Responder(kServices).process_batch(packets, keys_, kMaxBatchSize, *expected);
+    const BatchResult& result = filter_.process_batch(packets, keys_);
+    for (uint32_t index = 0; index < kMaxBatchSize; ++index) {
+      const PacketView packet = packets[index];
+      if (Segment syn; result.outcomes[index] == Outcome::kShed) {
+        const Outcome outcome = classify_headers(packet.data, packet.data + packet.size, kServices, syn);
+        ASSERT_TRUE(outcome == Outcome::kSynAnswered || get_verdict(outcome) == Verdict::kDrop);
+        ASSERT_TRUE(outcome != Outcome::kSynAnswered ||
+                    result.service_indexes[index] == expected->service_indexes[index]);
+      } else if (expected->outcomes[index] != Outcome::kMssTooSmall) {
+        ASSERT_EQ(result.outcomes[index], expected->outcomes[index]);
+      }
+    }
+  }
+  EXPECT_GT(count_packets(Outcome::kSynAnswered), 20 * kMaxBatchSize);
+  EXPECT_GT(count_packets(Outcome::kShed), 20 * kMaxBatchSize);
 }
 
 TEST_F(FilterTest, SynsWithASmallMssPassAtABoundedRate) {
@@ -141,7 +175,7 @@ TEST_F(FilterTest, BeyondTheCapCompletedSourcesGetTheirCorrectReplies) {
   EXPECT_NEAR(count_packets(Outcome::kSynAnswered), 6500, 500);
 }
 
-TEST_F(FilterTest, AProbeOverridesStandbyAndSheddingOnce) {
+TEST_F(FilterTest, OnlyAnAuthenticProbeOverridesStandbyAndShedding) {
   const auto log = std::make_unique<ProbeLog>();
   set_probe_key(*log);
   filter_.set_probe_log(log.get());
@@ -151,16 +185,20 @@ TEST_F(FilterTest, AProbeOverridesStandbyAndSheddingOnce) {
     filter_.update_load(1, {.overflow_count = usual_outcome == Outcome::kShed ? 1U : 0U});
     for (const bool is_ipv4 : {true, false}) {
       for (const size_t batch_size : {2, 100}) {  // without and with vector lanes
-        const auto process_copies = [&](uint8_t flags, ProbeKind kind) {
+        const auto process_probe = [&](uint8_t flags, ProbeKind kind) {
           const Segment probe = make_probe(generator_.draw_syn(is_ipv4).flow, flags, kind, ++stamp);
-          const BatchResult& result = process_segments(std::vector(batch_size, probe));
+          Segment imitation = probe;
+          imitation.sequence ^= 8;
+          std::vector segments(batch_size, imitation);
+          segments[0] = probe;
+          const BatchResult& result = process_segments(segments);
           EXPECT_EQ(result.outcomes[1], flags == kSyn ? usual_outcome : Outcome::kSegment);
           EXPECT_EQ(log->next_index.load(), stamp);
           return result.outcomes[0];
         };
-        EXPECT_EQ(process_copies(kSyn, ProbeKind::kPath), Outcome::kSynAnswered);
-        EXPECT_EQ(process_copies(kSyn, ProbeKind::kServerPath), Outcome::kStandby);
-        EXPECT_EQ(process_copies(kAck, ProbeKind::kPath), Outcome::kSegment);
+        EXPECT_EQ(process_probe(kSyn, ProbeKind::kPath), Outcome::kSynAnswered);
+        EXPECT_EQ(process_probe(kSyn, ProbeKind::kServerPath), Outcome::kStandby);
+        EXPECT_EQ(process_probe(kAck, ProbeKind::kPath), Outcome::kSegment);
       }
     }
   }

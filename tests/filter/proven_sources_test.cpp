@@ -19,7 +19,8 @@ using enum SourceClass;
 class ProvenSourcesTest : public testing::Test {
  protected:
   SourceClass classify_syn(const Address& source) {
-    return sources_.classify_syn(source, sources_.hash_source(source), now_ns_);
+    return sources_.classify_syn(ProvenSources::get_source_key(source), sources_.hash_source(source),
+                                 now_ns_);
   }
   SourceClass classify_syn(std::string_view source) { return classify_syn(parse_address(source)); }
 

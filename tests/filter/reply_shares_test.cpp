@@ -29,7 +29,7 @@ TEST(ReplyShares, ShedsNothingBelowTheBudget) {
   SheddingModel model({.max_reply_rate = kBudget});
   for (uint32_t index = 0; index < 5 * kBudget; ++index, model.now_ns += kSecondNs / kBudget * 10 / 9)
     ASSERT_TRUE(model.admit_syn(model.draw_random_syn())) << index;
-  EXPECT_FALSE(model.state->shares.is_selecting(kFullShare));
+  EXPECT_FALSE(model.state->shares.is_selecting({}));
 }
 
 TEST(ReplyShares, HoldsTheMaximumReplyRate) {
@@ -69,7 +69,10 @@ TEST(ReplyShares, AttackerWhoKnowsTheRangeGainsNothingOverRandomShedding) {
         shares.random_until_ns.store(0);
         QueueShedState queue{};
         const ModelSyn syn = model.draw_random_syn();
-        shares.admit_syn(queue, syn.flow, syn.sequence, SourceClass::kUnproven, kFullShare, model.now_ns);
+        shares.admit_syn(
+            queue,
+            get_syn_identity(model.state->sources.hash_source(syn.flow.source), syn.flow, syn.sequence),
+            SourceClass::kUnproven, model.now_ns);
         if (queue.counts[kSourceClassCount - 1].selected != 0) return syn;
       }
     };
@@ -92,6 +95,27 @@ TEST(ReplyShares, SlightLackOfCpuTimeCostsProvenPlayersLittle) {
   model.prove_players();
   model.queue_share = kFullShare * 9 / 10;
   EXPECT_GE(run_load(model, 10, 3).success, 0.99);
+}
+
+TEST(ReplyShares, WithoutACapProvenPlayersComeFirstForCpuTime) {
+  for (const double load : {2.0, 5.0}) {
+    SheddingModel model({});
+    model.prove_players();
+    model.queue_share = static_cast<uint32_t>(kFullShare / load);
+    const ModelResult result = run_load(model, load, 3);
+    EXPECT_GE(result.success, 0.999) << load;
+    EXPECT_NEAR(result.reply_rate, kBudget, 0.05 * kBudget);
+  }
+}
+
+TEST(ReplyShares, FloodFromProvenAddressesIsShedForCpuTimeToo) {
+  SheddingModel model({});
+  model.prove_players();
+  model.queue_share = kFullShare / 5;
+  model.draw_flood_syn = [&model, index = 0U]() mutable {
+    return model.draw_syn(SheddingModel::get_player_address(++index % SheddingModel::kPlayerCount));
+  };
+  EXPECT_NEAR(run_load(model, 5, 3).reply_rate, kBudget, 0.05 * kBudget);
 }
 
 TEST(ReplyShares, FloodFromPlayersAddressesLeavesMostOfRandomSheddingsSuccess) {
@@ -142,7 +166,7 @@ TEST(ReplyShares, FullServiceReturnsWhenTheFloodEnds) {
   model.now_ns += 50 * kMillisecondNs;
   for (uint32_t index = 0; index < 2 * kPlayerRate; ++index, model.now_ns += kSecondNs / 2000)
     ASSERT_TRUE(model.admit_syn(model.draw_random_syn())) << index;
-  EXPECT_FALSE(model.state->shares.is_selecting(kFullShare));
+  EXPECT_FALSE(model.state->shares.is_selecting({}));
 }
 
 }  // namespace

@@ -40,7 +40,7 @@ class WorkerModel {
       shedder_.update_load(static_cast<int64_t>(now_ns_),
                            {.delay_ns = static_cast<int64_t>(delay_ns_),
                             .overflow_count = static_cast<uint32_t>(std::ceil(overflowed)),
-                            .fill_ratio = queued_ / queue_capacity_,
+                            .fill_share = static_cast<uint32_t>(kFullShare * queued_ / queue_capacity_),
                             .is_drained = count < kReceiveSize});
       const uint32_t answered = shedder_.get_reply_budget(count);
       totals = {totals.answered + answered, totals.shed + count - answered, totals.overflowed + overflowed};
@@ -87,6 +87,15 @@ TEST(ShedderTest, AtTwiceTheCapacityTheQueueStaysShortAndServiceReturns) {
     EXPECT_LT(worker.get_delay_ms(), 6);
     worker.run_load(0.5 * kCapacity, 0.05);
     EXPECT_EQ(worker.run_load(0.5 * kCapacity, 1).shed, 0);
+  }
+}
+
+TEST(ShedderTest, AStandingQueueLeavesOneReplyForEvery16Packets) {
+  for (const auto& [syn_count, reply_count] : {std::pair{1600U, 100}, {800U, 100}, {50U, 50}}) {
+    Shedder shedder;
+    shedder.count_packets(1600, syn_count);
+    shedder.update_load(1'000'000'000, {.delay_ns = 10'000'000, .is_drained = false});
+    EXPECT_EQ(shedder.get_reply_budget(syn_count), reply_count);
   }
 }
 

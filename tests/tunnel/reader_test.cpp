@@ -87,7 +87,7 @@ TEST_F(TunnelReaderTest, ReportsEachOverflowOnce) {
   for (int index = 0; index < 100; ++index) send_datagram(sender_, receiver_, ipv4_packet_);
   const QueueState queue = reader.measure_queue(get_monotonic_ns());
   EXPECT_GT(queue.overflow_count, 50);
-  EXPECT_GT(queue.fill_ratio, 0.8);
+  EXPECT_GT(queue.fill_share, 0.8 * kFullShare);
   EXPECT_EQ(reader.measure_queue(get_monotonic_ns()).overflow_count, 0);
 }
 

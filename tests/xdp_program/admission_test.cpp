@@ -1,6 +1,7 @@
 // Which SYNs the loaded XDP program answers, and what it counts. Its clock is the real one, so every limit is
 // checked against the time that has elapsed.
 #include <gmock/gmock.h>
+#include <sys/prctl.h>
 
 #include <thread>
 
@@ -144,7 +145,7 @@ TEST_F(XdpAdmissionTest, ProvenSourcesComeFirstBeyondTheReplyCap) {
   EXPECT_GT(program_.get_count(Outcome::kShed), program_.get_count(Outcome::kSynAnswered));
 }
 
-TEST_F(XdpAdmissionTest, AProbeOverridesStandbyAndTheReplyCapOnce) {
+TEST_F(XdpAdmissionTest, OnlyAnAuthenticProbeOverridesStandbyAndTheReplyCap) {
   ProbeLog& log = program_.get_program().get_probe_log();
   set_probe_key(log);
   uint32_t stamp = 0;
@@ -153,29 +154,67 @@ TEST_F(XdpAdmissionTest, AProbeOverridesStandbyAndTheReplyCapOnce) {
         .apply_limits(*state_);
     state_->shares.replies.repayment_ns.store(INT64_MAX);
     for (const bool is_ipv4 : {true, false}) {
-      const auto run_twice = [&](uint8_t flags, ProbeKind kind) {
-        const Segment probe = make_probe(generator_.draw_syn(is_ipv4).flow, flags, kind, ++stamp);
+      const auto run_probe = [&](uint8_t flags, ProbeKind kind) {
+        Segment probe = make_probe(generator_.draw_syn(is_ipv4).flow, flags, kind, ++stamp);
         const Outcome outcome = run_segment(probe);
+        probe.sequence ^= 8;
         EXPECT_EQ(run_segment(probe), flags == kSyn ? usual_outcome : Outcome::kSegment);
         EXPECT_EQ(log.next_index.load(), stamp);
         return outcome;
       };
-      EXPECT_EQ(run_twice(kSyn, ProbeKind::kPath), Outcome::kSynAnswered);
-      EXPECT_EQ(run_twice(kSyn, ProbeKind::kServerPath), Outcome::kStandby);
-      EXPECT_EQ(run_twice(kAck, ProbeKind::kPath), Outcome::kSegment);
+      EXPECT_EQ(run_probe(kSyn, ProbeKind::kPath), Outcome::kSynAnswered);
+      EXPECT_EQ(run_probe(kSyn, ProbeKind::kServerPath), Outcome::kStandby);
+      EXPECT_EQ(run_probe(kAck, ProbeKind::kPath), Outcome::kSegment);
     }
   }
 }
 
-TEST_F(XdpAdmissionTest, AQueuesShedShareAppliesToSynsAlone) {
-  program_.get_cpu_state().shed_share.store(kFullShare / 4 * 3);
-  for (uint32_t index = 0; index < 8000; ++index) {
-    Segment segment = draw_syn();
-    run_segment(segment);
-    segment.flags = kAck;
-    ASSERT_EQ(run_segment(segment), Outcome::kSegment);
+// The thread takes the name of a kernel thread, and runs frames without sleeping as that one would.
+class XdpOverloadTest : public XdpAdmissionTest {
+ protected:
+  XdpOverloadTest() { program_.get_cpu_state().is_shedding_enabled = true; }
+  ~XdpOverloadTest() override { prctl(PR_SET_NAME, "xdp_program_test"); }
+
+  // Returns the share of SYNs that the CPU then answers.
+  uint32_t run_flood(uint32_t syn_count) {
+    // An exhausted cap leaves the SYN unchanged, so that the kernel can repeat it.
+    state_->shares.max_reply_rate.store(1);
+    state_->shares.replies.repayment_ns.store(INT64_MAX);
+    program_.run_frame(make_frame(draw_syn()), 0, syn_count);
+    const KeyedHash hash = state_->shares.hash;
+    state_->shares = {};
+    state_->shares.hash = hash;
+    return program_.get_cpu_state().shed_state.shedder.get_reply_share();
   }
-  EXPECT_NEAR(program_.get_count(Outcome::kSynAnswered), 2000, 300);
+};
+
+TEST_F(XdpOverloadTest, NothingIsShedInATaskThatIsNoPollerOrThatSleeps) {
+  EXPECT_EQ(run_flood(3'000'000), kFullShare);
+  prctl(PR_SET_NAME, "ksoftirqd/0");
+  for (uint32_t index = 0; index < 100'000; ++index) {
+    ASSERT_EQ(run_segment(draw_syn()), Outcome::kSynAnswered);
+    if (index % 500 == 0) sleep_ms(1);
+  }
+}
+
+TEST_F(XdpOverloadTest, ASaturatedCpuShedsOnlyUnprovenSyns) {
+  std::vector<Segment> players(20);
+  for (Segment& syn : players) {
+    syn = generator_.draw_syn(true);
+    run_segment(complete_handshake(keys_.keys[0], syn));
+  }
+  prctl(PR_SET_NAME, "ksoftirqd/0");
+  uint32_t shed_count = 0;
+  for (Segment& player : players) {
+    while (run_flood(100'000) > kFullShare / 8) ASSERT_LT(get_elapsed_s(), 60);
+    EXPECT_EQ(run_segment(player), Outcome::kSynAnswered);
+    player.flags = kAck;
+    EXPECT_EQ(run_segment(player), Outcome::kSegment);
+    for (uint32_t index = 0; index < 10; ++index)
+      shed_count += run_segment(generator_.draw_syn(true)) == Outcome::kShed ? 1 : 0;
+  }
+  EXPECT_GT(shed_count, 5 * players.size());
+  EXPECT_EQ(program_.get_program().count_overloaded_cpus(), 1);
 }
 
 }  // namespace

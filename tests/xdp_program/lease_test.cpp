@@ -48,7 +48,8 @@ TEST(XdpLeaseTest, ANewProgramKeepsTheProvenSources) {
   FilterPolicy{}.initialize_state(*new_program.get_filter_state());
   ProvenSources& sources = new_program.get_filter_state()->sources;
   for (const Segment& syn : syns)
-    ASSERT_NE(sources.classify_syn(syn.flow.source, sources.hash_source(syn.flow.source), 0),
+    ASSERT_NE(sources.classify_syn(ProvenSources::get_source_key(syn.flow.source),
+                                   sources.hash_source(syn.flow.source), 0),
               SourceClass::kUnproven);
 }
 

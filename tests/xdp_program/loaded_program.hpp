@@ -65,7 +65,7 @@ class LoadedProgram {
   }
 
   // The bytes after the first `linear_size` are in fragments, which needs Linux 6.18. 0 means all.
-  RunResult run_frame(const Bytes& frame, uint32_t linear_size = 0) const {
+  RunResult run_frame(const Bytes& frame, uint32_t linear_size = 0, uint32_t repeat_count = 1) const {
     xdp_md context{};
     context.data_end = linear_size == 0 ? frame.size() : linear_size;
     Bytes output(frame.size() + kMaxHeadersSize);
@@ -75,6 +75,7 @@ class LoadedProgram {
     options.data_size_in = frame.size();
     options.data_out = output.data();
     options.data_size_out = output.size();
+    options.repeat = static_cast<int>(repeat_count);
     options.ctx_in = &context;
     options.ctx_size_in = sizeof(context);
     check_bpf_result(bpf_prog_test_run_opts(program_.get_descriptor(), &options), "run the XDP program");

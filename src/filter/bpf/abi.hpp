@@ -1,29 +1,13 @@
 // The memory that the filter process shares with its XDP program. Freestanding: also compiled to BPF.
 #pragma once
 
+#include "filter/bpf/backlog_estimator.hpp"
 #include "lease/key_lease.hpp"
 #include "packet/ethernet.hpp"
 #include "packet/traffic.hpp"
 #include "responder/filter_state.hpp"
 
 namespace syntick {
-
-// A token bucket in which a token is one nanosecond.
-struct TimeBudget {
-  static constexpr uint64_t kCapacityNs = 50'000'000;
-
-  uint64_t balance_ns;
-
-  SYNTICK_INLINE void add_time(uint64_t elapsed_ns, uint64_t cost_ns) {
-    const uint64_t capacity_ns = cost_ns > kCapacityNs ? cost_ns : kCapacityNs;
-    balance_ns = balance_ns + elapsed_ns < capacity_ns ? balance_ns + elapsed_ns : capacity_ns;
-  }
-  SYNTICK_INLINE bool try_charge(uint64_t cost_ns) {
-    if (balance_ns < cost_ns) return false;
-    balance_ns -= cost_ns;
-    return true;
-  }
-};
 
 struct XdpCounters {
   uint64_t packets[kOutcomeCount];  // excludes bypassed SYNs
@@ -44,15 +28,15 @@ struct alignas(64) XdpCpuState {
   CachedEpoch lease;       // as of `jiffies`
   MacAddress mac_address;  // the interface's
   uint64_t jiffies;
-  uint64_t monotonic_ns;            // as of `jiffies`
-  SharedWord<uint32_t> shed_share;  // of kFullShare; the process raises it while the queue overflows
+  uint64_t monotonic_ns;  // at most one tick old
+  BacklogEstimator backlog;
+  uint64_t sampled_syn_count;  // as of the last sample of `backlog`
+  bool is_shedding_enabled;
   QueueShedState shed_state;
-  TimeBudget validation_budget;
+  TokenBucket validation_bucket;
   uint64_t sample_weight;  // completion candidates since the last one that was validated
   XdpCounters counters;
   TrafficCounts traffic;
-
-  SYNTICK_INLINE uint32_t get_reply_share() const { return kFullShare - shed_share.load(); }
 };
 
 struct XdpServices {

@@ -21,7 +21,7 @@ SYNTICK_BPF_FUNCTION int select_syn(Words<XdpCpuState>* cpu_words, const Words<S
   if (state == nullptr || cpu_words == nullptr || key_words == nullptr) return 0;
   XdpCpuState& cpu = get_value(cpu_words);
   const SynKey& key = get_value(key_words);
-  return state->admit_syn(cpu.shed_state, key.flow, key.sequence, cpu.get_reply_share(), cpu.monotonic_ns);
+  return state->admit_syn(cpu.shed_state, key.flow, key.sequence, cpu.monotonic_ns);
 }
 
 SYNTICK_INLINE xdp_action pass_syn_without_keys(XdpCpuState& cpu) {
@@ -39,6 +39,7 @@ SYNTICK_INLINE xdp_action admit_syn(XdpCpuState& cpu, uint8_t service_index, Pro
   if (state == nullptr || cpu.lease.epoch.keys.count == 0) [[unlikely]]
     return pass_syn_without_keys(cpu);
   if (probe_action == ProbeAction::kAnswer) return XDP_PASS;
+  if (probe_action == ProbeAction::kDrop) return apply_outcome(cpu, Outcome::kShed);
   if (probe_action == ProbeAction::kPass || state->standby.should_pass_syns(1, cpu.monotonic_ns)) {
     ++cpu.traffic.get_count(service_index, TrafficKind::kHandshake);
     return apply_outcome(cpu, Outcome::kStandby);
@@ -46,7 +47,7 @@ SYNTICK_INLINE xdp_action admit_syn(XdpCpuState& cpu, uint8_t service_index, Pro
   if (cpu.monotonic_ns >= cpu.shed_state.next_flush_ns) [[unlikely]]
     flush_shed_counts(get_words(cpu));
   bool is_answered = false;
-  if (state->shares.is_selecting(cpu.get_reply_share())) [[unlikely]] {
+  if (state->shares.is_selecting(cpu.shed_state)) [[unlikely]] {
     const SynKey key = get_key();
     is_answered = select_syn(get_words(cpu), get_words(key)) != 0;
   } else {

@@ -3,6 +3,7 @@
 // discovery, BGP, BFD.
 #include "filter/bpf/admission.hpp"
 #include "filter/bpf/classification.hpp"
+#include "filter/bpf/load.hpp"
 #include "lease/load_epoch.hpp"
 #include "xdp/bpf/general_syn.hpp"
 
@@ -10,19 +11,14 @@ namespace syntick::bpf {
 
 SYNTICK_BPF_LICENSE;
 
-// Beyond 250,000 segments per second and CPU, only a sample is validated: about 4% of a CPU.
-constexpr uint64_t kValidationIntervalNs = 4'000;
-
 // Reads the clocks and the key lease, once per kernel tick (1 to 10 ms): the verifier inlines the tick count,
 // but not a clock.
 SYNTICK_BPF_FUNCTION int start_tick(Words<XdpCpuState>* cpu_words, uint64_t jiffies) {
   const KeyLeases* lease = find_value(key_lease, 0U);
   if (cpu_words == nullptr || lease == nullptr) return 0;
   XdpCpuState& cpu = get_value(cpu_words);
-  const uint64_t now_ns = get_monotonic_ns();
-  cpu.validation_budget.add_time(now_ns - cpu.monotonic_ns, kValidationIntervalNs);
   cpu.jiffies = jiffies;
-  cpu.monotonic_ns = now_ns;
+  update_load(cpu_words, get_monotonic_ns());
   const auto boot_ms =
       static_cast<int64_t>(call_helper<BPF_FUNC_ktime_get_boot_ns, uint64_t>() / kMillisecondNs);
   if (!cpu.lease.is_current(*lease, boot_ms)) load_epoch(*lease, boot_ms, cpu.lease);
@@ -116,7 +112,8 @@ SYNTICK_INLINE xdp_action handle_syn(xdp_md* context, XdpCpuState& cpu, const Cl
 
 SYNTICK_INLINE void count_completion(XdpCpuState& cpu, const Classification& frame) {
   ++cpu.sample_weight;
-  if (cpu.lease.epoch.keys.count == 0 || !cpu.validation_budget.try_charge(kValidationIntervalNs))
+  if (cpu.lease.epoch.keys.count == 0 ||
+      !cpu.validation_bucket.take_tokens(kValidationLimit, cpu.monotonic_ns / kMillisecondNs))
     return increment_counter(cpu.counters.completions, Validation::kSkipped);
   const bool is_valid = record_completion(get_words(cpu.lease.epoch.keys), get_words(frame.segment)) != 0;
   increment_counter(cpu.counters.completions, is_valid ? Validation::kValid : Validation::kInvalid);
@@ -181,6 +178,8 @@ SYNTICK_BPF_SECTION("xdp.frags") int syntick_filter(xdp_md* context) {
   if (const auto jiffies = call_helper<BPF_FUNC_jiffies64, uint64_t>(); jiffies != state.cpu->jiffies)
       [[unlikely]]
     start_tick(get_words(*state.cpu), jiffies);
+  if (state.cpu->backlog.count_frame()) [[unlikely]]
+    time_frame(get_words(*state.cpu));
   keep_on_stack(state);
   xdp_action action = try_fast_path(state);
   discard_loaded_values();

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <bit>
 
+#include "base/clock.hpp"
 #include "base/services.hpp"
 #include "bpf/inspection.hpp"
 #include "filter/xdp/state_maps.hpp"
@@ -57,6 +58,14 @@ void FilterProgram::set_services(const ServiceSet& services) {
 void FilterProgram::set_mac_address(MacAddress address) {
   for (XdpCpuState& cpu : get_cpu_states())
     std::atomic_ref(cpu.mac_address).store(address, std::memory_order_relaxed);
+}
+
+uint32_t FilterProgram::count_overloaded_cpus() const {
+  // Only a frame updates a CPU's state.
+  const uint64_t min_time_ns = get_monotonic_ns() - kSecondNs;
+  return std::ranges::count_if(get_cpu_states(), [&](XdpCpuState& cpu) {
+    return read_counter(cpu.monotonic_ns) > min_time_ns && cpu.shed_state.shedder.is_overloaded();
+  });
 }
 
 XdpCounters FilterProgram::read_counters() const {

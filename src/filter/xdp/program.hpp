@@ -30,6 +30,7 @@ class FilterProgram {
   void set_services(const ServiceSet& services);
   void set_mac_address(MacAddress address);
   std::span<XdpCpuState> get_cpu_states() const { return {cpu_states_.get(), cpu_count_}; }
+  uint32_t count_overloaded_cpus() const;
   // The sums over all CPUs.
   XdpCounters read_counters() const;
   void add_traffic_counts(TrafficCounts& totals) const;

@@ -5,7 +5,6 @@
 #include "filter/transport.hpp"
 #include "filter/xdp/interface_lock.hpp"
 #include "filter/xdp/link_monitor.hpp"
-#include "filter/xdp/overload_monitor.hpp"
 #include "filter/xdp/requirements.hpp"
 #include "lease/lease_writer.hpp"
 #include "xdp/attachment.hpp"
@@ -76,11 +75,6 @@ class XdpTransport final : public FilterTransport {
                       if (is_attachment_deferred && wait_for_lease(context)) attach_program();
                       monitor_->run_loop(context);
                     });
-    if (is_overload_shedding_) {
-      node.add_worker("overload", [this](WorkerContext& context) {
-        OverloadMonitor(interface_, *program_).run_loop(context);
-      });
-    }
     node.add_readiness_check([this] { return join_problems(monitor_->get_report().problems); });
     node.add_status_section("xdp", [this] { return describe_transport(); });
     node.add_status_section("max_mss", [this] { return monitor_->get_report().topology.get_max_mss(); });
@@ -130,6 +124,7 @@ class XdpTransport final : public FilterTransport {
   void load_program(const ServiceSet& services) try {
     program_.emplace(previous_program_.get());
     program_->set_services(services);
+    for (XdpCpuState& cpu : program_->get_cpu_states()) cpu.is_shedding_enabled = is_overload_shedding_;
   } catch (const std::system_error& error) {
     if (error.code() == std::errc::not_enough_memory) throw;
     throw InputError(fmt::format("{}; the filter needs Linux 6.1 or later, with BPF", error.what()));
@@ -153,6 +148,9 @@ class XdpTransport final : public FilterTransport {
   void add_metrics(MetricRegistry& metrics) const {
     metrics.add_counter("bypassed_syns", "SYNs forwarded to the servers because the key lease had ended.",
                         [this] { return program_->read_counters().bypassed_syns; });
+    metrics.add_gauge("overloaded_cpus",
+                      "CPUs that shed SYNs because they cannot keep up with their receive rings.",
+                      [this] { return program_->count_overloaded_cpus(); });
     metrics.add_counter("offloaded_syns", "SYNs answered inside the XDP program.",
                         [this] { return count_own_packets(Outcome::kSynAnswered); });
   }

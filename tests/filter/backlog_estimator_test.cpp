@@ -1,0 +1,107 @@
+// The XDP program's overload signal and its shedder, in a loop with a model of a CPU and its receive ring.
+#include "filter/bpf/backlog_estimator.hpp"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace syntick {
+namespace {
+
+constexpr double kReplyNs = 300;
+constexpr double kDropNs = 90;
+constexpr double kPollNs = 1000;
+constexpr double kCpuCapacity = 1e9 / (kReplyNs + kPollNs / BacklogEstimator::kPollSize);
+
+struct RingSetup {
+  PollerKind poller_kind;
+  bool is_busy_polling;
+  uint64_t ring_size;
+};
+
+// Shares of the frames that arrived.
+struct RingShares {
+  double answered = 0;
+  double shed = 0;
+  double lost = 0;
+};
+
+class BacklogEstimatorTest : public testing::TestWithParam<RingSetup> {
+ protected:
+  // SYNs arrive as a Poisson process.
+  RingShares run_load(double load, double duration_s, double initial_pause_s = 0) {
+    counts_ = {};
+    syns_per_ns_ = load * kCpuCapacity / 1e9;
+    const double end_ns = now_ns_ + duration_s * 1e9;
+    for (now_ns_ += initial_pause_s * 1e9; now_ns_ < end_ns;) poll_ring();
+    const double total = counts_.answered + counts_.shed + counts_.lost;
+    return {counts_.answered / total, counts_.shed / total, counts_.lost / total};
+  }
+
+ private:
+  void poll_ring() {
+    advance_clock(kPollNs);
+    for (uint32_t count = 0; count < BacklogEstimator::kPollSize; ++count, --queued_count_) {
+      if (queued_count_ == 0) {
+        wake_id_ += GetParam().is_busy_polling ? 0 : 1;
+        return;
+      }
+      const auto now_ns = static_cast<uint64_t>(now_ns_);
+      if (estimator_.count_frame() && estimator_.time_frame(now_ns)) {
+        estimator_.finish_sample({GetParam().poller_kind, wake_id_});
+        shedder_.update_load(static_cast<int64_t>(now_ns), estimator_.get_queue_state(now_ns));
+      }
+      const bool is_answered = engine_() % kFullShare < shedder_.get_reply_share();
+      ++(is_answered ? counts_.answered : counts_.shed);
+      advance_clock(is_answered ? kReplyNs : kDropNs);
+    }
+  }
+
+  void advance_clock(double duration_ns) {
+    for (now_ns_ += duration_ns; arrival_ns_ <= now_ns_;
+         arrival_ns_ += std::exponential_distribution(syns_per_ns_)(engine_)) {
+      if (queued_count_ == GetParam().ring_size) {
+        ++counts_.lost;
+      } else {
+        ++queued_count_;
+      }
+    }
+  }
+
+  std::mt19937_64 engine_{1};
+  BacklogEstimator estimator_{};
+  Shedder shedder_;
+  RingShares counts_;
+  double now_ns_ = 1e12;
+  double arrival_ns_ = now_ns_;
+  double syns_per_ns_ = 0;
+  uint64_t queued_count_ = 0;
+  uint64_t wake_id_ = 1;
+};
+
+TEST_P(BacklogEstimatorTest, ShedsNothingBelowCapacityEvenAfterPauses) {
+  EXPECT_EQ(run_load(0.95, 0.5).shed, 0);
+  for (int index = 0; index < 5; ++index) EXPECT_EQ(run_load(0.7, 0.1, 0.01).shed, 0);
+}
+
+TEST_P(BacklogEstimatorTest, BeyondCapacityFewFramesAreLostAndServiceReturns) {
+  for (const double load : {1.05, 1.5, 2.0}) {
+    run_load(load, 0.1);
+    const RingShares shares = run_load(load, 0.5);
+    const double best_share =
+        (1e9 / kCpuCapacity / load - kPollNs / BacklogEstimator::kPollSize - kDropNs) / (kReplyNs - kDropNs);
+    EXPECT_LT(shares.lost, 0.002) << load;
+    EXPECT_GT(shares.answered, 0.85 * best_share) << load;
+  }
+  run_load(0.1, 2);
+  EXPECT_EQ(run_load(0.9, 0.1).shed, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Pollers, BacklogEstimatorTest,
+                         testing::Values(RingSetup{PollerKind::kSoftirqThread, false, 256},
+                                         RingSetup{PollerKind::kSoftirqThread, false, 4096},
+                                         RingSetup{PollerKind::kNapiThread, false, 1024},
+                                         RingSetup{PollerKind::kNapiThread, true, 256}));
+
+}  // namespace
+}  // namespace syntick
