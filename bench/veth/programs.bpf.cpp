@@ -16,6 +16,7 @@ constexpr uint32_t kLinkInterfaceIndex = 100;  // LINK_INTERFACE_INDEX in testbe
 constexpr uint32_t kCheckerCount = 3;          // CHECKER_COUNT in testbed.py
 constexpr uint32_t kRepliesPerTurn = 16;       // the kernel's batch size for redirected frames
 constexpr uint32_t kSlowHashCount = 20;
+constexpr uint32_t kPlayerNetwork = 0xc612;  // the first 16 bits of FIRST_ADDRESS in players.py
 constexpr uint32_t kReplyTcpSize = kTcpHeaderSize + 4;
 
 // Spreads the replies over the checkers without reading them, so its cost is equal for all responders.
@@ -23,6 +24,14 @@ SYNTICK_INLINE int distribute_reply() {
   const uint32_t checker_index = reply_count++ / kRepliesPerTurn % kCheckerCount;
   return static_cast<int>(
       call_helper<BPF_FUNC_redirect>(kLinkInterfaceIndex + 1 + checker_index, uint64_t{0}));
+}
+
+// Passes the players' SYN-ACKs to their packet socket.
+SYNTICK_INLINE int route_reply(const xdp_md* context) {
+  const uint8_t* ip = get_packet_pointer(context->data) + kEthernetHeaderSize;
+  const bool is_for_player = ip + kIpv4HeaderSize <= get_packet_pointer(context->data_end) && ip[0] == 0x45 &&
+                             load_be16(ip + 16) == kPlayerNetwork;
+  return is_for_player ? XDP_PASS : distribute_reply();
 }
 
 // Does as little as a cookie responder can: it checks no checksum, address or port, expects no VLAN tag,
@@ -74,12 +83,14 @@ SYNTICK_BPF_SECTION("xdp") int relay([[maybe_unused]] xdp_md* context) {
 
 SYNTICK_BPF_SECTION("xdp") int distributor([[maybe_unused]] xdp_md* context) { return distribute_reply(); }
 
-SYNTICK_BPF_SECTION("xdp") int slow_distributor([[maybe_unused]] xdp_md* context) {
+SYNTICK_BPF_SECTION("xdp") int player_distributor(xdp_md* context) { return route_reply(context); }
+
+SYNTICK_BPF_SECTION("xdp") int slow_distributor(xdp_md* context) {
   SipKey key{reply_count, 0};
 #pragma nounroll
   for (uint32_t index = 0; index < kSlowHashCount; ++index)
     key.low = make_opaque(hash_identity(key, SynIdentity<uint32_t, true>{}));
-  return distribute_reply();
+  return route_reply(context);
 }
 
 // The upper bound for any responder.

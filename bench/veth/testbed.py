@@ -14,13 +14,14 @@ import os
 import pathlib
 import subprocess
 import tempfile
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator, Mapping
 
-from harness.admin import Status, fetch_status
+from harness.admin import fetch_status
 from harness.frames import FrameFlood, prepare_filter_link
 from harness.namespace import Namespace
 from harness.plans import make_flood_plan
 from harness.processes import run_command
+from harness.waiting import wait_until
 from linux.napi import defer_polling, start_polling_threads
 
 LINK_INTERFACE_INDEX = 100  # kLinkInterfaceIndex in programs.bpf.cpp
@@ -30,6 +31,7 @@ REPLY_INTERFACES = ["lab-link", *CHECKER_INTERFACES]
 SERVICES = ("192.0.2.1:443", "[2001:db8::1]:443")
 IPV6_FRACTION = 0.1
 MAX_DURATION_S = 600
+START_TIMEOUT_S = 10
 RELAY_INTERVAL_NS = 100_000
 
 SYNPROXY_RULES = """
@@ -46,8 +48,9 @@ table inet bench {
 """
 
 
-def make_plan(rates_pps: dict[str, float]) -> dict[str, object]:
+def make_plan(rates_pps: Mapping[str, float]) -> dict[str, object]:
     plan = make_flood_plan(SERVICES, MAX_DURATION_S, rates_pps, ipv6_fraction=IPV6_FRACTION,
+                           source_prefixes=["240.0.0.0/5", "2001:db8:8000::/33"],
                            stack_mix={"windows": 55, "linux": 25, "apple": 12, "freebsd": 6, "mss_only": 2},
                            mss_mix=[[1460, 60], [1440, 15], [1400, 10], [1360, 10], [1240, 5]])
     return plan | {"seed": int.from_bytes(os.urandom(4), "little")}
@@ -55,37 +58,40 @@ def make_plan(rates_pps: dict[str, float]) -> dict[str, object]:
 
 class Testbed(contextlib.ExitStack):
     def __init__(self, bin_directory: pathlib.Path, responder_cpu: int, reply_cpus: list[int],
-                 generator_cpus: list[int], is_slowed: bool = False,
-                 rates_pps: dict[str, float] | None = None) -> None:
-        """`rates_pps` is by flood kind.
-
-        With `is_slowed`, the responder's core also runs the distributor, which spends 20 hashes on each
-        returned frame. The filter's process then gets the distributor's core.
+                 generator_cpus: list[int], distributor: str = "distributor") -> None:
+        """With "slow_distributor", the responder's core also runs the distributor, which spends 20 hashes on
+        each returned frame. The filter's process then gets the distributor's core.
         """
         super().__init__()
+        is_slowed = distributor == "slow_distributor"
         self._bin_directory = bin_directory
+        self._generator_cpus = generator_cpus
         self._process_cpu = reply_cpus[0] if is_slowed else responder_cpu
         self._keyring_path = pathlib.Path(self.enter_context(tempfile.TemporaryDirectory()), "keyring.toml")
         run_command(bin_directory / "syntick", "keys", "init", "--keyring", self._keyring_path)
-        self._generator = self.enter_context(Namespace())
+        self.generator = self.enter_context(Namespace())
         self._responder = self.enter_context(Namespace())
-        self._create_links(len(generator_cpus), "slow_distributor" if is_slowed else "distributor")
+        self._create_links(len(generator_cpus), distributor)
         self._configure_synproxy()
-        self.flood = self.enter_context(FrameFlood(
-            self._generator, bin_directory / "syntick-lab",
-            make_plan(rates_pps or {"syn": 1e6 * len(generator_cpus)}),
-            "--interface", "lab-flood", "--keyring", self._keyring_path,
-            "--reply-interface", *CHECKER_INTERFACES,
-            "--gateway-mac", self._responder.get_mac_address("lab-filter"),
-            "--workers", len(generator_cpus), "--cpu", *generator_cpus))
+        self.filter_mac = self._responder.get_mac_address("lab-filter")
         # Deleting a link ends its polling threads at once.
-        self.callback(self._generator.run_ip, *(f"link delete {name}" for name in REPLY_INTERFACES))
-        [self._responder_thread_id], _ = start_polling_threads(self._responder, "lab-filter")
-        os.sched_setaffinity(self._responder_thread_id, [responder_cpu])
+        self.callback(self.generator.run_ip, *(f"link delete {name}" for name in REPLY_INTERFACES))
+        [thread_id], _ = start_polling_threads(self._responder, "lab-filter")
+        os.sched_setaffinity(thread_id, [responder_cpu])
         for name, cpu in list(zip(REPLY_INTERFACES, reply_cpus, strict=True))[is_slowed:]:
-            [thread_id], self.is_busy_polling = start_polling_threads(self._generator, name)
+            [thread_id], self.is_busy_polling = start_polling_threads(self.generator, name)
             os.sched_setaffinity(thread_id, [cpu])
-        self.flood.start_flood()
+
+    @contextlib.contextmanager
+    def run_flood(self, rates_pps: Mapping[str, float] | None = None) -> Iterator[FrameFlood]:
+        """`rates_pps` is by flood kind. The default is more SYNs than any responder can take."""
+        plan = make_plan(rates_pps or {"syn": 1e6 * len(self._generator_cpus)})
+        with FrameFlood(self.generator, self._bin_directory / "syntick-lab", plan, "--interface", "lab-flood",
+                        "--keyring", self._keyring_path, "--reply-interface", *CHECKER_INTERFACES,
+                        "--gateway-mac", self.filter_mac, "--workers", len(self._generator_cpus),
+                        "--cpu", *self._generator_cpus) as flood:
+            flood.start_flood()
+            yield flood
 
     @contextlib.contextmanager
     def run_baseline(self, program_name: str) -> Iterator[None]:
@@ -94,27 +100,24 @@ class Testbed(contextlib.ExitStack):
         self._responder.run_ip("link set lab-filter xdpdrv off")
 
     @contextlib.contextmanager
-    def run_filter(self, is_offload: bool, napi_policy: int = os.SCHED_OTHER,
-                   is_shedding: bool = False) -> Iterator[Callable[[], Status]]:
-        """Run the filter's process; unless slowed, on the responder's core, beside the NAPI thread.
-
-        Yield a function that returns its counters."""
+    def run_filter(self, *arguments: object) -> Iterator[None]:
+        """Run the filter's process; unless slowed, on the responder's core, beside the NAPI thread."""
         # In this session's scheduling group, the filter would share its weight with the generator.
         command = self._responder.wrap_command(
             "setsid", "setpriv", "--pdeathsig", "TERM",
             "taskset", "--cpu-list", self._process_cpu, self._bin_directory / "syntick", "filter",
             "--interface", "lab-filter", "--keyring", self._keyring_path, "--admin-listen", "127.0.0.1:0",
-            *(f"--service={service}" for service in SERVICES), f"--offload={str(is_offload).lower()}",
-            f"--overload-shedding={str(is_shedding).lower()}")
-        self._set_napi_policy(napi_policy)
+            *(f"--service={service}" for service in SERVICES), *arguments)
         with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
             try:
                 if not (line := process.stdout.readline() if process.stdout else ""):
                     raise RuntimeError(f"the filter did not start: {process.communicate()[1]}")
-                yield lambda: self._fetch_counters(json.loads(line)["admin"])
+                with self._responder.enter():
+                    wait_until(lambda: fetch_status(json.loads(line)["admin"])["ready"], "a ready filter",
+                               START_TIMEOUT_S)
+                yield
             finally:
                 process.terminate()
-        self._set_napi_policy(os.SCHED_OTHER)
         self._responder.run_ip("link set lab-filter xdpdrv off")
 
     def count_received_frames(self) -> int:
@@ -123,40 +126,34 @@ class Testbed(contextlib.ExitStack):
             table = pathlib.Path("/proc/thread-self/net/dev").read_text()
         return int(table.partition("lab-filter:")[2].split()[1])
 
-    def _fetch_counters(self, admin_endpoint: str) -> Status:
-        with self._responder.enter():
-            return Status(fetch_status(admin_endpoint)["counters"])
-
-    def _set_napi_policy(self, policy: int) -> None:
-        os.sched_setscheduler(self._responder_thread_id, policy, os.sched_param(0))
-
     def _attach_program(self, namespace: Namespace, interface: str, program_name: str) -> None:
         namespace.run_command("ip", "link", "set", interface, "xdpdrv", "object",
                               self._bin_directory / "bench-veth.bpf.o", "program", program_name)
 
     def _create_links(self, generator_count: int, distributor: str) -> None:
         queues, one_queue = (f"numtxqueues {count} numrxqueues {count}" for count in (generator_count, 1))
-        self._generator.run_ip(
+        self.generator.run_ip(
             f"link add lab-flood {queues} type veth peer name lab-relay {queues}",
             f"link add lab-link index {LINK_INTERFACE_INDEX} {one_queue} type veth "
             f"peer name lab-filter {one_queue} netns {self._responder.path}",
             *(f"link set {name} up" for name in ("lab-flood", "lab-relay", "lab-link")))
         for index, name in enumerate(CHECKER_INTERFACES):
-            self._generator.run_ip(
+            self.generator.run_ip(
                 f"link add lab-reply{index} index {LINK_INTERFACE_INDEX + 1 + index} {one_queue} type veth "
                 f"peer name {name} {one_queue}", f"link set lab-reply{index} up", f"link set {name} up")
+            self.generator.run_command("ethtool", "-K", name, "gro", "on")  # NAPI between floods
         self._responder.run_ip("link set lab-filter up")
-        prepare_filter_link(self._generator, "lab-link", self._responder, "lab-filter")
+        prepare_filter_link(self.generator, "lab-link", self._responder, "lab-filter")
         self._responder.run_command("ethtool", "-K", "lab-filter", "gro", "on")  # NAPI without a program
-        self._attach_program(self._generator, "lab-relay", "relay")
-        self._attach_program(self._generator, "lab-link", distributor)
+        self._attach_program(self.generator, "lab-relay", "relay")
+        self._attach_program(self.generator, "lab-link", distributor)
         # Frame by frame, the generator cores would contend for the lock of the responder's ring.
-        defer_polling(self._generator, "lab-relay", RELAY_INTERVAL_NS)
+        defer_polling(self.generator, "lab-relay", RELAY_INTERVAL_NS)
 
     def _configure_synproxy(self) -> None:
         """Make synproxy answer whenever no XDP program is attached."""
         self._responder.add_addresses("lab-filter", "192.0.2.1/24", "2001:db8::1/64")
-        link_mac = self._generator.get_mac_address("lab-link")
+        link_mac = self.generator.get_mac_address("lab-link")
         for gateway in ("192.0.2.2", "2001:db8::2"):
             self._responder.run_ip(f"neighbour add {gateway} lladdr {link_mac} dev lab-filter")
             self._responder.run_ip(f"route add default via {gateway}")
