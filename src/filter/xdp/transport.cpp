@@ -127,7 +127,7 @@ class XdpTransport final : public FilterTransport {
     for (XdpCpuState& cpu : program_->get_cpu_states()) cpu.is_shedding_enabled = is_overload_shedding_;
   } catch (const std::system_error& error) {
     if (error.code() == std::errc::not_enough_memory) throw;
-    throw InputError(fmt::format("{}; the filter needs Linux 6.1 or later, with BPF", error.what()));
+    throw InputError(fmt::format("{}; the filter needs Linux 6.1 or later, with BPF and BTF", error.what()));
   }
 
   nlohmann::json describe_transport() const {
