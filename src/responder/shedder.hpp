@@ -46,6 +46,9 @@ class Shedder {
     constexpr int64_t kStandingDurationNs = 100'000'000;
     // A small buffer fills before either delay is reached. Linux overstates the share by up to a quarter.
     constexpr Ramp kFillShare{kFullShare * 55 / 100, kFullShare * 80 / 100};
+    // On these ramps even the last replies, which go to proven sources, give way to the sessions.
+    constexpr Ramp kCriticalDelayNs{200'000'000, 400'000'000};
+    constexpr Ramp kCriticalFillShare{kFullShare * 85 / 100, kFullShare * 95 / 100};
     constexpr int64_t kBacklogDelayNs = 1'000'000;
 
     const bool is_short = queue.is_drained || queue.delay_ns < kBacklogDelayNs;
@@ -59,16 +62,18 @@ class Shedder {
       const auto delay_ns = static_cast<uint64_t>(queue.is_small ? 0 : queue.delay_ns);
       const bool is_standing =
           queue.excludes_bursts || monotonic_ns - last_short_queue_ns_ > kStandingDurationNs;
-      const uint64_t standing_share =
-          is_standing ? get_min(kStandingDelayNs.get_share(delay_ns), kFullShare - get_min_reply_share()) : 0;
-      shed_share_ =
-          static_cast<uint32_t>(get_max(standing_share, get_max(kBurstDelayNs.get_share(delay_ns),
-                                                                kFillShare.get_share(queue.fill_share))));
+      const uint64_t share =
+          get_max(is_standing ? kStandingDelayNs.get_share(delay_ns) : kBurstDelayNs.get_share(delay_ns),
+                  kFillShare.get_share(queue.fill_share));
+      const uint64_t critical_share =
+          get_max(kCriticalDelayNs.get_share(delay_ns), kCriticalFillShare.get_share(queue.fill_share));
+      const uint64_t min_reply_share = get_min_reply_share() * (kFullShare - critical_share) / kFullShare;
+      shed_share_ = static_cast<uint32_t>(get_min(share, kFullShare - min_reply_share));
     }
     is_backlogged_ = !is_short || is_overloaded();
   }
 
-  // Optional. Lets a standing queue leave one reply for every kMaxPacketsPerReply packets: fewer would lock
+  // Optional. Lets a long queue leave one reply for every kMaxPacketsPerReply packets: fewer would lock
   // the players out, as in an ACK flood, and save next to nothing.
   SYNTICK_INLINE void count_packets(uint32_t packet_count, uint32_t syn_count) {
     const uint32_t decay_shift = packet_count_ > kMixPacketCount ? 1 : 0;

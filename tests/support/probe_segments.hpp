@@ -20,6 +20,7 @@ inline Segment make_probe(const Flow& flow, uint8_t flags, ProbeKind kind, uint3
   segment.flags = flags;
   segment.window = kProbeWindow;
   segment.sequence = make_probe_sequence(kProbeKey, stamp, kind) + (flags == kSyn ? 0 : 1);
+  if (flags != kSyn) stamp += make_completion_offset(kProbeKey, segment.sequence - 1);
   segment.options = {.timestamp_value = stamp,
                      .timestamp_echo = 0,
                      .mss = 1400,
