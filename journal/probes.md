@@ -54,6 +54,8 @@ the filters receive players' SYNs but no probes, the command hands its probes to
 - "Search at full rate while any server is unseen." A little random loss kept `watch` at 2.4 probes per second and server; it is 0.6 now.
 - "The example router ejects one filter." BIRD's `merge paths` exports nothing if the filter rejects the best route, so ejecting the
   filter with the lowest address took all of them out. No test had had two filters.
+- "An unready filter harms players." In the first real runs, other jobs held the kernel's lock on network devices for 5 s. Two sound
+  filters reported their link monitor as stalled, and were ejected. Waiting for that lock no longer counts as a stall.
 
 ## Limits
 

@@ -34,6 +34,16 @@ class alignas(64) WorkerContext {
     return !is_stopping_.load(std::memory_order_relaxed);
   }
 
+  // Counts as waiting while `operation` runs. For system calls that other processes can delay and that no
+  // packet waits for, such as those that take the kernel's lock on network devices.
+  template <class Operation>
+  void run_blocking(const Operation& operation) {
+    is_waiting_.store(true, std::memory_order_relaxed);
+    operation();
+    iteration_count_.add();
+    is_waiting_.store(false, std::memory_order_release);
+  }
+
   // Sleeps until one of at most kMaxDescriptors is readable, `timeout_ns` passes or the node stops.
   void wait_for_input(std::span<const int> descriptors, int64_t timeout_ns = kNoTimeout) {
     pollfd entries[kMaxDescriptors + 1] = {{stop_descriptor_, POLLIN, 0}};
@@ -42,10 +52,7 @@ class alignas(64) WorkerContext {
       entries[count++] = {descriptor, POLLIN, 0};
     }
     const timespec timeout{timeout_ns / kNanosecondsPerSecond, timeout_ns % kNanosecondsPerSecond};
-    is_waiting_.store(true, std::memory_order_relaxed);
-    ppoll(entries, count, timeout_ns < 0 ? nullptr : &timeout, nullptr);
-    iteration_count_.add();
-    is_waiting_.store(false, std::memory_order_release);
+    run_blocking([&] { ppoll(entries, count, timeout_ns < 0 ? nullptr : &timeout, nullptr); });
   }
   void wait_for_input(int descriptor, int64_t timeout_ns = kNoTimeout) {
     wait_for_input(std::span(&descriptor, 1), timeout_ns);

@@ -43,6 +43,23 @@ TEST(WorkerPool, WaitingWorkerIsNotStalled) {
     EXPECT_TRUE(workers.check_progress());
 }
 
+TEST(WorkerPool, WorkerInABlockingOperationIsNotStalled) {
+  std::promise<void> start;
+  std::promise<void> resume;
+  WorkerPool workers;
+  workers.add_worker("blocked", [&](WorkerContext& context) {
+    context.run_blocking([&] {
+      start.set_value();
+      resume.get_future().wait();
+    });
+  });
+  workers.start_workers();
+  start.get_future().wait();
+  for (uint32_t check = 0; check <= WorkerPool::kStallCheckCount; ++check)
+    EXPECT_TRUE(workers.check_progress());
+  resume.set_value();
+}
+
 TEST(WorkerPool, ExceptionStopsEveryWorkerAndIsRethrown) {
   WorkerPool workers;
   workers.add_worker("idle", run_idle_worker);

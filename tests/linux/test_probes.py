@@ -162,15 +162,20 @@ def test_a_draining_server_and_an_idle_one_are_named(tier):
 
 
 def test_paused_and_released_nodes_are_not_ejected(tier):
+    def start_release(node):
+        tier.launcher.stop_process(node.daemon)
+        node.daemon = node.start_process(
+            "release", get_released_syntick(), node.role, "--interface", NODE_INTERFACE,
+            "--keyring", node.keyring_path, "--admin-listen", node.admin_endpoint,
+            *(f"--service={service}" for service in SERVICES))
+        node.wait_until_ready()
+
+    start_release(tier.fleet.filters[0])
+    assert "Not verified: filter1 does not report probes" in tier.run_text("status")
+    # Paused first, because its cookie revision is too new for a released server.
+    tier.fleet.filters[1].daemon.send_signal(signal.SIGSTOP)
+    start_release(tier.fleet.servers[0])
     with tier.start_watch() as watch:
-        for node in (tier.fleet.filters[0], tier.fleet.servers[0]):
-            tier.launcher.stop_process(node.daemon)
-            node.daemon = node.start_process(
-                "release", get_released_syntick(), node.role, "--interface", NODE_INTERFACE,
-                "--keyring", node.keyring_path, "--admin-listen", node.admin_endpoint,
-                *(f"--service={service}" for service in SERVICES))
-            node.wait_until_ready()
-        assert "Not verified: filter1 does not report probes" in tier.run_text("status")
-        tier.fleet.filters[1].daemon.send_signal(signal.SIGSTOP)
         time.sleep(DECISION_TIME_S)
+        assert fetch_watch_metrics(tier)['probes_total{result="succeeded"}'] > 0
         assert watch.get_events("ejected") == []
