@@ -102,7 +102,8 @@ def find_returning_sources(connections: Records) -> Mask:
     """The connections whose address had a completion acknowledged before their first SYN."""
     _, addresses = numpy.unique(connections["address_index"], return_inverse=True)
     first_times_s = numpy.full(len(connections), math.inf)
-    numpy.fmin.at(first_times_s, addresses, connections["acknowledged_s"])
+    is_attempt = connections["kind"] == Kind.ATTEMPT  # the sessions open before any filter is inserted
+    numpy.fmin.at(first_times_s, addresses[is_attempt], connections["acknowledged_s"][is_attempt])
     return numpy.asarray(first_times_s[addresses] < connections["scheduled_s"])
 
 
