@@ -8,6 +8,7 @@ Each direction of the server's link is received on its own cores, so that no cor
 for another host's work.
 """
 
+import collections
 import contextlib
 import itertools
 import os
@@ -25,7 +26,6 @@ from harness.plans import make_flood_plan
 from harness.processes import run_command
 from harness.waiting import wait_until
 from linux.attempts import IPV6_FRACTION
-from linux.napi import start_polling_threads
 from linux.network import CLIENT_PREFIXES, FLOOD_PREFIXES, GENERATOR_INTERFACE, SERVICES
 from linux.placement import set_receive_cpus
 
@@ -36,8 +36,8 @@ MIN_CLIENT_CPU_COUNT, MAX_CLIENT_CPU_COUNT = 4, 8
 MIN_CPU_COUNT = HOST_CPU_COUNT + GENERATOR_CPU_COUNT + RETURN_CPU_COUNT + MIN_CLIENT_CPU_COUNT
 ADMIN_ENDPOINT = f"127.0.0.1:{DEFAULT_ADMIN_PORT}"
 SERVER_INTERFACE, SERVER_PORT = "lab-server", "port-server"
-NGINX_CONFIGURATION = f"""
-daemon off; pid nginx.pid; worker_processes {HOST_CPU_COUNT}; worker_rlimit_nofile 16384;
+NGINX_CONFIGURATION = """
+daemon off; pid nginx.pid; worker_processes {}; worker_rlimit_nofile 16384;
 events {{ worker_connections 8192; }}
 http {{
   access_log off; client_max_body_size 0;
@@ -52,10 +52,14 @@ http {{
 class Testbed(contextlib.ExitStack):
     """`syntick` is the program to measure. The load comes from the `syntick-lab` of BIN_DIRECTORY."""
 
+    cpu_counts = (HOST_CPU_COUNT, GENERATOR_CPU_COUNT, RETURN_CPU_COUNT, MAX_CLIENT_CPU_COUNT)
+    reply_sample_interval = 1  # the generator sees one in so many replies to its flood
+    reply_interface = "lab-flood"
+
     def __init__(self, syntick: pathlib.Path, cpus: list[int]) -> None:
         super().__init__()
         self._syntick = syntick
-        self.failed_connection_count = 0
+        self.failure_counts = collections.Counter[str]()  # of connections, by outcome
         self.busy_shares: list[float] = []  # of the server's cores, in each run of clients
         self.directory = pathlib.Path(self.enter_context(tempfile.TemporaryDirectory()))
         self._keyring_path = self.directory / "keyring.toml"
@@ -65,35 +69,20 @@ class Testbed(contextlib.ExitStack):
         self.launcher = self.enter_context(Launcher(self.directory))
         remaining_cpus = iter(cpus[::-1])  # the first CPUs take the machine's own interrupts
         self.server.cpus, self._generator.cpus, self._switch.cpus, self.clients.cpus = (
-            list(itertools.islice(remaining_cpus, count))
-            for count in (HOST_CPU_COUNT, GENERATOR_CPU_COUNT, RETURN_CPU_COUNT, MAX_CLIENT_CPU_COUNT))
+            list(itertools.islice(remaining_cpus, count)) for count in self.cpu_counts)
         os.sched_setaffinity(0, list(remaining_cpus) or self.clients.cpus)
         self._create_links()
-        (self.directory / "nginx.conf").write_text(NGINX_CONFIGURATION)
+        (self.directory / "nginx.conf").write_text(NGINX_CONFIGURATION.format(len(self.server.cpus)))
         nginx = self.launcher.start_process("nginx", self.server, "nginx", "-p", self.directory,
                                             "-c", "nginx.conf", "-e", "stderr")
         self.callback(self.launcher.stop_process, nginx)  # a killed master would leave its workers
         wait_until(lambda: self.server.run_command("ss", "-ltnH"), "nginx listens")
 
-    def spread_receive_path(self) -> None:
-        """Receive in softirqs on all the server's cores, as with a NIC's queues. There is no GRO."""
-        for namespace, interface in ((self.server, SERVER_INTERFACE), (self._switch, SERVER_PORT)):
-            set_receive_cpus(namespace, interface, namespace.cpus)
-
-    def dedicate_receive_core(self) -> None:
-        """Receive in a polling thread on one core, in the time that syntick's process leaves there."""
-        self.server.cpus = self.server.cpus[:1]
-        for namespace, interface in ((self._switch, SERVER_PORT), (self.server, SERVER_INTERFACE)):
-            namespace.run_command("ethtool", "-K", interface, "gro", "on")  # gives a veth a NAPI instance
-            [thread_id], _ = start_polling_threads(namespace, interface)
-            os.sched_setaffinity(thread_id, namespace.cpus[:1])
-        os.sched_setscheduler(thread_id, os.SCHED_IDLE, os.sched_param(0))
-
     @contextlib.contextmanager
-    def run_syntick(self) -> Iterator[None]:
+    def run_syntick(self, *arguments: str) -> Iterator[None]:
         process = self.launcher.start_process(
             "syntick", self.server, self._syntick, "server", "--interface", SERVER_INTERFACE,
-            "--keyring", self._keyring_path, *(f"--service={service}" for service in SERVICES))
+            "--keyring", self._keyring_path, *(f"--service={service}" for service in SERVICES), *arguments)
         with self.server.enter():
             wait_until(lambda: fetch_status(ADMIN_ENDPOINT).get("ready"), "syntick is ready")
         yield
@@ -106,18 +95,19 @@ class Testbed(contextlib.ExitStack):
         plan["seed"] = int.from_bytes(os.urandom(4), "little")
         plan["flood"][0]["source_prefixes"] = FLOOD_PREFIXES
         with FrameFlood(self._generator, BIN_DIRECTORY / "syntick-lab", plan,
-                        "--interface", "lab-flood", "--keyring", self._keyring_path,
+                        "--interface", "lab-flood", "--reply-interface", self.reply_interface,
+                        "--keyring", self._keyring_path,
                         "--gateway-mac", self.server.get_mac_address(SERVER_INTERFACE),
-                        "--workers", GENERATOR_CPU_COUNT, "--cpu", *self._generator.cpus) as flood:
+                        "--workers", len(self._generator.cpus), "--cpu", *self._generator.cpus) as flood:
             flood.start_flood()
             time.sleep(warm_up_s)
             yield flood
 
     def read_received_frame_count(self) -> int:
         """The frames that the server's link has taken. It drops the others when its queue is full."""
-        with self._switch.enter():
+        with self.server.enter():
             lines = pathlib.Path("/proc/thread-self/net/dev").read_text().splitlines()
-        return next(int(line.split()[10]) for line in lines if line.split()[0] == f"{SERVER_PORT}:")
+        return next(int(line.split()[2]) for line in lines if line.split()[0] == f"{SERVER_INTERFACE}:")
 
     def read_busy_time_s(self) -> float:
         """CPU time of the server's cores, kernel included, from an arbitrary origin."""
@@ -150,3 +140,6 @@ class Testbed(contextlib.ExitStack):
             for prefix, gateway in zip(prefixes, gateways):
                 self.server.run_ip(f"neighbour add {gateway} lladdr {mac_address} dev {SERVER_INTERFACE}",
                                    f"route add {prefix} via {gateway}")
+        # Receive in softirqs on all the server's cores, as with a NIC's queues. There is no GRO.
+        for namespace, interface in ((self.server, SERVER_INTERFACE), (self._switch, SERVER_PORT)):
+            set_receive_cpus(namespace, interface, namespace.cpus)

@@ -40,9 +40,10 @@ struct HistoryEntry {
 // entries survive for 3 s.
 inline constexpr uint32_t kHistorySize = 1 << 23;
 
-// `hash_key` is secret.
+// `hash_key` is secret. Without `records_repeat`, a repeat leaves `table` unchanged.
 SYNTICK_INLINE RetransmissionRecord record_transmission(HistoryEntry* table, const SipKey& hash_key,
-                                                        const Segment& segment, int64_t now_ms) {
+                                                        const Segment& segment, int64_t now_ms,
+                                                        bool records_repeat = true) {
   constexpr uint32_t kTickMask = (1 << 13) - 1;
   constexpr int64_t kMinHeadAgeMs = 500;  // excludes copies that the network made
 
@@ -59,7 +60,7 @@ SYNTICK_INLINE RetransmissionRecord record_transmission(HistoryEntry* table, con
   const bool is_stream_head =
       entry.count == kMaxTransmissionCount && age_ms >= (entry.began_bare ? kKeyGraceMs : kMinHeadAgeMs);
   if (is_stream_head) entry.first_tick = tick;  // so a flood of one segment draws few resets
-  table[hash % kHistorySize] = entry;
+  if (records_repeat || !is_repeat) table[hash % kHistorySize] = entry;
   return {is_repeat, entry.began_bare != 0, is_stream_head, static_cast<uint8_t>(entry.count), age_ms};
 }
 

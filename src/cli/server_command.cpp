@@ -37,6 +37,7 @@ class ServerDaemon : public Daemon {
             "Behind destination NAT: what clients connect to, once for each service, in order",
             [this](const std::string& text) { config_.public_endpoints.push_back(parse_endpoint(text)); })
         .set_repeatable();
+    options.add_flag("xdp", "Answer floods in the driver; attaching may reset the link", config_.uses_xdp);
     options.add_integer("key-lease-s", "Seconds for which cookies keep working without this process",
                         config_.key_lease_s, 3, 86'400);
     options.add_validator([this] { server::validate_public_endpoints(config_); });

@@ -48,6 +48,7 @@ std::string HostCheck::format_text() const {
     for (const std::string& problem : result.problems) text += fmt::format("  {}\n", problem);
   }
   for (const std::string& omission : omissions) text += fmt::format("not checked: {}\n", omission);
+  for (const std::string& note : notes) text += fmt::format("note: {}\n", note);
   return text;
 }
 
@@ -58,7 +59,7 @@ nlohmann::json HostCheck::to_json() const {
                        {"protectable", is_protectable(result)},
                        {"problems", result.problems}});
   }
-  return {{"problems", problems}, {"not_checked", omissions}, {"services", results}};
+  return {{"problems", problems}, {"not_checked", omissions}, {"notes", notes}, {"services", results}};
 }
 
 }  // namespace syntick

@@ -36,6 +36,7 @@ struct HostCheck {
 
   std::vector<std::string> problems;   // of every service
   std::vector<std::string> omissions;  // what could not be checked, and why
+  std::vector<std::string> notes;
   std::vector<ServiceResult> services;
 };
 

@@ -1,5 +1,6 @@
 add_subdirectory(firewall)
-syntick_add_library(syntick_server syntick_admission syntick_bpf syntick_firewall syntick_lease syntick_node)
+syntick_add_library(syntick_server syntick_admission syntick_bpf syntick_firewall syntick_lease syntick_node syntick_xdp)
 syntick_embed_bpf_object(syntick_server server bpf/server.bpf.cpp)
 syntick_embed_bpf_object(syntick_server bypass observers/bypass.bpf.cpp)
+syntick_embed_bpf_object(syntick_server server_xdp bpf/xdp.bpf.cpp)
 syntick_mark_control_plane(syntick_server)

@@ -8,6 +8,7 @@
 #include "base/clock.hpp"
 #include "lease/lease_writer.hpp"
 #include "server/programs.hpp"
+#include "server/xdp_front.hpp"
 
 namespace syntick::server {
 namespace {
@@ -47,7 +48,9 @@ class Drain {
 
 }  // namespace
 
-bool is_attached(const Interface& interface) { return !open_steering_programs(interface.index).empty(); }
+bool is_attached(const Interface& interface) {
+  return !open_steering_programs(interface.index).empty() || has_xdp_front(interface);
+}
 
 void drain_and_detach(const Interface& interface, std::chrono::duration<double> drain_time) {
   const std::vector<FileDescriptor> programs = open_steering_programs(interface.index);
@@ -81,6 +84,7 @@ void drain_and_detach(const Interface& interface, std::chrono::duration<double> 
 }
 
 void force_detach(const Interface& interface) {
+  detach_xdp_front(interface);  // first, because only the tc program accepts its cookies
   const std::vector<FileDescriptor> programs = open_steering_programs(interface.index);
   for (const FileDescriptor& program : programs) {
     detach_program(interface.index, program.get());

@@ -145,6 +145,7 @@ HostCheck check_server_host(const ServerConfig& config) {
   const bool can_load = check.problems.empty();
   Interface interface;
   if (!check.run_step([&] { interface = find_server_interface(config.interface_name); })) return check;
+  check_xdp(interface, config.uses_xdp, check);
   if (can_load) check.run_step([&] { const Programs programs(interface); });
 
   LiveKeys keys{};
@@ -171,7 +172,7 @@ void run_server(const ServerConfig& config) {
   programs.set_key_lease(config.key_lease_s);
   injector.attach_program(programs.get_injection_program());
   BypassMonitor bypass_monitor(interface);
-  SynPath syn_path(node, programs);
+  SynPath syn_path(node, interface, programs, config.uses_xdp);
   Node::drop_capabilities({CAP_NET_ADMIN});
 
   KeyringWatcher& watcher = node.get_keyring_watcher();

@@ -14,6 +14,9 @@ struct ServerConfig {
   // Empty, or one for each service in order: its first port as clients address it, ahead of destination NAT.
   std::vector<Endpoint> public_endpoints;
   bool is_always_issuing = false;
+  // Multiplies a core's flood capacity, but attaching resets most drivers' queues. Turn it on where a server
+  // must withstand a flood without a filter (journal/server-xdp.md).
+  bool uses_xdp = false;
   uint32_t key_lease_s = 960;
 };
 

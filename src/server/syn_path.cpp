@@ -8,11 +8,12 @@ constexpr int64_t kMaxPollIntervalNs = 50 * kNanosecondsPerMillisecond;
 
 }  // namespace
 
-SynPath::SynPath(Node& node, const Programs& programs)
+SynPath::SynPath(Node& node, const Interface& interface, const Programs& programs, bool uses_xdp)
     : probe_log_(programs.get_object().map_value<ProbeLog>("probe_log")),
       floods_(programs.get_object().map_value<FloodState>("flood_state")),
       neighbour_monitor_(programs.get_object().map_value<RouteTable>("route_table")),
-      flood_holds_(programs, *floods_) {
+      flood_holds_(programs, *floods_),
+      xdp_front_(node, interface, programs, *floods_, uses_xdp) {
   node.set_probe_log(*probe_log_);
   node.add_worker("replies", [this](WorkerContext& context) { run(context); });
 }

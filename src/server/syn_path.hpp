@@ -6,13 +6,14 @@
 #include "server/flood_holds.hpp"
 #include "server/neighbours.hpp"
 #include "server/programs.hpp"
+#include "server/xdp_front.hpp"
 
 namespace syntick::server {
 
 class SynPath {
  public:
-  // Adds a worker to `node`.
-  SynPath(Node& node, const Programs& programs);
+  // Adds workers to `node`. Requires CAP_SYS_ADMIN.
+  SynPath(Node& node, const Interface& interface, const Programs& programs, bool uses_xdp);
   SynPath(const SynPath&) = delete;
   SynPath& operator=(const SynPath&) = delete;
 
@@ -23,6 +24,7 @@ class SynPath {
   std::shared_ptr<FloodState> floods_;
   NeighbourMonitor neighbour_monitor_;
   FloodHolds flood_holds_;
+  XdpFront xdp_front_;
 };
 
 }  // namespace syntick::server

@@ -14,9 +14,10 @@ import threading
 import time
 
 from harness.admin import parse_endpoint
+from harness.frames import prepare_filter_link
 from harness.namespace import add_veth
 from support.admission_suite import GREETING
-from support.foreign_programs import list_tcx_programs
+from support.foreign_programs import attach_xdp_program, list_tcx_programs
 from support.processes import SYNTICK, NodeLauncher
 from support.tunnel import parse_packet
 from support.waiting import TIMEOUT_S
@@ -143,6 +144,7 @@ class KernelHost:
     """The test's thread runs in the server's namespace, so its nodes and admin requests do too."""
 
     mode = "always"  # the server's --syn-cookies; any other value leaves the default
+    uses_xdp = False
 
     def __init__(self, gateway, server, nodes, keyring_path, exit_stack):
         self.gateway, self.server = gateway, server
@@ -151,6 +153,15 @@ class KernelHost:
         self._exit_stack = exit_stack
         add_veth(gateway, INTERFACE, server, INTERFACE)
         self.configure_addresses(INTERFACE)
+        if os.environ.get("SYNTICK_TEST_XDP"):
+            self.enable_xdp()
+
+    def enable_xdp(self):
+        """Start servers with --xdp from now on."""
+        if not self.uses_xdp:
+            prepare_filter_link(self.gateway, INTERFACE, self.server, INTERFACE)
+            attach_xdp_program(self.gateway, INTERFACE)
+        self.uses_xdp = True
 
     def configure_addresses(self, interface):
         gateway, server = self.gateway, self.server
@@ -178,6 +189,8 @@ class KernelHost:
                            program=SYNTICK):
         if self.mode == "always":
             arguments += ("--syn-cookies", "always")
+        if self.uses_xdp and program == SYNTICK:
+            arguments += ("--xdp",)
         return [program, "server", "--interface", interface, "--keyring", keyring or self.keyring_path,
                 "--admin-listen", "127.0.0.1:0", *(f"--service={service}" for service in services),
                 *arguments]

@@ -9,6 +9,7 @@ namespace syntick::server {
 struct ServiceFlood {
   int64_t hold_end_ms;      // on CLOCK_BOOTTIME, or 0; until then, every listener counts as flooded
   uint64_t has_overflowed;  // the programs set it for a flooded listener, and the process clears it
+  uint64_t refusal_end;     // in jiffies; shortly after a listener was last found full
 };
 
 // A bit for each hash of a client's address and port.
@@ -24,6 +25,10 @@ struct TupleBitmap {
 
   uint64_t words[kBitCount / 64];
 };
+
+enum class XdpResult : uint8_t { kAnswered, kDropped };
+inline constexpr uint32_t kXdpResultCount = 2;
+inline constexpr const char* kXdpResultNames[kXdpResultCount] = {"answered", "dropped"};
 
 struct FloodState {
   // In jiffies. The tc program extends them, and the XDP program reads no frame once both have passed.

@@ -158,10 +158,4 @@ SYNTICK_BPF_FUNCTION int send_reply(__sk_buff* packet) {
   return path.interface_index == 0 ? kDrop : send_output(packet, context, serialize_output(), path);
 }
 
-// For callers that do not use send_reply() yet.
-SYNTICK_INLINE uint32_t find_reply_interface(const Scratch&) { return 1; }
-SYNTICK_INLINE int send_output(__sk_buff* packet, const Context&, uint32_t, uint32_t) {
-  return send_reply(packet);
-}
-
 }  // namespace syntick::server

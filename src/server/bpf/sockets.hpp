@@ -76,7 +76,7 @@ SYNTICK_INLINE auto with_tuple(const Flow& flow, auto use_tuple) {
 }
 
 // Returns a reference that release_socket() must drop: the connection of `flow`, else its listener.
-SYNTICK_INLINE bpf_sock* find_socket(__sk_buff* packet, const Flow& flow) {
+SYNTICK_INLINE bpf_sock* find_socket(auto* packet, const Flow& flow) {
   return with_tuple(flow, [&](bpf_sock_tuple* tuple, uint64_t tuple_size) __attribute__((always_inline)) {
     return call_helper<BPF_FUNC_skc_lookup_tcp, bpf_sock*>(packet, tuple, tuple_size,
                                                            int64_t{BPF_F_CURRENT_NETNS}, uint64_t{0});

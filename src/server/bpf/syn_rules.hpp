@@ -59,6 +59,13 @@ SYNTICK_INLINE SynAction decide_syn(const Scratch& scratch, bpf_sock* socket, Po
   return is_accept_queue_full(listener) ? SynAction::kRefuse : SynAction::kAnswer;
 }
 
+SYNTICK_INLINE void record_refusal(const Context& context) {
+  if (FloodState* floods = find_value(flood_state, 0))
+    extend_flood(floods->services[context.scratch->service_index].refusal_end);
+  context.count_packet(Outcome::kShed);
+  context.count_packet(Steering::kSynAcceptQueueFull);
+}
+
 SYNTICK_INLINE bool is_bound_to_device(bpf_sock* socket) {
   const auto* common = reinterpret_cast<const sock_common___syns*>(get_full_socket(socket));
   // One instruction may not read through pointers of two kinds.

@@ -98,6 +98,7 @@ SYNTICK_BPF_FUNCTION int answer_syn(__sk_buff* packet, int is_listener_bound) {
     context.count_packet(Steering::kLinuxHandshake);
     return kPass;
   }
+  note_syn_flood();
   set_public_flow(context);
   context.count_packet(Outcome::kSynAnswered);
   return send_output(packet, context, write_cookie_reply(), path);
@@ -125,7 +126,9 @@ SYNTICK_INLINE int steer_syn(__sk_buff* packet, const Context& context, bpf_sock
   if (policy == Policy::kIssueUnderFlood && is_probe_syn(*context.scratch)) policy = Policy::kIssueAlways;
   switch (decide_syn(*context.scratch, socket, policy)) {
     case SynAction::kAnswer:
-      return answer_syn(packet, is_bound_to_device(socket));
+      if (const int verdict = answer_syn(packet, is_bound_to_device(socket)); verdict != kPass)
+        return verdict;
+      break;
     case SynAction::kLeaveToSocket:
       context.count_packet(Steering::kExistingSocket);
       break;
@@ -133,10 +136,11 @@ SYNTICK_INLINE int steer_syn(__sk_buff* packet, const Context& context, bpf_sock
       context.count_packet(Steering::kLinuxHandshake);
       break;
     case SynAction::kRefuse:
-      context.count_packet(Outcome::kShed);
-      context.count_packet(Steering::kSynAcceptQueueFull);
+      note_syn_flood();
+      record_refusal(context);
       return kDrop;
   }
+  mark_tuple_used();
   return kPass;
 }
 

@@ -1,0 +1,247 @@
+"""`syntick server --xdp`. With SYNTICK_TEST_XDP=1, all other tests of this directory use it too."""
+
+import contextlib
+import dataclasses
+import functools
+import json
+import random
+import signal
+import socket
+import threading
+import time
+
+import pytest
+from scapy.layers.inet import IP, TCP, IPOption_NOP
+from scapy.layers.inet6 import IPv6, IPv6ExtHdrDestOpt
+
+from cookie_reference.packets import ACK, RST, SYN, encode_packet
+from harness.admin import parse_endpoint
+from support.foreign_programs import attach_xdp_program
+from support.kernel_host import (GATEWAY_IPV4, GATEWAY_IPV6, INTERFACE, SERVICES, Application, check_echo,
+                                 close_listener, get_family)
+from support.linux_clients import ClientStream, close_silently, run_clients
+from support.processes import run_syntick
+from support.routed_host import FORGED_NETWORKS, SERVICE_ADDRESSES, load_ruleset, make_forged_syn
+from support.waiting import wait_until
+
+pytestmark = pytest.mark.root
+
+
+@pytest.fixture
+def mode():
+    return "auto"
+
+
+@pytest.fixture
+def testbed(create_testbed):
+    testbed = create_testbed()
+    testbed.enable_xdp()
+    return testbed
+
+
+def get_frame_count(testbed, result="answered"):
+    return testbed.node.get_counters()["xdp_frames"][result]
+
+
+def get_xdp_program_name(testbed):
+    [link] = json.loads(testbed.server.run_command("ip", "-details", "-json", "link", "show", INTERFACE))
+    return link.get("xdp", {}).get("prog", {}).get("name")
+
+
+@contextlib.contextmanager
+def run_segment_flood(testbed, *flag_sets):
+    """Send about 20,000 segments a second, each with a new forged source."""
+    def send_segments():
+        while not is_stopping.wait(0.002):
+            link.send_packets(*(
+                encode_packet(dataclasses.replace(
+                    make_forged_syn(*ends), flags=flags, acknowledgement_number=random.getrandbits(32),
+                    mss=None, window_scale=None, has_sack=False))
+                for ends in zip(FORGED_NETWORKS, SERVICE_ADDRESSES) for flags in flag_sets * 20))
+
+    link, is_stopping = testbed.open_link(), threading.Event()
+    thread = threading.Thread(target=send_segments)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_stopping.set()
+        thread.join()
+
+
+@contextlib.contextmanager
+def run_flood_on_xdp(testbed):
+    with testbed.run_flood():
+        initial_count = get_frame_count(testbed)
+        wait_until(lambda: get_frame_count(testbed) > initial_count + 500, "XDP to answer the flood")
+        yield
+
+
+def count_syns_after_xdp(testbed, syn_count):
+    """Send forged SYNs, and return how many reached a capture on the server, which follows XDP."""
+    with testbed.server.create_socket(socket.AF_PACKET, socket.SOCK_RAW) as capture:
+        capture.bind((INTERFACE, 3))
+        testbed.send_forged_syns(syn_count)
+        sol_packet, packet_statistics = 263, 6
+        return capture.getsockopt(sol_packet, packet_statistics)
+
+
+@pytest.mark.guest
+def test_xdp_answers_only_during_a_flood(testbed):
+    testbed.start_application(backlog=128)
+    testbed.start_syntick()
+    assert testbed.node.get_status()["xdp"] == {"enabled": True, "active": True, "problem": None}
+    assert not any(run_clients(testbed.request_echo))
+    assert get_frame_count(testbed) == 0
+    with run_flood_on_xdp(testbed):
+        assert all(run_clients(lambda service, _: testbed.request_echo(service, size=30_000)))
+
+
+@pytest.mark.parametrize("mode", ["always"])
+def test_xdp_and_tc_send_the_same_syn_ack(testbed):
+    def exchange_syn(syn):
+        initial_count = get_frame_count(testbed)
+        reply = link.exchange_packet(syn)
+        reply["TCP"].remove_payload()  # the link layer's padding
+        return get_frame_count(testbed) - initial_count, bytes(reply)
+
+    ipv4, ipv6 = ({"src": str(network[1]), "dst": address}
+                  for network, address in zip(FORGED_NETWORKS, SERVICE_ADDRESSES))
+    headers = [IP(**ipv4), IP(**ipv4, options=[IPOption_NOP()] * 8),
+               IPv6(**ipv6), IPv6(**ipv6) / IPv6ExtHdrDestOpt()]
+    layouts = [[], [("MSS", 1400), ("SAckOK", b""), ("Timestamp", (5, 0)), ("NOP", None), ("WScale", 7)],
+               [("WScale", 3), ("MSS", 1300)]]
+    syns = [header / TCP(dport=443, options=options) / payload
+            for header in headers for options in layouts for payload in (b"", b"data")]
+    testbed.start_application()
+    link, replies = testbed.open_link(), []
+    for testbed.uses_xdp in (False, True, False):
+        testbed.start_syntick("--public-address=198.18.5.5:80", "--public-address=[2001:db8:5::5]:80")
+        if testbed.uses_xdp:
+            wait_until(lambda: exchange_syn(syns[0])[0] and exchange_syn(syns[-1])[0], "XDP to answer")
+            # The tc program answers one SYN in a second.
+            results = [max(exchange_syn(syn) for _ in range(2)) for syn in syns]
+            assert all(count for count, _ in results)
+            replies.append([reply for _, reply in results])
+        else:
+            replies.append([bytes(link.exchange_packet(syn)) for syn in syns])
+        assert (get_xdp_program_name(testbed) is not None) == testbed.uses_xdp
+        testbed.node.stop()
+    for before, from_xdp, after in zip(*replies):
+        assert from_xdp in (before, after)  # which differ if the time slot has changed
+
+
+@pytest.mark.parametrize("starts_before_the_server", [False, True])
+def test_syn_on_a_used_tuple_goes_to_linux(testbed, starts_before_the_server):
+    """Linux's challenge ACK frees the tuple at once, whereas a cookie would have to wait for a keepalive."""
+    def open_session(service, port):
+        client = testbed.connect(service, port)
+        check_echo(client)
+        return client
+
+    testbed.start_application(backlog=128)
+    sessions = run_clients(open_session) if starts_before_the_server else []
+    testbed.start_syntick()
+    with run_flood_on_xdp(testbed), run_segment_flood(testbed, SYN):
+        for session in sessions or run_clients(open_session):
+            close_silently(session)
+        run_clients(testbed.request_echo)
+    assert testbed.node.get_counters()["admission_decisions"]["probe_started"] == 0
+
+
+@pytest.mark.parametrize("mode", ["always"])
+def test_full_listener_of_a_group_refuses_its_clients_outright(testbed, request):
+    def is_connected(service, _):
+        try:
+            client = testbed.connect(service, timeout_s=0.5)
+        except TimeoutError:
+            return False
+        if is_full:
+            client.settimeout(5)
+            check_echo(client)
+        return True
+
+    def create_listener(service, backlog):
+        endpoint = parse_endpoint(service)
+        listener = socket.create_server(endpoint, family=get_family(endpoint[0]), backlog=backlog,
+                                        reuse_port=True)
+        request.addfinalizer(functools.partial(close_listener, listener))
+        return listener
+
+    for service in SERVICES:
+        Application(create_listener(service, 1024), "echo")
+        create_listener(service, 1)
+    testbed.start_syntick()
+    is_full = False
+    run_clients(is_connected, count=20)
+    is_full = True
+    with run_flood_on_xdp(testbed), run_segment_flood(testbed, SYN):
+        assert set(run_clients(is_connected, count=20)) == {False, True}
+    assert get_frame_count(testbed, "dropped") > 0
+
+
+def test_ack_and_rst_floods_are_dropped_beside_clients_and_sessions(testbed):
+    testbed.start_application(backlog=128)
+    sessions = [testbed.connect(service) for service in SERVICES]
+    testbed.start_syntick()
+    with run_flood_on_xdp(testbed), run_segment_flood(testbed, ACK, ACK, RST):
+        wait_until(lambda: get_frame_count(testbed, "dropped") > 1000, "XDP to drop the flood")
+        assert all(run_clients(functools.partial(testbed.request_echo, size=5000)))
+        for session in sessions:
+            check_echo(session, 100_000)
+
+
+def test_replies_go_to_the_gateway_and_follow_its_address(testbed):
+    """Frames come from a balancer's MAC address, which routes nothing."""
+    server_mac, new_mac = testbed.server.get_mac_address(INTERFACE), "02:00:00:00:00:77"
+    testbed.gateway.run_ip(f"link add balancer link {INTERFACE} up type macvlan", *(
+        command for address in SERVICE_ADDRESSES
+        for command in (f"route add {address} dev balancer",
+                        f"neighbour replace {address} lladdr {server_mac} dev balancer")))
+    load_ruleset(testbed.gateway, "table inet balancer { chain replies { "
+                                  "type filter hook prerouting priority 0; iif balancer drop; }; }")
+    testbed.start_application(backlog=128)
+    testbed.start_syntick()
+    with run_flood_on_xdp(testbed):
+        assert all(run_clients(testbed.request_echo))
+    testbed.gateway.run_ip(f"link set {INTERFACE} address {new_mac}")
+    testbed.server.run_ip(*(f"neighbour replace {address} lladdr {new_mac} dev {INTERFACE}"
+                            for address in (GATEWAY_IPV4, GATEWAY_IPV6)))
+    with run_flood_on_xdp(testbed):
+        assert all(run_clients(lambda service, _: testbed.request_echo(service)))
+
+
+def test_program_outlives_the_process_until_detach(testbed):
+    testbed.start_application(backlog=128)
+    testbed.start_syntick()
+    with run_flood_on_xdp(testbed), ClientStream(testbed.request_echo, rate=50) as clients:
+        testbed.node.stop(signal.SIGKILL)
+        time.sleep(1.2)  # the routes expire
+        assert count_syns_after_xdp(testbed, 2000) < 1000
+        testbed.start_syntick()
+        wait_until(functools.partial(get_frame_count, testbed), "the new program to answer")
+        clients.wait_for_new_clients()
+    testbed.node.stop()
+    assert get_xdp_program_name(testbed) == "syntick_server"
+    run_syntick("server", "detach", "--interface", INTERFACE, "--force")
+    assert get_xdp_program_name(testbed) is None
+
+
+def test_foreign_program_stays_and_the_tc_program_protects(testbed, tmp_path):
+    def check_host(uses_xdp, expected_code):
+        path = tmp_path / "server.toml"
+        path.write_text(f'interface = "{INTERFACE}"\nkeyring = "{testbed.keyring_path}"\n'
+                        f"service = {json.dumps(SERVICES)}\nxdp = {json.dumps(uses_xdp)}\n")
+        return run_syntick("check", "--host", path, expected_code=expected_code).stdout
+
+    testbed.start_application(backlog=128)
+    assert f"attaching to {INTERFACE} (driver veth)" in check_host(uses_xdp=False, expected_code=0)
+    attach_xdp_program(testbed.server, INTERFACE)
+    assert "'foreign'" in check_host(uses_xdp=False, expected_code=0)
+    assert "'foreign'" in check_host(uses_xdp=True, expected_code=1)
+    testbed.start_syntick()
+    assert "'foreign'" in testbed.node.get_status()["xdp"]["problem"]
+    with testbed.run_flood():
+        assert all(run_clients(testbed.request_echo))
+    run_syntick("server", "detach", "--interface", INTERFACE, "--force")
+    assert get_xdp_program_name(testbed) == "foreign"
