@@ -11,7 +11,7 @@ import pytest
 from support.kernel_host import SERVICES, Application, check_echo, receive_exactly
 from support.linux_clients import ClientStream, close_silently, run_clients
 from support.processes import run_command, run_syntick
-from support.routed_host import get_network_statistics, with_syntick
+from support.routed_host import AUTO, FILTER, get_network_statistics, with_syntick
 from support.waiting import wait_until
 
 pytestmark = pytest.mark.root
@@ -86,11 +86,16 @@ def test_no_connection_fails_during_an_outage_under_a_flood(testbed, start_outag
     assert get_network_statistics(testbed.server)["TcpExtSyncookiesSent"] == 0
 
 
-@with_syntick
+@pytest.mark.parametrize("mode", [AUTO, pytest.param("always", marks=pytest.mark.guest), FILTER])
 def test_restarts_under_load_do_not_overflow_a_small_backlog(testbed):
+    """Each outage lasts for six times the backlog in clients, at a rate that stock Linux can serve here."""
     testbed.start_application(backlog=32)
+    start_time = time.monotonic()
+    for service in SERVICES * 50:
+        testbed.request_echo(service)
+    stock_rate = 100 / (time.monotonic() - start_time)
     testbed.start_syntick()
-    with ClientStream(testbed.request_echo, 500) as clients:
+    with ClientStream(testbed.request_echo, 500 if stock_rate > 500 else stock_rate / 3) as clients:
         for signal_number in (signal.SIGTERM, signal.SIGKILL):
             clients.wait_for_new_clients()
             testbed.node.stop(signal_number)

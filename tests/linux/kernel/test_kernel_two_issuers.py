@@ -11,7 +11,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support.kernel_host import SERVICES, receive_exactly
+from support.forged_packets import forge_syns, repeat_packets, send_packets
+from support.kernel_host import SERVICES, Application, receive_exactly
 from support.linux_clients import FAST_OPEN_CONNECT, FIRST_CLIENT_PORT, run_clients
 from support.packet_relay import DROP
 from support.routed_host import STATEFUL_FIREWALL, get_network_statistics, load_ruleset
@@ -22,6 +23,7 @@ pytestmark = pytest.mark.root
 
 # The clients' timers back off while the test holds their packets.
 CLIENT_TIMEOUT_S = 8 * TIMEOUT_S
+LARGE_BACKLOG = 8192
 LATER_PACKETS = ("other_syn_ack", "ack", "data", "syn")
 # Which SYN-ACK arrives first, and the order of those later packets that are not lost.
 DELIVERY_ORDERS = [(index, order) for index in (0, 1) for count in range(len(LATER_PACKETS) + 1)
@@ -43,6 +45,7 @@ class PacketGate:
 
     def collect_syn_acks(self, old_syn_acks=None):
         """Deliver each client's SYN. Return a SYN-ACK by port, if possible not one of `old_syn_acks`."""
+        wait_until(lambda: all((port, "syn") in self.segments for port in self.held_ports), "the SYNs")
         self.syn_acks = collections.defaultdict(list)
         for port in self.held_ports:
             self.deliver_segment(port, "syn")
@@ -93,10 +96,23 @@ def remove_filter(testbed):
 
 
 def start_flood(testbed):
+    """While they fill half of the backlog, Linux discards half-open connections after 7 s.
+
+    An emulated guest may need longer to deliver the clients' packets, so the backlog then grows.
+    """
+    syns = forge_syns(2048)
     yield
-    with testbed.run_flood():
+    deadline = time.monotonic() + 3
+    send_packets(testbed, syns[:1024])
+    with repeat_packets(testbed, syns[1024:], 1 / 2000):
         wait_for_issuer(testbed, is_cookie=True)
-        yield
+        testbed.server.set_sysctl("net.core.somaxconn", LARGE_BACKLOG)
+        timer = threading.Timer(deadline - time.monotonic(), testbed.listener.listen, [LARGE_BACKLOG])
+        timer.start()
+        try:
+            yield
+        finally:
+            timer.cancel()
 
 
 def end_flood(testbed):
@@ -148,7 +164,7 @@ def exchange_request(client, port):
 
 @pytest.mark.parametrize("ruleset", ["", STATEFUL_FIREWALL], ids=["no_firewall", "stateful_firewall"])
 @pytest.mark.parametrize("mode, change_issuer", [
-    pytest.param("auto", insert_filter, marks=pytest.mark.guest), ("auto", start_flood),
+    *(pytest.param("auto", change, marks=pytest.mark.guest) for change in (insert_filter, start_flood)),
     *(pytest.param(*case, marks=pytest.mark.slow) for case in [
         ("stock", change_nothing), ("auto", remove_filter), ("auto", end_flood),
         ("auto", start_cookies_always), ("always", insert_filter), ("always", remove_filter)])])
@@ -161,7 +177,8 @@ def test_client_connects_once_for_every_order_and_loss(create_testbed, change_is
 
     testbed = create_testbed(round_trip_s=0)
     load_ruleset(testbed.server, ruleset)
-    application = testbed.start_application()
+    testbed.listener = testbed.create_listener()
+    application = Application(testbed.listener, "echo")
     testbed.start_syntick()
     ports = range(FIRST_CLIENT_PORT, FIRST_CLIENT_PORT + len(SERVICES) * len(DELIVERY_ORDERS))
     gate, failures = PacketGate(testbed.relay, ports), []
@@ -203,7 +220,8 @@ def test_fast_open_data_is_delivered_once(create_testbed, change_issuer):
     testbed = create_testbed(round_trip_s=0)
     testbed.server.set_sysctl("net.ipv4.tcp_fastopen", 3)
     testbed.clients.set_sysctl("net.ipv4.tcp_fastopen", 1)
-    application = testbed.start_application(options=[(socket.IPPROTO_TCP, socket.TCP_FASTOPEN, 64)])
+    testbed.listener = testbed.create_listener(options=[(socket.IPPROTO_TCP, socket.TCP_FASTOPEN, 64)])
+    application = Application(testbed.listener, "echo")
     testbed.start_syntick()
     for service in SERVICES:  # fetches the Fast Open cookies
         testbed.request_echo(service, options=[FAST_OPEN_CONNECT])
