@@ -106,7 +106,7 @@ def test_cookie_is_accepted_for_its_validity_across_a_slot_change_and_clock_skew
     key, sender = read_key(keyring_path), CompletionSender(host)
     clock = FakeClock(tmp_path / "clock")
     node = host.start_server(environment=clock.environment)
-    offset_s = 70 + get_offset_to_slot(key, -2 * key.max_clock_skew_s - 2)
+    offset_s = 700 + get_offset_to_slot(key, -2 * key.max_clock_skew_s - 2)
     clock.set_offset(offset_s)
     wait_until(lambda: node.get_status()["clock"]["step_count"] and node.is_ready(), "the clock step")
     time.sleep(0.5)  # the process renews the program's keys
