@@ -1,6 +1,7 @@
 #include "admission/deferral_handler.hpp"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 namespace syntick {
@@ -64,10 +65,25 @@ DeferralHandler::Result DeferralHandler::handle_segment(const Deferral& deferral
 // window.
 Reason DeferralHandler::search_segment(const Deferral& deferral, const LiveKeys& keys) {
   search_count_.add();
-  return responder_.search_cookie(keys, deferral.make_public_segment(), kFirstSearchOffset,
-                                  get_last_search_offset(keys))
-             ? Reason::kEarlySegment
-             : Reason::kDeadSession;
+  const Segment segment = deferral.make_public_segment();
+  int32_t first_offset = kFirstSearchOffset;
+  int32_t last_offset = get_last_search_offset(keys);
+  if (!responder_.search_cookie(keys, segment, first_offset, last_offset)) return Reason::kDeadSession;
+
+  // A connection that has ended before the server sent any data still acknowledges its cookie. A first
+  // transmission may instead have overtaken a completion that has opened since.
+  if (!deferral.retransmission.is_repeat) return Reason::kEarlySegment;
+  while (first_offset < last_offset) {
+    const int32_t middle_offset = std::midpoint(first_offset, last_offset);
+    if (responder_.search_cookie(keys, segment, first_offset, middle_offset)) {
+      last_offset = middle_offset;
+    } else {
+      first_offset = middle_offset + 1;
+    }
+  }
+  Segment completion = deferral.segment;
+  completion.sequence -= first_offset;
+  return replay_set_.contains(completion) ? Reason::kDeadSession : Reason::kEarlySegment;
 }
 
 std::optional<DeferralHandler::DueSegment> DeferralHandler::pop_due_segment(const LiveKeys& keys,

@@ -165,6 +165,16 @@ TEST_F(HeldCompletionTest, LaterSegmentIsRecognizedByItsPublicTuple) {
   EXPECT_EQ(defer_segment(add_data(completion, 1000), Reason::kUnknownSegment), Reason::kEarlySegment);
 }
 
+TEST_F(HeldCompletionTest, LaterSegmentOfAnEndedConnectionIsADeadSession) {
+  const Segment completion = draw_completion();
+  replay_set.insert(translate_segment(completion));
+  for (const int32_t offset : {-1, 1, 100, 2049}) {
+    Deferral deferral = make_deferral(add_data(completion, offset), Reason::kUnknownSegment);
+    deferral.retransmission.is_repeat = true;
+    EXPECT_EQ(handler->search_segment(deferral, keys), Reason::kDeadSession) << offset;
+  }
+}
+
 TEST_F(HeldCompletionTest, LateKeyIsRecognizedByThePublicTuple) {
   Deferral deferral = make_deferral(draw_completion(), Reason::kUnknownSegment);
   deferral.retransmission.began_bare = true;

@@ -38,9 +38,11 @@ def test_connection_that_the_client_ends_at_once_does_not_stay_established(testb
     wait_until(lambda: count_established_connections(testbed) == 1, "only the last connection to remain")
 
 
-@pytest.mark.parametrize("request_size", [0, 100], ids=["before_data", "after_data"])
-def test_client_learns_of_an_abort_whose_reset_was_lost(relayed_testbed, request_size):
+@pytest.mark.parametrize("request_size, has_timestamps", [(0, 1), (100, 1), (100, 0)],
+                         ids=["before_data", "after_data", "after_data_without_timestamps"])
+def test_client_learns_of_an_abort_whose_reset_was_lost(relayed_testbed, request_size, has_timestamps):
     testbed = relayed_testbed
+    testbed.clients.set_sysctl("net.ipv4.tcp_timestamps", has_timestamps)
     testbed.relay.rule = rule = drop_first_match(lambda segment: segment.flags & RST)
     listener = testbed.create_listener(options=[RESET_ON_CLOSE])
     testbed.start_syntick()
