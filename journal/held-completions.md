@@ -49,3 +49,12 @@ Whatever the program passes costs its own work plus Linux's.
   after the abort mark and a second lookup, so either that lookup finds the socket or the confirming copy finds the mark.
 - Every copy of a repeated segment was a "third transmission", and was passed to be reset. Now one in 500 ms is, and at most 10,000 per
   second and CPU.
+
+## Two hangs found on the way
+
+- For wildcard listeners in an `SO_REUSEPORT` group, the program's lookup and TCP's select different members. When only TCP's was full, the
+  failed open was taken for an instant reset, and 9 of 40 clients hung. BPF cannot index the group's array of sockets, so every failed open in
+  a group is now held. An application that resets within microseconds may then accept a client twice, without its data.
+- A connection that the server aborts before it has sent data still acknowledges its cookie, so the search called its segments early, and a
+  client that missed the RST hung. Timestamps had hidden that from the test, because the echo changes. Revision 3 accepts one changed echo in
+  64, which exposed it. A hit for a retransmission now looks up its completion in the replay set.

@@ -7,6 +7,11 @@
 #include "server/bpf/records.hpp"
 #include "server/bpf/upcalls.hpp"
 
+struct sock_reuseport {};
+struct sock___opening {
+  sock_reuseport* sk_reuseport_cb;
+};
+
 namespace syntick::server {
 
 // The kernel's struct bpf_tcp_req_attrs.
@@ -109,19 +114,25 @@ SYNTICK_BPF_FUNCTION int confirm_connection(__sk_buff* packet) {
   return scratch.stage == Stage::kConfirmAndDeliver ? kPass : kDrop;
 }
 
+// In a reuseport group, TCP may have selected another listener than the lookup has.
+SYNTICK_INLINE bool may_have_overflowed(const tcp_sock* listener) {
+  return get_accept_queue_length(listener) > get_backlog(listener) / 2 ||
+         SYNTICK_READ_KERNEL(reinterpret_cast<const sock___opening*>(listener)->sk_reuseport_cb) != nullptr;
+}
+
 // For a copy that finds no connection. A completion is tried again if it has lost a race with a SYN or for
 // the accept queue. Otherwise the application has already reset its connection.
 SYNTICK_INLINE int handle_failed_open(__sk_buff* packet, const Context& context, bpf_sock* socket) {
   if (context.scratch->stage == Stage::kConfirmLinuxCookie) return kDrop;
   const tcp_sock* listener = socket->state == BPF_TCP_LISTEN ? get_full_socket(socket) : nullptr;
   load_options(packet, context);
-  if (listener == nullptr || get_accept_queue_length(listener) > get_backlog(listener) / 2) {
+  if (listener == nullptr || may_have_overflowed(listener)) {
     update_keys(context);
     defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));
   } else if (verify_checksums(packet)) {
     record_completion(kAttempted);
-    if (ConntrackState* state = find_value(conntrack_state, 0)) state->has_failed_open = true;
   }
+  if (ConntrackState* state = find_value(conntrack_state, 0)) state->has_failed_open = true;
   release_handshake();
   context.count_packet(Steering::kOpenFailed);
   return kDrop;

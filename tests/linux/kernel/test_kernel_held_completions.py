@@ -30,25 +30,27 @@ def is_connected(client):
     return bool(select.select([], [client], [], 0)[1])
 
 
+def start_client(testbed, service, port=0):
+    client = testbed.create_client(service, port, timeout_s=0)
+    client.connect_ex(parse_endpoint(service))
+    client.settimeout(TIMEOUT_S)
+    return client
+
+
 def overflow_accept_queue(testbed):
     """Return the clients. On stock Linux, those beyond the backlog still retransmit their SYNs."""
-    def start_client(service, port=0):
-        client = testbed.create_client(service, port, timeout_s=0)
-        client.connect_ex(parse_endpoint(service))
-        client.settimeout(TIMEOUT_S)
-        return client
-
     services = SERVICES * (CLIENT_COUNT // len(SERVICES))
     if testbed.mode == "stock":
         clients = [testbed.connect(service) for service in services[:-WAITING_COUNT]]
         time.sleep(0.2)  # for the last ACK
-        return clients + [start_client(service) for service in services[-WAITING_COUNT:]]
+        return clients + [start_client(testbed, service) for service in services[-WAITING_COUNT:]]
 
     # A full server answers no SYN, so every client gets its cookie before any completion arrives.
     completions = []
     testbed.relay.rule = lambda segment: 0 if segment.is_syn else completions.append(segment)
     with force_cookies(testbed):
-        clients = [start_client(service, port) for port, service in enumerate(services, FIRST_CLIENT_PORT)]
+        clients = [start_client(testbed, service, port)
+                   for port, service in enumerate(services, FIRST_CLIENT_PORT)]
         wait_until(lambda: len({segment.client_port for segment in completions}) == CLIENT_COUNT)
     testbed.relay.rule = lambda segment: 0
     for segment in completions:
@@ -76,6 +78,24 @@ def test_greeting_follows_the_end_of_a_stall(relayed_testbed, signal_number):
         assert receive_exactly(client, len(GREETING)) == GREETING
     assert time.monotonic() - start_time < 1 + TIMER_SLACK_S
     assert len(application.peers) == CLIENT_COUNT
+
+
+@beside_stock
+def test_greeting_follows_a_stall_of_one_listener_in_a_reuseport_group(testbed):
+    """For wildcard listeners, the program's lookup and TCP's select different members of the group."""
+    options = [(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)]
+    testbed.start_application("greeting", backlog=256, options=options)
+    stalled_listener = testbed.create_listener(backlog=BACKLOG, options=options)
+    testbed.start_syntick()
+    clients = []
+    with force_cookies(testbed):
+        for service in SERVICES * 40:
+            clients.append(start_client(testbed, service))
+            time.sleep(0.01)
+        stalled_listener.listen(1024)  # at an overflow, Linux's own cookies would lose a greeting
+        Application(stalled_listener, "greeting")
+        for client in clients:
+            assert receive_exactly(client, len(GREETING)) == GREETING
 
 
 @beside_stock
