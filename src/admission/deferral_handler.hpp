@@ -6,9 +6,9 @@
 
 #include "admission/held_segment_table.hpp"
 #include "admission/replay_set.hpp"
-#include "admission/token_bucket.hpp"
 #include "base/counter.hpp"
 #include "responder/responder.hpp"
+#include "responder/token_bucket.hpp"
 
 namespace syntick {
 

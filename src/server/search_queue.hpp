@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "admission/deferral.hpp"
-#include "admission/token_bucket.hpp"
+#include "responder/token_bucket.hpp"
 
 namespace syntick::server {
 

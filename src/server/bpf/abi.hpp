@@ -2,9 +2,9 @@
 // milliseconds, which no clock step moves.
 #pragma once
 
-#include "admission/token_bucket.hpp"
 #include "packet/ethernet.hpp"
 #include "packet/traffic.hpp"
+#include "responder/token_bucket.hpp"
 #include "server/bpf/route_abi.hpp"
 #include "server/bpf/stage.hpp"
 #include "server/bpf/state_abi.hpp"

@@ -3,8 +3,8 @@
 
 #include "admission/held_segment.hpp"
 #include "admission/replay_set.hpp"
-#include "admission/token_bucket.hpp"
 #include "lease/key_lease.hpp"
+#include "responder/token_bucket.hpp"
 
 namespace syntick::server {
 

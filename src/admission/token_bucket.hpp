@@ -1,4 +1,0 @@
-// Being moved: include responder/token_bucket.hpp.
-#pragma once
-
-#include "responder/token_bucket.hpp"
