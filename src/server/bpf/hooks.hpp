@@ -57,14 +57,18 @@ enum HookMask : uint32_t { kAnyHook = 1, kConntrackHook = 2, kNatHook = 4 };
   static_cast<const Type*>(                \
       bpf_rdonly_cast(address, __builtin_btf_type_id(*(Type*)0, /* BPF_TYPE_ID_TARGET */ 1)))
 
+// The verifier reads memory only as a structure, and this one is a single pointer.
+SYNTICK_INLINE const void* read_kernel_pointer(const void* address) {
+  return SYNTICK_READ_KERNEL(SYNTICK_CAST_KERNEL(hlist_head, address)->first);
+}
+
 // After its count, a list has a function and an argument for each hook, and then their nf_hook_ops.
 SYNTICK_INLINE bool has_hook_with_priority(const nf_hook_entries* list, int priority) {
   constexpr uint64_t kMaxHookCount = 32;
   const uint64_t count = SYNTICK_READ_KERNEL(list->num_hook_entries);
   const auto* pointers = reinterpret_cast<const void* const*>(list) + 1 + 2 * count;
   for (uint64_t index = 0; index < count && index < kMaxHookCount; ++index) {
-    // The verifier reads memory only as a structure, and this one is a single pointer.
-    const void* hook = SYNTICK_READ_KERNEL(SYNTICK_CAST_KERNEL(hlist_head, pointers + index)->first);
+    const void* hook = read_kernel_pointer(pointers + index);
     if (SYNTICK_READ_KERNEL(SYNTICK_CAST_KERNEL(nf_hook_ops, hook)->priority) == priority) return true;
   }
   return false;

@@ -1,16 +1,12 @@
 // Opens the connection of an accepted completion, and confirms that it exists.
 #pragma once
 
+#include "server/bpf/accept_queues.hpp"
 #include "server/bpf/backlog.hpp"
 #include "server/bpf/cookies.hpp"
 #include "server/bpf/firewall.hpp"
 #include "server/bpf/records.hpp"
 #include "server/bpf/upcalls.hpp"
-
-struct sock_reuseport {};
-struct sock___opening {
-  sock_reuseport* sk_reuseport_cb;
-};
 
 namespace syntick::server {
 
@@ -112,12 +108,6 @@ SYNTICK_BPF_FUNCTION int confirm_connection(__sk_buff* packet) {
     return substitute_output(packet) ? kPass : kDrop;
   }
   return scratch.stage == Stage::kConfirmAndDeliver ? kPass : kDrop;
-}
-
-// In a reuseport group, TCP may have selected another listener than the lookup has.
-SYNTICK_INLINE bool may_have_overflowed(const tcp_sock* listener) {
-  return get_accept_queue_length(listener) > get_backlog(listener) / 2 ||
-         SYNTICK_READ_KERNEL(reinterpret_cast<const sock___opening*>(listener)->sk_reuseport_cb) != nullptr;
 }
 
 // For a copy that finds no connection. A completion is tried again if it has lost a race with a SYN or for

@@ -4,6 +4,7 @@ import functools
 
 import pytest
 
+from firewalls import load_firewall
 from harness.admin import parse_endpoint
 from harness.namespace import add_veth
 from support.foreign_programs import TCX_NEXT, TCX_PASS, attach_marking_program
@@ -102,6 +103,18 @@ def test_server_runs_on_an_ip_in_ip_device(testbed, kind, family_index, has_dire
 @pytest.mark.parametrize("add_tunnel", [add_ip_tunnel, add_two_way_ip_tunnel, add_vxlan_tunnel])
 def test_server_runs_on_a_tunnel_device(testbed, add_tunnel):
     add_tunnel(testbed)
+    testbed.start_application()
+    testbed.start_syntick(interface=TUNNEL)
+    check_transfers(testbed)
+
+
+@pytest.mark.parametrize("mode", ["always"])
+@pytest.mark.parametrize("firewall", ["ufw", "docker-ufw"])
+def test_firewall_admits_cookies_on_a_device_without_a_link_header(testbed, firewall):
+    add_ip_tunnel(testbed)
+    load_firewall(testbed.server, firewall)
+    for program in ("iptables-nft", "ip6tables-nft"):
+        testbed.server.run_command(program, "-I", "INPUT", "-i", INTERFACE, "-j", "ACCEPT")
     testbed.start_application()
     testbed.start_syntick(interface=TUNNEL)
     check_transfers(testbed)

@@ -1,0 +1,36 @@
+// Finds out whether a completion may have met a full accept queue.
+#pragma once
+
+#include "server/bpf/hooks.hpp"
+
+struct sock_reuseport {
+  uint16_t num_socks;
+  sock* socks[];
+};
+struct sock___with_group {  // libbpf ignores the suffix
+  sock_reuseport* sk_reuseport_cb;
+};
+
+namespace syntick::server {
+
+// The application may have accepted some connections since the queue was full.
+SYNTICK_INLINE bool is_half_full(const tcp_sock* listener) {
+  return get_accept_queue_length(listener) > get_backlog(listener) / 2;
+}
+
+// TCP selects from a SO_REUSEPORT group again, and for a wildcard address with another hash than a lookup, so
+// any member counts.
+SYNTICK_INLINE bool may_have_overflowed(const tcp_sock* listener) {
+  constexpr uint64_t kMaxMemberCount = 512;
+  const sock_reuseport* group =
+      SYNTICK_READ_KERNEL(reinterpret_cast<const sock___with_group*>(listener)->sk_reuseport_cb);
+  if (group == nullptr) return is_half_full(listener);
+  const uint64_t count = SYNTICK_READ_KERNEL(group->num_socks);
+  sock* const* members = SYNTICK_READ_KERNEL(group->socks);
+  for (uint64_t index = 0; index < kMaxMemberCount && make_opaque(index) < count; ++index) {
+    if (is_half_full(SYNTICK_CAST_KERNEL(tcp_sock, read_kernel_pointer(members + index)))) return true;
+  }
+  return false;
+}
+
+}  // namespace syntick::server
