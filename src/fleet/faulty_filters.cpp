@@ -280,7 +280,9 @@ struct RefusalCounts {
     const bool has_succeeded = outcome.result == ProbeResult::kSucceeded;
     if (outcome.exchange.request.kind == ProbeKind::kControl) {
       if (total > 0) ++controls;
-      if (total > 0 && has_succeeded) ++opened_controls;
+      // A silent filter that answers a control lacks the fleet's key or time.
+      const bool is_intercepted = !outcome.filter_index && outcome.server_index && !outcome.is_syn_at_server;
+      if (total > 0 && (has_succeeded || is_intercepted)) ++opened_controls;
     } else if (total > 0 || !has_succeeded) {
       ++total;
       if (!has_succeeded) ++refused;
@@ -310,8 +312,8 @@ void find_refused_cookies(const FleetView& view, const ProbeHistory& history, in
         (outcome.server_index && view.statuses[*outcome.server_index].is_draining)) {
       continue;
     }
-    if (outcome.filter_index && history.nodes[*outcome.filter_index].is_in_path)
-      filters[*outcome.filter_index].add_outcome(outcome);
+    if (const auto index = outcome.crossed_filter_index; index && history.nodes[*index].is_in_path)
+      filters[*index].add_outcome(outcome);
   }
   const auto server_count = static_cast<double>(std::ranges::count_if(
       view.statuses, [](const NodeStatus& status) { return !status.node.is_filter && !status.is_draining; }));
@@ -321,8 +323,7 @@ void find_refused_cookies(const FleetView& view, const ProbeHistory& history, in
   // If the servers are the cause, ejecting one filter would only move its players to the others.
   for (const auto& [index, counts] : filters) {
     if (counts.refused < kMinRefusalCount / 2 || 2 * counts.refused <= counts.total) continue;
-    reasons.emplace(index, fmt::format("most servers open no connection for its cookies, but do without them "
-                                       "({} of {} probes)",
+    reasons.emplace(index, fmt::format("most servers open no connection for its cookies ({} of {} probes)",
                                        counts.refused, counts.total));
   }
 }

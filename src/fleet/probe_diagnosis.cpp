@@ -122,8 +122,12 @@ void check_losses(const ProbeHistory& history, ProbeDiagnosis& diagnosis) {
   for (const ProbeOutcome& outcome : history.outcomes) {
     if (!outcome.is_sample() || outcome.exchange.start_ms < history.path_change_ms) continue;
     ++sample_count;
+    // A restarting daemon loses records, and no packets.
+    const bool is_certain = outcome.exchange.reply == ProbeReply::kNone ||
+                            outcome.pattern == LossPattern::kPersistent ||
+                            history.tracker.have_all_reported_since(outcome.exchange.start_ms);
     if (!outcome.is_lost()) continue;
-    ++lost_count;
+    if (is_certain) ++lost_count;
     if (outcome.pattern == LossPattern::kPersistent) ++persistent_count;
     if (outcome.pattern != LossPattern::kTransient && outcome.pattern != LossPattern::kReturnPath)
       ++unexplained_counts[outcome.filter_index];

@@ -95,7 +95,8 @@ ProbePlan ProbeMonitor::update(const FleetView& view, const RouteStates& routes,
   const std::optional<StatusKey> key = select_probe_key(view);
   const int64_t unix_time_ms = key ? get_fleet_unix_time_ms(view) : 0;
   std::vector<ProbeOutcome> outcomes;
-  for (const ProbeOutcome& outcome :
+  const std::vector<size_t> filters = history_.list_filters_in_path();
+  for (ProbeOutcome& outcome :
        history_.tracker.update(view.statuses, view.monotonic_ms, now_ms,
                                key ? key->fingerprint : Fingerprint{}, unix_time_ms, progress.exchanges)) {
     ++(outcome.result == ProbeResult::kSucceeded ? success_count_ : failure_count_);
@@ -104,7 +105,17 @@ ProbePlan ProbeMonitor::update(const FleetView& view, const RouteStates& routes,
       record_repeat(outcome);
       continue;
     }
-    record_node_outcome(outcome);
+    std::vector<size_t> candidates;
+    std::ranges::copy_if(filters, std::back_inserter(candidates), [&](size_t index) {
+      return outcome.filter_index ? outcome.filter_index == index
+                                  : !history_.tracker.has_reported_since(index, outcome.exchange.start_ms);
+    });
+    if (candidates.size() == 1 && (outcome.filter_index || !view.statuses[candidates[0]].has_reply()))
+      outcome.crossed_filter_index = candidates[0];
+    const auto is_doubtful = [&](size_t index) {
+      return view.health.filter_verdicts[index].compatibility != Compatibility::kCompatible;
+    };
+    record_node_outcome(outcome, std::ranges::any_of(candidates, is_doubtful));
     outcomes.push_back(outcome);
     history_.outcomes.push_back(outcome);
   }
@@ -164,8 +175,9 @@ void ProbeMonitor::update_nodes(const FleetView& view, const RouteStates& routes
     history_.path_change_ms = history_.now_ms;
     next_hops_.clear();
     if (is_in_path) continue;
-    std::erase_if(history_.outcomes,
-                  [&](const ProbeOutcome& outcome) { return outcome.filter_index == index; });
+    std::erase_if(history_.outcomes, [&](const ProbeOutcome& outcome) {
+      return outcome.filter_index == index || outcome.crossed_filter_index == index;
+    });
   }
 }
 
@@ -193,7 +205,7 @@ bool ProbeMonitor::record_service_outcome(const FleetView& view, const ProbeOutc
           }));
 }
 
-void ProbeMonitor::record_node_outcome(const ProbeOutcome& outcome) {
+void ProbeMonitor::record_node_outcome(const ProbeOutcome& outcome, bool may_have_invalid_cookie) {
   for (const std::optional<size_t> index : {outcome.filter_index, outcome.server_index}) {
     if (!index) continue;
     ProbedNode& node = history_.nodes[*index];
@@ -205,6 +217,7 @@ void ProbeMonitor::record_node_outcome(const ProbeOutcome& outcome) {
   ProbedNode& server = history_.nodes[*outcome.server_index];
   if (outcome.is_sample()) server.flow = outcome.exchange.request.flow;
   const bool has_succeeded = outcome.result == ProbeResult::kSucceeded;
+  if (!has_succeeded && may_have_invalid_cookie) return;
   const ProbeKind kind = outcome.exchange.request.kind;
   if (kind == ProbeKind::kControl) server.has_opened_control = has_succeeded;
   if (kind != ProbeKind::kConnection) return;

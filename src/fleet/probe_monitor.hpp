@@ -41,7 +41,7 @@ class ProbeMonitor {
   void update_services(const FleetView& view);
   void update_nodes(const FleetView& view, const RouteStates& routes);
   bool record_service_outcome(const FleetView& view, const ProbeOutcome& outcome);
-  void record_node_outcome(const ProbeOutcome& outcome);
+  void record_node_outcome(const ProbeOutcome& outcome, bool may_have_invalid_cookie);
   void record_repeat(const ProbeOutcome& outcome);
   void update_baseline();
   void update_next_hops(const FleetView& view);

@@ -21,7 +21,7 @@ std::vector<Flow> select_flows(const ProbeHistory& history, size_t filter_index,
   std::multimap<size_t, Flow> flows_by_rank;
   std::map<std::optional<size_t>, size_t> flow_counts;  // by server
   for (const ProbeOutcome& outcome : std::views::reverse(history.outcomes)) {
-    if (!outcome.is_sample() || outcome.is_lost() || outcome.filter_index != filter_index) continue;
+    if (!outcome.is_sample() || outcome.is_lost() || outcome.crossed_filter_index != filter_index) continue;
     flows_by_rank.emplace(flow_counts[outcome.server_index]++, outcome.exchange.request.flow);
     if (flows_by_rank.size() == 4 * flow_count) break;
   }
@@ -44,7 +44,7 @@ std::vector<ProbeRequest> ConnectionProbePlanner::plan_probes(const FleetView& v
         (outcome.server_index && view.statuses[*outcome.server_index].is_draining)) {
       continue;
     }
-    if (outcome.filter_index) refused_filters.insert(*outcome.filter_index);
+    if (outcome.crossed_filter_index) refused_filters.insert(*outcome.crossed_filter_index);
     if (outcome.server_index &&
         history.nodes[*outcome.server_index].failed_open_count <= kMaxImmediateRetryCount)
       retried_servers.insert(*outcome.server_index);

@@ -14,11 +14,13 @@ std::vector<ProbeOutcome> ProbeTracker::update(std::span<const NodeStatus> statu
                                                std::span<const ProbeExchange> exchanges) {
   logs_.resize(statuses.size());
   if (std::exchange(fingerprint_, fingerprint) != fingerprint) key_change_ms_ = end_ms;
+  all_complete_since_ms_ = INT64_MIN;
   for (size_t index = 0; index < statuses.size(); ++index) {
     const NodeReport& report = statuses[index].report;
     const bool has_same_time =
         std::abs(report.keyring.unix_time_ms - unix_time_ms) < get_max_probe_age_ms(report.keyring) / 2;
     read_log(index, statuses[index], report.is_authenticated_by(fingerprint) && has_same_time, end_ms);
+    all_complete_since_ms_ = std::max(all_complete_since_ms_, logs_[index].complete_since_ms);
   }
 
   std::ranges::copy(exchanges, std::back_inserter(pending_exchanges_));
@@ -80,6 +82,7 @@ ProbeOutcome ProbeTracker::classify_exchange(const ProbeExchange& exchange) cons
     const bool is_last_packet = entry.record.is_completion() == has_syn_ack;
     if (is_last_packet || !node_index) node_index = entry.node_index;
     (entry.is_filter ? is_last_packet_at_filter : is_last_packet_at_server) |= is_last_packet;
+    outcome.is_syn_at_server |= !entry.is_filter && !entry.record.is_completion();
   }
   const ProbeKind kind = exchange.request.kind;
   if (exchange.reply == ProbeReply::kConfirmed) {

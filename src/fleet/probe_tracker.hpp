@@ -36,6 +36,9 @@ struct ProbeOutcome {
   // The nodes that reported it, as indexes of the statuses.
   std::optional<size_t> filter_index{};
   std::optional<size_t> server_index{};
+  // Also the only filter in the path that does not reply, if no other can have had the probe.
+  std::optional<size_t> crossed_filter_index{};
+  bool is_syn_at_server = false;
   LossPattern pattern = LossPattern::kUntested;
 
   bool is_lost() const { return result >= ProbeResult::kReplyLost; }
@@ -58,6 +61,7 @@ class ProbeTracker {
   bool has_reported_since(size_t index, int64_t time_ms) const {
     return logs_[index].complete_since_ms <= time_ms;
   }
+  bool have_all_reported_since(int64_t time_ms) const { return all_complete_since_ms_ <= time_ms; }
 
  private:
   struct LogState {
@@ -76,6 +80,7 @@ class ProbeTracker {
   ProbeOutcome classify_exchange(const ProbeExchange& exchange) const;
 
   Fingerprint fingerprint_{};
+  int64_t all_complete_since_ms_ = INT64_MAX;
   int64_t key_change_ms_ = INT64_MIN;
   std::vector<LogState> logs_;                             // indexed like the statuses
   std::unordered_multimap<uint64_t, NodeRecord> records_;  // by probe id; also those of other commands

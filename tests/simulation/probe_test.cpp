@@ -203,6 +203,11 @@ TEST_P(ProbeTest, WatchEjectsAFilterWithALessCommonFault) {
          for (const Hop hop : {Hop::kFilterReply, Hop::kFilterForward}) scenario.drop_packets(hop, &filter);
        }},
       {"altered cookies", [](auto&, Node& filter) { filter.faults.path_fault_end_ms = INT64_MAX; }},
+      {"a wrong clock and no status reply",
+       [](auto&, Node& filter) {
+         filter.set_clock_offset(300'000);
+         filter.faults.admin_outage_end_ms = INT64_MAX;
+       }},
       {"lost IPv6 SYN-ACKs",
        [](auto& scenario, Node& filter) {
          scenario.drop_packets(Hop::kFilterReply, &filter,
@@ -233,6 +238,7 @@ TEST_P(ProbeTest, WatchEjectsAFilterWithALessCommonFault) {
       scenario.run_for(fault.ejection_deadline_ms);
       EXPECT_EQ(scenario.ejections.size(), 1U) << filter_count << " filters, " << fault.name;
       EXPECT_FALSE(scenario.fleet.is_inserted(scenario.get_filter(0)));
+      EXPECT_EQ(describe_problems(scenario.get_watch_command().get_diagnosis().failing_servers), "");
     }
   }
 }
