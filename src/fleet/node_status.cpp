@@ -67,6 +67,8 @@ Traffic<uint64_t> subtract_probes(const Traffic<uint64_t>& counts, const NodeSta
     if (is_connection || (record.is_completion() && status.is_filter)) ++probe_counts.completions;
     if (is_connection) ++probe_counts.connections_opened;
   }
+  // A filter sheds the probes that the network duplicates.
+  probe_counts.shed_syns = (probe_counts.syns + 19) / 20;
   return combine_traffic<uint64_t>(
       counts, probe_counts, [](uint64_t count, uint64_t part) { return count - std::min(count, part); });
 }

@@ -19,7 +19,7 @@ struct ProbedNode {
   uint64_t sample_count = 0;
   // Of a filter.
   bool is_in_path = false;
-  int64_t shedding_ms = kNeverMs;
+  int64_t shedding_ms = kNeverMs;  // it last shed SYNs without sparing probes
   // Of a server.
   std::optional<Flow> flow{};  // one that reaches it
   int64_t host_reply_ms = kNeverMs;

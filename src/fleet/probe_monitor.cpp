@@ -163,7 +163,7 @@ void ProbeMonitor::update_nodes(const FleetView& view, const RouteStates& routes
     if (status.has_reply() || status.is_connection_refused || node.host_reply_ms == kNeverMs)
       node.host_reply_ms = history_.now_ms;
     const Traffic<uint64_t> counts = view.traffic.get_counts(index);
-    if (counts.shed_syns > 0) node.shedding_ms = history_.now_ms;
+    if (!status.probes && counts.shed_syns > 0) node.shedding_ms = history_.now_ms;
     // One may be a probe's, whose record came with the previous poll.
     const bool is_probed = node.seen_ms > history_.now_ms - kRediscoveryDelayMs;
     if (!status.node.is_filter && counts.connections_opened > (is_probed ? 1 : 0)) {
