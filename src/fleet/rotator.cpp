@@ -206,7 +206,10 @@ std::vector<NodeReport> Rotator::wait_for_nodes(FindProblems& find_problems, int
   const std::vector<StatusKey> keys = derive_status_keys(keyring_);
   const int64_t start_ms = get_monotonic_ms();
   while (true) {
-    std::vector<NodeReport> reports = get_reports(fetch_statuses(options_.inventory.nodes, keys));
+    // Waiting for a silent filter must not delay its ejection.
+    const bool is_urgent = filter_guard_ && filter_guard_->has_pending_filter();
+    std::vector<NodeReport> reports = get_reports(fetch_statuses(
+        options_.inventory.nodes, keys, is_urgent ? kUrgentStatusTimeoutMs : kStatusTimeoutMs));
     master_.check_unchanged(keyring_);
     const std::vector<NodeProblem> problems = find_problems(keyring_, reports);
     const int64_t elapsed_ms = get_monotonic_ms() - start_ms;

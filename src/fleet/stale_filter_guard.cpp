@@ -36,15 +36,13 @@ void StaleFilterGuard::check_filters(bool is_final) {
   if (!is_final && get_monotonic_ms() < next_poll_ms_) return;
   const std::vector<NodeStatus> statuses = fetch_statuses(
       nodes_, derive_status_keys(master_), is_final ? kStatusTimeoutMs : kGuardStatusTimeoutMs);
-  const int64_t now_ms = get_monotonic_ms();
-  next_poll_ms_ = now_ms + kGuardPollIntervalMs;
-  const auto is_confirmed_server = [](const NodeStatus& status) {
-    return !status.node.is_filter && status.report.is_authenticated();
-  };
-  if (!server_confirmation_ms_ && std::ranges::any_of(statuses, is_confirmed_server))
-    server_confirmation_ms_ = now_ms;
-  const bool is_overdue =
-      server_confirmation_ms_ && (is_final || now_ms - *server_confirmation_ms_ >= kSourceRereadTimeMs);
+  next_poll_ms_ = get_monotonic_ms() + kGuardPollIntervalMs;
+  const bool is_overdue = std::ranges::any_of(statuses, [&](const NodeStatus& status) {
+    const NodeReport& report = status.report;
+    const int64_t key_age_ms = report.keyring.activation_age_ms + get_unix_time_ms() - report.reply_time_ms;
+    return !status.node.is_filter && report.is_authenticated() &&
+           (is_final || key_age_ms >= kSourceRereadTimeMs);
+  });
   std::vector<InventoryNode> filters;
   std::vector<NodeProblem> problems;
   for (const NodeStatus& status : statuses) {
@@ -65,6 +63,10 @@ void StaleFilterGuard::check_filters(bool is_final) {
     log_warning("cannot take {} out of the path: {}", fmt::join(get_node_names(filters), ", "), error.what());
     next_poll_ms_ += kEjectionRetryIntervalMs;
   }
+}
+
+bool StaleFilterGuard::has_pending_filter() const {
+  return handled_names_.size() < select_filters(nodes_).size();
 }
 
 void StaleFilterGuard::eject_filters(const std::vector<InventoryNode>& filters,

@@ -17,6 +17,7 @@ class StaleFilterGuard {
 
   // Call often; it limits its own polls. At the rotation's end, `is_final` makes it wait for no server.
   void check_filters(bool is_final = false);
+  bool has_pending_filter() const;
 
  private:
   void eject_filters(const std::vector<InventoryNode>& filters, const std::vector<NodeProblem>& problems);
@@ -26,8 +27,7 @@ class StaleFilterGuard {
   std::function<void(const NodeProblem&)> report_ejection_;
   std::vector<InventoryNode> nodes_;
   int64_t next_poll_ms_ = 0;
-  std::optional<int64_t> server_confirmation_ms_;  // of the first server
-  std::set<std::string> handled_names_;            // confirmed or ejected
+  std::set<std::string> handled_names_;  // confirmed or ejected
 };
 
 }  // namespace syntick
