@@ -1,4 +1,4 @@
-# Prometheus rules. Scrape all nodes of a fleet in one job, named syntick.
+# Prometheus rules. Scrape all nodes of a fleet in one job, named syntick, and `syntick watch` in another.
 groups:
   - name: syntick
     rules:
@@ -64,6 +64,16 @@ groups:
           summary: "{{ $labels.instance }} refused its configuration file and keeps its previous options"
           runbook_url: file:///usr/share/doc/syntick/runbook.md#reload-refused
 
+      - alert: SyntickServerXdpInactive
+        expr: |
+          syntick_xdp_active == 0
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} has xdp = true, but handles floods without XDP"
+          runbook_url: file:///usr/share/doc/syntick/runbook.md#shedding
+
       # The next two have no `for`: a pulse is over in 30 s.
       - alert: SyntickShedding
         expr: |
@@ -114,4 +124,55 @@ groups:
           summary: >-
             {{ $value | humanize }} handshakes/s complete, but {{ or $labels.instance "the fleet" }} opens
             fewer than half of them
+          runbook_url: file:///usr/share/doc/syntick/runbook.md#players-cannot-connect
+
+      # Of two instances of `syntick watch`, one is enough.
+      - alert: SyntickWatchDown
+        expr: |
+          absent(timestamp(syntick_watch_last_poll_timestamp_seconds) - syntick_watch_last_poll_timestamp_seconds < 30)
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "No `syntick watch` is polling, so nothing ejects a faulty filter or delivers the keyring"
+          runbook_url: file:///usr/share/doc/syntick/runbook.md#watch-down
+
+      - alert: SyntickWatchCannotVerify
+        expr: |
+          min(syntick_watch_cut_off) == 1 or max(syntick_watch_probes_available) == 0
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: "`syntick watch` cannot reach most servers, or its probes cannot take the players' path"
+          runbook_url: file:///usr/share/doc/syntick/runbook.md#watch-down
+
+      # The range covers the trials in which an ejected filter is briefly back in the path.
+      - alert: SyntickFilterEjected
+        expr: |
+          max by (node) (max_over_time(syntick_watch_filter_route{state="ejected"}[2m])) == 1
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.node }} was ejected from the path"
+          runbook_url: file:///usr/share/doc/syntick/runbook.md#filter-out-of-the-path
+
+      - alert: SyntickFilterAbsent
+        expr: |
+          max by (node) (syntick_watch_filter_route{state="absent"}) == 1
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.node }} announces no route, and `syntick remove` did not remove it"
+          runbook_url: file:///usr/share/doc/syntick/runbook.md#filter-out-of-the-path
+
+      - alert: SyntickProbesFailing
+        expr: |
+          max by (node) (syntick_watch_node_failing) == 1 or on () max(syntick_watch_probes_failing) == 1
+        for: 15s
+        labels:
+          severity: critical
+        annotations:
+          summary: 'Handshakes through {{ or $labels.node "the router" }} fail'
           runbook_url: file:///usr/share/doc/syntick/runbook.md#players-cannot-connect

@@ -8,28 +8,40 @@ import urllib.request
 
 import pytest
 
+from harness.admin import request_path
 from harness.host import REPOSITORY_ROOT
-from support.processes import NodeLauncher, run_command
+from support.processes import SYNTICK, NodeLauncher, run_command
 from support.tunnel import make_reply, make_syn
 from support.waiting import wait_until
+from support.watch import WatchProcess
 
 MONITORING_DIRECTORY = REPOSITORY_ROOT / "packaging/monitoring"
 RULES_PATH = MONITORING_DIRECTORY / "alerts.yml"
 
 
 @pytest.fixture
-def running_nodes(nodes):
-    return [nodes.start_filter(), nodes.start_server()]
+def running_nodes(fleet):
+    return [fleet.nodes["filter1"], fleet.nodes["server1"]]
 
 
 @pytest.fixture
-def query_prometheus(running_nodes, tmp_path):
-    """A function that evaluates PromQL on a Prometheus that scrapes `running_nodes`."""
-    job = {"job_name": "syntick", "static_configs": [{"targets": [node.admin for node in running_nodes]}]}
+def watch_endpoint(fleet, tmp_path):
+    fleet.commands = {"insert_command": "true", "remove_command": "true"}
+    fleet.write_inventory()
+    command = [SYNTICK, "watch", *fleet.get_flags(), "--admin-listen", "127.0.0.1:0"]
+    with WatchProcess(command, tmp_path) as watch:
+        yield watch.wait_for_event("watching")["admin"]
+
+
+@pytest.fixture
+def query_prometheus(running_nodes, watch_endpoint, tmp_path):
+    """A function that evaluates PromQL on a Prometheus that scrapes `running_nodes` and `syntick watch`."""
+    targets = {"syntick": [node.admin for node in running_nodes], "syntick-watch": [watch_endpoint]}
+    jobs = [{"job_name": name, "static_configs": [{"targets": targets[name]}]} for name in targets]
     intervals = {"scrape_interval": "1s", "evaluation_interval": "1s"}
     config_path, log_path = tmp_path / "prometheus.yml", tmp_path / "prometheus.log"
     config_path.write_text(
-        json.dumps({"global": intervals, "rule_files": [str(RULES_PATH)], "scrape_configs": [job]})
+        json.dumps({"global": intervals, "rule_files": [str(RULES_PATH)], "scrape_configs": jobs})
     )
     command = [
         "prometheus",
@@ -53,11 +65,13 @@ def query_prometheus(running_nodes, tmp_path):
             process.kill()
 
 
-def test_metrics_pass_promtool(running_nodes):
-    for node in running_nodes:
-        metrics = node.request_path("/metrics").body
-        assert "syntick_packets_total" in metrics
-        run_command("promtool", "check", "metrics", input=metrics)
+def test_metrics_pass_promtool_and_include_those_of_the_rules(running_nodes, watch_endpoint):
+    pages = [request_path(endpoint, "/metrics").body
+             for endpoint in (*(node.admin for node in running_nodes), watch_endpoint)]
+    for page in pages:
+        run_command("promtool", "check", "metrics", input=page)
+    names = set(re.findall(r"^# TYPE (\w+)", "".join(pages), re.MULTILINE))
+    assert set(re.findall(r"syntick_\w+", RULES_PATH.read_text())) - names == {"syntick_xdp_active"}
 
 
 def test_prometheus_answers_every_dashboard_query(running_nodes, query_prometheus, connect_tunnel):
@@ -102,6 +116,7 @@ def make_series(role, **changes):
         "info": ("syntick_build_info", f'role="{role}"', [1] * 21),
         "ready": ("syntick_ready", "", [1] * 21),
         "reload_failed": ("syntick_reload_failed", "", [0] * 21),
+        "xdp": ("syntick_xdp_active", "", [] if is_filter else [1] * 21),
         "clock": ("syntick_clock_unix_time_seconds", "", [time_s + is_filter for time_s in make_counter(1)]),
         "skew": ("syntick_clock_max_skew_seconds", "", [5] * 21),
         "age": ("syntick_keyring_read_age_seconds", "", [1] * 21),
@@ -119,9 +134,27 @@ def make_series(role, **changes):
     ]
 
 
-def run_rule_test(tmp_path, filter_changes, server_changes, interval_s=15, **checks):
-    """Run promtool's `checks` on one filter and one server that are scraped every `interval_s`."""
-    input_series = make_series("filter", **filter_changes) + make_series("server", **server_changes)
+def make_watch_series(**changes):
+    """The same for `syntick watch`, whose second filter the operator has removed."""
+    series = {
+        "poll": ("last_poll_timestamp_seconds", "", make_counter(1)),
+        "cut_off": ("cut_off", "", [0] * 21),
+        "available": ("probes_available", "", [1] * 21),
+        "failing": ("probes_failing", "", [0] * 21),
+        "node_failing": ("node_failing", 'node="server1",role="server"', [0] * 21),
+        "removed": ("filter_route", 'node="filter2",state="removed"', [1] * 21),
+        **{state: ("filter_route", f'node="filter1",state="{state}"', [int(state == "in_path")] * 21)
+           for state in ("in_path", "ejected", "absent")},
+    }
+    return [{"series": f'syntick_watch_{name}{{job="syntick-watch",{labels}}}',
+             "values": changes.get(key, values)}
+            for key, (name, labels, values) in series.items() if changes.get(key, values)]
+
+
+def run_rule_test(tmp_path, filter_changes, server_changes, interval_s=15, watch_changes=None, **checks):
+    """Run promtool's `checks` on one filter, one server and `watch`, which are scraped every `interval_s`."""
+    input_series = (make_series("filter", **filter_changes) + make_series("server", **server_changes)
+                    + make_watch_series(**watch_changes or {}))
     for series in input_series:
         series["values"] = " ".join(map(str, series["values"][::interval_s // 15]))
     interval = f"{interval_s}s"
@@ -130,6 +163,13 @@ def run_rule_test(tmp_path, filter_changes, server_changes, interval_s=15, **che
     path.write_text(
         json.dumps({"rule_files": [str(RULES_PATH)], "evaluation_interval": interval, "tests": [test]}))
     assert "SUCCESS" in run_command("promtool", "test", "rules", path).stdout
+
+
+def make_alert_check(alert_name, node_name=""):
+    """Check that only this alert has fired, or none if `alert_name` is None."""
+    labels = f'alertname="{alert_name}"' + (f',node="{node_name}"' if node_name else "")
+    return {"expr": 'count by (alertname, node) (max_over_time(ALERTS{alertstate="firing"}[5m]))',
+            "eval_time": "5m", "exp_samples": [{"labels": f"{{{labels}}}", "value": 1}] if alert_name else []}
 
 
 PULSE_PEAK = ["_"] * 9 + [9000] * 12
@@ -148,6 +188,7 @@ PULSE_PEAK = ["_"] * 9 + [9000] * 12
     ({}, {"age": make_counter(1)}, "SyntickKeyringStale"),
     ({}, {"other_key": []}, "SyntickKeyMismatch"),
     ({}, {"reload_failed": [1] * 21}, "SyntickReloadFailed"),
+    ({}, {"xdp": [0] * 21}, "SyntickServerXdpInactive"),
     ({"shed": make_counter(1, 10_000)}, {}, "SyntickShedding"),
     ({"answered": make_counter(30_000, 10_000_000)}, {}, "SyntickFlood"),
     ({"answered": make_counter(500_000)}, {}, "SyntickFlood"),
@@ -157,12 +198,26 @@ PULSE_PEAK = ["_"] * 9 + [9000] * 12
     ({}, {"completions": [], "opened": []}, "SyntickConnectionsFailing"),
 ])
 def test_each_fault_fires_its_own_alert(tmp_path, filter_changes, server_changes, expected_alert, interval_s):
-    samples = [{"labels": f'{{alertname="{expected_alert}"}}', "value": 1}] if expected_alert else []
-    run_rule_test(tmp_path, filter_changes, server_changes, interval_s, promql_expr_test=[{
-        "expr": 'count by (alertname) (max_over_time(ALERTS{alertstate="firing"}[5m]))',
-        "eval_time": "5m",
-        "exp_samples": samples,
-    }])
+    run_rule_test(tmp_path, filter_changes, server_changes, interval_s,
+                  promql_expr_test=[make_alert_check(expected_alert)])
+
+
+@pytest.mark.parametrize("interval_s", [15, 60])
+@pytest.mark.parametrize("watch_changes, expected_alert, expected_node", [
+    ({"poll": []}, "SyntickWatchDown", ""),
+    ({"poll": [0, 15, 30, 45, "stale"]}, "SyntickWatchDown", ""),
+    ({"poll": [0] * 21}, "SyntickWatchDown", ""),
+    ({"cut_off": [1] * 21}, "SyntickWatchCannotVerify", ""),
+    ({"available": [0] * 21}, "SyntickWatchCannotVerify", ""),
+    ({"ejected": [0] * 8 + [1] + [0] * 12}, "SyntickFilterEjected", "filter1"),
+    ({"absent": [1] * 21, "in_path": [0] * 21}, "SyntickFilterAbsent", "filter1"),
+    ({"failing": [1] * 21}, "SyntickProbesFailing", ""),
+    ({"failing": [1] * 21, "node_failing": [1] * 21}, "SyntickProbesFailing", "server1"),
+], ids=["never_started", "dead", "hung", "cut_off", "no_probes", "ejected", "absent", "no_owner", "server"])
+def test_each_finding_of_watch_fires_its_own_alert(tmp_path, watch_changes, expected_alert, expected_node,
+                                                   interval_s):
+    run_rule_test(tmp_path, {}, {}, interval_s, watch_changes,
+                  promql_expr_test=[make_alert_check(expected_alert, expected_node)])
 
 
 def test_traffic_that_both_roles_see_is_counted_once(tmp_path):
