@@ -39,3 +39,11 @@ under 20,000 SYN/s. The hardening needed no change. The defects were all in the 
 - The tunnel unit read an HTTPS source by name, with a client certificate. An upgrade left the process running.
 - lintian reports nothing. The lab package ran the demo scenario as an unprivileged user.
 - Not checked: `DevicePolicy=` outside a container, and the dashboard in Grafana, which Debian does not package.
+
+## Start, reload and restart, revisited
+
+| Observed | Options | Chosen |
+|---|---|---|
+| `systemctl enable --now` hung until the keyring existed. My earlier choice above was wrong: a user sees a hang, not a reason. | A start timeout; `READY=1` after at most 1 s | The second. Since the key lease, a restarting node serves before it has read its keyring. The unit has its default dependencies again. |
+| `systemctl reload` succeeded for a file that is valid for a start but changes a key that cannot be reloaded. | `Type=notify-reload`, which needs systemd 253; polling `/status`, whose address is in the file that was just changed; a reply to the signal | The last. `syntick reload` queues SIGHUP with a number that names an abstract socket. It needs no configuration, and works for `watch` too. |
+| A unit that could not start was restarted every 100 ms, for ever. | A start limit, which leaves the node down after its cause has gone; `RestartSteps`, which needs systemd 254; 2 s | 2 s. The BPF programs work meanwhile. |

@@ -43,3 +43,30 @@ its weight. The tests compare all 8,192 buckets after a flap, with 3 servers aft
 - Across a reboot the flow hash has a new seed, unless `fib_multipath_hash_seed` is set. That case was not run.
 - With 600 servers BIRD needs more than 1,024 descriptors, and the neighbour tables more than their default limits. The test uses
   scripted BGP speakers and permanent neighbours, so 600 BFD sessions and those limits were not exercised.
+
+## 600 servers after rolling maintenance
+
+After 522 of 600 servers had left and returned, `ip nexthop show` failed with "Buffer too small for object", so no dead server was
+removed any more. Linux dumps nexthops by id, and sizes each datagram by the socket's largest read so far. The first two hold 3.7 KB,
+or a group of 460 members. The dump had worked only because the members had lower ids than their group.
+
+| Option | Result |
+|---|---|
+| One small nexthop with the lowest id | My first idea. The failure came with about 78 members still before the group, so one cannot be enough. |
+| Groups at high ids, and members at the lowest free ones | Kept: it repairs `ip nexthop show` for people, but not a router that is upgraded with its groups in place. |
+| The script dumps over netlink, after one read with a 32 KB buffer | Kept. It works for any order of ids. |
+
+`ip nexthop flush` dumps the groups first, so it fails for any group of that size, whatever created it.
+
+I had expected a restored group to need a few times as many members as servers. With all buckets idle, one pass over 600 servers left 3,992
+runs in 4,096 buckets, and a dump cannot hold more than about 4,040 members. A restoration therefore merges runs beyond 4,000, which moves
+at most 96 buckets. Seen and left: when one of 600 leaves, Linux also moved 82 idle buckets of others, as their shares round to 6 or 7.
+
+## A rollout on a live fleet
+
+The manual had the operator start `service-route watch` on each server while the router's script was running. Six seconds after the first,
+that server had every bucket, and under load the others never got one. The script now keeps a route that it did not create until all of
+that route's gateways have announced, so the order of the steps no longer matters. The same happened when a whole fleet returned from an
+outage; removals now pause for 20 s after a time without any route.
+
+The hash and the group each move flows. The manual now changes them in one command, 0.3 to 0.6 s apart in the audit.

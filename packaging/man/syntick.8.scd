@@ -35,27 +35,32 @@ front of the servers during a flood, and removed afterwards, without disturbing 
 
 # FLEET
 
+*status*, *insert* and *watch* send probes: real handshakes to the services, through the router. They need CAP_NET_RAW.
+
 *status* [*--watch*] [*--service* _address_:_port_]
-	Show every node, the filters' routes, floods, and whether players get in. Exit with 1 if a promise is at risk.
+	Show every node, the filters' routes, floods, and whether players get in. Exit with 1 if they do not, or if a promise
+	is at risk.
 
 *insert* [*--dry-run*] [*--exclude* _node_]
-	Check every node, run the inventory's route command, and undo it if connections then fail.
+	Check every node, run the inventory's route command, and undo it if probes then fail.
 
 *remove*
 	Withdraw the route, and wait until the filters have drained.
 
-*watch*
-	Eject a filter with a wrong key, clock or data path, restore it once it is fit, and log floods. SIGHUP rereads the
-	inventory. *syntick-watch.service* runs it.
+*watch* [*--admin-listen* _address_:_port_]
+	Eject a filter that harms players, restore it once it works, deliver the keyring to a node that lacks it, and log floods.
+	It serves /metrics, by default on 127.0.0.1:9766. SIGHUP rereads the inventory. *syntick-watch.service* runs it.
 
 *keys init*, *keys show*
 	Create the keyring's master copy, or print its fingerprints.
 
 *keys publish*
-	Run the inventory's publish command, for example after a node has rebooted.
+	Run the inventory's publish command.
 
 *keys rotate* [*--emergency*]
 	Replace the secret, or resume doing so. *keys stage*, *keys activate*, *keys retire* and *keys purge* are its steps.
+	*--mss*, *--window*, *--window-scale*, *--timestamps*, *--ecn*, *--window-scaling*, *--validity-s* and
+	*--max-clock-skew-s* change the fleet's parameters.
 
 *explain* _capture_ *--service* _address_:_port_ [*--summary*]
 	Show the verdict and the cookie of each packet in a pcap or pcapng file, or how far each connection got.

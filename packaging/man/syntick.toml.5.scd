@@ -24,13 +24,16 @@ underscores or dashes. A flag overrides its key. An unknown key is an error. *sy
 	management address.
 
 *workers*
-	The number of threads that answer SYNs. The default is 1. A server ignores it.
+	The number of threads that answer SYNs on a tunnel. The default is 1.
 
 *interface*
 	The interface that receives the services' packets. A server needs it. A filter needs it or *tunnel_listen*.
 
 *syn_cookies*
 	When a server answers SYNs with cookies: *auto*, the default, under a flood only, or *always*.
+
+*xdp*
+	A server answers floods in the driver. The default is false, because attaching may reset the link.
 
 *public_address*
 	For a server behind destination NAT: the address and port that clients connect to, one for each service.
@@ -53,12 +56,11 @@ underscores or dashes. A flag overrides its key. An unknown key is an error. *sy
 *standby_rate*, *standby_hold_s*
 	A filter passes SYNs to the servers until their rate exceeds the first, and again after that many quiet seconds (default 10).
 
-*offload*
-	A filter answers SYNs inside its XDP program. The default is true; with false,
-	its workers answer them through AF_XDP.
-
 *overload_shedding*
-	With offload, a filter sheds SYNs while its card drops frames. The default is true.
+	A filter on an interface sheds SYNs while a CPU cannot keep up. The default is true.
+
+*offload*
+	Has no effect, and must not be false.
 
 # EXAMPLE
 
@@ -73,6 +75,7 @@ interface = "eth0"
 _/etc/syntick/inventory.toml_, on the operator's machine, has one *[[node]]* table for every filter and server.
 The commands are optional, and run with /bin/sh. With *eject_command*, *restore_command* and *route_status_command*, the
 router keeps each filter's state for *syntick watch*, by the filter's *route_address* (default: that of *admin*).
+*probe_interface* and *probe_namespace* select where probes are sent from, and *probes = false* sends none.
 
 ```
 publish_command = 'install -m 600 -o www-data "$SYNTICK_KEYRING" /srv/syntick/keyring.toml'

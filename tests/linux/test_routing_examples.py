@@ -249,6 +249,8 @@ def test_a_route_goes_only_after_its_last_session(launcher, echo_fleet):
     router.wait_for_group_size(2)
     assert get_moved_gateways(old_gateways, router) == {*closing.host.addresses, *draining.host.addresses}
     assert fleet.open_sessions(50).keys() == {"server3", "server4"}
+    assert router.namespace.run_command(*router.filter_route, "status", "198.18.1.2", "198.18.1.3") == (
+        "198.18.1.2 withdrawn\n198.18.1.3 in_path\n")
     assert "withdrew 192.0.2.1, 2001:db8::1: no session" in read_log(launcher, "server1-route")
     assert "drained: the last" in read_log(launcher, "server2-drain") + read_log(launcher, "server2-route")
     assert "removed 2001:db8:1::2: the server withdrew its route" in read_log(launcher, "router-groups")
@@ -306,6 +308,17 @@ def test_every_bucket_keeps_its_server_through_faults_of_the_router(network, lau
     network.router.run_command(SYNC_SERVER_GROUPS, router.control_socket, "--rebalance")
     counts = collections.Counter(get_bucket_gateways(router))
     assert len(counts) == 8 and all(abs(count - BUCKET_COUNT / 4) < 10 for count in counts.values())
+
+
+def test_the_first_server_to_return_after_a_total_outage_gains_no_bucket(echo_fleet):
+    router, servers = echo_fleet.router, echo_fleet.servers
+    old_gateways = get_bucket_gateways(router)
+    for server in servers:
+        server.host.namespace.run_command(SERVICE_ROUTE, "withdraw")
+    time.sleep(WITHDRAWAL_TIME_S - SETTLE_TIME_S)
+    servers[0].host.namespace.run_command(SERVICE_ROUTE, "announce")
+    time.sleep(5)
+    assert get_bucket_gateways(router) == old_gateways
 
 
 def announce_server(namespace, ipv4_address, ipv6_address, router_address):

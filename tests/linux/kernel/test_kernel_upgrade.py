@@ -96,5 +96,5 @@ def test_released_filter_cookie_keeps_its_options(testbed, released_syntick):
             assert server_info.options == client_info.options
             # Without timestamps, a cookie may understate the scale.
             understatement = client_info.receive_scale - server_info.send_scale
-            assert understatement == 0 or (understatement > 0 and not has_timestamps)
+            assert 0 <= understatement <= (0 if has_timestamps else 2)
     assert testbed.node.get_counters()["connections_accepted"] > 200  # of 240
