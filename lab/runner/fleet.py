@@ -4,7 +4,7 @@ import contextlib
 import time
 from collections.abc import Iterable
 
-from harness.admin import fetch_status_async
+from harness.admin import Status, fetch_status_async
 from harness.errors import LabError
 from harness.supervisor import START_TIMEOUT_S, Supervisor
 from runner.clock import NodeClock, RunClock
@@ -18,6 +18,14 @@ from runner.scenario import Event, Role
 # Bounds the work between two turns of the event loop, which also keeps the timeline.
 MAX_CONCURRENT_OPERATIONS = 16
 SYN_OUTCOMES = ("syn_answered", "shed", "no_keyring", "standby", "small_mss", "mss_too_small")
+
+
+def _find_problem(status: Status) -> str | None:
+    if not status.get("ready"):
+        return "; ".join(status.get("problems", [])) or "no answer"
+    # A server whose XDP program cannot attach stays ready, but is not what the run is meant to measure.
+    xdp = status.get("xdp", {})
+    return f"XDP is inactive: {xdp.get('problem')}" if xdp.get("enabled") and not xdp["active"] else None
 
 
 class LocalFleet:
@@ -60,9 +68,8 @@ class LocalFleet:
             endpoints.append(self.old_secret_filter.admin_endpoint)
         deadline = max(time.time() + START_TIMEOUT_S, self._clock.start_time)
         for endpoint in endpoints:
-            while not (status := await fetch_status_async(endpoint)).get("ready"):
+            while reason := _find_problem(await fetch_status_async(endpoint)):
                 if time.time() > deadline:
-                    reason = "; ".join(status.get("problems", ["no answer"]))
                     raise LabError(f"the node with admin address {endpoint} did not become ready: {reason}")
                 await asyncio.sleep(0.1)
 

@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import contextlib
+import ipaddress
 import math
 import resource
 import socket
@@ -60,6 +61,7 @@ class LinuxNode(Node):
         self._machine = machine
         self._queue_count = machine.filter_workers if self.role == "filter" else machine.server_queues
         self._applications: list[Process] = []
+        self._daemon_endpoint = f"127.0.0.1:{DEFAULT_ADMIN_PORT}"
         self._stats_lock = asyncio.Lock()
 
     async def start_host(self, supervisor: Supervisor, resources: contextlib.ExitStack) -> None:
@@ -75,6 +77,9 @@ class LinuxNode(Node):
         relay = await asyncio.start_server(self._relay_admin_request, *parse_endpoint(self.admin_endpoint))
         resources.callback(relay.close)
         self.admin_endpoint = self._machine.format_endpoint(relay.sockets[0].getsockname()[1])
+        if ipaddress.ip_address(self._machine.address).is_loopback:
+            # `syntick keys rotate` checks a MAC that covers the address at which the daemon was reached.
+            self._daemon_endpoint = self.admin_endpoint
 
     async def destroy(self) -> None:
         """The gateway only stops, because a closed port would tell the routers at once."""
@@ -110,7 +115,9 @@ class LinuxNode(Node):
 
     async def start(self, supervisor: Supervisor, usage_role: str | None = None) -> None:
         if self.has_daemon:
-            command = self._make_command("syntick", {"interface": NODE_INTERFACE})
+            command = self._make_command(
+                "syntick", {"interface": NODE_INTERFACE, "admin-listen": self._daemon_endpoint}
+            )
             await self._start_process(supervisor, self.role, self._host.wrap_command(*command))
 
     def _create_network(self, resources: contextlib.ExitStack) -> None:
@@ -176,6 +183,8 @@ class LinuxNode(Node):
                 return writer.write(STOCK_STATUS)
             with self._host.create_socket(socket.AF_INET) as connection:
                 connection.setblocking(False)
-                await asyncio.get_running_loop().sock_connect(connection, ("127.0.0.1", DEFAULT_ADMIN_PORT))
+                await asyncio.get_running_loop().sock_connect(
+                    connection, parse_endpoint(self._daemon_endpoint)
+                )
                 node_reader, node_writer = await asyncio.open_connection(sock=connection.dup())
             await asyncio.gather(_copy_stream(reader, node_writer), _copy_stream(node_reader, writer))

@@ -88,7 +88,7 @@ class MachineRun:
         await fleet.start(resources)
         is_dedicated = len(fleet.linux_nodes) == 1 and not self._machine.client_workers
         if is_dedicated and self._scenario.lab.pin_workers is not False:
-            pin_queues(fleet.linux_nodes[0])
+            pin_queues(fleet.linux_nodes[0], supervisor.processes)
         await traffic.start(fleet)
         pinner = CorePinner(self._machine, self._scenario)
         pinner.assign_cores(supervisor.processes)

@@ -15,6 +15,8 @@ from runner.sizing import MIN_PINNED_FILTER_CORES, estimate_peak_cores
 # A pinned worker cannot leave a core that another program uses, so by default a light load is not pinned.
 MIN_ROUTER_WORKERS = 3
 MIN_SHARED_CORE_COUNT = 4
+# Makes the scheduler move other programs' threads off a queue's CPU.
+QUEUE_NICENESS = -10
 
 
 def _list_threads(process: Process) -> list[int]:
@@ -30,16 +32,19 @@ def _list_packet_workers(process: Process) -> list[int]:
     return []
 
 
-def pin_queues(node: LinuxNode) -> None:
-    """Gives each queue one CPU for its gateway worker and its receive thread, if another CPU remains."""
+def pin_queues(node: LinuxNode, processes: list[Process]) -> None:
+    """Gives each queue one CPU for its gateway worker and its receive thread, and `processes` the rest."""
     queue_count, cpus = len(node.receive_thread_ids), sorted(os.sched_getaffinity(0))
     if queue_count >= len(cpus):
         return
+    for thread_id in [0, *(item for process in processes for item in _list_threads(process))]:
+        os.sched_setaffinity(thread_id, cpus[:-queue_count])
     # XDP returns a frame on the queue whose index is the CPU's number modulo the number of queues.
     queue_cpus = sorted(cpus[-queue_count:], key=lambda cpu: cpu % queue_count)
     for thread_ids in (_list_packet_workers(node.gateway), node.receive_thread_ids):
         for thread_id, cpu in zip(thread_ids, queue_cpus):
             os.sched_setaffinity(thread_id, [cpu])
+            os.setpriority(os.PRIO_PROCESS, thread_id, QUEUE_NICENESS)
 
 
 class CorePinner:

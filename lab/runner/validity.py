@@ -25,7 +25,7 @@ LONG_ACTIONS = ("restart", "rotate", "rotate_emergency")
 def list_shortfalls(results: Results) -> list[str]:
     """The reasons why the run is invalid."""
     errors = [error for machine in results.machines for error in machine.lab_errors]
-    if reasons := [*errors, *_list_missing_machines(results)]:
+    if reasons := [*dict.fromkeys(errors), *_list_missing_machines(results)]:
         return reasons
     return [*_list_late_events(results)] + [
         f"{subject}: {delivered:,.0f} of {expected:,.0f} ({delivered / expected:.1%}); a valid run needs 98%"

@@ -41,7 +41,7 @@ def run_scenario(directory, *arguments):
     return json.loads((directory / "report.json").read_text())
 
 
-@pytest.mark.parametrize("servers", ["syntick"])
+@pytest.mark.parametrize("servers", ["syntick", pytest.param("xdp", marks=pytest.mark.slow)])
 def test_sessions_survive_a_killed_daemon_and_a_destroyed_filter(tmp_path, servers):
     report = run_scenario(tmp_path, f"--servers={servers}")
     assert [report["promises"][name]["verdict"] for name in ("P1", "P2", "P3", "P4")] == ["held"] * 4
@@ -53,6 +53,7 @@ def test_sessions_survive_a_killed_daemon_and_a_destroyed_filter(tmp_path, serve
     assert counters["filter"]["gateway.syn_acks_from_node"] > 10_000
     assert counters["server"]["connections_accepted"] > 0
     assert counters["server"]["gateway.to_node"] == pytest.approx(counters["router"]["to_servers"], rel=0.01)
+    assert ("xdp_active" in counters["server"]) == (servers == "xdp")
     names = [note.partition(":")[0] for note in report["settings"]["not_applicable"]]
     assert names == ["limit_cpu server 0 (0.1) at 1 s", "fleet.max_connections", "Linux's own handshake"]
 

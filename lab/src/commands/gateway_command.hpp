@@ -14,6 +14,7 @@
 // Counters, in packets: to_node, of which syns_to_node and segments_to_node; from_node, of which
 // syn_acks_from_node; overdue (dropped after waiting 100 ms for the node); frame_drops (from the node, for
 // lack of ring space); unroutable. In sends that a full socket dropped: socket_drops.
+// queue_delay_us is the total time for which the packets of to_node waited behind others.
 #pragma once
 
 namespace CLI {

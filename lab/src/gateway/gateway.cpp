@@ -56,6 +56,7 @@ std::map<std::string, uint64_t> Gateway::read_counters() const {
     totals["segments_to_node"] += counters.segments_to_node.get();
     totals["from_node"] += counters.from_node.get();
     totals["syn_acks_from_node"] += counters.syn_acks_from_node.get();
+    totals["queue_delay_us"] += counters.queue_delay_us.get();
     totals["overdue"] += counters.overdue.get();
     totals["unroutable"] += counters.unroutable.get();
     totals["frame_drops"] += worker.read_frame_drop_count();

@@ -45,8 +45,8 @@ GatewayWorker::GatewayWorker(const GatewayOptions& options, const UdpSocket& soc
 void GatewayWorker::run_round() {
   const bool has_input = reader_.receive_datagrams();
   has_forwarded_ = has_input;
-  const bool is_overdue = has_input && reader_.measure_queue(get_monotonic_ns()).delay_ns > kMaxQueueDelayNs;
-  while (const TunnelBatch* batch = reader_.read_batch()) send_to_node(*batch, is_overdue);
+  const int64_t delay_ns = has_input ? reader_.measure_queue(get_monotonic_ns()).delay_ns : 0;
+  while (const TunnelBatch* batch = reader_.read_batch()) send_to_node(*batch, delay_ns);
   has_unsent_frames_ = !frame_socket_.flush_frames();
   receive_from_node();
   if (const Clock::time_point now = Clock::now(); writer_.has_queued_packets() && now >= flush_deadline_) {
@@ -68,13 +68,14 @@ void GatewayWorker::wait_for_next_round() {
   wait_for_input(std::span(inputs).first(1), std::min<Clock::duration>(timeout, kBusyInterval));
 }
 
-void GatewayWorker::send_to_node(const TunnelBatch& batch, bool is_overdue) {
+void GatewayWorker::send_to_node(const TunnelBatch& batch, int64_t delay_ns) {
   if (!routers_.is_client_host(batch.peer.address)) return counters_.unroutable.add(batch.packets.size());
   if (batch.packets.size() == 1 && is_filter_probe(batch.packets[0])) {
     // Like BFD, this shows that the host is up, whatever the state of its daemon.
     return writer_.write_packet(find_destination(batch.peer), batch.packets[0]);
   }
   const MacAddress source = routers_.add_router(batch.peer);
+  const bool is_overdue = delay_ns > kMaxQueueDelayNs;
   if (!is_overdue) wait_for_free_frames(batch.packets.size());
   if (is_overdue || free_offsets_.size() < batch.packets.size())
     return counters_.overdue.add(batch.packets.size());
@@ -86,6 +87,7 @@ void GatewayWorker::send_to_node(const TunnelBatch& batch, bool is_overdue) {
       frames[frame_count++] = write_frame(packet, source);
   }
   counters_.to_node.add(frame_count);
+  counters_.queue_delay_us.add(frame_count * delay_ns / 1000);
   counters_.unroutable.add(batch.packets.size() - frame_count);
   frame_socket_.queue_frames(std::span(frames).first(frame_count));
 }

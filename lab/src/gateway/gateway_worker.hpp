@@ -24,6 +24,7 @@ struct GatewayCounters {
   Counter segments_to_node;
   Counter from_node;
   Counter syn_acks_from_node;
+  Counter queue_delay_us;
   Counter overdue;
   Counter unroutable;
 };
@@ -45,7 +46,7 @@ class alignas(64) GatewayWorker {
  private:
   using Clock = std::chrono::steady_clock;
 
-  void send_to_node(const TunnelBatch& batch, bool is_overdue);
+  void send_to_node(const TunnelBatch& batch, int64_t delay_ns);
   xdp_desc write_frame(PacketView packet, MacAddress source);
   void wait_for_free_frames(size_t count);
   void receive_from_node();

@@ -13,7 +13,7 @@ namespace syntick::lab {
 class TunDevice {
  public:
   // Fails if a device of that name exists. Throws std::system_error.
-  explicit TunDevice(const std::string& name);
+  explicit TunDevice(std::string name);
 
   int get_descriptor() const { return descriptor_.get(); }
   // Returns an empty packet if none is queued.
