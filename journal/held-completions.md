@@ -53,8 +53,8 @@ Whatever the program passes costs its own work plus Linux's.
 ## Two hangs found on the way
 
 - For wildcard listeners in an `SO_REUSEPORT` group, the program's lookup and TCP's select different members. When only TCP's was full, the
-  failed open was taken for an instant reset, and 9 of 40 clients hung. BPF cannot index the group's array of sockets, so every failed open in
-  a group is now held. An application that resets within microseconds may then accept a client twice, without its data.
+  failed open was taken for an instant reset, and 9 of 40 clients hung. Wrong guess: that BPF cannot index the group's array of sockets. I first
+  held every failed open in a group, which let an application that resets at once accept a client twice. The program now reads each member's queue.
 - A connection that the server aborts before it has sent data still acknowledges its cookie, so the search called its segments early, and a
   client that missed the RST hung. Timestamps had hidden that from the test, because the echo changes. Revision 3 accepts one changed echo in
   64, which exposed it. A hit for a retransmission now looks up its completion in the replay set.
