@@ -60,7 +60,9 @@ class LocalFleet:
 
     async def start(self, resources: contextlib.ExitStack) -> None:
         """Returns once the nodes of every machine are ready. Linux hosts end with `resources`."""
-        await asyncio.gather(*(node.start_host(self._supervisor, resources) for node in self.linux_nodes))
+        # One at a time, because each takes the lock that all network configuration on this machine waits for.
+        for node in self.linux_nodes:
+            await node.start_host(self._supervisor, resources)
         await self.start_nodes(self.nodes.values())
         endpoints = [self._locate_node(placement).admin_endpoint for placement in self._placements]
         if self.old_secret_filter:

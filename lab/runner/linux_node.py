@@ -5,6 +5,7 @@ import collections
 import contextlib
 import ipaddress
 import math
+import os
 import resource
 import socket
 
@@ -66,7 +67,7 @@ class LinuxNode(Node):
 
     async def start_host(self, supervisor: Supervisor, resources: contextlib.ExitStack) -> None:
         """Call once, before `start`. The namespaces and the admin address end with `resources`."""
-        await asyncio.to_thread(self._create_network, resources)
+        self._create_network(resources)
         await self._start_gateway(supervisor)
         for _ in range(self._count_application_processes()):
             options = format_options({"service": self._scenario.fleet.service_endpoints})
@@ -134,6 +135,8 @@ class LinuxNode(Node):
             namespace.run_command("tc", "qdisc", "add", "dev", interface, "root", "pfifo_fast")
         # Without threads, the node's work would count as the gateway's. Linux lists the last queue first.
         self.receive_thread_ids = start_receive_threads(host, NODE_INTERFACE)[::-1]
+        for thread_id in self.receive_thread_ids:
+            os.sched_setaffinity(thread_id, os.sched_getaffinity(0))
         host.run_ip(
             *(
                 f"neighbour replace {address} lladdr {DEFAULT_GATEWAY_MAC} dev {NODE_INTERFACE}"
