@@ -50,6 +50,7 @@ Link parse_link(const nlmsghdr& message) {
   link.generic_program_id = read_attribute<uint32_t>(programs[IFLA_XDP_SKB_PROG_ID]);
   link.transmitted_count = statistics.tx_packets;
   link.transmit_failure_count = statistics.tx_dropped + statistics.tx_errors;
+  link.dropped_count = statistics.rx_dropped;
   // Drivers choose between these counters, and some repeat one in another.
   link.overflow_count =
       std::max({statistics.rx_missed_errors, statistics.rx_fifo_errors, statistics.rx_over_errors});

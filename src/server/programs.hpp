@@ -41,10 +41,11 @@ class Programs {
   int get_injection_program() const { return object_.get_program_descriptor("syntick_inject"); }
   int get_upcall_queue() const { return object_.get_map_descriptor("upcalls"); }
 
+  std::span<CpuCounts> get_cpu_counts() const { return {counts_.get(), cpu_count_}; }
   // The sum over all CPUs of the counter that `select_count(CpuCounts&)` returns.
   uint64_t sum_counts(const auto& select_count) const {
     uint64_t sum = 0;
-    for (CpuCounts& counts : std::span(counts_.get(), cpu_count_)) {
+    for (CpuCounts& counts : get_cpu_counts()) {
       sum += std::atomic_ref(std::invoke(select_count, counts)).load(std::memory_order_relaxed);
     }
     return sum;

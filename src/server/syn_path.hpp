@@ -5,6 +5,7 @@
 #include "probe/log.hpp"
 #include "server/flood_holds.hpp"
 #include "server/neighbours.hpp"
+#include "server/overload_monitor.hpp"
 #include "server/programs.hpp"
 #include "server/xdp_front.hpp"
 
@@ -24,6 +25,7 @@ class SynPath {
   std::shared_ptr<FloodState> floods_;
   NeighbourMonitor neighbour_monitor_;
   FloodHolds flood_holds_;
+  OverloadMonitor overload_monitor_;
   XdpFront xdp_front_;
 };
 

@@ -39,3 +39,20 @@ def test_server_accepts_connections_with_and_without_a_filter(boot_testbed, kern
     send_every_segment_size(testbed)
     testbed.set_diversion(False)
     testbed.check_connections()
+
+
+@pytest.mark.parametrize("link_kind", ["igb", "virtio", "bond"])
+def test_xdp_program_answers_syns_across_a_restart(boot_testbed, link_kind):
+    def check_xdp_connections(server):
+        assert server.get_status()["xdp"]["problem"] is None
+        wait_until(lambda: testbed.check_connections(10) < server.get_counters()["xdp_frames"]["answered"],
+                   "XDP to answer")
+
+    arguments = ("server", "--xdp", "--syn-cookies", "always")
+    testbed = boot_testbed("6.12", link_kind, "server")
+    server = testbed.start_node(*arguments)
+    with keep_sessions_busy(testbed):
+        check_xdp_connections(server)
+        server.stop(signal.SIGKILL)
+        testbed.check_connections()
+        check_xdp_connections(testbed.start_node(*arguments))

@@ -17,7 +17,8 @@ struct ListenerSample {
 
 struct CpuSynState {
   uint64_t clock_jiffies;  // when the XDP program last read the clock
-  bool is_probe_syn;       // of the last packet that had a probe's window
+  uint64_t next_reply_ns;
+  bool is_probe_syn;  // of the last packet that had a probe's window
   TokenBucket passed_segment_bucket;
   ListenerSample listener_samples[256];
 };

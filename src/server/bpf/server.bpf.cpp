@@ -109,7 +109,7 @@ SYNTICK_INLINE int run_stage(__sk_buff* packet, const Context& context) {
     return redirect_to_backlog(packet, scratch.stage);
   switch (scratch.stage) {
     [[likely]] case Stage::kArrived:
-      if (consume_probe(packet, context)) return kDrop;
+      if (screen_arrival(packet, context)) return kDrop;
       if (is_flow_pending(scratch, flow)) [[unlikely]] {
         context.count_packet(Steering::kRequeued);
         return requeue_packet(packet, scratch, Stage::kRequeued);

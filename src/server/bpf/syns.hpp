@@ -5,6 +5,7 @@
 #include "cookie/syn_ack.hpp"
 #include "probe/bpf.hpp"
 #include "server/bpf/frames.hpp"
+#include "server/bpf/overload.hpp"
 #include "server/bpf/syn_rules.hpp"
 
 namespace syntick::server {
@@ -104,15 +105,20 @@ SYNTICK_BPF_FUNCTION int answer_syn(__sk_buff* packet, int is_listener_bound) {
   return send_output(packet, context, write_cookie_reply(), path);
 }
 
-// Call once for each packet from the wire. Returns true for a probe's completion that must open no
-// connection.
-SYNTICK_INLINE bool consume_probe(__sk_buff* packet, const Context& context) {
-  if (!has_probe_window(context.scratch->segment.window)) [[likely]]
-    return false;
-  const ProbeAction action =
-      bpf::record_probe(ProbeRole::kServer, packet, context.configuration->link_header_size);
-  if (CpuSynState* state = find_value(cpu_syn_state, 0)) state->is_probe_syn = action == ProbeAction::kAnswer;
-  return action == ProbeAction::kDrop;
+// Call once for each packet from the wire, before its socket lookup. Returns true if it is to be dropped: a
+// shed SYN, or a probe's completion that must open no connection.
+SYNTICK_INLINE bool screen_arrival(__sk_buff* packet, const Context& context) {
+  const Segment& segment = context.scratch->segment;
+  if (has_probe_window(segment.window)) [[unlikely]] {
+    const ProbeAction action =
+        bpf::record_probe(ProbeRole::kServer, packet, context.configuration->link_header_size);
+    if (CpuSynState* state = find_value(cpu_syn_state, 0))
+      state->is_probe_syn = action == ProbeAction::kAnswer;
+    if (action != ProbeAction::kNone) return action == ProbeAction::kDrop;
+  }
+  if (!segment.is_syn()) return false;
+  const FloodState* floods = find_value(flood_state, 0);
+  return floods != nullptr && try_shed_syn(context, *floods);
 }
 
 SYNTICK_INLINE bool is_probe_syn(const Scratch& scratch) {

@@ -1,6 +1,7 @@
 // Answers a flood's SYNs in XDP, by the tc program's rules and with the filter's code.
 #pragma once
 
+#include "server/bpf/overload.hpp"
 #include "server/bpf/syn_rules.hpp"
 #include "server/bpf/xdp_context.hpp"
 #include "xdp/bpf/general_syn.hpp"
@@ -73,6 +74,10 @@ SYNTICK_BPF_FUNCTION int look_up_syn(xdp_md* frame) {
 
 // Needs the scratch's flow, window and service index. Returns as look_up_syn().
 SYNTICK_INLINE int admit_syn(xdp_md* frame, const XdpContext& context, bool is_ipv4, MacAddress& gateway) {
+  if (!has_probe_window(context.scratch->segment.window) && try_shed_syn(context, *context.floods)) {
+    count_frame(XdpResult::kDropped);
+    return XDP_DROP;
+  }
   const RouteTable* table = find_value(route_table, 0);
   if (table == nullptr || !context.update_keys_per_tick()) return XDP_PASS;
   const Scratch& scratch = *context.scratch;

@@ -17,8 +17,8 @@ from scapy.layers.inet6 import IPv6, IPv6ExtHdrDestOpt
 from cookie_reference.packets import ACK, RST, SYN, encode_packet
 from harness.admin import parse_endpoint
 from support.foreign_programs import attach_xdp_program
-from support.kernel_host import (GATEWAY_IPV4, GATEWAY_IPV6, INTERFACE, SERVICES, Application, check_echo,
-                                 close_listener, get_family)
+from support.kernel_host import (ETH_P_ALL, GATEWAY_IPV4, GATEWAY_IPV6, INTERFACE, SERVICES, Application,
+                                 check_echo, close_listener, get_family)
 from support.linux_clients import ClientStream, close_silently, run_clients
 from support.processes import run_syntick
 from support.routed_host import FORGED_NETWORKS, SERVICE_ADDRESSES, load_ruleset, make_forged_syn
@@ -80,7 +80,7 @@ def run_flood_on_xdp(testbed):
 def count_syns_after_xdp(testbed, syn_count):
     """Send forged SYNs, and return how many reached a capture on the server, which follows XDP."""
     with testbed.server.create_socket(socket.AF_PACKET, socket.SOCK_RAW) as capture:
-        capture.bind((INTERFACE, 3))
+        capture.bind((INTERFACE, ETH_P_ALL))
         testbed.send_forged_syns(syn_count)
         sol_packet, packet_statistics = 263, 6
         return capture.getsockopt(sol_packet, packet_statistics)

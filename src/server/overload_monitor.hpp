@@ -1,0 +1,41 @@
+// Limits the SYNs of each CPU while a flood saturates one and the interface loses packets.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "server/bpf/flood_abi.hpp"
+#include "server/programs.hpp"
+
+namespace syntick::server {
+
+class OverloadMonitor {
+ public:
+  OverloadMonitor(Interface interface, const Programs& programs, FloodState& floods);
+
+  // The limit ends unless this is called several times a second.
+  void update_limit();
+
+ private:
+  struct SynCounts {
+    uint64_t admitted;
+    uint64_t shed;
+  };
+  struct HostCounts {
+    std::map<size_t, uint64_t> idle_ticks;  // by CPU
+    uint64_t lost_packets;
+  };
+
+  std::vector<SynCounts> read_syn_counts() const;
+  std::optional<HostCounts> read_host_counts() const;
+
+  Interface interface_;
+  const Programs& programs_;
+  FloodState& floods_;
+  int64_t time_ns_;
+  std::vector<SynCounts> syn_counts_;      // by CPU
+  std::optional<HostCounts> host_counts_;  // read only while there are many SYNs
+  double limit_ = 0;
+};
+
+}  // namespace syntick::server

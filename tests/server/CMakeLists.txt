@@ -1,0 +1,1 @@
+syntick_add_test(server_test syntick_base)
