@@ -15,7 +15,7 @@ import os
 import pathlib
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from harness.admin import DEFAULT_ADMIN_PORT, fetch_status
 from harness.frames import FrameFlood
@@ -34,6 +34,7 @@ GENERATOR_CPU_COUNT = 3
 RETURN_CPU_COUNT = 4
 MIN_CLIENT_CPU_COUNT, MAX_CLIENT_CPU_COUNT = 4, 8
 MIN_CPU_COUNT = HOST_CPU_COUNT + GENERATOR_CPU_COUNT + RETURN_CPU_COUNT + MIN_CLIENT_CPU_COUNT
+MAX_FLOOD_DURATION_S = 600
 ADMIN_ENDPOINT = f"127.0.0.1:{DEFAULT_ADMIN_PORT}"
 SERVER_INTERFACE, SERVER_PORT = "lab-server", "port-server"
 NGINX_CONFIGURATION = """
@@ -90,10 +91,16 @@ class Testbed(contextlib.ExitStack):
         self.server.run_command(self._syntick, "server", "detach", "--interface", SERVER_INTERFACE, "--force")
 
     @contextlib.contextmanager
-    def run_flood(self, kind: str, rate_pps: float, warm_up_s: float) -> Iterator[FrameFlood]:
-        plan = make_flood_plan(SERVICES, 600, {kind: rate_pps}, ipv6_fraction=IPV6_FRACTION)
+    def run_flood(self, kind: str, rate_pps: float, warm_up_s: float,
+                  steps: Sequence[tuple[float, float]] = ()) -> Iterator[FrameFlood]:
+        """Each of `steps` is a later time in seconds, and the rate from then on."""
+        plan = make_flood_plan(SERVICES, MAX_FLOOD_DURATION_S, {kind: rate_pps}, ipv6_fraction=IPV6_FRACTION)
         plan["seed"] = int.from_bytes(os.urandom(4), "little")
-        plan["flood"][0]["source_prefixes"] = FLOOD_PREFIXES
+        plan["flood"] = [
+            plan["flood"][0] | {"source_prefixes": FLOOD_PREFIXES, "interval_s": [start_s, end_s],
+                                "rate_pps": rate}
+            for (start_s, rate), (end_s, _) in itertools.pairwise(
+                [(0, rate_pps), *steps, (MAX_FLOOD_DURATION_S, 0)])]
         with FrameFlood(self._generator, BIN_DIRECTORY / "syntick-lab", plan,
                         "--interface", "lab-flood", "--reply-interface", self.reply_interface,
                         "--keyring", self._keyring_path,

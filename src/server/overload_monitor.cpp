@@ -7,7 +7,6 @@
 #include <system_error>
 
 #include "base/clock.hpp"
-#include "server/syn_limit.hpp"
 #include "xdp/topology.hpp"
 
 namespace syntick::server {
@@ -90,8 +89,8 @@ void OverloadMonitor::update_limit() {
     load.idle_share = get_rate(host_counts_->idle_ticks[busiest_cpu], old_counts->idle_ticks[busiest_cpu]) /
                       static_cast<double>(sysconf(_SC_CLK_TCK));
   }
-  limit_ = compute_syn_limit(limit_, load);
-  const uint64_t interval_ns = limit_ == 0 ? 0 : convert_to_nanoseconds(1 / limit_);
+  const double limit = limit_.update_limit(load);
+  const uint64_t interval_ns = limit == 0 ? 0 : convert_to_nanoseconds(1 / limit);
   if (interval_ns == 0 && floods_.reply_interval_ns == 0) return;  // every SYN reads this cache line
   std::atomic_ref(floods_.shedding_end_ns).store(now_ns + kNanosecondsPerSecond);
   std::atomic_ref(floods_.reply_interval_ns).store(interval_ns);

@@ -6,6 +6,7 @@
 
 #include "server/bpf/flood_abi.hpp"
 #include "server/programs.hpp"
+#include "server/syn_limit.hpp"
 
 namespace syntick::server {
 
@@ -35,7 +36,7 @@ class OverloadMonitor {
   int64_t time_ns_;
   std::vector<SynCounts> syn_counts_;      // by CPU
   std::optional<HostCounts> host_counts_;  // read only while there are many SYNs
-  double limit_ = 0;
+  SynLimit limit_;
 };
 
 }  // namespace syntick::server

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 namespace syntick::server {
 
@@ -16,23 +17,38 @@ struct LoadSample {
 // Losses below this rate have another cause than SYNs, and shedding would only lock the players out.
 inline constexpr double kMinSynLimit = 30'000;
 
-// Limits are in SYNs per second for each CPU, and 0 is no limit.
-inline double compute_syn_limit(double limit, const LoadSample& load) {
-  // A CPU with more idle time lost its packets in a pause, which shedding does not shorten.
-  constexpr double kMaxSaturatedIdleShare = 0.15;
-  // A shed SYN still costs a third of an answered one, so this keeps about half of the capacity.
-  constexpr double kMinAdmittedShare = 0.25;
-  const double syn_rate = load.admitted_rate + load.shed_rate;
-  // Rises with the shed share, so that the losses of pauses cannot drive the limit to its minimum.
-  const double max_loss_share = 0.01 + 0.015 * load.shed_rate / (syn_rate + 1);
-  const bool is_saturated = load.idle_share < kMaxSaturatedIdleShare;
-  if (is_saturated && load.loss_share > max_loss_share && syn_rate > kMinSynLimit) {
-    const double reduced_rate =
-        (limit == 0 ? load.admitted_rate : std::min(limit, 1.2 * load.admitted_rate)) *
-        (1 - std::clamp(1.5 * load.loss_share, 0.02, 0.5));
-    return std::max({reduced_rate, kMinSynLimit, kMinAdmittedShare * syn_rate});
+class SynLimit {
+ public:
+  // Returns the SYNs per second that each CPU may answer in the next interval, or 0 for no limit.
+  double update_limit(const LoadSample& load) {
+    // A CPU with more idle time lost its packets in a pause, which shedding does not shorten.
+    constexpr double kMaxSaturatedIdleShare = 0.15;
+    // A shed SYN still costs a third of an answered one, so this keeps about half of the capacity.
+    constexpr double kMinAdmittedShare = 0.25;
+    const double syn_rate = load.admitted_rate + load.shed_rate;
+    // Rises with the shed share, so that the losses of pauses cannot drive the limit to its minimum.
+    const double max_loss_share = 0.015 + 0.015 * load.shed_rate / (syn_rate + 1);
+    const bool is_saturated = load.idle_share < kMaxSaturatedIdleShare;
+    const bool is_overloaded = is_saturated && load.loss_share > max_loss_share && syn_rate > kMinSynLimit;
+    const bool was_overloaded = std::exchange(is_overloaded_, is_overloaded);
+    if (!is_overloaded) {
+      growth_ = is_saturated ? std::min(growth_ + 0.005, kMaxGrowth) : kMaxGrowth;
+      limit_ = limit_ > 2 * syn_rate ? 0 : limit_ * (1 + growth_);
+    } else if (was_overloaded || load.shed_rate != 0) {  // one pause starts no shedding
+      growth_ = 0;
+      const double old_limit = limit_ == 0 ? load.admitted_rate : std::min(limit_, 1.2 * load.admitted_rate);
+      limit_ = std::max({old_limit * (1 - std::min(1.5 * load.loss_share, 0.3)), kMinSynLimit,
+                         kMinAdmittedShare * syn_rate});
+    }
+    return limit_;
   }
-  return limit > 4 * syn_rate ? 0 : limit * (is_saturated ? 1.02 : 1.2);
-}
+
+ private:
+  static constexpr double kMaxGrowth = 0.2;
+
+  double limit_ = 0;
+  double growth_ = 0;  // per interval
+  bool is_overloaded_ = false;
+};
 
 }  // namespace syntick::server

@@ -9,7 +9,9 @@ namespace {
 constexpr double kCapacity = 500'000;
 
 struct CpuModel {
+  SynLimit controller;
   double limit = 0;
+  double received_share = 1;
 
   // The average of the last half of 100 intervals. `other_load` is in CPUs.
   LoadSample run_flood(double syn_rate, double other_load = 0, double pause_loss_share = 0) {
@@ -23,7 +25,7 @@ struct CpuModel {
                               .shed_rate = syn_rate * received_share * (1 - admitted_share),
                               .idle_share = std::max(0.0, 1 - load),
                               .loss_share = 1 - received_share};
-      limit = compute_syn_limit(limit, sample);
+      limit = controller.update_limit(sample);
       if (step < 0) continue;
       average.admitted_rate += sample.admitted_rate / kStepCount;
       average.shed_rate += sample.shed_rate / kStepCount;
@@ -31,8 +33,6 @@ struct CpuModel {
     }
     return average;
   }
-
-  double received_share = 1;
 };
 
 TEST(SynLimit, OverloadCostsSynsInsteadOfOtherPackets) {
