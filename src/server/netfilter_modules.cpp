@@ -1,12 +1,16 @@
 #include "server/netfilter_modules.hpp"
 
+#include <bpf/btf.h>
 #include <linux/netfilter/nf_tables_compat.h>
 #include <linux/netfilter/nfnetlink.h>
 #include <linux/netfilter/nfnetlink_conntrack.h>
 #include <netinet/in.h>
 
+#include <filesystem>
+#include <memory>
 #include <system_error>
 
+#include "base/log.hpp"
 #include "base/netlink.hpp"
 
 namespace syntick::server {
@@ -25,9 +29,27 @@ void load_netfilter_modules() {
   try {
     netlink.request_dump(NFNL_SUBSYS_NFT_COMPAT << 8 | NFNL_MSG_COMPAT_GET, nfgenmsg{AF_INET, 0, 0},
                          "load the nf_nat module", ignore_reply, name_redirect_target);
-  } catch (
-      const std::system_error&) {  // NOLINT(bugprone-empty-catch): a kernel may have nf_nat without iptables
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
+    // A kernel may have nf_nat without iptables. If it lacks nf_nat, loading the programs fails.
   }
+}
+
+bool can_edit_conntrack_entries() {
+  using Btf = std::unique_ptr<btf, decltype(&btf__free)>;
+  if (!std::filesystem::exists("/sys/kernel/btf/nf_conntrack")) return true;
+  const Btf kernel_types(btf__load_vmlinux_btf(), btf__free);
+  const Btf module_types(btf__load_module_btf("nf_conntrack", kernel_types.get()), btf__free);
+  if (!kernel_types || !module_types) return false;
+  for (uint32_t id = btf__type_cnt(kernel_types.get()); id < btf__type_cnt(module_types.get()); ++id) {
+    const std::string_view name =
+        btf__name_by_offset(module_types.get(), btf__type_by_id(module_types.get(), id)->name_off);
+    if (name != "nf_conn___init") continue;
+    log_info(
+        "this kernel's BTF has duplicate conntrack types, so cookies cannot work with REDIRECT, DNAT, or "
+        "connection marks beside NAT");
+    return false;
+  }
+  return true;
 }
 
 }  // namespace syntick::server

@@ -29,6 +29,7 @@ Programs::Programs(const Interface& interface, Purpose purpose)
   check_bpf_result(bpf_map__set_max_entries(object_.get_map("counts"), cpu_count_ + 1),
                    "size the BPF counters");
   load_netfilter_modules();
+  object_.set_constant(".rodata.conntrack", can_edit_conntrack_entries());
   object_.load();
 
   state_ = object_.map_value<SharedState>(kStateMapName);

@@ -70,10 +70,14 @@ struct ConntrackState {
   bool has_failed_open;        // since the last search of the zones
   uint16_t zones[kZoneCount];  // other than 0, the most recently found first
   int64_t failed_search_ms;
+  int64_t failed_edit_ms;  // when a reversed entry last needed what kCanEditEntries rules out
 };
 
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, ConntrackState, 1> conntrack_state{};
 SYNTICK_BPF_PERSISTENT(conntrack_state);
+
+// See can_edit_conntrack_entries() in server/netfilter_modules.hpp.
+SYNTICK_BPF_SECTION(".rodata.conntrack") const volatile bool kCanEditEntries = true;
 
 // Calls bpf_skb_ct_lookup() or bpf_skb_ct_alloc().
 template <auto kFunction>
@@ -175,6 +179,10 @@ SYNTICK_BPF_FUNCTION int insert_reversed_entry(__sk_buff* packet) {
   ConntrackState* state = find_value(conntrack_state, 0);
   if (scratch == nullptr || state == nullptr) return false;
   TrackedFlow& tracked = scratch->tracked;
+  if (!kCanEditEntries && ((tracked.status & IPS_DST_NAT) != 0 || tracked.mark != 0)) {
+    state->failed_edit_ms = scratch->now_ms;
+    return false;
+  }
   if (!state->has_reversed_entries && !scratch->is_self_test) state->has_reversed_entries = true;
   if (apply_in_zone(packet, tracked.zone, kExpireEntry)) apply_in_zone(packet, tracked.zone, kExpireEntry);
   bpf_ct_opts options;
@@ -183,7 +191,7 @@ SYNTICK_BPF_FUNCTION int insert_reversed_entry(__sk_buff* packet) {
   if (entry == nullptr) return false;
   bpf_ct_set_timeout(entry, kTimeoutMs);
   bpf_ct_set_status(entry, IPS_SEEN_REPLY);
-  if ((tracked.status & IPS_DST_NAT) != 0) {
+  if ((tracked.status & IPS_DST_NAT) != 0 && kCanEditEntries) {
     const Flow& flow = scratch->segment.flow;
     nf_inet_addr address;
     __builtin_memcpy(address.all, flow.destination.words, sizeof(address));
@@ -192,7 +200,7 @@ SYNTICK_BPF_FUNCTION int insert_reversed_entry(__sk_buff* packet) {
   }
   entry = bpf_ct_insert_entry(entry);
   if (entry == nullptr) return false;
-  SYNTICK_READ_KERNEL(entry->mark) = tracked.mark;
+  if (kCanEditEntries) SYNTICK_READ_KERNEL(entry->mark) = tracked.mark;
   bpf_ct_release(entry);
   tracked.is_reply = true;
   return true;

@@ -159,6 +159,24 @@ SYNTICK_BPF_FUNCTION int apply_syn_verdict(__sk_buff* packet, uint32_t hooks) {
   return requeue_packet(packet, scratch, Stage::kWaiting);
 }
 
+// The self-test has no SYN, which would use up the rules' limits, or be refused and logged. Returns kMayOpen
+// or the verdict.
+SYNTICK_BPF_FUNCTION int track_self_test(__sk_buff* packet, uint32_t hooks) {
+  constexpr int64_t kFailureTimeoutMs = 3'600'000;
+  const Context context;
+  const ConntrackState* state = find_value(conntrack_state, 0);
+  if (!context || state == nullptr || (hooks & kConntrackHook) == 0) return kMayOpen;
+  const Flow& flow = context.scratch->segment.flow;
+  const Endpoint& listener = context.configuration->self_test.listener;
+  // Only a client's SYN reveals that the rules set a mark.
+  const bool needs_edit =
+      listener.address != flow.destination || listener.port != flow.destination_port ||
+      (state->failed_edit_ms != 0 && context.scratch->now_ms - state->failed_edit_ms < kFailureTimeoutMs);
+  if (kCanEditEntries || (hooks & kNatHook) == 0 || !needs_edit) return track_handshake_without_syn(packet);
+  context.count_packet(Steering::kOpenFailed);
+  return kDrop;
+}
+
 // For a completion that admission has accepted. Returns kMayOpen or the verdict.
 SYNTICK_BPF_FUNCTION int check_firewall(__sk_buff* packet) {
   const Scratch* scratch = find_value(scratch_map, 0);
@@ -175,9 +193,7 @@ SYNTICK_BPF_FUNCTION int check_firewall(__sk_buff* packet) {
     case Stage::kPickedUp:
       return verify_tracking(packet);
     default:
-      if (!scratch->is_self_test) return claim_handshake(packet, hooks);
-      // The self-test's SYN would use up the rules' limits, or be refused and logged.
-      return (hooks & kConntrackHook) != 0 ? track_handshake_without_syn(packet) : kMayOpen;
+      return scratch->is_self_test ? track_self_test(packet, hooks) : claim_handshake(packet, hooks);
   }
 }
 
