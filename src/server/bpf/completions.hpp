@@ -52,19 +52,16 @@ SYNTICK_BPF_FUNCTION int refuse_completion(__sk_buff* packet) {
   return verdict == kDrop ? kPass : verdict;
 }
 
-// For an RST whose tuple had no socket. Returns the verdict. Its SYN or completion may be just ahead of it,
-// on the way to TCP, so only a flood's RSTs are dropped, and only after a second lookup.
+// For an RST whose tuple has no socket. Returns the verdict. Its SYN may be just ahead of it, on the way to
+// TCP, so only a flood's RSTs are dropped.
 SYNTICK_BPF_FUNCTION int handle_unmatched_reset(__sk_buff* packet) {
   constexpr RateLimit kReceivedResetLimit{1000, 1000};
   Scratch* scratch = find_value(scratch_map, 0);
-  test_handshake_mark(kAbortMark, true);
-  if (scratch == nullptr || scratch->received_reset_bucket.take_tokens(kReceivedResetLimit, scratch->now_ms))
+  if (scratch == nullptr ||
+      scratch->received_reset_bucket.take_tokens(kReceivedResetLimit, scratch->now_ms) ||
+      ((find_hooks(packet) & kNatHook) != 0 && is_translated_flow(packet))) {
     return kPass;
-  bpf_sock* socket = find_socket(packet, scratch->segment.flow);
-  if (socket == nullptr) return kPass;
-  const bool is_unused = socket->state == BPF_TCP_LISTEN;
-  release_socket(socket);
-  if (!is_unused || is_translated_flow(packet)) return kPass;
+  }
   note_segment_flood();
   return kDrop;
 }

@@ -35,8 +35,8 @@ SYNTICK_BPF_FUNCTION int test_handshake_mark(uint32_t mark, int should_set) {
   return (should_set ? __sync_lock_test_and_set(&entry, fingerprint) : entry) == fingerprint;
 }
 
-// A client's RST finds no connection if its completion is on another CPU, or is held by the process. Either
-// the RST then finds the socket in TCP, or the confirming copy finds this mark.
+// A client's RST finds no connection if its completion is on another CPU, or is held by the process. It sets
+// this mark before its lookup, so either that finds the socket, or the confirming copy finds the mark.
 inline constexpr uint32_t kAbortMark = 0;
 
 }  // namespace syntick::server

@@ -90,6 +90,8 @@ SYNTICK_INLINE int steer_by_socket(__sk_buff* packet, const Context& context) {
   const Scratch& scratch = *context.scratch;
   const Segment& segment = scratch.segment;
   if (segment.is_syn()) context.count_packet(TrafficKind::kSyn);
+  if ((segment.flags & kRst) != 0) [[unlikely]]
+    test_handshake_mark(kAbortMark, true);
   bpf_sock* socket = find_socket(packet, find_local_flow(packet, scratch));
   if (socket == nullptr) return steer_without_listener(packet);
   const Policy policy = scratch.is_self_test || (segment.is_syn() && !can_check_firewall(packet))
