@@ -20,6 +20,7 @@ from cookie_reference import reference
 from cookie_reference.generate import make_completion
 from cookie_reference.packets import ACK, Segment, encode_packet
 from harness.clock import FakeClock
+from support.client_rate import select_client_rate
 from support.fleet import STEPS, wait_for_generation
 from support.kernel_host import SERVICE_PORT, SERVICES
 from support.linux_clients import ClientStream, close_silently
@@ -230,6 +231,7 @@ def test_client_is_not_reset_while_the_server_lacks_the_key_for_seconds(
     fleet_id = tomllib.loads(keyring_path.read_text())["fleet_id"]
     run_syntick("keys", "init", "--keyring", new_path, "--fleet-id", fleet_id, "--generation", 2)
     testbed.start_application()
+    rate = select_client_rate(testbed, 200)
     node = testbed.start_server()
     testbed.start_filter(keyring=new_path)
     testbed.insert_filter()
@@ -240,6 +242,6 @@ def test_client_is_not_reset_while_the_server_lacks_the_key_for_seconds(
         testbed.relay.rule = lambda segment: 0.02 * (segment.is_bare_ack and segment.client_port & 2 != 0)
         testbed.start_server(wait_for_ready=False)
     threading.Timer(2, install_keyring).start()
-    with ClientStream(testbed.request_echo, 200) as clients:
+    with ClientStream(testbed.request_echo, rate) as clients:
         clients.wait_for_new_clients(200)
     testbed.check_issuer(clients.results)

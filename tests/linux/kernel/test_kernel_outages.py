@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from support.client_rate import select_client_rate
 from support.kernel_host import SERVICES, Application, check_echo, receive_exactly
 from support.linux_clients import ClientStream, close_silently, run_clients
 from support.processes import run_command, run_syntick
@@ -90,16 +91,14 @@ def test_no_connection_fails_during_an_outage_under_a_flood(testbed, start_outag
 def test_restarts_under_load_do_not_overflow_a_small_backlog(testbed):
     """Each outage lasts for six times the backlog in clients, at a rate that stock Linux can serve here."""
     testbed.start_application(backlog=32)
-    start_time = time.monotonic()
-    for service in SERVICES * 50:
-        testbed.request_echo(service)
-    stock_rate = 100 / (time.monotonic() - start_time)
+    rate = select_client_rate(testbed, 500)
     testbed.start_syntick()
-    with ClientStream(testbed.request_echo, 500 if stock_rate > 500 else stock_rate / 3) as clients:
+    with ClientStream(testbed.request_echo, rate) as clients:
         for signal_number in (signal.SIGTERM, signal.SIGKILL):
             clients.wait_for_new_clients()
             testbed.node.stop(signal_number)
-            clients.wait_for_new_clients(200)
+            for _ in range(4):  # each wait has its own timeout
+                clients.wait_for_new_clients(50)
             testbed.node = testbed.start_server()
         clients.wait_for_new_clients()
 
