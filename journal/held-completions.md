@@ -45,10 +45,25 @@ their number; there is now a common limit too.
 
 Whatever the program passes costs its own work plus Linux's.
 
-- An RST without a socket was always passed, in case its connection was about to exist. Above 1,000 per second and CPU it is now dropped,
-  after the abort mark and a second lookup, so either that lookup finds the socket or the confirming copy finds the mark.
+- An RST without a socket was always passed, in case its connection was about to exist. Above 1,000 per second and CPU it is now dropped.
+  The abort mark precedes the lookup, so either the lookup finds the socket or the confirming copy finds the mark.
 - Every copy of a repeated segment was a "third transmission", and was passed to be reset. Now one in 500 ms is, and at most 10,000 per
   second and CPU.
+
+Microseconds of CPU per frame, over a veth whose receiver runs inline on one pinned core, less the cost of a frame that nobody handles. Medians
+(ranges) of three alternated runs, five for RSTs, at a load average of 60, so only the ratios mean much. The process's CPU is extra: for the
+repeated segments it fell from 4 to 7 µs per frame to 1.3 to 1.4.
+
+| Flood | Stock Linux | Before | Now |
+|---|---|---|---|
+| RSTs | 2.1 (1.9 to 2.5) | 2.9 (2.5 to 3.0) | 1.2 (0.9 to 1.3) |
+| Random ACKs | 8.3 (7.4 to 8.5) | 1.5 (1.1 to 1.5) | 1.9 (1.8 to 2.2) |
+| 4,096 repeated segments | 7.4 (7.0 to 8.5) | 7.7 (7.4 to 8.3) | 2.4 (2.2 to 3.0) |
+| One repeated segment | 7.2 (6.6 to 7.4) | 6.3 (6.1 to 7.3) | 1.6 (1.6 to 1.7) |
+| SYN-ACKs | 7.4 (7.2 to 8.0) | 1.0 (1.0 to 1.2) | 1.4 (1.3 to 1.7) |
+
+Wrong guess: that not passing an RST was enough. With a second socket lookup and conntrack's, it still cost 2.0 µs against Linux's 1.9.
+Random ACKs and SYN-ACKs became 0.4 µs dearer over this and the firewall's changes; I did not find out which.
 
 ## Two hangs found on the way
 
