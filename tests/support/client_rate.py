@@ -14,4 +14,4 @@ def select_client_rate(testbed, max_rate):
     cpu_times_s = timeit.repeat(lambda: testbed.request_echo(SERVICE_IPV4), timer=time.process_time,
                                 repeat=20, number=1)
     stock_rate = 1 / min(cpu_times_s)
-    return max_rate if stock_rate > 400 else min(max_rate, stock_rate / 5)
+    return max_rate if stock_rate > max_rate else stock_rate / 5
