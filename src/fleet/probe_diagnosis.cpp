@@ -81,35 +81,47 @@ void check_connections(const NodeStatus& status, const ProbedNode& server, Probe
   }
 }
 
+bool is_idle_share(double own_count, double total, double server_count) {
+  return own_count <= kIdleServerShare * total / server_count &&
+         exceeds_share(total - own_count, total, 1 - 1 / server_count, 8 + std::log(server_count));
+}
+
 void check_servers(const FleetView& view, const ProbeHistory& history, ProbeDiagnosis& diagnosis) {
   double server_count = 0;
-  double sample_count = 0;
   int64_t last_seen_ms = kNeverMs;
   for (size_t index = 0; index < view.statuses.size(); ++index) {
     if (view.statuses[index].node.is_filter) continue;
     ++server_count;
     last_seen_ms = std::max(last_seen_ms, history.nodes[index].seen_ms);
-    sample_count += static_cast<double>(history.nodes[index].sample_count);
   }
   const bool has_reply = std::ranges::any_of(history.services, &ProbedService::has_reply);
   for (size_t index = 0; index < view.statuses.size(); ++index) {
     const NodeStatus& status = view.statuses[index];
     const ProbedNode& server = history.nodes[index];
     if (status.node.is_filter || status.is_draining) continue;
-    const auto own_count = static_cast<double>(server.sample_count);
-    const bool is_idle = (own_count > 0 && server.seen_ms < last_seen_ms - kProbeHistoryMs) ||
-                         (own_count <= kIdleServerShare * sample_count / server_count &&
-                          exceeds_share(sample_count - own_count, sample_count, 1 - 1 / server_count,
-                                        8 + std::log(server_count)));
+    bool is_idle = server.seen_ms != kNeverMs && server.seen_ms < last_seen_ms - kProbeHistoryMs;
+    bool may_be_idle = false;
+    double own_count = 0;
+    double total = 0;
+    for (const AddressSamples& samples : history.addresses) {
+      is_idle |= is_idle_share(samples.counts[index], samples.total, server_count);
+      may_be_idle |= samples.counts[index] <= std::max(1.0, kIdleServerShare * samples.total / server_count);
+      own_count += samples.counts[index];
+      total += samples.total;
+    }
+    is_idle |= is_idle_share(own_count, total, server_count);
     if (!has_reply || !history.tracker.has_reported_since(index, history.now_ms)) {
       diagnosis.uncovered_names.push_back(status.node.name);
     } else if (is_idle) {
       diagnosis.idle_servers.push_back(
           {status.node.name,
-           "is idle: the router sends it few or no new connections; check its route, and "
+           "is idle: the router sends it next to nothing for a service address; check its route, and "
            "rebalance the router's server group"});
     } else {
       check_connections(status, server, diagnosis);
+      if (may_be_idle &&
+          server_count * static_cast<double>(history.addresses.size()) <= kMaxDiscoveredPairCount)
+        ++diagnosis.awaited_node_count;
     }
   }
 }

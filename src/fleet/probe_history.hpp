@@ -11,13 +11,15 @@
 namespace syntick {
 
 inline constexpr int64_t kProbeHistoryMs = 9000;
+// Up to this many pairs of a server and a service address are searched for; beyond it, only each server.
+inline constexpr double kMaxDiscoveredPairCount = 600;
 inline constexpr int64_t kNeverMs = INT64_MIN / 2;
 
 // Times are those at which a probe started.
 struct ProbedNode {
   int64_t seen_ms = kNeverMs;  // it last reported a probe
-  uint64_t sample_count = 0;
   // Of a filter.
+  uint64_t sample_count = 0;
   bool is_in_path = false;
   int64_t shedding_ms = kNeverMs;  // it last shed SYNs without sparing probes
   // Of a server.
@@ -26,6 +28,7 @@ struct ProbedNode {
   bool has_opened = false;                   // the connection of any probe with a cookie
   uint32_t failed_open_count = 0;            // in a row
   std::optional<bool> has_opened_control{};  // since the first of those failures
+  uint32_t failed_control_count = 0;         // in a row
   bool has_players = false;                  // it has opened others' connections since then
 };
 
@@ -38,6 +41,13 @@ struct ProbedService {
   uint64_t sample_count = 0;
 };
 
+// The router spreads each service address over the servers on its own.
+struct AddressSamples {
+  Address address;
+  std::vector<double> counts;  // that reached each server; indexed like the statuses
+  double total = 0;
+};
+
 struct ProbeHistory {
   ProbeTracker tracker;
   int64_t now_ms = 0;
@@ -47,6 +57,7 @@ struct ProbeHistory {
   std::vector<ProbeOutcome> outcomes;       // of the last kProbeHistoryMs, without repeats
   std::vector<ProbedNode> nodes;            // indexed like the statuses
   std::vector<ProbedService> services;
+  std::vector<AddressSamples> addresses;
   // The share of samples that failed while no filter was in the path. It lasts until the losses end.
   double baseline_loss_share = 0;
 

@@ -11,7 +11,7 @@ namespace {
 // Random flows find each of 600 servers within 4 s at this many per second and server.
 constexpr double kDiscoveryRate = 4;
 constexpr int64_t kRediscoveryDelayMs = 3500;
-constexpr int kMinRediscoveryLossCount = 6;
+constexpr int kMinRediscoveryLossCount = 4;
 
 // The first shows a server that cannot report, and the second whether replies reach this machine at all.
 constexpr ProbeKind kRepeatKinds[] = {ProbeKind::kConnection, ProbeKind::kServerPath, ProbeKind::kPath,
@@ -138,6 +138,7 @@ ProbePlan ProbeMonitor::update(const FleetView& view, const RouteStates& routes,
 void ProbeMonitor::restart_coverage(int64_t now_ms) {
   coverage_start_ms_ = history_.path_change_ms = now_ms;
   history_.outcomes.clear();
+  history_.addresses.clear();
   for (ProbedNode& node : history_.nodes) node = {.is_in_path = node.is_in_path, .flow = node.flow};
   planner_ = {};
   first_delivery_ms_ = INT64_MAX;
@@ -215,16 +216,29 @@ void ProbeMonitor::record_node_outcome(const ProbeOutcome& outcome, bool may_hav
   if (!outcome.server_index || outcome.is_lost()) return;
   first_delivery_ms_ = std::min(first_delivery_ms_, outcome.exchange.start_ms);
   ProbedNode& server = history_.nodes[*outcome.server_index];
-  if (outcome.is_sample()) server.flow = outcome.exchange.request.flow;
+  if (outcome.is_sample()) {
+    const Flow& flow = server.flow.emplace(outcome.exchange.request.flow);
+    std::vector<AddressSamples>& addresses = history_.addresses;
+    auto samples = std::ranges::find(addresses, flow.destination, &AddressSamples::address);
+    if (samples == addresses.end())
+      samples = addresses.insert(samples, {flow.destination, std::vector<double>(history_.nodes.size())});
+    ++samples->counts[*outcome.server_index];
+    ++samples->total;
+  }
   const bool has_succeeded = outcome.result == ProbeResult::kSucceeded;
   if (!has_succeeded && may_have_invalid_cookie) return;
   const ProbeKind kind = outcome.exchange.request.kind;
-  if (kind == ProbeKind::kControl) server.has_opened_control = has_succeeded;
+  if (kind == ProbeKind::kControl) {
+    server.failed_control_count = has_succeeded ? 0 : server.failed_control_count + 1;
+    // One failure may be a lost packet.
+    if (server.failed_control_count != 1) server.has_opened_control = has_succeeded;
+  }
   if (kind != ProbeKind::kConnection) return;
   server.has_opened |= has_succeeded;
   server.failed_open_count = has_succeeded ? 0 : server.failed_open_count + 1;
   if (server.failed_open_count > 1) return;
   server.has_opened_control.reset();
+  server.failed_control_count = 0;
   server.has_players = false;
 }
 
@@ -297,10 +311,11 @@ void ProbeMonitor::plan_repeats(std::span<const ProbeOutcome> outcomes, std::vec
 double ProbeMonitor::compute_sample_rate(const FleetView& view) const {
   double server_count = 0;
   // Losses are blamed on a filter only once the servers are known to receive.
-  bool needs_discovery = std::ranges::count_if(history_.outcomes, [&](const ProbeOutcome& outcome) {
-                           return outcome.pattern == LossPattern::kPersistent &&
-                                  outcome.exchange.start_ms > history_.now_ms - kRediscoveryDelayMs;
-                         }) >= kMinRediscoveryLossCount;
+  const bool has_losses = std::ranges::count_if(history_.outcomes, [&](const ProbeOutcome& outcome) {
+                            return outcome.pattern == LossPattern::kPersistent &&
+                                   outcome.exchange.start_ms > history_.now_ms - kRediscoveryDelayMs;
+                          }) >= kMinRediscoveryLossCount;
+  bool needs_discovery = has_losses || rate_ == ProbeRate::kBrief;
   for (size_t index = 0; index < view.statuses.size(); ++index) {
     const NodeStatus& status = view.statuses[index];
     if (status.node.is_filter) continue;
@@ -311,8 +326,11 @@ double ProbeMonitor::compute_sample_rate(const FleetView& view) const {
                        std::max(seen_ms, first_delivery_ms_) > history_.now_ms - kProbeHistoryMs;
   }
   const auto filter_count = static_cast<double>(std::max<size_t>(history_.list_filters_in_path().size(), 1));
-  return std::max(static_cast<double>(rate_) * filter_count,
-                  needs_discovery ? kDiscoveryRate * server_count : 0);
+  const double pair_count =
+      std::min(server_count * static_cast<double>(history_.addresses.size()), kMaxDiscoveredPairCount);
+  const ProbeRate rate = has_losses ? std::max(rate_, ProbeRate::kAfterLosses) : rate_;
+  return std::max(static_cast<double>(rate) * filter_count,
+                  needs_discovery ? kDiscoveryRate * std::max(server_count, pair_count) : 0);
 }
 
 }  // namespace syntick

@@ -13,7 +13,7 @@ inline constexpr long kProbePollTimeoutMs = 500;
 inline constexpr int64_t kProbeCoverageTimeoutMs = 5000;
 
 // Samples per second for each filter in the path.
-enum class ProbeRate : uint16_t { kContinuous = 60, kBrief = 300 };
+enum class ProbeRate : uint16_t { kContinuous = 60, kAfterLosses = 120, kBrief = 300 };
 
 class ProbeMonitor {
  public:

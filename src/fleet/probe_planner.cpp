@@ -65,7 +65,9 @@ std::vector<ProbeRequest> ConnectionProbePlanner::plan_probes(const FleetView& v
     const bool was_lost = history.now_ms - node.seen_ms > kServerProbeIntervalMs + kLostProbeIntervalMs &&
                           history.now_ms - node.seen_ms < 2 * kServerProbeIntervalMs;
     const bool has_result =
-        !was_lost && (node.has_opened || node.failed_open_count > kMaxImmediateRetryCount);
+        !was_lost && (node.failed_open_count == 0 ? node.has_opened
+                                                  : node.failed_open_count > kMaxImmediateRetryCount &&
+                                                        node.has_opened_control.has_value());
     if (node.flow && !view.statuses[index].is_draining &&
         (retried_servers.contains(index) ||
          is_due(schedule.probe_ms, has_result ? kServerProbeIntervalMs : kLostProbeIntervalMs))) {

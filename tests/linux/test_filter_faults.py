@@ -61,7 +61,10 @@ def run_fault(tier, seed):
             stack.enter_context(fault)
         delay_s = watch.wait_for_event("ejected")["unix_time_ms"] / 1000 - start_s
         time.sleep(2)
-        print(f"seed {seed}: logged after {delay_s:.2f} s: loses {fault_name}; filters={len(filters)} "
+        naming_delays_s = [round(event["unix_time_ms"] / 1000 - start_s, 2)
+                           for event in watch.get_events("probes_failing") if event["node"] != "fleet"]
+        print(f"seed {seed}: ejection logged after {delay_s:.2f} s: loses {fault_name}; "
+              f"named after {naming_delays_s} s; filters={len(filters)} "
               f"players={player_rate} flood={flood_kind} older={is_older_than_watch} router={is_on_router}")
         assert [event["node"] for event in watch.get_events("ejected")] == [filters[0].name], watch.read_log()
         states = tier.router.namespace.run_command(*tier.router.filter_route, "status",

@@ -334,6 +334,26 @@ TEST_P(ProbeTest, StatusAndInsertReportEachOtherStateAsWhatItIs) {
   }
 }
 
+TEST_P(ProbeTest, StatusNamesAServerThatIsIdleForOneAddress) {
+  for (const uint32_t server_count : {4, 60}) {
+    ProbeScenario scenario = make_scenario(1, server_count);
+    // The router's model has one group, so a NAT moves the IPv4 flows of that server to other ports.
+    scenario.fleet.packet_faults.emplace_back([&](Hop hop, const Node*, Packet& packet) {
+      constexpr uint32_t kProbePortBit = 0x8000;
+      const Flow flow = packet.parse().flow;
+      if (hop == Hop::kToClient && flow.destination_port < kProbePortBit)
+        packet.flip_tcp_bits(0, kProbePortBit);
+      const auto reaches_server = [&] {
+        return &scenario.fleet.router.select_server(packet.parse().flow) == &scenario.get_server(1);
+      };
+      if (hop != Hop::kToRouter || !flow.is_ipv4() || !reaches_server()) return true;
+      packet.flip_tcp_bits(0, kProbePortBit << 16);
+      return !reaches_server();
+    });
+    EXPECT_THAT(describe_status(scenario), HasSubstr("server 1: is idle")) << server_count;
+  }
+}
+
 TEST_P(ProbeTest, InsertFailsIfARouteHasNoEffect) {
   for (const auto& [filter_count, player_rate] : {std::pair(1U, 100U), std::pair(2U, 0U)}) {
     ProbeScenario scenario = make_scenario(filter_count);
