@@ -56,6 +56,9 @@ the filters receive players' SYNs but no probes, the command hands its probes to
   filter with the lowest address took all of them out. No test had had two filters.
 - "An unready filter harms players." In the first real runs, other jobs held the kernel's lock on network devices for 5 s. Two sound
   filters reported their link monitor as stalled, and were ejected. Waiting for that lock no longer counts as a stall.
+- "Four recent losses show that a fault goes on." At a higher probe rate, background loss supplied them just after an outage had ended,
+  in 1 of 15 seeds. They must now be persistent, or significantly more than 3%. In another seed, a probe that started during the
+  outage arrived after it, with its third keepalive.
 
 ## Limits
 

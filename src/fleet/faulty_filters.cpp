@@ -1,7 +1,5 @@
 #include "fleet/faulty_filters.hpp"
 
-#include <ranges>
-
 #include <fmt/format.h>
 
 #include "fleet/floods.hpp"
@@ -20,10 +18,13 @@ struct AgeRange {
 constexpr AgeRange kLossAgeRanges[] = {
     {1800, 800}, {2500, 1500}, {3000, 800}, {kProbeHistoryMs, 2000}, {kProbeHistoryMs, 3500}};
 
-// A fault is known to have lasted until this many losses ago.
+// A fault is known to have lasted until this many losses ago, or a sixth of them.
 constexpr size_t kOngoingLossCount = 4;
+constexpr double kMaxBackgroundLossShare = 0.03;
 constexpr int64_t kMaxReorderingMs = 50;
-constexpr size_t kMinLaterOutcomeCount = 30;
+constexpr size_t kMinLaterOutcomeCount = 20;
+// Fewer may all have missed the one server that still receives.
+constexpr size_t kMinBlackoutOutcomeCount = 55;
 
 constexpr double kMinPersistentLossCount = 14;
 // Heavy random loss also fails some flows every time, but more of them intermittently. Under a flood it is
@@ -105,18 +106,30 @@ class LossAnalysis {
   // the cause of those losses.
   std::vector<const ProbeOutcome*> list_later_outcomes(ProbeResult result,
                                                        std::optional<size_t> filter_index) const {
-    std::vector<const ProbeOutcome*> outcomes;
-    size_t loss_count = 0;
-    int64_t last_ms = kNeverMs;
-    for (const ProbeOutcome& outcome : std::views::reverse(history_.outcomes)) {
+    double sample_count = 0;
+    std::vector<int64_t> persistent_times_ms;
+    std::vector<int64_t> loss_times_ms;
+    for (const ProbeOutcome& outcome : history_.outcomes) {
       const int64_t time_ms = outcome.exchange.start_ms;
-      if (time_ms < end_ms_) continue;
-      if (time_ms < last_ms) outcomes.push_back(&outcome);
-      const bool is_ongoing_loss =
-          outcome.result == result && outcome.is_sample() &&
-          (!filter_index || outcome.filter_index == filter_index) &&
-          (outcome.pattern == LossPattern::kUntested || outcome.pattern == LossPattern::kPersistent);
-      if (is_ongoing_loss && ++loss_count == kOngoingLossCount) last_ms = time_ms - kMaxReorderingMs;
+      if (time_ms < end_ms_ || !outcome.is_sample() || (filter_index && outcome.filter_index != filter_index))
+        continue;
+      ++sample_count;
+      if (outcome.result != result) continue;
+      if (outcome.pattern == LossPattern::kPersistent) persistent_times_ms.push_back(time_ms);
+      loss_times_ms.push_back(time_ms);
+    }
+    if (!exceeds_share(static_cast<double>(loss_times_ms.size()), sample_count, kMaxBackgroundLossShare))
+      loss_times_ms = persistent_times_ms;
+    if (loss_times_ms.size() < kOngoingLossCount) return {};
+    const int64_t last_ms =
+        loss_times_ms[loss_times_ms.size() - std::max(kOngoingLossCount, loss_times_ms.size() / 6)] -
+        kMaxReorderingMs;
+    std::vector<const ProbeOutcome*> outcomes;
+    for (const ProbeOutcome& outcome : history_.outcomes) {
+      // A connection probe's last keepalive may arrive long after its start.
+      const ProbeExchange& exchange = outcome.exchange;
+      const int64_t arrival_ms = outcome.is_sample() ? exchange.start_ms : exchange.deadline_ms;
+      if (exchange.start_ms >= end_ms_ && arrival_ms < last_ms) outcomes.push_back(&outcome);
     }
     return outcomes;
   }
@@ -175,7 +188,7 @@ class LossAnalysis {
       if (server.host_reply_ms < history_.now_ms && server.host_reply_ms > end_ms_ - kDeadHostTimeoutMs)
         ++dead_host_count;
     }
-    if (server_count == 0) return {};
+    if (server_count == 0 || (!is_any_reached && later_outcomes.size() < kMinBlackoutOutcomeCount)) return {};
     return {is_any_reached ? kShareMargin * unreached_count / server_count : troubled_count / server_count,
             dead_host_count / server_count};
   }
