@@ -4,6 +4,7 @@
 
 #include <array>
 #include <map>
+#include <optional>
 
 #include "base/file_descriptor.hpp"
 #include "base/netlink.hpp"

@@ -68,8 +68,9 @@ SYNTICK_BPF_FUNCTION int handle_parsed_segment(xdp_md* frame) {
     return XDP_PASS;
   // Before the lookup: either that finds the socket, or the completion finds the mark.
   if (is_reset) test_handshake_mark(kAbortMark, true);
-  if (!is_unknown_to_linux(frame, scratch, packet, options - kTcpHeaderSize) ||
-      (!is_reset && !record_first_transmission()))
+  // In this order, the cache misses in the history and in the socket table can overlap.
+  if ((!is_reset && !record_first_transmission()) ||
+      !is_unknown_to_linux(frame, scratch, packet, options - kTcpHeaderSize))
     return XDP_PASS;
 
   record_if_probe(frame, segment.window);

@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import functools
+import ipaddress
 import json
 import random
 import signal
@@ -25,6 +26,8 @@ from support.routed_host import FORGED_NETWORKS, SERVICE_ADDRESSES, load_ruleset
 from support.waiting import wait_until
 
 pytestmark = pytest.mark.root
+
+SO_RCVBUFFORCE = 33
 
 
 @pytest.fixture
@@ -79,11 +82,17 @@ def run_flood_on_xdp(testbed):
 
 def count_syns_after_xdp(testbed, syn_count):
     """Send forged SYNs, and return how many reached a capture on the server, which follows XDP."""
-    with testbed.server.create_socket(socket.AF_PACKET, socket.SOCK_RAW) as capture:
+    with testbed.server.create_socket(socket.AF_PACKET, socket.SOCK_DGRAM) as capture:
+        capture.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 64 << 20)
         capture.bind((INTERFACE, ETH_P_ALL))
         testbed.send_forged_syns(syn_count)
-        sol_packet, packet_statistics = 263, 6
-        return capture.getsockopt(sol_packet, packet_statistics)
+        capture.setblocking(False)
+        count = 0
+        with contextlib.suppress(BlockingIOError):
+            while packet := capture.recv(100):
+                source = ipaddress.ip_address(packet[12:16] if packet[0] >> 4 == 4 else packet[8:24])
+                count += any(source in network for network in FORGED_NETWORKS)
+        return count
 
 
 @pytest.mark.guest
