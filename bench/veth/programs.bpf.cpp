@@ -26,12 +26,13 @@ SYNTICK_INLINE int distribute_reply() {
       call_helper<BPF_FUNC_redirect>(kLinkInterfaceIndex + 1 + checker_index, uint64_t{0}));
 }
 
-// Passes the players' SYN-ACKs to their packet socket.
+// Passes the players' SYN-ACKs to their packet socket. Their completions would count as sessions' packets.
 SYNTICK_INLINE int route_reply(const xdp_md* context) {
   const uint8_t* ip = get_packet_pointer(context->data) + kEthernetHeaderSize;
-  const bool is_for_player = ip + kIpv4HeaderSize <= get_packet_pointer(context->data_end) && ip[0] == 0x45 &&
-                             load_be16(ip + 16) == kPlayerNetwork;
-  return is_for_player ? XDP_PASS : distribute_reply();
+  if (ip + kIpv4HeaderSize > get_packet_pointer(context->data_end) || ip[0] != 0x45)
+    return distribute_reply();
+  if (load_be16(ip + 12) == kPlayerNetwork) return XDP_DROP;
+  return load_be16(ip + 16) == kPlayerNetwork ? XDP_PASS : distribute_reply();
 }
 
 // Does as little as a cookie responder can: it checks no checksum, address or port, expects no VLAN tag,

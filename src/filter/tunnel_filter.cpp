@@ -13,17 +13,13 @@ void write_passed_packets(TunnelWriter& writer, uint32_t destination, std::span<
   }
 }
 
-// Copies each run of answered SYNs in one call.
 void write_replies(TunnelWriter& writer, uint32_t destination, const BatchResult& result,
                    uint32_t packet_count) {
-  for (uint32_t first = 0; first < packet_count; first += kMaxChunkSize) {
-    const uint64_t answered =
-        find_bytes(result.outcomes + first, Outcome::kSynAnswered) & get_chunk_mask(first, packet_count);
-    visit_bits(answered & ~(answered << 1), 0, [&](uint32_t start) {
-      const auto run_size = static_cast<uint32_t>(std::countr_one(answered >> start));
-      writer.write_replies(destination, result, first + start, first + start + run_size);
-    });
-  }
+  uint16_t indexes[kMaxBatchSize];
+  uint32_t count = 0;
+  visit_outcomes(result.outcomes, packet_count, Outcome::kSynAnswered,
+                 [&](uint32_t index) { indexes[count++] = static_cast<uint16_t>(index); });
+  writer.write_replies(destination, result, {indexes, count});
 }
 
 }  // namespace

@@ -38,8 +38,8 @@ SYNTICK_INLINE void visit_bits(uint64_t bits, uint32_t first, Visitor&& visit) {
 
 // Calls visit(index) for each index below `count` whose outcome is `value`. Reads `outcomes` up to the next
 // multiple of kMaxChunkSize.
-template <class Visitor>
-SYNTICK_INLINE void visit_outcomes(const Outcome* outcomes, uint32_t count, Outcome value, Visitor visit) {
+template <class Byte, class Visitor>
+SYNTICK_INLINE void visit_outcomes(const Byte* outcomes, uint32_t count, Byte value, Visitor visit) {
   for (uint32_t first = 0; first < count; first += kMaxChunkSize)
     visit_bits(find_bytes(outcomes + first, value) & get_chunk_mask(first, count), first, visit);
 }

@@ -10,12 +10,6 @@ namespace syntick {
 // Of the segments that a CPU validates while it is busy: about 4% of its time.
 inline constexpr RateLimit kValidationLimit{250'000, 12'500};
 
-// For ReplyShares::admit_syn().
-SYNTICK_INLINE uint64_t get_syn_identity(uint64_t source_hash, const Flow& flow, uint32_t sequence) {
-  return source_hash ^
-         join_words(to_wire(uint32_t{flow.source_port} << 16 | flow.destination_port), to_wire(sequence));
-}
-
 // Plain data of 71 MiB that starts as zeros; filter/policy.hpp then sets the hash keys and the limits. It
 // holds nothing about an uncompleted handshake. Times are CLOCK_MONOTONIC, and may be 10 ms old.
 struct FilterState {
@@ -63,7 +57,7 @@ struct FilterState {
         shares.should_classify_sources(queue)
             ? sources.classify_syn(ProvenSources::get_source_key(flow.source), source_hash, now_ns)
             : SourceClass::kUnproven;
-    return shares.admit_syn(queue, get_syn_identity(source_hash, flow, sequence), source_class, now_ns);
+    return shares.admit_syn(queue, source_hash, flow, sequence, source_class, now_ns);
   }
 };
 

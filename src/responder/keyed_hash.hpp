@@ -10,13 +10,18 @@ namespace syntick {
 struct KeyedHash {
   uint64_t keys[4];
 
-  SYNTICK_INLINE uint64_t hash_word(uint64_t word) const {
-    return mix_word(mix_word(word ^ keys[0], keys[1]), keys[2]);
+  // `Word` is uint32_t or a vector of them. A kKeyShift of 32 gives an independent hash.
+  template <int kKeyShift = 0, class Word>
+  SYNTICK_INLINE Word hash_words(Word first, Word second) const {
+    const Word state =
+        mix_word(first ^ static_cast<uint32_t>(keys[0] >> kKeyShift), keys[1] >> kKeyShift) ^ second;
+    return mix_word(mix_word(state, keys[2] >> kKeyShift), keys[3] >> kKeyShift);
   }
 
-  static SYNTICK_INLINE uint64_t mix_word(uint64_t word, uint64_t key) {
-    const uint64_t product = (word ^ word >> 32) * (key | 1);
-    return product ^ product >> 29;
+  template <class Word>
+  static SYNTICK_INLINE Word mix_word(Word word, uint64_t key) {
+    const Word product = (word ^ word >> 16) * static_cast<uint32_t>(key | 1);
+    return product ^ product >> 15;
   }
 };
 

@@ -61,8 +61,11 @@ struct alignas(4096) ProvenSources {
     return source.is_ipv4() ? join_words(source.words[3], ~0U)
                             : join_words(source.words[0], source.words[1] & to_wire(0xffff0000));
   }
+  // Its low half selects the bucket and the summary's bits.
   SYNTICK_INLINE uint64_t hash_source(const Address& source) const {
-    return hash.hash_word(get_source_key(source));
+    const uint64_t key = get_source_key(source);
+    const auto low_key = static_cast<uint32_t>(key), high_key = static_cast<uint32_t>(key >> 32);
+    return join_words(hash.hash_words(low_key, high_key), hash.hash_words<32>(low_key, high_key));
   }
 
   SYNTICK_INLINE SharedWord<uint16_t>& get_summary(uint64_t source_hash) {
@@ -70,7 +73,7 @@ struct alignas(4096) ProvenSources {
   }
   // With 4 M sources in the table, false for 5 of 6 others.
   SYNTICK_INLINE bool may_have_source(uint64_t source_hash) {
-    return (get_summary_bits(get_fingerprint(source_hash)) & ~get_summary(source_hash).load()) == 0;
+    return (get_summary_bits(static_cast<uint32_t>(source_hash)) & ~get_summary(source_hash).load()) == 0;
   }
   // Never null, but the BPF verifier requires a check.
   SYNTICK_INLINE Bucket* find_bucket(uint64_t source_hash) {
@@ -79,11 +82,14 @@ struct alignas(4096) ProvenSources {
   }
 
   // Of an IPv4 /24 or an IPv6 /32.
+  template <class Word>
+  SYNTICK_INLINE Word get_network_index(Word low_key, Word high_key) const {
+    const Word ipv6_index =
+        hash.hash_words(low_key, Word{}) >> (32 - kNetworkBitCount) | 1U << kNetworkBitCount;
+    return high_key == ~0U ? low_key & to_wire(0xffffff00) : ipv6_index;
+  }
   SYNTICK_INLINE uint32_t get_network_index(uint64_t source_key) const {
-    const auto first_word = static_cast<uint32_t>(source_key);
-    if (source_key >> 48 != 0) return __builtin_bswap32(first_word) >> (32 - kNetworkBitCount);
-    return static_cast<uint32_t>(hash.hash_word(first_word) >> (64 - kNetworkBitCount)) |
-           1 << kNetworkBitCount;
+    return get_network_index(static_cast<uint32_t>(source_key), static_cast<uint32_t>(source_key >> 32));
   }
 
   // Returns true if the source was present. A full bucket evicts the one with the oldest completion.
@@ -102,8 +108,9 @@ struct alignas(4096) ProvenSources {
     uint32_t summary = 0;
     SYNTICK_UNROLL
     for (const SharedWord<uint32_t>& other : bucket->entries) {
-      const uint32_t fingerprint = other.load() >> kFingerprintShift;
-      summary |= get_summary_bits(fingerprint) * ((0 - fingerprint) >> 31);  // none for an unused entry
+      const uint32_t bits = other.load();
+      summary |=
+          get_summary_bits(bits) * ((0 - (bits >> kFingerprintShift)) >> 31);  // none for an unused entry
     }
     get_summary(source_hash).store(static_cast<uint16_t>(summary));
     return found_index < kBucketSize;
@@ -144,11 +151,15 @@ struct alignas(4096) ProvenSources {
 
   // Never 0, which marks an unused entry.
   static SYNTICK_INLINE uint32_t get_fingerprint(uint64_t source_hash) {
-    return get_max(static_cast<uint32_t>(source_hash >> (32 + kFingerprintShift)), 1U);
+    return get_max(
+        static_cast<uint32_t>(source_hash) / kBucketCount << 6 | static_cast<uint32_t>(source_hash >> 58),
+        1U);
   }
 
-  static SYNTICK_INLINE uint32_t get_summary_bits(uint32_t fingerprint) {
-    return 1U << (fingerprint >> 14) | 1U << (fingerprint >> 10 & 15);
+  // `word` is an entry, or the low half of its source's hash: their top bits are equal.
+  template <class Word>
+  static SYNTICK_INLINE Word get_summary_bits(Word word) {
+    return broadcast<Word>(1U) << (word >> 28) | broadcast<Word>(1U) << (word >> 24 & 15);
   }
 
   // kBucketSize if there is none. Has no branch, for the sake of the BPF verifier.

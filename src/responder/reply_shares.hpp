@@ -58,7 +58,7 @@ enum class ReplyPriority : uint8_t { kUnselected, kUnproven, kProven };
 // One worker's or CPU's own part of ReplyShares. All zeros is the initial state.
 struct QueueShedState {
   uint64_t next_flush_ns;
-  uint64_t random_counter;
+  uint32_t random_counter;
   SelectionCounts<uint64_t> counts[kSourceClassCount];
   uint32_t reply_tokens[3];     // by ReplyPriority
   uint32_t unproven_tokens[2];  // likewise
@@ -151,11 +151,13 @@ struct ReplyShares {
     return take_tokens<ReplyPriority::kUnproven>(queue, count, true, now_ns);
   }
 
-  // `identity` is the same for a SYN and its retransmissions, and seldom for two others.
-  SYNTICK_INLINE bool admit_syn(QueueShedState& queue, uint64_t identity, SourceClass source_class,
-                                uint64_t now_ns) {
+  SYNTICK_INLINE bool admit_syn(QueueShedState& queue, uint64_t source_hash, const Flow& flow,
+                                uint32_t sequence, SourceClass source_class, uint64_t now_ns) {
     const Selection selection = get_selection(queue, source_class, now_ns);
-    const uint32_t draw = draw_syn(queue, selection, identity);
+    const uint32_t ports = to_wire(uint32_t{flow.source_port} << 16 | flow.destination_port);
+    const uint32_t salt = selection.is_random ? queue.random_counter++ : 0;
+    const uint32_t draw =
+        draw_syn(selection, static_cast<uint32_t>(source_hash) ^ ports, to_wire(sequence) + salt);
     if (draw < selection.share) return admit_selected_syns(queue, selection, 1, 1, now_ns) != 0;
     admit_selected_syns(queue, selection, 1, 0, now_ns);
     return draw < selection.max_share && admit_unselected_syns(queue, selection, 1, now_ns) != 0;
@@ -174,10 +176,9 @@ struct ReplyShares {
   }
 
   // Below kFullShare. The SYN is selected if this is below `selection.share`.
-  SYNTICK_INLINE uint32_t draw_syn(QueueShedState& queue, const Selection& selection,
-                                   uint64_t identity) const {
-    const uint64_t syn_hash = hash.hash_word(identity + (selection.is_random ? ++queue.random_counter : 0));
-    return (static_cast<uint32_t>(syn_hash >> 32) + selection.phase) >> 16;
+  template <class Word>
+  SYNTICK_INLINE Word draw_syn(const Selection& selection, Word flow_hash, Word sequence) const {
+    return (hash.hash_words(flow_hash, sequence) + selection.phase) >> 16;
   }
 
   // These two return how many of the SYNs may be answered.

@@ -63,6 +63,11 @@ class Responder {
   void answer_syns(std::span<const PacketView> packets, const LiveKeys& keys,
                    std::span<const uint16_t> indexes, BatchResult& result) const;
 
+  // Does nothing without vector lanes.
+  void screen_packets(const ScreeningJob& job) const {
+    if (kernels_ != nullptr) kernels_->screen_packets(job);
+  }
+
   // Validates the kSegment packets of a batch that process_batch() has classified.
   CompletionCounts count_completions(std::span<const PacketView> packets, const BatchResult& result,
                                      const LiveKeys& keys) const;

@@ -51,9 +51,13 @@ TunnelWriter::Destination& TunnelWriter::queue_destination(uint32_t index) {
   return destination;
 }
 
-void TunnelWriter::write_replies(uint32_t index, const BatchResult& result, uint32_t first, uint32_t end) {
+void TunnelWriter::write_replies(uint32_t index, const BatchResult& result,
+                                 std::span<const uint16_t> packet_indexes) {
+  const auto end = static_cast<uint32_t>(packet_indexes.size());
+  if (end == 0) return;
+  uint32_t first = 0;
   Destination& destination = queue_destination(index);
-  const auto get_reply = [&](uint32_t reply_index) { return result.get_reply(reply_index); };
+  const auto get_reply = [&](uint32_t position) { return result.get_reply(packet_indexes[position]); };
   while ((first = destination.small_packets.append_small_packets<kSynAckSize>(first, end, get_reply)) !=
          end) {
     add_messages(destination.small_packets, destination.address);

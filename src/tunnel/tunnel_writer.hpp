@@ -45,9 +45,9 @@ class TunnelWriter {
   // A faster forward_packet() for several packets.
   void forward_packets(uint32_t index, std::span<const PacketView> packets);
 
-  // Copies the replies of packets [first, end), which must all be answered SYNs. They may overtake queued
+  // Copies the replies of `packet_indexes`, which must all be answered SYNs. They may overtake queued
   // packets, since a SYN-ACK is the first packet of its connection.
-  void write_replies(uint32_t index, const BatchResult& result, uint32_t first, uint32_t end);
+  void write_replies(uint32_t index, const BatchResult& result, std::span<const uint16_t> packet_indexes);
 
   // Makes the next packet for this destination start a new datagram.
   void end_datagram(uint32_t index);

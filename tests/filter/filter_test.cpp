@@ -116,6 +116,33 @@ TEST_F(FilterTest, SheddingChangesOnlyTheOutcomesOfSynsForAService) {
   EXPECT_GT(count_packets(Outcome::kShed), 20 * kMaxBatchSize);
 }
 
+TEST_F(FilterTest, EveryInstructionSetShedsTheSameSynsAndNoneOfAProvenSource) {
+  constexpr uint32_t kPlayerInterval = 20;
+  bytes_.assign(kMaxBatchSize - 3, {});
+  std::vector<PacketView> packets;
+  for (auto& bytes : bytes_) {
+    const Segment syn = generator_.draw_syn(generator_.draw_flag());
+    if (packets.size() % (2 * kPlayerInterval) == 0 && syn.flow.is_ipv4()) {
+      state_->sources.insert_network(syn.flow.source);
+    } else if (packets.size() % kPlayerInterval == 0) {
+      state_->sources.insert_source(state_->sources.hash_source(syn.flow.source));
+    }
+    packets.push_back({bytes.data(), write_segment(syn, kPayload, bytes.data())});
+  }
+  std::vector<Outcome> scalar_outcomes;
+  for (const InstructionSet instruction_set : get_supported_instruction_sets()) {
+    const auto filter = std::make_unique<Filter>(kServices, state_, instruction_set);
+    filter->update_load(1, {.delay_ns = 5'000'000, .is_drained = false, .excludes_bursts = true});
+    const BatchResult& result = filter->process_batch(packets, keys_);
+    const std::vector outcomes(result.outcomes, result.outcomes + packets.size());
+    if (instruction_set == InstructionSet::kScalar) scalar_outcomes = outcomes;
+    EXPECT_EQ(outcomes, scalar_outcomes) << get_name(instruction_set);
+    EXPECT_GT(result.shed_count, packets.size() / 2);
+  }
+  for (uint32_t index = 0; index < packets.size(); index += kPlayerInterval)
+    EXPECT_EQ(scalar_outcomes[index], Outcome::kSynAnswered);
+}
+
 TEST_F(FilterTest, SynsWithASmallMssPassAtABoundedRate) {
   std::vector<Segment> syns = {generator_.draw_syn(true), generator_.draw_syn(false)};
   for (Segment& syn : syns) {

@@ -47,7 +47,7 @@ TEST_F(ProvenSourcesTest, ClassFallsWithTheRateAndCompletionsDoNotRestoreIt) {
 }
 
 TEST_F(ProvenSourcesTest, FullBucketEvictsTheOldestCompletion) {
-  const auto make_hash = [](uint64_t number) { return number << 48 | 7; };
+  const auto make_hash = [](uint64_t number) { return number << 24 | 7; };
   for (uint64_t number = 1; number <= ProvenSources::kBucketSize; ++number)
     sources_.insert_source(make_hash(number));
   sources_.insert_source(make_hash(1));

@@ -69,10 +69,8 @@ TEST(ReplyShares, AttackerWhoKnowsTheRangeGainsNothingOverRandomShedding) {
         shares.random_until_ns.store(0);
         QueueShedState queue{};
         const ModelSyn syn = model.draw_random_syn();
-        shares.admit_syn(
-            queue,
-            get_syn_identity(model.state->sources.hash_source(syn.flow.source), syn.flow, syn.sequence),
-            SourceClass::kUnproven, model.now_ns);
+        shares.admit_syn(queue, model.state->sources.hash_source(syn.flow.source), syn.flow, syn.sequence,
+                         SourceClass::kUnproven, model.now_ns);
         if (queue.counts[kSourceClassCount - 1].selected != 0) return syn;
       }
     };

@@ -16,8 +16,11 @@ struct Avx2Lanes {
     constexpr Wide kOrder = {0x0405060700010203, 0x0c0d0e0f08090a0b, 0x0405060700010203, 0x0c0d0e0f08090a0b};
     return Word(_mm256_shuffle_epi8(__m256i(word), __m256i(kOrder)));
   }
+  static SYNTICK_INLINE Word gather_words(const void* base, Word offset) {
+    return Word(_mm256_i32gather_epi32(static_cast<const int*>(base), __m256i(offset), 1));
+  }
   static SYNTICK_INLINE Word look_up(const uint8_t* table, Word index) {
-    return Word(_mm256_i32gather_epi32(reinterpret_cast<const int*>(table), __m256i(index), 1)) & 0xff;
+    return gather_words(table, index) & 0xff;
   }
   static SYNTICK_INLINE uint32_t find_zeros(Word word) { return _mm256_movemask_ps(__m256(word == 0)); }
 

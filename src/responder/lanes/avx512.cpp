@@ -16,6 +16,10 @@ struct Avx512Lanes {
     return Word(_mm512_shuffle_epi8(__m512i(word),
                                     _mm512_set4_epi32(0x0c0d0e0f, 0x08090a0b, 0x04050607, 0x00010203)));
   }
+  // The word at each lane's byte offset.
+  static SYNTICK_INLINE Word gather_words(const void* base, Word offset) {
+    return Word(_mm512_i32gather_epi32(__m512i(offset), base, 1));
+  }
   // A permutation reads 128 bytes of the table. For the profile table, that is faster than a gather.
   template <uint32_t kSize>
   static SYNTICK_INLINE Word look_up(const uint8_t (&table)[kSize], Word index) {

@@ -113,6 +113,9 @@ class Group {
   }
 
  private:
+  template <class>
+  friend class Screener;
+
   static constexpr uint32_t kAllLanes = (1U << Lanes::kCount) - 1;
   // Bit n is set if the flags n have none of SYN, ACK and RST, or SYN with FIN or RST.
   static constexpr uint32_t kBadFlagValues = [] {

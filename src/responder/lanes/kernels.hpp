@@ -42,9 +42,12 @@ struct FamilyKernels {
                          int32_t last_offset);
 };
 
+struct ScreeningJob;
+
 struct LaneKernels {
   FamilyKernels ipv4;
   FamilyKernels ipv6;
+  void (*screen_packets)(const ScreeningJob& job);
 
   const FamilyKernels& get_family(bool is_ipv4) const { return is_ipv4 ? ipv4 : ipv6; }
 };

@@ -7,6 +7,7 @@
 #include "responder/lanes/group.hpp"
 #include "responder/lanes/hash_lanes.hpp"
 #include "responder/lanes/prefetcher.hpp"
+#include "responder/lanes/screening.hpp"
 #include "responder/lanes/validation.hpp"
 
 namespace syntick {
@@ -183,7 +184,7 @@ constexpr FamilyKernels kFamilyKernels = {Pipeline<Lanes, kIsIpv4>::process_pack
 
 template <class Lanes>
 constexpr LaneKernels make_kernels() {
-  return {kFamilyKernels<Lanes, true>, kFamilyKernels<Lanes, false>};
+  return {kFamilyKernels<Lanes, true>, kFamilyKernels<Lanes, false>, Screener<Lanes>::screen_packets};
 }
 
 }  // namespace syntick
