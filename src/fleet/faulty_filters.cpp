@@ -22,6 +22,8 @@ constexpr AgeRange kLossAgeRanges[] = {
 constexpr size_t kOngoingLossCount = 4;
 constexpr double kMaxBackgroundLossShare = 0.03;
 constexpr int64_t kMaxReorderingMs = 50;
+// Fewer probes to an address may have been delayed until an outage ended.
+constexpr int kMinArrivalCount = 4;
 constexpr size_t kMinLaterOutcomeCount = 20;
 // Fewer may all have missed the one server that still receives.
 constexpr size_t kMinBlackoutOutcomeCount = 55;
@@ -75,9 +77,12 @@ class LossAnalysis {
         end_ms_(history.now_ms - ages.min_age_ms),
         has_flood_(has_flood) {
     for (const size_t index : history.list_filters_in_path()) filters_[index] = {};
+    std::vector<Address> arrivals;
     for (const ProbeOutcome* outcome : list_later_outcomes(ProbeResult::kUnseen, {})) {
       const Address& address = outcome->exchange.request.flow.destination;
-      if (outcome->has_reached_fleet() && !is_reached(address)) reached_addresses_.push_back(address);
+      if (!outcome->has_reached_fleet() || is_reached(address)) continue;
+      arrivals.push_back(address);
+      if (std::ranges::count(arrivals, address) == kMinArrivalCount) reached_addresses_.push_back(address);
     }
     for (const ProbeOutcome& outcome : history.outcomes) count_outcome(outcome);
   }
