@@ -24,6 +24,7 @@ probe = [{{ mode = "delay_completion", interval_s = [0, 5], count = 50, delay_s 
 event = [{{ at_s = 1, action = "insert", role = "filter", index_range = [0, 1] }},
          {{ at_s = 1, action = "limit_cpu", role = "server", index_range = [0, 0], value = 0.1 }},
          {{ at_s = 2, action = "kill", role = "server", index_range = [0, 0] }},
+         {{ at_s = 2, action = "kill", role = "filter", index_range = [0, 0] }},
          {{ at_s = 5.5, action = "destroy", role = "filter", index_range = [1, 1] }},
          {{ at_s = 6.5, action = "remove", role = "filter", index_range = [0, 0] }}]
 phase = [{{ name = "filtered", interval_s = [2, 5] }}]
@@ -42,7 +43,7 @@ def run_scenario(directory, *arguments):
 
 
 @pytest.mark.parametrize("servers", ["syntick", pytest.param("xdp", marks=pytest.mark.slow)])
-def test_sessions_survive_a_killed_daemon_and_a_destroyed_filter(tmp_path, servers):
+def test_sessions_survive_killed_daemons_and_a_destroyed_filter(tmp_path, servers):
     report = run_scenario(tmp_path, f"--servers={servers}")
     assert [report["promises"][name]["verdict"] for name in ("P1", "P2", "P3", "P4")] == ["held"] * 4
     figures, counters = report["figures"], report["counters"]

@@ -57,6 +57,8 @@ ROUTER_ROUND_US = 1000
 EXTRA_OVERRIDES = {
     # Random loss alone makes about 1 attempt in 7,000 late, so min_success needs 6,000 attempts per stack.
     "difficult-handshakes": ["fleet.servers=6", "clients.arrival_rate=[[0, 375_000]]"],
+    # 78 Linux hosts need root and several cores. tests/linux/test_linux_nodes.py runs a few.
+    "faults-at-peak": ['lab.nodes="simulated"'],
     # The same total limit on fewer servers, so that each holds about as many connections as at full size.
     "full-servers": ["fleet.servers=2", "fleet.max_connections=42_000"],
     # One dead session in 2,900 matches a live cookie by chance and gets no reset. To tell that from a
@@ -239,6 +241,17 @@ def test_no_process_outlives_the_runner(tmp_path, start_lab, signal_number):
     assert process.wait(TIMEOUT_S) != 0
     wait_until(lambda: not list_live_processes(children), "the children's exit")
     assert not any(pathlib.Path(f"/dev/shm/faketime_shm_{pid}").exists() for pid in children)
+
+
+def test_stock_servers_need_linux_nodes(tmp_path):
+    result = run_command(LAB_RUN, write_scenario(tmp_path), "--servers=stock", "--output", tmp_path,
+                         expected_code=2)
+    assert "--servers stock needs --nodes linux" in result.stderr
+
+
+def test_destroyed_node_cannot_restart(tmp_path):
+    path = write_scenario(tmp_path, make_event(1, "destroy", "filter"), make_event(2, "restart", "filter"))
+    assert "has been destroyed" in run_command(LAB_RUN, path, "--output", tmp_path, expected_code=2).stderr
 
 
 def test_unknown_key_is_invalid(tmp_path):
