@@ -85,7 +85,7 @@ def run_overload(make_testbed: Callable[[str], Testbed], load_factor: float) -> 
                 capacities[variants[0]] = round(measure_capacity(testbed))
                 rate = load_factor * capacities[variants[0]]
                 rounds = [[run_round(testbed, rate, "--proven-sources", sources_path, *flags)
-                           for flags in ([], ["--overload-shedding=false"])] for _ in range(ROUND_COUNT)]
+                           for flags in [[], ["--overload-shedding=false"]]] for _ in range(ROUND_COUNT)]
             for index, variant in enumerate(variants):
                 print_figures(variant, [figures[index] for figures in rounds], has_goals=index == 0)
     print(json.dumps({"settings": {"transport": "veth, one frame per packet", "capacities": capacities,

@@ -113,8 +113,8 @@ class Testbed(contextlib.ExitStack):
                 if not (line := process.stdout.readline() if process.stdout else ""):
                     raise RuntimeError(f"the filter did not start: {process.communicate()[1]}")
                 with self._responder.enter():
-                    wait_until(lambda: fetch_status(json.loads(line)["admin"])["ready"], "a ready filter",
-                               START_TIMEOUT_S)
+                    wait_until(lambda: bool(fetch_status(json.loads(line)["admin"])["ready"]),
+                               "a ready filter", START_TIMEOUT_S)
                 yield
             finally:
                 process.terminate()

@@ -43,12 +43,12 @@ class BacklogEstimatorTest : public testing::TestWithParam<RingSetup> {
     advance_clock(kPollNs);
     for (uint32_t count = 0; count < BacklogEstimator::kPollSize; ++count, --queued_count_) {
       if (queued_count_ == 0) {
-        wake_id_ += GetParam().is_busy_polling ? 0 : 1;
+        sleep_count_ += GetParam().is_busy_polling ? 0 : 1;
         return;
       }
       const auto now_ns = static_cast<uint64_t>(now_ns_);
       if (estimator_.count_frame() && estimator_.time_frame(now_ns)) {
-        estimator_.finish_sample({GetParam().poller_kind, wake_id_});
+        estimator_.finish_sample({GetParam().poller_kind, 1, sleep_count_});
         shedder_.update_load(static_cast<int64_t>(now_ns), estimator_.get_queue_state(now_ns));
       }
       const bool is_answered = engine_() % kFullShare < shedder_.get_reply_share();
@@ -76,7 +76,7 @@ class BacklogEstimatorTest : public testing::TestWithParam<RingSetup> {
   double arrival_ns_ = now_ns_;
   double syns_per_ns_ = 0;
   uint64_t queued_count_ = 0;
-  uint64_t wake_id_ = 1;
+  uint64_t sleep_count_ = 0;
 };
 
 TEST_P(BacklogEstimatorTest, ShedsNothingBelowCapacityEvenAfterPauses) {

@@ -15,7 +15,8 @@ enum class PollerKind : uint8_t { kOther, kSoftirqThread, kNapiThread };
 // The task in whose context the program runs.
 struct Poller {
   PollerKind kind;
-  uint64_t wake_id;  // differs after each sleep, and between tasks
+  uint64_t task_id;
+  uint64_t sleep_count;
 };
 
 // All zeros is the initial state.
@@ -44,9 +45,14 @@ class BacklogEstimator {
     const bool has_full_polls = !is_searching_ && max_gap_ns_ * kSampleSize >= 2 * duration_ns;
     is_searching_ = poller.kind == PollerKind::kNapiThread && !is_searching_ && !has_full_polls;
     if (poller.kind != PollerKind::kOther) {
-      const bool is_busy =
-          poller.wake_id == wake_id_ && (poller.kind == PollerKind::kSoftirqThread || has_full_polls);
-      wake_id_ = poller.wake_id;
+      const bool is_same_task = poller.task_id == task_id_;
+      const bool has_slept = is_same_task && poller.sleep_count != sleep_count_;
+      task_id_ = poller.task_id;
+      sleep_count_ = poller.sleep_count;
+      if (has_slept) sleep_ns_ = frame_ns_;
+      const bool may_busy_poll =
+          poller.kind == PollerKind::kNapiThread && frame_ns_ - sleep_ns_ > kMaxAwakeNs;
+      const bool is_busy = is_same_task && !has_slept && (!may_busy_poll || has_full_polls);
       // The longer the rings have been non-empty, the faster the delay grows.
       if (is_busy && duration_ns < kMaxSampleNs)
         delay_ns_ += duration_ns * busy_sample_count_ / kGrowthDivisor;
@@ -67,6 +73,8 @@ class BacklogEstimator {
  private:
   // Below 128,000 frames per second, something else than the replies keeps the CPU busy.
   static constexpr uint64_t kMaxSampleNs = 2'000'000;
+  // A NAPI thread that stays awake for longer may be busy-polling.
+  static constexpr uint64_t kMaxAwakeNs = 5'000'000'000;
   // At 2 M frames per second, shedding starts once the rings have been non-empty for about 30 ms. It settles
   // where they become empty every few samples, and ends within 2 s.
   static constexpr uint32_t kGrowthDivisor = 1024;
@@ -85,7 +93,9 @@ class BacklogEstimator {
   uint64_t frame_ns_;
   uint64_t max_gap_ns_;
   uint64_t sample_end_ns_;
-  uint64_t wake_id_;
+  uint64_t task_id_;
+  uint64_t sleep_count_;
+  uint64_t sleep_ns_;  // when a poller was last found to have slept
   uint64_t delay_ns_;  // of a queue that would stand in for the rings; as of `sample_end_ns_`
   bool is_searching_;  // this sample times a whole poll, to find its end
 };

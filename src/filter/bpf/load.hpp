@@ -24,7 +24,7 @@ SYNTICK_INLINE Poller read_poller() {
   return {has_prefix(name, "ksoftirq") ? PollerKind::kSoftirqThread
           : has_prefix(name, "napi/")  ? PollerKind::kNapiThread
                                        : PollerKind::kOther,
-          call_helper<BPF_FUNC_get_current_task, uint64_t>() + SYNTICK_READ_KERNEL(task->nvcsw)};
+          call_helper<BPF_FUNC_get_current_task, uint64_t>(), SYNTICK_READ_KERNEL(task->nvcsw)};
 }
 
 SYNTICK_BPF_FUNCTION int update_load(Words<XdpCpuState>* cpu_words, uint64_t now_ns) {
