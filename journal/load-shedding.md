@@ -86,7 +86,7 @@ pulse's first 40 ms at the standby rate.
 on their first SYN in two runs, with 2.6 to 2.8 filter cores. A third run was invalid: the guest's vCPUs waited for the host's, two
 pulses fell short, and its worst second had 97.9%.
 
-## Open: a saturated tunnel worker
+## A saturated tunnel worker
 
 The `overload` scenario, alternated with 0.1.0 on 32 vCPUs with AVX2. Each run offers twice its own calibrated capacity, and only the
 third pair had a quiet host. All six pass, because the scenario exempts the overload itself.
@@ -101,5 +101,38 @@ The wrong guess was that selecting among finished replies costs little. 0.1.0 st
 hashed twice and saves only the send. The selection has 7.4% of the profile. That this is the cause is inferred, not confirmed by a
 patch. 0.1.0 also answered players more often than the flood, probably by their index in a batch, which real traffic would not repeat.
 
-To try: give the responder the budget when the core, and not a cap, is the limit; or select before the cookie's hash. Compare at a
-fixed offered rate, and give the scenario a criterion for the overload.
+The worker now selects first, and also looks up every source. Each step was alternated with 0.1.0 at a fixed offered rate, on loopback with
+one packet per datagram and 128 datagrams per send. These are single runs on a busy host with AVX-512, in M SYN/s answered at 14 or 12 M/s offered:
+
+| Step | Answered | 0.1.0 | The selection's share of the core |
+|---|---|---|---|
+| Answer all, then shed; no lookups (12 M/s) | 3.8 | 11.7 | |
+| Scalar selection before the hash (12 M/s) | 3.4 | 11.7 | 27% to 41% |
+| Selection on lanes, with 32-bit hashes and a gather (14 M/s) | 1.5 | 7.2 | |
+| Replies copied from one list instead of in runs (14 M/s) | 1.6 and 3.1 | 7.0 and 6.3 | 29% |
+| A pass of prefetches before the gathers (14 M/s) | 6.1 and 5.8 | 7.4 and 5.9 | 15%, with AVX2 |
+
+Wrong guesses: that a careful scalar selection would be cheap, when it took 150 instructions for each SYN; and that gathers overlap their cache
+misses. In memory, where the table stays in the cache, both looked good: 13.5 and 7.1 ns for each SYN with lookups, against 44.6 before.
+
+On a quiet guest with AVX2, three alternated runs:
+
+| Offered | 6 | 9 | 12 | 15 | 18 |
+|---|---|---|---|---|---|
+| 0.1.0 | 6.0 | 7.8 (7.3 to 8.4) | 8.5 (6.1 to 9.2) | 4.6 (4.1 to 7.2) | 4.6 (2.6 to 5.1) |
+| Now | 5.9 (5.8 to 6.0) | 6.0 (3.6 to 6.7) | 3.4 (3.1 to 4.6) | 4.3 (3.3 to 5.1) | 3.3 (1.7 to 3.7) |
+
+So it is still behind 0.1.0, which answered the first SYNs of each batch and neither staggered nor knew a source. A selected SYN is read twice,
+which explains about 1 M/s; the larger gap at 12 M/s is unexplained. In one run of `overload.toml` the worker's capacity was 6.3 M/s, and it
+answered 4.4 to 5.0 M/s of 9.6 to 14.4 M/s. At 1.5 times its capacity all 164,200 attempts from learned sources succeeded on their first SYN,
+92% of the others within 3 s, and the sessions' p99.9 was 30 ms.
+
+## One controller, one token bucket, three parsers
+
+`Shedder` turns a queue's state into a share on both transports, and `divide_budget` splits a cap's budget or a CPU's between the classes. The
+controller that read a card's overflows is deleted. A burst used to shed every SYN; a filter limited to 0.02 cores then refused proven players
+for no gain, so they now keep their replies until the queue is nearly full. A backlogged worker validates by a token bucket instead of one batch in 16,
+so it keeps learning sources in an overload.
+
+The three TCP option parsers stay, because each is the fastest where it runs. For a Linux SYN in user space the scalar one takes 17 ns, BPF's
+walker 23 ns and the lane scanner on one lane 121 ns. In BPF the scalar one lowers the worst shape from 0.70 to 0.51 (xdp-every-syn.md).

@@ -6,6 +6,8 @@ With AF_XDP only SYNs queue for the worker. When the program answers, a saturate
 at twice the capacity, half of the sessions' packets. The program cannot see the card's ring, and an operator cannot know
 the right `max_reply_rate`, which depends on the SYNs' shape and on the rate of the flood itself.
 
+The sections up to "Unproven" describe the first design, which "A signal inside the program" replaced.
+
 ## Signals considered
 
 | Signal | Why not |
@@ -64,3 +66,43 @@ and 99.5% of unproven ones were answered. At 10 and 100 times, all proven ones w
 No physical card was available. Open are the cost of a drop on one, whether its driver reports overflows in
 `rx_missed_errors`, `rx_fifo_errors` or `rx_over_errors` and how often, and pause frames, which would hide the overload.
 A saturated transmit path is not detected.
+
+## A signal inside the program
+
+The first design needed a live process, and a counter that ice, ixgbe, ena, gve and virtio_net keep elsewhere or not at all. It also
+skipped the lookups, so proven sources got 19.7% and forged ones 20.0%.
+
+| Signal | Verdict |
+|---|---|
+| The program's share of the CPU's time | Argued. The driver's part is unknown, so saturation can be anywhere from 10% to 70%. |
+| The mean cost of a frame against the lowest seen | Argued. A paced flood at half the capacity looks saturated. |
+| Varying the share, and watching the frame rate | Argued. It needs loss in order to measure, and seconds to reach 1%. |
+| **The polling thread has not slept** | Chosen. Every 256 frames the program reads the current task's name and its count of voluntary switches. The first table rejected `ksoftirqd` as such; its sleeps are what tell an empty ring. |
+| **Every poll was full** | Chosen for a NAPI thread that busy-polls, and so never sleeps. The gap between two polls then stays at the same frame count modulo 64. |
+
+The result is a virtual queue delay, which the tunnel's `Shedder` takes like a real one. It grows with the square of the time for which
+the ring has been non-empty and decays linearly. The rule that suspended useless shedding is gone: a CPU now always answers one SYN for
+every 16 frames, which also keeps an ACK flood from locking the players out.
+
+In the model of `tests/filter/backlog_estimator_test.cpp`, at 1.05 to 2 times the capacity, under 0.2% of the frames are lost. With rings
+of 256 and 1,024 frames the CPU answers over 90% of what it could. With 4,096 it answers 87%, because the share oscillates while the ring drains.
+
+`bench/run veth --overload` at 1.5 times the capacity, with 15,000 learned sources beside 4 M listed ones, three rounds of 3 s that
+include the flood's onset. The 32 vCPUs waited for the host for a tenth of their time, which a ring of 256 frames cannot absorb.
+
+| Replies | Shedding | Session packets | Proven sources within 3 s | New sources |
+|---|---|---|---|---|
+| Slowed by 20 hashes | off | 63.7% (63.1 to 69.3) | 91.6% (90.9 to 95.0) | 91% |
+| Slowed by 20 hashes | on | 96.6% (91.3 to 97.3) | 99.92% (99.16 to 99.98) | 52% |
+| Plain veth | off | 84.1% (81.2 to 85.4) | 98.8% (97.7 to 99.0) | 99% |
+| Plain veth | on | 80.5% (71.4 to 83.6) | 98.3% (93.8 to 98.6) | 98% |
+
+The goal of 99% of the session packets is missed there. Single runs on four cores of the development host, with 50 hashes, separate the causes.
+On a quiet host 17% of the frames were lost in the first 0.1 s, and 0.2% to 1.1% in each later interval. On a busy host 1.3% to 2.5% were lost,
+and as many at 0.7 times the capacity, where nothing is shed. So the remainder is the onset and pauses of the CPU.
+
+On the plain veth almost nothing was shed. Its thread busy-polls, and the likely cause is a gap between polls that is under twice a frame's cost.
+At first every NAPI thread needed full polls as well; now one that has slept in the last 5 s is judged by its sleeps alone. A plain veth
+with such a thread, and `ksoftirqd` on a real card, are not measured.
+
+With the defaults, one core answers at most 0.91 (0.87 to 0.92) of what it answers without shedding while its ring overflows.
