@@ -123,7 +123,7 @@ On a quiet guest with AVX2, three alternated runs:
 | Now | 5.9 (5.8 to 6.0) | 6.0 (3.6 to 6.7) | 3.4 (3.1 to 4.6) | 4.3 (3.3 to 5.1) | 3.3 (1.7 to 3.7) |
 
 So it is still behind 0.1.0, which answered the first SYNs of each batch and neither staggered nor knew a source. A selected SYN is read twice,
-which explains about 1 M/s; the larger gap at 12 M/s is unexplained. In one run of `overload.toml` the worker's capacity was 6.3 M/s, and it
+which by estimate costs 1 M/s; the larger gap at 12 M/s is unexplained. In one run of `overload.toml` the worker's capacity was 6.3 M/s, and it
 answered 4.4 to 5.0 M/s of 9.6 to 14.4 M/s. At 1.5 times its capacity all 164,200 attempts from learned sources succeeded on their first SYN,
 92% of the others within 3 s, and the sessions' p99.9 was 30 ms.
 

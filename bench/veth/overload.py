@@ -25,6 +25,7 @@ PLAYER_RATE = 10_000
 PROVEN_SOURCES, NEW_SOURCES = range(15_000), range(15_000, 20_000)
 # 4 M other addresses fill the table of proven sources as the customer's players would.
 IDLE_SOURCES = ipaddress.ip_network("248.0.0.0/10")
+FLAGS_BY_VARIANT: list[list[str]] = [[], ["--overload-shedding=false"]]
 GOALS = {"session_delivery": 0.99, "proven_success": 0.999}
 
 
@@ -85,7 +86,7 @@ def run_overload(make_testbed: Callable[[str], Testbed], load_factor: float) -> 
                 capacities[variants[0]] = round(measure_capacity(testbed))
                 rate = load_factor * capacities[variants[0]]
                 rounds = [[run_round(testbed, rate, "--proven-sources", sources_path, *flags)
-                           for flags in [[], ["--overload-shedding=false"]]] for _ in range(ROUND_COUNT)]
+                           for flags in FLAGS_BY_VARIANT] for _ in range(ROUND_COUNT)]
             for index, variant in enumerate(variants):
                 print_figures(variant, [figures[index] for figures in rounds], has_goals=index == 0)
     print(json.dumps({"settings": {"transport": "veth, one frame per packet", "capacities": capacities,
