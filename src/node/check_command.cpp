@@ -73,7 +73,7 @@ void add_check_command(CLI::App& app, std::vector<FileFormat> formats) {
   check.add_option("--role", arguments->role, "What the file is for (default: from its name or keys)")
       ->check(CLI::IsMember(roles));
   check.add_flag("--host", arguments->checks_host,
-                 "Also say whether this host can protect each service, and the fix. Attaches nothing");
+                 "Also say whether this host can protect each service, and the fix. Affects no client");
   check.add_flag("--json", arguments->prints_json, "Print the result as JSON");
   check.callback([arguments] {
     if (arguments->path.empty()) throw CLI::RequiredError("a file");  // required() would name --config

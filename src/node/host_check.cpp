@@ -23,15 +23,23 @@ bool HostCheck::run_step(const std::function<void()>& check) try {
   return false;
 }
 
-std::optional<uint16_t> HostCheck::read_keyring_mss(const KeyringSourceOptions& source) try {
-  uint16_t mss = 0;
+std::optional<ServerOptions> HostCheck::read_keyring_options(const KeyringSourceOptions& source) try {
+  std::optional<ServerOptions> options;
   for (const BaseKey& key : open_keyring_source(source)->read_keyring().keys) {
-    if (key.role != KeyRole::kPrevious) mss = std::max<uint16_t>(mss, key.parameters.server.mss);
+    if (key.role == KeyRole::kPrevious) continue;
+    if (!options) options = key.parameters.server;
+    options->mss = std::max(options->mss, key.parameters.server.mss);
+    options->disabled_options &= key.parameters.server.disabled_options;
   }
-  return mss;
+  return options;
 } catch (const std::runtime_error& error) {
-  omissions.push_back(fmt::format("whether the MTU fits the keyring's MSS: {}", error.what()));
+  omissions.push_back(fmt::format("whether the host fits the keyring's parameters: {}", error.what()));
   return std::nullopt;
+}
+
+std::optional<uint16_t> HostCheck::read_keyring_mss(const KeyringSourceOptions& source) {
+  const std::optional<ServerOptions> options = read_keyring_options(source);
+  return options ? std::optional(options->mss) : std::nullopt;
 }
 
 bool HostCheck::are_all_protectable() const {

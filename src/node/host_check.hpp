@@ -8,6 +8,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "cookie/keys.hpp"
 #include "node/node_config.hpp"
 
 namespace syntick {
@@ -24,7 +25,9 @@ struct HostCheck {
   void add_problems(const std::vector<std::string>& more);
   // Records what `check` throws as a problem. Returns false in that case.
   bool run_step(const std::function<void()>& check);
-  // The highest MSS of the keyring's keys. If the keyring is unavailable, records an omission instead.
+  // The most that the keyring's current and next keys announce. If the keyring is unavailable, records an
+  // omission instead.
+  std::optional<ServerOptions> read_keyring_options(const KeyringSourceOptions& source);
   std::optional<uint16_t> read_keyring_mss(const KeyringSourceOptions& source);
 
   bool is_protectable(const ServiceResult& result) const {

@@ -4,6 +4,8 @@
 #include <optional>
 
 #include "base/link.hpp"
+#include "base/netlink.hpp"
+#include "packet/address.hpp"
 
 namespace syntick::server {
 
@@ -12,5 +14,22 @@ namespace syntick::server {
 std::optional<Link> find_master(const Interface& interface);
 // The ifb device to which a tc ingress filter sends packets, as traffic shapers do.
 std::optional<Link> find_shaping_device(const Interface& interface);
+
+// Knows the addresses of an interface's macvlans, such as keepalived's for VRRP. Their frames arrive on the
+// interface with another destination than its own MAC address.
+class MacvlanMonitor {
+ public:
+  explicit MacvlanMonitor(uint32_t interface_index);
+
+  std::optional<MacAddress> find_mac_address(const Address& address);
+
+ private:
+  void read_addresses();
+
+  uint32_t interface_index_;
+  NetlinkSocket notifications_;
+  bool is_outdated_ = true;
+  std::vector<std::pair<Address, uint32_t>> addresses_;  // with their devices' indexes
+};
 
 }  // namespace syntick::server

@@ -1,7 +1,7 @@
 #include "server/host_checks.hpp"
 
 #include <fmt/format.h>
-#include <linux/netfilter/nfnetlink.h>
+#include <sys/utsname.h>
 
 #include <algorithm>
 #include <fstream>
@@ -12,28 +12,24 @@
 #include "base/capabilities.hpp"
 #include "base/services.hpp"
 #include "packet/segment.hpp"
-#include "server/devices.hpp"
-#include "server/routes.hpp"
 #include "server/tcp_sockets.hpp"
+#include "server/virtual_services.hpp"
 
 namespace syntick::server {
 namespace {
 
-struct SysctlRule {
+// Linux refuses, or ignores, an option that a SYN-ACK agreed to while its sysctl is 0.
+struct OptionSysctl {
   const char* name;
-  int default_value;  // any value that is zero exactly when this one is will do
-  const char* consequence;
+  int default_value;
+  uint8_t option;
+  const char* flag;  // of `syntick keys`
 };
 
-constexpr const char* kOptionRefused = "Linux refuses connections whose SYN-ACK agreed to that option";
-constexpr SysctlRule kSysctlRules[] = {
-    {"net.ipv4.tcp_syncookies", 1, "Linux resets every completion"},
-    {"net.ipv4.tcp_timestamps", 1, kOptionRefused},
-    {"net.ipv4.tcp_sack", 1, kOptionRefused},
-    {"net.ipv4.tcp_window_scaling", 1, kOptionRefused},
-    {"net.ipv4.tcp_ecn", 2, "Linux ignores the ECN that a SYN-ACK agreed to"},
-    {"net.ipv4.tcp_rfc1337", 0, "a client cannot reuse a tuple in TIME_WAIT"},
-    {"net.netfilter.nf_conntrack_tcp_loose", 1, "connection tracking marks every completion invalid"},
+constexpr OptionSysctl kOptionSysctls[] = {
+    {"net.ipv4.tcp_timestamps", 1, kTimestampsOption, "--timestamps"},
+    {"net.ipv4.tcp_window_scaling", 1, kWindowScalingOption, "--window-scaling"},
+    {"net.ipv4.tcp_ecn", 2, kEcnOption, "--ecn"},
 };
 
 struct Capability {
@@ -43,52 +39,65 @@ struct Capability {
 };
 
 constexpr Capability kCapabilities[] = {
-    {CAP_NET_ADMIN, "CAP_NET_ADMIN", "attach the BPF programs and read the firewall"},
+    {CAP_NET_ADMIN, "CAP_NET_ADMIN", "attach the BPF programs"},
     {CAP_SYS_ADMIN, "CAP_SYS_ADMIN", "load the BPF programs and open the maps of attached ones"},
 };
 
-// The completion loses its listener on the way through a second device, and Linux resets it.
-// In a VRF the program does not even find the listener.
-Problems check_later_devices(const Interface& interface) {
-  const std::optional<Link> master = find_master(interface);
-  if (master && master->kind == "vrf") {
-    return {fmt::format(
-        "interface {} is in the VRF {}, where no cookie opens a connection; use a network namespace instead",
-        interface.name, master->name)};
+bool is_sysctl_zero(std::string name) {
+  std::ranges::replace(name, '.', '/');
+  int value = 0;
+  return std::ifstream("/proc/sys/" + name) >> value && value == 0;
+}
+
+Problems check_sysctls(const LiveKeys& keys) {
+  Problems problems;
+  if (is_sysctl_zero("net.ipv4.tcp_syncookies")) {
+    problems.emplace_back(
+        "net.ipv4.tcp_syncookies is 0, so Linux resets every completion; run `sysctl -w "
+        "net.ipv4.tcp_syncookies=1`");
   }
-  if (master) {
-    return {
-        fmt::format("interface {0} is a member of {1}, which receives its packets; set --interface to {1}",
-                    interface.name, master->name)};
+  for (const OptionSysctl& sysctl : kOptionSysctls) {
+    if (std::ranges::any_of(std::span(keys.keys, keys.count),
+                            [&](const SlotKey& key) { return key.server.offers(sysctl.option); }) &&
+        is_sysctl_zero(sysctl.name)) {
+      problems.push_back(
+          fmt::format("{0} is 0, but the keyring offers that option; run `syntick keys rotate {1} off`, or "
+                      "`sysctl -w {0}={2}`",
+                      sysctl.name, sysctl.flag, sysctl.default_value));
+    }
   }
-  if (const std::optional<Link> device = find_shaping_device(interface)) {
-    return {fmt::format(
-        "a tc filter redirects the packets of interface {} to {}, through which no cookie opens a "
-        "connection; remove the ingress shaper, or use a `police` action",
-        interface.name, device->name)};
+  return problems;
+}
+
+// Full-size segments of the MSS that the keys announce must fit the interface.
+Problems check_mtu(const Interface& interface, const LiveKeys& keys) {
+  const uint32_t mtu = get_mtu(interface);
+  for (const SlotKey& key : std::span(keys.keys, keys.count)) {
+    const uint32_t required_mtu = key.server.mss + kIpv4HeaderSize + kTcpHeaderSize;
+    if (mtu < required_mtu) {
+      return {
+          fmt::format("the keyring announces MSS {}, but interface {} has MTU {}; raise the MTU to {}, or "
+                      "rotate to a key with a lower --mss",
+                      key.server.mss, interface.name, mtu, required_mtu)};
+    }
   }
   return {};
 }
 
 void check_listeners(const std::vector<Listener>& listeners, const Interface& interface,
                      ServiceReport& report) {
-  bool has_listener = false;
   bool has_mptcp_listener = false;
   bool has_md5_listener = false;
   for (const Listener& listener : listeners) {
     if (!listener.can_accept(report.service) ||
         (listener.device_index != 0 && listener.device_index != interface.index))
       continue;
-    has_listener = true;
+    report.listening_port = listener.endpoint.port;
     has_mptcp_listener |= listener.is_mptcp;
     has_md5_listener |= listener.has_md5_keys;
   }
   // None limits the policy, because the program examines the listener of each packet.
   const std::string name = format_service(report.service);
-  if (!has_listener) {
-    report.problems.push_back(
-        fmt::format("no socket listens on {}; start the application, or correct --service", name));
-  }
   if (has_md5_listener) {
     report.problems.push_back(fmt::format(
         "the listener of {} has TCP-MD5 keys, so it cannot accept a cookie; remove them, or the service",
@@ -102,42 +111,22 @@ void check_listeners(const std::vector<Listener>& listeners, const Interface& in
   }
 }
 
-// The program would find a wildcard listener even for packets that the host forwards or discards.
-void check_address(ServiceReport& report) {
-  if (is_local_address(report.service.address)) return;
-  report.add_problem(
-      Policy::kStock,
-      fmt::format("this host does not have the address of {}; add it to an interface, or correct --service",
-                  format_service(report.service)));
-}
-
-void apply_findings(const firewall::Findings& findings, ServiceReport& report) {
-  const std::string name = format_service(report.service);
-  report.may_ban_clients = findings.selective_rule.has_value();
-  if (findings.syn_rule) {
-    report.add_problem(
-        Policy::kStock,
-        fmt::format(
-            "the firewall treats SYNs to {} differently from other packets in {}, and never sees the SYN "
-            "of a cookie; match `ct state new` there instead of TCP flags or options, or exempt the service",
-            name, *findings.syn_rule));
-  }
-  if (findings.translation_rule) {
-    report.add_problem(
-        Policy::kStock,
-        fmt::format(
-            "NAT sends {0} elsewhere in {1}; run `syntick server` in the listener's network namespace, "
-            "with its address as --service and with --public-address {0}",
-            name, *findings.translation_rule));
-  }
-  // SYNPROXY needs the nf_conntrack_tcp_loose=0 that rules out cookies, and without it resets every client
-  // whose SYN it answers. So one of the two answers all SYNs.
-  if (findings.syn_proxy_rule) {
-    report.policy = report.policy == Policy::kIssueUnderFlood ? Policy::kIssueAlways : Policy::kStock;
+// IPVS schedules only SYNs, so the self-test's completion would reach a local listener.
+void check_virtual_services(const VirtualServices& virtual_services, ServiceReport& report) {
+  if (std::ranges::any_of(virtual_services.endpoints, [&](const Endpoint& endpoint) {
+        return endpoint.address == report.service.address &&
+               (endpoint.port == 0 || report.service.has_port(endpoint.port));
+      })) {
+    report.add_problem(Policy::kStock, describe_virtual_service(report.service));
   }
 }
 
 }  // namespace
+
+void ServiceConfig::copy_services(ServiceSettings& settings) const {
+  settings.services = services;
+  std::ranges::copy(public_endpoints, settings.public_endpoints);
+}
 
 void ServiceReport::add_problem(Policy max_policy, std::string problem) {
   policy = std::min(policy, max_policy);
@@ -151,61 +140,47 @@ Problems HostReport::list_all_problems() const {
 }
 
 HostInspector::HostInspector(Interface interface)
-    : interface_(std::move(interface)), notifications_(NETLINK_NETFILTER, 1U << (NFNLGRP_NFTABLES - 1)) {}
+    : interface_(std::move(interface)), macvlans_(interface_.index) {}
 
-HostReport HostInspector::inspect_host(const ServiceSet& services, const LiveKeys& keys,
-                                       const std::function<void()>& report_progress) {
-  HostReport report{check_sysctls(), {}};
+HostReport HostInspector::inspect_host(const ServiceConfig& config, const LiveKeys& keys) {
+  HostReport report;
+  for (const Service& service : list_services(config.services)) {
+    const uint32_t index = config.services.find_service(service.address, service.first_port).index;
+    report.services.push_back({.index = index,
+                               .service = service,
+                               .public_endpoint = config.public_endpoints[index],
+                               .listening_port = service.first_port,
+                               .mac_address = macvlans_.find_mac_address(service.address)});
+  }
+  // The tests set this, to show what the self-test finds alone (journal/self-test.md).
+  if (secure_getenv("SYNTICK_SKIP_STATIC_CHECKS") != nullptr) return report;
+
+  report.problems = check_sysctls(keys);
   append_problems(report.problems, check_mtu(interface_, keys));
-  append_problems(report.problems, check_later_devices(interface_));
-  const std::vector<Service> service_list = list_services(services);
-  update_nftables_findings(service_list, report_progress);
-  const firewall::Ruleset legacy_rules = firewall::read_legacy_iptables_rules();
   const std::vector<Listener> listeners = list_listeners();
-
-  for (const Service& service : service_list) {
-    report_progress();
-    firewall::Findings findings = nftables_findings_[report.services.size()];
-    firewall::analyze_ruleset(legacy_rules, interface_, service, findings);
-
-    ServiceReport& entry = report.services.emplace_back(
-        ServiceReport{services.find_service(service.address, service.first_port).index, service});
+  const VirtualServices virtual_services = read_virtual_services();
+  report.virtual_service_marks = virtual_services.marks;
+  for (ServiceReport& entry : report.services) {
     if (!report.problems.empty()) entry.policy = Policy::kAcceptOnly;
-    apply_findings(findings, entry);
-    if (findings.translation_rule) continue;
     check_listeners(listeners, interface_, entry);
-    check_address(entry);
+    check_virtual_services(virtual_services, entry);
   }
   return report;
 }
 
-// A reading that overlapped a change may have missed a rule, so it is repeated before it alters a finding.
-void HostInspector::update_nftables_findings(const std::vector<Service>& services,
-                                             const std::function<void()>& report_progress) {
-  constexpr int kMaxReadCount = 3;
-  if (!notifications_.discard_notifications() && services == analyzed_services_) return;
-  analyzed_services_.clear();  // so that a failure is retried
-  for (int read_count = 1;; ++read_count) {
-    const firewall::Ruleset rules = firewall::read_nftables_rules();
-    std::vector<firewall::Findings> findings;
-    for (const Service& service : services) {
-      report_progress();
-      firewall::analyze_ruleset(rules, interface_, service, findings.emplace_back());
-    }
-    const bool is_unchanged = std::exchange(nftables_findings_, findings) == findings;
-    if (is_unchanged || read_count == kMaxReadCount || !notifications_.discard_notifications()) break;
-  }
-  analyzed_services_ = services;
-}
-
-Problems check_kernel_release(std::string_view release) {
+Problems check_loading_requirements() {
+  utsname system{};
+  uname(&system);
   constexpr std::pair kMinimumVersion(6, 9);
   std::pair version(0, 0);
   char separator = 0;
-  std::istringstream(std::string(release)) >> version.first >> separator >> version.second;
-  if (version >= kMinimumVersion) return {};
-  return {fmt::format("Linux {} lacks bpf_sk_assign_tcp_reqsk; boot Linux {}.{} or later", release,
-                      kMinimumVersion.first, kMinimumVersion.second)};
+  std::istringstream(system.release) >> version.first >> separator >> version.second;
+  Problems problems = check_capabilities();
+  if (version < kMinimumVersion) {
+    problems.push_back(fmt::format("Linux {} lacks bpf_sk_assign_tcp_reqsk; boot Linux {}.{} or later",
+                                   system.release, kMinimumVersion.first, kMinimumVersion.second));
+  }
+  return problems;
 }
 
 Problems check_capabilities() {
@@ -219,36 +194,13 @@ Problems check_capabilities() {
   return problems;
 }
 
-Problems check_sysctls() {
-  Problems problems;
-  for (const SysctlRule& rule : kSysctlRules) {
-    std::string path = fmt::format("/proc/sys/{}", rule.name);
-    std::ranges::replace(path, '.', '/');
-    int value = 0;  // the file is absent if its module is not loaded
-    if (std::ifstream(path) >> value && (value == 0) != (rule.default_value == 0)) {
-      problems.push_back(fmt::format("{0} is {1}, so {2}; run `sysctl -w {0}={3}`", rule.name, value,
-                                     rule.consequence, rule.default_value));
-    }
-  }
-  return problems;
+std::string describe_virtual_service(const Service& service) {
+  return fmt::format("IPVS forwards the connections of {}; run `syntick server` on its real servers instead",
+                     format_service(service));
 }
 
 uint32_t get_max_mss(const Interface& interface) {
   return get_mtu(interface) - kIpv4HeaderSize - kTcpHeaderSize;
-}
-
-Problems check_mtu(const Interface& interface, const LiveKeys& keys) {
-  const uint32_t mtu = get_mtu(interface);
-  for (const SlotKey& key : std::span(keys.keys, keys.count)) {
-    const uint32_t required_mtu = key.server.mss + kIpv4HeaderSize + kTcpHeaderSize;
-    if (mtu < required_mtu) {
-      return {
-          fmt::format("the keyring announces MSS {}, but interface {} has MTU {}; raise the MTU to {}, or "
-                      "rotate to a key with a lower --mss",
-                      key.server.mss, interface.name, mtu, required_mtu)};
-    }
-  }
-  return {};
 }
 
 void append_problems(Problems& problems, const Problems& more) {

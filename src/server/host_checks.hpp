@@ -1,25 +1,35 @@
-// What `syntick server` requires of its host, as far as that can be read without traffic. Each problem is one
-// sentence that names the fix.
+// What `syntick server` requires of its host and the self-test cannot show. Each problem is one sentence that
+// names the fix.
 #pragma once
 
+#include <array>
+#include <set>
 #include <string>
-#include <string_view>
 #include <vector>
 
-#include "base/netlink.hpp"
 #include "server/bpf/abi.hpp"
-#include "server/firewall/analysis.hpp"
+#include "server/devices.hpp"
 
 namespace syntick::server {
 
 using Problems = std::vector<std::string>;
 
+struct ServiceConfig {
+  ServiceSet services;
+  std::array<Endpoint, kMaxServices> public_endpoints;  // as in ServiceSettings
+  bool is_always_issuing;
+
+  void copy_services(ServiceSettings& settings) const;
+};
+
 struct ServiceReport {
   uint32_t index;
   Service service;
+  Endpoint public_endpoint;
+  uint16_t listening_port;                   // a port that has a listener, or else the first
+  std::optional<MacAddress> mac_address;     // of the macvlan that has the address
   Policy policy = Policy::kIssueUnderFlood;  // the most that is safe, unless the operator asks for more
   Problems problems{};
-  bool may_ban_clients = false;  // in the firewall
 
   void add_problem(Policy max_policy, std::string problem);
 };
@@ -27,6 +37,7 @@ struct ServiceReport {
 struct HostReport {
   Problems problems;  // of every service; the policies already reflect them
   std::vector<ServiceReport> services;
+  std::set<uint32_t> virtual_service_marks;  // the firewall marks that select an IPVS service
 
   Problems list_all_problems() const;
 };
@@ -36,32 +47,19 @@ class HostInspector {
  public:
   explicit HostInspector(Interface interface);
 
-  // Readable when the nftables ruleset has changed.
-  int get_descriptor() const { return notifications_.get_descriptor(); }
-  // Checks the sysctls, the interface, the addresses, the listeners and the firewall. Throws
-  // std::system_error if it cannot. Calls `report_progress` for each service, because large rulesets take
-  // seconds.
-  HostReport inspect_host(
-      const ServiceSet& services, const LiveKeys& keys, const std::function<void()>& report_progress = [] {});
+  // Checks the sysctls, the MTU, the listeners and IPVS. Throws std::system_error if it cannot.
+  HostReport inspect_host(const ServiceConfig& config, const LiveKeys& keys);
 
  private:
-  void update_nftables_findings(const std::vector<Service>& services,
-                                const std::function<void()>& report_progress);
-
   Interface interface_;
-  NetlinkSocket notifications_;
-  // The ruleset can be large, so its findings are kept until it changes, which empties `analyzed_services_`.
-  std::vector<Service> analyzed_services_;
-  std::vector<firewall::Findings> nftables_findings_;
+  MacvlanMonitor macvlans_;
 };
 
-// `release` is as printed by `uname -r`.
-Problems check_kernel_release(std::string_view release);
+// The kernel and the capabilities, without which the server cannot start.
+Problems check_loading_requirements();
 Problems check_capabilities();
-Problems check_sysctls();
-// Full-size segments of the MSS that the keys announce must fit the interface.
-Problems check_mtu(const Interface& interface, const LiveKeys& keys);
 uint32_t get_max_mss(const Interface& interface);
+std::string describe_virtual_service(const Service& service);
 
 void append_problems(Problems& problems, const Problems& more);
 // Throws std::runtime_error with all of `problems`, if there are any.

@@ -1,6 +1,5 @@
 #include "server/injector.hpp"
 
-#include <fcntl.h>
 #include <linux/if_tun.h>
 #include <sys/ioctl.h>
 
@@ -8,6 +7,7 @@
 #include <fstream>
 
 #include "base/system_call.hpp"
+#include "base/tun_device.hpp"
 #include "packet/ethernet.hpp"
 #include "packet/write.hpp"
 #include "server/attachment.hpp"
@@ -19,19 +19,16 @@ std::string get_device_name(uint32_t interface_index) { return fmt::format("synt
 
 }  // namespace
 
-Injector::Injector(const Interface& interface)
-    : name_(get_device_name(interface.index)),
-      device_(check_system_call(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC),
-                                "cannot open /dev/net/tun (load the tun module and allow the device)")) {
-  ifreq request{};
-  name_.copy(request.ifr_name, IFNAMSIZ - 1);
-  request.ifr_flags = static_cast<short>(IFF_TAP | IFF_NO_PI | IFF_TUN_EXCL);
-  const int result = ioctl(device_.get(), TUNSETIFF, &request);
-  if (result < 0 && errno == EBUSY) {
-    throw std::runtime_error(
-        fmt::format("another `syntick server` process serves interface {}; stop it first", interface.name));
-  }
-  check_system_call(result, "cannot create the TAP device {}", name_);
+Injector::Injector(const Interface& interface) try : Injector(get_device_name(interface.index)) {
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::device_or_resource_busy) throw;
+  throw std::runtime_error(
+      fmt::format("another `syntick server` process serves interface {}; stop it first", interface.name));
+}
+
+Injector::Injector() : Injector(std::string("syntickcheck%d")) {}
+
+Injector::Injector(std::string name) : name_(std::move(name)), device_(create_tun_device(name_, IFF_TAP)) {
   // Optional: without it the device gets an unused link-local address.
   std::ofstream(fmt::format("/proc/sys/net/ipv6/conf/{}/disable_ipv6", name_)) << 1;
 }

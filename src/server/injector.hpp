@@ -11,6 +11,8 @@ class Injector {
  public:
   // The device is also the lock of `interface`: throws if another process serves it.
   explicit Injector(const Interface& interface);
+  // A device that locks nothing, for `check --host`.
+  Injector();
 
   void attach_program(int program) const;
   // Also undoes an `ip link set down`.
@@ -23,6 +25,8 @@ class Injector {
   bool inject_bare_ack(const Deferral& deferral, Stage stage) const;
 
  private:
+  explicit Injector(std::string name);
+
   std::string name_;
   FileDescriptor device_;
 };

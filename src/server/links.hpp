@@ -2,10 +2,18 @@
 #pragma once
 
 #include "base/file_descriptor.hpp"
+#include "bpf/object.hpp"
 
 namespace syntick::server {
 
 // To the listener lookups of this network namespace.
 FileDescriptor link_to_socket_lookup(int program);
+// Ahead of the interface's other tcx ingress programs.
+FileDescriptor link_to_ingress(int program, uint32_t interface_index);
+// `hook` is an NF_INET_ constant. Throws std::system_error with EBUSY if a BPF program has that `priority`.
+FileDescriptor link_to_netfilter(int program, bool is_ipv4, uint32_t hook, int32_t priority);
+
+// Before `object` is loaded: sets the type of the programs in its section "netfilter".
+void declare_netfilter_programs(const BpfObject& object);
 
 }  // namespace syntick::server

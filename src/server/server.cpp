@@ -1,7 +1,6 @@
 #include "server/server.hpp"
 
 #include <fmt/format.h>
-#include <sys/utsname.h>
 #include <nlohmann/json.hpp>
 
 #include "base/endpoint.hpp"
@@ -9,6 +8,7 @@
 #include "lease/lease_writer.hpp"
 #include "node/node.hpp"
 #include "server/admission_metrics.hpp"
+#include "server/drain.hpp"
 #include "server/stale_sockets.hpp"
 #include "server/supervisor.hpp"
 #include "server/syn_path.hpp"
@@ -26,21 +26,6 @@ std::vector<Service> list_public_services(const ServerConfig& config) {
                        static_cast<uint16_t>(port + services[index].last_port - services[index].first_port)};
   }
   return services;
-}
-
-std::shared_ptr<ServiceConfig> make_service_config(const ServerConfig& config) {
-  auto result = std::make_shared<ServiceConfig>();
-  result->services = config.node.services;
-  result->is_always_issuing = config.is_always_issuing;
-  const std::vector<Service> services = list_services(config.node.services);
-  const std::vector<Service> public_services = list_public_services(config);
-  for (size_t position = 0; position < services.size(); ++position) {
-    const uint8_t index =
-        result->services.find_service(services[position].address, services[position].first_port).index;
-    result->public_endpoints[index] = {public_services[position].address,
-                                       public_services[position].first_port};
-  }
-  return result;
 }
 
 void add_metrics(MetricRegistry& metrics, const Programs& programs, const UpcallWorker& worker) {
@@ -107,14 +92,6 @@ void add_status_sections(Node& node, const ServerConfig& config, const Interface
   });
 }
 
-Problems check_loading_requirements() {
-  utsname system{};
-  uname(&system);
-  Problems problems = check_kernel_release(system.release);
-  append_problems(problems, check_capabilities());
-  return problems;
-}
-
 }  // namespace
 
 void validate_public_endpoints(const ServerConfig& config) {
@@ -139,38 +116,31 @@ void validate_public_endpoints(const ServerConfig& config) {
   }
 }
 
-HostCheck check_server_host(const ServerConfig& config) {
-  HostCheck check(config.node.services);
-  check.add_problems(check_loading_requirements());
-  const bool can_load = check.problems.empty();
-  Interface interface;
-  if (!check.run_step([&] { interface = find_server_interface(config.interface_name); })) return check;
-  check_xdp(interface, config.uses_xdp, check);
-  if (can_load) check.run_step([&] { const Programs programs(interface); });
-
-  LiveKeys keys{};
-  if (const std::optional<uint16_t> mss = check.read_keyring_mss(config.node.keyring))
-    keys.keys[keys.count++].server.mss = *mss;
-  check.run_step([&] {
-    const HostReport report = HostInspector(interface).inspect_host(config.node.services, keys);
-    check.add_problems(report.problems);
-    for (size_t position = 0; position < report.services.size(); ++position)
-      check.services[position].problems = report.services[position].problems;
-  });
-  return check;
+std::shared_ptr<ServiceConfig> make_service_config(const ServerConfig& config) {
+  auto result = std::make_shared<ServiceConfig>();
+  result->services = config.node.services;
+  result->is_always_issuing = config.is_always_issuing;
+  const std::vector<Service> services = list_services(config.node.services);
+  const std::vector<Service> public_services = list_public_services(config);
+  for (size_t position = 0; position < services.size(); ++position) {
+    const uint8_t index =
+        result->services.find_service(services[position].address, services[position].first_port).index;
+    result->public_endpoints[index] = {public_services[position].address,
+                                       public_services[position].first_port};
+  }
+  return result;
 }
 
 void run_server(const ServerConfig& config) {
   const Interface interface = find_server_interface(config.interface_name);
-  Problems problems = check_loading_requirements();
-  append_problems(problems, check_sysctls());
-  require_no_problems(problems);
+  require_no_problems(check_loading_requirements());
 
   Node node("server", config.node);
   const Injector injector(interface);  // first, because it excludes other processes from the attached maps
   Programs programs(interface);
   programs.set_key_lease(config.key_lease_s);
   injector.attach_program(programs.get_injection_program());
+  SelfTest self_test(interface, programs, injector);
   BypassMonitor bypass_monitor(interface);
   SynPath syn_path(node, interface, programs, config.uses_xdp);
   Node::drop_capabilities({CAP_NET_ADMIN});
@@ -178,7 +148,7 @@ void run_server(const ServerConfig& config) {
   KeyringWatcher& watcher = node.get_keyring_watcher();
   const LeaseWriter lease_writer(watcher, programs.get_state().leases,
                                  [&](const Keyring&) { return int64_t{config.key_lease_s} * 1000; });
-  Supervisor supervisor(interface, programs, injector, bypass_monitor, watcher.make_reader());
+  Supervisor supervisor(interface, programs, injector, self_test, bypass_monitor, watcher.make_reader());
   supervisor.set_config(make_service_config(config));
   UpcallWorker worker(programs, injector, watcher.make_reader());
   injector.set_device_up();
@@ -197,6 +167,7 @@ void run_server(const ServerConfig& config) {
   node.add_traffic_source([&](TrafficCounts& totals) { add_traffic_counts(programs, totals); });
   add_status_sections(node, config, interface, programs.get_state());
   add_metrics(node.get_metrics(), programs, worker);
+  report_drain(node);
   node.run();
 }
 

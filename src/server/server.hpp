@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "node/host_check.hpp"
+#include "server/host_checks.hpp"
 
 namespace syntick::server {
 
@@ -23,7 +24,9 @@ struct ServerConfig {
 // Throws InputError unless `config.public_endpoints` fits the services.
 void validate_public_endpoints(const ServerConfig& config);
 
-// What would prevent a start or readiness. Loads the BPF programs, but does not attach them.
+std::shared_ptr<ServiceConfig> make_service_config(const ServerConfig& config);
+
+// What would prevent a start or readiness. It affects no client, and leaves nothing attached.
 HostCheck check_server_host(const ServerConfig& config);
 
 // Checks the host, then serves until a signal or `syntick server detach` stops the node. The BPF programs

@@ -10,18 +10,13 @@
 #include "server/injector.hpp"
 #include "server/programs.hpp"
 #include "server/reply_routes.hpp"
+#include "server/self_test/self_test.hpp"
 
 namespace syntick::server {
 
-struct ServiceConfig {
-  ServiceSet services;
-  std::array<Endpoint, kMaxServices> public_endpoints;  // as in ServiceSettings
-  bool is_always_issuing;
-};
-
 class Supervisor {
  public:
-  Supervisor(const Interface& interface, Programs& programs, const Injector& injector,
+  Supervisor(const Interface& interface, Programs& programs, const Injector& injector, SelfTest& self_test,
              BypassMonitor& bypass_monitor, const KeyReader& key_reader);
 
   // For any thread. If run() is at work, returns once `config` is in effect, or after 2 s.
@@ -33,8 +28,9 @@ class Supervisor {
 
  private:
   std::shared_ptr<const ServiceConfig> get_config() const;
-  Problems update_settings(const LiveKeys& keys, WorkerContext& context);
-  Policy defer_stock_policy(uint32_t service_index, Policy policy, bool has_issued_cookie);
+  Problems check_host(const LiveKeys& keys);
+  void update_services(const std::shared_ptr<const ServiceConfig>& config, const HostReport& report);
+  void update_policies(const HostReport& report);
   void require_same_interface() const;
   void publish_problems(const Problems& problems);
 
@@ -43,14 +39,13 @@ class Supervisor {
   const Injector& injector_;
   KeyReader key_reader_;
   HostInspector inspector_;
+  SelfTest& self_test_;
   BypassMonitor& bypass_monitor_;
   ReplyRoutes reply_routes_;
   FileDescriptor config_event_;
   std::unique_ptr<ServiceSettings> settings_ = std::make_unique<ServiceSettings>();
   std::shared_ptr<const ServiceConfig> applied_config_;
-  uint64_t issued_count_ = 0;  // of cookies, at the last check
-  std::array<int64_t, kMaxServices> accept_deadlines_ms_{};
-  bool has_policies_ = false;  // the host's checks have succeeded once
+  bool is_attached_ = false;
 
   mutable std::mutex mutex_;
   std::shared_ptr<const ServiceConfig> config_;

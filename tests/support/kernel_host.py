@@ -27,6 +27,7 @@ SERVICES = NodeLauncher.SERVICES
 SERVICE_IPV4, SERVICE_IPV6 = SERVICES
 SERVICE_PORT = parse_endpoint(SERVICE_IPV4)[1]
 GATEWAY_IPV4, GATEWAY_IPV6 = "192.0.2.254", "2001:db8::fe"
+SELF_TEST_ADDRESSES, SELF_TEST_PORT = ("198.19.255.253", "2001:db8:fffd::1"), 1024
 
 ETH_P_ALL = 3
 SO_ATTACH_FILTER = 26
@@ -161,6 +162,7 @@ class KernelHost:
         if not self.uses_xdp:
             prepare_filter_link(self.gateway, INTERFACE, self.server, INTERFACE)
             attach_xdp_program(self.gateway, INTERFACE)
+            self.gateway.run_command("ethtool", "-K", INTERFACE, "gro", "off")  # for FrameLink
         self.uses_xdp = True
 
     def configure_addresses(self, interface):
@@ -232,5 +234,6 @@ class KernelHost:
 
     def get_socket_details(self, state="established"):
         """The words that `ss -ti` prints for the service's one connection, as {name: value}."""
-        output = self.server.run_command("ss", "-tinoH", "state", state, f"sport = :{SERVICE_PORT}")
+        output = self.server.run_command("ss", "-tinoH", "state", state,
+                                         f"sport = :{SERVICE_PORT} and dport != :{SELF_TEST_PORT}")
         return dict(word.partition(":")[::2] for word in output.split())

@@ -41,6 +41,7 @@ SERVICE_ADDRESSES = tuple(parse_endpoint(service)[0] for service in SERVICES)
 CLIENT_SUBNET, FILTER_SUBNET, CONTAINER_SUBNET = 1, 2, 9
 FORGED_NETWORKS = (ipaddress.ip_network("240.0.0.0/5"), ipaddress.ip_network("2001:db8:ffff::/48"))
 FILTER_TABLE = 100
+FLOODED_BACKLOG = 128
 # Several times the interval at which the server checks its host.
 HOST_CHECK_TIMEOUT_S = 3
 STATEFUL_FIREWALL = f"""table inet firewall {{ chain input {{
@@ -139,6 +140,10 @@ class RoutedHost(KernelHost):
         enable_forwarding(self.server)
         return container
 
+    def enter_context(self, context):
+        """`context` is left at the end of the test."""
+        return self._exit_stack.enter_context(context)
+
     def create_relay(self, *arguments):
         return self._exit_stack.enter_context(PacketRelay(*arguments))
 
@@ -214,6 +219,15 @@ class RoutedHost(KernelHost):
             is_cookie = has_cookie(client)
             check_echo(client, size)
             return is_cookie
+
+    @contextlib.contextmanager
+    def use_cookies(self):
+        """Flood a listener of FLOODED_BACKLOG, unless the mode answers every SYN with a cookie anyway."""
+        with contextlib.nullcontext() if self.mode in COOKIE_MODES else self.run_flood(rate=200):
+            yield
+
+    def get_problems(self):
+        return "; ".join(self.node.get_status()["problems"])
 
     def check_issuer(self, cookie_flags):
         """Fail unless the results of `request_echo` show that the mode's issuer answered."""

@@ -160,7 +160,7 @@ SYNTICK_BPF_FUNCTION int claim_frame(__sk_buff* packet) {
 
 // Malformed packets and all other traffic go to Linux.
 SYNTICK_INLINE int steer_ip_packet(__sk_buff* packet) {
-  const Context context;
+  Context context;
   if (!context) return kPass;
   if (!parse_headers(packet, context.configuration->link_header_size)) return kPass;
   Scratch& scratch = *context.scratch;
@@ -185,6 +185,10 @@ SYNTICK_INLINE int steer_ip_packet(__sk_buff* packet) {
   // Only the process may use its flow, which neither the policy nor the firewall's SYN rules apply to.
   if (is_self_test && scratch.stage == Stage::kArrived) return kDrop;
   scratch.is_self_test = is_self_test;
+  if (is_self_test) [[unlikely]] {
+    if (CpuCounts* own_counts = find_value(counts, context.get_counts_index()))
+      context.cpu_counts = own_counts;
+  }
   const int verdict = run_stage(packet, context);
   scratch.is_self_test = false;
   return verdict;

@@ -3,6 +3,7 @@
 
 #include "admission/rules.hpp"
 #include "server/bpf/context.hpp"
+#include "server/kernel_access.hpp"
 
 // The members that are read from the kernel's structures. libbpf relocates them by name.
 struct sock_common {
@@ -51,11 +52,6 @@ struct tcp_request_sock {
   uint32_t snt_isn;
   uint32_t rcv_nxt;
 };
-
-#define SYNTICK_READ_KERNEL(member) (*__builtin_preserve_access_index(&(member)))
-// False also if this kernel lacks the member.
-#define SYNTICK_IS_KERNEL_MEMBER_SET(member) \
-  (__builtin_preserve_field_info(member, /* BPF_CORE_FIELD_EXISTS */ 2) && SYNTICK_READ_KERNEL(member))
 
 namespace syntick::server {
 

@@ -19,4 +19,30 @@ struct BypassState {
   Arrivals arrivals[kMaxServices];
 };
 
+// The self-test's segment at one point of the receive path.
+struct Checkpoint {
+  Endpoint destination;
+  uint32_t mark;
+  bool is_translated;    // by conntrack's destination NAT
+  uint8_t socket_state;  // of the socket that is assigned to the packet, or 0
+  bool is_last;          // set by the process: the segment is dropped here
+  bool is_reached;       // written after the other members
+};
+
+struct Trace {
+  Checkpoint before_prerouting;
+  Checkpoint after_prerouting;
+  Checkpoint listener;  // has only its destination
+  bool is_reset;        // the host has answered with an RST
+};
+
+struct TracerState {
+  uint16_t source_port;
+  // Of the traced segment.
+  Endpoint source;
+  uint32_t sequence;
+  uint32_t acknowledgement;
+  Trace trace;
+};
+
 }  // namespace syntick::server

@@ -3,6 +3,7 @@
 #include "packet/parse.hpp"
 #include "server/observers/abi.hpp"
 #include "server/observers/lookups.hpp"
+#include "server/self_test/flows.hpp"
 
 namespace syntick::server {
 
@@ -14,7 +15,9 @@ SYNTICK_BPF_SECTION("sk_lookup") int syntick_arrival(bpf_sk_lookup* lookup) {
   if (state == nullptr || lookup->protocol != kProtocolTcp) return SK_PASS;
   const Flow flow = get_lookup_flow(lookup);
   const ServiceMatch match = state->services.find_service(flow.destination, flow.destination_port);
-  if (!match.is_service || flow.source == flow.destination) return SK_PASS;
+  if (!match.is_service || flow.source == flow.destination ||
+      flow.source == get_self_test_address(flow.is_ipv4()))
+    return SK_PASS;
   // Only the first arrival writes, so that the CPUs share the cache line under a flood.
   Arrivals& arrivals = state->arrivals[match.index];
   const uint32_t interface_index = lookup->ingress_ifindex;

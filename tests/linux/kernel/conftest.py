@@ -22,10 +22,16 @@ def mode(request):
 
 
 @pytest.fixture
-def create_testbed(mode, nodes, keyring_path):
+def create_routed_host(nodes, keyring_path):
+    """A function that takes a mode. The test's thread moves to the newest server's namespace."""
     raise_file_limit()
     with contextlib.ExitStack() as exit_stack:
-        yield lambda **options: RoutedHost(mode, nodes, keyring_path, exit_stack, **options)
+        yield lambda mode, **options: RoutedHost(mode, nodes, keyring_path, exit_stack, **options)
+
+
+@pytest.fixture
+def create_testbed(mode, create_routed_host):
+    return lambda **options: create_routed_host(mode, **options)
 
 
 @pytest.fixture

@@ -1,4 +1,4 @@
-"""The server refuses a host on which it would fail handshakes, and names what to change."""
+"""The server is unready on a host on which it would fail handshakes, and names what to change."""
 
 import socket
 import struct
@@ -7,7 +7,9 @@ import pytest
 
 from support.foreign_programs import detach_tcx_programs
 from support.kernel_host import INTERFACE, SERVICE_IPV4, SERVICE_IPV6, check_echo
-from support.processes import run_command
+from support.linux_clients import has_cookie, run_clients
+from support.processes import run_command, run_syntick
+from support.routed_host import AUTO, FILTER, FLOODED_BACKLOG, STOCK
 from support.waiting import wait_until
 
 pytestmark = pytest.mark.root
@@ -24,18 +26,37 @@ def wait_for_problem(node, text):
     assert not node.is_ready()
 
 
-@pytest.mark.parametrize("name, value, expected_value", [
-    ("net.ipv4.tcp_syncookies", 0, 1),
-    ("net.ipv4.tcp_timestamps", 0, 1),
-    ("net.ipv4.tcp_sack", 0, 1),
-    ("net.ipv4.tcp_window_scaling", 0, 1),
-    ("net.ipv4.tcp_ecn", 0, 2),
-    ("net.ipv4.tcp_rfc1337", 1, 0),
-    ("net.netfilter.nf_conntrack_tcp_loose", 0, 1),
-])
-def test_unsuitable_sysctl_is_named(host, name, value, expected_value):
-    host.server.set_sysctl(name, value)
-    assert f"sysctl -w {name}={expected_value}" in get_startup_error(host)
+OPTION_FLAGS = {"tcp_timestamps": "--timestamps", "tcp_ecn": "--ecn",
+                "tcp_window_scaling": "--window-scaling"}
+
+
+@pytest.mark.parametrize("name, fix", [("tcp_syncookies", "sysctl -w net.ipv4.tcp_syncookies=1"), *(
+    (name, f"syntick keys rotate {flag} off") for name, flag in OPTION_FLAGS.items())])
+def test_unsuitable_sysctl_is_named_and_linux_answers(host, name, fix):
+    host.server.set_sysctl(f"net.ipv4.{name}", 0)
+    host.start_application()
+    node = host.start_server(wait_for_ready=False)
+    wait_for_problem(node, fix)
+    for service in (SERVICE_IPV4, SERVICE_IPV6):
+        with host.connect(service) as client:
+            assert not has_cookie(client)
+            check_echo(client)
+    host.server.set_sysctl(f"net.ipv4.{name}", 1)
+    node.wait_until_ready()
+
+
+@pytest.mark.parametrize("mode", [STOCK, AUTO, FILTER])
+@pytest.mark.parametrize("name", OPTION_FLAGS)
+def test_host_without_an_option_serves_a_keyring_without_it(testbed, tmp_path, name):
+    testbed.keyring_path = tmp_path / "declining.toml"
+    run_syntick("keys", "init", "--keyring", testbed.keyring_path, OPTION_FLAGS[name], "off")
+    testbed.server.set_sysctl(f"net.ipv4.{name}", 0)
+    testbed.clients.set_sysctl("net.ipv4.tcp_ecn", 1)
+    testbed.start_application(backlog=FLOODED_BACKLOG)
+    testbed.start_syntick()
+    with testbed.use_cookies():
+        cookie_flags = run_clients(lambda service, port: testbed.request_echo(service, port, size=30_000))
+    assert any(cookie_flags) == (testbed.mode != "stock")
 
 
 def test_old_kernel_is_named(host):
@@ -99,9 +120,9 @@ def test_ingress_shaper_is_named_and_its_clients_are_served(host, qdisc):
     wait_until(node.is_ready, "readiness without the shaper")
 
 
-def test_mss_that_exceeds_the_mtu_is_refused(host):
+def test_mss_that_exceeds_the_mtu_is_named(host):
     host.server.run_ip(f"link set {INTERFACE} mtu 1300")
-    assert f"interface {INTERFACE} has MTU 1300" in get_startup_error(host)
+    wait_for_problem(host.start_server(wait_for_ready=False), f"interface {INTERFACE} has MTU 1300")
 
 
 def test_unknown_interface_is_invalid_input(host):
@@ -122,8 +143,8 @@ def test_readiness_follows_the_host(host):
     host.start_application()
     node.wait_until_ready()
 
-    host.server.set_sysctl("net.ipv4.tcp_sack", 0)
-    wait_for_problem(node, "net.ipv4.tcp_sack")
+    host.server.set_sysctl("net.ipv4.tcp_ecn", 0)
+    wait_for_problem(node, "net.ipv4.tcp_ecn")
     detach_tcx_programs(host.server, INTERFACE)
     wait_for_problem(node, "tcx program was removed")
 

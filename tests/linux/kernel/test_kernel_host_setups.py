@@ -11,7 +11,7 @@ from harness.namespace import add_veth
 from support.daemons import reload_node, write_config
 from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, check_echo, get_family
 from support.linux_clients import ClientStream, has_cookie
-from support.routed_host import (ALWAYS, AUTO, CLIENT_ADDRESSES, CONTAINER_SUBNET, HOST_CHECK_TIMEOUT_S,
+from support.routed_host import (ALWAYS, AUTO, CLIENT_ADDRESSES, CONTAINER_SUBNET,
                                  SERVICE_ADDRESSES, STOCK, also_in_guest, configure_subnet,
                                  get_network_statistics, get_subnet_addresses, load_ruleset, without_cookies)
 from support.waiting import TIMEOUT_S, wait_until
@@ -183,19 +183,6 @@ def test_process_exits_for_a_restart_when_its_interface_is_recreated(host):
             process.kill()
 
 
-@pytest.mark.parametrize("mode", [ALWAYS])
-def test_banned_client_leaves_an_idle_server_ready(testbed):
-    load_ruleset(testbed.server, "table inet host { chain rules { type filter hook input priority 0; "
-                                 f"ct state new ip saddr {CLIENT_ADDRESSES[0]} drop; }}; }}")
-    testbed.start_application()
-    testbed.start_syntick()
-    for _ in range(20):
-        testbed.connect(SERVICES[0])
-    wait_until(lambda: testbed.node.get_counters()["steering"]["open_failed"] >= 20)
-    time.sleep(HOST_CHECK_TIMEOUT_S)
-    assert testbed.node.is_ready()
-
-
 @with_own_cookies
 def test_new_syn_rule_resets_no_handshake_in_flight(relayed_testbed):
     testbed = relayed_testbed
@@ -205,7 +192,6 @@ def test_new_syn_rule_resets_no_handshake_in_flight(relayed_testbed):
         clients.wait_for_new_clients()
         load_ruleset(testbed.server, "table inet host { chain rules { type filter hook input priority 0; "
                                      "ip saddr 240.0.0.0/4 tcp flags syn drop; }; }")
-        wait_until(lambda: not (testbed.node and testbed.node.is_ready()), "the server to notice the rule")
         clients.wait_for_new_clients()
 
 

@@ -1,2 +1,0 @@
-syntick_add_library(syntick_firewall syntick_base)
-syntick_mark_control_plane(syntick_firewall)

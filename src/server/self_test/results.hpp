@@ -1,0 +1,37 @@
+// The results of the self-test, and what each means for a service.
+#pragma once
+
+#include "server/host_checks.hpp"
+
+namespace syntick::server {
+
+enum class SelfTestResult : uint8_t {
+  kUnknown,  // the segments were lost on their way to the steering program, as under overload
+  kOpened,
+  kRefused,  // the handoff held until the firewall or the routes turned the test's source away
+  // What happens to a SYN.
+  kForeignAddress,
+  kForwarded,       // by destination NAT
+  kTranslatedHere,  // from the public endpoint, after the steering program
+  kVirtualService,  // of IPVS
+  // Where the completion ends, in the order of the receive path.
+  kNoListener,
+  kUnusableListener,
+  kNotAssigned,        // the steering program gave it no request socket
+  kCompletionDropped,  // before the IP layer, which a SYN reaches
+  kIntercepted,        // the same, and so is a SYN
+  kRewritten,          // to another destination, without conntrack
+  kHandoffLost,        // it lost its request socket
+  kNotOpened,
+};
+
+inline bool is_success(SelfTestResult result) {
+  return result == SelfTestResult::kOpened || result == SelfTestResult::kRefused;
+}
+
+// Limits the policy of `report` for a failure, and describes that unless `report` has a problem already or
+// `is_host_suitable` is false. `listener` is the service's endpoint after destination NAT.
+void add_self_test_problem(SelfTestResult result, const Endpoint& listener, const Interface& interface,
+                           bool is_host_suitable, ServiceReport& report);
+
+}  // namespace syntick::server

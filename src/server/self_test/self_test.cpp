@@ -1,0 +1,218 @@
+#include "server/self_test/self_test.hpp"
+
+#include <linux/bpf.h>
+#include <linux/rtnetlink.h>
+
+#include "base/clock.hpp"
+#include "base/link.hpp"
+#include "server/routes.hpp"
+
+namespace syntick::server {
+namespace {
+
+using enum SelfTestResult;
+
+// The supervisor also checks the host after each change of a route.
+constexpr int64_t kMinRoundIntervalMs = 250;
+// A limiter also drops packets silently. One that passes a tenth drops all of these once in 25,000 times,
+// over the rounds.
+constexpr uint32_t kMaxAttemptCount = 32;
+constexpr uint32_t kMinSilentRoundCount = 3;
+// Each attempt adds to the load of a host that loses packets.
+constexpr uint32_t kMaxLostAttemptCount = 3;
+// PREROUTING rules may count the SYN that shows a translation, so it is sent only after a change, or rarely.
+constexpr int64_t kMinTranslationAgeMs = 1500;
+constexpr int64_t kMaxTranslationAgeMs = 30'000;
+
+bool is_silent_failure(SelfTestResult result) {
+  return result == kNotAssigned || result == kCompletionDropped || result == kIntercepted ||
+         result == kNotOpened;
+}
+
+// What the steering program has done with the self-test's completions.
+struct SteeringCounts {
+  explicit SteeringCounts(CpuCounts& counts) {
+    const auto load_count = [](auto& array, auto index) {
+      return std::atomic_ref(array[static_cast<size_t>(index)]).load();
+    };
+    assigned = load_count(counts.decisions, Reason::kAccepted);
+    not_assigned = load_count(counts.steering, Steering::kOpenFailed) +
+                   std::atomic_ref(counts.invalid_completions).load();
+    no_listener = load_count(counts.steering, Steering::kNoListener);
+    unusable_listener = load_count(counts.steering, Steering::kLinuxHandshake);
+  }
+
+  // Nothing if the program has given a completion to Linux since `start`.
+  std::optional<SelfTestResult> get_result(const SteeringCounts& start) const {
+    if (assigned != start.assigned) return std::nullopt;
+    if (no_listener != start.no_listener) return kNoListener;
+    if (unusable_listener != start.unusable_listener) return kUnusableListener;
+    return not_assigned != start.not_assigned ? kNotAssigned : kUnknown;
+  }
+
+  uint64_t assigned;
+  uint64_t not_assigned;
+  uint64_t no_listener;
+  uint64_t unusable_listener;
+};
+
+}  // namespace
+
+SelfTest::SelfTest(Interface interface, const Programs& programs, const Injector& injector)
+    : interface_(std::move(interface)), programs_(programs), tracer_(injector) {
+  programs.get_self_test_settings().source_port = tracer_.get_source_port();
+}
+
+void SelfTest::add_problems(HostReport& report, const LiveKeys& keys) {
+  chains_ = chain_monitor_.read_chains();
+  for (ServiceReport& service : report.services) {
+    ServiceState& state = states_[service.index];
+    if (state.service != service.service) state = {.service = service.service};
+    if (keys.count != 0 && get_boot_time_ms() - state.test_time_ms >= kMinRoundIntervalMs) {
+      update_state(service, report, keys.keys[0]);
+    }
+    add_self_test_problem(state.result, state.listener, interface_, report.problems.empty(), service);
+  }
+  tracer_.detach_unused_hooks();
+}
+
+void SelfTest::update_state(const ServiceReport& service, const HostReport& report, const SlotKey& key) {
+  ServiceState& state = states_[service.index];
+  const Endpoint endpoint{service.service.address, service.listening_port};
+  Target target{endpoint, service.public_endpoint, endpoint,
+                service.mac_address.value_or(read_link(interface_.index).mac_address), key};
+  target.public_endpoint.port += endpoint.port - service.service.first_port;
+
+  const SelfTestResult result = test_service(target, report, state);
+  state.test_time_ms = get_boot_time_ms();
+  if (result == kUnknown) return;
+  state.silent_round_count = is_silent_failure(result) ? state.silent_round_count + 1 : 0;
+  if (is_silent_failure(result) && is_success(state.result) &&
+      state.silent_round_count < kMinSilentRoundCount)
+    return;
+  if (is_success(result)) state.is_source_refused = result == kRefused;
+  state.result = result;
+  state.listener = target.listener;
+}
+
+SelfTestResult SelfTest::test_service(Target& target, const HostReport& report, ServiceState& state) {
+  update_translation(target, state.is_source_refused || !report.virtual_service_marks.empty(),
+                     state.translation);
+  if (const auto& syn = state.translation.public_syn) {
+    if (syn->destination != target.public_endpoint || syn->socket_state != 0) return kTranslatedHere;
+  }
+  if (const auto& syn = state.translation.service_syn) {
+    target.listener = syn->destination;
+    if (report.virtual_service_marks.contains(syn->mark)) return kVirtualService;
+    if (syn->socket_state != 0) return kHandoffLost;
+    if (syn->destination != target.endpoint && !syn->is_translated) return kRewritten;
+  }
+  // The steering program would find a wildcard listener even for packets that the host forwards or discards.
+  if (!is_local_address(target.listener.address)) {
+    return target.listener.address == target.endpoint.address ? kForeignAddress : kForwarded;
+  }
+  return repeat_completion(target, state.result);
+}
+
+void SelfTest::update_translation(const Target& target, bool needs_syn, Translation& translation) {
+  const int64_t now_ms = get_boot_time_ms();
+  const int64_t max_age_ms =
+      translation.chains_version == chains_.version ? kMaxTranslationAgeMs : kMinTranslationAgeMs;
+  if (translation.port != target.endpoint.port) translation = {.port = target.endpoint.port};
+  const bool is_due = translation.time_ms == 0 || now_ms - translation.time_ms >= max_age_ms;
+  bool is_sent = false;
+  bool is_lost = false;
+  const auto update_syn = [&](bool is_needed, const Endpoint& destination, std::optional<Checkpoint>& syn) {
+    if (!is_needed) syn.reset();
+    if (!is_needed || !is_due) return;
+    const Checkpoint checkpoint = trace_prerouting(destination, target.mac_address);
+    if (checkpoint.is_reached) syn = checkpoint;
+    is_sent = true;
+    is_lost |= !checkpoint.is_reached;
+  };
+  update_syn(needs_syn || chains_.has_nat[target.endpoint.address.is_ipv4()], target.endpoint,
+             translation.service_syn);
+  update_syn(target.public_endpoint != target.endpoint && is_local_address(target.public_endpoint.address),
+             target.public_endpoint, translation.public_syn);
+  if (is_sent) translation.time_ms = now_ms;
+  if (is_sent && !is_lost) translation.chains_version = chains_.version;
+}
+
+Checkpoint SelfTest::trace_prerouting(const Endpoint& destination, MacAddress mac_address) {
+  Segment syn = tracer_.make_syn(destination);
+  // NAT rules do not see a packet of the completions' flow, which has a conntrack entry.
+  syn.flow.source_port += kSelfTestPortCount;
+  const Checkpoint checkpoint = tracer_.trace_syn(syn, mac_address, Hook::kAfterPrerouting);
+  if (checkpoint.is_reached) return checkpoint;
+  // A list of reserved ranges does not contain a neighbour of the service's address.
+  syn.flow.source = destination.address;
+  syn.flow.source.words[3] ^= htonl(8);
+  return tracer_.trace_syn(syn, mac_address, Hook::kAfterPrerouting);
+}
+
+SelfTestResult SelfTest::repeat_completion(const Target& target, SelfTestResult last_result) {
+  SelfTestResult result = try_completion(target);
+  for (uint32_t count = 1; count < kMaxAttemptCount; ++count) {
+    if (result == kUnknown ? count >= kMaxLostAttemptCount
+                           : !is_silent_failure(result) || result == last_result)
+      break;
+    sleep_ms(1);
+    result = try_completion(target);
+  }
+  if (result != kCompletionDropped) return result;
+  // The control: where a SYN fares no better, stock Linux would not serve this client either.
+  if (tracer_.trace_syn(tracer_.make_syn(target.endpoint), target.mac_address, Hook::kBeforePrerouting)
+          .is_reached) {
+    return kCompletionDropped;
+  }
+  return chains_.has_ingress ? kRefused : kIntercepted;
+}
+
+SelfTestResult SelfTest::try_completion(const Target& target) {
+  Segment syn_ack;
+  make_syn_ack(target.key, tracer_.make_syn(target.public_endpoint), syn_ack);
+  Segment completion = make_completion(syn_ack);
+  completion.flow.destination = target.endpoint.address;
+  completion.flow.destination_port = target.endpoint.port;
+  completion.window = 502;
+
+  programs_.get_self_test_settings().listener = target.listener;
+  const SteeringCounts start_counts(programs_.get_self_test_counts());
+  std::optional<SelfTestResult> steering_result = kUnknown;
+  // No queue follows the steering program, so one more wait after its decision gives Linux time to finish.
+  const auto is_finished = [&] {
+    return std::exchange(steering_result,
+                         SteeringCounts(programs_.get_self_test_counts()).get_result(start_counts)) !=
+           kUnknown;
+  };
+  const bool is_opened = tracer_.trace_completion(completion, target.mac_address, is_finished);
+  const Trace trace = tracer_.get_trace();
+  if (is_opened) {
+    const Endpoint& destination = trace.listener.destination;
+    return destination == target.endpoint || destination == target.listener ? kOpened : kRewritten;
+  }
+  return steering_result ? *steering_result : classify_trace(target, trace);
+}
+
+// For a completion that left the steering program with its request socket, and opened no connection.
+SelfTestResult SelfTest::classify_trace(const Target& target, const Trace& trace) {
+  const bool is_ipv4 = target.endpoint.address.is_ipv4();
+  if (trace.listener.is_reached && trace.is_reset) return kHandoffLost;
+  const bool had_hooks = tracer_.has_hook(Hook::kBeforePrerouting, is_ipv4);
+  for (const Hook hook : {Hook::kBeforePrerouting, Hook::kAfterPrerouting})
+    tracer_.attach_hook(hook, is_ipv4);
+  if (!had_hooks) return kUnknown;
+  for (const Checkpoint& checkpoint : {trace.before_prerouting, trace.after_prerouting}) {
+    if (checkpoint.is_reached && checkpoint.destination != target.endpoint &&
+        checkpoint.destination != target.listener)
+      return kRewritten;
+    if (checkpoint.is_reached && checkpoint.socket_state != BPF_TCP_NEW_SYN_RECV) return kHandoffLost;
+  }
+  if (!trace.listener.is_reached) return trace.before_prerouting.is_reached ? kRefused : kCompletionDropped;
+  // TCP opens no connection for a client to which the host has no route.
+  NetlinkSocket socket(NETLINK_ROUTE);
+  const Route route = look_up_route(socket, {get_self_test_address(is_ipv4), target.listener.address});
+  return route.type == RTN_UNICAST ? kNotOpened : kRefused;
+}
+
+}  // namespace syntick::server

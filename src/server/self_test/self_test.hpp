@@ -1,0 +1,66 @@
+// Proves that a cookie opens a connection on this host, by opening one for each service
+// (docs/kernel-backend.md).
+#pragma once
+
+#include <optional>
+
+#include "server/programs.hpp"
+#include "server/self_test/chain_monitor.hpp"
+#include "server/self_test/results.hpp"
+#include "server/self_test/tracer.hpp"
+
+namespace syntick::server {
+
+class SelfTest {
+ public:
+  // Needs the capabilities that load a BPF program.
+  SelfTest(Interface interface, const Programs& programs, const Injector& injector);
+
+  // The steering program must be attached, and have the services of `report` and a lease of `keys`.
+  // Throws std::system_error.
+  void add_problems(HostReport& report, const LiveKeys& keys);
+
+ private:
+  // What PREROUTING does to a service's SYN.
+  struct Translation {
+    std::optional<Checkpoint> service_syn{};
+    std::optional<Checkpoint> public_syn{};
+    uint16_t port = 0;
+    uint64_t chains_version = 0;
+    int64_t time_ms = 0;
+  };
+  struct ServiceState {
+    Service service{};
+    Translation translation{};
+    Endpoint listener{};
+    int64_t test_time_ms = 0;
+    SelfTestResult result = SelfTestResult::kUnknown;
+    bool is_source_refused = false;  // so the completion may not show what later rules do
+    uint32_t silent_round_count = 0;
+  };
+  // One service in one round.
+  struct Target {
+    Endpoint endpoint;
+    Endpoint public_endpoint;
+    Endpoint listener;  // after destination NAT
+    MacAddress mac_address;
+    SlotKey key;
+  };
+
+  void update_state(const ServiceReport& service, const HostReport& report, const SlotKey& key);
+  SelfTestResult test_service(Target& target, const HostReport& report, ServiceState& state);
+  void update_translation(const Target& target, bool needs_syn, Translation& translation);
+  Checkpoint trace_prerouting(const Endpoint& destination, MacAddress mac_address);
+  SelfTestResult repeat_completion(const Target& target, SelfTestResult last_result);
+  SelfTestResult try_completion(const Target& target);
+  SelfTestResult classify_trace(const Target& target, const Trace& trace);
+
+  Interface interface_;
+  const Programs& programs_;
+  Tracer tracer_;
+  ChainMonitor chain_monitor_;
+  Chains chains_;
+  std::array<ServiceState, kMaxServices> states_{};
+};
+
+}  // namespace syntick::server

@@ -1,0 +1,176 @@
+#include "server/self_test/tracer.hpp"
+
+#include <bpf/bpf.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+
+#include <linux/netfilter.h>
+
+#include <atomic>
+#include <climits>
+
+#include "admission/random_key.hpp"
+#include "base/clock.hpp"
+#include "base/endpoint.hpp"
+#include "server/links.hpp"
+
+namespace syntick {
+
+std::span<const uint8_t> get_tracer_bpf_object();
+
+namespace server {
+namespace {
+
+// With receive packet steering, another CPU handles the segment.
+constexpr int kTraceTimeoutMs = 10;
+constexpr int64_t kUnusedHookLifetimeMs = 60'000;
+
+void set_socket_option(int socket, int level, int name, int value) {
+  check_system_call(setsockopt(socket, level, name, &value, sizeof(value)),
+                    "cannot set option {} of the self-test's socket", name);
+}
+
+// In repair mode a socket closes without a segment and without TIME_WAIT. Returns whether there was any.
+bool close_new_connections(int listener) {
+  for (bool has_any = false;; has_any = true) {
+    const FileDescriptor connection(accept4(listener, nullptr, nullptr, SOCK_CLOEXEC));
+    if (!connection.is_open()) return has_any;
+    set_socket_option(connection.get(), IPPROTO_TCP, TCP_REPAIR, 1);
+  }
+}
+
+}  // namespace
+
+Tracer::Tracer(const Injector& injector) : injector_(injector), object_(get_tracer_bpf_object()) {
+  declare_netfilter_programs(object_);
+  object_.load();
+  state_ = object_.map_value<TracerState>("tracer_state");
+  lookup_link_ = link_to_socket_lookup(object_.get_program_descriptor("syntick_lookup"));
+  // Linux gives a hook's priority to only one BPF program, which makes the source port this process's own.
+  for (int index = 0;; ++index) {
+    try {
+      for (const bool is_ipv4 : {true, false}) {
+        output_links_[is_ipv4] = link_to_netfilter(object_.get_program_descriptor("syntick_output"), is_ipv4,
+                                                   NF_INET_LOCAL_OUT, INT_MIN + 1 + index);
+      }
+      state_->source_port = kFirstSelfTestPort + index;
+      return;
+    } catch (const std::system_error& error) {
+      if (error.code() != std::errc::device_or_resource_busy || index + 1 == kSelfTestPortCount) throw;
+    }
+  }
+}
+
+Segment Tracer::make_syn(const Endpoint& destination) const {
+  return {.flow = {get_self_test_address(destination.address.is_ipv4()), destination.address,
+                   state_->source_port, destination.port},
+          .sequence = static_cast<uint32_t>(generate_random_key().low),
+          .window = 64240,
+          .flags = kSyn,
+          .options = {.timestamp_value = 1,
+                      .timestamp_echo = 0,
+                      .mss = 1440,
+                      .window_scale = 7,
+                      .has_mss = true,
+                      .has_window_scale = true,
+                      .sack_permitted = true,
+                      .has_timestamps = true}};
+}
+
+Checkpoint Tracer::trace_syn(const Segment& syn, MacAddress mac_address, Hook hook) {
+  attach_hook(hook, syn.flow.is_ipv4());
+  const auto checkpoint =
+      hook == Hook::kBeforePrerouting ? &Trace::before_prerouting : &Trace::after_prerouting;
+  Trace trace{};
+  (trace.*checkpoint).is_last = true;
+  inject_segment(syn, mac_address, Stage::kDeliver, trace);
+  for (int waited_ms = 0; waited_ms < kTraceTimeoutMs && !(get_trace().*checkpoint).is_reached; ++waited_ms)
+    sleep_ms(1);
+  return get_trace().*checkpoint;
+}
+
+bool Tracer::trace_completion(const Segment& completion, MacAddress mac_address,
+                              const std::function<bool()>& is_finished) {
+  pollfd listener{get_listener(completion.flow.is_ipv4()), POLLIN, 0};
+  close_new_connections(listener.fd);  // an earlier test's, which opened after its timeout
+  inject_segment(completion, mac_address, Stage::kResubmit, {});
+  for (int waited_ms = 0; waited_ms < kTraceTimeoutMs; ++waited_ms) {
+    if (poll(&listener, 1, 1) > 0 || is_finished()) break;
+  }
+  return close_new_connections(listener.fd);
+}
+
+Trace Tracer::get_trace() const {
+  const auto load_checkpoint = [](Checkpoint& checkpoint) {
+    return std::atomic_ref(checkpoint.is_reached).load() ? checkpoint : Checkpoint{};
+  };
+  // In reverse order, so that no checkpoint is reached without those before it.
+  Trace trace{};
+  trace.is_reset = std::atomic_ref(state_->trace.is_reset).load();
+  trace.listener = load_checkpoint(state_->trace.listener);
+  trace.after_prerouting = load_checkpoint(state_->trace.after_prerouting);
+  trace.before_prerouting = load_checkpoint(state_->trace.before_prerouting);
+  return trace;
+}
+
+void Tracer::attach_hook(Hook hook, bool is_ipv4) {
+  HookLink& entry = hook_links_[is_ipv4][static_cast<size_t>(hook)];
+  entry.last_use_ms = get_boot_time_ms();
+  if (entry.link.is_open()) return;
+  const bool is_first = hook == Hook::kBeforePrerouting;
+  const int offset = 1 + state_->source_port - kFirstSelfTestPort;
+  entry.link =
+      link_to_netfilter(object_.get_program_descriptor(is_first ? "syntick_first" : "syntick_last"), is_ipv4,
+                        NF_INET_PRE_ROUTING, is_first ? INT_MIN + offset : INT_MAX - offset);
+}
+
+bool Tracer::has_hook(Hook hook, bool is_ipv4) const {
+  return hook_links_[is_ipv4][static_cast<size_t>(hook)].link.is_open();
+}
+
+void Tracer::detach_unused_hooks() {
+  for (auto& entries : hook_links_) {
+    for (HookLink& entry : entries) {
+      if (get_boot_time_ms() - entry.last_use_ms > kUnusedHookLifetimeMs) entry.link = {};
+    }
+  }
+}
+
+void Tracer::inject_segment(Segment segment, MacAddress mac_address, Stage stage,
+                            const Trace& initial_trace) {
+  segment.ttl = 1;  // so that the host never forwards it
+  std::atomic_ref(state_->sequence).store(segment.sequence);
+  std::atomic_ref(state_->acknowledgement).store(segment.acknowledgement);
+  state_->source = {segment.flow.source, segment.flow.source_port};
+  state_->trace = initial_trace;
+  uint8_t mac_addresses[2 * kMacAddressSize] = {};
+  store_mac_address(mac_addresses, mac_address);
+  mac_addresses[kMacAddressSize] = 0x02;                                       // locally administered
+  static_cast<void>(injector_.inject_segment(segment, mac_addresses, stage));  // a failure shows as a loss
+}
+
+// The listener is bound to an address that the host does not have, so only the lookup program leads to it.
+int Tracer::get_listener(bool is_ipv4) {
+  if (listeners_[is_ipv4].is_open()) return listeners_[is_ipv4].get();
+  const SocketAddress address({get_self_test_address(is_ipv4), 0});
+  FileDescriptor listener(
+      check_system_call(socket(address.get_family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
+                        "cannot create the self-test's IPv{} listener", is_ipv4 ? 4 : 6));
+  const int descriptor = listener.get();
+  set_socket_option(descriptor, IPPROTO_IP, IP_TRANSPARENT, 1);
+  // Its connections have the service's port, which a restarting application must be able to bind.
+  set_socket_option(descriptor, SOL_SOCKET, SO_REUSEADDR, 1);
+  set_socket_option(descriptor, SOL_SOCKET, SO_ATTACH_BPF, object_.get_program_descriptor("syntick_listen"));
+  check_system_call(bind(descriptor, address.get(), address.get_size()),
+                    "cannot bind the self-test's listener");
+  check_system_call(listen(descriptor, kMaxServices), "cannot start the self-test's listener");
+  const uint32_t key = is_ipv4;
+  check_bpf_result(bpf_map_update_elem(object_.get_map_descriptor("listeners"), &key, &descriptor, BPF_ANY),
+                   "register the self-test's listener");
+  listeners_[is_ipv4] = std::move(listener);
+  return descriptor;
+}
+
+}  // namespace server
+}  // namespace syntick
