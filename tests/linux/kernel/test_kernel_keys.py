@@ -243,5 +243,5 @@ def test_client_is_not_reset_while_the_server_lacks_the_key_for_seconds(
         testbed.start_server(wait_for_ready=False)
     threading.Timer(2, install_keyring).start()
     with ClientStream(testbed.request_echo, rate) as clients:
-        clients.wait_for_new_clients(200)
+        clients.wait_for_new_clients(round(rate))
     testbed.check_issuer(clients.results)
