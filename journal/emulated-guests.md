@@ -60,3 +60,13 @@ before that point is repeated. Nothing is repeated once the command has started.
 
 - The newest kernel is split into four packages. Without `linux-base-RELEASE`, modprobe has no list of built-in modules.
 - A guest has no udev, so `/dev/net/tun` is absent until the module is loaded by name.
+
+## Tests that overloaded the guest
+
+A guest serves about 100 connections/s on stock Linux. Two tests offered 200 and 500. They now keep those rates wherever a request on stock
+Linux costs little enough CPU time, and otherwise use a fifth of what it allows. Wrong guess: that elapsed time would do as the measure. Behind
+a relay it measures the relay's RTT.
+
+A third needs half-open connections to outlast the start of a flood, but Linux discards them after 7 s while they fill half of the backlog, and
+the guest needs 5 to 10 s. Encoding the flood beforehand was not enough. The backlog now grows 3 s after the first SYN-ACKs, which a real machine
+never reaches.
