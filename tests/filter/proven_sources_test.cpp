@@ -97,8 +97,8 @@ TEST_F(ProvenSourcesTest, ExportsReadLikeThePlainList) {
        {"client_ip\n198.19.0.7\n2001:db8:3::1\n", "\"client ip\"\r\n\"198.19.0.7\"\r\n'2001:db8:3::1',\r\n",
         "198.19.0.7:50123\n[2001:db8:3::1]:443", "::ffff:198.19.0.7\n[2001:db8:3::1]",
         "\ufeffip\r\n198.19.0.7\r\n\ufeffip\r\n2001:db8:3::1\r\n",
-        "Logins, January\n\nday;note;ip\n08.01.2027 12:30:05;\"a "
-        "\"\"b\"\";\n1.2.3.4\";198.19.0.7\n;;\n;;2001:db8:3::1",
+        "Logins, January\n\nday;ip\n08.01.2027 12:30:05;198.19.0.7\n;\n;2001:db8:3::1",
+        "note;ip\n\"a \"\"b\"\";\n192.0.2.9\";198.19.0.7\n;2001:db8:3::1",
         " id | ip\n----+----\n  1 | 198.19.0.7/32\n  2 | 2001:db8:3::1/128\n(2 rows)\n",
         "     12 198.19.0.7\n      3\t2001:db8:3::1\u00a0\n"}) {
     std::vector<std::string> prefixes;
