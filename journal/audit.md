@@ -19,8 +19,8 @@ An unconditional grace period was rejected: with a filter inserted, a banned cli
 - Stock Linux under the same flood failed 2 of about 6,600 attempts, one reset and one hang. The servers' own cookies failed none.
 - A banned client was served 31 ms after a new SYN rule: the loaded server took about 100 ms to notice the rule, and was ready
   meanwhile. Comparing nftables' generation in BPF would not cover a filter's cookies, and would stop cookies at each update of
-  a ban list. This is an open fault, since stock Linux applies a rule at once. A margin of 0.5 s in `check_bans` was tried and
-  withdrawn after a review: it only hid the fault. The check can therefore fail on a loaded machine.
+  a ban list. This was a fault, since stock Linux applies a rule at once. A margin of 0.5 s in `check_bans` was tried and
+  withdrawn after a review: it only hid the fault. It ended when the host's own rules began to judge each cookie connection.
 - A drain under a flood takes up to 63 s longer, because forged half-open sockets count as sessions.
 - A restarted `watch` does not know why a filter was ejected, and restores it after 10 s instead of 2 s.
 - A serial application at 25 connections/s and a capacity of 15/s, behind a filter for 69 s, served 321 of 1,725 clients within
@@ -35,3 +35,24 @@ An unconditional grace period was rejected: with a filter inserted, a banned cli
   their own CPUs, for 0.03 s. Neither the garbage collector nor the interpreter's switch interval was the cause.
 - The raw clients' 1,700 threads seemed not to need pinning at a lower flood rate. Unpinned and at a raised priority, their
   contention for the interpreter's lock took the machine to a load of 500.
+
+## The manual's procedures
+
+The rollout, the rollback and a reboot each lost traffic when someone followed the manual, because no test did. The audit also added its
+SYN ban and drained a server only after it had removed the filter, and started `watch` only after the filter's crashes. `procedures.py`
+now follows the manual step by step, under the same flood. Each host reaches its binary and routing files through links, so that the
+released version's really run before an upgrade and after a rollback.
+
+| Record | Cause | Fix |
+|---|---|---|
+| A healthy filter was ejected in 4 runs | Another lab on the machine held the RTNL lock for 4 to 6 s, so a thread that waited in netlink counted as stalled. | Waiting in a system call is no stall. |
+| The filter left the path for 10 s in an upgrade | The released `watch` ejects a filter that is unready for a moment at its start. | The operator's machine is upgraded before the filters. |
+| A filter that was cut off harmed players for 5 s in an emergency rotation | See [rotation.md](rotation.md). | 2 s, and a bound in the check. |
+| `status` did not name a rebooted server that had almost no IPv4 bucket | Its quiet IPv6 buckets had returned, and both families were counted together. | Each service address is judged alone. |
+| 16 clients of a full accept queue got nothing for 65 s | A held completion had no time limit. | It is reset after 60 s. |
+
+The overloaded service now has a control: the same application on a port that no node protects. Of 3,450 attempts each, syntick's port served
+2,203 and the stock one 1,868.
+
+I first blamed the product for an ejection that took 5 s in three concurrent runs. They were in lockstep, so one machine-wide RTNL stall hit the same
+step of each.

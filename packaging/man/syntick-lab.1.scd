@@ -9,6 +9,7 @@ syntick-lab, syntick-lab-run, syntick-lab-demo - run a syntick fleet under a gen
 *syntick-lab-demo* [*--output* _directory_]
 
 *syntick-lab-run* _scenario_ *--output* _directory_ [*--scale* _factor_] [*--set* _key_=_value_] [*--packets-per-datagram* _count_]
+\[*--nodes* simulated|linux] [*--servers* syntick|xdp|stock]
 
 *syntick-lab* _command_ [_option_...]
 
@@ -18,7 +19,7 @@ syntick-lab, syntick-lab-run, syntick-lab-demo - run a syntick fleet under a gen
 and judges the run from what the clients sent and received. *syntick-lab-demo* runs the main scenario, scaled to the
 machine. *syntick-lab* is the program that they start.
 
-No root is needed. The generators send only to loopback or to the machines of an inventory, use only reserved test
+Only *--nodes linux*, which runs real servers and XDP filters in network namespaces, needs root. The generators send only to loopback or to the machines of an inventory, use only reserved test
 addresses, and stop by themselves.
 
 # FILES

@@ -54,7 +54,6 @@ def start_frame_flood(network, plan, *flags):
 
 
 class Deployment(contextlib.ExitStack):
-    IS_OFFLOAD = False
     SLOW_SERVICE = None  # its application accepts fewer connections than the clients open
 
     def __init__(self, directory, launcher, keyring_path):
@@ -95,7 +94,7 @@ class Deployment(contextlib.ExitStack):
 class TunnelDeployment(Deployment):
     """The lab's router with a TUN device, a tunnel filter and simulated servers."""
 
-    HAS_KERNEL_BACKEND = False
+    HAS_LINUX_NODES = False
     WORKER_COUNT = math.ceil(SYN_RATE / TUNNEL_SYN_RATE_PER_WORKER)
 
     def start_fleet(self):
@@ -146,15 +145,16 @@ class TunnelDeployment(Deployment):
 
 
 class KernelDeployment(Deployment):
-    """A Linux router with static routes, the AF_XDP filter, and the kernel backend on each server."""
+    """A Linux router with static routes, an XDP filter, and `syntick server` on each server."""
 
-    HAS_KERNEL_BACKEND = True
+    HAS_LINUX_NODES = True
     SLOW_SERVICE = "192.0.2.1:444"
+    STOCK_SLOW_SERVICE = "192.0.2.1:445"  # the same application on a port that no node protects
 
     def start_fleet(self):
         # `pin_thread` takes the last CPUs, and a sender of the flood must not preempt its threads.
         cpus = sorted(os.sched_getaffinity(0))
-        placement = self._placement = assign_cpus(cpus[:max(1, len(cpus) * 3 // 4)], self.IS_OFFLOAD)
+        placement = self._placement = assign_cpus(cpus[:max(1, len(cpus) * 3 // 4)])
         network = self._network = self.enter_context(Network(len(SERVERS), placement))
         self._hosts = {FILTER: network.filter, **dict(zip(SERVERS, network.servers))}
         network.router.run_command(EXAMPLE_DIRECTORY / "configure-router")
@@ -167,10 +167,10 @@ class KernelDeployment(Deployment):
             server.set_cpus(placement.server_cpus)
             server.namespace.run_command(EXAMPLE_DIRECTORY / "configure-server")
             start_pinned(Application, self._create_listener(server, SERVICE_PORT, 4096), "echo")
-            listener = self._create_listener(server, parse_endpoint(self.SLOW_SERVICE)[1],
-                                             SLOW_SERVICE_BACKLOG)
-            thread = threading.Thread(target=serve_slowly, args=[listener, self.slow_service_requests])
-            start_pinned(thread.start)
+            for service in (self.SLOW_SERVICE, self.STOCK_SLOW_SERVICE):
+                listener = self._create_listener(server, parse_endpoint(service)[1], SLOW_SERVICE_BACKLOG)
+                thread = threading.Thread(target=serve_slowly, args=[listener, self.slow_service_requests])
+                start_pinned(thread.start)
         self.enter_context(network.clients.namespace.enter())
         self._start_nodes()
 
@@ -213,17 +213,9 @@ class KernelDeployment(Deployment):
 
     def _make_command(self, name):
         host = self._hosts[name]
-        filter_flags = ["--workers", len(self._placement.filter_cpus),
-                        f"--offload={str(self.IS_OFFLOAD).lower()}"]
         # The raw clients hold their SYN-ACKs, which only a cookie allows. test_operations.py covers `auto`.
         server_flags = ["--syn-cookies=always"]
         return host.namespace.wrap_command(*self.clocks[name].make_command_prefix(), SYNTICK, name[:-1],
                                            "--interface", NODE_INTERFACE,
                                            "--admin-listen", f"{host.addresses[0]}:9765",
-                                           *(filter_flags if name == FILTER else server_flags))
-
-
-class OffloadDeployment(KernelDeployment):
-    """The same with the defaults: the offload, and servers' cookies only in a flood."""
-
-    IS_OFFLOAD = True
+                                           *([] if name == FILTER else server_flags))

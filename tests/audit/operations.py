@@ -1,20 +1,16 @@
-"""Applies faults and the runbook's procedures to a BgpFleet, one at a time, while players fill a Record."""
+"""Faults of every process and link of a BgpFleet, and the runbook's responses."""
 
 import contextlib
-import json
 import random
 import signal
 import time
 
-from linux.fleet import SERVICE_ROUTE
 from linux.network import SERVICE_ADDRESSES, SERVICES
 
 from audit.application import PORTS
-from audit.bgp_fleet import PYTHON_MODULE
+from audit.fleet_operator import FAULT_DURATION_S, SETTLE_TIME_S, Operator
 from audit.players import BANNED_ADDRESSES
 
-FAULT_DURATION_S = 1.5
-SETTLE_TIME_S = 1
 CRASH_COUNT = 6
 MAX_CRASH_INTERVAL_S = 0.8
 # At a server's share of the attempts, this fills the listener's backlog twice.
@@ -26,42 +22,22 @@ EMERGENCY_TIMEOUT_S = 2
 ADDED_SERVICES = (f"{SERVICE_ADDRESSES[0]}:{PORTS[1]}", f"[{SERVICE_ADDRESSES[1]}]:{PORTS[1]}")
 
 
-class Operations:
-    """Each entry "operation" has the name of its method, and the fields that this returns."""
-
-    def __init__(self, fleet, record):
-        self._fleet = fleet
-        self._record = record
-        self._is_inserted = False
-
+class Operations(Operator):
     def run_audit(self, flood_shape):
-        """`flood_shape` is "steady", "pulsed" or None."""
-        fleet, record = self._fleet, self._record
-        players_path = fleet.directory / "players.jsonl"
-        with record.add_entry("generators", flood_share=1) as generators:
-            flood = flood_shape and fleet.start_flood(flood_shape == "pulsed")
-            self._players = fleet.launcher.start_process("players", fleet.network.clients.namespace,
-                                                         *PYTHON_MODULE, "audit.players", players_path,
-                                                         record.start_time)
-            self._apply_operation(time.sleep, 2)
+        fleet = self._fleet
+        fleet.start_services()
+        with self._apply_load(flood_shape):
             if fleet.has_syntick:
+                self.start_watch()
+                self._apply_host_operations()
                 self._apply_syntick_operations()
             self._apply_host_operations()
-            self._apply_operation(self.ban_syns)
             self._apply_operation(self.drain_server, fleet.servers[2])
-            self._apply_operation(time.sleep, 2)
-            if flood:
-                report = flood.request_report()
-                generators.flood_share = report["packets_sent"] / report["packets_scheduled"]
-            fleet.launcher.stop_process(self._players)
-        record.read_file(players_path)
-        with record.add_entry("deliveries", request_ids=[]) as entry:
-            for server in fleet.servers:
-                log_path = fleet.launcher.get_log_path(f"{server.name}-application")
-                entry.request_ids += log_path.read_text().split()
-        fleet.launcher.check_processes()
+            if fleet.has_syntick:
+                self._apply_operation(self.remove_filter)
 
     def _apply_syntick_operations(self):
+        """Leaves the filter inserted."""
         fleet = self._fleet
         self._apply_process_faults(fleet.servers[0])
         self._apply_operation(self.end_lease, fleet.servers[1])
@@ -69,18 +45,14 @@ class Operations:
         rotation = fleet.start_command("rotation", "keys", "rotate")
         self._apply_process_faults(fleet.servers[1])
         self._apply_process_faults(fleet.filter)
-        self._apply_operation(self.cut_filter_link,
-                              lambda is_cut: fleet.network.set_filter_carrier(not is_cut))
+        self._apply_operation(self.cut_filter_link, self._set_filter_link_down)
         self._apply_operation(self.cut_filter_link, fleet.network.set_filter_link_loss)
-        self._watch = fleet.start_command("watch", "watch", "--json")
         self._apply_operation(self.reload_services)
-        self._apply_host_operations()
         self._apply_operation(self.finish_rotation, rotation)
         self._apply_operation(self.skew_filter_clock)
         self._apply_operation(self.rotate_in_emergency)
         self._apply_operation(self.rotate_in_emergency, fleet.filter)
         self._apply_operation(self.rotate_in_emergency, fleet.servers[0])
-        self._apply_operation(self.remove_filter)
 
     def _apply_process_faults(self, node):
         for apply_fault in (self.pause_daemon, self.kill_daemon, self.crash_daemon_repeatedly,
@@ -91,45 +63,21 @@ class Operations:
         self._apply_operation(self.cut_server_link, self._fleet.servers[1])
         self._apply_operation(self.stall_application, self._fleet.servers[0])
         self._apply_operation(self.ban_new_connections)
+        self._apply_operation(self.ban_syns)
 
-    def _apply_operation(self, operation, *arguments):
-        fleet = self._fleet
-        node = getattr(arguments[0], "name", None) if arguments else None
-        drop_count, bfd_failure_count = self._count_link_drops(), fleet.router.count_bfd_failures()
-        with self._record.add_entry("operation", name=operation.__name__, node=node,
-                                    is_inserted=self._is_inserted) as entry:
-            vars(entry).update(operation(*arguments) or {})
-            time.sleep(SETTLE_TIME_S)
-            entry.drop_count = self._count_link_drops() - drop_count
-            entry.bfd_failure_count = fleet.router.count_bfd_failures() - bfd_failure_count
-            entry.has_filter_route = fleet.router.count_filter_routes() > 0
-            entry.ejections = self._take_ejections()
-
-    def _count_link_drops(self):
-        """Return the frames that found a veth's ring full, in either direction."""
-        links = json.loads(self._fleet.network.router.run_command("ip", "-json", "-statistics", "link"))
-        return sum(link["stats64"][direction]["dropped"] for link in links for direction in ("rx", "tx")
-                   if link["ifname"] != "flood")
-
-    def _take_ejections(self):
-        """Return the reasons of those that `watch` has logged since the last call."""
-        log_path = self._fleet.launcher.get_log_path("watch")
-        lines = log_path.read_text().split("\n")[:-1] if log_path.exists() else []
-        events = [json.loads(line) for line in lines if line.startswith("{")]
-        old_count = sum(len(entry.ejections) for entry in self._record.select_entries("operation"))
-        return [event["reason"] for event in events if event["event"] == "ejected"][old_count:]
+    def _set_filter_link_down(self, is_down):
+        host = self._fleet.filter.host
+        self._fleet.network.set_filter_carrier(not is_down)
+        if not is_down:  # Linux has deleted the link's routes
+            host.namespace.run_ip(*(f"route replace default via {gateway}" for gateway in host.gateways))
 
     def _list_ready_nodes(self):
         return [node.name for node in self._fleet.nodes if node.fetch_status().get("ready")]
 
-    def _start_daemon(self, node):
-        self._fleet.start_daemon(node)
-        node.wait_until_ready()
-
-    def _reload_services(self, nodes, services):
+    def _reload_services(self, nodes, services, expected_code=0):
         for node in nodes:
             self._fleet.write_config(node, service=services)
-            node.daemon.send_signal(signal.SIGHUP)
+            self._fleet.run_on_node(node, "syntick", "reload", node.daemon.pid, expected_code=expected_code)
         time.sleep(SETTLE_TIME_S)
 
     @contextlib.contextmanager
@@ -145,16 +93,6 @@ class Operations:
         for server in self._fleet.servers:
             server.host.namespace.run_command("nft", "delete table inet ban")
 
-    def pause_daemon(self, node):
-        node.daemon.send_signal(signal.SIGSTOP)
-        time.sleep(FAULT_DURATION_S)
-        node.daemon.send_signal(signal.SIGCONT)
-
-    def kill_daemon(self, node):
-        self._fleet.launcher.kill_process(node.daemon)
-        time.sleep(FAULT_DURATION_S)
-        self._start_daemon(node)
-
     def crash_daemon_repeatedly(self, node):
         """The kills hit different steps of the start."""
         for _ in range(CRASH_COUNT):
@@ -164,10 +102,6 @@ class Operations:
             time.sleep(random.uniform(0, MAX_CRASH_INTERVAL_S))
         node.wait_until_ready()
 
-    def restart_daemon(self, node):
-        self._fleet.launcher.stop_process(node.daemon)
-        self._start_daemon(node)
-
     def end_lease(self, server):
         self._fleet.write_config(server, key_lease_s=KEY_LEASE_S)
         self.restart_daemon(server)
@@ -176,16 +110,7 @@ class Operations:
         time.sleep(KEY_LEASE_S + 0.5)
         with self._record.add_entry("expired_lease", node=server.name):
             time.sleep(FAULT_DURATION_S)
-        self._start_daemon(server)
-
-    def insert_filter(self):
-        self._fleet.run_command("insert")
-        self._is_inserted = True
-
-    def remove_filter(self):
-        """`watch` is running, and must not restore the filter."""
-        self._fleet.run_command("remove")
-        self._is_inserted = False
+        self.start_daemon(server)
 
     def finish_rotation(self, rotation):
         self._fleet.launcher.wait_for_exit(rotation)
@@ -210,7 +135,7 @@ class Operations:
         self._reload_services([fleet.filter], SERVICES + ADDED_SERVICES)
         self._reload_services([fleet.filter], SERVICES)
         self._reload_services(fleet.servers, SERVICES)
-        self._reload_services(fleet.nodes, ["invalid"])
+        self._reload_services(fleet.nodes, ["invalid"], expected_code=1)
         for node in fleet.nodes:
             fleet.write_config(node)
 
@@ -225,7 +150,7 @@ class Operations:
         fleet.filter_clock.set_offset(0)
         time.sleep(FAULT_DURATION_S)
         route_count = fleet.router.count_filter_routes()
-        self._watch = fleet.start_command("watch", "watch", "--json")
+        self.start_watch()
         fleet.router.wait_for_filter_route(is_expected=True)
         return {"route_count_without_watch": route_count}
 
@@ -256,23 +181,5 @@ class Operations:
             return {"ready_nodes": self._list_ready_nodes()}
 
     def ban_syns(self):
-        """A cookie would bypass this rule."""
         with self._add_ban("tcp flags & (syn | ack) == syn"):
-            fields = {"ready_nodes": self._list_ready_nodes()}
-            if self._fleet.has_syntick:
-                fields["insert_exit_code"] = self._fleet.run_command("insert", expected_code=None).returncode
-        for node in self._fleet.nodes:
-            node.wait_until_ready()
-        return fields
-
-    def drain_server(self, server):
-        fleet = self._fleet
-        # A drain also waits for the flood's half-open sockets, which last for 63 s by default.
-        server.host.namespace.set_sysctl("net.ipv4.tcp_synack_retries", 1)
-        drain = server.start_process("drain", SERVICE_ROUTE, "drain")
-        time.sleep(2 * FAULT_DURATION_S)
-        group_sizes = fleet.router.get_group_sizes()
-        self._players.send_signal(signal.SIGUSR1)
-        fleet.launcher.wait_for_exit(drain)
-        fleet.router.wait_for_group_size(len(fleet.servers) - 1)
-        return {"group_sizes_with_sessions": group_sizes}
+            return {"ready_nodes": self._list_ready_nodes()}

@@ -28,7 +28,7 @@ ATTEMPT_RATE = 60
 BANNED_ATTEMPT_RATE = 10
 BANNED_ADDRESSES = ("198.19.9.9", "2001:db8:4000::99")
 BANNED_TIMEOUT_S = 1
-# The first attempts, and then one in SESSION_INTERVAL, stay open as sessions.
+# The first attempts, and then one in SESSION_INTERVAL, stay open as sessions. One that fails is replaced.
 INITIAL_SESSION_COUNT = 24
 SESSION_INTERVAL = 600
 MAX_MESSAGE_SIZE = 4000
@@ -76,6 +76,7 @@ class Players:
     def __init__(self, record):
         self._record = record
         self._is_stopping = self._is_draining = False
+        self._failed_session_count = 0
         self._tasks = asyncio.TaskGroup()
 
     async def run_load(self):
@@ -125,22 +126,25 @@ class Players:
                     entry.error = type(error).__name__
                     # An orphaned socket would go on retransmitting into later operations.
                     connection.setsockopt(*RESET_ON_CLOSE)
-            if not (entry.error or is_banned) and (index < INITIAL_SESSION_COUNT
-                                                   or index % SESSION_INTERVAL == 0):
-                await self._run_session(connection, index, entry.server)
+            if entry.error or is_banned:
+                return
+            if self._failed_session_count or index < INITIAL_SESSION_COUNT or index % SESSION_INTERVAL == 0:
+                self._failed_session_count = max(self._failed_session_count - 1, 0)
+                await self._run_session(connection, index, entry.server, entry.start_s)
 
-    async def _run_session(self, connection, index, server):
+    async def _run_session(self, connection, index, server, start_s):
         await asyncio.sleep(MESSAGE_INTERVAL_S)
         while not (self._is_stopping or (self._is_draining and server == DRAINED_SERVER)):
             lost_count = count_lost_segments(connection)
-            with self._record.add_entry("message", session=index, server=server, received=None,
-                                        error=None) as entry:
+            with self._record.add_entry("message", session=index, session_start_s=start_s, server=server,
+                                        received=None, error=None) as entry:
                 try:
                     async with asyncio.timeout(RESPONSE_TIMEOUT_S):
                         await send_message(connection, entry, random.randint(1, MAX_MESSAGE_SIZE))
                         entry.received = compute_digest(await receive_bytes(connection, entry.size))
                 except OSError as error:
                     entry.error, entry.lost_count = type(error).__name__, 0
+                    self._failed_session_count += 1
                     return
             await asyncio.sleep(MESSAGE_INTERVAL_S)
             entry.lost_count = count_lost_segments(connection) - lost_count

@@ -23,6 +23,8 @@ FLIGHT_SIZE = 10 * FLIGHT_WRITE_SIZE
 SMALL_REQUEST_SIZE = 40
 SLOW_CONNECT_TIMEOUT_S = 2
 SLOW_ACCEPT_INTERVAL_S = 0.2
+# A server resets a client for which its accept queue has had no room for this long.
+MAX_HOLD_S = 60
 # tcpi_bytes_acked and tcpi_reord_seen of struct tcp_info.
 TCP_INFO_FIELDS = struct.Struct("120xQ92xI")
 
@@ -44,7 +46,7 @@ def exchange_message(connection, entry, size, write_size=MAX_MESSAGE_SIZE):
     entry.received = compute_digest(response)
 
 
-def send_request(entry, service, size, connect_timeout_s):
+def send_request(entry, service, size, connect_timeout_s, response_timeout_s=RESPONSE_TIMEOUT_S):
     entry.service, entry.is_connected = service, False
     try:
         connection = socket.create_connection(parse_endpoint(service), connect_timeout_s)
@@ -53,7 +55,7 @@ def send_request(entry, service, size, connect_timeout_s):
         return
     with connection:
         entry.is_connected = True
-        connection.settimeout(RESPONSE_TIMEOUT_S)
+        connection.settimeout(response_timeout_s)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         exchange_message(connection, entry, size, FLIGHT_WRITE_SIZE)
         if entry.error:  # an orphaned socket would go on retransmitting its completion
@@ -68,9 +70,9 @@ def run_attempt(record, service, scheduled_s):
         send_request(entry, service, random.choice([1, SMALL_REQUEST_SIZE, FLIGHT_SIZE]), RESPONSE_TIMEOUT_S)
 
 
-def run_slow_attempt(record, service):
-    with record.add_entry("slow_attempt") as entry:
-        send_request(entry, service, SMALL_REQUEST_SIZE, SLOW_CONNECT_TIMEOUT_S)
+def run_slow_attempt(record, service, timeout_s=RESPONSE_TIMEOUT_S):
+    with record.add_entry("slow_attempt", timeout_s=timeout_s) as entry:
+        send_request(entry, service, SMALL_REQUEST_SIZE, SLOW_CONNECT_TIMEOUT_S, timeout_s)
 
 
 def serve_slowly(listener, request_digests):

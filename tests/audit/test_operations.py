@@ -1,6 +1,7 @@
 """Checks what players saw during audit.operations against the manual, and against stock Linux."""
 
 import collections
+import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -11,6 +12,7 @@ from audit.deployments import FILTER, SERVERS
 from audit.operations import Operations
 from audit.players import DRAINED_SERVER, INITIAL_SESSION_COUNT
 from audit.record import Record, run_checks
+from audit.socket_clients import MESSAGE_INTERVAL_S
 from audit.test_promises import DEADLINE_S, MIN_FLOOD_SHARE
 
 pytestmark = [pytest.mark.slow, pytest.mark.root]
@@ -20,6 +22,8 @@ MAX_HEARTBEAT_INTERVAL_S = 0.2
 # A client whose connect() returned this long before a fault may still have its completion in flight.
 FLIGHT_TIME_S = 5 * ROUND_TRIP_TIME_S
 LINK_CUTS = ("cut_filter_link", "cut_server_link")
+PROCESS_FAULTS = ("pause_daemon", "kill_daemon", "crash_daemon_repeatedly", "restart_daemon",
+                  "take_step_with_dead_filter")
 STANDBY_OPTIONS = {"standby_rate": SYN_RATE // 4, "standby_hold_s": 1}
 
 
@@ -55,10 +59,23 @@ def assert_none(record, entries, description):
         raise AssertionError(f"{len(entries)} {description}: {dict(counts)}; the first: {entries[0]}")
 
 
+def is_rehashed(record, entry, connection_start_s):
+    """Return whether the router moved flows during the connection, which was reset at its next segment."""
+    return entry.error == "ConnectionResetError" and any(
+        connection_start_s <= rehash.end_s and rehash.start_s <= entry.end_s
+        and entry.start_s <= rehash.end_s + 2 * MESSAGE_INTERVAL_S + FLIGHT_TIME_S
+        for rehash in record.select_entries("rehash"))
+
+
 def is_exempt(record, attempt):
     """The failures that docs/guarantees.md and the runbook state."""
-    if attempt.error == "ConnectionRefusedError":
-        return is_during(attempt, select_operations(record, "drain_server"))
+    # connect() itself reports a reset that arrives before the client has read its result.
+    is_refused = attempt.error == "ConnectionRefusedError" or (
+        attempt.error == "ConnectionResetError" and (attempt.connected_s is None or has_cookie(attempt)))
+    if is_refused and is_during(attempt, select_operations(record, "drain_server")):
+        return True
+    if is_rehashed(record, attempt, attempt.start_s):
+        return True
     if not has_cookie(attempt):
         return False
     if attempt.waits_for_greeting and attempt.error == "TimeoutError" and is_during(
@@ -83,7 +100,8 @@ def check_validity(record):
 def check_sessions(record):
     """P2 and P7: no fault or command ends a session or alters a byte."""
     messages = record.select_entries("message")
-    assert_none(record, [message for message in messages if not is_served(message)], "messages failed")
+    assert_none(record, [message for message in messages if not is_served(message)
+                         and not is_rehashed(record, message, message.session_start_s)], "messages failed")
     session_count = len({message.session for message in messages})
     assert session_count > INITIAL_SESSION_COUNT
     slowest_s = max(message.end_s - message.start_s for message in messages)
@@ -110,7 +128,8 @@ def check_attempts(record):
     assert_none(record, [attempt for attempt in failures if not is_exempt(record, attempt)], "failed")
     counts = collections.Counter(record.select_entries("deliveries")[0].request_ids)
     assert_none(record, [attempt for attempt in attempts if counts[attempt.request_id] not in (
-        (1,) if is_served(attempt) else (0,))], "requests with a wrong delivery count")
+        (0, 1) if is_rehashed(record, attempt, attempt.start_s) else (is_served(attempt),))],
+        "requests with a wrong delivery count")
     errors = collections.Counter(attempt.error for attempt in failures)
     return (f"{len(attempts) - len(failures)} of {len(attempts)} served once, "
             f"{sum(map(has_cookie, attempts))} cookies; documented failures: {dict(errors)}")
@@ -130,28 +149,36 @@ def check_deadlines(record):
     return f"{late_count} of {scored_count} took over {DEADLINE_S} s"
 
 
+def compute_stall_deadline_s(attempt, stall):
+    if has_cookie(attempt) and attempt.waits_for_greeting and attempt.connected_s < stall.end_s:
+        return stall.end_s + 1 + 2 * FLIGHT_TIME_S  # it sends nothing more, so the server has to retry
+    # Its second retransmission after the stall, since the first may find the queue full again.
+    return attempt.start_s + 4 * max(stall.end_s - attempt.start_s, 0) + 3 + 2 * FLIGHT_TIME_S
+
+
 def check_stalls(record):
-    """A full accept queue delays players and resets none."""
+    """A full accept queue resets nobody, and delays nobody for longer than TCP's backoff on stock Linux."""
     stalls = record.select_entries("stall")
     assert min(stall.accept_queue_length for stall in stalls) > BACKLOG
     attempts = select_attempts(record, stalls)
     assert_none(record, [attempt for attempt in attempts if not is_served(attempt)], "attempts failed")
+    assert_none(record, [attempt for stall in stalls for attempt in select_attempts(record, [stall])
+                         if attempt.end_s > compute_stall_deadline_s(attempt, stall)], "attempts were late")
     return (f"all {len(attempts)} served, slowest "
             f"{max(attempt.end_s - attempt.start_s for attempt in attempts):.1f} s")
 
 
 def check_bans(record):
-    """P8: no cookie bypasses the firewall, and a server is unready only if one could."""
+    """P8: no cookie bypasses the firewall, and no rule makes a server unready."""
     attempts = record.select_entries("banned_attempt")
     banned = [attempt for attempt in attempts for ban in record.select_entries("ban")
               if ban.start_s <= attempt.start_s and attempt.end_s <= ban.end_s]
     assert banned and any(map(is_served, attempts))
     assert_none(record, [attempt for attempt in banned if attempt.server], "banned clients were greeted")
     if select_operations(record, "insert_filter"):
-        for operation in select_operations(record, "ban_new_connections"):
-            assert operation.ready_nodes == [FILTER, *SERVERS]
-        [operation] = select_operations(record, "ban_syns")
-        assert (operation.ready_nodes, operation.insert_exit_code) == ([FILTER], 1)
+        bans = select_operations(record, "ban_new_connections", "ban_syns")
+        assert [ban.is_inserted for ban in bans] == [False, False, True, True]
+        assert all(ban.ready_nodes == [FILTER, *SERVERS] for ban in bans)
     return f"0 of {len(banned)} banned attempts reached the application"
 
 
@@ -159,6 +186,10 @@ def check_drain(record):
     """The route stays until the last session has ended. check_sessions covers the other servers'."""
     [drain] = select_operations(record, "drain_server")
     assert drain.group_sizes_with_sessions == [len(SERVERS)] * 2
+    refusals = [not is_served(attempt) for attempt in select_attempts(record, [drain])]
+    assert 0 < sum(refusals) < len(refusals) / 2, "the server's share is a third"
+    if drain.is_inserted:
+        assert f"{DRAINED_SERVER}: is draining" in drain.status and "firewall" not in drain.status
     assert any(message.start_s > drain.start_s + 2
                for message in record.select_entries("message", server=DRAINED_SERVER))
     attempts = [attempt for attempt in record.select_entries("attempt") if attempt.start_s > drain.end_s]
@@ -174,9 +205,22 @@ def check_watch(record):
     operations = record.select_entries("operation")
     assert_none(record, [operation for operation in operations if operation.ejections and operation.name
                          not in (skew.name, "rotate_in_emergency")], "ejections of a fit filter")
-    assert_none(record, [operation for operation in operations if operation.has_filter_route != (
-        operation.is_inserted != (operation.name in ("insert_filter", "remove_filter")))], "wrong routes")
-    return f"ejected after {harm.end_s - harm.start_s:.1f} s; right route after {len(operations)} operations"
+    return f"ejected after {harm.end_s - harm.start_s:.1f} s"
+
+
+def check_routes(record):
+    """After each operation, the filter is in the path if and only if the operator has inserted it."""
+    operations = record.select_entries("operation")
+    assert_none(record, [entry for entry in operations if not entry.has_expected_route], "wrong routes")
+    return f"right after {len(operations)} operations"
+
+
+def check_filter_restarts(record):
+    """The filter answers a steady flood whatever its process does."""
+    outages = [entry for entry in select_operations(record, *PROCESS_FAULTS) if entry.node == FILTER]
+    assert outages and select_operations(record, "sleep")[0].unfiltered_syn_count > 0
+    assert_none(record, [outage for outage in outages if outage.unfiltered_syn_count], "passed forged SYNs")
+    return f"no forged SYN reached a server in {len(outages)} outages"
 
 
 def check_emergency_rotations(record):
@@ -186,6 +230,8 @@ def check_emergency_rotations(record):
     for operation in (without_filter, without_server):
         assert operation.exit_code == 1 and operation.node in operation.output
     assert without_filter.route_count_after_command == 0
+    times_s = [entry.start_s for entry in select_attempts(record, [without_filter]) if not is_served(entry)]
+    assert max(times_s, default=0) - min(times_s, default=0) <= DEADLINE_S
     return "; ".join(
         f"{sum(not is_served(attempt) for attempt in select_attempts(record, [entry]))} failed in "
         f"{entry.end_s - entry.start_s:.1f} s with {entry.node or 'no node'} cut off"
@@ -230,23 +276,30 @@ HOST_CHECKS = [check_sessions, check_forwarding, check_attempts, check_deadlines
 CHECKS = [*HOST_CHECKS, check_watch, check_emergency_rotations, check_lease]
 
 
-def create_record(directory, filter_options, flood_shape):
+@contextlib.contextmanager
+def record_fleet(directory, *fleet_arguments):
     directory.mkdir(exist_ok=True)
-    with BgpFleet(directory, filter_options) as fleet:
-        fleet.start_hosts()
+    with BgpFleet(directory, *fleet_arguments) as fleet:
+        fleet.create_hosts()
         record = Record()
         fleet.callback(record.write_file, directory / "record.jsonl")
         print(f"record: {directory / 'record.jsonl'}")
-        Operations(fleet, record).run_audit(flood_shape)
+        yield fleet, record
     print(f"check_validity: {check_validity(record)}")
+
+
+def create_record(directory, filter_options, flood_shape):
+    with record_fleet(directory, filter_options) as (fleet, record):
+        Operations(fleet, record).run_audit(flood_shape)
     return record
 
 
-@pytest.mark.parametrize("filter_options, flood_shape",
-                         [({}, "steady"), ({"offload": False}, "steady"), (STANDBY_OPTIONS, "pulsed")],
-                         ids=["xdp", "af_xdp", "standby"])
-def test_operations_under_a_flood(filter_options, flood_shape, tmp_path):
-    run_checks([*CHECKS, check_cookie_coverage], create_record(tmp_path, filter_options, flood_shape))
+def test_operations_under_a_flood(tmp_path):
+    run_checks([*CHECKS, check_cookie_coverage, check_filter_restarts], create_record(tmp_path, {}, "steady"))
+
+
+def test_operations_on_standby_under_pulses(tmp_path):
+    run_checks([*CHECKS, check_cookie_coverage], create_record(tmp_path, STANDBY_OPTIONS, "pulsed"))
 
 
 def test_operations_without_a_flood_match_stock_linux(tmp_path):

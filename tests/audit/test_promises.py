@@ -1,10 +1,12 @@
 """Checks one record of each deployment against the promises of the manual."""
 
+import collections
+
 import pytest
 
-from audit.deployments import FILTER, SERVERS, KernelDeployment, OffloadDeployment, TunnelDeployment
+from audit.deployments import FILTER, SERVERS, KernelDeployment, TunnelDeployment
 from audit.record import Record, run_checks
-from audit.socket_clients import FLIGHT_SIZE
+from audit.socket_clients import FLIGHT_SIZE, MAX_HOLD_S
 from audit.timeline import MAX_CLOCK_SKEW_S, SESSION_COUNT, VALIDITY_S, Timeline
 from support.processes import NodeLauncher, run_syntick
 
@@ -74,9 +76,7 @@ def check_attempts(record):
     connected = [attempt for attempt in attempts if attempt.is_connected]
     assert [attempt for attempt in connected if attempt.received != attempt.sent] == []
     assert [attempt for attempt in attempts if attempt.error not in (None, "TimeoutError")] == []
-    if record.select_entries("deployment")[0].is_offload:  # a stopped worker does not slow the XDP program
-        assert record.select_entries("sample", node=FILTER)[-1].counters["offloaded_syns"] > 0
-    else:
+    if not record.select_entries("deployment")[0].has_linux_nodes:  # a stopped process slows no BPF program
         assert all(overload.shed_count for overload in record.select_entries("overload", node=FILTER))
     exemptions = [fault for fault in record.select_entries("fault")
                   if fault.name == "overload_node" or (fault.node in SERVERS and fault.name != "step_clock")]
@@ -114,7 +114,7 @@ def check_statelessness(record):
 
 
 def check_replays(record):
-    """A server delivers a completion once. The kernel backend's restarts keep its replay set."""
+    """A server delivers a completion once. A Linux server's restarts keep its replay set."""
     kill_s = record.select_entries("final_kill")[0].start_s
     replays = [replay for replay in record.select_entries("replay") if replay.end_s < kill_s]
     assert replays and [replay for replay in replays if replay.received == replay.sent] == []
@@ -122,9 +122,9 @@ def check_replays(record):
 
 
 def check_killed_server(record):
-    """A killed server's sessions continue on the kernel backend. Elsewhere they are reset, and never hang."""
+    """A killed server's sessions continue on Linux. Elsewhere they are reset, and never hang."""
     failures = [message for message in record.select_entries("message") if message.received != message.sent]
-    survives = record.select_entries("deployment")[0].has_kernel_backend
+    survives = record.select_entries("deployment")[0].has_linux_nodes
     assert {message.error for message in failures} == (set() if survives else {"ConnectionResetError"})
     return f"{len(failures)} of {SESSION_COUNT} sessions reset"
 
@@ -162,15 +162,24 @@ def check_first_flights(record):
 
 
 def check_full_accept_queue(record):
-    """A full server makes clients wait, as Linux does. It resets none, and delivers no request twice."""
-    attempts = record.select_entries("slow_attempt")
-    served = [attempt for attempt in attempts if attempt.error is None]
+    """A full server serves as many clients as stock Linux, once each, and resets the others after 60 s."""
+    attempts, stock_attempts = (record.select_entries("slow_attempt", service=service) for service in
+                                (KernelDeployment.SLOW_SERVICE, KernelDeployment.STOCK_SLOW_SERVICE))
+    counts, stock_counts = (collections.Counter(attempt.error for attempt in entries)
+                            for entries in (attempts, stock_attempts))
+    summary = f"{dict(counts)} with syntick, {dict(stock_counts)} without"
+    assert counts["TimeoutError"] and stock_counts["TimeoutError"], summary
+    assert counts[None] >= 0.95 * stock_counts[None], summary
+    assert counts.keys() <= {None, "TimeoutError", "ConnectionResetError"}, summary
+    assert [attempt for attempt in attempts if attempt.error == "ConnectionResetError"
+            and attempt.end_s - attempt.start_s < MAX_HOLD_S] == []
+    assert [attempt for attempt in attempts if attempt.error == "TimeoutError" and attempt.is_connected
+            and attempt.timeout_s > MAX_HOLD_S] == []
+    served = record.select_entries("slow_attempt", error=None)
     delivered = record.select_entries("deployment")[0].slow_service_requests
-    assert {attempt.error for attempt in attempts} == {None, "TimeoutError"}
     assert [attempt for attempt in served if attempt.received != attempt.sent] == []
     assert len(set(delivered)) == len(delivered) >= len(served)
-    return (f"{len(served)} served, {len(attempts) - len(served)} timed out "
-            f"({sum(not attempt.is_connected for attempt in attempts)} without a SYN-ACK), 0 reset")
+    return summary
 
 
 def check_rollback(record):
@@ -185,10 +194,10 @@ def check_rollback(record):
 CHECKS = [check_held_completions, check_sessions, check_forgeries, check_attempts, check_old_secret,
           check_statelessness, check_replays, check_killed_server, check_early_segments, check_dead_sessions,
           check_keyring_publication]
-KERNEL_BACKEND_CHECKS = [check_first_flights, check_full_accept_queue, check_rollback]
+LINUX_NODE_CHECKS = [check_first_flights, check_full_accept_queue, check_rollback]
 
 
-@pytest.mark.parametrize("deployment_type", [TunnelDeployment, KernelDeployment, OffloadDeployment])
+@pytest.mark.parametrize("deployment_type", [TunnelDeployment, KernelDeployment])
 def test_record_satisfies_every_promise(deployment_type, tmp_path):
     keyring_path = tmp_path / "keyring.toml"
     run_syntick("keys", "init", "--keyring", keyring_path, "--validity-s", VALIDITY_S,
@@ -199,8 +208,7 @@ def test_record_satisfies_every_promise(deployment_type, tmp_path):
         deployment.start_fleet()
         record = Record()
         deployment.callback(record.write_file, tmp_path / "record.jsonl")
-        with record.add_entry("deployment", has_kernel_backend=deployment.HAS_KERNEL_BACKEND,
-                              is_offload=deployment.IS_OFFLOAD,
+        with record.add_entry("deployment", has_linux_nodes=deployment.HAS_LINUX_NODES,
                               slow_service_requests=deployment.slow_service_requests):
             timeline = Timeline(deployment, launcher, keyring_path, record)
             timeline.run_audit()
@@ -208,4 +216,4 @@ def test_record_satisfies_every_promise(deployment_type, tmp_path):
     print(f"record: {tmp_path / 'record.jsonl'}")
     print(f"check_validity: {check_validity(record)}")
     timeline.raise_task_errors()
-    run_checks(CHECKS + (KERNEL_BACKEND_CHECKS if deployment.HAS_KERNEL_BACKEND else []), record)
+    run_checks(CHECKS + (LINUX_NODE_CHECKS if deployment.HAS_LINUX_NODES else []), record)

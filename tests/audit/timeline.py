@@ -16,7 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from audit.deployments import CLOCK_OFFSETS_S, FILTER, SERVERS
 from audit.raw_clients import RawClients
 from audit.scheduling import pin_thread, raise_priority, start_pinned
-from audit.socket_clients import run_attempt, run_session, run_slow_attempt
+from audit.socket_clients import MAX_HOLD_S, RESPONSE_TIMEOUT_S, run_attempt, run_session, run_slow_attempt
 from support.processes import SYNTICK, NodeLauncher, run_syntick
 from support.waiting import wait_until
 
@@ -32,7 +32,7 @@ PROBE_RATE = 5
 HEARTBEAT_INTERVAL_S = 0.01
 FAULT_DURATION_S = 1.5
 OVERLOAD_DURATION_S = 4
-# The stop is shorter than the 80 ms after which the XDP program bypasses a worker.
+# The stop is shorter than the time after which the tunnel's router bypasses a filter.
 OVERLOAD_STOP_S, OVERLOAD_RUN_S = 0.06, 0.0005
 
 
@@ -71,7 +71,7 @@ class Timeline:
                 probes = self._start_task(self._start_probes, raw_clients)
                 self._apply_events()
                 probes.result()
-                if self._deployment.HAS_KERNEL_BACKEND:
+                if self._deployment.HAS_LINUX_NODES:
                     self._roll_back_server(SERVERS[1])
                 attempts_stop_event.set()
                 attempts.result()
@@ -120,10 +120,18 @@ class Timeline:
                      (clients.run_replay_probe, random.random() * max_delay_s),
                      (clients.run_forgery_probe,), (clients.run_old_secret_probe,),
                      (clients.run_early_segment_probe,), (clients.run_dead_session_probe,)]
-            if service := self._deployment.SLOW_SERVICE:
-                tasks += [(run_slow_attempt, self._record, service)] * (SLOW_ATTEMPT_RATE // PROBE_RATE)
+            if self._deployment.SLOW_SERVICE:
+                tasks += self._list_slow_attempts(time_s)
             probes += itertools.starmap(self._start_task, tasks)
         wait_for_tasks(probes)
+
+    def _list_slow_attempts(self, time_s):
+        """One in each of the first seconds waits for longer than a server may hold it."""
+        timeouts_s = [RESPONSE_TIMEOUT_S] * (SLOW_ATTEMPT_RATE // PROBE_RATE)
+        if time_s.is_integer() and time_s + MAX_HOLD_S < LOAD_END_S:
+            timeouts_s[0] = MAX_HOLD_S + 5
+        return [(run_slow_attempt, self._record, service, timeout_s) for timeout_s in timeouts_s
+                for service in (self._deployment.SLOW_SERVICE, self._deployment.STOCK_SLOW_SERVICE)]
 
     def _apply_events(self):
         self._record.sleep_until(ROTATION_START_S / 2)
@@ -135,7 +143,7 @@ class Timeline:
         faults += itertools.product([self._pause_node, self._partition_node, self._overload_node],
                                     [FILTER, SERVERS[0]])
         faults += [(self._restart_node, FILTER), (self._restart_node_without_source, FILTER)]
-        if self._deployment.HAS_KERNEL_BACKEND:
+        if self._deployment.HAS_LINUX_NODES:
             faults += [(self._restart_node, SERVERS[1]), (self._restart_node_without_source, SERVERS[2])]
         for apply_fault, name in faults:
             with self._record.add_entry("fault", name=apply_fault.__name__.strip("_"), node=name):

@@ -1,0 +1,102 @@
+"""Checks what players saw during audit.procedures against what the manual says that each one costs."""
+
+import pytest
+
+from audit.bgp_fleet import VALIDITY_S, Version
+from audit.deployments import FILTER, SERVERS
+from audit.players import DRAINED_SERVER
+from audit.procedures import Procedures
+from audit.record import run_checks
+from audit.test_operations import (assert_none, check_attempts, check_deadlines, check_filter_restarts,
+                                   check_routes, check_sessions, is_served, record_fleet, select_operations)
+from support.release import get_released_sources, get_released_syntick
+
+pytestmark = [pytest.mark.slow, pytest.mark.root]
+
+BUCKET_COUNT = 4096
+
+
+def check_ejections(record):
+    """`watch` ejects no filter that serves the players."""
+    assert_none(record, [operation for operation in record.select_entries("operation") if operation.ejections
+                         and operation.name != "replace_keys_with_dead_filter"], "ejections")
+    return "none"
+
+
+def check_verdicts(record):
+    """`insert` and `status` have the evidence that players get in."""
+    verdicts = {"insert_filter": "Verified", "read_status": "OK: "}
+    commands = select_operations(record, *verdicts)
+    assert_none(record, [entry for entry in commands if verdicts[entry.name] not in entry.output],
+                "unverified")
+    return f"{len(commands)} verified"
+
+
+def check_rehash(record):
+    """Flows move once, and every server then has its share."""
+    [rehash] = record.select_entries("rehash")
+    assert len(rehash.bucket_counts) == 2 * len(SERVERS)
+    assert min(rehash.bucket_counts) == BUCKET_COUNT // len(SERVERS)
+    attempts = [attempt for attempt in record.select_entries("attempt") if attempt.start_s > rehash.end_s]
+    assert {attempt.server for attempt in attempts} == set(SERVERS)
+    reset_count = sum(not is_served(message) for message in record.select_entries("message"))
+    return f"{reset_count} sessions reset by a step of {rehash.end_s - rehash.start_s:.1f} s"
+
+
+def check_boots(record):
+    """A server has the current keyring when it announces, whether it boots with none or an old one."""
+    boots = select_operations(record, "boot_server")
+    assert [(boot.node, boot.has_current_keyring) for boot in boots] == [(DRAINED_SERVER, True)] * 2
+    assert f"{DRAINED_SERVER}: is idle" in select_operations(record, "rebalance_servers")[0].output
+    return "routed after " + " and ".join(f"{boot.end_s - boot.start_s:.1f} s" for boot in boots)
+
+
+def check_planned_rotation(record):
+    """It waits for the dead filter, and the old key outlasts that filter's last cookie by one window."""
+    _, activation, retirement, _ = steps = select_operations(record, "take_step_with_dead_filter")
+    for step in steps:
+        assert f"{FILTER}: no status reply" in step.output and "cannot exclude" in step.refusal
+    window_s = retirement.expiry_unix_time_ms / 1000 - activation.restart_unix_time_s
+    assert VALIDITY_S <= window_s <= VALIDITY_S + 2 + activation.end_s - activation.start_s
+    return f"the old key expired {window_s:.1f} s after the filter's restart"
+
+
+def check_emergency_rotations(record):
+    """Each takes the dead filter out of the path."""
+    rotations = select_operations(record, "replace_keys_with_dead_filter")
+    assert [rotation.route_count_after_command for rotation in rotations] == [0] * 4
+    return "ejected in every phase"
+
+
+CHECKS = [check_sessions, check_attempts, check_deadlines, check_routes, check_ejections, check_verdicts]
+
+
+def test_rollout(tmp_path):
+    with record_fleet(tmp_path, {}) as (fleet, record):
+        Procedures(fleet, record).run_rollout()
+    run_checks([*CHECKS, check_rehash], record)
+
+
+def test_upgrade_and_rollback(tmp_path):
+    release = Version(get_released_syntick().parent, get_released_sources() / "packaging/examples/routing")
+    with record_fleet(tmp_path, {}, release) as (fleet, record):
+        Procedures(fleet, record).run_upgrade_and_rollback(release)
+    run_checks(CHECKS, record)
+
+
+def test_server_reboots(tmp_path):
+    with record_fleet(tmp_path, {}) as (fleet, record):
+        Procedures(fleet, record).run_server_reboots()
+    run_checks([*CHECKS, check_boots, check_rehash], record)
+
+
+def test_filter_restarts(tmp_path):
+    with record_fleet(tmp_path, {}) as (fleet, record):
+        Procedures(fleet, record).run_filter_restarts()
+    run_checks([*CHECKS, check_filter_restarts, check_planned_rotation], record)
+
+
+def test_emergency_rotations_with_a_dead_filter(tmp_path):
+    with record_fleet(tmp_path, {}) as (fleet, record):
+        Procedures(fleet, record).run_emergency_rotations()
+    run_checks([*CHECKS, check_emergency_rotations], record)
