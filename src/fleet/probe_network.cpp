@@ -129,6 +129,8 @@ HostProbeNetwork::Link HostProbeNetwork::open_tun_link(const Address& service) {
     ifreq request{};
     request.ifr_flags = IFF_UP | IFF_NOARP;
     control_interface(tun_name_, SIOCSIFFLAGS, request);
+    request.ifr_qlen = kMaxPacketsPerRead;
+    control_interface(tun_name_, SIOCSIFTXQLEN, request);
   }
   // Linux numbers the devices of concurrent commands. No player has an address in these reserved ranges.
   const int host_number = std::stoi(tun_name_.substr(kTunNamePrefix.size())) + 1;

@@ -24,7 +24,8 @@ def test_status_opens_a_connection_on_every_server(tmp_path, nodes):
           Router("--tun=lab0", "--tun-prefix=198.18.0.1", "--tun-prefix=2001:db8:1::1") as router):
         namespace.add_addresses("lab0", "198.18.0.1/24", "2001:db8:1::1/64")
         routes = [f"route add {parse_endpoint(service)[0]} dev lab0" for service in NodeLauncher.SERVICES]
-        namespace.run_ip("link set lab0 up", *routes)
+        # The default queue of 500 packets overflows if the router is descheduled for 50 ms.
+        namespace.run_ip("link set lab0 txqueuelen 4096 up", *routes)
         fleet = Fleet(tmp_path, nodes, init_flags=())
         fleet.commands = {"probe_interface": "lab0"}
         servers = [fleet.start_node(f"server{index}") for index in range(SERVER_COUNT)]
