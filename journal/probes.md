@@ -59,6 +59,8 @@ the filters receive players' SYNs but no probes, the command hands its probes to
 - "Four recent losses show that a fault goes on." At a higher probe rate, background loss supplied them just after an outage had ended,
   in 1 of 15 seeds. They must now be persistent, or significantly more than 3%. In another seed, a probe that started during the
   outage arrived after it, with its third keepalive.
+- "The prober cannot lose its own probes." With 600 server processes at a load average of 55 to 105, `status` reported 7 to 23% lost. The
+  lab's TUN queue of 500 packets dropped some. Also, each probe compiled a socket filter, and its timeout started before it had left.
 
 ## Limits
 

@@ -143,6 +143,9 @@ void ProbeClient::start_handshake(ProbeRequest request, int64_t now_ms) {
 
 void ProbeClient::advance_handshake(Handshake& handshake, int64_t now_ms) {
   ProbeExchange& exchange = handshake.exchange;
+  // The segment may have left long after the time that the previous call was given.
+  if (std::exchange(handshake.has_just_sent, false))
+    exchange.deadline_ms = std::max(exchange.deadline_ms, now_ms + get_timeout_ms() / 2);
   // The other kinds need one only for a server that cannot report them, and so opens the connection.
   const int max_keepalive_count = opens_connection(exchange.request.kind) ? kMaxKeepaliveCount : 1;
   if (exchange.reply != ProbeReply::kSynAck || handshake.keepalive_count == max_keepalive_count) {
@@ -152,8 +155,7 @@ void ProbeClient::advance_handshake(Handshake& handshake, int64_t now_ms) {
   if (now_ms < handshake.syn_ack_ms + kKeepaliveDelayMs + handshake.keepalive_count * get_timeout_ms() / 5)
     return;
   ++handshake.keepalive_count;
-  // This thread may have been descheduled.
-  exchange.deadline_ms = std::max(exchange.deadline_ms, now_ms + get_timeout_ms() / 2);
+  handshake.has_just_sent = true;
   send_segment(handshake, kAck, 0);
 }
 

@@ -90,6 +90,7 @@ class ProbeClient {
     uint32_t completion_offset = 0;
     int64_t syn_ack_ms = 0;
     int keepalive_count = 0;
+    bool has_just_sent = true;
     bool is_finished = false;  // it stays for a while, to measure the RTT of a late SYN-ACK
   };
 

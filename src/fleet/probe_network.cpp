@@ -1,6 +1,5 @@
 #include "fleet/probe_network.hpp"
 
-#include <linux/filter.h>
 #include <linux/if_tun.h>
 #include <linux/rtnetlink.h>
 #include <net/route.h>
@@ -177,14 +176,14 @@ bool HostProbeNetwork::open_flow(Flow& flow) {
     ++entry->second.flow_count;
     return true;
   }
-  // A listener that drops every packet keeps Linux from resetting the handshake.
-  sock_filter drop_instruction{BPF_RET | BPF_K, 0, 0, 0};
-  const sock_fprog drop_program{1, &drop_instruction};
+  // A listener that drops every routed packet for its TTL keeps Linux from resetting the handshake.
+  constexpr int kMinTtl = 255;
+  const auto [level, option] =
+      flow.is_ipv4() ? std::pair(SOL_IP, IP_MINTTL) : std::pair(SOL_IPV6, IPV6_MINHOPCOUNT);
   const Endpoint endpoint{flow.source, flow.source_port};
   const SocketAddress address(endpoint);
   FileDescriptor listener = open_socket(flow.source, SOCK_STREAM);
-  if (!listener.is_open() ||
-      setsockopt(listener.get(), SOL_SOCKET, SO_ATTACH_FILTER, &drop_program, sizeof(drop_program)) != 0 ||
+  if (!listener.is_open() || setsockopt(listener.get(), level, option, &kMinTtl, sizeof(kMinTtl)) != 0 ||
       bind_to_interface(listener, interface_name_) != 0 ||
       bind(listener.get(), address.get(), address.get_size()) != 0 || listen(listener.get(), 0) != 0) {
     // If this machine has lost the address, the next update selects another.
