@@ -86,9 +86,11 @@ std::string describe_result(const ConnectionSummary& summary) {
     case HandshakeResult::kInvalidCompletion:
       return "the client answered, but its cookie does not validate";
     case HandshakeResult::kCompletionUnanswered:
-      return "nothing followed a valid completion: the client sent no data, or no server accepted it";
+      return "nothing followed a valid completion: the client sent no data, a firewall dropped it, or no "
+             "server accepted it";
     case HandshakeResult::kReset:
-      return "the server is full, has no listener, or has another key or a bad clock";
+      return "the server's firewall rejects the client, or the server is full, has no listener, or has "
+             "another key or a bad clock";
     case HandshakeResult::kEstablished:
       return "the server answered on the connection";
   }

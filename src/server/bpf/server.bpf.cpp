@@ -120,7 +120,9 @@ SYNTICK_INLINE int run_stage(__sk_buff* packet, const Context& context) {
       context.count_packet(Steering::kExistingSocket);
       return kPass;
     case Stage::kResubmit:
-      if (scratch.is_self_test && !has_usable_listener(packet)) return kDrop;
+      if (!scratch.is_self_test) break;
+      adopt_self_test_zone();
+      if (!has_usable_listener(packet)) return kDrop;
       break;
     case Stage::kRequeued:
     case Stage::kTupleFreed:
@@ -137,7 +139,7 @@ SYNTICK_INLINE int run_stage(__sk_buff* packet, const Context& context) {
     case Stage::kConfirm:
     case Stage::kConfirmAndDeliver:
     case Stage::kConfirmLinuxCookie:
-      return scratch.is_self_test ? kDrop : check_opening(packet);
+      return scratch.is_self_test ? finish_self_test(packet) : check_opening(packet);
     case Stage::kDeliver:
       return kPass;
   }

@@ -10,7 +10,12 @@ struct sock_common {
   uint32_t skc_tw_rcv_nxt;
   uint32_t skc_tw_snd_nxt;
 };
+struct sock_reuseport___members {
+  uint16_t num_socks;
+  struct sock* socks[1];
+};
 struct sock {
+  sock_reuseport___members* sk_reuseport_cb;
   uint32_t sk_ack_backlog;
   uint32_t sk_max_ack_backlog;
 };
@@ -86,8 +91,50 @@ SYNTICK_INLINE tcp_sock* get_full_socket(bpf_sock* socket) {
   return call_helper<BPF_FUNC_skc_to_tcp_sock, tcp_sock*>(socket);
 }
 
+// Zero if `source` is not readable.
+template <class Value>
+SYNTICK_INLINE Value copy_from_kernel(const Value& source) {
+  Value value{};
+  call_helper<BPF_FUNC_probe_read_kernel>(&value, sizeof(Value[1]), &source);
+  return value;
+}
+
+// The reuseport group that this CPU examined last.
+struct GroupScan {
+  uint64_t group_address;
+  uint64_t jiffies;
+  uint32_t member_count;
+  bool has_mptcp_member;
+};
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, GroupScan, 1> group_scans{};
+
+// Linux 6.12 selects from a reuseport group again after a request socket has been assigned, and crashes if it
+// then takes an MPTCP listener.
+SYNTICK_BPF_FUNCTION int has_mptcp_member(uint64_t group_address) {
+  constexpr uint32_t kMaxMemberCount = 1024;
+  GroupScan* scan = find_value(group_scans, 0);
+  const auto* group = reinterpret_cast<const sock_reuseport___members*>(group_address);
+  const tcp_sock* member = nullptr;
+  if (scan == nullptr || !__builtin_preserve_field_info(member->is_mptcp, /* BPF_CORE_FIELD_EXISTS */ 2))
+    return false;
+  const uint32_t member_count = copy_from_kernel(SYNTICK_READ_KERNEL(group->num_socks));
+  const uint64_t jiffies = call_helper<BPF_FUNC_jiffies64, uint64_t>();
+  if (scan->group_address == group_address && scan->member_count == member_count && scan->jiffies == jiffies)
+    return scan->has_mptcp_member;
+  *scan = {group_address, jiffies, member_count, false};
+  const auto* members = reinterpret_cast<const tcp_sock* const*>(&SYNTICK_READ_KERNEL(group->socks));
+  for (uint32_t index = 0; index < kMaxMemberCount && index < make_opaque(member_count); ++index) {
+    member = copy_from_kernel(members[index]);
+    if (copy_from_kernel(SYNTICK_READ_KERNEL(member->is_mptcp))) return scan->has_mptcp_member = true;
+  }
+  return false;
+}
+
 // MPTCP, TCP-MD5 and TCP-AO need Linux's own handshake.
 SYNTICK_INLINE bool can_take_cookies(const tcp_sock* listener) {
+  sock_reuseport___members* const& group =
+      SYNTICK_READ_KERNEL(reinterpret_cast<const sock*>(listener)->sk_reuseport_cb);
+  if (group != nullptr && has_mptcp_member(reinterpret_cast<uint64_t>(copy_from_kernel(group)))) return false;
   return !SYNTICK_IS_KERNEL_MEMBER_SET(listener->is_mptcp) &&
          !SYNTICK_IS_KERNEL_MEMBER_SET(listener->md5sig_info) &&
          !SYNTICK_IS_KERNEL_MEMBER_SET(listener->ao_info);

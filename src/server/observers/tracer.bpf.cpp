@@ -15,7 +15,11 @@ struct sock_common {
 struct sock {
   sock_common __sk_common;  // NOLINT(bugprone-reserved-identifier)
 };
+struct nf_conntrack_zone {
+  uint16_t id;
+};
 struct nf_conn {
+  nf_conntrack_zone zone;  // depends on the kernel's configuration
   unsigned long status;
 };
 struct sk_buff {
@@ -99,12 +103,16 @@ SYNTICK_INLINE void record_arrival(const Headers& headers, Checkpoint& checkpoin
   checkpoint.is_reached = true;
 }
 
-SYNTICK_INLINE bool is_translated(const sk_buff* packet) {
+SYNTICK_INLINE void record_tracking(const sk_buff* packet, Checkpoint& checkpoint) {
   constexpr uint64_t kStateMask = 7;
   const auto* entry = reinterpret_cast<const nf_conn*>(SYNTICK_READ_KERNEL(packet->_nfct) & ~kStateMask);
   unsigned long status = 0;  // also after a failed read, without an entry
   call_helper<BPF_FUNC_probe_read_kernel>(&status, sizeof(status), &SYNTICK_READ_KERNEL(entry->status));
-  return (status & IPS_DST_NAT) != 0;
+  checkpoint.is_translated = (status & IPS_DST_NAT) != 0;
+  if (__builtin_preserve_field_info(entry->zone, /* BPF_CORE_FIELD_EXISTS */ 2)) {
+    call_helper<BPF_FUNC_probe_read_kernel>(&checkpoint.conntrack_zone, sizeof(uint16_t),
+                                            &SYNTICK_READ_KERNEL(entry->zone.id));
+  }
 }
 
 template <Checkpoint Trace::* kCheckpoint>
@@ -119,7 +127,7 @@ SYNTICK_INLINE int observe_packet(bpf_nf_ctx* context) {
   const sock* socket = SYNTICK_READ_KERNEL(packet->sk);
   checkpoint.socket_state = socket == nullptr ? 0 : SYNTICK_READ_KERNEL(socket->__sk_common.skc_state);
   checkpoint.mark = SYNTICK_READ_KERNEL(packet->mark);
-  checkpoint.is_translated = is_translated(packet);
+  record_tracking(packet, checkpoint);
   const int verdict = bpf::make_opaque<uint32_t>(checkpoint.is_last) != 0 ? kNetfilterDrop : kNetfilterAccept;
   record_arrival(headers, checkpoint);
   return verdict;

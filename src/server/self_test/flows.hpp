@@ -22,7 +22,8 @@ SYNTICK_INLINE bool is_self_test_flow(const Flow& flow) {
 }
 
 struct SelfTestSettings {
-  Endpoint listener;  // where the application must listen for the current test's service
+  Endpoint listener;        // where the application must listen for the current test's service
+  uint16_t conntrack_zone;  // that the rules select for that service, if it is known
   uint16_t source_port;
   bool ignores_clients;  // for `check --host`: every other packet passes untouched
 };

@@ -61,7 +61,8 @@ std::string describe_failure(SelfTestResult failure, const Endpoint& listener, c
           name);
     case kNotAssigned:
       return describe_cause(
-          "Linux refused its handshake; compare the keyring's TCP options with the sysctls");
+          "Linux refused its handshake; compare the keyring's TCP options with the sysctls, or see "
+          "docs/firewalls.md");
     case kCompletionDropped:
       return describe_cause(
           fmt::format("a tc program, a tc filter or an ingress chain of interface {} passes SYNs but drops "

@@ -111,6 +111,8 @@ SelfTestResult SelfTest::test_service(Target& target, const HostReport& report, 
   if (!is_local_address(target.listener.address)) {
     return target.listener.address == target.endpoint.address ? kForeignAddress : kForwarded;
   }
+  programs_.get_self_test_settings().conntrack_zone =
+      state.translation.service_syn.value_or(Checkpoint{}).conntrack_zone;
   return repeat_completion(target, state.result);
 }
 

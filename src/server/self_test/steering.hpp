@@ -1,7 +1,7 @@
 // The steering program's part in the self-test.
 #pragma once
 
-#include "server/bpf/sockets.hpp"
+#include "server/bpf/conntrack.hpp"
 
 namespace syntick::server {
 
@@ -22,6 +22,24 @@ SYNTICK_BPF_FUNCTION int has_usable_listener(__sk_buff* packet) {
   release_socket(socket);
   if (!is_usable) context.count_packet(Steering::kLinuxHandshake);
   return is_usable;
+}
+
+// A refused self-test leaves no entry by which the program could find the service's zone.
+SYNTICK_BPF_FUNCTION int adopt_self_test_zone() {
+  const Settings* configuration = find_value(settings, 0);
+  ConntrackState* state = find_value(conntrack_state, 0);
+  if (configuration == nullptr || state == nullptr) return 0;
+  for (uint16_t& zone : state->zones) {
+    if (zone == 0) zone = configuration->self_test.conntrack_zone;
+    if (zone == configuration->self_test.conntrack_zone) break;
+  }
+  return 0;
+}
+
+// Instead of confirming the connection, which the process closes without a segment. Returns the verdict.
+SYNTICK_INLINE int finish_self_test(__sk_buff* packet) {
+  if (apply_to_entry(packet, kExpireEntry)) apply_to_entry(packet, kExpireEntry);  // the lookup deletes it
+  return kDrop;
 }
 
 }  // namespace syntick::server

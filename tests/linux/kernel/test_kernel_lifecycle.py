@@ -170,7 +170,7 @@ def test_service_resumes_after_the_link_was_down(host):
 
 def test_each_interface_has_its_own_server(host):
     host.start_application()
-    host.server.run_ip("link add eth1 type veth peer name eth2")
+    host.server.run_ip("link add eth1 up type veth peer name eth2")
     node, other_node = host.start_server(), host.start_server(interface="eth1")
     run_syntick("server", "detach", "--interface", "eth1", "--force")
     assert other_node.process.wait(TIMEOUT_S) == 0

@@ -1,12 +1,14 @@
-"""Listeners that cannot accept a cookie. They use MPTCP, which a development machine may have disabled."""
+"""Services that cannot accept a cookie. They use MPTCP and IPVS, which a development machine may lack."""
 
 import socket
 
 import pytest
 
-from support.kernel_host import close_listener
+from support.host_features import add_chain
+from support.kernel_host import SERVICE_PORT, SERVICES, check_echo, close_listener
 from support.linux_clients import run_clients
-from support.routed_host import ONLY_IN_GUEST
+from support.routed_host import CONTAINER_PORT, CONTAINER_SERVICES, ONLY_IN_GUEST
+from support.waiting import wait_until
 
 pytestmark = [pytest.mark.root, *ONLY_IN_GUEST]
 
@@ -18,3 +20,36 @@ def test_mptcp_listener_serves_everyone(testbed):
     close_listener(listener)
     testbed.start_application(protocol=socket.IPPROTO_MPTCP)
     assert not any(run_clients(testbed.request_echo))
+
+
+@pytest.mark.parametrize("mode", ["stock", "always"])
+def test_reuseport_group_with_an_mptcp_member_is_left_to_linux(testbed):
+    options = [(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)]
+    for _ in range(3):
+        testbed.start_application(options=options)
+    testbed.start_syntick()
+    testbed.check_issuer(run_clients(testbed.request_echo))
+    if testbed.node:
+        testbed.node.stop()  # the program must notice by itself
+    testbed.start_application(options=options, protocol=socket.IPPROTO_MPTCP)
+    assert not any(testbed.request_echo(service) for service in SERVICES * 10)
+
+
+@pytest.mark.parametrize("mode", ["stock", "always"])
+@pytest.mark.parametrize("uses_mark", [False, True], ids=["by_address", "by_mark"])
+def test_ipvs_director_with_a_listener_keeps_its_sessions(testbed, uses_mark):
+    director = testbed.start_application()
+    testbed.start_application(port=CONTAINER_PORT, namespace=testbed.create_container())
+    if uses_mark:
+        add_chain(testbed, "marks", "prerouting", f"tcp dport {SERVICE_PORT} meta mark set 7")
+    for service, real_server, family_flags in zip(SERVICES, CONTAINER_SERVICES, ([], ["-6"])):
+        selector = ["-f", 7, *family_flags] if uses_mark else ["-t", service]
+        testbed.server.run_command("ipvsadm", "-A", *selector, "-s", "rr")
+        testbed.server.run_command("ipvsadm", "-a", *selector, "-r", real_server, "-m")
+    sessions = [testbed.connect(service) for service in SERVICES]
+    if testbed.mode != "stock":
+        testbed.node = testbed.start_server(wait_for_ready=False)
+        wait_until(lambda: testbed.get_problems().count("IPVS forwards") == len(SERVICES), "the problems")
+    for session in sessions * 3:
+        check_echo(session)
+    assert not any(run_clients(testbed.request_echo)) and director.peers == []
