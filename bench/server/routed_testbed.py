@@ -24,12 +24,12 @@ RECEIVE_NICENESS = -10
 
 
 class RoutedTestbed(Testbed):
-    cpu_counts = (1, 6, 2, 2)
     reply_sample_interval = 32  # kSampleInterval in router.bpf.cpp
     reply_interface = "lab-check"
 
     def __init__(self, syntick: pathlib.Path, cpus: list[int], is_busy_polling: bool) -> None:
         """A busy-polling thread receives in the time that syntick's process leaves on its core."""
+        self.cpu_counts = (1, min(len(cpus) - 6, 10), 2, 2)
         super().__init__(syntick, cpus)
         [reply_thread_id], _ = start_polling_threads(self._generator, SERVER_PORT)
         os.sched_setaffinity(reply_thread_id, self._switch.cpus[:1])

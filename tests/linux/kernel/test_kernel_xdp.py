@@ -53,14 +53,14 @@ def get_xdp_program_name(testbed):
 
 @contextlib.contextmanager
 def run_segment_flood(testbed, *flag_sets):
-    """Send about 20,000 segments a second, each with a new forged source."""
+    """Send bursts that exceed the rate limits on any machine. Each segment has a new forged source."""
     def send_segments():
         while not is_stopping.wait(0.002):
             link.send_packets(*(
                 encode_packet(dataclasses.replace(
                     make_forged_syn(*ends), flags=flags, acknowledgement_number=random.getrandbits(32),
                     mss=None, window_scale=None, has_sack=False))
-                for ends in zip(FORGED_NETWORKS, SERVICE_ADDRESSES) for flags in flag_sets * 20))
+                for ends in zip(FORGED_NETWORKS, SERVICE_ADDRESSES) for flags in flag_sets * 750))
 
     link, is_stopping = testbed.open_link(), threading.Event()
     thread = threading.Thread(target=send_segments)
@@ -193,7 +193,7 @@ def test_ack_and_rst_floods_are_dropped_beside_clients_and_sessions(testbed):
     testbed.start_application(backlog=128)
     sessions = [testbed.connect(service) for service in SERVICES]
     testbed.start_syntick()
-    with run_flood_on_xdp(testbed), run_segment_flood(testbed, ACK, ACK, RST):
+    with run_flood_on_xdp(testbed), run_segment_flood(testbed, ACK, RST):
         wait_until(lambda: get_frame_count(testbed, "dropped") > 1000, "XDP to drop the flood")
         assert all(run_clients(functools.partial(testbed.request_echo, size=5000)))
         for session in sessions:
