@@ -41,7 +41,7 @@ On a veth, a SYN that tc drops still costs about a third of an answered one, so 
 but answered 22% of the clients within 3 s, against 83% for the release under a somewhat smaller flood. The floor is now a quarter of the SYNs, which by the model keeps half of the capacity.
 Its first controller started on one lossy interval and recovered by 2% per interval, the likely cause of XDP runs at 0.2 M SYN/s. It now needs two intervals, and accelerates.
 
-With that controller, one core and 500 connections/s under 1.5 M SYN/s, three runs:
+With the present floor and the first controller, one core and 500 connections/s under 1.5 M SYN/s, three runs:
 
 | | Answered within 3 s | Connected, then no response |
 |---|---|---|

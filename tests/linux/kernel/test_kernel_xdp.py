@@ -56,11 +56,14 @@ def run_segment_flood(testbed, *flag_sets):
     """Send bursts that exceed the rate limits on any machine. Each segment has a new forged source."""
     def send_segments():
         while not is_stopping.wait(0.002):
-            link.send_packets(*(
-                encode_packet(dataclasses.replace(
+            frames = [
+                link.make_frame(encode_packet(dataclasses.replace(
                     make_forged_syn(*ends), flags=flags, acknowledgement_number=random.getrandbits(32),
-                    mss=None, window_scale=None, has_sack=False))
-                for ends in zip(FORGED_NETWORKS, SERVICE_ADDRESSES) for flags in flag_sets * 750))
+                    mss=None, window_scale=None, has_sack=False)))
+                for ends in zip(FORGED_NETWORKS, SERVICE_ADDRESSES) for flags in flag_sets * 750]
+            for frame in frames:
+                with contextlib.suppress(OSError):  # the veth's ring may be full
+                    link.socket.send(frame)
 
     link, is_stopping = testbed.open_link(), threading.Event()
     thread = threading.Thread(target=send_segments)
