@@ -56,10 +56,17 @@ def keep_sessions(testbed: Testbed, name: str) -> Iterator[Sessions]:
     testbed.results.add_check(f"{name}, sessions", not summary.errors, summary)
 
 
-def restart_daemon(testbed: Testbed, node: Node) -> None:
-    testbed.launcher.stop_process(node.daemon)
-    node.start_daemon()
-    node.wait_until_ready()
+def start_daemons(*nodes: Node) -> None:
+    for node in nodes:
+        node.start_daemon()
+    for node in nodes:
+        node.wait_until_ready()
+
+
+def restart_daemons(testbed: Testbed, *nodes: Node) -> None:
+    for node in nodes:
+        testbed.launcher.stop_process(node.daemon)
+    start_daemons(*nodes)
 
 
 def rotate_keys(testbed: Testbed, *options: object) -> None:

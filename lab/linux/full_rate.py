@@ -7,7 +7,7 @@ from harness.waiting import sleep_until
 from linux.attempts import MAX_DURATION_S
 from linux.bans import check_ban
 from linux.calibration import measure_full_rate
-from linux.checks import SETTLE_TIME_S, check_load, keep_sessions, restart_daemon, rotate_keys
+from linux.checks import SETTLE_TIME_S, check_load, keep_sessions, restart_daemons, rotate_keys, start_daemons
 from linux.testbed import Rates, Testbed
 
 FAULT_FLOOD_SHARE = 0.9
@@ -69,10 +69,9 @@ def _check_process_faults(testbed: Testbed, rates: Rates) -> None:
         testbed.results.print_progress("SIGKILL and restart")
         testbed.launcher.kill_process(node.daemon)
         time.sleep(SETTLE_TIME_S)
-        node.start_daemon()
-        node.wait_until_ready()
+        start_daemons(node)
         testbed.results.print_progress("SIGTERM and a new program, as in an upgrade")
-        restart_daemon(testbed, node)
+        restart_daemons(testbed, node)
     check_load(testbed, "process faults", load)
     syn_count = count_server_syns() - old_syn_count
     testbed.results.add_check("process faults, servers", syn_count == 0, f"{syn_count:,} SYNs reached them",
@@ -108,7 +107,7 @@ def run_pulses(testbed: Testbed) -> None:
     node, rates = testbed.fleet.filter, testbed.settings.filtered_rates
     node.arguments += ("--standby-rate", round(STANDBY_CONNECTION_MULTIPLE * rates.connection_rate),
                        "--standby-hold-s", STANDBY_HOLD_S)
-    restart_daemon(testbed, node)
+    restart_daemons(testbed, node)
     period_s = PULSE_DURATION_S + PULSE_GAP_S
     passed_counts = []
 

@@ -1,6 +1,7 @@
 """The stages of the demo. Each starts and ends with every server announced and the filter removed."""
 
 import contextlib
+import math
 import signal
 import time
 from collections.abc import Callable, Iterator
@@ -10,7 +11,7 @@ from harness.waiting import wait_until
 from linux.attempts import measure_outage_ms
 from linux.bans import check_ban
 from linux.calibration import calibrate_rates, get_unlimited_rate
-from linux.checks import SETTLE_TIME_S, check_load, keep_sessions, restart_daemon, rotate_keys
+from linux.checks import SETTLE_TIME_S, check_load, keep_sessions, restart_daemons, rotate_keys, start_daemons
 from linux.fleet import SERVICE_ROUTE, Server
 from linux.negotiation import check_negotiation
 from linux.network import NODE_INTERFACE
@@ -20,6 +21,7 @@ MAX_PROCESS_OUTAGE_MS = 100
 MAX_HOST_OUTAGE_MS = 300
 SERVER_DOWNTIME_S = 0.5
 DRAIN_TIME_S = 8
+BATCH_COUNT = 10  # of a rolling start
 # Stock Linux keeps a request socket for some forged SYNs, and retransmits their SYN-ACKs.
 STOCK_FLOOD_SHARE = 0.4
 FULL_CONNECTION_RATE = 30_000
@@ -33,6 +35,11 @@ def _insert_filter(testbed: Testbed) -> Iterator[None]:
     testbed.fleet.insert_filter()
     yield
     testbed.fleet.remove_filter()
+
+
+def _split_into_batches(servers: list[Server]) -> list[list[Server]]:
+    size = math.ceil(len(servers) / BATCH_COUNT)
+    return [servers[index:index + size] for index in range(0, len(servers), size)]
 
 
 def start_fleet(testbed: Testbed) -> None:
@@ -81,10 +88,6 @@ def run_faults(testbed: Testbed) -> None:
         time.sleep(SETTLE_TIME_S)
         limits.append((name, max_outage_ms, start_ns, time.monotonic_ns()))
 
-    def start_filter() -> None:
-        fleet.filter.start_daemon()
-        fleet.filter.wait_until_ready()
-
     def fail_link(name: str, set_failed: Callable[[bool], None]) -> None:
         def repair_link() -> None:
             set_failed(False)
@@ -99,8 +102,7 @@ def run_faults(testbed: Testbed) -> None:
         testbed.results.print_progress(f"SIGKILL and restart of syntick on {server.name}")
         testbed.launcher.kill_process(server.daemon)
         time.sleep(SERVER_DOWNTIME_S)
-        server.start_daemon()
-        server.wait_until_ready()
+        start_daemons(server)
         time.sleep(SETTLE_TIME_S)
 
     rates = testbed.settings.direct_rates
@@ -111,7 +113,7 @@ def run_faults(testbed: Testbed) -> None:
         apply_event("SIGSTOP of the filter", lambda: fleet.filter.daemon.send_signal(signal.SIGSTOP))
         apply_event("SIGCONT of the filter", lambda: fleet.filter.daemon.send_signal(signal.SIGCONT))
         apply_event("SIGKILL of the filter", lambda: testbed.launcher.kill_process(fleet.filter.daemon))
-        apply_event("restart of the filter", start_filter)
+        apply_event("restart of the filter", lambda: start_daemons(fleet.filter))
         fail_link("the filter's carrier", lambda is_failed: network.set_filter_carrier(not is_failed))
         fail_link("the filter's host", network.set_filter_link_loss)
         crash_server(servers[0])
@@ -141,8 +143,9 @@ def run_maintenance(testbed: Testbed) -> None:
         old_ids = get_program_ids()
         with (testbed.apply_load(rates, is_filtered=False) as load,
               keep_sessions(testbed, "rolling restart")):
-            for node in fleet.nodes:
-                restart_daemon(testbed, node)
+            restart_daemons(testbed, fleet.filter)
+            for batch in _split_into_batches(fleet.servers):
+                restart_daemons(testbed, *batch)
         replaced_count = len(get_program_ids() - old_ids)
         testbed.results.add_check("rolling restart, programs", replaced_count == len(fleet.nodes),
                                   f"{replaced_count} of {len(fleet.nodes)} replaced")
@@ -163,9 +166,8 @@ def run_rollout(testbed: Testbed) -> None:
     check_load(testbed, "detach", load)
 
     with testbed.apply_load(rates, is_filtered=False) as load, keep_sessions(testbed, "attach"):
-        for server in fleet.servers:
-            server.start_daemon()
-            server.wait_until_ready()
+        for batch in _split_into_batches(fleet.servers):
+            start_daemons(*batch)
     check_load(testbed, "attach", load)
 
 
@@ -192,7 +194,7 @@ def run_one_server(testbed: Testbed) -> None:
         server.host.namespace.run_command(SERVICE_ROUTE, "withdraw", "--force")
     fleet.router.wait_for_group_size(1)
     fleet.servers[0].host.set_cpus(settings.placement.server_cpus)
-    restart_daemon(testbed, fleet.servers[0])  # moves it to those CPUs
+    restart_daemons(testbed, fleet.servers[0])  # moves it to those CPUs
     connection_rate = settings.filtered_rates.connection_rate
     rates = Rates(SERVER_FLOOD_RATE * min(1, connection_rate / FULL_CONNECTION_RATE),
                   min(SERVER_CONNECTION_RATE, connection_rate))

@@ -17,6 +17,7 @@ from harness.plans import make_flood_plan
 from harness.processes import Message
 from linux.attempts import (IPV6_FRACTION, MAX_DURATION_S, MIN_GENERATED_SHARE, AttemptSummary, Records,
                             SocketClients, summarize_attempts)
+from linux.firewall_mix import load_firewall_mix
 from linux.fleet import Fleet
 from linux.network import FLOOD_PREFIXES, GENERATOR_INTERFACE, SERVICES, Network, Topology
 from linux.placement import Placement
@@ -102,6 +103,7 @@ class Testbed(contextlib.ExitStack):
                                                   settings.has_xdp_router))
         if settings.has_xdp_router:
             attach_xdp_router(self.network, settings.placement)
+        load_firewall_mix(self.network.servers)
         self.launcher = self.enter_context(Launcher(self._log_directory))
         self._flood_log = self.enter_context(self.launcher.get_log_path("frame-flood").open("ab"))
         self.fleet = Fleet(self.network, self.launcher, self._directory)

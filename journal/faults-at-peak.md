@@ -1,0 +1,65 @@
+# Why the namespace lab failed at full size
+
+## Problem
+
+With 60 servers and 30,000 connections/s, `make demo-linux` failed in 0.2.0: `full-rate-faults` answered 94.7 to 96.7% within 3 s, and
+`faults` had outages of over a second. No session broke. A first series of trials on that release, three runs for each switch at
+2.7 M SYN/s, found three causes and left one open.
+
+| Change, alone | Seconds in which most connections were slow after a removal | Other effect |
+|---|---|---|
+| None | 1.80 to 3.55 | |
+| No periodic dump of all TCP sockets | 0.67 to 0.71 | The dumps took over 6 of the servers' 11 cores. |
+| A TCP hash table for each server | 0.56 to 0.66 | Each dump had walked all 60 servers' sockets. |
+| A key lease on the filter | 1.98 to 2.11 | A pause cost 0 to 2 ms instead of 451 to 506. |
+| Cookies from 256 half-open sockets | 0.75 to 1.29 | Rejected: 3 of 5 long removals reset 5 to 7 connections, for an unknown reason. |
+
+The first three are now in the product and the lab. Together, with the same filter faults at 650,000 SYN/s (Linux router, veth, one frame per SYN, a
+32-vCPU EPYC guest, three alternated runs, no firewalls):
+
+| | 0.2.0 | 842dd63 |
+|---|---|---|
+| Failed checks in `faults` and `rollout` | 1, 4, 2 | 0, 0, 0 |
+| Answered within 3 s | 100%, 99.11%, 99.55% | 100% in each |
+| Slower than 190 ms | 16.8%, 20.1%, 16.1% | 0.5%, 0.8%, 1.1% |
+| p99 | 2,033, 2,957, 2,106 ms | 108, 169, 206 ms |
+
+The release's first run lost 6% of its CPU time to the hypervisor.
+
+## BFD had three separate causes
+
+**A restart stalled the CPU.** A real-time thread that sleeps for 1 ms beside a starting filter woke 137 to 252 ms late in 9 of 12 starts.
+`strace -T` put that time in the creation of one 69 MiB array map, whose pages the kernel clears without rescheduling. With maps of at most
+5 MiB, kept across restarts, the longest delay in six starts was 19 ms. The verifier takes 120 ms but reschedules, so the guess that it
+was a second cause was wrong.
+
+**BIRD expired again 3 s later,** because it deleted its session when BGP went down, and came back with a new discriminator. A static
+BFD neighbor keeps it.
+
+**BFD packets were lost in the filter's ring.** Expiries remained around SIGSTOP, when no process starts: in 5 of 16 trials without a lease and
+in 0 of 9 with one. The first guess, that softirqs starved BIRD, was wrong: the longest softirq was 12 ms. Captures at both ends
+settled it. On 0.2.0, with 10 cores, 20 servers and 0.92 M SYN/s, through five pauses of 2 s:
+
+| | Process running | Process paused |
+|---|---|---|
+| Longest interval between two packets that either BIRD sent | 49 ms | 51 ms |
+| Frames dropped per second at the router's end of the filter's veth | 660 to 2,350 | 10,650 to 26,900 |
+| The router's BFD packets that did not arrive | 0 of 474 | 7 of 242, with one gap of 191 ms and one expiry |
+| The filter's BFD packets that did not arrive | 0 | 0 |
+
+A filter without keys returns every SYN. Over veth, the CPU that empties the filter's ring then also routes that SYN and starts the
+server's receive path, so the ring of 256 frames overflows, and BFD shares it. The same run lost 21 of the servers' BFD sessions, whose
+queues were overflowing too; the router keeps those servers, because they still answer ARP. The lease removes the cause, since a paused
+filter no longer returns SYNs.
+
+## What the lab hid
+
+- It retried `insert` after a BFD failure, and checked BFD in two stages only. Every stage now checks BFD, and runs the real `watch`.
+- "Retransmitted" meant slower than 190 ms. Clients now read `tcpi_total_retrans`. In the runs above, 0.31 to 0.36% retransmitted, which is
+  about the 150 ms that BFD needs to notice a silent host; the other slow connections only waited for a CPU.
+- A run that lost its CPUs to the hypervisor was judged. It is now invalid, although its checks of correctness still count.
+- `not_started` did not say that the clients had run out of descriptors. It now carries the errno.
+
+Starting 60 loaded servers one by one took 170 s, twice. They now start six at a time.
+`ethtool -L` was the first way to give the filter a single queue for `overload`. It drops the veth's carrier, and BGP with it, so the lab
+merges the queues by XPS instead.
