@@ -70,13 +70,63 @@ def configure_host(namespace: Namespace, interface: str, link: int, host_number:
     return host
 
 
-class Topology(contextlib.ExitStack):
-    """Hosts around the namespace `router`, which forwards between them."""
-
-    def __init__(self) -> None:
+class Network(contextlib.ExitStack):
+    def __init__(self, server_count: int, placement: Placement | None = None,
+                 has_xdp_router: bool = False) -> None:
+        """Without `placement`, every link has one queue and the hosts share all CPUs."""
         super().__init__()
         self.router = self.enter_context(Namespace())
         self.router.set_sysctl("net.ipv4.tcp_child_ehash_entries", 65536)
+        self._are_server_replies_blocked = False
+        self._cpu_count = max(placement.router_cpus) + 1 if placement else 1
+        self.router.set_sysctl("net.ipv4.ip_early_demux", 0)  # saves a socket lookup per forwarded packet
+        self.filter = self._add_host(self.router, "filters", NODE_INTERFACE, FILTER_LINK, self._cpu_count)
+        prepare_filter_link(self.router, "filters", self.filter.namespace, NODE_INTERFACE)
+        self._add_flood(len(placement.router_cpus) if placement and has_xdp_router else self._cpu_count)
+        self._add_clients()
+
+        self._add_bridge("servers", "address 02:00:00:00:01:fe")
+        self.router.add_addresses("servers", *get_prefixes(SERVER_LINK, GATEWAY_NUMBER))
+        self.servers = [self._add_server(number) for number in range(1, server_count + 1)]
+        if placement:
+            self._assign_cpus(placement)
+            self._steer_queues(placement.router_cpus, has_xdp_router)
+
+    def set_filter_carrier(self, is_up: bool) -> None:
+        self.filter.namespace.run_ip(f"link set {NODE_INTERFACE} {'up' if is_up else 'down'}")
+
+    def set_filter_link_loss(self, drops_frames: bool) -> None:
+        """Drop every frame while the carrier stays up, as a dead host behind a switch does."""
+        for namespace, interface in ((self.router, "filters"), (self.filter.namespace, NODE_INTERFACE)):
+            action = "add dev {} root pfifo limit 0" if drops_frames else "delete dev {} root"
+            namespace.run_command("tc", "qdisc", *action.format(interface).split())
+
+    @contextlib.contextmanager
+    def confine_filter(self, placement: Placement) -> Iterator[None]:
+        """Run the filter's XDP program on one queue and one CPU, so that the senders can outrun it."""
+        merge_transmit_queues(self.router, "filters", [*range(self._cpu_count)])
+        # A single sender does not outrun a filter that has its own CPU.
+        cpus = placement.router_cpus if len(placement.router_cpus) == 1 else placement.filter_cpus[:1]
+        for thread_id in start_receive_threads(self.filter.namespace, NODE_INTERFACE):
+            os.sched_setaffinity(thread_id, cpus)
+        yield
+        stop_receive_threads(self.filter.namespace, NODE_INTERFACE)
+        set_transmit_cpus(self.router, "filters", range(self._cpu_count))
+
+    def count_server_drops(self) -> int:
+        """Return the frames that found a server's receive queue full."""
+        links = json.loads(self.router.run_command("ip", "-json", "-statistics", "link", "show", "master",
+                                                   "servers"))
+        return sum(link["stats64"]["tx"]["dropped"] for link in links)
+
+    def set_server_replies_blocked(self, is_blocked: bool) -> None:
+        """Linux retransmits SYN-ACKs to forged sources for a minute, into the count of the next flood."""
+        if is_blocked == self._are_server_replies_blocked:
+            return
+        self._are_server_replies_blocked = is_blocked
+        for family, prefix in zip(("-4", "-6"), FLOOD_PREFIXES):
+            self.router.run_command("ip", family, "rule", "add" if is_blocked else "delete", "priority", 50,
+                                    "iif", "servers", "to", prefix, "blackhole")
 
     def _add_bridge(self, name: str, options: str = "") -> None:
         self.router.run_ip(f"link add {name} {options} type bridge mcast_snooping 0", f"link set {name} up")
@@ -123,64 +173,6 @@ class Topology(contextlib.ExitStack):
         self.router.run_ip(f"link set port{number} master servers")
         return configure_host(namespace, NODE_INTERFACE, SERVER_LINK, number)
 
-
-class Network(Topology):
-    def __init__(self, server_count: int, placement: Placement | None = None,
-                 has_xdp_router: bool = False) -> None:
-        """Without `placement`, every link has one queue and the hosts share all CPUs."""
-        super().__init__()
-        self._are_server_replies_blocked = False
-        queue_count = 1
-        if placement:
-            queue_count = len(placement.router_cpus) if has_xdp_router else max(placement.router_cpus) + 1
-        self.router.set_sysctl("net.ipv4.ip_early_demux", 0)  # saves a socket lookup per forwarded packet
-        self.filter = self._add_host(self.router, "filters", NODE_INTERFACE, FILTER_LINK, queue_count)
-        prepare_filter_link(self.router, "filters", self.filter.namespace, NODE_INTERFACE)
-        self._add_flood(queue_count)
-        self._add_clients()
-
-        self._add_bridge("servers", "address 02:00:00:00:01:fe")
-        self.router.add_addresses("servers", *get_prefixes(SERVER_LINK, GATEWAY_NUMBER))
-        self.servers = [self._add_server(number) for number in range(1, server_count + 1)]
-        if placement:
-            self._assign_cpus(placement)
-            if not has_xdp_router:
-                self._steer_queues(placement.router_cpus)
-
-    def set_filter_carrier(self, is_up: bool) -> None:
-        self.filter.namespace.run_ip(f"link set {NODE_INTERFACE} {'up' if is_up else 'down'}")
-
-    def set_filter_link_loss(self, drops_frames: bool) -> None:
-        """Drop every frame while the carrier stays up, as a dead host behind a switch does."""
-        for namespace, interface in ((self.router, "filters"), (self.filter.namespace, NODE_INTERFACE)):
-            action = "add dev {} root pfifo limit 0" if drops_frames else "delete dev {} root"
-            namespace.run_command("tc", "qdisc", *action.format(interface).split())
-
-    @contextlib.contextmanager
-    def confine_filter(self, placement: Placement) -> Iterator[None]:
-        """Run the filter's XDP program on one queue and one CPU, so that the senders can outrun it."""
-        merge_transmit_queues(self.router, "filters", placement.router_cpus)
-        for thread_id in start_receive_threads(self.filter.namespace, NODE_INTERFACE):
-            os.sched_setaffinity(thread_id, placement.filter_cpus[:1])
-        yield
-        stop_receive_threads(self.filter.namespace, NODE_INTERFACE)
-        set_transmit_cpus(self.router, "filters", placement.router_cpus)
-
-    def count_server_drops(self) -> int:
-        """Return the frames that found a server's receive queue full."""
-        links = json.loads(self.router.run_command("ip", "-json", "-statistics", "link", "show", "master",
-                                                   "servers"))
-        return sum(link["stats64"]["tx"]["dropped"] for link in links)
-
-    def set_server_replies_blocked(self, is_blocked: bool) -> None:
-        """Linux retransmits SYN-ACKs to forged sources for a minute, into the count of the next flood."""
-        if is_blocked == self._are_server_replies_blocked:
-            return
-        self._are_server_replies_blocked = is_blocked
-        for family, prefix in zip(("-4", "-6"), FLOOD_PREFIXES):
-            self.router.run_command("ip", family, "rule", "add" if is_blocked else "delete", "priority", 50,
-                                    "iif", "servers", "to", prefix, "blackhole")
-
     def _assign_cpus(self, placement: Placement) -> None:
         self.router.cpus = placement.client_cpus
         self.flood.namespace.cpus = placement.router_cpus
@@ -193,15 +185,11 @@ class Network(Topology):
             # whose SYN-ACK it was retransmitting. A flood's retransmissions come in bursts of thousands.
             server.namespace.run_command("tc", "qdisc", "add", "dev", NODE_INTERFACE, "root", "pfifo_fast")
 
-    def _steer_queues(self, router_cpus: list[int]) -> None:
+    def _steer_queues(self, router_cpus: list[int], has_xdp_router: bool) -> None:
         """The filter's and the flood's links have a ring of only 256 frames per queue. It cannot overflow
         while one CPU alone sends on the queue, because that CPU also empties it after each frame."""
-        # The router keeps a receive queue for each CPU, because XDP_TX uses the one with its CPU's number.
-        queue_count = len(router_cpus)
-        self.router.run_command("ethtool", "-L", "filters", "tx", queue_count)
-        self.filter.namespace.run_command("ethtool", "-L", NODE_INTERFACE, "rx", queue_count,
-                                          "tx", queue_count)
-        set_transmit_cpus(self.router, "filters", router_cpus)
-        set_transmit_cpus(self.router, "flood", range(max(router_cpus) + 1))
-        # RPS and the choice of a transmit queue scale the same hash, so these frames follow the same mapping.
+        set_transmit_cpus(self.router, "filters", range(self._cpu_count))
+        set_transmit_cpus(self.filter.namespace, NODE_INTERFACE, range(self._cpu_count))
+        if not has_xdp_router:
+            set_transmit_cpus(self.router, "flood", range(self._cpu_count))
         set_receive_cpus(self.router, "clients", router_cpus)

@@ -19,7 +19,7 @@ from linux.attempts import (IPV6_FRACTION, MAX_DURATION_S, MIN_GENERATED_SHARE, 
                             SocketClients, summarize_attempts)
 from linux.firewall_mix import load_firewall_mix
 from linux.fleet import Fleet
-from linux.network import FLOOD_PREFIXES, GENERATOR_INTERFACE, SERVICES, Network, Topology
+from linux.network import FLOOD_PREFIXES, GENERATOR_INTERFACE, SERVICES, Network
 from linux.placement import Placement
 from linux.results import Results
 from linux.xdp_router import attach_xdp_router
@@ -72,7 +72,7 @@ class Load:
         return self.flood.sent_share >= MIN_GENERATED_SHARE and self.attempts.is_on_schedule()
 
 
-def create_flood(network: Topology, rate: float, keyring_path: pathlib.Path | None, log: IO[bytes],
+def create_flood(network: Network, rate: float, keyring_path: pathlib.Path | None, log: IO[bytes],
                  **flood_keys: object) -> FrameFlood:
     """With a worker on each CPU of the flood's namespace. With `keyring_path`, it checks the cookies."""
     plan = make_flood_plan(SERVICES, MAX_DURATION_S, {"syn": rate}, ipv6_fraction=IPV6_FRACTION,
@@ -102,7 +102,7 @@ class Testbed(contextlib.ExitStack):
         self.network = self.enter_context(Network(settings.server_count, settings.placement,
                                                   settings.has_xdp_router))
         if settings.has_xdp_router:
-            attach_xdp_router(self.network, settings.placement)
+            attach_xdp_router(self.network)
         load_firewall_mix(self.network.servers)
         self.launcher = self.enter_context(Launcher(self._log_directory))
         self._flood_log = self.enter_context(self.launcher.get_log_path("frame-flood").open("ab"))

@@ -4,54 +4,36 @@ import json
 import pathlib
 
 from harness.host import get_binary
-from linux.network import GENERATOR_INTERFACE, NODE_INTERFACE, Host, Network, Topology
-from linux.placement import Placement, defer_receive, set_receive_cpus, set_transmit_cpus
+from linux.network import GENERATOR_INTERFACE, Host, Network
+from linux.placement import defer_receive
 
 PORT_MAC_PREFIX = "02:00:00:58"  # kPortMacPrefix in router.bpf.cpp
 BATCH_INTERVAL_NS = 100_000
 
 
-def get_port_mac_address(port_index: int) -> str:
-    return f"{PORT_MAC_PREFIX}:{port_index.to_bytes(2, 'big').hex(':')}"
-
-
-def connect_port(network: Topology, port: str, router_interface: str, host: Host) -> None:
+def _connect_port(network: Network, port: str, router_interface: str, host: Host) -> None:
     """Let `host` take XDP frames from `port`. The kernel's hash differs, so no frame may wait for ARP."""
     index = json.loads(network.router.run_command("ip", "-json", "link", "show", port))[0]["ifindex"]
-    mac_address = get_port_mac_address(index)
+    mac_address = f"{PORT_MAC_PREFIX}:{index.to_bytes(2, 'big').hex(':')}"
     host.namespace.run_ip(f"link set {host.interface} address {mac_address}")
     host.namespace.run_command("ethtool", "-K", host.interface, "gro", "on")  # provides a NAPI instance
     network.router.run_ip(*(f"neighbour replace {address} lladdr {mac_address} dev {router_interface}"
                             for address in host.addresses))
 
 
-def _attach_program(network: Topology, port: str, mode: str, name: str) -> None:
+def _attach_program(network: Network, port: str, mode: str, name: str) -> None:
     path = pathlib.Path(get_binary("syntick-lab")).with_name("lab-router.bpf.o")
     network.router.run_ip(f"link set {port} {mode} object {path} program {name}")
 
 
-def attach_programs(network: Topology, filter_host: Host, inbound_ports: tuple[str, ...]) -> None:
-    """Forward the frames from `inbound_ports`, and those from `filter_host` on the port "filters"."""
-    _attach_program(network, "filters", "xdpdrv", "route_filtered")
-    defer_receive(filter_host.namespace, NODE_INTERFACE, BATCH_INTERVAL_NS)
-    for port in inbound_ports:
-        _attach_program(network, port, "xdpdrv", "route_inbound")
-        defer_receive(network.router, port, BATCH_INTERVAL_NS)
-
-
-def attach_xdp_router(network: Network, placement: Placement) -> None:
-    """Each of the filter's queues has one producing CPU, which sends it both forged and real frames."""
-    connect_port(network, "filters", "filters", network.filter)
-    connect_port(network, "flood", "flood", network.flood)
+def attach_xdp_router(network: Network) -> None:
+    _connect_port(network, "filters", "filters", network.filter)
+    _connect_port(network, "flood", "flood", network.flood)
     for number, server in enumerate(network.servers, start=1):
-        connect_port(network, f"port{number}", "servers", server)
+        _connect_port(network, f"port{number}", "servers", server)
     network.clients.namespace.run_command("ethtool", "-K", GENERATOR_INTERFACE, "tx", "off")
     _attach_program(network, "filters", "xdpdrv", "route_filtered")
     _attach_program(network, "flood", "xdpdrv", "route_inbound")
     defer_receive(network.router, "flood", 2 * BATCH_INTERVAL_NS)
     # Generic XDP runs after RPS, which moves the clients' frames to the flood's CPUs through a deep queue.
     _attach_program(network, "clients", "xdpgeneric", "route_inbound")
-    cpus = placement.router_cpus
-    set_receive_cpus(network.router, "clients", cpus)
-    # XDP takes the queue whose index is the CPU's number modulo the number of queues.
-    set_transmit_cpus(network.router, "filters", sorted(cpus, key=lambda cpu: cpu % len(cpus)))
