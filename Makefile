@@ -30,7 +30,7 @@ PYTEST := $(PYTHON) -m pytest --dist loadgroup --durations 10 $(PYTEST_OPTIONS)
 
 export SYNTICK_BIN_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/bin
 
-.PHONY: build demo demo-linux build-benchmark build-tests test test-slow test-forgery test-long test-audit
+.PHONY: build demo demo-linux build-benchmark build-tests build-previous test test-slow test-forgery test-long test-audit
 .PHONY: test-drivers fuzz lint package package-bookworm package-trixie clean
 .NOTPARALLEL:
 
@@ -59,6 +59,11 @@ build-tests:
 	@$(CONFIGURE) -DBUILD_TESTING=ON
 	$(COMPILE)
 
+# The upgrade tests would otherwise compile it beside tests that run in real time.
+build-previous:
+	@$(INSTALL_PACKAGES) build test
+	PYTHONPATH=lab:tests $(PYTHON) -c 'from support import release; release.get_released_syntick()'
+
 test: build-tests
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure --no-tests=error
 	$(PYTEST) --numprocesses $(TEST_JOBS) -m '($(TEST_MARKERS)) and not drivers'
@@ -68,12 +73,12 @@ test-slow: test-forgery test-long test-audit
 test-forgery: build-tests
 	$(BUILD_DIRECTORY)/tests/bin/forgery_test
 
-test-long: build-tests
+test-long: build-tests build-previous
 	$(PYTEST) --numprocesses $(LONG_TEST_JOBS) -m 'slow and not drivers' --ignore tests/audit
 
 # A run is invalid unless its flood and its clients have idle cores.
-test-audit: build-tests
-	$(PYTEST) --numprocesses $(shell expr $(JOBS) / 2 + 1) --maxprocesses 7 -rA tests/audit
+test-audit: build-tests build-previous
+	$(PYTEST) --numprocesses $(shell expr $(JOBS) / 2 + 1) --maxprocesses 10 -rA tests/audit
 
 # Downloads QEMU and the kernels once, into $SYNTICK_GUEST_CACHE or .cache/guests. CI=true fails on a skip.
 test-drivers: build-tests package-trixie
