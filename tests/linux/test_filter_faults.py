@@ -12,6 +12,7 @@ import pytest
 
 from linux.network import NODE_INTERFACE
 from support.filter_tier import FILTER_SYN_ACKS, FORWARDED_SEGMENTS, FilterTier
+from support.waiting import wait_until
 
 pytestmark = [pytest.mark.root, pytest.mark.slow]
 
@@ -59,11 +60,15 @@ def run_fault(tier, seed):
             assert watch.get_events("ejected") == []
             start_s = time.time()
             stack.enter_context(fault)
-        delay_s = watch.wait_for_event("ejected")["unix_time_ms"] / 1000 - start_s
+        next_hop = f"via {filters[0].host.addresses[0]} "
+        wait_until(lambda: next_hop not in tier.router.namespace.run_ip("route show table all"),
+                   "the ejection")
+        delay_s = time.time() - start_s
+        watch.wait_for_event("ejected")
         time.sleep(2)
         naming_delays_s = [round(event["unix_time_ms"] / 1000 - start_s, 2)
                            for event in watch.get_events("probes_failing") if event["node"] != "fleet"]
-        print(f"seed {seed}: ejection logged after {delay_s:.2f} s: loses {fault_name}; "
+        print(f"seed {seed}: route gone after {delay_s:.2f} s: loses {fault_name}; "
               f"named after {naming_delays_s} s; filters={len(filters)} "
               f"players={player_rate} flood={flood_kind} older={is_older_than_watch} router={is_on_router}")
         assert [event["node"] for event in watch.get_events("ejected")] == [filters[0].name], watch.read_log()
