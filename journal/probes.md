@@ -71,3 +71,21 @@ the filters receive players' SYNs but no probes, the command hands its probes to
 - With a sole filter, an idle or silent server explains 1.5 times its share of losses, and so masks a smaller fault.
 - Probes triple the time of the whole-fleet simulation, from 10 s to about 30 s a seed.
 
+## Results
+
+Seconds from the fault, or from the start of `watch` if that came later, to the ejection: the median, then the range. No run missed its
+fault or ejected another filter. The real runs had two labs on 3 cores of a shared AMD EPYC machine with a load average of 40 to 70.
+
+| The filter loses | 1,000 simulated runs | 100 real runs, to the log event |
+|---|---|---|
+| its SYN-ACKs | 1.4 (1.0 to 1.8) | 2.3 (1.7 to 3.9) |
+| all that it forwards | 1.4 (0.9 to 2.2) | 2.6 (1.6 to 4.4) |
+| half of its flows | 1.6 (1.2 to 2.5) | 2.8 (2.0 to 3.6) |
+| a tenth of its flows' SYN-ACKs | 3.3 (1.6 to 5.9) | 4.2 (3.2 to 7.2) |
+| a tenth of its flows | 4.0 (2.0 to 5.6) | 4.6 (3.7 to 7.1) |
+
+In the first three rows, `watch` named the filter within 2.1 s in every real run, but logged 13 of 60 ejections after more than 3 s: the
+event follows two route commands and a poll. An earlier series, before the rate doubled after losses, took up to 10.9 s for a tenth.
+Another stopped after 34 runs at a load average of 105, when BIRD did not answer the test's own set-up.
+
+`status` on 600 server processes took 3.7, 3.9 and 3.9 s, with 15 probes and 1.7 connections per server.
