@@ -13,7 +13,7 @@ import tomllib
 from harness.waiting import wait_until
 from linux.network import NODE_INTERFACE, SERVICE_ADDRESSES
 
-from audit.bgp_fleet import CURRENT_VERSION, ROUTER, VALIDITY_S
+from audit.bgp_fleet import CLIENT_ADDRESSES, CURRENT_VERSION, ROUTER, VALIDITY_S
 from audit.fleet_operator import FAULT_DURATION_S, Operator
 from support.fleet import STEPS
 
@@ -183,6 +183,10 @@ class Procedures(Operator):
     def boot_server(self, server):
         """Its application listens before its daemon runs, and its sshd starts last."""
         fleet = self._fleet
+        # A lookup marks its bucket as busy, as a full-size load does all of them.
+        fleet.network.router.run_ip(*(
+            f"route get {SERVICE_ADDRESSES[0]} from {CLIENT_ADDRESSES[0]} iif filters "
+            f"ipproto tcp sport {port}" for port in range(1, 25_000)))
         with fleet.cut_ssh(server):
             server.start_bird()
             fleet.start_application(server)
@@ -247,6 +251,7 @@ class Procedures(Operator):
             rotation = fleet.start_command("rotation", "keys", "rotate", "--emergency", "--timeout", 2)
             wait_until(lambda: all(server.fetch_status()["keyring"]["generation"] > old_generation
                                    for server in fleet.servers), "the servers have the new key")
+            fleet.router.wait_for_filter_route(is_expected=False)
         fleet.launcher.wait_for_exit(rotation, expected_status=1)
         route_count = fleet.router.count_filter_routes()
         self.start_daemon(node)

@@ -9,6 +9,7 @@ from audit.procedures import Procedures
 from audit.record import run_checks
 from audit.test_operations import (assert_none, check_attempts, check_deadlines, check_filter_restarts,
                                    check_routes, check_sessions, is_served, record_fleet, select_operations)
+from audit.test_promises import DEADLINE_S
 from support.release import get_released_sources, get_released_syntick
 
 pytestmark = [pytest.mark.slow, pytest.mark.root]
@@ -62,9 +63,10 @@ def check_planned_rotation(record):
 
 
 def check_emergency_rotations(record):
-    """Each takes the dead filter out of the path."""
+    """Each takes the dead filter out of the path within 3 s."""
     rotations = select_operations(record, "replace_keys_with_dead_filter")
     assert [rotation.route_count_after_command for rotation in rotations] == [0] * 4
+    assert max(entry.end_s - entry.start_s for entry in record.select_entries("key_mismatch")) <= DEADLINE_S
     return "ejected in every phase"
 
 
