@@ -59,3 +59,12 @@ obstacle that needs a static check. A macvlan can be served: the program takes t
 
 No packet of our own shows by which device clients arrive. A second `sk_lookup` program records that, and writes only once per
 service and check. The dump is gone, and established connections cost nothing.
+
+## Restarts and cost
+
+A restarted server at first issued nothing until its own test had passed, and Linux sent 8 to 2,946 of its own cookies during the
+outage tests. It now keeps its predecessor's policies until then.
+
+The static check refused every ingress shaper. On Linux 6.12 the self-test passed with one, and 20 of 20 cookie clients were served.
+
+An idle daemon with two services takes 0.7% of a core, all threads and checks included (one run of 10 s, on a busy machine).

@@ -143,12 +143,14 @@ void run_server(const ServerConfig& config) {
   SelfTest self_test(interface, programs, injector);
   BypassMonitor bypass_monitor(interface);
   SynPath syn_path(node, interface, programs, config.uses_xdp);
+  const std::unique_ptr<ServiceSettings> old_settings = read_attached_settings(interface);
   Node::drop_capabilities({CAP_NET_ADMIN});
 
   KeyringWatcher& watcher = node.get_keyring_watcher();
   const LeaseWriter lease_writer(watcher, programs.get_state().leases,
                                  [&](const Keyring&) { return int64_t{config.key_lease_s} * 1000; });
   Supervisor supervisor(interface, programs, injector, self_test, bypass_monitor, watcher.make_reader());
+  if (old_settings) supervisor.inherit_settings(*old_settings);
   supervisor.set_config(make_service_config(config));
   UpcallWorker worker(programs, injector, watcher.make_reader());
   injector.set_device_up();

@@ -14,11 +14,17 @@
 
 namespace syntick::server {
 
+// The settings of an earlier process's program, or null. Requires CAP_SYS_ADMIN.
+std::unique_ptr<ServiceSettings> read_attached_settings(const Interface& interface);
+
 class Supervisor {
  public:
   Supervisor(const Interface& interface, Programs& programs, const Injector& injector, SelfTest& self_test,
              BypassMonitor& bypass_monitor, const KeyReader& key_reader);
 
+  // Before run(): unchanged services keep these policies until their first self-test, so that a restart
+  // leaves no flood to Linux.
+  void inherit_settings(const ServiceSettings& settings) { *settings_ = settings; }
   // For any thread. If run() is at work, returns once `config` is in effect, or after 2 s.
   void set_config(std::shared_ptr<const ServiceConfig> config);
   // Returns after `syntick server detach`.

@@ -27,6 +27,8 @@ with_own_cookies = pytest.mark.parametrize("mode", [ALWAYS])
 
 SEED_COUNT = int(os.environ.get("SYNTICK_HOST_SEED_COUNT", 12))
 QUICK_SEED_COUNT = 2
+# An ingress shaper is no obstacle on Linux 6.12.
+GUEST_OBSTACLES = [host_features.open_packet_sockets, host_features.publish_container_port]
 # Stock Linux serves nobody with both features of a pair.
 CONFLICTS = [{host_features.move_addresses_to_macvlan, host_features.enable_strict_reverse_path_filter}]
 
@@ -69,8 +71,10 @@ def test_supported_host_serves_cookie_clients(testbed, add_feature):
     assert testbed.node is None or testbed.node.is_ready()
 
 
-@pytest.mark.parametrize("mode", [STOCK, pytest.param("always", marks=pytest.mark.guest)])
-@pytest.mark.parametrize("add_obstacle", OBSTACLES)
+@pytest.mark.parametrize("mode", [STOCK, ALWAYS])
+@pytest.mark.parametrize("add_obstacle", [
+    pytest.param(obstacle, marks=[pytest.mark.guest] * (obstacle in GUEST_OBSTACLES))
+    for obstacle in OBSTACLES])
 def test_server_that_starts_behind_an_obstacle_never_issues_a_cookie(testbed, tmp_path, add_obstacle):
     testbed.start_application(backlog=FLOODED_BACKLOG)
     add_obstacle(testbed)
