@@ -1,5 +1,7 @@
 # Firewall rules that match SYNs
 
+This design was replaced by [enforcing the rules](firewall-enforcement.md).
+
 ## Problem
 
 Netfilter never sees a cookie's SYN. A ban written as `-p tcp --syn -s CLIENT -j DROP` let 105 of 105 banned clients in, and

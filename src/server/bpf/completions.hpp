@@ -77,7 +77,12 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
   }
   if (scratch.stage == Stage::kRefuse) return refuse_completion(packet);
   AdmissionChecks checks{packet, context, is_unused ? full_socket : nullptr};
-  switch (decide_admission(scratch.segment, tuple.state, checks)) {
+  const Reason reason = decide_admission(scratch.segment, tuple.state, checks);
+  if ((reason == Reason::kUnknownSegment || reason == Reason::kOutsideWindow) && has_syn_proxy(packet)) {
+    context.count_packet(Steering::kLinuxHandshake);
+    return kPass;
+  }
+  switch (reason) {
     case Reason::kAccepted:
       return full_socket == nullptr ? kDrop : open_connection(packet, context, full_socket);
     case Reason::kReplacedTimeWait:

@@ -67,10 +67,11 @@ struct ConntrackState {
 
   bool has_translated_flows;  // destination NAT has rewritten a reconstructed SYN
   bool has_reversed_entries;
-  bool has_failed_open;        // since the last search of the zones
-  uint16_t zones[kZoneCount];  // other than 0, the most recently found first
-  int64_t failed_search_ms;
-  int64_t failed_edit_ms;  // when a reversed entry last needed what kCanEditEntries rules out
+  bool has_failed_open;         // since the last search of the zones
+  uint16_t last_zone;           // of the latest handshake
+  uint16_t zones[kZoneCount];   // other than 0, the most recently found first
+  int64_t failed_search_ms[2];  // for clients, and for the self-test, which must not delay them
+  int64_t failed_edit_ms;       // when a reversed entry last needed what kCanEditEntries rules out
 };
 
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, ConntrackState, 1> conntrack_state{};
@@ -155,8 +156,9 @@ SYNTICK_BPF_FUNCTION int search_zones(__sk_buff* packet) {
   const Scratch* scratch = find_value(scratch_map, 0);
   ConntrackState* state = find_value(conntrack_state, 0);
   if (scratch == nullptr || state == nullptr) return false;
+  int64_t& failed_search_ms = state->failed_search_ms[make_opaque<uint64_t>(scratch->is_self_test) & 1];
   const int64_t interval_ms = state->has_failed_open ? 1000 : 60'000;
-  if (state->failed_search_ms != 0 && scratch->now_ms - state->failed_search_ms < interval_ms) return false;
+  if (failed_search_ms != 0 && scratch->now_ms - failed_search_ms < interval_ms) return false;
   for (uint32_t first_zone = 0; first_zone <= UINT16_MAX; first_zone += kZoneBlockSize) {
     if (!search_zone_block(packet, first_zone)) continue;
     if (state->zones[0] == scratch->tracked.zone || scratch->tracked.zone == 0)
@@ -166,7 +168,7 @@ SYNTICK_BPF_FUNCTION int search_zones(__sk_buff* packet) {
     state->zones[0] = scratch->tracked.zone;
     return true;
   }
-  state->failed_search_ms = scratch->now_ms;
+  failed_search_ms = scratch->now_ms;
   state->has_failed_open = false;
   return false;
 }

@@ -82,6 +82,17 @@ SYNTICK_INLINE const net* get_namespace(__sk_buff* packet) {
   return SYNTICK_READ_KERNEL(get_device(packet)->nd_net.net);
 }
 
+enum IpHook : uint32_t { kPrerouting, kInput };
+
+template <IpHook kHook>
+SYNTICK_INLINE const nf_hook_entries* get_ip_hooks(__sk_buff* packet) {
+  const net* host = get_namespace(packet);
+  // The verifier needs a constant offset for each load.
+  const nf_hook_entries* ipv4_hooks = make_opaque(SYNTICK_READ_KERNEL(host->nf.hooks_ipv4[kHook]));
+  const nf_hook_entries* ipv6_hooks = make_opaque(SYNTICK_READ_KERNEL(host->nf.hooks_ipv6[kHook]));
+  return packet->protocol == __builtin_bswap16(kEtherTypeIpv4) ? ipv4_hooks : ipv6_hooks;
+}
+
 SYNTICK_INLINE uint32_t inspect_ip_hooks(const nf_hook_entries* prerouting, const nf_hook_entries* input) {
   constexpr int kConntrackPriority = -200;
   constexpr int kSourceNatPriority = 100;
@@ -94,15 +105,15 @@ SYNTICK_INLINE uint32_t inspect_ip_hooks(const nf_hook_entries* prerouting, cons
 // Returns a HookMask, which is 0 if netfilter cannot drop `packet` on its way to TCP.
 SYNTICK_BPF_FUNCTION uint32_t find_hooks(__sk_buff* packet) {
   const net_device* device = get_device(packet);
-  const net* host = get_namespace(packet);
   const uint32_t device_hooks = SYNTICK_IS_KERNEL_MEMBER_SET(device->nf_hooks_ingress) ? kAnyHook : 0;
-  // The verifier needs a constant offset for each load.
-  const nf_hook_entries* lists[] = {make_opaque(SYNTICK_READ_KERNEL(host->nf.hooks_ipv4[0])),
-                                    make_opaque(SYNTICK_READ_KERNEL(host->nf.hooks_ipv4[1])),
-                                    make_opaque(SYNTICK_READ_KERNEL(host->nf.hooks_ipv6[0])),
-                                    make_opaque(SYNTICK_READ_KERNEL(host->nf.hooks_ipv6[1]))};
-  const bool is_ipv4 = packet->protocol == __builtin_bswap16(kEtherTypeIpv4);
-  return device_hooks | inspect_ip_hooks(is_ipv4 ? lists[0] : lists[2], is_ipv4 ? lists[1] : lists[3]);
+  return device_hooks | inspect_ip_hooks(get_ip_hooks<kPrerouting>(packet), get_ip_hooks<kInput>(packet));
+}
+
+// True if a SYNPROXY rule may answer SYNs. Its cookies and sequence numbers fit no socket.
+SYNTICK_BPF_FUNCTION int has_syn_proxy(__sk_buff* packet) {
+  constexpr int kSynProxyPriority = INT32_MAX - 1;
+  const nf_hook_entries* input = get_ip_hooks<kInput>(packet);
+  return input != nullptr && has_hook_with_priority(input, kSynProxyPriority);
 }
 
 // True if rp_filter would drop `packet` on the loopback device, between PREROUTING and INPUT.

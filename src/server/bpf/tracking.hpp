@@ -50,7 +50,7 @@ SYNTICK_BPF_FUNCTION int track_handshake_without_syn(__sk_buff* packet) {
   Scratch* scratch = find_value(scratch_map, 0);
   const ConntrackState* state = find_value(conntrack_state, 0);
   if (scratch == nullptr || state == nullptr) return kDrop;
-  scratch->tracked = {.local_flow = scratch->segment.flow, .zone = state->zones[0]};
+  scratch->tracked = {.local_flow = scratch->segment.flow, .zone = state->last_zone};
   return track_reversed_handshake(packet);
 }
 
@@ -61,6 +61,7 @@ SYNTICK_BPF_FUNCTION int track_handshake(__sk_buff* packet, uint32_t hooks) {
   if (scratch == nullptr || state == nullptr) return kDrop;
   if ((hooks & kConntrackHook) == 0 || (!apply_to_entry(packet, kReadEntry) && !search_zones(packet)))
     return kMayOpen;
+  if (state->last_zone != scratch->tracked.zone) state->last_zone = scratch->tracked.zone;
   const uint32_t status = scratch->tracked.status;
   if ((status & IPS_SEEN_REPLY) != 0) return kMayOpen;  // an earlier completion has come this far
   if ((status & IPS_DST_NAT) != 0 && !state->has_translated_flows) state->has_translated_flows = true;
@@ -74,11 +75,15 @@ SYNTICK_BPF_FUNCTION int track_handshake(__sk_buff* packet, uint32_t hooks) {
 // zone, so each path is followed by a less exact one. Returns kMayOpen or the verdict.
 SYNTICK_BPF_FUNCTION int verify_tracking(__sk_buff* packet) {
   const Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr) return kDrop;
+  ConntrackState* state = find_value(conntrack_state, 0);
+  if (scratch == nullptr || state == nullptr) return kDrop;
   if (scratch->stage == Stage::kPickedUp) {
     // Without a SYN, this ACK is the first packet to reveal the self-test's zone.
-    if (scratch->is_self_test && !apply_to_entry(packet, kReadEntry) && search_zones(packet))
+    if (scratch->is_self_test && (apply_to_entry(packet, kReadEntry) || search_zones(packet)) &&
+        scratch->tracked.zone != state->last_zone) {
+      state->last_zone = scratch->tracked.zone;
       return track_handshake_without_syn(packet);
+    }
     apply_to_entry(packet, kMarkEntryReplied);
     return kMayOpen;
   }

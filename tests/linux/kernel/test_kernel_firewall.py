@@ -1,166 +1,416 @@
-"""The host's firewall admits and refuses the same clients as without syntick.
+"""The host's firewall admits, refuses and counts the same clients as without syntick."""
 
-A server may meet this by leaving the handshakes to Linux and reporting that it is not ready.
-"""
-
+import collections
 import contextlib
+import json
 import os
+import signal
 import socket
+import time
 
 import pytest
 
-from support.kernel_host import SERVICE_PORT, SERVICES, check_echo, close_listener, receive_exactly
-from support.linux_clients import has_cookie, run_clients
+from firewalls import BANNED_ADDRESSES, NAMES, load_firewall
+from support.admission_suite import GREETING
+from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, check_echo, receive_exactly
+from support.linux_clients import RESET_ON_CLOSE, ClientStream, close_silently, has_cookie, run_clients
 from support.packet_relay import drop_first_match
-from support.routed_host import (CLIENT_ADDRESSES, CLIENT_SUBNET, CONTAINER_PORT, PUBLISHED_PORT,
-                                 STATEFUL_FIREWALL, also_in_guest, get_subnet_addresses, load_ruleset,
-                                 without_cookies)
+from support.processes import run_syntick
+from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, FILTER, HOST_CHECK_TIMEOUT_S,
+                                 PUBLISHED_PORT, SERVICE_ADDRESSES, STATEFUL_FIREWALL, STOCK, also_in_guest,
+                                 load_ruleset, without_cookies)
+from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.root
-each_moment = pytest.mark.parametrize("is_added_later", [
-    pytest.param(False, id="before_start", marks=pytest.mark.slow), pytest.param(True, id="after_start")])
 
-REFUSAL_TIMEOUT_S = 1.5
-BANNED_ADDRESSES = get_subnet_addresses(CLIENT_SUBNET, 66)
-MATCH_SYN = f"tcp dport {SERVICE_PORT} tcp flags & (fin|syn|rst|ack) == syn"
-
-
-def add_chain(namespace, rules, hook="input", priority=0, declarations=""):
-    load_ruleset(namespace, f"""table inet host {{ {declarations}
-        chain rules {{ type filter hook {hook} priority {priority}; {rules}; }}; }}""")
+REFUSAL_TIMEOUT_S = 0.3
+BACKLOG = 128
+REDIRECT_PORT = 8443
+PORTS = f"{{ {SERVICE_PORT}, {REDIRECT_PORT} }}"
+SYN = f"tcp dport {PORTS} tcp flags & (fin|syn|rst|ack) == syn"
+NOT_SYN = f"tcp dport {PORTS} tcp flags & (fin|syn|rst|ack) != syn"
 
 
-def ban_with_nftables(namespace):
-    add_chain(namespace, f"ip saddr {BANNED_ADDRESSES[0]} {MATCH_SYN} drop; "
-                         f"ip6 saddr {BANNED_ADDRESSES[1]} {MATCH_SYN} drop")
+def make_chain(rules, hook="input", priority=0, kind="filter"):
+    name = f"{kind}_{hook.split()[0]}_{abs(priority)}"
+    return f"chain {name} {{ type {kind} hook {hook} priority {priority}; {rules}; }}\n"
 
 
-def allow_with_nftables(namespace):
-    add_chain(namespace, f"ip saddr {CLIENT_ADDRESSES[0]} accept; ip6 saddr {CLIENT_ADDRESSES[1]} accept; "
-                         f"tcp dport {SERVICE_PORT} tcp flags syn reject with tcp reset", "prerouting", -300)
+def match_sources(addresses, statement):
+    return f"ip saddr {addresses[0]} {statement}; ip6 saddr {addresses[1]} {statement}"
 
 
-def ban_new_connections(namespace):
-    add_chain(namespace, f"ct state new ip saddr {BANNED_ADDRESSES[0]} drop; "
-                         f"ct state new ip6 saddr {BANNED_ADDRESSES[1]} drop")
+def make_ban(verdict="drop", match=SYN):
+    return (match_sources(BANNED_ADDRESSES, f"{match} {verdict}") + "; " +
+            match_sources(CLIENT_ADDRESSES, f"{match} counter name connections"))
 
 
-def ban_with_iptables(namespace, variant="nft"):
-    for program, address in zip(("iptables", "ip6tables"), BANNED_ADDRESSES):
-        namespace.run_command(f"{program}-{variant}", "--wait", "-A", "INPUT", "-p", "tcp", "--syn",
-                              "-s", address, "-j", "DROP")
+def make_zone(incoming_match, outgoing_match, statement):
+    return (make_chain(f"{incoming_match} {statement}", "prerouting", -300) +
+            make_chain(f"{outgoing_match} {statement}", "output", -300))
 
 
-def ban_with_legacy_iptables(namespace):
-    ban_with_iptables(namespace, "legacy")
+def make_syn_proxy(interface_match):
+    return (make_chain(f"{interface_match} {SYN} notrack", "prerouting", -300) + make_chain(
+        f"tcp dport {SERVICE_PORT} ct state invalid,untracked synproxy mss 1440 wscale 7 timestamp sack-perm;"
+        "ct state invalid drop"))
 
 
-def start_with_change(testbed, change_host, is_added_later):
-    if is_added_later:
-        testbed.start_syntick()
-        change_host()
-        testbed.follow_readiness()
-    else:
-        change_host()
-        testbed.start_syntick(may_be_unready=True)
+STATEFUL = make_chain(f"""iif lo accept; meta l4proto icmpv6 accept
+    {match_sources(CLIENT_ADDRESSES, f"ct state invalid,new {NOT_SYN} counter name strays")}
+    ct state established,related accept; {make_ban()}; ct state new {SYN} accept; drop""")
+MASQUERADE = make_chain("oifname unused0 masquerade", "postrouting", 100, "nat")
+REDIRECT = make_chain(f"tcp dport {SERVICE_PORT} redirect to :{REDIRECT_PORT}", "prerouting", -100, "nat")
+# Each bans BANNED_ADDRESSES, and counts the connections from CLIENT_ADDRESSES.
+RULESETS = {
+    "drop": make_chain(make_ban()),
+    "reject_with_reset": make_chain(make_ban("reject with tcp reset")),
+    "reject_with_icmp": make_chain(make_ban("reject")),
+    "raw": make_chain(make_ban(), "prerouting", -300),
+    "ingress": make_chain(make_ban(), f"ingress device {INTERFACE}"),
+    "new_state": make_chain(make_ban(match=f"ct state new tcp dport {SERVICE_PORT}")),
+    "syn_options": make_chain(make_ban(match=f"{SYN} tcp ackseq 0 meta length {{ 60, 80 }} "
+                                             "tcp option maxseg size 1220-1460 tcp option window exists")),
+    "stateful": STATEFUL,
+    "anti_spoofing": STATEFUL + make_chain(
+        match_sources(SERVICE_ADDRESSES, "iif != lo drop") + "; fib saddr . iif oif missing drop",
+        "prerouting", -300),
+    "connection_mark": (make_chain(f"{make_ban('ct mark set 1 accept')}; {SYN} ct mark set 7", "prerouting") +
+                        make_chain(f"tcp dport {SERVICE_PORT} ct mark != 7 drop") +
+                        make_chain(f"tcp sport {SERVICE_PORT} ct mark != 7 drop", "output")),
+    "zone": STATEFUL + make_zone("", "", "ct zone set 5"),
+    "zone_of_interface": STATEFUL + make_zone(f"iif {INTERFACE}", f"oif {INTERFACE}", "ct zone set 64000"),
+    "notrack": make_chain(f"{make_ban()}; ct state invalid drop") + make_zone(
+        f"tcp dport {SERVICE_PORT}", f"tcp sport {SERVICE_PORT}", "notrack"),
+}
+RULESETS_WITHOUT_NAT = {
+    "zone_of_port": STATEFUL + make_zone(f"tcp dport {SERVICE_PORT}", f"tcp sport {SERVICE_PORT}",
+                                         "ct zone set 9"),
+    "socket_match": make_chain(f"socket transparent 1 accept; {make_ban()}"),
+    "direction": STATEFUL + make_chain(f"tcp dport {SERVICE_PORT} ct direction reply drop", "prerouting"),
+}
+with_and_without_nat = pytest.mark.parametrize("nat", ["", MASQUERADE], ids=["plain", "nat"])
 
 
-def is_served(testbed, service, **options):
-    """Leaves the connection open."""
-    with contextlib.suppress(OSError):
-        client = testbed.connect(service, timeout_s=REFUSAL_TIMEOUT_S, **options)
-        client.sendall(b"request")
-        return client.recv(1) != b""
-    return False
+def replace_ruleset(testbed, ruleset):
+    counters = "counter connections {}; counter strays {}"
+    load_ruleset(testbed.server, f"flush ruleset; table inet host {{ {counters}; {ruleset} }}")
 
 
-@pytest.mark.parametrize("add_ban, is_added_later", [
-    (ban_with_nftables, True),
-    *(pytest.param(*case, marks=pytest.mark.slow) for case in [
-        (ban_with_nftables, False), (allow_with_nftables, False), (ban_new_connections, False),
-        (ban_with_iptables, True), (ban_with_legacy_iptables, False)])])
-def test_banned_client_is_not_served(testbed, add_ban, is_added_later):
-    def request_from_banned_address(service, _):
-        return is_served(testbed, service, source=BANNED_ADDRESSES[SERVICES.index(service)])
+def get_rule_counts(testbed):
+    items = json.loads(testbed.server.run_command("nft", "--json", "list", "counters"))["nftables"]
+    return {item["counter"]["name"]: item["counter"]["packets"] for item in items if "counter" in item}
 
+
+@contextlib.contextmanager
+def run_service(testbed, ruleset="", kind="echo", port=SERVICE_PORT):
+    """Yield the application. In the mode "auto", a flood makes the server issue cookies."""
     testbed.clients.add_addresses("clients", *BANNED_ADDRESSES)
-    application = testbed.start_application()
-    start_with_change(testbed, lambda: add_ban(testbed.server), is_added_later)
-    assert not any(run_clients(request_from_banned_address))
-    for service, source in zip(SERVICES, CLIENT_ADDRESSES):
-        testbed.request_echo(service, source=source)
-    assert sorted(address for address, _ in application.peers) == sorted(CLIENT_ADDRESSES)
+    replace_ruleset(testbed, ruleset)
+    application = testbed.start_application(kind, backlog=BACKLOG)
+    if port != SERVICE_PORT:
+        application = testbed.start_application(kind, backlog=BACKLOG, port=port)
+    testbed.start_syntick()
+    with testbed.run_flood(200) if testbed.mode == "auto" else contextlib.nullcontext():
+        yield application
+
+
+def connect(testbed, service, port=0, addresses=CLIENT_ADDRESSES, **options):
+    return testbed.connect(service, port, source=addresses[SERVICES.index(service)], **options)
+
+
+def try_request(testbed, service, addresses=BANNED_ADDRESSES, timeout_s=REFUSAL_TIMEOUT_S):
+    """Return "served", "refused" or "timeout". Behind a cookie, it is not connect() that fails."""
+    try:
+        with connect(testbed, service, 0, addresses, timeout_s=timeout_s, options=[RESET_ON_CLOSE]) as client:
+            check_echo(client)
+        return "served"
+    except OSError as error:
+        return "timeout" if isinstance(error, TimeoutError) else "refused"
+
+
+def serve_clients(testbed, count=3, size=200_000):
+    """The connections stay open. `size` needs window scaling, which conntrack must know about."""
+    def request_echo(service, _):
+        client = connect(testbed, service)
+        is_cookie = has_cookie(client)
+        check_echo(client, size)
+        return is_cookie
+
+    return run_clients(request_echo, count)
+
+
+def check_ban(testbed, application, expected_result="timeout"):
+    timeout_s = TIMEOUT_S if expected_result == "refused" else REFUSAL_TIMEOUT_S
+    results = run_clients(lambda service, _: try_request(testbed, service, timeout_s=timeout_s), 2)
+    assert set(results) == {expected_result}
+    assert not {address for address, _ in application.peers} & set(BANNED_ADDRESSES)
+
+
+@contextlib.contextmanager
+def name_failure(name):
+    try:
+        yield
+    except Exception as error:
+        error.add_note(f"with the ruleset {name}")
+        raise
+
+
+@also_in_guest
+@with_and_without_nat
+def test_rules_judge_and_count_each_connection_once(testbed, nat):
+    rulesets = RULESETS if nat else RULESETS_WITHOUT_NAT | RULESETS
+    with run_service(testbed) as application:
+        for name, ruleset in rulesets.items():
+            with name_failure(name):
+                replace_ruleset(testbed, ruleset + nat)
+                cookie_flags = serve_clients(testbed)
+                assert any(cookie_flags) == (testbed.mode != "stock")
+                check_ban(testbed, application, "refused" if "reject" in name else "timeout")
+                assert get_rule_counts(testbed) == {"connections": len(cookie_flags), "strays": 0}
+    assert testbed.mode == "stock" or testbed.node.is_ready()
+
+
+@pytest.mark.parametrize("name", [pytest.param(name, marks=pytest.mark.slow) if name in ("docker", "ufw")
+                                  else name for name in NAMES])
+@also_in_guest
+def test_ruleset_of_a_firewall_manager_is_enforced(testbed, name):
+    with run_service(testbed) as application:
+        load_firewall(testbed.server, name)
+        assert any(serve_clients(testbed)) == (testbed.mode != "stock")
+        if name != "docker":
+            check_ban(testbed, application)
+    assert testbed.mode == "stock" or testbed.node.is_ready()
 
 
 @pytest.mark.slow
-def test_connection_limit_on_syns_holds(testbed):
+def test_legacy_iptables_rule_is_enforced(testbed):
+    with run_service(testbed) as application:
+        for program, address in zip(("iptables-legacy", "ip6tables-legacy"), BANNED_ADDRESSES):
+            for rule in (f"-A INPUT -p tcp --syn -s {address} -j DROP",
+                         "-t nat -A POSTROUTING -o unused0 -j MASQUERADE"):
+                testbed.server.run_command(program, "--wait", *rule.split())
+        serve_clients(testbed)
+        check_ban(testbed, application)
+
+
+@pytest.mark.slow
+def test_strict_tracking_and_syn_proxy_serve_everyone_but_the_banned(testbed):
+    early_ban = make_chain(make_ban(), priority=-10)
+    late_ban = make_chain(make_ban(match="ct state new"), priority=10)
+    testbed.server.set_sysctl("net.netfilter.nf_conntrack_tcp_loose", 0)
+    with run_service(testbed) as application:
+        for name, ruleset in {"stateful": STATEFUL, "nat": STATEFUL + MASQUERADE,
+                              "ban_after_proxy": make_syn_proxy(f"iif {INTERFACE}") + late_ban,
+                              "proxy_without_interface": early_ban + make_syn_proxy(""),
+                              "rp_filter": early_ban + make_syn_proxy(f"iif {INTERFACE}")}.items():
+            with name_failure(name):
+                replace_ruleset(testbed, ruleset)
+                testbed.server.set_sysctl("net.ipv4.conf.all.rp_filter", int(name == "rp_filter"))
+                serve_clients(testbed, size=3000)
+                check_ban(testbed, application)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mode", ["always"])
+def test_server_stays_ready_when_a_zone_is_removed(testbed):
+    with run_service(testbed, RULESETS["zone"] + MASQUERADE):
+        assert all(serve_clients(testbed))
+        replace_ruleset(testbed, STATEFUL + MASQUERADE)
+        time.sleep(HOST_CHECK_TIMEOUT_S)
+        assert testbed.node.is_ready() and all(serve_clients(testbed))
+
+
+@without_cookies
+def test_syn_proxy_serves_its_own_clients(testbed):
+    testbed.server.set_sysctl("net.netfilter.nf_conntrack_tcp_loose", 0)
+    replace_ruleset(testbed, make_syn_proxy(f"iif {INTERFACE}"))
+    testbed.start_application()
+    testbed.start_syntick()
+    assert not any(serve_clients(testbed, size=3000))
+
+
+@with_and_without_nat
+def test_ban_under_load_serves_no_banned_client_and_harms_no_other(testbed, nat):
+    def request_echo(service):
+        assert try_request(testbed, service, CLIENT_ADDRESSES, TIMEOUT_S) == "served"
+
+    def try_banned_request(service):
+        return time.monotonic(), try_request(testbed, service)
+
+    with (run_service(testbed, nat), ClientStream(request_echo, 200) as clients,
+          ClientStream(try_banned_request, 200) as banned_clients):
+        banned_clients.wait_for_new_clients()
+        replace_ruleset(testbed, RULESETS["drop"] + nat)
+        ban_time = time.monotonic()
+        banned_clients.wait_for_new_clients(50)
+        clients.wait_for_new_clients(50)
+    assert {result for start_time, result in banned_clients.results if start_time > ban_time} == {"timeout"}
+    assert "served" in {result for _, result in banned_clients.results}
+
+
+@with_and_without_nat
+@pytest.mark.parametrize("mode", [pytest.param("always", marks=pytest.mark.guest), FILTER])
+def test_rules_apply_without_the_process(testbed, nat):
+    with run_service(testbed) as application:
+        testbed.node.stop(signal.SIGKILL)
+        replace_ruleset(testbed, STATEFUL + nat)
+        assert any(serve_clients(testbed))
+        check_ban(testbed, application)
+        replace_ruleset(testbed, RULESETS["reject_with_icmp"] + nat)
+        check_ban(testbed, application, "refused")
+
+
+@pytest.mark.slow
+@with_and_without_nat
+def test_connection_limit_holds(testbed, nat):
     limit = 3
-    add_chain(testbed.server,
-              "; ".join(f"{MATCH_SYN} add @{family}_clients {{ {family} saddr ct count over {limit} }} "
-                        "reject with tcp reset" for family in ("ip", "ip6")),
-              declarations="set ip_clients { type ipv4_addr; flags dynamic; }; "
-                           "set ip6_clients { type ipv6_addr; flags dynamic; };")
-    application = testbed.start_application()
-    testbed.start_syntick(may_be_unready=True)
-    for service in SERVICES * limit:
-        check_echo(testbed.connect(service))
-    assert not any(run_clients(lambda service, _: is_served(testbed, service)))
+    ruleset = "".join(f"set {family} {{ type {family}_addr; flags dynamic; }}\n"
+                      for family in ("ipv4", "ipv6"))
+    ruleset += make_chain("; ".join(
+        f"{SYN} add @{family} {{ {protocol} saddr ct count over {limit} }} reject with tcp reset"
+        for family, protocol in (("ipv4", "ip"), ("ipv6", "ip6"))))
+    with run_service(testbed, ruleset + nat) as application:
+        serve_clients(testbed, limit, size=100)
+        results = run_clients(lambda service, _: try_request(testbed, service, CLIENT_ADDRESSES, TIMEOUT_S))
+    assert set(results) == {"refused"}
     assert sorted(address for address, _ in application.peers) == sorted(CLIENT_ADDRESSES * limit)
+
+
+def test_rate_limited_client_gets_its_greeting(testbed):
+    def read_greeting(service, _):
+        assert receive_exactly(connect(testbed, service), len(GREETING)) == GREETING
+
+    limit = match_sources(CLIENT_ADDRESSES,
+                          "ct state new limit rate over 10/second burst 5 packets counter name strays drop")
+    with run_service(testbed, make_chain(limit), "greeting"):
+        run_clients(read_greeting, 12)
+    assert get_rule_counts(testbed)["strays"] > 0
+
+
+@also_in_guest
+def test_redirected_port_reaches_its_listener(testbed):
+    with run_service(testbed, STATEFUL + REDIRECT, port=REDIRECT_PORT) as application:
+        client_count = len(serve_clients(testbed))
+        check_ban(testbed, application)
+    assert len(application.peers) == client_count
+    assert get_rule_counts(testbed) == {"connections": client_count, "strays": 0}
+
+
+@pytest.mark.parametrize("mode", [STOCK, "filter"])
+def test_redirected_port_needs_no_listener_of_its_own(testbed):
+    replace_ruleset(testbed, STATEFUL + REDIRECT)
+    testbed.start_application(port=REDIRECT_PORT)
+    testbed.start_syntick(may_be_unready=True)
+    assert any(serve_clients(testbed)) == (testbed.mode != "stock")
+
+
+@pytest.mark.parametrize("obstacle", ["dropped_resets", "tcp_rfc1337"])
+@pytest.mark.parametrize("mode", [STOCK, pytest.param("always", marks=pytest.mark.guest), FILTER])
+def test_time_wait_tuple_is_reused_although_a_reset_cannot_remove_it(testbed, obstacle):
+    def request_until_close(service, port):
+        with connect(testbed, service, port) as client:
+            check_echo(client)
+            assert client.recv(1) == b""
+
+    def count_time_wait_sockets():
+        output = testbed.server.run_command("ss", "-Htn", "state", "time-wait", f"sport = :{SERVICE_PORT}")
+        return len(output.splitlines())
+
+    testbed.server.set_sysctl("net.ipv4.tcp_rfc1337", int(obstacle == "tcp_rfc1337"))
+    ruleset = make_chain("ct state invalid drop; tcp flags rst drop") if obstacle == "dropped_resets" else ""
+    with run_service(testbed, ruleset, "echo-once"):
+        for _ in range(3):
+            client_count = len(run_clients(request_until_close))
+            wait_until(lambda: count_time_wait_sockets() == client_count)
+
+
+@with_and_without_nat
+@pytest.mark.parametrize("mode", [STOCK, FILTER])
+@pytest.mark.parametrize("is_filter_removed", [False, True], ids=["by_cookie", "by_linux"])
+def test_tuple_of_a_reset_or_abandoned_connection_is_reused(testbed, nat, is_filter_removed):
+    def request_echo(service, port):
+        client = connect(testbed, service, port, options=[RESET_ON_CLOSE], timeout_s=8)
+        check_echo(client)
+        time.sleep(REFUSAL_TIMEOUT_S)  # for its delayed ACK
+        (close_silently if port % 4 < 2 else socket.socket.close)(client)
+
+    with run_service(testbed, STATEFUL + nat):
+        run_clients(request_echo, 4)
+        if is_filter_removed and testbed.mode == "filter":
+            testbed.remove_filter()
+        run_clients(request_echo, 4)
+
+
+@with_and_without_nat
+@pytest.mark.parametrize("mode", [STOCK, "always"])
+def test_packet_steering_on_loopback_reorders_no_handshake(testbed, nat):
+    mask = f"{sum(1 << cpu for cpu in os.sched_getaffinity(0) if cpu < 32):x}"
+    script = f"mount -t sysfs none /sys && echo {mask} > /sys/class/net/lo/queues/rx-0/rps_cpus"
+    testbed.server.run_command("unshare", "--mount", "sh", "-c", script)
+    testbed.server.set_sysctl("net.netfilter.nf_conntrack_tcp_loose", 0)
+    with run_service(testbed, RULESETS["anti_spoofing"] + nat):
+        client_count = len(serve_clients(testbed, 30, size=100))
+    assert get_rule_counts(testbed) == {"connections": client_count, "strays": 0}
+
+
+@pytest.mark.parametrize("mode", ["always"])
+def test_sentinels_are_restored_and_never_left_behind(testbed):
+    def count_sentinels():
+        sockets = (line.split() for line in testbed.server.run_command("ss", "-Htn").splitlines())
+        return collections.Counter(fields[0] for fields in sockets if fields[3] == fields[4])
+
+    with run_service(testbed, STATEFUL):
+        testbed.server.run_command("ss", "--kill", "--tcp")
+        wait_until(lambda: count_sentinels() == {"ESTAB": 2} and all(serve_clients(testbed, size=100)))
+        testbed.node.stop(signal.SIGKILL)
+        assert count_sentinels() == {"FIN-WAIT-1": 2}
+        testbed.start_syntick()
+        assert count_sentinels() == {"ESTAB": 2}
+        testbed.node.stop()
+        run_syntick("server", "detach", "--force", "--interface", INTERFACE)
+        assert not count_sentinels()
+
+
+@pytest.mark.parametrize("mode", ["always"])
+def test_linux_answers_if_the_sentinels_die_after_the_process(testbed):
+    with run_service(testbed, STATEFUL) as application:
+        testbed.node.stop(signal.SIGKILL)
+        testbed.server.run_command("ss", "--kill", "--tcp")
+        time.sleep(REFUSAL_TIMEOUT_S)
+        assert not any(serve_clients(testbed, size=100))
+        check_ban(testbed, application)
 
 
 @pytest.mark.slow
 @without_cookies
 def test_port_that_the_firewall_hides_does_not_look_open(testbed):
-    def connect(service, _):
+    def expect_timeout(service, _):
         with pytest.raises(TimeoutError):
-            testbed.connect(service, timeout_s=REFUSAL_TIMEOUT_S)
+            testbed.connect(service, timeout_s=1.5)
 
-    add_chain(testbed.server, "iif != lo drop")
+    replace_ruleset(testbed, make_chain("iif != lo drop"))
     testbed.start_application()
-    testbed.start_syntick(may_be_unready=True)
-    run_clients(connect)
+    testbed.start_syntick()
+    run_clients(expect_timeout)
 
 
-@pytest.mark.slow
-@pytest.mark.parametrize("rules, is_added_later", [
-    (f"tcp dport {SERVICE_PORT} tcp flags & (fin|syn|rst|ack) != syn ct state new drop", False),
-    (f"ct state established accept; {MATCH_SYN} accept; iif != lo drop", True),
-], ids=["new_without_syn_dropped", "only_syn_accepted"])
-def test_firewall_that_requires_a_syn_serves_everyone(testbed, rules, is_added_later):
-    testbed.start_application()
-    start_with_change(testbed, lambda: add_chain(testbed.server, rules), is_added_later)
-    run_clients(testbed.request_echo)
-
-
-@pytest.mark.slow
-def test_strict_connection_tracking_serves_everyone(testbed):
-    load_ruleset(testbed.server, STATEFUL_FIREWALL)
-    testbed.start_application()
-    start_with_change(testbed, lambda: testbed.server.set_sysctl("net.netfilter.nf_conntrack_tcp_loose", 0),
-                      is_added_later=True)
-    run_clients(testbed.request_echo)
-
-
-@each_moment
+@pytest.mark.parametrize("mode", [STOCK, "auto", "always"])  # an unready server has no filter
+@pytest.mark.parametrize("is_added_later", [pytest.param(False, id="before_start", marks=pytest.mark.slow),
+                                            pytest.param(True, id="after_start")])
 def test_published_port_reaches_the_container(testbed, is_added_later):
     """As with Docker: a DNAT rule forwards the port, and a proxy listens on it."""
-    container = testbed.create_container()
     proxy = testbed.start_application()
-    application = testbed.start_application(port=CONTAINER_PORT, namespace=container)
-    start_with_change(testbed, lambda: load_ruleset(testbed.server, PUBLISHED_PORT), is_added_later)
+    application = testbed.start_application(port=CONTAINER_PORT, namespace=testbed.create_container())
+    if is_added_later:
+        testbed.start_syntick()
+    load_ruleset(testbed.server, PUBLISHED_PORT)
+    if is_added_later:
+        testbed.follow_readiness()
+    else:
+        testbed.start_syntick(may_be_unready=True)
     client_count = len(run_clients(testbed.request_echo))
     assert (len(proxy.peers), len(application.peers)) == (0, client_count)
-
-
-@each_moment
-def test_mptcp_listener_serves_everyone(testbed, is_added_later):
-    def replace_listener():
-        close_listener(listener)
-        testbed.start_application(protocol=socket.IPPROTO_MPTCP)
-
-    listener = testbed.create_listener()
-    start_with_change(testbed, replace_listener, is_added_later)
-    run_clients(testbed.request_echo)
 
 
 @also_in_guest
