@@ -75,6 +75,11 @@ That run found something worse: the program did not load on any Debian build of 
 `nf_conn___init` there, so the verifier rejects `bpf_ct_set_nat_info` and a write to the mark. The development kernel has conntrack built in, and hid this.
 The process now looks for the duplicate, and a constant removes both.
 
+## Segments behind a completion
+
+They circle in the backlog until it has opened its connection. A timeout of 4 ticks ended that wait at first, in case the backlog had lost the completion.
+That cannot tell a loss from a busy CPU, so the program now counts their passes instead.
+
 ## Results
 
 In six runs of 9,600 connections, with and without NAT, with RPS, and across 7 SIGKILLs and restarts, every connection was served and counted once,

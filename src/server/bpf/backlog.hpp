@@ -24,7 +24,8 @@ SYNTICK_INLINE bool is_flow_pending(Scratch& scratch, const Flow& flow) {
   PendingFlow& pending = get_pending_flow(scratch, flow_hash);
   if (pending.flow_hash != flow_hash || pending.packet_count == 0) [[likely]]
     return false;
-  if (static_cast<uint16_t>(call_helper<BPF_FUNC_jiffies64>() - pending.jiffies) <= kMaxAgeJiffies)
+  if (pending.completion_count != 0 ||
+      static_cast<uint16_t>(call_helper<BPF_FUNC_jiffies64>() - pending.jiffies) <= kMaxAgeJiffies)
     return true;
   pending.packet_count = 0;
   return false;
@@ -33,21 +34,26 @@ SYNTICK_INLINE bool is_flow_pending(Scratch& scratch, const Flow& flow) {
 SYNTICK_INLINE void add_pending_packet(Scratch& scratch, Stage stage) {
   const uint32_t flow_hash = hash_client(scratch.segment.flow);
   PendingFlow& pending = get_pending_flow(scratch, flow_hash);
-  if (!is_flow_pending(scratch, scratch.segment.flow)) pending = {flow_hash, 0, 0, 0};
+  if (!is_flow_pending(scratch, scratch.segment.flow)) pending = {flow_hash, 0, 0, 0, 0};
   ++pending.packet_count;
-  pending.completion_count += stage != Stage::kRequeued;
-  // More segments must not prolong the wait for a completion that was lost.
-  if (stage != Stage::kRequeued || pending.completion_count == 0)
-    pending.jiffies = call_helper<BPF_FUNC_jiffies64, uint16_t>();
+  pending.jiffies = call_helper<BPF_FUNC_jiffies64, uint16_t>();
+  if (stage == Stage::kRequeued) return;
+  ++pending.completion_count;
+  pending.wait_count = 0;
 }
 
 // For a packet that comes back from the backlog. False if it must stay there, behind a completion.
 SYNTICK_INLINE bool remove_pending_packet(Scratch& scratch) {
   if (!is_flow_pending(scratch, scratch.segment.flow)) return true;
   PendingFlow& pending = get_pending_flow(scratch, hash_client(scratch.segment.flow));
-  if (pending.completion_count != 0) {
-    if (scratch.stage == Stage::kRequeued) return false;
+  if (pending.completion_count != 0 && scratch.stage == Stage::kRequeued) {
+    // A completion comes back within two passes, unless it was lost. A timeout would misjudge a busy CPU.
+    constexpr uint32_t kMaxPassCount = 3;
+    if (++pending.wait_count <= kMaxPassCount * pending.packet_count && pending.wait_count != 0) return false;
+    pending.completion_count = 0;
+  } else if (pending.completion_count != 0) {
     --pending.completion_count;
+    pending.jiffies = call_helper<BPF_FUNC_jiffies64, uint16_t>();
   }
   --pending.packet_count;
   return true;

@@ -22,6 +22,7 @@ struct PendingFlow {
   uint32_t flow_hash;
   uint16_t packet_count;
   uint16_t completion_count;  // those that are not Stage::kRequeued, and that no other may overtake
+  uint16_t wait_count;        // how often the others have been requeued since the last of those
   uint16_t jiffies;           // of the last one
 };
 
