@@ -23,6 +23,7 @@ The earlier entry concluded that a tc program cannot learn whether a SYN passed.
 - Wrong guess: that an assigned socket survives `bpf_redirect`. SYNPROXY's second SYN reached the application's listener on `lo`, and nobody was
   served. It is now a link-layer broadcast, which TCP discards, and its verdict is whether it left an entry.
 - Deleting the interpreter broke SYNPROXY without a flood: its own completions have neither a socket nor our cookie. They now pass where its hook exists.
+  Wrong guess: that its priority in INPUT is unique. IPv6's conntrack shares it, so early IPv6 segments were reset. The program looks in POSTROUTING.
 - At first only a completion noticed that a sentinel was gone, so one client hung. The SYN path now checks once per tick.
 
 ## Updating conntrack

@@ -82,7 +82,7 @@ SYNTICK_INLINE const net* get_namespace(__sk_buff* packet) {
   return SYNTICK_READ_KERNEL(get_device(packet)->nd_net.net);
 }
 
-enum IpHook : uint32_t { kPrerouting, kInput };
+enum IpHook : uint32_t { kPrerouting = 0, kInput = 1, kPostrouting = 4 };
 
 template <IpHook kHook>
 SYNTICK_INLINE const nf_hook_entries* get_ip_hooks(__sk_buff* packet) {
@@ -112,8 +112,9 @@ SYNTICK_BPF_FUNCTION uint32_t find_hooks(__sk_buff* packet) {
 // True if a SYNPROXY rule may answer SYNs. Its cookies and sequence numbers fit no socket.
 SYNTICK_BPF_FUNCTION int has_syn_proxy(__sk_buff* packet) {
   constexpr int kSynProxyPriority = INT32_MAX - 1;
-  const nf_hook_entries* input = get_ip_hooks<kInput>(packet);
-  return input != nullptr && has_hook_with_priority(input, kSynProxyPriority);
+  // In IPv6's INPUT, conntrack has the same priority.
+  const nf_hook_entries* hooks = get_ip_hooks<kPostrouting>(packet);
+  return hooks != nullptr && has_hook_with_priority(hooks, kSynProxyPriority);
 }
 
 // True if rp_filter would drop `packet` on the loopback device, between PREROUTING and INPUT.

@@ -14,7 +14,7 @@ from firewalls import BANNED_ADDRESSES, NAMES, load_firewall
 from support.admission_suite import GREETING
 from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, check_echo, receive_exactly
 from support.linux_clients import RESET_ON_CLOSE, ClientStream, close_silently, has_cookie, run_clients
-from support.packet_relay import drop_first_match
+from support.packet_relay import DROP, drop_first_match
 from support.processes import run_syntick
 from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, FILTER, HOST_CHECK_TIMEOUT_S,
                                  PUBLISHED_PORT, SERVICE_ADDRESSES, STATEFUL_FIREWALL, STOCK, also_in_guest,
@@ -431,3 +431,17 @@ def test_early_fin_passes_a_stateful_firewall(relayed_testbed, is_bare_ack_lost)
     testbed.start_application()
     testbed.start_syntick()
     testbed.check_issuer(run_clients(send_record, 9))
+
+
+@pytest.mark.parametrize("mode", [STOCK, "always"])
+def test_early_segment_draws_no_reset_through_a_stateful_firewall(relayed_testbed):
+    def drop_first_two_segments(segment):
+        if segment.is_syn or not segment.is_to_server:
+            return 0
+        segment_counts[segment.client_port] += 1
+        return 0 if segment_counts[segment.client_port] > 2 else DROP
+
+    testbed, segment_counts = relayed_testbed, collections.Counter()
+    testbed.relay.rule = drop_first_two_segments
+    with run_service(testbed, make_chain("ct state invalid drop")):
+        run_clients(lambda service, port: check_echo(connect(testbed, service, port), 3000))
