@@ -89,3 +89,6 @@ event follows two route commands and a poll. An earlier series, before the rate 
 Another stopped after 34 runs at a load average of 105, when BIRD did not answer the test's own set-up.
 
 `status` on 600 server processes took 3.7, 3.9 and 3.9 s, with 15 probes and 1.7 connections per server.
+
+A further 100 real runs were timed by the router's table, and again none was missed or wrong. By row, the medians were 1.7, 1.6, 1.9,
+3.3 and 4.3 s, and the maxima 2.3, 2.1, 3.7, 5.0 and 5.5 s. One run, with half of the flows lost, exceeded its bound.
