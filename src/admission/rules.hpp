@@ -12,8 +12,8 @@ enum class TupleState : uint8_t {
   kMatching,  // a connection or handshake for which the segment's numbers are plausible
   // The others hold a connection or handshake that the segment does not fit.
   kOpen,
-  kYielding,  // TIME_WAIT or half-open: it has no data to lose
-  kFastOpen,  // half-open, and the application has the data of its SYN
+  kReplaceable,  // TIME_WAIT or half-open: it has no data to lose
+  kFastOpen,     // half-open, and the application has the data of its SYN
 };
 
 enum class CookieState : uint8_t { kNoKeys, kInvalid, kValid };
@@ -77,7 +77,7 @@ SYNTICK_INLINE Reason decide_admission(const Segment& segment, TupleState tuple,
   if (cookie == CookieState::kNoKeys) return is_unused ? Reason::kNoKeyring : Reason::kExistingConnection;
   if (cookie == CookieState::kInvalid) {
     if (is_unused) return Reason::kUnknownSegment;
-    return tuple == TupleState::kYielding ? Reason::kOutsideWindow : Reason::kExistingConnection;
+    return tuple == TupleState::kReplaceable ? Reason::kOutsideWindow : Reason::kExistingConnection;
   }
   if (server.is_replay()) return Reason::kReplay;
   if (tuple == TupleState::kOpen) return Reason::kTupleInUse;

@@ -77,7 +77,7 @@ TEST_F(AdmissionTest, RetransmissionIsAcceptedUntilTheConnectionIsRecorded) {
   admission.record_connection(completion);
   EXPECT_EQ(decide(completion, {TupleState::kMatching}), Reason::kExistingConnection);
   EXPECT_EQ(decide(completion), Reason::kReplay);
-  EXPECT_EQ(decide(completion, {TupleState::kYielding}), Reason::kReplay);
+  EXPECT_EQ(decide(completion, {TupleState::kReplaceable}), Reason::kReplay);
   EXPECT_EQ(decide(completion, silent_connection), Reason::kReplay);
 }
 
@@ -234,7 +234,7 @@ TEST_F(AdmissionTest, HeadroomIsKeptForIssuedCookies) {
   EXPECT_TRUE(admission.should_answer_syns(699));
   EXPECT_FALSE(admission.should_answer_syns(700));
   EXPECT_EQ(decide(draw_completion(), {}, kMaxConnections), Reason::kServerFull);
-  EXPECT_EQ(decide(draw_completion(), {TupleState::kYielding}, kMaxConnections), Reason::kServerFull);
+  EXPECT_EQ(decide(draw_completion(), {TupleState::kReplaceable}, kMaxConnections), Reason::kServerFull);
   EXPECT_EQ(decide(draw_completion(), {}, kMaxConnections - 1), Reason::kAccepted);
 }
 
@@ -249,9 +249,9 @@ TEST_F(AdmissionTest, RefusalCoversTheSegmentsSentWithItButNoRetransmission) {
 }
 
 TEST_F(AdmissionTest, TimeWaitYieldsOnlyToAValidCookieOutsideItsWindow) {
-  EXPECT_EQ(decide(draw_completion(), {TupleState::kYielding}), Reason::kReplacedTimeWait);
+  EXPECT_EQ(decide(draw_completion(), {TupleState::kReplaceable}), Reason::kReplacedTimeWait);
   EXPECT_EQ(decide(draw_completion(), {TupleState::kMatching}), Reason::kExistingConnection);
-  EXPECT_EQ(decide(draw_forged_ack(), {TupleState::kYielding}), Reason::kOutsideWindow);
+  EXPECT_EQ(decide(draw_forged_ack(), {TupleState::kReplaceable}), Reason::kOutsideWindow);
 }
 
 TEST_F(AdmissionTest, AbandonedConnectionIsReplacedAfterOneSecondOfProbes) {

@@ -32,7 +32,7 @@ TcpParameters make_tcp_parameters(const Segment& completion, const Decision& dec
 
 Tuple inspect_tuple(const TcpConnection& connection, const Segment& segment) {
   if (connection.is_in_window(segment)) return {TupleState::kMatching};
-  return {connection.is_time_wait() ? TupleState::kYielding : TupleState::kOpen,
+  return {connection.is_time_wait() ? TupleState::kReplaceable : TupleState::kOpen,
           connection.get_last_receive_ms()};
 }
 

@@ -197,11 +197,11 @@ SYNTICK_INLINE Tuple inspect_tuple(bpf_sock* socket, const Segment& segment) {
     constexpr uint32_t kTimeWaitSlack = 1 << 12;
     const uint32_t send_limit = SYNTICK_READ_KERNEL(closed->skc_tw_snd_nxt);
     return match({SYNTICK_READ_KERNEL(closed->skc_tw_rcv_nxt), send_limit - kTimeWaitSlack, send_limit},
-                 TupleState::kYielding);
+                 TupleState::kReplaceable);
   }
   if (const auto* request = call_helper<BPF_FUNC_skc_to_tcp_request_sock, tcp_request_sock*>(socket)) {
     const uint32_t send_limit = SYNTICK_READ_KERNEL(request->snt_isn) + 1;
-    return match({SYNTICK_READ_KERNEL(request->rcv_nxt), send_limit, send_limit}, TupleState::kYielding);
+    return match({SYNTICK_READ_KERNEL(request->rcv_nxt), send_limit, send_limit}, TupleState::kReplaceable);
   }
   return {TupleState::kMatching, 0};  // an MPTCP handshake, which is Linux's alone
 }
