@@ -273,7 +273,7 @@ def check_stock_equivalence(record, stock_record):
 
 HOST_CHECKS = [check_sessions, check_forwarding, check_attempts, check_deadlines, check_stalls, check_bans,
                check_drain]
-CHECKS = [*HOST_CHECKS, check_watch, check_emergency_rotations, check_lease]
+CHECKS = [*HOST_CHECKS, check_watch, check_routes, check_emergency_rotations, check_lease]
 
 
 @contextlib.contextmanager
