@@ -8,7 +8,7 @@ The scenarios, their faults and their judge ran only against the simulated serve
 
 A software network between VMs carries about 40,000 datagrams/s per machine, so frames cannot cross it one by one. A gateway on each
 node's machine unpacks the routers' bundles, and sends each packet once, as one frame, through AF_XDP on a veth.
-[faults-at-peak.md](faults-at-peak.md) has the runs at full size.
+[customer-size.md](customer-size.md) has the runs at full size.
 
 ## The way back
 
@@ -68,4 +68,5 @@ have included the server's self-test.
 - A criterion without a figure used to vanish. It now makes the run invalid. That exposed a test that set a limit on session latency in
   scenarios without sessions, and one that exempted every attempt.
 - A failed run is invalid if over 10% of any machine's CPU time was stolen. A passed run stays passed, since its load was delivered.
-  On 96 rented VMs some machine always exceeds that, so there a control can be measured but never gets the verdict "failed".
+  At first this covered every failure. On 96 rented VMs some machine always exceeds it, so nothing could fail there. A broken session, a
+  half-accepted connection or a forged accept now fails the run regardless.

@@ -32,6 +32,8 @@ PROMISES = {
 MIN_PROBE_SYN_ACK_SHARE = 0.99
 # P6 is exercised by this many SYNs, which must add less than one byte each to a filter's memory.
 MIN_STATELESS_SYN_COUNT = 1_000_000
+# Stolen CPU time may cost time, but excuses none of these.
+SAFETY_CHECK_NAMES = ("broken sessions", "half-accepted connections", "forged accepts")
 PATH_ACTIONS = ("insert", "remove", "kill", "destroy", "pause", "partition")
 
 
@@ -112,9 +114,10 @@ def judge_run(analysis: Analysis) -> Judgement:
         Check("crashes", not crashes, "; ".join(crashes) or "none"),
     ]
     invalid_reasons = list_shortfalls(results)
-    if any(check.is_measured and not check.has_passed for check in checks):
+    failed_names = {check.name for check in checks if check.is_measured and not check.has_passed}
+    if failed_names and failed_names.isdisjoint(SAFETY_CHECK_NAMES):
         invalid_reasons += list_starved_machines(results)
-    elif not invalid_reasons:
+    elif not failed_names and not invalid_reasons:
         invalid_reasons = [f"{check.name} was not measured" for check in checks if not check.is_measured]
     verdict: Verdict = "passed" if all(check.has_passed for check in checks) else "failed"
     if invalid_reasons and not crashes:

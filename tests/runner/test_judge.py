@@ -405,6 +405,19 @@ def test_stolen_cpu_time_makes_a_failure_invalid_but_not_a_pass(run):
     run.check_invalid("50% of the CPU time of machine local was stolen")
 
 
+@pytest.mark.parametrize("fault", ["broken", "half-accepted", "forged"])
+def test_stolen_cpu_time_does_not_excuse_a_wrong_result(run, fault):
+    for sample in run.machine.usage_samples:
+        sample.stolen_seconds = sample.time_s / 2
+    if fault == "broken":
+        run.connections["outcome"][FIRST_SESSION] = Outcome.WRONG_BYTE
+    elif fault == "half-accepted":
+        run.refuse_completions(0)
+    else:
+        run.server_counters["connections_accepted"] += 100
+    assert run.judge().verdict == "failed"
+
+
 def test_phase_has_its_own_tail_without_omissions(run):
     run.scenario.phase = [Phase("early", (0, 5)), Phase("late", (5, 10))]
     run.delay_responses(ATTEMPT_COUNT - 1, delay_s=2)
