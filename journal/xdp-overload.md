@@ -106,3 +106,33 @@ At first every NAPI thread needed full polls as well; now one that has slept in 
 with such a thread, and `ksoftirqd` on a real card, are not measured.
 
 With the defaults, one core answers at most 0.91 (0.87 to 0.92) of what it answers without shedding while its ring overflows.
+
+## Open: two requirements of the first design are missed
+
+The first controller's model test required 95% of the possible replies at 1.2, 2 and 3 times the capacity, where a drop costs a quarter
+of a reply. The estimator meets that only at 1.2. The table gives the range over the four rings of its own model, which simulates each frame.
+Each figure covers 3 s, from 0.3 s after the onset. Over the test's 0.5 s, the ring of 4,096 misses at 1.2 too, with 94.7%.
+
+| `kDecayDivisor` | 1.2 times | 2 times | 3 times | Most frames lost |
+|---|---|---|---|---|
+| **512** | 95.8% to 96.2% | 93.5% to 93.8% | 87.4% to 87.9% | under 0.01% |
+| 128 | 97.3% to 97.6% | 96.2% to 96.4% | 92.8% to 93.3% | 0.01% |
+| 64 | 97.9% to 98.4% | 96.9% to 97.2% | 94.0% to 95.0% | 0.07% |
+
+A faster decay gains replies, but a ring of 256 starts to overflow. The real program already loses too many session packets on such a ring,
+so the value stays until `bench/run veth --overload` has compared them. 128 is the candidate.
+
+That test also required over 99% of the processed SYNs to be answered where shedding cannot end the loss. The estimator answers 6.3% in all
+three cases, because it has no rule that suspends shedding. No test asserts this requirement now.
+
+| Load | Cost of a drop | Frames lost | Frames lost without shedding, calculated |
+|---|---|---|---|
+| 1.3 | 0.85 | 10.5% | 23% |
+| 2 | 0.85 | 42% | 50% |
+| 10 | 0.25 | 66% | 90% |
+
+## Open: a burst that exceeds the transmit ring
+
+XDP_TX puts replies and session frames on the same ring. `tests/drivers/test_filter_links.py` sends 20 bursts of 400 SYNs to an emulated igb.
+With a transmit ring of 256, as the test had for AF_XDP, one of two runs on a busy host lost two session frames of 1,272 bytes. A full ring
+is the likely cause, but no counter was read to confirm it. The test keeps a ring of 4,096, so it does not cover this case.
