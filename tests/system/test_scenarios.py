@@ -70,6 +70,7 @@ EXTRA_OVERRIDES = {
         '{at_s=0, action="limit_cpu", role="filter", index_range=[0, 0], value=5}]'
     ],
 }
+EXTRA_OVERRIDES["overload-recovery"] = EXTRA_OVERRIDES["overload"]
 # To tell the emulated path's late attempts from a violation of 99%, each second needs hundreds of attempts.
 LOSSY_PATH_ARRIVAL_RATE = 600
 SMALL_SCENARIO = """
