@@ -9,13 +9,18 @@ import urllib.request
 
 import pytest
 
-from harness.namespace import Namespace
+from harness.admin import parse_endpoint
+from harness.namespace import Namespace, add_veth
 from harness.processes import run_command
 from linux.fleet import SERVICE_ROUTE
-from linux.network import NODE_INTERFACE, SERVICE_ADDRESSES, SERVICE_PORT, SERVICES
+from linux.network import NODE_INTERFACE, SERVICE_ADDRESSES, SERVICE_PORT, SERVICES, WORKSTATION_ADDRESSES
 from support.filter_tier import FILTER_SYN_ACKS, FilterTier
+from support.kernel_host import Application, check_echo, close_listener
+from support.linux_clients import run_clients
 from support.release import get_released_syntick
-from support.waiting import wait_until
+from support.routed_host import (CONTAINER_PORT, CONTAINER_SERVICES, CONTAINER_SUBNET, configure_subnet,
+                                 enable_forwarding)
+from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = [pytest.mark.root, pytest.mark.slow]
 
@@ -140,6 +145,47 @@ def test_all_filters_stay_out_while_the_servers_cannot_use_cookies(tier):
             assert tier.router.count_filter_routes() == 0
             assert "none for a cookie" in tier.run_text("status", expected_code=1)
         watch.wait_for_event("restored", count=2)
+
+
+def start_container(tier, server):
+    """Return an echo application at CONTAINER_SERVICES, behind the namespace `server`."""
+    container = tier.enter_context(Namespace())
+    add_veth(container, NODE_INTERFACE, server, "containers")
+    configure_subnet(CONTAINER_SUBNET, container, NODE_INTERFACE, server, "containers")
+    enable_forwarding(server)
+    with container.enter():
+        listener = socket.create_server(("", CONTAINER_PORT), family=socket.AF_INET6, dualstack_ipv6=True)
+    tier.callback(close_listener, listener)
+    return Application(listener, "echo")
+
+
+def test_filter_is_ejected_and_clients_are_served_when_the_servers_publish_the_port(tmp_path_factory):
+    """As with Docker, DNAT forwards the port. The filter is not on standby, so it answers every SYN."""
+    def request_echo(service, _):
+        source = (WORKSTATION_ADDRESSES[SERVICES.index(service)], 0)
+        with (tier.network.workstation.namespace.enter(),
+              socket.create_connection(parse_endpoint(service), TIMEOUT_S, source) as client):
+            check_echo(client)
+
+    rules = "; ".join(f"{family} daddr {address} tcp dport {SERVICE_PORT} dnat {family} to {target}"
+                      for family, address, target in zip(("ip", "ip6"), SERVICE_ADDRESSES,
+                                                         CONTAINER_SERVICES))
+    with FilterTier() as tier:
+        tier.start_fleet(tmp_path_factory.mktemp("logs"), tmp_path_factory.mktemp("f"))
+        servers = [server.host.namespace for server in tier.fleet.servers]
+        applications = [start_container(tier, server) for server in servers]
+        assert "\nVerified: " in tier.run_text("insert")
+        with tier.start_watch() as watch:
+            for server in servers:
+                tier.enter_context(tier.add_rule(server, "nat hook prerouting", rules))
+            watch.wait_for_event("ejected")
+            wait_until(lambda: tier.router.count_filter_routes() == 0, "the removal of the filter's routes")
+            client_count = len(run_clients(request_echo, 20, SERVICES))
+            time.sleep(DECISION_TIME_S)
+            client_count += len(run_clients(request_echo, 20, SERVICES))
+            assert watch.get_events("restored") == []
+        assert sum(address in WORKSTATION_ADDRESSES for application in applications
+                   for address, _ in application.peers) == client_count
 
 
 def test_a_draining_server_and_an_idle_one_are_named(tier):
