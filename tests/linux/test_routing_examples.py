@@ -197,7 +197,7 @@ def test_no_fault_of_syntick_or_bird_moves_a_session(network, launcher, fleet):
     # Without its daemon and its configuration file, this cannot learn the services.
     servers[0].start_process("route", SERVICE_ROUTE, "watch", "127.0.0.1", DEFAULT_ADMIN_PORT)
     servers[1].daemon.send_signal(signal.SIGSTOP)
-    servers[1].host.namespace.set_sysctl("net.ipv4.tcp_rfc1337", 1)
+    servers[1].host.namespace.set_sysctl("net.ipv4.tcp_ecn", 0)
     servers[2].host.namespace.run_command(get_binary("syntick"), "server", "detach", "--force",
                                           "--interface", NODE_INTERFACE)
     launcher.stop_process(servers[2].bird)
