@@ -42,3 +42,20 @@ def test_silent_node_is_excluded_only_if_the_router_does_not_use_it(
     # An emergency rotation replaces the key first.
     result = run_keys(None, "rotate", "--emergency", expected_code=1)
     assert "confirmed: generation 3" in result.stdout and f"cannot exclude {role}: " in result.stderr
+
+
+def test_server_killed_after_activation_blocks_the_retirement(host, nodes, keyring_path, tmp_path):
+    """Its program would accept the old key until its lease ends."""
+    host.create_listener()
+    fleet = {"server": host.start_server(), "filter": nodes.start_filter()}
+    write_inventory(tmp_path / "inventory.toml",
+                    [{"name": name, "role": name, "admin": node.admin} for name, node in fleet.items()])
+    options = ("--keyring", keyring_path, "--inventory", tmp_path / "inventory.toml")
+    for generation, step in enumerate(("stage", "activate"), start=2):
+        assert f"confirmed: generation {generation}" in run_syntick("keys", step, *options).stdout
+    fleet["server"].stop(signal.SIGKILL)
+
+    for command in ("retire", "rotate"):
+        result = run_syntick("keys", command, "--exclude", "server", *options, expected_code=1)
+        assert "cannot exclude server: " in result.stderr
+        assert tomllib.loads(keyring_path.read_text())["generation"] == 3
