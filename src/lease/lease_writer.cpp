@@ -43,9 +43,11 @@ void LeaseWriter::renew_lease(const KeyringState& keyring) {
 }
 
 int64_t get_remaining_lease_ms(KeyLeases& leases) {
-  const KeyLease& lease = leases.leases[std::atomic_ref(leases.version).load() % 2];
-  if (lease.epoch_count == 0) return 0;
-  return std::max<int64_t>(lease.epochs[lease.epoch_count - 1].end_ms - get_boot_time_ms(), 0);
+  KeyLease& lease = leases.leases[std::atomic_ref(leases.version).load() % 2];
+  const uint64_t epoch_count = std::atomic_ref(lease.epoch_count).load();
+  if (epoch_count == 0) return 0;
+  const int64_t end_ms = std::atomic_ref(lease.epochs[epoch_count - 1].end_ms).load();
+  return std::max<int64_t>(end_ms - get_boot_time_ms(), 0);
 }
 
 }  // namespace syntick
