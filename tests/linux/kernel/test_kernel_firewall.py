@@ -23,7 +23,9 @@ from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.root
 
-REFUSAL_TIMEOUT_S = 0.3
+# Longer than the delay after which a client retransmits its SYN and the server resubmits a completion.
+REFUSAL_TIMEOUT_S = 1.5
+SETTLING_TIME_S = 0.3
 BACKLOG = 128
 REDIRECT_PORT = 8443
 PORTS = f"{{ {SERVICE_PORT}, {REDIRECT_PORT} }}"
@@ -184,9 +186,19 @@ def test_ruleset_of_a_firewall_manager_is_enforced(testbed, name):
 
 
 @pytest.mark.slow
-def test_legacy_iptables_rule_is_enforced(testbed):
+def test_allow_list_is_enforced(testbed):
+    rules = match_sources(CLIENT_ADDRESSES, "accept") + f"; {SYN} reject with tcp reset"
+    with run_service(testbed, make_chain(rules, "prerouting", -300)) as application:
+        # The list also rejects the flood, so the mode "auto" need not issue cookies.
+        assert any(serve_clients(testbed)) or testbed.mode in ("stock", "auto")
+        check_ban(testbed, application, "refused")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("variant", ["nft", "legacy"])
+def test_iptables_rule_is_enforced(testbed, variant):
     with run_service(testbed) as application:
-        for program, address in zip(("iptables-legacy", "ip6tables-legacy"), BANNED_ADDRESSES):
+        for program, address in zip((f"iptables-{variant}", f"ip6tables-{variant}"), BANNED_ADDRESSES):
             for rule in (f"-A INPUT -p tcp --syn -s {address} -j DROP",
                          "-t nat -A POSTROUTING -o unused0 -j MASQUERADE"):
                 testbed.server.run_command(program, "--wait", *rule.split())
@@ -332,7 +344,7 @@ def test_tuple_of_a_reset_or_abandoned_connection_is_reused(testbed, nat, is_fil
     def request_echo(service, port):
         client = connect(testbed, service, port, options=[RESET_ON_CLOSE], timeout_s=8)
         check_echo(client)
-        time.sleep(REFUSAL_TIMEOUT_S)  # for its delayed ACK
+        time.sleep(SETTLING_TIME_S)  # for its delayed ACK
         (close_silently if port % 4 < 2 else socket.socket.close)(client)
 
     with run_service(testbed, STATEFUL + nat):
@@ -377,7 +389,7 @@ def test_linux_answers_if_the_sentinels_die_after_the_process(testbed):
     with run_service(testbed, STATEFUL) as application:
         testbed.node.stop(signal.SIGKILL)
         testbed.server.run_command("ss", "--kill", "--tcp")
-        time.sleep(REFUSAL_TIMEOUT_S)
+        time.sleep(SETTLING_TIME_S)
         assert not any(serve_clients(testbed, size=100))
         check_ban(testbed, application)
 
@@ -387,7 +399,7 @@ def test_linux_answers_if_the_sentinels_die_after_the_process(testbed):
 def test_port_that_the_firewall_hides_does_not_look_open(testbed):
     def expect_timeout(service, _):
         with pytest.raises(TimeoutError):
-            testbed.connect(service, timeout_s=1.5)
+            testbed.connect(service, timeout_s=REFUSAL_TIMEOUT_S)
 
     replace_ruleset(testbed, make_chain("iif != lo drop"))
     testbed.start_application()
