@@ -32,6 +32,10 @@ class Card:
     tap_queue_count: int = 1
 
 
+def is_in_guest():
+    return os.path.exists(f"{GUEST_SHARED_DIRECTORY}/booted")
+
+
 def _make_job_script(kernel_name, command, cards):
     environment = [f"{name}={value}" for name, value in os.environ.items()
                    if name.startswith("SYNTICK_") or name in ("PATH", "CI", "LANG")]

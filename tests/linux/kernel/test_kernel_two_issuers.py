@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from drivers.guest import is_in_guest
 from support.forged_packets import forge_syns, repeat_packets, send_packets
 from support.kernel_host import SERVICES, Application, receive_exactly
 from support.linux_clients import FAST_OPEN_CONNECT, FIRST_CLIENT_PORT, run_clients
@@ -98,7 +99,7 @@ def remove_filter(testbed):
 def start_flood(testbed):
     """While they fill half of the backlog, Linux discards half-open connections after 7 s.
 
-    An emulated guest may need longer to deliver the clients' packets, so the backlog then grows.
+    An emulated guest may need longer to deliver the clients' packets, so there the backlog then grows.
     """
     syns = forge_syns(2048)
     yield
@@ -106,9 +107,10 @@ def start_flood(testbed):
     send_packets(testbed, syns[:1024])
     with repeat_packets(testbed, syns[1024:], 1 / 2000):
         wait_for_issuer(testbed, is_cookie=True)
-        testbed.server.set_sysctl("net.core.somaxconn", LARGE_BACKLOG)
         timer = threading.Timer(deadline - time.monotonic(), testbed.listener.listen, [LARGE_BACKLOG])
-        timer.start()
+        if is_in_guest():
+            testbed.server.set_sysctl("net.core.somaxconn", LARGE_BACKLOG)
+            timer.start()
         try:
             yield
         finally:
@@ -190,6 +192,8 @@ def test_client_connects_once_for_every_order_and_loss(create_testbed, change_is
             syn_acks = [gate.collect_syn_acks()]
             next(stages)
             syn_acks.append(gate.collect_syn_acks(syn_acks[0]))
+            if change_issuer is start_flood:
+                assert all(map(testbed.request_echo, SERVICES)), "a new SYN got no cookie during the flood"
             deliver_in_each_order(testbed.relay, gate, syn_acks)
         finally:
             gate.held_ports = set()
