@@ -13,12 +13,16 @@ from support.waiting import wait_until
 pytestmark = [pytest.mark.root, *ONLY_IN_GUEST]
 
 
-@pytest.mark.parametrize("mode", ["stock", "always"])
-def test_mptcp_listener_serves_everyone(testbed):
-    listener = testbed.create_listener()
-    testbed.start_syntick()
-    close_listener(listener)
+@pytest.mark.parametrize("mode", ["stock", "auto", "always"])
+@pytest.mark.parametrize("is_added_later", [False, True], ids=["before_start", "after_start"])
+def test_mptcp_listener_serves_everyone(testbed, is_added_later):
+    if is_added_later:
+        listener = testbed.create_listener()
+        testbed.start_syntick()
+        close_listener(listener)
     testbed.start_application(protocol=socket.IPPROTO_MPTCP)
+    if not is_added_later:
+        testbed.start_syntick(may_be_unready=True)
     assert not any(run_clients(testbed.request_echo))
 
 
