@@ -54,7 +54,9 @@ filter no longer returns SYNs.
 
 ## What the lab hid
 
-- It retried `insert` after a BFD failure, and checked BFD in two stages only. Every stage now checks BFD, and runs the real `watch`.
+- It silently retried `insert` after a BFD failure, and checked BFD in two stages only. Any BFD failure now fails its stage, and the real `watch`
+  runs throughout. Removing the retry as well was a mistake: beside other tests, whose servers stall a CPU as they start, the demo then
+  stopped before its checks of correctness.
 - "Retransmitted" meant slower than 190 ms. Clients now read `tcpi_total_retrans`. In the runs above, 0.31 to 0.36% retransmitted, which is
   about the 150 ms that BFD needs to notice a silent host; the other slow connections only waited for a CPU.
 - A run that lost its CPUs to the hypervisor was judged. It is now invalid, although its checks of correctness still count.

@@ -10,6 +10,7 @@ import socket
 import tomllib
 
 from harness.admin import DEFAULT_ADMIN_PORT, Status, fetch_status
+from harness.errors import LabError
 from harness.host import get_binary
 from harness.inventory import write_inventory
 from harness.launcher import Launcher, Process
@@ -20,6 +21,7 @@ from linux.router import EXAMPLE_DIRECTORY, Router, start_bird
 SERVICE_ROUTE = EXAMPLE_DIRECTORY / "service-route"
 NGINX_CONFIGURATION = pathlib.Path(__file__).resolve().with_name("nginx.conf")
 BPF_TCX_INGRESS = 46
+MAX_INSERTION_COUNT = 5
 ROUTE_COMMANDS = ("insert", "remove", "eject", "restore", "route_status")
 # A rotation waits for one validity window, which is 120 s by default.
 KEY_OPTIONS = ("--validity-s", 10, "--max-clock-skew-s", 1)
@@ -136,8 +138,19 @@ class Fleet:
         return self._launcher.get_log_path("watch").read_text().count('"event":"ejected"')
 
     def insert_filter(self) -> None:
-        wait_until(lambda: self.router.has_bgp_session(self.filter.host.addresses[0]), "BGP is up")
-        self.run_syntick("insert")
+        """If BFD fails meanwhile, `insert` undoes the insertion. The stage's BFD check then fails, and
+        repeating the command lets its other checks run.
+        """
+        for remaining_count in reversed(range(MAX_INSERTION_COUNT)):
+            wait_until(lambda: self.router.has_bgp_session(self.filter.host.addresses[0]), "BGP is up")
+            old_failure_count = self.router.count_bfd_failures()
+            try:
+                self.run_syntick("insert")
+                break
+            except LabError:
+                if not remaining_count or self.router.count_bfd_failures() == old_failure_count:
+                    raise
+                print("BFD went down during `syntick insert`; repeating it", flush=True)
         self.router.wait_for_filter_route(is_expected=True)
 
     def remove_filter(self) -> None:
