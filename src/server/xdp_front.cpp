@@ -101,9 +101,9 @@ void XdpFront::load_program() {
   BpfObject& object = object_.emplace(get_server_xdp_bpf_object());
   bpf_map* map = nullptr;
   while ((map = bpf_object__next_map(object.get_handle(), map)) != nullptr) {
-    const char* name = bpf_map__name(map);
-    const int descriptor = bpf_object__find_map_fd_by_name(programs_.get_object().get_handle(), name);
-    if (descriptor >= 0 && !bpf_map__is_internal(map)) object.reuse_map(name, descriptor);
+    const std::string name = bpf_map__name(map);  // reusing the map frees libbpf's copy
+    const int descriptor = bpf_object__find_map_fd_by_name(programs_.get_object().get_handle(), name.c_str());
+    if (descriptor >= 0 && !bpf_map__is_internal(map)) object.reuse_map(name.c_str(), descriptor);
   }
   object.load();
   program_ = object.get_program_descriptor(kXdpProgramName);
