@@ -12,8 +12,8 @@ from harness.admin import DEFAULT_ADMIN_PORT
 from support.waiting import wait_until
 
 # Longer than the agent's timeout for a command.
-REPLY_TIMEOUT_S = 120
-PROCESS_TIMEOUT_S = 60
+REPLY_TIMEOUT_S = 240
+PROCESS_TIMEOUT_S = 180
 
 
 def get_script_command(name):

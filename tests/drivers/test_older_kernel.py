@@ -9,8 +9,8 @@ from support.processes import run_command
 
 pytestmark = [pytest.mark.root, pytest.mark.drivers]
 
-SHARD_COUNT = 8
-TIMEOUT_S = 900
+SHARD_COUNT = 12
+TIMEOUT_S = 1500
 
 
 @pytest.mark.parametrize("shard_index", range(SHARD_COUNT))

@@ -36,7 +36,7 @@ class DebianSystem:
             "systemd to start", timeout_s=PROCESS_TIMEOUT_S)
         wait_until(lambda: self.run_command("systemctl", "is-active", "basic.target",
                                             expected_code=None) == "active\n",
-                   "the system to boot", timeout_s=3 * PROCESS_TIMEOUT_S)
+                   "the system to boot", timeout_s=PROCESS_TIMEOUT_S)
 
     def run_command(self, *command, **options):
         return self._machine.run_command("nsenter", "--target", self._process_id, "--mount", "--pid",

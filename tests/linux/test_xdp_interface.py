@@ -182,7 +182,8 @@ def test_receive_queues_without_a_transmit_queue_are_served(link):
 def test_an_interface_that_is_down_at_start_is_served_once_it_is_up(link):
     link.host.run_ip(f"link set {FILTER_INTERFACE} down")
     node = link.start_filter(wait_for_ready=False)
-    assert "is down" in get_problems(node)
+    assert not node.is_ready()
+    wait_until(lambda: "is down" in get_problems(node), "the node to report the link")
     link.host.run_ip(f"link set {FILTER_INTERFACE} up")
     node.wait_until_ready()
     require_cookies_on_every_queue(link)

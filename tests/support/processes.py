@@ -14,6 +14,8 @@ from support.waiting import TIMEOUT_S, wait_until
 
 SYNTICK = BIN_DIRECTORY / "syntick"
 SYNTICK_LAB = BIN_DIRECTORY / "syntick-lab"
+# An emulated guest takes up to a minute to verify the server's BPF programs.
+START_TIMEOUT_S = 180
 
 run_command = functools.partial(processes.run_command, timeout_s=TIMEOUT_S)
 
@@ -42,7 +44,7 @@ class Node:
         return self.listening["tunnel"]
 
     def wait_until_listening(self):
-        is_readable = select.select([self.process.stdout], [], [], TIMEOUT_S)[0]
+        is_readable = select.select([self.process.stdout], [], [], START_TIMEOUT_S)[0]
         line = self.process.stdout.readline() if is_readable else b""
         assert line, f"no listening event from {self.process.args}: {self.read_log()}"
         self.listening = json.loads(line)
