@@ -12,7 +12,7 @@ from support.client_rate import select_client_rate
 from support.kernel_host import SERVICES, Application, check_echo, receive_exactly
 from support.linux_clients import ClientStream, close_silently, run_clients
 from support.processes import run_command, run_syntick
-from support.routed_host import AUTO, FILTER, get_network_statistics, with_syntick
+from support.routed_host import get_network_statistics, with_syntick
 from support.waiting import wait_until
 
 pytestmark = pytest.mark.root
@@ -87,7 +87,8 @@ def test_no_connection_fails_during_an_outage_under_a_flood(testbed, start_outag
     assert get_network_statistics(testbed.server)["TcpExtSyncookiesSent"] == 0
 
 
-@pytest.mark.parametrize("mode", [AUTO, pytest.param("always", marks=pytest.mark.guest), FILTER])
+@pytest.mark.guest
+@with_syntick
 def test_restarts_under_load_do_not_overflow_a_small_backlog(testbed):
     """Each outage lasts for six times the backlog in clients, at a rate that stock Linux can serve here."""
     testbed.start_application(backlog=32)
