@@ -383,7 +383,7 @@ TEST_P(ProbeTest, ProbesCrossANat) {
 }
 
 TEST_P(ProbeTest, ALargeFleetIsCoveredAtAFewProbesPerServer) {
-  constexpr uint32_t kServerCount = kIsSanitized ? 100 : 600;
+  constexpr uint32_t kServerCount = 600;
   ProbeScenario scenario = make_scenario(1, kServerCount);
   const Command& status = scenario.run_status();
   const int64_t duration_ms = scenario.context.get_time_ms();
