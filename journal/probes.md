@@ -61,9 +61,14 @@ the filters receive players' SYNs but no probes, the command hands its probes to
   outage arrived after it, with its third keepalive.
 - "The prober cannot lose its own probes." With 600 server processes at a load average of 55 to 105, `status` reported 7 to 23% lost. The
   lab's TUN queue of 500 packets dropped some. Also, each probe compiled a socket filter, and its timeout started before it had left.
+- "If no probe and no player arrives, the filters are at fault." With no players, a router that began to drop the operator's probes got
+  both healthy filters ejected. The simulation tested that fault only with players, and the real test usually dropped probes before the
+  first arrived. Several filters that reply are now blamed only if other SYNs stopped too, and traffic at any filter clears them all.
 
 ## Limits
 
+- With no other traffic, the loss of the operator's route looks like a dead link. A sole filter is then ejected. Several are not, so a
+  dead link to all of them that is older than the players' traffic is reported without an owner.
 - A loss of a tenth on the way *to* one of several filters has no record anywhere. Telling it from the hash's variance would take about
   4,000 probes per filter, so it is reported without an owner.
 - Behind a NAT, an imitator who sees the probes makes their records ambiguous. It causes no ejection, but a failure loses its owner.

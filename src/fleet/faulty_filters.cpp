@@ -251,8 +251,9 @@ class LossAnalysis {
       if (!has_reported && history_.nodes[index].shedding_ms >= start_ms_) return {};
       const bool has_too_few =
           exceeds_share(all_.total - get_received_count(index), all_.total, 1 - 0.9 / filter_count);
-      if (filter_count > 1 && has_reported && !has_too_few) continue;
-      if (reached_addresses_.empty() && !is_service_down_at(index)) continue;
+      const bool is_suspect = reached_addresses_.empty() ? is_service_down_at(index)
+                                                         : filter_count == 1 || !has_reported || has_too_few;
+      if (!is_suspect) continue;
       owners.push_back(index);
       have_owners_reported &= has_reported;
     }
@@ -268,8 +269,17 @@ class LossAnalysis {
 
   // If no probe arrives anywhere, this machine may have lost its route, so the players' traffic decides.
   bool is_service_down_at(size_t filter_index) const {
-    return view_.traffic.get_counts(filter_index).service_packets == 0 &&
-           history_.player_connection_ms < end_ms_;
+    const bool has_traffic = std::ranges::any_of(filters_, [&](const auto& entry) {
+      return view_.traffic.get_counts(entry.first).service_packets > 0;
+    });
+    if (has_traffic || history_.player_connection_ms >= end_ms_) return false;
+    if (filters_.size() == 1 || !view_.statuses[filter_index].has_reply()) return true;
+    // One lost route is likelier than a fault of several filters that reply, unless other SYNs stopped too.
+    return std::ranges::any_of(filters_, [&](const auto& entry) {
+      const ProbedNode& filter = history_.nodes[entry.first];
+      return filter.steady_traffic_ms != kNeverMs &&
+             filter.steady_traffic_ms > filter.seen_ms - kProbeHistoryMs;
+    });
   }
 
   const FleetView& view_;

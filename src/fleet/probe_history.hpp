@@ -21,7 +21,9 @@ struct ProbedNode {
   // Of a filter.
   uint64_t sample_count = 0;
   bool is_in_path = false;
-  int64_t shedding_ms = kNeverMs;  // it last shed SYNs without sparing probes
+  int64_t shedding_ms = kNeverMs;        // it last shed SYNs without sparing probes
+  uint32_t syn_poll_count = 0;           // consecutive polls in which it counted SYNs other than probes
+  int64_t steady_traffic_ms = kNeverMs;  // that count last reached kMinSynPollCount
   // Of a server.
   std::optional<Flow> flow{};  // one that reaches it
   int64_t host_reply_ms = kNeverMs;

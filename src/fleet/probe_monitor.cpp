@@ -21,6 +21,8 @@ constexpr size_t kMaxRepeatedFlowsPerPoll = 20;  // for each filter
 
 constexpr double kMinBaselineSampleCount = 30;
 constexpr size_t kMinBypassSampleCount = 10;
+// In a single poll, a probe whose record came with another poll looks like a player's SYN.
+constexpr uint32_t kMinSynPollCount = 4;
 
 // The key that most nodes hold.
 std::optional<StatusKey> select_probe_key(const FleetView& view) {
@@ -165,6 +167,8 @@ void ProbeMonitor::update_nodes(const FleetView& view, const RouteStates& routes
       node.host_reply_ms = history_.now_ms;
     const Traffic<uint64_t> counts = view.traffic.get_counts(index);
     if (!status.probes && counts.shed_syns > 0) node.shedding_ms = history_.now_ms;
+    node.syn_poll_count = counts.syns > 0 ? node.syn_poll_count + 1 : 0;
+    if (node.syn_poll_count >= kMinSynPollCount) node.steady_traffic_ms = history_.now_ms;
     // One may be a probe's, whose record came with the previous poll.
     const bool is_probed = node.seen_ms > history_.now_ms - kRediscoveryDelayMs;
     if (!status.node.is_filter && counts.connections_opened > (is_probed ? 1 : 0)) {

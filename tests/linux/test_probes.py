@@ -104,7 +104,12 @@ def test_nothing_is_verified_where_probes_cannot_take_the_players_path(tier):
     check_output(run_command(*command).stdout, "probes need CAP_NET_RAW")
 
     with tier.start_watch() as watch:
+        wait_until(lambda: fetch_watch_metrics(tier).get('probes_total{result="succeeded"}', 0) >= 50,
+                   "successful probes")
         with tier.drop_packets('iifname "syntick-probe*"'):
+            watch.wait_for_event("probes_failing")
+            time.sleep(DECISION_TIME_S)
+            assert watch.get_events("ejected") == []
             check_output(tier.run_text("status"), f"Not verified: no probe to {SERVICES[0]}")
             check_output(tier.run_text("insert"), "Could not verify the insertion: no probe to")
         for family in ("-4", "-6"):

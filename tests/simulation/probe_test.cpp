@@ -194,6 +194,43 @@ TEST_P(ProbeTest, WatchEjectsNoFilterForOtherFaults) {
   }
 }
 
+TEST_P(ProbeTest, WatchEjectsNoFilterIfItsOwnRouteIsLostWithoutPlayers) {
+  const NamedFault conditions[] = {
+      {"no traffic", [](auto&, Node&) {}},
+      {"a SYN flood", [](auto& scenario, Node&) { scenario.start_syn_flood(); }},
+      {"an ACK flood", [](auto& scenario, Node&) { scenario.start_ack_flood(0.01); }},
+      {"a SYN flood and a paused filter daemon",
+       [](auto& scenario, Node& filter) {
+         scenario.start_syn_flood();
+         filter.faults.admin_outage_end_ms = INT64_MAX;
+       }},
+  };
+  for (const NamedFault& condition : conditions) {
+    ProbeScenario scenario = make_scenario(2);
+    scenario.start_watch();
+    scenario.run_for(1000);
+    condition.apply(scenario, scenario.get_filter(0));
+    scenario.run_for(2000);
+    scenario.drop_packets(Hop::kToRouter, nullptr, is_from_operator);
+    scenario.run_for(5000);
+    scenario.fleet.packet_faults.clear();
+    scenario.run_for(3000);
+    EXPECT_EQ(describe_ejections(scenario), "") << condition.name;
+  }
+}
+
+TEST_P(ProbeTest, WatchEjectsAllFiltersIfPlayersStopReachingThemToo) {
+  ProbeScenario scenario = make_scenario(3);
+  scenario.start_players(100);
+  scenario.start_watch();
+  scenario.run_for(2000);
+  scenario.drop_packets(Hop::kToFilter, nullptr);
+  scenario.run_for(3000);
+  EXPECT_EQ(scenario.fleet.router.count_filters_in_path(), 0U);
+  scenario.run_for(15'000);  // past the first restoration
+  EXPECT_EQ(scenario.ejections.size(), 6U) << describe_ejections(scenario);
+}
+
 TEST_P(ProbeTest, WatchEjectsAFilterWithALessCommonFault) {
   const NamedFault faults[] = {
       {"a dead host", [](auto& scenario, Node& filter) { kill_host(scenario, filter); }},
