@@ -39,7 +39,10 @@ WatchDecisions Watch::update(const FleetView& view, const RouteStates& routes, c
     const int64_t compatibility_duration_ms = view.monotonic_ms - record.compatibility_start_ms;
     const auto probe_fault = std::ranges::find(probes.faulty_filters, name, &NodeProblem::name);
     if (record.compatibility == Compatibility::kIncompatible) {
-      if (record.is_in_path && compatibility_duration_ms >= kKeyringPropagationMs)
+      // In a crash loop, every poll may find another process that is starting while its program answers.
+      const NodeStatus& status = view.statuses[index];
+      const bool is_starting = !status.is_ready && status.uptime_ms < kKeyringPropagationMs;
+      if (record.is_in_path && !is_starting && compatibility_duration_ms >= kKeyringPropagationMs)
         decisions.ejections.push_back({name, view.health.filter_verdicts[index].reason});
     } else if (probe_fault != probes.faulty_filters.end()) {
       if (!decisions.is_cut_off) decisions.ejections.push_back(*probe_fault);
