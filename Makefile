@@ -76,9 +76,12 @@ test-forgery: build-tests
 test-long: build-tests build-previous
 	$(PYTEST) --numprocesses $(LONG_TEST_JOBS) -m 'slow and not drivers' --ignore tests/audit
 
-# A run is invalid unless its flood and its clients have idle cores.
+# A run is invalid unless its flood and its clients have idle cores. test_promises.py has the largest flood,
+# and runs alone because each server that another test starts stalls a CPU.
 test-audit: build-tests build-previous
-	$(PYTEST) --numprocesses $(shell expr $(JOBS) / 2 + 1) --maxprocesses 10 -rA tests/audit
+	$(PYTEST) --numprocesses 2 -rA tests/audit/test_promises.py
+	$(PYTEST) --numprocesses $(shell expr $(JOBS) / 2 + 1) --maxprocesses 8 -rA tests/audit \
+	  --ignore tests/audit/test_promises.py
 
 # Downloads QEMU and the kernels once, into $SYNTICK_GUEST_CACHE or .cache/guests. CI=true fails on a skip.
 test-drivers: build-tests package-trixie
