@@ -78,11 +78,13 @@ class Network(contextlib.ExitStack):
         self.router = self.enter_context(Namespace())
         self.router.set_sysctl("net.ipv4.tcp_child_ehash_entries", 65536)
         self._are_server_replies_blocked = False
-        self._cpu_count = max(placement.router_cpus) + 1 if placement else 1
+        queue_count = 1
+        if placement:
+            queue_count = len(placement.router_cpus) if has_xdp_router else max(placement.router_cpus) + 1
         self.router.set_sysctl("net.ipv4.ip_early_demux", 0)  # saves a socket lookup per forwarded packet
-        self.filter = self._add_host(self.router, "filters", NODE_INTERFACE, FILTER_LINK, self._cpu_count)
+        self.filter = self._add_host(self.router, "filters", NODE_INTERFACE, FILTER_LINK, queue_count)
         prepare_filter_link(self.router, "filters", self.filter.namespace, NODE_INTERFACE)
-        self._add_flood(len(placement.router_cpus) if placement and has_xdp_router else self._cpu_count)
+        self._add_flood(queue_count)
         self._add_clients()
 
         self._add_bridge("servers", "address 02:00:00:00:01:fe")
@@ -90,7 +92,8 @@ class Network(contextlib.ExitStack):
         self.servers = [self._add_server(number) for number in range(1, server_count + 1)]
         if placement:
             self._assign_cpus(placement)
-            self._steer_queues(placement.router_cpus, has_xdp_router)
+            if not has_xdp_router:
+                self._steer_queues(placement.router_cpus, queue_count)
 
     def set_filter_carrier(self, is_up: bool) -> None:
         self.filter.namespace.run_ip(f"link set {NODE_INTERFACE} {'up' if is_up else 'down'}")
@@ -104,14 +107,15 @@ class Network(contextlib.ExitStack):
     @contextlib.contextmanager
     def confine_filter(self, placement: Placement) -> Iterator[None]:
         """Run the filter's XDP program on one queue and one CPU, so that the senders can outrun it."""
-        merge_transmit_queues(self.router, "filters", [*range(self._cpu_count)])
+        merge_transmit_queues(self.router, "filters", len(placement.router_cpus),
+                              sorted({*placement.client_cpus, *placement.router_cpus}))
         # A single sender does not outrun a filter that has its own CPU.
         cpus = placement.router_cpus if len(placement.router_cpus) == 1 else placement.filter_cpus[:1]
         for thread_id in start_receive_threads(self.filter.namespace, NODE_INTERFACE):
             os.sched_setaffinity(thread_id, cpus)
         yield
         stop_receive_threads(self.filter.namespace, NODE_INTERFACE)
-        set_transmit_cpus(self.router, "filters", range(self._cpu_count))
+        set_transmit_cpus(self.router, "filters", placement.router_cpus)
 
     def count_server_drops(self) -> int:
         """Return the frames that found a server's receive queue full."""
@@ -185,11 +189,16 @@ class Network(contextlib.ExitStack):
             # whose SYN-ACK it was retransmitting. A flood's retransmissions come in bursts of thousands.
             server.namespace.run_command("tc", "qdisc", "add", "dev", NODE_INTERFACE, "root", "pfifo_fast")
 
-    def _steer_queues(self, router_cpus: list[int], has_xdp_router: bool) -> None:
+    def _steer_queues(self, router_cpus: list[int], cpu_count: int) -> None:
         """The filter's and the flood's links have a ring of only 256 frames per queue. It cannot overflow
         while one CPU alone sends on the queue, because that CPU also empties it after each frame."""
-        set_transmit_cpus(self.router, "filters", range(self._cpu_count))
-        set_transmit_cpus(self.filter.namespace, NODE_INTERFACE, range(self._cpu_count))
-        if not has_xdp_router:
-            set_transmit_cpus(self.router, "flood", range(self._cpu_count))
+        # The router keeps a receive queue for each CPU, because XDP_TX uses the one with its CPU's number.
+        queue_count = len(router_cpus)
+        self.router.run_command("ethtool", "-L", "filters", "tx", queue_count)
+        self.filter.namespace.run_command("ethtool", "-L", NODE_INTERFACE, "rx", queue_count,
+                                          "tx", queue_count)
+        set_transmit_cpus(self.router, "filters", router_cpus)
+        set_transmit_cpus(self.router, "flood", range(cpu_count))
+        # A client's frame keeps its sender's CPU for XPS, so the clients' CPUs must have no mapping. RPS and
+        # the choice of a transmit queue then scale the same hash, and select the same CPU.
         set_receive_cpus(self.router, "clients", router_cpus)

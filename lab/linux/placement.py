@@ -67,8 +67,8 @@ def set_transmit_cpus(namespace: Namespace, interface: str, cpus: Sequence[int])
                          {f"tx-{index}/xps_cpus": [cpu] for index, cpu in enumerate(cpus)})
 
 
-def merge_transmit_queues(namespace: Namespace, interface: str, cpus: list[int]) -> None:
+def merge_transmit_queues(namespace: Namespace, interface: str, queue_count: int, cpus: list[int]) -> None:
     """Make all of `cpus` send on queue 0. Reducing the number of queues would drop the carrier."""
-    if len(cpus) > 1:
-        masks: dict[str, list[int]] = {f"tx-{index}/xps_cpus": [] for index in range(len(cpus))}
+    if queue_count > 1:
+        masks: dict[str, list[int]] = {f"tx-{index}/xps_cpus": [] for index in range(queue_count)}
         _write_cpu_masks(namespace, interface, masks | {"tx-0/xps_cpus": cpus})

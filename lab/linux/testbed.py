@@ -102,7 +102,7 @@ class Testbed(contextlib.ExitStack):
         self.network = self.enter_context(Network(settings.server_count, settings.placement,
                                                   settings.has_xdp_router))
         if settings.has_xdp_router:
-            attach_xdp_router(self.network)
+            attach_xdp_router(self.network, settings.placement)
         load_firewall_mix(self.network.servers)
         self.launcher = self.enter_context(Launcher(self._log_directory))
         self._flood_log = self.enter_context(self.launcher.get_log_path("frame-flood").open("ab"))

@@ -5,7 +5,7 @@ import pathlib
 
 from harness.host import get_binary
 from linux.network import GENERATOR_INTERFACE, Host, Network
-from linux.placement import defer_receive
+from linux.placement import Placement, defer_receive, set_receive_cpus, set_transmit_cpus
 
 PORT_MAC_PREFIX = "02:00:00:58"  # kPortMacPrefix in router.bpf.cpp
 BATCH_INTERVAL_NS = 100_000
@@ -26,7 +26,8 @@ def _attach_program(network: Network, port: str, mode: str, name: str) -> None:
     network.router.run_ip(f"link set {port} {mode} object {path} program {name}")
 
 
-def attach_xdp_router(network: Network) -> None:
+def attach_xdp_router(network: Network, placement: Placement) -> None:
+    """Each of the filter's queues has one producing CPU, which sends it both forged and real frames."""
     _connect_port(network, "filters", "filters", network.filter)
     _connect_port(network, "flood", "flood", network.flood)
     for number, server in enumerate(network.servers, start=1):
@@ -37,3 +38,7 @@ def attach_xdp_router(network: Network) -> None:
     defer_receive(network.router, "flood", 2 * BATCH_INTERVAL_NS)
     # Generic XDP runs after RPS, which moves the clients' frames to the flood's CPUs through a deep queue.
     _attach_program(network, "clients", "xdpgeneric", "route_inbound")
+    cpus = placement.router_cpus
+    set_receive_cpus(network.router, "clients", cpus)
+    # XDP takes the queue whose index is the CPU's number modulo the number of queues.
+    set_transmit_cpus(network.router, "filters", sorted(cpus, key=lambda cpu: cpu % len(cpus)))
