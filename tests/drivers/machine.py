@@ -13,7 +13,8 @@ from support.waiting import wait_until
 
 # Longer than the agent's timeout for a command.
 REPLY_TIMEOUT_S = 240
-PROCESS_TIMEOUT_S = 180
+START_TIMEOUT_S = 180
+EXIT_TIMEOUT_S = 60
 
 
 def get_script_command(name):
@@ -68,8 +69,7 @@ class Process:
     def stop(self, signal_number=signal.SIGTERM):
         self.send_signal(signal.SIGCONT)
         self.send_signal(signal_number)
-        wait_until(lambda: self.get_exit_code() is not None, "the process to exit",
-                   timeout_s=PROCESS_TIMEOUT_S)
+        wait_until(lambda: self.get_exit_code() is not None, "the process to exit", timeout_s=EXIT_TIMEOUT_S)
         return self.get_exit_code()
 
     def request_path(self, path):
@@ -81,7 +81,7 @@ class Process:
         return self.request_path("/ready")[0] == 200
 
     def wait_until_ready(self):
-        wait_until(self.is_ready, f"the node of {self._log_path} to be ready", timeout_s=PROCESS_TIMEOUT_S)
+        wait_until(self.is_ready, f"the node of {self._log_path} to be ready", timeout_s=START_TIMEOUT_S)
 
     def get_status(self):
         return json.loads(self.request_path("/status")[1])

@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from drivers.images import PACKAGE_SUITE, install_system
-from drivers.machine import PROCESS_TIMEOUT_S
+from drivers.machine import START_TIMEOUT_S
 from drivers.testbed import SERVICES
 from harness.host import REPOSITORY_ROOT
 from support.waiting import wait_until
@@ -33,10 +33,10 @@ class DebianSystem:
             "container=other exec /usr/lib/systemd/systemd --unit=basic.target", root)
         self._process_id = wait_until(
             lambda: machine.run_command("pidof", "-s", "systemd", expected_code=None).strip(),
-            "systemd to start", timeout_s=PROCESS_TIMEOUT_S)
+            "systemd to start", timeout_s=START_TIMEOUT_S)
         wait_until(lambda: self.run_command("systemctl", "is-active", "basic.target",
                                             expected_code=None) == "active\n",
-                   "the system to boot", timeout_s=PROCESS_TIMEOUT_S)
+                   "the system to boot", timeout_s=START_TIMEOUT_S)
 
     def run_command(self, *command, **options):
         return self._machine.run_command("nsenter", "--target", self._process_id, "--mount", "--pid",

@@ -7,6 +7,7 @@ import select
 import signal
 import subprocess
 
+from drivers.guest import is_in_guest
 from harness import processes
 from harness.admin import request_path
 from harness.host import BIN_DIRECTORY, get_own_loopback_address
@@ -15,7 +16,7 @@ from support.waiting import TIMEOUT_S, wait_until
 SYNTICK = BIN_DIRECTORY / "syntick"
 SYNTICK_LAB = BIN_DIRECTORY / "syntick-lab"
 # An emulated guest takes up to a minute to verify the server's BPF programs.
-START_TIMEOUT_S = 180
+START_TIMEOUT_S = 180 if is_in_guest() else TIMEOUT_S
 
 run_command = functools.partial(processes.run_command, timeout_s=TIMEOUT_S)
 

@@ -82,7 +82,9 @@ def test_documented_capabilities_suffice(host, nodes):
 @pytest.mark.drivers
 def test_mptcp_listener_is_named(host):
     host.create_listener(protocol=socket.IPPROTO_MPTCP)
-    wait_for_problem(host.start_server(wait_for_ready=False), f"the listener of {SERVICE_IPV4} uses MPTCP")
+    server = host.start_server(wait_for_ready=False)
+    wait_for_problem(server, f"the listener of {SERVICE_IPV4} uses MPTCP")
+    wait_for_problem(server, "GODEBUG=multipathtcp=0")
 
 
 def test_listener_with_an_md5_key_is_named(host):
