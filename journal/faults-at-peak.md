@@ -65,3 +65,30 @@ filter no longer returns SYNs.
 Starting 60 loaded servers one by one took 170 s, twice. They now start six at a time.
 `ethtool -L` was the first way to give the filter a single queue for `overload`. It drops the veth's carrier, and BGP with it, so the lab
 merges the queues by XPS instead.
+
+## Still failing
+
+**A queue for every CPU made it worse.** To keep BFD out of the flood's rings, the filter's link got one queue per CPU, mapped by XPS. But a
+client's frame keeps its sender's CPU after RPS has moved it, so every router CPU then sent on the queues of the clients' CPUs, which BIRD
+also uses. With 12 cores and an unlimited flood, 105,000 to 112,000 SYN-ACKs/s came back, against 300,000 to 309,000 with the old mapping. The first
+suspect, the filter's shedding, was wrong: without it, 119,000 to 136,000 came back. Four cores had not shown this, because they have a
+single router CPU. The change is reverted.
+
+Three whole runs at full size had that mapping (08cedfd, mixed firewalls), and all failed:
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| SYN/s behind the Linux router, as calibrated | 45,000 | 24,000 | 60,000 |
+| `full-rate`: million SYN/s; answered; p99 | 3.9; 100%; 189 ms | 3.1; 100%; 134 ms | 3.9; 100%; 306 ms |
+| The same on 0.2.0, without firewalls, alternated | 3.5; 100%; 33 ms | 3.7; 100%; 29 ms | 3.6; 100%; 23 ms |
+| Faults of the filter's process | 97.6%; 62 SYNs reached servers | 100%; 1,488 retransmitted | 66.5%; 47 sessions failed; invalid |
+| Removal for 0.5 s | 97.9%; 117 resets; 3 sessions failed | 94.6%; 127 resets; 1 session failed | 99.5% |
+| Other failures | | `pulses`, 98.4% | `rollout`, 98.8% |
+| BFD expiries in `overload`; in the XDP router's calibration | 2; 3 | 2; 3 | 2; 3 |
+
+Open questions:
+
+- With the old mapping the filter still shed 3 to 4% of an unlimited flood, because `ksoftirqd` shares its CPU with a sender. That may feed on
+  itself, since the sender no longer waits for the filter.
+- In `overload`, BFD now shares the saturated queue on purpose, and shedding does not save it.
+- Whether the failed sessions timed out on overloaded servers, or moved because the router dropped one, is not known.
