@@ -23,7 +23,7 @@ CONFIGURE := cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMA
 COMPILE := cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
 # Most tests on real processes wait on timers. A scenario or a guest keeps one to two cores busy.
 TEST_JOBS ?= $(shell expr $(JOBS) / 2 + 3)
-LONG_TEST_JOBS ?= $(shell expr \( 2 \* $(JOBS) + 1 \) / 3)
+LONG_TEST_JOBS ?= $(shell expr \( $(JOBS) + 1 \) / 2)
 TEST_MARKERS ?= not slow
 # loadgroup hands out the tests one at a time, so that no worker queues all of the long ones.
 PYTEST := $(PYTHON) -m pytest --dist loadgroup --durations 10 $(PYTEST_OPTIONS)
