@@ -86,8 +86,21 @@ Three whole runs at full size had that mapping (08cedfd, mixed firewalls), and a
 | Other failures | | `pulses`, 98.4% | `rollout`, 98.8% |
 | BFD expiries in `overload`; in the XDP router's calibration | 2; 3 | 2; 3 | 2; 3 |
 
+Three runs of four stages followed, with the old mapping (2c8b664). The hypervisor took 11 to 18% of the CPU time in parts of the last two,
+which makes those parts invalid.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `connections`: SYN/s; answered | 310,000; 100% | 330,000; 100%; invalid | 530,000; 100% |
+| `faults` | 100% | 99.6%; invalid | 72.1%; 6 sessions failed; invalid |
+| `full-rate`, client-like SYNs: million SYN/s; answered; p99 | 3.8; 100%; 64 ms | 3.0; 99.9998%; 479 ms; invalid | 3.5; 100%; 40 ms |
+| Faults of the process: answered; SYNs at servers; clients that retransmitted | 100%; 18; 111 | 99.999%; 37; 20,707; invalid | 100%; 0; 9 |
+| Removal for 0.5 s | 99.9998%; 1 reset | 99.86%; 2 resets | cut off by the run's time limit |
+| BFD expiries in the XDP router's calibration | 1 | 1 | 1 |
+
 Open questions:
 
+- The few SYNs at the servers may be probes that lost their key in the rotation. That has not been checked.
 - With the old mapping the filter still shed 3 to 4% of an unlimited flood, because `ksoftirqd` shares its CPU with a sender. That may feed on
   itself, since the sender no longer waits for the filter.
 - In `overload`, BFD now shares the saturated queue on purpose, and shedding does not save it.

@@ -528,5 +528,5 @@ def test_a_fragmented_group_of_600_servers_is_restored_updated_and_rebalanced(ru
         router.run_ip(f"route add {SERVICE_ADDRESSES[0]} nhid {group_id}")
         script["rebalance_group"](f"{SERVICE_ADDRESSES[0]}/32", {})
         counts = collections.Counter(read_kernel().read_bucket_paths(group_id))
-        # Linux rounds the share of each of a server's two members, so 6.8 becomes 5 to 7, or 6 to 8.
+        # Linux rounds the share of a server's two member ranges, so 6.8 becomes 5 to 7, or 6 to 8.
         assert counts.keys() == members.keys() and max(counts.values()) - min(counts.values()) <= 2
