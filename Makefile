@@ -66,7 +66,7 @@ build-previous:
 
 test: build-tests
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure --no-tests=error
-	$(PYTEST) --numprocesses $(TEST_JOBS) -m '($(TEST_MARKERS)) and not drivers'
+	$(PYTEST) --numprocesses $(TEST_JOBS) -m '($(TEST_MARKERS)) and not drivers and not exclusive'
 
 test-slow: test-forgery test-long test-audit
 
@@ -74,11 +74,12 @@ test-forgery: build-tests
 	$(BUILD_DIRECTORY)/tests/bin/forgery_test
 
 test-long: build-tests build-previous
-	$(PYTEST) --numprocesses $(LONG_TEST_JOBS) -m 'slow and not drivers' --ignore tests/audit
+	$(PYTEST) --numprocesses $(LONG_TEST_JOBS) -m 'slow and not drivers and not exclusive' --ignore tests/audit
 
 # A run is invalid unless its flood and its clients have idle cores. test_promises.py has the largest flood,
 # and runs alone because each server that another test starts stalls a CPU.
 test-audit: build-tests build-previous
+	$(PYTEST) --numprocesses 1 -m 'exclusive and not drivers'
 	$(PYTEST) --numprocesses 2 -rA tests/audit/test_promises.py
 	$(PYTEST) --numprocesses $(shell expr $(JOBS) / 2 + 1) --maxprocesses 8 -rA tests/audit \
 	  --ignore tests/audit/test_promises.py

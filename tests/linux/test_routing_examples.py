@@ -494,6 +494,7 @@ def test_a_server_without_a_keyring_is_announced_after_the_timeout(network, laun
     assert time.monotonic() - start_s >= 3 and "no keyring after 3 s" in read_log(launcher, "server1-route")
 
 
+@pytest.mark.exclusive
 @pytest.mark.parametrize("run_length", [4, 1])
 def test_a_fragmented_group_of_600_servers_is_restored_updated_and_rebalanced(run_length):
     """After rolling maintenance, every member is newer than the group, and has its buckets in many runs."""

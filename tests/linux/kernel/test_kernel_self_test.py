@@ -21,7 +21,7 @@ from support.routed_host import (ALWAYS, AUTO, CLIENT_ADDRESSES, CONTAINER_SUBNE
                                  load_ruleset)
 from support.waiting import wait_until
 
-pytestmark = pytest.mark.root
+pytestmark = [pytest.mark.root, pytest.mark.exclusive]
 under_flood_or_filter = pytest.mark.parametrize("mode", [STOCK, AUTO, FILTER])
 with_own_cookies = pytest.mark.parametrize("mode", [ALWAYS])
 
