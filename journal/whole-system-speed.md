@@ -195,5 +195,5 @@ share of that failure. No session broke in either.
 One run each at d6896a4; million packets/s, median (range) of its rounds. The core's speed changed by a factor of 1.8 within
 `bench/run core`, so its medians are not comparable with each other: `ordinary` 31 (29 to 55), `filter` 53 (28 to 55), `hostile` 19
 (17 to 29), `forged_acks` 31 (19 to 33), `filter_lookups` 17 (11 to 18), `ordinary_scalar` 13 (8 to 14). `below_cap_vs_no_cap` was 1.00.
-[The performance page](../docs/performance.md#one-filter-core-on-a-tunnel-020) has the other ratios and `bench/run tunnel`. The four goal
+[The performance page](../docs/performance.md#one-filter-core-on-a-tunnel) has the other ratios and `bench/run tunnel`. The four goal
 ratios are within 0.05 of the release's on AVX2.

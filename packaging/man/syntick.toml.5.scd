@@ -6,7 +6,7 @@ syntick.toml - configuration of a syntick node, and the fleet's inventory
 
 # DESCRIPTION
 
-A TOML file. SIGHUP reloads *service*, *max_reply_rate* and *standby_rate*; other keys need a restart.
+A TOML file. SIGHUP reloads *service*, the reply caps and the standby settings; other keys need a restart.
 Every flag of *syntick filter* and *syntick server* is also a key, with
 underscores or dashes. A flag overrides its key. An unknown key is an error. *syntick check* validates a file.
 
