@@ -175,6 +175,9 @@ class Network(contextlib.ExitStack):
             namespace = self.enter_context(Namespace())
         add_veth(self.router, f"port{number}", namespace, NODE_INTERFACE)
         self.router.run_ip(f"link set port{number} master servers")
+        # Without a qdisc a veth reports a dropped frame to TCP, which then discards the half-open connection
+        # whose SYN-ACK it was retransmitting. A flood's retransmissions come in bursts of thousands.
+        namespace.run_command("tc", "qdisc", "add", "dev", NODE_INTERFACE, "root", "pfifo_fast")
         return configure_host(namespace, NODE_INTERFACE, SERVER_LINK, number)
 
     def _assign_cpus(self, placement: Placement) -> None:
@@ -185,9 +188,6 @@ class Network(contextlib.ExitStack):
         self.clients.namespace.niceness = self.flood.namespace.niceness = GENERATOR_NICENESS
         for server, cpu in zip(self.servers, itertools.cycle(placement.server_cpus)):
             server.set_cpus([cpu])
-            # Without a qdisc a veth reports a full queue to TCP, which then discards the half-open connection
-            # whose SYN-ACK it was retransmitting. A flood's retransmissions come in bursts of thousands.
-            server.namespace.run_command("tc", "qdisc", "add", "dev", NODE_INTERFACE, "root", "pfifo_fast")
 
     def _steer_queues(self, router_cpus: list[int], cpu_count: int) -> None:
         """The filter's and the flood's links have a ring of only 256 frames per queue. It cannot overflow
