@@ -72,20 +72,26 @@ REQUEST_LAYOUT = numpy.dtype(
 
 @dataclass
 class ClientRecords:
-    """`request_rows[i]` is the row in `connections` of the session that carried `requests[i]`."""
+    """`request_rows[i]` is the row in `connections` of the session that carried `requests[i]`.
+
+    `machine_indexes[i]` is the index of the machine, and so of the directory, that recorded `connections[i]`.
+    """
 
     connections: Records
     requests: Records
     request_rows: Indexes
+    machine_indexes: Indexes
 
 
 def read_client_records(directories: list[Path]) -> ClientRecords:
     connections = [numpy.zeros(0, CONNECTION_LAYOUT)]
     requests = [numpy.zeros(0, REQUEST_LAYOUT)]
     request_rows = [numpy.zeros(0, numpy.int64)]
+    machine_indexes = [numpy.zeros(0, numpy.int64)]
     for path in (path for directory in directories for path in directory.glob("connections-*.bin")):
         first_row = sum(map(len, connections))
         connections.append(numpy.fromfile(path, CONNECTION_LAYOUT))
+        machine_indexes.append(numpy.full(len(connections[-1]), directories.index(path.parent)))
         requests.append(
             numpy.fromfile(path.with_name(path.name.replace("connections", "requests")), REQUEST_LAYOUT)
         )
@@ -94,9 +100,7 @@ def read_client_records(directories: list[Path]) -> ClientRecords:
         rows_by_index = numpy.zeros(session_indexes.max(initial=0) + 1, numpy.int64)
         rows_by_index[session_indexes] = first_row + session_rows
         request_rows.append(rows_by_index[requests[-1]["session_index"]])
-    return ClientRecords(
-        numpy.concatenate(connections), numpy.concatenate(requests), numpy.concatenate(request_rows)
-    )
+    return ClientRecords(*map(numpy.concatenate, (connections, requests, request_rows, machine_indexes)))
 
 
 def select_servers(tuple_hashes: Records, server_count: int) -> Indexes:

@@ -18,7 +18,8 @@ from runner.phases import PhaseFigures, measure_phase
 from runner.resources import Usage, count_established_sockets, measure_memory_growth, measure_usage
 from runner.results import Results
 from runner.scenario import Event, Probe, Scenario
-from runner.validity import list_shortfalls, list_starved_machines, measure_stolen_shares
+from runner.starvation import describe_starved_machines, measure_stolen_shares, omit_starved_connections
+from runner.validity import list_shortfalls
 
 Verdict = Literal["passed", "failed", "invalid"]
 PROMISES = {
@@ -106,6 +107,9 @@ def judge_run(analysis: Analysis) -> Judgement:
     crashes = [crash for machine in results.machines for crash in machine.node_crashes]
     checks = [
         *_check_success(scenario, figures.attempts),
+        *_check_minimum(
+            "refused attempts", figures.attempts.refused_count, scenario.pass_.min_refused_attempts
+        ),
         *_check_counts(scenario, figures),
         *_check_leaks(results, figures.leaked_syns),
         *_check_costs(scenario, figures),
@@ -116,7 +120,7 @@ def judge_run(analysis: Analysis) -> Judgement:
     invalid_reasons = list_shortfalls(results)
     failed_names = {check.name for check in checks if check.is_measured and not check.has_passed}
     if failed_names and failed_names.isdisjoint(SAFETY_CHECK_NAMES):
-        invalid_reasons += list_starved_machines(results)
+        invalid_reasons += _list_starvation_reasons(results)
     elif not failed_names and not invalid_reasons:
         invalid_reasons = [f"{check.name} was not measured" for check in checks if not check.is_measured]
     verdict: Verdict = "passed" if all(check.has_passed for check in checks) else "failed"
@@ -127,6 +131,20 @@ def judge_run(analysis: Analysis) -> Judgement:
     else:
         promises = _judge_promises([*checks, *_check_memory(results)])
     return Judgement(verdict, invalid_reasons, checks, promises, figures)
+
+
+def _list_starvation_reasons(results: Results) -> list[str]:
+    """Empty if a success ratio or a probe also fails among the connections that used no starved machine."""
+    reasons = describe_starved_machines(results)
+    if not reasons:
+        return []
+    scenario, analysis = results.scenario, Analysis(omit_starved_connections(results))
+    probes = map(analysis.count_probes, range(len(scenario.probe)))
+    checks = [
+        *_check_success(scenario, analysis.measure_attempts()),
+        *(_check_probe(scenario, index, counts) for index, counts in enumerate(probes) if counts.started),
+    ]
+    return [] if any(check.is_measured and not check.has_passed for check in checks) else reasons
 
 
 def _list_path_changes(scenario: Scenario) -> list[Event]:
@@ -193,7 +211,6 @@ def _check_success(scenario: Scenario, attempts: Attempts) -> Iterator[Check]:
         "success in the worst window", attempts.worst_window_success, criteria.min_window_success
     )
     yield from _check_share("first-SYN success", attempts.first_syn_success, criteria.min_first_syn_success)
-    yield from _check_minimum("refused attempts", attempts.refused_count, criteria.min_refused_attempts)
 
 
 def _check_counts(scenario: Scenario, figures: Figures) -> Iterator[Check]:

@@ -2,15 +2,11 @@
 import math
 from collections.abc import Iterator
 
-import numpy
-
-from harness.host import MAX_STOLEN_SHARE
 from runner.client_records import Kind, Outcome, has_happened
 from runner.outages import list_faults
 from runner.placement import place_nodes
 from runner.results import Results
 from runner.scenario import Event
-from runner.series import compute_rates
 from runner.timeline import SECRET_STEPS
 
 MIN_DELIVERED_SHARE = 0.98
@@ -32,27 +28,6 @@ def list_shortfalls(results: Results) -> list[str]:
         for subject, delivered, expected in _list_deliveries(results)
         if delivered < MIN_DELIVERED_SHARE * expected
     ]
-
-
-def measure_stolen_shares(results: Results) -> dict[str, float]:
-    """The share of each machine's CPU time that its hypervisor withheld during the run."""
-    edges_s = numpy.array([0, results.scenario.duration_s], float)
-    return {
-        machine.name: float(
-            compute_rates([(item.time_s, item.stolen_seconds) for item in machine.usage_samples], edges_s)[0]
-        )
-        for machine in results.machines
-    }
-
-
-def list_starved_machines(results: Results) -> Iterator[str]:
-    """The reasons why a failure says nothing about the product."""
-    for name, share in measure_stolen_shares(results).items():
-        if share > MAX_STOLEN_SHARE:
-            yield (
-                f"{share:.0%} of the CPU time of machine {name} was stolen; "
-                f"a failure counts only up to {MAX_STOLEN_SHARE:.0%}"
-            )
 
 
 def _list_missing_machines(results: Results) -> Iterator[str]:

@@ -12,7 +12,7 @@ from runner.figures import compute_poisson_quantile
 from runner.html_report import render_html_report
 from runner.leaks import count_leaked_syns
 from runner.loader import parse_scenario
-from runner.placement import make_local_inventory
+from runner.placement import Machine, make_local_inventory
 from runner.plot import render_plot
 from runner.records import (
     CounterSample,
@@ -80,7 +80,8 @@ def make_client_records():
     requests = numpy.zeros(REQUEST_COUNT, REQUEST_LAYOUT)
     requests["scheduled_s"] = numpy.linspace(0, DURATION_S, REQUEST_COUNT, endpoint=False)
     requests["response_s"] = requests["scheduled_s"] + RTT_S
-    return ClientRecords(connections, requests, FIRST_SESSION + numpy.arange(REQUEST_COUNT) % SESSION_COUNT)
+    request_rows = FIRST_SESSION + numpy.arange(REQUEST_COUNT) % SESSION_COUNT
+    return ClientRecords(connections, requests, request_rows, numpy.zeros_like(rows))
 
 
 class Run:
@@ -416,6 +417,23 @@ def test_stolen_cpu_time_does_not_excuse_a_wrong_result(run, fault):
     else:
         run.server_counters["connections_accepted"] += 100
     assert run.judge().verdict == "failed"
+
+
+@pytest.mark.parametrize("role", ["servers", "filters", "client_workers"])
+@pytest.mark.parametrize("first_row, end_row", [(3000, ATTEMPT_COUNT), (-2, None)], ids=["attempts", "probe"])
+def test_starved_machine_excuses_only_the_connections_that_used_it(run, role, first_row, end_row):
+    """The odd rows use the starved machine."""
+    inventory = run.machine.settings.inventory
+    inventory.machine.append(Machine("starved", "127.0.0.2", **{role: 1}))
+    inventory.machine[0].servers -= role == "servers"
+    run.clients.machine_indexes[1::2] = role == "client_workers"
+    run.machine.path_changes.append(PathChange(2, 1, True))
+    run.connections["tuple_hash"] |= run.connections["tuple_hash"] >> 32
+    starved = MachineRecord("starved", run.machine.settings, run.machine.hardware)
+    starved.usage_samples = [UsageSample(second, {}, {}, second / 2) for second in range(DURATION_S + 1)]
+    for parity, expected_verdict in ((1, "invalid"), (0, "failed")):
+        run.connections["response_s"][first_row + parity:end_row:2] = math.nan
+        assert make_report(Results([run.machine, starved], run.clients)).verdict == expected_verdict
 
 
 def test_phase_has_its_own_tail_without_omissions(run):
