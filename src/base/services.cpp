@@ -83,19 +83,27 @@ AddressPattern find_pattern(std::span<const Service> services, bool is_ipv4) {
   return pattern;
 }
 
+Endpoint parse_first_endpoint(std::string_view text) {
+  try {
+    return parse_endpoint(trim_whitespace(text));
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("{}; a service is ADDR:PORT or ADDR:FIRST-LAST", error.what()));
+  }
+}
+
 }  // namespace
 
 Service parse_service(std::string_view text) {
   const size_t dash = text.find('-', text.rfind(':'));
-  const Endpoint first = parse_endpoint(text.substr(0, dash));
+  const Endpoint first = parse_first_endpoint(text.substr(0, dash));
   if (first.port == 0 || is_unspecified(first.address)) {
     throw InputError(
         fmt::format("\"{}\" is a wildcard; give the address and port that clients connect to", text));
   }
   if (dash == std::string_view::npos) return {first.address, first.port, first.port};
   try {
-    return {first.address, first.port,
-            static_cast<uint16_t>(parse_integer(text.substr(dash + 1), first.port, UINT16_MAX))};
+    const auto last_port = parse_integer(trim_whitespace(text.substr(dash + 1)), first.port, UINT16_MAX);
+    return {first.address, first.port, static_cast<uint16_t>(last_port)};
   } catch (const InputError& error) {
     throw InputError(fmt::format("invalid last port in \"{}\": {}", text, error.what()));
   }

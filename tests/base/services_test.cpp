@@ -58,6 +58,12 @@ void check_lookup(const ServiceSet& set, const std::vector<Service>& services, c
   ASSERT_TRUE(!match.is_service || set.services[match.index] == *expected);
 }
 
+TEST(Service, RangeMayHaveSpacesAndOtherSeparatorsGetTheSyntax) {
+  EXPECT_EQ(format_service(parse_service("192.0.2.1:7000 - 7010")), "192.0.2.1:7000-7010");
+  for (const char* text : {"192.0.2.1:7000:7010", "192.0.2.1:7000\u20137010", "192.0.2.1:80,443"})
+    EXPECT_THAT([&] { parse_service(text); }, ThrowsMessage<InputError>(HasSubstr("ADDR:FIRST-LAST")));
+}
+
 TEST(ServiceSet, AgreesWithLinearSearchAcrossReloads) {
   std::mt19937 random(1);
   ServiceSet set{};
