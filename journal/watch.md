@@ -68,3 +68,10 @@ With 20 of 600 servers paused, a poll lasts its 500 ms timeout plus about 150 ms
 2.67 s, at 25% of a core (`pytest -s -m slow tests/system/test_fleet_scale.py -k watch`). Asking the silent nodes first, so that their
 timeouts overlap the other requests, gained nothing (3.34 to 3.38 s against 3.10 to 3.27 s, both timed to the log event, one poll
 later) and was dropped.
+
+## One flood, logged twice
+
+`watch` ended a flood 1 s after its last report, if a node that had reported it still replied. A restarted node replies at once, but needs
+up to 2 s to detect the flood again, so each restart of a sole filter logged an end and a new start. A restarted node now confirms an end only
+after 10 s of uptime. A longer delay for every flood was the alternative, and would have merged pulses that are a few seconds apart.
+A reload of the inventory had the same effect, because it discarded the floods with the nodes' indexes; reporters are now kept by name.

@@ -92,7 +92,7 @@ class WatchService {
     republisher_.emplace(flags_.keyring_path, inventory);
     poller_.emplace(inventory.nodes);
     prober_.emplace(inventory, ProbeRate::kContinuous);
-    watch_ = {};
+    watch_.reset_nodes();
     report_event(
         LogLevel::kInfo, fmt::format("watching {} nodes", inventory.nodes.size()),
         {{"event", "watching"},

@@ -10,9 +10,18 @@ namespace {
 constexpr int64_t kSilentReporterTimeoutMs = 30'000;
 // Bridges the moment in which a route change moves a flood between the servers and the filters.
 constexpr int64_t kFloodEndDelayMs = 1000;
+// A new process loads its BPF programs, and then needs 1 to 2 s to detect a flood.
+constexpr int64_t kMinFirstReportUptimeMs = 1000;
+constexpr int64_t kMaxFirstReportUptimeMs = 10'000;
 
 std::span<const Flood> get_floods(const NodeStatus& status) {
   return status.report.is_authenticated() && status.floods ? *status.floods : std::span<const Flood>();
+}
+
+// Whether a node that reported a flood `report_age_ms` ago would still report it if it went on.
+bool can_confirm_flood_end(const NodeStatus& status, int64_t report_age_ms) {
+  const bool has_restarted = status.uptime_ms < report_age_ms + kMinFirstReportUptimeMs;
+  return status.report.is_authenticated() && (!has_restarted || status.uptime_ms >= kMaxFirstReportUptimeMs);
 }
 
 }  // namespace
@@ -50,19 +59,20 @@ std::vector<Flood> FloodTracker::update(const FleetView& view) {
     if (is_new) events.push_back(flood);
     entry.flood.peak_rate = std::max(entry.flood.peak_rate, flood.peak_rate);
     entry.last_monotonic_ms = view.monotonic_ms;
-    entry.reporter_indexes.clear();
+    entry.reporter_names.clear();
   }
-  for (size_t index = 0; index < view.statuses.size(); ++index) {
-    for (const Flood& flood : get_floods(view.statuses[index])) {
-      entries_.at({flood.kind, flood.service}).reporter_indexes.push_back(index);
+  for (const NodeStatus& status : view.statuses) {
+    for (const Flood& flood : get_floods(status)) {
+      entries_.at({flood.kind, flood.service}).reporter_names.insert(status.node.name);
     }
   }
   std::erase_if(entries_, [&](const auto& item) {
     const Entry& entry = item.second;
-    const bool has_replying_reporter = std::ranges::any_of(
-        entry.reporter_indexes, [&](size_t index) { return view.statuses[index].report.is_authenticated(); });
-    const int64_t delay_ms = has_replying_reporter ? kFloodEndDelayMs : kSilentReporterTimeoutMs;
-    if (view.monotonic_ms - entry.last_monotonic_ms < delay_ms) return false;
+    const int64_t report_age_ms = view.monotonic_ms - entry.last_monotonic_ms;
+    const bool is_end_confirmed = std::ranges::any_of(view.statuses, [&](const NodeStatus& status) {
+      return entry.reporter_names.contains(status.node.name) && can_confirm_flood_end(status, report_age_ms);
+    });
+    if (report_age_ms < (is_end_confirmed ? kFloodEndDelayMs : kSilentReporterTimeoutMs)) return false;
     events.push_back(entry.flood);
     events.back().rate = 0;
     events.back().duration_ms = entry.last_monotonic_ms - entry.start_monotonic_ms;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "fleet/view.hpp"
 
@@ -21,7 +22,7 @@ class FloodTracker {
     Flood flood;
     int64_t start_monotonic_ms = 0;
     int64_t last_monotonic_ms = 0;
-    std::vector<size_t> reporter_indexes{};
+    std::set<std::string> reporter_names{};
   };
 
   std::map<std::pair<TrafficKind, std::string>, Entry> entries_;  // by kind and service

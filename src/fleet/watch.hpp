@@ -21,6 +21,8 @@ class Watch {
  public:
   // Call after each poll, with the same nodes in the same order and the latest known `routes`.
   WatchDecisions update(const FleetView& view, const RouteStates& routes, const ProbeDiagnosis& probes);
+  // Call when the list of nodes may have changed. The current floods are kept.
+  void reset_nodes() { records_.clear(); }
 
  private:
   struct FilterRecord {

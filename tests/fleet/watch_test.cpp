@@ -161,5 +161,41 @@ TEST(Watch, ReportsAFloodOnceWithTheFleetsPeak) {
   EXPECT_EQ(fleet.flood_events[1].peak_rate, 10'000U);
 }
 
+const Flood kSynFlood{TrafficKind::kSyn, "192.0.2.1:443", 5000, 5000, kSlotStartMs};
+
+TEST(Watch, ReportsOneFloodAcrossARestartOfTheNodeThatDetectsIt) {
+  for (const int64_t downtime_ms : {0, 3000}) {
+    for (const bool does_flood_continue : {true, false}) {
+      WatchedFleet fleet;
+      ModelNode& filter = fleet.nodes[0];
+      filter.status.floods = {kSynFlood};
+      fleet.run_for(2000);
+      filter.error = "refused";
+      fleet.run_for(downtime_ms);
+      filter.error.clear();
+      filter.status.floods->clear();
+      filter.status.uptime_ms = 0;
+      fleet.run_for(4000);
+      if (does_flood_continue) filter.status.floods = {kSynFlood};
+      fleet.run_for(7000);
+      EXPECT_EQ(fleet.flood_events.size(), does_flood_continue ? 1U : 2U) << downtime_ms;
+    }
+  }
+}
+
+TEST(Watch, ReportsOneFloodAcrossAReloadOfTheInventory) {
+  WatchedFleet fleet;
+  for (ModelNode& node : fleet.nodes) node.status.floods = {kSynFlood};
+  fleet.run_for(1000);
+  fleet.nodes.pop_back();
+  fleet.view.reset();
+  fleet.watch.reset_nodes();
+  fleet.run_for(1000);
+  EXPECT_EQ(fleet.flood_events.size(), 1U);
+  for (ModelNode& node : fleet.nodes) node.status.floods->clear();
+  fleet.run_for(1500);
+  EXPECT_EQ(fleet.flood_events.size(), 2U);
+}
+
 }  // namespace
 }  // namespace syntick::test

@@ -219,6 +219,20 @@ TEST_P(ProbeTest, WatchEjectsNoFilterIfItsOwnRouteIsLostWithoutPlayers) {
   }
 }
 
+// Without other traffic, only an ejection distinguishes this from a dead link to the filter.
+TEST_P(ProbeTest, WatchRestoresASoleFilterForGoodIfItsOwnRouteWasLost) {
+  ProbeScenario scenario = make_scenario(1);
+  scenario.start_watch();
+  scenario.run_for(3000);
+  scenario.drop_packets(Hop::kToRouter, nullptr, is_from_operator);
+  scenario.run_for(16'000);
+  EXPECT_TRUE(scenario.fleet.is_inserted(scenario.get_filter(0)));
+  scenario.run_for(30'000);
+  scenario.fleet.packet_faults.clear();
+  scenario.run_for(10'000);
+  EXPECT_LE(scenario.ejections.size(), 1U) << describe_ejections(scenario);
+}
+
 TEST_P(ProbeTest, WatchEjectsAllFiltersIfPlayersStopReachingThemToo) {
   ProbeScenario scenario = make_scenario(3);
   scenario.start_players(100);
