@@ -68,6 +68,15 @@ struct QueueShedState {
 
   SYNTICK_INLINE void update_load(uint64_t now_ns, const QueueState& queue) {
     shedder.update_load(static_cast<int64_t>(now_ns), queue);
+    update_max_shares();
+  }
+
+  SYNTICK_INLINE void set_shed_share(uint32_t share) {
+    shedder.set_shed_share(share);
+    update_max_shares();
+  }
+
+  SYNTICK_INLINE void update_max_shares() {
     if (!shedder.is_overloaded()) return;
     ClassAmounts offered = demands;
     offered.amounts[kSourceClassCount - 1] += kFullShare;  // nothing is counted before an overload

@@ -26,12 +26,11 @@ struct Ramp {
 
 // The state of a receive queue.
 struct QueueState {
-  int64_t delay_ns = 0;          // how long the packets in hand were queued; not negative
-  uint32_t overflow_count = 0;   // drops that the kernel reported since the last reading
-  uint32_t fill_share = 0;       // of the queue's capacity
-  bool is_drained = true;        // nothing is queued behind the packets in hand
-  bool is_small = false;         // so little is queued that any delay comes from a pause of the worker
-  bool excludes_bursts = false;  // `delay_ns` is already averaged, so any delay means overload
+  int64_t delay_ns = 0;         // how long the packets in hand were queued; not negative
+  uint32_t overflow_count = 0;  // drops that the kernel reported since the last reading
+  uint32_t fill_share = 0;      // of the queue's capacity
+  bool is_drained = true;       // nothing is queued behind the packets in hand
+  bool is_small = false;        // so little is queued that any delay comes from a pause of the worker
 };
 
 // Call update_load() once per receive call, and get_reply_budget() for each batch. All zeros is the initial
@@ -42,7 +41,7 @@ class Shedder {
     // A burst or a scheduling delay leaves a queue that drains by itself, and shedding it would cost players
     // a 1 s retransmission. Only a queue that stays long means overload, and is then held short.
     constexpr Ramp kBurstDelayNs{50'000'000, 100'000'000};
-    constexpr Ramp kStandingDelayNs{2'000'000, kMaxStandingDelayNs};
+    constexpr Ramp kStandingDelayNs{2'000'000, 6'000'000};
     constexpr int64_t kStandingDurationNs = 100'000'000;
     // A small buffer fills before either delay is reached. Linux overstates the share by up to a quarter.
     constexpr Ramp kFillShare{kFullShare * 55 / 100, kFullShare * 80 / 100};
@@ -60,8 +59,7 @@ class Shedder {
       shed_share_ = 0;
     } else {
       const auto delay_ns = static_cast<uint64_t>(queue.is_small ? 0 : queue.delay_ns);
-      const bool is_standing =
-          queue.excludes_bursts || monotonic_ns - last_short_queue_ns_ > kStandingDurationNs;
+      const bool is_standing = monotonic_ns - last_short_queue_ns_ > kStandingDurationNs;
       const uint64_t share =
           get_max(is_standing ? kStandingDelayNs.get_share(delay_ns) : kBurstDelayNs.get_share(delay_ns),
                   kFillShare.get_share(queue.fill_share));
@@ -71,6 +69,11 @@ class Shedder {
       shed_share_ = static_cast<uint32_t>(get_min(share, kFullShare - min_reply_share));
     }
     is_backlogged_ = !is_short || is_overloaded();
+  }
+
+  // Replaces update_load() for a caller that cannot measure its queue.
+  SYNTICK_INLINE void set_shed_share(uint64_t share) {
+    shed_share_ = static_cast<uint32_t>(get_min(share, kFullShare - get_min_reply_share()));
   }
 
   // Optional. Lets a long queue leave one reply for every kMaxPacketsPerReply packets: fewer would lock
@@ -90,7 +93,6 @@ class Shedder {
   // True well before is_overloaded(): the time to skip optional work.
   SYNTICK_INLINE bool is_backlogged() const { return is_backlogged_; }
 
-  static constexpr uint64_t kMaxStandingDelayNs = 6'000'000;
   static constexpr uint32_t kMaxPacketsPerReply = 16;
 
  private:

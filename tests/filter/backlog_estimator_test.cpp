@@ -1,9 +1,11 @@
-// The XDP program's overload signal and its shedder, in a loop with a model of a CPU and its receive ring.
+// The XDP program's overload signal and its controller, in a loop with a model of a CPU and its receive ring.
 #include "filter/bpf/backlog_estimator.hpp"
 
 #include <gtest/gtest.h>
 
 #include <random>
+
+#include "filter/bpf/overload_controller.hpp"
 
 namespace syntick {
 namespace {
@@ -19,6 +21,7 @@ struct RingSetup {
   PollerKind poller_kind;
   bool is_busy_polling;
   uint64_t ring_size;
+  uint64_t interrupt_frame_count = 0;  // that Linux processes before it wakes the poller
 };
 
 // Shares of the frames that arrived.
@@ -45,14 +48,11 @@ class BacklogEstimatorTest : public testing::TestWithParam<RingSetup> {
     return (1e9 / kCpuCapacity / load - kPollNsPerFrame - drop_ns_) / (kReplyNs - drop_ns_);
   }
 
-  // The reply share oscillates while a large ring drains, which lowers its mean.
-  static bool has_large_ring() { return GetParam().ring_size > 1024; }
-
-  void check_overload(double load, double settling_time_s, double min_reply_ratio) {
+  void check_overload(double load, double settling_time_s) {
     run_load(load, settling_time_s);
     const RingShares shares = run_load(load, 0.5);
     EXPECT_LT(shares.lost, 0.002) << load;
-    EXPECT_GT(shares.answered / get_max_answered_share(load), min_reply_ratio) << load;
+    EXPECT_GT(shares.answered / get_max_answered_share(load), 0.95) << load;
   }
 
   double drop_ns_ = 90;
@@ -63,13 +63,17 @@ class BacklogEstimatorTest : public testing::TestWithParam<RingSetup> {
     for (uint32_t count = 0; count < BacklogEstimator::kPollSize; ++count, --queued_count_) {
       if (queued_count_ == 0) {
         sleep_count_ += GetParam().is_busy_polling ? 0 : 1;
+        awake_frame_count_ = 0;
         return;
       }
+      ++awake_frame_count_;
       const auto now_ns = static_cast<uint64_t>(now_ns_);
       if (estimator_.count_frame() && estimator_.time_frame(now_ns)) {
-        estimator_.finish_sample({GetParam().poller_kind, 1, sleep_count_});
+        const bool is_in_interrupt = awake_frame_count_ < GetParam().interrupt_frame_count;
+        controller_.add_sample(estimator_.finish_sample(
+            {is_in_interrupt ? PollerKind::kOther : GetParam().poller_kind, 1, sleep_count_}));
         shedder_.count_packets(BacklogEstimator::kSampleSize, BacklogEstimator::kSampleSize);
-        shedder_.update_load(static_cast<int64_t>(now_ns), estimator_.get_queue_state(now_ns));
+        shedder_.set_shed_share(controller_.get_shed_share(now_ns));
       }
       const bool is_answered = engine_() % kFullShare < shedder_.get_reply_share();
       ++(is_answered ? counts_.answered : counts_.shed);
@@ -90,6 +94,7 @@ class BacklogEstimatorTest : public testing::TestWithParam<RingSetup> {
 
   std::mt19937_64 engine_{1};
   BacklogEstimator estimator_{};
+  OverloadController controller_{};
   Shedder shedder_;
   RingShares counts_;
   double now_ns_ = 1e12;
@@ -97,6 +102,7 @@ class BacklogEstimatorTest : public testing::TestWithParam<RingSetup> {
   double syns_per_ns_ = 0;
   uint64_t queued_count_ = 0;
   uint64_t sleep_count_ = 0;
+  uint64_t awake_frame_count_ = 0;
 };
 
 TEST_P(BacklogEstimatorTest, ShedsNothingBelowCapacityEvenAfterPauses) {
@@ -105,25 +111,27 @@ TEST_P(BacklogEstimatorTest, ShedsNothingBelowCapacityEvenAfterPauses) {
 }
 
 TEST_P(BacklogEstimatorTest, BeyondCapacityFewFramesAreLostAndServiceReturns) {
-  for (const double load : {1.05, 1.5, 2.0}) check_overload(load, 0.1, has_large_ring() ? 0.85 : 0.9);
+  for (const double load : {1.05, 1.5, 2.0}) check_overload(load, 0.1);
   run_load(0.1, 2);
   EXPECT_EQ(run_load(0.9, 0.1).shed, 0);
 }
 
-TEST_P(BacklogEstimatorTest, ASmallOverloadLeavesTheCpuBusy) {
-  drop_ns_ = kCheapDropNs;
-  check_overload(1.2, 0.3, has_large_ring() ? 0.9 : 0.95);
+TEST_P(BacklogEstimatorTest, ShedsNothingBesideAProcessThatTakesHalfOfTheCpu) {
+  for (int index = 0; index < 100; ++index) EXPECT_EQ(run_load(0.45, 0.006, 0.003).shed, 0);
 }
 
-// The required reply ratio of 0.95 is missed at this load (journal/xdp-overload.md).
-TEST_P(BacklogEstimatorTest, FewFramesAreLostAtThreeTimesTheCapacity) {
+TEST_P(BacklogEstimatorTest, AnOverloadLeavesTheCpuBusy) {
   drop_ns_ = kCheapDropNs;
-  check_overload(3.0, 0.3, 0.85);
+  for (const double load : {1.2, 2.0, 3.0}) {
+    run_load(0.01, 0.5);
+    check_overload(load, 0.3);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Pollers, BacklogEstimatorTest,
                          testing::Values(RingSetup{PollerKind::kSoftirqThread, false, 256},
                                          RingSetup{PollerKind::kSoftirqThread, false, 4096},
+                                         RingSetup{PollerKind::kSoftirqThread, false, 1024, 3200},
                                          RingSetup{PollerKind::kNapiThread, false, 1024},
                                          RingSetup{PollerKind::kNapiThread, true, 256}));
 

@@ -88,7 +88,7 @@ TEST_F(FilterTest, BackloggedWorkerValidatesASample) {
 
 TEST_F(FilterTest, SheddingChangesOnlyTheOutcomesOfSynsForAService) {
   const auto expected = std::make_unique<BatchResult>();
-  filter_.update_load(1, {.delay_ns = 4'000'000, .is_drained = false, .excludes_bursts = true});
+  filter_.update_load(kNanosecondsPerSecond, {.delay_ns = 4'000'000, .is_drained = false});
   for (int batch = 0; batch < 100; ++batch) {
     bytes_.assign(kMaxBatchSize, {});
     std::vector<PacketView> packets;
@@ -132,7 +132,7 @@ TEST_F(FilterTest, EveryInstructionSetShedsTheSameSynsAndNoneOfAProvenSource) {
   std::vector<Outcome> scalar_outcomes;
   for (const InstructionSet instruction_set : get_supported_instruction_sets()) {
     const auto filter = std::make_unique<Filter>(kServices, state_, instruction_set);
-    filter->update_load(1, {.delay_ns = 5'000'000, .is_drained = false, .excludes_bursts = true});
+    filter->update_load(kNanosecondsPerSecond, {.delay_ns = 5'000'000, .is_drained = false});
     const BatchResult& result = filter->process_batch(packets, keys_);
     const std::vector outcomes(result.outcomes, result.outcomes + packets.size());
     if (instruction_set == InstructionSet::kScalar) scalar_outcomes = outcomes;

@@ -98,9 +98,7 @@ class SheddingModel {
     QueueShedState& queue = queues_[engine_() % kQueueCount];
     if (is_always_random) state->shares.random_until_ns.store(now_ns + 1);
     state->shares.flush_counts(queue, now_ns);
-    // A standing delay of 2 ms sheds nothing, and one of 6 ms everything.
-    const int64_t delay_ns = 6'000'000 - int64_t{4'000'000} * queue_share / kFullShare;
-    queue.update_load(now_ns, {.delay_ns = delay_ns, .is_drained = false, .excludes_bursts = true});
+    queue.set_shed_share(kFullShare - queue_share);
     return state->admit_syn(queue, syn.flow, syn.sequence, now_ns);
   }
 

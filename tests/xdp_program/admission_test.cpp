@@ -186,6 +186,19 @@ class XdpOverloadTest : public XdpAdmissionTest {
     state_->shares.hash = hash;
     return program_.get_cpu_state().shed_state.shedder.get_reply_share();
   }
+
+  // Shedding saves this thread no time, so a flood alone holds the highest share only briefly.
+  void saturate_controller() {
+    XdpCpuState& cpu = program_.get_cpu_state();
+    cpu.overload = {};
+    const auto now_ns = static_cast<uint64_t>(get_monotonic_ns());
+    // Starts a new sample, so that none ends during the next frames.
+    while (!cpu.backlog.time_frame(now_ns)) continue;
+    cpu.backlog.finish_sample({});
+    while (cpu.overload.get_shed_share(now_ns) < kFullShare)
+      cpu.overload.add_sample({now_ns, 100'000, RingState::kBacklogged});
+    cpu.jiffies = 0;
+  }
 };
 
 TEST_F(XdpOverloadTest, NothingIsShedInATaskThatIsNoPollerOrThatSleeps) {
@@ -195,6 +208,7 @@ TEST_F(XdpOverloadTest, NothingIsShedInATaskThatIsNoPollerOrThatSleeps) {
     ASSERT_EQ(run_segment(draw_syn()), Outcome::kSynAnswered);
     if (index % 500 == 0) sleep_ms(1);
   }
+  EXPECT_EQ(program_.get_cpu_state().shed_state.max_shares.get_total(), 0);
 }
 
 TEST_F(XdpOverloadTest, ASaturatedCpuShedsOnlyUnprovenSyns) {
@@ -204,9 +218,15 @@ TEST_F(XdpOverloadTest, ASaturatedCpuShedsOnlyUnprovenSyns) {
     run_segment(complete_handshake(keys_.keys[0], syn));
   }
   prctl(PR_SET_NAME, "ksoftirqd/0");
+  // Only an overload sets these shares.
+  while (program_.get_cpu_state().shed_state.max_shares.get_total() == 0) {
+    run_flood(3'000'000);
+    ASSERT_LT(get_elapsed_s(), 60);
+  }
   uint32_t shed_count = 0;
   for (Segment& player : players) {
-    while (run_flood(100'000) > kFullShare / 8) ASSERT_LT(get_elapsed_s(), 60);
+    run_flood(100'000);
+    saturate_controller();
     EXPECT_EQ(run_segment(player), Outcome::kSynAnswered);
     player.flags = kAck;
     EXPECT_EQ(run_segment(player), Outcome::kSegment);

@@ -1,7 +1,7 @@
 // The memory that the filter process shares with its XDP program. Freestanding: also compiled to BPF.
 #pragma once
 
-#include "filter/bpf/backlog_estimator.hpp"
+#include "filter/bpf/overload_controller.hpp"
 #include "lease/key_lease.hpp"
 #include "packet/ethernet.hpp"
 #include "packet/traffic.hpp"
@@ -30,6 +30,7 @@ struct alignas(64) XdpCpuState {
   uint64_t jiffies;
   uint64_t monotonic_ns;  // at most one tick old
   BacklogEstimator backlog;
+  OverloadController overload;
   uint64_t sampled_syn_count;  // as of the last sample of `backlog`
   bool is_shedding_enabled;
   QueueShedState shed_state;

@@ -31,7 +31,12 @@ SYNTICK_BPF_FUNCTION int update_load(Words<XdpCpuState>* cpu_words, uint64_t now
   if (cpu_words == nullptr) return 0;
   XdpCpuState& cpu = get_value(cpu_words);
   cpu.monotonic_ns = now_ns;
-  if (cpu.is_shedding_enabled) cpu.shed_state.update_load(now_ns, cpu.backlog.get_queue_state(now_ns));
+  if (cpu.is_shedding_enabled) cpu.shed_state.set_shed_share(cpu.overload.get_shed_share(now_ns));
+  return 0;
+}
+
+SYNTICK_BPF_FUNCTION int add_load_sample(Words<XdpCpuState>* cpu_words, const Words<LoadSample>* sample) {
+  if (cpu_words != nullptr && sample != nullptr) get_value(cpu_words).overload.add_sample(get_value(sample));
   return 0;
 }
 
@@ -41,7 +46,8 @@ SYNTICK_BPF_FUNCTION int time_frame(Words<XdpCpuState>* cpu_words) {
   XdpCpuState& cpu = get_value(cpu_words);
   const uint64_t now_ns = get_monotonic_ns();
   if (!cpu.backlog.time_frame(now_ns)) return 0;
-  cpu.backlog.finish_sample(read_poller());
+  const LoadSample sample = cpu.backlog.finish_sample(read_poller());
+  add_load_sample(cpu_words, get_words(sample));
   const uint64_t syn_count = cpu.counters.packets[static_cast<size_t>(Outcome::kSynAnswered)] +
                              cpu.counters.packets[static_cast<size_t>(Outcome::kShed)];
   cpu.shed_state.shedder.count_packets(BacklogEstimator::kSampleSize, syn_count - cpu.sampled_syn_count);

@@ -91,7 +91,10 @@ void LinkMonitor::update_report() {
     const Topology previous = std::exchange(report.topology, read_topology(interface_));
     report.overflow_count += count_new_overflows(previous, report.topology);
     apply_topology(report.topology);
-    if (is_sample_due) sample_frame_counts(report.topology, returned_before);
+    if (is_sample_due) {
+      sample_frame_counts(report.topology, returned_before);
+      program_.update_offered_rates(report.overflow_count);
+    }
     report.problems = find_problems(report.topology);
   } catch (const std::runtime_error& error) {
     report.problems = {error.what()};

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <atomic>
 #include <bit>
+#include <numeric>
+#include <utility>
 
 #include "base/clock.hpp"
 #include "base/services.hpp"
@@ -67,6 +69,24 @@ uint32_t FilterProgram::count_overloaded_cpus() const {
   return std::ranges::count_if(get_cpu_states(), [&](XdpCpuState& cpu) {
     return read_counter(cpu.monotonic_ns) > min_time_ns && cpu.shed_state.shedder.is_overloaded();
   });
+}
+
+void FilterProgram::update_offered_rates(uint64_t total_overflow_count) {
+  std::vector<double> new_counts(cpu_count_);
+  for (uint32_t index = 0; index < cpu_count_; ++index) {
+    uint64_t count = 0;
+    for (uint64_t& counter : get_cpu_states()[index].counters.packets) count += read_counter(counter);
+    new_counts[index] = static_cast<double>(count - std::exchange(frame_counts_[index], count));
+  }
+  const int64_t now_ns = get_monotonic_ns();
+  const double duration_s = convert_to_seconds(now_ns - std::exchange(rate_update_ns_, now_ns));
+  const double drops_per_frame =
+      static_cast<double>(total_overflow_count - std::exchange(overflow_count_, total_overflow_count)) /
+      std::reduce(new_counts.begin(), new_counts.end(), 1.0);
+  for (uint32_t index = 0; index < cpu_count_; ++index) {
+    get_cpu_states()[index].overload.set_offered_rate(
+        static_cast<uint64_t>(new_counts[index] * (1 + drops_per_frame) / duration_s));
+  }
 }
 
 XdpCounters FilterProgram::read_counters() const {

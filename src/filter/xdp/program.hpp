@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "bpf/object.hpp"
 #include "filter/bpf/abi.hpp"
@@ -31,6 +32,8 @@ class FilterProgram {
   void set_mac_address(MacAddress address);
   std::span<XdpCpuState> get_cpu_states() const { return {cpu_states_.get(), cpu_count_}; }
   uint32_t count_overloaded_cpus() const;
+  // Divides the frames that the rings have dropped since the last call among the CPUs, by their frame counts.
+  void update_offered_rates(uint64_t total_overflow_count);
   // The sums over all CPUs.
   XdpCounters read_counters() const;
   void add_traffic_counts(TrafficCounts& totals) const;
@@ -44,6 +47,11 @@ class FilterProgram {
   std::shared_ptr<XdpCpuState> cpu_states_;
   std::shared_ptr<ProbeLog> probe_log_;
   std::shared_ptr<XdpServices> services_;
+
+  // As of the last update_offered_rates().
+  int64_t rate_update_ns_ = 0;
+  uint64_t overflow_count_ = 0;
+  std::vector<uint64_t> frame_counts_ = std::vector<uint64_t>(cpu_count_);
 };
 
 }  // namespace syntick

@@ -1,0 +1,129 @@
+// Chooses the share of SYNs that a CPU sheds, so that its receive rings keep becoming empty: a full ring
+// drops sessions' packets along with SYNs (journal/xdp-overload.md). Freestanding: also compiled to BPF.
+#pragma once
+
+#include "filter/bpf/backlog_estimator.hpp"
+#include "responder/shared_word.hpp"
+#include "responder/shedder.hpp"
+
+namespace syntick {
+
+// All zeros is the initial state.
+class OverloadController {
+ public:
+  SYNTICK_INLINE void add_sample(const LoadSample& sample) {
+    sample_end_ns_ = sample.end_ns;
+    const uint64_t speedup = sample.ring_state == RingState::kBacklogged ? 1 : kIdleSuspensionSpeedup;
+    suspension_ns_ -= get_min(suspension_ns_, speedup * sample.duration_ns);
+    const bool is_slow = sample.duration_ns > kMaxSampleNs;
+    slow_duration_ns_ = is_slow ? slow_duration_ns_ + sample.duration_ns : 0;
+    const bool is_keeping_up = !is_shedding_ && sample.ring_state == RingState::kEmptied;
+    if (is_keeping_up || suspension_ns_ != 0 || slow_duration_ns_ > kMaxPauseNs) return stop_shedding();
+    if (!is_shedding_) return detect_overload(sample, is_slow);
+    if (is_slow) return;
+    adjust_share(sample.ring_state);
+    extend_window(sample);
+    if (window_.sample_count == kWindowSampleCount) evaluate_window();
+  }
+
+  SYNTICK_INLINE uint32_t get_shed_share(uint64_t now_ns) const {
+    return now_ns - sample_end_ns_ > kMaxPauseNs ? 0 : shed_share_;
+  }
+
+  // Optional, and callable from any thread: the frames per second that arrive for this CPU, including those
+  // that the driver reports as dropped.
+  SYNTICK_INLINE void set_offered_rate(uint64_t rate) { offered_rate_.store(rate); }
+
+ private:
+  static constexpr uint64_t kSampleSize = BacklogEstimator::kSampleSize;
+  // A reply takes well under 2 us. A slower sample spans a pause, idle time or other work, none of which
+  // shedding shortens.
+  static constexpr uint64_t kMaxSampleNs = 2000 * kSampleSize;
+  static constexpr uint64_t kMaxPauseNs = 100'000'000;
+  // Longer than a ring of 4,096 frames takes to drain after a pause, at 95% of 3 M frames per second.
+  static constexpr uint64_t kMinBacklogNs = 32'000'000;
+  static constexpr uint32_t kShareStep = kFullShare / 256;
+  static constexpr uint32_t kAveragedSampleCount = 32;
+  static constexpr uint32_t kWindowSampleCount = 256;
+  // Shedding that leaves the rings full goes on only within both of these limits.
+  static constexpr uint64_t kMaxCostPercent = 67;
+  static constexpr uint64_t kMaxLossPercent = 25;
+  static constexpr uint64_t kSuspensionNs = 20'000'000'000;
+  static constexpr uint64_t kIdleSuspensionSpeedup = 16;
+
+  struct Window {
+    uint64_t duration_ns;
+    uint32_t sample_count;
+    uint32_t inconclusive_count;  // of the samples that `sample_count` leaves out
+    uint32_t share_sum;
+    uint32_t saturated_count;  // of the samples at the highest share
+  };
+
+  SYNTICK_INLINE void extend_window(const LoadSample& sample) {
+    window_.duration_ns += sample.duration_ns;
+    window_.sample_count += 1;
+    window_.share_sum += shed_share_;
+    window_.saturated_count += shed_share_ / kFullShare;
+  }
+
+  SYNTICK_INLINE void detect_overload(const LoadSample& sample, bool is_slow) {
+    if (is_slow || sample.ring_state != RingState::kBacklogged) {
+      // A poller that takes turns with a process is preempted before it can sleep, even if its ring is empty.
+      if (++window_.inconclusive_count > 16 + window_.sample_count / 2) window_ = {};
+      return;
+    }
+    extend_window(sample);
+    if (window_.duration_ns < kMinBacklogNs) return;
+    unshed_sample_ns_ = window_.duration_ns / window_.sample_count;
+    window_ = {};
+    is_shedding_ = true;
+  }
+
+  // The share rises until a ring becomes empty, and then returns to its recent mean, which is the share at
+  // which the CPU just keeps up.
+  SYNTICK_INLINE void adjust_share(RingState ring_state) {
+    if (ring_state == RingState::kBacklogged) {
+      extra_share_ = get_min(extra_share_ + kShareStep, kFullShare);
+      shed_share_ = get_min(mean_share_ + extra_share_, kFullShare);
+      mean_share_ += (shed_share_ - mean_share_) / kAveragedSampleCount;
+    } else {
+      extra_share_ = 0;
+      mean_share_ -=
+          get_min(mean_share_, ring_state == RingState::kEmptied ? 2 * kShareStep : kShareStep / 8);
+      shed_share_ = mean_share_;
+    }
+  }
+
+  SYNTICK_INLINE void evaluate_window() {
+    const uint64_t sample_ns = window_.duration_ns / kWindowSampleCount;
+    const bool is_saturated = window_.saturated_count > kWindowSampleCount * 3 / 4;
+    const bool is_negligible = window_.share_sum < 2 * kShareStep * kWindowSampleCount;
+    const uint64_t offered_count = offered_rate_.load() * sample_ns / 1'000'000'000;
+    window_ = {};
+    if (is_saturated && (100 * sample_ns > kMaxCostPercent * unshed_sample_ns_ ||
+                         100 * kSampleSize < (100 - kMaxLossPercent) * offered_count)) {
+      suspension_ns_ = kSuspensionNs;
+    }
+    // Selecting SYNs costs time, so shedding can sustain an overload that would otherwise have ended.
+    if (sample_ns >= unshed_sample_ns_ || is_negligible) stop_shedding();
+  }
+
+  SYNTICK_INLINE void stop_shedding() {
+    window_ = {};
+    is_shedding_ = false;
+    shed_share_ = mean_share_ = extra_share_ = 0;
+  }
+
+  SharedWord<uint64_t> offered_rate_;
+  uint64_t sample_end_ns_;
+  uint64_t slow_duration_ns_;  // of the consecutive samples above kMaxSampleNs
+  uint64_t suspension_ns_;     // that remain
+  uint64_t unshed_sample_ns_;  // the mean before the shedding started
+  Window window_;
+  uint32_t shed_share_;
+  uint32_t mean_share_;
+  uint32_t extra_share_;
+  bool is_shedding_;
+};
+
+}  // namespace syntick
