@@ -4,13 +4,15 @@ import ctypes
 import re
 import select
 import subprocess
+import time
 
 import pytest
 
 from support.foreign_programs import libbpf
 from support.kernel_host import SERVICE_PORT, SERVICES, check_echo
 from support.linux_clients import has_cookie
-from support.routed_host import SERVICE_ADDRESSES, load_ruleset
+from support.routed_host import FLOODED_BACKLOG, SERVICE_ADDRESSES, load_ruleset, with_syntick
+from support.waiting import wait_until
 
 pytestmark = pytest.mark.root
 MAP_NAME_OFFSET = 24  # in struct bpf_map_info
@@ -30,20 +32,25 @@ def set_scratch_locks(node, value):
                                                   ctypes.c_uint64(0)) == 0
 
 
-@pytest.mark.parametrize("mode", ["always"])
+@with_syntick
 def test_packets_wait_for_the_scratch_and_none_is_lost(testbed):
-    testbed.start_application()
+    application = testbed.start_application(backlog=FLOODED_BACKLOG)
     testbed.start_syntick()
+    testbed.enter_context(testbed.use_cookies())
     clients = [testbed.create_client(service, timeout_s=0) for service in SERVICES]
     set_scratch_locks(testbed.node, 1)
     try:
         for client, address in zip(clients, SERVICE_ADDRESSES):
             client.connect_ex((address, SERVICE_PORT))
-        assert select.select([], clients, [], 0.2)[1] == []
+        time.sleep(0.2)
+        # Behind a filter it is the ACK that waits, and no client retransmits that.
+        assert testbed.mode == "filter" or select.select([], clients, [], 0)[1] == []
+        assert application.peers == []
         load_ruleset(testbed.clients, "table inet host { chain rules { type filter hook output priority 0; "
                                       "tcp flags syn drop; }; }")  # so that no retransmission can help
     finally:
         set_scratch_locks(testbed.node, 0)
+    wait_until(lambda: len(application.peers) == len(clients), "the connections", 5)
     for client in clients:
         assert select.select([], [client], [], 5)[1] and has_cookie(client)
         client.settimeout(5)
