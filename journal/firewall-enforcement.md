@@ -19,7 +19,10 @@ The earlier entry concluded that a tc program cannot learn whether a SYN passed.
 
 - NAT also detaches a sentinel, unless it is transparent. But `socket transparent 1 accept` then bypassed a ban, so there are two sentinels,
   and the program reads the hooks' priorities to choose. That also spares stateless hosts the conntrack steps.
-- REJECT and SYNPROXY answer the SYN, so an egress program records and drops that answer.
+- REJECT and SYNPROXY answer the SYN, so an egress program records and drops that answer. It ran only on the service interface at first, so
+  with replies on another one, SYNPROXY admitted nobody while the server was ready. It now runs on every interface of a reply's route. A netfilter
+  program in OUTPUT would need no list of interfaces, but ends with the process.
+- While the process runs, the SYN [has no socket at all](socket-matches.md).
 - Wrong guess: that an assigned socket survives `bpf_redirect`. SYNPROXY's second SYN reached the application's listener on `lo`, and nobody was
   served. It is now a link-layer broadcast, which TCP discards, and its verdict is whether it left an entry.
 - Deleting the interpreter broke SYNPROXY without a flood: its own completions have neither a socket nor our cookie. They now pass where its hook exists.
@@ -57,6 +60,8 @@ These would keep the direction. None was built:
 | Have Linux free an initialized request socket just before | It relies on the allocator returning the same uninitialized memory. |
 | Open with an ACK that conntrack finds invalid | `ct state invalid drop` is in most rulesets. |
 | A second entry for an alias port | Both need the same tuple from the server. In a zone of its own, no packet could establish it. |
+| A reversed entry in a directional zone, in front of the real one | By the source, Linux inserts it only if the server's direction is in another zone. It then stays without a state, and the ACK is invalid. |
+| Attach an entry of a private zone to the ACK with tc's `ct` action | It needs a qdisc, a filter and a module that not every kernel has. |
 
 Initializing the port in `bpf_sk_assign_tcp_reqsk` would make the reversal unnecessary. Conntrack calls a new SYN on a reversed entry invalid, so the
 program deletes the entry if its connection is gone, and otherwise sends the challenge ACK that Linux would.
@@ -74,7 +79,9 @@ per-CPU lock sends the second packet to the backlog instead, and other kernels o
 
 That run found something worse: the program did not load on any Debian build of 7.3. The BTF of `nf_conntrack` has its own copies of `nf_conn` and
 `nf_conn___init` there, so the verifier rejects `bpf_ct_set_nat_info` and a write to the mark. The development kernel has conntrack built in, and hid this.
-The process now looks for the duplicate, and a constant removes both.
+The process now looks for the duplicate, and a constant removes both. A rule that sets `ct mark` then failed the first clients, and made the
+server unready for an hour. A trial SYN cannot find a mark that depends on the source, so on such a kernel the server lists the rules, and is unready
+while any of them sets a mark beside NAT.
 
 ## Segments behind a completion
 

@@ -18,9 +18,13 @@ macvlans and TPROXY. Two heuristics were meant to catch such hosts, and both did
 | The same on `lo` after a refusal | Not built. It skips the interface's packet sockets and tc programs, which are the point. |
 | Only the completion, on the service's port, as an established flow | **Chosen.** No rule on SYNs or new connections counts it. |
 
-The price is that the reconstructed SYN's way to the sentinel is not tested. NAT rules see only a flow's first packet, so a
+That left the reconstructed SYN's path untested: a later tc program that cleared the packet hash failed every client while the server was ready.
+A real SYN is still no option, so a keepalive of the established flow now takes that path, with the same hash, observer and verdict. The rules treat
+it like the completion. If only the completion passes, the host has failed.
+
+NAT rules see only a flow's first packet, and so do most TPROXY rules, so a
 separate SYN passes PREROUTING and is dropped there. Limits in PREROUTING do count it, so it is sent only after a change of the
-rules and every 30 s. iptables-legacy announces no change, so with its NAT table the SYN is sent every 1.5 s.
+rules and every 30 s. iptables-legacy announces no change, so with its `nat` or `mangle` table the SYN is sent every 1.5 s.
 
 An `sk_lookup` program gives the flow a private listener. That would hide a listener that clients cannot reach, as in a VRF, so the
 steering program also looks up the application's.

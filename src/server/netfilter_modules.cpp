@@ -14,6 +14,27 @@
 #include "base/netlink.hpp"
 
 namespace syntick::server {
+namespace {
+
+bool has_unique_conntrack_types() {
+  using Btf = std::unique_ptr<btf, decltype(&btf__free)>;
+  if (!std::filesystem::exists("/sys/kernel/btf/nf_conntrack")) return true;
+  const Btf kernel_types(btf__load_vmlinux_btf(), btf__free);
+  const Btf module_types(btf__load_module_btf("nf_conntrack", kernel_types.get()), btf__free);
+  if (!kernel_types || !module_types) return false;
+  for (uint32_t id = btf__type_cnt(kernel_types.get()); id < btf__type_cnt(module_types.get()); ++id) {
+    const std::string_view name =
+        btf__name_by_offset(module_types.get(), btf__type_by_id(module_types.get(), id)->name_off);
+    if (name != "nf_conn___init") continue;
+    log_info(
+        "this kernel's BTF has duplicate conntrack types, so cookies cannot work with REDIRECT, DNAT, or "
+        "connection marks beside NAT");
+    return false;
+  }
+  return true;
+}
+
+}  // namespace
 
 void load_netfilter_modules() {
   const auto ignore_reply = [](const nlmsghdr&) {};
@@ -35,21 +56,8 @@ void load_netfilter_modules() {
 }
 
 bool can_edit_conntrack_entries() {
-  using Btf = std::unique_ptr<btf, decltype(&btf__free)>;
-  if (!std::filesystem::exists("/sys/kernel/btf/nf_conntrack")) return true;
-  const Btf kernel_types(btf__load_vmlinux_btf(), btf__free);
-  const Btf module_types(btf__load_module_btf("nf_conntrack", kernel_types.get()), btf__free);
-  if (!kernel_types || !module_types) return false;
-  for (uint32_t id = btf__type_cnt(kernel_types.get()); id < btf__type_cnt(module_types.get()); ++id) {
-    const std::string_view name =
-        btf__name_by_offset(module_types.get(), btf__type_by_id(module_types.get(), id)->name_off);
-    if (name != "nf_conn___init") continue;
-    log_info(
-        "this kernel's BTF has duplicate conntrack types, so cookies cannot work with REDIRECT, DNAT, or "
-        "connection marks beside NAT");
-    return false;
-  }
-  return true;
+  static const bool kCanEdit = has_unique_conntrack_types();
+  return kCanEdit;
 }
 
 }  // namespace syntick::server

@@ -30,6 +30,7 @@ Programs::Programs(const Interface& interface, Purpose purpose)
                    "size the BPF counters");
   load_netfilter_modules();
   object_.set_constant(".rodata.conntrack", can_edit_conntrack_entries());
+  object_.set_constant(SYNTICK_OWNER_SECTION, interface.index);
   object_.load();
 
   state_ = object_.map_value<SharedState>(kStateMapName);
@@ -54,7 +55,7 @@ void Programs::set_services(const ServiceSettings& services) {
 
 void Programs::attach_steering() {
   const int program = get_steering_program(attached_copy_index_);
-  observers_.attach();
+  observers_.restore_sentinels();
   // `syntick server detach` may have run since the constructor.
   const std::vector<uint32_t> ids = list_program_ids(interface_.index);
   std::erase_if(old_programs_, [&](const FileDescriptor& old_program) {

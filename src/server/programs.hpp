@@ -28,6 +28,10 @@ class Programs {
   void set_services(const ServiceSettings& services);
   // Before attach_steering(): for how long the programs must work without this process.
   void set_key_lease(uint32_t key_lease_s) { observers_.set_key_lease(key_lease_s); }
+  // Before attach_steering(), and after a change of the routes.
+  void observe_replies(const std::set<uint32_t>& interface_indexes) {
+    observers_.observe_replies(interface_indexes);
+  }
   void attach_steering();
   // Another program that runs first could hide packets. Returns false if the steering program was removed.
   bool keep_steering_first();
@@ -56,7 +60,7 @@ class Programs {
   uint32_t cpu_count_;
   BpfObject object_;
   std::vector<FileDescriptor> old_programs_;
-  SynObservers observers_{object_, interface_.index};
+  SynObservers observers_{object_};
   AttachedSynObservers old_observers_{interface_.index, old_programs_};
   uint32_t attached_copy_index_ = 0;
   std::shared_ptr<SharedState> state_;

@@ -88,9 +88,9 @@ std::optional<Address> find_example_address(const RouteKey& key, const Prefixes&
   return std::nullopt;
 }
 
-// That of the first of `rules.queries` that has a path.
+// That of the first of `rules.queries` that has a path. Adds every path's interface to `interface_indexes`.
 NextHop find_next_hop(NetlinkSocket& socket, const Address& client, const RoutingRules& rules,
-                      uint32_t service_interface_index) {
+                      uint32_t service_interface_index, std::set<uint32_t>& interface_indexes) {
   NextHop next_hop{};
   next_hop.is_ambiguous = !rules.are_queries_complete;
   std::vector<Route::Path> paths;
@@ -98,6 +98,11 @@ NextHop find_next_hop(NetlinkSocket& socket, const Address& client, const Routin
     query.destination = client;
     const Route route = look_up_route(socket, query);
     if (route.type == RTN_LOCAL && query.mark != 0) continue;  // TPROXY's mark, for incoming packets
+    for (const Route::Path& path : route.paths) {
+      // A host may have hundreds of containers, each with an interface and a route for one address.
+      if (path.gateway || route.prefix_length < (client.is_ipv4() ? 32 : 128))
+        interface_indexes.insert(path.interface_index);
+    }
     if (paths.empty() && route.type == RTN_UNICAST) paths = route.paths;
     if (route.type != RTN_UNICAST || paths.empty() || paths != route.paths) next_hop.is_ambiguous = true;
   }
@@ -124,7 +129,7 @@ std::set<uint32_t> list_ethernet_interfaces() {
 
 // Linux evaluates its own rules and tables, for one address of each prefix. `services` are of one family.
 void add_routes(std::span<const Service> services, const std::vector<Prefix>& ipsec_clients,
-                uint32_t interface_index, const std::function<void()>& report_progress,
+                uint32_t interface_index, std::set<uint32_t>& interface_indexes,
                 std::map<ReplyRoutes::Key, ReplyRoutes::Value>& routes) {
   const bool is_ipv4 = services.front().address.is_ipv4();
   const RoutingRules rules = read_routing_rules(services);
@@ -138,11 +143,10 @@ void add_routes(std::span<const Service> services, const std::vector<Prefix>& ip
   const std::set<uint32_t> ethernet_indexes = list_ethernet_interfaces();
   NetlinkSocket socket(NETLINK_ROUTE);
   for (const ReplyRoutes::Key& key : prefixes.keys) {
-    report_progress();
     ReplyRoutes::Value& route = routes[key];
     const std::optional<Address> client = find_example_address(std::bit_cast<RouteKey>(key), prefixes);
     if (!client || covers_address(ipsec_prefixes, 0, is_ipv4, *client)) continue;
-    NextHop next_hop = find_next_hop(socket, *client, rules, interface_index);
+    NextHop next_hop = find_next_hop(socket, *client, rules, interface_index, interface_indexes);
     next_hop.is_ethernet = ethernet_indexes.contains(next_hop.interface_index);
     route = std::bit_cast<ReplyRoutes::Value>(next_hop);
   }
@@ -189,18 +193,19 @@ ReplyRoutes::ReplyRoutes(const BpfObject& object, uint32_t interface_index)
   if (ipsec_notifications_) watch_socket(*ipsec_notifications_);
 }
 
-void ReplyRoutes::update_routes(const ServiceSet& service_set, const std::function<void()>& report_progress) {
+void ReplyRoutes::update_routes(const ServiceSet& service_set) {
   std::vector<Service> all_services = list_services(service_set);
   const bool has_new_policy = ipsec_notifications_ && ipsec_notifications_->discard_notifications();
   if (!route_notifications_.discard_notifications() && !has_new_policy && all_services == services_) return;
   services_.clear();  // so that a failure is retried
+  interface_indexes_ = {interface_index_};
   std::map<Key, Value> routes;
   for (const bool is_ipv4 : {true, false}) {
     std::vector<Service> services = all_services;
     std::erase_if(services, [&](const Service& service) { return service.address.is_ipv4() != is_ipv4; });
     if (services.empty()) continue;
     add_routes(services, ipsec_notifications_ ? list_ipsec_clients(services) : std::vector<Prefix>(),
-               interface_index_, report_progress, routes);
+               interface_index_, interface_indexes_, routes);
   }
   store_routes(routes);
   services_ = std::move(all_services);

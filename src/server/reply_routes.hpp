@@ -5,6 +5,7 @@
 #include <array>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "base/file_descriptor.hpp"
 #include "base/netlink.hpp"
@@ -24,7 +25,9 @@ class ReplyRoutes {
 
   // Readable when a route, a rule or an IPsec policy has changed.
   int get_descriptor() const { return epoll_.get(); }
-  void update_routes(const ServiceSet& service_set, const std::function<void()>& report_progress);
+  void update_routes(const ServiceSet& service_set);
+  // Those by which Linux may send a reply to a client.
+  const std::set<uint32_t>& get_interface_indexes() const { return interface_indexes_; }
 
  private:
   uint16_t store_next_hop(const Value& next_hop);
@@ -37,6 +40,7 @@ class ReplyRoutes {
   NetlinkSocket route_notifications_;
   std::optional<NetlinkSocket> ipsec_notifications_;  // absent if the kernel has no IPsec
   std::vector<Service> services_;
+  std::set<uint32_t> interface_indexes_;
   std::map<Key, uint16_t> routes_;
   std::map<Value, uint16_t> next_hop_indexes_;
   uint16_t last_next_hop_index_ = 0;

@@ -107,7 +107,8 @@ Problems Supervisor::check_host(const LiveKeys& keys) try {
   eventfd_read(config_event_.get(), &event_count);
   const std::shared_ptr<const ServiceConfig> config = get_config();
   injector_.set_device_up();
-  reply_routes_.update_routes(config->services, [] {});
+  reply_routes_.update_routes(config->services);
+  programs_.observe_replies(reply_routes_.get_interface_indexes());
   HostReport report = inspector_.inspect_host(*config, keys);
   update_services(config, report);
   if (!is_attached_) {

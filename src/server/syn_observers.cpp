@@ -1,7 +1,13 @@
 #include "server/syn_observers.hpp"
 
+#include <net/if.h>
+
+#include <functional>
+#include <memory>
+#include <system_error>
 #include <utility>
 
+#include "base/system_call.hpp"
 #include "bpf/inspection.hpp"
 #include "server/attachment.hpp"
 
@@ -11,13 +17,31 @@ namespace {
 constexpr char kEgressProgramName[] = "syntick_egress";
 constexpr uint32_t kLeaseMarginS = 120;  // a lease ends with a whole slot
 
+// Calls `operation`, unless its interface has been deleted meanwhile.
+void ignore_missing_interface(const std::function<void()>& operation) try {
+  operation();
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::no_such_device) throw;
+}
+
+bool is_program_of(const FileDescriptor& program, uint32_t service_interface_index) {
+  const auto maps = open_program_maps(program.get());
+  const auto section = maps.find(SYNTICK_OWNER_SECTION);
+  const uint32_t key = 0;
+  uint32_t index = 0;
+  return section != maps.end() && bpf_map_lookup_elem(section->second.get(), &key, &index) == 0 &&
+         index == service_interface_index;
+}
+
 }  // namespace
 
-void SynObservers::attach() {
-  restore_sentinels();
-  if (!has_egress_program_)
-    attach_first(interface_index_, object_.get_program_descriptor(kEgressProgramName), TcxHook::kEgress);
-  has_egress_program_ = true;
+void SynObservers::observe_replies(const std::set<uint32_t>& interface_indexes) {
+  for (const uint32_t index : interface_indexes) {
+    if (egress_indexes_.contains(index)) continue;
+    ignore_missing_interface(
+        [&] { attach_first(index, object_.get_program_descriptor(kEgressProgramName), TcxHook::kEgress); });
+    egress_indexes_.insert(index);
+  }
 }
 
 void SynObservers::restore_sentinels() {
@@ -34,9 +58,18 @@ void SynObservers::restore_sentinels() {
 }
 
 AttachedSynObservers::AttachedSynObservers(uint32_t interface_index,
-                                           const std::vector<FileDescriptor>& steering_programs)
-    : interface_index_(interface_index),
-      egress_programs_(open_programs(interface_index, TcxHook::kEgress, kEgressProgramName)) {
+                                           const std::vector<FileDescriptor>& steering_programs) {
+  const std::unique_ptr<struct if_nameindex, decltype(&if_freenameindex)> links(if_nameindex(),
+                                                                                if_freenameindex);
+  check_system_call(links ? 0 : -1, "cannot list the network interfaces");
+  for (const auto* link = links.get(); link->if_index != 0; ++link) {
+    ignore_missing_interface([&] {
+      for (FileDescriptor& program : open_programs(link->if_index, TcxHook::kEgress, kEgressProgramName)) {
+        if (is_program_of(program, interface_index))
+          egress_programs_.emplace_back(link->if_index, std::move(program));
+      }
+    });
+  }
   for (const FileDescriptor& program : steering_programs) {
     const auto maps = open_program_maps(program.get());
     const auto map = maps.find(kSentinelMapName);
@@ -48,8 +81,8 @@ AttachedSynObservers::AttachedSynObservers(uint32_t interface_index,
 }
 
 void AttachedSynObservers::remove() {
-  for (const FileDescriptor& program : std::exchange(egress_programs_, {})) {
-    detach_program(interface_index_, program.get(), TcxHook::kEgress);
+  for (const auto& [index, program] : std::exchange(egress_programs_, {})) {
+    ignore_missing_interface([&] { detach_program(index, program.get(), TcxHook::kEgress); });
   }
   for (const uint16_t port : std::exchange(sentinel_ports_, {})) destroy_sentinel(port);
 }

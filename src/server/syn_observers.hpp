@@ -1,9 +1,10 @@
 // What observes the firewall's verdicts on reconstructed SYNs (server/bpf/firewall.hpp): the sentinels, and a
-// program at the interface's egress. Like the steering program, they outlive the process.
+// program at the egress of the replies' interfaces. Like the steering program, they outlive the process.
 #pragma once
 
 #include <array>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "bpf/object.hpp"
@@ -15,24 +16,23 @@ namespace syntick::server {
 // Those of this process.
 class SynObservers {
  public:
-  SynObservers(const BpfObject& object, uint32_t interface_index)
-      : object_(object), interface_index_(interface_index) {}
+  explicit SynObservers(const BpfObject& object) : object_(object) {}
 
-  // Before attach().
+  // Before restore_sentinels().
   void set_key_lease(uint32_t key_lease_s) { key_lease_s_ = key_lease_s; }
-  void attach();
-  // Replaces those that `ss --kill` has destroyed.
+  // Attaches the egress program to those interfaces that lack it.
+  void observe_replies(const std::set<uint32_t>& interface_indexes);
+  // Creates them, and replaces those that `ss --kill` has destroyed.
   void restore_sentinels();
 
  private:
   const BpfObject& object_;
-  uint32_t interface_index_;
   uint32_t key_lease_s_ = 0;
-  bool has_egress_program_ = false;
+  std::set<uint32_t> egress_indexes_;
   std::array<std::optional<Sentinel>, kSentinelKindCount> sentinels_;
 };
 
-// Those that another process has left on an interface.
+// Those that another process has left for a service interface.
 class AttachedSynObservers {
  public:
   // Requires CAP_SYS_ADMIN.
@@ -41,8 +41,7 @@ class AttachedSynObservers {
   void remove();
 
  private:
-  uint32_t interface_index_;
-  std::vector<FileDescriptor> egress_programs_;
+  std::vector<std::pair<uint32_t, FileDescriptor>> egress_programs_;  // each after its interface index
   std::vector<uint16_t> sentinel_ports_;
 };
 

@@ -7,7 +7,7 @@ import struct
 PROGRAM_TYPE_TC, PROGRAM_TYPE_XDP = 3, 6
 XDP_FLAGS = {"xdpgeneric": 2, "xdp": 4}
 XDP_PASS = 2
-TCX_INGRESS, ATTACH_BEFORE = 46, 8
+TCX_INGRESS, TCX_EGRESS, ATTACH_BEFORE = 46, 47, 8
 TCX_NEXT, TCX_PASS, TCX_DROP = -1, 0, 2
 MAX_TCX_PROGRAM_COUNT = 64
 SKB_MARK_OFFSET = 8
@@ -33,17 +33,21 @@ def attach_xdp_program(namespace, interface, mode="xdp"):
 def attach_marking_program(namespace, interface, mark, verdict, is_first=False):
     """A tcx ingress program that sets each packet's mark."""
     instructions = [(0xb7, 0x02, 0, mark), (0x63, 0x21, SKB_MARK_OFFSET, 0)]  # r2 = mark; skb->mark = r2
+    attach_tcx_program(namespace, interface, instructions, verdict, is_first)
+
+
+def attach_tcx_program(namespace, interface, instructions, verdict=TCX_NEXT, is_first=False):
     with namespace.enter(), load_program(PROGRAM_TYPE_TC, verdict, instructions) as program:
         assert libbpf.bpf_prog_attach(program.fileno(), socket.if_nametoindex(interface), TCX_INGRESS,
                                       ATTACH_BEFORE if is_first else 0) == 0
 
 
-def list_tcx_programs(namespace, interface):
-    """Return the ids of the ingress programs, in order."""
+def list_tcx_programs(namespace, interface, hook=TCX_INGRESS):
+    """Return the ids of the programs at `hook`, in order."""
     ids, count = (ctypes.c_uint32 * MAX_TCX_PROGRAM_COUNT)(), ctypes.c_uint32(MAX_TCX_PROGRAM_COUNT)
     with namespace.enter():
         index = socket.if_nametoindex(interface)
-        assert libbpf.bpf_prog_query(index, TCX_INGRESS, 0, None, ids, ctypes.byref(count)) == 0
+        assert libbpf.bpf_prog_query(index, hook, 0, None, ids, ctypes.byref(count)) == 0
     return ids[:count.value]
 
 

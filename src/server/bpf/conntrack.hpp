@@ -71,7 +71,6 @@ struct ConntrackState {
   uint16_t last_zone;           // of the latest handshake
   uint16_t zones[kZoneCount];   // other than 0, the most recently found first
   int64_t failed_search_ms[2];  // for clients, and for the self-test, which must not delay them
-  int64_t failed_edit_ms;       // when a reversed entry last needed what kCanEditEntries rules out
 };
 
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, ConntrackState, 1> conntrack_state{};
@@ -181,10 +180,7 @@ SYNTICK_BPF_FUNCTION int insert_reversed_entry(__sk_buff* packet) {
   ConntrackState* state = find_value(conntrack_state, 0);
   if (scratch == nullptr || state == nullptr) return false;
   TrackedFlow& tracked = scratch->tracked;
-  if (!kCanEditEntries && ((tracked.status & IPS_DST_NAT) != 0 || tracked.mark != 0)) {
-    state->failed_edit_ms = scratch->now_ms;
-    return false;
-  }
+  if (!kCanEditEntries && ((tracked.status & IPS_DST_NAT) != 0 || tracked.mark != 0)) return false;
   if (!state->has_reversed_entries && !scratch->is_self_test) state->has_reversed_entries = true;
   if (apply_in_zone(packet, tracked.zone, kExpireEntry)) apply_in_zone(packet, tracked.zone, kExpireEntry);
   bpf_ct_opts options;

@@ -1,7 +1,8 @@
 // Lets the host's firewall decide whether a completion may open its connection (docs/firewalls.md).
 //
-// Netfilter never saw the handshake's SYN, so it gets a reconstructed one. That is assigned to a sentinel
-// (server/sentinel.hpp), which records its arrival instead of answering it.
+// Netfilter never saw the handshake's SYN, so it gets a reconstructed one. The process's programs take that
+// from the application's listener (server/observers/handshakes.hpp). Without them it is assigned to a
+// sentinel (server/sentinel.hpp), which `socket` matches then see instead of that listener.
 #pragma once
 
 #include "server/bpf/floods.hpp"
@@ -45,21 +46,42 @@ SYNTICK_BPF_FUNCTION int can_check_firewall(__sk_buff* packet) {
   return true;
 }
 
+// True while the process's netfilter program, lookup program and listener all exist.
+SYNTICK_BPF_FUNCTION int has_input_observer(__sk_buff* packet) {
+  const Context context;
+  const nf_hook_entries* hooks = get_ip_hooks<kInput>(packet);
+  if (!context || hooks == nullptr) return false;
+  const SelfTestSettings& process = context.configuration->self_test;
+  if (!has_hook_with_priority(hooks, get_input_priority(process.source_port))) return false;
+  const uint64_t is_ipv4 = make_opaque<uint64_t>(context.scratch->segment.flow.is_ipv4()) & 1;
+  const Address address = get_self_test_address(is_ipv4);
+  bpf_sock* listener = find_socket(packet, {address, address, process.source_port, 0});
+  if (listener == nullptr) return false;
+  const bool is_own = listener->src_port == process.listener_ports[is_ipv4];
+  release_socket(listener);
+  return is_own;
+}
+
+SYNTICK_BPF_FUNCTION int assign_to_sentinel(__sk_buff* packet, uint32_t hooks) {
+  bpf_sock* sentinel = find_sentinel(packet, hooks);
+  if (sentinel == nullptr) return false;
+  const long error = call_helper<BPF_FUNC_sk_assign>(packet, sentinel, uint64_t{0});
+  release_socket(sentinel);
+  return error == 0;
+}
+
 // Queues the completion again, and turns the original into its SYN. Returns the verdict.
 SYNTICK_BPF_FUNCTION int submit_syn(__sk_buff* packet, uint32_t hooks, uint32_t hash) {
   const Context context;
   if (!context) return kDrop;
-  apply_to_entry(packet, kExpireEntry);  // an earlier connection's would make the SYN invalid or established
   requeue_copy(packet, *context.scratch, Stage::kSynSent);
-  bpf_sock* sentinel = find_sentinel(packet, hooks);
-  if (sentinel == nullptr) return kDrop;  // like a dropped SYN, it is tried again
-  const bool is_assigned = substitute_syn(packet, *context.scratch) &&
-                           call_helper<BPF_FUNC_sk_assign>(packet, sentinel, uint64_t{0}) == 0;
-  release_socket(sentinel);
-  if (!is_assigned) return kDrop;
+  context.count_packet(Steering::kSynSubmitted);
+  if (!substitute_syn(packet, *context.scratch) ||
+      (!has_input_observer(packet) && !assign_to_sentinel(packet, hooks))) {
+    return kDrop;  // like a dropped SYN, it is tried again
+  }
   call_helper<BPF_FUNC_set_hash>(packet, hash);
   set_syn_in_flight(true);
-  context.count_packet(Steering::kSynSubmitted);
   return kPass;
 }
 
@@ -87,7 +109,7 @@ SYNTICK_BPF_FUNCTION int claim_handshake(__sk_buff* packet, uint32_t hooks) {
     context.count_packet(Outcome::kBadChecksum);
     return kDrop;
   }
-  const SynRecord record(*table, scratch.segment);
+  const SynRecord record = read_syn_record(*table, scratch.segment);
   const uint64_t age_ms = record.get_age_ms(scratch.now_ms);
   const auto wait_for_claimant = [&]() __attribute__((always_inline)) {
     return requeue_packet(packet, scratch, Stage::kWaiting);
@@ -117,6 +139,7 @@ SYNTICK_BPF_FUNCTION int claim_handshake(__sk_buff* packet, uint32_t hooks) {
       break;
   }
   if (!record.claim_entry(SynVerdict::kPending, scratch.now_ms)) return wait_for_claimant();
+  apply_to_entry(packet, kExpireEntry);  // an earlier connection's would make the SYN invalid or established
   return submit_syn(packet, hooks, record.get_hash());
 }
 
@@ -127,7 +150,7 @@ SYNTICK_BPF_FUNCTION int apply_syn_verdict(__sk_buff* packet, uint32_t hooks) {
   if (!context || table == nullptr) return kDrop;
   Scratch& scratch = *context.scratch;
   set_syn_in_flight(false);
-  const SynRecord record(*table, scratch.segment);
+  const SynRecord record = read_syn_record(*table, scratch.segment);
   switch (record.get_verdict()) {
     case SynVerdict::kAccepted:
       return track_handshake(packet, hooks);
@@ -159,22 +182,20 @@ SYNTICK_BPF_FUNCTION int apply_syn_verdict(__sk_buff* packet, uint32_t hooks) {
   return requeue_packet(packet, scratch, Stage::kWaiting);
 }
 
-// The self-test has no SYN, which would use up the rules' limits, or be refused and logged. Returns kMayOpen
-// or the verdict.
-SYNTICK_BPF_FUNCTION int track_self_test(__sk_buff* packet, uint32_t hooks) {
-  constexpr int64_t kFailureTimeoutMs = 3'600'000;
+// The self-test's last step before it opens its connection: a substitute takes the path of a client's SYN.
+// The rules may refuse it, but then also the completion. Returns kMayOpen or the verdict.
+SYNTICK_BPF_FUNCTION int test_syn_path(__sk_buff* packet, uint32_t hooks) {
   const Context context;
-  const ConntrackState* state = find_value(conntrack_state, 0);
-  if (!context || state == nullptr || (hooks & kConntrackHook) == 0) return kMayOpen;
-  const Flow& flow = context.scratch->segment.flow;
-  const Endpoint& listener = context.configuration->self_test.listener;
-  // Only a client's SYN reveals that the rules set a mark.
-  const bool needs_edit =
-      listener.address != flow.destination || listener.port != flow.destination_port ||
-      (state->failed_edit_ms != 0 && context.scratch->now_ms - state->failed_edit_ms < kFailureTimeoutMs);
-  if (kCanEditEntries || (hooks & kNatHook) == 0 || !needs_edit) return track_handshake_without_syn(packet);
-  context.count_packet(Steering::kOpenFailed);
-  return kDrop;
+  SynVerdictTable* table = find_value(syn_verdicts, 0);
+  if (!context || table == nullptr) return kDrop;
+  const SynRecord record = read_syn_record(*table, context.scratch->segment);
+  if (context.scratch->stage != Stage::kSynSent) {
+    if (!record.claim_entry(SynVerdict::kPending, context.scratch->now_ms)) return kDrop;
+    return submit_syn(packet, hooks, record.get_hash());
+  }
+  set_syn_in_flight(false);
+  if (record.get_verdict() == SynVerdict::kPending) context.count_packet(Steering::kFirewallDropped);
+  return kMayOpen;
 }
 
 // For a completion that admission has accepted. Returns kMayOpen or the verdict.
@@ -184,17 +205,22 @@ SYNTICK_BPF_FUNCTION int check_firewall(__sk_buff* packet) {
   mark_tuple_used();
   const uint32_t hooks = find_hooks(packet);
   if (hooks == 0) return kMayOpen;
+  int verdict = kMayOpen;
   switch (scratch->stage) {
     case Stage::kSynSent:
     case Stage::kProxiedSynSent:
-      return apply_syn_verdict(packet, hooks);
+      if (!scratch->is_self_test) return apply_syn_verdict(packet, hooks);
+      break;
     case Stage::kTracked:
     case Stage::kTrackedOnInterface:
     case Stage::kPickedUp:
-      return verify_tracking(packet);
+      verdict = verify_tracking(packet);
+      break;
     default:
-      return scratch->is_self_test ? track_self_test(packet, hooks) : claim_handshake(packet, hooks);
+      if (!scratch->is_self_test) return claim_handshake(packet, hooks);
+      if ((hooks & kConntrackHook) != 0) return track_handshake_without_syn(packet);
   }
+  return verdict == kMayOpen && scratch->is_self_test ? test_syn_path(packet, hooks) : verdict;
 }
 
 }  // namespace syntick::server

@@ -9,6 +9,9 @@ namespace syntick::server {
 enum SentinelKind : uint32_t { kPlainSentinel, kTransparentSentinel, kSentinelKindCount };
 inline constexpr char kSentinelMapName[] = "sentinel_ports";
 
+// Has the index of the service interface. libbpf binds it to every program.
+#define SYNTICK_OWNER_SECTION ".rodata.owner"
+
 // A socket that must yield its tuple to a new handshake, and that an RST did not remove.
 struct StaleSocket {
   Flow flow;        // from the client to the socket

@@ -73,8 +73,14 @@ SYNTICK_BPF_FUNCTION uint32_t serialize_handshake_segment() {
   return size;
 }
 
-// Replaces the packet with its handshake's SYN.
-SYNTICK_INLINE bool substitute_syn(__sk_buff* packet, const Scratch& scratch) {
+// Replaces the packet with its handshake's SYN. The self-test's would use up the rules' limits, so it sends a
+// keepalive instead.
+SYNTICK_INLINE bool substitute_syn(__sk_buff* packet, Scratch& scratch) {
+  if (scratch.is_self_test) {
+    scratch.output = scratch.segment;
+    --scratch.output.sequence;
+    return substitute_output(packet);
+  }
   reconstruct_segment(kClient, scratch.handshake.has_ecn ? kSyn | kEce | kCwr : kSyn);
   return store_output(packet, serialize_handshake_segment(), false);
 }

@@ -57,6 +57,8 @@ inline constexpr uint32_t kStageBase = 0xf900;
 inline constexpr uint32_t kMaxStageCount = 32;
 // Added to the Stage, it sends a packet through the backlog twice, and so behind those that are queued next.
 inline constexpr uint32_t kSecondPassFlag = kMaxStageCount;
+// The tc_index of a reconstructed segment that no rule after conntrack needs to see.
+inline constexpr uint32_t kConntrackOnlyIndex = kStageBase - 1;
 
 // How a packet reaches the steering program.
 enum class StageSource : uint8_t { kWire, kBacklog, kProcess };

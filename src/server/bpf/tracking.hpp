@@ -28,8 +28,10 @@ SYNTICK_BPF_FUNCTION int send_missed_segments(__sk_buff* packet, uint32_t next_s
     return store_broadcast_segment(packet, sender, flags) &&
            call_helper<BPF_FUNC_clone_redirect>(packet, interface_index, uint64_t{BPF_F_INGRESS}) == 0;
   };
+  const bool creates_entry = stage == Stage::kProxiedSynSent || stage == Stage::kPickedUp;
+  if (!creates_entry) packet->tc_index = kConntrackOnlyIndex;
   bool is_stored = false;
-  if (stage == Stage::kProxiedSynSent || stage == Stage::kPickedUp) {
+  if (creates_entry) {
     is_stored = store_broadcast_segment(packet, kClient, stage == Stage::kPickedUp ? kAck : kSyn);
   } else if (scratch->tracked.is_reply) {
     is_stored = send_copy(kServer, kSyn) && send_copy(kClient, kSyn | kAck) &&

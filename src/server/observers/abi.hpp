@@ -2,6 +2,7 @@
 // steering program, these end with the process. Freestanding.
 #pragma once
 
+#include "cookie/cookie.hpp"
 #include "packet/service_set.hpp"
 
 namespace syntick::server {
@@ -38,7 +39,9 @@ struct Trace {
 };
 
 struct TracerState {
+  SipKey hash_key;  // of the steering program's SynVerdictTable
   uint16_t source_port;
+  bool has_lost_syn;  // which may still arrive
   // Of the traced segment.
   Endpoint source;
   uint32_t sequence;

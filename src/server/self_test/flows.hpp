@@ -21,11 +21,17 @@ SYNTICK_INLINE bool is_self_test_flow(const Flow& flow) {
          flow.source == get_self_test_address(flow.is_ipv4());
 }
 
+// Of the process's program in INPUT. Only SYNPROXY and conntrack's confirmation come later.
+SYNTICK_INLINE int get_input_priority(uint16_t source_port) {
+  return INT32_MAX - 2 - (source_port - kFirstSelfTestPort);
+}
+
 struct SelfTestSettings {
   Endpoint listener;        // where the application must listen for the current test's service
   uint16_t conntrack_zone;  // that the rules select for that service, if it is known
   uint16_t source_port;
-  bool ignores_clients;  // for `check --host`: every other packet passes untouched
+  uint16_t listener_ports[2];  // by is_ipv4: of the private listener, once it takes reconstructed SYNs
+  bool ignores_clients;        // for `check --host`: every other packet passes untouched
 };
 
 }  // namespace syntick::server

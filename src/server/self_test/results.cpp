@@ -16,8 +16,8 @@ namespace {
 // reset.
 Policy get_max_policy(SelfTestResult failure) {
   using enum SelfTestResult;
-  constexpr SelfTestResult kForeignResults[] = {kForeignAddress, kForwarded, kVirtualService,
-                                                kIntercepted,    kRewritten, kHandoffLost};
+  constexpr SelfTestResult kForeignResults[] = {kForeignAddress, kForwarded,   kVirtualService, kIntercepted,
+                                                kRewritten,      kHandoffLost, kSynNotObserved};
   return std::ranges::count(kForeignResults, failure) != 0 ? Policy::kStock : Policy::kAcceptOnly;
 }
 
@@ -46,6 +46,17 @@ std::string describe_failure(SelfTestResult failure, const Endpoint& listener, c
           format_endpoint(report.public_endpoint), name);
     case kVirtualService:
       return describe_virtual_service(report.service);
+    case kEntryNotEditable:
+      return fmt::format(
+          "the rules redirect {} or set connection marks beside NAT, which this kernel lets no BPF program "
+          "repeat, because its BTF has duplicate conntrack types; remove those rules, or boot another kernel",
+          name);
+    case kSynNotObserved:
+      return fmt::format(
+          "the firewall's verdict on a SYN for {} cannot be observed; exempt the service from tc programs "
+          "that "
+          "change a packet's hash",
+          name);
     case kNoListener:
       if (const Problems causes = find_failure_causes(interface, report.service.address, false);
           !causes.empty())
@@ -61,8 +72,7 @@ std::string describe_failure(SelfTestResult failure, const Endpoint& listener, c
           name);
     case kNotAssigned:
       return describe_cause(
-          "Linux refused its handshake; compare the keyring's TCP options with the sysctls, or see "
-          "docs/firewalls.md");
+          "Linux refused its handshake; compare the keyring's TCP options with the sysctls");
     case kCompletionDropped:
       return describe_cause(
           fmt::format("a tc program, a tc filter or an ingress chain of interface {} passes SYNs but drops "

@@ -11,9 +11,11 @@ enum class SelfTestResult : uint8_t {
   kRefused,  // the handoff held until the firewall or the routes turned the test's source away
   // What happens to a SYN.
   kForeignAddress,
-  kForwarded,       // by destination NAT
-  kTranslatedHere,  // from the public endpoint, after the steering program
-  kVirtualService,  // of IPVS
+  kForwarded,         // by destination NAT
+  kTranslatedHere,    // from the public endpoint, after the steering program
+  kVirtualService,    // of IPVS
+  kEntryNotEditable,  // the rules may give it what can_edit_conntrack_entries() rules out
+  kSynNotObserved,    // the completion passes netfilter, but the substitute for its SYN leaves no verdict
   // Where the completion ends, in the order of the receive path.
   kNoListener,
   kUnusableListener,

@@ -5,6 +5,7 @@
 
 #include "base/clock.hpp"
 #include "base/link.hpp"
+#include "server/netfilter_modules.hpp"
 #include "server/routes.hpp"
 
 namespace syntick::server {
@@ -18,6 +19,8 @@ constexpr int64_t kMinRoundIntervalMs = 250;
 // over the rounds.
 constexpr uint32_t kMaxAttemptCount = 32;
 constexpr uint32_t kMinSilentRoundCount = 3;
+// On a busy CPU, those attempts would delay the result by seconds.
+constexpr int64_t kMaxRepetitionTimeMs = 100;
 // Each attempt adds to the load of a host that loses packets.
 constexpr uint32_t kMaxLostAttemptCount = 3;
 // PREROUTING rules may count the SYN that shows a translation, so it is sent only after a change, or rarely.
@@ -26,7 +29,7 @@ constexpr int64_t kMaxTranslationAgeMs = 30'000;
 
 bool is_silent_failure(SelfTestResult result) {
   return result == kNotAssigned || result == kCompletionDropped || result == kIntercepted ||
-         result == kNotOpened;
+         result == kNotOpened || result == kSynNotObserved;
 }
 
 // What the steering program has done with the self-test's completions.
@@ -40,6 +43,8 @@ struct SteeringCounts {
                    std::atomic_ref(counts.invalid_completions).load();
     no_listener = load_count(counts.steering, Steering::kNoListener);
     unusable_listener = load_count(counts.steering, Steering::kLinuxHandshake);
+    syn_submitted = load_count(counts.steering, Steering::kSynSubmitted);
+    syn_lost = load_count(counts.steering, Steering::kFirewallDropped);
   }
 
   // Nothing if the program has given a completion to Linux since `start`.
@@ -54,12 +59,14 @@ struct SteeringCounts {
   uint64_t not_assigned;
   uint64_t no_listener;
   uint64_t unusable_listener;
+  uint64_t syn_submitted;
+  uint64_t syn_lost;
 };
 
 }  // namespace
 
 SelfTest::SelfTest(Interface interface, const Programs& programs, const Injector& injector)
-    : interface_(std::move(interface)), programs_(programs), tracer_(injector) {
+    : interface_(std::move(interface)), programs_(programs), tracer_(programs, injector) {
   programs.get_self_test_settings().source_port = tracer_.get_source_port();
 }
 
@@ -73,7 +80,7 @@ void SelfTest::add_problems(HostReport& report, const LiveKeys& keys) {
     }
     add_self_test_problem(state.result, state.listener, interface_, report.problems.empty(), service);
   }
-  tracer_.detach_unused_hooks();
+  tracer_.finish_round();
 }
 
 void SelfTest::update_state(const ServiceReport& service, const HostReport& report, const SlotKey& key) {
@@ -111,6 +118,10 @@ SelfTestResult SelfTest::test_service(Target& target, const HostReport& report, 
   if (!is_local_address(target.listener.address)) {
     return target.listener.address == target.endpoint.address ? kForeignAddress : kForwarded;
   }
+  if (!can_edit_conntrack_entries() && chains_.has_nat[target.endpoint.address.is_ipv4()] &&
+      (target.listener != target.endpoint || chain_monitor_.may_set_connection_marks())) {
+    return kEntryNotEditable;
+  }
   programs_.get_self_test_settings().conntrack_zone =
       state.translation.service_syn.value_or(Checkpoint{}).conntrack_zone;
   return repeat_completion(target, state.result);
@@ -132,7 +143,7 @@ void SelfTest::update_translation(const Target& target, bool needs_syn, Translat
     is_sent = true;
     is_lost |= !checkpoint.is_reached;
   };
-  update_syn(needs_syn || chains_.has_nat[target.endpoint.address.is_ipv4()], target.endpoint,
+  update_syn(needs_syn || chains_.may_redirect[target.endpoint.address.is_ipv4()], target.endpoint,
              translation.service_syn);
   update_syn(target.public_endpoint != target.endpoint && is_local_address(target.public_endpoint.address),
              target.public_endpoint, translation.public_syn);
@@ -153,10 +164,12 @@ Checkpoint SelfTest::trace_prerouting(const Endpoint& destination, MacAddress ma
 }
 
 SelfTestResult SelfTest::repeat_completion(const Target& target, SelfTestResult last_result) {
+  const int64_t deadline_ms = get_boot_time_ms() + kMaxRepetitionTimeMs;
   SelfTestResult result = try_completion(target);
   for (uint32_t count = 1; count < kMaxAttemptCount; ++count) {
-    if (result == kUnknown ? count >= kMaxLostAttemptCount
-                           : !is_silent_failure(result) || result == last_result)
+    if (result == kUnknown
+            ? count >= kMaxLostAttemptCount
+            : !is_silent_failure(result) || result == last_result || get_boot_time_ms() >= deadline_ms)
       break;
     sleep_ms(1);
     result = try_completion(target);
@@ -178,7 +191,8 @@ SelfTestResult SelfTest::try_completion(const Target& target) {
   completion.flow.destination_port = target.endpoint.port;
   completion.window = 502;
 
-  programs_.get_self_test_settings().listener = target.listener;
+  SelfTestSettings& settings = programs_.get_self_test_settings();
+  settings.listener = target.listener;
   const SteeringCounts start_counts(programs_.get_self_test_counts());
   std::optional<SelfTestResult> steering_result = kUnknown;
   // No queue follows the steering program, so one more wait after its decision gives Linux time to finish.
@@ -189,7 +203,15 @@ SelfTestResult SelfTest::try_completion(const Target& target) {
   };
   const bool is_opened = tracer_.trace_completion(completion, target.mac_address, is_finished);
   const Trace trace = tracer_.get_trace();
+  const SteeringCounts counts(programs_.get_self_test_counts());
+  // A host without a firewall submits no SYN, and is spared the observers' cost per packet.
+  if (uint16_t& port = settings.listener_ports[completion.flow.is_ipv4()];
+      port == 0 && counts.syn_submitted != start_counts.syn_submitted) {
+    port = tracer_.observe_handshakes(completion.flow.is_ipv4());
+    return try_completion(target);
+  }
   if (is_opened) {
+    if (counts.syn_lost != start_counts.syn_lost) return kSynNotObserved;
     const Endpoint& destination = trace.listener.destination;
     return destination == target.endpoint || destination == target.listener ? kOpened : kRewritten;
   }

@@ -5,7 +5,7 @@
 #include <netinet/tcp.h>
 #include <poll.h>
 
-#include <linux/netfilter.h>
+#include <linux/netfilter_ipv4.h>
 
 #include <atomic>
 #include <climits>
@@ -40,26 +40,35 @@ bool close_new_connections(int listener) {
   }
 }
 
+// Calls `attach_programs` with offsets from 0 on, until their priority is free.
+void try_priority_offsets(const std::function<void(int)>& attach_programs) {
+  for (int offset = 0;; ++offset) {
+    try {
+      return attach_programs(offset);
+    } catch (const std::system_error& error) {
+      if (error.code() != std::errc::device_or_resource_busy || offset + 1 == kSelfTestPortCount) throw;
+    }
+  }
+}
+
 }  // namespace
 
-Tracer::Tracer(const Injector& injector) : injector_(injector), object_(get_tracer_bpf_object()) {
+Tracer::Tracer(const Programs& programs, const Injector& injector)
+    : injector_(injector), object_(get_tracer_bpf_object()) {
+  object_.reuse_map("syn_verdicts", programs.get_object().get_map_descriptor("syn_verdicts"));
   declare_netfilter_programs(object_);
   object_.load();
   state_ = object_.map_value<TracerState>("tracer_state");
+  state_->hash_key = programs.get_state().hash_key;
   lookup_link_ = link_to_socket_lookup(object_.get_program_descriptor("syntick_lookup"));
   // Linux gives a hook's priority to only one BPF program, which makes the source port this process's own.
-  for (int index = 0;; ++index) {
-    try {
-      for (const bool is_ipv4 : {true, false}) {
-        output_links_[is_ipv4] = link_to_netfilter(object_.get_program_descriptor("syntick_output"), is_ipv4,
-                                                   NF_INET_LOCAL_OUT, INT_MIN + 1 + index);
-      }
-      state_->source_port = kFirstSelfTestPort + index;
-      return;
-    } catch (const std::system_error& error) {
-      if (error.code() != std::errc::device_or_resource_busy || index + 1 == kSelfTestPortCount) throw;
+  try_priority_offsets([&](int offset) {
+    for (const bool is_ipv4 : {true, false}) {
+      output_links_[is_ipv4] = link_to_netfilter(object_.get_program_descriptor("syntick_output"), is_ipv4,
+                                                 NF_INET_LOCAL_OUT, INT_MIN + 1 + offset);
     }
-  }
+    state_->source_port = kFirstSelfTestPort + offset;
+  });
 }
 
 Segment Tracer::make_syn(const Endpoint& destination) const {
@@ -87,7 +96,9 @@ Checkpoint Tracer::trace_syn(const Segment& syn, MacAddress mac_address, Hook ho
   inject_segment(syn, mac_address, Stage::kDeliver, trace);
   for (int waited_ms = 0; waited_ms < kTraceTimeoutMs && !(get_trace().*checkpoint).is_reached; ++waited_ms)
     sleep_ms(1);
-  return get_trace().*checkpoint;
+  const Checkpoint result = get_trace().*checkpoint;
+  state_->has_lost_syn |= !result.is_reached;
+  return result;
 }
 
 bool Tracer::trace_completion(const Segment& completion, MacAddress mac_address,
@@ -129,7 +140,19 @@ bool Tracer::has_hook(Hook hook, bool is_ipv4) const {
   return hook_links_[is_ipv4][static_cast<size_t>(hook)].link.is_open();
 }
 
-void Tracer::detach_unused_hooks() {
+uint16_t Tracer::observe_handshakes(bool is_ipv4) {
+  auto& [input_link, prerouting_link] = handshake_links_[is_ipv4] = {};
+  input_link = link_to_netfilter(object_.get_program_descriptor("syntick_input"), is_ipv4, NF_INET_LOCAL_IN,
+                                 get_input_priority(state_->source_port));
+  try_priority_offsets([&](int offset) {
+    prerouting_link = link_to_netfilter(object_.get_program_descriptor("syntick_tracked"), is_ipv4,
+                                        NF_INET_PRE_ROUTING, NF_IP_PRI_CONNTRACK + 1 + offset);
+  });
+  return get_local_endpoint(get_listener(is_ipv4)).port;
+}
+
+void Tracer::finish_round() {
+  std::atomic_ref(state_->sequence).store(0);  // the hooks read no packet until the next round
   for (auto& entries : hook_links_) {
     for (HookLink& entry : entries) {
       if (get_boot_time_ms() - entry.last_use_ms > kUnusedHookLifetimeMs) entry.link = {};

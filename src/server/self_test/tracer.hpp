@@ -7,6 +7,7 @@
 #include "bpf/object.hpp"
 #include "server/injector.hpp"
 #include "server/observers/abi.hpp"
+#include "server/programs.hpp"
 
 namespace syntick::server {
 
@@ -16,7 +17,7 @@ enum class Hook : uint8_t { kBeforePrerouting, kAfterPrerouting };
 class Tracer {
  public:
   // Needs the capabilities that load a BPF program.
-  explicit Tracer(const Injector& injector);
+  Tracer(const Programs& programs, const Injector& injector);
 
   uint16_t get_source_port() const { return state_->source_port; }
   // A SYN from the self-test's source, with a random sequence number.
@@ -33,7 +34,11 @@ class Tracer {
   // Every received packet passes an attached hook, so the hooks are attached only while they are in use.
   void attach_hook(Hook hook, bool is_ipv4);
   bool has_hook(Hook hook, bool is_ipv4) const;
-  void detach_unused_hooks();
+  void finish_round();
+
+  // Attaches the programs for clients' reconstructed handshakes (server/observers/handshakes.hpp) for good.
+  // Returns the port of their listener.
+  uint16_t observe_handshakes(bool is_ipv4);
 
  private:
   struct HookLink {
@@ -51,6 +56,7 @@ class Tracer {
   // By is_ipv4. The listeners close first, so that no RST of theirs leaves the host.
   std::array<FileDescriptor, 2> output_links_;
   std::array<std::array<HookLink, 2>, 2> hook_links_;
+  std::array<std::array<FileDescriptor, 2>, 2> handshake_links_;
   std::array<FileDescriptor, 2> listeners_;
 };
 

@@ -11,14 +11,16 @@ import time
 import pytest
 
 from firewalls import BANNED_ADDRESSES, NAMES, load_firewall
+from harness.namespace import add_veth
 from support.admission_suite import GREETING
+from support.foreign_programs import TCX_EGRESS, list_tcx_programs
 from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, check_echo, receive_exactly
 from support.linux_clients import RESET_ON_CLOSE, ClientStream, close_silently, has_cookie, run_clients
 from support.packet_relay import DROP, drop_first_match
 from support.processes import run_syntick
-from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, FILTER, HOST_CHECK_TIMEOUT_S,
+from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, COOKIE_MODES, FILTER, HOST_CHECK_TIMEOUT_S,
                                  PUBLISHED_PORT, SERVICE_ADDRESSES, STATEFUL_FIREWALL, STOCK, also_in_guest,
-                                 load_ruleset, without_cookies)
+                                 configure_subnet, load_ruleset, without_cookies)
 from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.root
@@ -28,6 +30,7 @@ REFUSAL_TIMEOUT_S = 1.5
 SETTLING_TIME_S = 0.3
 BACKLOG = 128
 REDIRECT_PORT = 8443
+REPLY_SUBNET = 8
 PORTS = f"{{ {SERVICE_PORT}, {REDIRECT_PORT} }}"
 SYN = f"tcp dport {PORTS} tcp flags & (fin|syn|rst|ack) == syn"
 NOT_SYN = f"tcp dport {PORTS} tcp flags & (fin|syn|rst|ack) != syn"
@@ -84,11 +87,14 @@ RULESETS = {
     "zone_of_interface": STATEFUL + make_zone(f"iif {INTERFACE}", f"oif {INTERFACE}", "ct zone set 64000"),
     "notrack": make_chain(f"{make_ban()}; ct state invalid drop") + make_zone(
         f"tcp dport {SERVICE_PORT}", f"tcp sport {SERVICE_PORT}", "notrack"),
+    "socket_match": make_chain(f"socket transparent 1 accept; socket wildcard 0 accept; {make_ban()}"),
+    "listener_match": STATEFUL + make_chain(f"{SYN} socket wildcard 1 accept; {SYN} drop", "prerouting"),
+    "syn_flag": (make_chain(make_ban(match="tcp flags syn"), "prerouting", -150) +
+                 make_chain("ct state invalid drop")),
 }
 RULESETS_WITHOUT_NAT = {
     "zone_of_port": STATEFUL + make_zone(f"tcp dport {SERVICE_PORT}", f"tcp sport {SERVICE_PORT}",
                                          "ct zone set 9"),
-    "socket_match": make_chain(f"socket transparent 1 accept; {make_ban()}"),
     "direction": STATEFUL + make_chain(f"tcp dport {SERVICE_PORT} ct direction reply drop", "prerouting"),
 }
 with_and_without_nat = pytest.mark.parametrize("nat", ["", MASQUERADE], ids=["plain", "nat"])
@@ -223,6 +229,33 @@ def test_strict_tracking_and_syn_proxy_serve_everyone_but_the_banned(testbed):
                 check_ban(testbed, application)
 
 
+@pytest.mark.parametrize("has_link_header", [True, pytest.param(False, marks=pytest.mark.slow)],
+                         ids=["ethernet", "tunnel"])
+def test_answers_of_the_rules_are_observed_on_another_interface(testbed, has_link_header):
+    def check_rules():
+        replace_ruleset(testbed, make_chain(make_ban(), priority=-10) + make_syn_proxy(f"iif {INTERFACE}"))
+        assert any(serve_clients(testbed, size=3000)) or testbed.mode not in COOKIE_MODES
+        replace_ruleset(testbed, RULESETS["reject_with_reset"])
+        check_ban(testbed, application, "refused")
+
+    if has_link_header:
+        add_veth(testbed.server, "replies", testbed.gateway, "replies")
+    else:
+        testbed.create_relay(testbed.gateway, testbed.server, "replies")
+    configure_subnet(REPLY_SUBNET, testbed.server, "replies", testbed.gateway, "replies")
+    testbed.server.set_sysctl("net.netfilter.nf_conntrack_tcp_loose", 0)
+    with run_service(testbed) as application:
+        check_rules()
+        if testbed.mode not in COOKIE_MODES:
+            return
+        testbed.node.stop()
+        testbed.start_server().stop(signal.SIGKILL)
+        check_rules()
+    assert len(list_tcx_programs(testbed.server, "replies", TCX_EGRESS)) == 1
+    run_syntick("server", "detach", "--force", "--interface", INTERFACE)
+    assert list_tcx_programs(testbed.server, "replies", TCX_EGRESS) == []
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("mode", ["always"])
 def test_server_stays_ready_when_a_zone_is_removed(testbed):
@@ -231,6 +264,24 @@ def test_server_stays_ready_when_a_zone_is_removed(testbed):
         replace_ruleset(testbed, STATEFUL + MASQUERADE)
         time.sleep(HOST_CHECK_TIMEOUT_S)
         assert testbed.node.is_ready() and all(serve_clients(testbed))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mode", ["always"])
+def test_edited_entries_are_served_or_make_the_server_unready(testbed):
+    """Some kernels let no BPF program set an entry's mark or translation."""
+    mark_clients = make_chain(match_sources(CLIENT_ADDRESSES, "ct mark set 7"))
+    with run_service(testbed, port=REDIRECT_PORT):
+        for ruleset, has_iptables_mark in ((mark_clients, False), (REDIRECT, False), ("", True)):
+            replace_ruleset(testbed, ruleset + MASQUERADE)
+            if has_iptables_mark:
+                testbed.server.run_command("iptables-nft", *"-A INPUT -j CONNMARK --set-mark 7".split())
+            testbed.follow_readiness()
+            assert testbed.node.is_ready() or "duplicate conntrack types" in testbed.get_problems()
+            assert set(serve_clients(testbed, size=100)) == {testbed.node.is_ready()}
+            replace_ruleset(testbed, STATEFUL + MASQUERADE)
+            testbed.node.wait_until_ready()
+            assert all(serve_clients(testbed))
 
 
 @without_cookies

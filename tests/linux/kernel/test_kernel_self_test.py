@@ -11,7 +11,7 @@ import pytest
 
 from support import host_features
 from support.daemons import write_config
-from support.foreign_programs import TCX_DROP, attach_marking_program, list_tcx_programs
+from support.foreign_programs import TCX_DROP, attach_marking_program, attach_tcx_program, list_tcx_programs
 from support.host_features import OBSTACLES, SKIP_STATIC_CHECKS, SUPPORTED_FEATURES, add_chain, redirect_port
 from support.kernel_host import INTERFACE, SELF_TEST_ADDRESSES, SERVICE_PORT, SERVICES, check_echo
 from support.linux_clients import run_clients
@@ -222,6 +222,29 @@ def test_tc_filter_that_passes_only_the_syn_is_found(testbed):
     add_ingress_filters(testbed, "match u8 0 2 at 33", "match u8 0 2 at 53",
                         "mirred egress redirect dev sink0")
     wait_for_problem(testbed, "passes SYNs but drops the ACK")
+
+
+def clear_packet_hashes(testbed):
+    attach_tcx_program(testbed.server, INTERFACE, [(0x85, 0x00, 0, 41)])  # bpf_set_hash_invalid(skb)
+
+
+def proxy_only_new_connections(testbed):
+    host_features.add_transparent_proxy(testbed)
+    load_ruleset(testbed.server, "insert rule inet proxy prerouting_rules tcp flags ack accept")
+
+
+@pytest.mark.parametrize("mode", [STOCK, ALWAYS])
+@pytest.mark.parametrize("add_obstacle, explanation", [(clear_packet_hashes, "verdict on a SYN"),
+                                                       (proxy_only_new_connections, "TPROXY")],
+                         ids=["hash", "proxy"])
+def test_obstacle_to_the_reconstructed_syn_alone_is_found(testbed, add_obstacle, explanation):
+    host_features.add_default_deny_firewall(testbed)
+    testbed.start_application()
+    testbed.start_syntick(environment=SKIP_STATIC_CHECKS)
+    add_obstacle(testbed)
+    if testbed.node:
+        wait_for_problem(testbed, explanation)
+    assert not any(run_clients(testbed.request_echo))
 
 
 @pytest.mark.parametrize("mode", [STOCK, ALWAYS])
