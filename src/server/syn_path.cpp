@@ -12,7 +12,6 @@ SynPath::SynPath(Node& node, const Interface& interface, const Programs& program
     : probe_log_(programs.get_object().map_value<ProbeLog>("probe_log")),
       floods_(programs.get_object().map_value<FloodState>("flood_state")),
       neighbour_monitor_(programs.get_object().map_value<RouteTable>("route_table")),
-      flood_holds_(programs, *floods_),
       overload_monitor_(interface, programs, *floods_),
       xdp_front_(node, interface, programs, *floods_, uses_xdp) {
   node.set_probe_log(*probe_log_);
@@ -22,7 +21,6 @@ SynPath::SynPath(Node& node, const Interface& interface, const Programs& program
 void SynPath::run(WorkerContext& context) {
   while (context.continue_running()) {
     neighbour_monitor_.update_gateways();
-    flood_holds_.update_holds();
     overload_monitor_.update_limit();
     context.wait_for_input(std::span<const int>(), kMinPollIntervalNs);
     context.wait_for_input(neighbour_monitor_.get_descriptor(), kMaxPollIntervalNs);

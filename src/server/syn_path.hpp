@@ -3,7 +3,6 @@
 
 #include "node/node.hpp"
 #include "probe/log.hpp"
-#include "server/flood_holds.hpp"
 #include "server/neighbours.hpp"
 #include "server/overload_monitor.hpp"
 #include "server/programs.hpp"
@@ -24,7 +23,6 @@ class SynPath {
   std::shared_ptr<ProbeLog> probe_log_;
   std::shared_ptr<FloodState> floods_;
   NeighbourMonitor neighbour_monitor_;
-  FloodHolds flood_holds_;
   OverloadMonitor overload_monitor_;
   XdpFront xdp_front_;
 };

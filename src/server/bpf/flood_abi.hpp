@@ -7,9 +7,7 @@
 namespace syntick::server {
 
 struct ServiceFlood {
-  int64_t hold_end_ms;      // on CLOCK_BOOTTIME, or 0; until then, every listener counts as flooded
-  uint64_t has_overflowed;  // the programs set it for a flooded listener, and the process clears it
-  uint64_t refusal_end;     // in jiffies; shortly after a listener was last found full
+  uint64_t refusal_end;  // in jiffies; shortly after a listener was last found full
 };
 
 // A bit for each hash of a client's address and port.

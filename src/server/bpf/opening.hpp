@@ -5,6 +5,7 @@
 #include "server/bpf/backlog.hpp"
 #include "server/bpf/cookies.hpp"
 #include "server/bpf/firewall.hpp"
+#include "server/bpf/flood_holds.hpp"
 #include "server/bpf/records.hpp"
 #include "server/bpf/upcalls.hpp"
 
@@ -102,6 +103,7 @@ SYNTICK_BPF_FUNCTION int confirm_connection(__sk_buff* packet) {
     __sync_fetch_and_add(&context.state->accepted_count, 1);
     ++context.cpu_counts->cookie_connections;
     context.count_packet(TrafficKind::kHandshake);
+    detect_filter(context);
   }
   if (test_handshake_mark(kAbortMark, false)) {
     scratch.output = {.flow = scratch.segment.flow, .sequence = scratch.segment.sequence, .flags = kRst};

@@ -1,6 +1,7 @@
 // Decides who answers a SYN. The tc and the XDP program share these rules.
 #pragma once
 
+#include "server/bpf/flood_holds.hpp"
 #include "server/bpf/floods.hpp"
 #include "server/bpf/leased_keys.hpp"
 #include "server/bpf/routes.hpp"
@@ -17,27 +18,6 @@ struct sock___syns {
 namespace syntick::server {
 
 enum class SynAction : uint8_t { kAnswer, kLeaveToSocket, kLeaveToListener, kRefuse };
-
-// Linux turns to its own cookies when a listener has as many half-open connections as its backlog. Ours begin
-// just before that, and before a large backlog has let a flood draw many repeated SYN-ACKs.
-SYNTICK_INLINE bool is_flooded(const tcp_sock* listener) {
-  constexpr uint32_t kMaxHalfOpenCount = 16384;  // 50,000 connections/s over a path of 300 ms
-  const uint32_t backlog = get_backlog(listener);
-  const uint32_t count = get_half_open_count(listener);
-  return (count != 0 && count >= backlog - backlog / 8) || count >= kMaxHalfOpenCount;
-}
-
-SYNTICK_INLINE bool detect_flood(const Scratch& scratch, const tcp_sock* listener) {
-  FloodState* floods = find_value(flood_state, 0);
-  if (floods == nullptr) return false;
-  ServiceFlood& flood = floods->services[scratch.service_index];
-  if (!is_flooded(listener)) {
-    return flood.hold_end_ms != 0 &&
-           call_helper<BPF_FUNC_ktime_get_boot_ns>() < flood.hold_end_ms * 1'000'000;
-  }
-  if (flood.has_overflowed == 0) flood.has_overflowed = 1;
-  return true;
-}
 
 SYNTICK_INLINE bool has_ipsec_policy(const tcp_sock* listener) {
   return SYNTICK_IS_KERNEL_MEMBER_SET(reinterpret_cast<const sock___syns*>(listener)->sk_policy[1]);
