@@ -47,3 +47,22 @@ under 20,000 SYN/s. The hardening needed no change. The defects were all in the 
 | `systemctl enable --now` hung until the keyring existed. My earlier choice above was wrong: a user sees a hang, not a reason. | A start timeout; `READY=1` after at most 1 s | The second. Since the key lease, a restarting node serves before it has read its keyring. The unit has its default dependencies again. |
 | `systemctl reload` succeeded for a file that is valid for a start but changes a key that cannot be reloaded. | `Type=notify-reload`, which needs systemd 253; polling `/status`, whose address is in the file that was just changed; a reply to the signal | The last. `syntick reload` queues SIGHUP with a number that names an abstract socket. It needs no configuration, and works for `watch` too. |
 | A unit that could not start was restarted every 100 ms, for ever. | A start limit, which leaves the node down after its cause has gone; `RestartSteps`, which needs systemd 254; 2 s | 2 s. The BPF programs work meanwhile. |
+
+## Following the manual with 0.3.0
+
+I read only the manual, and then followed it on five Debian 12 roots with their own systemd, sshd and network namespace: a router, two
+servers, a filter and the operator's machine. The steps were the rollout, a flood of 8,000 SYN/s, a new service, standby, an emergency rotation,
+the return to 0.2.0, the upgrade from it, and the removal of the package. 20 connections/s and 20 sessions ran throughout. `server detach` waited 6 s
+instead of 120.
+
+| Observed | Change |
+|---|---|
+| The rollout published the keyring before any step had copied `install-keyring`, and never said that root needs ssh. | Step 1 copies the routing files first. |
+| "Start BIRD" does nothing on Debian, where the package has already started it with its own configuration. | Restart it. |
+| The upgrade replaced the routing files before any host had the package that contains them. | The operator's machine gets the package first. |
+| `service-route-watch.service` has one server's address, which every other server must change. | The page says so. |
+| An emergency rotation failed 13 connections that began within 0.75 s, not only "the handshakes in flight". | The limit is stated as it is. |
+
+The first four came from reading, and were repaired before the first run. Clients failed only at the rollout's announced change of the hash
+and in the emergency rotation. In one run, at a load average of 120 with all hosts on one CPU, the filter's BFD session expired while a
+server started. The filter was out of the path for 4 s, and no client noticed.
