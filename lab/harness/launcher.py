@@ -1,69 +1,73 @@
-"""Child processes in namespaces. None outlives the lab, even if the lab is killed."""
+"""A group of named child processes, each with a log file, that end together."""
 
 import pathlib
+import signal
 import subprocess
+from typing import Any
 
+from harness.admin import fetch_status
 from harness.errors import LabError
 from harness.namespace import Namespace
-from harness.processes import describe_exit, tie_to_parent
-from harness.waiting import wait_until
-
-Process = subprocess.Popen[bytes]
+from harness.processes import Process as Process
+from harness.waiting import TIMEOUT_S, wait_until
 
 
 class Launcher:
-    """Use it in a `with` statement, from the main thread: Linux ties the parent-death signal to a thread."""
+    """The end of a `with` block kills the remaining processes."""
 
     def __init__(self, log_directory: pathlib.Path) -> None:
         self._log_directory = log_directory
-        self._names: dict[Process, str] = {}
+        self._processes: list[Process] = []
 
     def __enter__(self) -> "Launcher":
         return self
 
     def __exit__(self, *exception: object) -> None:
-        for process in self._names:
+        for process in self._processes:
             process.kill()
-        for process in self._names:
+        for process in self._processes:
             process.wait()
 
     def get_log_path(self, name: str) -> pathlib.Path:
         return self._log_directory / f"{name}.log"
 
-    def start_process(self, name: str, namespace: Namespace, *command: object,
-                      uses_pipes: bool = False) -> Process:
-        # A process group of its own keeps a terminal's SIGINT away from the child. A session of its own would
-        # also make it a scheduler autogroup, within which `nice` has no effect.
-        with self.get_log_path(name).open("ab") as log:
-            process = subprocess.Popen(
-                tie_to_parent(namespace.wrap_command(*command)), process_group=0,
-                stdin=subprocess.PIPE if uses_pipes else subprocess.DEVNULL,
-                stdout=subprocess.PIPE if uses_pipes else log, stderr=log)
-        self._names[process] = name
+    def start_process(self, name: str, namespace: Namespace | None, *command: object,
+                      uses_pipes: bool = False, **options: Any) -> Process:
+        """Without `namespace`, the process runs in the calling thread's. `options` are for Popen."""
+        if uses_pipes:
+            options |= {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        process = Process(namespace.wrap_command(*command) if namespace else command, self.get_log_path(name),
+                          **options)
+        self._processes.append(process)
         return process
 
     def wait_for_exit(self, process: Process, expected_status: int = 0) -> None:
         """Raise LabError unless `process` exits with `expected_status`, which is -N for signal N."""
-        wait_until(lambda: process.poll() is not None, f"{self._names[process]} exits")
+        wait_until(lambda: process.poll() is not None, f"{process.name} exits")
         if process.returncode != expected_status:
-            raise LabError(self._describe_exit(process))
-        del self._names[process]
+            raise LabError(process.describe_exit())
+        self._processes.remove(process)
+
+    def wait_until_ready(self, namespace: Namespace, admin_endpoint: str,
+                         timeout_s: float = TIMEOUT_S) -> None:
+        """Wait for the daemon at `admin_endpoint`. Raise LabError as soon as any process has failed."""
+        def is_ready() -> bool:
+            self.check_processes()
+            return bool(fetch_status(admin_endpoint).get("ready"))
+
+        with namespace.enter():
+            wait_until(is_ready, f"{admin_endpoint} is ready", timeout_s)
 
     def stop_process(self, process: Process) -> None:
         process.terminate()
         self.wait_for_exit(process)
 
     def kill_process(self, process: Process) -> None:
-        process.kill()
-        process.wait()
-        del self._names[process]
+        process.stop(signal.SIGKILL)
+        self._processes.remove(process)
 
     def check_processes(self) -> None:
         """Raise LabError if a process has failed."""
-        for process in self._names:
+        for process in self._processes:
             if process.poll():
-                raise LabError(self._describe_exit(process))
-
-    def _describe_exit(self, process: Process) -> str:
-        name = self._names[process]
-        return describe_exit(name, process.returncode, self.get_log_path(name))
+                raise LabError(process.describe_exit())

@@ -92,6 +92,27 @@ class Namespace:
         self.run_ip(*(f"address add {address} dev {interface}" + (" nodad" if ":" in address else "")
                       for address in addresses))
 
+    def add_neighbours(self, interface: str, mac_address: str, *addresses: str) -> None:
+        self.run_ip(*(f"neighbour replace {address} lladdr {mac_address} dev {interface}"
+                      for address in addresses))
+
+    def set_default_routes(self, *gateways: str) -> None:
+        self.run_ip(*(f"route replace default via {gateway}" for gateway in gateways))
+
+    def enable_forwarding(self) -> None:
+        for family in ("ipv4", "ipv6"):
+            self.set_sysctl(f"net.{family}.conf.all.forwarding", 1)
+
+    def set_link_loss(self, interface: str, drops_frames: bool) -> None:
+        """Drop every frame that `interface` sends, while its carrier stays up."""
+        action = "add dev {} root pfifo limit 0" if drops_frames else "delete dev {} root"
+        self.run_command("tc", "qdisc", *action.format(interface).split())
+
+    def count_received_frames(self, interface: str) -> int:
+        with self.enter():
+            rows = map(str.split, pathlib.Path("/proc/thread-self/net/dev").read_text().splitlines())
+        return next(int(row[2]) for row in rows if row[0] == f"{interface}:")
+
     def set_sysctl(self, name: str, value: object) -> None:
         """Set a per-namespace sysctl. Linux makes the global ones read-only or absent here."""
         if not name.startswith("net."):

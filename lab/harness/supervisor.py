@@ -1,4 +1,4 @@
-"""Child processes of an asyncio program, which speak JSON lines and never outlive it."""
+"""A Launcher's processes for an asyncio program, which exchanges JSON lines with hundreds of them."""
 import asyncio
 import collections
 import contextlib
@@ -9,8 +9,10 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
+from harness import processes
 from harness.errors import LabError
-from harness.processes import Message, describe_exit, format_command, tie_to_parent
+from harness.launcher import Launcher
+from harness.processes import Message, format_command
 
 START_TIMEOUT_S = 60
 EXIT_TIMEOUT_S = 60
@@ -34,25 +36,25 @@ def read_cpu_clock(pid: int) -> float:
 class Process:
     """`role` groups processes in the report. Create them with Supervisor.start_process."""
 
-    def __init__(self, name: str, role: str, child: asyncio.subprocess.Process, log_path: Path) -> None:
-        self.name = name
+    def __init__(self, role: str, child: processes.Process, reader: asyncio.StreamReader,
+                 writer: asyncio.WriteTransport) -> None:
+        self.name = child.name
         self.role = role
         self.pid = child.pid
-        self.log_path = log_path
         self.is_exit_expected = False
         self.is_paused = False
         self.handle_event: Callable[[Message], None] = lambda event: None
         self._child = child
+        self._writer = writer
         self._cpu_seconds = 0.0
         self._events: dict[str, asyncio.Queue[Message]] = collections.defaultdict(asyncio.Queue)
-        self.exit_task = asyncio.create_task(self._read_events())
+        self.exit_task = asyncio.create_task(self._read_events(reader))
 
     def is_running(self) -> bool:
-        return self._child.returncode is None
+        return self._child.poll() is None
 
     def send_command(self, command: str, **fields: object) -> None:
-        assert self._child.stdin
-        self._child.stdin.write(format_command(command, **fields).encode())
+        self._writer.write(format_command(command, **fields).encode())
 
     async def wait_for_event(self, name: str, timeout_s: float = START_TIMEOUT_S) -> Message:
         """Returns the oldest event called `name` that has not been returned yet."""
@@ -78,7 +80,7 @@ class Process:
             raise LabError(self.describe_exit())
 
     def describe_exit(self) -> str:
-        return describe_exit(self.name, self._child.returncode, self.log_path)
+        return self._child.describe_exit()
 
     def send_signal(self, number: signal.Signals) -> None:
         if self.is_running():
@@ -93,7 +95,8 @@ class Process:
         self.is_exit_expected = True
         self.read_cpu_seconds()
         self.send_signal(signal.SIGKILL)
-        await self._child.wait()
+        await asyncio.wait([self.exit_task])
+        self._child.wait()  # in case the task has failed
 
     def read_cpu_seconds(self) -> float:
         """User and kernel time of all threads; after the exit, the last value read."""
@@ -108,14 +111,13 @@ class Process:
                 return int(Path(f"/proc/{self.pid}/statm").read_text().split()[1]) * PAGE_BYTES
         return 0
 
-    async def _read_events(self) -> int:
-        assert self._child.stdout
-        async for line in self._child.stdout:
+    async def _read_events(self, reader: asyncio.StreamReader) -> int:
+        async for line in reader:
             if line.startswith(b"{"):
                 event = json.loads(line)
                 self.handle_event(event)
                 self._events[event.get("event")].put_nowait(event)
-        return await self._child.wait()
+        return await asyncio.to_thread(self._child.wait)
 
 
 class Supervisor:
@@ -123,23 +125,15 @@ class Supervisor:
 
     def __init__(self, log_directory: Path, handle_crash: Callable[[Process], None]) -> None:
         self.processes: list[Process] = []
-        self._log_directory = log_directory
+        self._launcher = Launcher(log_directory)
         self._handle_crash = handle_crash
 
     async def start_process(self, name: str, role: str, command: Sequence[str]) -> Process:
-        log_path = self._log_directory / f"{name}.log"
-        with log_path.open("ab") as log:
-            # The parent-death signal ends the child even if the runner is killed. The new process group
-            # keeps a terminal's SIGINT away from it, so that it is not taken for a crash. A new session would
-            # also be a scheduler autogroup, in which all of a router's workers share one server's weight.
-            child = await asyncio.create_subprocess_exec(
-                *tie_to_parent(command),
-                stdin=asyncio.subprocess.PIPE,
-                stdout=asyncio.subprocess.PIPE,
-                stderr=log,
-                process_group=0,
-            )
-        process = Process(name, role, child, log_path)
+        child = self._launcher.start_process(name, None, *command, uses_pipes=True)
+        loop, reader = asyncio.get_running_loop(), asyncio.StreamReader()
+        await loop.connect_read_pipe(lambda: asyncio.StreamReaderProtocol(reader), child.stdout)
+        writer, _ = await loop.connect_write_pipe(asyncio.Protocol, child.stdin)
+        process = Process(role, child, reader, writer)
         process.exit_task.add_done_callback(lambda task: self._check_exit(process))
         self.processes.append(process)
         return process

@@ -14,7 +14,7 @@ from harness.admin import DEFAULT_ADMIN_PORT
 from harness.clock import FakeClock, remove_libfaketime_files
 from harness.host import BIN_DIRECTORY, REPOSITORY_ROOT
 from harness.inventory import write_inventory
-from harness.launcher import Launcher
+from harness.testbed import Testbed
 from harness.waiting import wait_until
 from linux.fleet import Node
 from linux.network import FLOOD_PREFIXES, NODE_INTERFACE, SERVICE_ADDRESSES, SERVICES, Network
@@ -56,7 +56,7 @@ class Version(NamedTuple):
 CURRENT_VERSION = Version(BIN_DIRECTORY, EXAMPLE_DIRECTORY)
 
 
-class BgpFleet(contextlib.ExitStack):
+class BgpFleet(Testbed):
     """With `filter_options` None, no host runs syntick. The operator's commands run on the workstation.
 
     Each host finds its binary and its routing files through two symbolic links, which an upgrade replaces.
@@ -75,7 +75,6 @@ class BgpFleet(contextlib.ExitStack):
     def create_hosts(self):
         """Start every BIRD and the applications."""
         self.network = self.enter_context(Network(len(SERVERS)))
-        self.launcher = self.enter_context(Launcher(self.directory))
         self._delay_clients()
         self.network.router.run_command("nft", FORGED_SYN_COUNTER)
         self._replace_link(ROUTER, "routing", self._initial_version.routing_directory)

@@ -1,20 +1,19 @@
 """The audited deployments. Each keeps the calling thread in the clients' network namespace."""
 
-import contextlib
 import json
 import math
 import os
 import shutil
 import signal
-import socket
 import threading
 import time
 
 from harness.admin import parse_endpoint
+from harness.daemons import format_service_flags
 from harness.frames import FrameFlood
 from harness.inventory import write_inventory
-from harness.namespace import Namespace
 from harness.plans import make_flood_plan
+from harness.testbed import Testbed
 from linux.network import FLOOD_PREFIXES, GENERATOR_INTERFACE, NODE_INTERFACE, SERVICE_ADDRESSES, Network
 from linux.placement import assign_cpus
 from linux.router import EXAMPLE_DIRECTORY, FILTER_TABLE
@@ -22,8 +21,8 @@ from harness.clock import FakeClock, remove_libfaketime_files
 
 from audit.scheduling import CLIENT_NICENESS, start_pinned
 from audit.socket_clients import serve_slowly
-from support.kernel_host import SERVICE_PORT, Application
-from support.lab_programs import LabProgram, Router
+from support.kernel_host import SERVICE_PORT, Application, open_listener
+from support.lab_programs import LabProgram, start_tun_router
 from support.processes import SYNTICK, SYNTICK_LAB, NodeLauncher, run_syntick
 from support.waiting import TIMEOUT_S
 
@@ -53,7 +52,7 @@ def start_frame_flood(network, plan, *flags):
     return flood
 
 
-class Deployment(contextlib.ExitStack):
+class Deployment(Testbed):
     SLOW_SERVICE = None  # its application accepts fewer connections than the clients open
 
     def __init__(self, directory, launcher, keyring_path):
@@ -74,7 +73,7 @@ class Deployment(contextlib.ExitStack):
     def start_node(self, name, wait_for_ready=True):
         services = filter(None, [*NodeLauncher.SERVICES, self.SLOW_SERVICE])
         command = [*self._make_command(name), "--keyring", self.get_source_path(name),
-                   *(f"--service={service}" for service in services)]
+                   *format_service_flags(services)]
         self.nodes[name] = self._launcher.start_command(*command, wait_for_ready=wait_for_ready)
         self.callback(remove_libfaketime_files, self.nodes[name].process.pid)
 
@@ -98,15 +97,8 @@ class TunnelDeployment(Deployment):
     WORKER_COUNT = math.ceil(SYN_RATE / TUNNEL_SYN_RATE_PER_WORKER)
 
     def start_fleet(self):
-        namespace = self.enter_context(Namespace())
-        self.enter_context(namespace.enter())
         prefixes = ("198.18.0.0/16", "2001:db8:1::/64")
-        self._router = self.enter_context(
-            Router("--workers", self.WORKER_COUNT, "--tun", GENERATOR_INTERFACE,
-                   *(f"--tun-prefix={prefix}" for prefix in prefixes)))
-        namespace.add_addresses(GENERATOR_INTERFACE, "198.18.0.1/24", "2001:db8:1::1/64")
-        namespace.run_ip(f"link set {GENERATOR_INTERFACE} up",
-                         *(f"route add {address} dev {GENERATOR_INTERFACE}" for address in SERVICE_ADDRESSES))
+        self._router = start_tun_router(self, prefixes, "--workers", self.WORKER_COUNT)
         self.callback(lambda: print(f"router: {self._router.get_counters()}"))
         self._start_nodes()
         self._router.run_command("set_servers", endpoints=[self.nodes[name].tunnel for name in SERVERS])
@@ -166,9 +158,10 @@ class KernelDeployment(Deployment):
         for server in network.servers:
             server.set_cpus(placement.server_cpus)
             server.namespace.run_command(EXAMPLE_DIRECTORY / "configure-server")
-            start_pinned(Application, self._create_listener(server, SERVICE_PORT, 4096), "echo")
+            start_pinned(Application, open_listener(self, server.namespace, SERVICE_PORT, 4096), "echo")
             for service in (self.SLOW_SERVICE, self.STOCK_SLOW_SERVICE):
-                listener = self._create_listener(server, parse_endpoint(service)[1], SLOW_SERVICE_BACKLOG)
+                _, port = parse_endpoint(service)
+                listener = open_listener(self, server.namespace, port, SLOW_SERVICE_BACKLOG)
                 thread = threading.Thread(target=serve_slowly, args=[listener, self.slow_service_requests])
                 start_pinned(thread.start)
         self.enter_context(network.clients.namespace.enter())
@@ -201,15 +194,7 @@ class KernelDeployment(Deployment):
             time.sleep(BFD_DETECTION_S)
             self.set_filter_inserted(not is_partitioned)
             return
-        action = "add dev {} root pfifo limit 0" if is_partitioned else "delete dev {} root"
-        self._network.router.run_command("tc", "qdisc", *action.format(f"port{name[-1]}").split())
-
-    def _create_listener(self, server, port, backlog):
-        listener = self.enter_context(server.namespace.create_socket(socket.AF_INET6))
-        listener.bind(("::", port))
-        listener.listen(backlog)
-        self.callback(listener.shutdown, socket.SHUT_RDWR)
-        return listener
+        self._network.router.set_link_loss(f"port{name[-1]}", is_partitioned)
 
     def _make_command(self, name):
         host = self._hosts[name]

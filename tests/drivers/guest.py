@@ -4,12 +4,12 @@ import contextlib
 import dataclasses
 import os
 import shlex
+import signal
 import socket
-import subprocess
 
 from drivers import images
 from harness.errors import LabError
-from harness.processes import describe_exit, tie_to_parent
+from harness.processes import Process
 from harness.waiting import wait_until
 
 # The guest sees the `shared_directory` of boot_guest here, and can write nowhere else on the host.
@@ -76,7 +76,8 @@ def _wait_for_boot(process, shared_directory):
     wait_until(lambda: process.poll() is not None or marker_path.exists() or has_stalled(),
                f"the boot in {console_path}", BOOT_TIMEOUT_S)
     if process.poll() is not None and not marker_path.exists():
-        raise LabError(describe_exit("QEMU", process.returncode, console_path))
+        raise LabError(f"QEMU exited with status {process.returncode}; {console_path} ends with: "
+                       + console_path.read_text(errors="replace")[-200:])
     return marker_path.exists()
 
 
@@ -115,12 +116,10 @@ def _start_qemu(kernel_name, shared_directory, namespace, cards, cpu_count):
         "-device", "virtserialport,chardev=stream,nr=1", *_make_card_arguments(cards)]
     with stream:
         with guest_stream:
-            process = subprocess.Popen(
-                tie_to_parent(namespace.wrap_command(*qemu_command)),
-                stdin=subprocess.DEVNULL, pass_fds=[guest_stream.fileno()],
+            process = Process(
+                namespace.wrap_command(*qemu_command), pass_fds=[guest_stream.fileno()],
                 env={"PATH": os.environ["PATH"], "QEMU_MODULE_DIR": f"{tools}/usr/lib/x86_64-linux-gnu/qemu"})
         try:
             yield process, stream
         finally:
-            process.kill()
-            process.wait()
+            process.stop(signal.SIGKILL)

@@ -5,9 +5,9 @@ import json
 import pathlib
 import signal
 import socket
-import subprocess
 
 from drivers.guest import GUEST_SHARED_DIRECTORY, boot_guest
+from harness import processes
 from harness.admin import DEFAULT_ADMIN_PORT
 from support.waiting import wait_until
 
@@ -100,8 +100,8 @@ def start_guest_machine(directory, kernel_name, tap_namespace, cards):
 def start_namespace_machine(directory, namespace):
     stream, agent_stream = socket.socketpair()
     with agent_stream:
-        agent = subprocess.Popen(namespace.wrap_command(*get_script_command("agent.py")), stdin=agent_stream,
-                                 stdout=agent_stream, stderr=agent_stream)
+        agent = processes.Process(namespace.wrap_command(*get_script_command("agent.py")), stdin=agent_stream,
+                                  stdout=agent_stream, stderr=agent_stream)
     with agent, stream:
         try:
             yield Machine(stream, directory, directory)

@@ -4,18 +4,19 @@
                   \\--- filter
 """
 
-import contextlib
-import os
 import socket
 
 from drivers.capture import SessionCapture
 from drivers.guest import Card
 from drivers.machine import get_script_command, start_guest_machine, start_namespace_machine
 from harness.admin import DEFAULT_ADMIN_PORT
+from harness.daemons import make_daemon_command
 from harness.frames import prepare_filter_link
-from harness.namespace import Namespace, add_veth
+from harness.subnets import GATEWAY_NUMBER, get_subnet_addresses
+from harness.testbed import Testbed
+from support.kernel_host import check_echo, open_connection
 from support.processes import SYNTICK, run_syntick
-from support.waiting import TIMEOUT_S, wait_until
+from support.waiting import wait_until
 
 SERVICE_ADDRESSES = ("192.0.2.1", "2001:db8::1")
 SERVICE_PORT = 443
@@ -30,19 +31,16 @@ _VIRTIO_IOMMU = {"driver": "virtio_net", "device": "virtio-net-pci,iommu_platfor
 # The guest's cards for each kind of link. Several cards form a bond.
 LINK_CARDS = {"igb": [_IGB], "virtio": [_VIRTIO], "virtio_iommu": [_VIRTIO_IOMMU], "bond": [_IGB, _VIRTIO]}
 
-_LINK_NUMBERS = {"server": 1, "filter": 2, "client": 3}
+_SUBNETS = {"server": 1, "filter": 2, "client": 3}
 _ROUTER_MAC, _NODE_MAC = "02:00:00:00:00:fe", "02:00:00:00:00:01"
 _FAMILIES = ("-4", "-6")
 _DIVERSION_TABLE = 100
 
 
-def _get_addresses(role, host_number=1):
-    return f"198.18.{_LINK_NUMBERS[role]}.{host_number}", f"2001:db8:{_LINK_NUMBERS[role]}::{host_number}"
-
-
 def _configure_end(host, interface, role, is_router):
     """Address one end of the link `role`. Static neighbours keep address resolution out of the tests."""
-    ends = [(_ROUTER_MAC, _get_addresses(role, 254)), (_NODE_MAC, _get_addresses(role))]
+    ends = [(_ROUTER_MAC, get_subnet_addresses(_SUBNETS[role], GATEWAY_NUMBER)),
+            (_NODE_MAC, get_subnet_addresses(_SUBNETS[role]))]
     (mac, (ipv4, ipv6)), (peer_mac, peer_addresses) = ends if is_router else ends[::-1]
     host.run_ip(f"link set {interface} address {mac} up", f"address add {ipv4}/24 dev {interface}",
                 f"address add {ipv6}/64 dev {interface} nodad",
@@ -50,55 +48,47 @@ def _configure_end(host, interface, role, is_router):
                 *(f"route add default via {peer}" for peer in peer_addresses if not is_router))
 
 
-def check_echo(connection, size=100):
-    data = os.urandom(size)
-    connection.sendall(data)
-    with connection.makefile("rb") as stream:
-        assert stream.read(size) == data
-
-
-class Testbed:
+class GuestTestbed(Testbed):
     """`machines`, `interfaces` and `router_interfaces` are keyed by role: "filter" or "server"."""
 
-    __test__ = False
-
-    def __init__(self, exit_stack, directory, kernel_name, link_kind, guest_role):
-        self._exit_stack = exit_stack
-        self.router, self.client = (exit_stack.enter_context(Namespace()) for _ in range(2))
+    def __init__(self, directory):
+        super().__init__()
+        self.directory = directory
         self.machines, self.interfaces, self.router_interfaces = {}, {}, {}
-        run_syntick("keys", "init", "--keyring", directory / "keyring.toml")
-        for family in ("ipv4", "ipv6"):
-            self.router.set_sysctl(f"net.{family}.conf.all.forwarding", 1)
-            self.router.set_sysctl(f"net.{family}.fib_multipath_hash_policy", 1)
-        for scope in ("all", "default"):
-            self.router.set_sysctl(f"net.ipv4.conf.{scope}.rp_filter", 0)
 
-        add_veth(self.router, "client", self.client, "eth0")
+    def start_machines(self, kernel_name, link_kind, guest_role):
+        run_syntick("keys", "init", "--keyring", self.directory / "keyring.toml")
+        self.router = self.create_namespace()
+        self.router.enable_forwarding()
+        for family in ("ipv4", "ipv6"):
+            self.router.set_sysctl(f"net.{family}.fib_multipath_hash_policy", 1)
+
+        self.client = self.create_linked_namespace(self.router, "client", "eth0")
         # As on a wire, every frame is one segment with a finished checksum.
         self.client.run_command("ethtool", "-K", "eth0", "tx", "off")
         _configure_end(self.router, "client", "client", is_router=True)
         _configure_end(self.client, "eth0", "client", is_router=False)
         for role in ("filter", "server"):
             if role == guest_role:
-                self._add_guest(role, directory, kernel_name, link_kind)
+                self._add_guest(role, kernel_name, link_kind)
             else:
-                self._add_namespace(role, directory)
+                self._add_namespace(role)
             for interface in self.router_interfaces[role]:
                 _configure_end(self.router, interface, role, is_router=True)
             _configure_end(self.machines[role], self.interfaces[role], role, is_router=False)
         self._route_services("server", "main", self.router_interfaces["server"])
         self.select_filter_ports(*self.router_interfaces["filter"])
         self._start_application()
+        return self
 
-    def _add_guest(self, role, directory, kernel_name, link_kind):
+    def _add_guest(self, role, kernel_name, link_kind):
         cards = [Card(tap=f"tap{index}", **options) for index, options in enumerate(LINK_CARDS[link_kind])]
         for card in cards:
             queues = "multi_queue" if card.tap_queue_count > 1 else ""
             # The long queue holds frames while the host does not schedule the guest.
             self.router.run_ip(f"tuntap add {card.tap} mode tap vnet_hdr {queues}",
                                f"link set {card.tap} txqueuelen 20000")
-        guest = self._exit_stack.enter_context(
-            start_guest_machine(directory, kernel_name, self.router, cards))
+        guest = self.enter_context(start_guest_machine(self.directory, kernel_name, self.router, cards))
         interface = "eth0"
         if len(cards) > 1:
             # The router balances flows over the taps, as a switch with a static port channel does.
@@ -109,15 +99,14 @@ class Testbed:
         self.machines[role], self.interfaces[role] = guest, interface
         self.router_interfaces[role] = [card.tap for card in cards]
 
-    def _add_namespace(self, role, directory):
-        namespace = self._exit_stack.enter_context(Namespace())
-        add_veth(self.router, role, namespace, "eth0")
+    def _add_namespace(self, role):
+        namespace = self.create_linked_namespace(self.router, role, "eth0")
         prepare_filter_link(self.router, role, namespace, "eth0")
-        self.machines[role] = self._exit_stack.enter_context(start_namespace_machine(directory, namespace))
+        self.machines[role] = self.enter_context(start_namespace_machine(self.directory, namespace))
         self.interfaces[role], self.router_interfaces[role] = "eth0", [role]
 
     def _route_services(self, role, table, interfaces):
-        for service_address, gateway in zip(SERVICE_ADDRESSES, _get_addresses(role)):
+        for service_address, gateway in zip(SERVICE_ADDRESSES, get_subnet_addresses(_SUBNETS[role])):
             hops = " ".join(f"nexthop via {gateway} dev {name}" for name in interfaces)
             self.router.run_ip(f"route replace {service_address} table {table} {hops}")
 
@@ -143,11 +132,10 @@ class Testbed:
         """`syntick filter` or `syntick server`, with the TOML text `configuration` as its file."""
         machine = self.machines[role]
         (machine.directory / f"{role}.toml").write_text(configuration)
-        return [SYNTICK, role, "--config", machine.shared_directory / f"{role}.toml",
-                "--interface", interface or self.interfaces[role],
-                "--keyring", machine.shared_directory / "keyring.toml",
-                "--admin-listen", f"127.0.0.1:{DEFAULT_ADMIN_PORT}",
-                *(f"--service={service}" for service in SERVICES)]
+        return make_daemon_command(SYNTICK, role, interface or self.interfaces[role],
+                                   machine.shared_directory / "keyring.toml", SERVICES,
+                                   "--config", machine.shared_directory / f"{role}.toml",
+                                   admin_endpoint=f"127.0.0.1:{DEFAULT_ADMIN_PORT}")
 
     def start_node(self, role, *arguments, configuration="", wait_for_ready=True):
         command = self.make_node_command(role, configuration)
@@ -167,14 +155,8 @@ class Testbed:
         return SessionCapture(self.router, self.router_interfaces["filter"])
 
     def connect(self, address):
-        connection = self.client.create_socket(socket.AF_INET6 if ":" in address else socket.AF_INET)
-        with contextlib.ExitStack() as cleanup:
-            cleanup.enter_context(connection)
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            connection.settimeout(TIMEOUT_S)
-            connection.connect((address, SERVICE_PORT))
-            cleanup.pop_all()
-        return connection
+        return open_connection(self.client, (address, SERVICE_PORT),
+                               options=[(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)])
 
     def check_connections(self, count_per_family=20):
         """Open connections over IPv4 and IPv6, exchange data on each, and return their number."""

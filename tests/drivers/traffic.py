@@ -1,12 +1,12 @@
 """Clients' workloads that the tests of both nodes share."""
 
-import concurrent.futures
 import contextlib
+import functools
 import socket
-import threading
-import time
 
-from drivers.testbed import SERVICE_ADDRESSES, check_echo
+from drivers.testbed import SERVICE_ADDRESSES
+from support.background import repeat_in_background
+from support.kernel_host import check_echo
 
 SESSION_COUNT = 8
 SESSION_INTERVAL_S = 0.005
@@ -23,20 +23,10 @@ def send_every_segment_size(testbed):
 @contextlib.contextmanager
 def keep_sessions_busy(testbed):
     """Exchange data on SESSION_COUNT connections during the `with` block, and fail if one breaks."""
-    stop_event = threading.Event()
-
-    def run_session(connection):
-        with connection:
-            while not stop_event.is_set():
-                check_echo(connection, 1200)
-                time.sleep(SESSION_INTERVAL_S)
-
-    connections = [testbed.connect(address) for address in SERVICE_ADDRESSES * (SESSION_COUNT // 2)]
-    with concurrent.futures.ThreadPoolExecutor(SESSION_COUNT) as executor:
-        sessions = [executor.submit(run_session, connection) for connection in connections]
-        try:
-            yield
-        finally:
-            stop_event.set()
-    for session in sessions:
-        session.result()
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(testbed.connect(address))
+                       for address in SERVICE_ADDRESSES * (SESSION_COUNT // 2)]
+        for connection in connections:
+            request_echo = functools.partial(check_echo, connection, 1200)
+            stack.enter_context(repeat_in_background(request_echo, SESSION_INTERVAL_S))
+        yield

@@ -7,7 +7,7 @@ import socket
 import pytest
 
 from harness.frames import prepare_filter_link
-from harness.namespace import Namespace, add_veth
+from harness.testbed import Testbed
 from support.processes import SYNTICK, run_command, run_syntick
 
 pytestmark = pytest.mark.root
@@ -17,8 +17,10 @@ ADDRESS = "192.0.2.1"
 
 @pytest.fixture
 def host():
-    with Namespace() as router, Namespace() as namespace, namespace.enter():
-        add_veth(router, "eth0", namespace, "eth0")
+    with Testbed() as testbed:
+        router = testbed.create_namespace()
+        namespace = testbed.create_linked_namespace(router, "eth0", "eth0")
+        testbed.enter_context(namespace.enter())
         prepare_filter_link(router, "eth0", namespace, "eth0")
         namespace.add_addresses("eth0", f"{ADDRESS}/24")
         yield namespace

@@ -1,12 +1,10 @@
 """The Debian package cannot be removed while a BPF program needs `syntick ... detach`."""
 
-import contextlib
 import os
 
 import pytest
 
 from harness.host import REPOSITORY_ROOT
-from harness.namespace import Namespace
 from support.frames import FILTER_INTERFACE, FilterLink
 from support.kernel_host import INTERFACE, KernelHost
 from support.processes import SYNTICK, run_command, run_syntick
@@ -28,8 +26,7 @@ def check_removal_needs_detach(role, interface, root_directory):
 
 
 def test_stopped_server_blocks_the_removal(nodes, keyring_path, tmp_path):
-    with Namespace() as gateway, Namespace() as server, server.enter(), contextlib.ExitStack() as exit_stack:
-        host = KernelHost(gateway, server, nodes, keyring_path, exit_stack)
+    with KernelHost(nodes, keyring_path) as host:
         host.create_listener()
         host.start_server().stop()
         check_removal_needs_detach("server", INTERFACE, tmp_path)

@@ -8,11 +8,10 @@ import time
 
 import pytest
 
-from harness.admin import parse_endpoint
-from harness.namespace import Namespace
+from harness.testbed import Testbed
 from support.fleet import Fleet
-from support.lab_programs import Router
-from support.processes import NodeLauncher
+from support.lab_programs import TUN_INTERFACE, start_tun_router
+from support.processes import run_command
 
 pytestmark = [pytest.mark.root, pytest.mark.slow]
 
@@ -20,14 +19,12 @@ SERVER_COUNT = int(os.environ.get("SYNTICK_SERVER_COUNT", 20))
 
 
 def test_status_opens_a_connection_on_every_server(tmp_path, nodes):
-    with (Namespace() as namespace, namespace.enter(),
-          Router("--tun=lab0", "--tun-prefix=198.18.0.1", "--tun-prefix=2001:db8:1::1") as router):
-        namespace.add_addresses("lab0", "198.18.0.1/24", "2001:db8:1::1/64")
-        routes = [f"route add {parse_endpoint(service)[0]} dev lab0" for service in NodeLauncher.SERVICES]
+    with Testbed() as testbed:
+        router = start_tun_router(testbed, ["198.18.0.1", "2001:db8:1::1"])
         # The default queue of 500 packets overflows if the router is descheduled for 50 ms.
-        namespace.run_ip("link set lab0 txqueuelen 4096 up", *routes)
+        run_command("ip", "link", "set", TUN_INTERFACE, "txqueuelen", 4096)
         fleet = Fleet(tmp_path, nodes, init_flags=())
-        fleet.commands = {"probe_interface": "lab0"}
+        fleet.commands = {"probe_interface": TUN_INTERFACE}
         servers = [fleet.start_node(f"server{index}") for index in range(SERVER_COUNT)]
         router.run_command("set_servers", endpoints=[server.tunnel for server in servers])
         router.run_command("set_filters", endpoints=[fleet.start_node("filter1").tunnel])

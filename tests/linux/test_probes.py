@@ -10,16 +10,15 @@ import urllib.request
 import pytest
 
 from harness.admin import parse_endpoint
-from harness.namespace import Namespace, add_veth
+from harness.namespace import Namespace
 from harness.processes import run_command
 from linux.fleet import SERVICE_ROUTE
 from linux.network import NODE_INTERFACE, SERVICE_ADDRESSES, SERVICE_PORT, SERVICES, WORKSTATION_ADDRESSES
 from support.filter_tier import FILTER_SYN_ACKS, FilterTier
-from support.kernel_host import Application, check_echo, close_listener
+from support.kernel_host import Application, check_echo, open_listener
 from support.linux_clients import run_clients
 from support.release import get_released_syntick
-from support.routed_host import (CONTAINER_PORT, CONTAINER_SERVICES, CONTAINER_SUBNET, configure_subnet,
-                                 enable_forwarding)
+from support.routed_host import CONTAINER_PORT, CONTAINER_SERVICES, CONTAINER_SUBNET
 from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = [pytest.mark.root, pytest.mark.slow]
@@ -154,14 +153,8 @@ def test_all_filters_stay_out_while_the_servers_cannot_use_cookies(tier):
 
 def start_container(tier, server):
     """Return an echo application at CONTAINER_SERVICES, behind the namespace `server`."""
-    container = tier.enter_context(Namespace())
-    add_veth(container, NODE_INTERFACE, server, "containers")
-    configure_subnet(CONTAINER_SUBNET, container, NODE_INTERFACE, server, "containers")
-    enable_forwarding(server)
-    with container.enter():
-        listener = socket.create_server(("", CONTAINER_PORT), family=socket.AF_INET6, dualstack_ipv6=True)
-    tier.callback(close_listener, listener)
-    return Application(listener, "echo")
+    container = tier.create_routed_namespace(server, "containers", NODE_INTERFACE, CONTAINER_SUBNET)
+    return Application(open_listener(tier, container, CONTAINER_PORT), "echo")
 
 
 def test_filter_is_ejected_and_clients_are_served_when_the_servers_publish_the_port(tmp_path_factory):

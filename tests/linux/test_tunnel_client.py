@@ -8,9 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness.admin import parse_endpoint
-from harness.namespace import Namespace
+from harness.testbed import Testbed
 
-from support.lab_programs import Router, SynFlood
+from support.lab_programs import SynFlood, start_tun_router
 from support.processes import NodeLauncher
 from support.waiting import TIMEOUT_S, wait_until
 
@@ -24,12 +24,8 @@ CLIENT_PREFIXES = ("198.18.0.0/24", "2001:db8:1::/64")
 @pytest.fixture
 def router():
     """The router, and everything that the test starts, in a namespace that routes the services to it."""
-    with Namespace() as namespace, namespace.enter():
-        with Router("--tun", "lab0", *(f"--tun-prefix={prefix}" for prefix in CLIENT_PREFIXES)) as router:
-            namespace.add_addresses("lab0", "198.18.0.1/24", "2001:db8:1::1/64")
-            namespace.run_ip("link set lab0 up", *(f"route add {parse_endpoint(service)[0]} dev lab0"
-                                                   for service in NodeLauncher.SERVICES))
-            yield router
+    with Testbed() as testbed:
+        yield start_tun_router(testbed, CLIENT_PREFIXES)
 
 
 def receive_exactly(connection, size):

@@ -5,7 +5,6 @@ import json
 import signal
 import socket
 
-from harness.namespace import Namespace
 from support.frames import FILTER_INTERFACE, FilterLink, strip_padding
 from support.kernel_host import INTERFACE, KernelHost
 from support.processes import SYNTICK, SYNTICK_LAB
@@ -60,9 +59,7 @@ class Daemon(contextlib.ExitStack):
             self.link = FilterFrames(self.enter_context(FilterLink(nodes, keyring_path)))
             self._options["interface"] = FILTER_INTERFACE
         else:
-            gateway, server = self.enter_context(Namespace()), self.enter_context(Namespace())
-            self.enter_context(server.enter())
-            host = KernelHost(gateway, server, nodes, keyring_path, self)
+            host = self.enter_context(KernelHost(nodes, keyring_path))
             for port in ports:
                 host.start_application(port=port)
             self.link = host.open_link()

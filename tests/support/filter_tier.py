@@ -6,14 +6,15 @@ import os
 import random
 
 from harness.frames import FrameFlood, prepare_filter_link
-from harness.launcher import Launcher
 from harness.namespace import Namespace, add_veth
 from harness.plans import make_flood_plan
 from harness.processes import run_command
+from harness.subnets import GATEWAY_NUMBER, get_subnet_prefixes
+from harness.testbed import Testbed
 from linux.attempts import SocketClients
 from linux.fleet import Fleet, Node
-from linux.network import (FILTER_LINK, FLOOD_PREFIXES, GATEWAY_NUMBER, GENERATOR_INTERFACE, NODE_INTERFACE,
-                           SERVICES, Network, configure_host, get_prefixes)
+from linux.network import (FILTER_LINK, FLOOD_PREFIXES, GENERATOR_INTERFACE, NODE_INTERFACE, SERVICES,
+                           Network, configure_host)
 from support.processes import SYNTICK_LAB
 from support.waiting import wait_until
 from support.watch import WatchProcess
@@ -28,7 +29,7 @@ class SwitchedNetwork(Network):
         if gateway_interface != "filters":
             return super()._add_host(gateway, gateway_interface, *arguments, **options)
         self._add_bridge("filters", "address 02:00:00:00:02:fe")
-        self.router.add_addresses("filters", *get_prefixes(FILTER_LINK, GATEWAY_NUMBER))
+        self.router.add_addresses("filters", *get_subnet_prefixes(FILTER_LINK, GATEWAY_NUMBER))
         return self.add_filter(1)
 
     def add_filter(self, number):
@@ -54,13 +55,12 @@ class SwitchedFleet(Fleet):
         self.ssh_path.write_text(self.ssh_path.read_text().replace(" in\n", " in\n" + hosts, 1))
 
 
-class FilterTier(contextlib.ExitStack):
+class FilterTier(Testbed):
     """The commands run on the router. No filter is inserted at first."""
 
     def start_fleet(self, log_directory, directory, filter_count=1, server_count=2, filter_arguments=()):
         self.network = self.enter_context(SwitchedNetwork(server_count))
-        self.launcher = self.enter_context(Launcher(log_directory))
-        self.directory = directory
+        self._log_directory, self.directory = log_directory, directory
         self.fleet = SwitchedFleet(self.network, self.launcher, directory, filter_count, filter_arguments)
         self._inventory = self.fleet.inventory_path.read_text()
         self.fleet.create_keyring()

@@ -1,12 +1,13 @@
 """A veth link between a router's namespace and a filter's, and raw Ethernet frames on it."""
 
-import contextlib
 import json
 import socket
 import struct
 
+from harness.daemons import make_daemon_command
 from harness.frames import prepare_filter_link
-from harness.namespace import Namespace, add_veth
+from harness.namespace import add_veth
+from harness.testbed import Testbed
 from support.processes import SYNTICK, NodeLauncher, run_command
 from support.waiting import TIMEOUT_S
 
@@ -40,7 +41,7 @@ def restore_vlan_tag(frame, ancillary_data):
     return frame
 
 
-class FilterLink(contextlib.ExitStack):
+class FilterLink(Testbed):
     """Keeps the calling thread in the filter's namespace, where the admin endpoints listen.
 
     With `bond_options`, both ends are bonds of two veths, whose names end in 0 and 1.
@@ -48,8 +49,8 @@ class FilterLink(contextlib.ExitStack):
 
     def __init__(self, nodes, keyring_path, filter_arguments=(), queue_count=4, bond_options=None):
         super().__init__()
-        self.router = self.enter_context(Namespace())
-        self.host = self.enter_context(Namespace())
+        self.router = self.create_namespace()
+        self.host = self.create_namespace()
         suffixes = "01" if bond_options else [""]
         for suffix in suffixes:
             ends = self.router, ROUTER_INTERFACE + suffix, self.host, FILTER_INTERFACE + suffix
@@ -69,9 +70,8 @@ class FilterLink(contextlib.ExitStack):
         self.callback(nodes.stop_nodes)
 
     def make_filter_command(self, *arguments, keyring=None):
-        services = [word for service in NodeLauncher.SERVICES for word in ("--service", service)]
-        return [SYNTICK, "filter", "--interface", FILTER_INTERFACE, "--admin-listen", "127.0.0.1:0",
-                "--keyring", keyring or self._keyring_path, *services, *self._filter_arguments, *arguments]
+        return make_daemon_command(SYNTICK, "filter", FILTER_INTERFACE, keyring or self._keyring_path,
+                                   NodeLauncher.SERVICES, *self._filter_arguments, *arguments)
 
     def start_filter(self, *arguments, keyring=None, **options):
         return self._nodes.start_command(*self.make_filter_command(*arguments, keyring=keyring), **options)

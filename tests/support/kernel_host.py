@@ -7,15 +7,16 @@
 import contextlib
 import ctypes
 import os
-import re
 import socket
 import struct
 import threading
 import time
 
 from harness.admin import parse_endpoint
+from harness.daemons import make_daemon_command
 from harness.frames import prepare_filter_link
-from harness.namespace import add_veth
+from harness.subnets import add_static_neighbours
+from harness.testbed import Testbed
 from support.admission_suite import GREETING
 from support.foreign_programs import attach_xdp_program, list_tcx_programs
 from support.processes import SYNTICK, NodeLauncher
@@ -54,14 +55,27 @@ def check_echo(client, size=100):
     assert receive_exactly(client, size) == data
 
 
-def add_static_neighbours(*ends):
-    """Each of a link's two ends is (namespace, interface, addresses)."""
-    # Reading a device also completes its carrier change, which would flush its IPv6 neighbours.
-    mac_addresses = [namespace.get_mac_address(interface) for namespace, interface, _ in ends]
-    for (namespace, interface, _), (_, _, addresses), mac_address in zip(ends[::-1], ends, mac_addresses):
-        if re.fullmatch(r"(\w\w:){5}\w\w", mac_address):  # a tunnel device has none
-            namespace.run_ip(*(f"neighbour replace {address} lladdr {mac_address} dev {interface}"
-                               for address in addresses))
+def open_connection(namespace, endpoint, timeout_s=TIMEOUT_S, options=()):
+    """`options` are (level, name, value) for setsockopt."""
+    with contextlib.ExitStack() as cleanup:
+        client = cleanup.enter_context(namespace.create_socket(get_family(endpoint[0])))
+        for option in options:
+            client.setsockopt(*option)
+        client.settimeout(timeout_s)
+        client.connect(endpoint)
+        cleanup.pop_all()
+    return client
+
+
+def open_listener(testbed, namespace, port, backlog=128, protocol=0, options=()):
+    """A dual-stack listener, which ends with `testbed`."""
+    listener = namespace.create_socket(socket.AF_INET6, socket.SOCK_STREAM, protocol)
+    testbed.callback(close_listener, listener)
+    for option in [(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1), *options]:
+        listener.setsockopt(*option)
+    listener.bind(("::", port))
+    listener.listen(backlog)
+    return listener
 
 
 def close_listener(listener):
@@ -141,21 +155,25 @@ class FrameLink:
         return reply
 
 
-class KernelHost:
-    """The test's thread runs in the server's namespace, so its nodes and admin requests do too."""
+class KernelHost(Testbed):
+    """The `with` block runs in the server's namespace, so its nodes and admin requests do too."""
 
     mode = "always"  # the server's --syn-cookies; any other value leaves the default
     uses_xdp = False
 
-    def __init__(self, gateway, server, nodes, keyring_path, exit_stack):
-        self.gateway, self.server = gateway, server
+    def __init__(self, nodes, keyring_path):
+        super().__init__()
         self._nodes = nodes
         self.keyring_path = keyring_path
-        self._exit_stack = exit_stack
-        add_veth(gateway, INTERFACE, server, INTERFACE)
+        self.gateway = self.create_namespace()
+        self.server = self.create_linked_namespace(self.gateway, INTERFACE, INTERFACE)
         self.configure_addresses(INTERFACE)
         if os.environ.get("SYNTICK_TEST_XDP"):
             self.enable_xdp()
+
+    def __enter__(self):
+        self.enter_context(self.server.enter())
+        return self
 
     def enable_xdp(self):
         """Start servers with --xdp from now on."""
@@ -169,20 +187,13 @@ class KernelHost:
         gateway, server = self.gateway, self.server
         gateway.add_addresses(interface, f"{GATEWAY_IPV4}/24", f"{GATEWAY_IPV6}/64")
         server.add_addresses(interface, "192.0.2.1/24", "2001:db8::1/64")
-        server.run_ip(*(f"route replace default via {address}" for address in (GATEWAY_IPV4, GATEWAY_IPV6)))
+        server.set_default_routes(GATEWAY_IPV4, GATEWAY_IPV6)
         # Static neighbours keep address resolution out of the timing of a test.
         add_static_neighbours((server, interface, ("192.0.2.1", "2001:db8::1")),
                               (gateway, interface, (GATEWAY_IPV4, GATEWAY_IPV6)))
 
     def create_listener(self, port=SERVICE_PORT, backlog=1024, protocol=0, options=(), namespace=None):
-        """A dual-stack listener. `options` are (level, name, value) for setsockopt."""
-        listener = (namespace or self.server).create_socket(socket.AF_INET6, socket.SOCK_STREAM, protocol)
-        self._exit_stack.callback(close_listener, listener)
-        for option in [(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1), *options]:
-            listener.setsockopt(*option)
-        listener.bind(("::", port))
-        listener.listen(backlog)
-        return listener
+        return open_listener(self, namespace or self.server, port, backlog, protocol, options)
 
     def start_application(self, kind="echo", **listener_options):
         return Application(self.create_listener(**listener_options), kind)
@@ -193,9 +204,8 @@ class KernelHost:
             arguments += ("--syn-cookies", "always")
         if self.uses_xdp and program == SYNTICK:
             arguments += ("--xdp",)
-        return [program, "server", "--interface", interface, "--keyring", keyring or self.keyring_path,
-                "--admin-listen", "127.0.0.1:0", *(f"--service={service}" for service in services),
-                *arguments]
+        return make_daemon_command(program, "server", interface, keyring or self.keyring_path, services,
+                                   *arguments)
 
     def start_server(self, *arguments, wait_for_ready=True, environment=None, **options):
         command = self.get_server_command(*arguments, **options)
@@ -203,7 +213,7 @@ class KernelHost:
 
     def open_link(self):
         link = FrameLink(self)
-        self._exit_stack.enter_context(link.socket)
+        self.enter_context(link.socket)
         return link
 
     def delay_ingress(self):
@@ -213,21 +223,13 @@ class KernelHost:
         program = struct.pack("HP", len(instructions), ctypes.addressof(code))
         for _ in range(8):
             capture = self.server.create_socket(socket.AF_PACKET, socket.SOCK_RAW)
-            self._exit_stack.enter_context(capture)
+            self.enter_context(capture)
             capture.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, program)
             capture.bind((INTERFACE, ETH_P_ALL))
 
     def connect(self, service=SERVICE_IPV4, timeout_s=TIMEOUT_S, options=()):
         """A Linux client's connection from the gateway."""
-        endpoint = parse_endpoint(service)
-        with contextlib.ExitStack() as cleanup:
-            client = cleanup.enter_context(self.gateway.create_socket(get_family(endpoint[0])))
-            for option in options:
-                client.setsockopt(*option)
-            client.settimeout(timeout_s)
-            client.connect(endpoint)
-            cleanup.pop_all()
-        return client
+        return open_connection(self.gateway, parse_endpoint(service), timeout_s, options)
 
     def is_attached(self):
         return bool(list_tcx_programs(self.server, INTERFACE))

@@ -3,10 +3,14 @@
 import json
 import time
 
+from harness.admin import parse_endpoint
+from harness.daemons import format_service_flags
 from harness.plans import make_flood_plan
 from harness.processes import EventProcess
 from support.processes import SYNTICK_LAB, NodeLauncher
 from support.waiting import TIMEOUT_S
+
+TUN_INTERFACE = "lab0"
 
 
 class LabProgram(EventProcess):
@@ -16,7 +20,7 @@ class LabProgram(EventProcess):
 
 class Router(LabProgram):
     def __init__(self, *arguments):
-        super().__init__("router", *(f"--service={service}" for service in NodeLauncher.SERVICES), *arguments)
+        super().__init__("router", *format_service_flags(NodeLauncher.SERVICES), *arguments)
         self.edge = self.listening["edges"][0]
 
     def run_command(self, name, **fields):
@@ -29,6 +33,19 @@ class Router(LabProgram):
         counters = self.wait_for_event("stats")["counters"]
         self.wait_for_event("done")
         return counters
+
+
+def start_tun_router(testbed, client_prefixes, *arguments):
+    """Move the calling thread to a new namespace, which routes the services to the returned Router."""
+    namespace = testbed.create_namespace()
+    testbed.enter_context(namespace.enter())
+    router = testbed.enter_context(
+        Router(*arguments, "--tun", TUN_INTERFACE, *(f"--tun-prefix={prefix}" for prefix in client_prefixes)))
+    namespace.add_addresses(TUN_INTERFACE, "198.18.0.1/24", "2001:db8:1::1/64")
+    namespace.run_ip(f"link set {TUN_INTERFACE} up",
+                     *(f"route add {parse_endpoint(service)[0]} dev {TUN_INTERFACE}"
+                       for service in NodeLauncher.SERVICES))
+    return router
 
 
 class SynFlood(LabProgram):

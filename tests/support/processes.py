@@ -2,7 +2,6 @@
 
 import functools
 import json
-import os
 import select
 import signal
 import subprocess
@@ -10,7 +9,9 @@ import subprocess
 from drivers.guest import is_in_guest
 from harness import processes
 from harness.admin import request_path
+from harness.daemons import format_service_flags
 from harness.host import BIN_DIRECTORY, get_own_loopback_address
+from harness.launcher import Launcher
 from support.waiting import TIMEOUT_S, wait_until
 
 SYNTICK = BIN_DIRECTORY / "syntick"
@@ -28,13 +29,9 @@ def run_syntick(*arguments, **options):
 class Node:
     """A running daemon. `listening` is its "listening" event."""
 
-    def __init__(self, command, log_path, environment=None):
-        self.log_path = log_path
+    def __init__(self, process):
+        self.process = process
         self.listening = None
-        with open(log_path, "wb") as log:
-            self.process = subprocess.Popen([str(argument) for argument in command], stdin=subprocess.DEVNULL,
-                                            stdout=subprocess.PIPE, stderr=log,
-                                            env=os.environ | (environment or {}))
 
     @property
     def admin(self):
@@ -66,34 +63,29 @@ class Node:
         return self.get_status()["counters"]
 
     def read_log(self):
-        return self.log_path.read_text(errors="replace")
+        return self.process.read_log()
 
     def stop(self, signal_number=signal.SIGTERM):
-        """Signal the process, even if it is paused, and return its exit code."""
-        if signal_number != signal.SIGKILL:
-            # First, because SIGCONT would cancel the SIGSTOP with which LeakSanitizer attaches at the exit.
-            self.process.send_signal(signal.SIGCONT)
-        self.process.send_signal(signal_number)
         try:
-            return self.process.wait(TIMEOUT_S)
+            return self.process.stop(signal_number, TIMEOUT_S)
         finally:
-            self.process.kill()
-            self.process.wait()
             self.process.stdout.close()
 
 
-class NodeLauncher:
+class NodeLauncher(Launcher):
     """Starts nodes on free loopback ports, by default with one shared keyring and SERVICES."""
 
     SERVICES = ("192.0.2.1:443", "[2001:db8::1]:443")
 
     def __init__(self, directory, keyring_path):
-        self._directory = directory
+        super().__init__(directory)
         self._keyring_path = keyring_path
         self._nodes = []
 
     def start_command(self, *command, environment=None, wait_for_ready=True):
-        node = Node(command, self._directory / f"node-{len(self._nodes)}.log", environment)
+        if environment:
+            command = ["env", *(f"{name}={value}" for name, value in environment.items()), *command]
+        node = Node(self.start_process(f"node-{len(self._nodes)}", None, *command, stdout=subprocess.PIPE))
         self._nodes.append(node)
         node.wait_until_listening()
         if wait_for_ready:
@@ -114,9 +106,7 @@ class NodeLauncher:
             assert exit_code in (0, -signal.SIGKILL), f"exit code {exit_code}: {node.read_log()}"
 
     def _start_tunnel_node(self, command, keyring=None, services=SERVICES, **options):
-        command += ["--keyring", keyring or self._keyring_path]
-        for service in services:
-            command += ["--service", service]
+        command += ["--keyring", keyring or self._keyring_path, *format_service_flags(services)]
         for flag in ("--tunnel-listen", "--admin-listen"):
             if flag not in command:
                 command += [flag, f"{get_own_loopback_address()}:0"]

@@ -2,9 +2,9 @@
 
 import contextlib
 import json
-import threading
 import time
 
+from support.background import repeat_in_background
 from support.lab_programs import LabProgram, Router
 from support.processes import SYNTICK, NodeLauncher
 from support.watch import WatchProcess
@@ -28,11 +28,8 @@ class RoutedFleet(contextlib.ExitStack):
         fleet.commands = {f"{action}_command": f"echo {action} $SYNTICK_FILTERS >> {self._command_path}"
                           for action in ("insert", "remove")}
         fleet.write_inventory()
-        self._stopped = threading.Event()
-        thread = threading.Thread(target=self._apply_commands)
-        thread.start()
-        self.callback(thread.join)
-        self.callback(self._stopped.set)
+        self._applied_count = 0
+        self.enter_context(repeat_in_background(self._apply_commands, 0.01))
 
     def get_commands(self):
         return self._command_path.read_text().splitlines()
@@ -71,9 +68,7 @@ class RoutedFleet(contextlib.ExitStack):
 
     def _apply_commands(self):
         filter_names = [name for name in self._fleet.nodes if name.startswith("filter")]
-        applied_count = 0
-        while not self._stopped.wait(0.01):
-            for line in self.get_commands()[applied_count:]:
-                action, *names = line.split()
-                self._router.run_command(action, indexes=[filter_names.index(name) for name in names])
-                applied_count += 1
+        for line in self.get_commands()[self._applied_count:]:
+            action, *names = line.split()
+            self._router.run_command(action, indexes=[filter_names.index(name) for name in names])
+            self._applied_count += 1

@@ -16,18 +16,18 @@ import ipaddress
 import json
 import random
 import socket
-import threading
 import time
 
 import pytest
 
 from cookie_reference.packets import Segment, encode_packet
 from harness.admin import parse_endpoint
+from harness.daemons import make_daemon_command
 from harness.frames import prepare_filter_link
-from harness.namespace import Namespace, add_veth
+from harness.subnets import configure_subnet, get_subnet_addresses
+from support.background import repeat_in_background
 from support.foreign_programs import attach_xdp_program
-from support.kernel_host import (INTERFACE, SERVICE_PORT, SERVICES, KernelHost, add_static_neighbours,
-                                 check_echo, get_family)
+from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, KernelHost, check_echo, get_family
 from support.linux_clients import has_cookie
 from support.packet_relay import PacketRelay
 from support.processes import SYNTICK
@@ -58,12 +58,6 @@ ONLY_IN_GUEST = (pytest.mark.guest, pytest.mark.drivers)
 also_in_guest = pytest.mark.parametrize(
     "mode", [STOCK, AUTO, pytest.param("always", marks=pytest.mark.guest), FILTER])
 
-
-def get_subnet_addresses(subnet, host_number=1):
-    """The IPv4 and IPv6 address of a host. The subnet's router is host 254."""
-    return f"198.18.{subnet}.{host_number}", f"2001:db8:{subnet}::{host_number}"
-
-
 CLIENT_ADDRESSES = get_subnet_addresses(CLIENT_SUBNET)
 CONTAINER_PORT = 8443
 CONTAINER_SERVICES = tuple(
@@ -73,23 +67,6 @@ PUBLISHED_PORT = f"""table inet ports {{ chain publish {{ type nat hook prerouti
   ip daddr {SERVICE_ADDRESSES[0]} tcp dport {SERVICE_PORT} dnat ip to {CONTAINER_SERVICES[0]}
   ip6 daddr {SERVICE_ADDRESSES[1]} tcp dport {SERVICE_PORT} dnat ip6 to {CONTAINER_SERVICES[1]}
 }}; }}"""
-
-
-def configure_subnet(subnet, host, interface, router, router_interface, has_default_route=True):
-    """Give both ends of a link their addresses, and static neighbours if it is Ethernet."""
-    ends = [(host, interface, get_subnet_addresses(subnet)),
-            (router, router_interface, get_subnet_addresses(subnet, 254))]
-    for namespace, device, (ipv4_address, ipv6_address) in ends:
-        namespace.add_addresses(device, f"{ipv4_address}/24", f"{ipv6_address}/64")
-    add_static_neighbours(*ends)
-    if has_default_route:
-        host.run_ip(*(f"route replace default via {address}"
-                      for address in get_subnet_addresses(subnet, 254)))
-
-
-def enable_forwarding(namespace):
-    for family in ("ipv4", "ipv6"):
-        namespace.set_sysctl(f"net.{family}.conf.all.forwarding", 1)
 
 
 def load_ruleset(namespace, ruleset):
@@ -108,44 +85,28 @@ def make_forged_syn(source_network, address):
 
 
 class RoutedHost(KernelHost):
-    """The test's thread runs in the server's namespace. `node` is the server's process, once started."""
+    """`node` is the server's process, once started."""
 
-    def __init__(self, mode, nodes, keyring_path, exit_stack, round_trip_s=None):
+    def __init__(self, mode, nodes, keyring_path, round_trip_s=None):
         """With `round_trip_s`, the clients' link is the PacketRelay `relay`."""
-        self._exit_stack = exit_stack
-        super().__init__(self.create_namespace(), self.create_namespace(), nodes, keyring_path, exit_stack)
-        exit_stack.enter_context(self.server.enter())
+        super().__init__(nodes, keyring_path)
         self.mode = mode
         self.node = self.filter_node = self.filter_host = None
-        self.clients = self.create_namespace()
         if round_trip_s is None:
-            add_veth(self.clients, "clients", self.gateway, "clients")
+            self.clients = self.create_linked_namespace(self.gateway, "clients", "clients")
         else:
+            self.clients = self.create_namespace()
             self.relay = self.create_relay(self.clients, self.gateway, "clients", round_trip_s)
         configure_subnet(CLIENT_SUBNET, self.clients, "clients", self.gateway, "clients")
-        enable_forwarding(self.gateway)
+        self.gateway.enable_forwarding()
         self.gateway.run_ip(*(f"route add blackhole {network}" for network in FORGED_NETWORKS))
-
-    def create_namespace(self):
-        namespace = self._exit_stack.enter_context(Namespace())
-        for scope in ("all", "default"):  # inherited from the machine
-            namespace.set_sysctl(f"net.ipv4.conf.{scope}.rp_filter", 0)
-        return namespace
 
     def create_container(self):
         """A namespace behind the server. The ruleset PUBLISHED_PORT forwards the services to it."""
-        container = self.create_namespace()
-        add_veth(container, INTERFACE, self.server, "containers")
-        configure_subnet(CONTAINER_SUBNET, container, INTERFACE, self.server, "containers")
-        enable_forwarding(self.server)
-        return container
-
-    def enter_context(self, context):
-        """`context` is left at the end of the test."""
-        return self._exit_stack.enter_context(context)
+        return self.create_routed_namespace(self.server, "containers", INTERFACE, CONTAINER_SUBNET)
 
     def create_relay(self, *arguments):
-        return self._exit_stack.enter_context(PacketRelay(*arguments))
+        return self.enter_context(PacketRelay(*arguments))
 
     def start_syntick(self, *arguments, may_be_unready=False, **options):
         """Start what the mode calls for. With `may_be_unready`, see `follow_readiness`."""
@@ -174,8 +135,7 @@ class RoutedHost(KernelHost):
     def start_filter(self, keyring=None, program=SYNTICK):
         """Start the filter outside the path."""
         if self.filter_host is None:
-            self.filter_host = self.create_namespace()
-            add_veth(self.gateway, "filters", self.filter_host, INTERFACE)
+            self.filter_host = self.create_linked_namespace(self.gateway, "filters", INTERFACE)
             prepare_filter_link(self.gateway, "filters", self.filter_host, INTERFACE)
             attach_xdp_program(self.gateway, "filters")
             configure_subnet(FILTER_SUBNET, self.filter_host, INTERFACE, self.gateway, "filters")
@@ -184,8 +144,7 @@ class RoutedHost(KernelHost):
                                          "table", FILTER_TABLE)
         with self.filter_host.enter():
             self.filter_node = self._nodes.start_command(
-                program, "filter", "--interface", INTERFACE, "--keyring", keyring or self.keyring_path,
-                "--admin-listen", "127.0.0.1:0", *(f"--service={service}" for service in SERVICES))
+                *make_daemon_command(program, "filter", INTERFACE, keyring or self.keyring_path, SERVICES))
 
     def insert_filter(self):
         routes = zip(SERVICE_ADDRESSES, get_subnet_addresses(FILTER_SUBNET))
@@ -199,7 +158,7 @@ class RoutedHost(KernelHost):
     def create_client(self, service, port=0, timeout_s=TIMEOUT_S, options=(), source=""):
         """An unconnected socket, which is closed at the end of the test at the latest."""
         family = get_family(parse_endpoint(service)[0])
-        client = self._exit_stack.enter_context(self.clients.create_socket(family))
+        client = self.enter_context(self.clients.create_socket(family))
         for option in options:
             client.setsockopt(*option)
         if port or source:
@@ -239,21 +198,10 @@ class RoutedHost(KernelHost):
     @contextlib.contextmanager
     def run_flood(self, rate=2000):
         """Send up to `rate` SYNs a second from the gateway, each with a new forged source."""
-        is_stopping = threading.Event()
         batch_size = max(rate // 50, 1)
-
-        def send_syns():
-            while not is_stopping.wait(batch_size / rate):
-                self.send_forged_syns(batch_size)
-
         self.send_forged_syns(1024)  # a slow machine's rate may never fill the default backlog
-        thread = threading.Thread(target=send_syns)
-        thread.start()
-        try:
+        with repeat_in_background(lambda: self.send_forged_syns(batch_size), batch_size / rate):
             yield
-        finally:
-            is_stopping.set()
-            thread.join()
 
     def send_forged_syns(self, count):
         ipv4_count = random.getrandbits(count).bit_count()

@@ -1,9 +1,8 @@
 """Runs `syntick watch`, and reads its events."""
 
 import signal
-import subprocess
 
-from harness.processes import tie_to_parent
+from harness.processes import Process
 from support.fleet import parse_events
 from support.waiting import TIMEOUT_S, wait_until
 
@@ -11,17 +10,16 @@ from support.waiting import TIMEOUT_S, wait_until
 class WatchProcess:
     def __init__(self, command, directory, name="watch"):
         self._event_path, self._log_path = directory / f"{name}.jsonl", directory / f"{name}.log"
-        with self._event_path.open("w") as events, self._log_path.open("w") as log:
-            self.process = subprocess.Popen(tie_to_parent([*command, "--json"]), stdin=subprocess.DEVNULL,
-                                            stdout=events, stderr=log)
+        self._log_path.write_text("")
+        with self._event_path.open("w") as events:
+            self.process = Process([*command, "--json"], self._log_path, stdout=events)
         self.wait_for_event("watching")
 
     def __enter__(self):
         return self
 
     def __exit__(self, *exception):
-        self.process.terminate()
-        assert self.process.wait(TIMEOUT_S) in (0, -signal.SIGKILL), self.read_log()
+        assert self.process.stop(timeout_s=TIMEOUT_S) in (0, -signal.SIGKILL), self.read_log()
 
     def get_events(self, *names):
         complete_lines = self._event_path.read_text().rpartition("\n")[0]
@@ -33,4 +31,4 @@ class WatchProcess:
         return self.get_events(name)[count - 1]
 
     def read_log(self):
-        return self._log_path.read_text()
+        return self.process.read_log()

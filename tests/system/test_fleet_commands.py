@@ -10,6 +10,7 @@ import threading
 
 import pytest
 
+from support.background import repeat_in_background
 from support.processes import SYNTICK, NodeLauncher, run_syntick
 from support.tunnel import make_syn
 from support.waiting import wait_until
@@ -30,13 +31,7 @@ def run_in_thread(run, stop):
 
 def send_packets(client, *packets):
     """A context in which `client` sends `packets` about 100 times a second."""
-    stopped = threading.Event()
-
-    def run():
-        while not stopped.wait(0.01):
-            client.send_packets(*packets)
-
-    return run_in_thread(run, stopped.set)
+    return repeat_in_background(lambda: client.send_packets(*packets), 0.01)
 
 
 def send_syns(client):

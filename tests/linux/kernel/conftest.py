@@ -3,7 +3,6 @@ import contextlib
 import pytest
 
 from harness.host import raise_file_limit
-from harness.namespace import Namespace
 from support.kernel_host import KernelHost
 from support.routed_host import MODES, RoutedHost
 
@@ -12,8 +11,8 @@ ROUND_TRIP_S = 0.03
 
 @pytest.fixture
 def host(nodes, keyring_path):
-    with Namespace() as gateway, Namespace() as server, server.enter(), contextlib.ExitStack() as exit_stack:
-        yield KernelHost(gateway, server, nodes, keyring_path, exit_stack)
+    with KernelHost(nodes, keyring_path) as host:
+        yield host
 
 
 @pytest.fixture(params=MODES)
@@ -25,8 +24,8 @@ def mode(request):
 def create_routed_host(nodes, keyring_path):
     """A function that takes a mode. The test's thread moves to the newest server's namespace."""
     raise_file_limit()
-    with contextlib.ExitStack() as exit_stack:
-        yield lambda mode, **options: RoutedHost(mode, nodes, keyring_path, exit_stack, **options)
+    with contextlib.ExitStack() as stack:
+        yield lambda mode, **options: stack.enter_context(RoutedHost(mode, nodes, keyring_path, **options))
 
 
 @pytest.fixture
