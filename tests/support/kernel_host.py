@@ -12,6 +12,7 @@ import struct
 import threading
 import time
 
+from drivers.guest import is_in_guest
 from harness.admin import parse_endpoint
 from harness.daemons import make_daemon_command
 from harness.frames import prepare_filter_link
@@ -29,6 +30,8 @@ SERVICE_IPV4, SERVICE_IPV6 = SERVICES
 SERVICE_PORT = parse_endpoint(SERVICE_IPV4)[1]
 GATEWAY_IPV4, GATEWAY_IPV6 = "192.0.2.254", "2001:db8::fe"
 SELF_TEST_ADDRESSES, SELF_TEST_PORT = ("198.19.255.253", "2001:db8:fffd::1"), 1024
+# In an emulated guest, a session stays idle for minutes while a server restarts repeatedly.
+IDLE_TIMEOUT_S = None if is_in_guest() else 4 * TIMEOUT_S
 
 ETH_P_ALL = 3
 SO_ATTACH_FILTER = 26
@@ -108,7 +111,7 @@ class Application:
     def _serve_connection(self, connection):
         with connection, contextlib.suppress(OSError):
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            connection.settimeout(4 * TIMEOUT_S)
+            connection.settimeout(IDLE_TIMEOUT_S)
             if self._kind == "greeting":
                 connection.sendall(GREETING)
             while data := connection.recv(1 << 16):
