@@ -87,7 +87,7 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
       return full_socket == nullptr ? kDrop : open_connection(packet, context, full_socket);
     case Reason::kReplacedTimeWait:
       context.count_packet(Reason::kReplacedTimeWait);
-      return discard_socket(packet, tuple.reset_sequence);
+      return discard_socket(packet, tuple.reset_sequence, true);
     case Reason::kUnknownSegment:
       if (!has_linux_cookie(scratch, socket)) return sample_unknown_segment(packet);
       requeue_copy(packet, scratch, Stage::kConfirmLinuxCookie);

@@ -7,6 +7,7 @@
 #include "server/bpf/firewall.hpp"
 #include "server/bpf/flood_holds.hpp"
 #include "server/bpf/records.hpp"
+#include "server/bpf/time_wait.hpp"
 #include "server/bpf/upcalls.hpp"
 
 namespace syntick::server {
@@ -164,14 +165,18 @@ SYNTICK_BPF_FUNCTION int report_stale_socket(__sk_buff* packet) {
 }
 
 // Queues the completion again, and turns the original into the RST that removes its tuple's old socket.
-SYNTICK_BPF_FUNCTION int discard_socket(__sk_buff* packet, uint32_t reset_sequence) {
+SYNTICK_BPF_FUNCTION int discard_socket(__sk_buff* packet, uint32_t reset_sequence, bool is_time_wait) {
   Scratch* scratch = find_value(scratch_map, 0);
   if (scratch == nullptr || !verify_checksums(packet)) return kDrop;
-  if (scratch->stage == Stage::kTupleFreed)
+  if (scratch->stage == Stage::kTupleFreed) {
+    // An entry that missed the RST would take the reconstructed SYN past the rules for new connections.
+    if (is_time_wait) apply_to_entry(packet, kExpireEntry);
     return defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));
+  }
   // Behind destination NAT, the old socket may become known only after the SYN.
   if (!is_first_admission(scratch->stage) && scratch->stage != Stage::kWaiting) release_handshake();
-  requeue_copy(packet, *scratch, Stage::kTupleFreed);
+  const bool needs_ack = is_time_wait && insert_missing_entry(packet);
+  requeue_copy(packet, *scratch, Stage::kTupleFreed, needs_ack ? kSecondPassFlag : 0);
   // A half-open socket's replacement has the same sequence number, so a second CPU's RST could reset that.
   // The claim names a period of 128 ms, so that it lapses, and the other CPU's clock may be in the next or
   // last.
@@ -181,6 +186,7 @@ SYNTICK_BPF_FUNCTION int discard_socket(__sk_buff* packet, uint32_t reset_sequen
     return kDrop;
   }
   scratch->output = {.flow = scratch->segment.flow, .sequence = reset_sequence, .flags = kRst};
+  if (needs_ack) return queue_ack_and_reset(packet);
   return substitute_output(packet) ? kPass : kDrop;
 }
 

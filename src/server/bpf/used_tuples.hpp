@@ -29,7 +29,8 @@ SYNTICK_INLINE int steer_used_tuple(__sk_buff* packet, const Context& context, c
     ++context.cpu_counts->decisions[static_cast<uint32_t>(is_abandoned ? Reason::kReplacedAbandoned
                                                                        : Reason::kProbePending)];
   }
-  return is_abandoned ? discard_socket(packet, reset_sequence) : send_keepalive(packet, context, socket);
+  return is_abandoned ? discard_socket(packet, reset_sequence, false)
+                      : send_keepalive(packet, context, socket);
 }
 
 }  // namespace syntick::server

@@ -1,0 +1,50 @@
+"""A TIME_WAIT socket that has outlived its conntrack entry yields to a new connection."""
+
+import signal
+import time
+
+import pytest
+
+from firewalls import load_firewall
+from support.kernel_host import SERVICE_PORT, check_echo
+from support.linux_clients import run_clients
+from support.routed_host import FILTER, STOCK, load_ruleset
+from support.waiting import wait_until
+
+pytestmark = pytest.mark.root
+
+ENTRY_TIMEOUT_S = 1
+BAN = f"""table inet ban {{ chain input {{ type filter hook input priority -10;
+  ct state established accept; tcp dport {SERVICE_PORT} tcp flags syn reject with tcp reset
+}}; }}"""
+
+
+@pytest.mark.parametrize("mode", [STOCK, pytest.param("always", marks=pytest.mark.guest), FILTER])
+def test_tuple_is_reused_without_the_process_unless_its_client_is_banned(testbed):
+    def request_until_close(service, port):
+        with testbed.connect(service, port) as client:
+            check_echo(client)
+            assert client.recv(1) == b""
+
+    def expect_refusal(service, port):
+        with pytest.raises(ConnectionError):
+            request_until_close(service, port)
+
+    def count_time_wait_sockets():
+        output = testbed.server.run_command("ss", "-Htn", "state", "time-wait", f"sport = :{SERVICE_PORT}")
+        return len(output.splitlines())
+
+    load_firewall(testbed.server, "docker-ufw")
+    testbed.server.set_sysctl("net.netfilter.nf_conntrack_tcp_timeout_time_wait", ENTRY_TIMEOUT_S)
+    testbed.start_application("echo-once")
+    testbed.start_syntick()
+    if testbed.node:
+        testbed.node.process.send_signal(signal.SIGSTOP)
+    for _ in range(2):
+        client_count = len(run_clients(request_until_close))
+        wait_until(lambda: count_time_wait_sockets() == client_count)
+        time.sleep(ENTRY_TIMEOUT_S + 0.1)
+    load_ruleset(testbed.server, BAN)
+    run_clients(expect_refusal)
+    if testbed.node:
+        testbed.node.process.send_signal(signal.SIGCONT)
