@@ -23,10 +23,23 @@ class Placement:
     router_cpus: list[int]  # each also sends the flood, and runs the filter's XDP program for one queue
 
 
+def _align_last_cpus(cpus: list[int], count: int) -> list[int]:
+    """Reorder `cpus`, if possible, so that the last `count` begin at a multiple of `count`.
+
+    XDP sends on the queue whose index is the CPU's number modulo `count`. A client's frame takes the queue
+    whose index RPS also uses to select its CPU. If the two differ, the queue has two producers and overflows.
+    """
+    last_start = len(cpus) - count
+    start = next((index for index in range(last_start) if cpus[index] % count == 0), last_start)
+    return cpus[:start] + cpus[start + count:] + cpus[start:start + count]
+
+
 def assign_cpus(cpus: list[int], *, has_xdp_router: bool = False) -> Placement:
     """Divide `cpus` among the roles. A role whose share rounds to zero uses the next role's first CPU."""
     shares = XDP_ROUTER_CPU_SHARES if has_xdp_router else LINUX_ROUTER_CPU_SHARES
     bounds = [round(len(cpus) * total / sum(shares)) for total in itertools.accumulate(shares, initial=0)]
+    if has_xdp_router:
+        cpus = _align_last_cpus(cpus, len(cpus) - bounds[-2])
     return Placement(*(cpus[start:end] or [cpus[min(start, len(cpus) - 1)]]
                        for start, end in itertools.pairwise(bounds)))
 
