@@ -9,6 +9,7 @@ from linux.bans import check_ban
 from linux.calibration import measure_full_rate
 from linux.checks import SETTLE_TIME_S, check_load, keep_sessions, restart_daemons, rotate_keys, start_daemons
 from linux.testbed import Rates, Testbed
+from linux.xdp_router import count_server_syn_acks
 
 FAULT_FLOOD_SHARE = 0.9
 # The servers' CPUs answer only part of this flood, so a client gets in with its retransmission after 1 s.
@@ -51,13 +52,7 @@ def run_full_rate(testbed: Testbed) -> None:
 
 def _check_process_faults(testbed: Testbed, rates: Rates) -> None:
     node = testbed.fleet.filter
-
-    def count_server_syns() -> int:
-        """No flood has reached a server yet, so it would leave any SYN but a probe's to Linux."""
-        return sum(server.fetch_status()["counters"]["steering"]["linux_handshake"]
-                   for server in testbed.fleet.servers)
-
-    old_syn_count = count_server_syns()
+    old_syn_count = count_server_syn_acks(testbed.network)
     with testbed.apply_load(rates) as load, keep_sessions(testbed, "process faults"):
         rotate_keys(testbed, "--validity-s", DEFAULT_VALIDITY_S)  # which sets the length of the key lease
         pause_s = min(MAX_PAUSE_S, 6 * testbed.settings.duration_s)
@@ -73,7 +68,7 @@ def _check_process_faults(testbed: Testbed, rates: Rates) -> None:
         testbed.results.print_progress("SIGTERM and a new program, as in an upgrade")
         restart_daemons(testbed, node)
     check_load(testbed, "process faults", load)
-    syn_count = count_server_syns() - old_syn_count
+    syn_count = count_server_syn_acks(testbed.network) - old_syn_count
     testbed.results.add_check("process faults, servers", syn_count == 0, f"{syn_count:,} SYNs reached them",
                               is_speed=True)  # BFD and `watch` remove a filter that lacks CPU time
     testbed.results.add_check("process faults, clients", load.attempts.retransmitted_count == 0,
@@ -86,6 +81,7 @@ def _check_removal(testbed: Testbed, rates: Rates) -> None:
         router = testbed.fleet.router
         router.namespace.run_command(*router.filter_route, command, testbed.fleet.filter.host.addresses[0])
 
+    old_syn_count = count_server_syn_acks(testbed.network)
     with testbed.apply_load(rates, is_filtered=False) as load, keep_sessions(testbed, "removal"):
         start_time = time.monotonic()
         route_filter("remove")
@@ -93,6 +89,8 @@ def _check_removal(testbed: Testbed, rates: Rates) -> None:
         route_filter("insert")
         time.sleep(REMOVAL_MEASUREMENT_S)
     check_load(testbed, "removal", load, allows_refusals=True)
+    syn_count = count_server_syn_acks(testbed.network) - old_syn_count
+    testbed.results.add_check("removal, servers", syn_count > 0, f"answered {syn_count:,} SYNs")
 
 
 def run_full_rate_faults(testbed: Testbed) -> None:

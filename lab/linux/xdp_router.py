@@ -4,11 +4,21 @@ import json
 import pathlib
 
 from harness.host import get_binary
-from linux.network import GENERATOR_INTERFACE, Host, Network
+from linux.network import CLIENT_PREFIXES, FLOOD_PREFIXES, GENERATOR_INTERFACE, Host, Network
 from linux.placement import Placement, defer_receive, set_receive_cpus, set_transmit_cpus
 
 PORT_MAC_PREFIX = "02:00:00:58"  # kPortMacPrefix in router.bpf.cpp
 BATCH_INTERVAL_NS = 100_000
+_COUNTER_RULES = f"""
+table inet lab {{
+  counter syn_acks {{}}
+  chain prerouting {{
+    type filter hook prerouting priority filter
+    iif servers tcp flags syn ip daddr {{ {CLIENT_PREFIXES[0]}, {FLOOD_PREFIXES[0]} }} counter name syn_acks
+    iif servers tcp flags syn ip6 daddr {{ {CLIENT_PREFIXES[1]}, {FLOOD_PREFIXES[1]} }} counter name syn_acks
+  }}
+}}
+"""
 
 
 def _connect_port(network: Network, port: str, router_interface: str, host: Host) -> None:
@@ -38,7 +48,14 @@ def attach_xdp_router(network: Network, placement: Placement) -> None:
     defer_receive(network.router, "flood", 2 * BATCH_INTERVAL_NS)
     # Generic XDP runs after RPS, which moves the clients' frames to the flood's CPUs through a deep queue.
     _attach_program(network, "clients", "xdpgeneric", "route_inbound")
+    network.router.run_command("nft", "--file", "-", standard_input=_COUNTER_RULES)
     cpus = placement.router_cpus
     set_receive_cpus(network.router, "clients", cpus)
     # XDP takes the queue whose index is the CPU's number modulo the number of queues.
     set_transmit_cpus(network.router, "filters", sorted(cpus, key=lambda cpu: cpu % len(cpus)))
+
+
+def count_server_syn_acks(network: Network) -> int:
+    """Return how many of the flood's and the clients' SYNs the servers have answered."""
+    output = network.router.run_command("nft", "--json", "list", "counter", "inet", "lab", "syn_acks")
+    return int(json.loads(output)["nftables"][-1]["counter"]["packets"])
