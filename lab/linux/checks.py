@@ -43,7 +43,7 @@ def check_load(testbed: Testbed, name: str, load: Load, allows_refusals: bool = 
     failures = {outcome: count for outcome, count in attempts.failures.items()
                 if not (allows_refusals and outcome == "connect_timeout")}
     results.add_check(f"{name}, errors", not failures and not load.flood.wrong_count,
-                      f"{sum(failures.values())} connections, {load.flood.wrong_count} replies to the flood")
+                      f"{failures or 0} connections, {load.flood.wrong_count} replies to the flood")
 
 
 @contextlib.contextmanager

@@ -68,6 +68,7 @@ def _run_demo() -> int:
         raise LabError("the namespace lab needs root; `make demo` does not")
     print(f"{core_count} cores: {arguments.servers} servers and {arguments.connection_rate:,.0f} "
           f"connections/s (full size: {FULL_SERVER_COUNT} and {FULL_CONNECTION_RATE:,}).")
+    os.environ.setdefault("TMPDIR", "/dev/shm")  # nginx serves nobody while an upload waits for a disk
     arguments.output.mkdir(parents=True, exist_ok=True)
     for path in (*arguments.output.glob("*.log"), *arguments.output.glob("report.json")):
         path.unlink()

@@ -15,13 +15,20 @@ table inet syn_rules {{
   }}
 }}
 """
+# All namespaces share one conntrack hash table, which is sized for one host. With the default timeouts of 60
+# and 120 s, it would hold millions of entries, and drop new connections (journal/faults-at-peak.md).
+_CONNTRACK_TIMEOUTS_S = {"syn_sent": 8, "syn_recv": 8, "time_wait": 2, "close": 2}
 
 
 def load_firewall_mix(servers: list[Host]) -> None:
-    """Every fourth server has no rules."""
-    for server in servers[0::4]:
-        load_firewall(server.namespace, "docker-ufw")
-    for server in servers[1::4]:
-        load_firewall(server.namespace, "firewalld")
-    for server in servers[2::4]:
-        server.namespace.run_command("nft", "--file", "-", standard_input=_SYN_RULES)
+    """Each firewall gets a contiguous quarter of `servers`, so each CPU of the round-robin gets all four."""
+    for index, server in enumerate(servers):
+        for state, timeout_s in _CONNTRACK_TIMEOUTS_S.items():
+            server.namespace.set_sysctl(f"net.netfilter.nf_conntrack_tcp_timeout_{state}", timeout_s)
+        match 4 * index // len(servers):
+            case 0:
+                load_firewall(server.namespace, "docker-ufw")
+            case 1:
+                load_firewall(server.namespace, "firewalld")
+            case 2:
+                server.namespace.run_command("nft", "--file", "-", standard_input=_SYN_RULES)
