@@ -126,10 +126,6 @@ uint32_t get_receive_queue_count(const Interface& interface) {
   return std::max(channels.combined_count + channels.rx_count, 1U);
 }
 
-uint32_t get_transmit_ring_size(const Interface& interface) {
-  return query_ethtool<ethtool_ringparam>(interface, ETHTOOL_GRINGPARAM).tx_pending;
-}
-
 bool has_checksum_offload(const Interface& interface) {
   return query_ethtool<ethtool_value>(interface, ETHTOOL_GTXCSUM).data != 0;
 }
@@ -155,6 +151,16 @@ bool disable_vlan_stripping(const Interface& interface) {
   }
   if (has_change) run_ethtool(interface, change.get());
   return has_change;
+}
+
+uint32_t enlarge_transmit_rings(const Interface& interface) {
+  auto rings = query_ethtool<ethtool_ringparam>(interface, ETHTOOL_GRINGPARAM);
+  const uint32_t size = std::min(rings.rx_pending, rings.tx_max_pending);
+  if (size <= rings.tx_pending) return 0;
+  rings.cmd = ETHTOOL_SRINGPARAM;
+  rings.tx_pending = size;
+  run_ethtool(interface, &rings);
+  return size;
 }
 
 uint64_t count_xdp_transmit_failures(const Interface& interface) {

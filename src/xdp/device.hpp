@@ -11,8 +11,6 @@ namespace syntick {
 MacAddress get_mac_address(const Interface& interface);
 std::string get_driver_name(const Interface& interface);
 uint32_t get_receive_queue_count(const Interface& interface);
-// The descriptors in each transmit ring, or 0 if the driver does not say.
-uint32_t get_transmit_ring_size(const Interface& interface);
 bool has_checksum_offload(const Interface& interface);
 bool has_large_receive_offload(const Interface& interface);
 
@@ -20,6 +18,9 @@ bool has_large_receive_offload(const Interface& interface);
 bool has_fixed_vlan_stripping(const Interface& interface);
 // Returns whether a setting changed.
 bool disable_vlan_stripping(const Interface& interface);
+// Makes the transmit rings as large as the receive rings, if the driver allows. Most drivers reset the link.
+// Returns the new number of descriptors, or 0 if it is unchanged.
+uint32_t enlarge_transmit_rings(const Interface& interface);
 
 // The sum of the driver's own counters of XDP frames that it could not transmit. Few drivers have any.
 uint64_t count_xdp_transmit_failures(const Interface& interface);

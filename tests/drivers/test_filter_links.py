@@ -118,8 +118,8 @@ def test_unsuitable_interfaces_are_refused_with_their_fix(boot_testbed):
 def test_tags_are_kept_and_bursts_during_a_pause_cost_no_session_frame(boot_testbed):
     testbed = boot_testbed("newest", "igb", "filter")
     testbed.machines["filter"].run_ip("link add vlan7 link eth0 up type vlan id 7")
-    # A burst must fit the rings.
-    testbed.machines["filter"].run_command("ethtool", "-G", "eth0", "rx", 4096, "tx", 4096)
+    # A burst must fit the receive ring, and exceed the transmit ring.
+    testbed.machines["filter"].run_command("ethtool", "-G", "eth0", "rx", 4096, "tx", 256)
     node = start_nodes(testbed)
 
     with open_tap_socket(testbed) as tap:

@@ -2,12 +2,14 @@
 #include <nlohmann/json.hpp>
 
 #include "base/errors.hpp"
+#include "base/log.hpp"
 #include "filter/transport.hpp"
 #include "filter/xdp/interface_lock.hpp"
 #include "filter/xdp/link_monitor.hpp"
 #include "filter/xdp/requirements.hpp"
 #include "lease/lease_writer.hpp"
 #include "xdp/attachment.hpp"
+#include "xdp/device.hpp"
 #include "xdp/driver_features.hpp"
 
 namespace syntick {
@@ -116,7 +118,17 @@ class XdpTransport final : public FilterTransport {
     return false;
   }
 
+  // XDP_TX has no qdisc, so a burst of replies that fills a transmit ring drops sessions' frames too.
+  void enlarge_rings() const {
+    for (const Member& member : initial_topology_.members) {
+      if (const uint32_t size = enlarge_transmit_rings(member); size != 0)
+        log_info("enlarged the transmit rings of {} to {} descriptors", member.name, size);
+    }
+  }
+
   void attach_program() {
+    // With a previous program the filter may be inserted, and its link must not be reset.
+    if (!previous_program_.is_open()) enlarge_rings();
     attach_xdp_program(initial_topology_, program_->get_descriptor(), previous_program_.get());
     previous_program_ = {};
   }
