@@ -70,6 +70,13 @@ def check_emergency_rotations(record):
     return "ejected in every phase"
 
 
+def check_filter_upgrade(record):
+    """The new program replaces the release's before the release's process stops."""
+    [upgrade] = select_operations(record, "upgrade_filter")
+    assert upgrade.unfiltered_syn_count == 0
+    return "no forged SYN reached a server"
+
+
 CHECKS = [check_sessions, check_attempts, check_deadlines, check_routes, check_ejections, check_verdicts]
 
 
@@ -83,7 +90,7 @@ def test_upgrade_and_rollback(tmp_path):
     release = Version(get_released_syntick().parent, get_released_sources() / "packaging/examples/routing")
     with record_fleet(tmp_path, {}, release) as (fleet, record):
         Procedures(fleet, record).run_upgrade_and_rollback(release)
-    run_checks(CHECKS, record)
+    run_checks([*CHECKS, check_filter_upgrade], record)
 
 
 def test_server_reboots(tmp_path):

@@ -1,5 +1,6 @@
 """The filter's XDP program without its process: pauses, crashes, restarts and upgrades."""
 
+import contextlib
 import os
 import re
 import signal
@@ -36,6 +37,18 @@ def stop_process(node, signal_number):
 
 def is_answered(link, syn=SYN):
     return parse_packet(link.exchange_packet(syn))[TCP].flags == "SA"
+
+
+@contextlib.contextmanager
+def check_flood_is_answered(link, keyring_path):
+    plan = make_flood_plan(NodeLauncher.SERVICES, 120, {"syn": 4000}, ipv6_fraction=0.3)
+    with FrameFlood(link.router, SYNTICK_LAB, plan, "--interface", ROUTER_INTERFACE, "--gateway-mac",
+                    link.filter_mac, "--keyring", keyring_path) as flood:
+        flood.start_flood()
+        yield
+        report = flood.request_report()
+    assert report["replies"]["returned"] == report["replies"]["wrong"] == 0
+    assert report["cookies"]["valid"] > 0 == report["cookies"]["invalid"]
 
 
 def send_burst(link, syn_count):
@@ -87,10 +100,7 @@ def test_no_syn_of_a_flood_passes_during_pauses_restarts_and_upgrades(link, node
     binaries = [SYNTICK, SYNTICK, *(write_binary_with_other_layout(tmp_path / name, name)
                                     for name in ("filter_state", "key_lease", "source_shards"))]
     node = link.start_filter()
-    plan = make_flood_plan(NodeLauncher.SERVICES, 120, {"syn": 4000}, ipv6_fraction=0.3)
-    with FrameFlood(link.router, SYNTICK_LAB, plan, "--interface", ROUTER_INTERFACE, "--gateway-mac",
-                    link.filter_mac, "--keyring", keyring_path) as flood:
-        flood.start_flood()
+    with check_flood_is_answered(link, keyring_path):
         stop_process(node, signal.SIGSTOP)
         time.sleep(0.5)
         program_ids = {link.get_program_id()}
@@ -99,10 +109,7 @@ def test_no_syn_of_a_flood_passes_during_pauses_restarts_and_upgrades(link, node
             node = nodes.start_command(binary, *link.make_filter_command()[1:])
             program_ids.add(link.get_program_id())
             wait_until(lambda: node.get_counters()["packets"]["syn_answered"], "the new program to answer")
-        report = flood.request_report()
     assert len(program_ids) == len(binaries) + 1
-    assert report["replies"]["returned"] == report["replies"]["wrong"] == 0
-    assert report["cookies"]["valid"] > 0 == report["cookies"]["invalid"]
 
 
 @pytest.mark.parametrize("changed_map", [None, "key_lease"])
@@ -150,3 +157,14 @@ def test_the_release_can_be_upgraded_and_restored(link, nodes):
         node = nodes.start_command(binary, *link.make_filter_command("--offload=true")[1:])
         wait_until(lambda: is_answered(link) and node.get_counters()["offloaded_syns"], "a SYN-ACK")
         node.stop()
+
+
+@pytest.mark.slow
+def test_no_syn_passes_during_an_upgrade_from_the_release(link, nodes, keyring_path):
+    """The release's program stops answering with its process, so the new program must replace it first."""
+    released_node = nodes.start_command(get_released_syntick(), *link.make_filter_command()[1:])
+    with check_flood_is_answered(link, keyring_path):
+        link.start_filter().stop()
+        released_node.stop()
+        node = link.start_filter()
+        wait_until(lambda: node.get_counters()["packets"]["syn_answered"], "the new program to answer")
