@@ -52,6 +52,8 @@ def query_prometheus(running_nodes, watch_endpoint, tmp_path):
     with open(log_path, "w") as log, subprocess.Popen(command, stderr=log) as process:
         try:
             wait_until(lambda: "ready to receive web requests" in log_path.read_text(), "Prometheus")
+            # Another goroutine logs the address, sometimes later.
+            wait_until(lambda: '"Listening on"' in log_path.read_text(), "Prometheus's address")
             address = re.search(r'"Listening on" address=(\S+)', log_path.read_text())[1]
             opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
