@@ -40,17 +40,21 @@ struct HistoryEntry {
 // entries survive for 3 s.
 inline constexpr uint32_t kHistorySize = 1 << 23;
 
-// `hash_key` is secret. Without `records_repeat`, a repeat leaves `table` unchanged.
-SYNTICK_INLINE RetransmissionRecord record_transmission(HistoryEntry* table, const SipKey& hash_key,
-                                                        const Segment& segment, int64_t now_ms,
-                                                        bool records_repeat = true) {
+// `hash_key` is secret.
+SYNTICK_INLINE uint64_t hash_transmission(const SipKey& hash_key, const Segment& segment) {
+  return hash_flow(hash_key, segment.flow, segment.acknowledgement + (segment.sequence << 1));
+}
+
+// `stored_entry` has the index `hash % kHistorySize`. Without `records_repeat`, a repeat leaves it unchanged.
+SYNTICK_INLINE RetransmissionRecord update_history_entry(HistoryEntry& stored_entry, uint64_t hash,
+                                                         const Segment& segment, int64_t now_ms,
+                                                         bool records_repeat) {
   constexpr uint32_t kTickMask = (1 << 13) - 1;
   constexpr int64_t kMinHeadAgeMs = 500;  // excludes copies that the network made
 
-  const uint64_t hash = hash_flow(hash_key, segment.flow, segment.acknowledgement + (segment.sequence << 1));
   const uint32_t tick = static_cast<uint64_t>(now_ms) / kHistoryTickMs & kTickMask;
   const auto fingerprint = static_cast<uint32_t>(hash >> 48);
-  HistoryEntry entry = table[hash % kHistorySize];
+  HistoryEntry entry = stored_entry;
   const bool is_repeat = entry.fingerprint == fingerprint;
   if (!is_repeat) entry = {fingerprint, tick, 0, 0};
   if (is_bare_ack(segment)) entry.began_bare = 1;  // also if its data overtook it
@@ -60,8 +64,14 @@ SYNTICK_INLINE RetransmissionRecord record_transmission(HistoryEntry* table, con
   const bool is_stream_head =
       entry.count == kMaxTransmissionCount && age_ms >= (entry.began_bare ? kKeyGraceMs : kMinHeadAgeMs);
   if (is_stream_head) entry.first_tick = tick;  // so a flood of one segment draws few resets
-  if (records_repeat || !is_repeat) table[hash % kHistorySize] = entry;
+  if (records_repeat || !is_repeat) stored_entry = entry;
   return {is_repeat, entry.began_bare != 0, is_stream_head, static_cast<uint8_t>(entry.count), age_ms};
+}
+
+SYNTICK_INLINE RetransmissionRecord record_transmission(HistoryEntry* table, const SipKey& hash_key,
+                                                        const Segment& segment, int64_t now_ms) {
+  const uint64_t hash = hash_transmission(hash_key, segment);
+  return update_history_entry(table[hash % kHistorySize], hash, segment, now_ms, true);
 }
 
 }  // namespace syntick

@@ -8,7 +8,9 @@
 #include "admission/random_key.hpp"
 #include "base/errors.hpp"
 #include "base/log.hpp"
+#include "base/mapped_memory.hpp"
 #include "bpf/inspection.hpp"
+#include "bpf/sharded_map.hpp"
 #include "packet/ethernet.hpp"
 #include "server/netfilter_modules.hpp"
 
@@ -24,17 +26,21 @@ Programs::Programs(const Interface& interface, Purpose purpose)
       object_(get_server_bpf_object()),
       old_programs_(purpose == Purpose::kServing ? open_steering_programs(interface.index)
                                                  : std::vector<FileDescriptor>()) {
-  const bool is_restart =
-      !old_programs_.empty() && object_.reuse_maps(old_programs_.front().get()).contains(kStateMapName);
+  const std::set<std::string> reused_maps =
+      old_programs_.empty() ? std::set<std::string>() : object_.reuse_maps(old_programs_.front().get());
   check_bpf_result(bpf_map__set_max_entries(object_.get_map("counts"), cpu_count_ + 1),
                    "size the BPF counters");
   load_netfilter_modules();
   object_.set_constant(".rodata.conntrack", can_edit_conntrack_entries());
   object_.set_constant(SYNTICK_OWNER_SECTION, interface.index);
+  const FileDescriptor shard_template = bpf::define_shards(object_, kTablesMapName);
   object_.load();
 
   state_ = object_.map_value<SharedState>(kStateMapName);
-  if (!is_restart) state_->hash_key = generate_random_key();
+  if (!reused_maps.contains(kStateMapName)) state_->hash_key = generate_random_key();
+  tables_ = map_zeroed_array<AdmissionTables>(1);
+  bpf::map_shards(object_.get_map_descriptor(kTablesMapName), tables_.get(), sizeof(AdmissionTables),
+                  !reused_maps.contains(kTablesMapName));
   counts_ = std::static_pointer_cast<CpuCounts>(
       map_bpf_array(object_.get_map_descriptor("counts"), (cpu_count_ + 1) * sizeof(CpuCounts)));
   settings_ = object_.map_value<Settings>("settings");

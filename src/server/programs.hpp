@@ -37,6 +37,10 @@ class Programs {
   bool keep_steering_first();
 
   SharedState& get_state() const { return *state_; }
+  ReplaySet get_replay_set() const {
+    return {tables_[0].replay_buckets, kReplayBucketCount, state_->hash_key};
+  }
+  HeldSegments& get_held_segments() const { return tables_[0].held_segments; }
   // Gives any map or program by its name: get_map_descriptor(), map_value() and get_program_descriptor().
   const BpfObject& get_object() const { return object_; }
   SelfTestSettings& get_self_test_settings() const { return settings_->self_test; }
@@ -64,6 +68,7 @@ class Programs {
   AttachedSynObservers old_observers_{interface_.index, old_programs_};
   uint32_t attached_copy_index_ = 0;
   std::shared_ptr<SharedState> state_;
+  std::shared_ptr<AdmissionTables[]> tables_;
   std::shared_ptr<Settings> settings_;
   std::shared_ptr<CpuCounts> counts_;
 };

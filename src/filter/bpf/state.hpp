@@ -3,6 +3,7 @@
 
 #include "bpf/helpers.hpp"
 #include "bpf/map_layout.hpp"
+#include "bpf/sharded_map.hpp"
 #include "filter/bpf/abi.hpp"
 
 namespace syntick::bpf {
@@ -18,17 +19,7 @@ SYNTICK_BPF_PERSISTENT(key_lease);
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, FilterState, 1, BPF_F_MMAPABLE> filter_state{};
 SYNTICK_BPF_PERSISTENT(filter_state);
 
-// Each value is an array of one ProvenSources::Shard.
-struct ShardMap {
-  using Key = uint32_t;
-  using Value = ProvenSources::Shard;
-
-  int (*type)[BPF_MAP_TYPE_ARRAY_OF_MAPS];
-  int (*key_size)[sizeof(Key)];
-  int (*value_size)[sizeof(uint32_t)];
-  int (*max_entries)[ProvenSources::kShardCount];
-};
-SYNTICK_BPF_MAP ShardMap source_shards{};
+SYNTICK_BPF_MAP ShardedMap<ProvenSources::Shard[ProvenSources::kShardCount]> source_shards{};
 SYNTICK_BPF_PERSISTENT(source_shards);
 
 SYNTICK_INLINE const ServiceSet& get_services() {
@@ -57,7 +48,5 @@ SYNTICK_INLINE xdp_action apply_outcome(XdpCpuState& cpu, Outcome outcome) {
 }  // namespace syntick::bpf
 
 SYNTICK_INLINE syntick::ProvenSources::Shard* syntick::ProvenSources::find_shard(uint32_t index) {
-  const uint32_t key = 0;
-  void* array = bpf::find_value(bpf::source_shards, index);
-  return array == nullptr ? nullptr : bpf::call_helper<BPF_FUNC_map_lookup_elem, Shard*>(array, &key);
+  return bpf::find_element<Shard>(bpf::source_shards, index);
 }

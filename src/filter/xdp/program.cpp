@@ -11,6 +11,7 @@
 #include "base/clock.hpp"
 #include "base/services.hpp"
 #include "bpf/inspection.hpp"
+#include "bpf/sharded_map.hpp"
 #include "filter/xdp/state_maps.hpp"
 
 namespace syntick {
@@ -30,9 +31,7 @@ FilterProgram::FilterProgram(int previous_program)
       previous_program < 0 ? std::set<std::string>() : object_.reuse_maps(previous_program);
   check_bpf_result(bpf_map__set_max_entries(object_.get_map(kCpuStatesMapName), cpu_count_),
                    "size the map of the CPUs' states");
-  const FileDescriptor shard_template = create_shard_map();
-  check_bpf_result(bpf_map__set_inner_map_fd(object_.get_map("source_shards"), shard_template.get()),
-                   "define the maps of the proven sources");
+  const FileDescriptor shard_template = bpf::define_shards(object_, "source_shards");
   object_.load();
 
   is_lease_reused_ = reused_maps.contains("key_lease");

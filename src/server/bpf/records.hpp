@@ -1,26 +1,53 @@
-// What all CPUs remember about completions.
+// What all CPUs remember about completions and unknown segments.
 #pragma once
 
+#include "bpf/sharded_map.hpp"
 #include "server/bpf/context.hpp"
 
 namespace syntick::server {
 
+SYNTICK_BPF_MAP bpf::ShardedMap<AdmissionTables> table_shards{};
+SYNTICK_BPF_PERSISTENT(table_shards);
+
 // The replay set also holds the completions whose result is unknown, under a number that no cookie has.
 enum Record : uint32_t { kOpened, kAttempted };
 
-SYNTICK_INLINE Segment get_replay_key(const Scratch& scratch, uint32_t record) {
-  return {scratch.segment.flow, scratch.segment.sequence, scratch.segment.acknowledgement + record};
+SYNTICK_INLINE uint64_t compute_record_fingerprint(const Context& context, uint32_t record) {
+  const Segment& segment = context.scratch->segment;
+  return compute_replay_fingerprint(context.state->hash_key,
+                                    {segment.flow, segment.sequence, segment.acknowledgement + record});
+}
+
+SYNTICK_INLINE ReplayBucket* find_replay_bucket(uint64_t fingerprint) {
+  return bpf::find_element<ReplayBucket, __builtin_offsetof(AdmissionTables, replay_buckets)>(
+      table_shards, get_replay_bucket_index(fingerprint, kReplayBucketCount));
 }
 
 SYNTICK_BPF_FUNCTION int is_recorded_completion(uint32_t record) {
   const Context context;
-  return context && context.state->get_replay_set().contains(get_replay_key(*context.scratch, record));
+  if (!context) return false;
+  const uint64_t fingerprint = compute_record_fingerprint(context, record);
+  const ReplayBucket* bucket = find_replay_bucket(fingerprint);
+  return bucket != nullptr && bucket->contains(fingerprint);
 }
 
 // False if it was recorded already.
 SYNTICK_BPF_FUNCTION int record_completion(uint32_t record) {
   const Context context;
-  return context && context.state->get_replay_set().insert(get_replay_key(*context.scratch, record));
+  if (!context) return false;
+  const uint64_t fingerprint = compute_record_fingerprint(context, record);
+  ReplayBucket* bucket = find_replay_bucket(fingerprint);
+  return bucket != nullptr && bucket->insert(fingerprint);
+}
+
+// record_transmission() for the current packet.
+SYNTICK_INLINE RetransmissionRecord update_history(const Context& context, bool records_repeat) {
+  const Scratch& scratch = *context.scratch;
+  const uint64_t hash = hash_transmission(context.state->hash_key, scratch.segment);
+  auto* entry = bpf::find_element<HistoryEntry, __builtin_offsetof(AdmissionTables, history)>(
+      table_shards, hash % kHistorySize);
+  if (entry == nullptr) return {};
+  return update_history_entry(*entry, hash, scratch.segment, scratch.now_ms, records_repeat);
 }
 
 // Tells other CPUs about the current packet's handshake. Returns whether it had `mark` already, and sets that

@@ -9,6 +9,7 @@
 namespace syntick::server {
 
 inline constexpr char kStateMapName[] = "admission_state";
+inline constexpr char kTablesMapName[] = "table_shards";
 
 // Covers a cookie's 200 s at 10,000 connections/s, twice a server's share of a reconnect storm.
 inline constexpr uint32_t kReplayBucketCount = 1 << 16;
@@ -23,12 +24,14 @@ struct SharedState {
   alignas(64) uint64_t accepted_count;
   alignas(64) TokenBucket unknown_segment_bucket;  // of all CPUs; a race only loosens the limit
   alignas(64) KeyLeases leases;
-  alignas(64) ReplayBucket replay_buckets[kReplayBucketCount];
-  uint32_t handshake_marks[1 << 16];  // fingerprints, direct-mapped
+  alignas(64) uint32_t handshake_marks[1 << 16];  // fingerprints, direct-mapped
+};
+
+// The value of a ShardedMap that outlives the process. SharedState::hash_key selects the entries.
+struct AdmissionTables {
+  ReplayBucket replay_buckets[kReplayBucketCount];
   HistoryEntry history[kHistorySize];
   HeldSegments held_segments;  // only the process uses them
-
-  SYNTICK_INLINE ReplaySet get_replay_set() { return {replay_buckets, kReplayBucketCount, hash_key}; }
 };
 
 }  // namespace syntick::server

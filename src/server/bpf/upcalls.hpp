@@ -5,6 +5,7 @@
 #include "server/bpf/floods.hpp"
 #include "server/bpf/frames.hpp"
 #include "server/bpf/leased_keys.hpp"
+#include "server/bpf/records.hpp"
 
 namespace syntick::server {
 
@@ -35,9 +36,7 @@ SYNTICK_INLINE bool is_process_running(const Context& context) {
 SYNTICK_BPF_FUNCTION int update_retransmission_record() {
   const Context context;
   if (!context) return 0;
-  Scratch& scratch = *context.scratch;
-  scratch.deferral.retransmission =
-      record_transmission(context.state->history, context.state->hash_key, scratch.segment, scratch.now_ms);
+  context.scratch->deferral.retransmission = update_history(context, true);
   return 0;
 }
 

@@ -28,9 +28,7 @@ SYNTICK_INLINE bool is_unknown_to_linux(xdp_md* frame, const Scratch& scratch, c
 // A real client retransmits, and only then does the tc program need to see its segment.
 SYNTICK_BPF_FUNCTION int record_first_transmission() {
   const Context context;
-  return context && !record_transmission(context.state->history, context.state->hash_key,
-                                         context.scratch->segment, context.scratch->now_ms, false)
-                         .is_repeat;
+  return context && !update_history(context, false).is_repeat;
 }
 
 // For the scratch's segment. Returns the verdict.
