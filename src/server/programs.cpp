@@ -60,7 +60,7 @@ void Programs::set_services(const ServiceSettings& services) {
 }
 
 void Programs::attach_steering() {
-  const int program = get_steering_program(attached_copy_index_);
+  const int program = get_steering_program();
   observers_.restore_sentinels();
   // `syntick server detach` may have run since the constructor.
   const std::vector<uint32_t> ids = list_program_ids(interface_.index);
@@ -80,22 +80,38 @@ void Programs::attach_steering() {
 }
 
 bool Programs::keep_steering_first() {
-  const int program = get_steering_program(attached_copy_index_);
+  const int program = get_steering_program();
   const std::vector<uint32_t> ids = list_program_ids(interface_.index);
   const auto position = std::ranges::find(ids, get_object_info<bpf_prog_info>(program).id);
   if (position == ids.end()) return false;
   observers_.restore_sentinels();
   if (position != ids.begin()) {
-    attach_first(interface_.index, get_steering_program(attached_copy_index_ ^ 1));
-    attached_copy_index_ ^= 1;
-    detach_program(interface_.index, program);
+    move_steering_first();
     log_info("moved ahead of tcx program {} on interface {}", ids.front(), interface_.name);
   }
   return true;
 }
 
-int Programs::get_steering_program(uint32_t copy_index) const {
-  return object_.get_program_descriptor(copy_index == 0 ? "syntick_steer" : "syntick_steer_2");
+void Programs::move_steering_first() const {
+  const int program = get_steering_program();
+  const int head_relay = object_.get_program_descriptor("syntick_steer_head");
+  const int second_relay = object_.get_program_descriptor("syntick_steer_2");
+  const auto store_value = [&](const char* map_name, const void* value) {
+    const uint32_t key = 0;
+    check_bpf_result(bpf_map_update_elem(object_.get_map_descriptor(map_name), &key, value, BPF_ANY),
+                     "configure the relay programs");
+  };
+  store_value("relay_target", &program);
+  store_value("has_head_relay", std::vector<uint64_t>(cpu_count_).data());
+  // If this process dies during the move, the next one finds the maps on the relays.
+  for (bpf_map* map = nullptr; (map = bpf_object__next_map(object_.get_handle(), map)) != nullptr;) {
+    for (const int relay : {head_relay, second_relay})
+      check_bpf_result(bpf_prog_bind_map(relay, bpf_map__fd(map), nullptr), "bind a map to a relay program");
+  }
+  replace_program(interface_.index, program, second_relay);
+  attach_first(interface_.index, head_relay);
+  detach_program(interface_.index, second_relay);
+  replace_program(interface_.index, head_relay, program);
 }
 
 Interface find_server_interface(const std::string& name) {

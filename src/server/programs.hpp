@@ -45,7 +45,7 @@ class Programs {
   const BpfObject& get_object() const { return object_; }
   SelfTestSettings& get_self_test_settings() const { return settings_->self_test; }
   CpuCounts& get_self_test_counts() const { return counts_.get()[cpu_count_]; }
-  int get_steering_program(uint32_t copy_index = 0) const;
+  int get_steering_program() const { return object_.get_program_descriptor("syntick_steer"); }
   int get_injection_program() const { return object_.get_program_descriptor("syntick_inject"); }
   int get_upcall_queue() const { return object_.get_map_descriptor("upcalls"); }
 
@@ -60,13 +60,14 @@ class Programs {
   }
 
  private:
+  void move_steering_first() const;
+
   Interface interface_;
   uint32_t cpu_count_;
   BpfObject object_;
   std::vector<FileDescriptor> old_programs_;
   SynObservers observers_{object_};
   AttachedSynObservers old_observers_{interface_.index, old_programs_};
-  uint32_t attached_copy_index_ = 0;
   std::shared_ptr<SharedState> state_;
   std::shared_ptr<AdmissionTables[]> tables_;
   std::shared_ptr<Settings> settings_;

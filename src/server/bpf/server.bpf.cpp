@@ -4,6 +4,7 @@
 
 #include "server/bpf/completions.hpp"
 #include "server/bpf/nat.hpp"
+#include "server/bpf/relay.hpp"
 #include "server/bpf/scratch_lock.hpp"
 #include "server/bpf/syns.hpp"
 #include "server/self_test/steering.hpp"
@@ -206,9 +207,6 @@ SYNTICK_INLINE int steer_packet(__sk_buff* packet) {
 }
 
 SYNTICK_BPF_SECTION("tc") int syntick_steer(__sk_buff* packet) { return steer_packet(packet); }
-
-// Linux cannot move an attached program, so this one replaces the other at the head of the list.
-SYNTICK_BPF_SECTION("tc") int syntick_steer_2(__sk_buff* packet) { return steer_packet(packet); }
 
 // Moves the frame to the service interface, so that reverse-path filters, netfilter rules and listeners that
 // are bound to a device see it there.
