@@ -57,7 +57,8 @@ HostCheck check_server_host(const ServerConfig& config) {
   const std::shared_ptr<const ServiceConfig> services = make_service_config(config);
   HostReport report;
   check.run_step([&] {
-    report = HostInspector(interface).inspect_host(*services, keys);
+    report = inspect_host(interface, *services,
+                          DeviceInspector(interface).inspect_devices(services->services, true), keys);
     if (!can_load) return;
     if (has_program_without_self_test(interface)) {
       check.omissions.emplace_back(

@@ -57,33 +57,16 @@ MacvlanMonitor::MacvlanMonitor(uint32_t interface_index)
       notifications_(NETLINK_ROUTE, RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR) {}
 
 std::optional<MacAddress> MacvlanMonitor::find_mac_address(const Address& address) {
+  constexpr uint32_t kLoopbackIndex = 1;
   is_outdated_ |= notifications_.discard_notifications();
-  if (is_outdated_) read_addresses();
+  if (is_outdated_) addresses_ = list_local_addresses();
+  is_outdated_ = false;
   for (const auto& [candidate, index] : addresses_) {
-    if (candidate != address) continue;
+    if (candidate != address || index == kLoopbackIndex || index == interface_index_) continue;
     const Link link = read_link(index);
     if (link.kind == "macvlan" && link.parent_index == interface_index_) return link.mac_address;
   }
   return std::nullopt;
-}
-
-void MacvlanMonitor::read_addresses() {
-  constexpr uint32_t kLoopbackIndex = 1;
-  addresses_.clear();
-  NetlinkSocket socket(NETLINK_ROUTE);
-  socket.allow_concurrent_changes();  // each leads to another reading
-  socket.request_dump(RTM_GETADDR, ifaddrmsg{}, "list the addresses", [&](const nlmsghdr& reply) {
-    const auto& header = *static_cast<const ifaddrmsg*>(mnl_nlmsg_get_payload(&reply));
-    const bool is_ipv4 = header.ifa_family == AF_INET;
-    if (header.ifa_index == kLoopbackIndex || header.ifa_index == interface_index_ ||
-        (!is_ipv4 && header.ifa_family != AF_INET6))
-      return;
-    const auto* bytes = static_cast<const uint8_t*>(
-        mnl_attr_get_payload(parse_attributes(reply, sizeof(header)).at(IFA_ADDRESS)));
-    addresses_.emplace_back(is_ipv4 ? Address::load_ipv4(bytes) : Address::load_ipv6(bytes),
-                            header.ifa_index);
-  });
-  is_outdated_ = false;
 }
 
 }  // namespace syntick::server

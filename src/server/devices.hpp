@@ -5,7 +5,7 @@
 
 #include "base/link.hpp"
 #include "base/netlink.hpp"
-#include "packet/address.hpp"
+#include "server/routes.hpp"
 
 namespace syntick::server {
 
@@ -24,12 +24,10 @@ class MacvlanMonitor {
   std::optional<MacAddress> find_mac_address(const Address& address);
 
  private:
-  void read_addresses();
-
   uint32_t interface_index_;
   NetlinkSocket notifications_;
   bool is_outdated_ = true;
-  std::vector<std::pair<Address, uint32_t>> addresses_;  // with their devices' indexes
+  std::vector<LocalAddress> addresses_;
 };
 
 }  // namespace syntick::server

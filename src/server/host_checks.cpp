@@ -12,6 +12,7 @@
 #include "base/capabilities.hpp"
 #include "base/services.hpp"
 #include "packet/segment.hpp"
+#include "server/self_test/causes.hpp"
 #include "server/tcp_sockets.hpp"
 #include "server/virtual_services.hpp"
 
@@ -139,30 +140,42 @@ Problems HostReport::list_all_problems() const {
   return all_problems;
 }
 
-HostInspector::HostInspector(Interface interface)
+DeviceInspector::DeviceInspector(Interface interface)
     : interface_(std::move(interface)), macvlans_(interface_.index) {}
 
-HostReport HostInspector::inspect_host(const ServiceConfig& config, const LiveKeys& keys) {
+DeviceReport DeviceInspector::inspect_devices(const ServiceSet& services, bool needs_obstacles) {
+  DeviceReport report{.mac_address = read_link(interface_.index).mac_address};
+  for (const Service& service : list_services(services)) {
+    report.macvlan_addresses[services.find_service(service.address, service.first_port).index] =
+        macvlans_.find_mac_address(service.address);
+  }
+  if (needs_obstacles) report.obstacles = check_later_devices(interface_);
+  return report;
+}
+
+HostReport inspect_host(const Interface& interface, const ServiceConfig& config, const DeviceReport& devices,
+                        const LiveKeys& keys) {
   HostReport report;
+  report.devices = devices;
   for (const Service& service : list_services(config.services)) {
     const uint32_t index = config.services.find_service(service.address, service.first_port).index;
     report.services.push_back({.index = index,
                                .service = service,
                                .public_endpoint = config.public_endpoints[index],
                                .listening_port = service.first_port,
-                               .mac_address = macvlans_.find_mac_address(service.address)});
+                               .mac_address = devices.macvlan_addresses[index]});
   }
   // The tests set this, to show what the self-test finds alone (journal/self-test.md).
   if (secure_getenv("SYNTICK_SKIP_STATIC_CHECKS") != nullptr) return report;
 
   report.problems = check_sysctls(keys);
-  append_problems(report.problems, check_mtu(interface_, keys));
+  append_problems(report.problems, check_mtu(interface, keys));
   const std::vector<Listener> listeners = list_listeners();
   const VirtualServices virtual_services = read_virtual_services();
   report.virtual_service_marks = virtual_services.marks;
   for (ServiceReport& entry : report.services) {
     if (!report.problems.empty()) entry.policy = Policy::kAcceptOnly;
-    check_listeners(listeners, interface_, entry);
+    check_listeners(listeners, interface, entry);
     check_virtual_services(virtual_services, entry);
   }
   return report;

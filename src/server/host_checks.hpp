@@ -34,7 +34,17 @@ struct ServiceReport {
   void add_problem(Policy max_policy, std::string problem);
 };
 
+// What can be read only under the kernel's RTNL lock, which other processes may hold for seconds.
+struct DeviceReport {
+  MacAddress mac_address{};                                                 // the interface's
+  std::array<std::optional<MacAddress>, kMaxServices> macvlan_addresses{};  // by service index
+  Problems obstacles{};  // the devices that would explain a failed self-test
+
+  bool operator==(const DeviceReport&) const = default;
+};
+
 struct HostReport {
+  DeviceReport devices;
   Problems problems;  // of every service; the policies already reflect them
   std::vector<ServiceReport> services;
   std::set<uint32_t> virtual_service_marks;  // the firewall marks that select an IPVS service
@@ -42,18 +52,22 @@ struct HostReport {
   Problems list_all_problems() const;
 };
 
-// Everything here can change while the server runs.
-class HostInspector {
+class DeviceInspector {
  public:
-  explicit HostInspector(Interface interface);
+  explicit DeviceInspector(Interface interface);
 
-  // Checks the sysctls, the MTU, the listeners and IPVS. Throws std::system_error if it cannot.
-  HostReport inspect_host(const ServiceConfig& config, const LiveKeys& keys);
+  // Throws std::system_error. The search for obstacles lists every tc filter, so it runs only on request.
+  DeviceReport inspect_devices(const ServiceSet& services, bool needs_obstacles);
 
  private:
   Interface interface_;
   MacvlanMonitor macvlans_;
 };
+
+// Checks the sysctls, the MTU, the listeners and IPVS, all of which can change while the server runs. Throws
+// std::system_error if it cannot.
+HostReport inspect_host(const Interface& interface, const ServiceConfig& config, const DeviceReport& devices,
+                        const LiveKeys& keys);
 
 // The kernel and the capabilities, without which the server cannot start.
 Problems check_loading_requirements();

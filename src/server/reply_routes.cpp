@@ -193,10 +193,11 @@ ReplyRoutes::ReplyRoutes(const BpfObject& object, uint32_t interface_index)
   if (ipsec_notifications_) watch_socket(*ipsec_notifications_);
 }
 
-void ReplyRoutes::update_routes(const ServiceSet& service_set) {
+bool ReplyRoutes::update_routes(const ServiceSet& service_set) {
   std::vector<Service> all_services = list_services(service_set);
   const bool has_new_policy = ipsec_notifications_ && ipsec_notifications_->discard_notifications();
-  if (!route_notifications_.discard_notifications() && !has_new_policy && all_services == services_) return;
+  if (!route_notifications_.discard_notifications() && !has_new_policy && all_services == services_)
+    return false;
   services_.clear();  // so that a failure is retried
   interface_indexes_ = {interface_index_};
   std::map<Key, Value> routes;
@@ -209,6 +210,7 @@ void ReplyRoutes::update_routes(const ServiceSet& service_set) {
   }
   store_routes(routes);
   services_ = std::move(all_services);
+  return true;
 }
 
 // Returns its index, or 0 if the table is full. Indexes rotate, since a freed entry may still have a reader.

@@ -25,7 +25,8 @@ class ReplyRoutes {
 
   // Readable when a route, a rule or an IPsec policy has changed.
   int get_descriptor() const { return epoll_.get(); }
-  void update_routes(const ServiceSet& service_set);
+  // Returns false if neither those nor the services have changed.
+  bool update_routes(const ServiceSet& service_set);
   // Those by which Linux may send a reply to a client.
   const std::set<uint32_t>& get_interface_indexes() const { return interface_indexes_; }
 

@@ -1,28 +1,30 @@
 #include "server/routes.hpp"
 
-#include <ifaddrs.h>
 #include <linux/rtnetlink.h>
 #include <netinet/in.h>
 
 #include <algorithm>
 
-#include "base/system_call.hpp"
-
 namespace syntick::server {
 
-std::vector<Address> list_local_addresses() {
-  ifaddrs* first = nullptr;
-  check_system_call(getifaddrs(&first), "cannot list the host's addresses");
-  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(first, freeifaddrs);
-  std::vector<Address> addresses;
-  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
-    const auto* bytes = reinterpret_cast<const uint8_t*>(entry->ifa_addr);
-    if (bytes == nullptr) continue;
-    if (entry->ifa_addr->sa_family == AF_INET) {
-      addresses.push_back(Address::load_ipv4(bytes + offsetof(sockaddr_in, sin_addr)));
-    } else if (entry->ifa_addr->sa_family == AF_INET6) {
-      addresses.push_back(Address::load_ipv6(bytes + offsetof(sockaddr_in6, sin6_addr)));
-    }
+// A dump of all families at once would take the lock.
+std::vector<LocalAddress> list_local_addresses() {
+  std::vector<LocalAddress> addresses;
+  NetlinkSocket socket(NETLINK_ROUTE);
+  socket.allow_concurrent_changes();  // the next check reads them again
+  for (const uint8_t family : {AF_INET, AF_INET6}) {
+    ifaddrmsg request{};
+    request.ifa_family = family;
+    socket.request_dump(RTM_GETADDR, request, "list the addresses", [&](const nlmsghdr& reply) {
+      const auto& header = *static_cast<const ifaddrmsg*>(mnl_nlmsg_get_payload(&reply));
+      if (header.ifa_family != family) return;
+      const NetlinkAttributes attributes = parse_attributes(reply, sizeof(header));
+      // On a point-to-point link, IFA_ADDRESS is the peer's.
+      const auto* bytes = static_cast<const uint8_t*>(
+          mnl_attr_get_payload(attributes.at(attributes.contains(IFA_LOCAL) ? IFA_LOCAL : IFA_ADDRESS)));
+      addresses.push_back(
+          {family == AF_INET ? Address::load_ipv4(bytes) : Address::load_ipv6(bytes), header.ifa_index});
+    });
   }
   return addresses;
 }
@@ -31,7 +33,7 @@ std::vector<Address> list_local_addresses() {
 bool is_local_address(const Address& address) {
   NetlinkSocket socket(NETLINK_ROUTE);
   return look_up_route(socket, {address}).type == RTN_LOCAL ||
-         std::ranges::count(list_local_addresses(), address) != 0;
+         std::ranges::count(list_local_addresses(), address, &LocalAddress::address) != 0;
 }
 
 }  // namespace syntick::server

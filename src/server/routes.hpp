@@ -5,8 +5,13 @@
 
 namespace syntick::server {
 
-// Those of the interfaces.
-std::vector<Address> list_local_addresses();
+struct LocalAddress {
+  Address address;
+  uint32_t interface_index;
+};
+
+// Neither function waits for the kernel's RTNL lock.
+std::vector<LocalAddress> list_local_addresses();
 // Also true for an address that only a local route covers.
 bool is_local_address(const Address& address);
 

@@ -155,6 +155,7 @@ void run_server(const ServerConfig& config) {
   UpcallWorker worker(programs, injector, watcher.make_reader());
   injector.set_device_up();
   node.add_worker("supervisor", [&](WorkerContext& context) { supervisor.run(context); });
+  node.add_worker("devices", [&](WorkerContext& context) { supervisor.follow_devices(context); });
   node.add_worker("admission", [&](WorkerContext& context) { worker.run(context); });
   node.add_worker("stale-sockets",
                   [&](WorkerContext& context) { destroy_stale_sockets(programs, interface, context); });

@@ -12,8 +12,18 @@ namespace {
 
 constexpr int64_t kPollIntervalNs = 10 * kNanosecondsPerMillisecond;
 constexpr int64_t kCheckIntervalNs = 500 * kNanosecondsPerMillisecond;
-// In milliseconds. A host that changes all the time may take a tenth of a core.
+// In milliseconds. A host that changes all the time may take a tenth of a core in each thread.
 constexpr RateLimit kCheckTimeLimit{100, 20'000};
+
+FileDescriptor create_event() {
+  return FileDescriptor(
+      check_system_call(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot create an eventfd"));
+}
+
+void clear_event(const FileDescriptor& event) {
+  eventfd_t count = 0;
+  eventfd_read(event.get(), &count);
+}
 
 }  // namespace
 
@@ -34,18 +44,19 @@ Supervisor::Supervisor(const Interface& interface, Programs& programs, const Inj
                        SelfTest& self_test, BypassMonitor& bypass_monitor, const KeyReader& key_reader)
     : interface_(interface),
       programs_(programs),
+      device_check_event_(create_event()),
+      host_check_event_(create_event()),
       injector_(injector),
-      key_reader_(key_reader),
       inspector_(interface),
-      self_test_(self_test),
-      bypass_monitor_(bypass_monitor),
       reply_routes_(programs.get_object(), interface.index),
-      config_event_(check_system_call(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot create an eventfd")) {}
+      key_reader_(key_reader),
+      self_test_(self_test),
+      bypass_monitor_(bypass_monitor) {}
 
 void Supervisor::set_config(std::shared_ptr<const ServiceConfig> config) {
   std::unique_lock lock(mutex_);
   config_ = std::move(config);
-  eventfd_write(config_event_.get(), 1);
+  eventfd_write(device_check_event_.get(), 1);
   // /status must not list a service early: operators then let the filters answer for it.
   for (int waited_ms = 0; waited_ms < 2000 && published_config_ && published_config_ != config_;
        ++waited_ms) {
@@ -55,43 +66,72 @@ void Supervisor::set_config(std::shared_ptr<const ServiceConfig> config) {
   }
 }
 
-std::shared_ptr<const ServiceConfig> Supervisor::get_config() const {
-  const std::scoped_lock lock(mutex_);
-  return config_;
-}
+std::optional<std::string> Supervisor::get_problem() const { return load_shared(problem_); }
 
-std::optional<std::string> Supervisor::get_problem() const {
-  const std::scoped_lock lock(mutex_);
-  return problem_;
-}
-
-// Until the node has keys, the interface keeps what it has: stock Linux, or the previous
-// program.
 void Supervisor::run(WorkerContext& context) {
+  const auto is_detached = [&] { return std::atomic_ref(programs_.get_state().is_detached).load() != 0; };
+  // Until the node has keys and routes, the interface keeps what it has: stock Linux, or the previous
+  // program.
+  while (context.continue_running() && !is_detached() && !load_shared(device_state_.config)) {
+    if (key_reader_.get_live_keys(get_unix_time_ms()).count != 0) has_keys_ = true;
+    context.wait_for_input(std::span<const int>(), kPollIntervalNs);
+  }
+  repeat_check(context, std::array{host_check_event_.get()}, [&] {
+    if (is_detached()) return false;
+    require_same_interface();
+    publish_problems(check_host(key_reader_.get_live_keys(get_unix_time_ms())));
+    return true;
+  });
+  if (is_detached()) log_info("detached from interface {}", interface_.name);
+}
+
+void Supervisor::follow_devices(WorkerContext& context) {
+  while (context.continue_running() && !has_keys_)
+    context.wait_for_input(std::span<const int>(), kPollIntervalNs);
+  repeat_check(context, std::array{reply_routes_.get_descriptor(), device_check_event_.get()}, [&] {
+    check_devices();
+    return true;
+  });
+}
+
+// Calls `run_check` periodically and when one of `descriptors` is readable, until it returns false.
+void Supervisor::repeat_check(WorkerContext& context, std::span<const int> descriptors,
+                              const std::function<bool()>& run_check) {
   TokenBucket check_time_bucket;
   while (context.continue_running()) {
-    if (std::atomic_ref(programs_.get_state().is_detached).load() != 0) {
-      log_info("detached from interface {}", interface_.name);
-      return;
-    }
-    const LiveKeys& keys = key_reader_.get_live_keys(get_unix_time_ms());
-    const bool may_check = check_time_bucket.take_tokens(kCheckTimeLimit, get_boot_time_ms(), 0) ||
-                           get_config() != applied_config_;
-    if ((!is_attached_ && keys.count == 0) || !may_check) {
-      context.wait_for_input(std::span<const int>(), kPollIntervalNs);
-      continue;
-    }
     const int64_t start_ms = get_boot_time_ms();
-    // The checks wait for kernel locks that other processes may hold for seconds.
-    context.run_blocking([&] {
-      require_same_interface();
-      publish_problems(check_host(keys));
-    });
+    const bool may_check = check_time_bucket.take_tokens(kCheckTimeLimit, start_ms, 0) ||
+                           load_shared(config_) != load_shared(published_config_);
+    bool should_continue = true;
+    // The checks wait for kernel locks that other processes may hold.
+    if (may_check) context.run_blocking([&] { should_continue = run_check(); });
+    if (!should_continue) return;
     check_time_bucket.take_tokens(kCheckTimeLimit, start_ms, get_boot_time_ms() - start_ms);
     // Merges a burst of changes. A failed check may also have left its notifications unread.
     context.wait_for_input(std::span<const int>(), kPollIntervalNs);
-    context.wait_for_input(std::array{reply_routes_.get_descriptor(), config_event_.get()}, kCheckIntervalNs);
+    if (may_check) context.wait_for_input(descriptors, kCheckIntervalNs);
   }
+}
+
+void Supervisor::check_devices() {
+  clear_event(device_check_event_);
+  DeviceState state{.config = load_shared(config_)};
+  bool has_new_routes = false;
+  try {
+    injector_.set_device_up();
+    has_new_routes = reply_routes_.update_routes(state.config->services);
+    programs_.observe_replies(reply_routes_.get_interface_indexes());
+    state.report = inspector_.inspect_devices(state.config->services, get_problem().has_value());
+    if (is_attached_ && !programs_.keep_steering_first()) {
+      state.problems = {
+          fmt::format("the tcx program was removed from interface {}; restart the process", interface_.name)};
+    }
+  } catch (const std::system_error& error) {
+    state.problems = {error.what()};
+  }
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(device_state_, state) != state || has_new_routes)
+    eventfd_write(host_check_event_.get(), 1);
 }
 
 // All state ended with the old device, and loading the programs again needs a new process's capabilities.
@@ -103,22 +143,15 @@ void Supervisor::require_same_interface() const {
 
 // If a check cannot be made, the policies stay as they were.
 Problems Supervisor::check_host(const LiveKeys& keys) try {
-  eventfd_t event_count = 0;
-  eventfd_read(config_event_.get(), &event_count);
-  const std::shared_ptr<const ServiceConfig> config = get_config();
-  injector_.set_device_up();
-  reply_routes_.update_routes(config->services);
-  programs_.observe_replies(reply_routes_.get_interface_indexes());
-  HostReport report = inspector_.inspect_host(*config, keys);
+  clear_event(host_check_event_);
+  const auto [config, devices, device_problems] = load_shared(device_state_);
+  if (!device_problems.empty()) return device_problems;
+  HostReport report = inspect_host(interface_, *config, devices, keys);
   update_services(config, report);
   if (!is_attached_) {
     programs_.attach_steering();
     is_attached_ = true;
     log_info("attached to interface {}", interface_.name);
-  }
-  if (!programs_.keep_steering_first()) {
-    return {
-        fmt::format("the tcx program was removed from interface {}; restart the process", interface_.name)};
   }
   self_test_.add_problems(report, keys);
   bypass_monitor_.add_problems(config->services, report);
@@ -157,6 +190,7 @@ void Supervisor::update_policies(const HostReport& report) {
 void Supervisor::publish_problems(const Problems& problems) {
   const std::scoped_lock lock(mutex_);
   published_config_ = applied_config_;
+  if (!problem_ && !problems.empty()) eventfd_write(device_check_event_.get(), 1);  // to find the obstacles
   problem_ = problems.empty() ? std::nullopt : std::optional(fmt::to_string(fmt::join(problems, "; ")));
 }
 

@@ -29,11 +29,30 @@ class Supervisor {
   void set_config(std::shared_ptr<const ServiceConfig> config);
   // Returns after `syntick server detach`.
   void run(WorkerContext& context);
+  // For a second thread, which run() needs. It makes the calls that wait for the kernel's RTNL lock, so that
+  // they delay no self-test.
+  void follow_devices(WorkerContext& context);
   // For any thread.
   std::optional<std::string> get_problem() const;
 
  private:
-  std::shared_ptr<const ServiceConfig> get_config() const;
+  // The result of check_devices().
+  struct DeviceState {
+    std::shared_ptr<const ServiceConfig> config{};  // whose routes are in place
+    DeviceReport report{};
+    Problems problems{};  // if there are any, `report` is incomplete
+
+    bool operator==(const DeviceState&) const = default;
+  };
+
+  void repeat_check(WorkerContext& context, std::span<const int> descriptors,
+                    const std::function<bool()>& run_check);
+  // Copies one of the members that the mutex guards.
+  auto load_shared(const auto& member) const {
+    const std::scoped_lock lock(mutex_);
+    return member;
+  }
+  void check_devices();
   Problems check_host(const LiveKeys& keys);
   void update_services(const std::shared_ptr<const ServiceConfig>& config, const HostReport& report);
   void update_policies(const HostReport& report);
@@ -42,19 +61,26 @@ class Supervisor {
 
   Interface interface_;
   Programs& programs_;
+  FileDescriptor device_check_event_;
+  FileDescriptor host_check_event_;
+  std::atomic<bool> has_keys_ = false;
+  std::atomic<bool> is_attached_ = false;
+
+  // Of follow_devices().
   const Injector& injector_;
+  DeviceInspector inspector_;
+  ReplyRoutes reply_routes_;
+
+  // Of run().
   KeyReader key_reader_;
-  HostInspector inspector_;
   SelfTest& self_test_;
   BypassMonitor& bypass_monitor_;
-  ReplyRoutes reply_routes_;
-  FileDescriptor config_event_;
   std::unique_ptr<ServiceSettings> settings_ = std::make_unique<ServiceSettings>();
   std::shared_ptr<const ServiceConfig> applied_config_;
-  bool is_attached_ = false;
 
   mutable std::mutex mutex_;
   std::shared_ptr<const ServiceConfig> config_;
+  DeviceState device_state_;
   std::shared_ptr<const ServiceConfig> published_config_;  // the one that problem_ describes
   std::optional<std::string> problem_ = "the BPF programs are attached once the keyring has been read";
 };

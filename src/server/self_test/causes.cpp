@@ -8,7 +8,6 @@
 #include "server/devices.hpp"
 
 namespace syntick::server {
-namespace {
 
 // The completion loses its listener on the way through a second device, and Linux resets it.
 // In a VRF the program does not even find the listener.
@@ -49,14 +48,6 @@ Problems check_packet_sockets(const Interface& interface, bool is_ipv4) {
     }
   }
   return {};
-}
-
-}  // namespace
-
-Problems find_failure_causes(const Interface& interface, const Address& address, bool is_handoff_lost) {
-  Problems causes = check_later_devices(interface);
-  if (is_handoff_lost) append_problems(causes, check_packet_sockets(interface, address.is_ipv4()));
-  return causes;
 }
 
 }  // namespace syntick::server

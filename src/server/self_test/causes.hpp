@@ -5,7 +5,9 @@
 
 namespace syntick::server {
 
-// The known obstacles to cookies for `address`. Packet sockets are one only if `is_handoff_lost`.
-Problems find_failure_causes(const Interface& interface, const Address& address, bool is_handoff_lost);
+// Waits for the kernel's RTNL lock.
+Problems check_later_devices(const Interface& interface);
+// For a completion that has lost its request socket.
+Problems check_packet_sockets(const Interface& interface, bool is_ipv4);
 
 }  // namespace syntick::server

@@ -22,11 +22,13 @@ Policy get_max_policy(SelfTestResult failure) {
 }
 
 std::string describe_failure(SelfTestResult failure, const Endpoint& listener, const Interface& interface,
-                             const ServiceReport& report) {
+                             const Problems& obstacles, const ServiceReport& report) {
   using enum SelfTestResult;
   const std::string name = format_service(report.service);
   const auto describe_cause = [&](std::string_view observation) {
-    const Problems causes = find_failure_causes(interface, report.service.address, failure == kHandoffLost);
+    Problems causes = obstacles;
+    if (failure == kHandoffLost)
+      append_problems(causes, check_packet_sockets(interface, report.service.address.is_ipv4()));
     return fmt::format("the self-test's cookie for {} opened no connection: {}", name,
                        causes.empty() ? observation : causes.front());
   };
@@ -58,9 +60,7 @@ std::string describe_failure(SelfTestResult failure, const Endpoint& listener, c
           "change a packet's hash",
           name);
     case kNoListener:
-      if (const Problems causes = find_failure_causes(interface, report.service.address, false);
-          !causes.empty())
-        return causes.front();
+      if (!obstacles.empty()) return obstacles.front();
       return fmt::format("no socket listens on {}; start the application, or correct --service",
                          listener == Endpoint{report.service.address, report.listening_port}
                              ? name
@@ -102,11 +102,11 @@ std::string describe_failure(SelfTestResult failure, const Endpoint& listener, c
 }  // namespace
 
 void add_self_test_problem(SelfTestResult result, const Endpoint& listener, const Interface& interface,
-                           bool is_host_suitable, ServiceReport& report) {
+                           const HostReport& host, ServiceReport& report) {
   if (is_success(result)) return;
   report.policy = std::min(report.policy, get_max_policy(result));
-  if (is_host_suitable && report.problems.empty())
-    report.problems.push_back(describe_failure(result, listener, interface, report));
+  if (host.problems.empty() && report.problems.empty())
+    report.problems.push_back(describe_failure(result, listener, interface, host.devices.obstacles, report));
 }
 
 }  // namespace syntick::server

@@ -31,9 +31,9 @@ inline bool is_success(SelfTestResult result) {
   return result == SelfTestResult::kOpened || result == SelfTestResult::kRefused;
 }
 
-// Limits the policy of `report` for a failure, and describes that unless `report` has a problem already or
-// `is_host_suitable` is false. `listener` is the service's endpoint after destination NAT.
+// Limits the policy of `report` for a failure, and describes that unless `report` or `host` has a problem
+// already. `listener` is the service's endpoint after destination NAT.
 void add_self_test_problem(SelfTestResult result, const Endpoint& listener, const Interface& interface,
-                           bool is_host_suitable, ServiceReport& report);
+                           const HostReport& host, ServiceReport& report);
 
 }  // namespace syntick::server

@@ -4,7 +4,6 @@
 #include <linux/rtnetlink.h>
 
 #include "base/clock.hpp"
-#include "base/link.hpp"
 #include "server/netfilter_modules.hpp"
 #include "server/routes.hpp"
 
@@ -78,7 +77,7 @@ void SelfTest::add_problems(HostReport& report, const LiveKeys& keys) {
     if (keys.count != 0 && get_boot_time_ms() - state.test_time_ms >= kMinRoundIntervalMs) {
       update_state(service, report, keys.keys[0]);
     }
-    add_self_test_problem(state.result, state.listener, interface_, report.problems.empty(), service);
+    add_self_test_problem(state.result, state.listener, interface_, report, service);
   }
   tracer_.finish_round();
 }
@@ -87,7 +86,7 @@ void SelfTest::update_state(const ServiceReport& service, const HostReport& repo
   ServiceState& state = states_[service.index];
   const Endpoint endpoint{service.service.address, service.listening_port};
   Target target{endpoint, service.public_endpoint, endpoint,
-                service.mac_address.value_or(read_link(interface_.index).mac_address), key};
+                service.mac_address.value_or(report.devices.mac_address), key};
   target.public_endpoint.port += endpoint.port - service.service.first_port;
 
   const SelfTestResult result = test_service(target, report, state);
