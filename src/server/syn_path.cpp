@@ -1,5 +1,7 @@
 #include "server/syn_path.hpp"
 
+#include "server/tuple_bitmap.hpp"
+
 namespace syntick::server {
 namespace {
 
@@ -14,8 +16,10 @@ SynPath::SynPath(Node& node, const Interface& interface, const Programs& program
       neighbour_monitor_(programs.get_object().map_value<RouteTable>("route_table")),
       overload_monitor_(interface, programs, *floods_),
       xdp_front_(node, interface, programs, *floods_, uses_xdp) {
+  mark_all_tuples(*floods_);
   node.set_probe_log(*probe_log_);
   node.add_worker("replies", [this](WorkerContext& context) { run(context); });
+  node.add_worker("tuples", [this](WorkerContext& context) { maintain_tuple_bitmap(*floods_, context); });
 }
 
 void SynPath::run(WorkerContext& context) {

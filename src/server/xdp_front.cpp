@@ -119,11 +119,9 @@ bool XdpFront::is_steering_attached() const {
 // The old XDP program works with the old tc program, so it stays until that is replaced.
 void XdpFront::run(WorkerContext& context) {
   const NetlinkSocket notifications(NETLINK_ROUTE, RTMGRP_LINK);
-  TupleBitmapBuilder bitmap_builder(floods_);
   while (context.continue_running()) {
     try {
       if (has_started_ ? notifications.discard_notifications() : is_steering_attached()) follow_interface();
-      bitmap_builder.update_bitmap([&] { static_cast<void>(context.continue_running()); });
     } catch (const std::system_error& error) {
       set_problem(error.what());
     }

@@ -6,8 +6,8 @@
 #include "base/netlink.hpp"
 #include "node/host_check.hpp"
 #include "node/node.hpp"
+#include "server/bpf/flood_abi.hpp"
 #include "server/programs.hpp"
-#include "server/tuple_bitmap.hpp"
 
 namespace syntick::server {
 

@@ -33,6 +33,14 @@ struct RecentSegment {
   uint64_t jiffies;
 };
 
+// The SYNs for one port that were due a cookie, in a row and in one tick.
+struct ListenerSample {
+  uint64_t key;            // the jiffies, service index and port
+  uint64_t exception_end;  // in jiffies; shortly after a SYN was last due no cookie
+  uint32_t answer_count;
+  bool is_bound_to_device;
+};
+
 // A copy of a conntrack entry.
 struct TrackedFlow {
   Flow local_flow{};  // from the client, after this host's destination NAT
@@ -49,8 +57,10 @@ struct Scratch : CachedEpoch {
 
   PendingFlow pending_flows[1024];
   RecentSegment recent_segments[256];
+  ListenerSample listener_samples[256];
   uint32_t counted_handshakes[256];  // acknowledgement numbers
   uint64_t sentinel_jiffies[2];      // when can_check_firewall() last succeeded, for IPv6 and IPv4
+  uint64_t clock_jiffies;            // when update_keys_per_tick() last read the clock
   TokenBucket first_sample_bucket;
   TokenBucket repeat_sample_bucket;
   TokenBucket completion_bucket;

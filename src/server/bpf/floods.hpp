@@ -1,4 +1,4 @@
-// Tells the XDP program when to look at frames, and which tuples need a socket lookup.
+// Tells the XDP program when to look at frames, and both programs which tuples need a socket lookup.
 #pragma once
 
 #include "server/bpf/context.hpp"
@@ -6,21 +6,10 @@
 
 namespace syntick::server {
 
-// The XDP program's last socket lookup for a listener.
-struct ListenerSample {
-  uint32_t jiffies;
-  uint16_t port;
-  uint8_t service_index;
-  uint8_t skip_count;  // of the further SYNs that it covers
-  bool is_bound_to_device;
-};
-
 struct CpuSynState {
-  uint64_t clock_jiffies;  // when the XDP program last read the clock
   uint64_t next_reply_ns;
   bool is_probe_syn;  // of the last packet that had a probe's window
   TokenBucket passed_segment_bucket;
-  ListenerSample listener_samples[256];
 };
 
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, FloodState, 1, BPF_F_MMAPABLE> flood_state{};
@@ -37,9 +26,22 @@ SYNTICK_INLINE void note_syn_flood() {
   if (FloodState* floods = find_value(flood_state, 0)) extend_flood(floods->syn_flood_end);
 }
 
+// Every tuple counts as used until the process has followed this request.
+SYNTICK_INLINE void request_tuple_bitmap(FloodState& floods) {
+  if (floods.tracks_tuples == 0) floods.tracks_tuples = 1;
+}
+
+SYNTICK_INLINE bool may_have_socket(const FloodState& floods, const Flow& flow) {
+  const uint32_t index = TupleBitmap::get_index(flow.source.words[3], flow.source_port);
+  return (floods.used_tuples[floods.tuple_version & 1].words[index / 64] >> index % 64 & 1) != 0;
+}
+
 // For an ACK or RST without a socket that exceeded its rate limit.
 SYNTICK_INLINE void note_segment_flood() {
-  if (FloodState* floods = find_value(flood_state, 0)) extend_flood(floods->segment_flood_end);
+  FloodState* floods = find_value(flood_state, 0);
+  if (floods == nullptr) return;
+  extend_flood(floods->segment_flood_end);
+  request_tuple_bitmap(*floods);
 }
 
 // Call before Linux may create a socket for the current packet.

@@ -21,6 +21,16 @@ SYNTICK_INLINE bool update_keys(const Context& context) {
   return scratch.epoch.keys.count != 0;
 }
 
+// As update_keys(), but reads the clock only once per tick.
+SYNTICK_INLINE bool update_keys_per_tick(const Context& context) {
+  Scratch& scratch = *context.scratch;
+  const uint64_t jiffies = call_helper<BPF_FUNC_jiffies64, uint64_t>();
+  if (jiffies == scratch.clock_jiffies && scratch.lease_version == context.state->leases.version) [[likely]]
+    return scratch.epoch.keys.count != 0;
+  scratch.clock_jiffies = jiffies;
+  return update_keys(context);
+}
+
 // Sets the flow that the current packet's cookie covers, which differs from its own behind destination NAT.
 SYNTICK_INLINE void set_public_flow(const Context& context) {
   Scratch& scratch = *context.scratch;

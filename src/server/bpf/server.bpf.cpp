@@ -88,9 +88,17 @@ SYNTICK_INLINE bool parse_headers(__sk_buff* packet, uint32_t link_header_size) 
 }
 
 SYNTICK_INLINE int steer_by_socket(__sk_buff* packet, const Context& context) {
-  const Scratch& scratch = *context.scratch;
+  Scratch& scratch = *context.scratch;
   const Segment& segment = scratch.segment;
-  if (segment.is_syn()) context.count_packet(TrafficKind::kSyn);
+  if (segment.is_syn()) {
+    context.count_packet(TrafficKind::kSyn);
+    const FloodState* floods = find_value(flood_state, 0);
+    if (floods != nullptr && scratch.stage == Stage::kArrived && try_skip_lookup(scratch, *floods)) {
+      if (const int verdict = answer_syn(packet); verdict != kPass) return verdict;
+      mark_tuple_used();
+      return pass_syn(packet);
+    }
+  }
   if ((segment.flags & kRst) != 0) [[unlikely]]
     test_handshake_mark(kAbortMark, true);
   bpf_sock* socket = find_socket(packet, find_local_flow(packet, scratch));

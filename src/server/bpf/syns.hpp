@@ -5,8 +5,8 @@
 #include "cookie/syn_ack.hpp"
 #include "probe/bpf.hpp"
 #include "server/bpf/frames.hpp"
+#include "server/bpf/listener_samples.hpp"
 #include "server/bpf/overload.hpp"
-#include "server/bpf/syn_rules.hpp"
 
 namespace syntick::server {
 
@@ -55,7 +55,7 @@ SYNTICK_BPF_FUNCTION int remove_ip_options(__sk_buff* packet) {
 }
 
 // Returns the verdict. Whatever gets no cookie goes to Linux, and so fares as on a stock host.
-SYNTICK_BPF_FUNCTION int answer_syn(__sk_buff* packet, int is_listener_bound) {
+SYNTICK_BPF_FUNCTION int answer_syn(__sk_buff* packet) {
   const Context context;
   const RouteTable* table = find_value(route_table, 0);
   if (!context || table == nullptr) return kPass;
@@ -94,7 +94,8 @@ SYNTICK_BPF_FUNCTION int answer_syn(__sk_buff* packet, int is_listener_bound) {
   }
   const RouteEntry& route = find_route(*table, syn.flow.source, syn.flow.is_ipv4());
   const ReplyPath path = select_reply_path(packet, scratch, *table, route);
-  if (path.interface_index == 0 || !can_carry_syn_ack(route, is_listener_bound != 0) ||
+  if (path.interface_index == 0 ||
+      !can_carry_syn_ack(route, get_listener_sample(scratch).is_bound_to_device) ||
       (!has_plain_header && !remove_ip_options(packet))) {
     context.count_packet(Steering::kLinuxHandshake);
     return kPass;
@@ -129,11 +130,13 @@ SYNTICK_INLINE bool is_probe_syn(const Scratch& scratch) {
 }
 
 SYNTICK_INLINE int steer_syn(__sk_buff* packet, const Context& context, bpf_sock* socket, Policy policy) {
-  if (policy == Policy::kIssueUnderFlood && is_probe_syn(*context.scratch)) policy = Policy::kIssueAlways;
-  switch (decide_syn(*context.scratch, socket, policy)) {
+  Scratch& scratch = *context.scratch;
+  const bool is_probe = policy == Policy::kIssueUnderFlood && is_probe_syn(scratch);
+  const SynAction action = sample_listener(scratch, socket, is_probe ? Policy::kIssueAlways : policy);
+  if (is_probe) get_listener_sample(scratch).answer_count = 0;
+  switch (action) {
     case SynAction::kAnswer:
-      if (const int verdict = answer_syn(packet, is_bound_to_device(socket)); verdict != kPass)
-        return verdict;
+      if (const int verdict = answer_syn(packet); verdict != kPass) return verdict;
       break;
     case SynAction::kLeaveToSocket:
       context.count_packet(Steering::kExistingSocket);

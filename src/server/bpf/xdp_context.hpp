@@ -16,20 +16,6 @@ struct XdpContext : Context {
 
   SYNTICK_INLINE XdpContext() = default;
   SYNTICK_INLINE explicit operator bool() const { return Context::operator bool() && floods && cpu_state; }
-
-  // As update_keys(), but reads the clock only once per tick.
-  SYNTICK_INLINE bool update_keys_per_tick() const {
-    const uint64_t jiffies = call_helper<BPF_FUNC_jiffies64, uint64_t>();
-    if (jiffies == cpu_state->clock_jiffies) [[likely]]
-      return scratch->epoch.keys.count != 0;
-    cpu_state->clock_jiffies = jiffies;
-    return update_keys(*this);
-  }
-
-  SYNTICK_INLINE bool may_have_socket(uint32_t last_address_word, uint16_t port) const {
-    const uint32_t index = TupleBitmap::get_index(last_address_word, port);
-    return (floods->used_tuples[floods->tuple_version & 1].words[index / 64] >> index % 64 & 1) != 0;
-  }
 };
 
 SYNTICK_INLINE void count_frame(XdpResult result) {

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "server/bpf/cookies.hpp"
+#include "server/bpf/listener_samples.hpp"
 #include "server/bpf/records.hpp"
-#include "server/bpf/sockets.hpp"
 #include "server/bpf/xdp_context.hpp"
 
 namespace syntick::server {
@@ -34,13 +34,13 @@ SYNTICK_BPF_FUNCTION int record_first_transmission() {
 // For the scratch's segment. Returns the verdict.
 SYNTICK_BPF_FUNCTION int handle_parsed_segment(xdp_md* frame) {
   const XdpContext context;
-  if (!context || !context.update_keys_per_tick()) return XDP_PASS;
+  if (!context || !update_keys_per_tick(context)) return XDP_PASS;
   Scratch& scratch = *context.scratch;
   Segment& segment = scratch.segment;
   const bool is_reset = (segment.flags & (kRst | kSyn)) == kRst;
   if ((!is_reset && !segment.is_completion_candidate()) ||
       context.get_service_settings().policies[scratch.service_index] == Policy::kStock ||
-      context.may_have_socket(segment.flow.source.words[3], segment.flow.source_port)) {
+      may_have_socket(*context.floods, segment.flow)) {
     return XDP_PASS;
   }
   const uint8_t* packet = bpf::get_packet_pointer(frame->data) + kEthernetHeaderSize;

@@ -1,8 +1,8 @@
 // Answers a flood's SYNs in XDP, by the tc program's rules and with the filter's code.
 #pragma once
 
+#include "server/bpf/listener_samples.hpp"
 #include "server/bpf/overload.hpp"
-#include "server/bpf/syn_rules.hpp"
 #include "server/bpf/xdp_context.hpp"
 #include "xdp/bpf/general_syn.hpp"
 
@@ -18,45 +18,15 @@ struct DeferredSyn {
 inline constexpr int kSynDeferred = XDP_REDIRECT + 1;
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, DeferredSyn, 1> deferred_syn{};
 
-SYNTICK_INLINE ListenerSample& get_listener_sample(const XdpContext& context) {
-  const Scratch& scratch = *context.scratch;
-  return context.cpu_state->listener_samples[static_cast<uint8_t>(scratch.segment.flow.destination_port +
-                                                                  37 * scratch.service_index)];
-}
-
-// A socket lookup is half of a SYN's cost. It is needless for a tuple without a socket, whose listener has
-// just been seen.
-SYNTICK_INLINE bool try_skip_lookup(const XdpContext& context) {
-  const Flow& flow = context.scratch->segment.flow;
-  ListenerSample& sample = get_listener_sample(context);
-  if (sample.skip_count == 0 || sample.port != flow.destination_port ||
-      sample.service_index != context.scratch->service_index ||
-      sample.jiffies != static_cast<uint32_t>(context.cpu_state->clock_jiffies) ||
-      context.may_have_socket(flow.source.words[3], flow.source_port)) {
-    return false;
-  }
-  --sample.skip_count;
-  return true;
-}
-
 // For the scratch's flow. Returns XDP_TX if the SYN is due a cookie, and otherwise the verdict.
 SYNTICK_BPF_FUNCTION int look_up_syn(xdp_md* frame) {
-  constexpr uint8_t kSampleInterval = 32;
   const XdpContext context;
   if (!context) return XDP_PASS;
-  const Scratch& scratch = *context.scratch;
-  ListenerSample& sample = get_listener_sample(context);
-  sample.jiffies = context.cpu_state->clock_jiffies;
-  sample.port = scratch.segment.flow.destination_port;
-  sample.service_index = scratch.service_index;
-  sample.skip_count = 0;
-  if (is_draining(context)) return XDP_PASS;
+  Scratch& scratch = *context.scratch;
   bpf_sock* socket = find_socket(frame, scratch.segment.flow);
   if (socket == nullptr) return XDP_PASS;
   const SynAction action =
-      decide_syn(scratch, socket, context.get_service_settings().policies[scratch.service_index]);
-  const bool is_listener = socket->state == BPF_TCP_LISTEN;
-  sample.is_bound_to_device = is_bound_to_device(socket);
+      sample_listener(scratch, socket, context.get_service_settings().policies[scratch.service_index]);
   release_socket(socket);
   if (action == SynAction::kRefuse) {
     context.count_packet(TrafficKind::kSyn);
@@ -64,12 +34,7 @@ SYNTICK_BPF_FUNCTION int look_up_syn(xdp_md* frame) {
     count_frame(XdpResult::kDropped);
     return XDP_DROP;
   }
-  if (action != SynAction::kAnswer) return XDP_PASS;
-  // A sample could miss the one full listener of an SO_REUSEPORT group.
-  if (is_listener &&
-      context.cpu_state->clock_jiffies >= context.floods->services[scratch.service_index].refusal_end)
-    sample.skip_count = kSampleInterval - 1;
-  return XDP_TX;
+  return action == SynAction::kAnswer ? XDP_TX : XDP_PASS;
 }
 
 // Needs the scratch's flow, window and service index. Returns as look_up_syn().
@@ -79,8 +44,8 @@ SYNTICK_INLINE int admit_syn(xdp_md* frame, const XdpContext& context, bool is_i
     return XDP_DROP;
   }
   const RouteTable* table = find_value(route_table, 0);
-  if (table == nullptr || !context.update_keys_per_tick()) return XDP_PASS;
-  const Scratch& scratch = *context.scratch;
+  if (table == nullptr || !update_keys_per_tick(context) || is_draining(context)) return XDP_PASS;
+  Scratch& scratch = *context.scratch;
   const RouteEntry& route = find_route(*table, scratch.segment.flow.source, is_ipv4);
   gateway = route.gateway_mac_address;
   if (gateway == MacAddress{} || !route.next_hop.is_service_interface) return XDP_PASS;
@@ -90,8 +55,8 @@ SYNTICK_INLINE int admit_syn(xdp_md* frame, const XdpContext& context, bool is_i
     if (source + kMacAddressSize > bpf::Frame(frame).get_end() || load_mac_address(source) != gateway)
       return XDP_PASS;
   }
-  const int action = try_skip_lookup(context) ? XDP_TX : look_up_syn(frame);
-  if (action == XDP_PASS || !can_carry_syn_ack(route, get_listener_sample(context).is_bound_to_device))
+  const int action = try_skip_lookup(scratch, *context.floods) ? XDP_TX : look_up_syn(frame);
+  if (action == XDP_PASS || !can_carry_syn_ack(route, get_listener_sample(scratch).is_bound_to_device))
     return XDP_PASS;
   record_if_probe(frame, scratch.segment.window);
   return action;
