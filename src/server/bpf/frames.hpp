@@ -81,6 +81,25 @@ SYNTICK_BPF_FUNCTION int verify_checksums(__sk_buff* packet) {
          load_raw<uint16_t>(get_tcp_header(scratch) + kTcpChecksumOffset) == partial_checksum;
 }
 
+// For a copied segment without IP options or payload; false for any other. True if its sender has finished
+// correct checksums, so that Linux has not marked the packet for a device to finish them. Calls no helper.
+SYNTICK_INLINE bool has_finished_checksums(Scratch& scratch) {
+  const Segment& segment = scratch.segment;
+  const bool is_ipv4 = segment.flow.is_ipv4();
+  if (segment.payload_size != 0 || segment.tcp_offset != (is_ipv4 ? kIpv4HeaderSize : kIpv6HeaderSize) ||
+      (is_ipv4 && finish_checksum(sum_bytes(scratch.bytes, kIpv4HeaderSize)) != 0)) {
+    return false;
+  }
+  uint8_t* tcp = get_tcp_header(scratch);
+  const uint64_t size = make_opaque<uint64_t>(segment.payload_offset - segment.tcp_offset) & 63;
+  SYNTICK_UNROLL
+  for (uint32_t offset = 0; offset < kMaxTcpOptionsSize; offset += 8)
+    store_raw<uint64_t>(tcp + size + offset, 0);
+  const uint16_t partial_checksum = get_partial_checksum(segment.flow, size);
+  return finish_checksum(sum_bytes(tcp, kTcpHeaderSize + kMaxTcpOptionsSize) + partial_checksum) == 0 &&
+         load_raw<uint16_t>(tcp + kTcpChecksumOffset) != partial_checksum;
+}
+
 // Replaces the packet, after its link-layer header, with the first `size` of the scratch's output bytes: an
 // IP packet between the same addresses, in either direction.
 SYNTICK_BPF_FUNCTION int store_output(__sk_buff* packet, uint64_t size, int is_outgoing) {
@@ -144,6 +163,21 @@ SYNTICK_INLINE int send_output(__sk_buff* packet, const Context& context, uint32
     return kDrop;
   }
   return redirect_packet(path);
+}
+
+// As send_output(), for a packet that has passed has_finished_checksums().
+SYNTICK_INLINE int send_finished_output(__sk_buff* packet, const Context& context, uint32_t size,
+                                        const ReplyPath& path) {
+  const uint32_t frame_size = kEthernetHeaderSize + size;
+  if (context.configuration->link_header_size != 0 &&
+      (frame_size == packet->len ||
+       call_helper<BPF_FUNC_skb_change_tail>(packet, frame_size, uint64_t{0}) == 0) &&
+      call_helper<BPF_FUNC_skb_store_bytes>(packet, kEthernetHeaderSize, context.scratch->output_bytes,
+                                            bpf::clamp_size<1, sizeof(Scratch::output_bytes)>(size),
+                                            uint64_t{0}) == 0) {
+    return redirect_packet(path);
+  }
+  return send_output(packet, context, size, path);
 }
 
 // Sends the scratch's output segment to the current packet's source, instead of that packet. Returns the

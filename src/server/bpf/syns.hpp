@@ -61,7 +61,7 @@ SYNTICK_BPF_FUNCTION int answer_syn(__sk_buff* packet) {
   if (!context || table == nullptr) return kPass;
   Scratch& scratch = *context.scratch;
   const Segment& syn = scratch.segment;
-  if (!update_keys(context)) {
+  if (!update_keys_per_tick(context)) {
     context.count_packet(Outcome::kNoKeyring);
     context.count_packet(Steering::kUnprotected);
     return kPass;
@@ -80,7 +80,8 @@ SYNTICK_BPF_FUNCTION int answer_syn(__sk_buff* packet) {
     context.count_packet(Outcome::kTruncated);
     return kDrop;
   }
-  if (!verify_checksums(packet)) {
+  const bool is_checksum_finished = has_finished_checksums(scratch);
+  if (!is_checksum_finished && !verify_checksums(packet)) {
     context.count_packet(Outcome::kBadChecksum);
     return has_plain_header ? kDrop : kPass;  // a routing header may name another destination
   }
@@ -103,7 +104,9 @@ SYNTICK_BPF_FUNCTION int answer_syn(__sk_buff* packet) {
   note_syn_flood();
   set_public_flow(context);
   context.count_packet(Outcome::kSynAnswered);
-  return send_output(packet, context, write_cookie_reply(), path);
+  const uint32_t size = write_cookie_reply();
+  return is_checksum_finished ? send_finished_output(packet, context, size, path)
+                              : send_output(packet, context, size, path);
 }
 
 // Call once for each packet from the wire, before its socket lookup. Returns true if it is to be dropped: a
