@@ -117,7 +117,7 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
       context.count_packet(get_traffic_kind(scratch.segment.flags));
       context.count_packet(Reason::kNotCompletion);
       context.count_packet(Steering::kNotCompletion);
-      if (!update_keys(context)) return kPass;
+      if (!update_keys_per_tick(context)) return kPass;
       // Masquerading may give another host's outgoing connection a service's port.
       if ((scratch.segment.flags & kRst) == 0) return is_translated_flow(packet) ? kPass : kDrop;
       return handle_unmatched_reset(packet);

@@ -7,6 +7,8 @@
 
 // The members that are read from the kernel's structures. libbpf relocates them by name.
 struct sock_common {
+  uint16_t skc_num;
+  uint16_t skc_family;
   uint32_t skc_tw_rcv_nxt;
   uint32_t skc_tw_snd_nxt;
 };
@@ -99,42 +101,55 @@ SYNTICK_INLINE Value copy_from_kernel(const Value& source) {
   return value;
 }
 
-// The reuseport group that this CPU examined last.
+// Linux 6.12 selects from a reuseport group again after a request socket has been assigned, and crashes if it
+// then takes an MPTCP listener.
+SYNTICK_BPF_FUNCTION int scan_for_mptcp_member(uint64_t group_address, uint32_t member_count) {
+  constexpr uint32_t kMaxMemberCount = 1024;
+  const auto* group = reinterpret_cast<const sock_reuseport___members*>(group_address);
+  const tcp_sock* member = nullptr;
+  if (!__builtin_preserve_field_info(member->is_mptcp, /* BPF_CORE_FIELD_EXISTS */ 2)) return false;
+  const auto* members = reinterpret_cast<const tcp_sock* const*>(&SYNTICK_READ_KERNEL(group->socks));
+  for (uint32_t index = 0; index < kMaxMemberCount && index < make_opaque(member_count); ++index) {
+    member = copy_from_kernel(members[index]);
+    if (copy_from_kernel(SYNTICK_READ_KERNEL(member->is_mptcp))) return true;
+  }
+  return false;
+}
+
+// A reuseport group that this CPU has examined.
 struct GroupScan {
   uint64_t group_address;
   uint64_t jiffies;
   uint32_t member_count;
   bool has_mptcp_member;
 };
-SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, GroupScan, 1> group_scans{};
+inline constexpr uint32_t kGroupScanCount = 64;
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, GroupScan, kGroupScanCount> group_scans{};
 
-// Linux 6.12 selects from a reuseport group again after a request socket has been assigned, and crashes if it
-// then takes an MPTCP listener.
-SYNTICK_BPF_FUNCTION int has_mptcp_member(uint64_t group_address) {
-  constexpr uint32_t kMaxMemberCount = 1024;
-  GroupScan* scan = find_value(group_scans, 0);
-  const auto* group = reinterpret_cast<const sock_reuseport___members*>(group_address);
-  const tcp_sock* member = nullptr;
-  if (scan == nullptr || !__builtin_preserve_field_info(member->is_mptcp, /* BPF_CORE_FIELD_EXISTS */ 2))
-    return false;
-  const uint32_t member_count = copy_from_kernel(SYNTICK_READ_KERNEL(group->num_socks));
+SYNTICK_INLINE bool has_mptcp_member(const tcp_sock* listener) {
+  const sock_reuseport___members* group =
+      SYNTICK_READ_KERNEL(reinterpret_cast<const sock*>(listener)->sk_reuseport_cb);
+  if (group == nullptr) return false;
+  const auto* common = reinterpret_cast<const sock_common*>(listener);
+  volatile GroupScan* scan = find_value(
+      group_scans,
+      (SYNTICK_READ_KERNEL(common->skc_num) + SYNTICK_READ_KERNEL(common->skc_family)) % kGroupScanCount);
+  if (scan == nullptr) return false;
+  const uint32_t member_count = SYNTICK_READ_KERNEL(group->num_socks);
   const uint64_t jiffies = call_helper<BPF_FUNC_jiffies64, uint64_t>();
-  if (scan->group_address == group_address && scan->member_count == member_count && scan->jiffies == jiffies)
-    return scan->has_mptcp_member;
-  *scan = {group_address, jiffies, member_count, false};
-  const auto* members = reinterpret_cast<const tcp_sock* const*>(&SYNTICK_READ_KERNEL(group->socks));
-  for (uint32_t index = 0; index < kMaxMemberCount && index < make_opaque(member_count); ++index) {
-    member = copy_from_kernel(members[index]);
-    if (copy_from_kernel(SYNTICK_READ_KERNEL(member->is_mptcp))) return scan->has_mptcp_member = true;
+  if (scan->group_address != reinterpret_cast<uint64_t>(group) || scan->member_count != member_count ||
+      scan->jiffies != jiffies) [[unlikely]] {
+    scan->group_address = reinterpret_cast<uint64_t>(group);  // the verifier reloads it as a number
+    scan->member_count = member_count;
+    scan->jiffies = jiffies;
+    scan->has_mptcp_member = scan_for_mptcp_member(scan->group_address, member_count);
   }
-  return false;
+  return scan->has_mptcp_member;
 }
 
 // MPTCP, TCP-MD5 and TCP-AO need Linux's own handshake.
 SYNTICK_INLINE bool can_take_cookies(const tcp_sock* listener) {
-  sock_reuseport___members* const& group =
-      SYNTICK_READ_KERNEL(reinterpret_cast<const sock*>(listener)->sk_reuseport_cb);
-  if (group != nullptr && has_mptcp_member(reinterpret_cast<uint64_t>(copy_from_kernel(group)))) return false;
+  if (has_mptcp_member(listener)) return false;
   return !SYNTICK_IS_KERNEL_MEMBER_SET(listener->is_mptcp) &&
          !SYNTICK_IS_KERNEL_MEMBER_SET(listener->md5sig_info) &&
          !SYNTICK_IS_KERNEL_MEMBER_SET(listener->ao_info);
