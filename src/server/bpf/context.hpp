@@ -26,13 +26,6 @@ struct PendingFlow {
   uint16_t jiffies;           // of the last one
 };
 
-// A segment that was found to belong to an established connection.
-struct RecentSegment {
-  uint32_t flow_hash;
-  uint32_t acknowledgement;
-  uint64_t jiffies;
-};
-
 // The SYNs for one port that were due a cookie, in a row and in one tick.
 struct ListenerSample {
   uint64_t key;            // the jiffies, service index and port
@@ -56,7 +49,6 @@ struct Scratch : CachedEpoch {
   static constexpr uint32_t kMaxPacketSize = 2560;  // above any client's segment at the largest fleet MSS
 
   PendingFlow pending_flows[1024];
-  RecentSegment recent_segments[256];
   ListenerSample listener_samples[256];
   uint32_t counted_handshakes[256];  // acknowledgement numbers
   uint64_t sentinel_jiffies[2];      // when can_check_firewall() last succeeded, for IPv6 and IPv4

@@ -4,6 +4,7 @@
 
 #include "server/bpf/completions.hpp"
 #include "server/bpf/nat.hpp"
+#include "server/bpf/recent_segments.hpp"
 #include "server/bpf/relay.hpp"
 #include "server/bpf/scratch_lock.hpp"
 #include "server/bpf/syns.hpp"
@@ -23,32 +24,15 @@ SYNTICK_INLINE bool is_untagged_unicast_ip(const __sk_buff* packet) {
           packet->protocol == __builtin_bswap16(kEtherTypeIpv6));
 }
 
-SYNTICK_INLINE RecentSegment& get_recent_segment(Scratch& scratch) {
-  return scratch.recent_segments[hash_client(scratch.segment.flow) >> 24];
-}
-
-// True if the current packet continues a connection that was looked up in this tick, which spares a bulk
-// transfer most lookups. If the connection has ended since, Linux's reset is the right answer.
-SYNTICK_INLINE bool follows_recent_segment(Scratch& scratch) {
-  constexpr uint32_t kMaxAdvance = 1 << 17;
-  const RecentSegment& recent = get_recent_segment(scratch);
-  return recent.flow_hash == hash_client(scratch.segment.flow) &&
-         scratch.segment.acknowledgement - recent.acknowledgement <= kMaxAdvance &&
-         recent.jiffies == call_helper<BPF_FUNC_jiffies64, uint64_t>();
-}
-
 SYNTICK_INLINE int steer_segment(__sk_buff* packet, const Context& context, bpf_sock* socket, Policy policy) {
   Scratch& scratch = *context.scratch;
   const Tuple tuple = inspect_tuple(socket, scratch.segment);
   if (tuple.state == TupleState::kMatching) [[likely]] {
     if (get_stage_source(scratch.stage) == StageSource::kProcess) return kDrop;
-    if (socket->state == BPF_TCP_ESTABLISHED) {
-      get_recent_segment(scratch) = {hash_client(scratch.segment.flow), scratch.segment.acknowledgement,
-                                     call_helper<BPF_FUNC_jiffies64, uint64_t>()};
-    } else if (socket->state == BPF_TCP_NEW_SYN_RECV && scratch.segment.is_completion_candidate() &&
-               is_new_handshake(scratch)) {
-      count_linux_connection(context);
-    }
+    const Segment& segment = scratch.segment;
+    const bool is_completion = socket->state == BPF_TCP_NEW_SYN_RECV && segment.is_completion_candidate();
+    if (is_completion || socket->state == BPF_TCP_ESTABLISHED) record_recent_segment(segment);
+    if (is_completion && is_new_handshake(scratch)) count_linux_connection(context);
     context.count_packet(Steering::kExistingSocket);
     return kPass;
   }
@@ -125,7 +109,7 @@ SYNTICK_INLINE int run_stage(__sk_buff* packet, const Context& context) {
         context.count_packet(Steering::kRequeued);
         return requeue_packet(packet, scratch, Stage::kRequeued);
       }
-      if (!follows_recent_segment(scratch)) break;
+      if (!follows_recent_segment(scratch.segment)) break;
       context.count_packet(Steering::kExistingSocket);
       return kPass;
     case Stage::kResubmit:
