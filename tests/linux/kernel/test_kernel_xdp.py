@@ -36,9 +36,15 @@ def mode():
 
 
 @pytest.fixture
-def testbed(create_testbed):
+def uses_xdp():
+    return True
+
+
+@pytest.fixture
+def testbed(create_testbed, uses_xdp):
     testbed = create_testbed()
-    testbed.enable_xdp()
+    if uses_xdp:
+        testbed.enable_xdp()
     return testbed
 
 
@@ -80,6 +86,20 @@ def run_flood_on_xdp(testbed):
     with testbed.run_flood():
         initial_count = get_frame_count(testbed)
         wait_until(lambda: get_frame_count(testbed) > initial_count + 500, "XDP to answer the flood")
+        yield
+
+
+@contextlib.contextmanager
+def run_flood_without_lookups(testbed):
+    """Send bursts in which either program skips the socket lookup of most SYNs."""
+    def get_answer_count():
+        return testbed.node.get_counters()["packets"]["syn_answered"]
+
+    with (run_flood_on_xdp(testbed) if testbed.uses_xdp else testbed.run_flood(),
+          run_segment_flood(testbed, SYN)):
+        initial_count = get_answer_count()
+        wait_until(lambda: get_answer_count() > initial_count + 3000, "the bursts to be answered")
+        time.sleep(0.3)  # the process lists the sockets
         yield
 
 
@@ -144,6 +164,7 @@ def test_xdp_and_tc_send_the_same_syn_ack(testbed):
 
 
 @pytest.mark.parametrize("starts_before_the_server", [False, True])
+@pytest.mark.parametrize("uses_xdp", [False, True])
 def test_syn_on_a_used_tuple_goes_to_linux(testbed, starts_before_the_server):
     """Linux's challenge ACK frees the tuple at once, whereas a cookie would have to wait for a keepalive."""
     def open_session(service, port):
@@ -154,7 +175,7 @@ def test_syn_on_a_used_tuple_goes_to_linux(testbed, starts_before_the_server):
     testbed.start_application(backlog=128)
     sessions = run_clients(open_session) if starts_before_the_server else []
     testbed.start_syntick()
-    with run_flood_on_xdp(testbed), run_segment_flood(testbed, SYN):
+    with run_flood_without_lookups(testbed):
         for session in sessions or run_clients(open_session):
             close_silently(session)
         run_clients(testbed.request_echo)
@@ -162,6 +183,7 @@ def test_syn_on_a_used_tuple_goes_to_linux(testbed, starts_before_the_server):
 
 
 @pytest.mark.parametrize("mode", ["always"])
+@pytest.mark.parametrize("uses_xdp", [False, True])
 def test_full_listener_of_a_group_refuses_its_clients_outright(testbed, request):
     def is_connected(service, _):
         try:
@@ -187,9 +209,9 @@ def test_full_listener_of_a_group_refuses_its_clients_outright(testbed, request)
     is_full = False
     run_clients(is_connected, count=20)
     is_full = True
-    with run_flood_on_xdp(testbed), run_segment_flood(testbed, SYN):
+    with run_flood_without_lookups(testbed):
         assert set(run_clients(is_connected, count=20)) == {False, True}
-    assert get_frame_count(testbed, "dropped") > 0
+    assert not testbed.uses_xdp or get_frame_count(testbed, "dropped") > 0
 
 
 def test_ack_and_rst_floods_are_dropped_beside_clients_and_sessions(testbed):
