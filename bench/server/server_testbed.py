@@ -13,15 +13,15 @@ import contextlib
 import itertools
 import os
 import pathlib
-import tempfile
 import time
 from collections.abc import Iterator, Sequence
 
-from harness.admin import DEFAULT_ADMIN_PORT, fetch_status
+import harness.testbed
+from harness.admin import DEFAULT_ADMIN_PORT
+from harness.daemons import make_daemon_command
 from harness.frames import FrameFlood
 from harness.host import BIN_DIRECTORY
-from harness.launcher import Launcher
-from harness.namespace import Namespace, add_veth
+from harness.namespace import add_veth
 from harness.plans import make_flood_plan
 from harness.processes import run_command
 from harness.waiting import wait_until
@@ -50,7 +50,7 @@ http {{
 """
 
 
-class Testbed(contextlib.ExitStack):
+class Testbed(harness.testbed.Testbed):
     """`syntick` is the program to measure. The load comes from the `syntick-lab` of BIN_DIRECTORY."""
 
     cpu_counts = (HOST_CPU_COUNT, GENERATOR_CPU_COUNT, RETURN_CPU_COUNT, MAX_CLIENT_CPU_COUNT)
@@ -62,12 +62,9 @@ class Testbed(contextlib.ExitStack):
         self._syntick = syntick
         self.failure_counts = collections.Counter[str]()  # of connections, by outcome
         self.busy_shares: list[float] = []  # of the server's cores, in each run of clients
-        self.directory = pathlib.Path(self.enter_context(tempfile.TemporaryDirectory()))
         self._keyring_path = self.directory / "keyring.toml"
         run_command(syntick, "keys", "init", "--keyring", self._keyring_path)
-        self.server, self.clients, self._generator, self._switch = (
-            self.enter_context(Namespace()) for _ in range(4))
-        self.launcher = self.enter_context(Launcher(self.directory))
+        self.server, self.clients, self._generator, self._switch = (self.create_namespace() for _ in range(4))
         remaining_cpus = iter(cpus[::-1])  # the first CPUs take the machine's own interrupts
         self.server.cpus, self._generator.cpus, self._switch.cpus, self.clients.cpus = (
             list(itertools.islice(remaining_cpus, count)) for count in self.cpu_counts)
@@ -81,11 +78,10 @@ class Testbed(contextlib.ExitStack):
 
     @contextlib.contextmanager
     def run_syntick(self, *arguments: str) -> Iterator[None]:
-        process = self.launcher.start_process(
-            "syntick", self.server, self._syntick, "server", "--interface", SERVER_INTERFACE,
-            "--keyring", self._keyring_path, *(f"--service={service}" for service in SERVICES), *arguments)
-        with self.server.enter():
-            wait_until(lambda: fetch_status(ADMIN_ENDPOINT).get("ready"), "syntick is ready")
+        process = self.launcher.start_process("syntick", self.server, *make_daemon_command(
+            self._syntick, "server", SERVER_INTERFACE, self._keyring_path, SERVICES, *arguments,
+            admin_endpoint=ADMIN_ENDPOINT))
+        self.launcher.wait_until_ready(self.server, ADMIN_ENDPOINT)
         yield
         self.launcher.stop_process(process)
         self.server.run_command(self._syntick, "server", "detach", "--interface", SERVER_INTERFACE, "--force")
@@ -112,9 +108,7 @@ class Testbed(contextlib.ExitStack):
 
     def read_received_frame_count(self) -> int:
         """The frames that the server's link has taken. It drops the others when its queue is full."""
-        with self.server.enter():
-            lines = pathlib.Path("/proc/thread-self/net/dev").read_text().splitlines()
-        return next(int(line.split()[2]) for line in lines if line.split()[0] == f"{SERVER_INTERFACE}:")
+        return self.server.count_received_frames(SERVER_INTERFACE)
 
     def read_busy_time_s(self) -> float:
         """CPU time of the server's cores, kernel included, from an arbitrary origin."""

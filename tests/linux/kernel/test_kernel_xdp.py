@@ -8,7 +8,6 @@ import json
 import random
 import signal
 import socket
-import threading
 import time
 
 import pytest
@@ -17,6 +16,7 @@ from scapy.layers.inet6 import IPv6, IPv6ExtHdrDestOpt
 
 from cookie_reference.packets import ACK, RST, SYN, encode_packet
 from harness.admin import parse_endpoint
+from support.background import repeat_in_background
 from support.foreign_programs import attach_xdp_program
 from support.kernel_host import (ETH_P_ALL, GATEWAY_IPV4, GATEWAY_IPV6, INTERFACE, SERVICES, Application,
                                  check_echo, close_listener, get_family)
@@ -57,28 +57,20 @@ def get_xdp_program_name(testbed):
     return link.get("xdp", {}).get("prog", {}).get("name")
 
 
-@contextlib.contextmanager
 def run_segment_flood(testbed, *flag_sets):
     """Send bursts that exceed the rate limits on any machine. Each segment has a new forged source."""
     def send_segments():
-        while not is_stopping.wait(0.002):
-            frames = [
-                link.make_frame(encode_packet(dataclasses.replace(
-                    make_forged_syn(*ends), flags=flags, acknowledgement_number=random.getrandbits(32),
-                    mss=None, window_scale=None, has_sack=False)))
-                for ends in zip(FORGED_NETWORKS, SERVICE_ADDRESSES) for flags in flag_sets * 750]
-            for frame in frames:
-                with contextlib.suppress(OSError):  # the veth's ring may be full
-                    link.socket.send(frame)
+        frames = [
+            link.make_frame(encode_packet(dataclasses.replace(
+                make_forged_syn(*ends), flags=flags, acknowledgement_number=random.getrandbits(32),
+                mss=None, window_scale=None, has_sack=False)))
+            for ends in zip(FORGED_NETWORKS, SERVICE_ADDRESSES) for flags in flag_sets * 750]
+        for frame in frames:
+            with contextlib.suppress(OSError):  # the veth's ring may be full
+                link.socket.send(frame)
 
-    link, is_stopping = testbed.open_link(), threading.Event()
-    thread = threading.Thread(target=send_segments)
-    thread.start()
-    try:
-        yield
-    finally:
-        is_stopping.set()
-        thread.join()
+    link = testbed.open_link()
+    return repeat_in_background(send_segments, 0.002)
 
 
 @contextlib.contextmanager
