@@ -20,6 +20,7 @@ SYNTICK_INLINE PendingFlow& get_pending_flow(Scratch& scratch, uint32_t flow_has
 // expires.
 SYNTICK_INLINE bool is_flow_pending(Scratch& scratch, const Flow& flow) {
   constexpr uint16_t kMaxAgeJiffies = 4;
+  if (scratch.pending_flow_count == 0) return false;  // saves a cache miss
   const uint32_t flow_hash = hash_client(flow);
   PendingFlow& pending = get_pending_flow(scratch, flow_hash);
   if (pending.flow_hash != flow_hash || pending.packet_count == 0) [[likely]]
@@ -28,13 +29,17 @@ SYNTICK_INLINE bool is_flow_pending(Scratch& scratch, const Flow& flow) {
       static_cast<uint16_t>(call_helper<BPF_FUNC_jiffies64>() - pending.jiffies) <= kMaxAgeJiffies)
     return true;
   pending.packet_count = 0;
+  --scratch.pending_flow_count;
   return false;
 }
 
 SYNTICK_INLINE void add_pending_packet(Scratch& scratch, Stage stage) {
   const uint32_t flow_hash = hash_client(scratch.segment.flow);
   PendingFlow& pending = get_pending_flow(scratch, flow_hash);
-  if (!is_flow_pending(scratch, scratch.segment.flow)) pending = {flow_hash, 0, 0, 0, 0};
+  if (!is_flow_pending(scratch, scratch.segment.flow)) {
+    if (pending.packet_count == 0) ++scratch.pending_flow_count;
+    pending = {flow_hash, 0, 0, 0, 0};
+  }
   ++pending.packet_count;
   pending.jiffies = call_helper<BPF_FUNC_jiffies64, uint16_t>();
   if (stage == Stage::kRequeued) return;
@@ -55,7 +60,7 @@ SYNTICK_INLINE bool remove_pending_packet(Scratch& scratch) {
     --pending.completion_count;
     pending.jiffies = call_helper<BPF_FUNC_jiffies64, uint16_t>();
   }
-  --pending.packet_count;
+  if (--pending.packet_count == 0) --scratch.pending_flow_count;
   return true;
 }
 

@@ -58,6 +58,7 @@ struct Scratch : CachedEpoch {
   TokenBucket completion_bucket;
   TokenBucket received_reset_bucket;
   TokenBucket sent_reset_bucket;
+  uint32_t pending_flow_count;  // of the `pending_flows` that have packets
 
   // Of the current packet.
   Segment segment;
