@@ -45,6 +45,16 @@ SYNTICK_INLINE int steer_segment(__sk_buff* packet, const Context& context, bpf_
   return admit_segment(packet, context, socket, tuple);
 }
 
+// In a flood, an RST needs no mark unless its tuple has had a valid completion. Forged ones would cost a hash
+// and a cache miss each, and evict the others.
+SYNTICK_INLINE void record_reset(const Segment& reset) {
+  const FloodState* floods = find_value(flood_state, 0);
+  if (floods == nullptr || call_helper<BPF_FUNC_jiffies64, uint64_t>() >= floods->segment_flood_end ||
+      may_have_socket(*floods, reset.flow)) {
+    test_handshake_mark(kAbortMark, true);
+  }
+}
+
 }  // namespace
 
 // Sets the scratch's segment, except for its options. Returns a ParseStatus.
@@ -84,7 +94,7 @@ SYNTICK_INLINE int steer_by_socket(__sk_buff* packet, const Context& context) {
     }
   }
   if ((segment.flags & kRst) != 0) [[unlikely]]
-    test_handshake_mark(kAbortMark, true);
+    record_reset(segment);
   bpf_sock* socket = find_socket(packet, find_local_flow(packet, scratch));
   if (socket == nullptr) return steer_without_listener(packet);
   const Policy policy = scratch.is_self_test || (segment.is_syn() && !can_check_firewall(packet))

@@ -78,6 +78,7 @@ SYNTICK_INLINE bool send_upcall(__sk_buff* packet, const Context& context, Reaso
 SYNTICK_BPF_FUNCTION int defer_segment(__sk_buff* packet, uint32_t reason) {
   const Context context;
   if (!context) return kDrop;
+  mark_tuple_used();  // so that the client's RST is recorded
   if (take_token(*context.scratch, context.scratch->completion_bucket, kCompletionLimit) &&
       send_upcall(packet, context, static_cast<Reason>(reason))) {
     return kDrop;

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "server/bpf/cookies.hpp"
-#include "server/bpf/listener_samples.hpp"
 #include "server/bpf/records.hpp"
+#include "server/bpf/sockets.hpp"
 #include "server/bpf/xdp_context.hpp"
 
 namespace syntick::server {
@@ -64,8 +64,6 @@ SYNTICK_BPF_FUNCTION int handle_parsed_segment(xdp_md* frame) {
   }
   if (context.cpu_state->passed_segment_bucket.take_tokens(kPassedSegmentLimit, scratch.now_ms))
     return XDP_PASS;
-  // Before the lookup: either that finds the socket, or the completion finds the mark.
-  if (is_reset) test_handshake_mark(kAbortMark, true);
   // In this order, the cache misses in the history and in the socket table can overlap.
   if ((!is_reset && !record_first_transmission()) ||
       !is_unknown_to_linux(frame, scratch, packet, options - kTcpHeaderSize))
