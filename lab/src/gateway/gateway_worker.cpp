@@ -61,10 +61,10 @@ void GatewayWorker::wait_for_next_round() {
   std::array<pollfd, 2> inputs{{{tunnel_socket_.get_descriptor(), POLLIN, 0},  //
                                 {frame_socket_.get_descriptor(), POLLIN, 0}}};
   if (has_unsent_frames_) return std::this_thread::sleep_for(kFullRingInterval);
-  if (!has_forwarded_ && !writer_.has_queued_packets()) return wait_for_input(inputs, kIdleInterval);
-  const Clock::duration timeout = writer_.has_queued_packets()
-                                      ? flush_deadline_ - Clock::now()
-                                      : std::chrono::microseconds(options_.flush_interval_us);
+  const Clock::duration timeout = writer_.has_queued_packets() ? flush_deadline_ - Clock::now()
+                                  : has_forwarded_ ? std::chrono::microseconds(options_.flush_interval_us)
+                                                   : kIdleInterval;
+  if (!has_forwarded_) return wait_for_input(inputs, timeout);
   wait_for_input(std::span(inputs).first(1), std::min<Clock::duration>(timeout, kBusyInterval));
 }
 
