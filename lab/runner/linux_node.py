@@ -16,6 +16,7 @@ from harness.namespace import Namespace, add_veth
 from harness.supervisor import Process, Supervisor, format_options
 from linux.napi import start_receive_threads
 from linux.network import GENERATOR_INTERFACE, NODE_INTERFACE, SERVER_LINK, configure_host
+from linux.placement import set_transmit_cpus
 from runner.clock import NodeClock
 from runner.keyrings import KeyringSource
 from runner.nodes import Node
@@ -27,6 +28,8 @@ DEFAULT_GATEWAY_MAC = "02:00:00:00:00:00"
 NODE_MAC = "02:01:00:00:00:00"
 # As on a host with 16 GiB. In a shared table, each server's socket dump would walk every other's sockets.
 TCP_HASH_TABLE_SIZE = 131_072
+# A card transmits while a CPU retransmits a flood's SYN-ACKs. A veth does not, so its qdisc must hold them.
+TRANSMIT_QUEUE_LENGTH = 32_767
 # Leaves room for an uneven hash, and for connections that outlive their clients.
 MAX_DESCRIPTOR_SHARE = 0.7
 KERNEL_COUNTERS = ("RetransSegs", "OutRsts", "ListenOverflows", "SyncookiesSent", "TCPSynRetrans")
@@ -82,6 +85,16 @@ class LinuxNode(Node):
             # `syntick keys rotate` checks a MAC that covers the address at which the daemon was reached.
             self._daemon_endpoint = self.admin_endpoint
 
+    def assign_transmit_queues(self, cpus: list[int]) -> None:
+        """Makes `cpus[i]` send on queue i, as a card's driver does.
+
+        The sender's CPU empties a veth's ring, and cannot while it retransmits thousands of SYN-ACKs. If
+        those went to every ring, the other CPUs' XDP replies would be dropped meanwhile.
+        """
+        if len(cpus) > 1:
+            self._host.run_command("tc", "qdisc", "replace", "dev", NODE_INTERFACE, "root", "mq")
+            set_transmit_cpus(self._host, NODE_INTERFACE, cpus)
+
     async def destroy(self) -> None:
         """The gateway only stops, because a closed port would tell the routers at once."""
         async with self._stats_lock:
@@ -127,7 +140,7 @@ class LinuxNode(Node):
         with link.enter():
             host = self._host = resources.enter_context(Namespace())
         add_veth(link, GENERATOR_INTERFACE, host, NODE_INTERFACE, self._queue_count)
-        host.run_ip(f"link set {NODE_INTERFACE} address {NODE_MAC}")
+        host.run_ip(f"link set {NODE_INTERFACE} address {NODE_MAC} txqueuelen {TRANSMIT_QUEUE_LENGTH}")
         prepare_filter_link(link, GENERATOR_INTERFACE, host, NODE_INTERFACE)
         host.run_command("ethtool", "-K", NODE_INTERFACE, "gro", "on")
         for namespace, interface in ((link, GENERATOR_INTERFACE), (host, NODE_INTERFACE)):

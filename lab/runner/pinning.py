@@ -41,6 +41,7 @@ def pin_queues(node: LinuxNode, processes: list[Process]) -> None:
         os.sched_setaffinity(thread_id, cpus[:-queue_count])
     # XDP returns a frame on the queue whose index is the CPU's number modulo the number of queues.
     queue_cpus = sorted(cpus[-queue_count:], key=lambda cpu: cpu % queue_count)
+    node.assign_transmit_queues(queue_cpus)
     for thread_ids in (_list_packet_workers(node.gateway), node.receive_thread_ids):
         for thread_id, cpu in zip(thread_ids, queue_cpus):
             os.sched_setaffinity(thread_id, [cpu])
