@@ -12,8 +12,8 @@ import socket
 from harness.admin import DEFAULT_ADMIN_PORT, parse_endpoint
 from harness.frames import prepare_filter_link
 from harness.host import get_binary
-from harness.namespace import Namespace, add_veth
 from harness.supervisor import Process, Supervisor, format_options
+from harness.testbed import Testbed
 from linux.napi import start_receive_threads
 from linux.network import GENERATOR_INTERFACE, NODE_INTERFACE, SERVER_LINK, configure_host
 from linux.placement import set_transmit_cpus
@@ -70,7 +70,7 @@ class LinuxNode(Node):
 
     async def start_host(self, supervisor: Supervisor, resources: contextlib.ExitStack) -> None:
         """Call once, before `start`. The namespaces and the admin address end with `resources`."""
-        self._create_network(resources)
+        self._create_network(resources.enter_context(Testbed()))
         await self._start_gateway(supervisor)
         for _ in range(self._count_application_processes()):
             options = format_options({"service": self._scenario.fleet.service_endpoints})
@@ -134,12 +134,11 @@ class LinuxNode(Node):
             )
             await self._start_process(supervisor, self.role, self._host.wrap_command(*command))
 
-    def _create_network(self, resources: contextlib.ExitStack) -> None:
-        link = self._link = resources.enter_context(Namespace())
-        link.set_sysctl("net.ipv4.tcp_child_ehash_entries", TCP_HASH_TABLE_SIZE)
-        with link.enter():
-            host = self._host = resources.enter_context(Namespace())
-        add_veth(link, GENERATOR_INTERFACE, host, NODE_INTERFACE, self._queue_count)
+    def _create_network(self, testbed: Testbed) -> None:
+        link = self._link = testbed.create_namespace()
+        host = self._host = testbed.create_linked_namespace(
+            link, GENERATOR_INTERFACE, NODE_INTERFACE, self._queue_count, TCP_HASH_TABLE_SIZE
+        )
         host.run_ip(f"link set {NODE_INTERFACE} address {NODE_MAC} txqueuelen {TRANSMIT_QUEUE_LENGTH}")
         prepare_filter_link(link, GENERATOR_INTERFACE, host, NODE_INTERFACE)
         host.run_command("ethtool", "-K", NODE_INTERFACE, "gro", "on")
@@ -150,12 +149,8 @@ class LinuxNode(Node):
         self.receive_thread_ids = start_receive_threads(host, NODE_INTERFACE)[::-1]
         for thread_id in self.receive_thread_ids:
             os.sched_setaffinity(thread_id, os.sched_getaffinity(0))
-        host.run_ip(
-            *(
-                f"neighbour replace {address} lladdr {DEFAULT_GATEWAY_MAC} dev {NODE_INTERFACE}"
-                for address in configure_host(host, NODE_INTERFACE, SERVER_LINK).gateways
-            )
-        )
+        gateways = configure_host(host, NODE_INTERFACE, SERVER_LINK).gateways
+        host.add_neighbours(NODE_INTERFACE, DEFAULT_GATEWAY_MAC, *gateways)
         if self.role == "server":
             endpoints = self._scenario.fleet.service_endpoints
             host.add_addresses("lo", *{parse_endpoint(endpoint)[0] for endpoint in endpoints})
