@@ -9,19 +9,17 @@ would be the limit.
 """
 
 import contextlib
-import json
 import os
 import pathlib
-import subprocess
-import tempfile
 from collections.abc import Iterator, Mapping
 
-from harness.admin import fetch_status
+import harness.testbed
+from harness.admin import DEFAULT_ADMIN_PORT
+from harness.daemons import make_daemon_command
 from harness.frames import FrameFlood, prepare_filter_link
-from harness.namespace import Namespace
+from harness.namespace import Namespace, add_veth
 from harness.plans import make_flood_plan
 from harness.processes import run_command
-from harness.waiting import wait_until
 from linux.napi import defer_polling, start_polling_threads
 
 LINK_INTERFACE_INDEX = 100  # kLinkInterfaceIndex in programs.bpf.cpp
@@ -32,6 +30,7 @@ SERVICES = ("192.0.2.1:443", "[2001:db8::1]:443")
 IPV6_FRACTION = 0.1
 MAX_DURATION_S = 600
 START_TIMEOUT_S = 10
+ADMIN_ENDPOINT = f"127.0.0.1:{DEFAULT_ADMIN_PORT}"
 RELAY_INTERVAL_NS = 100_000
 
 SYNPROXY_RULES = """
@@ -56,7 +55,7 @@ def make_plan(rates_pps: Mapping[str, float]) -> dict[str, object]:
     return plan | {"seed": int.from_bytes(os.urandom(4), "little")}
 
 
-class Testbed(contextlib.ExitStack):
+class Testbed(harness.testbed.Testbed):
     def __init__(self, bin_directory: pathlib.Path, responder_cpu: int, reply_cpus: list[int],
                  generator_cpus: list[int], distributor: str = "distributor") -> None:
         """With "slow_distributor", the responder's core also runs the distributor, which spends 20 hashes on
@@ -66,11 +65,11 @@ class Testbed(contextlib.ExitStack):
         is_slowed = distributor == "slow_distributor"
         self._bin_directory = bin_directory
         self._generator_cpus = generator_cpus
-        self._process_cpu = reply_cpus[0] if is_slowed else responder_cpu
-        self._keyring_path = pathlib.Path(self.enter_context(tempfile.TemporaryDirectory()), "keyring.toml")
+        self._keyring_path = self.directory / "keyring.toml"
         run_command(bin_directory / "syntick", "keys", "init", "--keyring", self._keyring_path)
-        self.generator = self.enter_context(Namespace())
-        self._responder = self.enter_context(Namespace())
+        self.generator = self.create_namespace()
+        self._responder = self.create_namespace()
+        self._responder.cpus = [reply_cpus[0] if is_slowed else responder_cpu]
         self._create_links(len(generator_cpus), distributor)
         self._configure_synproxy()
         self.filter_mac = self._responder.get_mac_address("lab-filter")
@@ -102,47 +101,31 @@ class Testbed(contextlib.ExitStack):
     @contextlib.contextmanager
     def run_filter(self, *arguments: object) -> Iterator[None]:
         """Run the filter's process; unless slowed, on the responder's core, beside the NAPI thread."""
+        command = make_daemon_command(self._bin_directory / "syntick", "filter", "lab-filter",
+                                      self._keyring_path, SERVICES, *arguments, admin_endpoint=ADMIN_ENDPOINT)
         # In this session's scheduling group, the filter would share its weight with the generator.
-        command = self._responder.wrap_command(
-            "setsid", "setpriv", "--pdeathsig", "TERM",
-            "taskset", "--cpu-list", self._process_cpu, self._bin_directory / "syntick", "filter",
-            "--interface", "lab-filter", "--keyring", self._keyring_path, "--admin-listen", "127.0.0.1:0",
-            *(f"--service={service}" for service in SERVICES), *arguments)
-        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
-            try:
-                if not (line := process.stdout.readline() if process.stdout else ""):
-                    raise RuntimeError(f"the filter did not start: {process.communicate()[1]}")
-                with self._responder.enter():
-                    wait_until(lambda: bool(fetch_status(json.loads(line)["admin"])["ready"]),
-                               "a ready filter", START_TIMEOUT_S)
-                yield
-            finally:
-                process.terminate()
+        process = self.launcher.start_process("filter", self._responder, *command, start_new_session=True,
+                                              process_group=None)
+        self.launcher.wait_until_ready(self._responder, ADMIN_ENDPOINT, START_TIMEOUT_S)
+        yield
+        self.launcher.stop_process(process)
         self._responder.run_ip("link set lab-filter xdpdrv off")
 
     def count_received_frames(self) -> int:
         """The frames that the responder has taken from its ring."""
-        with self._responder.enter():
-            table = pathlib.Path("/proc/thread-self/net/dev").read_text()
-        return int(table.partition("lab-filter:")[2].split()[1])
+        return self._responder.count_received_frames("lab-filter")
 
     def _attach_program(self, namespace: Namespace, interface: str, program_name: str) -> None:
         namespace.run_command("ip", "link", "set", interface, "xdpdrv", "object",
                               self._bin_directory / "bench-veth.bpf.o", "program", program_name)
 
     def _create_links(self, generator_count: int, distributor: str) -> None:
-        queues, one_queue = (f"numtxqueues {count} numrxqueues {count}" for count in (generator_count, 1))
-        self.generator.run_ip(
-            f"link add lab-flood {queues} type veth peer name lab-relay {queues}",
-            f"link add lab-link index {LINK_INTERFACE_INDEX} {one_queue} type veth "
-            f"peer name lab-filter {one_queue} netns {self._responder.path}",
-            *(f"link set {name} up" for name in ("lab-flood", "lab-relay", "lab-link")))
+        add_veth(self.generator, "lab-flood", self.generator, "lab-relay", generator_count)
+        add_veth(self.generator, "lab-link", self._responder, "lab-filter", left_index=LINK_INTERFACE_INDEX)
         for index, name in enumerate(CHECKER_INTERFACES):
-            self.generator.run_ip(
-                f"link add lab-reply{index} index {LINK_INTERFACE_INDEX + 1 + index} {one_queue} type veth "
-                f"peer name {name} {one_queue}", f"link set lab-reply{index} up", f"link set {name} up")
+            add_veth(self.generator, f"lab-reply{index}", self.generator, name,
+                     left_index=LINK_INTERFACE_INDEX + 1 + index)
             self.generator.run_command("ethtool", "-K", name, "gro", "on")  # NAPI between floods
-        self._responder.run_ip("link set lab-filter up")
         prepare_filter_link(self.generator, "lab-link", self._responder, "lab-filter")
         self._responder.run_command("ethtool", "-K", "lab-filter", "gro", "on")  # NAPI without a program
         self._attach_program(self.generator, "lab-relay", "relay")
