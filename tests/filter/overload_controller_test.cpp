@@ -23,6 +23,7 @@ struct Model {
   double min_loss = 0;              // that shedding does not prevent
   uint32_t counter_period = 1;      // in intervals
   uint32_t pause_period = 1000000;  // two intervals in this many lose 10% of their frames in any case
+  bool can_poller_sleep = true;
 };
 
 struct Result {
@@ -42,12 +43,9 @@ class OverloadControllerTest : public testing::Test {
       result.loss += interval.loss / interval_count;
       result.reply_share += interval.reply_share / interval_count;
       unreported_count_ += offered_count * interval.loss;
-      reported_count_ += offered_count * (1 - interval.loss);
+      processed_count_ += offered_count * (1 - interval.loss);
       if (interval_index_ % model.counter_period == 0) reported_count_ += std::exchange(unreported_count_, 0);
-      if ((interval_index_ + 1) % kMonitorPeriod == 0) {
-        controller_.set_offered_rate(
-            static_cast<uint64_t>(std::exchange(reported_count_, 0) / (kMonitorPeriod * kIntervalS)));
-      }
+      if ((interval_index_ + 1) % kMonitorPeriod == 0) report_load();
     }
     return result;
   }
@@ -60,6 +58,13 @@ class OverloadControllerTest : public testing::Test {
   OverloadController controller_{};
 
  private:
+  void report_load() {
+    const double total_count = std::exchange(processed_count_, 0) + reported_count_;
+    controller_.report_load(
+        static_cast<uint64_t>(total_count / (kMonitorPeriod * kIntervalS)),
+        static_cast<uint32_t>(kFullShare * std::exchange(reported_count_, 0) / total_count));
+  }
+
   // Frames arrive evenly. The interval starts with a pause that outlasts the ring by `pause_loss` of it.
   Result run_interval(const Model& model, double pause_loss) {
     const double rate = model.load * kCapacity;
@@ -78,8 +83,9 @@ class OverloadControllerTest : public testing::Test {
       result.reply_share += share * sample_s;
       now_s_ += sample_s;
       sample_end_ns_ = static_cast<uint64_t>(now_s_ * 1e9);
-      controller_.add_sample({sample_end_ns_, static_cast<uint64_t>(sample_s * 1e9),
-                              backlog > 0 ? RingState::kBacklogged : RingState::kEmptied});
+      controller_.add_sample(
+          {sample_end_ns_, static_cast<uint64_t>(sample_s * 1e9),
+           backlog > 0 || !model.can_poller_sleep ? RingState::kBacklogged : RingState::kEmptied});
     }
     result.reply_share /= now_s_ - start_s;
     return result;
@@ -90,7 +96,9 @@ class OverloadControllerTest : public testing::Test {
   uint64_t sample_end_ns_ = 0;
   double queued_count_ = 0;
   double unreported_count_ = 0;
-  double reported_count_ = 0;  // processed or dropped since the last set_offered_rate()
+  // Since the last report_load().
+  double reported_count_ = 0;
+  double processed_count_ = 0;
 };
 
 TEST_F(OverloadControllerTest, NothingIsShedBelowCapacity) {
@@ -170,6 +178,15 @@ TEST_F(OverloadControllerTest, ASuspensionEndsWithItsOverload) {
   run_model({.load = 10}, 1);
   run_model({.load = 0.03}, 2);
   EXPECT_LT(run_model({.load = 1.5}, 3).loss, 0.01);
+  run_model({.load = 10}, 2);
+  run_model({.load = 1.5}, 0.6);
+  EXPECT_LT(run_model({.load = 1.5}, 3).loss, 0.005);
+}
+
+TEST_F(OverloadControllerTest, APollerThatNeverSleepsShedsOnlyBeyondItsCapacity) {
+  EXPECT_GT(run_model({.load = 0.7, .can_poller_sleep = false}, 60).reply_share, 0.99);
+  run_model({.load = 1.4, .can_poller_sleep = false}, 0.6);
+  EXPECT_LT(run_model({.load = 1.4, .can_poller_sleep = false}, 30).loss, 0.005);
 }
 
 }  // namespace

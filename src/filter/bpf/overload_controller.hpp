@@ -13,8 +13,7 @@ class OverloadController {
  public:
   SYNTICK_INLINE void add_sample(const LoadSample& sample) {
     sample_end_ns_ = sample.end_ns;
-    const uint64_t speedup = sample.ring_state == RingState::kBacklogged ? 1 : kIdleSuspensionSpeedup;
-    suspension_ns_ -= get_min(suspension_ns_, speedup * sample.duration_ns);
+    shorten_suspension(sample);
     const bool is_slow = sample.duration_ns > kMaxSampleNs;
     slow_duration_ns_ = is_slow ? slow_duration_ns_ + sample.duration_ns : 0;
     const bool is_keeping_up = !is_shedding_ && sample.ring_state == RingState::kEmptied;
@@ -30,9 +29,12 @@ class OverloadController {
     return now_ns - sample_end_ns_ > kMaxPauseNs ? 0 : shed_share_;
   }
 
-  // Optional, and callable from any thread: the frames per second that arrive for this CPU, including those
-  // that the driver reports as dropped.
-  SYNTICK_INLINE void set_offered_rate(uint64_t rate) { offered_rate_.store(rate); }
+  // Optional, and callable from any thread. `offered_rate` is the frames per second that arrive for this CPU,
+  // and `loss_share` the part of them that the driver reports as dropped.
+  SYNTICK_INLINE void report_load(uint64_t offered_rate, uint32_t loss_share) {
+    offered_rate_.store(offered_rate);
+    loss_share_.store(loss_share);
+  }
 
  private:
   static constexpr uint64_t kSampleSize = BacklogEstimator::kSampleSize;
@@ -45,25 +47,30 @@ class OverloadController {
   static constexpr uint32_t kShareStep = kFullShare / 256;
   static constexpr uint32_t kAveragedSampleCount = 32;
   static constexpr uint32_t kWindowSampleCount = 256;
-  // Shedding that leaves the rings full goes on only within both of these limits.
-  static constexpr uint64_t kMaxCostPercent = 67;
-  static constexpr uint64_t kMaxLossPercent = 25;
-  static constexpr uint64_t kSuspensionNs = 20'000'000'000;
-  static constexpr uint64_t kIdleSuspensionSpeedup = 16;
+  static constexpr uint64_t kSuspensionNs = 40'000'000'000;
+  static constexpr uint64_t kIdleSuspensionSpeedup = 32;
 
   struct Window {
     uint64_t duration_ns;
     uint32_t sample_count;
     uint32_t inconclusive_count;  // of the samples that `sample_count` leaves out
     uint32_t share_sum;
-    uint32_t saturated_count;  // of the samples at the highest share
   };
+
+  // A suspension applies only to the load that caused it.
+  SYNTICK_INLINE void shorten_suspension(const LoadSample& sample) {
+    const uint64_t speedup = sample.ring_state == RingState::kBacklogged ? 1 : kIdleSuspensionSpeedup;
+    suspension_ns_ -= get_min(suspension_ns_, speedup * sample.duration_ns);
+    const uint32_t loss_share = loss_share_.load();
+    if (get_max(loss_share, suspended_loss_share_) - get_min(loss_share, suspended_loss_share_) >
+        kFullShare / 16)
+      suspension_ns_ = 0;
+  }
 
   SYNTICK_INLINE void extend_window(const LoadSample& sample) {
     window_.duration_ns += sample.duration_ns;
     window_.sample_count += 1;
     window_.share_sum += shed_share_;
-    window_.saturated_count += shed_share_ / kFullShare;
   }
 
   SYNTICK_INLINE void detect_overload(const LoadSample& sample, bool is_slow) {
@@ -94,18 +101,30 @@ class OverloadController {
     }
   }
 
+  // The share of the offered frames for which the CPU has no time, if each sample takes `sample_ns`.
+  SYNTICK_INLINE uint64_t estimate_loss_share(uint64_t sample_ns) const {
+    return kFullShare - divide_share(kSampleSize * 1'000'000'000, offered_rate_.load() * sample_ns);
+  }
+
+  // True if a shed SYN saves under a tenth of its time, or if shedding nearly all leaves a third of the loss.
+  SYNTICK_INLINE bool is_shedding_useless(uint64_t sample_ns, uint64_t share) const {
+    const uint64_t saved_share = kFullShare - divide_share(sample_ns, unshed_sample_ns_);
+    // A falling share means idle time, which hides the saving.
+    if (share > kFullShare / 4 && shed_share_ >= share && 10 * saved_share < share) return true;
+    const uint64_t loss_share = get_min<uint64_t>(estimate_loss_share(sample_ns), loss_share_.load());
+    return share > kFullShare * 7 / 8 && 3 * loss_share > estimate_loss_share(unshed_sample_ns_);
+  }
+
   SYNTICK_INLINE void evaluate_window() {
     const uint64_t sample_ns = window_.duration_ns / kWindowSampleCount;
-    const bool is_saturated = window_.saturated_count > kWindowSampleCount * 3 / 4;
-    const bool is_negligible = window_.share_sum < 2 * kShareStep * kWindowSampleCount;
-    const uint64_t offered_count = offered_rate_.load() * sample_ns / 1'000'000'000;
+    const uint32_t share = window_.share_sum / kWindowSampleCount;
     window_ = {};
-    if (is_saturated && (100 * sample_ns > kMaxCostPercent * unshed_sample_ns_ ||
-                         100 * kSampleSize < (100 - kMaxLossPercent) * offered_count)) {
+    if (is_shedding_useless(sample_ns, share)) {
       suspension_ns_ = kSuspensionNs;
+      suspended_loss_share_ = loss_share_.load();
     }
     // Selecting SYNs costs time, so shedding can sustain an overload that would otherwise have ended.
-    if (sample_ns >= unshed_sample_ns_ || is_negligible) stop_shedding();
+    if (sample_ns >= unshed_sample_ns_ || share < 2 * kShareStep) stop_shedding();
   }
 
   SYNTICK_INLINE void stop_shedding() {
@@ -115,6 +134,8 @@ class OverloadController {
   }
 
   SharedWord<uint64_t> offered_rate_;
+  SharedWord<uint32_t> loss_share_;
+  uint32_t suspended_loss_share_;  // `loss_share_` at the start of the suspension
   uint64_t sample_end_ns_;
   uint64_t slow_duration_ns_;  // of the consecutive samples above kMaxSampleNs
   uint64_t suspension_ns_;     // that remain

@@ -83,8 +83,9 @@ void FilterProgram::update_offered_rates(uint64_t total_overflow_count) {
       static_cast<double>(total_overflow_count - std::exchange(overflow_count_, total_overflow_count)) /
       std::reduce(new_counts.begin(), new_counts.end(), 1.0);
   for (uint32_t index = 0; index < cpu_count_; ++index) {
-    get_cpu_states()[index].overload.set_offered_rate(
-        static_cast<uint64_t>(new_counts[index] * (1 + drops_per_frame) / duration_s));
+    get_cpu_states()[index].overload.report_load(
+        static_cast<uint64_t>(new_counts[index] * (1 + drops_per_frame) / duration_s),
+        static_cast<uint32_t>(kFullShare * drops_per_frame / (1 + drops_per_frame)));
   }
 }
 
