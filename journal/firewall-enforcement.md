@@ -71,6 +71,11 @@ program deletes the entry if its connection is gone, and otherwise sends the cha
 The RST that frees a TIME_WAIT tuple passes through the rules, and `ct state invalid drop` hung 20 of 20 clients. An RST on `lo` would meet the same
 rules, and `tcp_rfc1337` ignores any RST. So when the socket is still there, the process destroys it with `SOCK_DESTROY`. That needs the process.
 
+I took that for a rare case, until the namespace lab lowered `nf_conntrack_tcp_timeout_time_wait`, as busy hosts do. A socket then outlives
+its entry, and every such RST is invalid: 7,509 of 1,154,926 clients retransmitted, and 6 waited over 8 s while their server's process restarted.
+An inserted entry alone does not help, because an RST is invalid in its initial state, and BPF cannot set another. The program now inserts the entry,
+and queues a bare ACK before the RST. Conntrack picks the connection up from the ACK, which a TIME_WAIT socket ignores.
+
 ## PREEMPT_RT
 
 Disabling preemption is no option, because the helpers take sleeping locks there. A scratch for each task would add a lookup to every function. A
