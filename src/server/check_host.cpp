@@ -17,8 +17,9 @@ bool has_program_without_self_test(const Interface& interface) {
   });
 }
 
-// With programs and a secret of its own, so that it needs no running server, and disturbs none.
-void run_self_test(const Interface& interface, const ServiceConfig& config, ServerOptions options,
+// With programs and a secret of its own, so that it needs no running server, and disturbs none. Returns
+// whether the host has a firewall.
+bool run_self_test(const Interface& interface, const ServiceConfig& config, ServerOptions options,
                    HostReport& report) {
   constexpr int64_t kLeaseMs = 600'000;
   const Injector injector;
@@ -39,6 +40,7 @@ void run_self_test(const Interface& interface, const ServiceConfig& config, Serv
   SelfTest self_test(interface, programs, injector);
   const FileDescriptor link = link_to_ingress(programs.get_steering_program(), interface.index);
   self_test.add_problems(report, select_live_keys(keyring.get_schedule(), now.unix_time_ms).keys);
+  return programs.get_self_test_counts().steering[static_cast<size_t>(Steering::kSynSubmitted)] != 0;
 }
 
 }  // namespace
@@ -68,7 +70,10 @@ HostCheck check_server_host(const ServerConfig& config) {
     }
     constexpr ServerOptions kFewestOptions{kMinFleetMss, UINT16_MAX, 0,
                                            kTimestampsOption | kEcnOption | kWindowScalingOption};
-    run_self_test(interface, *services, options.value_or(kFewestOptions), report);
+    if (run_self_test(interface, *services, options.value_or(kFewestOptions), report)) {
+      check.omissions.emplace_back(
+          "which clients the firewall admits: its rules will decide that, as they do now");
+    }
   });
   check.add_problems(report.problems);
   for (size_t position = 0; position < report.services.size(); ++position)
