@@ -5,6 +5,8 @@
 #include "server/bpf/conntrack.hpp"
 #include "server/bpf/hooks.hpp"
 #include "server/bpf/reconstruction.hpp"
+#include "server/bpf/syn_verdicts.hpp"
+#include "server/bpf/upcalls.hpp"
 
 namespace syntick::server {
 
@@ -65,7 +67,12 @@ SYNTICK_BPF_FUNCTION int track_handshake(__sk_buff* packet, uint32_t hooks) {
     return kMayOpen;
   if (state->last_zone != scratch->tracked.zone) state->last_zone = scratch->tracked.zone;
   const uint32_t status = scratch->tracked.status;
-  if ((status & IPS_SEEN_REPLY) != 0) return kMayOpen;  // an earlier completion has come this far
+  if ((status & IPS_SEEN_REPLY) != 0) {
+    // An earlier completion has come this far, but a full backlog may have lost its segments.
+    const bool is_incomplete =
+        is_reversed(scratch->tracked) && scratch->tracked.tcp_state < TCP_CONNTRACK_ESTABLISHED;
+    return is_incomplete ? send_missed_segments(packet, static_cast<uint32_t>(Stage::kTracked)) : kMayOpen;
+  }
   if ((status & IPS_DST_NAT) != 0 && !state->has_translated_flows) state->has_translated_flows = true;
   // With any NAT chain, nf_nat_ipv4_local_in() compares a packet's source port with that of its socket, which
   // bpf_sk_assign_tcp_reqsk() leaves uninitialized, and detaches the socket. It skips the reply direction.
@@ -97,6 +104,11 @@ SYNTICK_BPF_FUNCTION int verify_tracking(__sk_buff* packet) {
     return kMayOpen;
   if (scratch->stage == Stage::kTracked)
     return send_missed_segments(packet, static_cast<uint32_t>(Stage::kTrackedOnInterface));
+  // With NAT, an entry in the client's direction would get it reset, so it waits for another attempt.
+  if (!scratch->is_self_test && (find_hooks(packet) & kNatHook) != 0) {
+    release_handshake();
+    return defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));
+  }
   apply_to_entry(packet, kExpireEntry);
   return send_missed_segments(packet, static_cast<uint32_t>(Stage::kPickedUp));
 }

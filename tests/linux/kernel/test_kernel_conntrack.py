@@ -1,4 +1,4 @@
-"""A TIME_WAIT socket that has outlived its conntrack entry yields to a new connection."""
+"""A connection opens although its tuple has no conntrack entry, or an incomplete one."""
 
 import signal
 import time
@@ -6,9 +6,9 @@ import time
 import pytest
 
 from firewalls import load_firewall
-from support.kernel_host import SERVICE_PORT, check_echo
+from support.kernel_host import SERVICE_PORT, SERVICES, check_echo
 from support.linux_clients import run_clients
-from support.routed_host import FILTER, STOCK, load_ruleset
+from support.routed_host import CLIENT_ADDRESSES, FILTER, STOCK, load_ruleset
 from support.waiting import wait_until
 
 pytestmark = pytest.mark.root
@@ -17,10 +17,15 @@ ENTRY_TIMEOUT_S = 1
 BAN = f"""table inet ban {{ chain input {{ type filter hook input priority -10;
   ct state established accept; tcp dport {SERVICE_PORT} tcp flags syn reject with tcp reset
 }}; }}"""
+# Loses the segments that only conntrack gets, as a full backlog may. Linux's own handshake has none.
+LOSS = f"""table inet loss {{ chain early {{ type filter hook prerouting priority raw;
+  meta pkttype host accept
+  ip daddr {CLIENT_ADDRESSES[0]} meta l4proto tcp drop; ip6 daddr {CLIENT_ADDRESSES[1]} meta l4proto tcp drop
+}}; }}"""
 
 
 @pytest.mark.parametrize("mode", [STOCK, pytest.param("always", marks=pytest.mark.guest), FILTER])
-def test_tuple_is_reused_without_the_process_unless_its_client_is_banned(testbed):
+def test_time_wait_tuple_is_reused_without_the_process_unless_its_client_is_banned(testbed):
     def request_until_close(service, port):
         with testbed.connect(service, port) as client:
             check_echo(client)
@@ -48,3 +53,16 @@ def test_tuple_is_reused_without_the_process_unless_its_client_is_banned(testbed
     run_clients(expect_refusal)
     if testbed.node:
         testbed.node.process.send_signal(signal.SIGCONT)
+
+
+@pytest.mark.parametrize("mode", [STOCK, "always", FILTER])
+def test_connection_opens_after_a_loss_of_its_reconstructed_segments(testbed):
+    load_firewall(testbed.server, "docker-ufw")
+    load_ruleset(testbed.server, LOSS)
+    testbed.start_application("echo")
+    testbed.start_syntick()
+    clients = [testbed.connect(service) for service in 5 * SERVICES]
+    time.sleep(0.1)  # for the completions to arrive
+    load_ruleset(testbed.server, "delete table inet loss")
+    for client in clients:
+        check_echo(client)
