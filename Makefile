@@ -3,7 +3,7 @@
 #   make demo         a fleet under a SYN flood, over UDP tunnels; needs no root
 #   make demo-linux   the same with unmodified Linux servers in network namespaces; needs root
 #   make test         unit tests, then tests on real processes
-#   make test-slow    the long tests that `make test` leaves out: test-forgery, test-long and test-audit
+#   make test-slow    the long tests and the further rows of each matrix, which `make test` leaves out
 #   make test-drivers the filter and the server on real drivers, in emulated guests; needs root
 #   make fuzz         each libFuzzer target for FUZZ_SECONDS
 #   make lint         clang-format, clang-tidy, flake8 and mypy
@@ -22,15 +22,17 @@ INSTALL_PACKAGES := packaging/install-packages
 CONFIGURE := cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 COMPILE := cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
 # Most tests on real processes wait on timers. A scenario or a guest keeps one to two cores busy.
-TEST_JOBS ?= $(shell expr $(JOBS) / 2 + 3)
+TEST_JOBS ?= $(shell expr $(JOBS) / 2 + 4)
 LONG_TEST_JOBS ?= $(shell expr \( $(JOBS) + 1 \) / 2)
 TEST_MARKERS ?= not slow
+SLOW_MARKERS := slow and not drivers and not exclusive
 # loadgroup hands out the tests one at a time, so that no worker queues all of the long ones.
 PYTEST := $(PYTHON) -m pytest --dist loadgroup --durations 10 $(PYTEST_OPTIONS)
 
 export SYNTICK_BIN_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/bin
 
-.PHONY: build demo demo-linux build-benchmark build-tests build-previous test test-slow test-forgery test-long test-audit
+.PHONY: build demo demo-linux build-benchmark build-tests build-previous test test-unit test-processes test-slow
+.PHONY: test-forgery test-simulation test-linux test-system test-exclusive test-audit test-promises test-operations
 .PHONY: test-drivers fuzz lint package package-bookworm package-trixie clean
 .NOTPARALLEL:
 
@@ -64,23 +66,40 @@ build-previous:
 	@$(INSTALL_PACKAGES) build test
 	PYTHONPATH=lab:tests $(PYTHON) -c 'from support import release; release.get_released_syntick()'
 
-test: build-tests
-	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure --no-tests=error
-	$(PYTEST) --numprocesses $(TEST_JOBS) -m '($(TEST_MARKERS)) and not drivers and not exclusive'
+test: test-unit test-processes
 
-test-slow: test-forgery test-long test-audit
+test-unit: build-tests
+	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure --no-tests=error
+
+test-processes: build-tests
+	$(PYTEST) --numprocesses $(TEST_JOBS) -m '($(TEST_MARKERS)) and not (drivers or exclusive or real_time)'
+	$(PYTEST) --numprocesses 1 -m '($(TEST_MARKERS)) and real_time'
+
+test-slow: test-forgery test-simulation test-linux test-system test-exclusive test-audit
 
 test-forgery: build-tests
 	$(BUILD_DIRECTORY)/tests/bin/forgery_test
 
-test-long: build-tests build-previous
-	$(PYTEST) --numprocesses $(LONG_TEST_JOBS) -m 'slow and not drivers and not exclusive' --ignore tests/audit
+test-simulation: build-tests
+	SYNTICK_SEEDS=1-2 $(BUILD_DIRECTORY)/tests/bin/simulation_test --gtest_filter='Seeds/*'
 
-# A run is invalid unless its flood and its clients have idle cores. test_promises.py has the largest flood,
-# and runs alone because each server that another test starts stalls a CPU.
-test-audit: build-tests build-previous
+test-linux: build-tests build-previous
+	$(PYTEST) --numprocesses $(shell expr $(JOBS) \* 3 / 4 + 1) --maxprocesses 16 -m '$(SLOW_MARKERS)' tests/linux
+
+test-system: build-tests build-previous
+	$(PYTEST) --numprocesses $(LONG_TEST_JOBS) -m '$(SLOW_MARKERS)' --ignore tests/linux --ignore tests/audit
+
+test-exclusive: build-tests
 	$(PYTEST) --numprocesses 1 -m 'exclusive and not drivers'
+
+# A run is invalid unless its flood and its clients have idle cores. test_promises.py has the largest flood, and
+# shares no core with the others.
+test-audit: test-promises test-operations
+
+test-promises: build-tests
 	$(PYTEST) --numprocesses 2 -rA tests/audit/test_promises.py
+
+test-operations: build-tests build-previous
 	$(PYTEST) --numprocesses $(shell expr $(JOBS) / 2 + 1) --maxprocesses 8 -rA tests/audit \
 	  --ignore tests/audit/test_promises.py
 

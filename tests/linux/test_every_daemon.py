@@ -134,6 +134,7 @@ def test_reload_changes_the_services_or_nothing(daemon):
 
 
 @select_daemons(FILTERS + SERVERS)
+@pytest.mark.sampled
 def test_reloads_lose_no_packet(daemon):
     daemon.start_node(service=SERVICES)
     is_done = threading.Event()

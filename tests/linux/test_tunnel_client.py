@@ -38,6 +38,7 @@ def receive_exactly(connection, size):
 
 
 @pytest.mark.parametrize("service", NodeLauncher.SERVICES)
+@pytest.mark.sampled
 def test_transfer_is_intact_across_insertion_crash_and_removal(router, nodes, tmp_path, service):
     servers = [nodes.start_server() for _ in range(3)]
     filters = [nodes.start_filter() for _ in range(2)]

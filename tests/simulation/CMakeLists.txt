@@ -1,12 +1,10 @@
 syntick_add_test(simulation_test syntick_allocation_count syntick_filter syntick_fleet syntick_lab_server)
 target_compile_options(simulation_test PRIVATE $<$<CONFIG:Release>:-O2>)
-# Three processes share the seeds, and start before the shorter tests.
-set_tests_properties(simulation_test PROPERTIES COST 100 ENVIRONMENT "GTEST_TOTAL_SHARDS=3;GTEST_SHARD_INDEX=0")
-foreach(index 1 2)
-  add_test(NAME simulation_test_${index} COMMAND simulation_test)
-  set_tests_properties(simulation_test_${index}
-                       PROPERTIES COST 100 ENVIRONMENT "GTEST_TOTAL_SHARDS=3;GTEST_SHARD_INDEX=${index}")
-endforeach()
+# Each seed of the whole fleet takes 30 s, so CTest runs one, before the shorter tests. `make test-simulation`
+# runs the others.
+set_tests_properties(simulation_test PROPERTIES COST 100 ENVIRONMENT "GTEST_FILTER=-Seeds/*")
+add_test(NAME simulation_seed_test COMMAND simulation_test --gtest_filter=Seeds/*)
+set_tests_properties(simulation_seed_test PROPERTIES COST 100 ENVIRONMENT SYNTICK_SEEDS=3)
 if(SYNTICK_SANITIZERS)
   target_compile_definitions(simulation_test PRIVATE SYNTICK_HAS_SANITIZERS)
 endif()

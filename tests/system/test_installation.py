@@ -15,6 +15,7 @@ def prefix(tmp_path_factory):
     return prefix
 
 
+@pytest.mark.real_time
 def test_installed_lab_runs_a_scenario(prefix, tmp_path):
     (tmp_path / "scenario.toml").write_text(
         """

@@ -100,6 +100,7 @@ def test_second_rotation_is_refused_but_an_emergency_takes_over(fleet):
 
 
 @pytest.mark.parametrize("step_count", range(4), ids=["stable", *STEPS[:3]])
+@pytest.mark.sampled
 def test_emergency_rotation_works_from_each_step(fleet, step_count):
     old_filter = fleet.start_outside_filter()
     for step in STEPS[:step_count]:

@@ -28,8 +28,6 @@ SCENARIO_NAMES = (
         )
     ]
 )
-# `make test` runs these, and `make test-slow` the others.
-QUICK_SCENARIO_NAMES = SCENARIO_NAMES if IS_SANITIZED else ["limited-servers"]
 # The promises that a scenario must exercise.
 DEFAULT_PROMISES = "P1 P4"
 EXPECTED_PROMISES = {
@@ -142,13 +140,9 @@ def start_lab(tmp_path):
         process.communicate()
 
 
-@pytest.mark.parametrize(
-    "name",
-    [
-        pytest.param(name, marks=() if name in QUICK_SCENARIO_NAMES else pytest.mark.slow)
-        for name in SCENARIO_NAMES
-    ],
-)
+@pytest.mark.slow
+@pytest.mark.sanitized
+@pytest.mark.parametrize("name", SCENARIO_NAMES)
 def test_shipped_scenario_passes_scaled_down(tmp_path, name):
     scale = LARGER_SCALES.get(name, SCALE)
     path = SCENARIO_DIRECTORY / f"{name}.toml"
@@ -163,6 +157,8 @@ def test_shipped_scenario_passes_scaled_down(tmp_path, name):
     assert verdicts.items() >= expected_verdicts.items()
 
 
+@pytest.mark.slow
+@pytest.mark.sanitized
 def test_late_event_makes_the_run_invalid(tmp_path, start_lab):
     process, _ = start_lab(write_scenario(tmp_path, make_event(2, "insert", "filter")))
     process.send_signal(signal.SIGSTOP)
@@ -188,6 +184,8 @@ def test_run_all_lists_the_scenarios_that_need_more_cores(tmp_path):
     assert "no scenario fits this machine" in result.stderr
 
 
+@pytest.mark.slow
+@pytest.mark.sanitized
 def test_activation_without_staging_fails_the_run_from_that_moment(tmp_path):
     events = make_event(0, "insert", "filter"), make_event(2, "activate_secret", "filter")
     # An explicit retire step keeps the runner from delivering the new secret to the servers.
@@ -209,6 +207,8 @@ def test_clock_step_beyond_the_skew_fails_the_run(tmp_path, time_s):
     assert success[0] == 1 and 0.2 < success[2] < 0.8
 
 
+@pytest.mark.slow
+@pytest.mark.sanitized
 def test_pause_partition_and_cpu_limit_delay_but_break_nothing(tmp_path):
     path = write_scenario(
         tmp_path,
@@ -224,6 +224,8 @@ def test_pause_partition_and_cpu_limit_delay_but_break_nothing(tmp_path):
     assert report["counters"]["router"]["partitioned"] > 0
 
 
+@pytest.mark.slow
+@pytest.mark.sanitized
 def test_crash_that_no_event_caused_fails_the_run(tmp_path, start_lab):
     process, children = start_lab(write_scenario(tmp_path))
     filter_pid = next(
@@ -235,6 +237,7 @@ def test_crash_that_no_event_caused_fails_the_run(tmp_path, start_lab):
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
+@pytest.mark.sampled
 def test_no_process_outlives_the_runner(tmp_path, start_lab, signal_number):
     process, children = start_lab(write_scenario(tmp_path, make_event(0, "pause", "filter")))
     assert len(list_live_processes(children)) == 6

@@ -69,6 +69,8 @@ def test_wrong_clock_ejects_the_filter_until_it_is_right_or_removed(fleet, route
     assert routed.get_commands().count("insert filter1") == 2
 
 
+@pytest.mark.slow
+@pytest.mark.sanitized
 def test_filter_that_misses_a_new_key_is_ejected(fleet, routed):
     watch = routed.start_watch()
     start_s = time.monotonic()

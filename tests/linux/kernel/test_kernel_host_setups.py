@@ -141,6 +141,8 @@ def test_listener_without_a_backlog_is_not_flooded_when_idle(testbed):
 
 
 @pytest.mark.parametrize("mode", ["filter"])
+@pytest.mark.slow
+@pytest.mark.sanitized
 def test_restarts_reset_nobody_while_a_ban_list_grows(testbed):
     def add_bans():
         while not is_stopping.wait(0.01):

@@ -89,6 +89,8 @@ def start_detach(node, drain_time_s, wrapper=()):
             process.kill()
 
 
+@pytest.mark.slow
+@pytest.mark.sanitized
 def test_attach_restart_and_detach_under_load(host):
     host.start_application()
     with Load(host).run() as load:
@@ -214,6 +216,8 @@ def test_detach_refuses_while_filter_cookies_arrive(host, nodes, connect_tunnel)
     assert host.is_attached() and not node.get_status()["kernel"]["draining"]
 
 
+@pytest.mark.slow
+@pytest.mark.sanitized
 def test_detach_keeps_draining_while_the_kernel_delays_the_removal(host):
     host.start_application()
     node = host.start_server()

@@ -89,6 +89,7 @@ def test_no_connection_fails_during_an_outage_under_a_flood(testbed, start_outag
 
 @pytest.mark.guest
 @with_syntick
+@pytest.mark.slow
 def test_restarts_under_load_do_not_overflow_a_small_backlog(testbed):
     """Each outage lasts for six times the backlog in clients, at a rate that stock Linux can serve here."""
     testbed.start_application(backlog=32)

@@ -21,7 +21,7 @@ from support.routed_host import (ALWAYS, AUTO, CLIENT_ADDRESSES, CONTAINER_SUBNE
                                  load_ruleset)
 from support.waiting import wait_until
 
-pytestmark = [pytest.mark.root, pytest.mark.exclusive]
+pytestmark = pytest.mark.root
 under_flood_or_filter = pytest.mark.parametrize("mode", [STOCK, AUTO, FILTER])
 with_own_cookies = pytest.mark.parametrize("mode", [ALWAYS])
 
@@ -75,6 +75,7 @@ def test_supported_host_serves_cookie_clients(testbed, add_feature):
 @pytest.mark.parametrize("add_obstacle", [
     pytest.param(obstacle, marks=[pytest.mark.guest] * (obstacle in GUEST_OBSTACLES))
     for obstacle in OBSTACLES])
+@pytest.mark.exclusive
 def test_server_that_starts_behind_an_obstacle_never_issues_a_cookie(testbed, tmp_path, add_obstacle):
     testbed.start_application(backlog=FLOODED_BACKLOG)
     add_obstacle(testbed)
@@ -90,6 +91,7 @@ def test_server_that_starts_behind_an_obstacle_never_issues_a_cookie(testbed, tm
 
 @pytest.mark.parametrize("mode", [AUTO, FILTER])
 @pytest.mark.parametrize("add_obstacle", OBSTACLES)
+@pytest.mark.exclusive
 def test_self_test_alone_follows_an_obstacle(testbed, add_obstacle):
     testbed.start_application(backlog=FLOODED_BACKLOG)
     testbed.start_syntick(environment=SKIP_STATIC_CHECKS)
@@ -105,6 +107,7 @@ def test_self_test_alone_follows_an_obstacle(testbed, add_obstacle):
 
 @pytest.mark.parametrize("seed", [pytest.param(seed, marks=[pytest.mark.slow] * (seed >= QUICK_SEED_COUNT))
                                   for seed in range(SEED_COUNT)])
+@pytest.mark.exclusive
 def test_random_host_serves_cookies_or_is_unready(create_routed_host, seed):
     generator = random.Random(seed)
     while True:
@@ -143,6 +146,7 @@ def test_random_host_serves_cookies_or_is_unready(create_routed_host, seed):
 @pytest.mark.parametrize("change_host", [
     host_features.add_masquerading, host_features.open_packet_sockets, host_features.ban_self_test_addresses,
     host_features.reset_self_test_addresses])
+@pytest.mark.exclusive
 def test_self_test_is_invisible(testbed, tmp_path, change_host):
     change_host(testbed)
     add_chain(testbed, "limits", "input", "iif lo accept; meta l4proto tcp ct state != established counter; "
@@ -166,6 +170,7 @@ def test_self_test_is_invisible(testbed, tmp_path, change_host):
 @with_own_cookies
 @pytest.mark.parametrize("add_ban", [host_features.ban_self_test_addresses,
                                      host_features.drop_bogons_before_nat])
+@pytest.mark.exclusive
 def test_ban_of_the_self_test_hides_no_obstacle(testbed, add_ban):
     add_ban(testbed)
     testbed.start_application()
@@ -214,6 +219,7 @@ def add_ingress_filters(testbed, ipv4_match, ipv6_match, action):
 
 
 @with_own_cookies
+@pytest.mark.exclusive
 def test_tc_filter_that_passes_only_the_syn_is_found(testbed):
     """Calico's BPF mode does so for a flow whose SYN it has not seen."""
     testbed.start_application()
@@ -248,6 +254,7 @@ def test_obstacle_to_the_reconstructed_syn_alone_is_found(testbed, add_obstacle,
 
 
 @pytest.mark.parametrize("mode", [STOCK, ALWAYS])
+@pytest.mark.exclusive
 def test_sessions_that_a_tc_balancer_forwards_are_left_alone(testbed):
     container = testbed.create_container()
     container.add_addresses("lo", *SERVICE_ADDRESSES)

@@ -1,0 +1,43 @@
+"""Which rows of a matrix `make test` and each sanitizer run, and the order of the tests."""
+
+import collections
+import fnmatch
+import zlib
+
+# Each row in these starts its own daemons, which takes up to one CPU second.
+SAMPLED_PATHS = ("tests/linux/kernel/", "tests/linux/test_xdp_", "tests/system/test_admission.py")
+# The rows of these modules differ only in what the BPF programs and the firewall see, which no sanitizer
+# instruments.
+BPF_MATRIX_MODULES = {f"test_kernel_{name}" for name in (
+    "admission", "connections", "firewall", "negotiation", "paths", "resets", "segment_floods",
+    "two_issuers")}
+# Patterns of test ids, longest test first. A long test that starts last keeps every other worker idle.
+LONGEST_TESTS = [
+    "test_older_kernel.py", "test_fleet_scale.py*600", "scaled_down?large-fleet", "scaled_down?rotation]",
+    "scaled_down?forged-completions", "a_billion_syns", "scaled_down?faults-at-peak",
+    "does_not_depend_on_speed", "through_faults_of_the_router", "test_machines_that_run_apart",
+    "test_package.py", "test_filter_faults.py", "test_routing_examples.py", "scaled_down",
+    "test_the_loaded_program_passes", "test_rules_judge_and_count"]
+
+
+def sample_matrices(items):
+    """Mark all but one row `slow`, in each test of SAMPLED_PATHS and each that is marked `sampled`."""
+    matrices = collections.defaultdict(list)
+    for item in items:
+        is_sampled = item.nodeid.startswith(SAMPLED_PATHS) or item.get_closest_marker("sampled")
+        if is_sampled and not any(map(item.get_closest_marker, ("slow", "drivers"))):
+            matrices[item.nodeid.partition("[")[0]].append(item)
+    for name, rows in matrices.items():
+        # Without a flood, the mode "auto" leaves the handshake to Linux.
+        candidates = [row for row in rows if len(rows) > 1 and row.callspec.params.get("mode") == "always"]
+        candidates = candidates or rows
+        # The hash varies the other parameters, such as the address family, from one test to the next.
+        rows.remove(candidates[zlib.crc32(name.encode()) % len(candidates)])
+        for row in rows:
+            row.add_marker("slow")
+            row.add_marker("address_sanitized" if row.path.stem in BPF_MATRIX_MODULES else "sanitized")
+
+
+def get_start_rank(item):
+    return next((rank for rank, pattern in enumerate(LONGEST_TESTS)
+                 if fnmatch.fnmatchcase(item.nodeid, f"*{pattern}*")), len(LONGEST_TESTS))
