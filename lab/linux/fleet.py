@@ -10,7 +10,7 @@ import socket
 import tomllib
 
 from harness.admin import DEFAULT_ADMIN_PORT, Status, fetch_status
-from harness.errors import LabError
+from harness.daemons import make_daemon_command
 from harness.host import get_binary
 from harness.inventory import write_inventory
 from harness.launcher import Launcher, Process
@@ -21,7 +21,6 @@ from linux.router import EXAMPLE_DIRECTORY, Router, start_bird
 SERVICE_ROUTE = EXAMPLE_DIRECTORY / "service-route"
 NGINX_CONFIGURATION = pathlib.Path(__file__).resolve().with_name("nginx.conf")
 BPF_TCX_INGRESS = 46
-MAX_INSERTION_COUNT = 5
 ROUTE_COMMANDS = ("insert", "remove", "eject", "restore", "route_status")
 # A rotation waits for one validity window, which is 120 s by default.
 KEY_OPTIONS = ("--validity-s", 10, "--max-clock-skew-s", 1)
@@ -50,10 +49,9 @@ class Node:
                                self.directory / "node-bird.conf")
 
     def start_daemon(self) -> None:
-        self.daemon = self.start_process(
-            "syntick", get_binary("syntick"), self.role, "--interface", NODE_INTERFACE,
-            "--keyring", self.keyring_path, "--admin-listen", self.admin_endpoint,
-            *(f"--service={service}" for service in SERVICES), *self.arguments)
+        self.daemon = self.start_process("syntick", *make_daemon_command(
+            get_binary("syntick"), self.role, NODE_INTERFACE, self.keyring_path, SERVICES, *self.arguments,
+            admin_endpoint=self.admin_endpoint))
 
     def start_process(self, name: str, *command: object) -> Process:
         return self._launcher.start_process(f"{self.name}-{name}", self.host.namespace, *command)
@@ -64,11 +62,7 @@ class Node:
             return fetch_status(self.admin_endpoint)
 
     def wait_until_ready(self) -> None:
-        def is_ready() -> bool:
-            self._launcher.check_processes()
-            return bool(self.fetch_status().get("ready"))
-
-        wait_until(is_ready, f"{self.name} is ready")
+        self._launcher.wait_until_ready(self.host.namespace, self.admin_endpoint)
 
 
 class Server(Node):
@@ -128,29 +122,20 @@ class Fleet:
                 "--inventory", self.inventory_path]
 
     def run_syntick(self, *arguments: object) -> str:
-        return self.router.namespace.run_command(*self.get_syntick_command(*arguments))
+        namespace = self.router.namespace
+        return namespace.run_command(*namespace.wrap_command(*self.get_syntick_command(*arguments)))
 
     def start_watch(self) -> None:
         self._launcher.start_process("watch", self.router.namespace,
                                      *self.get_syntick_command("watch", "--json"))
 
     def count_ejections(self) -> int:
-        return self._launcher.get_log_path("watch").read_text().count('"event":"ejected"')
+        path = self._launcher.get_log_path("watch")
+        return path.read_text().count('"event":"ejected"') if path.exists() else 0
 
     def insert_filter(self) -> None:
-        """If BFD fails meanwhile, `insert` undoes the insertion. The stage's BFD check then fails, and
-        repeating the command lets its other checks run.
-        """
-        for remaining_count in reversed(range(MAX_INSERTION_COUNT)):
-            wait_until(lambda: self.router.has_bgp_session(self.filter.host.addresses[0]), "BGP is up")
-            old_failure_count = self.router.count_bfd_failures()
-            try:
-                self.run_syntick("insert")
-                break
-            except LabError:
-                if not remaining_count or self.router.count_bfd_failures() == old_failure_count:
-                    raise
-                print("BFD went down during `syntick insert`; repeating it", flush=True)
+        wait_until(lambda: self.router.has_bgp_session(self.filter.host.addresses[0]), "BGP is up")
+        self.run_syntick("insert")
         self.router.wait_for_filter_route(is_expected=True)
 
     def remove_filter(self) -> None:

@@ -8,6 +8,7 @@ from linux.attempts import MAX_DURATION_S
 from linux.bans import check_ban
 from linux.calibration import measure_full_rate
 from linux.checks import SETTLE_TIME_S, check_load, keep_sessions, restart_daemons, rotate_keys, start_daemons
+from linux.overload import run_overload
 from linux.testbed import Rates, Testbed
 from linux.xdp_router import count_server_syn_acks
 
@@ -132,5 +133,6 @@ def run_pulses(testbed: Testbed) -> None:
                               is_speed=True)
 
 
+# "overload" is last, because it leaves the filter with one queue.
 FULL_RATE_STAGES = {"full-rate": run_full_rate, "full-rate-faults": run_full_rate_faults,
-                    "pulses": run_pulses}
+                    "pulses": run_pulses, "overload": run_overload}

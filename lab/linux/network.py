@@ -12,13 +12,13 @@ import dataclasses
 import itertools
 import json
 import os
-from collections.abc import Iterator
 
 from harness.frames import prepare_filter_link
-from harness.namespace import Namespace, add_veth
+from harness.namespace import Namespace
+from harness.subnets import GATEWAY_NUMBER, get_subnet_addresses, get_subnet_prefixes
+from harness.testbed import Testbed
 from linux.napi import start_receive_threads
-from linux.placement import (Placement, merge_transmit_queues, set_receive_cpus, set_transmit_cpus,
-                             stop_receive_threads)
+from linux.placement import Placement, set_receive_cpus, set_transmit_cpus
 
 SERVICE_ADDRESSES = ("192.0.2.1", "2001:db8::1")
 SERVICE_PORT = 80
@@ -27,27 +27,17 @@ CLIENT_PREFIXES = ("198.19.0.0/16", "2001:db8:4000::/48")
 FLOOD_PREFIXES = ("240.0.0.0/4", "2001:db8:8000::/33")
 
 SERVER_LINK, FILTER_LINK, CLIENT_LINK, WORKSTATION_LINK, FLOOD_LINK = range(1, 6)
-GATEWAY_NUMBER = 254
 MAX_SERVER_COUNT = 250
 NODE_INTERFACE = "eth0"
 GENERATOR_INTERFACE = "lab0"
 NARROW_PATH_MTU = 1280
+SERVER_TCP_TABLE_SIZE = 65536
 # Keeps a generator on its schedule when it shares a CPU.
 GENERATOR_NICENESS = -5
 
-
-def get_addresses(link: int, host_number: int) -> tuple[str, str]:
-    return f"198.18.{link}.{host_number}", f"2001:db8:{link}::{host_number:x}"
-
-
-def get_prefixes(link: int, host_number: int = 0) -> tuple[str, str]:
-    ipv4_address, ipv6_address = get_addresses(link, host_number)
-    return f"{ipv4_address}/24", f"{ipv6_address}/64"
-
-
-WORKSTATION_ADDRESSES = get_addresses(WORKSTATION_LINK, 1)
-NARROW_PATH_ADDRESSES = get_addresses(WORKSTATION_LINK, 2)
-BANNED_ADDRESSES = get_addresses(WORKSTATION_LINK, 3)
+WORKSTATION_ADDRESSES = get_subnet_addresses(WORKSTATION_LINK, 1)
+NARROW_PATH_ADDRESSES = get_subnet_addresses(WORKSTATION_LINK, 2)
+BANNED_ADDRESSES = get_subnet_addresses(WORKSTATION_LINK, 3)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -64,23 +54,24 @@ class Host:
 
 
 def configure_host(namespace: Namespace, interface: str, link: int, host_number: int = 1) -> Host:
-    host = Host(namespace, interface, get_addresses(link, host_number), get_addresses(link, GATEWAY_NUMBER))
-    namespace.add_addresses(interface, *get_prefixes(link, host_number))
-    namespace.run_ip(*(f"route add default via {gateway}" for gateway in host.gateways))
+    host = Host(namespace, interface, get_subnet_addresses(link, host_number),
+                get_subnet_addresses(link, GATEWAY_NUMBER))
+    namespace.add_addresses(interface, *get_subnet_prefixes(link, host_number))
+    namespace.set_default_routes(*host.gateways)
     return host
 
 
-class Network(contextlib.ExitStack):
+class Network(Testbed):
     def __init__(self, server_count: int, placement: Placement | None = None,
                  has_xdp_router: bool = False) -> None:
         """Without `placement`, every link has one queue and the hosts share all CPUs."""
         super().__init__()
-        self.router = self.enter_context(Namespace())
-        self.router.set_sysctl("net.ipv4.tcp_child_ehash_entries", 65536)
+        self.router = self.create_namespace()
         self._are_server_replies_blocked = False
         queue_count = 1
         if placement:
-            queue_count = len(placement.router_cpus) if has_xdp_router else max(placement.router_cpus) + 1
+            queue_cpus = placement.get_queue_cpus()
+            queue_count = len(queue_cpus) if has_xdp_router else max(queue_cpus) + 1
         self.router.set_sysctl("net.ipv4.ip_early_demux", 0)  # saves a socket lookup per forwarded packet
         self.filter = self._add_host(self.router, "filters", NODE_INTERFACE, FILTER_LINK, queue_count)
         prepare_filter_link(self.router, "filters", self.filter.namespace, NODE_INTERFACE)
@@ -88,12 +79,12 @@ class Network(contextlib.ExitStack):
         self._add_clients()
 
         self._add_bridge("servers", "address 02:00:00:00:01:fe")
-        self.router.add_addresses("servers", *get_prefixes(SERVER_LINK, GATEWAY_NUMBER))
+        self.router.add_addresses("servers", *get_subnet_prefixes(SERVER_LINK, GATEWAY_NUMBER))
         self.servers = [self._add_server(number) for number in range(1, server_count + 1)]
         if placement:
             self._assign_cpus(placement)
             if not has_xdp_router:
-                self._steer_queues(placement.router_cpus, queue_count)
+                self._steer_queues(queue_cpus, queue_count)
 
     def set_filter_carrier(self, is_up: bool) -> None:
         self.filter.namespace.run_ip(f"link set {NODE_INTERFACE} {'up' if is_up else 'down'}")
@@ -101,21 +92,16 @@ class Network(contextlib.ExitStack):
     def set_filter_link_loss(self, drops_frames: bool) -> None:
         """Drop every frame while the carrier stays up, as a dead host behind a switch does."""
         for namespace, interface in ((self.router, "filters"), (self.filter.namespace, NODE_INTERFACE)):
-            action = "add dev {} root pfifo limit 0" if drops_frames else "delete dev {} root"
-            namespace.run_command("tc", "qdisc", *action.format(interface).split())
+            namespace.set_link_loss(interface, drops_frames)
 
-    @contextlib.contextmanager
-    def confine_filter(self, placement: Placement) -> Iterator[None]:
-        """Run the filter's XDP program on one queue and one CPU, so that the senders can outrun it."""
-        merge_transmit_queues(self.router, "filters", len(placement.router_cpus),
-                              sorted({*placement.client_cpus, *placement.router_cpus}))
-        # A single sender does not outrun a filter that has its own CPU.
-        cpus = placement.router_cpus if len(placement.router_cpus) == 1 else placement.filter_cpus[:1]
+    def confine_filter(self) -> None:
+        """Give the filter one queue and one of the flood's CPUs. Its link loses the carrier for a moment."""
+        *sender_cpus, filter_cpu = self.flood.namespace.cpus
+        self.flood.namespace.cpus = sender_cpus or [filter_cpu]
+        self.router.run_command("ethtool", "-L", "filters", "tx", 1)
+        self.filter.namespace.run_command("ethtool", "-L", NODE_INTERFACE, "rx", 1)
         for thread_id in start_receive_threads(self.filter.namespace, NODE_INTERFACE):
-            os.sched_setaffinity(thread_id, cpus)
-        yield
-        stop_receive_threads(self.filter.namespace, NODE_INTERFACE)
-        set_transmit_cpus(self.router, "filters", placement.router_cpus)
+            os.sched_setaffinity(thread_id, [filter_cpu])
 
     def count_server_drops(self) -> int:
         """Return the frames that found a server's receive queue full."""
@@ -145,10 +131,9 @@ class Network(contextlib.ExitStack):
 
     def _add_host(self, gateway: Namespace, gateway_interface: str, interface: str, link: int,
                   queue_count: int = 1) -> Host:
-        namespace = self.enter_context(Namespace())
+        namespace = self.create_linked_namespace(gateway, gateway_interface, interface, queue_count)
         namespace.set_sysctl("net.ipv6.conf.all.keep_addr_on_down", 1)
-        add_veth(gateway, gateway_interface, namespace, interface, queue_count)
-        gateway.add_addresses(gateway_interface, *get_prefixes(link, GATEWAY_NUMBER))
+        gateway.add_addresses(gateway_interface, *get_subnet_prefixes(link, GATEWAY_NUMBER))
         return configure_host(namespace, interface, link)
 
     def _add_routes(self, prefixes: tuple[str, str], host: Host) -> None:
@@ -162,18 +147,16 @@ class Network(contextlib.ExitStack):
         self._add_routes(CLIENT_PREFIXES, self.clients)
 
         self.workstation = self._add_host(clients, "workstation", NODE_INTERFACE, WORKSTATION_LINK)
-        self.workstation.namespace.add_addresses(NODE_INTERFACE, *get_prefixes(WORKSTATION_LINK, 2),
-                                                 *get_prefixes(WORKSTATION_LINK, 3))
-        self._add_routes(get_prefixes(WORKSTATION_LINK), self.clients)
-        for family in ("ipv4", "ipv6"):
-            clients.set_sysctl(f"net.{family}.conf.all.forwarding", 1)
+        self.workstation.namespace.add_addresses(NODE_INTERFACE, *get_subnet_prefixes(WORKSTATION_LINK, 2),
+                                                 *get_subnet_prefixes(WORKSTATION_LINK, 3))
+        self._add_routes(get_subnet_prefixes(WORKSTATION_LINK), self.clients)
+        clients.enable_forwarding()
         clients.run_ip(*(f"route add {address} dev workstation mtu lock {NARROW_PATH_MTU}"
                          for address in NARROW_PATH_ADDRESSES))
 
     def _add_server(self, number: int) -> Host:
-        with self.router.enter():  # the parent's sysctl gives the server its own TCP hash table
-            namespace = self.enter_context(Namespace())
-        add_veth(self.router, f"port{number}", namespace, NODE_INTERFACE)
+        namespace = self.create_linked_namespace(self.router, f"port{number}", NODE_INTERFACE,
+                                                 tcp_table_size=SERVER_TCP_TABLE_SIZE)
         self.router.run_ip(f"link set port{number} master servers")
         # Without a qdisc a veth reports a dropped frame to TCP, which then discards the half-open connection
         # whose SYN-ACK it was retransmitting. A flood's retransmissions come in bursts of thousands.
@@ -181,7 +164,7 @@ class Network(contextlib.ExitStack):
         return configure_host(namespace, NODE_INTERFACE, SERVER_LINK, number)
 
     def _assign_cpus(self, placement: Placement) -> None:
-        self.router.cpus = placement.client_cpus
+        self.router.cpus = placement.filter_cpus
         self.flood.namespace.cpus = placement.router_cpus
         self.filter.namespace.cpus = placement.filter_cpus
         self.clients.namespace.cpus = placement.client_cpus
@@ -189,16 +172,16 @@ class Network(contextlib.ExitStack):
         for server, cpu in zip(self.servers, itertools.cycle(placement.server_cpus)):
             server.set_cpus([cpu])
 
-    def _steer_queues(self, router_cpus: list[int], cpu_count: int) -> None:
+    def _steer_queues(self, queue_cpus: list[int], cpu_count: int) -> None:
         """The filter's and the flood's links have a ring of only 256 frames per queue. It cannot overflow
         while one CPU alone sends on the queue, because that CPU also empties it after each frame."""
         # The router keeps a receive queue for each CPU, because XDP_TX uses the one with its CPU's number.
-        queue_count = len(router_cpus)
+        queue_count = len(queue_cpus)
         self.router.run_command("ethtool", "-L", "filters", "tx", queue_count)
         self.filter.namespace.run_command("ethtool", "-L", NODE_INTERFACE, "rx", queue_count,
                                           "tx", queue_count)
-        set_transmit_cpus(self.router, "filters", router_cpus)
+        set_transmit_cpus(self.router, "filters", queue_cpus)
         set_transmit_cpus(self.router, "flood", range(cpu_count))
         # A client's frame keeps its sender's CPU for XPS, so the clients' CPUs must have no mapping. RPS and
         # the choice of a transmit queue then scale the same hash, and select the same CPU.
-        set_receive_cpus(self.router, "clients", router_cpus)
+        set_receive_cpus(self.router, "clients", queue_cpus)

@@ -11,16 +11,20 @@ from collections.abc import Sequence
 from harness.namespace import Namespace
 
 # In the order of Placement's fields.
-LINUX_ROUTER_CPU_SHARES = (15, 1, 4, 10)
-XDP_ROUTER_CPU_SHARES = (10, 0, 3, 17)
+LINUX_ROUTER_CPU_SHARES = (15, 4, 1, 10)
+XDP_ROUTER_CPU_SHARES = (10, 3, 1, 16)
 
 
 @dataclasses.dataclass(frozen=True)
 class Placement:
     server_cpus: list[int]
-    filter_cpus: list[int]  # of its process and its BIRD
-    client_cpus: list[int]  # also run the lab's own process, with its sessions and the operator's commands
-    router_cpus: list[int]  # each also sends the flood, and runs the filter's XDP program for one queue
+    client_cpus: list[int]  # also run the lab's own process, with its sessions
+    filter_cpus: list[int]  # of the filter's and the router's processes, and of the operator's commands
+    router_cpus: list[int]  # each also sends the flood
+
+    def get_queue_cpus(self) -> list[int]:
+        """Each is the only sender on one of the filter's queues, and runs its XDP program for that queue."""
+        return sorted({*self.filter_cpus, *self.router_cpus})
 
 
 def _align_last_cpus(cpus: list[int], count: int) -> list[int]:
@@ -39,7 +43,7 @@ def assign_cpus(cpus: list[int], *, has_xdp_router: bool = False) -> Placement:
     shares = XDP_ROUTER_CPU_SHARES if has_xdp_router else LINUX_ROUTER_CPU_SHARES
     bounds = [round(len(cpus) * total / sum(shares)) for total in itertools.accumulate(shares, initial=0)]
     if has_xdp_router:
-        cpus = _align_last_cpus(cpus, len(cpus) - bounds[-2])
+        cpus = _align_last_cpus(cpus, len(cpus) - bounds[-3])
     return Placement(*(cpus[start:end] or [cpus[min(start, len(cpus) - 1)]]
                        for start, end in itertools.pairwise(bounds)))
 
@@ -64,10 +68,6 @@ def defer_receive(namespace: Namespace, interface: str, interval_ns: int) -> Non
     _write_device_files(namespace, interface, {"napi_defer_hard_irqs": 2, "gro_flush_timeout": interval_ns})
 
 
-def stop_receive_threads(namespace: Namespace, interface: str) -> None:
-    _write_device_files(namespace, interface, {"threaded": 0})
-
-
 def set_receive_cpus(namespace: Namespace, interface: str, cpus: list[int]) -> None:
     """Process the frames that `interface` receives on `cpus`, by flow hash (RPS)."""
     _write_cpu_masks(namespace, interface, {"rx-0/rps_cpus": cpus})
@@ -78,10 +78,3 @@ def set_transmit_cpus(namespace: Namespace, interface: str, cpus: Sequence[int])
     if len(cpus) > 1:  # a device with one queue has no xps_cpus file
         _write_cpu_masks(namespace, interface,
                          {f"tx-{index}/xps_cpus": [cpu] for index, cpu in enumerate(cpus)})
-
-
-def merge_transmit_queues(namespace: Namespace, interface: str, queue_count: int, cpus: list[int]) -> None:
-    """Make all of `cpus` send on queue 0. Reducing the number of queues would drop the carrier."""
-    if queue_count > 1:
-        masks: dict[str, list[int]] = {f"tx-{index}/xps_cpus": [] for index in range(queue_count)}
-        _write_cpu_masks(namespace, interface, masks | {"tx-0/xps_cpus": cpus})

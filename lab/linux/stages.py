@@ -10,7 +10,7 @@ from harness.host import get_binary
 from harness.waiting import wait_until
 from linux.attempts import measure_outage_ms
 from linux.bans import check_ban
-from linux.calibration import calibrate_rates, get_unlimited_rate
+from linux.calibration import calibrate_rates
 from linux.checks import SETTLE_TIME_S, check_load, keep_sessions, restart_daemons, rotate_keys, start_daemons
 from linux.fleet import SERVICE_ROUTE, Server
 from linux.negotiation import check_negotiation
@@ -171,22 +171,6 @@ def run_rollout(testbed: Testbed) -> None:
     check_load(testbed, "attach", load)
 
 
-def run_overload(testbed: Testbed) -> None:
-    """BFD on a saturated filter"""
-    def count_syns() -> tuple[int, int]:
-        packets = wait_until(testbed.fleet.filter.fetch_status, "the filter answers")["counters"]["packets"]
-        return packets["shed"], packets["shed"] + packets["syn_answered"]
-
-    old_counts = count_syns()
-    with (testbed.network.confine_filter(testbed.settings.placement), _insert_filter(testbed),
-          testbed.start_flood(get_unlimited_rate(testbed))):
-        time.sleep(testbed.settings.duration_s)
-    shed_count, syn_count = (new - old for new, old in zip(count_syns(), old_counts))
-    testbed.results.add_check("saturation", shed_count > 0,
-                              f"one CPU shed {shed_count / max(1, syn_count):.1%} of the SYNs",
-                              is_speed=True, failure_verdict="invalid")
-
-
 def run_one_server(testbed: Testbed) -> None:
     """one server's share of the flood, without the filter"""
     fleet, settings = testbed.fleet, testbed.settings
@@ -205,5 +189,4 @@ def run_one_server(testbed: Testbed) -> None:
 
 # "one-server" is last, because a server that rejoins a resilient group gets only idle buckets.
 STAGES = {"curl": run_curl, "connections": run_connections, "faults": run_faults,
-          "maintenance": run_maintenance, "rollout": run_rollout, "overload": run_overload,
-          "one-server": run_one_server}
+          "maintenance": run_maintenance, "rollout": run_rollout, "one-server": run_one_server}

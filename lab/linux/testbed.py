@@ -5,14 +5,13 @@ import dataclasses
 import os
 import pathlib
 import secrets
-import tempfile
 import time
 from collections.abc import Iterator
 from typing import IO
 
+import harness.testbed
 from harness.frames import FrameFlood
 from harness.host import get_binary, raise_file_limit
-from harness.launcher import Launcher
 from harness.plans import make_flood_plan
 from harness.processes import Message
 from linux.attempts import (IPV6_FRACTION, MAX_DURATION_S, MIN_GENERATED_SHARE, AttemptSummary, Records,
@@ -86,27 +85,27 @@ def create_flood(network: Network, rate: float, keyring_path: pathlib.Path | Non
                       *(("--keyring", keyring_path) if keyring_path else ()), log=log)
 
 
-class Testbed(contextlib.ExitStack):
+class Testbed(harness.testbed.Testbed):
     def __init__(self, settings: Settings, results: Results, log_directory: pathlib.Path) -> None:
-        super().__init__()
+        super().__init__(log_directory)
         self.settings = settings
         self.results = results
         self.checked_bfd_failure_count = 0  # reported already, or caused by a stage on purpose
         self.checked_ejection_count = 0
-        self._log_directory = log_directory
 
     def start_hosts(self) -> None:
         settings = self.settings
         raise_file_limit()
-        self._directory = pathlib.Path(self.enter_context(tempfile.TemporaryDirectory(prefix="syntick-")))
         self.network = self.enter_context(Network(settings.server_count, settings.placement,
                                                   settings.has_xdp_router))
         if settings.has_xdp_router:
             attach_xdp_router(self.network, settings.placement)
         load_firewall_mix(self.network.servers)
-        self.launcher = self.enter_context(Launcher(self._log_directory))
         self._flood_log = self.enter_context(self.launcher.get_log_path("frame-flood").open("ab"))
-        self.fleet = Fleet(self.network, self.launcher, self._directory)
+        self.fleet = Fleet(self.network, self.launcher, self.directory)
+        # The logs also hold the events of an earlier fleet.
+        self.checked_bfd_failure_count = self.fleet.router.count_bfd_failures()
+        self.checked_ejection_count = self.fleet.count_ejections()
         self.callback(os.sched_setaffinity, 0, os.sched_getaffinity(0))
         os.sched_setaffinity(0, settings.placement.client_cpus)
 
@@ -127,7 +126,7 @@ class Testbed(contextlib.ExitStack):
         load = Load()
         with self.start_flood(rates.flood_rate, is_filtered, **flood_keys) as flood:
             load.start_time = time.monotonic()
-            clients = SocketClients(self.launcher, self.network.clients.namespace, self._directory,
+            clients = SocketClients(self.launcher, self.network.clients.namespace, self.directory,
                                     rates.connection_rate)
             yield load
             load.flood = FloodSummary.parse_event(flood.request_report())

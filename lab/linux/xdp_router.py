@@ -4,7 +4,7 @@ import json
 import pathlib
 
 from harness.host import get_binary
-from linux.network import CLIENT_PREFIXES, FLOOD_PREFIXES, GENERATOR_INTERFACE, Host, Network
+from linux.network import CLIENT_PREFIXES, FLOOD_PREFIXES, GENERATOR_INTERFACE, NODE_INTERFACE, Host, Network
 from linux.placement import Placement, defer_receive, set_receive_cpus, set_transmit_cpus
 
 PORT_MAC_PREFIX = "02:00:00:58"  # kPortMacPrefix in router.bpf.cpp
@@ -27,8 +27,7 @@ def _connect_port(network: Network, port: str, router_interface: str, host: Host
     mac_address = f"{PORT_MAC_PREFIX}:{index.to_bytes(2, 'big').hex(':')}"
     host.namespace.run_ip(f"link set {host.interface} address {mac_address}")
     host.namespace.run_command("ethtool", "-K", host.interface, "gro", "on")  # provides a NAPI instance
-    network.router.run_ip(*(f"neighbour replace {address} lladdr {mac_address} dev {router_interface}"
-                            for address in host.addresses))
+    network.router.add_neighbours(router_interface, mac_address, *host.addresses)
 
 
 def _attach_program(network: Network, port: str, mode: str, name: str) -> None:
@@ -49,10 +48,11 @@ def attach_xdp_router(network: Network, placement: Placement) -> None:
     # Generic XDP runs after RPS, which moves the clients' frames to the flood's CPUs through a deep queue.
     _attach_program(network, "clients", "xdpgeneric", "route_inbound")
     network.router.run_command("nft", "--file", "-", standard_input=_COUNTER_RULES)
-    cpus = placement.router_cpus
+    cpus = placement.get_queue_cpus()
     set_receive_cpus(network.router, "clients", cpus)
     # XDP takes the queue whose index is the CPU's number modulo the number of queues.
-    set_transmit_cpus(network.router, "filters", sorted(cpus, key=lambda cpu: cpu % len(cpus)))
+    for namespace, interface in ((network.router, "filters"), (network.filter.namespace, NODE_INTERFACE)):
+        set_transmit_cpus(namespace, interface, sorted(cpus, key=lambda cpu: cpu % len(cpus)))
 
 
 def count_server_syn_acks(network: Network) -> int:

@@ -26,9 +26,10 @@ DEMO = [REPOSITORY_ROOT / "lab/linux/demo", "--servers=3", "--connection-rate=24
 @pytest.mark.root
 @pytest.mark.slow
 @pytest.mark.sanitized
+@pytest.mark.xdist_group("namespace_lab")  # two at once would pin their routers to the same CPUs
 @pytest.mark.parametrize("stages", [("curl", "connections", "faults"), ("maintenance",),
-                                    ("rollout", "overload", "one-server"),
-                                    ("full-rate", "full-rate-faults", "pulses")], ids="+".join)
+                                    ("rollout", "one-server"),
+                                    ("full-rate", "full-rate-faults", "pulses", "overload")], ids="+".join)
 def test_every_check_passes_that_does_not_depend_on_speed(tmp_path, stages):
     demo = subprocess.run([*DEMO, "--output", tmp_path, *(f"--stage={stage}" for stage in stages)],
                           timeout=600)
@@ -89,7 +90,7 @@ def test_every_role_has_a_cpu_and_no_cpu_is_unused(has_xdp_router):
         cpus = list(range(3, 3 + cpu_count))
         roles = dataclasses.astuple(assign_cpus(cpus, has_xdp_router=has_xdp_router))
         assert all(roles) and {cpu for role in roles for cpu in role} == set(cpus)
-        assert cpu_count < 30 or sum(map(len, roles)) == cpu_count + has_xdp_router
+        assert cpu_count < 30 or sum(map(len, roles)) == cpu_count
 
 
 @pytest.mark.parametrize("failed_stage, is_speed, expected_verdict", [
