@@ -55,18 +55,15 @@ filter no longer returns SYNs.
 ## What the lab hid
 
 - It silently retried `insert` after a BFD failure, and checked BFD in two stages only. Any BFD failure now fails its stage, and the real `watch`
-  runs throughout. Removing the retry as well was a mistake: beside other tests, whose servers stall a CPU as they start, the demo then
-  stopped before its checks of correctness.
+  runs throughout. The retry could go only once a starting server no longer stalled a CPU.
 - "Retransmitted" meant slower than 190 ms. Clients now read `tcpi_total_retrans`. In the runs above, 0.31 to 0.36% retransmitted, which is
   about the 150 ms that BFD needs to notice a silent host; the other slow connections only waited for a CPU.
 - A run that lost its CPUs to the hypervisor was judged. It is now invalid, although its checks of correctness still count.
 - `not_started` did not say that the clients had run out of descriptors. It now carries the errno.
 
 Starting 60 loaded servers one by one took 170 s, twice. They now start six at a time.
-`ethtool -L` was the first way to give the filter a single queue for `overload`. It drops the veth's carrier, and BGP with it, so the lab
-merges the queues by XPS instead.
 
-## Still failing
+## Six more failed runs
 
 **A queue for every CPU made it worse.** To keep BFD out of the flood's rings, the filter's link got one queue per CPU, mapped by XPS. But a
 client's frame keeps its sender's CPU after RPS has moved it, so every router CPU then sent on the queues of the clients' CPUs, which BIRD
@@ -98,10 +95,32 @@ which makes those parts invalid.
 | Removal for 0.5 s | 99.9998%; 1 reset | 99.86%; 2 resets | cut off by the run's time limit |
 | BFD expiries in the XDP router's calibration | 1 | 1 | 1 |
 
-Open questions:
+## What caused them
 
-- The few SYNs at the servers may be probes that lost their key in the rotation. That has not been checked.
-- With the old mapping the filter still shed 3 to 4% of an unlimited flood, because `ksoftirqd` shares its CPU with a sender. That may feed on
-  itself, since the sender no longer waits for the filter.
-- In `overload`, BFD now shares the saturated queue on purpose, and shedding does not save it.
-- Whether the failed sessions timed out on overloaded servers, or moved because the router dropped one, is not known.
+A seventh run on an idle machine was the worst: `faults` had an outage of 1.5 s, the rolling restart a p99 of 2.4 s, and `rollout` answered 38%.
+Each stage was slower than the one before, which pointed at state that accumulates. There were three faults of the product and five of the lab.
+
+| Cause | Evidence | Change, and its effect alone |
+|---|---|---|
+| Lab: all namespaces share one conntrack table of 262,144 buckets. | 8.2 M entries in `/proc/slabinfo`. Deleting them blocked kernel workers for over 120 s, and stalled a CPU for 3 s in the next run. | Timeouts of 2 to 8 s for closed and half-open entries, since only the whole machine's table can be resized: 0.5 M entries. `rollout` went from 38% to 100%, and the restart's p99 from 2,411 to 28 ms. |
+| Product: a TIME_WAIT socket without a conntrack entry needed the process. | With those timeouts, 7,509 retransmissions and 6 timeouts in a rolling restart. | [Removed in BPF](firewall-enforcement.md): none of either. |
+| Product: Linux answered the first 3,584 SYNs of each listener after a filter left. | 120 listeners then repeated 430,000 SYN-ACKs. | [Cookies from the first SYN](flood-onset.md): a removal went from 91.6–96.5% to 99.97%. |
+| Product: a full backlog lost the segments that complete a conntrack entry. | On hosts with NAT, 2 resets and 8 to 240 timeouts per removal. | [They are sent again](firewall-enforcement.md): none in four removals. |
+| Lab: firewalls were assigned modulo 4, and CPUs modulo 16. | Each CPU had one kind of firewall, and the first two of every four were busiest. | Contiguous quarters. Not measured alone. |
+| Lab: behind the XDP router, a client's frame took another CPU's queue. | RPS chose CPU 14 + i and queue i, but XDP sends on queue CPU mod 18. | The queues' CPUs begin at a multiple of their number: 54 retransmissions became 0. |
+| Lab: the servers' counter of SYNs included probes. | A count at the router, by destination, finds none from the flood or the clients. | That count replaces it. |
+| Lab: the second fleet counted the first one's BFD failures, from the same log. | The "expiries in calibration" always equalled the links that `faults` had cut. | Each fleet starts from the log's count. |
+
+The rows that name a removal or retransmissions, apart from the second, are from 10 cores, 20 servers and about 1 M SYN/s.
+`service-route watch` also took 12% of the servers' CPU time, by starting `ss` and `nft` every second. It now polls a listening server every 3 s.
+
+My earlier suspects were shedding, for the retransmissions, and a full ring, for the calibration's BFD. Both were wrong, although the
+[false shedding](xdp-overload.md) was real.
+
+**One BFD expiry remained** behind the Linux router, with 505,000 SYN/s sent and 230,000 answered. A veth polls a queue on the CPU that first
+sent on it. When BIRD or a probe did that for one of the flood's queues, the sender no longer waited for the filter, sped up, and kept the ring full.
+The routing processes now have a CPU and a queue of their own, and every frame of an unlimited flood is answered.
+
+**`overload`** had an unlimited flood into one ring of 256 frames, behind a router that makes a drop cost almost as much as a reply. No filter can
+keep BFD up beyond the rate at which it can drop, and 0.2.0's version of the stage never asked that: its XDP program kept up, and only the AF_XDP worker
+was saturated. The stage now runs behind the XDP router, and raises the flood until a third of the SYNs are shed. BFD still shares that queue.
