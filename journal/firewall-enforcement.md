@@ -66,6 +66,10 @@ These would keep the direction. None was built:
 Initializing the port in `bpf_sk_assign_tcp_reqsk` would make the reversal unnecessary. Conntrack calls a new SYN on a reversed entry invalid, so the
 program deletes the entry if its connection is gone, and otherwise sends the challenge ACK that Linux would.
 
+When a filter left the lab's path for 0.5 s at 1 M SYN/s, full backlogs lost the segments that follow a reversed entry. In each run the pick-up reset 2
+clients, and 8 to 240 of 100,000 waited 10 s for their incomplete entries to expire. The completion is now held and the segments are sent again:
+none failed in 4 removals.
+
 ## Removing a tuple's old socket
 
 The RST that frees a TIME_WAIT tuple passes through the rules, and `ct state invalid drop` hung 20 of 20 clients. An RST on `lo` would meet the same

@@ -173,7 +173,7 @@ def test_rules_judge_and_count_each_connection_once(testbed, nat):
             with name_failure(name):
                 replace_ruleset(testbed, ruleset + nat)
                 cookie_flags = serve_clients(testbed)
-                assert any(cookie_flags) == (testbed.mode != "stock")
+                assert any(cookie_flags) == (testbed.mode != "stock"), testbed.get_problems()
                 check_ban(testbed, application, "refused" if "reject" in name else "timeout")
                 assert get_rule_counts(testbed) == {"connections": len(cookie_flags), "strays": 0}
     assert testbed.mode == "stock" or testbed.node.is_ready()
