@@ -84,8 +84,10 @@ class ScriptedConnection:
         return packet
 
     def send_stream(self, data):
-        for start in range(0, len(data), SEGMENT_SIZE):
-            self.send_segment(data[start:start + SEGMENT_SIZE])
+        """In one burst: a slow machine may take longer to build the segments than the server's RTO."""
+        self.link.send_packets(*(self.make_segment(data[start:start + SEGMENT_SIZE], self.sent_size + start)
+                                 for start in range(0, len(data), SEGMENT_SIZE)))
+        self.sent_size += len(data)
 
     def get_server_offset(self, packet):
         return subtract_sequences(packet[TCP].seq, self.syn_ack[TCP].seq + 1)
