@@ -72,3 +72,9 @@ outage tests. It now keeps its predecessor's policies until then.
 The static check refused every ingress shaper. On Linux 6.12 the self-test passed with one, and 20 of 20 cookie clients were served.
 
 An idle daemon with two services takes 0.7% of a core, all threads and checks included (one run of 10 s, on a busy machine).
+
+## False failures under load
+
+With NAT, losing a quarter of the conntrack segments made the server unready within 2 s, which resets a filter's clients. The last resort picked up the
+flow in the client's direction, NAT detached the request socket, and Linux's reset counted at once. That entry is now a silent failure, which must
+repeat. By the source, an attempt that outlasted its 10 ms could also delete the next one's entry, so the steering program drops it.

@@ -9,6 +9,7 @@
 #include "server/bpf/syn_verdicts.hpp"
 #include "server/bpf/tracking.hpp"
 #include "server/bpf/upcalls.hpp"
+#include "server/self_test/steering.hpp"
 
 namespace syntick::server {
 
@@ -195,13 +196,17 @@ SYNTICK_BPF_FUNCTION int test_syn_path(__sk_buff* packet, uint32_t hooks) {
   }
   set_syn_in_flight(false);
   if (record.get_verdict() == SynVerdict::kPending) context.count_packet(Steering::kFirewallDropped);
-  return kMayOpen;
+  if ((hooks & kNatHook) == 0 || !apply_to_entry(packet, kReadEntry) || context.scratch->tracked.is_reply)
+    return kMayOpen;
+  // Linux's reset would count as a failure at once, but a full backlog may be the cause.
+  context.count_packet(Steering::kUnprotected);
+  return finish_self_test(packet);
 }
 
 // For a completion that admission has accepted. Returns kMayOpen or the verdict.
 SYNTICK_BPF_FUNCTION int check_firewall(__sk_buff* packet) {
   const Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr) return kDrop;
+  if (scratch == nullptr || (scratch->is_self_test && is_stale_self_test())) return kDrop;
   mark_tuple_used();
   const uint32_t hooks = find_hooks(packet);
   if (hooks == 0) return kMayOpen;

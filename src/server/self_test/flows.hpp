@@ -1,7 +1,7 @@
 // Identifies the connections that a process opens to its own host (self_test.hpp). Freestanding.
 #pragma once
 
-#include "packet/address.hpp"
+#include "packet/service_set.hpp"
 
 namespace syntick::server {
 
@@ -27,8 +27,9 @@ SYNTICK_INLINE int get_input_priority(uint16_t source_port) {
 }
 
 struct SelfTestSettings {
-  Endpoint listener;        // where the application must listen for the current test's service
-  uint16_t conntrack_zone;  // that the rules select for that service, if it is known
+  uint32_t sequences[kMaxServices];  // of each service's latest completion
+  Endpoint listener;                 // where the application must listen for the current test's service
+  uint16_t conntrack_zone;           // that the rules select for that service, if it is known
   uint16_t source_port;
   uint16_t listener_ports[2];  // by is_ipv4: of the private listener, once it takes reconstructed SYNs
   bool ignores_clients;        // for `check --host`: every other packet passes untouched

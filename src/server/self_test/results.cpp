@@ -17,7 +17,7 @@ namespace {
 Policy get_max_policy(SelfTestResult failure) {
   using enum SelfTestResult;
   constexpr SelfTestResult kForeignResults[] = {kForeignAddress, kForwarded,   kVirtualService, kIntercepted,
-                                                kRewritten,      kHandoffLost, kSynNotObserved};
+                                                kRewritten,      kHandoffLost, kSynNotObserved, kNotTracked};
   return std::ranges::count(kForeignResults, failure) != 0 ? Policy::kStock : Policy::kAcceptOnly;
 }
 
@@ -70,6 +70,10 @@ std::string describe_failure(SelfTestResult failure, const Endpoint& listener, c
           "the listener of {} uses MPTCP, TCP-MD5 or TCP-AO, so it cannot accept a cookie; make the "
           "application listen with plain TCP",
           name);
+    case kNotTracked:
+      return describe_cause(
+          "conntrack missed its handshake; on a host with NAT, select no conntrack zone by port, and let the "
+          "packets on lo reach conntrack");
     case kNotAssigned:
       return describe_cause(
           "Linux refused its handshake; compare the keyring's TCP options with the sysctls");

@@ -19,6 +19,7 @@ enum class SelfTestResult : uint8_t {
   // Where the completion ends, in the order of the receive path.
   kNoListener,
   kUnusableListener,
+  kNotTracked,         // NAT would detach its request socket, because conntrack missed its handshake
   kNotAssigned,        // the steering program gave it no request socket
   kCompletionDropped,  // before the IP layer, which a SYN reaches
   kIntercepted,        // the same, and so is a SYN

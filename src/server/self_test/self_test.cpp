@@ -28,7 +28,7 @@ constexpr int64_t kMaxTranslationAgeMs = 30'000;
 
 bool is_silent_failure(SelfTestResult result) {
   return result == kNotAssigned || result == kCompletionDropped || result == kIntercepted ||
-         result == kNotOpened || result == kSynNotObserved;
+         result == kNotOpened || result == kSynNotObserved || result == kNotTracked;
 }
 
 // What the steering program has done with the self-test's completions.
@@ -42,6 +42,7 @@ struct SteeringCounts {
                    std::atomic_ref(counts.invalid_completions).load();
     no_listener = load_count(counts.steering, Steering::kNoListener);
     unusable_listener = load_count(counts.steering, Steering::kLinuxHandshake);
+    not_tracked = load_count(counts.steering, Steering::kUnprotected);
     syn_submitted = load_count(counts.steering, Steering::kSynSubmitted);
     syn_lost = load_count(counts.steering, Steering::kFirewallDropped);
   }
@@ -51,6 +52,7 @@ struct SteeringCounts {
     if (assigned != start.assigned) return std::nullopt;
     if (no_listener != start.no_listener) return kNoListener;
     if (unusable_listener != start.unusable_listener) return kUnusableListener;
+    if (not_tracked != start.not_tracked) return kNotTracked;
     return not_assigned != start.not_assigned ? kNotAssigned : kUnknown;
   }
 
@@ -58,6 +60,7 @@ struct SteeringCounts {
   uint64_t not_assigned;
   uint64_t no_listener;
   uint64_t unusable_listener;
+  uint64_t not_tracked;
   uint64_t syn_submitted;
   uint64_t syn_lost;
 };
@@ -85,8 +88,9 @@ void SelfTest::add_problems(HostReport& report, const LiveKeys& keys) {
 void SelfTest::update_state(const ServiceReport& service, const HostReport& report, const SlotKey& key) {
   ServiceState& state = states_[service.index];
   const Endpoint endpoint{service.service.address, service.listening_port};
-  Target target{endpoint, service.public_endpoint, endpoint,
-                service.mac_address.value_or(report.devices.mac_address), key};
+  Target target{endpoint, service.public_endpoint,
+                endpoint, service.mac_address.value_or(report.devices.mac_address),
+                key,      service.index};
   target.public_endpoint.port += endpoint.port - service.service.first_port;
 
   const SelfTestResult result = test_service(target, report, state);
@@ -192,6 +196,7 @@ SelfTestResult SelfTest::try_completion(const Target& target) {
 
   SelfTestSettings& settings = programs_.get_self_test_settings();
   settings.listener = target.listener;
+  settings.sequences[target.service_index] = completion.sequence;
   const SteeringCounts start_counts(programs_.get_self_test_counts());
   std::optional<SelfTestResult> steering_result = kUnknown;
   // No queue follows the steering program, so one more wait after its decision gives Linux time to finish.

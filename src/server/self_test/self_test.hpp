@@ -45,6 +45,7 @@ class SelfTest {
     Endpoint listener;  // after destination NAT
     MacAddress mac_address;
     SlotKey key;
+    uint32_t service_index;
   };
 
   void update_state(const ServiceReport& service, const HostReport& report, const SlotKey& key);

@@ -36,8 +36,17 @@ SYNTICK_BPF_FUNCTION int adopt_self_test_zone() {
   return 0;
 }
 
+// True for a completion that waited in a queue until the process sent the next one, with which it shares a
+// conntrack entry.
+SYNTICK_BPF_FUNCTION int is_stale_self_test() {
+  const Context context;
+  return !context || context.scratch->segment.sequence !=
+                         context.configuration->self_test.sequences[context.scratch->service_index];
+}
+
 // Instead of confirming the connection, which the process closes without a segment. Returns the verdict.
 SYNTICK_INLINE int finish_self_test(__sk_buff* packet) {
+  if (is_stale_self_test()) return kDrop;
   if (apply_to_entry(packet, kExpireEntry)) apply_to_entry(packet, kExpireEntry);  // the lookup deletes it
   return kDrop;
 }

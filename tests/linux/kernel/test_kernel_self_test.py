@@ -211,6 +211,24 @@ def test_lost_self_tests_leave_the_server_ready(testbed):
     assert all(run_clients(testbed.request_echo))
 
 
+@with_own_cookies
+def test_lost_conntrack_segments_leave_the_server_ready_unless_all_are_lost(testbed):
+    def lose_segments(condition):
+        add_chain(testbed, "losses", "prerouting", f"meta l4proto tcp meta pkttype != host {condition} drop",
+                  -300)
+
+    host_features.add_masquerading(testbed)
+    testbed.start_application()
+    testbed.start_syntick()
+    lose_segments("numgen random mod 4 0")
+    for _ in range(20):
+        time.sleep(0.1)
+        assert testbed.get_problems() == ""
+    lose_segments("")
+    wait_until(lambda: testbed.get_problems().count("conntrack missed") == len(SERVICES), "the problems")
+    assert not any(run_clients(testbed.request_echo))
+
+
 def add_ingress_filters(testbed, ipv4_match, ipv6_match, action):
     testbed.server.run_command("tc", "-batch", "-", standard_input=(
         f"qdisc add dev {INTERFACE} ingress\n"
