@@ -11,7 +11,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from drivers.guest import is_in_guest
 from support.forged_packets import forge_syns, repeat_packets, send_packets
 from support.kernel_host import SERVICES, Application, receive_exactly
 from support.linux_clients import FAST_OPEN_CONNECT, FIRST_CLIENT_PORT, run_clients
@@ -24,7 +23,6 @@ pytestmark = pytest.mark.root
 
 # The clients' timers back off while the test holds their packets.
 CLIENT_TIMEOUT_S = 8 * TIMEOUT_S
-LARGE_BACKLOG = 8192
 LATER_PACKETS = ("other_syn_ack", "ack", "data", "syn")
 # Which SYN-ACK arrives first, and the order of those later packets that are not lost.
 DELIVERY_ORDERS = [(index, order) for index in (0, 1) for count in range(len(LATER_PACKETS) + 1)
@@ -97,24 +95,12 @@ def remove_filter(testbed):
 
 
 def start_flood(testbed):
-    """While they fill half of the backlog, Linux discards half-open connections after 7 s.
-
-    An emulated guest may need longer to deliver the clients' packets, so there the backlog then grows.
-    """
     syns = forge_syns(2048)
     yield
-    deadline = time.monotonic() + 3
     send_packets(testbed, syns[:1024])
     with repeat_packets(testbed, syns[1024:], 1 / 2000):
         wait_for_issuer(testbed, is_cookie=True)
-        timer = threading.Timer(deadline - time.monotonic(), testbed.listener.listen, [LARGE_BACKLOG])
-        if is_in_guest():
-            testbed.server.set_sysctl("net.core.somaxconn", LARGE_BACKLOG)
-            timer.start()
-        try:
-            yield
-        finally:
-            timer.cancel()
+        yield
 
 
 def end_flood(testbed):
@@ -179,8 +165,7 @@ def test_client_connects_once_for_every_order_and_loss(create_testbed, change_is
 
     testbed = create_testbed(round_trip_s=0)
     load_ruleset(testbed.server, ruleset)
-    testbed.listener = testbed.create_listener()
-    application = Application(testbed.listener, "echo")
+    application = testbed.start_application()
     testbed.start_syntick()
     ports = range(FIRST_CLIENT_PORT, FIRST_CLIENT_PORT + len(SERVICES) * len(DELIVERY_ORDERS))
     gate, failures = PacketGate(testbed.relay, ports), []
