@@ -28,6 +28,7 @@ struct alignas(64) FloodHold {
   uint64_t next_sample_time;
   uint64_t syn_count;  // of all CPUs, at the last sample
   uint64_t handshake_count;
+  uint64_t probe_count;  // since then
 };
 
 // By service index. Persistent, so that a restart leaves none of a flood to Linux.
@@ -106,7 +107,8 @@ SYNTICK_BPF_FUNCTION int update_flood_hold(int is_onset) {
   }
   hold->syn_count += syn_count;
   hold->handshake_count += handshake_count;
-  const int64_t excess_count = syn_count - handshake_count;
+  const int64_t excess_count = syn_count - handshake_count - static_cast<int64_t>(hold->probe_count);
+  hold->probe_count = 0;
   if (1000 * excess_count > kMinExcessSynRate * elapsed_ms &&
       100 * excess_count > kMinExcessPercent * handshake_count) {
     hold->end_time = get_max(hold->end_time, end_time);
@@ -128,6 +130,19 @@ SYNTICK_INLINE bool detect_flood(const Scratch& scratch, const tcp_sock* listene
     update_flood_hold(false);
   }
   return now < hold->end_time;
+}
+
+SYNTICK_INLINE bool has_flood_hold(const Scratch& scratch) {
+  const FloodHold* hold = find_value(flood_holds, scratch.service_index);
+  return hold != nullptr && call_helper<BPF_FUNC_jiffies64, uint64_t>() < hold->end_time;
+}
+
+// Most probes complete no handshake, so those of `syntick watch` would keep a hold from ending.
+SYNTICK_BPF_FUNCTION int count_probe_syn(uint32_t service_index) {
+  constexpr uint64_t kMaxProbeCount = 1000;  // a flood may imitate them
+  FloodHold* hold = find_value(flood_holds, service_index);
+  if (hold != nullptr && hold->probe_count < kMaxProbeCount) ++hold->probe_count;
+  return 0;
 }
 
 // For a completion whose cookie has opened a connection. If no SYN reaches the service, a filter issued it,

@@ -3,6 +3,7 @@
 
 #include "server/bpf/flood_holds.hpp"
 #include "server/bpf/floods.hpp"
+#include "server/bpf/hooks.hpp"
 #include "server/bpf/leased_keys.hpp"
 #include "server/bpf/routes.hpp"
 #include "server/bpf/sockets.hpp"
@@ -10,6 +11,10 @@
 struct xfrm_policy {};
 struct sock_common___syns {
   int skc_bound_dev_if;
+  sock* skc_listener;
+};
+struct tcp_request_sock___syns {
+  uint32_t rcv_isn;
 };
 struct sock___syns {
   xfrm_policy* sk_policy[2];
@@ -23,9 +28,32 @@ SYNTICK_INLINE bool has_ipsec_policy(const tcp_sock* listener) {
   return SYNTICK_IS_KERNEL_MEMBER_SET(reinterpret_cast<const sock___syns*>(listener)->sk_policy[1]);
 }
 
+// Whether a cookie may replace one of the listener's half-open connections.
+SYNTICK_BPF_FUNCTION int can_replace_handshake(uint64_t listener_address) {
+  const tcp_sock* listener = SYNTICK_CAST_KERNEL(tcp_sock, reinterpret_cast<const void*>(listener_address));
+  return SYNTICK_READ_KERNEL(reinterpret_cast<const sock_common___syns*>(listener)->skc_bound_dev_if) == 0 &&
+         !is_accept_queue_full(listener) && !has_ipsec_policy(listener) && can_take_cookies(listener);
+}
+
+// A forged SYN may have left a half-open connection on a client's tuple. Linux would send that client only a
+// rate-limited ACK.
+SYNTICK_INLINE bool replaces_handshake(const Scratch& scratch, bpf_sock* socket, Policy policy) {
+  const auto* request = call_helper<BPF_FUNC_skc_to_tcp_request_sock, tcp_request_sock___syns*>(socket);
+  if (request == nullptr || SYNTICK_READ_KERNEL(request->rcv_isn) == scratch.segment.sequence ||
+      policy < Policy::kIssueUnderFlood || (policy == Policy::kIssueUnderFlood && !has_flood_hold(scratch))) {
+    return false;
+  }
+  const auto* common = reinterpret_cast<const sock_common___syns*>(request);
+  return can_replace_handshake(
+      reinterpret_cast<uint64_t>(copy_from_kernel(SYNTICK_READ_KERNEL(common->skc_listener))));
+}
+
 // `socket` is the result of find_socket().
 SYNTICK_INLINE SynAction decide_syn(const Scratch& scratch, bpf_sock* socket, Policy policy) {
+  if (has_probe_window(scratch.segment.window)) [[unlikely]]
+    count_probe_syn(scratch.service_index);
   if (socket->state != BPF_TCP_LISTEN) {
+    if (replaces_handshake(scratch, socket, policy)) return SynAction::kAnswer;
     // Linux repeats its own SYN-ACK, or has the client reset a connection that it has forgotten.
     const bool is_closed = socket->state == BPF_TCP_TIME_WAIT;
     return is_closed && policy == Policy::kIssueAlways ? SynAction::kAnswer : SynAction::kLeaveToSocket;

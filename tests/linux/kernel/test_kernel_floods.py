@@ -1,6 +1,7 @@
 """Which SYNs of a flood get cookies."""
 
 import contextlib
+import dataclasses
 import itertools
 import signal
 import socket
@@ -9,16 +10,17 @@ import time
 import pytest
 
 from harness.admin import parse_endpoint
-from support.forged_packets import forge_syns, send_packets
+from support.forged_packets import forge_syns, repeat_packets, send_packets
 from support.kernel_host import SERVICE_PORT, SERVICES, check_echo
-from support.linux_clients import get_tcp_info, has_cookie, run_clients
-from support.routed_host import get_network_statistics, load_ruleset, without_cookies
+from support.linux_clients import close_silently, get_tcp_info, has_cookie, run_clients
+from support.routed_host import STATEFUL_FIREWALL, get_network_statistics, load_ruleset, without_cookies
 from support.waiting import wait_until
 
 pytestmark = pytest.mark.root
 
 # Linux discards the handshakes of a crowded queue after 7 s, and its timers may be an eighth late.
 COMPLETION_DELAY_S = 9
+PROBE_WINDOW = 0xfa4d
 DROP_MARK = 1
 DROP_RULES = f"""table inet completions {{ chain output {{
   type filter hook output priority 0; meta mark {DROP_MARK} tcp flags == ack drop
@@ -30,9 +32,9 @@ def count_half_open_connections(testbed):
     return len(output.splitlines())
 
 
-def create_late_client(testbed, service):
+def create_late_client(testbed, service, port=0):
     """With DROP_RULES, only its first request completes its handshake."""
-    return testbed.create_client(service, options=[(socket.SOL_SOCKET, socket.SO_MARK, DROP_MARK)])
+    return testbed.create_client(service, port, options=[(socket.SOL_SOCKET, socket.SO_MARK, DROP_MARK)])
 
 
 def is_reset(client):
@@ -65,8 +67,10 @@ def test_cookies_last_exactly_as_long_as_the_flood(testbed, uses_xdp):
         check_cookies()
         testbed.node.stop(signal.SIGKILL)
         check_cookies()
-    time.sleep(2.6)  # one hold and one sample
-    assert not any(run_clients(testbed.request_echo))
+    probes = forge_syns(2, lambda syn: dataclasses.replace(syn, window=PROBE_WINDOW))
+    with repeat_packets(testbed, probes, 1 / 400):  # as from `syntick watch`
+        time.sleep(2.6)  # one hold and one sample
+        assert not any(run_clients(testbed.request_echo))
 
 
 @pytest.mark.slow
@@ -162,3 +166,25 @@ def test_half_open_connections_that_outlast_a_flood_cause_no_cookie(testbed):
     time.sleep(2.6)
     assert not any(run_clients(testbed.request_echo))
     assert 448 <= count_half_open_connections(testbed) <= 512
+
+
+@pytest.mark.parametrize("mode, uses_xdp", [("auto", False), *(
+    pytest.param(*case, marks=pytest.mark.slow) for case in [("auto", True), ("stock", False)])])
+def test_client_connects_on_the_tuple_of_a_forged_handshake(testbed, uses_xdp):
+    def abandon_handshake(service, port):
+        client = create_late_client(testbed, service, port)
+        client.connect(parse_endpoint(service))
+        close_silently(client)
+
+    load_ruleset(testbed.clients, DROP_RULES)
+    load_ruleset(testbed.server, STATEFUL_FIREWALL)
+    testbed.start_application()
+    if uses_xdp:
+        testbed.enable_xdp()
+    testbed.start_syntick()
+    run_clients(abandon_handshake)
+    assert count_half_open_connections(testbed) == 10
+    with testbed.run_flood(rate=500):
+        assert set(run_clients(testbed.request_echo)) == {testbed.mode == "auto"}
+    # Stock Linux has the client reset the old handshake and repeat its SYN.
+    assert (get_network_statistics(testbed.clients)["TcpExtTCPSynRetrans"] == 0) == (testbed.mode == "auto")
