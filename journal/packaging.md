@@ -66,3 +66,6 @@ instead of 120.
 The first four came from reading, and were repaired before the first run. Clients failed only at the rollout's announced change of the hash
 and in the emergency rotation. In one run, at a load average of 120 with all hosts on one CPU, the filter's BFD session expired while a
 server started. The filter was out of the path for 4 s, and no client noticed.
+
+In two of the first three runs, BFD expired when the 0.2.0 nodes started after the rollback, and again 3 s later: that release's
+[known stall](faults-at-peak.md). Once this made the following `insert` fail and undo itself. The rollback now waits 10 s before it.
