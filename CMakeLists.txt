@@ -39,5 +39,7 @@ syntick_add_subdirectories(bench)
 if(BUILD_TESTING)
   enable_testing()
   find_package(GTest REQUIRED)
+  add_custom_target(test-programs)  # everything but the benchmarks
+  add_dependencies(test-programs syntick syntick-lab)
   syntick_add_subdirectories(tests)
 endif()

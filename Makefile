@@ -24,6 +24,7 @@ COMPILE := cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
 # Most tests on real processes wait on timers. A scenario or a guest keeps one to two cores busy.
 TEST_JOBS ?= $(shell expr $(JOBS) / 2 + 4)
 LONG_TEST_JOBS ?= $(shell expr \( $(JOBS) + 1 \) / 2)
+TEST_BUILD_TARGET := all
 TEST_MARKERS ?= not slow
 SLOW_MARKERS := slow and not drivers and not exclusive
 # loadgroup hands out the tests one at a time, so that no worker queues all of the long ones.
@@ -59,13 +60,14 @@ build-benchmark:
 build-tests:
 	@$(INSTALL_PACKAGES) build demo demo-linux test
 	@$(CONFIGURE) -DBUILD_TESTING=ON
-	$(COMPILE)
+	$(COMPILE) --target $(TEST_BUILD_TARGET)
 
 # The upgrade tests would otherwise compile it beside tests that run in real time.
 build-previous:
 	@$(INSTALL_PACKAGES) build test
 	PYTHONPATH=lab:tests $(PYTHON) -c 'from support import release; release.get_released_syntick()'
 
+test: TEST_BUILD_TARGET := test-programs
 test: test-unit test-processes
 
 test-unit: build-tests

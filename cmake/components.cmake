@@ -27,6 +27,7 @@ endfunction()
 function(syntick_configure_test_program name)
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests ${PROJECT_SOURCE_DIR}/lab/src)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests/bin)
+  add_dependencies(test-programs ${name})
 endfunction()
 
 # syntick_add_test(NAME DEPENDENCY...): a GoogleTest program of the directory's sources, run by CTest.

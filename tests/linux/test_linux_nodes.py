@@ -42,8 +42,8 @@ def run_scenario(directory, *arguments):
     return json.loads((directory / "report.json").read_text())
 
 
-@pytest.mark.parametrize("servers", ["syntick", pytest.param("xdp", marks=pytest.mark.slow)])
-@pytest.mark.real_time
+@pytest.mark.parametrize("servers", [pytest.param("syntick", marks=pytest.mark.sanitized), "xdp"])
+@pytest.mark.slow
 def test_sessions_survive_killed_daemons_and_a_destroyed_filter(tmp_path, servers):
     report = run_scenario(tmp_path, f"--servers={servers}")
     assert [report["promises"][name]["verdict"] for name in ("P1", "P2", "P3", "P4")] == ["held"] * 4

@@ -85,6 +85,8 @@ def test_filter_that_misses_a_new_key_is_ejected(fleet, routed):
     routed.check_players()
 
 
+@pytest.mark.slow
+@pytest.mark.sanitized
 def test_emergency_rotation_ejects_a_filter_while_its_delivery_hangs(fleet, routed, tmp_path):
     # The delivery to the filter ends only after the ejection.
     command = ("for name in server1 server2; do "
@@ -101,6 +103,8 @@ def test_emergency_rotation_keeps_a_filter_that_confirms(fleet, routed):
     assert routed.get_commands() == ["insert filter1"]
 
 
+@pytest.mark.slow
+@pytest.mark.sanitized
 def test_flood_is_logged_and_overload_ejects_nothing(fleet, routed, tmp_path):
     watch = routed.start_watch()
     with SynFlood(tmp_path, fleet.nodes["filter1"].tunnel, 20_000, 600):
