@@ -6,7 +6,6 @@ import os
 import random
 
 from harness.frames import FrameFlood, prepare_filter_link
-from harness.namespace import Namespace, add_veth
 from harness.plans import make_flood_plan
 from harness.processes import run_command
 from harness.subnets import GATEWAY_NUMBER, get_subnet_prefixes
@@ -33,8 +32,8 @@ class SwitchedNetwork(Network):
         return self.add_filter(1)
 
     def add_filter(self, number):
-        namespace, port = self.enter_context(Namespace()), f"filter{number}"
-        add_veth(self.router, port, namespace, NODE_INTERFACE)
+        port = f"filter{number}"
+        namespace = self.create_linked_namespace(self.router, port, NODE_INTERFACE)
         self.router.run_ip(f"link set {port} master filters")
         prepare_filter_link(self.router, port, namespace, NODE_INTERFACE)
         return configure_host(namespace, NODE_INTERFACE, FILTER_LINK, number)
