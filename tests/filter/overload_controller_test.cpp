@@ -153,14 +153,30 @@ TEST_F(OverloadControllerTest, SynsAreNotShedInVain) {
 
 TEST_F(OverloadControllerTest, NothingIsShedWhileOtherWorkKeepsThePollerAwake) {
   uint64_t now_ns = 0;
-  // The poller alternates with a process, or spends 5 us on each frame.
-  for (const auto& [other_state, sample_ns] :
-       {std::pair{RingState::kUnknown, 400'000U}, {RingState::kBacklogged, 1'280'000U}}) {
+  // The poller alternates with a process, or spends 10 us on each frame.
+  for (const auto& [other_state, sample_ns] : {std::pair{RingState::kUnknown, 400'000U},
+                                               {RingState::kUnknown, 1'280'000U},
+                                               {RingState::kBacklogged, 2'560'000U}}) {
     for (uint32_t index = 0; index < 10'000; ++index) {
       now_ns += sample_ns;
       controller_.add_sample({now_ns, sample_ns, index % 2 == 0 ? RingState::kBacklogged : other_state});
       ASSERT_EQ(controller_.get_shed_share(now_ns), 0) << sample_ns;
     }
+  }
+}
+
+TEST_F(OverloadControllerTest, ASlowCpuShedsAndSoDoesASharedOneThatLosesFrames) {
+  constexpr uint64_t kSampleNs = 1'000'000;
+  for (const bool is_shared : {false, true}) {
+    controller_ = {};
+    if (is_shared) controller_.report_load(500'000, kFullShare / 2);
+    uint64_t now_ns = 0;
+    for (uint32_t index = 0; index < 200; ++index) {
+      now_ns += kSampleNs;
+      controller_.add_sample(
+          {now_ns, kSampleNs, is_shared && index % 2 == 0 ? RingState::kUnknown : RingState::kBacklogged});
+    }
+    EXPECT_GT(controller_.get_shed_share(now_ns), 0) << is_shared;
   }
 }
 

@@ -16,8 +16,7 @@ class OverloadController {
     shorten_suspension(sample);
     const bool is_slow = sample.duration_ns > kMaxSampleNs;
     slow_duration_ns_ = is_slow ? slow_duration_ns_ + sample.duration_ns : 0;
-    const bool is_keeping_up = !is_shedding_ && sample.ring_state == RingState::kEmptied;
-    if (is_keeping_up || suspension_ns_ != 0 || slow_duration_ns_ > kMaxPauseNs) return stop_shedding();
+    if (suspension_ns_ != 0 || slow_duration_ns_ > kMaxIdleNs) return stop_shedding();
     if (!is_shedding_) return detect_overload(sample, is_slow);
     if (is_slow) return;
     adjust_share(sample.ring_state);
@@ -26,7 +25,7 @@ class OverloadController {
   }
 
   SYNTICK_INLINE uint32_t get_shed_share(uint64_t now_ns) const {
-    return now_ns - sample_end_ns_ > kMaxPauseNs ? 0 : shed_share_;
+    return slow_duration_ns_ + now_ns - sample_end_ns_ > kMaxPauseNs ? 0 : shed_share_;
   }
 
   // Optional, and callable from any thread. `offered_rate` is the frames per second that arrive for this CPU,
@@ -38,22 +37,27 @@ class OverloadController {
 
  private:
   static constexpr uint64_t kSampleSize = BacklogEstimator::kSampleSize;
-  // A reply takes well under 2 us. A slower sample spans a pause, idle time or other work, none of which
-  // shedding shortens.
-  static constexpr uint64_t kMaxSampleNs = 2000 * kSampleSize;
+  // A sample below 128,000 frames per second spans a pause, idle time or other work, none of which shedding
+  // shortens.
+  static constexpr uint64_t kMaxSampleNs = 2'000'000;
+  // After the first of these times in slow samples nothing is shed. Until the second, a poller that returns
+  // from another CPU resumes at the same share.
   static constexpr uint64_t kMaxPauseNs = 100'000'000;
+  static constexpr uint64_t kMaxIdleNs = 500'000'000;
   // Longer than a ring of 4,096 frames takes to drain after a pause, at 95% of 3 M frames per second.
   static constexpr uint64_t kMinBacklogNs = 32'000'000;
+  static constexpr uint32_t kMinBacklogSampleCount = 96;
   static constexpr uint32_t kShareStep = kFullShare / 256;
   static constexpr uint32_t kAveragedSampleCount = 32;
   static constexpr uint32_t kWindowSampleCount = 256;
-  static constexpr uint64_t kSuspensionNs = 40'000'000'000;
+  static constexpr uint64_t kMinSuspensionNs = 80'000'000;
+  static constexpr uint64_t kMaxSuspensionNs = 40'000'000'000;
   static constexpr uint64_t kIdleSuspensionSpeedup = 32;
 
   struct Window {
     uint64_t duration_ns;
     uint32_t sample_count;
-    uint32_t inconclusive_count;  // of the samples that `sample_count` leaves out
+    uint32_t penalty;  // for the samples without a backlog, which `sample_count` leaves out
     uint32_t share_sum;
   };
 
@@ -76,11 +80,17 @@ class OverloadController {
   SYNTICK_INLINE void detect_overload(const LoadSample& sample, bool is_slow) {
     if (is_slow || sample.ring_state != RingState::kBacklogged) {
       // A poller that takes turns with a process is preempted before it can sleep, even if its ring is empty.
-      if (++window_.inconclusive_count > 16 + window_.sample_count / 2) window_ = {};
+      const bool has_loss = loss_share_.load() > kFullShare / 16;
+      if (sample.ring_state == RingState::kEmptied) {
+        window_.penalty += 4;
+      } else if (!has_loss) {
+        window_.penalty += 1;
+      }
+      if (window_.penalty > 16 + window_.sample_count / 4) window_ = {};
       return;
     }
     extend_window(sample);
-    if (window_.duration_ns < kMinBacklogNs) return;
+    if (window_.duration_ns < kMinBacklogNs || window_.sample_count < kMinBacklogSampleCount) return;
     unshed_sample_ns_ = window_.duration_ns / window_.sample_count;
     window_ = {};
     is_shedding_ = true;
@@ -106,25 +116,27 @@ class OverloadController {
     return kFullShare - divide_share(kSampleSize * 1'000'000'000, offered_rate_.load() * sample_ns);
   }
 
-  // True if a shed SYN saves under a tenth of its time, or if shedding nearly all leaves a third of the loss.
-  SYNTICK_INLINE bool is_shedding_useless(uint64_t sample_ns, uint64_t share) const {
-    const uint64_t saved_share = kFullShare - divide_share(sample_ns, unshed_sample_ns_);
-    // A falling share means idle time, which hides the saving.
-    if (share > kFullShare / 4 && shed_share_ >= share && 10 * saved_share < share) return true;
-    const uint64_t loss_share = get_min<uint64_t>(estimate_loss_share(sample_ns), loss_share_.load());
-    return share > kFullShare * 7 / 8 && 3 * loss_share > estimate_loss_share(unshed_sample_ns_);
-  }
-
   SYNTICK_INLINE void evaluate_window() {
     const uint64_t sample_ns = window_.duration_ns / kWindowSampleCount;
     const uint32_t share = window_.share_sum / kWindowSampleCount;
     window_ = {};
-    if (is_shedding_useless(sample_ns, share)) {
-      suspension_ns_ = kSuspensionNs;
-      suspended_loss_share_ = loss_share_.load();
+    const uint64_t loss_share = get_min<uint64_t>(estimate_loss_share(sample_ns), loss_share_.load());
+    const uint64_t saved_share = kFullShare - divide_share(sample_ns, unshed_sample_ns_);
+    if (share > kFullShare * 7 / 8 && 3 * loss_share > estimate_loss_share(unshed_sample_ns_)) {
+      suspend_shedding(kMaxSuspensionNs);  // shedding nearly every SYN leaves a third of the loss
+    } else if (32 * saved_share > share) {
+      last_suspension_ns_ = 0;
+    } else if (share > kFullShare / 4 && shed_share_ >= share) {
+      // No time was saved, and a falling share does not explain that. Noise can, hence the short first step.
+      suspend_shedding(get_min(get_max(8 * last_suspension_ns_, kMinSuspensionNs), kMaxSuspensionNs));
     }
     // Selecting SYNs costs time, so shedding can sustain an overload that would otherwise have ended.
-    if (sample_ns >= unshed_sample_ns_ || share < 2 * kShareStep) stop_shedding();
+    if (saved_share == 0 || share < 2 * kShareStep) stop_shedding();
+  }
+
+  SYNTICK_INLINE void suspend_shedding(uint64_t duration_ns) {
+    suspension_ns_ = last_suspension_ns_ = duration_ns;
+    suspended_loss_share_ = loss_share_.load();
   }
 
   SYNTICK_INLINE void stop_shedding() {
@@ -139,6 +151,7 @@ class OverloadController {
   uint64_t sample_end_ns_;
   uint64_t slow_duration_ns_;  // of the consecutive samples above kMaxSampleNs
   uint64_t suspension_ns_;     // that remain
+  uint64_t last_suspension_ns_;
   uint64_t unshed_sample_ns_;  // the mean before the shedding started
   Window window_;
   uint32_t shed_share_;
