@@ -38,6 +38,7 @@ Link parse_link(const nlmsghdr& message) {
   link.mtu = read_attribute<uint32_t>(attributes[IFLA_MTU]);
   link.is_enabled = (header.ifi_flags & IFF_UP) != 0;
   link.is_running = (header.ifi_flags & IFF_RUNNING) != 0;
+  link.carrier_change_count = read_attribute<uint32_t>(attributes[IFLA_CARRIER_CHANGES]);
   link.master_index = read_attribute<uint32_t>(attributes[IFLA_MASTER]);
   if (link.kind != "veth" && attributes[IFLA_LINK_NETNSID] == nullptr)
     link.parent_index = read_attribute<uint32_t>(attributes[IFLA_LINK]);

@@ -16,6 +16,7 @@ struct Link : Interface {
   uint32_t mtu = 0;
   bool is_enabled = false;  // administratively up
   bool is_running = false;
+  uint32_t carrier_change_count = 0;
   uint32_t master_index = 0;
   uint32_t parent_index = 0;
   uint8_t bond_mode = 0;

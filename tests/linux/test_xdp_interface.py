@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import pathlib
+import signal
 import time
 
 import pytest
@@ -138,6 +139,18 @@ def test_frames_that_reach_the_hosts_kernel_are_reported(link, destination, tags
     frame = destination + link.make_frame(make_segment(), tags)[len(destination):]
     assert "went to this host's kernel" in wait_for_loss_report(link, node, frame)
     wait_for_recovery(link, node)
+
+
+def test_frames_that_reach_the_kernel_around_a_carrier_change_are_no_loss(link):
+    node = link.start_filter()
+    time.sleep(0.6)  # lets the monitor take samples from before the change
+    node.process.send_signal(signal.SIGSTOP)
+    for _ in range(20):
+        link.send_frame(bytes.fromhex("020000000099") + link.make_frame(make_segment())[6:])
+    link.host.run_ip(f"link set {FILTER_INTERFACE} down", f"link set {FILTER_INTERFACE} up")
+    node.process.send_signal(signal.SIGCONT)
+    time.sleep(1.5)
+    assert "kernel" not in get_problems(node)
 
 
 def test_frames_that_are_dropped_on_purpose_are_no_loss(link):

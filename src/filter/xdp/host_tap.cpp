@@ -50,6 +50,7 @@ uint64_t HostTap::count_service_frames(const ServiceSet& services) {
   uint64_t match_count = 0;
   for (; sampled_count < kMaxSampledFrames; ++sampled_count) {
     const ssize_t size = recv(socket_.get(), frame.data(), frame.size(), 0);
+    if (size < 0 && errno == ENETDOWN) continue;  // reported once, ahead of the queued frames
     if (size < 0) break;
     if (has_service_address(frame.data(), frame.data() + size, services)) ++match_count;
   }

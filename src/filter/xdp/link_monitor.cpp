@@ -127,9 +127,9 @@ std::vector<std::string> LinkMonitor::find_problems(const Topology& topology) {
 
 void LinkMonitor::sample_frame_counts(const Topology& topology, uint64_t returned_before) {
   FrameCounts counts{.returned_before = returned_before, .transmitted = 0};
-  std::vector<uint32_t> members;
+  decltype(sampled_members_) members;
   for (const Member& member : topology.members) {
-    members.push_back(member.index);
+    members.emplace_back(member.index, member.carrier_change_count);
     counts.transmit_failures += member.transmit_failure_count;
     *counts.transmitted += member.transmitted_count;
     if (!counts_xdp_frames(member)) counts.transmit_failures += count_xdp_transmit_failures(member);
@@ -141,7 +141,9 @@ void LinkMonitor::sample_frame_counts(const Topology& topology, uint64_t returne
   counts.unhandled = host_tap_.count_service_frames(*services);
   counts.returned_after = program_.read_counters().get_returned_count();
 
-  if (std::exchange(sampled_members_, members) != members) loss_detector_.discard_samples();
+  // Frames bypass the program while a driver rebuilds its rings, which may end after this sample.
+  const bool has_changed = std::exchange(sampled_members_, members) != members;
+  if (std::exchange(has_link_changed_, has_changed) || has_changed) loss_detector_.discard_samples();
   loss_detector_.add_sample(get_monotonic_ms(), counts);
 }
 

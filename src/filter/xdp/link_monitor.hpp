@@ -45,7 +45,8 @@ class LinkMonitor {
   NetlinkSocket notifications_;
   HostTap host_tap_;
   LossDetector loss_detector_;
-  std::vector<uint32_t> sampled_members_;
+  std::vector<std::pair<uint32_t, uint32_t>> sampled_members_;  // each one's index and carrier changes
+  bool has_link_changed_ = false;                               // at the last sample
   int64_t next_sample_ms_ = 0;
 
   mutable std::mutex mutex_;  // for the following members
