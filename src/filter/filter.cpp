@@ -18,8 +18,21 @@ void Filter::update_load(int64_t monotonic_ns, const QueueState& queue) {
   now_ns_ = static_cast<uint64_t>(monotonic_ns);
   queue_delay_ns_ = static_cast<uint64_t>(std::max<int64_t>(queue.delay_ns, 0));
   shed_state_.update_load(now_ns_, queue);
+  concentrate_shedding();
   counters_.queue_overflows.add(queue.overflow_count);
   state_->shares.flush_counts(shed_state_, now_ns_);
+}
+
+// A SYN that is selected and then answered is read twice. So a receive call either answers all of its SYNs,
+// or none from an unproven source, at the cost of staggering (journal/load-shedding.md).
+void Filter::concentrate_shedding() {
+  constexpr uint32_t kMaxShare = kFullShare - kFullShare / Shedder::kMaxPacketsPerReply;
+  const uint32_t share = kFullShare - shed_state_.shedder.get_reply_share();
+  if (share == 0 || share >= kMaxShare) return;
+  deferred_shed_share_ += share;
+  if (deferred_shed_share_ < kFullShare) return shed_state_.set_shed_share(0);
+  deferred_shed_share_ -= kFullShare;
+  shed_state_.max_shares.amounts[static_cast<size_t>(SourceClass::kUnproven)] = 0;
 }
 
 const BatchResult& Filter::process_batch(std::span<const PacketView> packets, const LiveKeys& keys) {

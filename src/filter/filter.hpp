@@ -39,6 +39,7 @@ class Filter {
   const FilterCounters& get_counters() const { return counters_; }
 
  private:
+  void concentrate_shedding();
   bool pass_syns_on_standby(uint32_t packet_count);
   void handle_probes(std::span<const PacketView> packets, const LiveKeys& keys);
   uint32_t count_outcomes();
@@ -50,6 +51,7 @@ class Filter {
   ProbeLog* probe_log_ = nullptr;
   std::shared_ptr<FilterState> state_;
   QueueShedState shed_state_{};
+  uint32_t deferred_shed_share_ = 0;
   uint64_t now_ns_ = 0;
   uint64_t queue_delay_ns_ = 0;
   TokenBucket validation_bucket_;

@@ -1,5 +1,8 @@
 #include "filter/tunnel_filter.hpp"
 
+#include <array>
+#include <numeric>
+
 namespace syntick {
 namespace {
 
@@ -15,6 +18,13 @@ void write_passed_packets(TunnelWriter& writer, uint32_t destination, std::span<
 
 void write_replies(TunnelWriter& writer, uint32_t destination, const BatchResult& result,
                    uint32_t packet_count) {
+  static constexpr auto kAllIndexes = [] {
+    std::array<uint16_t, kMaxBatchSize> all{};
+    std::iota(all.begin(), all.end(), 0);
+    return all;
+  }();
+  if (result.reply_count == packet_count)
+    return writer.write_replies(destination, result, std::span(kAllIndexes).first(packet_count));
   uint16_t indexes[kMaxBatchSize];
   uint32_t count = 0;
   visit_outcomes(result.outcomes, packet_count, Outcome::kSynAnswered,

@@ -88,12 +88,14 @@ TEST_F(FilterTest, BackloggedWorkerValidatesASample) {
 
 TEST_F(FilterTest, SheddingChangesOnlyTheOutcomesOfSynsForAService) {
   const auto expected = std::make_unique<BatchResult>();
-  filter_.update_load(kNanosecondsPerSecond, {.delay_ns = 4'000'000, .is_drained = false});
+  filter_.update_load(kNanosecondsPerSecond, {.delay_ns = 5'750'000, .is_drained = false});
   for (int batch = 0; batch < 100; ++batch) {
     bytes_.assign(kMaxBatchSize, {});
     std::vector<PacketView> packets;
     for (auto& bytes : bytes_) {
-      uint32_t size = write_segment(generator_.draw_syn(generator_.draw_flag()), kPayload, bytes.data());
+      const Segment syn = generator_.draw_syn(generator_.draw_flag());
+      if (generator_.draw_flag()) state_->sources.insert_source(state_->sources.hash_source(syn.flow.source));
+      uint32_t size = write_segment(syn, kPayload, bytes.data());
       if (generator_.draw_flag()) bytes[generator_.draw_below(size)] ^= 1 << generator_.draw_below(8);
       if (generator_.draw_below(20) == 0) size = generator_.draw_below(size);
       packets.push_back({bytes.data(), size});
@@ -132,7 +134,7 @@ TEST_F(FilterTest, EveryInstructionSetShedsTheSameSynsAndNoneOfAProvenSource) {
   std::vector<Outcome> scalar_outcomes;
   for (const InstructionSet instruction_set : get_supported_instruction_sets()) {
     const auto filter = std::make_unique<Filter>(kServices, state_, instruction_set);
-    filter->update_load(kNanosecondsPerSecond, {.delay_ns = 5'000'000, .is_drained = false});
+    filter->update_load(kNanosecondsPerSecond, {.delay_ns = 5'750'000, .is_drained = false});
     const BatchResult& result = filter->process_batch(packets, keys_);
     const std::vector outcomes(result.outcomes, result.outcomes + packets.size());
     if (instruction_set == InstructionSet::kScalar) scalar_outcomes = outcomes;
@@ -141,6 +143,20 @@ TEST_F(FilterTest, EveryInstructionSetShedsTheSameSynsAndNoneOfAProvenSource) {
   }
   for (uint32_t index = 0; index < packets.size(); index += kPlayerInterval)
     EXPECT_EQ(scalar_outcomes[index], Outcome::kSynAnswered);
+}
+
+TEST_F(FilterTest, AModerateOverloadShedsItsShareAndSparesProvenSources) {
+  std::vector<Segment> syns(64);
+  for (Segment& syn : syns) syn = generator_.draw_syn(true);
+  state_->sources.insert_source(state_->sources.hash_source(syns[0].flow.source));
+  uint32_t shed_count = 0;
+  for (int64_t time_ms = 1000; time_ms < 1100; ++time_ms) {
+    filter_.update_load(time_ms * kNanosecondsPerMillisecond, {.delay_ns = 3'000'000, .is_drained = false});
+    const BatchResult& result = process_segments(syns);
+    ASSERT_EQ(result.outcomes[0], Outcome::kSynAnswered);
+    shed_count += result.shed_count;
+  }
+  EXPECT_EQ(shed_count, 100 * (syns.size() - 1) / 4);
 }
 
 TEST_F(FilterTest, SynsWithASmallMssPassAtABoundedRate) {

@@ -30,6 +30,7 @@ class Screener {
   };
 
   SYNTICK_INLINE explicit Screener(const ScreeningJob& job) : job_(job) {
+    if (job.count != 0) Ipv4::expect_service(job.packets[0], *job.services, ipv4_service_);
     for (uint32_t lane = 0; job.selection.is_random && lane < Lanes::kCount; ++lane)
       salt_[lane] = job.first_salt + lane;
   }
