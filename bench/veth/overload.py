@@ -25,7 +25,8 @@ PLAYER_RATE = 10_000
 PROVEN_SOURCES, NEW_SOURCES = range(15_000), range(15_000, 20_000)
 # 4 M other addresses fill the table of proven sources as the customer's players would.
 IDLE_SOURCES = ipaddress.ip_network("248.0.0.0/10")
-FLAGS_BY_VARIANT: list[list[str]] = [[], ["--overload-shedding=false"]]
+# With this cap the core has time to spare, so what it still loses is lost to bursts and pauses.
+CONTROL_CAP_SHARE = 0.25
 GOALS = {"session_delivery": 0.99, "proven_success": 0.999}
 
 
@@ -80,13 +81,15 @@ def run_overload(make_testbed: Callable[[str], Testbed], load_factor: float) -> 
     with tempfile.TemporaryDirectory() as directory:
         sources_path = pathlib.Path(directory, "sources.txt")
         sources_path.write_text("\n".join(map(str, IDLE_SOURCES.subnets(new_prefix=25))))
-        for distributor, variants in (("slow_distributor", ("shed", "unshed")),
+        for distributor, variants in (("slow_distributor", ("shed", "unshed", "capped")),
                                       ("player_distributor", ("plain_shed", "plain_unshed"))):
             with make_testbed(distributor) as testbed:
                 capacities[variants[0]] = round(measure_capacity(testbed))
                 rate = load_factor * capacities[variants[0]]
+                cap_flag = f"--max-reply-rate={round(CONTROL_CAP_SHARE * capacities[variants[0]])}"
+                flags_by_variant = [[], ["--overload-shedding=false"], [cap_flag]][:len(variants)]
                 rounds = [[run_round(testbed, rate, "--proven-sources", sources_path, *flags)
-                           for flags in FLAGS_BY_VARIANT] for _ in range(ROUND_COUNT)]
+                           for flags in flags_by_variant] for _ in range(ROUND_COUNT)]
             for index, variant in enumerate(variants):
                 print_figures(variant, [figures[index] for figures in rounds], has_goals=index == 0)
     print(json.dumps({"settings": {"transport": "veth, one frame per packet", "capacities": capacities,
