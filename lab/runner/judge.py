@@ -3,6 +3,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Literal
 
+import numpy
+
 from runner.figures import (
     Analysis,
     Attempts,
@@ -18,6 +20,7 @@ from runner.phases import PhaseFigures, measure_phase
 from runner.resources import Usage, count_established_sockets, measure_memory_growth, measure_usage
 from runner.results import Results
 from runner.scenario import Event, Probe, Scenario
+from runner.series import compute_node_rates
 from runner.starvation import describe_starved_machines, measure_stolen_shares, omit_starved_connections
 from runner.validity import list_shortfalls
 
@@ -112,6 +115,7 @@ def judge_run(analysis: Analysis) -> Judgement:
         ),
         *_check_counts(scenario, figures),
         *_check_leaks(results, figures.leaked_syns),
+        *_check_answered_capacity(results),
         *_check_costs(scenario, figures),
         *(_check_probe(scenario, index, counts) for index, counts in enumerate(figures.probes)),
         *_check_rotations(results),
@@ -252,6 +256,17 @@ def _check_counts(scenario: Scenario, figures: Figures) -> Iterator[Check]:
 def _check_leaks(results: Results, leaked_syns: int | None) -> Iterator[Check]:
     if leaked_syns is not None or has_protected_interval(results):
         yield from _check_maximum("SYNs past healthy filters", leaked_syns, 0)
+
+
+def _check_answered_capacity(results: Results) -> Iterator[Check]:
+    """The filters' reply rate during each flood with a capacity_multiple, as a share of their capacity."""
+    samples, capacity_pps = results.get_node_samples("filter"), results.settings.filter_capacity_pps
+    rates = [
+        float(compute_node_rates(samples, lambda sample: sample.syns_answered, numpy.array(interval_s))[0])
+        for interval_s in (flood.interval_s for flood in results.scenario.flood if flood.capacity_multiple)
+    ]
+    share = min(rates) / capacity_pps if rates and capacity_pps else None
+    yield from _check_share("answered share of capacity", share, results.scenario.pass_.min_answered_capacity)
 
 
 def _check_costs(scenario: Scenario, figures: Figures) -> Iterator[Check]:

@@ -171,6 +171,7 @@ class PassCriteria:
     exempt_new_sources: bool = False
     min_handshakes_in_flight: Count | None = None
     min_refused_attempts: Count | None = None
+    min_answered_capacity: Probability | None = None
     min_killed_sessions_reset: Probability | None = None
     require_forged_timeouts: bool = False
     max_filter_cores: NonNegative | None = None

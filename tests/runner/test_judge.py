@@ -346,6 +346,13 @@ def test_reject_probe_needs_99_percent_syn_acks(run, unanswered_count):
     assert run.check_failures("probe[0] old_secret").promises["P5"].verdict == "not exercised"
 
 
+@pytest.mark.parametrize("capacity_pps, names", [(1.9e6, []), (2.1e6, ["answered share of capacity"])])
+def test_saturated_filter_must_answer_a_share_of_its_capacity(run, capacity_pps, names):
+    run.machine.settings.filter_capacity_pps = capacity_pps
+    run.scenario.flood[0].capacity_multiple, run.criteria.min_answered_capacity = 1.5, 0.5
+    run.check_failures(*names)
+
+
 def test_filter_memory_that_grows_with_syns_violates_p6(run):
     for sample in run.filter_samples:
         sample.resident_bytes = sample.syns_answered

@@ -64,6 +64,7 @@ EXTRA_OVERRIDES = {
     "no-filter": ["sessions.count=3_600_000"],
     # A scaled-down flood cannot saturate a whole core. The limit is 5 x SCALE cores.
     "overload": [
+        "pass.min_answered_capacity=0",  # a speed criterion
         'event=[{at_s=0, action="insert", role="filter", index_range=[0, 0]}, '
         '{at_s=0, action="limit_cpu", role="filter", index_range=[0, 0], value=5}]'
     ],
