@@ -57,5 +57,19 @@ TEST(SynLimit, LossesWithAnotherCauseShedNothing) {
   EXPECT_EQ(CpuModel().run_flood(0.5 * kCapacity, 0, 0.1).shed_rate, 0);
 }
 
+TEST(SynLimit, PausesOfABusyCpuShedFewSyns) {
+  LoadSample load{.admitted_rate = kCapacity / 2, .shed_rate = 0, .idle_share = 0, .loss_share = 0.05};
+  CpuModel cpu;
+  double shed_rate_sum = 0;
+  for (int step = 0; step < 100; ++step) {
+    const double limit = cpu.controller.update_limit(load);
+    load.admitted_rate = limit == 0 ? kCapacity / 2 : std::min(limit, kCapacity / 2);
+    load.shed_rate = kCapacity / 2 - load.admitted_rate;
+    shed_rate_sum += load.shed_rate;
+  }
+  EXPECT_LT(shed_rate_sum / 100, 0.01 * kCapacity / 2);
+  EXPECT_LT(cpu.run_flood(1.5 * kCapacity).loss_share, 0.02);
+}
+
 }  // namespace
 }  // namespace syntick::server
