@@ -18,6 +18,7 @@ class SearchQueue {
   std::optional<Deferral> pop_segment(int64_t now_ms);
   void charge_time(int64_t now_ms, int64_t duration_ns);
 
+  bool has_repeats() const { return !repeats_.empty(); }
   bool is_empty() const { return repeats_.empty() && first_transmissions_.empty(); }
 
  private:

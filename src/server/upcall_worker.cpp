@@ -70,8 +70,22 @@ bool UpcallWorker::submit_due_segments(int64_t now_ms) {
   return true;
 }
 
-// Returns whether one has run.
+bool UpcallWorker::detect_ack_flood(int64_t now_ms) {
+  constexpr int64_t kSampleIntervalMs = 100;
+  constexpr uint64_t kMinFloodRate = 50'000;
+  if (now_ms - flood_sample_ms_ >= kSampleIntervalMs) {
+    const uint64_t count = programs_.sum_counts(&CpuCounts::invalid_completions);
+    const uint64_t elapsed_ms = now_ms - std::exchange(flood_sample_ms_, now_ms);
+    is_flooded_ =
+        1000 * (count - std::exchange(invalid_completion_count_, count)) > kMinFloodRate * elapsed_ms;
+  }
+  return is_flooded_;
+}
+
+// Returns whether one has run. A heavy flood's first transmissions are nearly all forged, so they wait until
+// it needs the CPU no longer.
 bool UpcallWorker::run_search(int64_t now_ms) {
+  if (detect_ack_flood(now_ms) && !searches_.has_repeats()) return false;
   const std::optional<Deferral> deferral = searches_.pop_segment(now_ms);
   if (!deferral) return false;
   const int64_t start_ns = read_clock_ns(CLOCK_THREAD_CPUTIME_ID);

@@ -27,6 +27,7 @@ class UpcallWorker {
  private:
   void handle_upcall(const Deferral& deferral);
   bool submit_due_segments(int64_t now_ms);
+  bool detect_ack_flood(int64_t now_ms);
   bool run_search(int64_t now_ms);
   void apply_decision(const Deferral& deferral, Reason reason);
   void track_own_handshakes(int64_t now_ms);
@@ -42,6 +43,9 @@ class UpcallWorker {
   LiveKeys keys_{};  // the program's
   uint32_t batch_size_ = 0;
   uint64_t own_handshake_count_ = 0;
+  uint64_t invalid_completion_count_ = 0;
+  int64_t flood_sample_ms_ = 0;  // when that was read
+  bool is_flooded_ = false;
   Counter decision_counts_[kReasonCount];
   Counter injection_failure_count_;
 };
