@@ -204,8 +204,8 @@ SYNTICK_INLINE int steer_packet(__sk_buff* packet) {
       [[unlikely]]
     return redirect_to_backlog(packet, static_cast<Stage>(stage));
   if (!is_untagged_unicast_ip(packet)) return kPass;
-  return with_scratch_lock(packet,
-                           [packet]() __attribute__((always_inline)) { return steer_ip_packet(packet); });
+  return with_scratch_lock([packet]() __attribute__((always_inline)) { return steer_ip_packet(packet); },
+                           [packet]() __attribute__((always_inline)) { return wait_for_scratch(packet); });
 }
 
 SYNTICK_BPF_SECTION("tc") int syntick_steer(__sk_buff* packet) { return steer_packet(packet); }

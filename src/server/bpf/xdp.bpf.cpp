@@ -1,5 +1,6 @@
 // The XDP program of `syntick server --xdp` (docs/server-xdp.md). It shares the tc program's maps, and during
 // a flood takes that program's decisions on forged packets. Every other frame passes unchanged.
+#include "server/bpf/scratch_lock.hpp"
 #include "server/bpf/xdp_segments.hpp"
 #include "server/bpf/xdp_syns.hpp"
 
@@ -68,8 +69,12 @@ SYNTICK_INLINE int handle_frame(xdp_md* frame) {
 }
 
 SYNTICK_BPF_SECTION("xdp.frags") int syntick_server(xdp_md* frame) {
-  const int action = handle_frame(frame);
-  return action == kSynDeferred ? answer_deferred_syn(frame) : action;
+  return with_scratch_lock(
+      [frame]() __attribute__((always_inline)) {
+        const int action = handle_frame(frame);
+        return action == kSynDeferred ? answer_deferred_syn(frame) : action;
+      },
+      []() __attribute__((always_inline)) { return XDP_PASS; });
 }
 
 }  // namespace syntick::server
