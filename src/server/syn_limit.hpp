@@ -23,7 +23,7 @@ class SynLimit {
   double update_limit(const LoadSample& load) {
     // A CPU with more idle time lost its packets in a pause, which shedding does not shorten.
     constexpr double kMaxSaturatedIdleShare = 0.15;
-    // A shed SYN still costs a third of an answered one, so this keeps about half of the capacity.
+    // A shed SYN still costs a third to half of an answered one, so this keeps 40 to 50% of the capacity.
     constexpr double kMinAdmittedShare = 0.25;
     const double syn_rate = load.admitted_rate + load.shed_rate;
     update_pause_loss(load.loss_share);

@@ -5,10 +5,9 @@
 
 namespace syntick::server {
 
-// Counts the SYN if it returns true. Replies are paced in microseconds, because a millisecond's burst of them
-// would overflow a small ring.
+// Counts the SYN if it returns true. Replies are paced, so that their bursts do not overflow a small ring.
 SYNTICK_INLINE bool try_shed_syn(const Context& context, const FloodState& floods) {
-  constexpr uint64_t kBurstNs = 100'000;
+  constexpr uint64_t kBurstNs = 1'000'000;  // covers the gaps between batches
   const uint64_t interval_ns = floods.reply_interval_ns;
   if (interval_ns == 0) [[likely]]
     return false;
