@@ -157,6 +157,8 @@ def test_xdp_and_tc_send_the_same_syn_ack(testbed):
 
 @pytest.mark.parametrize("starts_before_the_server", [False, True])
 @pytest.mark.parametrize("uses_xdp", [False, True])
+@pytest.mark.slow
+@pytest.mark.sanitized
 def test_syn_on_a_used_tuple_goes_to_linux(testbed, starts_before_the_server):
     """Linux's challenge ACK frees the tuple at once, whereas a cookie would have to wait for a keepalive."""
     def open_session(service, port):
@@ -176,6 +178,8 @@ def test_syn_on_a_used_tuple_goes_to_linux(testbed, starts_before_the_server):
 
 @pytest.mark.parametrize("mode", ["always"])
 @pytest.mark.parametrize("uses_xdp", [False, True])
+@pytest.mark.slow
+@pytest.mark.sanitized
 def test_full_listener_of_a_group_refuses_its_clients_outright(testbed, request):
     def is_connected(service, _):
         try:
@@ -217,6 +221,8 @@ def test_ack_and_rst_floods_are_dropped_beside_clients_and_sessions(testbed):
             check_echo(session, 100_000)
 
 
+@pytest.mark.slow
+@pytest.mark.sanitized
 def test_replies_go_to_the_gateway_and_follow_its_address(testbed):
     """Frames come from a balancer's MAC address, which routes nothing."""
     server_mac, new_mac = testbed.server.get_mac_address(INTERFACE), "02:00:00:00:00:77"
@@ -253,6 +259,8 @@ def test_program_outlives_the_process_until_detach(testbed):
     assert get_xdp_program_name(testbed) is None
 
 
+@pytest.mark.slow
+@pytest.mark.sanitized
 def test_foreign_program_stays_and_the_tc_program_protects(testbed, tmp_path):
     def check_host(uses_xdp, expected_code):
         path = tmp_path / "server.toml"
