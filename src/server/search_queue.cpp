@@ -11,7 +11,9 @@ constexpr int64_t kMaxStreamHeadDelayMs = 200;
 }  // namespace
 
 bool SearchQueue::push_segment(const Deferral& deferral) {
-  std::deque<Deferral>& queue = deferral.retransmission.is_repeat ? repeats_ : first_transmissions_;
+  // TCP does not retransmit a bare ACK, but the process resubmits one that it has held.
+  const bool is_repeat = deferral.retransmission.is_repeat && !is_bare_ack(deferral.segment);
+  std::deque<Deferral>& queue = is_repeat ? repeats_ : first_transmissions_;
   const int64_t backlog_ms = queue.empty() ? 0 : deferral.time_ms - queue.front().time_ms;
   if (queue.size() == kMaxSearchQueueLength ||
       (deferral.retransmission.is_stream_head && backlog_ms > kMaxStreamHeadDelayMs)) {
