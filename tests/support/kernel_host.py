@@ -184,6 +184,10 @@ class KernelHost(Testbed):
             prepare_filter_link(self.gateway, INTERFACE, self.server, INTERFACE)
             attach_xdp_program(self.gateway, INTERFACE)
             self.gateway.run_command("ethtool", "-K", INTERFACE, "gro", "off")  # for FrameLink
+            # Bursts would overflow the ring of 256 frames that XDP gives each end.
+            for namespace in (self.gateway, self.server):
+                namespace.run_command("tc", "qdisc", "replace", "dev", INTERFACE, "root",
+                                      "pfifo", "limit", 10_000)
         self.uses_xdp = True
 
     def configure_addresses(self, interface):
