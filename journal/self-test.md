@@ -70,6 +70,8 @@ A restarted server at first issued nothing until its own test had passed, and Li
 outage tests. It now keeps its predecessor's policies until then.
 
 The static check refused every ingress shaper. On Linux 6.12 the self-test passed with one, and 20 of 20 cookie clients were served.
+There, the ACK also kept its request socket through a tc balancer's redirect into a container, so that host was wrongly ready. The private
+listener now refuses a packet that reaches it in another namespace.
 
 An idle daemon with two services takes 0.7% of a core, all threads and checks included (one run of 10 s, on a busy machine).
 

@@ -7,7 +7,16 @@
 #include "packet/parse.hpp"
 
 // The members that are read from the kernel's structures. libbpf relocates them by name.
+struct net {};
+struct net_device {
+  struct {
+    struct net* net;
+  } nd_net;
+};
 struct sock_common {
+  struct {
+    struct net* net;
+  } skc_net;
   uint16_t skc_dport;
   uint8_t skc_state;
 };
@@ -23,6 +32,7 @@ struct nf_conn {
 };
 struct sk_buff {
   unsigned long _nfct;
+  net_device* dev;
   sock* sk;
   uint32_t len;
   uint32_t mark;
@@ -33,6 +43,7 @@ struct bpf_nf_ctx {
   sk_buff* skb;
 };
 
+extern "C" __attribute__((section(".ksyms"))) void* bpf_cast_to_kern_ctx(void* context);
 extern "C" __attribute__((section(".ksyms"))) int bpf_dynptr_from_skb(__sk_buff* packet, uint64_t flags,
                                                                       bpf_dynptr* contents);
 

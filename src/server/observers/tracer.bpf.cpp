@@ -34,6 +34,14 @@ SYNTICK_INLINE bool is_late_syn(const TracerState& state, const Flow& flow) {
          flow.source == get_self_test_address(flow.is_ipv4());
 }
 
+// On Linux 6.12, a packet that a tc filter redirects to a container keeps its request socket.
+SYNTICK_INLINE bool is_in_other_namespace(__sk_buff* context) {
+  const auto* packet = static_cast<const sk_buff*>(bpf_cast_to_kern_ctx(context));
+  const sock* listener = SYNTICK_READ_KERNEL(packet->sk);
+  return listener == nullptr || SYNTICK_READ_KERNEL(packet->dev->nd_net.net) !=
+                                    SYNTICK_READ_KERNEL(listener->__sk_common.skc_net.net);
+}
+
 SYNTICK_INLINE void record_arrival(const Headers& headers, Checkpoint& checkpoint) {
   checkpoint.destination = {headers.flow.destination, headers.flow.destination_port};
   bpf::discard_loaded_values();
@@ -119,7 +127,9 @@ SYNTICK_BPF_SECTION("socket") int syntick_listen(__sk_buff* packet) {
   const auto load_bytes = [&](uint8_t* output, uint32_t size) __attribute__((always_inline)) {
     return call_helper<BPF_FUNC_skb_load_bytes_relative>(packet, 0, output, size, BPF_HDR_START_NET);
   };
-  if (state == nullptr || !load_headers(load_bytes, headers) || !is_traced_segment(*state, headers)) return 0;
+  if (state == nullptr || !load_headers(load_bytes, headers) || !is_traced_segment(*state, headers) ||
+      is_in_other_namespace(packet))
+    return 0;
   record_arrival(headers, state->trace.listener);
   return static_cast<int>(packet->len);
 }

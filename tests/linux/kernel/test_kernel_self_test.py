@@ -271,7 +271,7 @@ def test_obstacle_to_the_reconstructed_syn_alone_is_found(testbed, add_obstacle,
     assert not any(run_clients(testbed.request_echo))
 
 
-@pytest.mark.parametrize("mode", [STOCK, ALWAYS])
+@pytest.mark.parametrize("mode", [STOCK, pytest.param("always", marks=pytest.mark.guest)])
 @pytest.mark.exclusive
 def test_sessions_that_a_tc_balancer_forwards_are_left_alone(testbed):
     container = testbed.create_container()
