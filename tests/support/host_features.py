@@ -4,6 +4,7 @@ A feature takes the test bed. Those in OBSTACLES return a function that undoes t
 """
 
 import contextlib
+import os
 import socket
 
 from support.foreign_programs import TCX_NEXT, attach_marking_program
@@ -14,6 +15,8 @@ from support.routed_host import (CONTAINER_PORT, FLOODED_BACKLOG, PUBLISHED_PORT
 IP_PROTOCOLS = (0x0800, 0x86dd)
 REDIRECT_PORT, PROXY_PORT, REWRITTEN_PORT = 8001, 8002, 8003
 IP_TRANSPARENT = (socket.SOL_IP, socket.IP_TRANSPARENT, 1)
+# On Linux 6.12, a completion keeps its request socket on the way through a bridge or a shaper.
+IS_SECOND_DEVICE_SUPPORTED = os.uname().release.startswith("6.12.")
 SKIP_STATIC_CHECKS = {"SYNTICK_SKIP_STATIC_CHECKS": "1"}
 
 
@@ -145,3 +148,5 @@ SUPPORTED_FEATURES = [
     start_capture, redirect_port, add_masquerading, add_default_deny_firewall, ban_self_test_addresses,
     drop_bogons_before_nat, add_conntrack_zone, enable_strict_reverse_path_filter, harden_sysctls,
     add_marking_program, move_addresses_to_macvlan]
+if IS_SECOND_DEVICE_SUPPORTED:
+    del OBSTACLES[add_ingress_shaper]

@@ -21,6 +21,7 @@ import time
 import pytest
 
 from cookie_reference.packets import Segment, encode_packet
+from drivers.guest import is_in_guest
 from harness.admin import parse_endpoint
 from harness.daemons import make_daemon_command
 from harness.frames import prepare_filter_link
@@ -42,6 +43,8 @@ CLIENT_SUBNET, FILTER_SUBNET, CONTAINER_SUBNET = 1, 2, 9
 FORGED_NETWORKS = (ipaddress.ip_network("240.0.0.0/5"), ipaddress.ip_network("2001:db8:ffff::/48"))
 FILTER_TABLE = 100
 FLOODED_BACKLOG = 128
+# A guest sends a fraction of its rate, and fewer than 50 SYN/s for a service are no flood.
+LIGHT_FLOOD_RATE = 1000 if is_in_guest() else 200
 # Several times the interval at which the server checks its host.
 HOST_CHECK_TIMEOUT_S = 3
 STATEFUL_FIREWALL = f"""table inet firewall {{ chain input {{
@@ -182,7 +185,7 @@ class RoutedHost(KernelHost):
     @contextlib.contextmanager
     def use_cookies(self):
         """Flood a listener of FLOODED_BACKLOG, unless the mode answers every SYN with a cookie anyway."""
-        with contextlib.nullcontext() if self.mode in COOKIE_MODES else self.run_flood(rate=200):
+        with contextlib.nullcontext() if self.mode in COOKIE_MODES else self.run_flood(LIGHT_FLOOD_RATE):
             yield
 
     def get_problems(self):

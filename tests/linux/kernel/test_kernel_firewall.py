@@ -10,7 +10,6 @@ import time
 
 import pytest
 
-from drivers.guest import is_in_guest
 from firewalls import BANNED_ADDRESSES, NAMES, load_firewall
 from harness.namespace import add_veth
 from support.admission_suite import GREETING
@@ -120,9 +119,7 @@ def run_service(testbed, ruleset="", kind="echo", port=SERVICE_PORT):
     if port != SERVICE_PORT:
         application = testbed.start_application(kind, backlog=BACKLOG, port=port)
     testbed.start_syntick()
-    # A guest sends a fraction of this rate, and fewer than 50 SYN/s for a service are no flood.
-    rate = 1000 if is_in_guest() else 200
-    with testbed.run_flood(rate) if testbed.mode == "auto" else contextlib.nullcontext():
+    with testbed.use_cookies() if testbed.mode == "auto" else contextlib.nullcontext():
         yield application
 
 

@@ -2,14 +2,16 @@
 
 import socket
 import struct
+import time
 
 import pytest
 
 from support.foreign_programs import detach_tcx_programs
+from support.host_features import IS_SECOND_DEVICE_SUPPORTED
 from support.kernel_host import INTERFACE, SERVICE_IPV4, SERVICE_IPV6, check_echo
 from support.linux_clients import has_cookie, run_clients
 from support.processes import run_command, run_syntick
-from support.routed_host import AUTO, FILTER, FLOODED_BACKLOG, STOCK
+from support.routed_host import AUTO, FILTER, FLOODED_BACKLOG, HOST_CHECK_TIMEOUT_S, STOCK
 from support.waiting import wait_until
 
 pytestmark = pytest.mark.root
@@ -100,11 +102,22 @@ def test_listener_that_is_bound_to_another_device_does_not_count(host):
     wait_for_problem(host.start_server(wait_for_ready=False), f"no socket listens on {SERVICE_IPV4}")
 
 
+def check_second_device(host, node, problem):
+    if IS_SECOND_DEVICE_SUPPORTED:
+        time.sleep(HOST_CHECK_TIMEOUT_S)
+        assert node.is_ready()
+    else:
+        wait_for_problem(node, problem)
+    with host.connect() as client:
+        assert has_cookie(client) or not IS_SECOND_DEVICE_SUPPORTED
+        check_echo(client)
+
+
 def test_bridge_port_is_named(host):
-    host.create_listener()
+    host.start_application()
     node = host.start_server()
     host.server.run_ip("link add bridge0 up type bridge", f"link set {INTERFACE} master bridge0")
-    wait_for_problem(node, "set --interface to bridge0")
+    check_second_device(host, node, "set --interface to bridge0")
 
 
 @pytest.mark.parametrize("qdisc", ["ingress", "clsact"])
@@ -115,9 +128,7 @@ def test_ingress_shaper_is_named_and_its_clients_are_served(host, qdisc):
     host.server.run_command("tc", "-batch", "-", standard_input=(
         f"qdisc add dev {INTERFACE} {qdisc}\n"
         f"filter add dev {INTERFACE} ingress u32 match u32 0 0 action mirred egress redirect dev shaper0\n"))
-    wait_for_problem(node, f"packets of interface {INTERFACE} to shaper0")
-    with host.connect() as client:
-        check_echo(client)
+    check_second_device(host, node, f"packets of interface {INTERFACE} to shaper0")
     host.server.run_command("tc", "qdisc", "delete", "dev", INTERFACE, qdisc)
     wait_until(node.is_ready, "readiness without the shaper")
 

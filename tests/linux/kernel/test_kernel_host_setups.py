@@ -8,6 +8,7 @@ import time
 import pytest
 
 from harness.namespace import add_veth
+from support.client_rate import select_client_rate
 from support.daemons import reload_node, write_config
 from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, check_echo, get_family
 from support.linux_clients import ClientStream, has_cookie
@@ -201,8 +202,9 @@ def test_new_syn_rule_resets_no_handshake_in_flight(relayed_testbed):
 def test_end_of_the_key_lease_resets_no_handshake_in_flight(relayed_testbed):
     testbed, lease_s = relayed_testbed, 3
     testbed.start_application()
+    rate = select_client_rate(testbed, 300)
     testbed.start_syntick("--key-lease-s", lease_s)
-    with ClientStream(testbed.request_echo, rate=300) as clients:
+    with ClientStream(testbed.request_echo, rate) as clients:
         clients.wait_for_new_clients()
         testbed.node.stop()
         time.sleep(lease_s)
