@@ -29,7 +29,7 @@ On 60 lab servers, 266 of 3,248 completions that were delayed by 15 s were reset
 exceeded its handshakes by 50 per second and by 10%. Without the process, the old behaviour returns.
 
 Handshakes from a flood's first moment still share Linux's queue, as on a stock host. A trigger at half of the backlog would probably spare them,
-but would give cookies to a reconnect storm that Linux handles by itself, so it was not tried.
+but would give cookies to a reconnect storm that Linux handles by itself, so it was not tried. [flood-onset.md](flood-onset.md) has what replaced both.
 
 ## Options that a fleet declines
 

@@ -70,3 +70,10 @@ that route's gateways have announced, so the order of the steps no longer matter
 outage; removals now pause for 20 s after a time without any route.
 
 The hash and the group each move flows. The manual now changes them in one command, 0.3 to 0.6 s apart in the audit.
+
+## Resets after a loss of carrier
+
+The test of a carrier flap once reset two slow handshakes, although the router had restored every bucket. Linux discards a half-open connection
+if the device reports that its repeated SYN-ACK was dropped. A veth without a qdisc does so from its peer's shutdown until Linux notices
+the lost carrier, up to 1 s later. Without syntick, 5 of 8 flaps lost 583 to 743 of 1,500 handshakes; with a qdisc, as a real card has, none
+of 8 lost any. The lab had given its servers a qdisc only when it also assigned CPUs, and now always does. The test is unchanged.
