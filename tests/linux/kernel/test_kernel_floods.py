@@ -86,7 +86,7 @@ def test_late_completions_survive_the_onset_of_a_flood(create_routed_host, backl
         testbed = create_routed_host(mode)
         load_ruleset(testbed.clients, DROP_RULES)
         # Without a qdisc, a full ring makes Linux discard the handshake whose SYN-ACK it was repeating.
-        testbed.server.run_command("tc", "qdisc", "add", "dev", "eth0", "root", "pfifo", "limit", 10_000)
+        testbed.server.run_command("tc", "qdisc", "replace", "dev", "eth0", "root", "pfifo", "limit", 10_000)
         if uses_xdp:
             testbed.enable_xdp()
         testbed.start_application(backlog=backlog)
