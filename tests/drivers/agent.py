@@ -6,7 +6,7 @@ import json
 import subprocess
 import sys
 
-TIMEOUT_S = 180
+TIMEOUT_S = 60
 
 processes = {}
 

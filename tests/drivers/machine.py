@@ -12,7 +12,7 @@ from harness.admin import DEFAULT_ADMIN_PORT
 from support.waiting import wait_until
 
 # Longer than the agent's timeout for a command.
-REPLY_TIMEOUT_S = 240
+REPLY_TIMEOUT_S = 120
 START_TIMEOUT_S = 180
 EXIT_TIMEOUT_S = 60
 
