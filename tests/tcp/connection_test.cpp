@@ -28,6 +28,7 @@ struct Peer {
   TcpConnection connection;
   Bytes received_bytes;
   std::vector<Packet> output;
+  SequenceRange sack_block{};
   bool is_echoing = false;
 
   void open(uint32_t send_sequence, uint32_t receive_sequence) {
@@ -54,6 +55,10 @@ class PeerHost final : public TcpHost {
 
   void send_segment(const Segment& segment, const uint8_t* payload) override {
     peer_.output.push_back({segment, {payload, payload + segment.payload_size}});
+  }
+  void send_selective_ack(const Segment& segment, SequenceRange received_range) override {
+    peer_.sack_block = received_range;
+    send_segment(segment, nullptr);
   }
   void deliver_bytes(std::span<const uint8_t> bytes) override {
     peer_.received_bytes.insert(peer_.received_bytes.end(), bytes.begin(), bytes.end());
@@ -148,6 +153,20 @@ TEST_P(LossyTransferTest, EchoIsExactAndBothSidesClose) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LossyTransferTest, testing::Range(0U, 40U));
+
+TEST_F(TcpTest, SackBlockCoversTheDataAfterTheLastGap) {
+  for (int index = 0; index < 5; ++index) write(client, Bytes(1000));
+  const auto get_block_after = [&](size_t index) {
+    server.sack_block = {kClientSequence, kClientSequence};
+    receive(server, client.output.at(index));
+    return std::pair(server.sack_block.begin - kClientSequence, server.sack_block.end - kClientSequence);
+  };
+  EXPECT_EQ(get_block_after(1), std::pair(1000U, 2000U));
+  EXPECT_EQ(get_block_after(4), std::pair(4000U, 5000U));
+  EXPECT_EQ(get_block_after(3), std::pair(3000U, 5000U));
+  EXPECT_EQ(get_block_after(2), std::pair(1000U, 5000U));
+  EXPECT_EQ(get_block_after(0), std::pair(0U, 0U));
+}
 
 TEST_F(TcpTest, RetransmissionTimeoutDoublesUntilTheUserTimeout) {
   client.config.user_timeout_ms = 6000;

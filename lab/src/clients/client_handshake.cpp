@@ -108,6 +108,7 @@ void ClientHost::accept_syn_ack(uint32_t index, const Segment& syn_ack) {
        .peer_timestamp_value = options.timestamp_value,
        .rtt_ms = static_cast<uint16_t>(record.rtt_s * 1000 + 1)},
       now_ms_);
+  connection.has_sack = options.sack_permitted;
   record.syn_ack_s = now_s_;
   connection.state = State::kHoldingCompletion;
   connection.route =

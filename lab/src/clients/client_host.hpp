@@ -67,6 +67,7 @@ class ClientHost {
     Purpose purpose = Purpose::kAttempt;
     Route route = Route::kToRouter;
     uint8_t hop_count = 0;
+    bool has_sack = false;
     uint32_t initial_sequence = 0;
     uint32_t initial_timestamp = 0;
     uint32_t response_offset = 0;  // verified bytes of the first pending request's response
@@ -90,6 +91,7 @@ class ClientHost {
     TcpAdapter(ClientHost& host, uint32_t index);
 
     void send_segment(const Segment& segment, const uint8_t* payload) override;
+    void send_selective_ack(const Segment& segment, SequenceRange received_range) override;
     void deliver_bytes(std::span<const uint8_t> bytes) override;
     void deliver_end_of_stream() override;
     bool allow_challenge_ack() override;
@@ -152,7 +154,8 @@ class ClientHost {
   void handle_first_response(Connection& connection);
 
   // client_path.cpp
-  void send_segment(Connection& connection, const Segment& segment, const uint8_t* payload);
+  void send_segment(Connection& connection, const Segment& segment, const uint8_t* payload,
+                    std::optional<SequenceRange> sack_block = {});
   void delay_packet(Connection& connection, Route route, PacketView packet);
   void parse_packet(PacketView packet);
   void receive_candidate(PacketView packet, const Segment& segment);

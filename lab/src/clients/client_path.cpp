@@ -11,6 +11,8 @@ namespace {
 constexpr int64_t kReorderDelayNs = 10 * kNanosecondsPerMillisecond;
 // One forged SYN-ACK is verified in this many batches.
 constexpr uint32_t kBatchesPerCheck = 4;
+// Two NOPs, then the kind and the length of a SACK option with one block.
+constexpr uint32_t kSackBlockWord = 0x0101050a;
 
 }  // namespace
 
@@ -102,8 +104,15 @@ void ClientHost::deliver_segment(PacketView packet, const Segment& segment) {
   update_connection(index, events);
 }
 
-void ClientHost::send_segment(Connection& connection, const Segment& segment, const uint8_t* payload) {
-  const PacketView packet{packet_buffer_.data(), write_segment(segment, payload, packet_buffer_.data())};
+void ClientHost::send_segment(Connection& connection, const Segment& segment, const uint8_t* payload,
+                              std::optional<SequenceRange> sack_block) {
+  EncodedOptions options = encode_options(segment.options);
+  if (sack_block) {
+    for (const uint32_t word : {kSackBlockWord, sack_block->begin, sack_block->end})
+      options.append_word(word);
+  }
+  const PacketView packet{packet_buffer_.data(),
+                          write_segment(segment, options, payload, packet_buffer_.data())};
   const bool is_first_data = segment.payload_size != 0 && segment.sequence == connection.initial_sequence + 1;
   if (connection.purpose == Purpose::kReplaySource && is_first_data)
     sink_.write_completion(connection.record.index, packet);
@@ -142,6 +151,12 @@ ClientHost::TcpAdapter::TcpAdapter(ClientHost& host, uint32_t index)
 
 void ClientHost::TcpAdapter::send_segment(const Segment& segment, const uint8_t* payload) {
   if (!drops_segments) host_.send_segment(connection_, segment, payload);
+}
+
+// Once SACK is negotiated, Linux ignores duplicate ACKs without a block and waits for its timeout.
+void ClientHost::TcpAdapter::send_selective_ack(const Segment& segment, SequenceRange received_range) {
+  if (!connection_.has_sack) return send_segment(segment, nullptr);
+  host_.send_segment(connection_, segment, nullptr, received_range);
 }
 
 bool ClientHost::TcpAdapter::allow_challenge_ack() { return host_.take_unsolicited_reply_token(); }

@@ -69,4 +69,14 @@ bool ReassemblyQueue::pop_fragment(uint32_t sequence, Fragment& fragment) {
   return true;
 }
 
+SequenceRange ReassemblyQueue::find_last_range() const {
+  SequenceRange range{fragments_.front().sequence, fragments_.front().sequence};
+  for (const Fragment& fragment : fragments_) {
+    const uint32_t end = fragment.sequence + static_cast<uint32_t>(fragment.bytes.size() + fragment.has_fin);
+    if (is_before(end, range.begin)) break;
+    range = {fragment.sequence, is_before(range.end, end) ? end : range.end};
+  }
+  return range;
+}
+
 }  // namespace syntick::lab

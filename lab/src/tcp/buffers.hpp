@@ -25,6 +25,12 @@ class SendQueue {
   uint32_t end_ = 0;
 };
 
+// Sequence numbers from `begin` to before `end`.
+struct SequenceRange {
+  uint32_t begin;
+  uint32_t end;
+};
+
 // Segments that arrived after a gap, in sequence order.
 class ReassemblyQueue {
  public:
@@ -39,6 +45,8 @@ class ReassemblyQueue {
   // Moves the first fragment to `fragment` unless it starts after `sequence`.
   bool pop_fragment(uint32_t sequence, Fragment& fragment);
   bool is_empty() const { return fragments_.empty(); }
+  // The data after the last gap. The queue must not be empty.
+  SequenceRange find_last_range() const;
 
  private:
   std::vector<Fragment> fragments_;  // descending, so that the first one is popped from the back

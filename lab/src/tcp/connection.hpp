@@ -1,5 +1,5 @@
 // A small TCP endpoint for connections whose handshake is complete. It has no sockets or clocks, and an
-// idle connection owns no heap memory. It has no delayed ACKs or Nagle algorithm, and sends no SACK blocks.
+// idle connection owns no heap memory. It has no delayed ACKs or Nagle algorithm, and ignores SACK blocks.
 #pragma once
 
 #include <limits>
@@ -55,6 +55,10 @@ class TcpHost {
 
   // `payload` has segment.payload_size bytes and is valid during the call.
   virtual void send_segment(const Segment& segment, const uint8_t* payload) = 0;
+  // For a segment without payload while there is a gap. A host that negotiated SACK adds `received_range`.
+  virtual void send_selective_ack(const Segment& segment, SequenceRange /*received_range*/) {
+    send_segment(segment, nullptr);
+  }
   // The next bytes of the stream. May call write() and close() on the connection, and nothing else.
   virtual void deliver_bytes(std::span<const uint8_t> bytes) = 0;
   // The peer's FIN follows the last byte. May call write() and close() on the connection.

@@ -62,6 +62,8 @@ void TcpConnection::send_segment(TcpHost& host, uint32_t sequence, uint8_t flags
     is_cwr_pending_ = false;
   }
   is_ack_pending_ = false;
+  if (reassembly_queue_ && payload_size == 0)
+    return host.send_selective_ack(segment, reassembly_queue_->find_last_range());
   host.send_segment(segment,
                     payload_size == 0 ? nullptr : send_queue_.get_data() + (sequence - send_unacknowledged_));
 }
