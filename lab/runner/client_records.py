@@ -100,7 +100,12 @@ def read_client_records(directories: list[Path]) -> ClientRecords:
         rows_by_index = numpy.zeros(session_indexes.max(initial=0) + 1, numpy.int64)
         rows_by_index[session_indexes] = first_row + session_rows
         request_rows.append(rows_by_index[requests[-1]["session_index"]])
-    return ClientRecords(*map(numpy.concatenate, (connections, requests, request_rows, machine_indexes)))
+    return ClientRecords(
+        numpy.concatenate(connections),
+        numpy.concatenate(requests),
+        numpy.concatenate(request_rows),
+        numpy.concatenate(machine_indexes),
+    )
 
 
 def select_servers(tuple_hashes: Records, server_count: int) -> Indexes:
