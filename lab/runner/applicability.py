@@ -29,6 +29,12 @@ def _needs_cookie(probe: Probe) -> bool:
     return probe.mode == "other_server" or is_held_long
 
 
+def has_slow_loss_recovery(scenario: Scenario) -> bool:
+    """Whether the path can lose a response that the server retransmits only after 3 s."""
+    clients = scenario.clients
+    return scenario.lab.nodes == "linux" and clients.loss > 0 and clients.stack_mix.get("mss_only", 0) > 0
+
+
 def adapt_scenario(original: Scenario) -> tuple[Scenario, list[str]]:
     """Returns the scenario to run, and one note for each part of `original` that it leaves out or changes."""
     if original.lab.nodes == "simulated":
@@ -54,6 +60,11 @@ def adapt_scenario(original: Scenario) -> tuple[Scenario, list[str]]:
         if getattr(scenario.pass_, key):
             notes.append(f"pass.{key}: {reason}")
             setattr(scenario.pass_, key, getattr(PassCriteria, key))
+    if has_slow_loss_recovery(scenario):
+        notes.append(
+            "the response time of admitted mss_only clients with random loss: without timestamps or SACK, "
+            "Linux first retransmits after 3 s, as with its own cookies, so they are exempt attempts"
+        )
     if _select_nodes(scenario, "stop_source") & _select_nodes(scenario, "restart"):
         notes.append("the check of a node that restarts without its keyring: its BPF program has a key lease")
 

@@ -5,6 +5,7 @@ from typing import get_args
 
 import numpy
 
+from runner.applicability import has_slow_loss_recovery
 from runner.client_records import Kind, Mask, Outcome, Records, has_happened, is_within
 from runner.outages import find_killed_connections, find_omitted_samples, list_server_losses
 from runner.results import Results
@@ -107,6 +108,13 @@ def find_returning_sources(connections: Records) -> Mask:
     return numpy.asarray(first_times_s[addresses] < connections["scheduled_s"])
 
 
+def _find_slow_recoveries(connections: Records) -> Mask:
+    """The impaired connections without timestamps or SACK whose request was acknowledged in time."""
+    is_admitted = connections["acknowledged_s"] - connections["scheduled_s"] <= SUCCESS_TIMEOUT_S
+    is_mss_only = connections["stack"] == get_args(Stack).index("mss_only")
+    return numpy.asarray(is_admitted & is_mss_only & connections["is_impaired"])
+
+
 class Analysis:
     """Classifies every connection and request once. Masks are over all connections unless named otherwise."""
 
@@ -120,6 +128,8 @@ class Analysis:
         self.is_scored = self.is_attempt & ~self._is_exempt(connections) & ~self._is_on_exempt_server
         if self._criteria.exempt_new_sources:
             self.is_scored &= find_returning_sources(connections)
+        if has_slow_loss_recovery(results.scenario):
+            self.is_scored &= ~_find_slow_recoveries(connections)
         self.is_request_scored = (
             ~requests["is_final"] & ~self._is_exempt(requests) & ~self._is_on_exempt_server[rows]
         )
