@@ -87,9 +87,9 @@ def run_overload(make_testbed: Callable[[str], Testbed], load_factor: float) -> 
                 capacities[variants[0]] = round(measure_capacity(testbed))
                 rate = load_factor * capacities[variants[0]]
                 cap_flag = f"--max-reply-rate={round(CONTROL_CAP_SHARE * capacities[variants[0]])}"
-                flags_by_variant = [[], ["--overload-shedding=false"], [cap_flag]][:len(variants)]
+                flags_by_variant: list[list[str]] = [[], ["--overload-shedding=false"], [cap_flag]]
                 rounds = [[run_round(testbed, rate, "--proven-sources", sources_path, *flags)
-                           for flags in flags_by_variant] for _ in range(ROUND_COUNT)]
+                           for flags in flags_by_variant[:len(variants)]] for _ in range(ROUND_COUNT)]
             for index, variant in enumerate(variants):
                 print_figures(variant, [figures[index] for figures in rounds], has_goals=index == 0)
     print(json.dumps({"settings": {"transport": "veth, one frame per packet", "capacities": capacities,
