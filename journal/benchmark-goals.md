@@ -13,8 +13,8 @@ the ratios that the design aimed for, the reason for each miss, and the results 
 | `offload_vs_kernel_helper` | 1.3 | 0.83 (0.83 to 0.98) | The helper hashes in native code and verifies nothing, and BPF cannot rotate. |
 | `offload_vs_reflector` | 0.8 | 0.51 (0.39 to 0.51) | Half of the program's instructions are the hash. |
 | `worst_shape_vs_ordinary` | 0.6 | 0.60 (0.52 to 0.71) | |
-| Session packets delivered at 1.5 times the capacity, with `--overload` | 0.99 | 0.966 (0.913 to 0.973); 0.64 without shedding | veth's ring of 256 frames overflows at the onset and in CPU pauses. |
-| Learned sources answered, likewise | 0.999 | 0.9992 (0.9916 to 0.9998) | |
+| Session packets delivered at 1.5 times the capacity, with `--overload` | 0.99 | 0.986 (0.962 to 0.990); 0.73 without shedding | veth's ring of 256 frames overflows in bursts and pauses: a core with time to spare delivers 0.990. |
+| Learned sources answered, likewise | 0.999 | 1.0000 (0.9997 to 1.0000) | |
 
 Without shedding, the filter answered 2.93 (2.39 to 3.09) M SYN/s, against 2.68 with it.
 
@@ -58,7 +58,7 @@ packet, and a filter's send 90 to 120 datagrams. No session broke and no connect
 | `line-rate`, 24 packets per datagram, 28 per send | 70 | 77.8% | 52% | 56% | 5.0 | **no**: it shed half |
 
 On separate machines, with up to 700 packets per datagram and one datagram per send, `scaling` answered **149.6 M SYN/s** with 64 filters on 26 cores,
-in one run. A worker that is offered 12 to 18 M SYN/s now answers 3.3 to 4.3 M, which is [less than its capacity](../journal/load-shedding.md).
+in one run. A worker that is offered 12 to 18 M SYN/s now answers 7.8 to 5.2 M, which is [as much as 0.1.0](../journal/load-shedding.md).
 
 ## Commands, release 0.1.0
 

@@ -122,10 +122,36 @@ On a quiet guest with AVX2, three alternated runs:
 | 0.1.0 | 6.0 | 7.8 (7.3 to 8.4) | 8.5 (6.1 to 9.2) | 4.6 (4.1 to 7.2) | 4.6 (2.6 to 5.1) |
 | Now | 5.9 (5.8 to 6.0) | 6.0 (3.6 to 6.7) | 3.4 (3.1 to 4.6) | 4.3 (3.3 to 5.1) | 3.3 (1.7 to 3.7) |
 
-So it is still behind 0.1.0, which answered the first SYNs of each batch and neither staggered nor knew a source. A selected SYN is read twice,
+So it was still behind 0.1.0, which answered the first SYNs of each batch and neither staggered nor knew a source. A selected SYN is read twice,
 which by estimate costs 1 M/s; the larger gap at 12 M/s is unexplained. In one run of `overload.toml` the worker's capacity was 6.3 M/s, and it
 answered 4.4 to 5.0 M/s of 9.6 to 14.4 M/s. At 1.5 times its capacity all 164,200 attempts from learned sources succeeded on their first SYN,
 92% of the others within 3 s, and the sessions' p99.9 was 30 ms.
+
+## Shedding from whole receive calls
+
+The gap of 3.4 against 8.5 M/s at 12 M/s did not repeat. With all binaries running on one vCPU and alternated every 0.75 s, the worker answered 0.76 of what 0.1.0
+did, while 0.1.0 itself ranged from 4.3 to 11.7 M/s between runs. A profile explains the rest. The kernel takes 64% of the core, and screening a SYN costs 8.6 ns,
+against 11 ns for 0.1.0's whole pipeline. So every SYN that is screened and then answered costs nearly double in user space.
+
+Now a receive call either answers all its SYNs unscreened, or screens them and answers only proven and known sources. The table gives the median ratio to 0.1.0
+of seven or nine alternated pairs, on a quiet guest with AVX2, on loopback with one packet per datagram and 128 datagrams per send.
+
+| Variant | 12 M/s offered | 15 | 18 |
+|---|---|---|---|
+| Every call is screened (929742b) | 0.76 | 0.79 | 0.74 |
+| A screened call sheds half, which keeps the staggering | 0.84 | 0.75 | |
+| It sheds 15 of 16 | 0.95 | 0.88 | |
+| **It sheds every unproven SYN**; also no index list for a fully answered batch, and fewer service lookups | 1.03 | 1.00 | 0.98 |
+| The last row in M SYN/s | 7.8 (7.4 to 8.2) | 6.6 (4.5 to 7.0) | 5.2 (2.4 to 6.3) |
+| 0.1.0 in M SYN/s | 7.7 (6.5 to 8.5) | 6.2 (5.8 to 7.3) | 4.9 (4.3 to 5.4) |
+
+The last row's three changes were not measured alone. These gained nothing that the noise could show: a standing delay of a fifth, to keep the queue in the cache;
+receive calls of 128 KiB; prefetches while splitting datagrams; and scalar loads instead of the gather.
+
+The price is the staggering of a CPU-bound tunnel worker. A cap and the XDP program keep theirs. In single runs of `overload.toml`, new sources got in within 3 s
+in 88.6% of attempts with staggering, at 9.6 M/s offered, and in 84.9% without, at 11.5 M/s. By calculation staggering is better for a new client with two tries,
+even with a fifth fewer replies. All 162,480 attempts from learned sources succeeded, and the sessions' p99.9 was 37 ms. The worker answered 56% of its capacity,
+and the scenario now requires 33%.
 
 ## One controller, one token bucket, three parsers
 

@@ -6,7 +6,8 @@ With AF_XDP only SYNs queue for the worker. When the program answers, a saturate
 at twice the capacity, half of the sessions' packets. The program cannot see the card's ring, and an operator cannot know
 the right `max_reply_rate`, which depends on the SYNs' shape and on the rate of the flood itself.
 
-The sections up to "Unproven" describe the first design, which "A signal inside the program" replaced.
+The sections up to "Unproven" describe the first design, which "A signal inside the program" replaced. The signal stays, and
+"A controller of its own" describes the present response to it.
 
 ## Signals considered
 
@@ -107,7 +108,7 @@ with such a thread, and `ksoftirqd` on a real card, are not measured.
 
 With the defaults, one core answers at most 0.91 (0.87 to 0.92) of what it answers without shedding while its ring overflows.
 
-## Open: two requirements of the first design are missed
+## The virtual delay missed two requirements of the first design
 
 The first controller's model test required 95% of the possible replies at 1.2, 2 and 3 times the capacity, where a drop costs a quarter
 of a reply. The estimator meets that only at 1.2. The table gives the range over the four rings of its own model, which simulates each frame.
@@ -119,11 +120,10 @@ Each figure covers 3 s, from 0.3 s after the onset. Over the test's 0.5 s, the r
 | 128 | 97.3% to 97.6% | 96.2% to 96.4% | 92.8% to 93.3% | 0.01% |
 | 64 | 97.9% to 98.4% | 96.9% to 97.2% | 94.0% to 95.0% | 0.07% |
 
-A faster decay gains replies, but a ring of 256 starts to overflow. The real program already loses too many session packets on such a ring,
-so the value stays until `bench/run veth --overload` has compared them. 128 is the candidate.
+A faster decay gains replies, but a ring of 256 starts to overflow.
 
 That test also required over 99% of the processed SYNs to be answered where shedding cannot end the loss. The estimator answers 6.3% in all
-three cases, because it has no rule that suspends shedding. No test asserts this requirement now.
+three cases, because it has no rule that suspends shedding.
 
 | Load | Cost of a drop | Frames lost | Frames lost without shedding, calculated |
 |---|---|---|---|
@@ -131,8 +131,72 @@ three cases, because it has no rule that suspends shedding. No test asserts this
 | 2 | 0.85 | 42% | 50% |
 | 10 | 0.25 | 66% | 90% |
 
-## Open: a burst that exceeds the transmit ring
+## A controller of its own
 
-XDP_TX puts replies and session frames on the same ring. `tests/drivers/test_filter_links.py` sends 20 bursts of 400 SYNs to an emulated igb.
-With a transmit ring of 256, as the test had for AF_XDP, one of two runs on a busy host lost two session frames of 1,272 bytes. A full ring
-is the likely cause, but no counter was read to confirm it. The test keeps a ring of 4,096, so it does not cover this case.
+The virtual delay also shed 3 to 4% of the SYNs of a filter that was not overloaded. A trace of every sample in the namespace lab showed a cause.
+`ksoftirqd` and the flood's sender took turns on one CPU, and the thread was preempted each time before it could sleep. It stayed awake for 243 samples,
+between 231 in the sender's context, although the ring was emptied after each frame. Five such samples were enough to start shedding.
+
+`OverloadController` replaces the virtual delay. The first design's eight tests pass with their loads and limits, on a model that supplies the new signal.
+In the model of single frames, all five rings get over 95% of the possible replies at 1.05 to 3 times the capacity, and lose under 0.2%.
+
+| Rule | Why |
+|---|---|
+| Shedding starts after 32 ms and 96 samples of backlog, if at most about a fifth of the samples ran in another task | A pause's backlog drains sooner. In the trace, half ran in the sender. Reported loss lifts the last condition. |
+| The share rises by 1/256 for each sample until a ring is empty, and then returns to its recent mean | Between two empty rings the CPU served exactly what arrived, so that mean is the share that it can sustain. The virtual delay had only the integral term, and oscillated. |
+| Shedding stops if the frame rate is no higher than before it started | Lookups cost time, so shedding could sustain its own overload. |
+| It is suspended for 40 s if nearly all SYNs are shed and a third of the loss remains | A ring that is always full looks the same at 4 and at 10 times the capacity. The process supplies the driver's drops, so this rule needs both. |
+| It is suspended for 80 ms, rising eightfold to 40 s, if it saves no time | This rule needs neither. |
+| A change in the loss ends a suspension | Otherwise one large pulse would turn the protection off for a smaller flood. |
+
+Wrong guesses, in order:
+
+- That shedding can end when the share reaches 0. At 1.05 times the capacity it did so by chance, and the restarts lost up to 1.4% of the frames.
+- That a CPU below 500,000 frames per second is busy with other work (979ff43). A reply takes 1.8 to 3.7 us on the lab's Linux nodes, which then lost 22% of all packets.
+- That a maximal share with a small saving shows useless shedding (979ff43). A NAPI thread that a 10 us timer wakes may never sleep, so the share stayed
+  maximal after the loss had ended. The suspension left 55% and 62% of the session packets, where the virtual delay delivered 95%. The first design had made the same mistake.
+- That one window can justify a long suspension (2181939). A frame's cost varies by a quarter between windows on a virtual machine.
+- That one empty ring disproves an overload. A sender that shares its CPUs left 2 to 8 in every 64 samples.
+
+`bench/run veth --overload` at 1.5 times the capacity, three rounds that include the onset, on 32 EPYC vCPUs with Linux 6.18. They waited for the host for 1.2% of their CPU time.
+
+| Replies | Variant | Session packets | Proven sources within 3 s | SYNs answered |
+|---|---|---|---|---|
+| Slowed by 20 hashes | No shedding | 73.0% (67.6 to 73.4) | 95.5% | 81% |
+| Slowed by 20 hashes | Shedding | 98.6% (96.2 to 99.0) | 100% (99.97 to 100) | 24% (7 to 24) |
+| Slowed by 20 hashes | Control: a cap of a quarter of the capacity | 99.0% (98.1 to 99.0) | 99.99% | 16% |
+| Plain veth | No shedding | 61.2% (58.8 to 74.8) | 89.3% | 65% |
+| Plain veth | Shedding | 65.6% (65.3 to 66.1) | 91.8% | 67% |
+
+The goal of 99% is still missed. The control has CPU time to spare and loses 1% too, so most of the rest comes from bursts and pauses against veth's fixed ring of
+256 frames. In single runs, sending every 50 us instead of 200 us, with shorter relay batches, lowered the ring's loss from 2.1 and 2.4% to 1.2%, and the control's from 1.6% to 0.9%.
+The benchmark keeps its bursts. By calculation the onset costs 0.4%. The unshed core answered 81% where 67% was expected, so this calibration understated the capacity.
+
+In two alternated pairs, the controller of 979ff43 answered 17% and 26% of the SYNs, and the virtual delay 8% and 7%, at the same session loss.
+
+Still open:
+
+- A poller that never sleeps triggers trials below its capacity. At 0.7 times, the timer-driven thread shed 4 to 5% during the first 3 s. That was measured before
+  the short first suspension, which repeats the trial sooner.
+- The state belongs to a CPU, so a NAPI thread that migrates has to detect the overload again.
+- `overload.toml` on Linux nodes passed once on 32 vCPUs, with a calibration that understated the capacity. It fails on four shared cores, where the gateway is saturated too.
+
+## A burst that exceeds the transmit ring
+
+XDP_TX puts replies and session frames on one ring, with no qdisc. `tests/drivers/test_filter_links.py` sends 20 bursts of 400 SYNs to an emulated igb whose
+receive ring has 4,096 descriptors. Three runs of each variant in one guest, each with 8,000 SYNs and about 6,600 session frames:
+
+| Filter | Transmit ring | Replies lost | Session frames lost |
+|---|---|---|---|
+| 0.2.0, answering in XDP | 256 | 43, 155, 85 | 0, 1, 0 |
+| This version | 256 | 86, 292, 87 | 0, 2, 1 |
+| This version | 4,096 | 0, 0, 0 | 0, 0, 0 |
+
+So the release had the fault too, and its test covered only AF_XDP. The filter now makes the transmit rings as large as the receive rings. That resets the link, so it
+happens only at the first attachment, which resets it anyway. An upgraded filter keeps its rings until it is detached or its host reboots.
+
+## Upgrading from 0.2.0
+
+That release withdraws its keys on SIGTERM, and its program passes SYNs 70 ms after any other stop, so no later process can close the gap. But it does not hold
+the new interface lock. A new filter that runs briefly beside it replaces the program, and the key lease then covers the restart. No SYN passed in
+`tests/linux/test_xdp_lease.py` or in the audit's upgrade. `watch` is stopped meanwhile, because the old process reports that its program was detached.
