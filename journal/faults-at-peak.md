@@ -109,7 +109,7 @@ Each stage was slower than the one before, which pointed at state that accumulat
 | Lab: firewalls were assigned modulo 4, and CPUs modulo 16. | Each CPU had one kind of firewall, and the first two of every four were busiest. | Contiguous quarters. Not measured alone. |
 | Lab: behind the XDP router, a client's frame took another CPU's queue. | RPS chose CPU 14 + i and queue i, but XDP sends on queue CPU mod 18. | The queues' CPUs begin at a multiple of their number: 54 retransmissions became 0. |
 | Lab: the servers' counter of SYNs included probes. | A count at the router, by destination, finds none from the flood or the clients. | That count replaces it. |
-| Lab: the second fleet counted the first one's BFD failures, from the same log. | The "expiries in calibration" always equalled the links that `faults` had cut. | Each fleet starts from the log's count. |
+| Lab: the second fleet counted the first one's BFD failures, from the same log. | The "expiries in calibration" always equalled the first fleet's total. | Each fleet has its own logs. |
 
 The rows that name a removal or retransmissions, apart from the second, are from 10 cores, 20 servers and about 1 M SYN/s.
 `service-route watch` also took 12% of the servers' CPU time, by starting `ss` and `nft` every second. It now polls a listening server every 3 s.
@@ -123,4 +123,15 @@ The routing processes now have a CPU and a queue of their own, and every frame o
 
 **`overload`** had an unlimited flood into one ring of 256 frames, behind a router that makes a drop cost almost as much as a reply. No filter can
 keep BFD up beyond the rate at which it can drop, and 0.2.0's version of the stage never asked that: its XDP program kept up, and only the AF_XDP worker
-was saturated. The stage now runs behind the XDP router, and raises the flood until a third of the SYNs are shed. BFD still shares that queue.
+was saturated. The stage now runs behind the XDP router, and floods at 1.5 times the highest reply rate of a ramp. BFD still shares that queue.
+A first version ramped until the filter shed a third, but a filter that sheds falsely would have passed that.
+
+## The calibration overcommitted the servers
+
+The next whole run passed everything behind the XDP router, at 3.4 M SYN/s, but failed `faults` (98.4%) and the detached half of `rollout` (94.8%, on
+stock Linux). The servers had become faster at cookies, so the calibration accepted 700,000 SYN/s for them. It looked only at the replies, which softirqs
+send before any process runs. The connections alone took two thirds of those 16 CPUs, and with the flood they were 90 to 99% busy. One server answered
+neither BFD nor ARP for 3 s, so the router removed it, and five sessions broke. **A host that is starved for that long loses its sessions.**
+
+The calibration now also requires 15% of idle time on the servers' CPUs. They get 20 CPUs instead of 16, and 12 instead of 11 behind the XDP router, where a
+removal had passed with only 99.93%. The senders lose those CPUs, so the floods are smaller.

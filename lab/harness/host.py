@@ -31,11 +31,21 @@ def get_usable_core_count() -> int:
         return core_count
 
 
-def read_stolen_seconds(cpus: Collection[int] = ()) -> float:
-    """The time since boot that the hypervisor withheld: the mean over `cpus`, or over the affinity mask."""
+def _read_cpu_seconds(cpus: Collection[int], column_index: int) -> float:
+    """The time since boot in one column of /proc/stat: the mean over `cpus`, or over the affinity mask."""
     names = {f"cpu{cpu}" for cpu in cpus or os.sched_getaffinity(0)}
     rows = map(str.split, Path("/proc/stat").read_text().splitlines())
-    return sum(int(row[8]) for row in rows if row[0] in names) / len(names) / os.sysconf("SC_CLK_TCK")
+    tick_count = sum(int(row[column_index]) for row in rows if row[0] in names)
+    return tick_count / len(names) / os.sysconf("SC_CLK_TCK")
+
+
+def read_idle_seconds(cpus: Collection[int]) -> float:
+    return _read_cpu_seconds(cpus, 4)
+
+
+def read_stolen_seconds(cpus: Collection[int] = ()) -> float:
+    """The time that the hypervisor withheld."""
+    return _read_cpu_seconds(cpus, 8)
 
 
 def get_own_loopback_address() -> str:

@@ -1,16 +1,21 @@
 """Finds the highest load that the machine sustains. The clients' success plays no part in the search."""
 
+import time
+
 from harness.errors import LabError
+from harness.host import read_idle_seconds
 from linux.sessions import Sessions
 from linux.testbed import Rates, Testbed
 
 TRIAL_DURATION_S = 2
 MAX_TRIAL_COUNT = 16
-# The connection rate is lowered only if this many lower flood rates did not let the clients keep up.
+# The connection rate is lowered only if this many lower flood rates left clients or servers short of time.
 FLOOD_ONLY_TRIAL_COUNT = 3
 RATE_FACTOR = 0.8
 # At the end of a trial, so a path whose queues hold more than 5 ms of the flood also falls short.
 MIN_ANSWERED_SHARE = 0.9975
+# Softirqs come before processes, so a server answers a flood that leaves nginx and BIRD no CPU time.
+MIN_SERVER_IDLE_SHARE = 0.15
 # Behind the XDP router the senders are the limit. At 0.9 they fall 1 to 4% short of their schedule.
 FULL_RATE_FACTOR = 0.75
 # More than one core can send.
@@ -31,17 +36,24 @@ def _find_sustained_rates(testbed: Testbed, path_name: str, rates: Rates, is_fil
     The result is one step lower still. Stages last longer than a trial, a virtual CPU's speed varies during
     that time, and they also restart processes.
     """
+    server_cpus = testbed.settings.placement.server_cpus
     for trial_index in range(MAX_TRIAL_COUNT):
         old_drop_count = testbed.network.count_server_drops()
-        load = testbed.measure_load(TRIAL_DURATION_S, rates, is_filtered)
+        with testbed.apply_load(rates, is_filtered) as load:
+            old_idle_s = read_idle_seconds(server_cpus)
+            time.sleep(TRIAL_DURATION_S)
+            idle_share = (read_idle_seconds(server_cpus) - old_idle_s) / TRIAL_DURATION_S
         # Linux's retransmitted SYN-ACKs would hide these.
         drop_rate = (testbed.network.count_server_drops() - old_drop_count) / TRIAL_DURATION_S
         answered_rate = min(load.flood.syn_ack_rate, load.flood.sent_rate - drop_rate)
         testbed.results.print_progress(f"{path_name}: {load.flood}; {load.attempts.started_share:.1%} of "
-                                       f"{rates.connection_rate:,.0f} connections/s on time")
-        if load.is_generated() and answered_rate >= MIN_ANSWERED_SHARE * load.flood.sent_rate:
+                                       f"{rates.connection_rate:,.0f} connections/s on time; "
+                                       f"servers {idle_share:.0%} idle")
+        has_spare_time = load.attempts.is_on_schedule() and idle_share >= MIN_SERVER_IDLE_SHARE
+        is_answered = answered_rate >= MIN_ANSWERED_SHARE * load.flood.sent_rate
+        if load.is_generated() and has_spare_time and is_answered:
             return Rates(_lower_rate(rates.flood_rate), rates.connection_rate)
-        keeps_connections = load.attempts.is_on_schedule() or trial_index < FLOOD_ONLY_TRIAL_COUNT
+        keeps_connections = has_spare_time or trial_index < FLOOD_ONLY_TRIAL_COUNT
         rates = Rates(_lower_rate(rates.flood_rate),
                       rates.connection_rate if keeps_connections else _lower_rate(rates.connection_rate))
     raise LabError(f"this machine does not sustain {rates}; pass --flood-rate and --connection-rate")

@@ -69,9 +69,11 @@ def _run_demo() -> int:
     print(f"{core_count} cores: {arguments.servers} servers and {arguments.connection_rate:,.0f} "
           f"connections/s (full size: {FULL_SERVER_COUNT} and {FULL_CONNECTION_RATE:,}).")
     os.environ.setdefault("TMPDIR", "/dev/shm")  # nginx serves nobody while an upload waits for a disk
-    arguments.output.mkdir(parents=True, exist_ok=True)
-    for path in (*arguments.output.glob("*.log"), *arguments.output.glob("report.json")):
-        path.unlink()
+    full_rate_directory = arguments.output / "full-rate"
+    full_rate_directory.mkdir(parents=True, exist_ok=True)
+    for pattern in ("*.log", "full-rate/*.log", "report.json"):
+        for path in arguments.output.glob(pattern):
+            path.unlink()
 
     cpus = sorted(os.sched_getaffinity(0))[:core_count]
     rates = Rates(arguments.flood_rate, arguments.connection_rate)
@@ -85,7 +87,8 @@ def _run_demo() -> int:
             continue
         placement = assign_cpus(cpus, has_xdp_router=has_xdp_router)
         settings = Settings(arguments.servers, rates, rates, placement, arguments.duration_s, has_xdp_router)
-        with Testbed(settings, results, arguments.output) as testbed:
+        log_directory = full_rate_directory if has_xdp_router else arguments.output
+        with Testbed(settings, results, log_directory) as testbed:
             _run_stages(testbed, first_stage | stages)
         values = dataclasses.asdict(settings)
         reported_settings |= {"full_rate": values} if has_xdp_router else values

@@ -18,13 +18,15 @@ table inet syn_rules {{
 # All namespaces share one conntrack hash table, which is sized for one host. With the default timeouts of 60
 # and 120 s, it would hold millions of entries, and drop new connections (journal/faults-at-peak.md).
 _CONNTRACK_TIMEOUTS_S = {"syn_sent": 8, "syn_recv": 8, "time_wait": 2, "close": 2}
+_MAX_DEFAULT_TIMEOUT_SERVER_COUNT = 4
 
 
 def load_firewall_mix(servers: list[Host]) -> None:
     """Each firewall gets a contiguous quarter of `servers`, so each CPU of the round-robin gets all four."""
     for index, server in enumerate(servers):
-        for state, timeout_s in _CONNTRACK_TIMEOUTS_S.items():
-            server.namespace.set_sysctl(f"net.netfilter.nf_conntrack_tcp_timeout_{state}", timeout_s)
+        if len(servers) > _MAX_DEFAULT_TIMEOUT_SERVER_COUNT:
+            for state, timeout_s in _CONNTRACK_TIMEOUTS_S.items():
+                server.namespace.set_sysctl(f"net.netfilter.nf_conntrack_tcp_timeout_{state}", timeout_s)
         match 4 * index // len(servers):
             case 0:
                 load_firewall(server.namespace, "docker-ufw")

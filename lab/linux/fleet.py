@@ -130,8 +130,7 @@ class Fleet:
                                      *self.get_syntick_command("watch", "--json"))
 
     def count_ejections(self) -> int:
-        path = self._launcher.get_log_path("watch")
-        return path.read_text().count('"event":"ejected"') if path.exists() else 0
+        return self._launcher.get_log_path("watch").read_text().count('"event":"ejected"')
 
     def insert_filter(self) -> None:
         wait_until(lambda: self.router.has_bgp_session(self.filter.host.addresses[0]), "BGP is up")

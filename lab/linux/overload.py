@@ -2,25 +2,28 @@
 
 import time
 
-from harness.waiting import wait_until
-from linux.testbed import Testbed
+from linux.attempts import MIN_GENERATED_SHARE
+from linux.testbed import FloodSummary, Testbed
 
 FIRST_RATE = 500_000  # one CPU answers more
 RATE_FACTOR = 1.1
 TRIAL_DURATION_S = 1
-TARGET_SHED_SHARE = 1 / 3
+LOAD_FACTOR = 1.5
 
 
-def _measure_shed_share(testbed: Testbed, rate: float, duration_s: float) -> float:
-    def count_syns() -> tuple[int, int]:
-        packets = wait_until(testbed.fleet.filter.fetch_status, "the filter answers")["counters"]["packets"]
-        return packets["shed"], packets["shed"] + packets["syn_answered"]
-
-    old_counts = count_syns()
-    with testbed.start_flood(rate):
+def _run_flood(testbed: Testbed, rate: float, duration_s: float) -> FloodSummary:
+    with testbed.start_flood(rate) as flood:
         time.sleep(duration_s)
-    shed_count, syn_count = (new - old for new, old in zip(count_syns(), old_counts))
-    return shed_count / max(1, syn_count)
+        return FloodSummary.parse_event(flood.request_report())
+
+
+def _measure_capacity(testbed: Testbed, max_rate: float) -> float:
+    """Return the highest reply rate. An unlimited flood would exceed even the rate at which the CPU drops."""
+    rate = min(FIRST_RATE, max_rate)
+    capacity = _run_flood(testbed, rate, TRIAL_DURATION_S).syn_ack_rate
+    while (rate := rate * RATE_FACTOR) < min(max_rate, LOAD_FACTOR * capacity):
+        capacity = max(capacity, _run_flood(testbed, rate, TRIAL_DURATION_S).syn_ack_rate)
+    return capacity
 
 
 def run_overload(testbed: Testbed) -> None:
@@ -29,9 +32,8 @@ def run_overload(testbed: Testbed) -> None:
     fleet.remove_filter()
     testbed.network.confine_filter()
     fleet.insert_filter()
-    rate = min(FIRST_RATE, max_rate)
-    while rate < max_rate and _measure_shed_share(testbed, rate, TRIAL_DURATION_S) < TARGET_SHED_SHARE:
-        rate *= RATE_FACTOR
-    share = _measure_shed_share(testbed, rate, testbed.settings.duration_s)
-    testbed.results.add_check("saturation", share > 0, f"one CPU shed {share:.1%} of {rate:,.0f} SYN/s",
-                              is_speed=True, failure_verdict="invalid")
+    capacity = _measure_capacity(testbed, max_rate)
+    flood = _run_flood(testbed, min(max_rate, LOAD_FACTOR * capacity), testbed.settings.duration_s)
+    testbed.results.add_check("saturation", flood.sent_rate >= MIN_GENERATED_SHARE * LOAD_FACTOR * capacity,
+                              f"{flood}; the capacity is {capacity:,.0f}", is_speed=True,
+                              failure_verdict="invalid")

@@ -11,8 +11,8 @@ from collections.abc import Sequence
 from harness.namespace import Namespace
 
 # In the order of Placement's fields.
-LINUX_ROUTER_CPU_SHARES = (15, 4, 1, 10)
-XDP_ROUTER_CPU_SHARES = (10, 3, 1, 16)
+LINUX_ROUTER_CPU_SHARES = (20, 4, 1, 7)
+XDP_ROUTER_CPU_SHARES = (12, 4, 1, 15)
 
 
 @dataclasses.dataclass(frozen=True)

@@ -103,9 +103,6 @@ class Testbed(harness.testbed.Testbed):
         load_firewall_mix(self.network.servers)
         self._flood_log = self.enter_context(self.launcher.get_log_path("frame-flood").open("ab"))
         self.fleet = Fleet(self.network, self.launcher, self.directory)
-        # The logs also hold the events of an earlier fleet.
-        self.checked_bfd_failure_count = self.fleet.router.count_bfd_failures()
-        self.checked_ejection_count = self.fleet.count_ejections()
         self.callback(os.sched_setaffinity, 0, os.sched_getaffinity(0))
         os.sched_setaffinity(0, settings.placement.client_cpus)
 
