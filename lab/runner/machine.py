@@ -14,7 +14,7 @@ from harness.supervisor import Process, Supervisor
 from runner.clock import RunClock
 from runner.fleet import LocalFleet
 from runner.keyrings import MasterKeyring, make_shared_keyrings
-from runner.pinning import CorePinner, pin_queues
+from runner.pinning import CorePinner, pin_filter_threads, pin_queues
 from runner.placement import Machine
 from runner.progress import Monitor
 from runner.records import RECORD_FILE_NAME, MachineRecord, RunSettings, read_hardware, write_machine_record
@@ -89,6 +89,8 @@ class MachineRun:
         is_dedicated = len(fleet.linux_nodes) == 1 and not self._machine.client_workers
         if is_dedicated and self._scenario.lab.pin_workers is not False:
             pin_queues(fleet.linux_nodes[0], supervisor.processes)
+        elif any(flood.capacity_multiple for flood in self._scenario.flood):
+            pin_filter_threads(fleet.linux_nodes)
         await traffic.start(fleet)
         pinner = CorePinner(self._machine, self._scenario)
         pinner.assign_cores(supervisor.processes)

@@ -1,6 +1,7 @@
 """Gives each packet worker its own core, so that waking servers neither delay nor migrate it."""
 
 import contextlib
+import itertools
 import os
 from collections.abc import Iterable
 from pathlib import Path
@@ -46,6 +47,13 @@ def pin_queues(node: LinuxNode, processes: list[Process]) -> None:
         for thread_id, cpu in zip(thread_ids, queue_cpus):
             os.sched_setaffinity(thread_id, [cpu])
             os.setpriority(os.PRIO_PROCESS, thread_id, QUEUE_NICENESS)
+
+
+def pin_filter_threads(nodes: list[LinuxNode]) -> None:
+    """Keeps each queue on one CPU, as its interrupt would: a filter detects overload for each CPU."""
+    thread_ids = (item for node in nodes if node.role == "filter" for item in node.receive_thread_ids)
+    for thread_id, cpu in zip(thread_ids, itertools.cycle(sorted(os.sched_getaffinity(0), reverse=True))):
+        os.sched_setaffinity(thread_id, [cpu])
 
 
 class CorePinner:
