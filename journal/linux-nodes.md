@@ -57,6 +57,24 @@ Four servers with 3 queues on 4 vCPUs, at 0.3 M SYN/s each; one run each, on par
 
 The network's own tunnel threads have that niceness. The likely cause is that they took a queue's CPU while its threads had less weight.
 
+## A veth does not transmit while its CPU is busy
+
+Linux repeats the SYN-ACKs of a flood's first SYNs 1, 3, 7 and 15 s later, about 21,000 on each server. Players repeated their SYNs
+at exactly those times. A card empties its ring meanwhile, but a veth's ring is emptied by the sender's CPU, which was running the timers.
+The burst went to every ring by its hash, so every CPU's XDP replies were dropped. The qdisc overflowed too, and Linux discards a half-open
+connection whose SYN-ACK the qdisc refuses.
+
+Servers with `--xdp` and 250,000 SYN/s each, one run each, with the server that keeps the handshakes of an onset:
+
+| Transmit queue | qdisc, in packets | Players that repeated a SYN | Held completions that were reset |
+|---|---|---|---|
+| By hash; 4 servers | 1,000 | 26 of about 68,000 | 381 of 58,000 |
+| One for each CPU; 4 servers | 1,000 each | 0 | 449 of 58,000 |
+| By hash; 1 server | 32,767 | 146 of about 60,000 | 0 of 10,000 |
+| One for each CPU; 1 server (chosen) | 32,767 each | 1 | 0 of 10,000 |
+
+So the two changes are independent. The second is also a limit of a real host whose `pfifo_fast` overflows. Stock servers get the same link.
+
 ## The application
 
 A process may have 20,000 descriptors here, and a server has 67,000 sessions. The runner starts enough single-threaded processes, which share
@@ -70,3 +88,47 @@ have included the server's self-test.
 - A failed run is invalid if over 10% of any machine's CPU time was stolen. A passed run stays passed, since its load was delivered.
   At first this covered every failure. On 96 rented VMs some machine always exceeds it, so nothing could fail there. A broken session, a
   half-accepted connection or a forged accept now fails the run regardless.
+- That still left both controls at full size invalid, although most of their failures were on machines that lost no time. The judge now repeats the success
+  ratios and the probes on the connections whose client, filter and server were all below 10%. If one still fails, so does the run.
+
+## Every scenario on Linux nodes
+
+Six scenarios had not passed at `--scale 0.002`, and three had not run. Now 21 of 23 pass, unchanged. Each ran at that scale with its 60 hosts, on 4 shared cores or
+an idle 8-vCPU guest; `line-rate` and `scaling` ran at 0.0005, and `large-fleet` with its 600 hosts on four such guests.
+
+| Scenario | Cause | Outcome |
+|---|---|---|
+| `filter-changes` | Linux forgot the handshakes of the flood's onset: 91 of 1,450. | Fixed in the server. |
+| `kill-at-peak` | The machine was busy. | Passes. |
+| `peak` | The gateways add 1.1 ms to the median, and shared cores took the p99 to 13 ms. | Passes on 8 idle vCPUs, narrowly: 4.0 to 4.9 ms in four runs, against 5. |
+| `forged-completions` | Each server searched 130 forged ACKs a second, a rate that hardly falls with the scale. Sixty took up to 5.4 cores. | Fails on 4 cores, and passes on 8. |
+| `difficult-handshakes` | Three causes, below. | Passes at 0.01 and 0.02, with one named exemption. |
+| `overload`, `overload-recovery` | Below. | **A miss.** |
+
+### Difficult handshakes
+
+One late attempt in 1,142 was first taken for chance. Ten times the sample had 27 late of 11,531, and stock Linux had 57.
+
+| Late | Cause | Change |
+|---|---|---|
+| 11 | The lab's clients negotiated SACK and sent no block, so Linux ignored their duplicate ACKs. Without timestamps its timeout is 3 s. | The clients send a block. None of 12,000 `windows` attempts was then late for this reason. |
+| 13 | A forged half-open connection had the player's tuple. Linux answers only with a challenge ACK, whose rate limit the flood used up. | The server answers such a SYN with a cookie. First-SYN success rose from 98.4% to 99.8%. |
+| 3 | An `mss_only` client lost the start of its response. It has no SACK, and its cookie gives no RTT sample, so Linux waits 3 s: 0.15% of that stack. | Named as not applicable. Linux's own cookies do the same. Such a client must still be admitted in time, and be answered. |
+
+### Overload
+
+The first runs found a fault in the filter's new controller: it ignored replies that take over 2 us, as they do here, and shed 8% at 1.5 times the capacity. That is fixed.
+After it, with 4 servers at `--scale 0.04` on idle 8-vCPU guests, where the capacity was 0.38 to 0.58 M SYN/s:
+
+| The filter's receive thread | Runs of `overload` | Without a packet dropped at the gateway | Passed |
+|---|---|---|---|
+| On any CPU | 2 | 0 | 0 |
+| On one CPU, as the controller assumes (chosen) | 4 | 2 | 0 |
+| Also polled every 50 or 100 us | 12 | 3 | 1 |
+
+In most failed runs the filter shed 80 to 90% and was still saturated, at 0.6 to 0.8 M frames/s. So a shed frame cost 60 to 90% of an answered one, and no shedding can make room
+for 1.5 times the capacity. In the best runs it cost about a quarter, and the filter answered 82 to 86% of its capacity. The likely cause is the copy of a buffer that another core allocated, whose
+cost depends on where the hypervisor runs the two vCPUs. `overload-recovery` passed three runs with 4 servers, and failed one with 60 on a session p99 of 124 ms.
+
+A lower multiple or an exemption would make these pass, and was rejected: the overload is what they judge. `bench/run veth` avoids the copy by relaying each
+frame through XDP on the sender's core. The gateway could do the same, which was not tried.
