@@ -1,6 +1,7 @@
 # A server as its own filter
 
 Without a filter, a server's core answered 1.6 times the SYNs of stock Linux. In a profile, most of a SYN's time is the socket buffer and the transmit path, which no tc program avoids.
+The tc program has since got the bitmap and the listener sample too, and shedding has changed: see [the packet's cost](server-packet-cost.md).
 
 ## Design
 

@@ -1,0 +1,58 @@
+# What a packet costs a server
+
+Without XDP, a core answered 1.36 times the SYNs of Linux's cookies; the previous release had 1.68, and the goal is 2. I expected the
+new checks and hooks to explain that. They did in part. The rest was the server's own shedding.
+
+## The roofline
+
+On virtual EPYC cores, Linux spends about 4 µs on a SYN. After the changes below, the BPF programs are a quarter of an answered SYN in a
+profile. The rest is the socket buffer, GRO and the transmit path, so a program of no cost would reach about 3.3 times Linux. Without shedding, this one reaches 2.5.
+A forged ACK in XDP is half cache misses: the history (23%), the function that reads the tuple bitmap (14%) and the socket table (11%).
+
+A flood of 250,000 SYN/s takes at least one of Linux's three cores. Where it takes only that, a free defence would gain a factor of 1.5 in connections, and the goal is 2.
+
+Without a flood, on a host with NAT, the programs and their lookups are about 3% of a connection's CPU time, and the process takes 1% of a core.
+
+## Each change alone
+
+The machine was busy, so the variants ran at the same time, in separate namespaces, with their receive threads on one CPU and about 50,000 packets/s each.
+That gives all the same noise and colder caches than a saturated core has. The figures are the receive thread's nanoseconds per packet, as medians of three.
+
+| Change | Packet | Before | After |
+|---|---|---|---|
+| tc skips the socket lookup, by XDP's listener sample and tuple bitmap | SYN | 4,776 | 3,879 |
+| Inline checksums, and one clock reading per tick | SYN | 3,879 | 3,627 |
+| No helper call for a reuseport group's cached scan; the clock as above | RST | 3,124 | 2,854 |
+| The table of pending flows is skipped while it is empty | RST | 2,849 | 2,798, within the noise |
+| No abort mark for a flood's RSTs on unused tuples | RST | 2,798 | 2,614 |
+
+Linux took 7,059 for a SYN and 2,868 for an RST. Two changes were not measured alone: a completion's followers skip their lookups, and the self-test's hooks
+read no foreign packet. The bitmap is now marked only during a heavy flood. My first version forgot to request it for ACK floods, which halved XDP's rate for those.
+
+From the fifth second of an ACK flood, the process spent 20% of a core on searches. Postponing those for first transmissions changed nothing, because
+held ACKs come back as repeats. With bare ACKs postponed too, it spends 2 to 6%. The benchmark's ratio shows no gain from that.
+
+## Shedding in vain
+
+A core that is never idle, as with a busy game loop or the benchmark's polling thread, took every loss above 1.5% for overload. Losses in pauses do not respond to
+shedding, so the limit kept falling. Ratios to Linux, in six alternated rounds each:
+
+| | tc | XDP |
+|---|---|---|
+| Before all changes (three rounds, 4 to 12% of the CPU time stolen) | 1.22 (1.07 to 1.40) | 8.29 (6.62 to 10.40) |
+| The changes above, old controller | 2.19 (1.69 to 2.55) | 10.02 (6.21 to 10.65) |
+| The same, shedding disabled | 2.51 (2.31 to 2.61) | 13.3 (10.8 to 16.7) |
+| New controller (7 to 17% stolen) | 2.48 (1.33 to 2.63) | 8.24 (4.63 to 10.10) |
+
+The new controller tolerates a loss of up to 10% that a lower limit has not reduced. Only its model shows that it helps: no quiet run compares the two.
+The pacing credit grew from 0.1 to 1 ms, which raised the answers of a time-sliced receive thread by a factor of 1.9; its cost to a small ring was not measured.
+
+**Stalls that lose more than 10% still cause shedding.** On a busy machine, XDP answered 62 to 68% of 150,000 SYN/s, and over 90% with shedding disabled.
+The final benchmark lost 5 to 25% of its CPU time, and two of its figures ran at once. There, XDP reached only 0.40 and 0.41 of Linux with random TCP options,
+and 0.65 and 5.71 with a payload; two more runs were invalid. Shedding is the likely cause, but its counter was not recorded. The controller needs a direct signal that the receive queue stays full.
+
+## Not done
+
+- Dropping an ACK or RST by the bitmap alone would save the lookup, but the bitmap can miss a socket.
+- A SYN that is left to Linux, such as one with a tiny MSS, still costs Linux's time plus a lookup.
+- The generator's IPv6 options have more padding than Linux accepts, so that tenth of the flood with IP options appears to be answered by no variant.
