@@ -115,6 +115,9 @@ One late attempt in 1,142 was first taken for chance. Ten times the sample had 2
 | 13 | A forged half-open connection had the player's tuple. Linux answers only with a challenge ACK, whose rate limit the flood used up. | The server answers such a SYN with a cookie. First-SYN success rose from 98.4% to 99.8%. |
 | 3 | An `mss_only` client lost the start of its response. It has no SACK, and its cookie gives no RTT sample, so Linux waits 3 s: 0.15% of that stack. | Named as not applicable. Linux's own cookies do the same. Such a client must still be admitted in time, and be answered. |
 
+The control for that exemption, with 3 servers and 59,762 attempts, one run each: 11 of 2,642 exempt attempts were late on `--servers stock`, and 13 of 2,599 with syntick.
+Stock Linux failed the scenario even so, with 13 half-accepted connections and 7 of 20 `drop_first_segment` probes answered. Syntick passed.
+
 ### Overload
 
 The first runs found a fault in the filter's new controller: it ignored replies that take over 2 us, as they do here, and shed 8% at 1.5 times the capacity. That is fixed.
