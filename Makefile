@@ -33,7 +33,7 @@ PYTEST := $(PYTHON) -m pytest --dist loadgroup --durations 10 $(PYTEST_OPTIONS)
 export SYNTICK_BIN_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/bin
 
 .PHONY: build demo demo-linux build-benchmark build-tests build-previous test test-unit test-processes test-slow
-.PHONY: test-forgery test-simulation test-linux test-system test-exclusive test-audit test-promises test-operations
+.PHONY: test-forgery test-simulation test-linux test-system test-exclusive test-audit
 .PHONY: test-drivers fuzz lint package package-bookworm package-trixie clean
 .NOTPARALLEL:
 
@@ -96,12 +96,8 @@ test-exclusive: build-tests
 
 # A run is invalid unless its flood and its clients have idle cores. test_promises.py has the largest flood, and
 # shares no core with the others.
-test-audit: test-promises test-operations
-
-test-promises: build-tests
+test-audit: build-tests build-previous
 	$(PYTEST) --numprocesses 2 -rA tests/audit/test_promises.py
-
-test-operations: build-tests build-previous
 	$(PYTEST) --numprocesses $(shell expr $(JOBS) / 2 + 1) --maxprocesses 8 -rA tests/audit \
 	  --ignore tests/audit/test_promises.py
 
