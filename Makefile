@@ -22,7 +22,7 @@ INSTALL_PACKAGES := packaging/install-packages
 CONFIGURE := cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 COMPILE := cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
 # Most tests on real processes wait on timers. A scenario or a guest keeps one to two cores busy.
-TEST_JOBS ?= $(shell expr $(JOBS) / 2 + 4)
+TEST_JOBS ?= $(shell expr $(JOBS) / 2 + 5)
 LONG_TEST_JOBS ?= $(shell expr \( $(JOBS) + 1 \) / 2)
 TEST_BUILD_TARGET := all
 TEST_MARKERS ?= not slow
@@ -83,7 +83,7 @@ test-forgery: build-tests
 	$(BUILD_DIRECTORY)/tests/bin/forgery_test
 
 test-simulation: build-tests
-	SYNTICK_SEEDS=1-2 $(BUILD_DIRECTORY)/tests/bin/simulation_test --gtest_filter='Seeds/*'
+	$(BUILD_DIRECTORY)/tests/bin/simulation_test --gtest_filter='Seeds/*'
 
 test-linux: build-tests build-previous
 	$(PYTEST) --numprocesses $(shell expr $(JOBS) \* 3 / 4 + 1) --maxprocesses 16 -m '$(SLOW_MARKERS)' tests/linux
