@@ -81,8 +81,8 @@ AttachedSynObservers::AttachedSynObservers(uint32_t interface_index,
 }
 
 void AttachedSynObservers::remove() {
-  for (const auto& [index, program] : std::exchange(egress_programs_, {})) {
-    ignore_missing_interface([&] { detach_program(index, program.get(), TcxHook::kEgress); });
+  for (const auto& entry : std::exchange(egress_programs_, {})) {
+    ignore_missing_interface([&] { detach_program(entry.first, entry.second.get(), TcxHook::kEgress); });
   }
   for (const uint16_t port : std::exchange(sentinel_ports_, {})) destroy_sentinel(port);
 }

@@ -141,12 +141,12 @@ bool Tracer::has_hook(Hook hook, bool is_ipv4) const {
 }
 
 uint16_t Tracer::observe_handshakes(bool is_ipv4) {
-  auto& [input_link, prerouting_link] = handshake_links_[is_ipv4] = {};
-  input_link = link_to_netfilter(object_.get_program_descriptor("syntick_input"), is_ipv4, NF_INET_LOCAL_IN,
-                                 get_input_priority(state_->source_port));
+  std::array<FileDescriptor, 2>& links = handshake_links_[is_ipv4] = {};
+  links[0] = link_to_netfilter(object_.get_program_descriptor("syntick_input"), is_ipv4, NF_INET_LOCAL_IN,
+                               get_input_priority(state_->source_port));
   try_priority_offsets([&](int offset) {
-    prerouting_link = link_to_netfilter(object_.get_program_descriptor("syntick_tracked"), is_ipv4,
-                                        NF_INET_PRE_ROUTING, NF_IP_PRI_CONNTRACK + 1 + offset);
+    links[1] = link_to_netfilter(object_.get_program_descriptor("syntick_tracked"), is_ipv4,
+                                 NF_INET_PRE_ROUTING, NF_IP_PRI_CONNTRACK + 1 + offset);
   });
   return get_local_endpoint(get_listener(is_ipv4)).port;
 }
