@@ -7,6 +7,7 @@ from harness.host import read_idle_seconds
 from linux.sessions import Sessions
 from linux.testbed import Rates, Testbed
 
+FULL_CONNECTION_RATE = 30_000
 TRIAL_DURATION_S = 2
 MAX_TRIAL_COUNT = 16
 # The connection rate is lowered only if this many lower flood rates left clients or servers short of time.
@@ -73,6 +74,10 @@ def calibrate_rates(testbed: Testbed) -> None:
     testbed.fleet.remove_filter()
     settings.direct_rates = _find_sustained_rates(
         testbed, "without it", Rates(rates.flood_rate / RATE_FACTOR, rates.connection_rate), False)
+    lowest_rate = settings.direct_rates.connection_rate
+    testbed.results.add_check("connection rate", not lowest_rate < FULL_CONNECTION_RATE <= connection_rate,
+                              f"the machine sustains {lowest_rate:,.0f} of {connection_rate:,.0f}/s",
+                              is_speed=True, failure_verdict="invalid")
     summary = sessions.finish_sessions()
     testbed.results.add_check("sessions", not summary.errors, summary)
     testbed.results.print_progress(f"the flood is {rates.flood_rate:,.0f} SYN/s, and "

@@ -10,12 +10,13 @@ from collections.abc import Callable
 from harness.command_line import EXIT_CODES, parse_scale, run_main
 from harness.errors import LabError
 from harness.host import REPOSITORY_ROOT, get_usable_core_count
+from linux.calibration import FULL_CONNECTION_RATE
 from linux.checks import check_stage
 from linux.full_rate import FULL_RATE_STAGES, start_full_rate
 from linux.network import MAX_SERVER_COUNT
 from linux.placement import assign_cpus
 from linux.results import Results
-from linux.stages import FULL_CONNECTION_RATE, STAGES, start_fleet
+from linux.stages import STAGES, start_fleet
 from linux.testbed import Rates, Settings, Testbed
 
 FULL_SERVER_COUNT = 60

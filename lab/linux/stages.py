@@ -10,7 +10,7 @@ from harness.host import get_binary
 from harness.waiting import wait_until
 from linux.attempts import measure_outage_ms
 from linux.bans import check_ban
-from linux.calibration import calibrate_rates
+from linux.calibration import FULL_CONNECTION_RATE, calibrate_rates
 from linux.checks import SETTLE_TIME_S, check_load, keep_sessions, restart_daemons, rotate_keys, start_daemons
 from linux.fleet import SERVICE_ROUTE, Server
 from linux.negotiation import check_negotiation
@@ -24,7 +24,6 @@ DRAIN_TIME_S = 8
 BATCH_COUNT = 10  # of a rolling start
 # Stock Linux keeps a request socket for some forged SYNs, and retransmits their SYN-ACKs.
 STOCK_FLOOD_SHARE = 0.4
-FULL_CONNECTION_RATE = 30_000
 # One of 60 servers in a flood of 15 M SYN/s at the full connection rate.
 SERVER_FLOOD_RATE = 250_000
 SERVER_CONNECTION_RATE = 500
