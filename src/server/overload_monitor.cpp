@@ -14,16 +14,16 @@ namespace {
 
 constexpr int64_t kLoadIntervalNs = 100 * kNanosecondsPerMillisecond;  // ten ticks of /proc/stat
 
-std::map<size_t, uint64_t> read_idle_ticks() {
-  std::map<size_t, uint64_t> ticks;
+std::map<size_t, CpuTicks> read_cpu_ticks() {
+  std::map<size_t, CpuTicks> ticks;
   std::ifstream file("/proc/stat");
   std::string line;
   std::getline(file, line);  // the total
   while (std::getline(file, line) && line.starts_with("cpu")) {
-    uint64_t fields[6] = {};  // the CPU, user, nice, system, idle, iowait
+    uint64_t fields[9] = {};  // the CPU, user, nice, system, idle, iowait, irq, softirq, steal
     std::istringstream stream(line.substr(3));
     for (uint64_t& field : fields) stream >> field;
-    ticks[fields[0]] = fields[4] + fields[5];
+    ticks[fields[0]] = {fields[4] + fields[5], fields[8]};
   }
   return ticks;
 }
@@ -56,7 +56,7 @@ std::vector<OverloadMonitor::SynCounts> OverloadMonitor::read_syn_counts() const
 std::optional<OverloadMonitor::HostCounts> OverloadMonitor::read_host_counts() const try {
   const Link link = read_topology(interface_).interface;
   // With RPS, a saturated CPU loses packets in its backlog, and Linux counts them as dropped.
-  return HostCounts{read_idle_ticks(), link.overflow_count + (link.kind == "veth" ? 0 : link.dropped_count)};
+  return HostCounts{read_cpu_ticks(), link.overflow_count + (link.kind == "veth" ? 0 : link.dropped_count)};
 } catch (const std::system_error&) {
   return std::nullopt;  // the interface is gone, as /ready says
 }
@@ -86,8 +86,11 @@ void OverloadMonitor::update_limit() {
   if (old_counts && host_counts_) {
     const double loss_rate = get_rate(host_counts_->lost_packets, old_counts->lost_packets);
     load.loss_share = loss_rate / (loss_rate + total_rate);
-    load.idle_share = get_rate(host_counts_->idle_ticks[busiest_cpu], old_counts->idle_ticks[busiest_cpu]) /
-                      static_cast<double>(sysconf(_SC_CLK_TCK));
+    const CpuTicks& ticks = host_counts_->ticks[busiest_cpu];
+    const CpuTicks& old_ticks = old_counts->ticks[busiest_cpu];
+    const auto tick_rate = static_cast<double>(sysconf(_SC_CLK_TCK));
+    load.idle_share = get_rate(ticks.idle, old_ticks.idle) / tick_rate;
+    load.stolen_share = get_rate(ticks.stolen, old_ticks.stolen) / tick_rate;
   }
   const double limit = limit_.update_limit(load);
   const uint64_t interval_ns = limit == 0 ? 0 : convert_to_nanoseconds(1 / limit);

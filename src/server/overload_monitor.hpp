@@ -10,6 +10,11 @@
 
 namespace syntick::server {
 
+struct CpuTicks {
+  uint64_t idle;
+  uint64_t stolen;
+};
+
 class OverloadMonitor {
  public:
   OverloadMonitor(Interface interface, const Programs& programs, FloodState& floods);
@@ -23,7 +28,7 @@ class OverloadMonitor {
     uint64_t shed;
   };
   struct HostCounts {
-    std::map<size_t, uint64_t> idle_ticks;  // by CPU
+    std::map<size_t, CpuTicks> ticks;  // by CPU
     uint64_t lost_packets;
   };
 

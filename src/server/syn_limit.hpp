@@ -11,7 +11,8 @@ struct LoadSample {
   double admitted_rate;  // SYNs per second
   double shed_rate;
   double idle_share;
-  double loss_share;  // of the interface's packets
+  double loss_share;        // of the interface's packets
+  double stolen_share = 0;  // of the CPU's time, by a hypervisor
 };
 
 // Losses below this rate have another cause than SYNs, and shedding would only lock the players out.
@@ -28,7 +29,8 @@ class SynLimit {
     const double syn_rate = load.admitted_rate + load.shed_rate;
     update_pause_loss(load.loss_share);
     // Rises with the shed share, so that the losses of pauses cannot drive the limit to its minimum.
-    const double max_loss_share = pause_loss_share_ + 0.015 + 0.015 * load.shed_rate / (syn_rate + 1);
+    const double max_loss_share =
+        std::max(pause_loss_share_, load.stolen_share) + 0.015 + 0.015 * load.shed_rate / (syn_rate + 1);
     const bool is_saturated = load.idle_share < kMaxSaturatedIdleShare;
     const bool is_overloaded = is_saturated && load.loss_share > max_loss_share && syn_rate > kMinSynLimit;
     const bool was_overloaded = std::exchange(is_overloaded_, is_overloaded);

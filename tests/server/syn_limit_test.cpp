@@ -71,5 +71,18 @@ TEST(SynLimit, PausesOfABusyCpuShedFewSyns) {
   EXPECT_LT(cpu.run_flood(1.5 * kCapacity).loss_share, 0.02);
 }
 
+TEST(SynLimit, OnlyLossesBeyondTheStolenTimeShedSyns) {
+  SynLimit controller;
+  LoadSample load{.admitted_rate = kCapacity / 2,
+                  .shed_rate = 0,
+                  .idle_share = 0,
+                  .loss_share = 0.25,
+                  .stolen_share = 0.25};
+  for (int step = 0; step < 10; ++step) EXPECT_EQ(controller.update_limit(load), 0);
+  load.loss_share = 0.4;
+  controller.update_limit(load);
+  EXPECT_GT(controller.update_limit(load), 0);
+}
+
 }  // namespace
 }  // namespace syntick::server
