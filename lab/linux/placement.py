@@ -10,9 +10,9 @@ from collections.abc import Sequence
 
 from harness.namespace import Namespace
 
-# In the order of Placement's fields.
-LINUX_ROUTER_CPU_SHARES = (20, 4, 1, 7)
-XDP_ROUTER_CPU_SHARES = (12, 4, 1, 15)
+# In the order of Placement's fields. The filter's share exceeds one of 30 CPUs.
+LINUX_ROUTER_CPU_SHARES = (20, 4, 1.1, 6.9)
+XDP_ROUTER_CPU_SHARES = (12, 4, 1.1, 14.9)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -41,8 +41,7 @@ def _align_last_cpus(cpus: list[int], count: int) -> list[int]:
 def assign_cpus(cpus: list[int], *, has_xdp_router: bool = False) -> Placement:
     """Divide `cpus` among the roles. A role whose share rounds to zero uses the next role's first CPU."""
     shares = XDP_ROUTER_CPU_SHARES if has_xdp_router else LINUX_ROUTER_CPU_SHARES
-    # round() takes halves to the even number, which can leave a share of nearly one CPU with none.
-    bounds = [int(len(cpus) * total / sum(shares) + 0.5) for total in itertools.accumulate(shares, initial=0)]
+    bounds = [round(len(cpus) * total / sum(shares)) for total in itertools.accumulate(shares, initial=0)]
     if has_xdp_router:
         cpus = _align_last_cpus(cpus, len(cpus) - bounds[-3])
     return Placement(*(cpus[start:end] or [cpus[min(start, len(cpus) - 1)]]
