@@ -20,10 +20,46 @@ Without shedding, the filter answered 2.93 (2.39 to 3.09) M SYN/s, against 2.68 
 
 ## One server
 
-The goals for `bench/run server`, as ratios to stock Linux, are 0.95 for connections/s, 1.05 for the median latency, 1.10 for the CPU per
-uploaded packet, and 2 for connections/s under a flood. With NAT, the goal for the CPU per connection is 1 without a flood and 1.2 with
-cookies. For SYNs and forged ACKs it is 2.2, and for every other flood 1. With `--xdp` it is 10 for SYNs, and 3.5 for SYNs with IP
-options and for forged ACKs.
+`bench/server/run --rounds 2 --seconds 1 --figure NAME`, as ratios to stock Linux: the median (range) of all valid runs. Three runs of
+10b175a alternated with three of the release, 05db8d3, and they lost 22 to 40% of their CPU time to the hypervisor. Linux's own median
+latency varied from 0.3 to 2.3 ms, so small differences mean nothing. Nine of the 60 measurements ended with an error, whose text was not
+recorded. The figures marked † then ran three more times on a quiet host (under 0.2% lost), without the release and without an error.
+
+| Figure | Goal | Release | Measured | Why it is missed |
+|---|---|---|---|---|
+| `connection_rate` | 0.95 | 0.87 (0.81 to 0.98) | 0.946 (0.919 to 0.954) | Within the noise. |
+| `median_latency` | at most 1.05 | 1.21 (0.87 to 1.30) | 1.03 (0.98 to 1.05) | |
+| `established_packet_cpu` | at most 1.1 | 1.03 (0.97 to 1.04) | 1.13 (0.94 to 1.56) | Within the noise; no cause is known. |
+| `nat_connection_cpu` | at most 1 | | 1.03 (1.00 to 1.05) | The programs and their lookups take about 3%. |
+| `nat_cookie_connection_cpu` | at most 1.2 | | 1.16 (1.08 to 1.40) | |
+| `flooded_connection_rate` † | 2 | 1.82 and 2.24 | 1.33 (0.81 to 3.85) | Where the flood takes a third of Linux's CPU time, a free defence would reach 1.5. |
+| `flooded_connection_rate_per_core` | 2 | | 1.02 (0.85 to 1.43) | The same bound; the rest is unexplained. |
+| The same with `--xdp` | 2 | | 1.10 (1.07 to 1.86) | Likewise. |
+| `flooded_connection_rate_on_one_core` | | | 10.7 (8.9 to 30.9) | |
+| The same with `--xdp` | | | 12.6 (6.6 to 66.4) | |
+| `syn_per_core` † | 2 (2.2 in the release) | 1.55 (1.50 to 1.55) | 2.11 (1.75 to 2.63) | |
+| The same with `--xdp` † | 10 | | 9.35 (6.23 to 13.28) | Stolen CPU time: the quiet runs' median is 12.6. |
+| `random_options_per_core` † | 1 | | 1.93 (1.57 to 2.99) | |
+| The same with `--xdp` † | 3.5 | | 6.81 (5.49 to 7.98) | |
+| `ip_options_per_core` | 1 | | 1.54 (1.50 to 1.59) | |
+| The same with `--xdp` | 3.5 | | 1.82 (1.23 to 2.15) | Probably shedding in stalls. Earlier runs that lost 5 to 25% had 3.57 (2.63 to 4.66). |
+| `payload_per_core` | 1 | | 1.79 and 2.02 | |
+| The same with `--xdp` | 3.5 | | 2.79 and 4.16 | Probably shedding in stalls. |
+| `forged_ack_per_core` † | 2.2 | 2.04 (1.98 to 2.30) | 1.74 (1.61 to 1.99) | Each ACK needs a socket lookup, because the tuple bitmap can miss a socket. |
+| The same with `--xdp` † | 3.5 | | 3.13 (2.89 to 3.38) | Half of the time is cache misses in the history, the tuple bitmap and the socket table. |
+| `forged_rst_per_core` † | 1 | | 1.10 (0.87 to 1.14) | |
+| The same with `--xdp` † | | | 1.96 (1.87 to 2.11) | |
+
+Each commit ran its own benchmark. The release's offers a fixed 2 M packets/s for the SYN and ACK figures, and the current one searches for the
+peak behind a router, so those ratios are not strictly comparable. The causes are from [the profiles](server-packet-cost.md).
+
+| The quiet runs alone | Default | With `--xdp` |
+|---|---|---|
+| `flooded_connection_rate` | 1.13 (0.81 to 1.35) | |
+| `syn_per_core` | 2.14 (1.99 to 2.63) | 12.62 (8.81 to 13.28) |
+| `random_options_per_core` | 1.83 (1.57 to 2.04) | 7.17 (5.49 to 7.98) |
+| `forged_ack_per_core` | 1.71 (1.61 to 1.99) | 3.07 (2.89 to 3.38) |
+| `forged_rst_per_core` | 1.11 (1.08 to 1.14) | 1.90 (1.87 to 2.03) |
 
 ## One filter core on a tunnel, release 0.2.0
 

@@ -47,9 +47,21 @@ shedding, so the limit kept falling. Ratios to Linux, in six alternated rounds e
 The new controller tolerates a loss of up to 10% that a lower limit has not reduced. Only its model shows that it helps: no quiet run compares the two.
 The pacing credit grew from 0.1 to 1 ms, which raised the answers of a time-sliced receive thread by a factor of 1.9; its cost to a small ring was not measured.
 
-**Stalls that lose more than 10% still cause shedding.** On a busy machine, XDP answered 62 to 68% of 150,000 SYN/s, and over 90% with shedding disabled.
-The final benchmark lost 5 to 25% of its CPU time, and two of its figures ran at once. There, XDP reached only 0.40 and 0.41 of Linux with random TCP options,
-and 0.65 and 5.71 with a payload; two more runs were invalid. Shedding is the likely cause, but its counter was not recorded. The controller needs a direct signal that the receive queue stays full.
+Stalls that lost more than 10% still caused shedding. On a busy machine, XDP answered 62 to 68% of 150,000 SYN/s, and over 90% with shedding disabled.
+One benchmark lost 5 to 25% of its CPU time, and two of its figures ran at once. There, XDP reached only 0.40 and 0.41 of Linux with random TCP options,
+and 0.65 and 5.71 with a payload; two more runs were invalid. Shedding is the likely cause, but its counter was not recorded.
+
+The controller now tolerates a loss up to the CPU's stolen share. **Only its unit test shows that effect.** On a quiet host, whose vCPUs waited
+about 1 s in each run, three runs each without and with the change gave:
+
+| XDP on one core | Without | With |
+|---|---|---|
+| Million SYN/s with random TCP options | 1.62, 0.70, 2.00 | 1.60, 1.71, 1.97 |
+| Answered, of 500 connections/s under 1.5 M SYN/s | 100% in each | 100% in each |
+
+In those six runs, tc answered 44 to 68% of the connections, and Linux 15 to 33%. In [later runs](benchmark-goals.md#one-server) with the change, which
+lost 22 to 39% of their CPU time, no valid measurement of a SYN shape was below Linux, but XDP reached only 1.23 to 2.15 with IP options.
+The controller still has no direct signal that the receive queue stays full.
 
 ## Not done
 
