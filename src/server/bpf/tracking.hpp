@@ -44,6 +44,15 @@ SYNTICK_BPF_FUNCTION int send_missed_segments(__sk_buff* packet, uint32_t next_s
   return is_stored ? call_helper<BPF_FUNC_redirect, int>(interface_index, uint64_t{BPF_F_INGRESS}) : kDrop;
 }
 
+// With any NAT chain, nf_nat_ipv4_local_in() compares a packet's source port with that of its socket, which
+// bpf_sk_assign_tcp_reqsk() leaves uninitialized, and detaches the socket. It skips the reply direction. A
+// repeated SYN's entry may have seen a reply, if the segments of an earlier attempt were still in the
+// backlog.
+SYNTICK_INLINE bool needs_reversal(const TrackedFlow& tracked) {
+  return (tracked.status & IPS_SRC_NAT_DONE) != 0 &&
+         (!tracked.is_reply || (tracked.status & IPS_SEEN_REPLY) == 0);
+}
+
 SYNTICK_INLINE int track_reversed_handshake(__sk_buff* packet) {
   if (!insert_reversed_entry(packet)) return kDrop;
   return send_missed_segments(packet, static_cast<uint32_t>(Stage::kTracked));
@@ -67,16 +76,14 @@ SYNTICK_BPF_FUNCTION int track_handshake(__sk_buff* packet, uint32_t hooks) {
     return kMayOpen;
   if (state->last_zone != scratch->tracked.zone) state->last_zone = scratch->tracked.zone;
   const uint32_t status = scratch->tracked.status;
+  if ((status & IPS_DST_NAT) != 0 && !state->has_translated_flows) state->has_translated_flows = true;
+  if (needs_reversal(scratch->tracked)) return track_reversed_handshake(packet);
   if ((status & IPS_SEEN_REPLY) != 0) {
     // An earlier completion has come this far, but a full backlog may have lost its segments.
     const bool is_incomplete =
         is_reversed(scratch->tracked) && scratch->tracked.tcp_state < TCP_CONNTRACK_ESTABLISHED;
     return is_incomplete ? send_missed_segments(packet, static_cast<uint32_t>(Stage::kTracked)) : kMayOpen;
   }
-  if ((status & IPS_DST_NAT) != 0 && !state->has_translated_flows) state->has_translated_flows = true;
-  // With any NAT chain, nf_nat_ipv4_local_in() compares a packet's source port with that of its socket, which
-  // bpf_sk_assign_tcp_reqsk() leaves uninitialized, and detaches the socket. It skips the reply direction.
-  if ((status & IPS_SRC_NAT_DONE) != 0) return track_reversed_handshake(packet);
   return send_missed_segments(packet, static_cast<uint32_t>(Stage::kTracked));
 }
 
@@ -100,7 +107,7 @@ SYNTICK_BPF_FUNCTION int verify_tracking(__sk_buff* packet) {
   const TrackedFlow& tracked = scratch->tracked;
   const bool has_seen_segments = tracked.is_reply ? tracked.tcp_state == TCP_CONNTRACK_ESTABLISHED
                                                   : (tracked.status & IPS_SEEN_REPLY) != 0;
-  if (has_seen_segments) [[likely]]
+  if (has_seen_segments && (scratch->is_self_test || !needs_reversal(tracked))) [[likely]]
     return kMayOpen;
   if (scratch->stage == Stage::kTracked)
     return send_missed_segments(packet, static_cast<uint32_t>(Stage::kTrackedOnInterface));
