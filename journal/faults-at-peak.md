@@ -135,3 +135,22 @@ neither BFD nor ARP for 3 s, so the router removed it, and five sessions broke. 
 
 The calibration now also requires 15% of idle time on the servers' CPUs. They get 20 CPUs instead of 16, and 12 instead of 11 behind the XDP router, where a
 removal had passed with only 99.93%. The senders lose those CPUs, so the floods are smaller.
+
+## Every whole run since
+
+| Run | Million SYN/s: Linux router; XDP router | Removal: answered within 3 s | Verdict |
+|---|---|---|---|
+| 1 | 0.28; 2.7 | 100% | passed |
+| 2 | 0.23; 2.6 | 100% | passed |
+| 3 | 0.29; 2.6 | 99.995% | **failed**: one reset in the removal |
+| 4, with the change below | 0.22; 2.3 | 100% | passed |
+| 5 | 0.22; 2.1 | 99.989% | passed |
+| 6 | 0.18; 2.6 | 100% | passed |
+
+No server was unready in run 3, and I found only one path to a reset in the source. While a completion waits in a deep backlog, another handshake
+can evict its verdict, so that its next segment submits the SYN again. That SYN's conntrack entry then takes the first attempt's segments for its reply,
+and on a host with NAT the connection opened without the reversal. The program now checks the direction on every path. The race was not reproduced and has no
+test, and three runs cannot show that a fault of one in 700,000 connections is gone.
+
+The 0.5 s removal has the least margin: its p99.9 reached 2.8 s twice. `overload` measured capacities of 0.8 to 1.2 M SYN/s, so in the runs with
+the lowest, the true load was below 1.5 times the capacity.

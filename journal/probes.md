@@ -99,3 +99,12 @@ Another stopped after 34 runs at a load average of 105, when BIRD did not answer
 
 A further 100 real runs were timed by the router's table, and again none was missed or wrong. By row, the medians were 1.7, 1.6, 1.9,
 3.3 and 4.3 s, and the maxima 2.3, 2.1, 3.7, 5.0 and 5.5 s. One run, with half of the flows lost, exceeded its bound.
+
+## The fault runs, repeated
+
+All 1,000 simulated and 100 real runs ejected only the faulty filter. The longest delays were 2.5 and 2.4 s, and for a tenth of the flows 5.9 and 5.5 s.
+
+The real runs have at most 2,000 players a second, so I also tried 30,000 on a larger copy of that test bed. Without RPS, the bed itself lost over half of
+the connections, and two of four runs failed. In the one that I examined, `watch` ejected two healthy filters beside the faulty one, since half of their probes
+were lost too: **it cannot tell a filter's fault from an overloaded link of that filter.** With RPS and 12 servers, eight of eight runs were right, within
+2.7 s, and 9.9 s for a tenth.
