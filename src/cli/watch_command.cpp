@@ -93,6 +93,7 @@ class WatchService {
     poller_.emplace(inventory.nodes);
     prober_.emplace(inventory, ProbeRate::kContinuous);
     watch_.reset_nodes();
+    watch_.set_has_router_state(Routes(inventory).has_router_state());
     report_event(
         LogLevel::kInfo, fmt::format("watching {} nodes", inventory.nodes.size()),
         {{"event", "watching"},

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/endpoint.hpp"
 #include "fleet/floods.hpp"
 
 namespace syntick {
@@ -40,6 +41,9 @@ constexpr int kMinIntermittentLossCount = 3;
 constexpr double kShareMargin = 1.5;
 // Until the router withdraws a dead host, a hash that is shared by both tiers may show it at one filter only.
 constexpr int64_t kDeadHostTimeoutMs = 30'000;
+
+// A route may take effect this long before or after a poll shows it.
+constexpr int64_t kMaxRouteLagMs = 3000;
 
 constexpr int64_t kRefusalAgesMs[] = {1500, 4000};
 constexpr double kMinRefusalCount = 12;
@@ -143,6 +147,12 @@ class LossAnalysis {
     return std::ranges::count(reached_addresses_, address) != 0;
   }
 
+  bool is_unknown_to_filters(const Address& address) const {
+    return std::ranges::any_of(history_.services, [&](const ProbedService& service) {
+      return service.is_unknown_to_filters && service.service.address == address;
+    });
+  }
+
   void count_outcome(const ProbeOutcome& outcome) {
     const int64_t time_ms = outcome.exchange.start_ms;
     if (!outcome.is_sample() || time_ms < start_ms_ || time_ms >= end_ms_) return;
@@ -162,6 +172,7 @@ class LossAnalysis {
     if (time_ms < history_.path_change_ms) return;
     // This machine may have lost its route to one address.
     if (!reached_addresses_.empty() && !is_reached(outcome.exchange.request.flow.destination)) return;
+    if (outcome.server_index && is_unknown_to_filters(outcome.exchange.request.flow.destination)) return;
     add_to(all_);
     if (outcome.filter_index) ++received_counts_[*outcome.filter_index];
   }
@@ -296,6 +307,41 @@ class LossAnalysis {
   bool has_return_path_loss_ = false;
 };
 
+// Whether probes reached the service until the filters were inserted, and none has reached its address since.
+bool is_lost_since_insertion(const ProbeHistory& history, const ProbedService& service) {
+  if (!service.was_reached_directly || service.outage_start_ms < history.unfiltered_ms - kMaxRouteLagMs ||
+      service.outage_start_ms - kMaxRouteLagMs > history.insertion_ms) {
+    return false;
+  }
+  double persistent_count = 0;
+  for (const ProbeOutcome& outcome : history.outcomes) {
+    if (outcome.exchange.request.flow.destination != service.service.address ||
+        outcome.exchange.start_ms < service.outage_start_ms) {
+      continue;
+    }
+    if (outcome.has_reached_fleet()) {
+      if (outcome.exchange.start_ms - kMaxReorderingMs > service.outage_start_ms) return false;
+    } else if (outcome.pattern == LossPattern::kPersistent) {
+      ++persistent_count;
+    }
+  }
+  return persistent_count >= kMinPersistentLossCount;
+}
+
+// LossAnalysis takes an address that no probe reaches for a route that this machine has lost.
+void find_lost_addresses(const ProbeHistory& history, FaultReasons& reasons) {
+  for (const ProbedService& service : history.services) {
+    if (!is_lost_since_insertion(history, service)) continue;
+    for (const size_t index : history.list_filters_in_path()) {
+      // An older release sheds probes like any SYN.
+      if (history.nodes[index].shedding_ms >= service.outage_start_ms) continue;
+      reasons.emplace(index, fmt::format("no probe to {} has arrived since the insertion; check its "
+                                         "services, and the router's path to it",
+                                         format_address(service.service.address)));
+    }
+  }
+}
+
 // The connection probes through one filter, from the first that a server did not open.
 struct RefusalCounts {
   double total = 0;
@@ -331,15 +377,11 @@ struct RefusalCounts {
 };
 
 // Finds the filters whose cookies most servers do not open, although they open connections without them.
-void find_refused_cookies(const FleetView& view, const ProbeHistory& history, int64_t max_age_ms,
-                          FaultReasons& reasons) {
+void find_refused_cookies(const FleetView& view, const ProbeHistory& history,
+                          std::span<const ProbeOutcome> outcomes, int64_t max_age_ms, FaultReasons& reasons) {
   std::map<size_t, RefusalCounts> filters;
-  for (const ProbeOutcome& outcome : history.outcomes) {
-    if (outcome.exchange.start_ms < history.now_ms - max_age_ms || outcome.is_lost() ||
-        !opens_connection(outcome.exchange.request.kind) ||
-        (outcome.server_index && view.statuses[*outcome.server_index].is_draining)) {
-      continue;
-    }
+  for (const ProbeOutcome& outcome : outcomes) {
+    if (outcome.exchange.start_ms < history.now_ms - max_age_ms) continue;
     if (const auto index = outcome.crossed_filter_index; index && history.nodes[*index].is_in_path)
       filters[*index].add_outcome(outcome);
   }
@@ -356,6 +398,34 @@ void find_refused_cookies(const FleetView& view, const ProbeHistory& history, in
   }
 }
 
+bool is_evidence_about_cookies(const FleetView& view, const ProbeHistory& history,
+                               const ProbeOutcome& outcome) {
+  const ProbeKind kind = outcome.exchange.request.kind;
+  if (outcome.is_lost() || !opens_connection(kind)) return false;
+  if (!outcome.server_index) return true;
+  // A server that fails its controls would fail without the filter too.
+  return !view.statuses[*outcome.server_index].is_draining &&
+         (kind == ProbeKind::kControl || outcome.result == ProbeResult::kSucceeded ||
+          history.nodes[*outcome.server_index].failed_control_count == 0);
+}
+
+// Judges all services together, and then each, because one that works would hide one that does not.
+void find_refused_services(const FleetView& view, const ProbeHistory& history, FaultReasons& reasons) {
+  std::vector<std::vector<ProbeOutcome>> groups(1 + history.services.size());
+  for (const ProbeOutcome& outcome : history.outcomes) {
+    if (!is_evidence_about_cookies(view, history, outcome)) continue;
+    groups[0].push_back(outcome);
+    for (size_t index = 0; index < history.services.size(); ++index) {
+      if (history.services[index].is_destination_of(outcome.exchange.request.flow))
+        groups[1 + index].push_back(outcome);
+    }
+  }
+  for (const std::vector<ProbeOutcome>& outcomes : groups) {
+    for (const int64_t max_age_ms : kRefusalAgesMs)
+      find_refused_cookies(view, history, outcomes, max_age_ms, reasons);
+  }
+}
+
 }  // namespace
 
 std::vector<NodeProblem> select_faulty_filters(const FleetView& view, const ProbeHistory& history) {
@@ -367,8 +437,9 @@ std::vector<NodeProblem> select_faulty_filters(const FleetView& view, const Prob
     const bool has_flood = !sum_floods(view.statuses).empty();
     for (const AgeRange ages : kLossAgeRanges)
       LossAnalysis(view, history, ages, has_flood).find_faults(reasons);
+    find_lost_addresses(history, reasons);
   }
-  for (const int64_t max_age_ms : kRefusalAgesMs) find_refused_cookies(view, history, max_age_ms, reasons);
+  find_refused_services(view, history, reasons);
   std::vector<NodeProblem> problems;
   for (auto& [index, reason] : reasons)
     problems.push_back({view.statuses[index].node.name, std::move(reason)});

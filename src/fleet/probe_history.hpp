@@ -41,6 +41,13 @@ struct ProbedService {
   bool has_reply = false;
   bool has_opened = false;
   uint64_t sample_count = 0;
+  bool is_unknown_to_filters = false;   // none of them has its address, so none reports its probes
+  bool was_reached_directly = false;    // before the latest insertion
+  int64_t outage_start_ms = INT64_MAX;  // no probe has reached the fleet since
+
+  bool is_destination_of(const Flow& flow) const {
+    return service.address == flow.destination && port == flow.destination_port;
+  }
 };
 
 // The router spreads each service address over the servers on its own.
@@ -62,6 +69,9 @@ struct ProbeHistory {
   std::vector<AddressSamples> addresses;
   // The share of samples that failed while no filter was in the path. It lasts until the losses end.
   double baseline_loss_share = 0;
+  // The last poll without a filter in the path, and the one after it.
+  int64_t unfiltered_ms = kNeverMs;
+  int64_t insertion_ms = INT64_MAX;
 
   std::vector<size_t> list_filters_in_path() const {
     std::vector<size_t> indexes;

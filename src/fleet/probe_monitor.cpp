@@ -49,7 +49,13 @@ int64_t get_fleet_unix_time_ms(const FleetView& view) {
   return times_ms[times_ms.size() / 2];
 }
 
-// Those of most servers, without any that the servers have ahead of the filters.
+bool has_address(std::span<const std::string> services, const Address& address) {
+  return std::ranges::any_of(services,
+                             [&](const std::string& text) { return parse_service(text).address == address; });
+}
+
+// Those of most servers, without the ports that the servers have ahead of the filters. An address that a
+// filter lacks is probed, because the filter's host drops its packets if the router diverts them.
 std::vector<std::string> select_probed_services(const FleetView& view) {
   std::map<std::vector<std::string>, size_t> server_counts;
   const NodeStatus* filter = nullptr;
@@ -60,8 +66,12 @@ std::vector<std::string> select_probed_services(const FleetView& view) {
   if (server_counts.empty()) return {};
   const std::vector<std::string>& services =
       std::ranges::max_element(server_counts, {}, [](const auto& entry) { return entry.second; })->first;
-  return filter != nullptr && !find_uncovered_service(filter->services, services) ? filter->services
-                                                                                  : services;
+  if (filter == nullptr || find_uncovered_service(filter->services, services)) return services;
+  std::vector<std::string> selected = filter->services;
+  std::ranges::copy_if(services, std::back_inserter(selected), [&](const std::string& text) {
+    return !has_address(filter->services, parse_service(text).address);
+  });
+  return selected;
 }
 
 LossPattern classify_loss(const ProbeOutcome& sample, std::span<const ProbeOutcome> repeats) {
@@ -98,6 +108,8 @@ ProbePlan ProbeMonitor::update(const FleetView& view, const RouteStates& routes,
   const int64_t unix_time_ms = key ? get_fleet_unix_time_ms(view) : 0;
   std::vector<ProbeOutcome> outcomes;
   const std::vector<size_t> filters = history_.list_filters_in_path();
+  if (filters.empty()) history_.unfiltered_ms = now_ms;
+  history_.insertion_ms = filters.empty() ? INT64_MAX : std::min(history_.insertion_ms, now_ms);
   for (ProbeOutcome& outcome :
        history_.tracker.update(view.statuses, view.monotonic_ms, now_ms,
                                key ? key->fingerprint : Fingerprint{}, unix_time_ms, progress.exchanges)) {
@@ -154,6 +166,11 @@ void ProbeMonitor::update_services(const FleetView& view) {
     const auto known = std::ranges::find(history_.services, service, &ProbedService::service);
     services.push_back(known != history_.services.end() ? *known
                                                         : ProbedService{service, service.first_port});
+    services.back().is_unknown_to_filters =
+        std::ranges::none_of(view.statuses, [&](const NodeStatus& status) {
+          return status.node.is_filter &&
+                 (!status.report.is_authenticated() || has_address(status.services, service.address));
+        });
   }
   if (!services.empty()) history_.services = std::move(services);
 }
@@ -189,13 +206,17 @@ void ProbeMonitor::update_nodes(const FleetView& view, const RouteStates& routes
 // Returns false if the outcome says nothing about the fleet.
 bool ProbeMonitor::record_service_outcome(const FleetView& view, const ProbeOutcome& outcome) {
   const Flow& flow = outcome.exchange.request.flow;
-  const auto service = std::ranges::find_if(history_.services, [&](const ProbedService& candidate) {
-    return candidate.service.address == flow.destination && candidate.port == flow.destination_port;
-  });
+  const auto service = std::ranges::find_if(
+      history_.services, [&](const ProbedService& candidate) { return candidate.is_destination_of(flow); });
   if (service == history_.services.end()) return false;
   if (outcome.is_sample()) ++service->sample_count;
   service->has_reached_fleet |= outcome.filter_index || outcome.server_index;
   service->has_reply |= service->has_reached_fleet && outcome.exchange.reply != ProbeReply::kNone;
+  const int64_t start_ms = outcome.exchange.start_ms;
+  service->was_reached_directly |= start_ms < history_.insertion_ms && outcome.is_syn_at_server &&
+                                   !is_passed_by_filter(outcome.exchange.request.kind);
+  service->outage_start_ms =
+      outcome.has_reached_fleet() ? INT64_MAX : std::min(service->outage_start_ms, start_ms);
   service->has_opened |= outcome.exchange.reply == ProbeReply::kConfirmed;
   if (outcome.result == ProbeResult::kRefused && !service->has_opened && outcome.server_index &&
       !view.statuses[*outcome.server_index].is_draining) {

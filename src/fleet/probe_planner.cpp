@@ -17,13 +17,21 @@ constexpr int64_t kBurstIntervalMs = 2000;
 constexpr int64_t kBurstSpacingMs = 2;
 
 // The flows of the latest samples that crossed the filter, on as many different servers as possible.
-std::vector<Flow> select_flows(const ProbeHistory& history, size_t filter_index, size_t flow_count) {
-  std::multimap<size_t, Flow> flows_by_rank;
-  std::map<std::optional<size_t>, size_t> flow_counts;  // by server
+// Those to the service of `preferred` come first.
+std::vector<Flow> select_flows(const ProbeHistory& history, size_t filter_index, size_t flow_count,
+                               const Flow* preferred = nullptr) {
+  std::multimap<std::pair<bool, size_t>, Flow> flows_by_rank;
+  std::map<std::pair<bool, std::optional<size_t>>, size_t> flow_counts;  // by preference and server
+  size_t preferred_count = 0;
   for (const ProbeOutcome& outcome : std::views::reverse(history.outcomes)) {
     if (!outcome.is_sample() || outcome.is_lost() || outcome.crossed_filter_index != filter_index) continue;
-    flows_by_rank.emplace(flow_counts[outcome.server_index]++, outcome.exchange.request.flow);
-    if (flows_by_rank.size() == 4 * flow_count) break;
+    const Flow& flow = outcome.exchange.request.flow;
+    const bool is_other_service =
+        preferred != nullptr &&
+        (flow.destination != preferred->destination || flow.destination_port != preferred->destination_port);
+    flows_by_rank.emplace(
+        std::pair(is_other_service, flow_counts[{is_other_service, outcome.server_index}]++), flow);
+    if (!is_other_service && ++preferred_count == 4 * flow_count) break;
   }
   std::vector<Flow> flows;
   for (const auto& [rank, flow] : flows_by_rank) flows.push_back(flow);
@@ -37,14 +45,15 @@ std::vector<ProbeRequest> ConnectionProbePlanner::plan_probes(const FleetView& v
                                                               const ProbeHistory& history,
                                                               std::span<const ProbeOutcome> new_outcomes) {
   std::set<size_t> retried_servers;
-  std::set<size_t> refused_filters;
+  std::map<size_t, Flow> refused_flows;  // by filter
   for (const ProbeOutcome& outcome : new_outcomes) {
     if (outcome.exchange.request.kind != ProbeKind::kConnection ||
         outcome.result == ProbeResult::kSucceeded || outcome.is_lost() ||
         (outcome.server_index && view.statuses[*outcome.server_index].is_draining)) {
       continue;
     }
-    if (outcome.crossed_filter_index) refused_filters.insert(*outcome.crossed_filter_index);
+    if (outcome.crossed_filter_index)
+      refused_flows.emplace(*outcome.crossed_filter_index, outcome.exchange.request.flow);
     if (outcome.server_index &&
         history.nodes[*outcome.server_index].failed_open_count <= kMaxImmediateRetryCount)
       retried_servers.insert(*outcome.server_index);
@@ -74,12 +83,13 @@ std::vector<ProbeRequest> ConnectionProbePlanner::plan_probes(const FleetView& v
       schedule.probe_ms = history.now_ms;
       if (node.failed_open_count > 0) add_request(ProbeKind::kControl, *node.flow);
       add_request(ProbeKind::kConnection, *node.flow, static_cast<int64_t>(requests.size()) / 4);
-    } else if (node.is_in_path && refused_filters.contains(index) &&
+    } else if (node.is_in_path && refused_flows.contains(index) &&
                is_due(schedule.burst_ms, kBurstIntervalMs)) {
       schedule.burst_ms = history.now_ms;
       int64_t position = 0;
-      for (const Flow& flow : select_flows(history, index, kBurstSize)) {
-        add_request(position % 3 == 2 ? ProbeKind::kControl : ProbeKind::kConnection, flow,
+      for (const Flow& flow : select_flows(history, index, kBurstSize, &refused_flows.at(index))) {
+        // The flows cycle through the servers, so a fixed stride could send every control to the same one.
+        add_request((position + position / 3) % 3 == 2 ? ProbeKind::kControl : ProbeKind::kConnection, flow,
                     position * kBurstSpacingMs);
         ++position;
       }

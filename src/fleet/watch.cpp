@@ -42,7 +42,8 @@ WatchDecisions Watch::update(const FleetView& view, const RouteStates& routes, c
       // In a crash loop, every poll may find another process that is starting while its program answers.
       const NodeStatus& status = view.statuses[index];
       const bool is_starting = !status.is_ready && status.uptime_ms < kKeyringPropagationMs;
-      if (record.is_in_path && !is_starting && compatibility_duration_ms >= kKeyringPropagationMs)
+      const bool is_in_path = record.is_in_path || probe_fault != probes.faulty_filters.end();
+      if (is_in_path && !is_starting && compatibility_duration_ms >= kKeyringPropagationMs)
         decisions.ejections.push_back({name, view.health.filter_verdicts[index].reason});
     } else if (probe_fault != probes.faulty_filters.end()) {
       if (!decisions.is_cut_off) decisions.ejections.push_back(*probe_fault);
@@ -68,7 +69,8 @@ void Watch::update_record(const FleetView& view, size_t index, const RouteStates
   const RouteState state = get_route_state(routes, view.statuses[index].node.name);
   const bool may_be_in_path = view.is_in_path(index, routes, record.is_in_path);
   // A route that someone withdrew by hand must not be ejected, because its restoration would insert it.
-  if (const auto& rates = view.rates[index]) {
+  // A filter that drops everything counts no packet either, so the router's state takes precedence.
+  if (const auto& rates = view.rates[index]; rates && (!has_router_state_ || state != RouteState::kInPath)) {
     record.bypass_flow_count =
         rates->service_packets > 0 ? 0 : record.bypass_flow_count + view.traffic.count_flows();
   }

@@ -23,6 +23,8 @@ class Watch {
   WatchDecisions update(const FleetView& view, const RouteStates& routes, const ProbeDiagnosis& probes);
   // Call when the list of nodes may have changed. The current floods are kept.
   void reset_nodes() { records_.clear(); }
+  // Whether `routes` come from the router, and not from a record of the commands that were run.
+  void set_has_router_state(bool has_router_state) { has_router_state_ = has_router_state; }
 
  private:
   struct FilterRecord {
@@ -42,6 +44,7 @@ class Watch {
 
   std::vector<FilterRecord> records_;  // indexed like the statuses
   FloodTracker flood_tracker_;
+  bool has_router_state_ = true;
 };
 
 }  // namespace syntick

@@ -12,6 +12,7 @@ struct ModelNode {
   Keyring keyring = make_keyring();
   int64_t clock_offset_ms = 0;
   std::string error{};
+  bool is_program_detached = false;  // it drops every packet uncounted
   bool drops_syn_acks = false;
   bool drops_segments = false;
   bool fails_to_open = false;  // after it has validated the cookie
@@ -94,7 +95,7 @@ class FleetModel {
 
   void connect_player(ModelNode* filter, ModelNode& server) {
     if (filter != nullptr) {
-      if (!count_syns(*filter, 1) || filter->drops_syn_acks) return;
+      if (filter->is_program_detached || !count_syns(*filter, 1) || filter->drops_syn_acks) return;
       Traffic<uint64_t>& counts = filter->status.counts;
       ++counts.service_packets;
       ++counts.completions;

@@ -122,6 +122,16 @@ TEST(Watch, EjectsAFilterThatIsAheadOfTheServersInAnEmergencyRotation) {
   EXPECT_EQ(fleet.ejections.size(), 1U);
 }
 
+TEST(Watch, EjectsAnUnreadyFilterThatCountsNoPacketWhilePlayersConnect) {
+  WatchedFleet fleet(2);
+  fleet.player_rate = 2000;
+  fleet.nodes[0].status.is_ready = false;
+  fleet.nodes[0].is_program_detached = true;
+  fleet.run_for(2000);
+  EXPECT_EQ(fleet.routes["filter0"], RouteState::kEjected);
+  EXPECT_EQ(fleet.routes["filter1"], RouteState::kInPath);
+}
+
 TEST(Watch, NeverRestoresARemovedFilter) {
   WatchedFleet fleet;
   fleet.nodes[0].clock_offset_ms = 300'000;

@@ -415,6 +415,61 @@ TEST_P(ProbeTest, InsertFailsIfARouteHasNoEffect) {
   }
 }
 
+bool is_ipv6(const Segment& segment) { return !segment.flow.is_ipv4(); }
+
+const ProbeScenario::PacketMatcher kFamilyMatchers[] = {std::not_fn(is_ipv6), is_ipv6};
+
+TEST_P(ProbeTest, InsertFailsIfOneAddressIsLostOnTheWayToAllFilters) {
+  for (const uint32_t filter_count : {1, 2}) {
+    for (const auto& matches_family : kFamilyMatchers) {
+      ProbeScenario scenario = make_scenario(filter_count);
+      scenario.drop_packets(Hop::kToFilter, nullptr, matches_family);
+      EXPECT_THAT(describe_insertion(scenario.run_insert()), testing::StartsWith("failed: filter 0: "));
+    }
+  }
+}
+
+TEST_P(ProbeTest, WatchEjectsAllFiltersIfOneAddressIsLostSinceTheirInsertion) {
+  for (const auto& matches_family : kFamilyMatchers) {
+    ProbeScenario scenario = make_scenario(2);
+    for (const size_t index : {0, 1}) scenario.fleet.router.remove_filter(scenario.get_filter(index));
+    scenario.drop_packets(Hop::kToFilter, nullptr, matches_family);
+    scenario.start_players(100);
+    scenario.start_watch();
+    scenario.run_for(3000);
+    for (const size_t index : {0, 1}) scenario.fleet.router.insert_filter(scenario.get_filter(index));
+    scenario.run_for(4000);
+    EXPECT_EQ(scenario.fleet.router.count_filters_in_path(), 0U);
+    scenario.run_for(15'000);  // past the first restoration
+    EXPECT_EQ(scenario.ejections.size(), 4U) << describe_ejections(scenario);
+  }
+}
+
+TEST_P(ProbeTest, WatchEjectsAFilterWhoseCookiesAreRefusedForOneAddress) {
+  for (const auto& matches_family : kFamilyMatchers) {
+    ProbeScenario scenario = make_scenario(1, 10);
+    scenario.start_watch();
+    scenario.run_for(2000);
+    refuse_cookies_at(scenario, 10);
+    for (auto& fault : scenario.fleet.packet_faults) {
+      fault = [&matches_family, refuse = fault](Hop hop, const Node* node, Packet& packet) {
+        return !matches_family(packet.parse()) || refuse(hop, node, packet);
+      };
+    }
+    scenario.run_for(4000);
+    EXPECT_THAT(describe_ejections(scenario), HasSubstr("most servers open no connection for its cookies"));
+  }
+}
+
+TEST_P(ProbeTest, WatchEjectsNoFilterIfTwoOfThreeServersFail) {
+  ProbeScenario scenario = make_scenario(2, 3);
+  scenario.start_watch();
+  scenario.run_for(2000);
+  refuse_cookies_at(scenario, 2, true);
+  scenario.run_for(120'000);
+  EXPECT_EQ(describe_ejections(scenario), "");
+}
+
 TEST_P(ProbeTest, InsertKeepsAFilterInFrontOfOverloadedServers) {
   ProbeScenario scenario = make_scenario(1);
   scenario.start_ack_flood(0.7);
