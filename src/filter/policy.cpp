@@ -36,8 +36,10 @@ void FilterPolicy::declare_options(OptionSet& options) {
       .add_integer("standby-hold-s", "Seconds below --standby-rate after which SYNs are passed again",
                    standby_hold_s, 1, 86'400)
       .set_reloadable(standby_hold_s);
-  options.add_validator([this] {
-    if (!proven_sources_path.empty()) check_source_file(proven_sources_path);
+  // The file is read at start only. Parsing it in a reload could outlast the watchdog's timeout.
+  options.add_validator([this, is_checked = false]() mutable {
+    if (!is_checked && !proven_sources_path.empty()) check_source_file(proven_sources_path);
+    is_checked = true;
   });
 }
 
@@ -57,7 +59,7 @@ void FilterPolicy::initialize_state(FilterState& state) const {
 void FilterPolicy::apply_limits(FilterState& state) const {
   state.shares.max_reply_rate.store(max_reply_rate);
   state.shares.max_unproven_reply_rate.store(max_unproven_reply_rate);
-  state.standby.hold_ns.store(standby_hold_s * kSecondNs);
+  state.standby.set_hold(standby_hold_s * kSecondNs);
   state.standby.rate.store(standby_rate);
 }
 

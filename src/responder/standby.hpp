@@ -19,6 +19,14 @@ struct Standby {
   SharedWord<uint64_t> answer_until_ns;
   alignas(64) TokenBucket arrivals;
 
+  // A shorter hold also applies to the one in progress.
+  SYNTICK_INLINE void set_hold(uint64_t new_hold_ns) {
+    const uint64_t reduction_ns = get_max(hold_ns.load(), new_hold_ns) - new_hold_ns;
+    const uint64_t until_ns = answer_until_ns.load();
+    hold_ns.store(new_hold_ns);
+    if (reduction_ns != 0) answer_until_ns.store(get_max(until_ns, reduction_ns) - reduction_ns);
+  }
+
   SYNTICK_INLINE bool is_standing_by(uint64_t now_ns) const {
     return rate.load() != 0 && now_ns >= answer_until_ns.load();
   }
@@ -31,7 +39,7 @@ struct Standby {
     const uint64_t until_ns = answer_until_ns.load();
     const uint64_t hold_until_ns = now_ns + hold_ns.load();
     if (until_ns + kRecheckIntervalNs > hold_until_ns) return false;
-    const uint64_t burst_ns = get_max(kBurstNs, get_min(kMinBurstSize * kSecondNs / limit, kSecondNs));
+    const uint64_t burst_ns = get_max(kBurstNs, kMinBurstSize * ((kSecondNs + limit - 1) / limit));
     const uint64_t delay_ns = get_min(get_min(queue_delay_ns, kSecondNs / 2), now_ns);
     if (arrivals.take_available_tokens(syn_count, limit, burst_ns + delay_ns, now_ns - delay_ns) == syn_count)
       return now_ns >= until_ns;

@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "filter/policy.hpp"
+
 namespace syntick::test {
 namespace {
 
@@ -56,6 +58,25 @@ TEST_P(StandbyTest, RateOfZeroAlwaysAnswers) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Rates, StandbyTest, testing::Values(100, 5000, 200'000));
+
+TEST(Standby, ToleratesTheMinimumBurstAtAnyRate) {
+  for (const uint64_t rate : {1, 7, 20, 63, 300}) {
+    const auto state = make_filter_state({.standby_rate = rate});
+    uint64_t passed_count = 0;
+    while (state->standby.should_pass_syns(1, 1000 * kSecondNs)) ++passed_count;
+    EXPECT_EQ(passed_count, Standby::kMinBurstSize) << rate;
+  }
+}
+
+TEST(Standby, ShorterHoldAppliesToTheHoldInProgress) {
+  FilterPolicy policy{.standby_rate = 100, .standby_hold_s = 3600};
+  const auto state = make_filter_state(policy);
+  ASSERT_FALSE(state->standby.should_pass_syns(500, 1000 * kSecondNs));
+  policy.standby_hold_s = 2;
+  policy.apply_limits(*state);
+  EXPECT_FALSE(state->standby.is_standing_by(1001 * kSecondNs));
+  EXPECT_TRUE(state->standby.should_pass_syns(1, 1002 * kSecondNs));
+}
 
 }  // namespace
 }  // namespace syntick::test
