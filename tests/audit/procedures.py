@@ -6,11 +6,13 @@ An entry "rehash" covers a step that, as the manual says, moves flows to other s
 import collections
 import contextlib
 import json
+import runpy
 import signal
 import time
 import tomllib
 
 from harness.waiting import wait_until
+from linux.fleet import SERVICE_ROUTE
 from linux.network import NODE_INTERFACE, SERVICE_ADDRESSES
 
 from audit.bgp_fleet import CLIENT_ADDRESSES, CURRENT_VERSION, ROUTER, VALIDITY_S
@@ -183,6 +185,8 @@ class Procedures(Operator):
         fleet.launcher.stop_process(server.bird)
         fleet.run_on_node(server, "syntick", "server", "detach", "--force", "--interface", NODE_INTERFACE)
         fleet.run_on_node(server, "nft", "flush ruleset")
+        with server.host.namespace.enter():  # a reboot clears /run
+            runpy.run_path(SERVICE_ROUTE)["set_flag"]("draining", False)
         if not keeps_keyring:
             fleet.get_keyring_path(server).unlink()
 

@@ -1,0 +1,16 @@
+# The router removed a live server
+
+The full-size demo showed it (faults-at-peak.md), and a model that read the script found a second path. A server that was silent for a few
+seconds lost its sessions.
+
+**Cause.** 3 s without BFD and 3 s without ARP counted as death. Also, the script compared BIRD's sessions with routes from an earlier read,
+so a stall of 2 s while a server reconnected looked like a withdrawal. That fits an intermittent failure of
+`test_no_fault_of_syntick_or_bird_moves_a_session`, which was not itself reproduced.
+
+**Fix.** A silent server stays for 30 s. Routes are read again after the sessions, and one poll adds at most 2 s to any timeout. A router
+cannot tell a longer pause from death, so that still moves the buckets.
+
+**Cost.** A dead host's share of new connections fails for 34 s instead of 7.
+
+**Test.** `test_a_server_that_has_not_withdrawn_keeps_its_buckets[silence]` in tests/linux/test_routing_recovery.py. Also
+`test_a_stall_between_two_reads_of_bird_removes_no_server`.

@@ -1,0 +1,242 @@
+"""The routing examples keep sessions when other programs, or faults, change routes, rules and addresses."""
+
+import collections
+import runpy
+import socket
+import time
+
+import pytest
+
+from harness.admin import DEFAULT_ADMIN_PORT
+from harness.launcher import Launcher
+from harness.waiting import TIMEOUT_S, wait_until
+from linux.fleet import SERVICE_ROUTE, Node
+from linux.network import NODE_INTERFACE, SERVICE_ADDRESSES, SERVICE_PORT, WORKSTATION_ADDRESSES, Network
+from linux.router import EXAMPLE_DIRECTORY, SYNC_SERVER_GROUPS, Router
+from support.echo_fleet import (EchoFleet, flap_carrier, get_bucket_gateways, read_log, run_in_namespace,
+                                write_services)
+
+pytestmark = [pytest.mark.root, pytest.mark.slow]
+
+GRACE_PERIOD_S = 20  # in which a new sync-server-groups removes no server
+OUTAGE_DURATION_S = 15
+
+
+@pytest.fixture
+def directory(tmp_path_factory):
+    return tmp_path_factory.mktemp("r")  # the path of a Unix socket must be short
+
+
+@pytest.fixture
+def launcher(tmp_path):
+    with Launcher(tmp_path) as launcher:
+        yield launcher
+
+
+@pytest.fixture
+def network():
+    with Network(3) as network:
+        for host in (network.filter, *network.servers):
+            host.namespace.set_sysctl(f"net.ipv6.conf.{NODE_INTERFACE}.accept_dad", 1)  # Linux's default
+        yield network
+
+
+@pytest.fixture
+def fleet(network, launcher, directory):
+    with EchoFleet(network, launcher, directory) as fleet:
+        yield fleet
+
+
+@pytest.fixture
+def server(network):
+    network.servers[0].namespace.run_command(EXAMPLE_DIRECTORY / "configure-server")
+    network.router.enable_forwarding()
+    network.router.run_ip(*(f"route add {address} via {gateway}"
+                            for address, gateway in zip(SERVICE_ADDRESSES, network.servers[0].addresses)))
+    return network.servers[0].namespace
+
+
+def count_announcements(namespace):
+    return namespace.run_command("ip", "route", "show", "table", "all").count("blackhole")
+
+
+def restart_bird_with_tentative_address(launcher, router, node):
+    namespace, prefix = node.host.namespace, f"{node.host.addresses[1]}/64 dev {NODE_INTERFACE}"
+    launcher.stop_process(node.bird)
+    wait_until(lambda: not router.has_bgp_session(node.host.addresses[0]), "the BGP session has ended")
+    namespace.set_sysctl(f"net.ipv6.conf.{NODE_INTERFACE}.dad_transmits", 5)
+    namespace.run_ip(f"address delete {prefix}", f"address add {prefix}")
+    node.start_bird()
+
+
+@pytest.mark.parametrize("fault", ["silence", "deleted_routes", "tentative_address", "second_address"])
+def test_a_server_that_has_not_withdrawn_keeps_its_buckets(launcher, fleet, fault):
+    old_gateways = get_bucket_gateways(fleet.router)
+    fleet.open_sessions(60)
+    fleet.keep_sessions_busy(GRACE_PERIOD_S - 10)
+    namespace = fleet.servers[0].host.namespace
+    match fault:
+        case "silence":
+            namespace.run_command("tc", "qdisc", "delete", "dev", NODE_INTERFACE, "root")
+            namespace.set_link_loss(NODE_INTERFACE, True)
+        case "deleted_routes":
+            namespace.run_ip(*(f"route delete {address} table 100" for address in SERVICE_ADDRESSES))
+        case "tentative_address":
+            restart_bird_with_tentative_address(launcher, fleet.router, fleet.servers[0])
+        case "second_address":
+            for node, address in zip(fleet.servers, ("2001:db8:0:7::1/64", "2001:db8:0:7::2/128")):
+                node.host.namespace.add_addresses(NODE_INTERFACE, address)
+                launcher.stop_process(node.bird)
+                node.start_bird()
+    time.sleep(OUTAGE_DURATION_S)
+    if fault == "silence":
+        namespace.set_link_loss(NODE_INTERFACE, False)
+    assert "removed" not in read_log(launcher, "router-groups")
+    if fault != "second_address":
+        wait_until(lambda: "via 2001:db8:1::1 " in fleet.router.namespace.run_command(
+            "birdc", "-s", fleet.router.control_socket, "show route table servers6"), "the route is back")
+    assert get_bucket_gateways(fleet.router) == old_gateways
+    fleet.check_sessions()
+
+
+def test_a_stall_between_two_reads_of_bird_removes_no_server(network, monkeypatch):
+    prefix = f"{SERVICE_ADDRESSES[0]}/32"
+    routes = {(host.addresses[0], "servers"): host.addresses[0] for host in network.servers}
+    stale_routes = dict(list(routes.items())[1:])
+
+    class FakeBird:
+        current_routes = stale_routes
+
+        def read_routes(self):
+            return {prefix: self.current_routes}
+
+        def read_sessions(self):
+            return dict.fromkeys(self.current_routes.values(), "server")
+
+    departures = runpy.run_path(SYNC_SERVER_GROUPS)["Departures"](bird := FakeBird(), prefix)
+    with network.router.enter(), monkeypatch.context() as patch:
+        assert departures.find_reasons(set(routes), stale_routes) == {}
+        bird.current_routes = routes
+        patch.setattr(time, "monotonic", lambda: time.clock_gettime(time.CLOCK_MONOTONIC) + 200)
+        assert departures.find_reasons(set(routes), stale_routes) == {}
+
+
+def test_the_id_of_a_group_that_no_poll_has_seen_is_not_reused(network):
+    read_kernel = runpy.run_path(SYNC_SERVER_GROUPS)["Kernel"]
+    group_ids = set()
+    for address in network.servers[0].addresses:
+        with network.router.enter():
+            group_ids.add(read_kernel().write_group(None, [], [((address, "servers"), 1)]))
+        network.router.run_ip("nexthop flush")
+    assert len(group_ids) == 2
+
+
+@pytest.mark.parametrize("address", SERVICE_ADDRESSES)
+def test_drain_and_withdraw_see_redirected_sessions(network, launcher, server, address):
+    server.run_command("nft", f"""table inet redirection {{ chain prerouting {{
+        type nat hook prerouting priority dstnat; tcp dport {SERVICE_PORT} redirect to :8080; }}; }}""")
+    with server.enter():
+        listener = socket.create_server(("", 8080), family=socket.AF_INET6, dualstack_ipv6=True)
+    with listener, network.workstation.namespace.enter():
+        with socket.create_connection((address, SERVICE_PORT), TIMEOUT_S), listener.accept()[0]:
+            assert "would reset 1 sessions" in run_in_namespace(server, SERVICE_ROUTE, "withdraw").stderr
+            drain = launcher.start_process("drain", server, SERVICE_ROUTE, "drain")
+            wait_until(lambda: "waiting for 1 sessions" in read_log(launcher, "drain"), "the drain waits")
+            with pytest.raises(ConnectionRefusedError):
+                socket.create_connection((address, SERVICE_PORT), TIMEOUT_S)
+        launcher.wait_for_exit(drain)
+
+
+@pytest.mark.parametrize("address", SERVICE_ADDRESSES)
+def test_a_withdrawn_server_accepts_no_session_until_it_announces(network, server, address):
+    with server.enter():
+        listener = socket.create_server(("", SERVICE_PORT), family=socket.AF_INET6, dualstack_ipv6=True)
+    with listener, network.workstation.namespace.enter():
+        server.run_command(SERVICE_ROUTE, "withdraw")
+        with pytest.raises(ConnectionRefusedError):
+            socket.create_connection((address, SERVICE_PORT), TIMEOUT_S)
+        server.run_command(SERVICE_ROUTE, "announce")
+        socket.create_connection((address, SERVICE_PORT), TIMEOUT_S).close()
+
+
+def test_a_drain_outlasts_a_firewall_reload_and_a_restart_of_watch(launcher, fleet):
+    node, namespace = fleet.servers[0], fleet.servers[0].host.namespace
+    namespace.run_command(SERVICE_ROUTE, "drain")
+    for restarts_watch in (False, True):
+        namespace.run_command("nft", "flush ruleset")
+        if restarts_watch:
+            launcher.kill_process(node.route_watcher)
+            node.start_process("route", SERVICE_ROUTE, "watch", "127.0.0.1", DEFAULT_ADMIN_PORT,
+                               "--config", write_services(node), "--keyring-timeout", 0)
+        wait_until(lambda: "reject" in namespace.run_command("nft", "list ruleset"), "the rule is back")
+        assert count_announcements(namespace) == 0
+
+
+def test_the_configuration_of_the_router_is_restored(network, launcher, directory):
+    def read_configuration():
+        return run_in_namespace(network.router, "sh", "-c", """
+            nft list ruleset; ip neighbour show nud permanent | sort
+            for family in -4 -6; do ip $family rule; ip $family route show table 102; done""").stdout
+
+    network.router.set_sysctl("net.ipv6.conf.servers.keep_addr_on_down", 1)
+    wait_until(lambda: "state UP" in network.router.run_ip("link show servers"), "the link has its carrier")
+    Router(network.router, launcher, directory).start_daemons()
+    configuration = read_configuration()
+    for fault in ("ip link set servers down; ip link set servers up", "nft flush ruleset",
+                  "ip -4 rule delete priority 101; ip -6 rule delete priority 100"):
+        network.router.run_command("sh", "-ec", fault)
+        wait_until(lambda: read_configuration() == configuration, f"`{fault}` is undone")
+
+
+def test_a_returned_packet_without_a_route_is_not_diverted_again(network):
+    network.router.run_command(EXAMPLE_DIRECTORY / "configure-router")
+    for address, gateway, client in zip(SERVICE_ADDRESSES, network.filter.addresses, WORKSTATION_ADDRESSES):
+        network.router.run_ip(f"route add {address} via {gateway} table 100")
+        query = ("ip", "route", "get", address, "from", client, "iif")
+        assert f"via {gateway}" in network.router.run_command(*query, "clients")
+        assert "unreachable" in run_in_namespace(network.router, *query, "filters").stderr
+
+
+def test_rebalance_adds_a_server_to_a_restored_group_without_a_state_file(network, directory, fleet):
+    router, namespace = fleet.router, fleet.servers[0].host.namespace
+    wait_until(lambda: (path := directory / "buckets.json").exists() and path.read_text().count("servers")
+               == len(get_bucket_gateways(router)), "the state is saved")
+    (directory / "buckets.new").symlink_to("/dev/full")
+    namespace.run_command(SERVICE_ROUTE, "withdraw")
+    router.wait_for_group_size(2)
+    time.sleep(1)  # sync-server-groups reads the buckets after it has changed a group
+    flap_carrier(network, router)
+    router.wait_for_group_size(2)
+    namespace.run_command(SERVICE_ROUTE, "announce")
+    wait_until(lambda: network.router.run_command(
+        "birdc", "-s", router.control_socket, "show route table servers4 table servers6").count("via") == 6,
+        "every server announces both addresses")
+    network.router.run_command(SYNC_SERVER_GROUPS, router.control_socket, "--rebalance")
+    counts = collections.Counter(get_bucket_gateways(router))
+    assert len(counts) == 6 and max(counts.values()) - min(counts.values()) < 20
+
+
+def test_a_filter_is_ejected_when_no_file_can_grow(network, launcher, directory):
+    router, address = Router(network.router, launcher, directory), network.filter.addresses[0]
+    router.start_daemons()
+    Node("filter1", "filter", network.filter, launcher, directory)
+    wait_until(lambda: router.count_bgp_sessions() == 1, "the BGP session is up")
+    network.filter.namespace.run_command(SERVICE_ROUTE, "announce")
+    router.wait_for_filter_route(is_expected=True)
+    network.router.run_command(*router.filter_route, "insert", address)
+    network.router.run_command("prlimit", "--fsize=0", *router.filter_route, "eject", address)
+    assert network.router.run_command(*router.filter_route, "status", address) == f"{address} ejected\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="BIRD selects the lowest IPv6 address as its next hop, even outside the link")
+def test_a_node_with_a_second_ipv6_prefix_announces_both_addresses(network, launcher, directory):
+    router = Router(network.router, launcher, directory)
+    router.start_daemons()
+    network.filter.namespace.add_addresses(NODE_INTERFACE, "2001:db8:0:7::1/64")
+    Node("filter1", "filter", network.filter, launcher, directory)
+    wait_until(lambda: router.count_bgp_sessions() == 1, "the BGP session is up")
+    network.filter.namespace.run_command(SERVICE_ROUTE, "announce")
+    wait_until(router.count_filter_routes, "the router has a route to the filter")
+    time.sleep(2)
+    assert router.count_filter_routes() == len(SERVICE_ADDRESSES)
