@@ -199,7 +199,7 @@ def test_a_draining_server_and_an_idle_one_are_named(tier):
     server.host.namespace.run_command(SERVICE_ROUTE, "announce")
     wait_until(lambda: not server.fetch_status()["draining"], "the end of the drain")
     tier.launcher.kill_process(server.route_watcher)
-    server.host.namespace.run_command(SERVICE_ROUTE, "withdraw")
+    server.host.namespace.run_command(SERVICE_ROUTE, "withdraw", "--force")
     tier.router.wait_for_group_size(1)
     output = tier.run_text("status")
     assert "server1: is idle" in output and "OK" not in output
