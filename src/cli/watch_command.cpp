@@ -1,5 +1,6 @@
 // `syntick watch`: the polls, signals and output around fleet/watch.hpp.
 #include <csignal>
+#include <map>
 #include <set>
 
 #include <fmt/format.h>
@@ -16,6 +17,7 @@
 #include "fleet/poller.hpp"
 #include "fleet/prober.hpp"
 #include "fleet/republisher.hpp"
+#include "fleet/rotation.hpp"
 #include "fleet/watch_metrics.hpp"
 #include "keyring/file.hpp"
 #include "node/http_server.hpp"
@@ -123,10 +125,33 @@ class WatchService {
     report_error(fmt::format("keeping keyring generation {}: {}", master_.generation, error));
   }
 
+  void check_master_copy(std::span<const NodeStatus> statuses) {
+    std::optional<std::string> newer_node_name;
+    for (const NodeStatus& status : statuses) {
+      KeyringReport& keyring = last_keyrings_[status.node.name];
+      if (status.report.keyring.is_loaded()) keyring = status.report.keyring;
+      if (supersedes_master(master_, keyring)) newer_node_name = status.node.name;
+    }
+    if (std::exchange(is_master_outdated_, newer_node_name.has_value()) == newer_node_name.has_value())
+      return;
+    if (newer_node_name) {
+      report_error(fmt::format(
+          "the master copy (generation {}) is out of date: {} reported another keyring, of generation {}. "
+          "Publishing nothing, and probing no node with other keys, until the current keyring is copied to "
+          "{}",
+          master_.generation, *newer_node_name, last_keyrings_.at(*newer_node_name).generation,
+          flags_.keyring_path));
+    } else {
+      log_info("the master copy is current again");
+    }
+  }
+
   void poll_fleet() {
     reload_master_copy();
     const FleetView& view = poller_->poll_nodes(master_, 0, kProbePollTimeoutMs);
-    republisher_->update_nodes(master_, view.statuses);
+    reload_master_copy();  // a rotation may have taken a step during the poll
+    check_master_copy(view.statuses);
+    if (!is_master_outdated_) republisher_->update_nodes(master_, view.statuses);
     WatchDecisions decisions;
     RouteStates routes;
     const std::vector<RouteEvent> events = worker_->exchange_decisions([&](const RouteStates& states) {
@@ -137,7 +162,7 @@ class WatchService {
       metrics_.count_route_event(event);
       report_route_event(event);
     }
-    metrics_.record_poll(view, routes, prober_->get_monitor(), get_unix_time_ms());
+    metrics_.record_poll(view, routes, prober_->get_monitor(), is_master_outdated_, get_unix_time_ms());
     report_probes(prober_->get_monitor().get_diagnosis());
     for (const Flood& flood : decisions.flood_events) print_event(log_flood(flood));
     if (std::exchange(is_cut_off_, decisions.is_cut_off) == decisions.is_cut_off) return;
@@ -194,6 +219,9 @@ class WatchService {
   const WatchFlags& flags_;
   Keyring master_;
   std::string keyring_error_;
+  // By node name. Outlasts the nodes' reboots, after which nothing else shows that a key was revoked.
+  std::map<std::string, KeyringReport> last_keyrings_;
+  bool is_master_outdated_ = false;
   sigset_t signals_{};
   std::optional<KeyringRepublisher> republisher_;
   std::optional<FleetPoller> poller_;

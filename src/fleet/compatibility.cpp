@@ -5,6 +5,8 @@
 
 #include <fmt/format.h>
 
+#include "fleet/rotation.hpp"
+
 namespace syntick {
 namespace {
 
@@ -147,11 +149,12 @@ std::vector<NodeProblem> find_publication_blockers(const Keyring& next,
   for (const NodeStatus& status : statuses) {
     if (!status.has_reply()) continue;
     const KeyringReport& keyring = status.report.keyring;
-    if (keyring.fleet_id == next.fleet_id && keyring.generation > next.generation) {
+    if (supersedes_master(next, keyring)) {
       problems.push_back(
-          {status.node.name, fmt::format("has generation {}; the master copy is out of date, so "
-                                         "copy it back from a source",
-                                         keyring.generation)});
+          {status.node.name,
+           fmt::format("has generation {}{}; the master copy is out of date, so "
+                       "copy it back from a source",
+                       keyring.generation, keyring.generation == next.generation ? " with other keys" : "")});
     } else if (std::optional<std::string> problem = find_mss_problem(status, parameters.server.mss)) {
       problems.push_back({status.node.name, std::move(*problem)});
     }

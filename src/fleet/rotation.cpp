@@ -123,6 +123,12 @@ int64_t compute_rotation_time_ms(const Keyring& master, std::span<const NodeRepo
                   max_activation_ms + max_offset_ms);
 }
 
+bool supersedes_master(const Keyring& master, const KeyringReport& keyring) {
+  if (keyring.fleet_id != master.fleet_id || keyring.generation < master.generation) return false;
+  return keyring.generation > master.generation ||
+         !std::ranges::equal(keyring.keys, master.keys, is_same_key, {}, make_key_report);
+}
+
 bool is_behind_master(const Keyring& master, const NodeReport& report) {
   const KeyringReport& keyring = report.keyring;
   // Without an error, it has not finished its first read.
@@ -132,9 +138,7 @@ bool is_behind_master(const Keyring& master, const NodeReport& report) {
 
 bool is_master_in_use(const Keyring& master, std::span<const NodeReport> reports) {
   if (std::ranges::none_of(reports, &KeyringReport::is_loaded, &NodeReport::keyring)) return true;
-  const auto is_ahead = [&](const NodeReport& report) {
-    return report.keyring.fleet_id == master.fleet_id && report.keyring.generation > master.generation;
-  };
+  const auto is_ahead = [&](const NodeReport& report) { return supersedes_master(master, report.keyring); };
   return std::ranges::none_of(reports, is_ahead) &&
          find_unconfirmed_nodes(master, reports).size() < reports.size();
 }

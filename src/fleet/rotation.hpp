@@ -29,10 +29,12 @@ std::vector<NodeProblem> find_step_blockers(const Keyring& master, std::span<con
 // The earliest clock reading at the last activation, plus the skew. `reports` must not be empty.
 int64_t compute_rotation_time_ms(const Keyring& master, std::span<const NodeReport> reports);
 
+// Whether `keyring` is of `master`'s fleet, with a later generation or other keys in the same one.
+bool supersedes_master(const Keyring& master, const KeyringReport& keyring);
 // Whether the node replies, and has no keyring or an older generation of `master`.
 bool is_behind_master(const Keyring& master, const NodeReport& report);
 // Whether publishing `master` only completes what an operator's command began: some node has confirmed it and
-// none has a later generation, or no node has a keyring at all.
+// none supersedes it, or no node has a keyring at all.
 bool is_master_in_use(const Keyring& master, std::span<const NodeReport> reports);
 
 }  // namespace syntick

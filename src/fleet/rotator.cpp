@@ -63,9 +63,10 @@ void Rotator::run_rotation() {
 void Rotator::run_emergency_rotation() {
   const Keyring present = master_.read_keyring();
   const BaseKey key = generate_key(present);
-  check_publication(replace_all_keys(present, key), key.parameters == present.get_active_key().parameters
-                                                        ? kUrgentStatusTimeoutMs
-                                                        : kStatusTimeoutMs);
+  const std::vector<NodeStatus> statuses = poll_nodes(
+      key.parameters == present.get_active_key().parameters ? kUrgentStatusTimeoutMs : kStatusTimeoutMs);
+  // Read again, because a planned rotation may have taken a step during the poll.
+  check_publication(replace_all_keys(master_.read_keyring(), key), statuses);
   master_.try_lock_rotation();  // if a planned rotation holds it, that one stops when it sees the new keyring
   keyring_ = master_.update_keyring([&](const Keyring& keyring) {
     if (has_nodes()) master_.set_unconfirmed_generation(keyring.generation + 1, RotationKind::kEmergency);
@@ -79,7 +80,8 @@ void Rotator::run_emergency_rotation() {
 }
 
 void Rotator::run_publication() {
-  check_publication(master_.read_keyring(), kUrgentStatusTimeoutMs, true);
+  const std::vector<NodeStatus> statuses = poll_nodes(kUrgentStatusTimeoutMs);
+  check_publication(master_.read_keyring(), statuses, true);
   observer_.report_keyring("publish", run_publish_command());
 }
 
@@ -107,9 +109,12 @@ void Rotator::check_excluded_nodes() {
   exclusion_monotonic_ms_ = get_monotonic_ms();
 }
 
-void Rotator::check_publication(const Keyring& keyring, long timeout_ms, bool may_change_fleet) const {
-  const std::vector<NodeStatus> statuses =
-      fetch_statuses(options_.inventory.nodes, derive_status_keys(master_.read_keyring()), timeout_ms);
+std::vector<NodeStatus> Rotator::poll_nodes(long timeout_ms) const {
+  return fetch_statuses(options_.inventory.nodes, derive_status_keys(master_.read_keyring()), timeout_ms);
+}
+
+void Rotator::check_publication(const Keyring& keyring, std::span<const NodeStatus> statuses,
+                                bool may_change_fleet) const {
   std::vector<NodeProblem> problems = find_publication_blockers(keyring, statuses);
   if (problems.empty() && !may_change_fleet) problems = find_foreign_fleet(keyring, statuses);
   if (problems.empty()) return;
@@ -125,7 +130,7 @@ void Rotator::resume_rotation() {
     throw InputError(
         "the rotation in progress has other fleet parameters; finish it without these flags first");
   }
-  check_publication(keyring_, kUrgentStatusTimeoutMs);
+  check_publication(keyring_, poll_nodes(kUrgentStatusTimeoutMs));
   observer_.report_keyring("resume", keyring_);
   if (master_.find_unconfirmed_rotation(keyring_.generation) == RotationKind::kEmergency) guard_filters();
   publish_keyring();
@@ -141,7 +146,11 @@ void Rotator::take_next_step() {
                                          (remaining_ms + 999) / 1000));
   }
   Keyring next = apply_next_step(keyring_, make_step_inputs(std::move(reports)));
-  if (step == RotationStep::kStage) check_publication(next, kStatusTimeoutMs);
+  if (step == RotationStep::kStage) {
+    const std::vector<NodeStatus> statuses = poll_nodes(kStatusTimeoutMs);
+    master_.check_unchanged(keyring_);
+    check_publication(next, statuses);
+  }
   keyring_ = master_.update_keyring([&](const Keyring& keyring) {
     master_.check_unchanged(keyring_);
     if (step == RotationStep::kPurge && has_nodes())

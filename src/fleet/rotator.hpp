@@ -5,6 +5,7 @@
 
 #include "fleet/inventory.hpp"
 #include "fleet/master_copy.hpp"
+#include "fleet/node_status.hpp"
 #include "fleet/rotation.hpp"
 #include "fleet/stale_filter_guard.hpp"
 
@@ -51,7 +52,9 @@ class Rotator {
   void guard_filters();
   void begin_planned_change();
   void check_excluded_nodes();
-  void check_publication(const Keyring& keyring, long timeout_ms, bool may_change_fleet = false) const;
+  std::vector<NodeStatus> poll_nodes(long timeout_ms) const;
+  void check_publication(const Keyring& keyring, std::span<const NodeStatus> statuses,
+                         bool may_change_fleet = false) const;
   void resume_rotation();
   void take_next_step();
   StepInputs make_step_inputs(std::vector<NodeReport> reports) const;

@@ -10,7 +10,7 @@ namespace syntick {
 
 // Node names need no escaping, because the inventory restricts their characters.
 void WatchMetrics::record_poll(const FleetView& view, const RouteStates& routes, const ProbeMonitor& probes,
-                               int64_t unix_time_ms) {
+                               bool is_master_outdated, int64_t unix_time_ms) {
   text_.clear();
   std::string name;
   const auto start_metric = [&](std::string_view suffix, std::string_view help) {
@@ -43,7 +43,7 @@ void WatchMetrics::record_poll(const FleetView& view, const RouteStates& routes,
   add_sample(probes.get_success_count(), R"({result="succeeded"})");
   add_sample(probes.get_failure_count(), R"({result="failed"})");
   start_metric("probes_available", "1 while probes take the players' path.");
-  add_sample(probes.get_diagnosis().is_path_usable);
+  add_sample(probes.get_diagnosis().is_path_usable && !is_master_outdated);
   start_metric("probes_failing", "1 while probes show that some players cannot connect.");
   add_sample(!failures.empty());
   start_metric("node_failing", "1 for a node at which probes fail.");

@@ -14,7 +14,7 @@ class WatchMetrics {
     ++route_event_counts_.at(static_cast<size_t>(event.kind));
   }
   void record_poll(const FleetView& view, const RouteStates& routes, const ProbeMonitor& probes,
-                   int64_t unix_time_ms);
+                   bool is_master_outdated, int64_t unix_time_ms);
   // As of the last poll.
   const std::string& get_text() const { return text_; }
 

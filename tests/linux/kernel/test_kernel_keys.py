@@ -218,6 +218,27 @@ def test_old_key_ends_with_its_window_when_the_process_is_killed_during_a_rotati
     assert not is_old_key_accepted()
 
 
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, reason="the lease of a process that died before `retire` has no key expiry")
+def test_purged_key_is_refused_when_the_process_was_killed_after_activate(host, tmp_path):
+    keyring_path = tmp_path / "short.toml"
+    run_syntick("keys", "init", "--keyring", keyring_path, "--validity-s", 2, "--max-clock-skew-s", 1)
+    old_key, sender = read_key(keyring_path), CompletionSender(host)
+    node = host.start_server("--key-lease-s", 960, keyring=keyring_path)
+    for step in ("stage", "activate"):
+        run_syntick("keys", step, "--keyring", keyring_path)
+    wait_for_generation(node, 3)
+    node.stop(signal.SIGKILL)
+    run_syntick("keys", "retire", "--keyring", keyring_path)
+    expiry_ms = read_key_tables(keyring_path)["previous"]["expiry_unix_time_ms"]
+    wait_until(lambda: get_unix_time_ms(-old_key.max_clock_skew_s) > expiry_ms, "the old key's expiry")
+    run_syntick("keys", "purge", "--keyring", keyring_path)
+
+    new_key = read_key(keyring_path)
+    assert sender.find_accepted(sender.make_completions(old_key, get_unix_time_ms()),
+                                lambda: sender.make_completions(new_key, get_unix_time_ms())) == []
+
+
 @pytest.mark.parametrize("mode", ["filter"])
 @pytest.mark.parametrize("has_old_key", [True, False], ids=["emergency_rotation", "restart_without_keyring"])
 def test_client_is_not_reset_while_the_server_lacks_the_key_for_seconds(
