@@ -30,8 +30,10 @@ struct IpHeader {
   uint8_t traffic_class;
 };
 
-inline constexpr uint32_t kMaxExtensionHeaders = 4;
-inline constexpr uint32_t kMaxIpHeaderSize = 512;
+inline constexpr uint32_t kMaxExtensionHeaders =
+    5;                                             // each kind once, and destination options twice (RFC 8200)
+inline constexpr uint32_t kMaxIpHeaderSize = 512;  // of a packet that belongs to a cookie's handshake
+inline constexpr uint32_t kMaxHeaderChainSize = kIpv6HeaderSize + kMaxExtensionHeaders * 2048;
 
 // The size that the IP header at `data` declares, or 0 for another IP version. Reads 6 bytes.
 SYNTICK_INLINE uint32_t get_declared_size(const uint8_t* data) {
@@ -54,7 +56,8 @@ SYNTICK_INLINE ParseStatus parse_ipv4_header(const uint8_t* data, IpHeader& head
   return header.header_size < kIpv4HeaderSize ? ParseStatus::kBadIpHeader : ParseStatus::kOk;
 }
 
-SYNTICK_INLINE ParseStatus parse_ipv6_header(const uint8_t* data, const uint8_t* end, IpHeader& header) {
+SYNTICK_INLINE ParseStatus parse_ipv6_header(const uint8_t* data, const uint8_t* end, IpHeader& header,
+                                             uint32_t max_header_size) {
   constexpr uint8_t kHopByHop = 0, kRouting = 43, kFragment = 44, kDestinationOptions = 60;
   header = {.source = Address::load_ipv6(data + 8),
             .destination = Address::load_ipv6(data + 24),
@@ -81,20 +84,21 @@ SYNTICK_INLINE ParseStatus parse_ipv6_header(const uint8_t* data, const uint8_t*
       header.is_fragment = true;
     }
     header.header_size += type == kFragment ? 8 : 8 + extension[1] * 8U;
-    if (header.header_size > kMaxIpHeaderSize) break;
+    if (header.header_size > max_header_size) break;
   }
   return ParseStatus::kBadIpHeader;
 }
 
 // Does not require the payload to lie before `end`, so it also reads the packet quoted in an ICMP error.
-SYNTICK_INLINE ParseStatus parse_ip_header(const uint8_t* data, const uint8_t* end, IpHeader& header) {
+SYNTICK_INLINE ParseStatus parse_ip_header(const uint8_t* data, const uint8_t* end, IpHeader& header,
+                                           uint32_t max_header_size = kMaxIpHeaderSize) {
   if (data + kIpv4HeaderSize > end) return ParseStatus::kTruncated;
   ParseStatus status = ParseStatus::kBadIpHeader;
   if (data[0] >> 4 == 4) {
     status = parse_ipv4_header(data, header);
   } else if (data[0] >> 4 == 6) {
     if (data + kIpv6HeaderSize > end) return ParseStatus::kTruncated;
-    status = parse_ipv6_header(data, end, header);
+    status = parse_ipv6_header(data, end, header, max_header_size);
   }
   if (status != ParseStatus::kOk) return status;
   return header.header_size > header.total_size ? ParseStatus::kBadIpHeader : ParseStatus::kOk;

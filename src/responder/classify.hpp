@@ -20,7 +20,7 @@ SYNTICK_INLINE bool is_unicast_source(const Address& address) {
 SYNTICK_INLINE Outcome classify_headers(const uint8_t* data, const uint8_t* end, const auto& services,
                                         Segment& segment) {
   IpHeader header{};
-  const ParseStatus ip_status = parse_ip_header(data, end, header);
+  const ParseStatus ip_status = parse_ip_header(data, end, header, kMaxHeaderChainSize);
   if (ip_status != ParseStatus::kOk) {
     if (!(header.destination == Address{}) && !services.contains_address(header.destination))
       return Outcome::kOtherTraffic;
@@ -38,6 +38,9 @@ SYNTICK_INLINE Outcome classify_headers(const uint8_t* data, const uint8_t* end,
   if (!services.contains(header.destination, segment.flow.destination_port)) return Outcome::kOtherTraffic;
   if (header.is_fragment) return (segment.flags & kSyn) != 0 ? Outcome::kBadFragment : Outcome::kFragment;
   if (tcp_status != ParseStatus::kOk) return Outcome::kBadTcpHeader;
+  // No cookie's handshake has such a header, but a session may.
+  if (header.header_size > kMaxIpHeaderSize)
+    return (segment.flags & kSyn) != 0 ? Outcome::kBadIpHeader : Outcome::kOtherTraffic;
   if ((segment.flags & kSyn) != 0 && (segment.flags & (kFin | kRst)) != 0) return Outcome::kBadFlags;
   if (!segment.is_syn()) return Outcome::kSegment;
   if (!is_unicast_source(header.source) || services.contains_address(header.source))

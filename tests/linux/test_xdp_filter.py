@@ -11,7 +11,7 @@ import time
 
 import pytest
 from scapy.layers.inet import ICMP, IP, TCP, UDP, fragment
-from scapy.layers.inet6 import ICMPv6PacketTooBig, IPv6, IPv6ExtHdrDestOpt
+from scapy.layers.inet6 import ICMPv6PacketTooBig, IPv6, IPv6ExtHdrDestOpt, PadN
 from scapy.packet import Raw
 
 from support.daemons import reload_node
@@ -219,6 +219,31 @@ def test_jumbo_frames_are_returned_unchanged(link):
     link.start_filter()
     segment = make_segment(IPV4_SERVICE, payload=random.Random(1).randbytes(8960))
     assert link.exchange_packet(segment) == bytes(segment)
+
+
+def add_extension_headers(packet, sizes):
+    extended = IPv6(src=packet.src, dst=packet.dst)
+    for size in sizes:
+        extended /= IPv6ExtHdrDestOpt(options=[PadN(optdata=bytes(size // 8 - 3))] * 8)
+    return extended / packet[TCP]
+
+
+@pytest.mark.parametrize("sizes", [[600], [1400], [64] * 5, [1600] * 5],
+                         ids=["600_bytes", "1400_bytes", "five_headers", "jumbo"])
+def test_a_session_with_long_extension_headers_passes(link, nodes, connect_tunnel, sizes):
+    link.router.run_ip(f"link set {ROUTER_INTERFACE} mtu 9000")
+    link.host.run_ip(f"link set {FILTER_INTERFACE} mtu 9000")
+    link.start_filter()
+    segment = bytes(add_extension_headers(make_segment(IPV6_SERVICE), sizes))
+    assert link.exchange_packet(segment) == segment
+    assert bytes(connect_tunnel(nodes.start_filter()).exchange_packet(segment)) == segment
+
+
+def test_long_extension_headers_take_no_syn_past_the_filter(link):
+    node = link.start_filter()
+    link.send_frame(link.make_frame(add_extension_headers(make_syn(IPV6_SERVICE), [600])))
+    wait_until(lambda: +count_packets(node) == {"bad_ip_header": 1}, "the verdict")
+    assert link.receive_frame(SETTLE_TIME_S) is None
 
 
 @pytest.mark.parametrize("service", SERVICES)

@@ -172,6 +172,28 @@ def test_a_new_mac_address_is_followed(link):
     wait_for_recovery(link, node)
 
 
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
+def test_a_new_mac_address_is_followed_without_the_process(link, signal_number):
+    link.start_filter().process.send_signal(signal_number)
+    for address in ("02:00:00:00:00:42", "02:00:00:00:00:43"):
+        link.host.run_ip(f"link set {FILTER_INTERFACE} address {address}")
+        link.read_mac_addresses()
+        assert link.exchange_packet(make_segment()) == make_segment()
+        require_cookies_on_every_queue(link)
+
+
+def test_frames_above_a_small_mtu_are_reported(link, tmp_path):
+    run_syntick("keys", "init", "--keyring", tmp_path / "small-mss", "--mss", "1410")
+    link.host.run_ip(f"link set {FILTER_INTERFACE} mtu 1450")
+    node = link.start_filter(keyring=tmp_path / "small-mss")
+    assert link.exchange_packet(make_segment()) == make_segment() and node.is_ready()
+    with contextlib.suppress(OSError):  # a veth reports the drop to the sender
+        link.send_frame(link.make_frame(make_segment().ljust(1500, b"\0")))
+    wait_until(lambda: "its MTU of 1450 is too small" in get_problems(node), "the drop to be reported")
+    link.host.run_ip(f"link set {FILTER_INTERFACE} mtu 1500")
+    wait_for_recovery(link, node)
+
+
 def test_added_queues_are_served(link):
     def set_queue_count(count, *ends):
         for namespace, interface, direction in ends:

@@ -1,6 +1,7 @@
 // Classifies a frame by its link, IP and fixed TCP headers, wherever the driver has put them.
 #pragma once
 
+#include "filter/bpf/device_address.hpp"
 #include "filter/bpf/state.hpp"
 #include "packet/write.hpp"
 #include "responder/classify.hpp"
@@ -21,8 +22,9 @@ struct Classification {
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, Classification, 1> classifications{};
 
 struct HeaderCopy {
-  static constexpr uint32_t kMaxSize =
+  static constexpr uint32_t kUsualSize =
       kMaxLinkHeaderSize + kMaxIpHeaderSize + kTcpHeaderSize + kMaxTcpOptionsSize;
+  static constexpr uint32_t kMaxSize = kUsualSize - kMaxIpHeaderSize + kMaxHeaderChainSize;
 
   uint8_t bytes[12288];  // the verifier assumes the longest IPv6 extension headers
 };
@@ -84,20 +86,34 @@ SYNTICK_INLINE Recipient classify_packet_at(const uint8_t* frame, uint32_t ip_of
   return type == kEtherTypeIpv6 ? classify_ip_packet<false>(packet, end, result) : Recipient::kHost;
 }
 
-// Classifies a copy of the frame's start. Returns whether the frame is for a service's address.
-SYNTICK_BPF_FUNCTION int classify_header_copy(xdp_md* context) {
+// Classifies a copy of the frame's first `max_size` bytes. Returns a Recipient.
+SYNTICK_BPF_FUNCTION int classify_header_copy(xdp_md* context, uint32_t max_size) {
   const XdpCpuState* cpu = find_cpu_state();
   Classification* result = find_value(classifications, 0U);
   HeaderCopy* copy = find_value(header_copies, 0U);
-  const uint64_t size =
-      clamp_size<1, HeaderCopy::kMaxSize>(call_helper<BPF_FUNC_xdp_get_buff_len, uint32_t>(context));
+  const auto frame_size = call_helper<BPF_FUNC_xdp_get_buff_len, uint32_t>(context);
+  const uint64_t size = clamp_size<1, HeaderCopy::kMaxSize>(frame_size < max_size ? frame_size : max_size);
   if (cpu == nullptr || result == nullptr || copy == nullptr ||
       call_helper<BPF_FUNC_xdp_load_bytes>(context, 0, copy->bytes, size) != 0) {
-    return 0;
+    return static_cast<int>(Recipient::kHost);
   }
   const uint8_t* end = copy->bytes + size;
-  const Recipient recipient =
-      classify_packet_at(copy->bytes, find_own_packet(copy->bytes, end, *cpu), end, *result);
+  return static_cast<int>(
+      classify_packet_at(copy->bytes, find_own_packet(copy->bytes, end, *cpu), end, *result));
+}
+
+// Returns whether the frame is for a service's address.
+SYNTICK_INLINE bool classify_frame(xdp_md* context, const XdpCpuState& cpu, Classification& result) {
+  if (find_own_packet(Frame(context).get_pointer(0), Frame(context).get_end(), cpu) == 0) [[unlikely]]
+    update_mac_address(context);
+  const uint8_t* data = Frame(context).get_pointer(0);
+  const uint8_t* end = Frame(context).get_end();
+  Recipient recipient = classify_packet_at(data, find_own_packet(data, end, cpu), end, result);
+  if (recipient == Recipient::kHost || recipient == Recipient::kService) [[likely]]
+    return recipient == Recipient::kService;
+  recipient = static_cast<Recipient>(classify_header_copy(context, HeaderCopy::kUsualSize));
+  if (recipient == Recipient::kServiceIfShort)
+    recipient = static_cast<Recipient>(classify_header_copy(context, HeaderCopy::kMaxSize));
   return recipient == Recipient::kService || recipient == Recipient::kServiceIfShort;
 }
 

@@ -133,12 +133,7 @@ SYNTICK_INLINE void count_traffic(XdpCpuState& cpu, const Classification& frame)
 SYNTICK_INLINE xdp_action handle_frame(xdp_md* context, XdpCpuState& cpu) {
   Classification* frame = find_value(classifications, 0U);
   if (frame == nullptr) return XDP_ABORTED;
-  const uint8_t* data = Frame(context).get_pointer(0);
-  const uint8_t* end = Frame(context).get_end();
-  const Recipient recipient = classify_packet_at(data, find_own_packet(data, end, cpu), end, *frame);
-  if (recipient == Recipient::kHost ||
-      (recipient != Recipient::kService && classify_header_copy(context) == 0))
-    return XDP_PASS;
+  if (!classify_frame(context, cpu, *frame)) return XDP_PASS;
   discard_loaded_values();
   if (frame->outcome == Outcome::kSynAnswered) return handle_syn(context, cpu, *frame);
   if (frame->outcome == Outcome::kSegment) {

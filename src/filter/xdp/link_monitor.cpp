@@ -13,6 +13,8 @@
 namespace syntick {
 namespace {
 
+constexpr uint32_t kEthernetMss = 1460;
+
 // These drivers add an XDP frame to tx_packets as soon as it has left. Others never do (mlx5), or only when
 // they need its descriptor (ice, virtio_net), or once a second (bnxt_en).
 bool counts_xdp_frames(const Member& member) {
@@ -20,12 +22,12 @@ bool counts_xdp_frames(const Member& member) {
   return std::ranges::count(kDrivers, member.driver) != 0;
 }
 
-uint64_t count_new_overflows(const Topology& previous, const Topology& current) {
+uint64_t count_new_drops(const Topology& previous, const Topology& current, uint64_t Link::* counter) {
   uint64_t count = 0;
   for (const Member& member : current.members) {
     const auto earlier = std::ranges::find(previous.members, member.index, &Member::index);
-    if (earlier != previous.members.end() && member.overflow_count > earlier->overflow_count)
-      count += member.overflow_count - earlier->overflow_count;
+    if (earlier != previous.members.end() && member.*counter > (*earlier).*counter)
+      count += member.*counter - (*earlier).*counter;
   }
   return count;
 }
@@ -89,7 +91,11 @@ void LinkMonitor::update_report() {
   try {
     const uint64_t returned_before = program_.read_counters().get_returned_count();
     const Topology previous = std::exchange(report.topology, read_topology(interface_));
-    report.overflow_count += count_new_overflows(previous, report.topology);
+    report.overflow_count += count_new_drops(previous, report.topology, &Link::overflow_count);
+    // No client on the Internet exceeds Ethernet's MTU, so at that MTU the drops have another cause.
+    if (report.topology.get_max_mss() < kEthernetMss &&
+        count_new_drops(previous, report.topology, &Link::length_error_count) != 0)
+      oversize_report_end_ms_ = get_monotonic_ms() + kLossHoldTimeMs;
     apply_topology(report.topology);
     if (is_sample_due) {
       sample_frame_counts(report.topology, returned_before);
@@ -122,6 +128,12 @@ std::vector<std::string> LinkMonitor::find_problems(const Topology& topology) {
     problems.push_back(
         fmt::format("the XDP program was detached from {}; restart the filter", interface.name));
   if (loss_detector_.get_loss()) problems.push_back(describe_loss(*loss_detector_.get_loss(), topology));
+  if (topology.get_max_mss() < kEthernetMss && get_monotonic_ms() < oversize_report_end_ms_) {
+    problems.push_back(fmt::format(
+        "{} drops received frames, and its MTU of {} is too small for sessions that Linux negotiated; give "
+        "it the MTU of the router's port",
+        interface.name, interface.mtu));
+  }
   return problems;
 }
 

@@ -48,6 +48,7 @@ class LinkMonitor {
   std::vector<std::pair<uint32_t, uint32_t>> sampled_members_;  // each one's index and carrier changes
   bool has_link_changed_ = false;                               // at the last sample
   int64_t next_sample_ms_ = 0;
+  int64_t oversize_report_end_ms_ = 0;
 
   mutable std::mutex mutex_;  // for the following members
   std::shared_ptr<const ServiceSet> services_;

@@ -8,8 +8,6 @@ namespace {
 constexpr size_t kWindowSampleCount = 6;
 constexpr uint64_t kMinLostCount = 2;
 constexpr uint64_t kFloodFrameCount = 250'000;  // per window, so 200,000 per second
-// A router that sends no more traffic must be able to try again after a repair.
-constexpr int64_t kLossHoldTimeMs = 10'000;
 
 uint64_t subtract_saturating(uint64_t minuend, uint64_t subtrahend) {
   return minuend - std::min(minuend, subtrahend);

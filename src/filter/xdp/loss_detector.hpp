@@ -7,6 +7,9 @@
 
 namespace syntick {
 
+// A router that sends no more traffic must be able to try again after a repair.
+inline constexpr int64_t kLossHoldTimeMs = 10'000;
+
 // Cumulative counts.
 struct FrameCounts {
   // Frames that the program or a worker gave to the driver, before and after the driver's counts were read.

@@ -1,0 +1,13 @@
+# A filter without its process dropped sessions after a change of its MAC address
+
+A model tester of the filter found it. 20 of 20 sessions got no reply, while BGP and BFD stayed up.
+
+**Cause.** The program compared each frame's destination with a copy of the address that only the process updated.
+
+**Fix.** For a frame with another destination, the program reads the receiving device's address, and adopts it if they are equal.
+`bpf_cast_to_kern_ctx` would need Linux 6.2, so it uses `bpf_probe_read_kernel`. Confidentiality lockdown refuses that helper; there the
+program loads without this step.
+
+**Cost.** Five helper calls for each broadcast, multicast or flooded frame, and one comparison for each session frame.
+
+**Test.** `test_a_new_mac_address_is_followed_without_the_process` in tests/linux/test_xdp_interface.py.
