@@ -87,9 +87,15 @@ Prefix parse_prefix(std::string_view text) {
   const size_t slash = text.find('/');
   const Address address = parse_address(text.substr(0, slash));
   if (slash == std::string_view::npos) return {address, kAddressBits};
-  const uint32_t offset = address.is_ipv4() ? kIpv4PrefixOffset : 0;
-  const auto length =
-      offset + static_cast<uint32_t>(parse_integer(text.substr(slash + 1), 0, kAddressBits - offset));
+  // The length of an IPv4-mapped address, which logs of dual-stack sockets have, may be of either form.
+  const bool is_mapped = address.is_ipv4() && text.find(':') < slash;
+  const int64_t max_length =
+      address.is_ipv4() && !is_mapped ? kAddressBits - kIpv4PrefixOffset : kAddressBits;
+  auto length = static_cast<uint32_t>(parse_integer(text.substr(slash + 1), 0, max_length));
+  if (address.is_ipv4() && length <= kAddressBits - kIpv4PrefixOffset)
+    length += kIpv4PrefixOffset;
+  else if (is_mapped && length < kIpv4PrefixOffset)
+    throw InputError(fmt::format("prefix \"{}\" is IPv4-mapped, so its length must be from 96 to 128", text));
   const Prefix prefix{clear_host_bits(address, length), length};
   if (!(prefix.address == address)) {
     throw InputError(fmt::format("prefix \"{}\" has host bits set; write {} or a single address", text,

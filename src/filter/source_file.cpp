@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <tuple>
 #include <vector>
 
 #include "base/endpoint.hpp"
@@ -42,27 +43,61 @@ struct Expansion {
   }
 };
 
+// Removes each prefix whose entries another one covers. Returns whether the table has room for the rest.
+bool remove_duplicates(std::vector<Prefix>& prefixes) {
+  const auto get_order = [](const Prefix& prefix) {
+    const uint32_t* words = prefix.address.words;
+    return std::tuple(be32toh(words[0]), be32toh(words[1]), be32toh(words[2]), be32toh(words[3]),
+                      prefix.length);
+  };
+  std::ranges::sort(prefixes, {}, get_order);
+  uint64_t counts[2] = {};  // indexed by is_networks
+  size_t size = 0;
+  for (const Prefix& prefix : prefixes) {
+    const Expansion expansion(prefix);
+    if (size != 0) {
+      const Prefix& previous = prefixes[size - 1];
+      if (previous.contains(prefix.address) ||
+          (!expansion.is_networks && !Expansion(previous).is_networks &&
+           prefix.length >= expansion.entry_length &&
+           ProvenSources::get_source_key(previous.address) == ProvenSources::get_source_key(prefix.address)))
+        continue;
+    }
+    counts[expansion.is_networks] += expansion.count;
+    prefixes[size++] = prefix;
+  }
+  prefixes.resize(size);
+  return counts[0] <= kMaxSourceCount && counts[1] <= kMaxNetworkCount;
+}
+
 std::vector<Prefix> read_prefixes(const std::string& path) {
   const std::string contents = read_file(path, kMaxFileSize);
   SourceRowReader reader(contents);
   std::vector<Prefix> prefixes;
   std::vector<std::string> errors;
-  uint64_t counts[2] = {};  // indexed by is_networks
-  while (reader.has_rows() && errors.size() < kMaxNamedLines) {
+  uint64_t counts[2] = {};                       // indexed by is_networks, with duplicates
+  size_t compaction_size = 2 * kMaxSourceCount;  // bounds the memory
+  bool is_too_large = false;
+  while (reader.has_rows() && errors.size() < kMaxNamedLines && !is_too_large) {
     try {
       const std::optional<Prefix> prefix = reader.read_row();
       if (!prefix) continue;
       const Expansion expansion(prefixes.emplace_back(*prefix));
       counts[expansion.is_networks] += expansion.count;
+      is_too_large = expansion.count > kMaxNetworkCount;
     } catch (const InputError& error) {
       errors.push_back(fmt::format("{}:{}: {}", path, reader.get_line_number(), error.what()));
     }
-    if (counts[0] > kMaxSourceCount || counts[1] > kMaxNetworkCount) {
-      errors.push_back(fmt::format(
-          "{}:{}: the file exceeds {} sources (IPv4 addresses and IPv6 /48s) or {} networks (/24s and /32s)",
-          path, reader.get_line_number(), kMaxSourceCount, kMaxNetworkCount));
-      break;
+    if (prefixes.size() == compaction_size) {
+      is_too_large = !remove_duplicates(prefixes);
+      compaction_size = prefixes.size() + kMaxSourceCount;
     }
+  }
+  if (is_too_large ||
+      ((counts[0] > kMaxSourceCount || counts[1] > kMaxNetworkCount) && !remove_duplicates(prefixes))) {
+    errors.push_back(fmt::format(
+        "{}:{}: the file exceeds {} sources (IPv4 addresses and IPv6 /48s) or {} networks (/24s and /32s)",
+        path, reader.get_line_number(), kMaxSourceCount, kMaxNetworkCount));
   }
   if (errors.empty() && prefixes.empty() && reader.has_header())
     errors.push_back(fmt::format("{}: has text, but no IP address", path));

@@ -1,3 +1,4 @@
+#include "filter/loss_detector.hpp"
 #include "filter/transport.hpp"
 #include "filter/tunnel_worker.hpp"
 #include "keyring/watcher.hpp"
@@ -26,9 +27,31 @@ class TunnelTransport final : public FilterTransport {
             .run(context);
       });
     }
+    node.add_worker("send-monitor", [this](WorkerContext& context) { monitor_sends(context); });
+    node.add_readiness_check([this]() -> std::optional<std::string> {
+      if (!are_sends_failing_) return std::nullopt;
+      return "the kernel refuses to send the tunnel's datagrams; check the route to the router, the MTU and "
+             "the firewall";
+    });
   }
 
  private:
+  void monitor_sends(WorkerContext& context) {
+    LossDetector detector;
+    while (context.continue_running()) {
+      const uint64_t error_count = listener_.get_total(&TunnelCounters::send_errors);
+      const uint64_t count = error_count + listener_.get_total(&TunnelCounters::datagrams_sent);
+      detector.add_sample(get_monotonic_ms(), {.returned_before = count,
+                                               .returned_after = count,
+                                               .transmitted = {},
+                                               .transmit_failures = error_count});
+      are_sends_failing_ = detector.get_loss().has_value();
+      context.wait_for_input(std::span<const int>(),
+                             LossDetector::kSampleIntervalMs * kNanosecondsPerMillisecond);
+    }
+  }
+
+  std::atomic<bool> are_sends_failing_{false};
   TunnelListener listener_;
   ProbeLog probe_log_{};
   std::optional<BacklogSignals> backlogs_;

@@ -33,13 +33,15 @@ void TunnelListener::open_ports(Node& node, uint32_t worker_count) {
   add_metrics(node.get_metrics());
 }
 
+uint64_t TunnelListener::get_total(Counter TunnelCounters::* counter) const {
+  uint64_t total = 0;
+  for (const TunnelPort& port : ports_) total += (port.get_counters().*counter).get();
+  return total;
+}
+
 void TunnelListener::add_metrics(MetricRegistry& metrics) const {
   const auto add_total = [&](const char* name, const char* help, Counter TunnelCounters::* counter) {
-    metrics.add_counter(name, help, [this, counter] {
-      uint64_t total = 0;
-      for (const TunnelPort& port : ports_) total += (port.get_counters().*counter).get();
-      return total;
-    });
+    metrics.add_counter(name, help, [this, counter] { return get_total(counter); });
   };
   add_total("tunnel_datagrams_received", "Datagrams from allowed peers.",
             &TunnelCounters::datagrams_received);

@@ -18,6 +18,8 @@ class TunnelListener {
   void open_ports(Node& node, uint32_t worker_count);
   TunnelPort& get_port(uint32_t worker_index) { return ports_[worker_index]; }
   std::span<const UdpSocket> get_sockets() const { return sockets_; }
+  // The sum over all workers. Thread-safe.
+  uint64_t get_total(Counter TunnelCounters::* counter) const;
 
  private:
   void add_metrics(MetricRegistry& metrics) const;

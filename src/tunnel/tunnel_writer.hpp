@@ -87,8 +87,8 @@ class TunnelWriter {
 
   // Returns 12 bits.
   static uint32_t hash_addresses(PacketView packet) {
-    if (packet.size < kIpv6HeaderSize) return 0;
-    const bool is_ipv6 = packet.data[0] >> 4 == 6;
+    if (packet.size < kIpv4HeaderSize) return 0;
+    const bool is_ipv6 = packet.data[0] >> 4 == 6 && packet.size >= kIpv6HeaderSize;
     const uint32_t source = load_raw<uint32_t>(packet.data + (is_ipv6 ? 20 : 12));
     const uint32_t destination = load_raw<uint32_t>(packet.data + (is_ipv6 ? 36 : 16));
     return (source ^ destination) * 0x9e3779b1U >> 20;

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "filter/xdp/loss_detector.hpp"
+#include "filter/loss_detector.hpp"
 
 namespace syntick {
 namespace {

@@ -121,6 +121,26 @@ TEST_F(ProvenSourcesTest, MistypedAndAmbiguousRowsAreNotSkipped) {
   }
 }
 
+TEST_F(ProvenSourcesTest, LimitCountsDistinctSources) {
+  std::string repeated_rows, distinct_rows;
+  for (uint32_t index = 0; index < 300; ++index) {
+    repeated_rows += "2001:db8::/33\n";
+    distinct_rows += fmt::format("2001:{:x}::/33\n", index);
+  }
+  load_text(repeated_rows + "2001:db8:8000::1\n2001:db8:8000::2\n198.18.0.1\n");
+  for (const char* source : {"2001:db8:7fff::1", "2001:db8:8000::9", "198.18.0.1"})
+    EXPECT_EQ(classify_syn(source), kProven) << source;
+  EXPECT_THAT(get_input_error([&] { load_text(distinct_rows); }), testing::HasSubstr("the file exceeds"));
+}
+
+TEST_F(ProvenSourcesTest, MappedAddressMayHaveAPrefixLength) {
+  load_text("::ffff:198.18.0.1/128\n::ffff:198.18.1.0/126\n::ffff:198.18.2.1/32\n");
+  for (const char* source : {"198.18.0.1", "198.18.1.3", "198.18.2.1"})
+    EXPECT_EQ(classify_syn(source), kProven) << source;
+  EXPECT_EQ(classify_syn("198.18.1.4"), kUnproven);
+  EXPECT_THAT(get_input_error([&] { load_text("::ffff:198.18.0.0/64"); }), testing::HasSubstr("96 to 128"));
+}
+
 TEST_F(ProvenSourcesTest, FileWithBadLinesNamesThemAndLoadsNothing) {
   const std::string message =
       get_input_error([&] { load_text("198.18.0.1\r\n198.18.0.256\r\n\r\n198.18.0.1/24\r\n"); });

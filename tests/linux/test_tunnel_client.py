@@ -12,6 +12,7 @@ from harness.testbed import Testbed
 
 from support.lab_programs import SynFlood, start_tun_router
 from support.processes import NodeLauncher
+from support.tunnel import make_syn
 from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.root
@@ -35,6 +36,21 @@ def receive_exactly(connection, size):
         assert chunk, f"the stream ended {size - len(received)} bytes early"
         received += chunk
     return received
+
+
+def test_a_filter_whose_sends_fail_is_unready(nodes, connect_tunnel):
+    with Testbed() as testbed:
+        namespace = testbed.create_namespace()
+        testbed.enter_context(namespace.enter())
+        node = nodes.start_filter()
+        client, syn = connect_tunnel(node), bytes(make_syn(NodeLauncher.SERVICES[0]))
+        rule = f"udp sport {parse_endpoint(node.tunnel)[1]} drop"
+        namespace.run_command("nft", "add table inet test; add chain inet test output "
+                              f"{{ type filter hook output priority filter; {rule}; }}")
+        wait_until(lambda: client.send_packets(syn) or not node.is_ready(), "a report of the failed sends")
+        assert "refuses to send" in node.get_status()["problems"][0]
+        namespace.run_command("nft", "flush", "ruleset")
+        wait_until(lambda: client.exchange_packet(syn) and node.is_ready(), "readiness")
 
 
 @pytest.mark.parametrize("service", NodeLauncher.SERVICES)

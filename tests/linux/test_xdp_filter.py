@@ -2,6 +2,7 @@
 
 import collections
 import concurrent.futures
+import contextlib
 import itertools
 import random
 import signal
@@ -312,6 +313,21 @@ def test_a_second_filter_fails_and_leaves_the_first_in_place(link):
     assert "stop the process" in run_command(*link.make_filter_command(), expected_code=1).stderr
     assert node.is_ready()
     request_cookie(link, make_syn(IPV4_SERVICE))
+
+
+def test_an_unprivileged_socket_does_not_keep_the_filter_from_starting(link):
+    def list_abstract_names():
+        lines = link.host.run_command("ss", "--no-header", "--unix", "--all").splitlines()
+        return {word for line in lines for word in line.split() if word.startswith("@")}
+
+    node = link.start_filter()
+    names = list_abstract_names()
+    node.stop()
+    with contextlib.ExitStack() as stack:
+        for name in names:
+            stack.enter_context(link.host.create_socket(socket.AF_UNIX)).bind("\0" + name[1:])
+        link.start_filter()
+        request_cookie(link, make_syn(IPV4_SERVICE))
 
 
 def test_syns_pass_until_the_keyring_is_read(link, keyring_path, tmp_path):

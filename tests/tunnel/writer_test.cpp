@@ -59,6 +59,19 @@ TEST_F(TunnelWriterTest, KeepsEveryByteAndEachFlowsOrderInAnyFormat) {
   }
 }
 
+TEST_F(TunnelWriterTest, ShortIpv4PacketDoesNotOvertakeALargeOne) {
+  TunnelWriter writer = make_writer({});
+  std::vector<Bytes> packets = {make_packet(1400, 2, 1), make_packet(1400, 2, 2)};
+  for (Bytes& packet : packets) packet[0] = 0x45;
+  store_be16(&packets[0][2], 1400);
+  store_be16(&packets[1][2], 28);
+  writer.forward_packet(0, {packets[0].data(), 1400});
+  writer.forward_packet(0, {packets[1].data(), 28});
+  writer.flush_packets();
+  packets[1].resize(28);
+  EXPECT_EQ(receive_packets(receiver_, 2), packets);
+}
+
 TEST_F(TunnelWriterTest, PadsSinglePacketsWithZerosAndSendsThemTogether) {
   disable_coalescing(receiver_);
   TunnelWriter writer = make_writer({});

@@ -52,8 +52,10 @@ bool detach_filter_program(const Interface& interface, bool is_forced) {
   const FileDescriptor program =
       open_attached_program(read_topology(interface).interface, kFilterProgramName);
   if (!program.is_open()) return false;
+  FileDescriptor lock;  // so that no filter starts before the program is detached
   if (!is_forced) {
-    if (!try_lock_interface(interface).is_open()) {
+    lock = try_lock_interface(interface);
+    if (!lock.is_open()) {
       throw std::runtime_error(
           fmt::format("a filter is running on {}; stop it first, or pass --force", interface.name));
     }

@@ -4,8 +4,8 @@
 #include <mutex>
 
 #include "base/netlink.hpp"
+#include "filter/loss_detector.hpp"
 #include "filter/xdp/host_tap.hpp"
-#include "filter/xdp/loss_detector.hpp"
 #include "filter/xdp/program.hpp"
 #include "keyring/reader.hpp"
 #include "node/worker_context.hpp"

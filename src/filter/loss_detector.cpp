@@ -1,4 +1,4 @@
-#include "filter/xdp/loss_detector.hpp"
+#include "filter/loss_detector.hpp"
 
 #include <algorithm>
 

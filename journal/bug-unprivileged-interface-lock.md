@@ -1,0 +1,13 @@
+# Any local user could keep the filter from starting
+
+A model tester of the guards found it. A process of `nobody` bound the name of the filter's lock, and the filter exited with "another filter is
+running".
+
+**Cause.** The lock was an abstract Unix socket, which has no permissions.
+
+**Fix.** The lock is a packet fanout group with room for one member, which needs `CAP_NET_RAW`. A TAP device, as the server has, was rejected
+because the filter would then need the tun module. `filter detach` also holds the lock until it has detached the program.
+
+**Cost.** A filter with the old lock and one with the new do not see each other, so stop the one before starting the other, as the unit does.
+
+**Test.** `test_an_unprivileged_socket_does_not_keep_the_filter_from_starting` in tests/linux/test_xdp_filter.py.
