@@ -1,6 +1,5 @@
 // `syntick watch`: the polls, signals and output around fleet/watch.hpp.
 #include <csignal>
-#include <map>
 #include <set>
 
 #include <fmt/format.h>
@@ -17,7 +16,6 @@
 #include "fleet/poller.hpp"
 #include "fleet/prober.hpp"
 #include "fleet/republisher.hpp"
-#include "fleet/rotation.hpp"
 #include "fleet/watch_metrics.hpp"
 #include "keyring/file.hpp"
 #include "node/http_server.hpp"
@@ -126,21 +124,16 @@ class WatchService {
   }
 
   void check_master_copy(std::span<const NodeStatus> statuses) {
-    std::optional<std::string> newer_node_name;
-    for (const NodeStatus& status : statuses) {
-      KeyringReport& keyring = last_keyrings_[status.node.name];
-      if (status.report.keyring.is_loaded()) keyring = status.report.keyring;
-      if (supersedes_master(master_, keyring)) newer_node_name = status.node.name;
-    }
-    if (std::exchange(is_master_outdated_, newer_node_name.has_value()) == newer_node_name.has_value())
-      return;
-    if (newer_node_name) {
+    record_.update_keyring(master_, get_reports(statuses));
+    const bool is_outdated = record_.is_master_outdated(master_);
+    if (std::exchange(is_master_outdated_, is_outdated) == is_outdated) return;
+    if (is_outdated) {
       report_error(fmt::format(
-          "the master copy (generation {}) is out of date: {} reported another keyring, of generation {}. "
-          "Publishing nothing, and probing no node with other keys, until the current keyring is copied to "
-          "{}",
-          master_.generation, *newer_node_name, last_keyrings_.at(*newer_node_name).generation,
-          flags_.keyring_path));
+          "the master copy (generation {}) is out of date: a node reported another keyring, of generation "
+          "{}. "
+          "Publishing nothing, restoring no filter and probing no node with other keys, until the current "
+          "keyring is copied to {}",
+          master_.generation, record_.get_keyring().generation, flags_.keyring_path));
     } else {
       log_info("the master copy is current again");
     }
@@ -151,7 +144,7 @@ class WatchService {
     const FleetView& view = poller_->poll_nodes(master_, 0, kProbePollTimeoutMs);
     reload_master_copy();  // a rotation may have taken a step during the poll
     check_master_copy(view.statuses);
-    if (!is_master_outdated_) republisher_->update_nodes(master_, view.statuses);
+    republisher_->update_nodes(master_, view.statuses, record_);
     WatchDecisions decisions;
     RouteStates routes;
     const std::vector<RouteEvent> events = worker_->exchange_decisions([&](const RouteStates& states) {
@@ -219,8 +212,7 @@ class WatchService {
   const WatchFlags& flags_;
   Keyring master_;
   std::string keyring_error_;
-  // By node name. Outlasts the nodes' reboots, after which nothing else shows that a key was revoked.
-  std::map<std::string, KeyringReport> last_keyrings_;
+  KeyringRecord record_{flags_.keyring_path};
   bool is_master_outdated_ = false;
   sigset_t signals_{};
   std::optional<KeyringRepublisher> republisher_;

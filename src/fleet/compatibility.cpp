@@ -117,7 +117,11 @@ FilterVerdict assess_filter(const Keyring& master, const NodeStatus& filter,
   // A node with a wrong key cannot authenticate, so one side is enough to find that the two disagree.
   const bool are_servers_authenticated = holds_for_half_of_servers(
       statuses, [](const NodeStatus& status) { return status.report.is_authenticated(); });
-  if (!are_servers_authenticated && !filter.report.is_authenticated()) return {};
+  // With an outdated master copy neither side can. Whoever could forge both could forge the filter's reply
+  // alone.
+  const bool is_master_outdated = holds_for_half_of_servers(
+      statuses, [&](const NodeStatus& status) { return supersedes_master(master, status.report.keyring); });
+  if (!are_servers_authenticated && !filter.report.is_authenticated() && !is_master_outdated) return {};
   if (!filter.is_ready || filter.report.keyring.find_active_key() == nullptr) {
     return {Compatibility::kIncompatible,
             fmt::format("is not ready: {}", fmt::join(filter.readiness_problems, "; "))};

@@ -18,8 +18,12 @@ constexpr int64_t kExclusionSampleMs = 500;
 std::optional<bool> query_is_routed(const Inventory& inventory, const InventoryNode& node) try {
   const RouteState state = get_route_state(Routes(inventory).read_states({&node, 1}), node.name);
   if (state == RouteState::kInPath) return true;
-  // A command that knows only filters may call any server absent.
-  if (node.is_filter ? state != RouteState::kUnknown : state == RouteState::kWithdrawn) return false;
+  // An absent filter may only be cut off, and then returns by itself. A command that knows only filters may
+  // call any server absent.
+  if (node.is_filter ? state != RouteState::kUnknown && state != RouteState::kAbsent
+                     : state == RouteState::kWithdrawn) {
+    return false;
+  }
   return std::nullopt;
 } catch (const std::runtime_error& error) {
   log_warning("cannot read the route of {}: {}", node.name, error.what());

@@ -35,7 +35,7 @@ std::filesystem::path resolve_keyring_path(const std::string& path) {
 }  // namespace
 
 MasterCopy::MasterCopy(const std::string& path)
-    : path_(resolve_keyring_path(path)), lock_path_(path_.string() + ".lock"), lock_file_(open_lock_file()) {}
+    : path_(resolve_keyring_path(path)), lock_path_(path_.string() + ".lock") {}
 
 Keyring MasterCopy::read_keyring() const { return read_keyring_file(path_); }
 
@@ -47,18 +47,21 @@ void MasterCopy::check_unchanged(const Keyring& expected) const {
 }
 
 bool MasterCopy::try_lock_rotation() {
+  lock_file_ = open_lock_file();
   const int result = lock_byte(lock_file_, F_OFD_SETLK, kRotationLockOffset);
   if (result < 0 && (errno == EAGAIN || errno == EACCES)) return false;
   check_system_call(result, "cannot lock {}", lock_path_);
   return true;
 }
 
-FileDescriptor MasterCopy::lock_publications() const {
+FileDescriptor MasterCopy::lock_publications() const try {
   FileDescriptor file = open_lock_file();
   const int64_t deadline_ms = get_monotonic_ms() + kPublicationLockTimeoutMs;
   while (lock_byte(file, F_OFD_SETLK, kPublicationLockOffset) < 0 && get_monotonic_ms() < deadline_ms)
     sleep_ms(5);
   return file;
+} catch (const std::system_error&) {
+  return {};
 }
 
 void MasterCopy::set_unconfirmed_generation(int64_t generation, RotationKind kind) {
@@ -68,6 +71,7 @@ void MasterCopy::set_unconfirmed_generation(int64_t generation, RotationKind kin
 }
 
 std::optional<RotationKind> MasterCopy::find_unconfirmed_rotation(int64_t generation) const {
+  if (!std::filesystem::exists(lock_path_)) return std::nullopt;
   const std::string record = read_file(lock_path_, kMaxKeyringSize);
   for (const RotationKind kind : {RotationKind::kPlanned, RotationKind::kEmergency}) {
     if (record == format_record(generation, kind)) return kind;

@@ -20,7 +20,7 @@ class MasterCopy {
   // Throws if the file no longer holds `expected`, which means that an emergency rotation took over.
   void check_unchanged(const Keyring& expected) const;
 
-  // Held until the process ends. False if another process holds it.
+  // Held until the process ends. False if another process holds it. Call it once, before any change.
   bool try_lock_rotation();
   // Replaces the keyring with update(keyring) and returns that. Updates exclude each other, but do not need
   // the rotation lock, so an emergency rotation never waits for a planned one.
@@ -33,6 +33,7 @@ class MasterCopy {
   }
 
   // Waits briefly for another command's publication, which ends as soon as it sees a newer master copy.
+  // Takes no lock if the lock file cannot be opened: a read-only file system must not stop a delivery.
   FileDescriptor lock_publications() const;
 
   // A rotation's last generation looks like that of a fleet at rest. This record tells a resumed run to

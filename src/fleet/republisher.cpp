@@ -17,8 +17,9 @@ constexpr int64_t kMaxDeliveryIntervalMs = 60'000;
 
 }  // namespace
 
-void KeyringRepublisher::update_nodes(const Keyring& master, std::span<const NodeStatus> statuses) {
-  if (command_.empty() || is_publishing_) return;
+void KeyringRepublisher::update_nodes(const Keyring& master, std::span<const NodeStatus> statuses,
+                                      const KeyringRecord& record) {
+  if (command_.empty() || is_publishing_ || record.is_master_outdated(master)) return;
   const int64_t now_ms = get_monotonic_ms();
   std::vector<InventoryNode> due_nodes;
   for (const NodeStatus& status : statuses) {
@@ -31,7 +32,8 @@ void KeyringRepublisher::update_nodes(const Keyring& master, std::span<const Nod
     const auto entry = deliveries_.try_emplace(status.node.name, Delivery{now_ms, now_ms + delay_ms}).first;
     if (now_ms >= entry->second.next_attempt_ms) due_nodes.push_back(status.node);
   }
-  if (due_nodes.empty() || !is_master_in_use(master, get_reports(statuses))) return;
+  if (due_nodes.empty()) return;
+  if (!record.was_master_used(master) && !is_master_in_use(master, get_reports(statuses))) return;
   for (const InventoryNode& node : due_nodes) {
     Delivery& delivery = deliveries_.at(node.name);
     delivery.next_attempt_ms =

@@ -5,6 +5,7 @@
 #include <map>
 #include <thread>
 
+#include "fleet/keyring_record.hpp"
 #include "fleet/node_status.hpp"
 
 namespace syntick {
@@ -16,7 +17,7 @@ class KeyringRepublisher {
       : keyring_path_(std::move(keyring_path)), command_(inventory.publish_command) {}
 
   // Call after each poll. The command runs on another thread, which logs its failure.
-  void update_nodes(const Keyring& master, std::span<const NodeStatus> statuses);
+  void update_nodes(const Keyring& master, std::span<const NodeStatus> statuses, const KeyringRecord& record);
 
  private:
   struct Delivery {

@@ -85,6 +85,32 @@ Keyring replace_all_keys(Keyring keyring, const BaseKey& new_key) {
   return keyring;
 }
 
+FleetParameters recover_parameters(const Keyring& master, std::span<const NodeReport> reports) {
+  FleetParameters parameters = master.get_active_key().parameters;
+  std::vector<FleetParameters> reported;
+  for (const NodeReport& report : reports) {
+    if (report.is_authenticated()) return parameters;
+    const KeyReport* key = report.keyring.find_active_key();
+    if (key != nullptr && report.keyring.fleet_id == master.fleet_id) reported.push_back(key->parameters);
+  }
+  if (reported.empty()) return parameters;
+  const FleetParameters& fleet = *std::ranges::max_element(
+      reported, {},
+      [&](const FleetParameters& candidate) { return std::ranges::count(reported, candidate); });
+  const FleetParameters defaults;
+  for (const auto member : {&ServerOptions::mss, &ServerOptions::window}) {
+    if (parameters.server.*member == defaults.server.*member)
+      parameters.server.*member = fleet.server.*member;
+  }
+  for (const auto member : {&FleetParameters::validity_s, &FleetParameters::max_clock_skew_s}) {
+    if (parameters.*member == defaults.*member) parameters.*member = fleet.*member;
+  }
+  if (parameters.server.window_scale == defaults.server.window_scale)
+    parameters.server.window_scale = fleet.server.window_scale;
+  parameters.server.disabled_options |= fleet.server.disabled_options;
+  return parameters;
+}
+
 std::vector<NodeProblem> find_unconfirmed_nodes(const Keyring& master, std::span<const NodeReport> reports) {
   std::vector<KeyReport> master_keys;
   std::ranges::transform(master.keys, std::back_inserter(master_keys), make_key_report);
@@ -124,9 +150,17 @@ int64_t compute_rotation_time_ms(const Keyring& master, std::span<const NodeRepo
 }
 
 bool supersedes_master(const Keyring& master, const KeyringReport& keyring) {
-  if (keyring.fleet_id != master.fleet_id || keyring.generation < master.generation) return false;
-  return keyring.generation > master.generation ||
-         !std::ranges::equal(keyring.keys, master.keys, is_same_key, {}, make_key_report);
+  return keyring.fleet_id == master.fleet_id && keyring.generation >= master.generation &&
+         !equals_master(master, keyring);
+}
+
+bool equals_master(const Keyring& master, const KeyringReport& keyring) {
+  return keyring.fleet_id == master.fleet_id && keyring.generation == master.generation &&
+         std::ranges::equal(keyring.keys, master.keys, is_same_key, {}, make_key_report);
+}
+
+bool holds_master(const Keyring& master, const NodeReport& report) {
+  return report.is_authenticated() && equals_master(master, report.keyring);
 }
 
 bool is_behind_master(const Keyring& master, const NodeReport& report) {
@@ -140,7 +174,7 @@ bool is_master_in_use(const Keyring& master, std::span<const NodeReport> reports
   if (std::ranges::none_of(reports, &KeyringReport::is_loaded, &NodeReport::keyring)) return true;
   const auto is_ahead = [&](const NodeReport& report) { return supersedes_master(master, report.keyring); };
   return std::ranges::none_of(reports, is_ahead) &&
-         find_unconfirmed_nodes(master, reports).size() < reports.size();
+         std::ranges::any_of(reports, [&](const NodeReport& report) { return holds_master(master, report); });
 }
 
 }  // namespace syntick

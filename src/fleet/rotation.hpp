@@ -20,6 +20,9 @@ RotationStep get_next_step(const Keyring& keyring);
 Keyring apply_next_step(Keyring keyring, const StepInputs& inputs);
 // The emergency rotation, from any phase: the next generation has only `new_key`.
 Keyring replace_all_keys(Keyring keyring, const BaseKey& new_key);
+// The parameters that the next key inherits. If `master` replaces a lost copy, so that no node has its key,
+// each one that `keys init` left at its default is taken from the key that most nodes issue with.
+FleetParameters recover_parameters(const Keyring& master, std::span<const NodeReport> reports);
 
 // The nodes that have not proved, with a MAC under each of its keys, that they hold exactly `master`.
 std::vector<NodeProblem> find_unconfirmed_nodes(const Keyring& master, std::span<const NodeReport> reports);
@@ -31,9 +34,13 @@ int64_t compute_rotation_time_ms(const Keyring& master, std::span<const NodeRepo
 
 // Whether `keyring` is of `master`'s fleet, with a later generation or other keys in the same one.
 bool supersedes_master(const Keyring& master, const KeyringReport& keyring);
+// Whether `keyring` has the fleet id, the generation and the keys of `master`.
+bool equals_master(const Keyring& master, const KeyringReport& keyring);
+// The same for an authenticated node. Its source may be failing.
+bool holds_master(const Keyring& master, const NodeReport& report);
 // Whether the node replies, and has no keyring or an older generation of `master`.
 bool is_behind_master(const Keyring& master, const NodeReport& report);
-// Whether publishing `master` only completes what an operator's command began: some node has confirmed it and
+// Whether publishing `master` only completes what an operator's command began: some node holds it and
 // none supersedes it, or no node has a keyring at all.
 bool is_master_in_use(const Keyring& master, std::span<const NodeReport> reports);
 

@@ -62,9 +62,14 @@ void Rotator::run_rotation() {
 
 void Rotator::run_emergency_rotation() {
   const Keyring present = master_.read_keyring();
-  const BaseKey key = generate_key(present);
-  const std::vector<NodeStatus> statuses = poll_nodes(
-      key.parameters == present.get_active_key().parameters ? kUrgentStatusTimeoutMs : kStatusTimeoutMs);
+  BaseKey key = generate_key(present);
+  const bool changes_parameters = key.parameters != present.get_active_key().parameters;
+  const std::vector<NodeStatus> statuses =
+      changes_parameters ? poll_nodes(kStatusTimeoutMs) : poll_nodes_urgently();
+  // The master copy of an interrupted emergency rotation is on no node either, but has the intended
+  // parameters.
+  if (!master_.find_unconfirmed_rotation(present.generation))
+    key.parameters = options_.change_parameters(recover_parameters(present, get_reports(statuses)));
   // Read again, because a planned rotation may have taken a step during the poll.
   check_publication(replace_all_keys(master_.read_keyring(), key), statuses);
   master_.try_lock_rotation();  // if a planned rotation holds it, that one stops when it sees the new keyring
@@ -75,12 +80,17 @@ void Rotator::run_emergency_rotation() {
   observer_.report_keyring("emergency", keyring_);
   guard_filters();
   publish_keyring();
-  confirm_keyring();
+  try {
+    confirm_keyring();
+  } catch (const std::runtime_error&) {
+    report_excluded_nodes();
+    throw;
+  }
   check_excluded_nodes();  // last, so that it cannot delay the new key
 }
 
 void Rotator::run_publication() {
-  const std::vector<NodeStatus> statuses = poll_nodes(kUrgentStatusTimeoutMs);
+  const std::vector<NodeStatus> statuses = poll_nodes_urgently();
   check_publication(master_.read_keyring(), statuses, true);
   observer_.report_keyring("publish", run_publish_command());
 }
@@ -100,17 +110,34 @@ void Rotator::begin_planned_change() {
   check_excluded_nodes();
 }
 
+std::vector<NodeProblem> Rotator::report_excluded_nodes() const {
+  std::vector<NodeProblem> problems = find_exclusion_problems(options_.inventory);
+  if (!problems.empty()) observer_.report_refusal(keyring_, problems);
+  return problems;
+}
+
 void Rotator::check_excluded_nodes() {
   if (options_.inventory.excluded_nodes.empty()) return;
-  const std::vector<NodeProblem> problems = find_exclusion_problems(options_.inventory);
-  if (!problems.empty()) {
-    throw std::runtime_error(fmt::format("cannot exclude {}: {}", problems[0].name, problems[0].reason));
-  }
+  std::vector<std::string> lines;
+  for (const NodeProblem& problem : report_excluded_nodes())
+    lines.push_back(fmt::format("cannot exclude {}: {}", problem.name, problem.reason));
+  if (!lines.empty()) throw std::runtime_error(fmt::to_string(fmt::join(lines, "\n")));
   exclusion_monotonic_ms_ = get_monotonic_ms();
 }
 
 std::vector<NodeStatus> Rotator::poll_nodes(long timeout_ms) const {
   return fetch_statuses(options_.inventory.nodes, derive_status_keys(master_.read_keyring()), timeout_ms);
+}
+
+// Waits for slow nodes only if no quick one shows that the master copy is the fleet's.
+std::vector<NodeStatus> Rotator::poll_nodes_urgently() const {
+  std::vector<NodeStatus> statuses = poll_nodes(kUrgentStatusTimeoutMs);
+  const bool has_slow_node = std::ranges::any_of(statuses, [](const NodeStatus& status) {
+    return !status.has_reply() && !status.is_connection_refused;
+  });
+  const bool has_member = std::ranges::any_of(
+      statuses, [](const NodeStatus& status) { return status.report.is_authenticated(); });
+  return has_slow_node && !has_member ? poll_nodes(kStatusTimeoutMs) : statuses;
 }
 
 void Rotator::check_publication(const Keyring& keyring, std::span<const NodeStatus> statuses,
@@ -130,7 +157,7 @@ void Rotator::resume_rotation() {
     throw InputError(
         "the rotation in progress has other fleet parameters; finish it without these flags first");
   }
-  check_publication(keyring_, poll_nodes(kUrgentStatusTimeoutMs));
+  check_publication(keyring_, poll_nodes_urgently());
   observer_.report_keyring("resume", keyring_);
   if (master_.find_unconfirmed_rotation(keyring_.generation) == RotationKind::kEmergency) guard_filters();
   publish_keyring();

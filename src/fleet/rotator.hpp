@@ -51,8 +51,10 @@ class Rotator {
   bool has_nodes() const { return !options_.inventory.nodes.empty(); }
   void guard_filters();
   void begin_planned_change();
+  std::vector<NodeProblem> report_excluded_nodes() const;
   void check_excluded_nodes();
   std::vector<NodeStatus> poll_nodes(long timeout_ms) const;
+  std::vector<NodeStatus> poll_nodes_urgently() const;
   void check_publication(const Keyring& keyring, std::span<const NodeStatus> statuses,
                          bool may_change_fleet = false) const;
   void resume_rotation();

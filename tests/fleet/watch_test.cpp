@@ -72,6 +72,17 @@ TEST(Watch, EjectsAHarmfulFilterInTimeAndRestoresItOnceFit) {
   }
 }
 
+TEST(Watch, EjectsAHarmfulFilterWithAnOutdatedMasterCopy) {
+  WatchedFleet fleet(2);
+  for (ModelNode& node : fleet.nodes) node.keyring = kOtherKeyring;
+  fleet.run_for(30'000);
+  EXPECT_TRUE(fleet.ejections.empty());
+  fleet.nodes[0].status.services = {"192.0.2.1:443-444"};
+  fleet.run_for(2000);
+  ASSERT_EQ(fleet.ejections.size(), 1U);
+  EXPECT_EQ(fleet.ejections[0].name, "filter0");
+}
+
 TEST(Watch, EjectsNoFilterForOtherFaults) {
   const auto change_servers = [](size_t count, auto change) {
     return [=](FleetModel& fleet) { std::for_each(fleet.nodes.end() - count, fleet.nodes.end(), change); };

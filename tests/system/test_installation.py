@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from harness.host import BIN_DIRECTORY
+from harness.host import BIN_DIRECTORY, REPOSITORY_ROOT
 from support.processes import run_command
 
 
@@ -42,6 +42,23 @@ def test_preset_disables_every_unit(prefix):
     pattern = re.search(r"^disable (\S+)$", preset, re.MULTILINE)[1]
     unit_paths = list(prefix.glob("lib/systemd/system/*.service"))
     assert [path.match(pattern) for path in unit_paths] == [True] * 4
+
+
+def test_units_restart_after_every_failure(prefix):
+    """An interface that is missing at boot gives exit status 2."""
+    paths = [prefix / "lib/systemd/system" / name
+             for name in ("syntick-.service.d/common.conf", "syntick-watch.service")]
+    for path in paths:
+        assert re.findall(r"^Restart(?!Sec).*", path.read_text(), re.MULTILINE) == ["Restart=on-failure"]
+
+
+def test_purge_removes_every_copy_of_the_node_keyring(tmp_path):
+    (directory := tmp_path / "run/syntick").mkdir(parents=True)
+    for name in ("keyring.toml", "keyring.toml.a1B2c3"):
+        (directory / name).touch()
+    run_command("env", f"DPKG_ROOT={tmp_path}", "sh", REPOSITORY_ROOT / "packaging/debian/syntick.postrm",
+                "purge")
+    assert list(directory.iterdir()) == []
 
 
 def test_manual_names_every_command(prefix):

@@ -31,50 +31,103 @@ def test_other_keys_in_the_generation_of_the_nodes_are_refused(fleet, arguments)
     assert {fleet.get_source_path(name).read_text() for name in fleet.nodes} == {current}
 
 
-def test_install_keyring_replaces_only_an_invalid_source_of_the_same_generation(keyring_path, tmp_path):
-    def install_keyring(expected_code):
-        run_command(REPOSITORY_ROOT / "packaging/examples/routing/install-keyring", source_path,
-                    input=keyring_path.read_text(), expected_code=expected_code,
-                    env=os.environ | {"PATH": f"{SYNTICK.parent}:{os.environ['PATH']}"})
+def run_install_keyring(source_path, text, expected_code):
+    run_command(REPOSITORY_ROOT / "packaging/examples/routing/install-keyring", source_path, input=text,
+                expected_code=expected_code,
+                env=os.environ | {"PATH": f"{SYNTICK.parent}:{os.environ['PATH']}"})
 
+
+def test_install_keyring_reads_any_toml_notation_and_only_keyrings(fleet):
+    source_path, old_text = fleet.get_source_path("server1"), fleet.master_path.read_text()
+    run_syntick("keys", "rotate", "--emergency", "--no-inventory", "--keyring", fleet.master_path)
+    compact_text = fleet.master_path.read_text().replace(" = ", "=").replace("generation=2", "generation=0x2")
+    run_install_keyring(source_path, compact_text, 0)
+    run_install_keyring(source_path, old_text, 1)
+    run_install_keyring(source_path, fleet.inventory_path.read_text(), 2)
+    assert source_path.read_text() == compact_text
+
+
+def test_install_keyring_replaces_only_an_invalid_source_of_the_same_generation(keyring_path, tmp_path):
     source_path = shutil.copy(keyring_path, tmp_path / "source.toml")
     for path in (source_path, keyring_path):
         run_syntick("keys", "rotate", "--emergency", "--no-inventory", "--keyring", path)
     current = source_path.read_text()
-    install_keyring(1)
+    run_install_keyring(source_path, keyring_path.read_text(), 1)
     assert source_path.read_text() == current
     source_path.write_text(current[:-10])
-    install_keyring(0)
+    run_install_keyring(source_path, keyring_path.read_text(), 0)
     assert source_path.read_text() == keyring_path.read_text()
 
 
-def test_watch_reports_its_outdated_master_copy_and_publishes_no_revoked_key(fleet, tmp_path):
-    def get_metric(name):
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with opener.open(f"http://{admin}/metrics", timeout=TIMEOUT_S) as response:
-            return float(response.read().decode().split(f"\nsyntick_watch_{name} ")[1].split()[0])
+def get_watch_metric(watch, name):
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    admin = watch.wait_for_event("watching")["admin"]
+    with opener.open(f"http://{admin}/metrics", timeout=TIMEOUT_S) as response:
+        return float(response.read().decode().split(f"\nsyntick_watch_{name} ")[1].split()[0])
 
+
+def wait_for_polls(watch):
+    for _ in range(3):
+        start_time = time.time()
+        wait_until(lambda: get_watch_metric(watch, "last_poll_timestamp_seconds") > start_time, "a poll")
+
+
+def start_watch(fleet, keyring_path, name="watch"):
+    return WatchProcess([SYNTICK, "watch", "--keyring", keyring_path, "--inventory", fleet.inventory_path,
+                         "--admin-listen", "127.0.0.1:0"], keyring_path.parent, name)
+
+
+def restart_nodes(fleet, source_text):
+    for name, node in fleet.nodes.items():
+        node.stop()
+        fleet.get_source_path(name).write_text(source_text)
+    for name in list(fleet.nodes):
+        node = fleet.start_node(name, keyring=fleet.get_source_path(name), wait_for_ready=False)
+        wait_until(lambda: node.is_ready() or node.get_status()["keyring"]["read_error"], "the first read")
+
+
+def test_watch_reports_its_outdated_master_copy_and_publishes_no_revoked_key(fleet, tmp_path):
     fleet.commands = {"insert_command": "true", "remove_command": "true",
                       "publish_command": fleet.publish_command}
     fleet.write_inventory()
     second_path = shutil.copy(fleet.master_path, tmp_path / "second.toml")
-    with WatchProcess([SYNTICK, "watch", "--keyring", second_path, "--inventory", fleet.inventory_path,
-                       "--admin-listen", "127.0.0.1:0"], tmp_path) as watch:
-        admin = watch.wait_for_event("watching")["admin"]
+    with start_watch(fleet, second_path) as watch:
         fleet.run_keys("rotate", "--emergency")
         wait_until(lambda: "is out of date" in watch.read_log(), "the warning about the master copy")
-        for name, node in fleet.nodes.items():
-            node.stop()
-            fleet.get_source_path(name).write_text("")
-        for name in list(fleet.nodes):
-            node = fleet.start_node(name, keyring=fleet.get_source_path(name), wait_for_ready=False)
-            wait_until(lambda: node.get_status()["keyring"]["read_error"], "the first read")
+        restart_nodes(fleet, "")
         run_syntick("reload", watch.process.pid)
-        for _ in range(3):
-            start_time = time.time()
-            wait_until(lambda: get_metric("last_poll_timestamp_seconds") > start_time, "another poll")
+        wait_for_polls(watch)
         assert "publishing keyring generation 1" not in watch.read_log()
+
+    with start_watch(fleet, second_path, "restarted") as watch:
+        wait_for_polls(watch)
+        assert "is out of date" in watch.read_log() and "publishing keyring" not in watch.read_log()
 
         shutil.copy(fleet.master_path, second_path)
         for node in fleet.nodes.values():
             wait_for_generation(node, 2)
+
+
+def test_watch_replaces_a_revoked_key_that_every_node_got_back(fleet):
+    fleet.commands = {"insert_command": "true", "remove_command": "true",
+                      "publish_command": fleet.publish_command}
+    fleet.write_inventory()
+    old_text = fleet.master_path.read_text()
+    fleet.run_keys("rotate", "--emergency")
+    with start_watch(fleet, fleet.master_path):
+        wait_until(fleet.master_path.with_suffix(".toml.seen").exists, "the record of the nodes' keyring")
+    restart_nodes(fleet, old_text)
+    with start_watch(fleet, fleet.master_path):
+        for node in fleet.nodes.values():
+            wait_for_generation(node, 2)
+
+
+def test_replacement_of_a_lost_master_copy_keeps_the_fleet_parameters(fleet):
+    fleet.run_keys("rotate", "--emergency", "--timestamps", "off", "--mss", 1400, "--window-scale", 9)
+    lost = fleet.read_master()
+    fleet.master_path.unlink()
+    run_syntick("keys", "init", "--keyring", fleet.master_path, "--fleet-id", lost["fleet_id"],
+                "--generation", lost["generation"], "--window", 8192)
+    fleet.run_keys("rotate", "--emergency", "--window-scale", 7)
+    key = fleet.read_master()["key"][0]
+    assert key == lost["key"][0] | {"secret": key["secret"], "window": 8192, "window_scale": 7}

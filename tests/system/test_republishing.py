@@ -6,7 +6,7 @@ import time
 import pytest
 
 from support.fleet import wait_for_generation
-from support.processes import SYNTICK, run_syntick
+from support.processes import SYNTICK, run_command, run_syntick
 from support.waiting import wait_until
 from support.watch import WatchProcess
 
@@ -56,3 +56,23 @@ def test_reload_fails_if_watch_refuses_its_inventory(fleet, watch):
     run_syntick("reload", watch.process.pid)
     fleet.inventory_path.write_text("[[node")
     assert "inventory.toml:1" in run_syntick("reload", watch.process.pid, expected_code=1).stderr
+
+
+def test_keyring_is_delivered_while_every_source_fails(fleet, watch):
+    for name, node in fleet.nodes.items():
+        fleet.get_source_path(name).unlink()
+        wait_until(lambda: node.get_status()["keyring"]["read_error"], "a failed read")
+    fleet.nodes["server1"].stop()
+    fleet.start_node("server1", "--admin-listen", fleet.nodes["server1"].admin,
+                     keyring=fleet.get_source_path("server1"))
+
+
+@pytest.mark.root
+def test_read_only_master_copy_is_published(fleet, tmp_path):
+    (directory := tmp_path / "read-only").mkdir()
+    master_path = shutil.copy(fleet.master_path, directory)
+    fleet.get_source_path("server1").write_text("")
+    run_command("unshare", "--mount", "sh", "-c", 'mount --bind -o ro "$0" "$0" && exec "$@"', directory,
+                SYNTICK, "keys", "publish", "--keyring", master_path, "--inventory", fleet.inventory_path,
+                "--publish-command", fleet.publish_command)
+    assert fleet.get_source_path("server1").read_text() == fleet.master_path.read_text()

@@ -204,3 +204,16 @@ def test_old_key_lasts_one_window_also_on_a_restarted_node(tmp_path, nodes):
     check_old_cookie(expiry_s - 10, expected=True)
     check_old_cookie(expiry_s + 0.01, expected=False)
     check_old_cookie(expiry_s - 10, expected=False)
+
+
+@pytest.mark.parametrize("times_out", [False, True], ids=["confirmed", "timed_out"])
+def test_emergency_rotation_lists_every_excluded_node_that_keeps_the_old_key(fleet, times_out):
+    fleet.start_node("server3")
+    fleet.commands = {"eject_command": "true", "restore_command": "true",
+                      "route_status_command": "echo server1 in_path; echo server2 in_path"}
+    fleet.write_inventory()
+    flags = ("--publish-command", "true", "--timeout", 1) if times_out else ()
+    events = fleet.run_keys("rotate", "--emergency", "--exclude", "server1", "--exclude", "server2", *flags,
+                            expected_code=1)
+    assert events[-1]["event"] == "refused"
+    assert [node["node"] for node in events[-1]["nodes"]] == ["server1", "server2"]

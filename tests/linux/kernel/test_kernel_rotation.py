@@ -14,7 +14,7 @@ pytestmark = pytest.mark.root
 @pytest.mark.parametrize("role, signal_number, refused_states, accepted_state", [
     ("server", signal.SIGKILL, [None, "in_path", "absent", "invalid"], "withdrawn"),
     pytest.param("server", signal.SIGSTOP, [None], "withdrawn", marks=pytest.mark.slow),
-    ("filter", signal.SIGKILL, [None, "in_path"], "removed"),
+    ("filter", signal.SIGKILL, [None, "in_path", "absent"], "removed"),
 ], ids=["killed_server", "paused_server", "killed_filter"])
 def test_silent_node_is_excluded_only_if_the_router_does_not_use_it(
         host, nodes, keyring_path, tmp_path, role, signal_number, refused_states, accepted_state):

@@ -1,0 +1,31 @@
+// The latest keyring that `syntick watch` has seen on a node. It is kept in MASTER.seen, because after a
+// reboot of all nodes nothing else shows that the master copy's keys were revoked. Holds no secret.
+#pragma once
+
+#include "fleet/node_report.hpp"
+
+namespace syntick {
+
+class KeyringRecord {
+ public:
+  // Starts empty, with a warning, if the file is invalid.
+  explicit KeyringRecord(const std::string& keyring_path);
+
+  // Call after each poll. Works from memory while the file cannot be written.
+  void update_keyring(const Keyring& master, std::span<const NodeReport> reports);
+
+  const KeyringReport& get_keyring() const { return keyring_; }
+  bool is_master_outdated(const Keyring& master) const;
+  // Whether a node has held exactly `master`.
+  bool was_master_used(const Keyring& master) const;
+
+ private:
+  void write_record();
+
+  const std::string path_;
+  KeyringReport keyring_;
+  std::string written_text_;
+  std::string write_error_;
+};
+
+}  // namespace syntick
