@@ -10,6 +10,4 @@ filters are at fault. **Cost:** if the operator's route is lost within 3 s of an
 
 **Tests.** `InsertFailsIfOneAddressIsLostOnTheWayToAllFilters` and `WatchEjectsAllFiltersIfOneAddressIsLostSinceTheirInsertion`.
 
-**Open.** An address that is lost at all filters later than the insertion, or before `watch` starts, ejects nothing. Telling that from the
-operator's own route needs the players' traffic for each address. A filter's restart also forgets the addresses that a reload removed;
-it could read them from the previous program's `.bss`.
+A loss that begins at another time is in [bug-address-lost-later.md](bug-address-lost-later.md).

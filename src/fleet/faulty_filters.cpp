@@ -45,6 +45,12 @@ constexpr int64_t kDeadHostTimeoutMs = 30'000;
 // A route may take effect this long before or after a poll shows it.
 constexpr int64_t kMaxRouteLagMs = 3000;
 
+// Players are rarely silent for this long. A filter reports a packet up to kMaxTrafficLagMs after it came.
+constexpr int64_t kMinSilenceMs = 2000;
+constexpr int64_t kMaxTrafficLagMs = 1500;
+// After an outage of all addresses, probes to one may arrive this much earlier than those to another.
+constexpr int64_t kMinRecoveryLagMs = 500;
+
 constexpr int64_t kRefusalAgesMs[] = {1500, 4000};
 constexpr double kMinRefusalCount = 12;
 constexpr double kMinControlCount = 6;
@@ -328,16 +334,58 @@ bool is_lost_since_insertion(const ProbeHistory& history, const ProbedService& s
   return persistent_count >= kMinPersistentLossCount;
 }
 
+// Whether the filters receive nothing at all for the service's address, while probes to others arrive.
+bool is_address_silent(const ProbeHistory& history, const ProbedService& service) {
+  const int64_t start_ms = std::max(service.outage_start_ms, service.traffic_ms);
+  if (service.outage_start_ms <= history.direct_arrival_ms || history.now_ms - start_ms < kMinSilenceMs ||
+      service.traffic_ms - kMaxTrafficLagMs >
+          std::max(service.outage_start_ms, history.now_ms - kProbeHistoryMs) ||
+      (service.is_new && !service.has_reached_fleet)) {
+    return false;
+  }
+  double lost_count = 0;
+  for (const ProbedService& other : history.services) {
+    if (other.service.address != service.service.address) continue;
+    if (other.arrival_ms - kMaxReorderingMs > service.outage_start_ms) return false;
+    lost_count += other.outage_sample_count;
+  }
+  double other_count = 0;
+  double arrival_count = 0;
+  for (const ProbeOutcome& outcome : history.outcomes) {
+    const ProbeExchange& exchange = outcome.exchange;
+    if (!outcome.is_sample() || exchange.request.flow.destination == service.service.address ||
+        exchange.start_ms < service.outage_start_ms ||
+        exchange.start_ms > service.last_loss_ms - kMinRecoveryLagMs) {
+      continue;
+    }
+    ++other_count;
+    if (outcome.has_reached_fleet()) ++arrival_count;
+  }
+  return lost_count >= kMinPersistentLossCount && arrival_count >= kMinPersistentLossCount &&
+         exceeds_share(lost_count, lost_count, 1 - arrival_count / other_count / kShareMargin, 14);
+}
+
 // LossAnalysis takes an address that no probe reaches for a route that this machine has lost.
 void find_lost_addresses(const ProbeHistory& history, FaultReasons& reasons) {
   for (const ProbedService& service : history.services) {
-    if (!is_lost_since_insertion(history, service)) continue;
+    if (service.outage_sample_count == 0) continue;
+    const std::string address = format_address(service.service.address);
+    std::string reason;
+    if (is_lost_since_insertion(history, service)) {
+      reason = fmt::format(
+          "no probe to {} has arrived since the insertion; check its services, and the router's path to it",
+          address);
+    } else if (is_address_silent(history, service)) {
+      reason = fmt::format(
+          "no probe or player's packet for {0} arrives, although probes to other addresses do; check its "
+          "services, the router's path to it, and this machine's route to {0}",
+          address);
+    } else {
+      continue;
+    }
     for (const size_t index : history.list_filters_in_path()) {
       // An older release sheds probes like any SYN.
-      if (history.nodes[index].shedding_ms >= service.outage_start_ms) continue;
-      reasons.emplace(index, fmt::format("no probe to {} has arrived since the insertion; check its "
-                                         "services, and the router's path to it",
-                                         format_address(service.service.address)));
+      if (history.nodes[index].shedding_ms < service.outage_start_ms) reasons.emplace(index, reason);
     }
   }
 }
@@ -437,8 +485,8 @@ std::vector<NodeProblem> select_faulty_filters(const FleetView& view, const Prob
     const bool has_flood = !sum_floods(view.statuses).empty();
     for (const AgeRange ages : kLossAgeRanges)
       LossAnalysis(view, history, ages, has_flood).find_faults(reasons);
-    find_lost_addresses(history, reasons);
   }
+  find_lost_addresses(history, reasons);
   find_refused_services(view, history, reasons);
   std::vector<NodeProblem> problems;
   for (auto& [index, reason] : reasons)

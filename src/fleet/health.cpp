@@ -12,6 +12,7 @@ namespace {
 
 using Services = std::vector<std::string>;
 
+constexpr int64_t kMaxInternetMss = 1460;
 constexpr double kMinReportedShedShare = 0.01;
 // A client sends two SYNs in its first 3 s, so beyond this share more than 1% of handshakes take longer.
 constexpr double kMaxSafeShedShare = 0.1;
@@ -50,6 +51,7 @@ class FleetBaseline {
       add_finding(Severity::kWarning, describe_services(status));
     }
     add_finding(Severity::kPlayersAtRisk, find_revision_problem(status));
+    add_finding(Severity::kPlayersAtRisk, find_mtu_problem(status));
     add_finding(Severity::kPlayersAtRisk, find_key_problem(status.report));
     if (const auto clock = clock_problems_.find(status.node.name); clock != clock_problems_.end()) {
       add_finding(Severity::kPlayersAtRisk, clock->second);
@@ -111,6 +113,21 @@ class FleetBaseline {
     for (const NodeStatus& server : statuses_) {
       if (server.is_filter || !server.report.is_authenticated()) continue;
       if (auto problem = find_revision_conflict(status, server)) return problem;
+    }
+    return std::nullopt;
+  }
+
+  // Linux negotiates a session's MSS from the server's MTU, and the filter's interface drops larger frames.
+  std::optional<std::string> find_mtu_problem(const NodeStatus& status) const {
+    if (!status.is_filter || !status.max_mss) return std::nullopt;
+    for (const NodeStatus& server : statuses_) {
+      if (server.is_filter || !server.report.is_authenticated()) continue;
+      const int64_t mss = std::min(server.max_mss.value_or(0), kMaxInternetMss);
+      if (*status.max_mss >= mss) continue;
+      return fmt::format(
+          "its MTU carries an MSS of at most {}, but sessions with {} use {}; raise its MTU, or lower the "
+          "servers'",
+          *status.max_mss, server.node.name, mss);
     }
     return std::nullopt;
   }

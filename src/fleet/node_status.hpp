@@ -2,6 +2,8 @@
 // value that describes that node.
 #pragma once
 
+#include <map>
+
 #include "fleet/inventory.hpp"
 #include "fleet/node_report.hpp"
 #include "node/flood.hpp"
@@ -46,6 +48,8 @@ struct NodeStatus {
   bool is_max_mss_unknown = false;             // an older server has a limit and does not report it
   std::optional<std::vector<Flood>> floods{};  // empty for an older node, which detects none
   Traffic<uint64_t> counts{};
+  // Of a filter, by address: its SYNs, RSTs and completions. Empty for an older node.
+  std::optional<std::map<std::string, uint64_t>> address_packets{};
   std::optional<ProbeReport> probes{};  // empty for an older node
 
   bool has_reply() const { return report.error.empty(); }

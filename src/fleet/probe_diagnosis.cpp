@@ -16,13 +16,20 @@ constexpr double kMinUnattributedLossCount = 4;
 constexpr double kMaxNoiseShare = 0.015;  // no reason to look for a fault
 constexpr double kMaxHarmlessLossShare = 0.05;
 constexpr double kIdleServerShare = 0.125;  // of the mean
+constexpr int64_t kSilenceVerdictMs = 3500;
 constexpr size_t kMaxListedNameCount = 5;
 
 void check_services(const ProbeHistory& history, ProbeDiagnosis& diagnosis) {
   std::vector<std::string> unreached_services;
   std::vector<std::string> unanswered_services;
+  const bool has_arrivals = !history.list_filters_in_path().empty() &&
+                            std::ranges::any_of(history.services, &ProbedService::has_reached_fleet);
   for (const ProbedService& service : history.services) {
     diagnosis.is_path_usable |= service.has_reply;
+    // The players' traffic will show whether this machine's route is the cause.
+    diagnosis.has_unexplained_failures |= has_arrivals &&
+                                          service.outage_sample_count >= kMinUnattributedLossCount &&
+                                          history.now_ms - service.outage_start_ms < kSilenceVerdictMs;
     if (service.has_reply || service.sample_count < kMinServiceSampleCount) continue;
     (service.has_reached_fleet ? unanswered_services : unreached_services)
         .push_back(format_endpoint({service.service.address, service.port}));

@@ -24,6 +24,7 @@ struct ProbedNode {
   int64_t shedding_ms = kNeverMs;        // it last shed SYNs without sparing probes
   uint32_t syn_poll_count = 0;           // consecutive polls in which it counted SYNs other than probes
   int64_t steady_traffic_ms = kNeverMs;  // that count last reached kMinSynPollCount
+  std::optional<std::map<std::string, uint64_t>> address_packets{};  // at the last poll
   // Of a server.
   std::optional<Flow> flow{};  // one that reaches it
   int64_t host_reply_ms = kNeverMs;
@@ -43,7 +44,12 @@ struct ProbedService {
   uint64_t sample_count = 0;
   bool is_unknown_to_filters = false;   // none of them has its address, so none reports its probes
   bool was_reached_directly = false;    // before the latest insertion
+  bool is_new = false;                  // added while this command ran, so perhaps not routed yet
+  int64_t arrival_ms = kNeverMs;        // a probe last reached the fleet
   int64_t outage_start_ms = INT64_MAX;  // no probe has reached the fleet since
+  int64_t last_loss_ms = kNeverMs;
+  double outage_sample_count = 0;
+  int64_t traffic_ms = kNeverMs;  // a filter last counted a packet for its address, or none could tell
 
   bool is_destination_of(const Flow& flow) const {
     return service.address == flow.destination && port == flow.destination_port;
@@ -72,6 +78,7 @@ struct ProbeHistory {
   // The last poll without a filter in the path, and the one after it.
   int64_t unfiltered_ms = kNeverMs;
   int64_t insertion_ms = INT64_MAX;
+  int64_t direct_arrival_ms = kNeverMs;  // a probe last reached a server before an insertion
 
   std::vector<size_t> list_filters_in_path() const {
     std::vector<size_t> indexes;

@@ -1,6 +1,7 @@
 #include "fleet/probe_monitor.hpp"
 
 #include <ranges>
+#include <set>
 
 #include "base/endpoint.hpp"
 #include "base/services.hpp"
@@ -98,6 +99,7 @@ ProbePlan ProbeMonitor::update(const FleetView& view, const RouteStates& routes,
   history_.now_ms = now_ms;
   update_services(view);
   update_nodes(view, routes);
+  update_address_traffic(view);
   std::erase_if(history_.outcomes, [&](const ProbeOutcome& outcome) {
     return outcome.exchange.start_ms < now_ms - kProbeHistoryMs;
   });
@@ -164,8 +166,11 @@ void ProbeMonitor::update_services(const FleetView& view) {
   for (const std::string& text : select_probed_services(view)) {
     const Service service = parse_service(text);
     const auto known = std::ranges::find(history_.services, service, &ProbedService::service);
-    services.push_back(known != history_.services.end() ? *known
-                                                        : ProbedService{service, service.first_port});
+    services.push_back(known != history_.services.end()
+                           ? *known
+                           : ProbedService{.service = service,
+                                           .port = service.first_port,
+                                           .is_new = !history_.services.empty()});
     services.back().is_unknown_to_filters =
         std::ranges::none_of(view.statuses, [&](const NodeStatus& status) {
           return status.node.is_filter &&
@@ -203,6 +208,26 @@ void ProbeMonitor::update_nodes(const FleetView& view, const RouteStates& routes
   }
 }
 
+void ProbeMonitor::update_address_traffic(const FleetView& view) {
+  std::set<std::string> active_addresses;
+  bool has_counts = false;
+  for (size_t index = 0; index < view.statuses.size(); ++index) {
+    const NodeStatus& status = view.statuses[index];
+    ProbedNode& node = history_.nodes[index];
+    if (!status.address_packets || !status.report.is_authenticated()) continue;
+    has_counts |= node.is_in_path;
+    auto earlier = std::exchange(node.address_packets, status.address_packets);
+    if (!earlier) continue;
+    for (const auto& [address, count] : *status.address_packets) {
+      if (count > (*earlier)[address]) active_addresses.insert(address);
+    }
+  }
+  for (ProbedService& service : history_.services) {
+    if (!has_counts || active_addresses.contains(format_address(service.service.address)))
+      service.traffic_ms = history_.now_ms;
+  }
+}
+
 // Returns false if the outcome says nothing about the fleet.
 bool ProbeMonitor::record_service_outcome(const FleetView& view, const ProbeOutcome& outcome) {
   const Flow& flow = outcome.exchange.request.flow;
@@ -213,10 +238,23 @@ bool ProbeMonitor::record_service_outcome(const FleetView& view, const ProbeOutc
   service->has_reached_fleet |= outcome.filter_index || outcome.server_index;
   service->has_reply |= service->has_reached_fleet && outcome.exchange.reply != ProbeReply::kNone;
   const int64_t start_ms = outcome.exchange.start_ms;
-  service->was_reached_directly |= start_ms < history_.insertion_ms && outcome.is_syn_at_server &&
-                                   !is_passed_by_filter(outcome.exchange.request.kind);
-  service->outage_start_ms =
-      outcome.has_reached_fleet() ? INT64_MAX : std::min(service->outage_start_ms, start_ms);
+  if (start_ms < history_.insertion_ms && outcome.is_syn_at_server && !outcome.filter_index &&
+      !is_passed_by_filter(outcome.exchange.request.kind)) {
+    service->was_reached_directly = true;
+    history_.direct_arrival_ms = std::max(history_.direct_arrival_ms, start_ms);
+  }
+  // A record may be that of another command's probe with the same id, unless the filters counted a packet
+  // too.
+  if (outcome.exchange.reply != ProbeReply::kNone ||
+      (outcome.has_reached_fleet() && service->traffic_ms >= start_ms)) {
+    service->arrival_ms = std::max(service->arrival_ms, start_ms);
+    service->outage_start_ms = INT64_MAX;
+    service->outage_sample_count = 0;
+  } else {
+    service->outage_start_ms = std::min(service->outage_start_ms, start_ms);
+    service->last_loss_ms = std::max(service->last_loss_ms, start_ms);
+    if (outcome.is_sample()) ++service->outage_sample_count;
+  }
   service->has_opened |= outcome.exchange.reply == ProbeReply::kConfirmed;
   if (outcome.result == ProbeResult::kRefused && !service->has_opened && outcome.server_index &&
       !view.statuses[*outcome.server_index].is_draining) {

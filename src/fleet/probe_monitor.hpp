@@ -40,6 +40,7 @@ class ProbeMonitor {
 
   void update_services(const FleetView& view);
   void update_nodes(const FleetView& view, const RouteStates& routes);
+  void update_address_traffic(const FleetView& view);
   bool record_service_outcome(const FleetView& view, const ProbeOutcome& outcome);
   void record_node_outcome(const ProbeOutcome& outcome, bool may_have_invalid_cookie);
   void record_repeat(const ProbeOutcome& outcome);

@@ -6,7 +6,9 @@
 #include <fmt/core.h>
 
 #include "base/clock.hpp"
+#include "base/endpoint.hpp"
 #include "base/json.hpp"
+#include "base/services.hpp"
 #include "node/metrics.hpp"
 
 namespace syntick {
@@ -50,6 +52,16 @@ nlohmann::json FloodMonitor::to_json() const {
     }
   }
   return floods;
+}
+
+nlohmann::json FloodMonitor::count_address_packets() const {
+  std::map<std::string, uint64_t> counts;
+  for (const auto& [name, kinds] : detector_.get_series()) {
+    const bool is_address = kinds[static_cast<size_t>(TrafficKind::kOtherPort)].has_value();
+    uint64_t& count = counts[is_address ? name : format_address(parse_service(name).address)];
+    for (const auto& series : kinds) count += series ? series->count : 0;
+  }
+  return counts;
 }
 
 std::string FloodMonitor::format_prometheus() {

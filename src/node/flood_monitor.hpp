@@ -20,6 +20,8 @@ class FloodMonitor {
 
   // The ongoing floods.
   nlohmann::json to_json() const;
+  // By service address, as of the last sample.
+  nlohmann::json count_address_packets() const;
   std::string format_prometheus();
 
  private:

@@ -171,6 +171,7 @@ nlohmann::json StatusPages::build_status(const KeyringReport& keyring) const {
       {"floods", flood_monitor_.to_json()},
       {"counters", metrics_.to_json()},
   };
+  if (role_ == "filter") status["address_packets"] = flood_monitor_.count_address_packets();
   for (const auto& [name, get_section] : sections_) status[name] = get_section();
   return status;
 }

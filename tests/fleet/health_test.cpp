@@ -86,6 +86,21 @@ TEST(FleetHealth, ServersMayBeAheadOfTheFilterButNotBehindIt) {
   EXPECT_EQ(assess_fleet(master, statuses).get_problems(Severity::kPlayersAtRisk).at(0).name, "4");
 }
 
+TEST(FleetHealth, FilterMustCarryTheFramesOfTheServersSessions) {
+  const Keyring master = make_keyring();
+  std::vector<NodeStatus> statuses = make_statuses(master, {master});
+  const auto assess_mss = [&](int64_t filter_mss, int64_t server_mss) {
+    statuses[0].max_mss = filter_mss;
+    statuses[3].max_mss = server_mss;
+    return assess_fleet(master, statuses);
+  };
+  EXPECT_TRUE(assess_mss(1360, 1360).findings.empty());
+  EXPECT_TRUE(assess_mss(1460, 8960).findings.empty());
+  EXPECT_EQ(assess_mss(1360, 1361).share_at_risk, 1);
+  EXPECT_THAT(assess_mss(1459, 8960).get_problems(Severity::kPlayersAtRisk).at(0).reason,
+              HasSubstr("at most 1459, but sessions with 3 use 1460"));
+}
+
 TEST(PublicationBlockers, NameTheNodesThatCannotCarryOutTheChange) {
   const Keyring master = make_keyring();
   std::vector<NodeStatus> statuses = make_statuses(master, {master});

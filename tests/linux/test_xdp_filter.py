@@ -395,6 +395,27 @@ def test_a_reload_changes_the_services_and_the_standby_rate(link, nodes, tmp_pat
     assert link.get_program_id() == program_id
 
 
+@pytest.mark.parametrize("kept_service, removed_service", [SERVICES, SERVICES[::-1]])
+@pytest.mark.parametrize("is_reloaded", [True, False])
+def test_restarts_keep_returning_the_sessions_of_a_removed_address(link, nodes, tmp_path, kept_service,
+                                                                   removed_service, is_reloaded):
+    config_path = tmp_path / "filter.toml"
+    config_path.write_text(f"service = {list(SERVICES)}\n")
+    command = [word for word in link.make_filter_command("--config", config_path)
+               if word not in ("--service", *SERVICES)]
+    node = nodes.start_command(*command)
+    config_path.write_text(f"service = '{kept_service}'\n")
+    if is_reloaded:
+        assert reload_node(node) == ""
+    for _ in range(2):
+        node.stop()
+        node = nodes.start_command(*command)
+        node.wait_until_ready()
+        request_cookie(link, make_syn(kept_service))
+        for packet in (make_segment(removed_service), make_syn(removed_service)):
+            assert link.exchange_packet(packet) == bytes(packet)
+
+
 def test_detach_refuses_while_the_program_is_in_use(link):
     def run_detach(*arguments, **options):
         return run_syntick("filter", "detach", "--interface", FILTER_INTERFACE, *arguments, **options)

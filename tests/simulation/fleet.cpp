@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/endpoint.hpp"
 #include "keyring/derive.hpp"
 
 namespace syntick::simulation {
@@ -102,6 +103,7 @@ std::vector<NodeStatus> Fleet::fetch_statuses(int64_t clock_offset_ms, std::span
     status.is_ready = node.is_ready();
     status.uptime_ms = now_ms - node.get_start_time_ms();
     status.counts = node.client_counts;
+    if (status.is_filter) status.address_packets = node.address_syn_counts;
     status.services = {"192.0.2.1:443", "[2001:db8::1]:8443"};
     status.is_draining = node.is_draining;
     status.floods = node.floods;
@@ -166,6 +168,7 @@ Node::Response Fleet::deliver_to_node(Node& node, const Packet& packet) {
   Traffic<uint64_t>& counts = node.client_counts;
   ++counts.service_packets;
   counts.syns += is_syn ? 1 : 0;
+  if (is_syn && !node.is_server()) ++node.address_syn_counts[format_address(packet.parse().flow.destination)];
   counts.shed_syns += is_syn && response.verdict == Verdict::kDrop ? 1 : 0;
   counts.completions += acceptance_count;
   counts.connections_opened += node.is_server() ? acceptance_count : 0;

@@ -63,6 +63,7 @@ void Node::kill_process() {
   server_.reset();
   keyring_ = {};
   client_counts = {};
+  address_syn_counts.clear();
 }
 
 void Node::publish_keyring(const Keyring& keyring) {

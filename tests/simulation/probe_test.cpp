@@ -445,6 +445,48 @@ TEST_P(ProbeTest, WatchEjectsAllFiltersIfOneAddressIsLostSinceTheirInsertion) {
   }
 }
 
+TEST_P(ProbeTest, WatchAndStatusFindAnAddressThatIsLostAtAllFilters) {
+  for (const auto& [filter_count, player_rate] : {std::pair(1U, 0U), std::pair(2U, 100U)}) {
+    for (const bool is_older_than_watch : {false, true}) {
+      for (const auto& matches_family : kFamilyMatchers) {
+        SCOPED_TRACE(fmt::format("{} filters, older than watch: {}", filter_count, is_older_than_watch));
+        ProbeScenario scenario = make_scenario(filter_count);
+        scenario.start_players(player_rate);
+        if (!is_older_than_watch) scenario.start_watch();
+        scenario.run_for(5000);
+        scenario.drop_packets(Hop::kToFilter, nullptr, matches_family);
+        if (is_older_than_watch) {
+          EXPECT_THAT(describe_status(scenario),
+                      testing::StartsWith("filter 0: no probe or player's packet"));
+          scenario.start_watch();
+        }
+        scenario.run_for(4000);
+        EXPECT_EQ(scenario.fleet.router.count_filters_in_path(), 0U);
+        scenario.run_for(15'000);  // past the first restoration
+        EXPECT_EQ(scenario.ejections.size(), 2 * filter_count) << describe_ejections(scenario);
+      }
+    }
+  }
+}
+
+TEST_P(ProbeTest, WatchEjectsOnceIfItsOwnRouteToAnAddressWithoutPlayersIsLost) {
+  ProbeScenario scenario = make_scenario(1);
+  scenario.start_watch();
+  scenario.run_for(3000);
+  scenario.drop_packets(Hop::kToRouter, nullptr, is_ipv6);
+  scenario.run_for(60'000);
+  EXPECT_EQ(scenario.ejections.size(), 1U) << describe_ejections(scenario);
+  EXPECT_TRUE(scenario.fleet.is_inserted(scenario.get_filter(0)));
+}
+
+TEST_P(ProbeTest, StatusBlamesItsOwnRouteIfPlayersReachTheAddress) {
+  ProbeScenario scenario = make_scenario(2);
+  scenario.start_players(100);
+  scenario.drop_packets(Hop::kToRouter, nullptr,
+                        [](const Segment& segment) { return is_from_operator(segment) && is_ipv6(segment); });
+  EXPECT_THAT(describe_status(scenario), testing::StartsWith("unverified: no probe to [2001:db8::1]:8443"));
+}
+
 TEST_P(ProbeTest, WatchEjectsAFilterWhoseCookiesAreRefusedForOneAddress) {
   for (const auto& matches_family : kFamilyMatchers) {
     ProbeScenario scenario = make_scenario(1, 10);

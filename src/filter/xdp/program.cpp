@@ -9,6 +9,8 @@
 #include <utility>
 
 #include "base/clock.hpp"
+#include "base/errors.hpp"
+#include "base/log.hpp"
 #include "base/services.hpp"
 #include "bpf/inspection.hpp"
 #include "bpf/sharded_map.hpp"
@@ -57,6 +59,26 @@ void FilterProgram::set_services(const ServiceSet& services) {
   // The router may still send the sessions of a removed address here, and the host would drop them.
   services_->sets[next_index] = retain_addresses(services, services_->sets[next_index ^ 1]);
   std::atomic_ref(services_->set_index).store(next_index, std::memory_order_release);
+}
+
+void FilterProgram::take_over_services(const ServiceSet& services, int previous_program) {
+  set_services(services);
+  if (previous_program < 0) return;
+  const auto maps = open_program_maps(previous_program);
+  const auto section = maps.find(bpf_map__name(object_.get_map(".bss")));
+  if (section == maps.end() ||
+      get_object_info<bpf_map_info>(section->second.get()).value_size != sizeof(XdpServices)) {
+    return;
+  }
+  const auto previous =
+      std::static_pointer_cast<XdpServices>(map_bpf_array(section->second.get(), sizeof(XdpServices)));
+  try {
+    set_services(retain_addresses(services, previous->sets[previous->set_index & 1]));
+  } catch (const InputError&) {
+    log_warning(
+        "no longer returning the frames for removed addresses: with the services, they exceed {} entries",
+        kMaxServices);
+  }
 }
 
 void FilterProgram::set_mac_address(MacAddress address) {

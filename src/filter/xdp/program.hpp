@@ -29,6 +29,9 @@ class FilterProgram {
   bool is_lease_reused() const { return is_lease_reused_; }
   // Takes effect atomically.
   void set_services(const ServiceSet& services);
+  // Like set_services(), but also keeps returning the frames for every address of `previous_program`, unless
+  // that is -1.
+  void take_over_services(const ServiceSet& services, int previous_program);
   void set_mac_address(MacAddress address);
   std::span<XdpCpuState> get_cpu_states() const { return {cpu_states_.get(), cpu_count_}; }
   uint32_t count_overloaded_cpus() const;

@@ -135,7 +135,7 @@ class XdpTransport final : public FilterTransport {
 
   void load_program(const ServiceSet& services) try {
     program_.emplace(previous_program_.get());
-    program_->set_services(services);
+    program_->take_over_services(services, previous_program_.get());
     for (XdpCpuState& cpu : program_->get_cpu_states()) cpu.is_shedding_enabled = is_overload_shedding_;
   } catch (const std::system_error& error) {
     if (error.code() == std::errc::not_enough_memory) throw;
