@@ -10,13 +10,14 @@ namespace syntick {
 
 std::map<std::string, FileDescriptor> open_program_maps(int program) {
   std::array<uint32_t, 64> map_ids{};  // the kernel's limit per program
-  bpf_prog_info request{};
+  bpf_prog_info request;
+  clear_request(request);
   request.nr_map_ids = map_ids.size();
   request.map_ids = reinterpret_cast<uintptr_t>(map_ids.data());
-  const uint32_t map_count = get_object_info(program, request).nr_map_ids;
+  read_object_info(program, request);
 
   std::map<std::string, FileDescriptor> maps;
-  for (const uint32_t map_id : std::span(map_ids).first(map_count)) {
+  for (const uint32_t map_id : std::span(map_ids).first(request.nr_map_ids)) {
     FileDescriptor map(
         check_bpf_result(bpf_map_get_fd_by_id(map_id), "open a map of the attached BPF program"));
     const auto info = get_object_info<bpf_map_info>(map.get());

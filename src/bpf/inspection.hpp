@@ -13,9 +13,16 @@ namespace syntick {
 
 // `Info` is bpf_prog_info or bpf_map_info. `info` may point to buffers that the kernel is to fill.
 template <class Info>
-Info get_object_info(int descriptor, Info info = {}) {
+void read_object_info(int descriptor, Info& info) {
   uint32_t size = sizeof(info);
   check_bpf_result(bpf_obj_get_info_by_fd(descriptor, &info, &size), "read a BPF object's attributes");
+}
+
+template <class Info>
+Info get_object_info(int descriptor) {
+  Info info;
+  clear_request(info);
+  read_object_info(descriptor, info);
   return info;
 }
 

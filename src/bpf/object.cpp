@@ -26,7 +26,8 @@ int log_libbpf_message(libbpf_print_level level, const char* format, va_list arg
 
 bpf_object* open_object(std::span<const uint8_t> image) {
   libbpf_set_print(log_libbpf_message);
-  bpf_object_open_opts options{};
+  bpf_object_open_opts options;
+  clear_request(options);
   options.sz = sizeof(options);
   options.object_name = "syntick";
   bpf_object* object = bpf_object__open_mem(image.data(), image.size(), &options);

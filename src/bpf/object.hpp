@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <cstring>
 #include <memory>
 #include <set>
 #include <span>
@@ -15,6 +16,12 @@ namespace syntick {
 
 // Returns `result`, or throws std::system_error if it is a negative libbpf error code.
 int check_bpf_result(int result, std::string_view operation);
+
+// The kernel and libbpf refuse a request whose trailing padding is not zero, which `{}` does not ensure.
+template <class Request>
+void clear_request(Request& request) {
+  std::memset(&request, 0, sizeof(request));
+}
 
 // Maps a BPF_F_MMAPABLE array into this process, excluded from core dumps.
 std::shared_ptr<void> map_bpf_array(int descriptor, size_t size);

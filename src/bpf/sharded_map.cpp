@@ -13,7 +13,8 @@ namespace syntick::bpf {
 namespace {
 
 FileDescriptor create_shard() {
-  bpf_map_create_opts options{};
+  bpf_map_create_opts options;
+  clear_request(options);
   options.sz = sizeof(options);
   options.map_flags = BPF_F_MMAPABLE;
   return FileDescriptor(check_bpf_result(

@@ -13,7 +13,8 @@ constexpr uint32_t kAttachBefore = 1U << 3;
 constexpr uint32_t kMaxProgramCount = 64;
 
 void attach_program(uint32_t interface_index, TcxHook hook, int program, uint32_t flags, int old_program) {
-  struct bpf_prog_attach_opts options{};
+  struct bpf_prog_attach_opts options;
+  clear_request(options);
   options.sz = sizeof(options);
   options.flags = flags;
   options.replace_prog_fd = old_program;

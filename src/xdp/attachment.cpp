@@ -26,7 +26,8 @@ int record_kernel_message(libbpf_print_level /*level*/, const char* format, va_l
 // `program` or `previous_program` may be -1. Returns a negative error code and sets kernel_message on
 // failure.
 int replace_program(const Interface& interface, int program, int previous_program) {
-  bpf_xdp_attach_opts options{};
+  bpf_xdp_attach_opts options;
+  clear_request(options);
   options.sz = sizeof(options);
   options.old_prog_fd = previous_program;
   kernel_message.clear();

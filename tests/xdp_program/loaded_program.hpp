@@ -69,7 +69,8 @@ class LoadedProgram {
     xdp_md context{};
     context.data_end = linear_size == 0 ? frame.size() : linear_size;
     Bytes output(frame.size() + kMaxHeadersSize);
-    bpf_test_run_opts options{};
+    bpf_test_run_opts options;
+    clear_request(options);
     options.sz = sizeof(options);
     options.data_in = frame.data();
     options.data_size_in = frame.size();
