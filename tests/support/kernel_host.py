@@ -223,16 +223,16 @@ class KernelHost(Testbed):
         self.enter_context(link.socket)
         return link
 
-    def delay_ingress(self):
-        """Delay each frame before the server's tc hook by about 100 microseconds, with slow captures."""
+    def delay_ingress(self, ether_type=ETH_P_ALL, capture_count=8):
+        """Delay each frame before the server's tc hook by 12 microseconds or more for each capture."""
         instructions = [LOAD_PAYLOAD_OFFSET] * 1000 + [REJECT_PACKET]
         code = ctypes.create_string_buffer(b"".join(instructions))
         program = struct.pack("HP", len(instructions), ctypes.addressof(code))
-        for _ in range(8):
+        for _ in range(capture_count):
             capture = self.server.create_socket(socket.AF_PACKET, socket.SOCK_RAW)
             self.enter_context(capture)
             capture.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, program)
-            capture.bind((INTERFACE, ETH_P_ALL))
+            capture.bind((INTERFACE, ether_type))
 
     def connect(self, service=SERVICE_IPV4, timeout_s=TIMEOUT_S, options=()):
         """A Linux client's connection from the gateway."""

@@ -76,14 +76,20 @@ SYNTICK_INLINE int requeue_packet(__sk_buff* packet, Scratch& scratch, Stage sta
   return redirect_to_backlog(packet, stage);
 }
 
-// Queues one copy of the current packet. `flags` is 0 or kSecondPassFlag.
-SYNTICK_INLINE void requeue_copy(__sk_buff* packet, Scratch& scratch, Stage stage, uint32_t flags = 0) {
+// Unlike a redirect, this returns false if the backlog is full. `stage` may include kSecondPassFlag.
+SYNTICK_INLINE bool clone_to_backlog(__sk_buff* packet, uint32_t stage) {
   const uint32_t tc_index = packet->tc_index;
-  packet->tc_index = kStageBase + static_cast<uint32_t>(stage) + flags;
-  if (call_helper<BPF_FUNC_clone_redirect>(packet, packet->ifindex, uint64_t{BPF_F_INGRESS}) == 0) {
-    add_pending_packet(scratch, stage);
-  }
+  packet->tc_index = kStageBase + stage;
+  const long error = call_helper<BPF_FUNC_clone_redirect>(packet, packet->ifindex, uint64_t{BPF_F_INGRESS});
   packet->tc_index = tc_index;
+  return error == 0;
+}
+
+// Queues one copy of the current packet. `flags` is 0 or kSecondPassFlag. False if the backlog is full.
+SYNTICK_INLINE bool requeue_copy(__sk_buff* packet, Scratch& scratch, Stage stage, uint32_t flags = 0) {
+  if (!clone_to_backlog(packet, static_cast<uint32_t>(stage) + flags)) return false;
+  add_pending_packet(scratch, stage);
+  return true;
 }
 
 }  // namespace syntick::server

@@ -75,7 +75,7 @@ SYNTICK_BPF_FUNCTION int assign_to_sentinel(__sk_buff* packet, uint32_t hooks) {
 SYNTICK_BPF_FUNCTION int submit_syn(__sk_buff* packet, uint32_t hooks, uint32_t hash) {
   const Context context;
   if (!context) return kDrop;
-  requeue_copy(packet, *context.scratch, Stage::kSynSent);
+  if (!requeue_copy(packet, *context.scratch, Stage::kSynSent)) return postpone_completion(packet);
   context.count_packet(Steering::kSynSubmitted);
   if (!substitute_syn(packet, *context.scratch) ||
       (!has_input_observer(packet) && !assign_to_sentinel(packet, hooks))) {
@@ -113,7 +113,8 @@ SYNTICK_BPF_FUNCTION int claim_handshake(__sk_buff* packet, uint32_t hooks) {
   const SynRecord record = read_syn_record(*table, scratch.segment);
   const uint64_t age_ms = record.get_age_ms(scratch.now_ms);
   const auto wait_for_claimant = [&]() __attribute__((always_inline)) {
-    return requeue_packet(packet, scratch, Stage::kWaiting);
+    if (requeue_copy(packet, scratch, Stage::kWaiting)) return kDrop;
+    return defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));
   };
   switch (record.get_verdict()) {
     case SynVerdict::kUnknown:
@@ -180,7 +181,8 @@ SYNTICK_BPF_FUNCTION int apply_syn_verdict(__sk_buff* packet, uint32_t hooks) {
     default:  // another handshake has evicted the entry
       break;
   }
-  return requeue_packet(packet, scratch, Stage::kWaiting);
+  // An immediate retry would evict the other handshake in turn, without end.
+  return postpone_completion(packet);
 }
 
 // The self-test's last step before it opens its connection: a substitute takes the path of a client's SYN.

@@ -32,20 +32,25 @@ extern "C" __attribute__((section(".ksyms"))) int bpf_sk_assign_tcp_reqsk(__sk_b
 
 // The application may get no data before the completion is recorded, or a connection that it closed at once
 // could be replayed. So only a bare ACK opens a connection, and anything more follows as the confirming copy.
-// That also keeps CWR from selecting Accurate ECN.
+// That also keeps CWR from selecting Accurate ECN. Returns kMayOpen or the verdict.
 SYNTICK_BPF_FUNCTION int prepare_completion(__sk_buff* packet) {
   constexpr uint8_t kReservedAndAeMask = 0x0f;
-  Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr) return false;
+  const Context context;
+  if (!context) return kDrop;
+  Scratch* scratch = context.scratch;
   const Segment& segment = scratch->segment;
   const bool is_plain = segment.payload_size == 0 && segment.flags == kAck && !scratch->is_fragment &&
                         (get_tcp_header(*scratch)[12] & kReservedAndAeMask) == 0;
-  if (!is_plain && !verify_checksums(packet)) return false;
-  requeue_copy(packet, *scratch, is_plain ? Stage::kConfirm : Stage::kConfirmAndDeliver);
-  if (is_plain) return true;
+  if (!is_plain && !verify_checksums(packet)) {
+    context.count_packet(Outcome::kBadChecksum);
+    return kDrop;
+  }
+  if (!requeue_copy(packet, *scratch, is_plain ? Stage::kConfirm : Stage::kConfirmAndDeliver))
+    return postpone_completion(packet);
+  if (is_plain) return kMayOpen;
   scratch->output = segment;
   scratch->output.flags = kAck;
-  return substitute_output(packet);
+  return substitute_output(packet) ? kMayOpen : kDrop;
 }
 
 // For counting: a client's ACK, its first data and their retransmissions all complete one handshake.
@@ -60,10 +65,7 @@ SYNTICK_INLINE bool is_new_handshake(Scratch& scratch) {
 SYNTICK_INLINE int open_connection(__sk_buff* packet, const Context& context, tcp_sock* listener) {
   Scratch& scratch = *context.scratch;
   if (const int verdict = check_firewall(packet); verdict != kMayOpen) return verdict;
-  if (!prepare_completion(packet)) {
-    context.count_packet(Outcome::kBadChecksum);
-    return kDrop;
-  }
+  if (const int verdict = prepare_completion(packet); verdict != kMayOpen) return verdict;
   const Handshake& handshake = scratch.handshake;
   const bool has_window_scale = handshake.client_window_scale != kNoWindowScale;
   ConnectionAttributes attributes{
@@ -119,16 +121,17 @@ SYNTICK_INLINE int handle_failed_open(__sk_buff* packet, const Context& context,
   if (context.scratch->stage == Stage::kConfirmLinuxCookie) return kDrop;
   const tcp_sock* listener = socket->state == BPF_TCP_LISTEN ? get_full_socket(socket) : nullptr;
   load_options(packet, context);
+  int verdict = kDrop;
   if (listener == nullptr || may_have_overflowed(listener)) {
     update_keys(context);
-    defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));
+    verdict = defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));
   } else if (verify_checksums(packet)) {
     record_completion(kAttempted);
   }
   if (ConntrackState* state = find_value(conntrack_state, 0)) state->has_failed_open = true;
   release_handshake();
   context.count_packet(Steering::kOpenFailed);
-  return kDrop;
+  return verdict;
 }
 
 // For Stage::kConfirm and its variants. Returns the verdict.
@@ -176,7 +179,8 @@ SYNTICK_BPF_FUNCTION int discard_socket(__sk_buff* packet, uint32_t reset_sequen
   // Behind destination NAT, the old socket may become known only after the SYN.
   if (!is_first_admission(scratch->stage) && scratch->stage != Stage::kWaiting) release_handshake();
   const bool needs_ack = is_time_wait && insert_missing_entry(packet);
-  requeue_copy(packet, *scratch, Stage::kTupleFreed, needs_ack ? kSecondPassFlag : 0);
+  if (!requeue_copy(packet, *scratch, Stage::kTupleFreed, needs_ack ? kSecondPassFlag : 0))
+    return defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));
   // A half-open socket's replacement has the same sequence number, so a second CPU's RST could reset that.
   // The claim names a period of 128 ms, so that it lapses, and the other CPU's clock may be in the next or
   // last.

@@ -145,6 +145,10 @@ SYNTICK_INLINE int run_stage(__sk_buff* packet, const Context& context) {
       return scratch.is_self_test ? finish_self_test(packet) : check_opening(packet);
     case Stage::kDeliver:
       return kPass;
+    case Stage::kBacklogFull:
+      update_keys(context);
+      load_options(packet, context);
+      return postpone_completion(packet);
   }
   return steer_by_socket(packet, context);
 }
@@ -196,13 +200,17 @@ SYNTICK_INLINE int steer_ip_packet(__sk_buff* packet) {
   }
   const int verdict = run_stage(packet, context);
   scratch.is_self_test = false;
+  if (verdict == kMustRefuse) [[unlikely]]
+    return verify_checksums(packet) ? refuse_completion(packet) : kDrop;
   return verdict;
 }
 
 SYNTICK_INLINE int steer_packet(__sk_buff* packet) {
   if (const uint32_t stage = packet->tc_index - kStageBase - kSecondPassFlag; stage < kMaxStageCount)
-      [[unlikely]]
-    return redirect_to_backlog(packet, static_cast<Stage>(stage));
+      [[unlikely]] {
+    if (clone_to_backlog(packet, stage)) return kDrop;
+    packet->tc_index = kStageBase + static_cast<uint32_t>(Stage::kBacklogFull);
+  }
   if (!is_untagged_unicast_ip(packet)) return kPass;
   return with_scratch_lock([packet]() __attribute__((always_inline)) { return steer_ip_packet(packet); },
                            [packet]() __attribute__((always_inline)) { return wait_for_scratch(packet); });

@@ -50,6 +50,7 @@ enum class Stage : uint8_t {
   kTracked = 14,             // the SYN-ACK went through the loopback device
   kTrackedOnInterface = 15,  // it went through the service interface
   kPickedUp = 16,            // conntrack got an ACK instead, as in the middle of a connection
+  kBacklogFull = 17,         // the backlog has refused its second pass, so the process must hold it
 };
 
 // A packet's tc_index is kStageBase plus its Stage. Otherwise that field is 0, or a lower device's class.

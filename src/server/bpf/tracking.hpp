@@ -13,13 +13,20 @@ namespace syntick::server {
 // Instead of a verdict: the current packet may open its connection.
 inline constexpr int kMayOpen = 100;
 
+// For a completion that cannot take its next step now. Its client may never repeat it, so the process does.
+// Returns the verdict.
+SYNTICK_INLINE int postpone_completion(__sk_buff* packet) {
+  release_handshake();
+  return defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));
+}
+
 // Turns the completion into the segments that the scratch's `tracked` has missed, and queues it again behind
 // them with `next_stage`, which also selects their path. Returns the verdict.
 SYNTICK_BPF_FUNCTION int send_missed_segments(__sk_buff* packet, uint32_t next_stage) {
   Scratch* scratch = find_value(scratch_map, 0);
   if (scratch == nullptr) return kDrop;
   const auto stage = static_cast<Stage>(next_stage);
-  requeue_copy(packet, *scratch, stage, kSecondPassFlag);
+  if (!requeue_copy(packet, *scratch, stage, kSecondPassFlag)) return postpone_completion(packet);
   if (!make_broadcast(packet)) return kDrop;
   uint32_t interface_index = packet->ifindex;
   if (stage != Stage::kTrackedOnInterface) {
@@ -54,7 +61,7 @@ SYNTICK_INLINE bool needs_reversal(const TrackedFlow& tracked) {
 }
 
 SYNTICK_INLINE int track_reversed_handshake(__sk_buff* packet) {
-  if (!insert_reversed_entry(packet)) return kDrop;
+  if (!insert_reversed_entry(packet)) return postpone_completion(packet);
   return send_missed_segments(packet, static_cast<uint32_t>(Stage::kTracked));
 }
 
@@ -103,7 +110,9 @@ SYNTICK_BPF_FUNCTION int verify_tracking(__sk_buff* packet) {
     apply_to_entry(packet, kMarkEntryReplied);
     return kMayOpen;
   }
-  if (!apply_to_entry(packet, kReadEntry)) return kDrop;  // the client has reset it, or the table is full
+  // The client has reset it, or the table is full.
+  if (!apply_to_entry(packet, kReadEntry))
+    return test_handshake_mark(kAbortMark, false) ? kDrop : postpone_completion(packet);
   const TrackedFlow& tracked = scratch->tracked;
   const bool has_seen_segments = tracked.is_reply ? tracked.tcp_state == TCP_CONNTRACK_ESTABLISHED
                                                   : (tracked.status & IPS_SEEN_REPLY) != 0;
@@ -112,10 +121,7 @@ SYNTICK_BPF_FUNCTION int verify_tracking(__sk_buff* packet) {
   if (scratch->stage == Stage::kTracked)
     return send_missed_segments(packet, static_cast<uint32_t>(Stage::kTrackedOnInterface));
   // With NAT, an entry in the client's direction would get it reset, so it waits for another attempt.
-  if (!scratch->is_self_test && (find_hooks(packet) & kNatHook) != 0) {
-    release_handshake();
-    return defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));
-  }
+  if (!scratch->is_self_test && (find_hooks(packet) & kNatHook) != 0) return postpone_completion(packet);
   apply_to_entry(packet, kExpireEntry);
   return send_missed_segments(packet, static_cast<uint32_t>(Stage::kPickedUp));
 }

@@ -22,7 +22,7 @@ SYNTICK_BPF_PERSISTENT(upcalls);
 // For each CPU. The bursts cover a server that has forgotten thousands of sessions.
 inline constexpr RateLimit kFirstSampleLimit{200, 8192};
 inline constexpr RateLimit kRepeatSampleLimit{4000, 8192};
-inline constexpr RateLimit kCompletionLimit{20'000, 8192};
+inline constexpr RateLimit kCompletionLimit{20'000, 32'768};
 inline constexpr RateLimit kSentResetLimit{10'000, 16'384};
 // For all CPUs together, so that a flood's cost to the process does not grow with their number.
 inline constexpr RateLimit kUnknownSegmentLimit{8000, 32'768};
@@ -74,7 +74,10 @@ SYNTICK_INLINE bool send_upcall(__sk_buff* packet, const Context& context, Reaso
   return true;
 }
 
-// For a segment with a valid cookie. Returns the verdict.
+// Instead of a verdict: the current packet's client would hang unless it is reset.
+inline constexpr int kMustRefuse = 101;
+
+// For a segment with a valid cookie. Returns kMustRefuse or the verdict.
 SYNTICK_BPF_FUNCTION int defer_segment(__sk_buff* packet, uint32_t reason) {
   const Context context;
   if (!context) return kDrop;
@@ -84,7 +87,10 @@ SYNTICK_BPF_FUNCTION int defer_segment(__sk_buff* packet, uint32_t reason) {
     return kDrop;
   }
   context.count_packet(Steering::kSegmentQueueFull);
-  return kDrop;
+  const Scratch& scratch = *context.scratch;
+  const bool is_repeated =
+      scratch.is_self_test || scratch.stage == Stage::kResubmit || !is_bare_ack(scratch.segment);
+  return is_repeated || static_cast<Reason>(reason) == Reason::kFirewallDropped ? kDrop : kMustRefuse;
 }
 
 // Returns the verdict for a segment that Linux would reset. Without a limit, a flood of them would cost
