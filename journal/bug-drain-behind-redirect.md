@@ -9,3 +9,6 @@ A model tester of the routing files found it. `drain` and `withdraw` counted no 
 **Cost.** Each count dumps the conntrack table, once per second during a drain.
 
 **Test.** `test_drain_and_withdraw_see_redirected_sessions` in tests/linux/test_routing_recovery.py.
+
+The first fix missed the connections that a cookie had opened, whose conntrack entries are reversed: a model tester of the fix had 30 of 30 reset. Both
+directions of an entry are now read, and the test has rows with cookies.

@@ -14,3 +14,5 @@ cannot tell a longer pause from death, so that still moves the buckets.
 
 **Test.** `test_a_server_that_has_not_withdrawn_keeps_its_buckets[silence]` in tests/linux/test_routing_recovery.py. Also
 `test_a_stall_between_two_reads_of_bird_removes_no_server`.
+`test_a_server_that_is_silent_for_three_minutes_keeps_its_sessions` is an expected failure. Keeping the buckets for good would fail a dead host's share of
+all new connections, and sending only those elsewhere needs state for each connection on the router, which a flood would fill.

@@ -1,6 +1,7 @@
 """The routing examples keep sessions when other programs, or faults, change routes, rules and addresses."""
 
 import collections
+import contextlib
 import runpy
 import socket
 import time
@@ -8,13 +9,17 @@ import time
 import pytest
 
 from harness.admin import DEFAULT_ADMIN_PORT
+from harness.daemons import make_daemon_command
+from harness.errors import LabError
 from harness.launcher import Launcher
 from harness.waiting import TIMEOUT_S, wait_until
 from linux.fleet import SERVICE_ROUTE, Node
-from linux.network import NODE_INTERFACE, SERVICE_ADDRESSES, SERVICE_PORT, WORKSTATION_ADDRESSES, Network
+from linux.network import (NODE_INTERFACE, SERVICE_ADDRESSES, SERVICE_PORT, SERVICES, WORKSTATION_ADDRESSES,
+                           Network)
 from linux.router import EXAMPLE_DIRECTORY, SYNC_SERVER_GROUPS, Router
 from support.echo_fleet import (EchoFleet, flap_carrier, get_bucket_gateways, read_log, run_in_namespace,
                                 write_services)
+from support.processes import SYNTICK
 
 pytestmark = [pytest.mark.root, pytest.mark.slow]
 
@@ -60,6 +65,16 @@ def count_announcements(namespace):
     return namespace.run_command("ip", "route", "show", "table", "all").count("blackhole")
 
 
+def insert_filter(network, launcher, keyring_path):
+    admin_endpoint = f"127.0.0.1:{DEFAULT_ADMIN_PORT}"
+    launcher.start_process("filter", network.filter.namespace, *make_daemon_command(
+        SYNTICK, "filter", NODE_INTERFACE, keyring_path, SERVICES, admin_endpoint=admin_endpoint))
+    launcher.wait_until_ready(network.filter.namespace, admin_endpoint)
+    network.router.run_command(EXAMPLE_DIRECTORY / "configure-router")
+    network.router.run_ip(*(f"route add {address} via {gateway} table 100"
+                            for address, gateway in zip(SERVICE_ADDRESSES, network.filter.addresses)))
+
+
 def restart_bird_with_tentative_address(launcher, router, node):
     namespace, prefix = node.host.namespace, f"{node.host.addresses[1]}/64 dev {NODE_INTERFACE}"
     launcher.stop_process(node.bird)
@@ -99,6 +114,49 @@ def test_a_server_that_has_not_withdrawn_keeps_its_buckets(launcher, fleet, faul
     fleet.check_sessions()
 
 
+def test_rebalance_does_not_add_a_server_again_for_its_new_next_hop(network, launcher, fleet):
+    node, router, old_gateways = fleet.servers[2], fleet.router, get_bucket_gateways(fleet.router)
+    fleet.open_sessions(60)
+    launcher.stop_process(node.bird)
+    node.host.namespace.add_addresses(NODE_INTERFACE, "2001:db8:1::33/64")
+    configuration = node.directory / "node-bird.conf"
+    configuration.write_text(configuration.read_text().replace(
+        "protocol device {}", 'protocol device { interface "eth0" { preferred 2001:db8:1::33; }; }'))
+    node.start_bird()
+    wait_until(lambda: "via 2001:db8:1::33 " in network.router.run_command(
+        "birdc", "-s", router.control_socket, "show route table servers6"), "the new next hop")
+    network.router.run_command(SYNC_SERVER_GROUPS, router.control_socket, "--rebalance")
+    assert get_bucket_gateways(router) == old_gateways
+
+
+@pytest.mark.xfail(strict=True, raises=ConnectionResetError,
+                   reason="the router cannot tell a long pause of a server from its death")
+def test_a_server_that_is_silent_for_three_minutes_keeps_its_sessions(fleet):
+    fleet.open_sessions(60)
+    namespace = fleet.servers[0].host.namespace
+    namespace.run_command("tc", "qdisc", "delete", "dev", NODE_INTERFACE, "root")
+    namespace.set_link_loss(NODE_INTERFACE, True)
+    with contextlib.suppress(LabError):
+        wait_until(lambda: fleet.router.get_group_sizes() == [2, 2], "a removal", timeout_s=180)
+    namespace.set_link_loss(NODE_INTERFACE, False)
+    fleet.check_sessions()
+
+
+@pytest.mark.parametrize("end", ["router", "filter"])
+def test_a_filter_whose_session_began_with_a_tentative_address_gets_both_routes(network, launcher, directory,
+                                                                                fleet, end):
+    namespace, interface, address = {"router": (network.router, "filters", network.filter.gateways[1]),
+                                     "filter": (network.filter.namespace, NODE_INTERFACE,
+                                                network.filter.addresses[1])}[end]
+    for name, value in (("accept_dad", 1), ("dad_transmits", 8)):
+        namespace.set_sysctl(f"net.ipv6.conf.{interface}.{name}", value)
+    namespace.run_ip(*(f"address {action} {address}/64 dev {interface}" for action in ("delete", "add")))
+    Node("filter1", "filter", network.filter, launcher, directory)
+    wait_until(lambda: fleet.router.has_bgp_session(network.filter.addresses[0]), "the BGP session is up")
+    network.filter.namespace.run_command(SERVICE_ROUTE, "announce")
+    fleet.router.wait_for_filter_route(is_expected=True)
+
+
 def test_a_stall_between_two_reads_of_bird_removes_no_server(network, monkeypatch):
     prefix = f"{SERVICE_ADDRESSES[0]}/32"
     routes = {(host.addresses[0], "servers"): host.addresses[0] for host in network.servers}
@@ -131,14 +189,24 @@ def test_the_id_of_a_group_that_no_poll_has_seen_is_not_reused(network):
     assert len(group_ids) == 2
 
 
+@pytest.mark.parametrize("has_cookie", [False, True], ids=["linux", "cookie"])
 @pytest.mark.parametrize("address", SERVICE_ADDRESSES)
-def test_drain_and_withdraw_see_redirected_sessions(network, launcher, server, address):
+def test_drain_and_withdraw_see_redirected_sessions(network, launcher, server, keyring_path, address,
+                                                    has_cookie):
     server.run_command("nft", f"""table inet redirection {{ chain prerouting {{
         type nat hook prerouting priority dstnat; tcp dport {SERVICE_PORT} redirect to :8080; }}; }}""")
     with server.enter():
         listener = socket.create_server(("", 8080), family=socket.AF_INET6, dualstack_ipv6=True)
+    if has_cookie:
+        admin_endpoint = f"127.0.0.1:{DEFAULT_ADMIN_PORT}"
+        launcher.start_process("syntick", server, *make_daemon_command(
+            SYNTICK, "server", NODE_INTERFACE, keyring_path, SERVICES, admin_endpoint=admin_endpoint))
+        launcher.wait_until_ready(server, admin_endpoint)
+        insert_filter(network, launcher, keyring_path)
     with listener, network.workstation.namespace.enter():
         with socket.create_connection((address, SERVICE_PORT), TIMEOUT_S), listener.accept()[0]:
+            if has_cookie:
+                network.router.run_ip(*(f"route delete {service} table 100" for service in SERVICE_ADDRESSES))
             assert "would reset 1 sessions" in run_in_namespace(server, SERVICE_ROUTE, "withdraw").stderr
             drain = launcher.start_process("drain", server, SERVICE_ROUTE, "drain")
             wait_until(lambda: "waiting for 1 sessions" in read_log(launcher, "drain"), "the drain waits")
@@ -188,13 +256,20 @@ def test_the_configuration_of_the_router_is_restored(network, launcher, director
         wait_until(lambda: read_configuration() == configuration, f"`{fault}` is undone")
 
 
-def test_a_returned_packet_without_a_route_is_not_diverted_again(network):
+@pytest.mark.parametrize("is_upgrade", [False, True], ids=["boot", "upgrade"])
+def test_a_returned_packet_without_a_route_is_not_diverted_again(network, is_upgrade):
+    for family in ("-4", "-6") * is_upgrade:
+        network.router.run_command("ip", family, "rule", "add", "priority", 102, "table", 100)
     network.router.run_command(EXAMPLE_DIRECTORY / "configure-router")
     for address, gateway, client in zip(SERVICE_ADDRESSES, network.filter.addresses, WORKSTATION_ADDRESSES):
         network.router.run_ip(f"route add {address} via {gateway} table 100")
         query = ("ip", "route", "get", address, "from", client, "iif")
         assert f"via {gateway}" in network.router.run_command(*query, "clients")
         assert "unreachable" in run_in_namespace(network.router, *query, "filters").stderr
+        network.router.run_ip(f"route add {address} dev servers table 200")
+        network.router.run_command("ip", "-6" if ":" in address else "-4", "rule", "add", "priority", 1000,
+                                   "table", 200)
+        assert "dev servers table 200" in network.router.run_command(*query, "filters")
 
 
 def test_rebalance_adds_a_server_to_a_restored_group_without_a_state_file(network, directory, fleet):
