@@ -8,4 +8,4 @@ A model tester of Debian 13 guests found it. The server never entered the path.
 
 **Cost.** An invalid configuration is logged every second.
 
-**Test.** The tester's guest case passes. The project has no test of its own yet.
+**Test.** tests/drivers/test_routing_units.py.

@@ -2,6 +2,7 @@
 
 import functools
 import os
+import random
 import re
 import subprocess
 
@@ -15,6 +16,15 @@ from support.selection import get_start_rank, sample_matrices  # noqa: E402
 from support.tunnel import TunnelClient  # noqa: E402
 
 MIN_KERNEL_VERSION = (6, 9)
+
+
+@pytest.fixture(autouse=True)
+def seed_random_numbers(monkeypatch):
+    """The seed is in a failed test's output, and SYNTICK_TEST_SEED repeats it."""
+    seed = int(os.environ.get("SYNTICK_TEST_SEED") or random.SystemRandom().getrandbits(32))
+    monkeypatch.setenv("SYNTICK_TEST_SEED", str(seed))  # for the audit's client processes
+    print(f"SYNTICK_TEST_SEED={seed}")
+    random.seed(seed)
 
 
 @pytest.fixture

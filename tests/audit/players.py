@@ -151,6 +151,7 @@ class Players:
 
 
 if __name__ == "__main__":
+    random.seed(os.environ["SYNTICK_TEST_SEED"])
     gc.disable()  # a collection stops every client
     players_record = Record(float(sys.argv[2]))
     asyncio.run(Players(players_record).run_load())

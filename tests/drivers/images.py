@@ -10,6 +10,7 @@ import shutil
 import sys
 import tempfile
 
+from harness.errors import LabError
 from harness.host import REPOSITORY_ROOT
 from harness.processes import run_command
 
@@ -17,7 +18,9 @@ CACHE_DIRECTORY = pathlib.Path(os.environ.get("SYNTICK_GUEST_CACHE", REPOSITORY_
 
 BASE_SUITE = "bookworm"
 PACKAGE_SUITE = "trixie"  # the first whose own kernel runs the server
-KERNEL_SUITES = {"6.12": PACKAGE_SUITE, "newest": "trixie-backports"}
+# Each kernel's suite and release. They are pinned, so that no upload by Debian changes a test's result.
+KERNELS = {"6.12": (PACKAGE_SUITE, "6.12.117+deb13-amd64"),
+           "newest": ("trixie-backports", "7.3.11+deb13-amd64")}
 # The base suite's QEMU has no igb model.
 TOOL_PACKAGES = ["qemu-system-x86", "busybox-static", "kmod"]
 # What the initramfs needs to mount the host's file system. The guest loads other modules from there.
@@ -103,26 +106,29 @@ def get_tool_command(relative_path):
 
 
 def fetch_kernel(name):
-    """Return a directory with `vmlinuz` and `lib/modules` of the kernel `name`, a key of KERNEL_SUITES."""
+    """Return a directory with `vmlinuz` and `lib/modules` of the kernel `name`, a key of KERNELS."""
+    suite, release = KERNELS[name]
+
     def populate_directory(path, scratch_directory):
-        apt = _PrivateApt(scratch_directory, KERNEL_SUITES[name])
-        release = re.search(r"Depends: linux-image-(\d\S+)", apt.run_apt("apt-cache", "depends",
-                                                                         "linux-image-amd64"))[1]
+        apt = _PrivateApt(scratch_directory, suite)
         # Newer kernels are split into several packages.
         pattern = f"^linux-(image|base|binary|modules)-{release.replace('+', '[+]')}$"
         apt.run_apt("apt-get", "download", f'?name("{pattern}")')
         apt.extract_packages(path)
+        if not any(path.glob("**/vmlinuz*")):
+            raise LabError(f"{suite} no longer has Linux {release}; select another release in {__file__}")
         if not (path / "lib").exists():
             (path / "lib").symlink_to("usr/lib")
         (path / "vmlinuz").symlink_to(next(path.glob("**/vmlinuz*")).relative_to(path))
         _run_command(*get_tool_command("depmod"), "--basedir", path, release)
 
-    return _get_cached_directory(f"linux-{KERNEL_SUITES[name]}", populate_directory)
+    return _get_cached_directory(f"linux-{release}", populate_directory)
 
 
-def install_system(root, package_path):
+def install_system(root, package_path, package_names=()):
     """Create a Debian system of PACKAGE_SUITE at `root`, with systemd and the package at `package_path`."""
-    _run_command("mmdebstrap", "--variant=apt", "--dpkgopt=force-unsafe-io", "--include=systemd",
+    _run_command("mmdebstrap", "--variant=apt", "--dpkgopt=force-unsafe-io",
+                 *(f"--include={name}" for name in ("systemd", *package_names)),
                  f"--customize-hook=upload {package_path} /tmp/package.deb",
                  '--customize-hook=chroot "$1" apt-get install --yes /tmp/package.deb',
                  "--aptopt=APT::Install-Recommends false", PACKAGE_SUITE, root, _find_debian_mirror())

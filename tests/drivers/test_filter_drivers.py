@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from drivers.images import KERNEL_SUITES
+from drivers.images import KERNELS
 from drivers.testbed import LINK_CARDS, MTU
 from drivers.traffic import keep_sessions_busy, send_every_segment_size
 
@@ -53,7 +53,7 @@ def check_process_failures(testbed, node, server):
 
 
 @pytest.mark.parametrize("link_kind", LINK_CARDS)
-@pytest.mark.parametrize("kernel_name", KERNEL_SUITES)
+@pytest.mark.parametrize("kernel_name", KERNELS)
 def test_filter_answers_syns_and_loses_no_session_frame(boot_testbed, kernel_name, link_kind):
     testbed = boot_testbed(kernel_name, link_kind, "filter")
     server = testbed.start_node("server")

@@ -5,10 +5,9 @@ import shutil
 
 import pytest
 
-from drivers.images import PACKAGE_SUITE, install_system
-from drivers.machine import START_TIMEOUT_S
+from drivers.debian_system import DebianSystem, find_package
+from drivers.images import install_system
 from drivers.testbed import SERVICES
-from harness.host import REPOSITORY_ROOT
 from support.waiting import wait_until
 
 pytestmark = [pytest.mark.root, pytest.mark.drivers]
@@ -21,34 +20,12 @@ table inet host {
 """
 
 
-class DebianSystem:
-    """systemd in namespaces of its own, apart from the network, on a guest that has booted already."""
-
-    def __init__(self, machine, root):
-        self._machine = machine
-        machine.run_command("chmod", "666", "/dev/net/tun")  # as udev does
-        self.init = machine.start_process(
-            "systemd", "unshare", "--pid", "--fork", "--mount", "sh", "-c",
-            'mount --bind "$0" "$0" && mount --rbind /dev "$0/dev" && cd "$0" && pivot_root . mnt && '
-            "container=other exec /usr/lib/systemd/systemd --unit=basic.target", root)
-        self._process_id = wait_until(
-            lambda: machine.run_command("pidof", "-s", "systemd", expected_code=None).strip(),
-            "systemd to start", timeout_s=START_TIMEOUT_S)
-        wait_until(lambda: self.run_command("systemctl", "is-active", "basic.target",
-                                            expected_code=None) == "active\n",
-                   "the system to boot", timeout_s=START_TIMEOUT_S)
-
-    def run_command(self, *command, **options):
-        return self._machine.run_command("nsenter", "--target", self._process_id, "--mount", "--pid",
-                                         *command, **options)
-
-    def install_file(self, path, text):
-        self.run_command("install", "--group=syntick", "--mode=640", "/dev/stdin", path, standard_input=text)
-
-
 def check_unit(testbed, system, role, keyring_path):
     configuration_path = f"/etc/syntick/{role}.toml"
-    system.install_file(configuration_path, f'interface = "eth0"\nservice = {json.dumps(SERVICES)}\n')
+    sources_path = "/etc/syntick/sources.txt"
+    system.install_file(sources_path, "198.18.3.1\n")
+    system.install_file(configuration_path, f'interface = "eth0"\nservice = {json.dumps(SERVICES)}\n'
+                        + (f'proven_sources = "{sources_path}"\n' if role == "filter" else ""))
     system.install_file("/run/syntick/keyring.toml", keyring_path.read_text())
     system.run_command("syntick", "check", "--host", configuration_path)
     system.run_command("systemctl", "enable", "--now", f"syntick-{role}")
@@ -60,6 +37,10 @@ def check_unit(testbed, system, role, keyring_path):
 
     testbed.set_diversion(True)
     for command in ("start", "reload", "restart"):
+        if command == "reload":
+            system.run_command("rm", sources_path)
+        elif command == "restart":
+            system.install_file(sources_path, "198.18.3.1\n")
         system.run_command("systemctl", command, f"syntick-{role}")
         nodes[role].wait_until_ready()
         testbed.wait_for_carrier(role)
@@ -71,8 +52,7 @@ def check_unit(testbed, system, role, keyring_path):
 @pytest.mark.parametrize("role", ["server", "filter"])
 def test_the_unit_handles_cookies_for_a_server_with_nat(boot_testbed, tmp_path, role):
     root = tmp_path / "root"
-    package_path, = (REPOSITORY_ROOT / "dist" / PACKAGE_SUITE).glob("syntick_*.deb")
-    install_system(root, package_path)
+    install_system(root, find_package())
     testbed = boot_testbed("6.12", "virtio", role)
     testbed.machines["server"].run_command("nft", "--file", "-", standard_input=NAT_RULESET)
     system = DebianSystem(testbed.machines[role], root)

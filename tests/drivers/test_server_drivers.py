@@ -4,7 +4,7 @@ import signal
 
 import pytest
 
-from drivers.images import KERNEL_SUITES
+from drivers.images import KERNELS
 from drivers.traffic import keep_sessions_busy, send_every_segment_size
 from support.waiting import wait_until
 
@@ -23,7 +23,7 @@ def check_cookie_connections(testbed, server, filter_node):
 
 
 @pytest.mark.parametrize("link_kind", ["igb", "virtio", "bond"])
-@pytest.mark.parametrize("kernel_name", KERNEL_SUITES)
+@pytest.mark.parametrize("kernel_name", KERNELS)
 def test_server_accepts_connections_with_and_without_a_filter(boot_testbed, kernel_name, link_kind):
     testbed = boot_testbed(kernel_name, link_kind, "server")
     server = testbed.start_node("server")
