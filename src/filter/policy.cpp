@@ -60,7 +60,7 @@ void FilterPolicy::apply_limits(FilterState& state) const {
   state.shares.max_reply_rate.store(max_reply_rate);
   state.shares.max_unproven_reply_rate.store(max_unproven_reply_rate);
   state.standby.set_hold(standby_hold_s * kSecondNs);
-  state.standby.rate.store(standby_rate);
+  state.standby.set_rate(standby_rate);
 }
 
 std::shared_ptr<FilterState> make_filter_state(const FilterPolicy& policy, bool is_prefaulted) {

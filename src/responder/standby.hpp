@@ -27,6 +27,12 @@ struct Standby {
     if (reduction_ns != 0) answer_until_ns.store(get_max(until_ns, reduction_ns) - reduction_ns);
   }
 
+  // The SYNs that arrived at a lower rate would count as a flood at a higher one.
+  SYNTICK_INLINE void set_rate(uint64_t new_rate) {
+    if (new_rate > rate.load()) arrivals.repayment_ns.store(0);
+    rate.store(new_rate);
+  }
+
   SYNTICK_INLINE bool is_standing_by(uint64_t now_ns) const {
     return rate.load() != 0 && now_ns >= answer_until_ns.load();
   }

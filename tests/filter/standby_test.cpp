@@ -68,6 +68,15 @@ TEST(Standby, ToleratesTheMinimumBurstAtAnyRate) {
   }
 }
 
+TEST(Standby, HigherRateEndsNoStandby) {
+  FilterPolicy policy{.standby_rate = 2};
+  const auto state = make_filter_state(policy);
+  ASSERT_TRUE(state->standby.should_pass_syns(50, 1000 * kSecondNs));
+  policy.standby_rate = 10'000;
+  policy.apply_limits(*state);
+  EXPECT_TRUE(state->standby.should_pass_syns(1, 1001 * kSecondNs));
+}
+
 TEST(Standby, ShorterHoldAppliesToTheHoldInProgress) {
   FilterPolicy policy{.standby_rate = 100, .standby_hold_s = 3600};
   const auto state = make_filter_state(policy);
