@@ -1,5 +1,7 @@
 #include <fmt/format.h>
+#include <nlohmann/json.hpp>
 
+#include "base/clock.hpp"
 #include "base/errors.hpp"
 #include "cli/commands.hpp"
 #include "filter/transport.hpp"
@@ -34,6 +36,9 @@ class FilterDaemon final : public Daemon {
     });
     node.add_traffic_source([this](TrafficCounts& totals) {
       for (const Filter& filter : filters_) filter.get_counters().traffic.add_to_totals(totals);
+    });
+    node.add_status_section("on_standby", [state] {
+      return nlohmann::json(state->standby.is_standing_by(static_cast<uint64_t>(get_monotonic_ns())));
     });
     add_metrics(node.get_metrics());
     transport_->add_workers(node, config_, filters_);

@@ -9,6 +9,7 @@
 #include "base/log.hpp"
 #include "cli/commands.hpp"
 #include "cli/route_flags.hpp"
+#include "fleet/cookie_request.hpp"
 #include "fleet/insertion.hpp"
 #include "fleet/poller.hpp"
 #include "fleet/prober.hpp"
@@ -18,6 +19,8 @@ namespace syntick {
 namespace {
 
 constexpr int64_t kBaselineIntervalMs = 500;
+// With the baseline, a client that Linux has answered can repeat its SYN three times before a filter sees it.
+constexpr int64_t kLinuxHandshakeWaitMs = 2750;
 
 class Insertion {
  public:
@@ -68,6 +71,8 @@ class Insertion {
     prober.update(first_view, {});
     auto earlier_routes =
         std::async(std::launch::async, [this] { return try_read_routes(Routes(inventory_, true)); });
+    if (has_answering_filter(first_view))
+      request_cookies(prober, poller_, master_, kLinuxHandshakeWaitMs, true);
     const FleetView& baseline = poller_.poll_nodes(master_, kBaselineIntervalMs);
     prober.update(baseline, {});
     // A slow router must not delay the protection.
@@ -83,6 +88,7 @@ class Insertion {
     try {
       TrafficSample traffic = baseline.traffic;
       routes_.insert_filters(filters_);
+      prober.stop_cookie_requests();
       return verify_insertion(prober, std::move(traffic));
     } catch (const std::runtime_error& error) {
       log_warning("{}", error.what());

@@ -1,11 +1,13 @@
-// `syntick remove`: withdraws the route first, then reports only what the router or a filter confirms.
+// `syntick remove`: withdraws the route, then reports only what the router or a filter confirms.
 #include <fmt/format.h>
 
 #include "base/clock.hpp"
 #include "base/errors.hpp"
 #include "base/json.hpp"
+#include "base/log.hpp"
 #include "cli/commands.hpp"
 #include "cli/route_flags.hpp"
+#include "fleet/cookie_request.hpp"
 #include "fleet/poller.hpp"
 #include "fleet/routes.hpp"
 
@@ -28,12 +30,12 @@ class Removal {
 
   // Returns false if a filter is still in use at the timeout.
   bool run(int64_t timeout_s) {
-    routes_.remove_filters(filters_);
     try {
       master_ = flags_.fleet.read_master_copy();
     } catch (const InputError& error) {
       keyring_error_ = error.what();
     }
+    withdraw_routes();
     const int64_t deadline_ms = get_monotonic_ms() + timeout_s * 1000;
     poller_.poll_nodes(master_);
     DrainState state;
@@ -46,6 +48,20 @@ class Removal {
   }
 
  private:
+  // The servers of a quiet service may not have noticed the filters. A dead filter causes no wait for them.
+  void withdraw_routes() const {
+    Prober prober(inventory_, ProbeRate::kContinuous);
+    try {
+      FleetPoller filter_poller(filters_);
+      FleetPoller poller(inventory_.nodes);
+      if (has_answering_filter(filter_poller.poll_nodes(master_, 0, kProbePollTimeoutMs)))
+        request_cookies(prober, poller, master_, 0, false);
+    } catch (const std::runtime_error& error) {
+      log_warning("cannot announce the removal to the servers: {}", error.what());
+    }
+    routes_.remove_filters(filters_);
+  }
+
   DrainState check_filters(const FleetView& view) const {
     DrainState state;
     for (size_t index = 0; index < filters_.size(); ++index) {

@@ -31,7 +31,7 @@ EncodedOptions encode_probe_options(const Segment& segment) {
   options.append_word(segment.is_syn() ? kSackAndTimestampsWord : kTimestampsWord);
   options.append_word(segment.options.timestamp_value);
   options.append_word(segment.options.timestamp_echo);
-  if (segment.is_syn()) options.append_word(kWindowScaleWord | 7);
+  if (segment.is_syn()) options.append_word(kWindowScaleWord | segment.options.window_scale);
   return options;
 }
 
@@ -113,13 +113,35 @@ void ProbeClient::start_samples(int64_t now_ms) {
   due_sample_count_ += plan_.sample_rate * static_cast<double>(elapsed_ms) / 1000;
   while (due_sample_count_ >= 1) {
     --due_sample_count_;
-    const Endpoint& service = plan_.services[sample_count_ % plan_.services.size()];
+    const Flow flow = draw_flow(sample_count_);
     const bool is_server_path = sample_count_++ / plan_.services.size() % kServerPathInterval == 0;
-    const auto port = static_cast<uint16_t>(kFirstProbePort + random_() % kProbePortCount);
-    start_handshake({.kind = is_server_path ? ProbeKind::kServerPath : ProbeKind::kPath,
-                     .flow = {{}, service.address, port, service.port}},
+    start_handshake({.kind = is_server_path ? ProbeKind::kServerPath : ProbeKind::kPath, .flow = flow},
                     now_ms);
   }
+  due_cookie_request_count_ += plan_.cookie_request_rate * static_cast<double>(elapsed_ms) / 1000;
+  while (due_cookie_request_count_ >= 1) {
+    --due_cookie_request_count_;
+    send_cookie_request(now_ms);
+  }
+}
+
+Flow ProbeClient::draw_flow(uint64_t index) {
+  const Endpoint& service = plan_.services[index % plan_.services.size()];
+  return {{},
+          service.address,
+          static_cast<uint16_t>(kFirstProbePort + random_() % kProbePortCount),
+          service.port};
+}
+
+// It measures nothing, so it awaits no reply.
+void ProbeClient::send_cookie_request(int64_t now_ms) {
+  ProbeRequest request{.kind = ProbeKind::kServerPath, .flow = draw_flow(random_())};
+  if (handshakes_.contains(request.flow.source_port) || !network_.open_flow(request.flow)) return;
+  Handshake handshake = make_handshake(request, now_ms);
+  handshake.segment.options.window_scale = kCookieRequestScale;
+  send_segment(handshake, kSyn, 0);
+  send_segment(handshake, kRst, 1);
+  network_.close_flow(request.flow);
 }
 
 void ProbeClient::start_handshake(ProbeRequest request, int64_t now_ms) {
@@ -130,6 +152,11 @@ void ProbeClient::start_handshake(ProbeRequest request, int64_t now_ms) {
   if (is_port_busy && request.purpose == ProbePurpose::kTarget)
     queued_requests_.emplace(now_ms + kKeepaliveDelayMs, request);
   if ((is_port_busy && request.purpose != ProbePurpose::kRepeat) || !network_.open_flow(request.flow)) return;
+  send_segment(handshakes_.emplace(request.flow.source_port, make_handshake(request, now_ms))->second, kSyn,
+               0);
+}
+
+ProbeClient::Handshake ProbeClient::make_handshake(const ProbeRequest& request, int64_t now_ms) {
   const uint32_t stamp = draw_stamp(now_ms);
   Handshake handshake{
       .exchange = {request, ProbeRecord::make_id(stamp, request.kind), now_ms, now_ms + get_timeout_ms()},
@@ -137,8 +164,9 @@ void ProbeClient::start_handshake(ProbeRequest request, int64_t now_ms) {
                   .sequence = make_probe_sequence(plan_.key, stamp, request.kind),
                   .window = kProbeWindow}};
   handshake.segment.options.timestamp_value = stamp;
+  handshake.segment.options.window_scale = kProbeScale;
   handshake.completion_offset = make_completion_offset(plan_.key, handshake.segment.sequence);
-  send_segment(handshakes_.emplace(request.flow.source_port, handshake)->second, kSyn, 0);
+  return handshake;
 }
 
 void ProbeClient::advance_handshake(Handshake& handshake, int64_t now_ms) {

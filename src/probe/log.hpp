@@ -45,22 +45,19 @@ struct ProbeLog {
 
   // The same for the start of a TCP header, up to the end of the stamp.
   SYNTICK_INLINE ProbeAction record_segment(ProbeRole role, uint32_t last_source_word, const uint8_t* tcp) {
-    const bool is_syn = tcp[13] == kSyn;
-    const uint32_t sequence = load_be32(tcp + 4) & ~1U;
-    uint32_t stamp = load_be32(tcp + kProbeStampOffset);
-    const auto kind = static_cast<ProbeKind>(sequence >> 1 & 3);
-    if ((!is_syn && tcp[13] != kAck) || !has_probe_window(load_be16(tcp + 14)) ||
-        load_be16(tcp + kProbeStampOffset - 2) != (kOptionTimestamps << 8 | 10) ||
-        !authenticate_stamp(is_syn, sequence, kind, stamp) || is_before(stamp, min_stamp.load())) {
-      return ProbeAction::kNone;
-    }
-    const uint32_t is_completion = is_syn ? 0 : 1;
-    const bool is_first = insert_packet(stamp, sequence | is_completion);
+    const uint64_t packet = authenticate_packet(tcp);
+    if (packet == 0) return ProbeAction::kNone;
+    const auto stamp = static_cast<uint32_t>(packet >> 32);
+    const auto kind = static_cast<ProbeKind>(packet >> 1 & 3);
+    const uint64_t is_completion = packet & 1;
+    SharedWord<uint64_t>* entry = find_entry_to_replace(packet);
+    const bool is_first = entry != nullptr;
     if (is_first) {
+      entry->store(packet);
       append_record((ProbeRecord::make_id(stamp, kind) << 1 | is_completion) << 29 |
                     ProbeRecord::hash_source(last_source_word, load_be16(tcp)) << 5);
     }
-    if (!is_syn)
+    if (is_completion != 0)
       return role == ProbeRole::kServer && !opens_connection(kind) ? ProbeAction::kDrop : ProbeAction::kNone;
     // If a filter on standby passed a copy, the server's reply would hide the loss of the filter's own.
     if (!is_first) return role == ProbeRole::kFilter ? ProbeAction::kDrop : ProbeAction::kNone;
@@ -69,12 +66,33 @@ struct ProbeLog {
     return kind == ProbeKind::kControl ? ProbeAction::kNone : ProbeAction::kAnswer;
   }
 
+  // Whether record_segment() would record the packet.
+  SYNTICK_INLINE bool is_new_probe(const uint8_t* tcp) {
+    const uint64_t packet = authenticate_packet(tcp);
+    return packet != 0 && find_entry_to_replace(packet) != nullptr;
+  }
+
   // Marks a record as written. It differs from that of the ring's previous lap, and of a ring of zeros.
   static SYNTICK_INLINE uint64_t get_lap(uint64_t index) {
     return (index / kRecordCount + 1) % ProbeRecord::kLapCount;
   }
 
  private:
+  // The packet as in `seen_packets`, where the lowest bit marks a completion. 0 unless it is a recent
+  // probe's.
+  SYNTICK_INLINE uint64_t authenticate_packet(const uint8_t* tcp) const {
+    const bool is_syn = tcp[13] == kSyn;
+    const uint32_t sequence = load_be32(tcp + 4) & ~1U;
+    uint32_t stamp = load_be32(tcp + kProbeStampOffset);
+    const auto kind = static_cast<ProbeKind>(sequence >> 1 & 3);
+    if ((!is_syn && tcp[13] != kAck) || !has_probe_window(load_be16(tcp + 14)) ||
+        load_be16(tcp + kProbeStampOffset - 2) != (kOptionTimestamps << 8 | 10) ||
+        !authenticate_stamp(is_syn, sequence, kind, stamp) || is_before(stamp, min_stamp.load())) {
+      return 0;
+    }
+    return uint64_t{stamp} << 32 | sequence | (is_syn ? 0 : 1);
+  }
+
   // Turns the packet's TSval, in `stamp`, into the probe's stamp. False if the packet is no probe's.
   SYNTICK_INLINE bool authenticate_stamp(bool is_syn, uint32_t sequence, ProbeKind kind,
                                          uint32_t& stamp) const {
@@ -89,22 +107,21 @@ struct ProbeLog {
     return false;
   }
 
-  // False for a packet that its bucket has, or may have evicted.
-  SYNTICK_INLINE bool insert_packet(uint32_t stamp, uint32_t sequence) {
-    const uint64_t packet = uint64_t{stamp} << 32 | sequence;
+  // Null for a packet that its bucket has, or may have evicted.
+  SYNTICK_INLINE SharedWord<uint64_t>* find_entry_to_replace(uint64_t packet) {
+    const auto sequence = static_cast<uint32_t>(packet);
     auto& bucket = seen_packets[(sequence >> 3) % kBucketCount ^ sequence % 2];
-    SharedWord<uint64_t>* oldest = bucket;
+    SharedWord<uint64_t>* oldest = nullptr;
     int64_t max_age = 0;
     for (SharedWord<uint64_t>& entry : bucket) {
       const uint64_t other = entry.load();
-      if (other == packet) return false;
+      if (other == packet) return nullptr;
       const int64_t age = other == 0 ? INT64_MAX : static_cast<int64_t>(packet - other);
       if (age <= max_age) continue;
       max_age = age;
       oldest = &entry;
     }
-    if (max_age > 0) oldest->store(packet);
-    return max_age > 0;
+    return oldest;
   }
 
   SYNTICK_INLINE void append_record(uint64_t bits) {

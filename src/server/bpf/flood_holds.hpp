@@ -2,10 +2,14 @@
 //
 // While a listener's half-open connections fill more than half of its backlog, Linux discards them after 7 s
 // instead of 63 s, and resets a client that completes later. So cookies begin below that half.
+//
+// They end only with a slot. At any other time, Linux would give a repeated SYN a second sequence number, and
+// a NAT follows only one (journal/bug-repeated-syn-across-operation.md).
 #pragma once
 
 #include "packet/lanes.hpp"
 #include "probe/format.hpp"
+#include "server/bpf/leased_keys.hpp"
 #include "server/bpf/sockets.hpp"
 
 struct inet_connection_sock___floods {
@@ -34,6 +38,21 @@ struct alignas(64) FloodHold {
 // By service index. Persistent, so that a restart leaves none of a flood to Linux.
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, FloodHold, kMaxServices> flood_holds{};
 SYNTICK_BPF_PERSISTENT(flood_holds);
+
+// By service index: the last slot in which the service had a hold.
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, int64_t, kMaxServices> held_slots{};
+SYNTICK_BPF_PERSISTENT(held_slots);
+
+// These two need the scratch's keys to be current.
+SYNTICK_INLINE bool is_slot_held(const Scratch& scratch) {
+  const int64_t* slot = find_value(held_slots, scratch.service_index);
+  return slot != nullptr && scratch.epoch.keys.count != 0 && *slot == scratch.epoch.keys.keys[0].slot;
+}
+SYNTICK_INLINE void hold_slot(const Scratch& scratch, uint32_t service_index) {
+  int64_t* slot = find_value(held_slots, service_index);
+  const int64_t current_slot = scratch.epoch.keys.keys[0].slot;
+  if (slot != nullptr && *slot != current_slot) *slot = current_slot;  // all CPUs share the cache line
+}
 
 SYNTICK_INLINE uint64_t convert_to_jiffies(const Context& context, uint32_t duration_ms) {
   return duration_ms * 1000 / context.configuration->jiffy_us;
@@ -116,32 +135,51 @@ SYNTICK_BPF_FUNCTION int update_flood_hold(int is_onset) {
   return 0;
 }
 
-// For a SYN that finds `listener`. Under a flood, a sample of the SYNs is enough.
+// For a SYN that finds `listener`, after update_keys_per_tick(). Under a flood, a sample of the SYNs is
+// enough.
 SYNTICK_INLINE bool detect_flood(const Scratch& scratch, const tcp_sock* listener) {
   FloodHold* hold = find_value(flood_holds, scratch.service_index);
   if (hold == nullptr) return false;
   const uint64_t now = call_helper<BPF_FUNC_jiffies64, uint64_t>();
   // All CPUs share the cache line. A filter passes some probes.
   if (hold->last_syn_time != now && !has_probe_window(scratch.segment.window)) hold->last_syn_time = now;
-  const bool is_held = now < hold->end_time;
+  const bool is_held = now < hold->end_time || is_slot_held(scratch);
   if (!is_held && is_flooded(listener, now < hold->filter_end_time)) {
     update_flood_hold(true);
   } else if (now >= hold->next_sample_time && (is_held || has_many_stale_handshakes(listener))) {
     update_flood_hold(false);
   }
-  return now < hold->end_time;
+  if (now >= hold->end_time) return is_held;
+  hold_slot(scratch, scratch.service_index);
+  return true;
 }
 
 SYNTICK_INLINE bool has_flood_hold(const Scratch& scratch) {
   const FloodHold* hold = find_value(flood_holds, scratch.service_index);
-  return hold != nullptr && call_helper<BPF_FUNC_jiffies64, uint64_t>() < hold->end_time;
+  return is_slot_held(scratch) ||
+         (hold != nullptr && call_helper<BPF_FUNC_jiffies64, uint64_t>() < hold->end_time);
 }
 
 // Most probes complete no handshake, so those of `syntick watch` would keep a hold from ending.
 SYNTICK_BPF_FUNCTION int count_probe_syn(uint32_t service_index) {
-  constexpr uint64_t kMaxProbeCount = 1000;  // a flood may imitate them
+  if (FloodHold* hold = find_value(flood_holds, service_index)) __sync_fetch_and_add(&hold->probe_count, 1);
+  return 0;
+}
+
+SYNTICK_BPF_FUNCTION int hold_service(uint32_t service_index) {
+  const Context context;
   FloodHold* hold = find_value(flood_holds, service_index);
-  if (hold != nullptr && hold->probe_count < kMaxProbeCount) ++hold->probe_count;
+  if (!context || hold == nullptr) return 0;
+  hold->end_time = call_helper<BPF_FUNC_jiffies64, uint64_t>() + convert_to_jiffies(context, kFloodHoldMs);
+  hold_slot(*context.scratch, service_index);
+  return 0;
+}
+
+// For a probe that announces a change of the filters' route.
+SYNTICK_BPF_FUNCTION int hold_all_services() {
+  const Context context;
+  if (!context || !update_keys_per_tick(context)) return 0;
+  for (uint32_t index = 0; index < kMaxServices; ++index) hold_service(index);
   return 0;
 }
 
@@ -157,7 +195,7 @@ SYNTICK_INLINE void detect_filter(const Context& context) {
       now < hold->last_syn_time + convert_to_jiffies(context, kMinSilenceMs)) {
     return;
   }
-  hold->end_time = end_time;
+  hold_service(context.scratch->service_index);
   hold->filter_end_time = now + convert_to_jiffies(context, kMemoryMs);
 }
 

@@ -48,10 +48,8 @@ SYNTICK_INLINE bool replaces_handshake(const Scratch& scratch, bpf_sock* socket,
       reinterpret_cast<uint64_t>(copy_from_kernel(SYNTICK_READ_KERNEL(common->skc_listener))));
 }
 
-// `socket` is the result of find_socket().
+// `socket` is the result of find_socket(). Call after update_keys_per_tick().
 SYNTICK_INLINE SynAction decide_syn(const Scratch& scratch, bpf_sock* socket, Policy policy) {
-  if (has_probe_window(scratch.segment.window)) [[unlikely]]
-    count_probe_syn(scratch.service_index);
   if (socket->state != BPF_TCP_LISTEN) {
     if (replaces_handshake(scratch, socket, policy)) return SynAction::kAnswer;
     // Linux repeats its own SYN-ACK, or has the client reset a connection that it has forgotten.

@@ -3,10 +3,10 @@
 
 #include "cookie/common_layouts.hpp"
 #include "cookie/syn_ack.hpp"
-#include "probe/bpf.hpp"
 #include "server/bpf/frames.hpp"
 #include "server/bpf/listener_samples.hpp"
 #include "server/bpf/overload.hpp"
+#include "server/bpf/probes.hpp"
 
 namespace syntick::server {
 
@@ -115,7 +115,7 @@ SYNTICK_INLINE bool screen_arrival(__sk_buff* packet, const Context& context) {
   const Segment& segment = context.scratch->segment;
   if (has_probe_window(segment.window)) [[unlikely]] {
     const ProbeAction action =
-        bpf::record_probe(ProbeRole::kServer, packet, context.configuration->link_header_size);
+        record_server_probe(packet, *context.scratch, context.configuration->link_header_size);
     if (CpuSynState* state = find_value(cpu_syn_state, 0))
       state->is_probe_syn = action == ProbeAction::kAnswer;
     if (action != ProbeAction::kNone) return action == ProbeAction::kDrop;
@@ -135,6 +135,7 @@ SYNTICK_INLINE bool is_probe_syn(const Scratch& scratch) {
 SYNTICK_INLINE int steer_syn(__sk_buff* packet, const Context& context, bpf_sock* socket, Policy policy) {
   Scratch& scratch = *context.scratch;
   const bool is_probe = policy == Policy::kIssueUnderFlood && is_probe_syn(scratch);
+  update_keys_per_tick(context);
   const SynAction action = sample_listener(scratch, socket, is_probe ? Policy::kIssueAlways : policy);
   if (is_probe) get_listener_sample(scratch).answer_count = 0;
   switch (action) {

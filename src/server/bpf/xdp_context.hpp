@@ -1,9 +1,9 @@
 // What the parts of the server's XDP program share.
 #pragma once
 
-#include "probe/bpf.hpp"
 #include "server/bpf/floods.hpp"
 #include "server/bpf/leased_keys.hpp"
+#include "server/bpf/probes.hpp"
 #include "xdp/bpf/frame.hpp"
 
 namespace syntick::server {
@@ -23,9 +23,9 @@ SYNTICK_INLINE void count_frame(XdpResult result) {
 }
 
 // For a frame that the tc program will not see.
-SYNTICK_INLINE void record_if_probe(xdp_md* frame, uint16_t window) {
-  if (has_probe_window(window)) [[unlikely]]
-    bpf::record_probe(ProbeRole::kServer, frame, kEthernetHeaderSize);
+SYNTICK_INLINE void record_if_probe(xdp_md* frame, const Scratch& scratch) {
+  if (has_probe_window(scratch.segment.window)) [[unlikely]]
+    record_server_probe(frame, scratch, kEthernetHeaderSize);
 }
 
 }  // namespace syntick::server

@@ -69,7 +69,7 @@ SYNTICK_BPF_FUNCTION int handle_parsed_segment(xdp_md* frame) {
       !is_unknown_to_linux(frame, scratch, packet, options - kTcpHeaderSize))
     return XDP_PASS;
 
-  record_if_probe(frame, segment.window);
+  record_if_probe(frame, scratch);
   context.count_packet(Outcome::kSegment);
   if (is_reset) {
     context.count_packet(TrafficKind::kRst);

@@ -39,7 +39,9 @@ SYNTICK_BPF_FUNCTION int look_up_syn(xdp_md* frame) {
 
 // Needs the scratch's flow, window and service index. Returns as look_up_syn().
 SYNTICK_INLINE int admit_syn(xdp_md* frame, const XdpContext& context, bool is_ipv4, MacAddress& gateway) {
-  if (!has_probe_window(context.scratch->segment.window) && try_shed_syn(context, *context.floods)) {
+  const bool is_probe =
+      has_probe_window(context.scratch->segment.window) && bpf::is_new_xdp_probe(frame, kEthernetHeaderSize);
+  if (!is_probe && try_shed_syn(context, *context.floods)) {
     count_frame(XdpResult::kDropped);
     return XDP_DROP;
   }
@@ -58,7 +60,7 @@ SYNTICK_INLINE int admit_syn(xdp_md* frame, const XdpContext& context, bool is_i
   const int action = try_skip_lookup(scratch, *context.floods) ? XDP_TX : look_up_syn(frame);
   if (action == XDP_PASS || !can_carry_syn_ack(route, get_listener_sample(scratch).is_bound_to_device))
     return XDP_PASS;
-  record_if_probe(frame, scratch.segment.window);
+  record_if_probe(frame, scratch);
   return action;
 }
 

@@ -1,0 +1,18 @@
+// Has the servers answer with cookies around a change of the filters' route. A client that repeats its SYN
+// across the change then gets one sequence number from both nodes; a NAT follows only one of two.
+#pragma once
+
+#include "fleet/poller.hpp"
+#include "fleet/prober.hpp"
+
+namespace syntick {
+
+// True if a filter reports that it answers SYNs, instead of passing them on standby.
+bool has_answering_filter(const FleetView& view);
+
+// Starts the requests of `prober`, which last until its stop_cookie_requests(). Returns `wait_ms` after they
+// have reached the servers. Does not wait if they reach none, or under a SYN flood if `yields_to_flood`.
+void request_cookies(Prober& prober, FleetPoller& poller, const Keyring& master, int64_t wait_ms,
+                     bool yields_to_flood);
+
+}  // namespace syntick

@@ -1,0 +1,94 @@
+"""A flood with the probes' window gets none of their exemptions."""
+
+import ctypes
+import itertools
+import mmap
+import os
+import pathlib
+import re
+import signal
+import struct
+import time
+
+import pytest
+
+from support.foreign_programs import libbpf
+from support.forged_packets import repeat_packets, send_packets
+from support.linux_clients import run_clients
+from support.probe_syns import generate_probe_syns, imitate_probe_syns
+from support.processes import run_syntick
+from support.slots import SHORT_SLOT_OPTIONS, SHORT_SLOT_S
+from support.waiting import wait_until
+
+pytestmark = pytest.mark.root
+
+MAP_NAME_OFFSET = 24  # in struct bpf_map_info
+END_OF_TIME = 2**63
+
+
+def open_map(process_id, name):
+    for path in pathlib.Path(f"/proc/{process_id}/fdinfo").iterdir():
+        if match := re.search(r"map_id:\s*(\d+)", path.read_text()):
+            descriptor = libbpf.bpf_map_get_fd_by_id(int(match[1]))
+            info = ctypes.create_string_buffer(MAP_NAME_OFFSET + 16)
+            libbpf.bpf_obj_get_info_by_fd(descriptor, info, ctypes.byref(ctypes.c_uint32(len(info))))
+            if info.raw[MAP_NAME_OFFSET:].rstrip(b"\0") == name:
+                return descriptor
+            os.close(descriptor)
+    raise AssertionError(f"process {process_id} has no map {name}")
+
+
+def start_shedding(process_id):
+    """Write the FloodState of an overloaded server that answers one SYN a minute on each CPU."""
+    with open(open_map(process_id, b"flood_state"), "r+b", 0) as file, mmap.mmap(file.fileno(), 40) as state:
+        struct.pack_into("Q", state, 0, END_OF_TIME)
+        struct.pack_into("QQ", state, 24, 60 * 10**9, END_OF_TIME)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mode", ["always"])
+@pytest.mark.parametrize("uses_xdp", [False, True])
+def test_overloaded_server_sheds_imitations_and_no_probe(testbed, uses_xdp):
+    def get_counts():
+        counts = testbed.node.get_counters()["packets"]
+        return counts["syn_answered"], counts["shed"]
+
+    def is_probe_recognized():
+        early_probes.append(next(probes))
+        send_packets(testbed, early_probes[-1:])
+        return testbed.node.get_status()["probes"]["first_index"] != 0
+
+    probes, early_probes = generate_probe_syns(testbed.keyring_path), []
+    probe_count, imitation_count = 100, 1000
+    if uses_xdp:
+        testbed.enable_xdp()
+    testbed.start_application()
+    testbed.start_syntick()
+    wait_until(is_probe_recognized, "the probes' key")
+    process = testbed.node.process
+    process.send_signal(signal.SIGSTOP)  # it would end the shedding
+    os.waitid(os.P_PID, process.pid, os.WSTOPPED)
+    start_shedding(process.pid)
+    send_packets(testbed, imitate_probe_syns(imitation_count))
+    send_packets(testbed, itertools.islice(probes, probe_count))
+    process.send_signal(signal.SIGCONT)
+    probe_count += len(early_probes)
+    wait_until(lambda: sum(get_counts()) == probe_count + imitation_count, "a count of each SYN")
+    assert probe_count <= get_counts()[0] <= probe_count + imitation_count / 2
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mode", ["auto"])
+def test_imitations_keep_a_service_on_cookies(keyring_path, create_testbed):
+    keyring_path.unlink()
+    run_syntick("keys", "init", "--keyring", keyring_path, *SHORT_SLOT_OPTIONS)
+    testbed = create_testbed()
+    testbed.server.set_sysctl("net.ipv4.tcp_synack_retries", 0)
+    testbed.start_application(backlog=4096)
+    testbed.start_syntick()
+    imitations = imitate_probe_syns(4096)
+    send_packets(testbed, imitations)
+    # Too slow to start a hold again.
+    with repeat_packets(testbed, imitations, 1 / 600):
+        time.sleep(2.6 + SHORT_SLOT_S)
+        assert all(run_clients(testbed.request_echo))

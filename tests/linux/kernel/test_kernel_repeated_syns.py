@@ -1,0 +1,95 @@
+"""A repeated SYN gets the sequence number of the first, whoever answers it. A NAT follows only one."""
+
+import collections
+import contextlib
+import time
+
+import pytest
+
+from harness.admin import parse_endpoint
+from support.kernel_host import SERVICES, check_echo
+from support.packet_relay import DROP
+from support.processes import run_syntick
+from support.routed_host import FLOODED_BACKLOG, LIGHT_FLOOD_RATE
+from support.slots import make_long_slot_options
+from support.waiting import TIMEOUT_S, wait_until
+
+pytestmark = pytest.mark.root
+
+CLIENT_COUNT = 10
+FLOOD_HOLD_S = 2.6  # with one sample
+
+
+@pytest.fixture
+def key_options():
+    return make_long_slot_options()
+
+
+@pytest.fixture
+def keyring_path(tmp_path, key_options):
+    path = tmp_path / "keyring.toml"
+    run_syntick("keys", "init", "--keyring", path, *key_options)
+    return path
+
+
+@contextlib.contextmanager
+def check_repeated_syns(testbed):
+    """Clients send a SYN before the block, and lose each SYN-ACK until they repeat the SYN after it."""
+    def record_segment(segment):
+        if segment.is_syn and not segment.is_to_server:
+            sequences[segment.client_port].add(segment.sequence)
+            return 0 if segment.client_port in repeating_ports else DROP
+        if segment.is_syn and is_block_over:
+            repeating_ports.add(segment.client_port)
+        return 0
+
+    sequences, repeating_ports, is_block_over = collections.defaultdict(set), set(), False
+    testbed.relay.rule = record_segment
+    clients = {testbed.create_client(service, timeout_s=0): service
+               for service in SERVICES * (CLIENT_COUNT // 2)}
+    for client, service in clients.items():
+        client.connect_ex(parse_endpoint(service))
+    wait_until(lambda: len(sequences) == CLIENT_COUNT, "each first SYN-ACK")
+    yield
+    is_block_over = True
+    for client in clients:
+        client.settimeout(3 * TIMEOUT_S)
+        check_echo(client)
+    assert [len(values) for values in sequences.values()] == [1] * CLIENT_COUNT
+
+
+@pytest.mark.parametrize("mode", ["filter"])
+@pytest.mark.parametrize("uses_xdp", [False, pytest.param(True, marks=pytest.mark.slow)])
+def test_unannounced_loss_of_a_filter(relayed_testbed, uses_xdp):
+    testbed = relayed_testbed
+    if uses_xdp:
+        testbed.enable_xdp()
+    testbed.start_application()
+    testbed.start_syntick()
+    assert all(map(testbed.request_echo, SERVICES))
+    with check_repeated_syns(testbed):
+        testbed.remove_filter()
+        time.sleep(FLOOD_HOLD_S)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mode", ["auto"])
+def test_end_of_a_flood(relayed_testbed):
+    testbed = relayed_testbed
+    testbed.server.set_sysctl("net.ipv4.tcp_synack_retries", 0)
+    testbed.start_application(backlog=FLOODED_BACKLOG)
+    testbed.start_syntick()
+    with contextlib.ExitStack() as stack:
+        with testbed.run_flood(LIGHT_FLOOD_RATE):
+            stack.enter_context(check_repeated_syns(testbed))
+        time.sleep(FLOOD_HOLD_S)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, reason="a stateless node cannot tell that a SYN first came in another slot")
+@pytest.mark.parametrize("mode, key_options", [("always", ("--validity-s", 6, "--max-clock-skew-s", 1))])
+def test_change_of_the_slot(relayed_testbed):
+    relayed_testbed.start_application()
+    relayed_testbed.start_syntick()
+    with check_repeated_syns(relayed_testbed):
+        time.sleep(5)  # one slot

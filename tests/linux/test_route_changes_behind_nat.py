@@ -1,0 +1,77 @@
+"""`insert` and `remove` while clients behind a NAT repeat their SYNs."""
+
+import concurrent.futures
+import itertools
+
+import pytest
+
+from harness.admin import parse_endpoint
+from linux.fleet import SERVICE_ROUTE
+from linux.network import SERVICE_PORT, SERVICES
+from support.filter_tier import FilterTier
+from support.kernel_host import open_connection
+from support.linux_clients import ClientStream, collect_results, has_cookie
+from support.slots import make_long_slot_options
+from support.waiting import wait_until
+
+pytestmark = [pytest.mark.root, pytest.mark.slow]
+
+SYN_ACKS = f"tcp sport {SERVICE_PORT} tcp flags == syn|ack"
+CLIENT_COUNT = 40
+
+
+@pytest.fixture
+def tier(request, tmp_path, tmp_path_factory):
+    with FilterTier() as tier:
+        tier.start_fleet(tmp_path, tmp_path_factory.mktemp("f"),
+                         filter_arguments=getattr(request, "param", ()))
+        tier.run_text("keys", "rotate", "--emergency", *make_long_slot_options())
+        with tier.add_rule(tier.network.clients.namespace, "nat hook postrouting",
+                           "iifname workstation masquerade"):
+            yield tier
+
+
+def request_page(tier, service):
+    """Return whether the connection began with a cookie."""
+    with open_connection(tier.network.workstation.namespace, parse_endpoint(service)) as client:
+        is_cookie = has_cookie(client)
+        client.sendall(b"GET / HTTP/1.0\r\n\r\n")
+        assert client.recv(100).startswith(b"HTTP/1.1 ")
+        return is_cookie
+
+
+def test_insertion_while_each_client_loses_its_first_syn_ack(tier):
+    services = itertools.cycle(SERVICES)
+    with (tier.add_rule(tier.network.workstation.namespace, "filter hook input",
+                        f"{SYN_ACKS} ct mark 0 ct mark set 1 drop"),
+          ClientStream(lambda _: request_page(tier, next(services)), rate=50) as clients):
+        clients.wait_for_new_clients()
+        assert "\nVerified: " in tier.run_text("insert")
+        clients.wait_for_new_clients()
+    assert set(clients.results) == {False, True}
+
+
+def test_removal_of_a_filter_that_has_served_no_client(tier):
+    def count_waiting_clients():
+        return len(workstation.run_command("ss", "-Htn", "state", "syn-sent").splitlines())
+
+    workstation = tier.network.workstation.namespace
+    # Not by `insert`, which would leave the servers on cookies.
+    host = tier.fleet.filter.host
+    host.namespace.run_command(SERVICE_ROUTE, "announce")
+    tier.router.namespace.run_command(*tier.router.filter_route, "insert", host.addresses[0])
+    tier.router.wait_for_filter_route(is_expected=True)
+    with concurrent.futures.ThreadPoolExecutor(CLIENT_COUNT) as executor:
+        with tier.add_rule(workstation, "filter hook input", f"{SYN_ACKS} drop"):
+            futures = [(service, executor.submit(request_page, tier, service))
+                       for service in SERVICES * (CLIENT_COUNT // 2)]
+            wait_until(lambda: count_waiting_clients() == CLIENT_COUNT, "each first SYN")
+            tier.run_text("remove")
+        assert all(collect_results(futures))
+
+
+@pytest.mark.parametrize("tier", [("--standby-rate=100000",)], indirect=True)
+def test_filter_on_standby_leaves_the_handshakes_to_linux(tier):
+    for command in ("insert", "remove"):
+        tier.run_text(command)
+        assert not any(request_page(tier, service) for service in SERVICES * 5)
