@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "packet/parse.hpp"
+#include "responder/classify.hpp"
 #include "responder/syn_selection.hpp"
 
 namespace syntick {
@@ -45,13 +46,14 @@ const BatchResult& Filter::process_batch(std::span<const PacketView> packets, co
     responder_.process_batch(packets, keys, kMaxBatchSize, result_);
   }
   shed_state_.shedder.count_packets(packet_count, result_.reply_count + result_.shed_count);
-  if (!pass_syns_on_standby(packet_count)) {
+  if (!pass_syns_on_standby(packets)) {
     if (!is_selecting) {
       result_.limit_replies(packet_count,
                             state_->shares.admit_all_syns(shed_state_, result_.reply_count, now_ns_));
     }
     visit_outcomes(result_.outcomes, packet_count, Outcome::kMssTooSmall,
                    [&](uint32_t index) { result_.outcomes[index] = state_->admit_small_mss_syn(now_ns_); });
+    pass_known_syns(packets);
   }
   if (probe_log_ != nullptr) handle_probes(packets, keys);
 
@@ -62,8 +64,9 @@ const BatchResult& Filter::process_batch(std::span<const PacketView> packets, co
 }
 
 // The servers' own TCP decides about a SYN's MSS and options, as it would without a filter.
-bool Filter::pass_syns_on_standby(uint32_t packet_count) {
+bool Filter::pass_syns_on_standby(std::span<const PacketView> packets) {
   if (state_->standby.rate.load() == 0) return false;
+  const auto packet_count = static_cast<uint32_t>(packets.size());
   uint64_t syns[kMaxBatchSize / kMaxChunkSize]{};  // one bit for each packet
   uint32_t syn_count = 0;
   for (uint32_t first = 0; first < packet_count; first += kMaxChunkSize) {
@@ -77,11 +80,42 @@ bool Filter::pass_syns_on_standby(uint32_t packet_count) {
   }
   if (!state_->standby.should_pass_syns(syn_count, now_ns_, queue_delay_ns_)) return false;
   for (uint32_t first = 0; first < packet_count; first += kMaxChunkSize) {
-    visit_bits(syns[first / kMaxChunkSize], first,
-               [&](uint32_t index) { result_.outcomes[index] = Outcome::kStandby; });
+    visit_bits(syns[first / kMaxChunkSize], first, [&](uint32_t index) {
+      result_.outcomes[index] = Outcome::kStandby;
+      state_->known_syns.insert_syn(hash_syn(packets[index]));
+    });
   }
   result_.count_outcomes(packet_count);
   return true;
+}
+
+void Filter::pass_known_syns(std::span<const PacketView> packets) {
+  const auto packet_count = static_cast<uint32_t>(packets.size());
+  KnownSyns& known_syns = state_->known_syns;
+  uint64_t hashes[kMaxBatchSize];
+  // In a pass of its own, so that the cache misses overlap.
+  visit_outcomes(result_.outcomes, packet_count, Outcome::kSynAnswered, [&](uint32_t index) {
+    hashes[index] = hash_syn(packets[index]);
+    __builtin_prefetch(&known_syns.get_bucket(hashes[index]));
+  });
+  bool has_passed_syn = false;
+  visit_outcomes(result_.outcomes, packet_count, Outcome::kSynAnswered, [&](uint32_t index) {
+    if (!known_syns.admit_repeat(hashes[index], now_ns_)) return;
+    result_.outcomes[index] = Outcome::kStandby;
+    has_passed_syn = true;
+  });
+  if (has_passed_syn) result_.count_outcomes(packet_count);
+}
+
+// For a SYN whose IP header and fixed TCP header are valid.
+uint64_t Filter::hash_syn(PacketView packet) const {
+  if (packet.data[0] == 0x45 || (packet.data[0] >> 4 == 6 && packet.data[6] == kProtocolTcp)) [[likely]] {
+    const auto [flow, sequence] = load_plain_syn(packet.data);
+    return state_->hash_syn(flow, sequence);
+  }
+  Segment syn{};
+  classify_headers(packet.data, packet.data + packet.size, responder_.get_services(), syn);
+  return state_->hash_syn(syn.flow, syn.sequence);
 }
 
 // A probe's outcome overrides standby and shedding.

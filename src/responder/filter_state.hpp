@@ -1,6 +1,7 @@
 // Everything that the workers or receive queues of one filter share. Freestanding: also compiled to BPF.
 #pragma once
 
+#include "responder/known_syns.hpp"
 #include "responder/outcome.hpp"
 #include "responder/reply_shares.hpp"
 #include "responder/standby.hpp"
@@ -10,8 +11,8 @@ namespace syntick {
 // Of the segments that a CPU validates while it is busy: about 4% of its time.
 inline constexpr RateLimit kValidationLimit{250'000, 12'500};
 
-// Plain data of 71 MiB that starts as zeros; filter/policy.hpp then sets the hash keys and the limits. It
-// holds nothing about an uncompleted handshake. Times are CLOCK_MONOTONIC, and may be 10 ms old.
+// Plain data of 75 MiB that starts as zeros; filter/policy.hpp then sets the hash keys and the limits. It
+// holds nothing about a SYN that has only got a cookie. Times are CLOCK_MONOTONIC, and may be 10 ms old.
 struct FilterState {
   // SYNs per second that go to the servers because no cookie can carry their MSS. Such clients are 0.3% of
   // captured SYNs, so this covers 300,000 connections per second.
@@ -24,6 +25,17 @@ struct FilterState {
   ReplyShares shares;
   SharedWord<uint32_t> recent_completions[kRecentCompletionCount];
   ProvenSources sources;
+#ifdef __bpf__
+  SYNTICK_INLINE KnownSyns* find_known_syns();  // a map of its own, which leaves this layout as it was
+#else
+  KnownSyns known_syns;
+
+  KnownSyns* find_known_syns() { return &known_syns; }
+#endif
+
+  SYNTICK_INLINE uint64_t hash_syn(const Flow& flow, uint32_t sequence) const {
+    return KnownSyns::hash_syn(shares.hash, flow, sequence);
+  }
 
   // The outcome of a SYN whose MSS is below get_min_mss().
   SYNTICK_INLINE Outcome admit_small_mss_syn(uint64_t now_ns) {
@@ -42,6 +54,8 @@ struct FilterState {
     SharedWord<uint32_t>& entry = recent_completions[tag % kRecentCompletionCount];
     if (entry.load() == fingerprint) return Validation::kInvalid;
     entry.store(fingerprint);
+    if (KnownSyns* syns = find_known_syns())
+      syns->insert_syn(hash_syn(completion.flow, completion.sequence - 1));
     const Address& source = completion.flow.source;
     if (sources.insert_source(sources.hash_source(source)) ||
         sources.has_network(ProvenSources::get_source_key(source)))

@@ -16,7 +16,7 @@ enum class Outcome : uint8_t {
   kFragment,      // possibly part of an established connection's segment
   kNoKeyring,     // a SYN, while the node cannot issue cookies
   kSmallMss,      // a SYN whose MSS no cookie can carry
-  kStandby,       // a SYN, while a filter on standby sees no flood
+  kStandby,       // a SYN, while a filter on standby sees no flood, or one of its KnownSyns
 
   kTruncated,
   kBadIpHeader,

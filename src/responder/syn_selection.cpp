@@ -24,14 +24,6 @@ struct IndexList {
   std::span<const uint16_t> get_indexes() const { return {indexes, count}; }
 };
 
-// For a SYN with a minimal IP header.
-bool admit_screened_syn(const uint8_t* packet, FilterState& state, QueueShedState& queue, uint64_t now_ns) {
-  const bool is_ipv4 = packet[0] >> 4 == 4;
-  const uint8_t* tcp = packet + (is_ipv4 ? kIpv4HeaderSize : kIpv6HeaderSize);
-  const Address source = is_ipv4 ? Address::load_ipv4(packet + 12) : Address::load_ipv6(packet + 8);
-  return state.admit_syn(queue, {source, {}, load_be16(tcp), load_be16(tcp + 2)}, load_be32(tcp + 4), now_ns);
-}
-
 }  // namespace
 
 void process_selected_packets(const Responder& responder, std::span<const PacketView> packets,
@@ -86,7 +78,8 @@ void process_selected_packets(const Responder& responder, std::span<const Packet
     kept.indexes[kept.count++] = index;
   }
   for (const uint16_t index : candidates.get_indexes()) {
-    if (admit_screened_syn(packets[index].data, state, queue, now_ns)) kept.indexes[kept.count++] = index;
+    const auto [flow, sequence] = load_plain_syn(packets[index].data);
+    if (state.admit_syn(queue, flow, sequence, now_ns)) kept.indexes[kept.count++] = index;
   }
   responder.answer_syns(packets, keys, kept.get_indexes(), result);
   result.count_outcomes(packet_count);

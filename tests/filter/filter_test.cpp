@@ -5,6 +5,7 @@
 #include "base/clock.hpp"
 #include "packet/parse.hpp"
 #include "responder/classify.hpp"
+#include "support/known_syns.hpp"
 #include "support/probe_segments.hpp"
 
 namespace syntick::test {
@@ -56,7 +57,28 @@ TEST_F(FilterTest, OverloadShedsSynsAndStillLearnsSources) {
   EXPECT_EQ(filter_.get_counters().queue_overflows.get(), 3);
 
   filter_.update_load(2, {});
+  ++syn_.sequence;  // a new connection
   EXPECT_EQ(process_segment(syn_), Outcome::kSynAnswered);
+}
+
+TEST_F(FilterTest, PassesTheRepeatsOfKnownSyns) {
+  check_known_syns(generator_, keys_.keys[0], *state_,
+                   [&](const Segment& segment) { return process_segment(segment); });
+}
+
+TEST_F(FilterTest, PassesRepeatsAtABoundedRate) {
+  state_->standby.rate.store(1'000'000'000);
+  state_->standby.set_hold(kSecondNs);
+  std::vector<std::vector<Segment>> batches(20);
+  for (std::vector<Segment>& batch : batches) {
+    std::generate_n(std::back_inserter(batch), 500, [&] { return generator_.draw_syn(true); });
+    process_segments(batch);
+  }
+  ASSERT_EQ(count_packets(Outcome::kStandby), 10'000);
+  state_->standby.rate.store(0);
+  for (const std::vector<Segment>& batch : batches) process_segments(batch);
+  EXPECT_EQ(count_packets(Outcome::kStandby) - 10'000,
+            KnownSyns::kMaxRepeatRate * KnownSyns::kRepeatBurstNs / kSecondNs);
 }
 
 TEST_F(FilterTest, OneConnectionCountsAsOneCompletionOnAnyWorker) {
@@ -188,6 +210,7 @@ TEST_F(FilterTest, StandbyPassesEverySynUntilAllWorkersTogetherExceedItsRate) {
   EXPECT_EQ(result.other_count, 100);
   EXPECT_EQ(count_packets(Outcome::kStandby), 99);
   EXPECT_TRUE(state_->standby.should_pass_syns(250, kSecondNs));
+  for (Segment& segment : segments) ++segment.sequence;  // new connections
   EXPECT_EQ(process_segments(segments).reply_count, 98);
 }
 
@@ -200,8 +223,10 @@ TEST_F(FilterTest, BeyondTheCapCompletedSourcesGetTheirCorrectReplies) {
     for (Segment& syn : syns) {
       syn = generator_.draw_syn(generator_.draw_flag());
     }
-    for (uint32_t index = kPlayerInterval - 1; index < syns.size(); index += kPlayerInterval)
+    for (uint32_t index = kPlayerInterval - 1; index < syns.size(); index += kPlayerInterval) {
       process_segment(complete_handshake(keys_.keys[0], syns[index]));
+      ++syns[index].sequence;  // the source's next connection
+    }
     const BatchResult& result = process_segments(syns);
     ASSERT_EQ(std::count(result.outcomes, result.outcomes + syns.size(), Outcome::kSynAnswered),
               result.reply_count);

@@ -7,6 +7,7 @@
 
 #include "base/clock.hpp"
 #include "packet/parse.hpp"
+#include "support/known_syns.hpp"
 #include "support/probe_segments.hpp"
 #include "xdp_program/loaded_program.hpp"
 
@@ -70,6 +71,11 @@ TEST_F(XdpAdmissionTest, SynsWithATinyMssPassAtABoundedRate) {
   EXPECT_GE(passed_count, 200);
   EXPECT_LE(passed_count, FilterState::kSmallMssRate * (get_elapsed_s() + 0.11));
   EXPECT_EQ(passed_count + program_.get_count(Outcome::kMssTooSmall), kSynCount);
+}
+
+TEST_F(XdpAdmissionTest, PassesTheRepeatsOfKnownSyns) {
+  check_known_syns(generator_, keys_.keys[0], *state_,
+                   [&](const Segment& segment) { return run_segment(segment); });
 }
 
 TEST_F(XdpAdmissionTest, AHandshakeIsCountedOnce) {

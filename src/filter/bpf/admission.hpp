@@ -24,6 +24,21 @@ SYNTICK_BPF_FUNCTION int select_syn(Words<XdpCpuState>* cpu_words, const Words<S
   return state->admit_syn(cpu.shed_state, key.flow, key.sequence, cpu.monotonic_ns);
 }
 
+SYNTICK_BPF_FUNCTION int insert_known_syn(uint64_t syn_hash) {
+  if (KnownSyns* syns = find_value(known_syns, 0U)) syns->insert_syn(syn_hash);
+  return 0;
+}
+
+SYNTICK_BPF_FUNCTION int admit_repeated_syn(uint64_t syn_hash, uint64_t now_ns) {
+  KnownSyns* syns = find_value(known_syns, 0U);
+  return syns != nullptr && syns->admit_repeat(syn_hash, now_ns);
+}
+
+SYNTICK_INLINE xdp_action pass_syn(XdpCpuState& cpu, uint8_t service_index) {
+  ++cpu.traffic.get_count(service_index, TrafficKind::kHandshake);
+  return apply_outcome(cpu, Outcome::kStandby);
+}
+
 SYNTICK_INLINE xdp_action pass_syn_without_keys(XdpCpuState& cpu) {
   if (cpu.lease.lease_version == 0) return apply_outcome(cpu, Outcome::kNoKeyring);
   ++cpu.counters.bypassed_syns;
@@ -40,9 +55,14 @@ SYNTICK_INLINE xdp_action admit_syn(XdpCpuState& cpu, uint8_t service_index, Pro
     return pass_syn_without_keys(cpu);
   if (probe_action == ProbeAction::kAnswer) return XDP_PASS;
   if (probe_action == ProbeAction::kDrop) return apply_outcome(cpu, Outcome::kShed);
-  if (probe_action == ProbeAction::kPass || state->standby.should_pass_syns(1, cpu.monotonic_ns)) {
-    ++cpu.traffic.get_count(service_index, TrafficKind::kHandshake);
-    return apply_outcome(cpu, Outcome::kStandby);
+  if (probe_action == ProbeAction::kPass) return pass_syn(cpu, service_index);
+  const auto hash_syn = [&]() __attribute__((always_inline)) {
+    const SynKey key = get_key();
+    return state->hash_syn(key.flow, key.sequence);
+  };
+  if (state->standby.should_pass_syns(1, cpu.monotonic_ns)) {
+    insert_known_syn(hash_syn());
+    return pass_syn(cpu, service_index);
   }
   if (cpu.monotonic_ns >= cpu.shed_state.next_flush_ns) [[unlikely]]
     flush_shed_counts(get_words(cpu));
@@ -53,7 +73,8 @@ SYNTICK_INLINE xdp_action admit_syn(XdpCpuState& cpu, uint8_t service_index, Pro
   } else {
     is_answered = state->shares.admit_all_syns(cpu.shed_state, 1, cpu.monotonic_ns) != 0;
   }
-  return is_answered ? XDP_PASS : apply_outcome(cpu, Outcome::kShed);
+  if (!is_answered) return apply_outcome(cpu, Outcome::kShed);
+  return admit_repeated_syn(hash_syn(), cpu.monotonic_ns) != 0 ? pass_syn(cpu, service_index) : XDP_PASS;
 }
 
 // The verdict for a SYN that admit_syn() accepted, given the result of answer_general_syn().

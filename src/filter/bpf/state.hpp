@@ -22,6 +22,9 @@ SYNTICK_BPF_PERSISTENT(filter_state);
 SYNTICK_BPF_MAP ShardedMap<ProvenSources::Shard[ProvenSources::kShardCount]> source_shards{};
 SYNTICK_BPF_PERSISTENT(source_shards);
 
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, KnownSyns, 1, BPF_F_MMAPABLE> known_syns{};
+SYNTICK_BPF_PERSISTENT(known_syns);
+
 SYNTICK_INLINE const ServiceSet& get_services() {
   const auto& services = *reinterpret_cast<const XdpServices*>(make_opaque(service_words));
   return services.sets[services.set_index & 1];
@@ -49,4 +52,8 @@ SYNTICK_INLINE xdp_action apply_outcome(XdpCpuState& cpu, Outcome outcome) {
 
 SYNTICK_INLINE syntick::ProvenSources::Shard* syntick::ProvenSources::find_shard(uint32_t index) {
   return bpf::find_element<Shard>(bpf::source_shards, index);
+}
+
+SYNTICK_INLINE syntick::KnownSyns* syntick::FilterState::find_known_syns() {
+  return bpf::find_value(bpf::known_syns, 0U);
 }

@@ -85,6 +85,36 @@ def test_end_of_a_flood(relayed_testbed):
         time.sleep(FLOOD_HOLD_S)
 
 
+@pytest.mark.parametrize("mode", ["auto"])
+def test_end_of_standby(relayed_testbed):
+    testbed = relayed_testbed
+    testbed.start_application()
+    testbed.start_syntick()
+    testbed.start_filter(arguments=("--standby-rate", 1, "--standby-hold-s", 3600))
+    testbed.insert_filter()
+    with check_repeated_syns(testbed):
+        testbed.send_forged_syns(200)
+        with testbed.filter_host.enter():
+            wait_until(lambda: not testbed.filter_node.get_status()["on_standby"], "the end of standby")
+    assert all(map(testbed.request_echo, SERVICES))
+
+
+@pytest.mark.parametrize("mode", ["filter"])
+@pytest.mark.parametrize("service", SERVICES)
+def test_late_copy_of_a_sessions_syn_gets_no_syn_ack(relayed_testbed, service):
+    """It would set a NAT's entry back to the handshake."""
+    testbed, segments = relayed_testbed, []
+    testbed.relay.rule = lambda segment: segments.append(segment) or 0
+    testbed.start_application()
+    testbed.start_syntick()
+    with testbed.connect(service) as client:
+        check_echo(client)
+        syn, earlier_count = segments[0], len(segments)
+        testbed.relay.deliver_segment(syn)
+        check_echo(client)
+    assert syn.is_syn and not any(segment.is_syn for segment in segments[earlier_count:])
+
+
 @pytest.mark.slow
 @pytest.mark.xfail(strict=True, reason="a stateless node cannot tell that a SYN first came in another slot")
 @pytest.mark.parametrize("mode, key_options", [("always", ("--validity-s", 6, "--max-clock-skew-s", 1))])

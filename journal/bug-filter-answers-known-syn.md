@@ -1,0 +1,17 @@
+# A filter answered a SYN that a server had answered, or whose session was open
+
+- **Found by** a model tester of the filter.
+- **Symptom:** behind a Linux NAT, a late copy of a session's own SYN hung the session, 30 times of 30. A client that repeated its SYN
+  across the end of standby connected, and was then reset or hung, also 30 of 30.
+- **Cause:** the filter answered every SYN. The SYN-ACK set the NAT's entry of an open session back to the handshake, where Linux would have sent a
+  challenge ACK. After standby it was a second sequence number.
+- **Fix:** `KnownSyns`, a table of 2^19 fingerprints of the SYNs that standby passed and of the handshakes whose completion validated. A SYN that
+  is about to be answered is looked up, and passed if it is there. A SYN that only gets a cookie still leaves no state. Each entry
+  admits 15 repeats and the table 20,000 a second, so replays can neither flood a server nor use up the others' share. It is a BPF map of its own, so an
+  upgrade keeps the other state.
+- **Rejected:** `recent_completions` as the table. It is indexed by the cookie, so it lacks Linux's handshakes, and forgets with the slot. Dropping the
+  repeat would hang a client whose first SYN was lost behind the filter.
+- **Cost:** 4 MiB, and for each answered SYN two multiplications and one random cache line.
+- **Left:** a session that opened through another filter or none, or whose completion an overloaded filter did not validate.
+- **Tests:** `test_end_of_standby` and `test_late_copy_of_a_sessions_syn_gets_no_syn_ack`, and `PassesTheRepeatsOfKnownSyns` for each transport.
+  Two unit tests had sent the same SYN for a new connection, and now change its sequence number.

@@ -1,0 +1,72 @@
+// The SYNs whose repeats a filter must leave to the server, because a second SYN-ACK would break the
+// connection at a NAT (journal/bug-filter-answers-known-syn.md). Freestanding: also compiled to BPF.
+#pragma once
+
+#include "packet/segment.hpp"
+#include "responder/keyed_hash.hpp"
+#include "responder/token_bucket.hpp"
+
+namespace syntick {
+
+// Those that standby has passed, and those whose handshake has completed; none that has only got a cookie.
+// All zeros is the empty table. At 30,000 connections/s, 99.7% of the entries last 5 s. A race between CPUs
+// can lose one, whose repeats are then answered.
+struct KnownSyns {
+  static constexpr uint32_t kBucketBitCount = 16;
+  static constexpr uint32_t kBucketSize = 8;
+  // An entry's low bits count its remaining repeats. These limits keep replays from reaching the servers.
+  static constexpr uint64_t kMaxRepeatCount = 15;
+  static constexpr uint64_t kMaxRepeatRate = 20'000;
+  static constexpr uint64_t kRepeatBurstNs = 250 * kMillisecondNs;
+
+  struct alignas(64) Bucket {
+    SharedWord<uint64_t> entries[kBucketSize];  // the newest first
+  };
+
+  TokenBucket repeats;
+  Bucket buckets[1 << kBucketBitCount];
+
+  // Ignores the destination address.
+  static SYNTICK_INLINE uint64_t hash_syn(const KeyedHash& hash, const Flow& flow, uint32_t sequence) {
+    const uint32_t* source = flow.source.words;
+    const uint64_t first =
+        uint64_t{flow.source_port} << 48 | uint64_t{flow.destination_port} << 32 | source[3];
+    const uint64_t second = uint64_t{source[0] ^ source[1] ^ source[2]} << 32 | sequence;
+    const uint64_t product = (first ^ hash.keys[0]) * (hash.keys[1] | 1);
+    return (product ^ product >> 32 ^ second) * (hash.keys[2] | 1) | kMaxRepeatCount;
+  }
+
+  SYNTICK_INLINE Bucket& get_bucket(uint64_t syn_hash) { return buckets[syn_hash >> (64 - kBucketBitCount)]; }
+
+  SYNTICK_INLINE void insert_syn(uint64_t syn_hash) {
+    if (find_entry(syn_hash) != nullptr) return;
+    auto& entries = get_bucket(syn_hash).entries;
+    SYNTICK_UNROLL
+    for (uint32_t index = kBucketSize - 1; index != 0; --index)
+      entries[index].store(entries[index - 1].load());
+    entries[0].store(syn_hash);
+  }
+
+  // True if the SYN is to be passed.
+  SYNTICK_INLINE bool admit_repeat(uint64_t syn_hash, uint64_t now_ns) {
+    SharedWord<uint64_t>* entry = find_entry(syn_hash);
+    if (entry == nullptr) [[likely]]
+      return false;
+    const uint64_t bits = entry->load();
+    if ((bits & kMaxRepeatCount) == 0) return false;
+    entry->compare_and_swap(bits, bits - 1);
+    return repeats.take_available_tokens(1, kMaxRepeatRate, kRepeatBurstNs, now_ns) != 0;
+  }
+
+ private:
+  SYNTICK_INLINE SharedWord<uint64_t>* find_entry(uint64_t syn_hash) {
+    SYNTICK_UNROLL
+    for (SharedWord<uint64_t>& entry : get_bucket(syn_hash).entries) {
+      if ((entry.load() | kMaxRepeatCount) == syn_hash) [[unlikely]]
+        return &entry;
+    }
+    return nullptr;
+  }
+};
+
+}  // namespace syntick
