@@ -11,6 +11,7 @@ from scapy.layers.inet import TCP
 
 from harness.frames import FrameFlood
 from harness.plans import make_flood_plan
+from support.forged_packets import forge_syns
 from support.frames import ROUTER_INTERFACE, FilterLink
 from support.processes import SYNTICK, SYNTICK_LAB, NodeLauncher, run_syntick
 from support.release import get_released_syntick
@@ -51,12 +52,16 @@ def check_flood_is_answered(link, keyring_path):
     assert report["cookies"]["valid"] > 0 == report["cookies"]["invalid"]
 
 
-def send_burst(link, syn_count):
+def make_burst(syn_count):
+    return [bytes(packet) for packet, _ in forge_syns(syn_count)]
+
+
+def send_burst(link, syns):
     """Return the numbers of SYN-ACKs and of returned SYNs."""
-    for _ in range(syn_count):
-        link.send_frame(link.make_frame(SYN))
+    for syn in syns:
+        link.send_frame(link.make_frame(syn))
     frames = list(iter(lambda: link.receive_frame(0.2), None))
-    returned_count = frames.count(link.make_frame(SYN, is_returned=True))
+    returned_count = len({link.make_frame(syn, is_returned=True) for syn in syns}.intersection(frames))
     return len(frames) - returned_count, returned_count
 
 
@@ -129,8 +134,9 @@ def test_the_lease_runs_on_while_a_new_process_has_no_keyring(link, nodes, keyri
 def test_standby_and_the_reply_cap_work_without_the_process(link):
     link.start_filter("--standby-rate", 100, "--standby-hold-s", 1, "--max-reply-rate", 200).stop()
     assert not is_answered(link)
+    syns = make_burst(5000)
     start_s = time.monotonic()
-    answered_count, returned_count = send_burst(link, 5000)
+    answered_count, returned_count = send_burst(link, syns)
     elapsed_s = time.monotonic() - start_s
     assert 0 < answered_count <= 200 * elapsed_s
     assert returned_count <= 64 + 100 * elapsed_s
@@ -141,10 +147,11 @@ def test_standby_and_the_reply_cap_work_without_the_process(link):
 def test_a_restart_keeps_the_standby_state_and_the_completions(link):
     arguments = "--standby-rate", 100, "--standby-hold-s", 600
     node = link.start_filter(*arguments)
-    send_burst(link, 1000)
+    send_burst(link, make_burst(1000))
     completion = make_reply(parse_packet(link.exchange_packet(SYN)))
     for expected_result in ("valid", "invalid"):
-        assert is_answered(link)
+        assert is_answered(link, bytes(make_syn(SERVICE, sequence=2000)))
+        assert is_answered(link) == (expected_result == "valid")  # afterwards it is a late copy
         link.exchange_packet(completion)
         assert node.get_counters()["completions"][expected_result] == 1
         node.stop()

@@ -151,7 +151,7 @@ def test_max_reply_rate_sheds_syns_but_no_segment(nodes, connect_tunnel):
     flood, tunnel = connect_tunnel(node), connect_tunnel(node)
     start_s = time.monotonic()
     segment = make_reply(tunnel.exchange_packet(make_syn(IPV4_SERVICE)))
-    syns = bytes(make_syn(IPV4_SERVICE)) * 200
+    syns = bytes(make_syn(IPV4_SERVICE, sequence=2000)) * 200
     for _ in range(50):
         flood.send_packets(syns)
         assert bytes(tunnel.exchange_packet(segment)) == bytes(segment)
@@ -182,7 +182,8 @@ def test_listed_and_completed_sources_are_answered_beyond_the_cap(nodes, connect
     flood, client = connect_tunnel(node), connect_tunnel(node)
     client.exchange_packet(make_reply(client.exchange_packet(make_syn(IPV4_SERVICE, source="198.18.9.1"))))
     forged_syns = bytes(make_syn(IPV4_SERVICE, source="240.0.0.1")) * 100
-    syns = [bytes(make_syn(IPV4_SERVICE, source=f"198.18.{network}.1")) for network in (7, 8, 9)]
+    syns = [bytes(make_syn(IPV4_SERVICE, source=f"198.18.{network}.1", sequence=2000))
+            for network in (7, 8, 9)]
     start_s = time.monotonic()
     for round_index in range(10):
         time.sleep(0.02)

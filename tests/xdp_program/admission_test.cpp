@@ -134,6 +134,7 @@ TEST_F(XdpAdmissionTest, ProvenSourcesComeFirstBeyondTheReplyCap) {
   for (Segment& syn : players) {
     syn = draw_syn();
     run_segment(complete_handshake(keys_.keys[0], syn));
+    ++syn.sequence;  // the source's next connection
   }
   FilterPolicy{.max_reply_rate = kCap}.apply_limits(*state_);
   const auto send_flood = [&](double duration_s) {
@@ -222,6 +223,7 @@ TEST_F(XdpOverloadTest, ASaturatedCpuShedsOnlyUnprovenSyns) {
   for (Segment& syn : players) {
     syn = generator_.draw_syn(true);
     run_segment(complete_handshake(keys_.keys[0], syn));
+    ++syn.sequence;  // the source's next connection
   }
   prctl(PR_SET_NAME, "ksoftirqd/0");
   // Only an overload sets these shares.
