@@ -1,6 +1,7 @@
 #include "base/text.hpp"
 
 #include <algorithm>
+#include <cctype>
 #include <charconv>
 #include <numeric>
 #include <utility>
@@ -38,6 +39,19 @@ std::string_view trim_whitespace(std::string_view text) {
     }
   }
   return text;
+}
+
+std::string hide_secrets(std::string_view text) {
+  constexpr ptrdiff_t kMinSecretSize = 20;
+  const auto is_alphanumeric = [](unsigned char character) { return std::isalnum(character) != 0; };
+  std::string result;
+  while (!text.empty()) {
+    const ptrdiff_t size =
+        std::max<ptrdiff_t>(std::ranges::find_if_not(text, is_alphanumeric) - text.begin(), 1);
+    result += size >= kMinSecretSize ? "..." : text.substr(0, size);
+    text.remove_prefix(size);
+  }
+  return result;
 }
 
 int64_t parse_integer(std::string_view text, int64_t minimum, int64_t maximum) {

@@ -13,6 +13,10 @@ inline constexpr std::string_view kNoBreakSpace = "\u00a0";  // common in text c
 
 std::string_view trim_whitespace(std::string_view text);
 
+// For error messages that quote a file, which may be a keyring or a token given in the wrong place. Replaces
+// each run of letters and digits that is longer than any word or address with "...".
+std::string hide_secrets(std::string_view text);
+
 // A decimal integer in [minimum, maximum]. Throws InputError.
 int64_t parse_integer(std::string_view text, int64_t minimum, int64_t maximum);
 

@@ -90,6 +90,14 @@ std::string escape_string(std::string_view literal) {
   return escaped.append(quote_count, '"');
 }
 
+// A keyring, a private key or a token may be given in place of another file. A token is one word, with `=`
+// only as its padding.
+bool resembles_secret_file(std::string_view text) {
+  const std::string_view content = trim_whitespace(text);
+  return hide_secrets(content) != content ||
+         content.substr(0, content.find_last_not_of('=')).find_first_of(" \t\n=[") == std::string_view::npos;
+}
+
 class Document {
  public:
   Document(std::string_view text, std::string_view source_name, const TomlLimits& limits)
@@ -228,8 +236,10 @@ class TomlConverter {
 };
 
 TomlValue parse_toml(std::string_view text, std::string_view source_name, const TomlLimits& limits) {
-  return TomlConverter(source_name, limits.contains_secrets)
-      .convert_node(Document(text, source_name, limits).parse(), "");
+  TomlLimits effective_limits = limits;
+  effective_limits.contains_secrets |= resembles_secret_file(text);
+  return TomlConverter(source_name, effective_limits.contains_secrets)
+      .convert_node(Document(text, source_name, effective_limits).parse(), "");
 }
 
 }  // namespace syntick

@@ -10,6 +10,7 @@
 #include "base/endpoint.hpp"
 #include "base/errors.hpp"
 #include "base/file.hpp"
+#include "base/text.hpp"
 #include "filter/source_rows.hpp"
 
 namespace syntick {
@@ -86,7 +87,7 @@ std::vector<Prefix> read_prefixes(const std::string& path) {
       counts[expansion.is_networks] += expansion.count;
       is_too_large = expansion.count > kMaxNetworkCount;
     } catch (const InputError& error) {
-      errors.push_back(fmt::format("{}:{}: {}", path, reader.get_line_number(), error.what()));
+      errors.push_back(fmt::format("{}:{}: {}", path, reader.get_line_number(), hide_secrets(error.what())));
     }
     if (prefixes.size() == compaction_size) {
       is_too_large = !remove_duplicates(prefixes);
