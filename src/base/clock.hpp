@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 #include <ctime>
+#include <string_view>
 #include <thread>
 
 namespace syntick {
@@ -17,11 +18,18 @@ inline int64_t read_clock_ns(clockid_t clock) {
   return time.tv_sec * kNanosecondsPerSecond + time.tv_nsec;
 }
 
+int64_t read_time_namespace_offset_ns(std::string_view clock_name) noexcept;
+// BPF programs read the host's clocks, so the times that a process shares with them must be the host's too.
+inline const int64_t kMonotonicOffsetNs = read_time_namespace_offset_ns("monotonic");
+inline const int64_t kBootTimeOffsetNs = read_time_namespace_offset_ns("boottime");
+
 inline int64_t get_unix_time_ms() { return read_clock_ns(CLOCK_REALTIME) / kNanosecondsPerMillisecond; }
-inline int64_t get_monotonic_ns() { return read_clock_ns(CLOCK_MONOTONIC); }
+inline int64_t get_monotonic_ns() { return read_clock_ns(CLOCK_MONOTONIC) - kMonotonicOffsetNs; }
 inline int64_t get_monotonic_ms() { return get_monotonic_ns() / kNanosecondsPerMillisecond; }
 // Also counts the time for which the machine was suspended.
-inline int64_t get_boot_time_ms() { return read_clock_ns(CLOCK_BOOTTIME) / kNanosecondsPerMillisecond; }
+inline int64_t get_boot_time_ms() {
+  return (read_clock_ns(CLOCK_BOOTTIME) - kBootTimeOffsetNs) / kNanosecondsPerMillisecond;
+}
 
 // Returns at once if `duration_ms` is not positive.
 inline void sleep_ms(int64_t duration_ms) {

@@ -101,6 +101,18 @@ def test_syns_are_answered_until_the_lease_ends_and_then_pass(link, tmp_path, si
     wait_until(lambda: is_answered(link), "a new lease")
 
 
+@pytest.mark.parametrize("offset_s", [-10, 100_000])
+def test_lease_has_its_length_in_a_time_namespace(link, nodes, tmp_path, offset_s):
+    keyring_path = tmp_path / "short.toml"
+    run_syntick("keys", "init", "--keyring", keyring_path, "--validity-s", 6)
+    # Without --fork, so that the signal reaches the filter. It enters the namespace at its exec.
+    node = nodes.start_command("unshare", "--time", f"--boottime={offset_s}", f"--monotonic={offset_s}",
+                               *link.make_filter_command(keyring=keyring_path))
+    assert is_answered(link)
+    stop_process(node, signal.SIGKILL)
+    wait_until(lambda: not is_answered(link), "the end of the lease")
+
+
 def test_no_syn_of_a_flood_passes_during_pauses_restarts_and_upgrades(link, nodes, keyring_path, tmp_path):
     binaries = [SYNTICK, SYNTICK, *(write_binary_with_other_layout(tmp_path / name, name)
                                     for name in ("filter_state", "key_lease", "source_shards"))]
