@@ -14,6 +14,10 @@ enum class LogLevel { kInfo, kWarning };
 // Directs the log to stderr. A line starts with its UTC time and level or, under journald, with its priority.
 void configure_logging(const char* program_name);
 
+// From now on, a blocked stderr delays or drops lines instead of blocking their threads. For daemons: call it
+// once, with the signal mask and the capabilities that the log's thread is to have.
+void start_log_thread();
+
 void write_log(LogLevel level, std::string_view message);
 
 template <class... Arguments>

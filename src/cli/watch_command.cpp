@@ -37,6 +37,7 @@ class WatchService {
     sigemptyset(&signals_);
     for (const int signal : {SIGHUP, SIGINT, SIGTERM}) sigaddset(&signals_, signal);
     pthread_sigmask(SIG_BLOCK, &signals_, nullptr);  // before the worker's thread inherits the mask
+    start_log_thread();
     open_admin_endpoint();
     load_inventory();
   }

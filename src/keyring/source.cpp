@@ -43,22 +43,7 @@ std::string read_token(const std::string& path) {
 
 class HttpsSource final : public KeyringSource {
  public:
-  explicit HttpsSource(const KeyringSourceOptions& options)
-      : options_(options), transfer_(options.location, "https", kHttpsTimeoutMs, kMaxKeyringSize) {
-    transfer_.set_option(CURLOPT_SSLVERSION, long{CURL_SSLVERSION_TLSv1_2});
-    transfer_.set_option(CURLOPT_XFERINFOFUNCTION, check_stop_token);
-    transfer_.set_option(CURLOPT_NOPROGRESS, 0L);
-    if (!options.ca_file.empty()) {
-      transfer_.set_option(CURLOPT_CAINFO, options.ca_file.c_str());
-      transfer_.set_option(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
-      transfer_.set_option(CURLOPT_CA_CACHE_TIMEOUT, 0L);
-    }
-    if (!options.certificate_file.empty())
-      transfer_.set_option(CURLOPT_SSLCERT, options.certificate_file.c_str());
-    if (!options.private_key_file.empty())
-      transfer_.set_option(CURLOPT_SSLKEY, options.private_key_file.c_str());
-    if (!options.token_file.empty()) transfer_.set_option(CURLOPT_HTTPAUTH, CURLAUTH_BEARER);
-  }
+  explicit HttpsSource(KeyringSourceOptions options) : options_(std::move(options)) { open_transfer(); }
 
   Keyring read_keyring(const std::stop_token& stop_token) override {
     const absl::Cleanup wipe_text = wipe_stack;
@@ -66,15 +51,33 @@ class HttpsSource final : public KeyringSource {
                                                       : options_.private_key_file);
     if (!options_.token_file.empty()) {
       warn_if_exposed(options_.token_file);
-      transfer_.set_option(CURLOPT_XOAUTH2_BEARER, read_token(options_.token_file).c_str());
+      transfer_->set_option(CURLOPT_XOAUTH2_BEARER, read_token(options_.token_file).c_str());
     }
-    transfer_.set_option(CURLOPT_XFERINFODATA, &stop_token);
+    transfer_->set_option(CURLOPT_XFERINFODATA, &stop_token);
     return parse_keyring(download_text(), options_.location);
   }
 
  private:
   static int check_stop_token(void* stop_token, curl_off_t, curl_off_t, curl_off_t, curl_off_t) {
     return static_cast<const std::stop_token*>(stop_token)->stop_requested() ? 1 : 0;
+  }
+
+  // Closes the previous transfer's connection.
+  void open_transfer() {
+    transfer_ = std::make_unique<HttpTransfer>(options_.location, "https", kHttpsTimeoutMs, kMaxKeyringSize);
+    transfer_->set_option(CURLOPT_SSLVERSION, long{CURL_SSLVERSION_TLSv1_2});
+    transfer_->set_option(CURLOPT_XFERINFOFUNCTION, check_stop_token);
+    transfer_->set_option(CURLOPT_NOPROGRESS, 0L);
+    if (!options_.ca_file.empty()) {
+      transfer_->set_option(CURLOPT_CAINFO, options_.ca_file.c_str());
+      transfer_->set_option(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
+      transfer_->set_option(CURLOPT_CA_CACHE_TIMEOUT, 0L);
+    }
+    if (!options_.certificate_file.empty())
+      transfer_->set_option(CURLOPT_SSLCERT, options_.certificate_file.c_str());
+    if (!options_.private_key_file.empty())
+      transfer_->set_option(CURLOPT_SSLKEY, options_.private_key_file.c_str());
+    if (!options_.token_file.empty()) transfer_->set_option(CURLOPT_HTTPAUTH, CURLAUTH_BEARER);
   }
 
   // libcurl's message for an unreadable file lacks the errno.
@@ -86,18 +89,16 @@ class HttpsSource final : public KeyringSource {
 
   std::string download_text() {
     try {
-      std::string text = transfer_.take_body(curl_easy_perform(transfer_.get_handle()));
-      transfer_.set_option(CURLOPT_FRESH_CONNECT, 0L);
-      return text;
+      return transfer_->take_body(curl_easy_perform(transfer_->get_handle()));
     } catch (const std::runtime_error& error) {
-      transfer_.set_option(CURLOPT_FRESH_CONNECT, 1L);  // to present a renewed certificate
+      open_transfer();  // the connection may be dead, or have an old certificate
       check_tls_files();
       throw std::runtime_error(fmt::format("cannot read {}: {}", options_.location, error.what()));
     }
   }
 
   KeyringSourceOptions options_;
-  HttpTransfer transfer_;
+  std::unique_ptr<HttpTransfer> transfer_;
 };
 
 // The URL appears in logs and status, so neither it nor these messages may hold a credential.

@@ -1,31 +1,25 @@
 #include "keyring/watcher.hpp"
 
-#include <poll.h>
-#include <sys/eventfd.h>
-
 #include <functional>
 
 #include "base/clock.hpp"
 #include "base/log.hpp"
-#include "base/system_call.hpp"
 
 namespace syntick {
 namespace {
 
 constexpr int kReadIntervalMs = 1000;
 constexpr int kClockIntervalMs = 100;
+// Longer than the timeout of an HTTPS source. Counted in ticks, so that a pause of the process is no stall.
+constexpr int kMaxReadTickCount = 6000 / kClockIntervalMs;
+// An HTTPS source ends its read within a second of a stop.
+constexpr int64_t kReadStopTimeoutMs = 2000;
 
-// Returns false if a stop was requested. Not a condition variable, whose timed waits libfaketime distorts.
-bool wait_for_event(const FileDescriptor& event, int timeout_ms, const std::stop_token& stop_token) {
-  const std::stop_callback interrupt_wait(stop_token, [&event] { eventfd_write(event.get(), 1); });
-  pollfd request{.fd = event.get(), .events = POLLIN, .revents = 0};
-  eventfd_t count = 0;
-  if (poll(&request, 1, timeout_ms) > 0) eventfd_read(event.get(), &count);
+// Returns false if a stop was requested.
+bool wait_for_event(const Event& event, int timeout_ms, const std::stop_token& stop_token) {
+  const std::stop_callback interrupt_wait(stop_token, [&event] { event.set_event(); });
+  event.wait_for_event(timeout_ms);
   return !stop_token.stop_requested();
-}
-
-FileDescriptor create_event() {
-  return FileDescriptor(check_system_call(eventfd(0, EFD_CLOEXEC), "cannot create an eventfd"));
 }
 
 void log_changes(const KeyringReport& before, const KeyringReport& after) {
@@ -61,9 +55,17 @@ void KeyringWatcher::update_state(Update update) {
   if (state_.get_keyring()) status_keys_ = derive_status_keys(*state_.get_keyring());
 }
 
-KeyringWatcher::KeyringWatcher(const KeyringSourceOptions& options, StartMode start_mode)
-    : source_(open_keyring_source(options)), read_event_(create_event()) {
+KeyringWatcher::KeyringWatcher(const KeyringSourceOptions& options, StartMode start_mode) {
+  source_state_->source = open_keyring_source(options);
   if (start_mode == kStartNow) start_threads();
+}
+
+KeyringWatcher::~KeyringWatcher() {
+  source_thread_.request_stop();
+  const int64_t deadline_ms = get_monotonic_ms() + kReadStopTimeoutMs;
+  while (source_state_->phase == SourceState::kReading && get_monotonic_ms() < deadline_ms) sleep_ms(5);
+  if (source_state_->phase.exchange(SourceState::kAbandoned) == SourceState::kReading)
+    source_thread_.detach();
 }
 
 void KeyringWatcher::start_threads() {
@@ -76,7 +78,7 @@ void KeyringWatcher::set_listener(Listener listener) {
   listener_ = std::move(listener);
 }
 
-void KeyringWatcher::request_read() const { eventfd_write(read_event_.get(), 1); }
+void KeyringWatcher::request_read() const { read_event_.set_event(); }
 
 bool KeyringWatcher::is_ready() const {
   const std::scoped_lock lock(mutex_);
@@ -90,19 +92,28 @@ KeyringSnapshot KeyringWatcher::get_snapshot() {
 }
 
 void KeyringWatcher::run_source_loop(const std::stop_token& stop_token) {
-  KeyringReport logged_report;
-  do {
-    read_source(stop_token);
-    KeyringReport report = get_snapshot().report;
-    if (!stop_token.stop_requested()) log_changes(logged_report, report);
-    logged_report = std::move(report);
-  } while (wait_for_event(read_event_, kReadIntervalMs, stop_token));
+  while (read_source(stop_token) && !stop_token.stop_requested()) {
+    log_keyring_changes();
+    if (!wait_for_event(read_event_, kReadIntervalMs, stop_token)) return;
+  }
+}
+
+void KeyringWatcher::log_keyring_changes() {
+  const std::scoped_lock lock(log_mutex_);
+  KeyringReport report = get_snapshot().report;
+  log_changes(logged_report_, report);
+  logged_report_ = std::move(report);
 }
 
 void KeyringWatcher::run_clock_loop(const std::stop_token& stop_token) {
-  const FileDescriptor stop_event = create_event();
+  const Event stop_event;
   uint64_t logged_step_count = 0;
   while (wait_for_event(stop_event, kClockIntervalMs, stop_token)) {
+    if (source_state_->phase == SourceState::kReading && ++source_state_->tick_count == kMaxReadTickCount) {
+      update_state(
+          [&](ClockReading) { state_.record_read_error("the read is blocked; check the file system"); });
+      log_keyring_changes();
+    }
     const KeyringReport report = get_snapshot().report;
     if (std::exchange(logged_step_count, report.clock_step_count) != report.clock_step_count) {
       log_warning("the wall clock stepped to Unix time {} ms; check the time service", report.unix_time_ms);
@@ -110,13 +121,26 @@ void KeyringWatcher::run_clock_loop(const std::stop_token& stop_token) {
   }
 }
 
-void KeyringWatcher::read_source(const std::stop_token& stop_token) {
+bool KeyringWatcher::read_source(const std::stop_token& stop_token) {
+  const std::shared_ptr<SourceState> source_state = source_state_;
+  source_state->tick_count = 0;
+  if (source_state->phase.exchange(SourceState::kReading) == SourceState::kAbandoned) return false;
+  std::optional<Keyring> keyring;
+  std::string error_message;
   try {
-    const Keyring keyring = source_->read_keyring(stop_token);
-    update_state([&](ClockReading now) { state_.accept_keyring(keyring, now); });
+    keyring = source_state->source->read_keyring(stop_token);
   } catch (const std::exception& error) {
-    update_state([&](ClockReading) { state_.record_read_error(error.what()); });
+    error_message = error.what();
   }
+  if (source_state->phase.exchange(SourceState::kIdle) == SourceState::kAbandoned) return false;
+  update_state([&](ClockReading now) {
+    if (keyring) {
+      state_.accept_keyring(*keyring, now);
+    } else {
+      state_.record_read_error(std::move(error_message));
+    }
+  });
+  return true;
 }
 
 }  // namespace syntick

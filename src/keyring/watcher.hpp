@@ -5,7 +5,7 @@
 #include <mutex>
 #include <thread>
 
-#include "base/file_descriptor.hpp"
+#include "base/event.hpp"
 #include "keyring/reader.hpp"
 #include "keyring/source.hpp"
 #include "keyring/state.hpp"
@@ -25,6 +25,8 @@ class KeyringWatcher {
 
   // Throws if `options` are inconsistent, but not if the source is unavailable.
   explicit KeyringWatcher(const KeyringSourceOptions& options, StartMode start_mode = kStartNow);
+  // Abandons a read that is blocked, as on a stalled file system.
+  ~KeyringWatcher();
 
   // Call once, after kDeferStart.
   void start_threads();
@@ -33,7 +35,7 @@ class KeyringWatcher {
   KeyReader make_reader() { return KeyReader(shared_schedule_); }
   // Calls `listener` ten times a second, and with each change before a snapshot can report it. It runs under
   // the watcher's lock, on any thread, until it is replaced.
-  using Listener = std::function<void(const KeyringState& state, ClockReading now)>;
+  using Listener = std::function<void(KeyringState& state, ClockReading now)>;
   void set_listener(Listener listener);
   // Rereads the source now, not at the next interval.
   void request_read() const;
@@ -42,21 +44,34 @@ class KeyringWatcher {
   KeyringSnapshot get_snapshot();
 
  private:
+  // All that the source thread uses during a read, which may outlast the watcher.
+  struct SourceState {
+    enum Phase : uint8_t { kIdle, kReading, kAbandoned };
+
+    std::unique_ptr<KeyringSource> source;
+    std::atomic<Phase> phase = kIdle;
+    std::atomic<int> tick_count = 0;  // of the clock thread, since the read began
+  };
+
   void run_source_loop(const std::stop_token& stop_token);
   void run_clock_loop(const std::stop_token& stop_token);
-  void read_source(const std::stop_token& stop_token);
+  // False if the watcher has been destroyed meanwhile.
+  bool read_source(const std::stop_token& stop_token);
+  void log_keyring_changes();
   // Applies `update` to the state under the lock, and hands any new schedule to the readers.
   template <class Update>
   void update_state(Update update);
 
   SharedSchedule shared_schedule_;
-  std::unique_ptr<KeyringSource> source_;
+  const std::shared_ptr<SourceState> source_state_ = std::make_shared<SourceState>();
   mutable std::mutex mutex_;
   KeyringState state_;
   Listener listener_;
   std::vector<StatusKey> status_keys_;
   uint64_t stored_version_ = 0;
-  FileDescriptor read_event_;
+  std::mutex log_mutex_;
+  KeyringReport logged_report_;
+  Event read_event_;
   // Separate, so that a slow source cannot delay slot keys.
   std::jthread source_thread_;
   std::jthread clock_thread_;

@@ -175,6 +175,7 @@ void Node::add_worker(std::string name, std::function<void(WorkerContext&)> run_
 void Node::run() {
   {
     const absl::Cleanup stop_workers = [this] { runtime_->workers.stop_workers(); };
+    start_log_thread();
     runtime_->keyring_watcher.start_threads();
     runtime_->workers.start_workers();
     print_json_line(runtime_->listening_event);

@@ -5,6 +5,7 @@ import hmac
 import os
 import re
 import shutil
+import signal
 import socket
 import subprocess
 import tomllib
@@ -13,8 +14,9 @@ import pytest
 from scapy.layers.inet import TCP
 
 from harness.namespace import Namespace
+from harness.processes import Process
 from support.fleet import wait_for_generation
-from support.processes import SYNTICK, NodeLauncher, run_command, run_syntick
+from support.processes import SYNTICK, Node, NodeLauncher, run_command, run_syntick
 from support.tunnel import make_syn
 from support.waiting import wait_until
 
@@ -58,13 +60,13 @@ class HttpsServer:
         self.reservation = socket.socket()
         self.reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
         self.reservation.bind(("127.0.0.1", 0))
-        self._port = self.reservation.getsockname()[1]
+        self.port = self.reservation.getsockname()[1]
         for name in ("server", "client", "untrusted"):
             run_command("openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", f"/CN={name}",
                         "-addext", "subjectAltName=IP:127.0.0.1", "-keyout", directory / f"{name}.key",
                         "-out", directory / f"{name}.pem")
         (directory / "nginx.conf").write_text(
-            NGINX_CONFIGURATION.format(port=self._port, keyring_path=keyring_path, token=TOKEN))
+            NGINX_CONFIGURATION.format(port=self.port, keyring_path=keyring_path, token=TOKEN))
 
     def start(self):
         self._process = subprocess.Popen(["/usr/sbin/nginx", "-p", self.directory, "-c", "nginx.conf",
@@ -83,7 +85,7 @@ class HttpsServer:
         if token:
             (self.directory / "token").write_text(token + "\r\n")
             flags += ["--keyring-token-file", self.directory / "token"]
-        return nodes.start_filter(*flags, keyring=f"https://{host}:{self._port}{path}", **options)
+        return nodes.start_filter(*flags, keyring=f"https://{host}:{self.port}{path}", **options)
 
 
 @pytest.fixture
@@ -131,6 +133,52 @@ def test_renewed_token_is_used_without_a_restart(nodes, https_server):
     wait_for_read_error(node, "HTTP status 401")
     (https_server.directory / "token").write_text(TOKEN)
     node.wait_until_ready()
+
+
+def test_connection_of_a_failed_read_is_not_used_again(nodes, https_server, keyring_path):
+    """nginx keeps a connection after status 404."""
+    def list_client_ports():
+        output = run_command("ss", "-Htn", "state", "established", f"dport = :{https_server.port}").stdout
+        return {line.split()[2] for line in output.splitlines()}
+
+    node = https_server.start_node(nodes, "/token", token=TOKEN)
+    first_ports = list_client_ports()
+    assert first_ports
+    moved_path = keyring_path.rename(keyring_path.with_name("moved.toml"))
+    wait_for_read_error(node, "HTTP status 404")
+    moved_path.rename(keyring_path)
+    wait_until(lambda: not node.get_status()["keyring"]["read_error"], "a successful read")
+    assert list_client_ports() & first_ports == set()
+
+
+@pytest.mark.slow
+def test_blocked_read_is_reported_and_does_not_delay_the_exit(nodes, https_server):
+    """Opening a FIFO blocks, as any file on a stalled file system does."""
+    os.mkfifo(https_server.directory / "blocked.pem")
+    node = https_server.start_node(nodes, "/token", ca="blocked", token=TOKEN, wait_for_ready=False)
+    wait_for_read_error(node, "the read is blocked")
+    assert node.stop() == 0
+
+
+def test_blocked_log_stops_neither_the_reads_nor_the_exit(keyring_path):
+    read_end, write_end = os.pipe()
+    command = [SYNTICK, "filter", "--keyring", keyring_path, "--service", NodeLauncher.SERVICES[0],
+               "--tunnel-listen", "127.0.0.1:0", "--admin-listen", "127.0.0.1:0"]
+    node = Node(Process(command, stdout=subprocess.PIPE, stderr=write_end))
+    with contextlib.ExitStack() as stack:
+        for descriptor in (read_end, write_end):
+            stack.callback(os.close, descriptor)
+        stack.callback(node.process.stop, signal.SIGKILL)
+        node.wait_until_listening()
+        node.wait_until_ready()
+        # Another open file, so that the node's stays blocking.
+        with open(os.open(f"/proc/self/fd/{write_end}", os.O_WRONLY | os.O_NONBLOCK), "wb", 0) as pipe:
+            while pipe.write(b"x"):
+                pass
+        for generation in (2, 3, 4):
+            run_syntick("keys", "rotate", "--emergency", "--keyring", keyring_path)
+            wait_for_generation(node, generation)
+        assert node.stop() == 0
 
 
 def test_source_outage_stops_only_a_starting_node(nodes, https_server, keyring_path, connect_tunnel):
@@ -196,6 +244,20 @@ def test_exposed_keyring_draws_one_warning(nodes, keyring_path, mode, verb):
     wait_for_generation(node, 2)
     for log in [*logs, node.read_log()]:
         assert re.findall(r"other users can (\w+) the secrets", log) == [verb] * bool(verb)
+
+
+@pytest.mark.parametrize("damage", ["none", "unterminated", "bare", "token", "short_token"])
+def test_secret_in_the_wrong_file_is_not_printed(keyring_path, tmp_path, damage):
+    text = keyring_path.read_text()
+    secret = TOKEN if damage == "short_token" else tomllib.loads(text)["key"][0]["secret"]
+    path = tmp_path / "other"
+    path.write_text({"none": text, "unterminated": text.rstrip()[:-1],
+                     "bare": text.replace(f'"{secret}"', secret)}.get(damage, secret + "\n"))
+    for arguments in (["check", "--role", "server"], ["check", "--role", "inventory"],
+                      ["filter", "--keyring", keyring_path, "--service", NodeLauncher.SERVICES[0],
+                       "--tunnel-listen", "127.0.0.1:0", "--proven-sources"]):
+        result = run_syntick(*arguments, path, expected_code=2)
+        assert str(path) in result.stderr and secret[:16] not in result.stderr + result.stdout
 
 
 def test_exposed_token_draws_a_warning(nodes, https_server):
