@@ -1,9 +1,17 @@
-# Open: a server without its process accepts a purged key
+# A server without its process accepted a purged key
 
 - **Found by** a model review of weakened tests.
-- **Symptom.** A server whose process dies between `activate` and `retire` accepts the old key until its lease ends, by default after
-  960 s. Without an inventory, `retire` and `purge` still exit with 0.
-- **Cause.** `KeyringState::list_future_keys` leases a previous key that has no expiry for the whole lease.
-- **Attempts.** None yet. Commit 839d50e removed a cap of one validity window, because nodes that have not activated in a stopped
-  rotation still issue old cookies. The alternative is to make the steps refuse without an inventory unless `--no-inventory` is given.
-- **Test.** `test_purged_key_is_refused_when_the_process_was_killed_after_activate`, expected to fail.
+- **Symptom.** A server whose process died between `activate` and `retire` accepted the old key until its lease ended, by default after
+  960 s. Without an inventory, `retire` and `purge` went on without it.
+- **Cause.** `KeyringState::list_future_keys` leased a previous key that had no expiry for the whole lease.
+- **Fix.** The lease ends such a key as if it were retired at the last renewal: after `validity_s` plus the skew. A running process keeps
+  moving that end.
+- **Set aside.** Making the steps refuse without an inventory breaks the documented use with other tooling, and `--no-inventory` would
+  keep the hole. A flag in the keyring that says whether the rotation is checked would be refused by older nodes.
+- **Cost.** A dead server cannot tell a stalled rotation from a finished one. If `activate` has not reached some issuer 125 s after the
+  server's process died, the server refuses that issuer's cookies. That takes two lasting faults, and `watch` repairs the second by
+  delivering the keyring. This reverses the choice in [rotation.md](rotation.md#a-node-without-its-process).
+- **No fix possible.** A process that died before `activate` knows the old key only as the active one. With an inventory, such a server
+  blocks the rotation; without one, the commands warn that they check no node.
+- **Test.** `test_purged_key_is_refused_when_the_process_was_killed_after_activate`, and the restored assertions of
+  `test_old_key_ends_with_its_window_when_the_process_is_killed_during_a_rotation`.

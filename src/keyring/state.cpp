@@ -47,14 +47,19 @@ void KeyringState::record_read_error(std::string message) {
 }
 
 void KeyringState::advance_clock(ClockReading now) {
+  int64_t max_unix_time_ms = now.unix_time_ms;
   if (last_reading_) {
     const int64_t elapsed_ms = now.monotonic_ms - last_reading_->monotonic_ms;
     const int64_t step_ms = now.unix_time_ms - last_reading_->unix_time_ms - elapsed_ms;
-    if (std::abs(step_ms) >= kMinClockStepMs) ++clock_step_count_;
+    if (std::abs(step_ms) >= kMinClockStepMs) {
+      ++clock_step_count_;
+      // The clock may have passed an expiry before it stepped back, while the process was paused.
+      max_unix_time_ms -= std::min<int64_t>(step_ms, 0);
+    }
   }
   last_reading_ = now;
   for (const KeyReport& key : key_reports_) {
-    if (now.unix_time_ms >= key.expiry_unix_time_ms.value_or(kNoExpiry)) drop_key(key.fingerprint);
+    if (max_unix_time_ms >= key.expiry_unix_time_ms.value_or(kNoExpiry)) drop_key(key.fingerprint);
   }
   if (!is_schedule_current(now.unix_time_ms)) derive_schedule(now.unix_time_ms);
 }
@@ -89,6 +94,13 @@ std::vector<KeySelection> KeyringState::list_future_keys(int64_t unix_time_ms, i
   if (!keyring_) return selections;
   KeySchedule schedule = schedule_;
   const std::span windows(schedule.windows, schedule.window_count);
+  for (SlotWindow& window : windows) {
+    if (keyring_->keys[window.base_key_index].role == KeyRole::kPrevious &&
+        window.expiry_unix_time_ms == kNoExpiry) {
+      window.expiry_unix_time_ms =
+          unix_time_ms + window.parameters.get_max_clock_skew_ms() + window.parameters.get_validity_ms();
+    }
+  }
   const int64_t end_ms = unix_time_ms + duration_ms;
   for (int64_t time_ms = unix_time_ms; time_ms < end_ms; time_ms = selections.back().end_unix_time_ms) {
     KeySelection selection = select_live_keys(schedule, time_ms);

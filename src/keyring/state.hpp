@@ -30,7 +30,8 @@ class KeyringState {
   KeyringReport get_report(ClockReading now);
 
   // The live keys of the next `duration_ms`, in order, for a node that may learn of no further change. A
-  // previous key without an expiry stays, because the rotation may have stopped before others activated.
+  // previous key without an expiry ends as if it were retired now, because the rotation may go on without the
+  // node.
   std::vector<KeySelection> list_future_keys(int64_t unix_time_ms, int64_t duration_ms) const;
 
   const std::optional<Keyring>& get_keyring() const { return keyring_; }

@@ -9,7 +9,8 @@
 namespace syntick {
 namespace {
 
-constexpr int64_t kMinCompletionTimeMs = 1000;
+// Longer than the interval between two renewals.
+constexpr int64_t kMinIssueTimeMs = 2000;
 
 struct RetainedKey {
   SlotKey key;
@@ -65,10 +66,24 @@ std::vector<RetainedKey> derive_retained_keys(const KeySchedule& schedule, const
   return keys;
 }
 
+// Higher for a slot that is less likely to have genuine cookies, and 0 for one that must stay. A retired key
+// has none in a slot that starts after the rotation. Otherwise the newer key's oldest slot has none, unless
+// the rotation has stalled.
+int rank_replaceable_key(const KeySchedule& schedule, std::span<const SlotKey> keys, size_t index) {
+  const SlotKey& key = keys[index];
+  const SlotWindow& inactive = schedule.windows[1];
+  if (schedule.window_count == kMaxBaseKeys && key.base_key_index == inactive.base_key_index &&
+      key.slot * inactive.parameters.get_slot_length_ms() >
+          inactive.expiry_unix_time_ms - inactive.parameters.get_validity_ms()) {
+    return 3;
+  }
+  return index + kMaxBaseKeys < keys.size() ? 0 : 1 + key.base_key_index;
+}
+
 // Adds to `epoch`, which starts at `start_ms`, the retained keys that it lacks, and ends it no later than
-// them. The forgery bound allows no more than kMaxLiveKeys, so during a rotation they replace each base key's
-// oldest slot, whose cookies predate the clock step.
-void add_retained_keys(std::span<const RetainedKey> retained_keys, int64_t start_ms, KeyEpoch& epoch) {
+// them. The forgery bound allows no more than kMaxLiveKeys, so during a rotation each replaces another slot.
+void add_retained_keys(const KeySchedule& schedule, std::span<const RetainedKey> retained_keys,
+                       int64_t start_ms, KeyEpoch& epoch) {
   const auto is_retained = [&](const SlotKey& key) {
     return std::ranges::any_of(retained_keys, [&](const RetainedKey& retained) {
       return retained.key == key && start_ms < retained.end_ms;
@@ -83,10 +98,15 @@ void add_retained_keys(std::span<const RetainedKey> retained_keys, int64_t start
     if (keys.size() < kMaxLiveKeys) {
       epoch.keys.keys[epoch.keys.count++] = key;
     } else {
-      const std::span oldest_keys = keys.last(kMaxBaseKeys);
-      const auto replaced = std::ranges::find_if_not(oldest_keys, is_retained);
-      if (replaced == oldest_keys.end()) return;
-      *replaced = key;
+      const auto get_rank = [&](size_t index) {
+        return is_retained(keys[index]) ? 0 : rank_replaceable_key(schedule, keys, index);
+      };
+      size_t replaced_index = 0;  // the issuing key, whose rank is 0
+      for (size_t index = 1; index < keys.size(); ++index) {
+        if (get_rank(index) > get_rank(replaced_index)) replaced_index = index;
+      }
+      if (replaced_index == 0) return;
+      keys[replaced_index] = key;
     }
     epoch.end_ms = std::min(epoch.end_ms, end_ms);
   }
@@ -107,21 +127,43 @@ void write_lease(const KeyringState& state, ClockReading now, int64_t duration_m
   KeyLease& lease = leases.leases[version % 2];
   uint64_t epoch_count = 0;
   int64_t end_ms = now.monotonic_ms;
-  for (const KeySelection& selection : state.list_future_keys(now.unix_time_ms, duration_ms)) {
+  const int64_t max_duration_ms = issuer.parameters.get_slot_length_ms() * KeyLease::kMaxEpochCount / 2;
+  for (const KeySelection& selection :
+       state.list_future_keys(now.unix_time_ms, std::min(duration_ms, max_duration_ms))) {
     const int64_t selection_end_ms = selection.end_unix_time_ms - now.unix_time_ms + now.monotonic_ms;
     while (end_ms < selection_end_ms && epoch_count < KeyLease::kMaxEpochCount) {
       KeyEpoch epoch{selection_end_ms, selection.keys};
-      add_retained_keys(retained_keys, end_ms, epoch);
+      add_retained_keys(state.get_schedule(), retained_keys, end_ms, epoch);
       copy_epoch(epoch, lease.epochs[epoch_count++]);
       end_ms = epoch.end_ms;
     }
   }
   std::atomic_ref(lease.epoch_count).store(epoch_count);
-  lease.issue_end_ms = end_ms - std::max(kMinCompletionTimeMs, duration_ms / 16);
+  // The last cookie stays valid for its whole window, unless the lease is too short for that.
+  lease.issue_end_ms =
+      std::max(end_ms - issuer.parameters.get_validity_ms(),
+               now.monotonic_ms + std::max(kMinIssueTimeMs, (end_ms - now.monotonic_ms) / 8));
   lease.issuer_fingerprint = static_cast<uint64_t>(issuer.fingerprint);
   issued_slots.resize(KeyLease::kMaxIssuedSlotCount);
   std::ranges::copy(issued_slots, lease.issued_slots);
   std::atomic_ref(leases.version).store(version);
+}
+
+void drop_ended_key(const KeyLeases& leases, int64_t boot_time_ms, KeyringState& state) {
+  const KeyLease& lease = leases.leases[leases.version % 2];
+  const KeySchedule& schedule = state.get_schedule();
+  if (lease.epoch_count == 0 || schedule.window_count != kMaxBaseKeys ||
+      schedule.windows[1].expiry_unix_time_ms == kNoExpiry ||
+      schedule.windows[0].fingerprint != Fingerprint{lease.issuer_fingerprint}) {
+    return;
+  }
+  const LiveKeys& keys =  // of the current epoch, or else the last
+      std::ranges::upper_bound(lease.epochs, lease.epochs + lease.epoch_count - 1, boot_time_ms, {},
+                               &KeyEpoch::end_ms)
+          ->keys;
+  if (std::ranges::count(std::span(keys.keys, keys.count), keys.keys[0].base_key_index,
+                         &SlotKey::base_key_index) == keys.count)
+    state.drop_key(schedule.windows[1].fingerprint);
 }
 
 LiveKeys read_leased_keys(KeyLeases& leases, int64_t boot_time_ms) {

@@ -12,6 +12,10 @@ namespace syntick {
 // has stepped out of its slot, but never for longer than its base key (journal/clock-steps.md).
 void write_lease(const KeyringState& state, ClockReading now, int64_t duration_ms, KeyLeases& leases);
 
+// Drops the retired key from `state` if an earlier process's lease has ended it, in case the clock has
+// stepped back since.
+void drop_ended_key(const KeyLeases& leases, int64_t boot_time_ms, KeyringState& state);
+
 // The keys that the program uses at `boot_time_ms`; none once the lease has ended. For any thread.
 LiveKeys read_leased_keys(KeyLeases& leases, int64_t boot_time_ms);
 

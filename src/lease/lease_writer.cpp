@@ -15,8 +15,13 @@ constexpr int64_t kMaxClockErrorMs = 5;
 
 LeaseWriter::LeaseWriter(KeyringWatcher& watcher, KeyLeases& leases, DurationFunction get_duration_ms)
     : watcher_(watcher), leases_(leases), get_duration_ms_(std::move(get_duration_ms)) {
-  watcher_.set_listener([this](const KeyringState& keyring, ClockReading) {
-    if (keyring.get_keyring()) renew_lease(keyring);
+  watcher_.set_listener([this](KeyringState& keyring, ClockReading now) {
+    if (!keyring.get_keyring()) return;
+    if (schedule_version_ == 0) {
+      drop_ended_key(leases_, get_boot_time_ms(), keyring);
+      keyring.advance_clock(now);
+    }
+    renew_lease(keyring);
   });
 }
 

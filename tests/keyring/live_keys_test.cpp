@@ -141,6 +141,14 @@ TEST(KeyringState, ExpiryIsExactAndSurvivesAClockStepBack) {
   EXPECT_FALSE(is_valid(state, kExpiryMs - 1, completion));
 }
 
+TEST(KeyringState, ExpiryDuringAPauseSurvivesAClockStepBack) {
+  const Segment completion = issue_old_cookie(kExpiryMs - 5000);
+  KeyringState state = make_state(make_keyring(3), kExpiryMs - 2000);
+  EXPECT_TRUE(is_valid(state.get_live_keys(read_clock(kExpiryMs - 1000, -4000)), completion));
+  EXPECT_TRUE(is_valid(state.get_live_keys(read_clock(kExpiryMs + 3000, -4000)), completion));
+  EXPECT_FALSE(is_valid(state.get_live_keys(read_clock(kExpiryMs + 5000, -8000)), completion));
+}
+
 TEST(KeyringState, ReportsClockStepsAndRecovers) {
   constexpr int64_t kYearMs = int64_t{365} * 86'400'000;
   KeyringState state = make_state(make_keyring());
@@ -231,6 +239,10 @@ TEST(FutureKeysTest, EqualThoseOfARunningNode) {
     for (const int step_count : {0, 1, 2, 3}) {
       KeyringState state = make_state(make_keyring(step_count, kSlotStartMs, parameters), kStartMs);
       const std::vector<KeySelection> lease = state.list_future_keys(kStartMs, kDurationMs);
+      if (step_count == 2) {  // the rotation goes on at once
+        const Keyring retired = make_keyring(3, kStartMs + parameters.get_max_clock_skew_ms(), parameters);
+        ASSERT_TRUE(state.accept_keyring(retired, read_clock(kStartMs)));
+      }
       ASSERT_EQ(lease.back().end_unix_time_ms, kStartMs + kDurationMs);
       for (int64_t time_ms = kStartMs; time_ms < kStartMs + kDurationMs; time_ms += 233) {
         ASSERT_EQ(find_leased_keys(lease, time_ms), state.get_live_keys(read_clock(time_ms))) << time_ms;

@@ -104,6 +104,43 @@ TEST(LeaseTest, RetainedKeyEndsAtTheExpiryOfItsBaseKey) {
   EXPECT_FALSE(node.has_key(key, remaining_ms));
 }
 
+TEST(LeaseTest, BriefClockStepInARotationKeepsEveryGenuineCookieValid) {
+  for (const int step_count : {kStaged, kActivated, kRetired}) {
+    for (int64_t offset_ms = 0; offset_ms < 70'000; offset_ms += 3000) {
+      LeasingNode node;
+      node.now_ms += offset_ms;
+      // When the issuers changed keys, if they have.
+      const int64_t activation_ms = node.now_ms - (step_count == kRetired ? 90'000 : 0);
+      const Keyring keyring = make_keyring(step_count, activation_ms + 5000);
+      node.renew_lease(keyring, -300'000);
+      const SipKey stepped_key = node.get_issuing_key();
+      node.now_ms += 500;
+      node.renew_lease(keyring, 0);
+      ASSERT_TRUE(node.has_key(stepped_key));
+      for (int64_t time_ms = node.now_ms - 120'000; time_ms <= node.now_ms; time_ms += 1000) {
+        const bool is_new_key = step_count != kStaged && time_ms >= activation_ms;
+        ASSERT_TRUE(node.has_key(
+            get_expected_keys(make_keyring(is_new_key ? kActivated : 0), time_ms).keys[0].hash_key))
+            << "step " << step_count << ", offset " << offset_ms << ", age " << node.now_ms - time_ms;
+      }
+    }
+  }
+}
+
+TEST(LeaseTest, LastIssuedCookieHasItsWholeValidity) {
+  const std::pair<FleetParameters, int64_t> cases[] = {
+      {{}, kLeaseMs}, {{.validity_s = 1, .max_clock_skew_s = 1}, 86'400'000}};
+  for (const auto& [parameters, duration_ms] : cases) {
+    const LeasingNode node;
+    write_lease(make_state(make_keyring(0, 0, parameters)), read_clock(node.now_ms), duration_ms,
+                *node.leases);
+    const int64_t issue_time_ms = node.leases->leases[1].issue_end_ms - node.now_ms;
+    ASSERT_GE(issue_time_ms, kLeaseMs - parameters.get_validity_ms());
+    EXPECT_TRUE(node.has_key(node.get_keys(issue_time_ms - 1).keys[0].hash_key,
+                             issue_time_ms - 1 + parameters.get_validity_ms()));
+  }
+}
+
 TEST(LeaseTest, EmergencyRotationRetainsNothing) {
   LeasingNode node;
   node.renew_lease(make_keyring(), 300'000);

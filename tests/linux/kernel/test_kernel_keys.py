@@ -207,19 +207,16 @@ def test_old_key_ends_with_its_window_when_the_process_is_killed_during_a_rotati
 
     expiry_ms = read_key_tables(keyring_path)["previous"]["expiry_unix_time_ms"]
     time.sleep(max(expiry_ms - get_unix_time_ms(-0.1), 0) / 1000)
-    # A process that died before `retire` leaves the old key to its lease: the rotation may have stopped too.
-    # With an inventory, such a server blocks these steps.
-    has_no_expiry = last_step in ("stage", "activate")
-    assert is_old_key_accepted() == has_no_expiry
+    # A process that died before the activation last knew the old key as the active one.
+    assert is_old_key_accepted() == (last_step == "stage")
     time.sleep(old_key.max_clock_skew_s)  # which `purge` allows for
     run_step("purge")
-    assert is_old_key_accepted() == has_no_expiry
+    assert is_old_key_accepted() == (last_step == "stage")
     host.start_server(keyring=keyring_path)
     assert not is_old_key_accepted()
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, reason="the lease of a process that died before `retire` has no key expiry")
 def test_purged_key_is_refused_when_the_process_was_killed_after_activate(host, tmp_path):
     keyring_path = tmp_path / "short.toml"
     run_syntick("keys", "init", "--keyring", keyring_path, "--validity-s", 2, "--max-clock-skew-s", 1)
@@ -237,6 +234,32 @@ def test_purged_key_is_refused_when_the_process_was_killed_after_activate(host, 
     new_key = read_key(keyring_path)
     assert sender.find_accepted(sender.make_completions(old_key, get_unix_time_ms()),
                                 lambda: sender.make_completions(new_key, get_unix_time_ms())) == []
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL], ids=["paused", "restarted"])
+def test_clock_step_does_not_revive_a_key_that_expired_without_the_process(host, tmp_path, signal_number):
+    keyring_path, clock = tmp_path / "short.toml", FakeClock(tmp_path / "clock")
+    run_syntick("keys", "init", "--keyring", keyring_path, "--validity-s", 3)
+    old_key, sender = read_key(keyring_path), CompletionSender(host)
+    for step in ("stage", "activate"):
+        run_syntick("keys", step, "--keyring", keyring_path)
+    node = host.start_server(keyring=keyring_path, environment=clock.environment)
+    run_syntick("keys", "retire", "--keyring", keyring_path, "--rotation-time-ms", get_unix_time_ms())
+    wait_for_generation(node, 4)
+    node.process.send_signal(signal_number)
+    expiry_ms = read_key_tables(keyring_path)["previous"]["expiry_unix_time_ms"]
+    wait_until(lambda: get_unix_time_ms(-0.1) > expiry_ms, "the old key's expiry")
+    clock.set_offset(-60)
+    if signal_number == signal.SIGSTOP:
+        node.process.send_signal(signal.SIGCONT)
+        wait_until(lambda: node.get_status()["clock"]["step_count"], "the clock step")
+    else:
+        node.process.wait()
+        host.start_server(keyring=keyring_path, environment=clock.environment)
+
+    new_key = read_key(keyring_path)
+    assert sender.find_accepted(sender.make_completions(old_key, get_unix_time_ms(-60)),
+                                lambda: sender.make_completions(new_key, get_unix_time_ms(-60))) == []
 
 
 @pytest.mark.parametrize("mode", ["filter"])
