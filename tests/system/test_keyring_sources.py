@@ -138,7 +138,8 @@ def test_renewed_token_is_used_without_a_restart(nodes, https_server):
 def test_connection_of_a_failed_read_is_not_used_again(nodes, https_server, keyring_path):
     """nginx keeps a connection after status 404."""
     def list_client_ports():
-        output = run_command("ss", "-Htn", "state", "established", f"dport = :{https_server.port}").stdout
+        address = f"127.0.0.1:{https_server.port}"
+        output = run_command("ss", "-Htn", "state", "established", "dst", address).stdout
         return {line.split()[2] for line in output.splitlines()}
 
     node = https_server.start_node(nodes, "/token", token=TOKEN)
