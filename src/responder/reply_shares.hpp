@@ -55,6 +55,13 @@ struct Selection {
 // Ascending, like the debt that each may run up in a token bucket.
 enum class ReplyPriority : uint8_t { kUnselected, kUnproven, kProven };
 
+// What admitting one SYN has cost.
+struct SynCharge {
+  uint32_t share;
+  SourceClass source_class;
+  ReplyPriority priority;
+};
+
 // One worker's or CPU's own part of ReplyShares. All zeros is the initial state.
 struct QueueShedState {
   uint64_t next_flush_ns;
@@ -65,6 +72,7 @@ struct QueueShedState {
   Shedder shedder;
   ClassAmounts demands;     // the offered counts of the last 8 or so flushes
   ClassAmounts max_shares;  // for which the CPU has time; valid while `shedder` is overloaded
+  SynCharge last_charge;
 
   SYNTICK_INLINE void update_load(uint64_t now_ns, const QueueState& queue) {
     shedder.update_load(static_cast<int64_t>(now_ns), queue);
@@ -144,17 +152,19 @@ struct ReplyShares {
 
   // While this is false, admit_all_syns() replaces admit_syn().
   SYNTICK_INLINE bool is_selecting(const QueueShedState& queue) const {
-    return queue.shedder.is_overloaded() || is_limited.load() != 0;
+    return queue.shedder.is_overloaded() || (is_limited.load() | max_unproven_reply_rate.load()) != 0;
   }
 
-  // While this is false, every source is kUnproven.
+  // While this is false, every source is kUnproven. A burst reaches the unproven cap before `needs_lookups`
+  // follows.
   SYNTICK_INLINE bool should_classify_sources(const QueueShedState& queue) const {
-    return queue.shedder.is_overloaded() || needs_lookups.load() != 0;
+    return queue.shedder.is_overloaded() || (needs_lookups.load() | max_unproven_reply_rate.load()) != 0;
   }
 
   // Returns how many of `count` SYNs may be answered.
   SYNTICK_INLINE uint32_t admit_all_syns(QueueShedState& queue, uint32_t count, uint64_t now_ns) {
-    if ((max_reply_rate.load() | max_unproven_reply_rate.load()) == 0) return count;
+    if (!has_cap()) return count;
+    queue.last_charge = {kFullShare, SourceClass::kUnproven, ReplyPriority::kUnproven};
     const uint64_t amount = uint64_t{count} * kFullShare;
     add_counts(queue, SourceClass::kUnproven, {amount, amount, amount});
     return take_tokens<ReplyPriority::kUnproven>(queue, count, true, now_ns);
@@ -167,9 +177,28 @@ struct ReplyShares {
     const uint32_t salt = selection.is_random ? queue.random_counter++ : 0;
     const uint32_t draw =
         draw_syn(selection, static_cast<uint32_t>(source_hash) ^ ports, to_wire(sequence) + salt);
+    const ReplyPriority priority =
+        source_class == SourceClass::kUnproven ? ReplyPriority::kUnproven : ReplyPriority::kProven;
+    queue.last_charge = {selection.share, source_class,
+                         draw < selection.share ? priority : ReplyPriority::kUnselected};
     if (draw < selection.share) return admit_selected_syns(queue, selection, 1, 1, now_ns) != 0;
     admit_selected_syns(queue, selection, 1, 0, now_ns);
     return draw < selection.max_share && admit_unselected_syns(queue, selection, 1, now_ns) != 0;
+  }
+
+  // Undoes the last admission of a single SYN, which then got no reply, so that it uses up no cap.
+  SYNTICK_INLINE void refund_syn(QueueShedState& queue) const {
+    const auto [share, source_class, priority] = queue.last_charge;
+    SelectionCounts<uint64_t>& totals = queue.counts[get_class_index(source_class)];
+    if (!has_cap() || totals.offered == 0) return;
+    totals.offered -= kFullShare;
+    totals.expected -= get_min<uint64_t>(totals.expected, share);
+    if (priority != ReplyPriority::kUnselected)
+      totals.selected -= get_min<uint64_t>(totals.selected, kFullShare);
+    const uint32_t index = get_min(static_cast<uint32_t>(priority), 2U);
+    if (max_reply_rate.load() != 0) ++queue.reply_tokens[index];
+    if (max_unproven_reply_rate.load() != 0 && source_class == SourceClass::kUnproven)
+      ++queue.unproven_tokens[index & 1];
   }
 
   // The steps of admit_syn(), which a batch takes once for each class.
@@ -209,6 +238,10 @@ struct ReplyShares {
   }
 
   // The rest is internal.
+
+  SYNTICK_INLINE bool has_cap() const {
+    return (max_reply_rate.load() | max_unproven_reply_rate.load()) != 0;
+  }
 
   static SYNTICK_INLINE uint32_t get_class_index(SourceClass source_class) {
     return get_min(static_cast<uint32_t>(source_class), kSourceClassCount - 1);

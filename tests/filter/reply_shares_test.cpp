@@ -158,6 +158,17 @@ TEST(ReplyShares, CapOnUnprovenSourcesCutsReflectionAndSparesProvenPlayers) {
   }
 }
 
+TEST(ReplyShares, CapOnUnprovenSourcesSparesABurstOfProvenOnes) {
+  const auto state = make_filter_state({.max_unproven_reply_rate = 1000});
+  QueueShedState queue{};
+  for (uint32_t index = 0; index < 200; ++index) {
+    const Address source{{0, 0, Address::kIpv4Marker, to_wire(0xf0000000 + index)}};
+    state->sources.insert_source(state->sources.hash_source(source));
+    state->shares.flush_counts(queue, kSecondNs);
+    ASSERT_TRUE(state->admit_syn(queue, {source, {}, 1024, 443}, index, kSecondNs)) << index;
+  }
+}
+
 TEST(ReplyShares, FullServiceReturnsWhenTheFloodEnds) {
   SheddingModel model({.max_reply_rate = kBudget});
   model.run_flood(50 * kBudget, 1, 1);

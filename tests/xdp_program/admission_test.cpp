@@ -78,6 +78,22 @@ TEST_F(XdpAdmissionTest, PassesTheRepeatsOfKnownSyns) {
                    [&](const Segment& segment) { return run_segment(segment); });
 }
 
+TEST_F(XdpAdmissionTest, SynsWithoutAReplyUseUpNoCap) {
+  for (const FilterPolicy& policy :
+       {FilterPolicy{.max_reply_rate = 2000}, {.max_unproven_reply_rate = 2000}}) {
+    policy.apply_limits(*state_);
+    for (uint32_t round = 0; round < 20; ++round) {
+      for (uint32_t index = 0; index < 1000; ++index) {
+        Segment syn = draw_syn();
+        syn.options.has_mss = true;
+        syn.options.mss = 48;
+        ASSERT_NE(run_segment(syn), Outcome::kShed);
+      }
+      ASSERT_EQ(run_segment(draw_syn()), Outcome::kSynAnswered);
+    }
+  }
+}
+
 TEST_F(XdpAdmissionTest, AHandshakeIsCountedOnce) {
   for (uint32_t index = 0; index < 100; ++index) {
     Segment completion = complete_handshake(keys_.keys[index % kMaxLiveKeys], generator_.draw_syn(true));

@@ -77,11 +77,20 @@ SYNTICK_INLINE xdp_action admit_syn(XdpCpuState& cpu, uint8_t service_index, Pro
   return admit_repeated_syn(hash_syn(), cpu.monotonic_ns) != 0 ? pass_syn(cpu, service_index) : XDP_PASS;
 }
 
+// Returns the final Outcome of a SYN that admit_syn() accepted and that got no reply.
+SYNTICK_BPF_FUNCTION int refuse_syn(Words<XdpCpuState>* cpu_words, int outcome) {
+  FilterState* state = find_filter_state();
+  if (state == nullptr || cpu_words == nullptr) return outcome;
+  XdpCpuState& cpu = get_value(cpu_words);
+  state->shares.refund_syn(cpu.shed_state);
+  if (static_cast<Outcome>(outcome) != Outcome::kMssTooSmall) return outcome;
+  return static_cast<int>(state->admit_small_mss_syn(cpu.monotonic_ns));
+}
+
 // The verdict for a SYN that admit_syn() accepted, given the result of answer_general_syn().
 SYNTICK_INLINE xdp_action finish_syn(XdpCpuState& cpu, Outcome outcome) {
-  if (outcome == Outcome::kMssTooSmall) {
-    if (FilterState* state = find_filter_state()) outcome = state->admit_small_mss_syn(cpu.monotonic_ns);
-  }
+  if (outcome != Outcome::kSynAnswered) [[unlikely]]
+    outcome = static_cast<Outcome>(refuse_syn(get_words(cpu), static_cast<int>(outcome)));
   return apply_outcome(cpu, outcome);
 }
 
