@@ -9,5 +9,7 @@ hard link.
 
 **Cost.** One small file per filter in /etc/bird.
 
-**Test.** `test_a_filter_is_ejected_when_no_file_can_grow` in tests/linux/test_routing_recovery.py. Also
+**Test.** `test_a_filter_is_ejected_after_a_disk_fault` in tests/linux/test_routing_recovery.py. Also
 `test_rebalance_adds_a_server_to_a_restored_group_without_a_state_file`.
+
+A model tester of the fix found that an empty block file, as a power loss may leave, was then never written again. It is now replaced.

@@ -5,6 +5,7 @@ import contextlib
 import runpy
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -240,6 +241,23 @@ def test_a_drain_outlasts_a_firewall_reload_and_a_restart_of_watch(launcher, fle
         assert count_announcements(namespace) == 0
 
 
+def test_a_drain_that_is_cancelled_after_its_withdrawal_fails(server):
+    server.run_command(SERVICE_ROUTE, "announce")
+    with ThreadPoolExecutor() as executor:
+        drain = executor.submit(run_in_namespace, server, SERVICE_ROUTE, "drain")
+        wait_until(lambda: count_announcements(server) == 0, "the withdrawal")
+        server.run_command(SERVICE_ROUTE, "announce")
+    assert drain.result().returncode == 1 and "cancelled" in drain.result().stderr
+
+
+def test_a_drain_of_the_previous_release_outlasts_a_firewall_reload(launcher, server):
+    server.run_command("nft", "add table inet syntick_drain")
+    launcher.start_process("route", server, SERVICE_ROUTE, "watch", "127.0.0.1", DEFAULT_ADMIN_PORT)
+    server.run_command(SERVICE_ROUTE, "withdraw")
+    server.run_command("nft", "flush ruleset")
+    wait_until(lambda: "reject" in server.run_command("nft", "list ruleset"), "the rule is back")
+
+
 def test_the_configuration_of_the_router_is_restored(network, launcher, directory):
     def read_configuration():
         return run_in_namespace(network.router, "sh", "-c", """
@@ -291,7 +309,8 @@ def test_rebalance_adds_a_server_to_a_restored_group_without_a_state_file(networ
     assert len(counts) == 6 and max(counts.values()) - min(counts.values()) < 20
 
 
-def test_a_filter_is_ejected_when_no_file_can_grow(network, launcher, directory):
+@pytest.mark.parametrize("fault", ["full_disk", "empty_block"])
+def test_a_filter_is_ejected_after_a_disk_fault(network, launcher, directory, fault):
     router, address = Router(network.router, launcher, directory), network.filter.addresses[0]
     router.start_daemons()
     Node("filter1", "filter", network.filter, launcher, directory)
@@ -299,7 +318,10 @@ def test_a_filter_is_ejected_when_no_file_can_grow(network, launcher, directory)
     network.filter.namespace.run_command(SERVICE_ROUTE, "announce")
     router.wait_for_filter_route(is_expected=True)
     network.router.run_command(*router.filter_route, "insert", address)
-    network.router.run_command("prlimit", "--fsize=0", *router.filter_route, "eject", address)
+    if fault == "empty_block":
+        (directory / f"blocked-filter-{address}-ejected.conf").touch()
+    size_limit = 0 if fault == "full_disk" else "unlimited"
+    network.router.run_command("prlimit", f"--fsize={size_limit}", *router.filter_route, "eject", address)
     assert network.router.run_command(*router.filter_route, "status", address) == f"{address} ejected\n"
 
 
