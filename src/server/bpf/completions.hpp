@@ -66,6 +66,15 @@ SYNTICK_BPF_FUNCTION int handle_unmatched_reset(__sk_buff* packet) {
   return kDrop;
 }
 
+// True if the current packet may complete a handshake of SYNPROXY, or belongs to one of its connections. The
+// rule may be for another port, and Linux would then reset data or a FIN that has overtaken its completion.
+SYNTICK_BPF_FUNCTION int may_be_proxied(__sk_buff* packet) {
+  const Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr || !has_syn_proxy(packet)) return false;
+  return is_bare_ack(scratch->segment) ||
+         (apply_to_entry(packet, kReadEntry) && (scratch->tracked.status & IPS_SEQ_ADJUST) != 0);
+}
+
 // For the current packet, which is not a SYN and does not fit `socket`.
 SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_sock* socket, Tuple tuple) {
   Scratch& scratch = *context.scratch;
@@ -78,7 +87,7 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
   if (scratch.stage == Stage::kRefuse) return refuse_completion(packet);
   AdmissionChecks checks{packet, context, is_unused ? full_socket : nullptr};
   const Reason reason = decide_admission(scratch.segment, tuple.state, checks);
-  if ((reason == Reason::kUnknownSegment || reason == Reason::kOutsideWindow) && has_syn_proxy(packet)) {
+  if ((reason == Reason::kUnknownSegment || reason == Reason::kOutsideWindow) && may_be_proxied(packet)) {
     context.count_packet(Steering::kLinuxHandshake);
     return kPass;
   }

@@ -20,6 +20,12 @@ struct nf_conntrack_man {
 struct nf_conntrack_tuple_hash {
   struct {
     nf_conntrack_man src;
+    struct {
+      nf_inet_addr u3;
+      union {
+        uint16_t all;
+      } u;
+    } dst;
   } tuple;
 };
 struct nf_conn {
@@ -75,6 +81,9 @@ struct ConntrackState {
 
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, ConntrackState, 1> conntrack_state{};
 SYNTICK_BPF_PERSISTENT(conntrack_state);
+// Nonzero once a reversed entry has translated a client's port.
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, uint32_t, 1> has_port_clash{};
+SYNTICK_BPF_PERSISTENT(has_port_clash);
 
 // See can_edit_conntrack_entries() in server/netfilter_modules.hpp.
 SYNTICK_BPF_SECTION(".rodata.conntrack") const volatile bool kCanEditEntries = true;
@@ -88,6 +97,19 @@ SYNTICK_INLINE nf_conn* acquire_entry(__sk_buff* packet, const Flow& flow, uint1
   return with_tuple(flow, [&](bpf_sock_tuple* tuple, uint32_t tuple_size) __attribute__((always_inline)) {
     return kFunction(packet, tuple, tuple_size, &options, zone == 0 ? kSizeWithoutZone : sizeof(options));
   });
+}
+
+SYNTICK_INLINE Address load_address(const volatile nf_inet_addr& source, bool is_ipv4) {
+  const Address address{{source.all[0], source.all[1], source.all[2], source.all[3]}};
+  return is_ipv4 ? Address{{0, 0, Address::kIpv4Marker, address.words[0]}} : address;
+}
+
+SYNTICK_INLINE void set_translation(nf_conn* entry, const Address& address, uint16_t port,
+                                    nf_nat_manip_type manipulation) {
+  nf_inet_addr target;
+  __builtin_memcpy(target.all, address.words, sizeof(target));
+  if (address.is_ipv4()) target.all[0] = address.words[3];
+  bpf_ct_set_nat_info(entry, &target, port, manipulation);
 }
 
 enum EntryAction : uint32_t {
@@ -115,14 +137,17 @@ SYNTICK_BPF_FUNCTION int apply_in_zone(__sk_buff* packet, uint32_t zone, uint32_
                .zone = static_cast<uint16_t>(zone),
                .tcp_state = SYNTICK_READ_KERNEL(entry->proto.tcp.state),
                .is_reply = options.dir != 0};
-    const auto set_destination = [&](const volatile nf_conntrack_man& server) __attribute__((always_inline)) {
-      Flow& flow = tracked.local_flow;
-      const Address address{{server.u3.all[0], server.u3.all[1], server.u3.all[2], server.u3.all[3]}};
-      flow.destination_port = __builtin_bswap16(server.u.all);
-      flow.destination = flow.is_ipv4() ? Address{{0, 0, Address::kIpv4Marker, address.words[0]}} : address;
+    // NAT also rewrites the source port, if two flows would otherwise share a socket.
+    const auto set_local_flow = [&](const nf_conntrack_tuple_hash& replies) __attribute__((always_inline)) {
+      const bool is_ipv4 = tracked.local_flow.is_ipv4();
+      tracked.local_flow = {load_address(SYNTICK_READ_KERNEL(replies.tuple.dst.u3), is_ipv4),
+                            load_address(SYNTICK_READ_KERNEL(replies.tuple.src.u3), is_ipv4),
+                            __builtin_bswap16(SYNTICK_READ_KERNEL(replies.tuple.dst.u.all)),
+                            __builtin_bswap16(SYNTICK_READ_KERNEL(replies.tuple.src.u.all))};
     };
-    set_destination(options.dir == 0 ? SYNTICK_READ_KERNEL(entry->tuplehash[1].tuple.src)
-                                     : SYNTICK_READ_KERNEL(entry->tuplehash[0].tuple.src));
+    set_local_flow(const_cast<const nf_conntrack_tuple_hash&>(
+        options.dir == 0 ? SYNTICK_READ_KERNEL(entry->tuplehash[1])
+                         : SYNTICK_READ_KERNEL(entry->tuplehash[0])));
   }
   bpf_ct_release(entry);
   return true;
@@ -183,18 +208,21 @@ SYNTICK_BPF_FUNCTION int insert_reversed_entry(__sk_buff* packet) {
   if (!kCanEditEntries && ((tracked.status & IPS_DST_NAT) != 0 || tracked.mark != 0)) return false;
   if (!state->has_reversed_entries && !scratch->is_self_test) state->has_reversed_entries = true;
   if (apply_in_zone(packet, tracked.zone, kExpireEntry)) apply_in_zone(packet, tracked.zone, kExpireEntry);
+  const Flow& flow = scratch->segment.flow;
+  // NAT would detach the request socket of a completion whose source address it rewrites.
+  tracked.local_flow.source = flow.source;
+  if ((tracked.status & IPS_DST_NAT) == 0) tracked.local_flow.source_port = flow.source_port;
   bpf_ct_opts options;
   nf_conn* entry =
       acquire_entry<bpf_skb_ct_alloc>(packet, tracked.local_flow.get_reverse(), tracked.zone, options);
   if (entry == nullptr) return false;
   bpf_ct_set_timeout(entry, kTimeoutMs);
-  bpf_ct_set_status(entry, IPS_SEEN_REPLY);
+  const bool has_other_port = tracked.local_flow.source_port != flow.source_port;
+  if (uint32_t* flag = find_value(has_port_clash, 0); flag != nullptr && has_other_port) *flag = true;
+  bpf_ct_set_status(entry, IPS_SEEN_REPLY | (has_other_port ? IPS_HELPER : 0));  // see is_reversed()
   if ((tracked.status & IPS_DST_NAT) != 0 && kCanEditEntries) {
-    const Flow& flow = scratch->segment.flow;
-    nf_inet_addr address;
-    __builtin_memcpy(address.all, flow.destination.words, sizeof(address));
-    if (flow.is_ipv4()) address.all[0] = flow.destination.words[3];
-    bpf_ct_set_nat_info(entry, &address, flow.destination_port, NF_NAT_MANIP_SRC);
+    set_translation(entry, flow.destination, flow.destination_port, NF_NAT_MANIP_SRC);
+    if (has_other_port) set_translation(entry, flow.source, flow.source_port, NF_NAT_MANIP_DST);
   }
   entry = bpf_ct_insert_entry(entry);
   if (entry == nullptr) return false;
@@ -205,8 +233,22 @@ SYNTICK_BPF_FUNCTION int insert_reversed_entry(__sk_buff* packet) {
 }
 
 // True for an entry from insert_reversed_entry(). Unlike a reply's, it has never been through a NAT chain.
+// Translating the client's port hides that, so IPS_HELPER, which is inert without a helper, marks such a one.
 SYNTICK_INLINE bool is_reversed(const TrackedFlow& tracked) {
-  return tracked.is_reply && (tracked.status & IPS_DST_NAT_DONE) == 0;
+  constexpr uint32_t kOtherPortMask = IPS_NAT_MASK | IPS_HELPER;
+  return tracked.is_reply &&
+         ((tracked.status & IPS_DST_NAT_DONE) == 0 || (tracked.status & kOtherPortMask) == kOtherPortMask);
+}
+
+// True if the current packet belongs to the socket of the scratch's `tracked`.
+SYNTICK_BPF_FUNCTION int fits_translated_socket(__sk_buff* packet) {
+  const Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr) return false;
+  bpf_sock* socket = find_socket(packet, scratch->tracked.local_flow);
+  if (socket == nullptr) return false;
+  const bool is_matching = inspect_tuple(socket, scratch->segment).state == TupleState::kMatching;
+  release_socket(socket);
+  return is_matching;
 }
 
 // True if netfilter sends the flow to a socket that the program has not looked up. False for the entry of a
@@ -215,8 +257,10 @@ SYNTICK_BPF_FUNCTION int is_translated_flow(__sk_buff* packet) {
   const Scratch* scratch = find_value(scratch_map, 0);
   if (scratch == nullptr || !apply_to_entry(packet, kReadEntry)) return false;
   const TrackedFlow& tracked = scratch->tracked;
-  return (tracked.status & IPS_NAT_MASK) != 0 &&
-         (tracked.is_reply ? !is_reversed(tracked) : (tracked.status & IPS_SEEN_REPLY) != 0);
+  if ((tracked.status & IPS_NAT_MASK) == 0) return false;
+  if (tracked.is_reply) return !is_reversed(tracked);
+  // Conntrack may have picked a connection up again, after it lost the first entry.
+  return (tracked.status & IPS_SEEN_REPLY) != 0 || fits_translated_socket(packet);
 }
 
 // The current packet's flow after this host's destination NAT.

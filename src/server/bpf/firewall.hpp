@@ -30,23 +30,6 @@ SYNTICK_INLINE bpf_sock* find_sentinel(__sk_buff* packet, uint32_t hooks) {
   return nullptr;
 }
 
-// False if the host has a firewall, and its sentinel is gone. A cookie could then open no connection.
-SYNTICK_BPF_FUNCTION int can_check_firewall(__sk_buff* packet) {
-  Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr) return false;
-  // A flood costs one check per tick and address family.
-  const uint64_t jiffies = call_helper<BPF_FUNC_jiffies64, uint64_t>();
-  uint64_t& checked_jiffies = scratch->sentinel_jiffies[scratch->segment.flow.is_ipv4() ? 1 : 0];
-  if (checked_jiffies == jiffies) return true;
-  if (const uint32_t hooks = find_hooks(packet); hooks != 0) {
-    bpf_sock* sentinel = find_sentinel(packet, hooks);
-    if (sentinel == nullptr) return false;
-    release_socket(sentinel);
-  }
-  checked_jiffies = jiffies;
-  return true;
-}
-
 // True while the process's netfilter program, lookup program and listener all exist.
 SYNTICK_BPF_FUNCTION int has_input_observer(__sk_buff* packet) {
   const Context context;
@@ -61,6 +44,24 @@ SYNTICK_BPF_FUNCTION int has_input_observer(__sk_buff* packet) {
   const bool is_own = listener->src_port == process.listener_ports[is_ipv4];
   release_socket(listener);
   return is_own;
+}
+
+// False if the host has a firewall whose verdict cannot be observed. A cookie could then open no connection.
+SYNTICK_BPF_FUNCTION int can_check_firewall(__sk_buff* packet) {
+  Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr) return false;
+  // A flood costs one check per tick and address family.
+  const uint64_t jiffies = call_helper<BPF_FUNC_jiffies64, uint64_t>();
+  uint64_t& checked_jiffies = scratch->sentinel_jiffies[scratch->segment.flow.is_ipv4() ? 1 : 0];
+  if (checked_jiffies == jiffies) return true;
+  if (const uint32_t hooks = find_hooks(packet); hooks != 0) {
+    bpf_sock* sentinel = find_sentinel(packet, hooks);
+    if (sentinel == nullptr) return false;
+    release_socket(sentinel);
+    if (has_syn_proxy(packet) && has_strict_loopback(packet) && !has_input_observer(packet)) return false;
+  }
+  checked_jiffies = jiffies;
+  return true;
 }
 
 SYNTICK_BPF_FUNCTION int assign_to_sentinel(__sk_buff* packet, uint32_t hooks) {
@@ -84,6 +85,24 @@ SYNTICK_BPF_FUNCTION int submit_syn(__sk_buff* packet, uint32_t hooks, uint32_t 
   call_helper<BPF_FUNC_set_hash>(packet, hash);
   set_syn_in_flight(true);
   return kPass;
+}
+
+// As submit_syn(), for the second SYN that SYNPROXY would send through the loopback device, and that the
+// later rules judge.
+SYNTICK_INLINE int submit_proxied_syn(__sk_buff* packet, const Context& context, uint32_t hash) {
+  set_syn_in_flight(true);
+  if (!has_strict_loopback(packet))
+    return send_missed_segments(packet, static_cast<uint32_t>(Stage::kProxiedSynSent));
+  // rp_filter spares only a packet that has been routed. That one is no broadcast, and would reach the
+  // application's listener without the observer. It then counts as dropped.
+  requeue_copy(packet, *context.scratch, Stage::kProxiedSynSent, kSecondPassFlag);
+  if (!has_input_observer(packet) || !substitute_syn(packet, *context.scratch) ||
+      (context.configuration->link_header_size == 0 &&
+       call_helper<BPF_FUNC_skb_change_head>(packet, kEthernetHeaderSize, uint64_t{0}) != 0)) {
+    return kDrop;
+  }
+  call_helper<BPF_FUNC_set_hash>(packet, hash);
+  return call_helper<BPF_FUNC_redirect_neigh, int>(kLoopbackIndex, nullptr, 0, uint64_t{0});
 }
 
 // Returns the verdict.
@@ -116,6 +135,8 @@ SYNTICK_BPF_FUNCTION int claim_handshake(__sk_buff* packet, uint32_t hooks) {
     if (requeue_copy(packet, scratch, Stage::kWaiting)) return kDrop;
     return defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));
   };
+  // A SYN in this buffer would skip PREROUTING. The backlog clears the bridge's state.
+  if (scratch.stage == Stage::kArrived && has_passed_bridge_netfilter(packet)) return wait_for_claimant();
   switch (record.get_verdict()) {
     case SynVerdict::kUnknown:
       break;
@@ -157,11 +178,9 @@ SYNTICK_BPF_FUNCTION int apply_syn_verdict(__sk_buff* packet, uint32_t hooks) {
     case SynVerdict::kAccepted:
       return track_handshake(packet, hooks);
     case SynVerdict::kProxied:
-      // SYNPROXY would now send a second SYN through the loopback device, and the later rules judge that.
-      if (scratch.stage == Stage::kSynSent && !has_strict_loopback(packet)) {
+      if (scratch.stage == Stage::kSynSent) {
         record.set_verdict(SynVerdict::kPending);
-        set_syn_in_flight(true);
-        return send_missed_segments(packet, static_cast<uint32_t>(Stage::kProxiedSynSent));
+        return submit_proxied_syn(packet, context, record.get_hash());
       }
       record.set_verdict(SynVerdict::kAccepted);
       return track_handshake_without_syn(packet);

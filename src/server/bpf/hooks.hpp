@@ -40,6 +40,7 @@ struct net {
 };
 struct sk_buff {
   net_device* dev;
+  uint8_t active_extensions;
 };
 
 extern "C" {
@@ -107,6 +108,13 @@ SYNTICK_BPF_FUNCTION uint32_t find_hooks(__sk_buff* packet) {
   const net_device* device = get_device(packet);
   const uint32_t device_hooks = SYNTICK_IS_KERNEL_MEMBER_SET(device->nf_hooks_ingress) ? kAnyHook : 0;
   return device_hooks | inspect_ip_hooks(get_ip_hooks<kPrerouting>(packet), get_ip_hooks<kInput>(packet));
+}
+
+// True if br_netfilter has already taken `packet` through PREROUTING, which IP then skips.
+SYNTICK_BPF_FUNCTION int has_passed_bridge_netfilter(__sk_buff* packet) {
+  constexpr uint8_t kBridgeExtensionMask = 1;  // SKB_EXT_BRIDGE_NF is the first extension
+  const auto* buffer = static_cast<sk_buff*>(bpf_cast_to_kern_ctx(packet));
+  return (SYNTICK_READ_KERNEL(buffer->active_extensions) & kBridgeExtensionMask) != 0;
 }
 
 // True if a SYNPROXY rule may answer SYNs. Its cookies and sequence numbers fit no socket.

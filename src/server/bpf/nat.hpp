@@ -22,18 +22,42 @@ SYNTICK_BPF_FUNCTION int pass_syn(__sk_buff* packet) {
   return verdict;
 }
 
+SYNTICK_BPF_FUNCTION int assign_translated_socket(__sk_buff* packet) {
+  const Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr || packet->sk != nullptr || !apply_to_entry(packet, kReadEntry)) return false;
+  const TrackedFlow& tracked = scratch->tracked;
+  if (!is_reversed(tracked) || tracked.local_flow.source_port == scratch->segment.flow.source_port)
+    return false;
+  bpf_sock* socket = find_socket(packet, tracked.local_flow);
+  if (socket == nullptr) return false;
+  const long error = call_helper<BPF_FUNC_sk_assign>(packet, socket, uint64_t{0});
+  release_socket(socket);
+  return error == 0;
+}
+
+// For a packet that goes to Linux. Early demultiplexing precedes the translation of the client's port, and
+// finds the connection with which that port clashed. NAT corrects this only in an entry's original direction.
+SYNTICK_INLINE void resolve_port_clash(__sk_buff* packet) {
+  const uint32_t* flag = find_value(has_port_clash, 0);
+  if (flag != nullptr && *flag) [[unlikely]]
+    assign_translated_socket(packet);
+}
+
 // For a segment whose port has no listener. Destination NAT may lead to one, which only a SYN can reveal.
 // Returns the verdict.
-SYNTICK_BPF_FUNCTION int steer_without_listener(__sk_buff* packet) {
-  const Context context;
-  if (!context) return kPass;
+SYNTICK_INLINE int steer_without_listener(__sk_buff* packet, const Context& context) {
   const Scratch& scratch = *context.scratch;
   AdmissionChecks checks{packet, context, nullptr};
   if (context.get_service_settings().policies[scratch.service_index] != Policy::kStock &&
-      !scratch.is_self_test && scratch.stage != Stage::kRefuse && (find_hooks(packet) & kNatHook) != 0 &&
-      decide_admission(scratch.segment, TupleState::kUnused, checks) == Reason::kAccepted) {
-    if (const int verdict = check_firewall(packet); verdict != kMayOpen) return verdict;
-    release_handshake();
+      !scratch.is_self_test && scratch.stage != Stage::kRefuse && (find_hooks(packet) & kNatHook) != 0) {
+    const Reason reason = decide_admission(scratch.segment, TupleState::kUnused, checks);
+    // The listener behind NAT would reset a segment that has overtaken its completion.
+    if (reason == Reason::kUnknownSegment && !is_translated_flow(packet) && !may_be_proxied(packet))
+      return sample_unknown_segment(packet);
+    if (reason == Reason::kAccepted) {
+      if (const int verdict = check_firewall(packet); verdict != kMayOpen) return verdict;
+      release_handshake();
+    }
   }
   context.count_packet(Steering::kNoListener);
   return scratch.segment.is_syn() ? pass_syn(packet) : kPass;

@@ -96,7 +96,7 @@ SYNTICK_INLINE int steer_by_socket(__sk_buff* packet, const Context& context) {
   if ((segment.flags & kRst) != 0) [[unlikely]]
     record_reset(segment);
   bpf_sock* socket = find_socket(packet, find_local_flow(packet, scratch));
-  if (socket == nullptr) return steer_without_listener(packet);
+  if (socket == nullptr) return steer_without_listener(packet, context);
   const Policy policy = scratch.is_self_test || (segment.is_syn() && !can_check_firewall(packet))
                             ? Policy::kAcceptOnly
                             : context.get_service_settings().policies[scratch.service_index];
@@ -202,6 +202,7 @@ SYNTICK_INLINE int steer_ip_packet(__sk_buff* packet) {
   scratch.is_self_test = false;
   if (verdict == kMustRefuse) [[unlikely]]
     return verify_checksums(packet) ? refuse_completion(packet) : kDrop;
+  if (verdict == kPass) resolve_port_clash(packet);
   return verdict;
 }
 

@@ -1,0 +1,11 @@
+# A lost first segment reset the client of a redirected port, or beside SYNPROXY
+
+A model tester of host setups found it. If the final ACK and the first of two segments were lost, 20 of 20 clients were reset.
+
+**Cause.** Two paths gave Linux every segment without a cookie: that for a port without a listener, and that for a host with any SYNPROXY rule.
+
+**Fix.** Both now treat it as an unknown segment, as other hosts do. SYNPROXY still gets bare ACKs, and the segments of its own connections.
+
+**Cost.** Beside SYNPROXY, a client whose ACK to SYNPROXY is lost waits for a retransmission.
+
+**Test.** `test_early_segment_draws_no_reset` in tests/linux/kernel/test_kernel_netfilter.py.

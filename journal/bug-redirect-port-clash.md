@@ -1,0 +1,15 @@
+# A redirected connection destroyed another, live session
+
+A model tester of host setups found it. With two ports redirected to one listener and one source port for both, 23 of 80 sessions were reset.
+
+**Cause.** NAT makes the second flow unique by rewriting its source port. The program read only the translated destination, found the first
+flow's socket, and had it destroyed as abandoned.
+
+**Fix.** The program reads the whole translation, and repeats it in the reversed entry.
+
+**Failed attempt.** That alone hung every second connection. Early demultiplexing runs before the source port is translated, and finds the
+first socket. NAT detaches that only in an entry's original direction. The program now assigns the right socket to such a flow's packets.
+
+**Cost.** After the first clash, each passed packet costs another conntrack lookup. After `detach`, such a connection stalls while its twin exists.
+
+**Test.** `test_two_redirected_ports_share_a_source_port` in tests/linux/kernel/test_kernel_netfilter.py.

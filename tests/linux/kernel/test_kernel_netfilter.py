@@ -1,0 +1,148 @@
+"""Address translation, SYNPROXY and socket matches treat clients as they do without syntick."""
+
+import collections
+import signal
+import socket
+import struct
+
+import pytest
+
+from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, check_echo
+from support.linux_clients import run_clients
+from support.packet_relay import DROP
+from support.routed_host import FILTER, STOCK, without_cookies
+from support.waiting import wait_until
+from test_kernel_firewall import (MASQUERADE, REDIRECT, REDIRECT_PORT, RULESETS, SYN, check_ban, make_ban,
+                                  make_chain, make_syn_proxy, replace_ruleset, run_service, serve_clients)
+
+pytestmark = [pytest.mark.root, pytest.mark.slow]
+
+SECOND_PORT = 80
+LATE_BAN = make_chain(make_ban(match="ct state new"), priority=10)
+
+
+def flush_conntrack(namespace):
+    netlink_netfilter, delete_entries, request_with_ack = 12, 0x102, 5
+    with namespace.create_socket(socket.AF_NETLINK, socket.SOCK_RAW, netlink_netfilter) as netlink:
+        netlink.send(struct.pack("=IHHII4x", 20, delete_entries, request_with_ack, 0, 0))
+        assert struct.unpack_from("=i", netlink.recv(4096), 16) == (0,)
+
+
+def move_server_to_bridge(testbed):
+    """INTERFACE becomes a bridge, whose br_netfilter runs PREROUTING before the steering program."""
+    testbed.server.run_ip(f"address flush dev {INTERFACE}", f"link set {INTERFACE} down",
+                          f"link set {INTERFACE} name port0",
+                          f"link add {INTERFACE} address 02:00:00:00:00:99 up type bridge",
+                          f"link set port0 master {INTERFACE} up")
+    testbed.gateway.run_ip(f"address flush dev {INTERFACE}")
+    testbed.configure_addresses(INTERFACE)
+    for variant in ("iptables", "ip6tables"):
+        testbed.server.set_sysctl(f"net.bridge.bridge-nf-call-{variant}", 1)
+
+
+@pytest.mark.parametrize("mode", [STOCK, FILTER])
+def test_two_redirected_ports_share_a_source_port(testbed):
+    def use_both_ports(service, port):
+        clients = []
+        for destination in (service, second_services[service]):
+            clients.append(testbed.connect(destination, port))
+            check_echo(clients[-1])
+        for client in clients:
+            check_echo(client, 200_000)
+
+    second_services = {service: f"{service.rpartition(':')[0]}:{SECOND_PORT}" for service in SERVICES}
+    redirect = f"tcp dport {{ {SERVICE_PORT}, {SECOND_PORT} }} redirect to :{REDIRECT_PORT}"
+    replace_ruleset(testbed,
+                    make_chain(redirect, "prerouting", -100, "nat") + make_chain("ct state invalid drop"))
+    testbed.start_application(port=REDIRECT_PORT)
+    if testbed.mode == "filter":
+        services = (*SERVICES, *second_services.values())
+        testbed.node = testbed.start_server(services=services)
+        testbed.start_filter(services=services)
+        testbed.insert_filter()
+    run_clients(use_both_ports, 4)
+
+
+@without_cookies
+def test_redirected_session_outlives_its_conntrack_entry(testbed):
+    def has_unacknowledged_data():  # its retransmission would leave without the translation
+        lines = testbed.server.run_command("ss", "-Htn", f"sport = :{REDIRECT_PORT}").splitlines()
+        return any(line.split()[2] != "0" for line in lines)
+
+    replace_ruleset(testbed, REDIRECT)
+    for port in (SERVICE_PORT, REDIRECT_PORT):
+        testbed.start_application(port=port)
+    testbed.start_syntick()
+    clients = {service: testbed.connect(service, timeout_s=30) for service in SERVICES}
+    for client in clients.values():
+        check_echo(client)
+    wait_until(lambda: not has_unacknowledged_data())
+    flush_conntrack(testbed.server)
+    run_clients(lambda service, _: check_echo(clients[service]), 1)
+
+
+@pytest.mark.parametrize("mode", [STOCK, FILTER])
+@pytest.mark.parametrize("ruleset, port", [
+    (REDIRECT, REDIRECT_PORT),
+    (make_chain("tcp dport 22 ct state invalid,untracked synproxy mss 1440"), SERVICE_PORT),
+], ids=["redirect", "syn_proxy_for_another_port"])
+def test_early_segment_draws_no_reset(relayed_testbed, ruleset, port):
+    def drop_first_two_segments(segment):
+        if segment.is_syn or not segment.is_to_server:
+            return 0
+        segment_counts[segment.client_port] += 1
+        return 0 if segment_counts[segment.client_port] > 2 else DROP
+
+    testbed, segment_counts = relayed_testbed, collections.Counter()
+    testbed.relay.rule = drop_first_two_segments
+    replace_ruleset(testbed, ruleset)
+    testbed.start_application(port=port)
+    testbed.start_syntick()
+    testbed.check_issuer(run_clients(lambda service, source: testbed.request_echo(service, source, 3000)))
+
+
+@pytest.mark.parametrize("mode", [STOCK, "always", FILTER])
+def test_ban_after_syn_proxy_holds_with_rp_filter(testbed):
+    testbed.server.set_sysctl("net.netfilter.nf_conntrack_tcp_loose", 0)
+    testbed.server.set_sysctl("net.ipv4.conf.all.rp_filter", 1)
+    with run_service(testbed, make_syn_proxy(f"iif {INTERFACE}") + LATE_BAN) as application:
+        testbed.check_issuer(serve_clients(testbed, size=3000))
+        check_ban(testbed, application)
+        if testbed.mode != "stock":
+            testbed.node.stop(signal.SIGKILL)
+            check_ban(testbed, application)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SYNPROXY answers the second SYN too")
+@pytest.mark.parametrize("mode", ["always"])
+def test_ban_after_syn_proxy_for_all_interfaces_holds(testbed):
+    testbed.server.set_sysctl("net.netfilter.nf_conntrack_tcp_loose", 0)
+    with run_service(testbed, make_syn_proxy("") + LATE_BAN) as application:
+        check_ban(testbed, application)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the match sees a sentinel, not the listener")
+@pytest.mark.parametrize("mode", ["always"])
+def test_ban_after_socket_match_holds_without_the_process(testbed):
+    with run_service(testbed, RULESETS["socket_match"]) as application:
+        testbed.node.stop(signal.SIGKILL)
+        check_ban(testbed, application)
+
+
+@pytest.mark.xfail(strict=True, reason="an accepted SYN that is untracked leaves no conntrack entry")
+@pytest.mark.parametrize("mode", ["always"])
+@pytest.mark.parametrize("ruleset", [
+    MASQUERADE,
+    make_chain(f"iif lo accept; tcp dport {SERVICE_PORT} ct state invalid,untracked synproxy mss 1440"),
+], ids=["nat", "syn_proxy_after_loopback"])
+def test_untracked_syn_opens_a_connection(testbed, ruleset):
+    with run_service(testbed, make_chain(f"{SYN} notrack", "prerouting", -300) + ruleset):
+        assert all(serve_clients(testbed, size=100))
+
+
+@pytest.mark.parametrize("mode", [STOCK, FILTER])
+def test_prerouting_ban_holds_behind_bridge_netfilter(testbed):
+    move_server_to_bridge(testbed)
+    with run_service(testbed, RULESETS["raw"]) as application:
+        testbed.check_issuer(serve_clients(testbed, size=100))
+        check_ban(testbed, application)
