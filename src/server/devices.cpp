@@ -6,6 +6,8 @@
 
 #include <map>
 
+#include "server/bpf/firewall_abi.hpp"
+
 namespace syntick::server {
 namespace {
 
@@ -57,7 +59,6 @@ MacvlanMonitor::MacvlanMonitor(uint32_t interface_index)
       notifications_(NETLINK_ROUTE, RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR) {}
 
 std::optional<MacAddress> MacvlanMonitor::find_mac_address(const Address& address) {
-  constexpr uint32_t kLoopbackIndex = 1;
   is_outdated_ |= notifications_.discard_notifications();
   if (is_outdated_) addresses_ = list_local_addresses();
   is_outdated_ = false;

@@ -15,6 +15,7 @@ namespace syntick::server {
 namespace {
 
 constexpr char kEgressProgramName[] = "syntick_egress";
+constexpr char kLoopbackProgramName[] = "syntick_proxied";
 constexpr uint32_t kLeaseMarginS = 120;  // a lease ends with a whole slot
 
 // Calls `operation`, unless its interface has been deleted meanwhile.
@@ -36,6 +37,9 @@ bool is_program_of(const FileDescriptor& program, uint32_t service_interface_ind
 }  // namespace
 
 void SynObservers::observe_replies(const std::set<uint32_t>& interface_indexes) {
+  if (!has_loopback_program_)
+    attach_first(kLoopbackIndex, object_.get_program_descriptor(kLoopbackProgramName));
+  has_loopback_program_ = true;
   for (const uint32_t index : interface_indexes) {
     if (egress_indexes_.contains(index)) continue;
     ignore_missing_interface(
@@ -70,6 +74,9 @@ AttachedSynObservers::AttachedSynObservers(uint32_t interface_index,
       }
     });
   }
+  for (FileDescriptor& program : open_programs(kLoopbackIndex, TcxHook::kIngress, kLoopbackProgramName)) {
+    if (is_program_of(program, interface_index)) loopback_programs_.push_back(std::move(program));
+  }
   for (const FileDescriptor& program : steering_programs) {
     const auto maps = open_program_maps(program.get());
     const auto map = maps.find(kSentinelMapName);
@@ -84,6 +91,8 @@ void AttachedSynObservers::remove() {
   for (const auto& entry : std::exchange(egress_programs_, {})) {
     ignore_missing_interface([&] { detach_program(entry.first, entry.second.get(), TcxHook::kEgress); });
   }
+  for (const FileDescriptor& program : std::exchange(loopback_programs_, {}))
+    detach_program(kLoopbackIndex, program.get());
   for (const uint16_t port : std::exchange(sentinel_ports_, {})) destroy_sentinel(port);
 }
 

@@ -1,5 +1,6 @@
-// What observes the firewall's verdicts on reconstructed SYNs (server/bpf/firewall.hpp): the sentinels, and a
-// program at the egress of the replies' interfaces. Like the steering program, they outlive the process.
+// What observes the firewall's verdicts on reconstructed SYNs (server/bpf/firewall.hpp): the sentinels, and
+// programs at the egress of the replies' interfaces and on the loopback device. Like the steering program,
+// they outlive the process.
 #pragma once
 
 #include <array>
@@ -20,7 +21,7 @@ class SynObservers {
 
   // Before restore_sentinels().
   void set_key_lease(uint32_t key_lease_s) { key_lease_s_ = key_lease_s; }
-  // Attaches the egress program to those interfaces that lack it.
+  // Attaches the egress program to those interfaces that lack it, and the loopback device's program.
   void observe_replies(const std::set<uint32_t>& interface_indexes);
   // Creates them, and replaces those that `ss --kill` has destroyed.
   void restore_sentinels();
@@ -29,6 +30,7 @@ class SynObservers {
   const BpfObject& object_;
   uint32_t key_lease_s_ = 0;
   std::set<uint32_t> egress_indexes_;
+  bool has_loopback_program_ = false;
   std::array<std::optional<Sentinel>, kSentinelKindCount> sentinels_;
 };
 
@@ -42,6 +44,7 @@ class AttachedSynObservers {
 
  private:
   std::vector<std::pair<uint32_t, FileDescriptor>> egress_programs_;  // each after its interface index
+  std::vector<FileDescriptor> loopback_programs_;
   std::vector<uint16_t> sentinel_ports_;
 };
 

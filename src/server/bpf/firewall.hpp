@@ -32,18 +32,24 @@ SYNTICK_INLINE bpf_sock* find_sentinel(__sk_buff* packet, uint32_t hooks) {
 
 // True while the process's netfilter program, lookup program and listener all exist.
 SYNTICK_BPF_FUNCTION int has_input_observer(__sk_buff* packet) {
-  const Context context;
+  const Settings* configuration = find_value(settings, 0);
   const nf_hook_entries* hooks = get_ip_hooks<kInput>(packet);
-  if (!context || hooks == nullptr) return false;
-  const SelfTestSettings& process = context.configuration->self_test;
+  if (configuration == nullptr || hooks == nullptr) return false;
+  const SelfTestSettings& process = configuration->self_test;
   if (!has_hook_with_priority(hooks, get_input_priority(process.source_port))) return false;
-  const uint64_t is_ipv4 = make_opaque<uint64_t>(context.scratch->segment.flow.is_ipv4()) & 1;
+  const uint64_t is_ipv4 = make_opaque<uint64_t>(packet->protocol == __builtin_bswap16(kEtherTypeIpv4)) & 1;
   const Address address = get_self_test_address(is_ipv4);
   bpf_sock* listener = find_socket(packet, {address, address, process.source_port, 0});
   if (listener == nullptr) return false;
   const bool is_own = listener->src_port == process.listener_ports[is_ipv4];
   release_socket(listener);
   return is_own;
+}
+
+// True if a `socket` match could take a sentinel for the application's listener, and skip a ban.
+SYNTICK_INLINE bool has_socket_rule() {
+  const Settings* configuration = find_value(settings, 0);
+  return configuration != nullptr && configuration->self_test.has_socket_rule;
 }
 
 // False if the host has a firewall whose verdict cannot be observed. A cookie could then open no connection.
@@ -58,7 +64,7 @@ SYNTICK_BPF_FUNCTION int can_check_firewall(__sk_buff* packet) {
     bpf_sock* sentinel = find_sentinel(packet, hooks);
     if (sentinel == nullptr) return false;
     release_socket(sentinel);
-    if (has_syn_proxy(packet) && has_strict_loopback(packet) && !has_input_observer(packet)) return false;
+    if (has_socket_rule() && !has_input_observer(packet)) return false;
   }
   checked_jiffies = jiffies;
   return true;
@@ -72,14 +78,13 @@ SYNTICK_BPF_FUNCTION int assign_to_sentinel(__sk_buff* packet, uint32_t hooks) {
   return error == 0;
 }
 
-// Queues the completion again, and turns the original into its SYN. Returns the verdict.
-SYNTICK_BPF_FUNCTION int submit_syn(__sk_buff* packet, uint32_t hooks, uint32_t hash) {
-  const Context context;
-  if (!context) return kDrop;
-  if (!requeue_copy(packet, *context.scratch, Stage::kSynSent)) return postpone_completion(packet);
-  context.count_packet(Steering::kSynSubmitted);
-  if (!substitute_syn(packet, *context.scratch) ||
-      (!has_input_observer(packet) && !assign_to_sentinel(packet, hooks))) {
+// Keeps a SYN from the application's listener, and has its verdict recorded under `hash`. Returns the
+// verdict.
+SYNTICK_BPF_FUNCTION int observe_syn(__sk_buff* packet, uint32_t hooks, uint32_t hash) {
+  // TCP discards a broadcast, whose only trace is its conntrack entry.
+  if (!has_input_observer(packet) &&
+      !(has_socket_rule() ? call_helper<BPF_FUNC_skb_change_type>(packet, PACKET_BROADCAST) == 0
+                          : assign_to_sentinel(packet, hooks))) {
     return kDrop;  // like a dropped SYN, it is tried again
   }
   call_helper<BPF_FUNC_set_hash>(packet, hash);
@@ -87,22 +92,43 @@ SYNTICK_BPF_FUNCTION int submit_syn(__sk_buff* packet, uint32_t hooks, uint32_t 
   return kPass;
 }
 
-// As submit_syn(), for the second SYN that SYNPROXY would send through the loopback device, and that the
-// later rules judge.
-SYNTICK_INLINE int submit_proxied_syn(__sk_buff* packet, const Context& context, uint32_t hash) {
-  set_syn_in_flight(true);
-  if (!has_strict_loopback(packet))
-    return send_missed_segments(packet, static_cast<uint32_t>(Stage::kProxiedSynSent));
-  // rp_filter spares only a packet that has been routed. That one is no broadcast, and would reach the
-  // application's listener without the observer. It then counts as dropped.
-  requeue_copy(packet, *context.scratch, Stage::kProxiedSynSent, kSecondPassFlag);
-  if (!has_input_observer(packet) || !substitute_syn(packet, *context.scratch) ||
-      (context.configuration->link_header_size == 0 &&
-       call_helper<BPF_FUNC_skb_change_head>(packet, kEthernetHeaderSize, uint64_t{0}) != 0)) {
-    return kDrop;
-  }
-  call_helper<BPF_FUNC_set_hash>(packet, hash);
-  return call_helper<BPF_FUNC_redirect_neigh, int>(kLoopbackIndex, nullptr, 0, uint64_t{0});
+// Queues the completion again, and turns the original into its SYN. Returns the verdict.
+SYNTICK_BPF_FUNCTION int submit_syn(__sk_buff* packet, uint32_t hooks, uint32_t hash) {
+  const Context context;
+  if (!context) return kDrop;
+  if (!requeue_copy(packet, *context.scratch, Stage::kSynSent)) return postpone_completion(packet);
+  context.count_packet(Steering::kSynSubmitted);
+  return substitute_syn(packet, *context.scratch) ? observe_syn(packet, hooks, hash) : kDrop;
+}
+
+// Queues the completion again, and turns the original into the ACK for SYNPROXY's cookie. SYNPROXY then sends
+// the second SYN, which the later rules judge. Returns the verdict.
+SYNTICK_BPF_FUNCTION int answer_syn_proxy(__sk_buff* packet, uint64_t hash) {
+  Scratch* scratch = find_value(scratch_map, 0);
+  const ProxyCookie* cookie = find_proxy_cookie(hash);
+  if (scratch == nullptr || cookie == nullptr) return kDrop;
+  if (!requeue_copy(packet, *scratch, Stage::kProxiedSynSent, kSecondPassFlag)) return postpone_completion(packet);
+  // Otherwise Linux has answered, with a cookie that would open a connection.
+  if (!has_syn_proxy(packet) || cookie->packet_hash != static_cast<uint32_t>(hash)) return kDrop;
+  const Handshake& handshake = scratch->handshake;
+  Segment& output = scratch->output;
+  output = scratch->segment;
+  output.flags = kAck;
+  output.acknowledgement = cookie->sequence + 1;
+  // SYNPROXY takes the second SYN's options from the echo, and conntrack takes its window scale from those.
+  output.options.has_timestamps = true;
+  output.options.timestamp_echo =
+      handshake.client_window_scale | handshake.sack_permitted << 4 | handshake.has_ecn << 5;
+  return substitute_output(packet) ? kPass : kDrop;
+}
+
+// Runs at the ingress of the loopback device, where it finds the second SYN of answer_syn_proxy().
+SYNTICK_BPF_SECTION("tc") int syntick_proxied(__sk_buff* packet) {
+  const ProxyCookies* cookies = find_value(proxy_cookies, 0);
+  if (cookies == nullptr || !cookies->is_used) [[likely]]
+    return kPass;
+  const uint32_t hash = find_proxied_syn(packet);
+  return hash == 0 ? kPass : observe_syn(packet, find_hooks(packet), hash);
 }
 
 // Returns the verdict.
@@ -180,13 +206,12 @@ SYNTICK_BPF_FUNCTION int apply_syn_verdict(__sk_buff* packet, uint32_t hooks) {
     case SynVerdict::kProxied:
       if (scratch.stage == Stage::kSynSent) {
         record.set_verdict(SynVerdict::kPending);
-        return submit_proxied_syn(packet, context, record.get_hash());
+        return answer_syn_proxy(packet, record.get_hash());
       }
-      record.set_verdict(SynVerdict::kAccepted);
-      return track_handshake_without_syn(packet);
+      [[fallthrough]];
     case SynVerdict::kPending:
-      // A redirect detaches the sentinel, but only an accepted SYN leaves an entry.
-      if (scratch.stage == Stage::kProxiedSynSent && apply_to_entry(packet, kReadEntry)) {
+      if (scratch.stage == Stage::kSynSent && has_socket_rule() && !has_input_observer(packet) &&
+          apply_to_entry(packet, kReadEntry) && scratch.tracked.tcp_state == TCP_CONNTRACK_SYN_SENT) {
         record.set_verdict(SynVerdict::kAccepted);
         return track_handshake(packet, hooks);
       }
@@ -240,11 +265,12 @@ SYNTICK_BPF_FUNCTION int check_firewall(__sk_buff* packet) {
     case Stage::kTracked:
     case Stage::kTrackedOnInterface:
     case Stage::kPickedUp:
-      verdict = verify_tracking(packet);
+    case Stage::kTrackedWithoutSyn:
+      verdict = verify_tracking(packet, hooks);
       break;
     default:
       if (!scratch->is_self_test) return claim_handshake(packet, hooks);
-      if ((hooks & kConntrackHook) != 0) return track_handshake_without_syn(packet);
+      if ((hooks & kConntrackHook) != 0) return track_handshake_without_syn(packet, Stage::kTracked);
   }
   return verdict == kMayOpen && scratch->is_self_test ? test_syn_path(packet, hooks) : verdict;
 }

@@ -5,6 +5,8 @@
 
 namespace syntick::server {
 
+inline constexpr uint32_t kLoopbackIndex = 1;
+
 // The keys of the map of sentinel ports (server/sentinel.hpp). Its values are uint32_t, and 0 for none.
 enum SentinelKind : uint32_t { kPlainSentinel, kTransparentSentinel, kSentinelKindCount };
 inline constexpr char kSentinelMapName[] = "sentinel_ports";

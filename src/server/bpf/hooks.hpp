@@ -2,6 +2,7 @@
 #pragma once
 
 #include "packet/ethernet.hpp"
+#include "server/bpf/firewall_abi.hpp"
 #include "server/bpf/sockets.hpp"
 
 struct hlist_node {};
@@ -14,23 +15,14 @@ struct nf_hook_ops {
 struct nf_hook_entries {
   uint16_t num_hook_entries;
 };
-struct ipv4_devconf {
-  int data[8];
-};
-struct in_device {
-  ipv4_devconf cnf;
-};
 struct net_device {
   struct {
     struct net* net;
   } nd_net;
   nf_hook_entries* nf_hooks_ingress;
-  in_device* ip_ptr;
 };
 struct net {
-  net_device* loopback_dev;
   struct {
-    ipv4_devconf* devconf_all;
     uint8_t sysctl_tcp_sack;
   } ipv4;
   struct {
@@ -49,8 +41,6 @@ __attribute__((section(".ksyms"))) void* bpf_rdonly_cast(const void* address, ui
 }
 
 namespace syntick::server {
-
-inline constexpr uint32_t kLoopbackIndex = 1;
 
 enum HookMask : uint32_t { kAnyHook = 1, kConntrackHook = 2, kNatHook = 4 };
 
@@ -123,15 +113,6 @@ SYNTICK_BPF_FUNCTION int has_syn_proxy(__sk_buff* packet) {
   // In IPv6's INPUT, conntrack has the same priority.
   const nf_hook_entries* hooks = get_ip_hooks<kPostrouting>(packet);
   return hooks != nullptr && has_hook_with_priority(hooks, kSynProxyPriority);
-}
-
-// True if rp_filter would drop `packet` on the loopback device, between PREROUTING and INPUT.
-SYNTICK_BPF_FUNCTION int has_strict_loopback(__sk_buff* packet) {
-  constexpr int kRpFilterIndex = 7;
-  const net* host = get_namespace(packet);
-  const int host_mode = SYNTICK_READ_KERNEL(host->ipv4.devconf_all->data[kRpFilterIndex]);
-  const int device_mode = SYNTICK_READ_KERNEL(host->loopback_dev->ip_ptr->cnf.data[kRpFilterIndex]);
-  return packet->protocol == __builtin_bswap16(kEtherTypeIpv4) && (host_mode | device_mode) == 1;
 }
 
 }  // namespace syntick::server

@@ -125,6 +125,7 @@ SYNTICK_INLINE int run_stage(__sk_buff* packet, const Context& context) {
     case Stage::kResubmit:
       if (!scratch.is_self_test) break;
       adopt_self_test_zone();
+      report_hooks(packet);
       if (!has_usable_listener(packet)) return kDrop;
       break;
     case Stage::kRequeued:
@@ -138,6 +139,7 @@ SYNTICK_INLINE int run_stage(__sk_buff* packet, const Context& context) {
     case Stage::kTracked:
     case Stage::kTrackedOnInterface:
     case Stage::kPickedUp:
+    case Stage::kTrackedWithoutSyn:
       break;
     case Stage::kConfirm:
     case Stage::kConfirmAndDeliver:

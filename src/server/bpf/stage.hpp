@@ -46,11 +46,12 @@ enum class Stage : uint8_t {
   kRefuse = 10,  // reset the client of a completion that cannot be held any longer
   kWaiting = 11,
   kSynSent = 12,
-  kProxiedSynSent = 13,      // through the loopback device
+  kProxiedSynSent = 13,      // by SYNPROXY, through the loopback device
   kTracked = 14,             // the SYN-ACK went through the loopback device
   kTrackedOnInterface = 15,  // it went through the service interface
   kPickedUp = 16,            // conntrack got an ACK instead, as in the middle of a connection
   kBacklogFull = 17,         // the backlog has refused its second pass, so the process must hold it
+  kTrackedWithoutSyn = 24,   // like kTracked, after a SYN that the rules exempt from conntrack
 };
 
 // A packet's tc_index is kStageBase plus its Stage. Otherwise that field is 0, or a lower device's class.

@@ -16,6 +16,25 @@ SYNTICK_BPF_SECTION(SYNTICK_OWNER_SECTION) const volatile uint32_t kServiceInter
 // Nonzero while one of this CPU's reconstructed SYNs may be in netfilter.
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, uint32_t, 1> syn_in_flight{};
 
+// SYNPROXY's answers to recent reconstructed SYNs.
+struct ProxyCookie {
+  uint32_t packet_hash;
+  uint32_t sequence;
+};
+struct ProxyCookies {
+  static constexpr uint32_t kCount = 1 << 14;
+
+  uint64_t is_used;
+  ProxyCookie entries[kCount];
+};
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, ProxyCookies, 1> proxy_cookies{};
+
+// By the half of a handshake's `hash` that destination NAT leaves alone.
+SYNTICK_INLINE ProxyCookie* find_proxy_cookie(uint64_t hash) {
+  ProxyCookies* cookies = find_value(proxy_cookies, 0);
+  return cookies == nullptr ? nullptr : &cookies->entries[(hash >> 32) % ProxyCookies::kCount];
+}
+
 SYNTICK_INLINE void set_syn_in_flight(bool is_in_flight) {
   if (uint32_t* flag = find_value(syn_in_flight, 0)) *flag = is_in_flight;
 }
@@ -38,13 +57,19 @@ SYNTICK_BPF_FUNCTION int release_handshake() {
   return record.get_verdict() == SynVerdict::kAccepted && record.set_verdict(SynVerdict::kAcceptedEarlier);
 }
 
-// For an outgoing packet. Returns true if it is netfilter's answer to a reconstructed SYN.
-SYNTICK_BPF_FUNCTION int record_answered_syn(__sk_buff* packet) {
+// Of a TCP segment without IP options, or of the one that an ICMP error quotes.
+struct HandshakeHeaders {
+  Flow flow;
+  uint32_t sequence;
+  uint32_t acknowledgement;
+  uint8_t flags;
+  bool is_quoted;
+};
+
+SYNTICK_INLINE bool load_handshake_headers(__sk_buff* packet, HandshakeHeaders& headers) {
   constexpr uint8_t kProtocolIcmp = 1;
   constexpr uint8_t kProtocolIcmpv6 = 58;
   constexpr uint32_t kIcmpHeaderSize = 8;
-  SynVerdictTable* table = find_value(syn_verdicts, 0);
-  if (table == nullptr) return false;
   const auto load_bytes = [packet](uint32_t offset, auto& bytes) __attribute__((always_inline)) {
     return call_helper<BPF_FUNC_skb_load_bytes_relative>(packet, offset, +bytes, sizeof(bytes),
                                                          BPF_HDR_START_NET) == 0;
@@ -57,21 +82,52 @@ SYNTICK_BPF_FUNCTION int record_answered_syn(__sk_buff* packet) {
   const uint8_t protocol = is_ipv4 ? make_opaque(ip[9]) : make_opaque(ip[6]);
   const bool is_icmp = protocol == (is_ipv4 ? kProtocolIcmp : kProtocolIcmpv6);
   if (!is_icmp && protocol != kProtocolTcp) return false;
-  const uint32_t offset = is_icmp ? ip_size + kIcmpHeaderSize : 0;  // of the quoted SYN
-  if (!load_bytes(offset, ip) || !load_bytes(offset + ip_size, tcp) ||
-      (!is_icmp && (tcp[13] & (kSyn | kRst)) == 0)) {
+  const uint32_t offset = is_icmp ? ip_size + kIcmpHeaderSize : 0;
+  if (!load_bytes(offset, ip) || !load_bytes(offset + ip_size, tcp)) return false;
+  headers = {{Address::load_ipv6(ip + 8), Address::load_ipv6(ip + 24), load_be16(tcp), load_be16(tcp + 2)},
+             make_opaque(load_be32(tcp + 4)),
+             make_opaque(load_be32(tcp + 8)),
+             tcp[13],
+             is_icmp};
+  if (is_ipv4) {
+    headers.flow.source = Address::load_ipv4(ip + 12);
+    headers.flow.destination = Address::load_ipv4(ip + 16);
+  }
+  return true;
+}
+
+// For an outgoing packet. Returns true if it is netfilter's answer to a reconstructed SYN.
+SYNTICK_BPF_FUNCTION int record_answered_syn(__sk_buff* packet) {
+  SynVerdictTable* table = find_value(syn_verdicts, 0);
+  ProxyCookies* cookies = find_value(proxy_cookies, 0);
+  HandshakeHeaders headers;
+  if (table == nullptr || cookies == nullptr || !load_handshake_headers(packet, headers) ||
+      (!headers.is_quoted && (headers.flags & (kSyn | kRst)) == 0)) {
     return false;
   }
-  Flow flow{Address::load_ipv6(ip + 8), Address::load_ipv6(ip + 24), load_be16(tcp), load_be16(tcp + 2)};
-  if (is_ipv4) {
-    flow.source = Address::load_ipv4(ip + 12);
-    flow.destination = Address::load_ipv4(ip + 16);
+  const Flow flow = headers.is_quoted ? headers.flow : headers.flow.get_reverse();
+  const uint64_t hash = hash_handshake(bpf::get_words(flow),
+                                       headers.is_quoted ? headers.sequence + 1 : headers.acknowledgement);
+  const SynRecord record(*table, hash);
+  if (record.get_verdict() != SynVerdict::kPending) return false;
+  if (headers.is_quoted || (headers.flags & kRst) != 0) return record.set_verdict(SynVerdict::kRejected);
+  if (ProxyCookie* cookie = find_proxy_cookie(hash))
+    *cookie = {static_cast<uint32_t>(hash), headers.sequence};
+  if (!cookies->is_used) cookies->is_used = true;
+  return record.set_verdict(SynVerdict::kProxied);
+}
+
+// Returns the packet hash of the handshake for which SYNPROXY has sent `packet` as its second SYN, or 0.
+SYNTICK_BPF_FUNCTION uint32_t find_proxied_syn(__sk_buff* packet) {
+  HandshakeHeaders headers;
+  if (!load_handshake_headers(packet, headers) || headers.is_quoted ||
+      (headers.flags & (kSyn | kAck)) != kSyn) {
+    return 0;
   }
-  if (!is_icmp) flow = flow.get_reverse();
-  const uint32_t sequence = is_icmp ? make_opaque(load_be32(tcp + 4)) + 1 : make_opaque(load_be32(tcp + 8));
-  const SynRecord record(*table, hash_handshake(bpf::get_words(flow), sequence));
-  return record.get_verdict() == SynVerdict::kPending &&
-         record.set_verdict(is_icmp || (tcp[13] & kRst) != 0 ? SynVerdict::kRejected : SynVerdict::kProxied);
+  const uint64_t hash = hash_handshake(bpf::get_words(headers.flow), headers.sequence + 1);
+  const ProxyCookie* cookie = find_proxy_cookie(hash);
+  // That SYN carries the cookie in its unused acknowledgement number.
+  return cookie != nullptr && cookie->sequence == headers.acknowledgement ? cookie->packet_hash : 0;
 }
 
 // The sentinels' socket filter. It runs after every netfilter hook, and keeps no byte of any packet.

@@ -37,11 +37,11 @@ SYNTICK_BPF_FUNCTION int send_missed_segments(__sk_buff* packet, uint32_t next_s
     return store_broadcast_segment(packet, sender, flags) &&
            call_helper<BPF_FUNC_clone_redirect>(packet, interface_index, uint64_t{BPF_F_INGRESS}) == 0;
   };
-  const bool creates_entry = stage == Stage::kProxiedSynSent || stage == Stage::kPickedUp;
+  const bool creates_entry = stage == Stage::kPickedUp;
   if (!creates_entry) packet->tc_index = kConntrackOnlyIndex;
   bool is_stored = false;
   if (creates_entry) {
-    is_stored = store_broadcast_segment(packet, kClient, stage == Stage::kPickedUp ? kAck : kSyn);
+    is_stored = store_broadcast_segment(packet, kClient, kAck);
   } else if (scratch->tracked.is_reply) {
     is_stored = send_copy(kServer, kSyn) && send_copy(kClient, kSyn | kAck) &&
                 store_broadcast_segment(packet, kServer, kAck);
@@ -54,9 +54,9 @@ SYNTICK_BPF_FUNCTION int send_missed_segments(__sk_buff* packet, uint32_t next_s
 // With any NAT chain, nf_nat_ipv4_local_in() compares a packet's source port with that of its socket, which
 // bpf_sk_assign_tcp_reqsk() leaves uninitialized, and detaches the socket. It skips the reply direction. A
 // repeated SYN's entry may have seen a reply, if the segments of an earlier attempt were still in the
-// backlog.
-SYNTICK_INLINE bool needs_reversal(const TrackedFlow& tracked) {
-  return (tracked.status & IPS_SRC_NAT_DONE) != 0 &&
+// backlog. The first NAT chain may be newer than the entry.
+SYNTICK_INLINE bool needs_reversal(const TrackedFlow& tracked, uint32_t hooks) {
+  return ((tracked.status & IPS_SRC_NAT_DONE) != 0 || (hooks & kNatHook) != 0) &&
          (!tracked.is_reply || (tracked.status & IPS_SEEN_REPLY) == 0);
 }
 
@@ -65,13 +65,15 @@ SYNTICK_INLINE int track_reversed_handshake(__sk_buff* packet) {
   return send_missed_segments(packet, static_cast<uint32_t>(Stage::kTracked));
 }
 
-// For a handshake whose SYN has left no entry, but whose segments need one. Returns the verdict.
-SYNTICK_BPF_FUNCTION int track_handshake_without_syn(__sk_buff* packet) {
+// For a handshake whose SYN has left no entry, but whose segments may need one. Returns kMayOpen or the
+// verdict.
+SYNTICK_INLINE int track_handshake_without_syn(__sk_buff* packet, Stage next_stage) {
   Scratch* scratch = find_value(scratch_map, 0);
   const ConntrackState* state = find_value(conntrack_state, 0);
   if (scratch == nullptr || state == nullptr) return kDrop;
   scratch->tracked = {.local_flow = scratch->segment.flow, .zone = state->last_zone};
-  return track_reversed_handshake(packet);
+  if (insert_reversed_entry(packet)) return send_missed_segments(packet, static_cast<uint32_t>(next_stage));
+  return next_stage == Stage::kTrackedWithoutSyn ? kMayOpen : kDrop;  // a full table stops no untracked flow
 }
 
 // After the firewall has accepted the SYN. Returns kMayOpen or the verdict.
@@ -79,12 +81,14 @@ SYNTICK_BPF_FUNCTION int track_handshake(__sk_buff* packet, uint32_t hooks) {
   const Scratch* scratch = find_value(scratch_map, 0);
   ConntrackState* state = find_value(conntrack_state, 0);
   if (scratch == nullptr || state == nullptr) return kDrop;
-  if ((hooks & kConntrackHook) == 0 || (!apply_to_entry(packet, kReadEntry) && !search_zones(packet)))
-    return kMayOpen;
+  if ((hooks & kConntrackHook) == 0) return kMayOpen;
+  if (!apply_to_entry(packet, kReadEntry) && !search_zones(packet))
+    return (hooks & kNatHook) == 0 ? kMayOpen
+                                   : track_handshake_without_syn(packet, Stage::kTrackedWithoutSyn);
   if (state->last_zone != scratch->tracked.zone) state->last_zone = scratch->tracked.zone;
   const uint32_t status = scratch->tracked.status;
   if ((status & IPS_DST_NAT) != 0 && !state->has_translated_flows) state->has_translated_flows = true;
-  if (needs_reversal(scratch->tracked)) return track_reversed_handshake(packet);
+  if (needs_reversal(scratch->tracked, hooks)) return track_reversed_handshake(packet);
   if ((status & IPS_SEEN_REPLY) != 0) {
     // An earlier completion has come this far, but a full backlog may have lost its segments.
     const bool is_incomplete =
@@ -96,7 +100,7 @@ SYNTICK_BPF_FUNCTION int track_handshake(__sk_buff* packet, uint32_t hooks) {
 
 // For the stages of send_missed_segments(). The rules may have dropped those segments, or put them in another
 // zone, so each path is followed by a less exact one. Returns kMayOpen or the verdict.
-SYNTICK_BPF_FUNCTION int verify_tracking(__sk_buff* packet) {
+SYNTICK_BPF_FUNCTION int verify_tracking(__sk_buff* packet, uint32_t hooks) {
   const Scratch* scratch = find_value(scratch_map, 0);
   ConntrackState* state = find_value(conntrack_state, 0);
   if (scratch == nullptr || state == nullptr) return kDrop;
@@ -105,7 +109,7 @@ SYNTICK_BPF_FUNCTION int verify_tracking(__sk_buff* packet) {
     if (scratch->is_self_test && (apply_to_entry(packet, kReadEntry) || search_zones(packet)) &&
         scratch->tracked.zone != state->last_zone) {
       state->last_zone = scratch->tracked.zone;
-      return track_handshake_without_syn(packet);
+      return track_handshake_without_syn(packet, Stage::kTracked);
     }
     apply_to_entry(packet, kMarkEntryReplied);
     return kMayOpen;
@@ -114,14 +118,20 @@ SYNTICK_BPF_FUNCTION int verify_tracking(__sk_buff* packet) {
   if (!apply_to_entry(packet, kReadEntry))
     return test_handshake_mark(kAbortMark, false) ? kDrop : postpone_completion(packet);
   const TrackedFlow& tracked = scratch->tracked;
+  if (scratch->stage == Stage::kTrackedWithoutSyn) {
+    // The rules may exempt the other segments too.
+    if (tracked.tcp_state == TCP_CONNTRACK_NONE && apply_to_entry(packet, kExpireEntry))
+      apply_to_entry(packet, kExpireEntry);  // the lookup deletes it
+    return kMayOpen;
+  }
   const bool has_seen_segments = tracked.is_reply ? tracked.tcp_state == TCP_CONNTRACK_ESTABLISHED
                                                   : (tracked.status & IPS_SEEN_REPLY) != 0;
-  if (has_seen_segments && (scratch->is_self_test || !needs_reversal(tracked))) [[likely]]
+  if (has_seen_segments && (scratch->is_self_test || !needs_reversal(tracked, hooks))) [[likely]]
     return kMayOpen;
   if (scratch->stage == Stage::kTracked)
     return send_missed_segments(packet, static_cast<uint32_t>(Stage::kTrackedOnInterface));
   // With NAT, an entry in the client's direction would get it reset, so it waits for another attempt.
-  if (!scratch->is_self_test && (find_hooks(packet) & kNatHook) != 0) return postpone_completion(packet);
+  if (!scratch->is_self_test && (hooks & kNatHook) != 0) return postpone_completion(packet);
   apply_to_entry(packet, kExpireEntry);
   return send_missed_segments(packet, static_cast<uint32_t>(Stage::kPickedUp));
 }

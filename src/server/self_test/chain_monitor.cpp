@@ -4,9 +4,11 @@
 
 #include <linux/netfilter.h>
 #include <linux/netfilter/nf_tables.h>
+#include <linux/netfilter/nf_tables_compat.h>
 #include <linux/netfilter/nfnetlink.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <fstream>
 #include <iterator>
 
@@ -28,11 +30,24 @@ void add_chain(const nlmsghdr& reply, Chains& chains) {
   }
 }
 
-bool sets_connection_mark(const nlattr* expression) {
+void add_expression(const nlattr* expression, RuleFeatures& features) {
   NetlinkAttributes attributes = parse_nested_attributes(expression);
-  if (std::string_view(mnl_attr_get_str(attributes[NFTA_EXPR_NAME])) != "ct") return false;
+  const std::string_view name = mnl_attr_get_str(attributes[NFTA_EXPR_NAME]);
+  features.matches_socket |= name == "socket";
+  if (name != "ct" && name != "match") return;
   NetlinkAttributes data = parse_nested_attributes(attributes[NFTA_EXPR_DATA]);
-  return data.contains(NFTA_CT_SREG) && ntohl(mnl_attr_get_u32(data[NFTA_CT_KEY])) == NFT_CT_MARK;
+  if (name == "match") {
+    features.matches_socket |= std::string_view(mnl_attr_get_str(data[NFTA_MATCH_NAME])) == "socket";
+  } else if (data.contains(NFTA_CT_SREG)) {
+    features.sets_connection_mark |= ntohl(mnl_attr_get_u32(data[NFTA_CT_KEY])) == NFT_CT_MARK;
+  }
+}
+
+// True if a rule of either variant of iptables, in any namespace, uses the extension in `module_name`.
+bool is_extension_used(const std::string& module_name) {
+  int rule_count = 0;
+  std::ifstream("/sys/module/" + module_name + "/refcnt") >> rule_count;
+  return rule_count > 0;
 }
 
 void dump_nftables(uint16_t message_type, const NetlinkSocket::ReplyHandler& handle_reply) {
@@ -46,8 +61,10 @@ void dump_nftables(uint16_t message_type, const NetlinkSocket::ReplyHandler& han
   }
 }
 
-bool has_legacy_table(std::string_view table, bool is_ipv4) {
-  std::ifstream names(is_ipv4 ? "/proc/net/ip_tables_names" : "/proc/net/ip6_tables_names");
+bool has_legacy_table(std::string_view table, bool is_ipv4, bool has_hook) {
+  const char* path = is_ipv4 ? "/proc/net/ip_tables_names" : "/proc/net/ip6_tables_names";
+  std::ifstream names(path);
+  if (!names) return has_hook && std::filesystem::exists(path);  // only root may read it
   return std::count(std::istream_iterator<std::string>(names), {}, table) != 0;
 }
 
@@ -55,19 +72,19 @@ bool has_legacy_table(std::string_view table, bool is_ipv4) {
 
 ChainMonitor::ChainMonitor() : notifications_(NETLINK_NETFILTER, 1U << (NFNLGRP_NFTABLES - 1)) {}
 
-Chains ChainMonitor::read_chains() {
+Chains ChainMonitor::read_chains(const SelfTestSettings& settings) {
   is_outdated_ |= notifications_.discard_notifications();
   if (is_outdated_) {
     nftables_chains_ = {};
-    has_nftables_mark_rule_.reset();
+    nftables_features_.reset();
     dump_nftables(NFT_MSG_GETCHAIN, [&](const nlmsghdr& reply) { add_chain(reply, nftables_chains_); });
     is_outdated_ = false;
     ++version_;
   }
   Chains chains = nftables_chains_;
   for (const bool is_ipv4 : {true, false}) {
-    const bool has_nat = has_legacy_table("nat", is_ipv4);
-    if (!has_nat && !has_legacy_table("mangle", is_ipv4)) continue;
+    const bool has_nat = has_legacy_table("nat", is_ipv4, settings.has_nat_hook[is_ipv4]);
+    if (!has_nat && !has_legacy_table("mangle", is_ipv4, settings.has_mangle_hook[is_ipv4])) continue;
     chains.has_nat[is_ipv4] |= has_nat;
     chains.may_redirect[is_ipv4] = true;
     ++version_;  // iptables-legacy announces no change
@@ -76,18 +93,19 @@ Chains ChainMonitor::read_chains() {
   return chains;
 }
 
-bool ChainMonitor::may_set_connection_marks() {
-  if (!has_nftables_mark_rule_) {
-    bool has_rule = false;
+RuleFeatures ChainMonitor::read_rule_features() {
+  if (!nftables_features_) {
+    RuleFeatures features;
     dump_nftables(NFT_MSG_GETRULE, [&](const nlmsghdr& reply) {
       const nlattr* expressions = parse_attributes(reply, sizeof(nfgenmsg))[NFTA_RULE_EXPRESSIONS];
-      has_rule |= std::ranges::any_of(list_nested_attributes(expressions), sets_connection_mark);
+      for (const nlattr* expression : list_nested_attributes(expressions))
+        add_expression(expression, features);
     });
-    has_nftables_mark_rule_ = has_rule;
+    nftables_features_ = features;
   }
-  int iptables_rule_count = 0;  // of both variants, in any namespace
-  std::ifstream("/sys/module/xt_connmark/refcnt") >> iptables_rule_count;
-  return *has_nftables_mark_rule_ || iptables_rule_count > 0;
+  return {
+      .sets_connection_mark = nftables_features_->sets_connection_mark || is_extension_used("xt_connmark"),
+      .matches_socket = nftables_features_->matches_socket || is_extension_used("xt_socket")};
 }
 
 }  // namespace syntick::server

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/netlink.hpp"
+#include "server/self_test/flows.hpp"
 
 namespace syntick::server {
 
@@ -15,18 +16,25 @@ struct Chains {
   uint64_t version = 0;                // changes whenever a rule may have
 };
 
+// What at least one rule does.
+struct RuleFeatures {
+  bool sets_connection_mark = false;
+  bool matches_socket = false;
+};
+
 class ChainMonitor {
  public:
   ChainMonitor();
 
-  Chains read_chains();
-  // After read_chains(): true if any rule sets `ct mark`. Lists every rule after a change.
-  bool may_set_connection_marks();
+  // The hooks in `settings` stand in for the list of iptables-legacy's tables, if that is unreadable.
+  Chains read_chains(const SelfTestSettings& settings);
+  // After read_chains(). Lists every rule after a change.
+  RuleFeatures read_rule_features();
 
  private:
   NetlinkSocket notifications_;
   Chains nftables_chains_;
-  std::optional<bool> has_nftables_mark_rule_;
+  std::optional<RuleFeatures> nftables_features_;
   bool is_outdated_ = true;
   uint64_t version_ = 0;
 };

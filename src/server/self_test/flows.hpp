@@ -32,7 +32,11 @@ struct SelfTestSettings {
   uint16_t conntrack_zone;           // that the rules select for that service, if it is known
   uint16_t source_port;
   uint16_t listener_ports[2];  // by is_ipv4: of the private listener, once it takes reconstructed SYNs
-  bool ignores_clients;        // for `check --host`: every other packet passes untouched
+  bool has_socket_rule;        // see RuleFeatures
+  // By is_ipv4. The program sets these from the hooks that the latest completion has met.
+  bool has_nat_hook[2];
+  bool has_mangle_hook[2];
+  bool ignores_clients;  // for `check --host`: every other packet passes untouched
 };
 
 }  // namespace syntick::server

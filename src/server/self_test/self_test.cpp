@@ -70,10 +70,18 @@ struct SteeringCounts {
 SelfTest::SelfTest(Interface interface, const Programs& programs, const Injector& injector)
     : interface_(std::move(interface)), programs_(programs), tracer_(programs, injector) {
   programs.get_self_test_settings().source_port = tracer_.get_source_port();
+  read_ruleset();  // the steering program is attached before the first round
+}
+
+void SelfTest::read_ruleset() {
+  SelfTestSettings& settings = programs_.get_self_test_settings();
+  chains_ = chain_monitor_.read_chains(settings);
+  rule_features_ = chain_monitor_.read_rule_features();
+  settings.has_socket_rule = rule_features_.matches_socket;
 }
 
 void SelfTest::add_problems(HostReport& report, const LiveKeys& keys) {
-  chains_ = chain_monitor_.read_chains();
+  read_ruleset();
   for (ServiceReport& service : report.services) {
     ServiceState& state = states_[service.index];
     if (state.service != service.service) state = {.service = service.service};
@@ -93,7 +101,13 @@ void SelfTest::update_state(const ServiceReport& service, const HostReport& repo
                 key,      service.index};
   target.public_endpoint.port += endpoint.port - service.service.first_port;
 
-  const SelfTestResult result = test_service(target, report, state);
+  const bool is_ipv4 = endpoint.address.is_ipv4();
+  const bool could_redirect = chains_.may_redirect[is_ipv4];
+  SelfTestResult result = test_service(target, report, state);
+  if (!could_redirect) {
+    read_ruleset();  // the completion may have revealed a table of iptables-legacy
+    if (chains_.may_redirect[is_ipv4]) result = test_service(target, report, state);
+  }
   state.test_time_ms = get_boot_time_ms();
   if (result == kUnknown) return;
   state.silent_round_count = is_silent_failure(result) ? state.silent_round_count + 1 : 0;
@@ -122,7 +136,7 @@ SelfTestResult SelfTest::test_service(Target& target, const HostReport& report, 
     return target.listener.address == target.endpoint.address ? kForeignAddress : kForwarded;
   }
   if (!can_edit_conntrack_entries() && chains_.has_nat[target.endpoint.address.is_ipv4()] &&
-      (target.listener != target.endpoint || chain_monitor_.may_set_connection_marks())) {
+      (target.listener != target.endpoint || rule_features_.sets_connection_mark)) {
     return kEntryNotEditable;
   }
   programs_.get_self_test_settings().conntrack_zone =

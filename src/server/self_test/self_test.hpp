@@ -48,6 +48,7 @@ class SelfTest {
     uint32_t service_index;
   };
 
+  void read_ruleset();
   void update_state(const ServiceReport& service, const HostReport& report, const SlotKey& key);
   SelfTestResult test_service(Target& target, const HostReport& report, ServiceState& state);
   void update_translation(const Target& target, bool needs_syn, Translation& translation);
@@ -61,6 +62,7 @@ class SelfTest {
   Tracer tracer_;
   ChainMonitor chain_monitor_;
   Chains chains_;
+  RuleFeatures rule_features_;
   std::array<ServiceState, kMaxServices> states_{};
 };
 

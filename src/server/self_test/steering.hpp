@@ -2,6 +2,7 @@
 #pragma once
 
 #include "server/bpf/conntrack.hpp"
+#include "server/bpf/hooks.hpp"
 
 namespace syntick::server {
 
@@ -33,6 +34,19 @@ SYNTICK_BPF_FUNCTION int adopt_self_test_zone() {
     if (zone == 0) zone = configuration->self_test.conntrack_zone;
     if (zone == configuration->self_test.conntrack_zone) break;
   }
+  return 0;
+}
+
+// Only root can list the tables of iptables-legacy, so the process learns about them here.
+SYNTICK_BPF_FUNCTION int report_hooks(__sk_buff* packet) {
+  constexpr int kManglePriority = -150;
+  Settings* configuration = find_value(settings, 0);
+  if (configuration == nullptr) return 0;
+  const uint64_t is_ipv4 = make_opaque<uint64_t>(packet->protocol == __builtin_bswap16(kEtherTypeIpv4)) & 1;
+  const nf_hook_entries* prerouting = get_ip_hooks<kPrerouting>(packet);
+  configuration->self_test.has_nat_hook[is_ipv4] = (find_hooks(packet) & kNatHook) != 0;
+  configuration->self_test.has_mangle_hook[is_ipv4] =
+      prerouting != nullptr && has_hook_with_priority(prerouting, kManglePriority);
   return 0;
 }
 

@@ -7,17 +7,22 @@ import struct
 
 import pytest
 
+from support.foreign_programs import list_tcx_programs
 from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, check_echo
-from support.linux_clients import run_clients
+from support.linux_clients import has_cookie, run_clients
 from support.packet_relay import DROP
-from support.routed_host import FILTER, STOCK, without_cookies
+from support.processes import run_syntick
+from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_SERVICES, FILTER, STOCK, load_ruleset,
+                                 without_cookies)
 from support.waiting import wait_until
-from test_kernel_firewall import (MASQUERADE, REDIRECT, REDIRECT_PORT, RULESETS, SYN, check_ban, make_ban,
-                                  make_chain, make_syn_proxy, replace_ruleset, run_service, serve_clients)
+from test_kernel_firewall import (MASQUERADE, NOT_SYN, REDIRECT, REDIRECT_PORT, RULESETS, SYN, check_ban,
+                                  connect, get_rule_counts, make_ban, make_chain, make_syn_proxy,
+                                  match_sources, replace_ruleset, run_service, serve_clients)
 
 pytestmark = [pytest.mark.root, pytest.mark.slow]
 
 SECOND_PORT = 80
+DROP_INVALID = make_chain("ct state invalid drop", priority=10)
 LATE_BAN = make_chain(make_ban(match="ct state new"), priority=10)
 
 
@@ -40,12 +45,13 @@ def move_server_to_bridge(testbed):
         testbed.server.set_sysctl(f"net.bridge.bridge-nf-call-{variant}", 1)
 
 
-@pytest.mark.parametrize("mode", [STOCK, FILTER])
+@pytest.mark.parametrize("mode", [STOCK, pytest.param("always", marks=pytest.mark.guest)])
 def test_two_redirected_ports_share_a_source_port(testbed):
     def use_both_ports(service, port):
         clients = []
         for destination in (service, second_services[service]):
             clients.append(testbed.connect(destination, port))
+            testbed.check_issuer([has_cookie(clients[-1])])
             check_echo(clients[-1])
         for client in clients:
             check_echo(client, 200_000)
@@ -54,12 +60,9 @@ def test_two_redirected_ports_share_a_source_port(testbed):
     redirect = f"tcp dport {{ {SERVICE_PORT}, {SECOND_PORT} }} redirect to :{REDIRECT_PORT}"
     replace_ruleset(testbed,
                     make_chain(redirect, "prerouting", -100, "nat") + make_chain("ct state invalid drop"))
-    testbed.start_application(port=REDIRECT_PORT)
-    if testbed.mode == "filter":
-        services = (*SERVICES, *second_services.values())
-        testbed.node = testbed.start_server(services=services)
-        testbed.start_filter(services=services)
-        testbed.insert_filter()
+    for port in (SERVICE_PORT, SECOND_PORT, REDIRECT_PORT):
+        testbed.start_application(port=port)
+    testbed.start_syntick(services=(*SERVICES, *second_services.values()))
     run_clients(use_both_ports, 4)
 
 
@@ -101,43 +104,68 @@ def test_early_segment_draws_no_reset(relayed_testbed, ruleset, port):
     testbed.check_issuer(run_clients(lambda service, source: testbed.request_echo(service, source, 3000)))
 
 
-@pytest.mark.parametrize("mode", [STOCK, "always", FILTER])
-def test_ban_after_syn_proxy_holds_with_rp_filter(testbed):
-    testbed.server.set_sysctl("net.netfilter.nf_conntrack_tcp_loose", 0)
-    testbed.server.set_sysctl("net.ipv4.conf.all.rp_filter", 1)
-    with run_service(testbed, make_syn_proxy(f"iif {INTERFACE}") + LATE_BAN) as application:
-        testbed.check_issuer(serve_clients(testbed, size=3000))
+@pytest.mark.parametrize("mode", [STOCK, pytest.param("always", marks=pytest.mark.guest), FILTER])
+@pytest.mark.parametrize("ruleset, rp_filter", [
+    (make_syn_proxy(f"iif {INTERFACE}"), 1),
+    (make_syn_proxy(""), 0),
+    (make_chain("iif lo accept") + make_syn_proxy("") + MASQUERADE, 0),
+], ids=["rp_filter", "all_interfaces", "accepted_loopback"])
+def test_ban_after_syn_proxy_holds(testbed, ruleset, rp_filter):
+    def check_rules():
+        testbed.check_issuer(serve_clients(testbed, size=200_000))
         check_ban(testbed, application)
+
+    testbed.server.set_sysctl("net.ipv4.conf.all.rp_filter", rp_filter)
+    with run_service(testbed, ruleset + LATE_BAN) as application:
+        testbed.server.set_sysctl("net.netfilter.nf_conntrack_tcp_loose", 0)
+        check_rules()
         if testbed.mode != "stock":
             testbed.node.stop(signal.SIGKILL)
-            check_ban(testbed, application)
+            check_rules()
+            run_syntick("server", "detach", "--force", "--interface", INTERFACE)
+            assert list_tcx_programs(testbed.server, "lo") == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SYNPROXY answers the second SYN too")
-@pytest.mark.parametrize("mode", ["always"])
-def test_ban_after_syn_proxy_for_all_interfaces_holds(testbed):
-    testbed.server.set_sysctl("net.netfilter.nf_conntrack_tcp_loose", 0)
-    with run_service(testbed, make_syn_proxy("") + LATE_BAN) as application:
-        check_ban(testbed, application)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the match sees a sentinel, not the listener")
-@pytest.mark.parametrize("mode", ["always"])
+@pytest.mark.parametrize("mode", ["always", FILTER])
 def test_ban_after_socket_match_holds_without_the_process(testbed):
-    with run_service(testbed, RULESETS["socket_match"]) as application:
+    with run_service(testbed, RULESETS["socket_match"] + DROP_INVALID) as application:
         testbed.node.stop(signal.SIGKILL)
         check_ban(testbed, application)
+        assert any(serve_clients(testbed)) == (testbed.mode == "filter")
 
 
-@pytest.mark.xfail(strict=True, reason="an accepted SYN that is untracked leaves no conntrack entry")
+@pytest.mark.parametrize("mode", [STOCK, "always"])
+@pytest.mark.parametrize("match", [SYN, "tcp flags & (syn|ack) == syn"], ids=["port", "all_ports"])
+def test_untracked_syn_opens_a_connection_beside_nat(testbed, match):
+    with run_service(testbed, make_chain(f"{match} notrack", "prerouting", -300) + MASQUERADE):
+        testbed.check_issuer(serve_clients(testbed))
+
+
+@pytest.mark.parametrize("mode", [STOCK, "always"])
+def test_first_nat_chain_resets_no_handshake_in_progress(testbed):
+    drop_acks = match_sources(CLIENT_ADDRESSES, f"ct state established {NOT_SYN} counter name strays drop")
+    with run_service(testbed, make_chain(drop_acks) + DROP_INVALID):
+        clients = [connect(testbed, service) for service in SERVICES]
+        wait_until(lambda: get_rule_counts(testbed)["strays"] >= len(clients))
+        load_ruleset(testbed.server, f"table inet host {{ {MASQUERADE} }}")
+        load_ruleset(testbed.server, "flush chain inet host filter_input_0")
+        for client in clients:
+            check_echo(client)
+
+
 @pytest.mark.parametrize("mode", ["always"])
-@pytest.mark.parametrize("ruleset", [
-    MASQUERADE,
-    make_chain(f"iif lo accept; tcp dport {SERVICE_PORT} ct state invalid,untracked synproxy mss 1440"),
-], ids=["nat", "syn_proxy_after_loopback"])
-def test_untracked_syn_opens_a_connection(testbed, ruleset):
-    with run_service(testbed, make_chain(f"{SYN} notrack", "prerouting", -300) + ruleset):
-        assert all(serve_clients(testbed, size=100))
+def test_legacy_nat_is_found_without_root(testbed, nodes):
+    testbed.start_application()
+    testbed.create_container()
+    for program, target in zip(("iptables-legacy", "ip6tables-legacy"), CONTAINER_SERVICES):
+        rule = f"-t nat -A PREROUTING -p tcp --dport {SERVICE_PORT} -j DNAT --to-destination {target}"
+        testbed.server.run_command(program, "--wait", *rule.split())
+    # Like the unit's user, root cannot read these files without the two capabilities.
+    testbed.server.run_command("chown", "nobody:nogroup", "/proc/net/ip_tables_names",
+                               "/proc/net/ip6_tables_names")
+    testbed.node = nodes.start_command("setpriv", "--bounding-set=-dac_override,-dac_read_search",
+                                       *testbed.get_server_command(), wait_for_ready=False)
+    wait_until(lambda: testbed.get_problems().count("NAT forwards") == len(SERVICES))
 
 
 @pytest.mark.parametrize("mode", [STOCK, FILTER])
