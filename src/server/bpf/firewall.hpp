@@ -107,7 +107,8 @@ SYNTICK_BPF_FUNCTION int answer_syn_proxy(__sk_buff* packet, uint64_t hash) {
   Scratch* scratch = find_value(scratch_map, 0);
   const ProxyCookie* cookie = find_proxy_cookie(hash);
   if (scratch == nullptr || cookie == nullptr) return kDrop;
-  if (!requeue_copy(packet, *scratch, Stage::kProxiedSynSent, kSecondPassFlag)) return postpone_completion(packet);
+  if (!requeue_copy(packet, *scratch, Stage::kProxiedSynSent, kSecondPassFlag))
+    return postpone_completion(packet);
   // Otherwise Linux has answered, with a cookie that would open a connection.
   if (!has_syn_proxy(packet) || cookie->packet_hash != static_cast<uint32_t>(hash)) return kDrop;
   const Handshake& handshake = scratch->handshake;

@@ -44,15 +44,19 @@ SYNTICK_INLINE void resolve_port_clash(__sk_buff* packet) {
 }
 
 // For a segment whose port has no listener. Destination NAT may lead to one, which only a SYN can reveal.
-// Returns the verdict.
+// Otherwise Linux resets the client, but a stateful firewall must have seen the SYN. Returns the verdict.
 SYNTICK_INLINE int steer_without_listener(__sk_buff* packet, const Context& context) {
   const Scratch& scratch = *context.scratch;
   AdmissionChecks checks{packet, context, nullptr};
-  if (context.get_service_settings().policies[scratch.service_index] != Policy::kStock &&
-      !scratch.is_self_test && scratch.stage != Stage::kRefuse && (find_hooks(packet) & kNatHook) != 0) {
+  if (scratch.stage == Stage::kRefuse) return refuse_completion(packet);
+  const bool is_protected =
+      context.get_service_settings().policies[scratch.service_index] != Policy::kStock &&
+      !scratch.is_self_test;
+  if (const uint32_t hooks = is_protected ? find_hooks(packet) : 0; (hooks & kConntrackHook) != 0) {
     const Reason reason = decide_admission(scratch.segment, TupleState::kUnused, checks);
     // The listener behind NAT would reset a segment that has overtaken its completion.
-    if (reason == Reason::kUnknownSegment && !is_translated_flow(packet) && !may_be_proxied(packet))
+    if (reason == Reason::kUnknownSegment && (hooks & kNatHook) != 0 && !is_translated_flow(packet) &&
+        !may_be_proxied(packet))
       return sample_unknown_segment(packet);
     if (reason == Reason::kAccepted) {
       if (const int verdict = check_firewall(packet); verdict != kMayOpen) return verdict;

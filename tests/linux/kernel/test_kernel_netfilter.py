@@ -108,7 +108,7 @@ def test_early_segment_draws_no_reset(relayed_testbed, ruleset, port):
 @pytest.mark.parametrize("ruleset, rp_filter", [
     (make_syn_proxy(f"iif {INTERFACE}"), 1),
     (make_syn_proxy(""), 0),
-    (make_chain("iif lo accept") + make_syn_proxy("") + MASQUERADE, 0),
+    (make_chain("iif lo accept") + make_syn_proxy("") + make_chain("accept", "postrouting", 100, "nat"), 0),
 ], ids=["rp_filter", "all_interfaces", "accepted_loopback"])
 def test_ban_after_syn_proxy_holds(testbed, ruleset, rp_filter):
     def check_rules():
@@ -174,3 +174,16 @@ def test_prerouting_ban_holds_behind_bridge_netfilter(testbed):
     with run_service(testbed, RULESETS["raw"]) as application:
         testbed.check_issuer(serve_clients(testbed, size=100))
         check_ban(testbed, application)
+
+
+@pytest.mark.parametrize("mode", [FILTER])
+def test_client_of_a_closed_listener_is_reset_through_a_stateful_firewall(testbed):
+    def expect_reset(service, _):
+        with pytest.raises(ConnectionError):
+            connect(testbed, service).recv(1)
+
+    replace_ruleset(testbed, RULESETS["stateful"])
+    listener = testbed.create_listener()
+    testbed.start_syntick()
+    listener.close()
+    run_clients(expect_reset)
