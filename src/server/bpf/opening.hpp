@@ -94,6 +94,36 @@ SYNTICK_INLINE void count_linux_connection(const Context& context) {
   context.count_packet(TrafficKind::kHandshake);
 }
 
+// Nonzero once a completion has been recorded as kAttempted.
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, uint32_t, 1> has_attempts{};
+SYNTICK_BPF_PERSISTENT(has_attempts);
+
+// For a completion whose connection exists.
+SYNTICK_INLINE void record_connection(const Context& context) {
+  if (!record_completion(kOpened)) return;
+  __sync_fetch_and_add(&context.state->accepted_count, 1);
+  ++context.cpu_counts->cookie_connections;
+  context.count_packet(TrafficKind::kHandshake);
+  detect_filter(context);
+}
+
+SYNTICK_BPF_FUNCTION int record_attempted_connection() {
+  const Context context;
+  if (context && is_recorded_completion(kAttempted)) record_connection(context);
+  return 0;
+}
+
+// For a segment that fits `socket`. NFQUEUE opens a connection only after its confirming copy has missed it,
+// so the first data must record it.
+SYNTICK_INLINE void confirm_late_connection(bpf_sock* socket) {
+  const uint32_t* flag = find_value(has_attempts, 0);
+  if (flag == nullptr || *flag == 0) [[likely]]
+    return;
+  const tcp_sock* connection = get_full_socket(socket);
+  if (connection != nullptr && SYNTICK_READ_KERNEL(connection->bytes_received) == 0)
+    record_attempted_connection();
+}
+
 // Linux may still drop an assigned completion, for example in netfilter, and its retransmission must then not
 // be taken for a replay. So a completion is recorded only when its copy finds the connection.
 SYNTICK_BPF_FUNCTION int confirm_connection(__sk_buff* packet) {
@@ -102,11 +132,8 @@ SYNTICK_BPF_FUNCTION int confirm_connection(__sk_buff* packet) {
   Scratch& scratch = *context.scratch;
   if (scratch.stage == Stage::kConfirmLinuxCookie) {
     count_linux_connection(context);
-  } else if (record_completion(kOpened)) {
-    __sync_fetch_and_add(&context.state->accepted_count, 1);
-    ++context.cpu_counts->cookie_connections;
-    context.count_packet(TrafficKind::kHandshake);
-    detect_filter(context);
+  } else {
+    record_connection(context);
   }
   if (test_handshake_mark(kAbortMark, false)) {
     scratch.output = {.flow = scratch.segment.flow, .sequence = scratch.segment.sequence, .flags = kRst};
@@ -126,7 +153,9 @@ SYNTICK_INLINE int handle_failed_open(__sk_buff* packet, const Context& context,
     update_keys(context);
     verdict = defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));
   } else if (verify_checksums(packet)) {
-    record_completion(kAttempted);
+    if (uint32_t* flag = find_value(has_attempts, 0); flag != nullptr && *flag == 0) *flag = true;
+    // It may still open, and never send data. `detach` must know that cookies arrive.
+    if (record_completion(kAttempted)) __sync_fetch_and_add(&context.state->accepted_count, 1);
   }
   if (ConntrackState* state = find_value(conntrack_state, 0)) state->has_failed_open = true;
   release_handshake();

@@ -48,6 +48,7 @@ struct tcp_sock {
   uint32_t write_seq;
   uint32_t rcv_tstamp;
   uint32_t max_window;
+  uint64_t bytes_received;
   uint64_t bytes_acked;
   request_sock* fastopen_rsk;
   // These depend on the kernel's configuration.

@@ -83,8 +83,9 @@ Chains ChainMonitor::read_chains(const SelfTestSettings& settings) {
   }
   Chains chains = nftables_chains_;
   for (const bool is_ipv4 : {true, false}) {
-    const bool has_nat = has_legacy_table("nat", is_ipv4, settings.has_nat_hook[is_ipv4]);
-    if (!has_nat && !has_legacy_table("mangle", is_ipv4, settings.has_mangle_hook[is_ipv4])) continue;
+    const uint8_t hooks = settings.table_hooks[is_ipv4];
+    const bool has_nat = has_legacy_table("nat", is_ipv4, (hooks & kNatTableHook) != 0);
+    if (!has_nat && !has_legacy_table("mangle", is_ipv4, (hooks & kMangleTableHook) != 0)) continue;
     chains.has_nat[is_ipv4] |= has_nat;
     chains.may_redirect[is_ipv4] = true;
     ++version_;  // iptables-legacy announces no change

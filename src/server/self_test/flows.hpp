@@ -26,17 +26,18 @@ SYNTICK_INLINE int get_input_priority(uint16_t source_port) {
   return INT32_MAX - 2 - (source_port - kFirstSelfTestPort);
 }
 
+enum TableHook : uint8_t { kNatTableHook = 1, kMangleTableHook = 2 };
+
+// Its size is fixed, because a process reads the Settings of the previous release's program.
 struct SelfTestSettings {
   uint32_t sequences[kMaxServices];  // of each service's latest completion
   Endpoint listener;                 // where the application must listen for the current test's service
   uint16_t conntrack_zone;           // that the rules select for that service, if it is known
   uint16_t source_port;
   uint16_t listener_ports[2];  // by is_ipv4: of the private listener, once it takes reconstructed SYNs
+  bool ignores_clients;        // for `check --host`: every other packet passes untouched
   bool has_socket_rule;        // see RuleFeatures
-  // By is_ipv4. The program sets these from the hooks that the latest completion has met.
-  bool has_nat_hook[2];
-  bool has_mangle_hook[2];
-  bool ignores_clients;  // for `check --host`: every other packet passes untouched
+  uint8_t table_hooks[2];  // by is_ipv4: the TableHook of those that the program has seen on the test's path
 };
 
 }  // namespace syntick::server

@@ -44,9 +44,9 @@ SYNTICK_BPF_FUNCTION int report_hooks(__sk_buff* packet) {
   if (configuration == nullptr) return 0;
   const uint64_t is_ipv4 = make_opaque<uint64_t>(packet->protocol == __builtin_bswap16(kEtherTypeIpv4)) & 1;
   const nf_hook_entries* prerouting = get_ip_hooks<kPrerouting>(packet);
-  configuration->self_test.has_nat_hook[is_ipv4] = (find_hooks(packet) & kNatHook) != 0;
-  configuration->self_test.has_mangle_hook[is_ipv4] =
-      prerouting != nullptr && has_hook_with_priority(prerouting, kManglePriority);
+  const bool has_mangle_hook = prerouting != nullptr && has_hook_with_priority(prerouting, kManglePriority);
+  configuration->self_test.table_hooks[is_ipv4] =
+      ((find_hooks(packet) & kNatHook) != 0 ? kNatTableHook : 0) | (has_mangle_hook ? kMangleTableHook : 0);
   return 0;
 }
 

@@ -1,15 +1,19 @@
 """Address translation, SYNPROXY and socket matches treat clients as they do without syntick."""
 
 import collections
+import contextlib
 import signal
 import socket
 import struct
 
 import pytest
 
+from support.admission_suite import GREETING
+from support.background import repeat_in_background
 from support.foreign_programs import list_tcx_programs
-from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, check_echo
-from support.linux_clients import has_cookie, run_clients
+from support.kernel_host import (INTERFACE, SELF_TEST_ADDRESSES, SELF_TEST_PORT, SERVICE_PORT, SERVICES,
+                                 check_echo, receive_exactly)
+from support.linux_clients import ClientStream, has_cookie, run_clients
 from support.packet_relay import DROP
 from support.processes import run_syntick
 from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_SERVICES, FILTER, STOCK, load_ruleset,
@@ -31,6 +35,29 @@ def flush_conntrack(namespace):
     with namespace.create_socket(socket.AF_NETLINK, socket.SOCK_RAW, netlink_netfilter) as netlink:
         netlink.send(struct.pack("=IHHII4x", 20, delete_entries, request_with_ack, 0, 0))
         assert struct.unpack_from("=i", netlink.recv(4096), 16) == (0,)
+
+
+@contextlib.contextmanager
+def queue_client_packets(testbed):
+    """Pass the clients' segments through NFQUEUE, whose consumer accepts all of them."""
+    def send_request(message_type, attribute_type, value):
+        body = struct.pack("=4xHH", 4 + len(value), attribute_type) + value
+        netlink.send(struct.pack("=IHH8x", 16 + len(body), queue_subsystem | message_type, 1) + body)
+
+    def accept_packet():
+        with contextlib.suppress(TimeoutError):
+            packet_id = netlink.recv(4096)[24:28]
+            send_request(1, 2, struct.pack("!I", 1) + packet_id)
+
+    netlink_netfilter, queue_subsystem = 12, 0x300
+    with testbed.server.create_socket(socket.AF_NETLINK, socket.SOCK_RAW, netlink_netfilter) as netlink:
+        netlink.settimeout(0.05)
+        send_request(2, 1, struct.pack("B3x", 1))  # binds queue 0
+        send_request(2, 2, struct.pack("!IB3x", 0, 1))  # asks for metadata only
+        for program, address in zip(("iptables-nft", "ip6tables-nft"), SELF_TEST_ADDRESSES):
+            testbed.server.run_command(program, *f"-A INPUT -p tcp ! -s {address} -j NFQUEUE".split())
+        with repeat_in_background(accept_packet, 0.001):
+            yield
 
 
 def move_server_to_bridge(testbed):
@@ -187,3 +214,41 @@ def test_client_of_a_closed_listener_is_reset_through_a_stateful_firewall(testbe
     testbed.start_syntick()
     listener.close()
     run_clients(expect_reset)
+
+
+@pytest.mark.parametrize("mode", ["always"])
+def test_request_behind_nfqueue_is_not_served_twice(relayed_testbed):
+    def copy_request(segment):
+        if segment.is_to_server and segment.payload_size:
+            requests[segment.client_port] = segment
+        return 0
+
+    def is_replay_handled():
+        replay_count = testbed.node.get_counters()["admission_decisions"]["replay"]
+        return replay_count >= start_count + len(requests) or len(application.peers) > len(requests)
+
+    testbed, requests = relayed_testbed, {}
+    testbed.relay.rule = copy_request
+    with run_service(testbed, DROP_INVALID) as application, queue_client_packets(testbed):
+        testbed.check_issuer(run_clients(testbed.request_echo, 2))
+        wait_until(lambda: not testbed.server.run_command("ss", "-Htn", f"sport = :{SERVICE_PORT}",
+                                                          "and", f"dport != :{SELF_TEST_PORT}"))
+        start_count = testbed.node.get_counters()["admission_decisions"]["replay"]
+        for request in list(requests.values()):
+            testbed.relay.deliver_segment(request)
+        wait_until(is_replay_handled)
+        assert len(application.peers) == len(requests)
+
+
+@pytest.mark.parametrize("mode", [FILTER])
+def test_detach_refuses_while_cookies_arrive_through_nfqueue(testbed):
+    def read_greeting(service):
+        with testbed.connect(service) as client:
+            assert receive_exactly(client, len(GREETING)) == GREETING
+
+    with (run_service(testbed, DROP_INVALID, "greeting"), queue_client_packets(testbed),
+          ClientStream(read_greeting, 20) as clients):
+        clients.wait_for_new_clients(5)
+        result = run_syntick("server", "detach", "--interface", INTERFACE, "--drain-time-s=10",
+                             expected_code=1)
+        assert "cookies still arrive" in result.stderr
