@@ -8,6 +8,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from scapy.layers.inet import IP
+from scapy.layers.inet6 import IPv6
 
 from harness.admin import DEFAULT_ADMIN_PORT
 from harness.daemons import make_daemon_command
@@ -26,6 +28,7 @@ pytestmark = [pytest.mark.root, pytest.mark.slow]
 
 GRACE_PERIOD_S = 20  # in which a new sync-server-groups removes no server
 OUTAGE_DURATION_S = 15
+TCP_SAVE_SYN, TCP_SAVED_SYN = 27, 28
 
 
 @pytest.fixture
@@ -239,6 +242,34 @@ def test_a_drain_outlasts_a_firewall_reload_and_a_restart_of_watch(launcher, fle
                                "--config", write_services(node), "--keyring-timeout", 0)
         wait_until(lambda: "reject" in namespace.run_command("nft", "list ruleset"), "the rule is back")
         assert count_announcements(namespace) == 0
+
+
+@pytest.mark.parametrize("address", SERVICE_ADDRESSES)
+def test_a_late_copy_of_a_syn_ends_no_session_of_a_draining_server(network, launcher, server, address):
+    server.run_command("nft", """table inet host { chain input { type filter hook input priority filter;
+        ct state established accept; tcp flags != syn drop; }; }""")
+    server.set_sysctl("net.netfilter.nf_conntrack_tcp_timeout_close", 1)
+    with server.enter():
+        listener = socket.create_server(("", SERVICE_PORT), family=socket.AF_INET6, dualstack_ipv6=True)
+    listener.setsockopt(socket.IPPROTO_TCP, TCP_SAVE_SYN, 1)
+    with listener, network.workstation.namespace.enter():
+        client = socket.create_connection((address, SERVICE_PORT), TIMEOUT_S)
+        with client, listener.accept()[0] as connection:
+            launcher.start_process("drain", server, SERVICE_ROUTE, "drain")
+            wait_until(lambda: "waiting for 1 sessions" in read_log(launcher, "drain"), "the drain waits")
+            saved_syn = connection.getsockopt(socket.IPPROTO_TCP, TCP_SAVED_SYN, 256)
+            syn = (IPv6 if ":" in address else IP)(saved_syn)
+            del syn["TCP"].chksum  # a veth leaves it unfinished
+            with socket.socket(client.family, socket.SOCK_RAW, socket.IPPROTO_RAW) as sender:
+                sender.sendto(bytes(syn), (address, 0))
+            time.sleep(2)
+            client.send(b"x")
+            connection.settimeout(10)
+            assert connection.recv(1) == b"x"
+
+
+def test_the_ipv6_service_address_is_never_tentative(server):
+    assert "nodad" in server.run_ip(f"address show dev lo to {SERVICE_ADDRESSES[1]}")
 
 
 def test_a_drain_that_is_cancelled_after_its_withdrawal_fails(server):
