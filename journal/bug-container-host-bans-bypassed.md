@@ -1,0 +1,7 @@
+# The SYN rules of a container's host were bypassed
+
+- **Found by** a model tester of the fleet's commands.
+- **Symptom:** 40 of 40 banned clients were served.
+- **Cause:** behind a filter, the host of a published port never sees the SYN. The SYN was rebuilt only inside the container.
+- **Status:** open.
+- **Test:** `test_rules_of_the_host_reject_a_syn`, expected to fail.
