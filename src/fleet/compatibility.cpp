@@ -79,6 +79,19 @@ std::optional<std::string> find_mss_problem(const NodeStatus& status, int64_t ms
                      mss, active_key->parameters.server.mss);
 }
 
+// A server whose present key already offers the option is unready, which must not block a rotation.
+std::optional<std::string> find_option_problem(const NodeStatus& status, const ServerOptions& options) {
+  const KeyReport* active_key = status.report.keyring.find_active_key();
+  if (active_key == nullptr) return std::nullopt;
+  for (const auto& [name, option] : kOptionParameters) {
+    if ((status.disabled_tcp_options & option) != 0 && options.offers(option) &&
+        !active_key->parameters.server.offers(option)) {
+      return fmt::format("has net.ipv4.tcp_{0} = 0; enable it, or leave the keyring's {0} off", name);
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<std::string> find_uncovered_service(std::span<const std::string> services,
@@ -161,6 +174,8 @@ std::vector<NodeProblem> find_publication_blockers(const Keyring& next,
                        keyring.generation, keyring.generation == next.generation ? " with other keys" : "")});
     } else if (std::optional<std::string> problem = find_mss_problem(status, parameters.server.mss)) {
       problems.push_back({status.node.name, std::move(*problem)});
+    } else if (std::optional<std::string> option_problem = find_option_problem(status, parameters.server)) {
+      problems.push_back({status.node.name, std::move(*option_problem)});
     }
     const KeyReport* key = keyring.find_active_key();
     tightens_skew |= key != nullptr && parameters.max_clock_skew_s < key->parameters.max_clock_skew_s;

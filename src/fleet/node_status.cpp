@@ -94,6 +94,10 @@ void parse_status_body(std::string_view body, NodeStatus& status) try {
     status.max_mss = max_mss->get<int64_t>();
   }
   status.is_max_mss_unknown = !status.max_mss && json.contains("kernel");
+  for (const auto& [name, option] : kOptionParameters) {
+    if (json.contains("tcp_options") && !json.at("tcp_options").value(name, true))
+      status.disabled_tcp_options |= option;
+  }
   if (json.contains("floods")) status.floods = parse_floods(json.at("floods"));
   if (json.contains("probes")) status.probes = json.at("probes").get<ProbeReport>();
   if (json.contains("address_packets")) json.at("address_packets").get_to(status.address_packets.emplace());

@@ -47,6 +47,7 @@ struct NodeStatus {
   int64_t cookie_revision = 1;
   std::optional<int64_t> max_mss{};            // the largest keyring MSS that its interface carries
   bool is_max_mss_unknown = false;             // an older server has a limit and does not report it
+  uint8_t disabled_tcp_options = 0;            // by a server's sysctls; 0 for an older one
   std::optional<std::vector<Flood>> floods{};  // empty for an older node, which detects none
   Traffic<uint64_t> counts{};
   // Of a filter, by address: its SYNs, RSTs and completions. Empty for an older node.

@@ -148,6 +148,8 @@ void Routes::update_record(Filters filters, RouteState state) const try {
     text += fmt::format("{} {}\n", name, get_name(recorded_state));
   write_file(get_record_path(), text, WriteMode::kReplace, 0644);
 } catch (const std::runtime_error& error) {
+  // A stale `ejected` would let `watch` undo a removal. Deleting the record needs no free space.
+  if (state == RouteState::kRemoved) unlink(get_record_path().c_str());
   log_warning("`syntick watch` will not know of this route change: {}", error.what());
 }
 

@@ -1,5 +1,6 @@
 #include "node/program.hpp"
 
+#include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
@@ -18,6 +19,13 @@ void disable_core_dumps() {
   const rlimit limit{0, 0};
   check_system_call(setrlimit(RLIMIT_CORE, &limit), "cannot set RLIMIT_CORE to 0");
   check_system_call(prctl(PR_SET_DUMPABLE, 0), "cannot clear PR_SET_DUMPABLE");
+}
+
+// Otherwise the first file that is opened, such as the master copy's lock file, would get the output.
+void open_standard_descriptors() {
+  for (int descriptor = STDIN_FILENO; descriptor <= STDERR_FILENO; ++descriptor) {
+    if (fcntl(descriptor, F_GETFD) < 0) check_system_call(open("/dev/null", O_RDWR), "cannot open /dev/null");
+  }
 }
 
 // For `word`, which `command` did not accept.
@@ -73,6 +81,7 @@ int run_subcommand(CLI::App& app, int argument_count, char** arguments) {
 
 int run_program(const char* name, const char* description, void (*add_commands)(CLI::App&),
                 int argument_count, char** arguments) try {
+  open_standard_descriptors();
   disable_core_dumps();
   configure_logging(name);
   CLI::App app(description, name);

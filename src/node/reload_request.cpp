@@ -1,7 +1,9 @@
 #include "node/reload_request.hpp"
 
 #include <poll.h>
+#include <sched.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/un.h>
 
 #include <climits>
@@ -34,6 +36,9 @@ std::string request_reload(pid_t process_id) {
   std::random_device random;
   const int signal_value = std::uniform_int_distribution(1, INT_MAX)(random);
   const sockaddr_un address = make_reload_address(signal_value);
+  // An abstract address exists in one network namespace. This fails without privileges, as in the daemon's
+  // unit.
+  setns(FileDescriptor(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0))).get(), CLONE_NEWNET);
   const FileDescriptor receiver = open_reload_socket();
   check_system_call(bind(receiver.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
                     "cannot bind a Unix socket");

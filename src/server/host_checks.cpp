@@ -212,6 +212,14 @@ std::string describe_virtual_service(const Service& service) {
                      format_service(service));
 }
 
+uint8_t get_disabled_tcp_options() {
+  uint8_t options = 0;
+  for (const OptionSysctl& sysctl : kOptionSysctls) {
+    if (is_sysctl_zero(sysctl.name)) options |= sysctl.option;
+  }
+  return options;
+}
+
 uint32_t get_max_mss(const Interface& interface) {
   return get_mtu(interface) - kIpv4HeaderSize - kTcpHeaderSize;
 }

@@ -72,6 +72,8 @@ HostReport inspect_host(const Interface& interface, const ServiceConfig& config,
 // The kernel and the capabilities, without which the server cannot start.
 Problems check_loading_requirements();
 Problems check_capabilities();
+// The bits of ServerOptions::disabled_options whose sysctls are 0.
+uint8_t get_disabled_tcp_options();
 uint32_t get_max_mss(const Interface& interface);
 std::string describe_virtual_service(const Service& service);
 

@@ -84,6 +84,12 @@ void add_status_sections(Node& node, const ServerConfig& config, const Interface
       return 0;  // the interface is gone, as /ready says
     }
   });
+  node.add_status_section("tcp_options", [] {
+    const uint8_t disabled_options = get_disabled_tcp_options();
+    nlohmann::json states;
+    for (const auto& [name, option] : kOptionParameters) states[name] = (disabled_options & option) == 0;
+    return states;
+  });
   // The fleet's commands compare these with the filters' services.
   node.add_status_section("services", [&] {
     std::vector<std::string> names;

@@ -3,7 +3,7 @@
 import pytest
 
 from support.daemons import write_config
-from support.processes import SYNTICK, run_syntick
+from support.processes import SYNTICK, run_command, run_syntick
 
 
 def test_reload_reports_the_result_of_the_running_node(nodes, keyring_path, tmp_path):
@@ -39,3 +39,8 @@ def test_reload_does_not_read_proven_sources(nodes, keyring_path, tmp_path):
 @pytest.mark.parametrize("arguments", [[], ["0"], ["--", "-1"], ["name"]])
 def test_reload_needs_a_process_id(arguments):
     run_syntick("reload", *arguments, expected_code=2)
+
+
+@pytest.mark.root
+def test_result_reaches_another_network_namespace(nodes):
+    run_command("unshare", "--net", SYNTICK, "reload", nodes.start_filter().process.pid)

@@ -9,7 +9,7 @@ import pytest
 
 from harness.clock import FakeClock
 from support.fleet import STEPS, Fleet, parse_events, wait_for_generation
-from support.processes import run_syntick
+from support.processes import SYNTICK, run_command, run_syntick
 from support.waiting import TIMEOUT_S, wait_until
 
 
@@ -217,3 +217,8 @@ def test_emergency_rotation_lists_every_excluded_node_that_keeps_the_old_key(fle
                             expected_code=1)
     assert events[-1]["event"] == "refused"
     assert [node["node"] for node in events[-1]["nodes"]] == ["server1", "server2"]
+
+
+def test_closed_stdout_does_not_write_to_the_lock_file(keyring_path):
+    run_command("sh", "-c", 'exec "$@" >&-', "sh", SYNTICK, "keys", "stage", "--keyring", keyring_path)
+    assert keyring_path.with_suffix(".toml.lock").read_text() == ""

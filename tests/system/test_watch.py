@@ -13,7 +13,7 @@ import pytest
 from harness.clock import FakeClock
 from support.fleet import Fleet
 from support.lab_programs import SynFlood
-from support.processes import run_syntick
+from support.processes import SYNTICK, run_command, run_syntick
 from support.routed_fleet import RoutedFleet
 from support.waiting import wait_until
 
@@ -161,3 +161,13 @@ def test_insertion_without_effect_is_undone(fleet, routed):
 
 def test_watch_needs_route_commands(fleet):
     assert "has no route commands" in run_syntick("watch", *fleet.get_flags(), expected_code=2).stderr
+
+
+def test_removal_on_a_full_disk_leaves_no_ejection_to_restore(fleet):
+    fleet.commands = {"insert_command": "true", "remove_command": "true"}
+    fleet.write_inventory()
+    record_path = fleet.inventory_path.with_suffix(".toml.routes")
+    record_path.write_text("filter1 ejected\n")
+    result = run_command("sh", "-c", 'trap "" XFSZ; ulimit -f 0; exec "$@"', "sh", SYNTICK, "remove",
+                         *fleet.get_flags())
+    assert "File too large" in result.stderr and not record_path.exists()

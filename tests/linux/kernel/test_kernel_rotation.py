@@ -59,3 +59,18 @@ def test_server_killed_after_activation_blocks_the_retirement(host, nodes, keyri
         result = run_syntick("keys", command, "--exclude", "server", *options, expected_code=1)
         assert "cannot exclude server: " in result.stderr
         assert tomllib.loads(keyring_path.read_text())["generation"] == 3
+
+
+@pytest.mark.parametrize("name", ["timestamps", "ecn", "window_scaling"])
+def test_option_that_a_server_disables_is_not_turned_on(host, tmp_path, name):
+    keyring_path, flag = tmp_path / "declining.toml", "--" + name.replace("_", "-")
+    run_syntick("keys", "init", "--keyring", keyring_path, flag, "off")
+    host.server.set_sysctl(f"net.ipv4.tcp_{name}", 0)
+    host.create_listener()
+    node = host.start_server(keyring=keyring_path)
+    write_inventory(tmp_path / "inventory.toml", [{"name": "server", "role": "server", "admin": node.admin}])
+    options = (flag, "on", "--keyring", keyring_path, "--inventory", tmp_path / "inventory.toml")
+    for arguments in (["stage"], ["rotate", "--emergency"]):
+        assert f"net.ipv4.tcp_{name} = 0" in run_syntick("keys", *arguments, *options, expected_code=1).stdout
+    host.server.set_sysctl(f"net.ipv4.tcp_{name}", 1)
+    assert "confirmed: generation 2" in run_syntick("keys", "stage", *options).stdout
