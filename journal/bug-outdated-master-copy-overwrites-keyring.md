@@ -7,6 +7,6 @@
 - **Fix.** Both also refuse other keys in the same generation, as does `watch`. The commands read the master copy again after their
   poll, so that a concurrent planned step does not look like a conflict.
 - **Cost.** A source with a valid but different keyring of the same generation must be deleted, or replaced by an emergency rotation.
-- **Slow nodes.** The poll before a publication waits 300 ms. If no node has authenticated by then and one is silent, it is repeated with
+- **Slow nodes.** The poll before an emergency rotation waits 300 ms. If no node has authenticated by then and one is silent, it is repeated with
   1.5 s. Beyond that, only `install-keyring` refuses.
 - **Test.** `tests/system/test_outdated_master_copy.py`.

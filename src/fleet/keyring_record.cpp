@@ -26,20 +26,27 @@ KeyringRecord::KeyringRecord(const std::string& keyring_path) : path_(keyring_pa
 void KeyringRecord::update_keyring(const Keyring& master, std::span<const NodeReport> reports) {
   const KeyringReport* latest = nullptr;
   const KeyringReport* confirmed = nullptr;
+  const KeyringReport* foreign = nullptr;
   size_t confirmed_count = 0;
+  size_t foreign_count = 0;
   for (const NodeReport& report : reports) {
     if (supersedes_master(master, report.keyring)) {
       if (latest == nullptr || report.keyring.generation > latest->generation) latest = &report.keyring;
     } else if (holds_master(master, report)) {
       confirmed = &report.keyring;
       ++confirmed_count;
+    } else if (report.keyring.is_loaded() && report.keyring.fleet_id != master.fleet_id) {
+      foreign = &report.keyring;
+      ++foreign_count;
     }
   }
   const bool is_outdated = is_master_outdated(master);
-  if (latest == nullptr) {
+  if (2 * foreign_count > reports.size()) {
+    latest = foreign;  // an operator has replaced the fleet
+  } else if (latest == nullptr) {
     // If most nodes are back at the master copy, an operator has published it on purpose.
     if (!is_outdated || 2 * confirmed_count > reports.size()) latest = confirmed;
-  } else if (is_outdated && latest->generation <= keyring_.generation) {
+  } else if (supersedes_master(master, keyring_) && latest->generation <= keyring_.generation) {
     latest = nullptr;
   }
   if (latest != nullptr) {
@@ -53,7 +60,8 @@ void KeyringRecord::update_keyring(const Keyring& master, std::span<const NodeRe
 }
 
 bool KeyringRecord::is_master_outdated(const Keyring& master) const {
-  return supersedes_master(master, keyring_);
+  return supersedes_master(master, keyring_) ||
+         (keyring_.is_loaded() && keyring_.fleet_id != master.fleet_id);
 }
 
 bool KeyringRecord::was_master_used(const Keyring& master) const { return equals_master(master, keyring_); }

@@ -90,8 +90,8 @@ void Rotator::run_emergency_rotation() {
 }
 
 void Rotator::run_publication() {
-  const std::vector<NodeStatus> statuses = poll_nodes_urgently();
-  check_publication(master_.read_keyring(), statuses, true);
+  const std::vector<NodeStatus> statuses = poll_nodes(kStatusTimeoutMs);
+  check_publication(master_.read_keyring(), statuses);
   observer_.report_keyring("publish", run_publish_command());
 }
 
@@ -140,10 +140,9 @@ std::vector<NodeStatus> Rotator::poll_nodes_urgently() const {
   return has_slow_node && !has_member ? poll_nodes(kStatusTimeoutMs) : statuses;
 }
 
-void Rotator::check_publication(const Keyring& keyring, std::span<const NodeStatus> statuses,
-                                bool may_change_fleet) const {
+void Rotator::check_publication(const Keyring& keyring, std::span<const NodeStatus> statuses) const {
   std::vector<NodeProblem> problems = find_publication_blockers(keyring, statuses);
-  if (problems.empty() && !may_change_fleet) problems = find_foreign_fleet(keyring, statuses);
+  if (problems.empty()) problems = find_foreign_fleet(keyring, statuses);
   if (problems.empty()) return;
   observer_.report_refusal(keyring, problems);
   throw std::runtime_error(

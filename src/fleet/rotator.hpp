@@ -55,8 +55,7 @@ class Rotator {
   void check_excluded_nodes();
   std::vector<NodeStatus> poll_nodes(long timeout_ms) const;
   std::vector<NodeStatus> poll_nodes_urgently() const;
-  void check_publication(const Keyring& keyring, std::span<const NodeStatus> statuses,
-                         bool may_change_fleet = false) const;
+  void check_publication(const Keyring& keyring, std::span<const NodeStatus> statuses) const;
   void resume_rotation();
   void take_next_step();
   StepInputs make_step_inputs(std::vector<NodeReport> reports) const;

@@ -122,6 +122,27 @@ def test_watch_replaces_a_revoked_key_that_every_node_got_back(fleet):
             wait_for_generation(node, 2)
 
 
+def test_master_copy_of_another_fleet_is_not_published(fleet, keyring_path):
+    current, fleet.master_path = fleet.master_path.read_text(), keyring_path
+    assert [event["event"] for event in fleet.run_keys("publish", expected_code=1)] == ["refused"]
+    assert {fleet.get_source_path(name).read_text() for name in fleet.nodes} == {current}
+
+
+def test_watch_does_not_publish_the_keyring_of_a_replaced_fleet(fleet, keyring_path):
+    fleet.commands = {"insert_command": "true", "remove_command": "true",
+                      "publish_command": fleet.publish_command}
+    fleet.write_inventory()
+    with start_watch(fleet, fleet.master_path):
+        wait_until(fleet.master_path.with_suffix(".toml.seen").exists, "the record of the nodes' keyring")
+    restart_nodes(fleet, keyring_path.read_text())
+    with start_watch(fleet, fleet.master_path) as watch:
+        wait_until(lambda: "is out of date" in watch.read_log(), "the warning about the master copy")
+        restart_nodes(fleet, "")
+        run_syntick("reload", watch.process.pid)
+        wait_for_polls(watch)
+        assert "publishing keyring" not in watch.read_log()
+
+
 def test_replacement_of_a_lost_master_copy_keeps_the_fleet_parameters(fleet):
     fleet.run_keys("rotate", "--emergency", "--timestamps", "off", "--mss", 1400, "--window-scale", 9)
     lost = fleet.read_master()
