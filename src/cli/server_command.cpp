@@ -52,7 +52,7 @@ class ServerDaemon : public Daemon {
 
 struct DetachArguments {
   std::string interface_name;
-  double drain_time_s = 120;
+  std::optional<double> drain_time_s;
   bool is_forced = false;
   bool is_dry_run = false;
 };
@@ -68,7 +68,7 @@ void run_detach(const DetachArguments& arguments) {
   if (arguments.is_forced) {
     server::force_detach(interface);
   } else {
-    server::drain_and_detach(interface, std::chrono::duration<double>(arguments.drain_time_s));
+    server::drain_and_detach(interface, std::optional<std::chrono::duration<double>>(arguments.drain_time_s));
   }
   fmt::print("{}: detached\n", interface.name);
 }
@@ -81,10 +81,9 @@ void add_detach_command(CLI::App& server) {
       ->required();
   detach
       .add_option("--drain-time-s", arguments->drain_time_s,
-                  "Time for which issued cookies are still accepted")
+                  "Time for which issued cookies are still accepted (default: until they expire)")
       ->type_name("SECONDS")
-      ->check(CLI::Range(0.1, 3600.0))
-      ->capture_default_str();
+      ->check(CLI::Range(0.1, 3600.0));
   detach.add_flag("--force", arguments->is_forced, "Detach at once; handshakes in flight are reset");
   detach.add_flag("--dry-run", arguments->is_dry_run, "Only print whether the interface is attached");
   detach.callback([arguments] { run_detach(*arguments); });

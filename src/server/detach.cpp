@@ -2,10 +2,13 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <atomic>
+#include <span>
 #include <thread>
 
 #include "base/clock.hpp"
+#include "lease/lease_access.hpp"
 #include "lease/lease_writer.hpp"
 #include "server/programs.hpp"
 #include "server/xdp_front.hpp"
@@ -19,6 +22,8 @@ constexpr int64_t kDrainStepMs = 1000;
 // Removing the program waits for the kernel's routing lock. If the drain ended meanwhile, the program would
 // issue cookies that Linux then resets.
 constexpr int64_t kFinalDrainStepMs = 60'000;
+// A later completion shows that a filter is in the path.
+constexpr std::chrono::duration<double> kMaxCompletionDelay(60);
 
 class Drain {
  public:
@@ -41,8 +46,24 @@ class Drain {
 
   uint64_t get_accepted_count() const { return std::atomic_ref(state_.accepted_count).load(); }
 
+  // Records the keys of every cookie that the program may have issued or accepted so far.
+  void record_live_keys() {
+    const LiveKeys keys = read_leased_keys(state_.leases, get_boot_time_ms());
+    for (const SlotKey& key : std::span(keys.keys, keys.count)) {
+      if (std::ranges::count(recorded_keys_, key.hash_key) == 0) recorded_keys_.push_back(key.hash_key);
+    }
+  }
+
+  bool is_recorded_key_live() const {
+    const LiveKeys keys = read_leased_keys(state_.leases, get_boot_time_ms());
+    return std::ranges::any_of(std::span(keys.keys, keys.count), [&](const SlotKey& key) {
+      return std::ranges::count(recorded_keys_, key.hash_key) != 0;
+    });
+  }
+
  private:
   SharedState& state_;
+  std::vector<SipKey> recorded_keys_;
   bool has_started_ = false;
 };
 
@@ -52,7 +73,7 @@ bool is_attached(const Interface& interface) {
   return !open_steering_programs(interface.index).empty() || has_xdp_front(interface);
 }
 
-void drain_and_detach(const Interface& interface, std::chrono::duration<double> drain_time) {
+void drain_and_detach(const Interface& interface, std::optional<std::chrono::duration<double>> drain_time) {
   const std::vector<FileDescriptor> programs = open_steering_programs(interface.index);
   const std::shared_ptr<SharedState> state =
       programs.empty() ? nullptr : map_program_state(programs[0].get());
@@ -63,16 +84,21 @@ void drain_and_detach(const Interface& interface, std::chrono::duration<double> 
   }
   if (get_remaining_lease_ms(state->leases) == 0) return force_detach(interface);  // it accepts no cookie
 
-  fmt::print(stderr, "{}: draining for {} s\n", interface.name, drain_time.count());
+  fmt::print(stderr, "{}: draining {}\n", interface.name,
+             drain_time ? fmt::format("for {} s", drain_time->count()) : "until its cookies have expired");
   const auto start_time = std::chrono::steady_clock::now();
   const auto get_elapsed_time = [&] { return std::chrono::steady_clock::now() - start_time; };
   Drain drain(*state);
-  while (get_elapsed_time() < drain_time / 2) drain.extend_deadline();
-
-  const uint64_t accepted_count = drain.get_accepted_count();
-  while (get_elapsed_time() < drain_time) {
+  drain.extend_deadline();
+  uint64_t accepted_count = drain.get_accepted_count();
+  drain.record_live_keys();
+  while (drain_time ? get_elapsed_time() < *drain_time : drain.is_recorded_key_live()) {
+    const bool is_late = get_elapsed_time() >= (drain_time ? *drain_time / 2 : kMaxCompletionDelay);
     drain.extend_deadline();
-    if (drain.get_accepted_count() != accepted_count) {
+    const uint64_t count = drain.get_accepted_count();
+    if (std::exchange(accepted_count, count) == count) continue;
+    drain.record_live_keys();
+    if (is_late) {
       throw std::runtime_error(fmt::format(
           "not detached: cookies still arrive {:.1f} s after this server stopped issuing them; run `syntick "
           "remove` for every filter first",

@@ -235,6 +235,23 @@ def test_detach_keeps_draining_while_the_kernel_delays_the_removal(host):
         assert detach.returncode == 0
 
 
+@pytest.mark.slow
+def test_detach_outlasts_the_cookies_that_it_would_forget(host, tmp_path):
+    keyring_path = tmp_path / "short.toml"
+    run_syntick("keys", "init", "--keyring", keyring_path, "--validity-s", 4, "--max-clock-skew-s", 1)
+    host.start_application()
+    node = host.start_server(keyring=keyring_path)
+    link = host.open_link()
+    syn_acks = [link.exchange_packet(make_syn(service)) for service in SERVICES]
+    run_syntick(*DETACH_ARGUMENTS)
+    assert node.process.wait(TIMEOUT_S) == 0
+
+    host.start_server(keyring=keyring_path)
+    link = host.open_link()
+    for syn_ack in syn_acks:
+        assert link.exchange_packet(make_reply(syn_ack))[TCP].flags.R
+
+
 def test_killed_detach_leaves_the_server_protected(host):
     host.start_application()
     node = host.start_server()

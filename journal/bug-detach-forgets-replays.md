@@ -1,0 +1,10 @@
+# `detach` dropped the replay memory while its cookies were valid
+
+- **Found by** a model tester who checked a record of requests across the documented rollback.
+- **Symptom.** After `server detach` and a new start, a late copy of a served request reached the application again. With a `validity_s`
+  above 120, `detach` also reset genuine cookies.
+- **Cause.** The drain lasted a fixed 120 s, but a cookie validates for up to three slots, 210 s by default.
+- **Fix.** By default the drain lasts until every slot key that was live at its start, or at a completion during it, has left the lease.
+- **Cost.** A default `detach` takes 130 to 210 s instead of 120 s, and up to 60 s more if completions arrive during it.
+- **Not covered.** `--drain-time-s`, `--force` and a lease that ends first still lose the memory early.
+- **Test.** `test_detach_outlasts_the_cookies_that_it_would_forget`, with a short validity. The release fails it by its timeout.
