@@ -20,7 +20,7 @@ struct Deferral {
   Segment segment;
   Origin origin;
   Endpoint public_endpoint;  // the destination that a cookie covers, before any destination NAT
-  // kUnknownSegment, kTupleInUse, kServerFull or kFirewallDropped.
+  // kUnknownSegment, kOutsideWindow, kTupleInUse, kServerFull or kFirewallDropped.
   Reason reason;
   RetransmissionRecord retransmission;  // for kUnknownSegment
   int64_t time_ms;                      // when the segment was deferred

@@ -16,8 +16,11 @@ constexpr uint32_t kFirstSearchDivisor = 64;
 constexpr int64_t kOwnHandshakeLifetimeMs = 1000;
 // An older report of a connection's silence would miss its answers since.
 constexpr int64_t kMaxSilenceReportAgeMs = 200;
-// Under overload, a submission or its result may be lost on the way.
+// An overload or an outage may lose a submission or its result. After this many in a row, the interval grows.
 constexpr uint8_t kMaxUnansweredCount = 3;
+constexpr int64_t kUnansweredRetryIntervalMs = 1000;
+// An outage may also cover the deadline of a hold.
+constexpr int64_t kMaxUnansweredAgeMs = 3 * DeferralHandler::kMaxHoldMs;
 // A firewall's verdict on a handshake is cached for a second.
 constexpr int64_t kFirewallRetryIntervalMs = 1100;
 constexpr int64_t kMaxSubmissionsPerMs = 20;
@@ -28,6 +31,8 @@ bool is_blocked(Reason reason) { return reason == Reason::kServerFull || reason 
 // Forged ACKs and banned clients cannot take the room of those that wait for the application.
 uint32_t get_max_held_count(Reason reason) {
   if (reason == Reason::kUnknownSegment) return HeldSegments::kCapacity / 4;
+  // A probe ends within seconds, and a stall of one service must not block another's.
+  if (reason == Reason::kTupleInUse) return HeldSegments::kCapacity + HeldSegments::kCapacity / 4;
   return reason == Reason::kFirewallDropped ? HeldSegments::kCapacity / 2 : HeldSegments::kCapacity;
 }
 
@@ -58,6 +63,10 @@ DeferralHandler::Result DeferralHandler::handle_segment(const Deferral& deferral
                                                         int64_t now_ms) {
   if (deferral.reason == Reason::kUnknownSegment) return {handle_unknown_segment(deferral, keys, now_ms)};
   if (deferral.reason == Reason::kTupleInUse) return probe_connection(deferral, now_ms);
+  if (deferral.reason == Reason::kOutsideWindow) {
+    hold_until_key(deferral, now_ms);
+    return {deferral.reason};
+  }
   return {hold_completion(deferral, now_ms)};
 }
 
@@ -81,33 +90,35 @@ Reason DeferralHandler::search_segment(const Deferral& deferral, const LiveKeys&
       first_offset = middle_offset + 1;
     }
   }
+  // Its earlier bytes were acknowledged, so it had a connection, perhaps on another server.
+  if (deferral.retransmission.is_stream_head && first_offset > 0) return Reason::kDeadSession;
   Segment completion = deferral.segment;
   completion.sequence -= first_offset;
   return replay_set_.contains(completion) ? Reason::kDeadSession : Reason::kEarlySegment;
 }
 
-std::optional<DeferralHandler::DueSegment> DeferralHandler::pop_due_segment(const LiveKeys& keys,
-                                                                            int64_t now_ms) {
+std::optional<Deferral> DeferralHandler::pop_due_segment(const LiveKeys& keys, int64_t now_ms) {
   while (HeldSegment* held = held_segments_.pop_due_segment(now_ms)) {
-    if (is_obsolete(*held)) {
+    if (is_obsolete(*held, now_ms)) {
       held_segments_.erase_segment(*held);
       continue;
     }
     held_segments_.schedule_segment(*held, compute_due_ms(*held, now_ms));
     const int64_t age_ms = now_ms - held->start_ms;
     // Opened without its data, the connection would occupy the application until the client retransmits.
-    if (held->has_data) {
+    if (held->has_data && (age_ms < kMaxHoldMs || held->deferral.reason == Reason::kFirewallDropped)) {
       held->is_finished = age_ms >= kMaxHoldMs;
-      if (held->is_finished && held->deferral.reason == Reason::kServerFull)
-        return DueSegment{held->deferral, true};
       continue;
     }
-    if (Handshake handshake; held->deferral.reason == Reason::kUnknownSegment && age_ms < kKeyGraceMs &&
-                             !validate_completion(keys, held->deferral.make_public_segment(), handshake)) {
-      continue;
+    if (held->deferral.reason == Reason::kUnknownSegment) {
+      if (Handshake handshake; validate_completion(keys, held->deferral.make_public_segment(), handshake)) {
+        held->deferral.reason = Reason::kServerFull;  // now a valid completion, which must not be lost
+      } else if (age_ms < kKeyGraceMs) {
+        continue;
+      }
     }
-    ++held->unanswered_count;
-    return DueSegment{held->deferral};
+    if (held->unanswered_count < kMaxUnansweredCount) ++held->unanswered_count;
+    return held->deferral;
   }
   return std::nullopt;
 }
@@ -132,17 +143,22 @@ HeldSegment* DeferralHandler::hold_segment(const Deferral& deferral, int64_t now
   return held;
 }
 
-bool DeferralHandler::is_obsolete(const HeldSegment& held) const {
+bool DeferralHandler::is_obsolete(const HeldSegment& held, int64_t now_ms) const {
   // A client with data is served without its entry, so it makes room for those that are not.
   if (held.has_data && held_segments_.get_size() > HeldSegments::kCapacity / 4 * 3) return true;
-  return held.is_finished ||
-         held.unanswered_count >= (is_blocked(held.deferral.reason) ? kMaxUnansweredCount : 1) ||
-         replay_set_.contains(held.deferral.segment);
+  const bool has_lapsed =
+      held.deferral.reason == Reason::kUnknownSegment
+          ? held.unanswered_count != 0
+          : held.unanswered_count >= kMaxUnansweredCount && now_ms - held.start_ms >= kMaxUnansweredAgeMs;
+  return held.is_finished || has_lapsed || replay_set_.contains(held.deferral.segment) ||
+         (held.unanswered_count != 0 && replay_set_.contains(held.deferral.segment, kReleased));
 }
 
 // A firewall sees attempts about as often as a Linux client retransmits its SYN: five times at the base
 // interval, which then doubles.
 int64_t DeferralHandler::compute_due_ms(const HeldSegment& held, int64_t now_ms) const {
+  if (held.unanswered_count >= kMaxUnansweredCount && held.deferral.reason != Reason::kFirewallDropped)
+    return now_ms + std::max(kUnansweredRetryIntervalMs, held_segments_.get_size() / kMaxSubmissionsPerMs);
   if (!is_blocked(held.deferral.reason)) return now_ms + kRetryIntervalMs;
   const int64_t interval_ms =
       held.deferral.reason == Reason::kServerFull
@@ -159,14 +175,27 @@ Reason DeferralHandler::hold_completion(const Deferral& deferral, int64_t now_ms
   HeldSegment* held = hold_segment(deferral, now_ms);
   if (held == nullptr) return is_bare_ack(deferral.segment) ? final_reason : deferral.reason;
   held->has_data |= !is_bare_ack(deferral.segment);
-  held->is_finished = deferral.time_ms - held->start_ms >= kMaxHoldMs;
-  return held->is_finished ? final_reason : deferral.reason;
+  const bool is_overdue = deferral.time_ms - held->start_ms >= kMaxHoldMs;
+  // A refusal may be lost too, so only its record ends the hold.
+  held->is_finished = is_overdue && final_reason != Reason::kRefused;
+  return is_overdue ? final_reason : deferral.reason;
+}
+
+// For a bare ACK on a tuple that is in use. If a new handshake sent it, its key has not arrived yet.
+void DeferralHandler::hold_until_key(Deferral deferral, int64_t now_ms) {
+  deferral.reason = Reason::kUnknownSegment;
+  deferral.retransmission = {
+      .is_repeat = false, .began_bare = true, .is_stream_head = false, .count = 1, .age_ms = 0};
+  if (held_segments_.find_segment(deferral.segment.flow) == nullptr &&
+      may_lack_key(deferral.retransmission, now_ms))
+    hold_segment(deferral, now_ms);
 }
 
 // The old connection yields only if its peer ignores several keepalives.
 DeferralHandler::Result DeferralHandler::probe_connection(const Deferral& deferral, int64_t now_ms) {
   HeldSegment* held = hold_segment(deferral, now_ms);
-  if (held == nullptr || now_ms - deferral.time_ms > kMaxSilenceReportAgeMs) return {Reason::kProbePending};
+  if (held == nullptr) return {is_bare_ack(deferral.segment) ? Reason::kRefused : Reason::kProbePending};
+  if (now_ms - deferral.time_ms > kMaxSilenceReportAgeMs) return {Reason::kProbePending};
   held->is_finished |= deferral.last_receive_ms > held->start_ms + kReceiveTimeErrorMs;
   if (held->is_finished) return {Reason::kProbePending};
 

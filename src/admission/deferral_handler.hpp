@@ -21,7 +21,7 @@ struct DeferralHandlerConfig {
 };
 
 // A client that waits for a greeting sends its completion once. So the handler holds a copy, and the server
-// submits that to admission again for as long as it comes back here.
+// submits that to admission again until the replay set has its result.
 class DeferralHandler {
  public:
   static constexpr int64_t kRetryIntervalMs = 300;
@@ -48,22 +48,18 @@ class DeferralHandler {
   // missing.
   void record_own_handshake(int64_t now_ms) { own_handshake_ms_ = now_ms; }
 
-  // The server submits the segment again as a bare ACK, or resets its client if `is_refused`.
-  struct DueSegment {
-    Deferral deferral;
-    bool is_refused = false;
-  };
-  // Call it until it returns nothing.
-  std::optional<DueSegment> pop_due_segment(const LiveKeys& keys, int64_t now_ms);
+  // The server submits the segment again as a bare ACK. Call it until it returns nothing.
+  std::optional<Deferral> pop_due_segment(const LiveKeys& keys, int64_t now_ms);
   std::optional<int64_t> get_next_due_ms() const { return held_segments_.get_next_due_ms(); }
 
   uint64_t get_search_count() const { return search_count_.get(); }
 
  private:
   HeldSegment* hold_segment(const Deferral& deferral, int64_t now_ms);
-  bool is_obsolete(const HeldSegment& held) const;
+  bool is_obsolete(const HeldSegment& held, int64_t now_ms) const;
   int64_t compute_due_ms(const HeldSegment& held, int64_t now_ms) const;
   Reason hold_completion(const Deferral& deferral, int64_t now_ms);
+  void hold_until_key(Deferral deferral, int64_t now_ms);
   Result probe_connection(const Deferral& deferral, int64_t now_ms);
   Reason handle_unknown_segment(const Deferral& deferral, const LiveKeys& keys, int64_t now_ms);
   void count_suspected_handshake(const Deferral& deferral, int64_t now_ms);

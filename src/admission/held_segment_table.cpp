@@ -25,11 +25,15 @@ HeldSegment* HeldSegmentTable::find_segment(const Flow& flow) {
 }
 
 HeldSegment& HeldSegmentTable::insert_segment(const HeldSegment& segment, int64_t due_ms) {
-  if (free_entries_.empty()) free_entries_.push_back(&storage_.entries[storage_.end_index++]);
+  const uint64_t key = compute_key(segment.deferral.segment.flow);
+  if (free_entries_.empty()) {
+    const bool is_full = storage_.end_index == HeldSegments::kCapacity;
+    free_entries_.push_back(is_full ? &overflow_entries_[key] : &storage_.entries[storage_.end_index++]);
+  }
   HeldSegment& entry = *free_entries_.back();
   free_entries_.pop_back();
   entry = segment;
-  segments_.emplace(compute_key(segment.deferral.segment.flow), &entry);
+  segments_.emplace(key, &entry);
   schedule_segment(entry, due_ms);
   return entry;
 }
@@ -43,8 +47,9 @@ HeldSegment* HeldSegmentTable::pop_due_segment(int64_t now_ms) {
 
 void HeldSegmentTable::erase_segment(HeldSegment& segment) {
   segment.is_used = false;
-  segments_.erase(compute_key(segment.deferral.segment.flow));
-  free_entries_.push_back(&segment);
+  const uint64_t key = compute_key(segment.deferral.segment.flow);
+  segments_.erase(key);
+  if (overflow_entries_.erase(key) == 0) free_entries_.push_back(&segment);
 }
 
 std::optional<int64_t> HeldSegmentTable::get_next_due_ms() const {

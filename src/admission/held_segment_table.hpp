@@ -16,7 +16,7 @@ class HeldSegmentTable {
   HeldSegmentTable(HeldSegments& storage, const SipKey& hash_key);
 
   HeldSegment* find_segment(const Flow& flow);
-  // The table must have room, and no segment of the same flow.
+  // The table must have no segment of the same flow. One beyond the storage's capacity ends with the process.
   HeldSegment& insert_segment(const HeldSegment& segment, int64_t due_ms);
 
   // The caller must schedule or erase the result.
@@ -36,6 +36,7 @@ class HeldSegmentTable {
   SipKey hash_key_;
   std::map<uint64_t, HeldSegment*> segments_;
   std::vector<HeldSegment*> free_entries_;
+  std::map<uint64_t, HeldSegment> overflow_entries_;  // by key, like `segments_`
   std::priority_queue<DueTime, std::vector<DueTime>, std::greater<>> due_times_;
 };
 

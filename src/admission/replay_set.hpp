@@ -42,6 +42,19 @@ SYNTICK_INLINE uint64_t compute_replay_fingerprint(const SipKey& hash_key, const
   return hash_flow(hash_key, completion.flow, completion.sequence) ^ tag;
 }
 
+// What the set knows about a completion. Each is stored under its own offset from the cookie.
+enum Record : uint32_t {
+  kOpened,     // or refused for good
+  kAttempted,  // it was given to TCP, with an unknown result
+  kReleased,   // Linux or the firewall has answered its client, so it need not be held
+};
+
+SYNTICK_INLINE uint64_t compute_record_fingerprint(const SipKey& hash_key, const Segment& completion,
+                                                   uint32_t record) {
+  return compute_replay_fingerprint(
+      hash_key, {completion.flow, completion.sequence, completion.acknowledgement + record});
+}
+
 SYNTICK_INLINE uint32_t get_replay_bucket_index(uint64_t fingerprint, uint32_t bucket_count) {
   return (fingerprint >> 32) * bucket_count >> 32;
 }
@@ -53,14 +66,14 @@ class ReplaySet {
   ReplaySet(ReplayBucket* buckets, uint32_t bucket_count, const SipKey& hash_key)
       : buckets_(buckets), bucket_count_(bucket_count), hash_key_(hash_key) {}
 
-  bool contains(const Segment& completion) const {
-    const uint64_t fingerprint = compute_replay_fingerprint(hash_key_, completion);
+  bool contains(const Segment& completion, Record record = kOpened) const {
+    const uint64_t fingerprint = compute_record_fingerprint(hash_key_, completion, record);
     return buckets_[get_replay_bucket_index(fingerprint, bucket_count_)].contains(fingerprint);
   }
 
   // Returns false if the set already contained `completion`.
-  bool insert(const Segment& completion) {
-    const uint64_t fingerprint = compute_replay_fingerprint(hash_key_, completion);
+  bool insert(const Segment& completion, Record record = kOpened) {
+    const uint64_t fingerprint = compute_record_fingerprint(hash_key_, completion, record);
     return buckets_[get_replay_bucket_index(fingerprint, bucket_count_)].insert(fingerprint);
   }
 

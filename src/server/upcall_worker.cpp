@@ -39,15 +39,35 @@ void UpcallWorker::run(WorkerContext& context) {
     const int64_t now_ms = get_boot_time_ms();
     if (std::atomic_ref(state.heartbeat_ms).exchange(now_ms, std::memory_order_relaxed) != now_ms)
       track_own_handshakes(now_ms);
-    keys_ = read_leased_keys(state.leases, now_ms);
+    update_keys(now_ms);
     batch_size_ = 0;
     queue_.read_records();
-    // In the order of urgency. A held segment lapses unless its last submission has come back.
+    // In the order of urgency.
     if (batch_size_ == kMaxUpcallBatchSize || submit_due_segments(now_ms) || run_search(now_ms)) continue;
     const int64_t timeout_ms = std::min(deferral_handler_.get_next_due_ms().value_or(INT64_MAX) - now_ms,
                                         searches_.is_empty() ? kMaxSleepMs : kWorkerPollIntervalMs);
     context.wait_for_input(queue_.get_descriptor(), timeout_ms * kNanosecondsPerMillisecond);
   }
+}
+
+// Slots expire one at a time, whereas an emergency rotation replaces all keys at once.
+void UpcallWorker::update_keys(int64_t now_ms) {
+  constexpr int64_t kRevocationMemoryMs = 200'000;  // a cookie's life with the default parameters
+  const LiveKeys old_keys = std::exchange(keys_, read_leased_keys(programs_.get_state().leases, now_ms));
+  const auto is_live = [this](const SlotKey& key) {
+    return std::ranges::any_of(std::span(keys_.keys, keys_.count),
+                               [&](const SlotKey& live_key) { return live_key.hash_key == key.hash_key; });
+  };
+  if (old_keys.count != 0 && std::ranges::none_of(std::span(old_keys.keys, old_keys.count), is_live)) {
+    revoked_keys_ = old_keys;
+    revocation_ms_ = now_ms;
+  }
+  if (now_ms - revocation_ms_ > kRevocationMemoryMs) revoked_keys_.count = 0;
+}
+
+bool UpcallWorker::has_revoked_cookie(const Deferral& deferral) const {
+  Handshake handshake;
+  return validate_completion(revoked_keys_, deferral.make_public_segment(), handshake);
 }
 
 void UpcallWorker::handle_upcall(const Deferral& deferral) {
@@ -63,9 +83,9 @@ void UpcallWorker::handle_upcall(const Deferral& deferral) {
 // Returns whether more may be due. Batches keep the results from overflowing the upcall queue.
 bool UpcallWorker::submit_due_segments(int64_t now_ms) {
   for (uint32_t count = 0; count < kMaxUpcallBatchSize; ++count) {
-    const std::optional<DeferralHandler::DueSegment> due = deferral_handler_.pop_due_segment(keys_, now_ms);
+    const std::optional<Deferral> due = deferral_handler_.pop_due_segment(keys_, now_ms);
     if (!due) return false;
-    inject_segment(due->deferral, due->is_refused ? Stage::kRefuse : Stage::kResubmit);
+    inject_segment(*due, Stage::kResubmit);
   }
   return true;
 }
@@ -101,8 +121,10 @@ void UpcallWorker::apply_decision(const Deferral& deferral, Reason reason) {
 
   decision_counts_[static_cast<size_t>(reason)].add();
   if (reason == Reason::kReplacedAbandoned) inject_segment(deferral, Stage::kReplace);
-  // Linux repeats the lookup and applies the firewall, so this never resets a live connection.
-  if (reason == Reason::kDeadSession) inject_segment(deferral, Stage::kDeliver);
+  // Both stages repeat the lookup, so neither resets a live connection. Linux also applies the firewall,
+  // which may drop the completion of a handshake that it has not seen.
+  if (reason == Reason::kDeadSession)
+    inject_segment(deferral, has_revoked_cookie(deferral) ? Stage::kRefuse : Stage::kDeliver);
 }
 
 void UpcallWorker::track_own_handshakes(int64_t now_ms) {

@@ -29,6 +29,8 @@ class UpcallWorker {
   bool submit_due_segments(int64_t now_ms);
   bool detect_ack_flood(int64_t now_ms);
   bool run_search(int64_t now_ms);
+  void update_keys(int64_t now_ms);
+  bool has_revoked_cookie(const Deferral& deferral) const;
   void apply_decision(const Deferral& deferral, Reason reason);
   void track_own_handshakes(int64_t now_ms);
   void inject_segment(const Deferral& deferral, Stage stage);
@@ -41,6 +43,8 @@ class UpcallWorker {
   SearchQueue searches_;
   RingReader queue_;
   LiveKeys keys_{};  // the program's
+  LiveKeys revoked_keys_{};
+  int64_t revocation_ms_ = 0;
   uint32_t batch_size_ = 0;
   uint64_t own_handshake_count_ = 0;
   uint64_t invalid_completion_count_ = 0;

@@ -52,7 +52,7 @@ class AdmissionTest : public testing::Test {
     for (const int64_t end_ms = now_ms + duration_ms; now_ms < end_ms;) {
       ++now_ms;
       while (const auto due = deferral_handler.pop_due_segment(keys, now_ms))
-        reason = decide(due->deferral.make_bare_ack(), tuple);
+        reason = decide(due->make_bare_ack(), tuple);
     }
     return reason;
   }
@@ -175,6 +175,16 @@ TEST_F(AdmissionTest, LaterSegmentIsDroppedForEveryOffsetAndProfile) {
       const Segment segment = shift_segment(completion, offset);
       now_ms += 1000;
       ASSERT_EQ(decide(segment), offset == 0 ? Reason::kAccepted : Reason::kEarlySegment) << offset;
+    }
+  }
+}
+
+TEST_F(AdmissionTest, LostConnectionThatHasReceivedNoDataIsResetAtItsThirdTransmission) {
+  for (int count = 0; count < 20; ++count) {
+    const Segment segment = shift_segment(draw_completion(), 1 + 100 * count);
+    for (const Reason reason : {Reason::kEarlySegment, Reason::kEarlySegment, Reason::kDeadSession}) {
+      EXPECT_EQ(decide(segment), reason);
+      now_ms += 400;
     }
   }
 }

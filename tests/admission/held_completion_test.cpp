@@ -55,12 +55,13 @@ class HeldCompletionTest : public testing::Test {
   void advance_time(int64_t duration_ms, std::optional<Reason> reason = Reason::kServerFull) {
     for (const int64_t end_ms = now_ms + duration_ms; now_ms < end_ms;) {
       ++now_ms;
-      while (std::optional<DeferralHandler::DueSegment> due = handler->pop_due_segment(keys, now_ms)) {
-        ++(due->is_refused ? refusal_count : submission_count);
-        if (due->is_refused || !reason) continue;
-        due->deferral.reason = *reason;
-        due->deferral.time_ms = now_ms;
-        refusal_count += handler->handle_segment(due->deferral, keys, now_ms).reason == Reason::kRefused;
+      while (std::optional<Deferral> due = handler->pop_due_segment(keys, now_ms)) {
+        ++submission_count;
+        if (!reason) continue;
+        due->reason = *reason;
+        due->time_ms = now_ms;
+        if (handler->handle_segment(*due, keys, now_ms).reason == Reason::kRefused)
+          refusal_count += replay_set.insert(due->segment);
       }
     }
   }
@@ -91,14 +92,23 @@ TEST_F(HeldCompletionTest, IsRetriedWhileTheAcceptQueueIsFullAndRefusedAtTheDead
   EXPECT_FALSE(handler->get_next_due_ms());
 }
 
-TEST_F(HeldCompletionTest, IsNotRetriedOnceItsClientHasSentDataButStillRefusedAtTheDeadline) {
+TEST_F(HeldCompletionTest, IsRetriedOnlyAtTheDeadlineOnceItsClientHasSentData) {
   const Segment completion = draw_completion();
   for (const Segment& segment : {completion, add_data(completion), completion}) defer_segment(segment);
   advance_time(kMaxHoldMs - 1);
-  EXPECT_EQ(refusal_count, 0);
+  EXPECT_EQ(submission_count + refusal_count, 0);
   advance_time(kRetryIntervalMs);
   EXPECT_EQ(refusal_count, 1);
-  EXPECT_EQ(submission_count, 0);
+  EXPECT_EQ(submission_count, 1) << "the accept queue may have room by now";
+}
+
+TEST_F(HeldCompletionTest, IsRefusedAgainIfItsRefusalWasLost) {
+  const Segment completion = draw_completion();
+  defer_segment(completion);
+  now_ms += kMaxHoldMs;
+  EXPECT_EQ(defer_segment(completion), Reason::kRefused);
+  advance_time(1);
+  EXPECT_EQ(refusal_count, 1);
 }
 
 TEST_F(HeldCompletionTest, IsForgottenOnceItsConnectionHasOpened) {
@@ -111,12 +121,37 @@ TEST_F(HeldCompletionTest, IsForgottenOnceItsConnectionHasOpened) {
   EXPECT_FALSE(handler->get_next_due_ms());
 }
 
-TEST_F(HeldCompletionTest, SurvivesTwoLostSubmissionsButNotThree) {
+TEST_F(HeldCompletionTest, SurvivesAnOutageThatLosesEverySubmissionBeyondTheDeadline) {
   defer_segment(draw_completion());
-  advance_time(2 * kRetryIntervalMs, std::nullopt);
-  advance_time(kRetryIntervalMs);
+  defer_segment(draw_completion(), Reason::kTupleInUse);
+  advance_time(2 * kMaxHoldMs, std::nullopt);
+  submission_count = 0;
+  advance_time(1000, std::nullopt);
+  EXPECT_EQ(submission_count, 2);
+  advance_time(kMaxHoldMs, std::nullopt);
+  EXPECT_FALSE(handler->get_next_due_ms());
+}
+
+TEST_F(HeldCompletionTest, IsForgottenOnceItsClientHasBeenAnsweredWithoutAConnection) {
+  const Segment completion = draw_completion();
+  defer_segment(completion);
+  replay_set.insert(translate_segment(completion), kReleased);
   advance_time(10 * kRetryIntervalMs, std::nullopt);
-  EXPECT_EQ(submission_count, 6);
+  EXPECT_EQ(submission_count, 1);
+}
+
+TEST_F(HeldCompletionTest, FullTableStillProbesAUsedTuple) {
+  Segment completion = draw_completion();
+  for (uint32_t count = 0; count < HeldSegments::kCapacity; ++count, ++completion.flow.source.words[3])
+    ASSERT_EQ(defer_segment(completion), Reason::kServerFull);
+  EXPECT_EQ(defer_segment(completion, Reason::kTupleInUse), Reason::kProbeStarted);
+  for (const Reason reason : {Reason::kProbePending, Reason::kProbePending, Reason::kReplacedAbandoned}) {
+    now_ms += 400;
+    EXPECT_EQ(defer_segment(completion, Reason::kTupleInUse), reason);
+  }
+  advance_time(4000);
+  EXPECT_GE(submission_count, HeldSegments::kCapacity);
+  EXPECT_EQ(defer_segment(draw_completion()), Reason::kRefused);
 }
 
 TEST_F(HeldCompletionTest, GetsAnotherAttemptAfterAnOutageBeyondTheDeadline) {

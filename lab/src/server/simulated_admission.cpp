@@ -91,6 +91,7 @@ Decision SimulatedAdmission::decide(const Segment& segment, const Tuple& tuple, 
   }
   decision.reason = result.reason;
   decision.action = result.is_probe_due ? Action::kProbe : get_action(result.reason, tuple.state);
+  if (result.reason == Reason::kServerFull) replay_set_.insert(segment, kReleased);
   if (decision.action == Action::kAccept || decision.action == Action::kReplace) {
     const Handshake& handshake = decision.handshake;
     decision.initial_timestamp =

@@ -156,7 +156,7 @@ void SimulatedServer::run_timers(const LiveKeys& keys, int64_t now_ms) {
     update_session(index, sessions_[index].connection.handle_timer(host));
   }
   while (const auto due = admission_.get_deferral_handler().pop_due_segment(keys, now_ms)) {
-    const Deferral& held = due->deferral;
+    const Deferral& held = *due;
     const uint32_t index = sessions_.find(held.segment.flow);
     if (index != kNoIndex && sessions_[index].connection.is_in_window(held.segment)) continue;
     process_segment(held.make_bare_ack(), nullptr, std::bit_cast<Endpoint>(held.origin), keys, now_ms);

@@ -19,18 +19,35 @@ SYNTICK_INLINE bool is_half_full(const tcp_sock* listener) {
 }
 
 // TCP selects from a SO_REUSEPORT group again, and for a wildcard address with another hash than a lookup, so
-// any member counts.
-SYNTICK_INLINE bool may_have_overflowed(const tcp_sock* listener) {
+// any member may get the connection.
+SYNTICK_INLINE bool is_true_of_any_member(const tcp_sock* listener, auto predicate) {
   constexpr uint64_t kMaxMemberCount = 512;
   const sock_reuseport* group =
       SYNTICK_READ_KERNEL(reinterpret_cast<const sock___with_group*>(listener)->sk_reuseport_cb);
-  if (group == nullptr) return is_half_full(listener);
+  if (group == nullptr) return predicate(listener);
   const uint64_t count = SYNTICK_READ_KERNEL(group->num_socks);
   sock* const* members = SYNTICK_READ_KERNEL(group->socks);
   for (uint64_t index = 0; index < kMaxMemberCount && make_opaque(index) < count; ++index) {
-    if (is_half_full(SYNTICK_CAST_KERNEL(tcp_sock, read_kernel_pointer(members + index)))) return true;
+    if (predicate(SYNTICK_CAST_KERNEL(tcp_sock, read_kernel_pointer(members + index)))) return true;
   }
   return false;
+}
+
+SYNTICK_INLINE bool may_have_overflowed(const tcp_sock* listener) {
+  return is_true_of_any_member(
+      listener, [](const tcp_sock* member) __attribute__((always_inline)) { return is_half_full(member); });
+}
+
+SYNTICK_BPF_FUNCTION int has_member_with_room(uint64_t listener_address) {
+  return is_true_of_any_member(SYNTICK_CAST_KERNEL(tcp_sock, reinterpret_cast<const void*>(listener_address)),
+                               [](const tcp_sock* member)
+                                   __attribute__((always_inline)) { return !is_accept_queue_full(member); });
+}
+
+SYNTICK_INLINE bool are_accept_queues_full(const tcp_sock* listener) {
+  // The verifier takes the copy for a number.
+  return is_accept_queue_full(listener) &&
+         !has_member_with_room(reinterpret_cast<uint64_t>(copy_from_kernel(listener)));
 }
 
 }  // namespace syntick::server

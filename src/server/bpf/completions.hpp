@@ -25,12 +25,16 @@ struct AdmissionChecks {
     }
     return is_valid ? CookieState::kValid : CookieState::kInvalid;
   }
-  // TCP retransmits data, which the application has never had, but not a bare ACK.
+  // After an attempt, TCP retransmits data, which the application has never had. Only the process repeats a
+  // bare ACK.
   SYNTICK_INLINE bool is_replay() const {
-    return is_recorded_completion(kOpened) ||
-           (is_bare_ack(context.scratch->segment) && is_recorded_completion(kAttempted));
+    const Scratch& scratch = *context.scratch;
+    if (is_recorded_completion(kOpened)) return true;
+    if (is_first_admission(scratch.stage))
+      return is_bare_ack(scratch.segment) && is_recorded_completion(kAttempted);
+    return scratch.stage == Stage::kResubmit && follows_abort(scratch.segment) && record_completion(kOpened);
   }
-  SYNTICK_INLINE bool is_full() const { return listener != nullptr && is_accept_queue_full(listener); }
+  SYNTICK_INLINE bool is_full() const { return listener != nullptr && are_accept_queues_full(listener); }
 };
 
 // Linux checks its own cookies only for two minutes after it last issued one.
@@ -43,8 +47,8 @@ SYNTICK_INLINE bool has_linux_cookie(Scratch& scratch, bpf_sock* listener) {
 // is the second choice, because a stateful firewall may drop an ACK whose SYN it has not seen.
 SYNTICK_BPF_FUNCTION int refuse_completion(__sk_buff* packet) {
   const Context context;
-  if (!context || !record_completion(kOpened)) return kDrop;
-  context.count_packet(Reason::kRefused);
+  if (!context) return kDrop;
+  if (record_completion(kOpened)) context.count_packet(Reason::kRefused);
   Scratch& scratch = *context.scratch;
   scratch.output = {
       .flow = scratch.segment.flow.get_reverse(), .sequence = scratch.segment.acknowledgement, .flags = kRst};
@@ -81,6 +85,7 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
   const bool is_unused = tuple.state == TupleState::kUnused;
   tcp_sock* full_socket = get_full_socket(socket);
   if (is_unused && (full_socket == nullptr || !can_take_cookies(full_socket))) {
+    release_completion(scratch);
     context.count_packet(Steering::kUnprotected);
     return kPass;
   }
@@ -91,6 +96,9 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
     context.count_packet(Steering::kLinuxHandshake);
     return kPass;
   }
+  if (reason == Reason::kOutsideWindow ||
+      (reason == Reason::kExistingConnection && scratch.segment.is_completion_candidate()))
+    sample_outside_segment(packet);
   switch (reason) {
     case Reason::kAccepted:
       return full_socket == nullptr ? kDrop : open_connection(packet, context, full_socket);
@@ -119,6 +127,7 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
       context.count_packet(Reason::kOutsideWindow);
       return kDrop;
     case Reason::kNoKeyring:
+      release_completion(scratch);
       context.count_packet(Reason::kNoKeyring);
       context.count_packet(Steering::kUnprotected);
       return kPass;

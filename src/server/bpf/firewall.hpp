@@ -137,6 +137,7 @@ SYNTICK_BPF_FUNCTION int reset_client(__sk_buff* packet) {
   const Context context;
   if (!context) return kDrop;
   Scratch& scratch = *context.scratch;
+  release_completion(scratch);
   scratch.output = {
       .flow = scratch.segment.flow.get_reverse(), .sequence = scratch.segment.acknowledgement, .flags = kRst};
   return send_reply(packet);

@@ -63,6 +63,7 @@ SYNTICK_INLINE int steer_without_listener(__sk_buff* packet, const Context& cont
       release_handshake();
     }
   }
+  release_completion(scratch);
   context.count_packet(Steering::kNoListener);
   return scratch.segment.is_syn() ? pass_syn(packet) : kPass;
 }

@@ -142,20 +142,25 @@ SYNTICK_BPF_FUNCTION int confirm_connection(__sk_buff* packet) {
   return scratch.stage == Stage::kConfirmAndDeliver ? kPass : kDrop;
 }
 
-// For a copy that finds no connection. A completion is tried again if it has lost a race with a SYN or for
-// the accept queue. Otherwise the application has already reset its connection.
+// For a copy that finds no connection. Unless one end has already reset that, the completion is tried again:
+// it has lost a race with a SYN or for the accept queue, or Linux had no route, or a rule has dropped it.
 SYNTICK_INLINE int handle_failed_open(__sk_buff* packet, const Context& context, bpf_sock* socket) {
   if (context.scratch->stage == Stage::kConfirmLinuxCookie) return kDrop;
   const tcp_sock* listener = socket->state == BPF_TCP_LISTEN ? get_full_socket(socket) : nullptr;
   load_options(packet, context);
+  update_keys(context);
   int verdict = kDrop;
-  if (listener == nullptr || may_have_overflowed(listener)) {
-    update_keys(context);
+  if (follows_abort(context.scratch->segment) || test_handshake_mark(kAbortMark, false)) {
+    record_completion(kOpened);
+  } else if (listener == nullptr || may_have_overflowed(listener)) {
     verdict = defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));
   } else if (verify_checksums(packet)) {
     if (uint32_t* flag = find_value(has_attempts, 0); flag != nullptr && *flag == 0) *flag = true;
     // It may still open, and never send data. `detach` must know that cookies arrive.
     if (record_completion(kAttempted)) __sync_fetch_and_add(&context.state->accepted_count, 1);
+    verdict = defer_segment(
+        packet,
+        static_cast<uint32_t>(find_hooks(packet) == 0 ? Reason::kServerFull : Reason::kFirewallDropped));
   }
   if (ConntrackState* state = find_value(conntrack_state, 0)) state->has_failed_open = true;
   release_handshake();
@@ -170,6 +175,7 @@ SYNTICK_BPF_FUNCTION int check_opening(__sk_buff* packet) {
   const Segment& segment = context.scratch->segment;
   bpf_sock* socket = find_socket(packet, find_local_flow(packet, *context.scratch));
   if (socket == nullptr) {
+    release_completion(*context.scratch);
     context.count_packet(Steering::kNoListener);
     return kPass;
   }

@@ -9,15 +9,6 @@ namespace syntick::server {
 SYNTICK_BPF_MAP bpf::ShardedMap<AdmissionTables> table_shards{};
 SYNTICK_BPF_PERSISTENT(table_shards);
 
-// The replay set also holds the completions whose result is unknown, under a number that no cookie has.
-enum Record : uint32_t { kOpened, kAttempted };
-
-SYNTICK_INLINE uint64_t compute_record_fingerprint(const Context& context, uint32_t record) {
-  const Segment& segment = context.scratch->segment;
-  return compute_replay_fingerprint(context.state->hash_key,
-                                    {segment.flow, segment.sequence, segment.acknowledgement + record});
-}
-
 SYNTICK_INLINE ReplayBucket* find_replay_bucket(uint64_t fingerprint) {
   return bpf::find_element<ReplayBucket, __builtin_offsetof(AdmissionTables, replay_buckets)>(
       table_shards, get_replay_bucket_index(fingerprint, kReplayBucketCount));
@@ -26,7 +17,8 @@ SYNTICK_INLINE ReplayBucket* find_replay_bucket(uint64_t fingerprint) {
 SYNTICK_BPF_FUNCTION int is_recorded_completion(uint32_t record) {
   const Context context;
   if (!context) return false;
-  const uint64_t fingerprint = compute_record_fingerprint(context, record);
+  const uint64_t fingerprint =
+      compute_record_fingerprint(context.state->hash_key, context.scratch->segment, record);
   const ReplayBucket* bucket = find_replay_bucket(fingerprint);
   return bucket != nullptr && bucket->contains(fingerprint);
 }
@@ -35,9 +27,15 @@ SYNTICK_BPF_FUNCTION int is_recorded_completion(uint32_t record) {
 SYNTICK_BPF_FUNCTION int record_completion(uint32_t record) {
   const Context context;
   if (!context) return false;
-  const uint64_t fingerprint = compute_record_fingerprint(context, record);
+  const uint64_t fingerprint =
+      compute_record_fingerprint(context.state->hash_key, context.scratch->segment, record);
   ReplayBucket* bucket = find_replay_bucket(fingerprint);
   return bucket != nullptr && bucket->insert(fingerprint);
+}
+
+// For a completion that is settled without a record of kOpened. The process would submit it again.
+SYNTICK_INLINE void release_completion(const Scratch& scratch) {
+  if (!is_first_admission(scratch.stage) && !scratch.is_self_test) record_completion(kReleased);
 }
 
 // record_transmission() for the current packet.

@@ -28,7 +28,10 @@ SYNTICK_INLINE int steer_segment(__sk_buff* packet, const Context& context, bpf_
   Scratch& scratch = *context.scratch;
   const Tuple tuple = inspect_tuple(socket, scratch.segment);
   if (tuple.state == TupleState::kMatching) [[likely]] {
-    if (get_stage_source(scratch.stage) == StageSource::kProcess) return kDrop;
+    if (get_stage_source(scratch.stage) == StageSource::kProcess) {
+      release_completion(scratch);
+      return kDrop;
+    }
     const Segment& segment = scratch.segment;
     const bool is_completion = socket->state == BPF_TCP_NEW_SYN_RECV && segment.is_completion_candidate();
     if (is_completion || socket->state == BPF_TCP_ESTABLISHED) record_recent_segment(segment);
@@ -38,6 +41,7 @@ SYNTICK_INLINE int steer_segment(__sk_buff* packet, const Context& context, bpf_
     return kPass;
   }
   if (policy == Policy::kStock) {
+    release_completion(scratch);
     context.count_packet(Steering::kUnprotected);
     return kPass;
   }

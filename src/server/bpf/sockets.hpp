@@ -193,19 +193,22 @@ struct Tuple {
   uint32_t reset_sequence;  // of an RST that removes this socket, unless it has received data since
 };
 
+SYNTICK_INLINE SocketWindow get_window(const tcp_sock* connection) {
+  // Linux's own limit for old acknowledgements (RFC 5961 section 5.2).
+  const uint64_t acknowledged_size = SYNTICK_READ_KERNEL(connection->bytes_acked);
+  const uint32_t max_window = SYNTICK_READ_KERNEL(connection->max_window);
+  const uint32_t slack = acknowledged_size < max_window ? acknowledged_size : max_window;
+  return {SYNTICK_READ_KERNEL(connection->rcv_nxt), SYNTICK_READ_KERNEL(connection->snd_una) - slack,
+          SYNTICK_READ_KERNEL(connection->write_seq)};
+}
+
 SYNTICK_INLINE Tuple inspect_tuple(bpf_sock* socket, const Segment& segment) {
   if (socket->state == BPF_TCP_LISTEN) return {TupleState::kUnused, 0};
   const auto match = [&](SocketWindow window, TupleState otherwise) __attribute__((always_inline)) {
     return Tuple{window.contains(segment) ? TupleState::kMatching : otherwise, window.receive_next};
   };
   if (const tcp_sock* full = get_full_socket(socket)) {
-    // Linux's own limit for old acknowledgements (RFC 5961 section 5.2).
-    const uint64_t acknowledged_size = SYNTICK_READ_KERNEL(full->bytes_acked);
-    const uint32_t max_window = SYNTICK_READ_KERNEL(full->max_window);
-    const uint32_t slack = acknowledged_size < max_window ? acknowledged_size : max_window;
-    const Tuple tuple = match({SYNTICK_READ_KERNEL(full->rcv_nxt), SYNTICK_READ_KERNEL(full->snd_una) - slack,
-                               SYNTICK_READ_KERNEL(full->write_seq)},
-                              TupleState::kOpen);
+    const Tuple tuple = match(get_window(full), TupleState::kOpen);
     const bool is_fast_open = tuple.state == TupleState::kOpen && SYNTICK_READ_KERNEL(full->fastopen_rsk);
     return {is_fast_open ? TupleState::kFastOpen : tuple.state, tuple.reset_sequence};
   }

@@ -1,6 +1,7 @@
 // Decides who answers a SYN. The tc and the XDP program share these rules.
 #pragma once
 
+#include "server/bpf/accept_queues.hpp"
 #include "server/bpf/flood_holds.hpp"
 #include "server/bpf/floods.hpp"
 #include "server/bpf/hooks.hpp"
@@ -62,7 +63,7 @@ SYNTICK_INLINE SynAction decide_syn(const Scratch& scratch, bpf_sock* socket, Po
       !can_take_cookies(listener) || has_ipsec_policy(listener)) {
     return SynAction::kLeaveToListener;
   }
-  return is_accept_queue_full(listener) ? SynAction::kRefuse : SynAction::kAnswer;
+  return are_accept_queues_full(listener) ? SynAction::kRefuse : SynAction::kAnswer;
 }
 
 SYNTICK_INLINE void record_refusal(const Context& context) {

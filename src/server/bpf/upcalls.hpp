@@ -1,6 +1,7 @@
 // Hands the rare cases to the process, at a bounded rate.
 #pragma once
 
+#include "server/bpf/aborts.hpp"
 #include "server/bpf/conntrack.hpp"
 #include "server/bpf/floods.hpp"
 #include "server/bpf/frames.hpp"
@@ -50,7 +51,7 @@ SYNTICK_INLINE bool send_upcall(__sk_buff* packet, const Context& context, Reaso
   Scratch& scratch = *context.scratch;
   if (scratch.is_self_test) return false;  // the self-test repeats itself
   // Half of the queue stays free for genuine completions.
-  if (reason == Reason::kUnknownSegment &&
+  if ((reason == Reason::kUnknownSegment || reason == Reason::kOutsideWindow) &&
       call_helper<BPF_FUNC_ringbuf_query>(&upcalls, uint64_t{BPF_RB_AVAIL_DATA}) > kUpcallQueueSize / 2) {
     return false;
   }
@@ -99,11 +100,29 @@ SYNTICK_INLINE int request_reset(Scratch& scratch) {
   return scratch.sent_reset_bucket.take_tokens(kSentResetLimit, scratch.now_ms) ? kPass : kDrop;
 }
 
+// For a segment without a valid cookie that does not fit its tuple's socket. It may complete a new handshake
+// under a key that is about to arrive.
+SYNTICK_BPF_FUNCTION int sample_outside_segment(__sk_buff* packet) {
+  const Context context;
+  if (!context) return false;
+  Scratch& scratch = *context.scratch;
+  return is_first_admission(scratch.stage) && is_bare_ack(scratch.segment) &&
+         is_unicast_source(scratch.segment.flow.source) &&
+         scratch.first_sample_bucket.take_tokens(kFirstSampleLimit, scratch.now_ms) &&
+         send_upcall(packet, context, Reason::kOutsideWindow);
+}
+
 // For a segment with neither a socket nor a cookie, which Linux would reset. Returns the verdict.
 SYNTICK_BPF_FUNCTION int sample_unknown_segment(__sk_buff* packet) {
   const Context context;
   if (!context) return kPass;
   Scratch& scratch = *context.scratch;
+  // A client answers an RST beyond its next sequence number with one ACK (RFC 5961), and never repeats that.
+  if (follows_abort(scratch.segment)) {
+    context.count_packet(TrafficKind::kAck);
+    context.count_packet(Reason::kDeadSession);
+    return request_reset(scratch);
+  }
   update_retransmission_record();
   const RetransmissionRecord& retransmission = scratch.deferral.retransmission;
   TokenBucket& bucket = retransmission.is_repeat ? scratch.repeat_sample_bucket : scratch.first_sample_bucket;

@@ -19,7 +19,9 @@ SYNTICK_INLINE int steer_used_tuple(__sk_buff* packet, const Context& context, c
   deferral.last_receive_ms = scratch.now_ms - static_cast<int64_t>(idle_ms);
   bool is_abandoned = scratch.stage == Stage::kReplace;
   if (!is_abandoned && scratch.stage != Stage::kProbe) {
-    if (is_process_running(context)) return defer_segment(packet, static_cast<uint32_t>(Reason::kTupleInUse));
+    // Also without a process: the next one finds it in the queue, and its client may never repeat it.
+    const int verdict = defer_segment(packet, static_cast<uint32_t>(Reason::kTupleInUse));
+    if (is_process_running(context)) return verdict;
     // Without the process's timer, each transmission of the new client becomes one probe.
     update_retransmission_record();
     const RetransmissionRecord& retransmission = deferral.retransmission;

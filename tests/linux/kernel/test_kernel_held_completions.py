@@ -11,8 +11,9 @@ import pytest
 from harness.admin import parse_endpoint
 from support.admission_suite import GREETING
 from support.cookie_modes import beside_stock, force_cookies
-from support.kernel_host import SERVICES, Application, receive_exactly
+from support.kernel_host import GATEWAY_IPV4, GATEWAY_IPV6, INTERFACE, SERVICES, Application, receive_exactly
 from support.linux_clients import FIRST_CLIENT_PORT
+from support.packet_relay import DROP
 from support.routed_host import (CONTAINER_PORT, CONTAINER_SERVICES, PUBLISHED_PORT, STATEFUL_FIREWALL,
                                  get_network_statistics, load_ruleset)
 from support.waiting import TIMEOUT_S, wait_until
@@ -96,6 +97,59 @@ def test_greeting_follows_a_stall_of_one_listener_in_a_reuseport_group(testbed):
         Application(stalled_listener, "greeting")
         for client in clients:
             assert receive_exactly(client, len(GREETING)) == GREETING
+
+
+@pytest.mark.parametrize("mode", ["always"])
+def test_stalled_listener_in_a_reuseport_group_blocks_only_its_share(testbed):
+    """One of two listeners: half of the clients are served, where two selections would leave a quarter."""
+    options, client_count = [(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)], 600
+    application = testbed.start_application("close", options=options)
+    testbed.create_listener(backlog=1, options=options)
+    testbed.start_syntick()
+    for service in SERVICES * (client_count // len(SERVICES)):
+        start_client(testbed, service)
+    wait_until(lambda: len(application.peers) > 0.38 * client_count, "the other listener's share")
+
+
+@pytest.mark.parametrize("mode", ["always"])
+@pytest.mark.parametrize("outage", ["link", "route"])
+def test_greeting_follows_an_outage_at_the_end_of_a_stall(relayed_testbed, outage):
+    testbed = relayed_testbed
+    listener = testbed.create_listener(backlog=BACKLOG)
+    testbed.server.set_sysctl("net.ipv6.conf.all.keep_addr_on_down", 1)
+    testbed.start_syntick()
+    clients = overflow_accept_queue(testbed)
+    if outage == "link":
+        testbed.server.run_ip(f"link set {INTERFACE} down")
+    else:
+        testbed.server.run_ip(f"route delete default via {GATEWAY_IPV4}",
+                              f"route delete ::/0 via {GATEWAY_IPV6}")
+    Application(listener, "greeting")
+    time.sleep(2)
+    testbed.server.run_ip(f"link set {INTERFACE} up")
+    testbed.server.set_default_routes(GATEWAY_IPV4, GATEWAY_IPV6)
+    for client in clients:
+        assert receive_exactly(client, len(GREETING)) == GREETING
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mode", ["always"])
+def test_client_with_data_is_served_if_the_stall_ends_after_its_last_retransmission(relayed_testbed):
+    testbed = relayed_testbed
+    listener = testbed.create_listener(backlog=BACKLOG)
+    testbed.start_syntick()
+    clients = overflow_accept_queue(testbed)
+    deferred_count = testbed.node.get_counters()["completions"]["valid"]
+    for client in clients:
+        client.sendall(b"request")
+    wait_until(lambda: testbed.node.get_counters()["completions"]["valid"] >= deferred_count + WAITING_COUNT)
+    testbed.relay.rule = lambda segment: DROP if segment.is_to_server else 0
+    time.sleep(1)
+    listener.listen(CLIENT_COUNT)
+    application = Application(listener, "greeting")
+    wait_until(lambda: len(application.peers) == CLIENT_COUNT, "all connections", MAX_HOLD_TIME_S + TIMEOUT_S)
+    for client in clients:
+        assert receive_exactly(client, len(GREETING)) == GREETING
 
 
 @beside_stock

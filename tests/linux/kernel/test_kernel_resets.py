@@ -1,6 +1,7 @@
 """When one end aborts or forgets a connection, the other end and the tuple's next user find out."""
 
 import select
+import signal
 import socket
 import time
 
@@ -10,7 +11,7 @@ from cookie_reference.packets import RST
 from support.admission_suite import GREETING
 from support.kernel_host import SERVICE_PORT, SERVICES, check_echo, receive_exactly
 from support.linux_clients import RESET_ON_CLOSE, close_silently, run_clients
-from support.packet_relay import drop_first_match
+from support.packet_relay import DROP, drop_first_match
 from support.routed_host import STATEFUL_FIREWALL, also_in_guest, load_ruleset
 from support.waiting import wait_until
 
@@ -60,6 +61,53 @@ def test_client_learns_of_an_abort_whose_reset_was_lost(relayed_testbed, request
         with pytest.raises(ConnectionResetError):
             client.recv(1)
     assert not select.select([listener], [], [], 0)[0], "a retransmission opened a connection"
+
+
+@pytest.mark.parametrize("mode", ["auto", pytest.param("always", marks=pytest.mark.guest)])
+def test_challenge_ack_after_an_abort_is_reset_without_the_process(relayed_testbed):
+    """The server's last data is lost, so its RST is not at the client's next sequence number (RFC 5961)."""
+    testbed = relayed_testbed
+    listener = testbed.create_listener(options=[RESET_ON_CLOSE])
+    testbed.start_syntick()
+    clients = run_clients(testbed.connect)
+    connections = [listener.accept()[0] for _ in clients]
+    for connection in connections:
+        connection.sendall(GREETING)
+    for client in clients:
+        assert receive_exactly(client, len(GREETING)) == GREETING
+    testbed.node.stop(signal.SIGKILL)
+    testbed.relay.rule = lambda segment: DROP if segment.payload_size else 0
+    for connection in connections:
+        with connection:
+            connection.sendall(b"goodbye")
+    for client in clients:
+        with pytest.raises(ConnectionResetError):
+            client.recv(1)
+
+
+@pytest.mark.parametrize("mode", ["always"])
+def test_tuple_that_is_reused_while_the_process_is_down_is_served_by_the_next_one(relayed_testbed):
+    def receive_greetings():
+        for client in clients:
+            assert receive_exactly(client, len(GREETING)) == GREETING
+
+    testbed = relayed_testbed
+    testbed.start_application("greeting")
+    testbed.start_syntick()
+    testbed.start_filter()
+    testbed.insert_filter()
+    clients = run_clients(testbed.connect)
+    receive_greetings()
+    testbed.node.stop(signal.SIGKILL)
+    time.sleep(1.5)  # the program takes the process for dead after 1 s
+    for client in clients:
+        close_silently(client)
+    # Linux answers a keepalive with a copy of its completion, but other clients need not.
+    testbed.relay.rule = lambda segment: DROP if segment.is_bare_ack and not segment.is_to_server else 0
+    clients = run_clients(testbed.connect)
+    time.sleep(0.5)
+    testbed.start_server()
+    receive_greetings()
 
 
 def test_thousands_of_forgotten_sessions_are_reset_at_once(testbed):

@@ -1,0 +1,12 @@
+# One stalled SO_REUSEPORT listener blocked the others' clients
+
+A model tester of the server found it: with one of four listeners stalled, 44% of the clients were not served.
+
+**Cause.** The program tested the queue of the member that its lookup had found, and TCP then selected again with another hash. A client
+needed room in both.
+
+**Fix.** A SYN or a completion meets a full queue only if every member's is full. A completion that TCP's choice drops is held.
+
+**Cost.** The stalled listener's clients connect and are held, where Linux would drop their SYNs.
+
+**Tests.** `test_stalled_listener_in_a_reuseport_group_blocks_only_its_share`.

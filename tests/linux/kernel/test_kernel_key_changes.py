@@ -1,0 +1,82 @@
+"""A client whose handshake overlaps a change of the server's keys is served or reset."""
+
+import shutil
+import socket
+import time
+import tomllib
+
+import pytest
+
+from support.admission_suite import GREETING
+from support.fleet import wait_for_generation
+from support.kernel_host import Application, receive_exactly
+from support.linux_clients import close_silently, run_clients
+from support.packet_relay import DROP
+from support.processes import run_syntick
+from support.routed_host import STATEFUL_FIREWALL, load_ruleset
+
+pytestmark = [pytest.mark.root, pytest.mark.parametrize("mode", ["auto"])]
+
+# Conntrack then picks up no connection in mid-stream.
+STRICT_TRACKING = ("net.netfilter.nf_conntrack_tcp_loose", 0)
+
+
+def create_next_keyring(keyring_path):
+    """As after an emergency rotation."""
+    path = keyring_path.with_name("next.toml")
+    fleet_id = tomllib.loads(keyring_path.read_text())["fleet_id"]
+    run_syntick("keys", "init", "--keyring", path, "--fleet-id", fleet_id, "--generation", 2)
+    return path
+
+
+def install_keyring(source_path, path):
+    shutil.copy(source_path, path.with_suffix(".new")).replace(path)
+
+
+def receive_greetings(clients):
+    for client in clients:
+        assert receive_exactly(client, len(GREETING)) == GREETING
+
+
+@pytest.mark.parametrize("old_state", ["time_wait", "abandoned"])
+def test_reused_tuple_waits_for_a_late_key(relayed_testbed, keyring_path, old_state):
+    testbed, next_path = relayed_testbed, create_next_keyring(keyring_path)
+    listener = testbed.create_listener()
+    testbed.start_syntick()
+    testbed.start_filter(keyring=next_path)
+    old_clients = run_clients(testbed.connect)
+    old_connections = [testbed.enter_context(listener.accept()[0]) for _ in old_clients]
+    if old_state == "time_wait":
+        for connection in old_connections:
+            connection.close()
+        for client in old_clients:
+            assert client.recv(1) == b""
+            client.shutdown(socket.SHUT_WR)
+    time.sleep(2)  # a server that has just answered a SYN expects no other issuer
+    for client in old_clients:
+        close_silently(client)
+
+    Application(listener, "greeting")
+    testbed.insert_filter()
+    # Linux would answer the old socket's ACK with a copy of its completion.
+    testbed.relay.rule = lambda segment: DROP if segment.is_bare_ack and not segment.is_to_server else 0
+    clients = run_clients(testbed.connect)
+    time.sleep(0.2)
+    install_keyring(next_path, keyring_path)
+    receive_greetings(clients)
+
+
+def test_client_with_a_revoked_cookie_is_reset_behind_a_stateful_firewall(testbed, keyring_path):
+    load_ruleset(testbed.server, STATEFUL_FIREWALL)
+    testbed.server.set_sysctl(*STRICT_TRACKING)
+    application = testbed.start_application("greeting")
+    testbed.start_syntick()
+    testbed.start_filter(keyring=shutil.copy(keyring_path, keyring_path.with_name("old.toml")))
+    testbed.insert_filter()
+    install_keyring(create_next_keyring(keyring_path), keyring_path)
+    wait_for_generation(testbed.node, 2)
+    time.sleep(0.5)  # the process renews the program's keys
+    for client in run_clients(testbed.connect):
+        with pytest.raises(ConnectionResetError):
+            client.recv(1)
+    assert not application.peers
