@@ -450,6 +450,7 @@ bool is_evidence_about_cookies(const FleetView& view, const ProbeHistory& histor
                                const ProbeOutcome& outcome) {
   const ProbeKind kind = outcome.exchange.request.kind;
   if (outcome.is_lost() || !opens_connection(kind)) return false;
+  if (outcome.is_rerouted && kind != ProbeKind::kControl) return false;  // another node issued its cookie
   if (!outcome.server_index) return true;
   // A server that fails its controls would fail without the filter too.
   return !view.statuses[*outcome.server_index].is_draining &&

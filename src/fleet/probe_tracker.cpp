@@ -77,13 +77,17 @@ ProbeOutcome ProbeTracker::classify_exchange(const ProbeExchange& exchange) cons
   const bool has_syn_ack = exchange.reply >= ProbeReply::kSynAck;
   bool is_last_packet_at_filter = false;
   bool is_last_packet_at_server = false;
-  for (const NodeRecord& entry : select_own_records(exchange)) {
+  const std::vector<NodeRecord> records = select_own_records(exchange);
+  for (const NodeRecord& entry : records) {
     std::optional<size_t>& node_index = entry.is_filter ? outcome.filter_index : outcome.server_index;
     const bool is_last_packet = entry.record.is_completion() == has_syn_ack;
     if (is_last_packet || !node_index) node_index = entry.node_index;
     (entry.is_filter ? is_last_packet_at_filter : is_last_packet_at_server) |= is_last_packet;
     outcome.is_syn_at_server |= !entry.is_filter && !entry.record.is_completion();
   }
+  outcome.is_rerouted = outcome.filter_index && std::ranges::none_of(records, [&](const NodeRecord& entry) {
+                          return entry.node_index == outcome.filter_index && !entry.record.is_completion();
+                        });
   const ProbeKind kind = exchange.request.kind;
   if (exchange.reply == ProbeReply::kConfirmed) {
     outcome.result = ProbeResult::kSucceeded;

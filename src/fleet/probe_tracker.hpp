@@ -39,6 +39,7 @@ struct ProbeOutcome {
   // Also the only filter in the path that does not reply, if no other can have had the probe.
   std::optional<size_t> crossed_filter_index{};
   bool is_syn_at_server = false;
+  bool is_rerouted = false;  // the filter that reported its completion has not reported its SYN
   LossPattern pattern = LossPattern::kUntested;
 
   bool is_lost() const { return result >= ProbeResult::kReplyLost; }
