@@ -122,6 +122,26 @@ def test_watch_replaces_a_revoked_key_that_every_node_got_back(fleet):
             wait_for_generation(node, 2)
 
 
+@pytest.mark.xfail(strict=True, reason="nothing on its machine or on a node shows the rotation")
+def test_watch_that_missed_a_rotation_publishes_no_revoked_key_to_rebooted_nodes(fleet, tmp_path):
+    fleet.commands = {"insert_command": "true", "remove_command": "true", "publish_command": "true"}
+    second_path = shutil.copy(fleet.master_path, tmp_path / "second.toml")
+    fleet.run_keys("rotate", "--emergency")
+    restart_nodes(fleet, "")
+    with start_watch(fleet, second_path) as watch:
+        wait_until(lambda: "publishing keyring" in watch.read_log() or "is out of date" in watch.read_log(),
+                   "a decision about the master copy")
+        assert "publishing keyring" not in watch.read_log()
+
+
+@pytest.mark.xfail(strict=True, reason="a node stores no generation")
+def test_restarted_node_refuses_a_source_that_went_back(fleet):
+    old_text = fleet.master_path.read_text()
+    fleet.run_keys("rotate", "--emergency")
+    restart_nodes(fleet, old_text)
+    assert not any(node.is_ready() for node in fleet.nodes.values())
+
+
 def test_master_copy_of_another_fleet_is_not_published(fleet, keyring_path):
     current, fleet.master_path = fleet.master_path.read_text(), keyring_path
     assert [event["event"] for event in fleet.run_keys("publish", expected_code=1)] == ["refused"]

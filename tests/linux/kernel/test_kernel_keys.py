@@ -22,12 +22,12 @@ from cookie_reference.packets import ACK, Segment, encode_packet
 from harness.clock import FakeClock
 from support.client_rate import select_client_rate
 from support.fleet import STEPS, wait_for_generation
-from support.kernel_host import SERVICE_PORT, SERVICES
+from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES
 from support.linux_clients import ClientStream, close_silently
 from support.processes import run_syntick
 from support.routed_host import SERVICE_ADDRESSES
 from support.tunnel import CLIENT_IPV4, CLIENT_IPV6, make_syn
-from support.waiting import wait_until
+from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.root
 
@@ -234,6 +234,37 @@ def test_purged_key_is_refused_when_the_process_was_killed_after_activate(host, 
     new_key = read_key(keyring_path)
     assert sender.find_accepted(sender.make_completions(old_key, get_unix_time_ms()),
                                 lambda: sender.make_completions(new_key, get_unix_time_ms())) == []
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, reason="a server without its process cannot tell that a rotation stalled")
+def test_old_key_is_accepted_in_a_stalled_rotation_when_the_process_was_killed(host, tmp_path):
+    keyring_path = tmp_path / "short.toml"
+    run_syntick("keys", "init", "--keyring", keyring_path, "--validity-s", 2, "--max-clock-skew-s", 1)
+    old_key, sender = read_key(keyring_path), CompletionSender(host)
+    for step in ("stage", "activate"):
+        run_syntick("keys", step, "--keyring", keyring_path)
+    new_key = read_key(keyring_path)
+    host.start_server(keyring=keyring_path).stop(signal.SIGKILL)
+    time.sleep(old_key.validity_s + old_key.max_clock_skew_s + 0.5)
+    completions = sender.make_completions(old_key, get_unix_time_ms())
+    assert completions == sender.find_accepted(completions,
+                                               lambda: sender.make_completions(new_key, get_unix_time_ms()))
+
+
+@pytest.mark.xfail(strict=True, reason="the replay memory ends with the program")
+def test_replay_is_refused_after_a_forced_detach_and_a_start(host, keyring_path):
+    def make_completions():
+        return sender.make_completions(key, get_unix_time_ms())
+
+    key, sender = read_key(keyring_path), CompletionSender(host)
+    node = host.start_server()
+    completions = make_completions()
+    assert sender.find_accepted(completions, make_completions) == completions
+    run_syntick("server", "detach", "--interface", INTERFACE, "--force")
+    node.process.wait(TIMEOUT_S)
+    host.start_server()
+    assert sender.find_accepted(completions, make_completions) == []
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL], ids=["paused", "restarted"])
