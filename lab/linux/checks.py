@@ -24,9 +24,10 @@ def check_stage(testbed: Testbed) -> Iterator[None]:
     count = testbed.fleet.router.count_bfd_failures() - testbed.checked_bfd_failure_count
     testbed.checked_bfd_failure_count += count
     testbed.results.add_check("BFD", count == 0, f"went down {count} times by itself", is_speed=True)
+    has_stalled = count > 0  # BFD expires long before `watch` would take a stall for a fault
     count = testbed.fleet.count_ejections() - testbed.checked_ejection_count
     testbed.checked_ejection_count += count
-    testbed.results.add_check("watch", count == 0, f"ejected the filter {count} times", is_speed=True)
+    testbed.results.add_check("watch", count == 0, f"ejected the filter {count} times", is_speed=has_stalled)
     share = (read_stolen_seconds(cpus) - old_stolen_s) / (time.monotonic() - start_time)
     testbed.results.add_check("CPUs", share <= MAX_STOLEN_SHARE, f"{share:.1%} of their time was stolen",
                               is_speed=True, failure_verdict="invalid")

@@ -54,6 +54,7 @@ def run_full_rate(testbed: Testbed) -> None:
 def _check_process_faults(testbed: Testbed, rates: Rates) -> None:
     node = testbed.fleet.filter
     old_syn_count = count_server_syn_acks(testbed.network)
+    old_bfd_failure_count = testbed.fleet.router.count_bfd_failures()
     with testbed.apply_load(rates) as load, keep_sessions(testbed, "process faults"):
         rotate_keys(testbed, "--validity-s", DEFAULT_VALIDITY_S)  # which sets the length of the key lease
         pause_s = min(MAX_PAUSE_S, 6 * testbed.settings.duration_s)
@@ -70,8 +71,9 @@ def _check_process_faults(testbed: Testbed, rates: Rates) -> None:
         restart_daemons(testbed, node)
     check_load(testbed, "process faults", load)
     syn_count = count_server_syn_acks(testbed.network) - old_syn_count
+    # BFD removes a filter that lacks CPU time.
     testbed.results.add_check("process faults, servers", syn_count == 0, f"{syn_count:,} SYNs reached them",
-                              is_speed=True)  # BFD and `watch` remove a filter that lacks CPU time
+                              is_speed=testbed.fleet.router.count_bfd_failures() > old_bfd_failure_count)
     testbed.results.add_check("process faults, clients", load.attempts.retransmitted_count == 0,
                               f"{load.attempts.retransmitted_count:,} retransmitted", is_speed=True)
 

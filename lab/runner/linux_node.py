@@ -12,10 +12,11 @@ import socket
 from harness.admin import DEFAULT_ADMIN_PORT, parse_endpoint
 from harness.frames import prepare_filter_link
 from harness.host import get_binary
+from harness.subnets import GATEWAY_NUMBER, get_subnet_addresses
 from harness.supervisor import Process, Supervisor, format_options
 from harness.testbed import Testbed
 from linux.napi import start_receive_threads
-from linux.network import GENERATOR_INTERFACE, NODE_INTERFACE, SERVER_LINK, configure_host
+from linux.network import GENERATOR_INTERFACE, NODE_INTERFACE, SERVER_LINK
 from linux.placement import set_transmit_cpus
 from runner.clock import NodeClock
 from runner.keyrings import KeyringSource
@@ -149,7 +150,9 @@ class LinuxNode(Node):
         self.receive_thread_ids = start_receive_threads(host, NODE_INTERFACE)[::-1]
         for thread_id in self.receive_thread_ids:
             os.sched_setaffinity(thread_id, os.sched_getaffinity(0))
-        gateways = configure_host(host, NODE_INTERFACE, SERVER_LINK).gateways
+        # No subnet: a client may have any lab address, and one in the node's subnet would get no reply.
+        gateways = get_subnet_addresses(SERVER_LINK, GATEWAY_NUMBER)
+        host.run_ip(*(f"route add default via {gateway} dev {NODE_INTERFACE} onlink" for gateway in gateways))
         host.add_neighbours(NODE_INTERFACE, DEFAULT_GATEWAY_MAC, *gateways)
         if self.role == "server":
             endpoints = self._scenario.fleet.service_endpoints

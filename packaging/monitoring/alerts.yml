@@ -6,10 +6,16 @@ groups:
         expr: syntick_clock_unix_time_seconds - timestamp(syntick_clock_unix_time_seconds)
 
       # A completion passes a filter and then reaches a server, so the roles are compared and never added.
+      # A filter also counts those of probes, which have two packets each and mostly open no connection.
       - record: syntick:completions:rate2m
         expr: |
           max by (job) (sum by (job, role) (
-            rate(syntick_completions_total{result="valid"}[2m]) * on (job, instance) group_left (role) syntick_build_info
+            (
+              rate(syntick_completions_total{result="valid"}[2m])
+              - on (job, instance) rate(syntick_probe_packets_total[2m]) / 2
+              and on (job, instance) syntick_build_info{role="filter"}
+              or on (job, instance) rate(syntick_completions_total{result="valid"}[2m])
+            ) * on (job, instance) group_left (role) syntick_build_info
           ))
 
       - alert: SyntickNodeNotReady
@@ -145,6 +151,16 @@ groups:
           severity: warning
         annotations:
           summary: "`syntick watch` cannot reach most servers, or its probes cannot take the players' path"
+          runbook_url: file:///usr/share/doc/syntick/runbook.md#watch-down
+
+      - alert: SyntickRouteCommandsFailing
+        expr: |
+          min(syntick_watch_route_commands_failing) == 1
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "`syntick watch` cannot run its route commands, so a faulty or absent filter goes unnoticed"
           runbook_url: file:///usr/share/doc/syntick/runbook.md#watch-down
 
       # The range covers the trials in which an ejected filter is briefly back in the path.

@@ -14,6 +14,8 @@
 #include "fleet/poller.hpp"
 #include "fleet/prober.hpp"
 #include "fleet/routes.hpp"
+#include "fleet/watch.hpp"
+#include "keyring/file.hpp"
 
 namespace syntick {
 namespace {
@@ -86,10 +88,10 @@ class Insertion {
         new_filters_.push_back(baseline.statuses[index].node);
     }
     try {
-      TrafficSample traffic = baseline.traffic;
+      const TrafficSample traffic = baseline.traffic;
       routes_.insert_filters(filters_);
       prober.stop_cookie_requests();
-      return verify_insertion(prober, std::move(traffic));
+      return verify_insertion(prober, traffic);
     } catch (const std::runtime_error& error) {
       log_warning("{}", error.what());
       has_command_failed_ = true;
@@ -99,18 +101,11 @@ class Insertion {
     }
   }
 
-  InsertionResult verify_insertion(Prober& prober, TrafficSample baseline) {
+  InsertionResult verify_insertion(Prober& prober, const TrafficSample& baseline) {
     RouteStates expected_routes;
     for (const InventoryNode& filter : filters_) expected_routes[filter.name] = RouteState::kInPath;
-    InsertionCheck check(std::move(baseline), get_monotonic_ms());
-    prober.get_monitor().restart_coverage(get_monotonic_ms());
-    // Discards the traffic during the command.
-    prober.update(poller_.poll_nodes(master_, 0, kProbePollTimeoutMs), expected_routes);
     std::optional<InsertionResult> result;
-    while (!result) {
-      const FleetView& view = poller_.poll_nodes(master_, kProbePollIntervalMs, kProbePollTimeoutMs);
-      result = check.update(view, prober.update(view, expected_routes));
-    }
+    while (!result) result = check_effect(prober, baseline, expected_routes);
     if (result->kind == InsertionResult::Kind::kFailed) return *result;
     // Last, because `watch` may have ejected a filter and thereby restored the connections.
     const RouteStates routes = try_read_routes(routes_);
@@ -123,6 +118,33 @@ class Insertion {
       if (is_missing) problems.push_back({filter.name, fmt::format("its route is {}", get_name(state))});
     }
     return problems.empty() ? *result : InsertionResult{InsertionResult::Kind::kFailed, "", problems};
+  }
+
+  // Empty if an emergency rotation has replaced the keys, and so the probes must start over.
+  std::optional<InsertionResult> check_effect(Prober& prober, const TrafficSample& baseline,
+                                              const RouteStates& routes) {
+    InsertionCheck check(baseline, get_monotonic_ms());
+    prober.get_monitor().restart_coverage(get_monotonic_ms());
+    // Discards the traffic during the command.
+    prober.update(poller_.poll_nodes(master_, 0, kProbePollTimeoutMs), routes);
+    while (true) {
+      const FleetView& view = poller_.poll_nodes(master_, kProbePollIntervalMs, kProbePollTimeoutMs);
+      std::optional<InsertionResult> result = check.update(view, prober.update(view, routes));
+      if (reload_master_copy()) {
+        sleep_ms(kKeyringPropagationMs);
+        return std::nullopt;
+      }
+      if (result) return result;
+    }
+  }
+
+  // Returns whether the active key is gone.
+  bool reload_master_copy() try {
+    const Keyring previous = std::exchange(master_, read_keyring_file(flags_.fleet.keyring_path));
+    return std::ranges::none_of(
+        master_.keys, [&](const auto& key) { return key.secret == previous.get_active_key().secret; });
+  } catch (const InputError&) {
+    return false;  // no reason to undo the insertion
   }
 
   RouteStates try_read_routes(const Routes& routes) const {
@@ -164,7 +186,7 @@ class Insertion {
   const RouteFlags& flags_;
   const bool is_dry_run_;
   const Inventory inventory_;
-  const Keyring master_;
+  Keyring master_;
   const std::vector<InventoryNode> filters_ = select_filters(inventory_.nodes);
   const Routes routes_{inventory_};
   FleetPoller poller_{inventory_.nodes};

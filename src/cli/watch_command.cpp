@@ -156,7 +156,8 @@ class WatchService {
       metrics_.count_route_event(event);
       report_route_event(event);
     }
-    metrics_.record_poll(view, routes, prober_->get_monitor(), is_master_outdated_, get_unix_time_ms());
+    metrics_.record_poll(view, worker_->has_last_command_failed() ? std::nullopt : std::optional(routes),
+                         prober_->get_monitor(), is_master_outdated_, get_unix_time_ms());
     report_probes(prober_->get_monitor().get_diagnosis());
     for (const Flood& flood : decisions.flood_events) print_event(log_flood(flood));
     if (std::exchange(is_cut_off_, decisions.is_cut_off) == decisions.is_cut_off) return;

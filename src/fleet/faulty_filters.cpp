@@ -1,5 +1,7 @@
 #include "fleet/faulty_filters.hpp"
 
+#include <ranges>
+
 #include <fmt/format.h>
 
 #include "base/endpoint.hpp"
@@ -207,7 +209,8 @@ class LossAnalysis {
       is_any_reached |= is_reached;
       if (!has_reported || (!is_reached && !status.is_draining)) ++unreached_count;
       if (!has_reported || !status.is_ready || status.is_draining) ++troubled_count;
-      if (server.host_reply_ms < history_.now_ms && server.host_reply_ms > end_ms_ - kDeadHostTimeoutMs)
+      // Also a host that has returned since the losses.
+      if (server.host_silence_ms >= start_ms_ && server.host_reply_ms > end_ms_ - kDeadHostTimeoutMs)
         ++dead_host_count;
     }
     if (server_count == 0 || (!is_any_reached && later_outcomes.size() < kMinBlackoutOutcomeCount)) return {};
@@ -241,6 +244,9 @@ class LossAnalysis {
       return exceeds_share(losses.lost, losses.lost + peer.get_losses(result).lost,
                            counts.total / (counts.total + peer.total / kShareMargin));
     });
+    // Random loss that all filters share is an overloaded link, and an ejection would add to the others'
+    // load.
+    if (!is_persistent(losses) && filters_.size() > 1 && !has_better_peer) return false;
     const ServerShares servers =
         result == ProbeResult::kReplyLost ? ServerShares{0, 0} : measure_servers(result, index);
     const double server_share =
@@ -390,6 +396,47 @@ void find_lost_addresses(const ProbeHistory& history, FaultReasons& reasons) {
   }
 }
 
+// Whether the probes to `address` are lost that the router sends to this filter, which reports none of them.
+// Among many services, LossAnalysis would take so small a share for the hash's variance.
+bool is_address_lost_at(const ProbeHistory& history, const Address& address, size_t filter_index) {
+  double peer_count = 0;
+  double persistent_count = 0;
+  for (const ProbeOutcome& outcome : std::views::reverse(history.outcomes)) {
+    const ProbeExchange& exchange = outcome.exchange;
+    if (!outcome.is_sample() || exchange.request.flow.destination != address) continue;
+    if (outcome.filter_index == filter_index || exchange.start_ms < history.path_change_ms ||
+        !history.tracker.has_reported_since(filter_index, exchange.start_ms)) {
+      break;
+    }
+    // Losses after a peer's last report may be the start of an outage of all filters, or of this machine's
+    // route.
+    if (outcome.filter_index) ++peer_count;
+    if (peer_count < kMinArrivalCount) continue;
+    if (outcome.pattern == LossPattern::kPersistent && !outcome.has_reached_fleet()) ++persistent_count;
+  }
+  const auto filter_count = static_cast<double>(history.list_filters_in_path().size());
+  return persistent_count >= kMinPersistentLossCount &&
+         exceeds_share(peer_count, peer_count, 1 - 0.9 / filter_count, 12);
+}
+
+void find_addresses_lost_at_some_filters(const ProbeHistory& history, FaultReasons& reasons) {
+  std::vector<Address> addresses;
+  for (const ProbeOutcome& outcome : history.outcomes) {
+    const Address& address = outcome.exchange.request.flow.destination;
+    if (outcome.pattern == LossPattern::kPersistent && std::ranges::count(addresses, address) == 0)
+      addresses.push_back(address);
+  }
+  for (const Address& address : addresses) {
+    for (const size_t index : history.list_filters_in_path()) {
+      if (!is_address_lost_at(history, address, index)) continue;
+      reasons.emplace(
+          index, fmt::format("the probes to {} are lost at it, but not at other filters; check its services, "
+                             "and the router's path to it",
+                             format_address(address)));
+    }
+  }
+}
+
 // The connection probes through one filter, from the first that a server did not open.
 struct RefusalCounts {
   double total = 0;
@@ -428,8 +475,20 @@ struct RefusalCounts {
 void find_refused_cookies(const FleetView& view, const ProbeHistory& history,
                           std::span<const ProbeOutcome> outcomes, int64_t max_age_ms, FaultReasons& reasons) {
   std::map<size_t, RefusalCounts> filters;
+  const auto is_control = [](const ProbeOutcome& outcome) {
+    return outcome.exchange.request.kind == ProbeKind::kControl;
+  };
+  int64_t last_refusal_ms = kNeverMs;
   for (const ProbeOutcome& outcome : outcomes) {
-    if (outcome.exchange.start_ms < history.now_ms - max_age_ms) continue;
+    if (!is_control(outcome) && outcome.result != ProbeResult::kSucceeded)
+      last_refusal_ms = std::max(last_refusal_ms, outcome.exchange.start_ms);
+  }
+  for (const ProbeOutcome& outcome : outcomes) {
+    const int64_t start_ms = outcome.exchange.start_ms;
+    // A later control may succeed because the servers have recovered.
+    if (start_ms < history.now_ms - max_age_ms ||
+        (is_control(outcome) && start_ms > last_refusal_ms + kMaxReorderingMs))
+      continue;
     if (const auto index = outcome.crossed_filter_index; index && history.nodes[*index].is_in_path)
       filters[*index].add_outcome(outcome);
   }
@@ -455,7 +514,7 @@ bool is_evidence_about_cookies(const FleetView& view, const ProbeHistory& histor
   // A server that fails its controls would fail without the filter too.
   return !view.statuses[*outcome.server_index].is_draining &&
          (kind == ProbeKind::kControl || outcome.result == ProbeResult::kSucceeded ||
-          history.nodes[*outcome.server_index].failed_control_count == 0);
+          history.nodes[*outcome.server_index].failures.failed_control_count == 0);
 }
 
 // Judges all services together, and then each, because one that works would hide one that does not.
@@ -483,9 +542,12 @@ std::vector<NodeProblem> select_faulty_filters(const FleetView& view, const Prob
     return outcome.pattern == LossPattern::kPersistent || outcome.pattern == LossPattern::kIntermittent;
   };
   if (std::ranges::count_if(history.outcomes, is_repeatable_loss) >= kMinIntermittentLossCount) {
-    const bool has_flood = !sum_floods(view.statuses).empty();
+    // Players alone can overload the fleet too.
+    const bool has_flood =
+        !sum_floods(view.statuses).empty() || history.overload_ms > history.now_ms - kProbeHistoryMs;
     for (const AgeRange ages : kLossAgeRanges)
       LossAnalysis(view, history, ages, has_flood).find_faults(reasons);
+    find_addresses_lost_at_some_filters(history, reasons);
   }
   find_lost_addresses(history, reasons);
   find_refused_services(view, history, reasons);

@@ -56,7 +56,11 @@ class FleetBaseline {
     if (const auto clock = clock_problems_.find(status.node.name); clock != clock_problems_.end()) {
       add_finding(Severity::kPlayersAtRisk, clock->second);
     }
-    if (status.is_draining) add_finding(Severity::kWarning, "is draining, so it refuses new connections");
+    if (status.is_draining) {
+      // No new player depends on it.
+      for (Finding& finding : findings) finding.severity = Severity::kWarning;
+      add_finding(Severity::kWarning, "is draining, so it refuses new connections");
+    }
     const KeyringReport& keyring = status.report.keyring;
     if (keyring.generation != master_.generation) {
       const bool is_stale = keeps_retired_key(keyring);
@@ -154,7 +158,9 @@ class FleetBaseline {
 
   bool keeps_retired_key(const KeyringReport& keyring) const {
     const RotationPhase phase = master_.get_phase();
-    return keyring.generation < master_.generation &&
+    // Until the expiry, every node accepts that key.
+    const bool has_expired = keyring.unix_time_ms >= oldest_key_.expiry_unix_time_ms.value_or(0);
+    return keyring.generation < master_.generation && has_expired &&
            (phase == RotationPhase::kRetired || phase == RotationPhase::kStable) &&
            std::ranges::any_of(
                keyring.keys,

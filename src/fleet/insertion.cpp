@@ -21,8 +21,13 @@ std::optional<InsertionResult> InsertionCheck::update(const FleetView& view, con
   total_.add_sample(view.traffic);
   for (const NodeStatus& status : view.statuses)
     probe_record_count_ += status.probes ? status.probes->records.size() : 0;
-  connectionless_ms_ =
-      view.traffic.count_connections() > 0 ? 0 : connectionless_ms_ + view.traffic.duration_ms;
+  // Servers that have no counts, as after a change of keys, may well be opening connections.
+  bool has_server_counts = false;
+  for (size_t index = 0; index < view.statuses.size(); ++index)
+    has_server_counts |= !view.statuses[index].node.is_filter && view.traffic.counts[index];
+  connectionless_ms_ = view.traffic.count_connections() > 0 || !has_server_counts
+                           ? 0
+                           : connectionless_ms_ + view.traffic.duration_ms;
   std::vector<NodeProblem> problems = probes.faulty_filters;
   std::ranges::copy(probes.cookie_refusing_servers, std::back_inserter(problems));
   if (!problems.empty()) return make_failure(std::move(problems));
@@ -50,15 +55,18 @@ std::optional<InsertionResult> InsertionCheck::update(const FleetView& view, con
 // These verify nothing, but no insertion should outlast them.
 std::vector<NodeProblem> InsertionCheck::find_problems_without_probes(const FleetView& view) const {
   uint64_t completion_count = 0;
-  for (size_t index = 0; index < view.statuses.size(); ++index)
-    completion_count += total_.get_counts(index).completions;
+  for (size_t index = 0; index < view.statuses.size(); ++index) {
+    // An older release counts probes as players.
+    if (view.statuses[index].probes || probe_record_count_ == 0)
+      completion_count += total_.get_counts(index).completions;
+  }
   // The network may duplicate a probe's SYN, which then counts as a player's.
   const uint64_t flow_count =
       std::max(total_.count_connections(),
                total_.count_flows() - std::min(total_.count_flows(), probe_record_count_ / 10));
   const bool have_connections_stopped =
       (baseline_.count_connections() >= kMinHandshakeCount && connectionless_ms_ >= kMinOutageMs) ||
-      (completion_count >= kMinHandshakeCount && total_.count_connections() == 0);
+      (completion_count >= kMinHandshakeCount && connectionless_ms_ == total_.duration_ms);
   std::vector<NodeProblem> problems;
   for (size_t index = 0; index < view.statuses.size(); ++index) {
     const InventoryNode& node = view.statuses[index].node;

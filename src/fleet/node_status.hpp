@@ -50,6 +50,7 @@ struct NodeStatus {
   uint8_t disabled_tcp_options = 0;            // by a server's sysctls; 0 for an older one
   std::optional<std::vector<Flood>> floods{};  // empty for an older node, which detects none
   Traffic<uint64_t> counts{};
+  std::map<std::string, uint64_t> service_connections{};  // that a server has opened; empty for an older one
   // Of a filter, by address: its SYNs, RSTs and completions. Empty for an older node.
   std::optional<std::map<std::string, uint64_t>> address_packets{};
   std::optional<ProbeReport> probes{};  // empty for an older node

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/endpoint.hpp"
+#include "base/services.hpp"
 #include "fleet/faulty_filters.hpp"
 
 namespace syntick {
@@ -11,11 +12,16 @@ namespace {
 // A loss of a tenth looks like noise in this many samples once in 60,000 times.
 constexpr uint64_t kMinFilterSampleCount = 130;
 constexpr uint64_t kMinServiceSampleCount = 20;
+constexpr int kMinExcludedSampleCount = 20;
 constexpr uint32_t kMinFailedOpenCount = 3;
 constexpr double kMinUnattributedLossCount = 4;
 constexpr double kMaxNoiseShare = 0.015;  // no reason to look for a fault
 constexpr double kMaxHarmlessLossShare = 0.05;
 constexpr double kIdleServerShare = 0.125;  // of the mean
+constexpr uint32_t kMinBypassCount = 10;
+// A limit that is fit for players admits a connection at least this often.
+constexpr int64_t kMaxLimitIntervalMs = 3000;
+constexpr int64_t kPlayerSampleMs = 1250;  // by when a server's counts show players
 constexpr int64_t kSilenceVerdictMs = 3500;
 constexpr size_t kMaxListedNameCount = 5;
 
@@ -48,6 +54,23 @@ void check_services(const ProbeHistory& history, ProbeDiagnosis& diagnosis) {
   }
 }
 
+// The router diverts each address on its own, and each service has its own listener and firewall rules.
+void check_each_service(const ProbeHistory& history, ProbeDiagnosis& diagnosis) {
+  for (const ProbedService& service : history.services) {
+    if (service.bypass_count >= kMinBypassCount) {
+      diagnosis.path_problems.push_back(
+          fmt::format("probes to {} reach the servers without crossing a filter; check that the filters "
+                      "announce its address, or {}",
+                      format_service(service.service), kProbePathAdvice));
+    } else if (!service.has_opened || service.bypass_count > 0) {
+      diagnosis.unverified_services.push_back(format_service(service.service));
+      const bool is_pending =
+          service.has_reply ? !service.is_searched() : service.sample_count < kMinServiceSampleCount;
+      if (is_pending && diagnosis.is_path_usable) ++diagnosis.awaited_node_count;
+    }
+  }
+}
+
 void check_filters(const FleetView& view, const ProbeHistory& history, ProbeDiagnosis& diagnosis) {
   const std::vector<size_t> filters = history.list_filters_in_path();
   std::vector<std::string> bypassed_names;
@@ -67,24 +90,52 @@ void check_filters(const FleetView& view, const ProbeHistory& history, ProbeDiag
                                                 fmt::join(bypassed_names, ", "), kProbePathAdvice));
 }
 
-void check_connections(const NodeStatus& status, const ProbedNode& server, ProbeDiagnosis& diagnosis) {
+// Whether the server has opened a connection for each of its services that the probes can use.
+bool has_opened_each_service(const NodeStatus& status, const ProbedNode& server,
+                             const ProbeHistory& history) {
+  if (!history.is_each_target_probed()) return server.has_opened();
+  return server.has_opened() && std::ranges::all_of(history.services, [&](const ProbedService& service) {
+           const auto target = std::ranges::find(server.targets, service.service, &ProbeTarget::service);
+           return (target != server.targets.end() && target->has_opened) || !service.has_reply ||
+                  service.is_searched() ||
+                  find_uncovered_service(std::array{format_service(service.service)}, status.services);
+         });
+}
+
+void check_connections(const NodeStatus& status, const ProbedNode& server, const ProbeHistory& history,
+                       ProbeDiagnosis& diagnosis) {
   const std::string& name = status.node.name;
-  if (server.failed_open_count == 0) {
-    if (!server.has_opened) diagnosis.uncovered_names.push_back(name);
-    diagnosis.has_opened_connection |= server.has_opened;
-  } else if (server.failed_open_count < kMinFailedOpenCount || !server.has_opened_control) {
+  const OpenFailures& failures = server.failures;
+  if (failures.cookie_count == 0) {
+    if (!has_opened_each_service(status, server, history)) diagnosis.uncovered_names.push_back(name);
+    diagnosis.has_opened_connection |= server.has_opened();
+    return;
+  }
+  const std::string service = format_service(failures.service);
+  const bool is_repeated = failures.cookie_count >= kMinFailedOpenCount;
+  // A server that opens other connections may only be limiting the probes' source.
+  const bool has_connections = server.has_opened() || server.player_connection_ms > failures.start_ms;
+  const bool may_be_limited =
+      history.now_ms - failures.start_ms < (has_connections ? kMaxLimitIntervalMs : kPlayerSampleMs);
+  if (is_repeated && failures.are_controls_opened()) {
+    diagnosis.cookie_refusing_servers.push_back(
+        {name, fmt::format("opens connections, but none for a cookie, on {}", service)});
+  } else if (is_repeated && failures.have_controls_failed() && failures.has_players) {
+    diagnosis.path_problems.push_back(fmt::format(
+        "{} opens players' connections but no probe's; its accept queue is full, or its firewall must allow "
+        "{}",
+        name,
+        format_address(
+            std::ranges::find(server.targets, failures.service, &ProbeTarget::service)->flow.source)));
+  } else if (is_repeated && failures.have_controls_failed() && !may_be_limited) {
+    diagnosis.failing_servers.push_back(
+        {name,
+         fmt::format(
+             "opens no connection, with or without a cookie, on {}; check its application, then its firewall",
+             service)});
+  } else {
     diagnosis.uncovered_names.push_back(name);
     diagnosis.has_unexplained_failures = true;
-  } else if (*server.has_opened_control) {
-    diagnosis.cookie_refusing_servers.push_back({name, "opens connections, but none for a cookie"});
-  } else if (!server.has_players) {
-    diagnosis.failing_servers.push_back(
-        {name, "opens no connection, with or without a cookie; check its application, then its firewall"});
-  } else {
-    diagnosis.path_problems.push_back(
-        fmt::format("{} opens players' connections but no probe's; its accept queue is full, or its firewall "
-                    "must allow {}",
-                    name, format_address(server.flow.value_or(Flow{}).source)));
   }
 }
 
@@ -125,7 +176,7 @@ void check_servers(const FleetView& view, const ProbeHistory& history, ProbeDiag
            "is idle: the router sends it next to nothing for a service address; check its route, and "
            "rebalance the router's server group"});
     } else {
-      check_connections(status, server, diagnosis);
+      check_connections(status, server, history, diagnosis);
       if (may_be_idle &&
           server_count * static_cast<double>(history.addresses.size()) <= kMaxDiscoveredPairCount)
         ++diagnosis.awaited_node_count;
@@ -138,14 +189,23 @@ void check_losses(const ProbeHistory& history, ProbeDiagnosis& diagnosis) {
   double lost_count = 0;
   double persistent_count = 0;
   std::map<std::optional<size_t>, double> unexplained_counts;  // by filter
+  // Only some of the samples that an excluded server receives are repeated, which shows that they arrived.
+  const bool are_untested_losses_excluded =
+      history.excluded_server_count > 0 &&
+      std::ranges::count_if(history.outcomes, [&](const ProbeOutcome& outcome) {
+        return outcome.pattern != LossPattern::kUntested && !outcome.is_lost() &&
+               outcome.exchange.start_ms >= history.path_change_ms;
+      }) >= kMinExcludedSampleCount;
   for (const ProbeOutcome& outcome : history.outcomes) {
     if (!outcome.is_sample() || outcome.exchange.start_ms < history.path_change_ms) continue;
     ++sample_count;
-    // A restarting daemon loses records, and no packets.
+    // A restarting daemon loses records, and no packets. So does a server that is not asked.
     const bool is_certain = outcome.exchange.reply == ProbeReply::kNone ||
                             outcome.pattern == LossPattern::kPersistent ||
-                            history.tracker.have_all_reported_since(outcome.exchange.start_ms);
+                            (history.excluded_server_count == 0 &&
+                             history.tracker.have_all_reported_since(outcome.exchange.start_ms));
     if (!outcome.is_lost()) continue;
+    if (!is_certain && outcome.pattern == LossPattern::kUntested && are_untested_losses_excluded) continue;
     if (is_certain) ++lost_count;
     if (outcome.pattern == LossPattern::kPersistent) ++persistent_count;
     if (outcome.pattern != LossPattern::kTransient && outcome.pattern != LossPattern::kReturnPath)
@@ -188,6 +248,7 @@ std::string ProbeDiagnosis::describe_gaps() const {
   for (const NodeProblem& server : idle_servers) names.push_back(server.name);
   if (names.empty()) {
     if (!has_opened_connection) return "no probe opened a connection";
+    if (!unverified_services.empty()) return "no probe has verified " + unverified_services.front();
     return has_unexplained_failures ? "some probes were lost" : "";
   }
   const size_t omitted_count = names.size() - std::min(names.size(), kMaxListedNameCount);
@@ -209,6 +270,7 @@ ProbeDiagnosis diagnose_probes(const FleetView& view, const ProbeHistory& histor
   diagnosis.faulty_filters = select_faulty_filters(view, history);
   check_services(history, diagnosis);
   check_filters(view, history, diagnosis);
+  check_each_service(history, diagnosis);
   check_servers(view, history, diagnosis);
   check_losses(history, diagnosis);
   for (size_t index = 0; index < view.statuses.size(); ++index) {

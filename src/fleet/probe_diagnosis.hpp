@@ -19,7 +19,9 @@ struct ProbeDiagnosis {
   std::vector<std::string> path_problems;            // why probes do not take the players' path
   std::vector<std::string> uncovered_names;          // the nodes through which too few probes have succeeded
   std::vector<std::string> bypassed_filter_names;
-  size_t awaited_node_count = 0;  // the nodes about which more probes would tell more
+  std::vector<std::string>
+      unverified_services;        // no probe has opened a connection, or the latest crossed no filter
+  size_t awaited_node_count = 0;  // the nodes and services about which more probes would tell more
   bool is_path_usable = false;    // for at least one service
   bool has_opened_connection = false;
   bool has_unexplained_failures = false;  // more probes may find a fault

@@ -11,12 +11,35 @@
 namespace syntick {
 
 inline constexpr int64_t kProbeHistoryMs = 9000;
-// Up to this many pairs of a server and a service address are searched for; beyond it, only each server.
+// Up to this many pairs of a server and a service are searched for; beyond it, only each server.
 inline constexpr double kMaxDiscoveredPairCount = 600;
 inline constexpr int64_t kNeverMs = INT64_MIN / 2;
 
+// One service on one server.
+struct ProbeTarget {
+  Service service;
+  Flow flow;                // one that reaches it
+  bool has_opened = false;  // the connection of any probe with a cookie
+};
+
+// A server's consecutive failures to open connections for one service.
+struct OpenFailures {
+  Service service{};
+  int64_t start_ms = kNeverMs;
+  uint32_t cookie_count = 0;
+  uint32_t opened_control_count = 0;  // in a row
+  uint32_t failed_control_count = 0;  // in a row
+  bool has_players = false;           // it has opened others' connections for the service meanwhile
+
+  // A limit on the probes' source lets through a probe of either kind now and then.
+  bool are_controls_opened() const { return opened_control_count >= 3; }
+  // One failure may be a lost packet.
+  bool have_controls_failed() const { return failed_control_count >= 2; }
+};
+
 // Times are those at which a probe started.
 struct ProbedNode {
+  bool is_filter = false;
   int64_t seen_ms = kNeverMs;  // it last reported a probe
   // Of a filter.
   uint64_t sample_count = 0;
@@ -26,13 +49,14 @@ struct ProbedNode {
   int64_t steady_traffic_ms = kNeverMs;  // that count last reached kMinSynPollCount
   std::optional<std::map<std::string, uint64_t>> address_packets{};  // at the last poll
   // Of a server.
-  std::optional<Flow> flow{};  // one that reaches it
+  std::vector<ProbeTarget> targets{};
   int64_t host_reply_ms = kNeverMs;
-  bool has_opened = false;                   // the connection of any probe with a cookie
-  uint32_t failed_open_count = 0;            // in a row
-  std::optional<bool> has_opened_control{};  // since the first of those failures
-  uint32_t failed_control_count = 0;         // in a row
-  bool has_players = false;                  // it has opened others' connections since then
+  int64_t host_silence_ms = kNeverMs;
+  int64_t player_connection_ms = kNeverMs;
+  std::map<std::string, uint64_t> service_connections{};  // at the last poll
+  OpenFailures failures{};
+
+  bool has_opened() const { return std::ranges::any_of(targets, &ProbeTarget::has_opened); }
 };
 
 struct ProbedService {
@@ -51,6 +75,14 @@ struct ProbedService {
   double outage_sample_count = 0;
   int64_t traffic_ms = kNeverMs;  // a filter last counted a packet for its address, or none could tell
 
+  uint32_t refused_port_count = 0;
+  uint32_t bypass_count = 0;  // samples that a server has answered since one crossed a filter
+
+  // Whether the probes have yet to find the ports of its range on which the application listens.
+  bool is_searched() const {
+    return !has_opened && refused_port_count > 0 &&
+           refused_port_count <= uint32_t{service.last_port} - service.first_port;
+  }
   bool is_destination_of(const Flow& flow) const {
     return service.address == flow.destination && port == flow.destination_port;
   }
@@ -68,6 +100,7 @@ struct ProbeHistory {
   int64_t now_ms = 0;
   int64_t path_change_ms = kNeverMs;        // of the set of filters in the path
   int64_t player_connection_ms = kNeverMs;  // a server last opened a connection that was no probe's
+  int64_t overload_ms = kNeverMs;           // a node last shed SYNs
   size_t excluded_server_count = 0;         // they may receive probes, and are not asked
   std::vector<ProbeOutcome> outcomes;       // of the last kProbeHistoryMs, without repeats
   std::vector<ProbedNode> nodes;            // indexed like the statuses
@@ -86,6 +119,13 @@ struct ProbeHistory {
       if (nodes[index].is_in_path) indexes.push_back(index);
     }
     return indexes;
+  }
+
+  // Otherwise only each server, and each service, must open a connection.
+  bool is_each_target_probed() const {
+    const auto server_count =
+        std::ranges::count_if(nodes, [](const ProbedNode& node) { return !node.is_filter; });
+    return static_cast<double>(server_count * services.size()) <= kMaxDiscoveredPairCount;
   }
 
   // Whether `sample_count` samples for each filter in the path have reached the servers, and none this

@@ -21,9 +21,12 @@ constexpr int64_t kRepeatSpacingMs = 35;
 constexpr size_t kMaxRepeatedFlowsPerPoll = 20;  // for each filter
 
 constexpr double kMinBaselineSampleCount = 30;
+// The connections that a poll newly shows may be this old.
+constexpr int64_t kMaxCountLagMs = 750;
 constexpr size_t kMinBypassSampleCount = 10;
 // In a single poll, a probe whose record came with another poll looks like a player's SYN.
 constexpr uint32_t kMinSynPollCount = 4;
+constexpr uint64_t kMinOverloadShedCount = 25;  // in one poll
 
 // The key that most nodes hold.
 std::optional<StatusKey> select_probe_key(const FleetView& view) {
@@ -116,7 +119,13 @@ ProbePlan ProbeMonitor::update(const FleetView& view, const RouteStates& routes,
        history_.tracker.update(view.statuses, view.monotonic_ms, now_ms,
                                key ? key->fingerprint : Fingerprint{}, unix_time_ms, progress.exchanges)) {
     ++(outcome.result == ProbeResult::kSucceeded ? success_count_ : failure_count_);
-    if (!record_service_outcome(view, outcome) || outcome.exchange.start_ms < coverage_start_ms_) continue;
+    const auto service = std::ranges::find_if(history_.services, [&](const ProbedService& candidate) {
+      return candidate.is_destination_of(outcome.exchange.request.flow);
+    });
+    if (service == history_.services.end() || !record_service_outcome(view, outcome, *service) ||
+        outcome.exchange.start_ms < coverage_start_ms_) {
+      continue;
+    }
     if (outcome.exchange.request.purpose == ProbePurpose::kRepeat) {
       record_repeat(outcome);
       continue;
@@ -131,7 +140,8 @@ ProbePlan ProbeMonitor::update(const FleetView& view, const RouteStates& routes,
     const auto is_doubtful = [&](size_t index) {
       return view.health.filter_verdicts[index].compatibility != Compatibility::kCompatible;
     };
-    record_node_outcome(outcome, std::ranges::any_of(candidates, is_doubtful));
+    record_crossing(outcome, !filters.empty() && candidates.empty(), *service);
+    record_node_outcome(outcome, *service, std::ranges::any_of(candidates, is_doubtful));
     outcomes.push_back(outcome);
     history_.outcomes.push_back(outcome);
   }
@@ -145,8 +155,11 @@ ProbePlan ProbeMonitor::update(const FleetView& view, const RouteStates& routes,
                  .sample_rate = compute_sample_rate(view),
                  .requests = planner_.plan_probes(view, history_, outcomes),
                  .next_hops = next_hops_};
-  for (const ProbedService& service : history_.services)
+  const std::optional<Endpoint> suspect = select_suspect_service();
+  for (const ProbedService& service : history_.services) {
     plan.services.push_back({service.service.address, service.port});
+    if (suspect) plan.services.push_back(*suspect);
+  }
   plan_repeats(outcomes, plan.requests);
   return plan;
 }
@@ -155,7 +168,11 @@ void ProbeMonitor::restart_coverage(int64_t now_ms) {
   coverage_start_ms_ = history_.path_change_ms = now_ms;
   history_.outcomes.clear();
   history_.addresses.clear();
-  for (ProbedNode& node : history_.nodes) node = {.is_in_path = node.is_in_path, .flow = node.flow};
+  for (ProbedNode& node : history_.nodes) {
+    node = {.is_filter = node.is_filter, .is_in_path = node.is_in_path, .targets = node.targets};
+    for (ProbeTarget& target : node.targets) target.has_opened = false;
+  }
+  reset_crossings();
   planner_ = {};
   first_delivery_ms_ = INT64_MAX;
   next_hops_.clear();
@@ -177,7 +194,18 @@ void ProbeMonitor::update_services(const FleetView& view) {
                  (!status.report.is_authenticated() || has_address(status.services, service.address));
         });
   }
-  if (!services.empty()) history_.services = std::move(services);
+  if (services.empty()) return;
+  const bool has_changed =
+      !std::ranges::equal(services, history_.services, {}, &ProbedService::service, &ProbedService::service);
+  history_.services = std::move(services);
+  if (!has_changed) return;
+  const auto is_removed = [&](const Service& service) {
+    return std::ranges::count(history_.services, service, &ProbedService::service) == 0;
+  };
+  for (ProbedNode& node : history_.nodes) {
+    std::erase_if(node.targets, [&](const ProbeTarget& target) { return is_removed(target.service); });
+    if (is_removed(node.failures.service)) node.failures = {};
+  }
 }
 
 void ProbeMonitor::update_nodes(const FleetView& view, const RouteStates& routes) {
@@ -185,26 +213,47 @@ void ProbeMonitor::update_nodes(const FleetView& view, const RouteStates& routes
   for (size_t index = 0; index < view.statuses.size(); ++index) {
     const NodeStatus& status = view.statuses[index];
     ProbedNode& node = history_.nodes[index];
+    node.is_filter = status.node.is_filter;
     if (status.has_reply() || status.is_connection_refused || node.host_reply_ms == kNeverMs)
       node.host_reply_ms = history_.now_ms;
+    if (node.host_reply_ms != history_.now_ms) node.host_silence_ms = history_.now_ms;
     const Traffic<uint64_t> counts = view.traffic.get_counts(index);
     if (!status.probes && counts.shed_syns > 0) node.shedding_ms = history_.now_ms;
-    node.syn_poll_count = counts.syns > 0 ? node.syn_poll_count + 1 : 0;
+    if (counts.shed_syns >= kMinOverloadShedCount) history_.overload_ms = history_.now_ms;
+    // The network may duplicate a probe's SYN, which then counts as a player's.
+    const size_t max_duplicate_count = status.probes ? (status.probes->records.size() + 19) / 20 : 0;
+    node.syn_poll_count = counts.syns > max_duplicate_count ? node.syn_poll_count + 1 : 0;
     if (node.syn_poll_count >= kMinSynPollCount) node.steady_traffic_ms = history_.now_ms;
     // One may be a probe's, whose record came with the previous poll.
     const bool is_probed = node.seen_ms > history_.now_ms - kRediscoveryDelayMs;
     if (!status.node.is_filter && counts.connections_opened > (is_probed ? 1 : 0)) {
       history_.player_connection_ms = view.monotonic_ms - view.traffic.duration_ms;
-      node.has_players = true;
+      node.player_connection_ms = history_.now_ms;
     }
+    update_players(status, node.player_connection_ms == history_.now_ms, node);
     const bool is_in_path = view.is_in_path(index, routes, node.is_in_path);
     if (std::exchange(node.is_in_path, is_in_path) == is_in_path) continue;
     history_.path_change_ms = history_.now_ms;
     next_hops_.clear();
+    reset_crossings();
     if (is_in_path) continue;
     std::erase_if(history_.outcomes, [&](const ProbeOutcome& outcome) {
       return outcome.filter_index == index || outcome.crossed_filter_index == index;
     });
+  }
+}
+
+// A server that counts no connections by service is judged by `has_any_player`.
+void ProbeMonitor::update_players(const NodeStatus& status, bool has_any_player, ProbedNode& server) const {
+  if (!status.report.is_authenticated()) return;
+  auto earlier = std::exchange(server.service_connections, status.service_connections);
+  OpenFailures& failures = server.failures;
+  if (failures.cookie_count == 0) return;
+  const auto later = status.service_connections.find(format_service(failures.service));
+  if (later == status.service_connections.end()) {
+    failures.has_players |= has_any_player;
+  } else if (history_.now_ms - failures.start_ms >= kMaxCountLagMs && earlier.contains(later->first)) {
+    failures.has_players |= later->second > earlier[later->first];
   }
 }
 
@@ -229,47 +278,59 @@ void ProbeMonitor::update_address_traffic(const FleetView& view) {
 }
 
 // Returns false if the outcome says nothing about the fleet.
-bool ProbeMonitor::record_service_outcome(const FleetView& view, const ProbeOutcome& outcome) {
-  const Flow& flow = outcome.exchange.request.flow;
-  const auto service = std::ranges::find_if(
-      history_.services, [&](const ProbedService& candidate) { return candidate.is_destination_of(flow); });
-  if (service == history_.services.end()) return false;
-  if (outcome.is_sample()) ++service->sample_count;
-  service->has_reached_fleet |= outcome.filter_index || outcome.server_index;
-  service->has_reply |= service->has_reached_fleet && outcome.exchange.reply != ProbeReply::kNone;
+bool ProbeMonitor::record_service_outcome(const FleetView& view, const ProbeOutcome& outcome,
+                                          ProbedService& service) {
+  if (outcome.is_sample()) ++service.sample_count;
+  service.has_reached_fleet |= outcome.filter_index || outcome.server_index;
+  service.has_reply |= service.has_reached_fleet && outcome.exchange.reply != ProbeReply::kNone;
   const int64_t start_ms = outcome.exchange.start_ms;
   if (start_ms < history_.insertion_ms && outcome.is_syn_at_server && !outcome.filter_index &&
       !is_passed_by_filter(outcome.exchange.request.kind)) {
-    service->was_reached_directly = true;
+    service.was_reached_directly = true;
     history_.direct_arrival_ms = std::max(history_.direct_arrival_ms, start_ms);
   }
   // A record may be that of another command's probe with the same id, unless the filters counted a packet
   // too.
   if (outcome.exchange.reply != ProbeReply::kNone ||
-      (outcome.has_reached_fleet() && service->traffic_ms >= start_ms)) {
-    service->arrival_ms = std::max(service->arrival_ms, start_ms);
-    service->outage_start_ms = INT64_MAX;
-    service->outage_sample_count = 0;
+      (outcome.has_reached_fleet() && service.traffic_ms >= start_ms)) {
+    service.arrival_ms = std::max(service.arrival_ms, start_ms);
+    service.outage_start_ms = INT64_MAX;
+    service.outage_sample_count = 0;
   } else {
-    service->outage_start_ms = std::min(service->outage_start_ms, start_ms);
-    service->last_loss_ms = std::max(service->last_loss_ms, start_ms);
-    if (outcome.is_sample()) ++service->outage_sample_count;
+    service.outage_start_ms = std::min(service.outage_start_ms, start_ms);
+    service.last_loss_ms = std::max(service.last_loss_ms, start_ms);
+    if (outcome.is_sample()) ++service.outage_sample_count;
   }
-  service->has_opened |= outcome.exchange.reply == ProbeReply::kConfirmed;
-  if (outcome.result == ProbeResult::kRefused && !service->has_opened && outcome.server_index &&
+  service.has_opened |= outcome.exchange.reply == ProbeReply::kConfirmed;
+  if (outcome.result == ProbeResult::kRefused && !service.has_opened && outcome.server_index &&
       !view.statuses[*outcome.server_index].is_draining) {
-    service->port =
-        service->port == service->service.last_port ? service->service.first_port : service->port + 1;
+    ++service.refused_port_count;
+    service.port = service.port == service.service.last_port ? service.service.first_port : service.port + 1;
   }
   // This machine may have no route to the service, unless a filter that does not reply explains the silence.
-  return service->has_reached_fleet ||
+  return service.has_reached_fleet ||
          (std::ranges::none_of(history_.services, &ProbedService::has_reached_fleet) &&
           std::ranges::any_of(history_.list_filters_in_path(), [&](size_t index) {
             return !view.statuses[index].has_reply() || outcome.exchange.reply == ProbeReply::kSynAck;
           }));
 }
 
-void ProbeMonitor::record_node_outcome(const ProbeOutcome& outcome, bool may_have_invalid_cookie) {
+void ProbeMonitor::record_crossing(const ProbeOutcome& outcome, bool have_filters_reported,
+                                   ProbedService& service) const {
+  if (!outcome.is_sample() || outcome.exchange.start_ms < history_.path_change_ms) return;
+  if (outcome.filter_index) {
+    service.bypass_count = 0;
+  } else if (have_filters_reported && outcome.is_syn_at_server && !service.is_unknown_to_filters) {
+    ++service.bypass_count;
+  }
+}
+
+void ProbeMonitor::reset_crossings() {
+  for (ProbedService& service : history_.services) service.bypass_count = 0;
+}
+
+void ProbeMonitor::record_node_outcome(const ProbeOutcome& outcome, const ProbedService& service,
+                                       bool may_have_invalid_cookie) {
   for (const std::optional<size_t> index : {outcome.filter_index, outcome.server_index}) {
     if (!index) continue;
     ProbedNode& node = history_.nodes[*index];
@@ -279,8 +340,11 @@ void ProbeMonitor::record_node_outcome(const ProbeOutcome& outcome, bool may_hav
   if (!outcome.server_index || outcome.is_lost()) return;
   first_delivery_ms_ = std::min(first_delivery_ms_, outcome.exchange.start_ms);
   ProbedNode& server = history_.nodes[*outcome.server_index];
+  const Flow& flow = outcome.exchange.request.flow;
+  auto target = std::ranges::find(server.targets, service.service, &ProbeTarget::service);
+  if (target == server.targets.end()) target = server.targets.insert(target, {service.service, flow});
   if (outcome.is_sample()) {
-    const Flow& flow = server.flow.emplace(outcome.exchange.request.flow);
+    target->flow = flow;
     std::vector<AddressSamples>& addresses = history_.addresses;
     auto samples = std::ranges::find(addresses, flow.destination, &AddressSamples::address);
     if (samples == addresses.end())
@@ -291,18 +355,20 @@ void ProbeMonitor::record_node_outcome(const ProbeOutcome& outcome, bool may_hav
   const bool has_succeeded = outcome.result == ProbeResult::kSucceeded;
   if (!has_succeeded && may_have_invalid_cookie) return;
   const ProbeKind kind = outcome.exchange.request.kind;
-  if (kind == ProbeKind::kControl) {
-    server.failed_control_count = has_succeeded ? 0 : server.failed_control_count + 1;
-    // One failure may be a lost packet.
-    if (server.failed_control_count != 1) server.has_opened_control = has_succeeded;
+  target->has_opened |= has_succeeded && kind == ProbeKind::kConnection;
+  OpenFailures& failures = server.failures;
+  // One service that works must not hide another that does not.
+  if (!opens_connection(kind) || (failures.cookie_count > 0 && failures.service != service.service)) return;
+  if (service.is_searched() || (kind == ProbeKind::kConnection && has_succeeded)) {
+    failures = {};
+  } else if (kind == ProbeKind::kControl) {
+    failures.opened_control_count = has_succeeded ? failures.opened_control_count + 1 : 0;
+    failures.failed_control_count = has_succeeded ? 0 : failures.failed_control_count + 1;
+  } else {
+    if (failures.cookie_count == 0)
+      failures = {.service = service.service, .start_ms = outcome.exchange.start_ms};
+    ++failures.cookie_count;
   }
-  if (kind != ProbeKind::kConnection) return;
-  server.has_opened |= has_succeeded;
-  server.failed_open_count = has_succeeded ? 0 : server.failed_open_count + 1;
-  if (server.failed_open_count > 1) return;
-  server.has_opened_control.reset();
-  server.failed_control_count = 0;
-  server.has_players = false;
 }
 
 void ProbeMonitor::record_repeat(const ProbeOutcome& outcome) {
@@ -317,7 +383,10 @@ void ProbeMonitor::record_repeat(const ProbeOutcome& outcome) {
     if (sample.exchange.id != id) continue;
     sample.pattern = classify_loss(sample, repeats);
     // A server that is not asked, or whose daemon is down, discards a sample's completion unreported.
-    if (repeats[0].result == ProbeResult::kSucceeded && !repeats[0].server_index)
+    const bool has_server_answered = repeats[1].exchange.reply == ProbeReply::kSynAck &&
+                                     (repeats[1].filter_index || history_.list_filters_in_path().empty());
+    if ((repeats[0].result == ProbeResult::kSucceeded && !repeats[0].server_index) ||
+        (history_.excluded_server_count > 0 && has_server_answered && !repeats[1].server_index))
       sample.result = ProbeResult::kSucceeded;
     break;
   }
@@ -371,6 +440,22 @@ void ProbeMonitor::plan_repeats(std::span<const ProbeOutcome> outcomes, std::vec
   }
 }
 
+// It gets half of the samples, because its own share would take too long to show a fault.
+std::optional<Endpoint> ProbeMonitor::select_suspect_service() const {
+  if (history_.services.size() <= 2) return std::nullopt;
+  for (const ProbeOutcome& outcome : std::views::reverse(history_.outcomes)) {
+    const ProbeExchange& exchange = outcome.exchange;
+    if (exchange.start_ms < history_.now_ms - kRediscoveryDelayMs) break;
+    if (outcome.pattern == LossPattern::kPersistent && !outcome.has_reached_fleet())
+      return Endpoint{exchange.request.flow.destination, exchange.request.flow.destination_port};
+  }
+  for (const ProbedService& service : history_.services) {
+    if (service.outage_sample_count >= 2 && service.outage_start_ms > history_.now_ms - kProbeHistoryMs)
+      return Endpoint{service.service.address, service.port};
+  }
+  return std::nullopt;
+}
+
 double ProbeMonitor::compute_sample_rate(const FleetView& view) const {
   double server_count = 0;
   // Losses are blamed on a filter only once the servers are known to receive.
@@ -389,8 +474,10 @@ double ProbeMonitor::compute_sample_rate(const FleetView& view) const {
                        std::max(seen_ms, first_delivery_ms_) > history_.now_ms - kProbeHistoryMs;
   }
   const auto filter_count = static_cast<double>(std::max<size_t>(history_.list_filters_in_path().size(), 1));
+  const size_t target_count =
+      rate_ == ProbeRate::kBrief ? history_.services.size() : history_.addresses.size();
   const double pair_count =
-      std::min(server_count * static_cast<double>(history_.addresses.size()), kMaxDiscoveredPairCount);
+      std::min(server_count * static_cast<double>(target_count), kMaxDiscoveredPairCount);
   const ProbeRate rate = has_losses ? std::max(rate_, ProbeRate::kAfterLosses) : rate_;
   return std::max(static_cast<double>(rate) * filter_count,
                   needs_discovery ? kDiscoveryRate * std::max(server_count, pair_count) : 0);

@@ -41,12 +41,17 @@ class ProbeMonitor {
   void update_services(const FleetView& view);
   void update_nodes(const FleetView& view, const RouteStates& routes);
   void update_address_traffic(const FleetView& view);
-  bool record_service_outcome(const FleetView& view, const ProbeOutcome& outcome);
-  void record_node_outcome(const ProbeOutcome& outcome, bool may_have_invalid_cookie);
+  void update_players(const NodeStatus& status, bool has_any_player, ProbedNode& server) const;
+  bool record_service_outcome(const FleetView& view, const ProbeOutcome& outcome, ProbedService& service);
+  void record_crossing(const ProbeOutcome& outcome, bool have_filters_reported, ProbedService& service) const;
+  void reset_crossings();
+  void record_node_outcome(const ProbeOutcome& outcome, const ProbedService& service,
+                           bool may_have_invalid_cookie);
   void record_repeat(const ProbeOutcome& outcome);
   void update_baseline();
   void update_next_hops(const FleetView& view);
   void plan_repeats(std::span<const ProbeOutcome> outcomes, std::vector<ProbeRequest>& requests);
+  std::optional<Endpoint> select_suspect_service() const;
   double compute_sample_rate(const FleetView& view) const;
 
   ProbeRate rate_;

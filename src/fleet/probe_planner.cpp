@@ -11,6 +11,8 @@ constexpr int64_t kLostProbeIntervalMs = 500;
 constexpr int64_t kFilterProbeIntervalMs = 500;
 // The probes that follow a server's failure at once.
 constexpr uint32_t kMaxImmediateRetryCount = 2;
+// At once, on one server.
+constexpr size_t kMaxUntestedFlowCount = 64;
 // After a refused cookie, a burst through its filter measures how many servers refuse. A third are controls.
 constexpr size_t kBurstSize = 27;
 constexpr int64_t kBurstIntervalMs = 2000;
@@ -39,6 +41,20 @@ std::vector<Flow> select_flows(const ProbeHistory& history, size_t filter_index,
   return flows;
 }
 
+// Those to the server's services that have yet to open a connection.
+std::vector<Flow> list_untested_flows(const ProbeHistory& history, const ProbedNode& server,
+                                      bool is_each_target_probed) {
+  std::vector<Flow> flows;
+  for (const ProbeTarget& target : server.targets) {
+    if (target.has_opened || flows.size() == kMaxUntestedFlowCount) continue;
+    const ProbedService& service =
+        *std::ranges::find(history.services, target.service, &ProbedService::service);
+    if (!service.is_searched() && (is_each_target_probed || !service.has_opened))
+      flows.push_back(target.flow);
+  }
+  return flows;
+}
+
 }  // namespace
 
 std::vector<ProbeRequest> ConnectionProbePlanner::plan_probes(const FleetView& view,
@@ -55,7 +71,7 @@ std::vector<ProbeRequest> ConnectionProbePlanner::plan_probes(const FleetView& v
     if (outcome.crossed_filter_index)
       refused_flows.emplace(*outcome.crossed_filter_index, outcome.exchange.request.flow);
     if (outcome.server_index &&
-        history.nodes[*outcome.server_index].failed_open_count <= kMaxImmediateRetryCount)
+        history.nodes[*outcome.server_index].failures.cookie_count <= kMaxImmediateRetryCount)
       retried_servers.insert(*outcome.server_index);
   }
 
@@ -67,22 +83,38 @@ std::vector<ProbeRequest> ConnectionProbePlanner::plan_probes(const FleetView& v
   const auto is_due = [&](int64_t last_ms, int64_t interval_ms) {
     return history.now_ms - last_ms >= interval_ms * 9 / 10;
   };
+  const bool is_each_target_probed = history.is_each_target_probed();
   schedules_.resize(history.nodes.size());
   for (size_t index = 0; index < schedules_.size(); ++index) {
     const ProbedNode& node = history.nodes[index];
     NodeSchedule& schedule = schedules_[index];
     const bool was_lost = history.now_ms - node.seen_ms > kServerProbeIntervalMs + kLostProbeIntervalMs &&
                           history.now_ms - node.seen_ms < 2 * kServerProbeIntervalMs;
+    const OpenFailures& failures = node.failures;
+    const std::vector<Flow> untested_flows = list_untested_flows(history, node, is_each_target_probed);
     const bool has_result =
-        !was_lost && (node.failed_open_count == 0 ? node.has_opened
-                                                  : node.failed_open_count > kMaxImmediateRetryCount &&
-                                                        node.has_opened_control.has_value());
-    if (node.flow && !view.statuses[index].is_draining &&
+        !was_lost && (failures.cookie_count == 0
+                          ? node.has_opened() && untested_flows.empty()
+                          : failures.cookie_count > kMaxImmediateRetryCount &&
+                                (failures.are_controls_opened() || failures.have_controls_failed()));
+    if (!node.targets.empty() && !view.statuses[index].is_draining &&
         (retried_servers.contains(index) ||
          is_due(schedule.probe_ms, has_result ? kServerProbeIntervalMs : kLostProbeIntervalMs))) {
       schedule.probe_ms = history.now_ms;
-      if (node.failed_open_count > 0) add_request(ProbeKind::kControl, *node.flow);
-      add_request(ProbeKind::kConnection, *node.flow, static_cast<int64_t>(requests.size()) / 4);
+      const size_t round = ++schedule.round_count;
+      const auto add_connection = [&](const Flow& flow) {
+        add_request(ProbeKind::kConnection, flow, static_cast<int64_t>(requests.size()) / 4);
+      };
+      if (failures.cookie_count > 0) {
+        // Under a limit on their source, the first of the two would always be the one to succeed.
+        const Flow& flow = std::ranges::find(node.targets, failures.service, &ProbeTarget::service)->flow;
+        add_request(ProbeKind::kConnection, flow, round % 2 == 0 ? 0 : kBurstSpacingMs);
+        add_request(ProbeKind::kControl, flow, round % 2 == 0 ? kBurstSpacingMs : 0);
+      } else if (!untested_flows.empty()) {
+        std::ranges::for_each(untested_flows, add_connection);
+      } else {
+        add_connection(node.targets[(index + round) % node.targets.size()].flow);
+      }
     } else if (node.is_in_path && refused_flows.contains(index) &&
                is_due(schedule.burst_ms, kBurstIntervalMs)) {
       schedule.burst_ms = history.now_ms;

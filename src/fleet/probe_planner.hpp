@@ -15,6 +15,7 @@ class ConnectionProbePlanner {
   struct NodeSchedule {
     int64_t probe_ms = kNeverMs;
     int64_t burst_ms = kNeverMs;
+    size_t round_count = 0;
   };
 
   std::vector<NodeSchedule> schedules_;  // indexed like the statuses

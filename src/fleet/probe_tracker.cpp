@@ -89,11 +89,14 @@ ProbeOutcome ProbeTracker::classify_exchange(const ProbeExchange& exchange) cons
                           return entry.node_index == outcome.filter_index && !entry.record.is_completion();
                         });
   const ProbeKind kind = exchange.request.kind;
+  // Otherwise the completion missed every server's program, as on an interface that has none.
+  const bool is_reset_by_server =
+      exchange.reply == ProbeReply::kReset && !have_all_reported_since(exchange.start_ms);
   if (exchange.reply == ProbeReply::kConfirmed) {
     outcome.result = ProbeResult::kSucceeded;
   } else if (exchange.reply == ProbeReply::kRefused) {
     outcome.result = ProbeResult::kRefused;
-  } else if (is_last_packet_at_server || exchange.reply == ProbeReply::kReset) {
+  } else if (is_last_packet_at_server || is_reset_by_server) {
     const ProbeResult delivered = opens_connection(kind) ? ProbeResult::kNotOpened : ProbeResult::kSucceeded;
     outcome.result = has_syn_ack ? delivered : ProbeResult::kUnanswered;
   } else if (is_last_packet_at_filter) {

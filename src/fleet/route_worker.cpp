@@ -50,6 +50,7 @@ void RouteWorker::run_loop(const std::stop_token& stop_token) {
       states_[event.filter_name] =
           event.kind == RouteEvent::Kind::kEjected ? RouteState::kEjected : RouteState::kInPath;
     }
+    has_failed_ = !states;
     if (states) states_ = std::move(*states);
     if (has_changes) pending_decisions_ = {};  // they were made before these changes
     if (std::exchange(previous_error, error) != error && !error.empty())

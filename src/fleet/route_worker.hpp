@@ -2,6 +2,7 @@
 // command delays no poll.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <thread>
 
@@ -25,6 +26,8 @@ class RouteWorker {
   // Calls `decide` with the latest states, and queues its decisions in place of those not yet begun. Returns
   // what has happened since the last call.
   std::vector<RouteEvent> exchange_decisions(const std::function<WatchDecisions(const RouteStates&)>& decide);
+  // If so, the states may be out of date.
+  bool has_last_command_failed() const { return has_failed_; }
 
  private:
   void run_loop(const std::stop_token& stop_token);
@@ -32,6 +35,7 @@ class RouteWorker {
 
   const Routes routes_;
   const std::vector<InventoryNode> filters_;
+  std::atomic<bool> has_failed_ = false;
   std::mutex mutex_;
   RouteStates states_;
   WatchDecisions pending_decisions_;

@@ -14,7 +14,7 @@ constexpr int64_t kBackoffResetMs = 60'000;
 bool do_most_servers_refuse_cookies(const FleetView& view, const ProbeDiagnosis& probes) {
   int64_t balance = 0;
   for (const NodeStatus& status : view.statuses) {
-    if (status.node.is_filter || !status.report.is_authenticated()) continue;
+    if (status.node.is_filter || !status.report.is_authenticated() || status.is_draining) continue;
     const bool refuses_probes =
         std::ranges::count(probes.cookie_refusing_servers, status.node.name, &NodeProblem::name) != 0;
     balance += !status.is_ready || refuses_probes ? 1 : -1;

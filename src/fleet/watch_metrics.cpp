@@ -9,8 +9,8 @@
 namespace syntick {
 
 // Node names need no escaping, because the inventory restricts their characters.
-void WatchMetrics::record_poll(const FleetView& view, const RouteStates& routes, const ProbeMonitor& probes,
-                               bool is_master_outdated, int64_t unix_time_ms) {
+void WatchMetrics::record_poll(const FleetView& view, const std::optional<RouteStates>& routes,
+                               const ProbeMonitor& probes, bool is_master_outdated, int64_t unix_time_ms) {
   text_.clear();
   std::string name;
   const auto start_metric = [&](std::string_view suffix, std::string_view help) {
@@ -30,10 +30,12 @@ void WatchMetrics::record_poll(const FleetView& view, const RouteStates& routes,
     for (const RouteState state : {RouteState::kInPath, RouteState::kEjected, RouteState::kRemoved,
                                    RouteState::kAbsent, RouteState::kUnknown}) {
       if (!status.node.is_filter) break;
-      add_sample(get_route_state(routes, status.node.name) == state,
+      add_sample((routes ? get_route_state(*routes, status.node.name) : RouteState::kUnknown) == state,
                  fmt::format(R"({{node="{}",state="{}"}})", status.node.name, get_name(state)));
     }
   }
+  start_metric("route_commands_failing", "1 while the route commands fail, and the routes are unknown.");
+  add_sample(!routes);
   start_metric("route_changes_total", "Ejections, restorations, and route commands that failed.");
   for (size_t index = 0; const char* action : {"ejected", "restored", "failed"})
     add_sample(route_event_counts_.at(index++), fmt::format(R"({{action="{}"}})", action));

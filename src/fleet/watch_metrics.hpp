@@ -13,8 +13,9 @@ class WatchMetrics {
   void count_route_event(const RouteEvent& event) {
     ++route_event_counts_.at(static_cast<size_t>(event.kind));
   }
-  void record_poll(const FleetView& view, const RouteStates& routes, const ProbeMonitor& probes,
-                   bool is_master_outdated, int64_t unix_time_ms);
+  // `routes` is empty while the route commands fail.
+  void record_poll(const FleetView& view, const std::optional<RouteStates>& routes,
+                   const ProbeMonitor& probes, bool is_master_outdated, int64_t unix_time_ms);
   // As of the last poll.
   const std::string& get_text() const { return text_; }
 

@@ -64,6 +64,15 @@ nlohmann::json FloodMonitor::count_address_packets() const {
   return counts;
 }
 
+nlohmann::json FloodMonitor::count_service_handshakes() const {
+  std::map<std::string, uint64_t> counts;
+  for (const auto& [name, kinds] : detector_.get_series()) {
+    if (const auto& series = kinds[static_cast<size_t>(TrafficKind::kHandshake)])
+      counts[name] = series->count;
+  }
+  return counts;
+}
+
 std::string FloodMonitor::format_prometheus() {
   read_sources();
   std::string counts =

@@ -20,8 +20,9 @@ class FloodMonitor {
 
   // The ongoing floods.
   nlohmann::json to_json() const;
-  // By service address, as of the last sample.
+  // Both are as of the last sample.
   nlohmann::json count_address_packets() const;
+  nlohmann::json count_service_handshakes() const;
   std::string format_prometheus();
 
  private:

@@ -89,6 +89,12 @@ void StatusPages::set_services(const ServiceSet& services) {
   for (const Service& service : list_services(services)) services_.push_back(format_service(service));
 }
 
+void StatusPages::set_probe_log(ProbeLog& log) {
+  probe_reporter_.emplace(log);
+  metrics_.add_counter("probe_packets", "SYNs and completions of the fleet commands' probes.",
+                       [&log] { return log.next_index.load(); });
+}
+
 void StatusPages::update_probe_log(const KeyringSnapshot& keyring) {
   if (probe_reporter_) probe_reporter_->update_log(keyring.status_keys, keyring.report);
 }
@@ -171,7 +177,11 @@ nlohmann::json StatusPages::build_status(const KeyringReport& keyring) const {
       {"floods", flood_monitor_.to_json()},
       {"counters", metrics_.to_json()},
   };
-  if (role_ == "filter") status["address_packets"] = flood_monitor_.count_address_packets();
+  if (role_ == "filter") {
+    status["address_packets"] = flood_monitor_.count_address_packets();
+  } else {
+    status["service_connections"] = flood_monitor_.count_service_handshakes();
+  }
   for (const auto& [name, get_section] : sections_) status[name] = get_section();
   return status;
 }

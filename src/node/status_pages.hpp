@@ -27,7 +27,7 @@ class StatusPages {
   void set_services(const ServiceSet& services);
   void add_readiness_check(ReadinessCheck check) { readiness_checks_.push_back(std::move(check)); }
   void add_section(std::string name, Section section) { sections_[std::move(name)] = std::move(section); }
-  void set_probe_log(ProbeLog& log) { probe_reporter_.emplace(log); }
+  void set_probe_log(ProbeLog& log);
   void update_probe_log(const KeyringSnapshot& keyring);
 
   // Empty if the node is ready.

@@ -46,6 +46,7 @@ void BypassMonitor::add_problems(const ServiceSet& services, HostReport& report)
     char name[IF_NAMESIZE];
     if (state.other_arrival_ms - state.own_arrival_ms > kMinSilenceMs &&
         now_ms - state.other_arrival_ms < kProblemLifetimeMs &&
+        !has_server_process(state.other_interface_index) &&
         if_indextoname(state.other_interface_index, name) != nullptr) {
       service.problems.push_back(
           fmt::format("the connections of {0} arrive on interface {1} instead of {2}; set --interface to {1}",

@@ -58,13 +58,14 @@ Prefixes list_route_prefixes(uint8_t family) {
   Prefixes prefixes;
   rtmsg request{};
   request.rtm_family = family;
-  NetlinkSocket(NETLINK_ROUTE)
-      .request_dump(RTM_GETROUTE, request, "list the routes", [&](const nlmsghdr& reply) {
-        const auto& header = *static_cast<const rtmsg*>(mnl_nlmsg_get_payload(&reply));
-        if (header.rtm_family != family) return;
-        add_prefix(load_prefix(family, parse_attributes(reply, sizeof(header))[RTA_DST], header.rtm_dst_len),
-                   family == AF_INET, prefixes);
-      });
+  NetlinkSocket socket(NETLINK_ROUTE);
+  socket.allow_concurrent_changes();  // their notifications lead to another update
+  socket.request_dump(RTM_GETROUTE, request, "list the routes", [&](const nlmsghdr& reply) {
+    const auto& header = *static_cast<const rtmsg*>(mnl_nlmsg_get_payload(&reply));
+    if (header.rtm_family != family) return;
+    add_prefix(load_prefix(family, parse_attributes(reply, sizeof(header))[RTA_DST], header.rtm_dst_len),
+               family == AF_INET, prefixes);
+  });
   return prefixes;
 }
 
@@ -119,11 +120,12 @@ NextHop find_next_hop(NetlinkSocket& socket, const Address& client, const Routin
 
 std::set<uint32_t> list_ethernet_interfaces() {
   std::set<uint32_t> indexes;
-  NetlinkSocket(NETLINK_ROUTE)
-      .request_dump(RTM_GETLINK, ifinfomsg{}, "list the network interfaces", [&](const nlmsghdr& reply) {
-        const auto& link = *static_cast<const ifinfomsg*>(mnl_nlmsg_get_payload(&reply));
-        if (link.ifi_type == ARPHRD_ETHER) indexes.insert(link.ifi_index);
-      });
+  NetlinkSocket socket(NETLINK_ROUTE);
+  socket.allow_concurrent_changes();  // their notifications lead to another update
+  socket.request_dump(RTM_GETLINK, ifinfomsg{}, "list the network interfaces", [&](const nlmsghdr& reply) {
+    const auto& link = *static_cast<const ifinfomsg*>(mnl_nlmsg_get_payload(&reply));
+    if (link.ifi_type == ARPHRD_ETHER) indexes.insert(link.ifi_index);
+  });
   return indexes;
 }
 

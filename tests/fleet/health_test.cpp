@@ -31,10 +31,31 @@ TEST(FleetHealth, HalfDeliveredStepPutsNoPlayerAtRisk) {
     const FleetHealth health =
         assess_fleet(master, make_statuses(master, {master, make_keyring(step_count - 1)}));
     EXPECT_EQ(health.share_at_risk, 0) << "step " << step_count;
-    // A node that misses the retirement keeps the old key past its window.
-    EXPECT_EQ(health.get_problems(Severity::kPromiseAtRisk).size(), step_count == 3 ? 2U : 0U);
+    EXPECT_TRUE(health.get_problems(Severity::kPromiseAtRisk).empty());
     EXPECT_EQ(health.findings.size(), 2U);
   }
+}
+
+TEST(FleetHealth, MissedRetirementIsARiskFromTheExpiryOn) {
+  const Keyring master = make_keyring(3);
+  std::vector<NodeStatus> statuses = make_statuses(master, {master, make_keyring(2)});
+  const int64_t expiry_ms = make_key_report(master.keys.front()).expiry_unix_time_ms.value();
+  for (const int64_t time_ms : {expiry_ms - 1, expiry_ms}) {
+    for (NodeStatus& status : statuses) status.report.keyring.unix_time_ms = time_ms;
+    EXPECT_EQ(assess_fleet(master, statuses).get_problems(Severity::kPromiseAtRisk).size(),
+              time_ms < expiry_ms ? 0U : 2U);
+  }
+}
+
+TEST(FleetHealth, DrainingServerPutsNoPlayerAtRisk) {
+  const Keyring master = make_keyring();
+  std::vector<NodeStatus> statuses = make_statuses(master, {master});
+  statuses[1].is_ready = false;
+  EXPECT_DOUBLE_EQ(assess_fleet(master, statuses).share_at_risk, 0.25);
+  statuses[1].is_draining = true;
+  const FleetHealth health = assess_fleet(master, statuses);
+  EXPECT_EQ(health.share_at_risk, 0);
+  EXPECT_EQ(health.get_warnings().size(), 2U);
 }
 
 TEST(FleetHealth, NodeTwoStepsBehindRefusesTheNewKey) {

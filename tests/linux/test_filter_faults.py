@@ -6,6 +6,7 @@ For 100 runs with their delays: SYNTICK_SEEDS=1-100 pytest -s tests/linux/test_f
 import contextlib
 import os
 import random
+import statistics
 import time
 
 import pytest
@@ -24,11 +25,23 @@ FAULTS = {
     "a tenth of SYN-ACKs": f"{FILTER_SYN_ACKS} jhash tcp dport mod 10 seed 1 == 0",
 }
 FLOOD_RATE = 30_000
+# As in docs/commands.md.
+EJECTION_DEADLINES_S = {name: 10 if name.startswith("a tenth") else 3 for name in FAULTS}
 
 
 def list_seeds():
     first, _, last = os.environ.get("SYNTICK_SEEDS", "1-5").partition("-")
     return range(int(first), int(last or first) + 1)
+
+
+def drop_frames(tier, node, fault_name):
+    mac_address = node.host.namespace.get_mac_address(NODE_INTERFACE)
+    return tier.drop_packets(f"ether saddr {mac_address} {FAULTS[fault_name]}")
+
+
+def wait_for_ejection(tier, node):
+    next_hop = f"via {node.host.addresses[0]} "
+    wait_until(lambda: next_hop not in tier.router.namespace.run_ip("route show table all"), "the ejection")
 
 
 def run_fault(tier, seed):
@@ -43,8 +56,7 @@ def run_fault(tier, seed):
         tier.router.namespace.run_command(*tier.router.filter_route, command,
                                           *(node.host.addresses[0] for node in nodes))
     tier.set_inventory_keys(probe_namespace="" if is_on_router else tier.network.workstation.namespace.path)
-    mac_address = filters[0].host.namespace.get_mac_address(NODE_INTERFACE)
-    fault = tier.drop_packets(f"ether saddr {mac_address} {FAULTS[fault_name]}")
+    fault = drop_frames(tier, filters[0], fault_name)
     with contextlib.ExitStack() as stack:
         if player_rate:
             stack.callback(tier.start_clients(player_rate).finish_attempts)
@@ -60,9 +72,7 @@ def run_fault(tier, seed):
             assert watch.get_events("ejected") == []
             start_s = time.time()
             stack.enter_context(fault)
-        next_hop = f"via {filters[0].host.addresses[0]} "
-        wait_until(lambda: next_hop not in tier.router.namespace.run_ip("route show table all"),
-                   "the ejection")
+        wait_for_ejection(tier, filters[0])
         delay_s = time.time() - start_s
         watch.wait_for_event("ejected")
         time.sleep(2)
@@ -86,3 +96,21 @@ def test_only_the_faulty_filter_is_ejected(tmp_path, tmp_path_factory, is_standb
         for seed in list_seeds():
             if seed % 2 == is_standby:
                 run_fault(tier, seed)
+
+
+@pytest.mark.exclusive
+def test_each_fault_is_ejected_within_its_deadline(tmp_path, tmp_path_factory):
+    """The simulation asserts each delay. Here the median decides, so that one stall does not."""
+    def measure_delay_s(fault_name):
+        tier.run_text("insert")
+        with tier.start_watch(), drop_frames(tier, tier.fleet.filters[0], fault_name):
+            start_s = time.monotonic()
+            wait_for_ejection(tier, tier.fleet.filters[0])
+            return time.monotonic() - start_s
+
+    with FilterTier() as tier:
+        tier.start_fleet(tmp_path, tmp_path_factory.mktemp("f"), filter_count=2)
+        for fault_name, deadline_s in EJECTION_DEADLINES_S.items():
+            delays_s = [measure_delay_s(fault_name) for _ in range(3)]
+            print(f"loses {fault_name}: ejected after {delays_s} s")
+            assert statistics.median(delays_s) <= deadline_s, fault_name

@@ -6,6 +6,8 @@ import pytest
 
 from harness.host import REPOSITORY_ROOT, get_binary
 from harness.namespace import Namespace, add_veth
+from harness.subnets import get_subnet_prefixes
+from linux.network import SERVER_LINK
 from support.processes import run_command
 
 pytestmark = pytest.mark.root
@@ -65,6 +67,14 @@ def test_stock_servers_take_the_flood_with_linux_cookies(tmp_path):
     counters = run_scenario(tmp_path, "--servers=stock", "--set=flood.0.rate_pps=20_000")["counters"]
     assert counters["server"]["kernel.SyncookiesSent"] > 0
     assert "connections_accepted" not in counters["server"] and "to_filters" not in counters["router"]
+
+
+@pytest.mark.slow
+def test_clients_may_have_the_addresses_of_the_namespace_labs_server_subnet(tmp_path):
+    prefixes = [*get_subnet_prefixes(SERVER_LINK)]
+    report = run_scenario(tmp_path, "--servers=stock", f"--set=clients.source_prefixes={prefixes}",
+                          "--set=clients.source_count=200")
+    assert report["promises"]["P1"]["verdict"] == "held"
 
 
 def test_gateway_refuses_an_interface_that_is_not_the_labs():

@@ -2,9 +2,12 @@
 
 import contextlib
 import json
+import re
+import shlex
 import signal
 import socket
 import time
+import tomllib
 import urllib.request
 
 import pytest
@@ -47,6 +50,13 @@ def fetch_watch_metrics(tier):
             for name, value in (line.split() for line in text.splitlines() if not line.startswith("#"))}
 
 
+def edit_command(tier, key, template):
+    """`template` has {} for the inventory's present command."""
+    path = tier.fleet.inventory_path
+    command = template.format(tomllib.loads(path.read_text())[key].strip())
+    path.write_text(re.sub(rf"(?m)^{key} = .*", lambda _: f"{key} = {json.dumps(command)}", path.read_text()))
+
+
 def get_reasons(findings):
     return {finding["node"]: finding["reason"] for finding in findings}
 
@@ -72,6 +82,37 @@ def test_lost_syn_acks_of_a_standby_filter_are_found_before_a_flood(tier):
     assert metrics['probes_total{result="failed"}'] > 0 and metrics['probes_total{result="succeeded"}'] > 0
     assert abs(metrics["last_poll_timestamp_seconds"] - time.time()) < 60
     assert "syntick-probe" not in tier.router.namespace.run_command("ip", "link")
+
+
+def test_watch_exports_no_route_while_it_cannot_read_them(tier):
+    def wait_for_route(state, is_failing):
+        expected = {f'filter_route{{node="filter1",state="{state}"}}': 1,
+                    "route_commands_failing": is_failing}
+        wait_until(lambda: expected.items() <= fetch_watch_metrics(tier).items(), f"the metrics {expected}")
+
+    failure_path = tier.directory / "router-unreachable"
+    edit_command(tier, "route_status_command", f"test ! -e {failure_path} && {{}}")
+    with tier.start_watch():
+        wait_for_route("in_path", False)
+        failure_path.touch()
+        wait_for_route("unknown", True)
+        failure_path.unlink()
+        wait_for_route("in_path", False)
+
+
+def test_insert_survives_an_emergency_rotation_during_its_route_command(tier):
+    tier.run_text("remove")
+    rotation = shlex.join(map(str, tier.fleet.get_syntick_command("keys", "rotate", "--emergency")))
+    edit_command(tier, "insert_command", f"{{}} && {rotation}")
+    assert "\nVerified: " in tier.run_text("insert")
+
+
+def test_status_names_a_service_that_the_servers_firewall_drops(tier):
+    with tier.add_rule(tier.fleet.servers[0].host.namespace, "filter hook input",
+                       f"meta nfproto ipv6 tcp dport {SERVICE_PORT} drop"):
+        reasons = get_reasons(tier.run_json("status", expected_code=1)["problems"])
+    assert list(reasons) == ["server1"]
+    assert f"with or without a cookie, on {SERVICES[1]}" in reasons["server1"]
 
 
 @pytest.mark.sanitized

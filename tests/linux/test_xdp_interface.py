@@ -19,6 +19,7 @@ pytestmark = pytest.mark.root
 
 SERVICE = NodeLauncher.SERVICES[0]
 LOSS_REPORT_TIMEOUT_S = 2
+TOO_MANY_TAGS = bytes.fromhex("81000007") * 3
 CAP_SYS_ADMIN = 21
 LACP_DISTRIBUTING = "ad_partner_oper_port_state 63"
 TCP_FLAGS_OFFSET, SYN_ACK_FLAGS = 33, 0x12
@@ -131,14 +132,20 @@ def test_frames_that_the_driver_drops_are_reported(link):
     wait_for_recovery(link, node)
 
 
-@pytest.mark.parametrize("destination, tags", [(bytes.fromhex("020000000099"), b""),
-                                               (b"", bytes.fromhex("81000007") * 3)],
-                         ids=["another_mac_address", "three_tags"])
-def test_frames_that_reach_the_hosts_kernel_are_reported(link, destination, tags):
+def test_frames_that_reach_the_hosts_kernel_are_reported(link):
     node = link.start_filter()
-    frame = destination + link.make_frame(make_segment(), tags)[len(destination):]
+    frame = link.make_frame(make_segment(), TOO_MANY_TAGS)
     assert "went to this host's kernel" in wait_for_loss_report(link, node, frame)
     wait_for_recovery(link, node)
+
+
+def test_frames_that_a_switch_floods_for_another_filter_are_no_loss(link):
+    node = link.start_filter()
+    deadline_s = node.get_status()["uptime_seconds"] + LOSS_REPORT_TIMEOUT_S
+    while (status := node.get_status())["uptime_seconds"] < deadline_s:
+        assert status["problems"] == []
+        link.send_frame(bytes.fromhex("020000000099") + link.make_frame(make_segment())[6:])
+        time.sleep(0.02)
 
 
 def test_frames_that_reach_the_kernel_around_a_carrier_change_are_no_loss(link):
@@ -146,7 +153,7 @@ def test_frames_that_reach_the_kernel_around_a_carrier_change_are_no_loss(link):
     time.sleep(0.6)  # lets the monitor take samples from before the change
     node.process.send_signal(signal.SIGSTOP)
     for _ in range(20):
-        link.send_frame(bytes.fromhex("020000000099") + link.make_frame(make_segment())[6:])
+        link.send_frame(link.make_frame(make_segment(), TOO_MANY_TAGS))
     link.host.run_ip(f"link set {FILTER_INTERFACE} down", f"link set {FILTER_INTERFACE} up")
     node.process.send_signal(signal.SIGCONT)
     time.sleep(1.5)

@@ -7,11 +7,12 @@ constexpr int64_t kProbeTickMs = 10;
 
 }  // namespace
 
-Command::Command(Context& context, Fleet& fleet, ProbeRate rate)
-    : monitor(rate),
+Command::Command(Context& context, Fleet& fleet, ProbeRate rate, size_t excluded_server_count)
+    : monitor(rate, excluded_server_count),
       context_(context),
       fleet_(fleet),
       rate_(rate),
+      excluded_server_count_(excluded_server_count),
       clock_offset_ms_(context.start_unix_time_ms + context.draw_between(-60'000, 60'000)),
       machine_index_(fleet.add_operator_machine([this](const Packet& packet) {
         client_.receive_packet(packet.get_view(), context_.get_time_ms());
@@ -24,6 +25,7 @@ void Command::poll_nodes(const RouteStates& routes) {
   const int64_t now_ms = context_.get_time_ms();
   std::vector<NodeStatus> statuses =
       fleet_.fetch_statuses(clock_offset_ms_, view_ ? view_->statuses : std::span<const NodeStatus>());
+  statuses.resize(statuses.size() - excluded_server_count_);
   for (NodeStatus& status : statuses) {
     if (is_cut_off)
       status = {.node = status.node, .report = {.name = status.node.name, .error = "timed out"}};
@@ -33,7 +35,7 @@ void Command::poll_nodes(const RouteStates& routes) {
 }
 
 void Command::restart() {
-  monitor = ProbeMonitor(rate_);
+  monitor = ProbeMonitor(rate_, excluded_server_count_);
   view_.reset();
   client_.apply_plan({}, context_.get_time_ms());
 }

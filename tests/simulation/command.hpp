@@ -8,8 +8,8 @@ namespace syntick::simulation {
 
 class Command final : private ProbeNetwork {
  public:
-  // It runs on a machine of its own, whose clock is wrong by up to a minute.
-  Command(Context& context, Fleet& fleet, ProbeRate rate);
+  // It runs on a machine of its own, whose clock is wrong by up to a minute. It excludes the last servers.
+  Command(Context& context, Fleet& fleet, ProbeRate rate, size_t excluded_server_count = 0);
 
   void poll_nodes(const RouteStates& routes);
   void restart();
@@ -29,6 +29,7 @@ class Command final : private ProbeNetwork {
   Context& context_;
   Fleet& fleet_;
   const ProbeRate rate_;
+  const size_t excluded_server_count_;
   const int64_t clock_offset_ms_;
   const uint32_t machine_index_;
   ProbeClient client_;

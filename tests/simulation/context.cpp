@@ -7,9 +7,20 @@
 #include "responder/responder.hpp"
 
 namespace syntick::simulation {
+namespace {
+
+ServiceSet make_services(uint32_t extra_service_count) {
+  ServiceSet services = test::kServices;
+  for (uint32_t index = 0; index < extra_service_count; ++index)
+    add_service(services, fmt::format("192.0.2.1:{}", 7000 + 2 * index));
+  return services;
+}
+
+}  // namespace
 
 Context::Context(const Options& run_options)
     : options(run_options),
+      services(make_services(options.extra_service_count)),
       random(lab::derive_seed(options.seed, 0)),
       start_unix_time_ms(1'800'000'000'000 + random.draw_below(1'000'000'000)),
       syn_generator_(lab::derive_seed(options.seed, 1)) {}

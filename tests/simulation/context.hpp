@@ -44,6 +44,7 @@ class Context {
   void record_violation(Promise promise, std::string_view description);
 
   const Options options;
+  const ServiceSet services;
   lab::Random random;
   const int64_t start_unix_time_ms;
   Report report;

@@ -78,6 +78,9 @@ std::vector<NodeStatus> Fleet::fetch_statuses(int64_t clock_offset_ms, std::span
   std::vector<Fingerprint> master_keys;
   std::ranges::transform(master.keys, std::back_inserter(master_keys), derive_fingerprint);
   const int64_t now_ms = context_.get_time_ms();
+  std::vector<std::string> service_names;
+  std::ranges::transform(list_services(context_.services), std::back_inserter(service_names), format_service);
+  std::ranges::sort(service_names);
   std::vector<NodeStatus> statuses;
   statuses.reserve(nodes.size());
   for (Node& node : nodes) {
@@ -104,11 +107,15 @@ std::vector<NodeStatus> Fleet::fetch_statuses(int64_t clock_offset_ms, std::span
     status.uptime_ms = now_ms - node.get_start_time_ms();
     status.counts = node.client_counts;
     if (status.is_filter) status.address_packets = node.address_syn_counts;
-    status.services = {"192.0.2.1:443", "[2001:db8::1]:8443"};
+    status.services = service_names;
+    for (const std::string& service : status.services) {
+      if (node.is_server()) status.service_connections[service] = node.service_connection_counts[service];
+    }
     status.is_draining = node.is_draining;
     status.floods = node.floods;
-    status.probes = node.read_probe_report(
-        previous.empty() ? std::nullopt : previous[statuses.size() - 1].get_next_probe_index());
+    status.probes = node.read_probe_report(previous.size() < statuses.size()
+                                               ? std::nullopt
+                                               : previous[statuses.size() - 1].get_next_probe_index());
   }
   return statuses;
 }
@@ -154,7 +161,7 @@ void Fleet::route_packet(Packet packet) {
   if (!cross_hop(Hop::kToRouter, nullptr, packet)) return;
   const Flow flow = packet.parse().flow;
   Node* filter = diverts_probes || !is_operator_address(flow.source) ? router.select_filter(flow) : nullptr;
-  if (filter == nullptr) return deliver_to_server(packet);
+  if (filter == nullptr || flow.destination == undiverted_address) return deliver_to_server(packet);
   const int64_t delay_ms = std::max<int64_t>(filter->faults.pause_end_ms - context_.get_time_ms(), 1);
   context_.schedule_after(delay_ms, [this, filter, packet] { deliver_to_filter(*filter, packet); });
 }
@@ -170,6 +177,10 @@ Node::Response Fleet::deliver_to_node(Node& node, const Packet& packet) {
   counts.syns += is_syn ? 1 : 0;
   if (is_syn && !node.is_server()) ++node.address_syn_counts[format_address(packet.parse().flow.destination)];
   counts.shed_syns += is_syn && response.verdict == Verdict::kDrop ? 1 : 0;
+  if (acceptance_count > 0 && node.is_server()) {
+    const Flow flow = packet.parse().flow;
+    ++node.service_connection_counts[format_endpoint({flow.destination, flow.destination_port})];
+  }
   counts.completions += acceptance_count;
   counts.connections_opened += node.is_server() ? acceptance_count : 0;
   return response;

@@ -60,6 +60,7 @@ class Fleet {
   std::function<void(const Packet&)> on_client_packet;
   std::function<void(Node&)> before_keyring_change;
   std::vector<PacketFault> packet_faults;
+  std::optional<Address> undiverted_address;
   bool diverts_probes = true;  // to the filters
 
  private:

@@ -27,12 +27,12 @@ Node::Node(Context& context, Role role, uint32_t index, Keyring keyring, std::sp
 void Node::start_process() {
   start_time_ms_ = context_.get_time_ms();
   if (role_ == Role::kFilter) {
-    filter_ = std::make_unique<Filter>(test::kServices,
+    filter_ = std::make_unique<Filter>(context_.services,
                                        make_filter_state({.standby_rate = context_.options.standby_rate}));
     return set_probe_log(std::make_unique<ProbeLog>());
   }
   const lab::ServerConfig config{
-      .services = test::kServices,
+      .services = context_.services,
       .admission = {.deferral_handler = {.hash_key = {context_.random.draw_bits(), 0},
                                          .max_search_hash_rate = kSearchHashRate}},
       .replay_capacity = 1 << 14};
@@ -64,6 +64,7 @@ void Node::kill_process() {
   keyring_ = {};
   client_counts = {};
   address_syn_counts.clear();
+  service_connection_counts.clear();
 }
 
 void Node::publish_keyring(const Keyring& keyring) {

@@ -117,6 +117,26 @@ void ProbeScenario::refuse_cookies(Node& server, bool refuses_own_handshakes) {
       });
 }
 
+void ProbeScenario::limit_probe_connections(Node& server, int64_t interval_ms, int64_t burst_size) {
+  fleet.packet_faults.emplace_back([=, this, &server, empty_times_ms = std::array{kNeverMs, kNeverMs}](
+                                       Hop hop, const Node* node, Packet& packet) mutable {
+    const Segment segment = packet.parse();
+    const bool is_completion = segment.is_completion_candidate() && segment.sequence % 2 == 1;
+    if (hop != Hop::kToServer || node != &server || !is_operator_address(segment.flow.source) ||
+        !is_completion || !opens_connection(static_cast<ProbeKind>(segment.sequence >> 1 & 3))) {
+      return true;
+    }
+    int64_t& empty_ms = empty_times_ms[segment.flow.is_ipv4()];  // when the token bucket was empty
+    empty_ms = std::max(empty_ms, context.get_time_ms() - burst_size * interval_ms);
+    if (empty_ms + interval_ms > context.get_time_ms()) {
+      packet.flip_tcp_bits(kAcknowledgementOffset, 1 << 20);
+    } else {
+      empty_ms += interval_ms;
+    }
+    return true;
+  });
+}
+
 RouteStates ProbeScenario::read_routes() const {
   RouteStates routes;
   for (size_t index = 0; index < context.options.filter_count; ++index)
@@ -148,8 +168,8 @@ void ProbeScenario::poll_for_watch() {
   for (const std::string& name : decisions.restorations) run_command({name, ""}, false);
 }
 
-const Command& ProbeScenario::run_status() {
-  Command& command = commands_.emplace_back(context, fleet, ProbeRate::kBrief);
+const Command& ProbeScenario::run_status(size_t excluded_server_count) {
+  Command& command = commands_.emplace_back(context, fleet, ProbeRate::kBrief, excluded_server_count);
   command.poll_nodes({});
   for (int64_t elapsed_ms = 0; elapsed_ms < kProbeCoverageTimeoutMs; elapsed_ms += kProbePollIntervalMs) {
     run_for(kProbePollIntervalMs);

@@ -36,11 +36,13 @@ class ProbeScenario {
   PacketMatcher match_randomly(double share);
   // The server receives completions, but they open no connection.
   void refuse_cookies(Node& server, bool refuses_own_handshakes = false);
+  // Like a firewall's limit for each source address, which only the operator's machines exceed.
+  void limit_probe_connections(Node& server, int64_t interval_ms, int64_t burst_size);
 
   void start_watch();
   Command& get_watch_command() { return commands_.front(); }
   // Like the commands, both return once the probes are conclusive.
-  const Command& run_status();
+  const Command& run_status(size_t excluded_server_count = 0);
   InsertionResult run_insert(const std::function<void()>& route_command = {});
 
   Context context;

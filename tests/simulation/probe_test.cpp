@@ -3,6 +3,7 @@
 
 #include <iostream>
 
+#include "base/endpoint.hpp"
 #include "simulation/probe_scenario.hpp"
 #include "simulation/seeds.hpp"
 
@@ -55,8 +56,8 @@ std::string describe_ejections(const ProbeScenario& scenario) {
   return text;
 }
 
-std::string describe_status(ProbeScenario& scenario) {
-  const ProbeDiagnosis& diagnosis = scenario.run_status().get_diagnosis();
+std::string describe_status(ProbeScenario& scenario, size_t excluded_server_count = 0) {
+  const ProbeDiagnosis& diagnosis = scenario.run_status(excluded_server_count).get_diagnosis();
   std::string text = describe_problems(diagnosis.list_failures()) + describe_problems(diagnosis.idle_servers);
   if (!text.empty()) return text;
   return diagnosis.describe_gaps().empty() ? "verified" : "unverified: " + diagnosis.describe_gaps();
@@ -419,6 +420,14 @@ bool is_ipv6(const Segment& segment) { return !segment.flow.is_ipv4(); }
 
 const ProbeScenario::PacketMatcher kFamilyMatchers[] = {std::not_fn(is_ipv6), is_ipv6};
 
+void restrict_faults(ProbeScenario& scenario, const ProbeScenario::PacketMatcher& matches) {
+  for (auto& fault : scenario.fleet.packet_faults) {
+    fault = [matches, apply_fault = fault](Hop hop, const Node* node, Packet& packet) {
+      return !matches(packet.parse()) || apply_fault(hop, node, packet);
+    };
+  }
+}
+
 TEST_P(ProbeTest, InsertFailsIfOneAddressIsLostOnTheWayToAllFilters) {
   for (const uint32_t filter_count : {1, 2}) {
     for (const auto& matches_family : kFamilyMatchers) {
@@ -469,6 +478,24 @@ TEST_P(ProbeTest, WatchAndStatusFindAnAddressThatIsLostAtAllFilters) {
   }
 }
 
+TEST_P(ProbeTest, OneFilterThatLosesOneAddressIsFoundAmongManyServices) {
+  for (const uint32_t extra_service_count : {4, 60}) {
+    for (const uint32_t filter_count : {1, 2, 4}) {
+      SCOPED_TRACE(fmt::format("{} more services, {} filters", extra_service_count, filter_count));
+      Options options = make_options(GetParam(), filter_count, 2);
+      options.extra_service_count = extra_service_count;
+      ProbeScenario scenario(options);
+      EXPECT_EQ(describe_insertion(scenario.run_insert()), "verified");
+      scenario.drop_packets(Hop::kToFilter, &scenario.get_filter(0), is_ipv6);
+      EXPECT_THAT(describe_insertion(scenario.run_insert()),
+                  testing::MatchesRegex("failed: filter 0: [^\n]*\n"));
+      scenario.start_watch();
+      scenario.run_for(10'000);
+      EXPECT_THAT(describe_ejections(scenario), testing::MatchesRegex("[0-9]+ ms: filter 0: [^\n]*\n"));
+    }
+  }
+}
+
 TEST_P(ProbeTest, WatchEjectsOnceIfItsOwnRouteToAnAddressWithoutPlayersIsLost) {
   ProbeScenario scenario = make_scenario(1);
   scenario.start_watch();
@@ -493,13 +520,69 @@ TEST_P(ProbeTest, WatchEjectsAFilterWhoseCookiesAreRefusedForOneAddress) {
     scenario.start_watch();
     scenario.run_for(2000);
     refuse_cookies_at(scenario, 10);
-    for (auto& fault : scenario.fleet.packet_faults) {
-      fault = [&matches_family, refuse = fault](Hop hop, const Node* node, Packet& packet) {
-        return !matches_family(packet.parse()) || refuse(hop, node, packet);
-      };
-    }
+    restrict_faults(scenario, matches_family);
     scenario.run_for(4000);
     EXPECT_THAT(describe_ejections(scenario), HasSubstr("most servers open no connection for its cookies"));
+  }
+}
+
+TEST_P(ProbeTest, StatusAndWatchNameTheServersOnWhichOneServiceIsDead) {
+  for (const auto& [failing_count, player_rate] :
+       {std::pair(4U, 0U), std::pair(4U, 200U), std::pair(1U, 200U)}) {
+    for (const bool is_ipv6_dead : {false, true}) {
+      SCOPED_TRACE(fmt::format("{} servers, {} players/s", failing_count, player_rate));
+      ProbeScenario scenario = make_scenario(1);
+      scenario.start_players(player_rate);
+      scenario.start_watch();
+      scenario.run_for(2000);
+      refuse_cookies_at(scenario, failing_count, true);
+      restrict_faults(scenario, kFamilyMatchers[is_ipv6_dead]);
+      const std::string reason =
+          fmt::format("server 0: opens no connection, with or without a cookie, on {};",
+                      is_ipv6_dead ? "[2001:db8::1]:8443" : "192.0.2.1:443");
+      EXPECT_THAT(describe_status(scenario), HasSubstr(reason));
+      scenario.run_for(8000);
+      const auto& failing_servers = scenario.get_watch_command().get_diagnosis().failing_servers;
+      EXPECT_EQ(failing_servers.size(), failing_count);
+      EXPECT_THAT(describe_problems(failing_servers), HasSubstr(reason));
+      EXPECT_EQ(describe_ejections(scenario), "");
+    }
+  }
+}
+
+TEST_P(ProbeTest, NothingIsVerifiedWhileOneAddressBypassesTheFilters) {
+  for (const char* address : {"192.0.2.1", "2001:db8::1"}) {
+    ProbeScenario scenario = make_scenario(2);
+    scenario.fleet.undiverted_address = parse_address(address);
+    const auto names_address = testing::AllOf(testing::StartsWith("unverified: "), HasSubstr(address),
+                                              HasSubstr("without crossing a filter"));
+    EXPECT_THAT(describe_insertion(scenario.run_insert()), names_address);
+    EXPECT_THAT(describe_status(scenario), names_address);
+  }
+}
+
+TEST_P(ProbeTest, ALimitOnTheProbesSourceIsNoFault) {
+  for (const int64_t interval_ms : {500, 1000, 2000}) {
+    SCOPED_TRACE(interval_ms);
+    ProbeScenario scenario = make_scenario(2);
+    for (size_t index = 0; index < 4; ++index)
+      scenario.limit_probe_connections(scenario.get_server(index), interval_ms, 1);
+    scenario.start_players(200);
+    scenario.start_watch();
+    for (int count = 0; count < 4; ++count) {
+      EXPECT_THAT(describe_insertion(scenario.run_insert()), testing::ContainsRegex("^(un)?verified"));
+      EXPECT_THAT(describe_status(scenario), testing::ContainsRegex("^(un)?verified"));
+    }
+    EXPECT_EQ(describe_ejections(scenario), "");
+  }
+}
+
+TEST_P(ProbeTest, StatusTellsAnExcludedServerFromALoss) {
+  for (const uint32_t server_count : {2, 3, 10}) {
+    ProbeScenario scenario = make_scenario(2, server_count);
+    EXPECT_EQ(describe_status(scenario, 1), "verified") << server_count;
+    drop_flows(scenario, Hop::kFilterForward, scenario.get_filter(0), 20);
+    EXPECT_THAT(describe_status(scenario, 1), testing::ContainsRegex("^(filter 0|fleet): ")) << server_count;
   }
 }
 
@@ -509,6 +592,61 @@ TEST_P(ProbeTest, WatchEjectsNoFilterIfTwoOfThreeServersFail) {
   scenario.run_for(2000);
   refuse_cookies_at(scenario, 2, true);
   scenario.run_for(120'000);
+  EXPECT_EQ(describe_ejections(scenario), "");
+}
+
+TEST_P(ProbeTest, WatchEjectsOnlyTheFaultyFilterBehindAnOverloadedLink) {
+  for (const Hop hop : {Hop::kFilterReply, Hop::kFilterForward}) {
+    ProbeScenario scenario = make_scenario(3);
+    scenario.start_players(200);
+    scenario.start_watch();
+    scenario.drop_packets(hop, nullptr, scenario.match_randomly(0.5));
+    scenario.run_for(20'000);
+    EXPECT_EQ(describe_ejections(scenario), "");
+    EXPECT_THAT(scenario.get_watch_command().get_diagnosis().unattributed_loss,
+                HasSubstr("probes were lost"));
+    scenario.drop_packets(hop, &scenario.get_filter(1));
+    scenario.run_for(10'000);
+    EXPECT_THAT(describe_ejections(scenario), testing::MatchesRegex("[0-9]+ ms: filter 1: [^\n]*\n"));
+  }
+}
+
+// With the same hash in both tiers, only one filter's flows lead to those servers.
+TEST_P(ProbeTest, WatchEjectsNoFilterWhenDeadHostsReturn) {
+  ProbeScenario scenario = make_scenario(2, 12);
+  scenario.start_watch();
+  for (int count = 0; count < 3; ++count) {
+    scenario.run_for(12'000);
+    for (size_t index = 0; index < 4; ++index)
+      scenario.get_server(index).faults.admin_outage_end_ms = scenario.context.get_time_ms() + 12'000;
+    drop_flows(scenario, Hop::kFilterForward, scenario.get_filter(0), 45);
+    scenario.run_for(12'000);
+    scenario.fleet.packet_faults.clear();
+  }
+  EXPECT_EQ(describe_ejections(scenario), "");
+}
+
+TEST_P(ProbeTest, InsertFailsIfSomeCompletionsMissTheServersProgramAndAreReset) {
+  ProbeScenario scenario = make_scenario(1, 1);
+  scenario.fleet.packet_faults.emplace_back(
+      [&, matches = scenario.match_flows(50)](Hop hop, const Node*, Packet& packet) {
+        const Segment segment = packet.parse();
+        if (hop != Hop::kFilterForward || segment.flags != kAck || !matches(segment)) return true;
+        scenario.get_server(0).send_to_client(Packet(
+            Segment{.flow = segment.flow.get_reverse(), .sequence = segment.acknowledgement, .flags = kRst}));
+        return false;
+      });
+  EXPECT_THAT(describe_insertion(scenario.run_insert()),
+              testing::StartsWith("failed: filter 0: what it forwards does not reach the servers"));
+}
+
+TEST_P(ProbeTest, WatchKeepsASoleFilterThatPlayersOverload) {
+  ProbeScenario scenario = make_scenario(1);
+  scenario.start_players(1000);
+  scenario.get_filter(0).faults.overload_end_ms = INT64_MAX;
+  scenario.drop_packets(Hop::kFilterReply, nullptr, scenario.match_randomly(0.5));
+  scenario.start_watch();
+  scenario.run_for(20'000);
   EXPECT_EQ(describe_ejections(scenario), "");
 }
 

@@ -37,6 +37,7 @@ struct Options {
   Defect defect = Defect::kNone;
   std::optional<Promise> stop_at_violation{};  // ends the run early
   uint64_t standby_rate = 0;
+  uint32_t extra_service_count = 0;  // on the IPv4 address; only probes use them
   // Each run draws its network from these limits.
   double max_loss_probability = 0.02;
   int64_t max_jitter_ms = 80;

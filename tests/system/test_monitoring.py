@@ -127,6 +127,7 @@ def make_series(role, **changes):
         "answered": ("syntick_packets_total", 'outcome="syn_answered"', make_counter(30_000 * is_filter)),
         "shed": ("syntick_packets_total", 'outcome="shed"', make_counter(is_filter)),
         "completions": ("syntick_completions_total", 'result="valid"', make_counter(30_000)),
+        "probes": ("syntick_probe_packets_total", "", make_counter(120)),
         "opened": ("syntick_connections_opened_total", "", make_counter(30_000) if role == "server" else []),
         "peak": ("syntick_flood_peak_rate", 'kind="rst",service="192.0.2.1:443"', []),
     }
@@ -142,6 +143,7 @@ def make_watch_series(**changes):
         "poll": ("last_poll_timestamp_seconds", "", make_counter(1)),
         "cut_off": ("cut_off", "", [0] * 21),
         "available": ("probes_available", "", [1] * 21),
+        "commands": ("route_commands_failing", "", [0] * 21),
         "failing": ("probes_failing", "", [0] * 21),
         "node_failing": ("node_failing", 'node="server1",role="server"', [0] * 21),
         "removed": ("filter_route", 'node="filter2",state="removed"', [1] * 21),
@@ -184,6 +186,12 @@ PULSE_PEAK = ["_"] * 9 + [9000] * 12
      {key: make_counter(30_000, 300_000) for key in ("completions", "opened")}, None),
     ({"answered": make_counter(0), "shed": make_counter(0), "completions": make_counter(0)},
      {"completions": make_counter(0)}, None),
+    ({"completions": make_counter(60 + 10)}, {key: make_counter(10) for key in ("completions", "opened")},
+     None),
+    ({"completions": make_counter(60 + 10)}, {key: make_counter(0) for key in ("completions", "opened")},
+     "SyntickConnectionsFailing"),
+    ({"probes": []}, {"completions": make_counter(0), "opened": make_counter(0)},
+     "SyntickConnectionsFailing"),
     ({}, {"ready": [0] * 21}, "SyntickNodeNotReady"),
     ({}, {"up": [0] * 21}, "SyntickNodeNotReady"),
     ({}, {"clock": [4.5 + 15 * step for step in range(21)]}, "SyntickClockMarginLow"),
@@ -211,11 +219,13 @@ def test_each_fault_fires_its_own_alert(tmp_path, filter_changes, server_changes
     ({"poll": [0] * 21}, "SyntickWatchDown", ""),
     ({"cut_off": [1] * 21}, "SyntickWatchCannotVerify", ""),
     ({"available": [0] * 21}, "SyntickWatchCannotVerify", ""),
+    ({"commands": [1] * 21}, "SyntickRouteCommandsFailing", ""),
     ({"ejected": [0] * 8 + [1] + [0] * 12}, "SyntickFilterEjected", "filter1"),
     ({"absent": [1] * 21, "in_path": [0] * 21}, "SyntickFilterAbsent", "filter1"),
     ({"failing": [1] * 21}, "SyntickProbesFailing", ""),
     ({"failing": [1] * 21, "node_failing": [1] * 21}, "SyntickProbesFailing", "server1"),
-], ids=["never_started", "dead", "hung", "cut_off", "no_probes", "ejected", "absent", "no_owner", "server"])
+], ids=["never_started", "dead", "hung", "cut_off", "no_probes", "no_router", "ejected", "absent", "no_owner",
+        "server"])
 def test_each_finding_of_watch_fires_its_own_alert(tmp_path, watch_changes, expected_alert, expected_node,
                                                    interval_s):
     run_rule_test(tmp_path, {}, {}, interval_s, watch_changes,

@@ -49,10 +49,15 @@ uint64_t HostTap::count_service_frames(const ServiceSet& services) {
   uint64_t sampled_count = 0;
   uint64_t match_count = 0;
   for (; sampled_count < kMaxSampledFrames; ++sampled_count) {
-    const ssize_t size = recv(socket_.get(), frame.data(), frame.size(), 0);
+    sockaddr_ll source{};
+    socklen_t source_size = sizeof(source);
+    const ssize_t size = recvfrom(socket_.get(), frame.data(), frame.size(), 0,
+                                  reinterpret_cast<sockaddr*>(&source), &source_size);
     if (size < 0 && errno == ENETDOWN) continue;  // reported once, ahead of the queued frames
     if (size < 0) break;
-    if (has_service_address(frame.data(), frame.data() + size, services)) ++match_count;
+    // A switch floods the frames for a station that has failed, such as another filter.
+    if (source.sll_pkttype == PACKET_HOST && has_service_address(frame.data(), frame.data() + size, services))
+      ++match_count;
   }
   tpacket_stats statistics{};  // since the previous call
   socklen_t size = sizeof(statistics);

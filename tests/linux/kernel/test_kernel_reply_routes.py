@@ -3,10 +3,12 @@
 import pathlib
 import re
 import socket
+import time
 
 import pytest
 
 from harness.namespace import add_veth
+from support.background import repeat_in_background
 from support.kernel_host import GATEWAY_IPV4, GATEWAY_IPV6, INTERFACE, SERVICE_PORT, SERVICES
 from support.linux_clients import run_clients
 from support.routed_host import (CLIENT_ADDRESSES, ONLY_IN_GUEST, SERVICE_ADDRESSES, STOCK, configure_subnet,
@@ -77,6 +79,26 @@ def test_rules_and_policies_that_affect_no_reply_leave_cookies_on(testbed):
     testbed.start_application(options=[BIND_TO_DEVICE])
     testbed.start_syntick()
     check_clients(testbed, has_cookies=True)
+
+
+@pytest.mark.slow
+@pytest.mark.exclusive
+@pytest.mark.parametrize("mode", ["always"])
+def test_server_stays_ready_while_links_come_and_go(testbed):
+    def add_links(numbers, options=""):
+        return [f"link add lab-a{number} {options} type veth peer lab-b{number}" for number in numbers]
+
+    testbed.start_application()
+    testbed.server.run_ip(*add_links(range(250)))
+    testbed.start_syntick()
+
+    def change_links():
+        testbed.server.run_ip(*add_links(range(250, 270), "group 7"), "link delete group 7")
+
+    with repeat_in_background(change_links, 0.01):
+        deadline_s = time.monotonic() + 5
+        while time.monotonic() < deadline_s:
+            assert testbed.node.get_status()["problems"] == []
 
 
 @pytest.mark.parametrize("mode", ["always"])

@@ -1,0 +1,11 @@
+# Two wrong verdicts on a server with two interfaces
+
+A model tester of the fleet commands found both.
+
+**Half of the connections arrived on an interface without a process.** Linux reset 21 of 40 clients while `insert` said "Verified". Any RST
+after a probe's SYN-ACK counted as a delivery to a server. If every node has reported and none saw the completion, it is now a loss, so `insert`
+undoes and `watch` ejects. The server itself stays ready, because it cannot tell this from a stacked device.
+Test: `InsertFailsIfSomeCompletionsMissTheServersProgramAndAreReset`.
+
+**A restart of one interface's process made the other's unready for 30 s.** It had seen handshakes on an interface without a process, and kept that
+problem for its whole lifetime. The problem now ends when that interface has a process again.
