@@ -3,5 +3,5 @@
 - **Found by** a model tester of the fleet's commands.
 - **Symptom:** 40 of 40 banned clients were served.
 - **Cause:** behind a filter, the host of a published port never sees the SYN. The SYN was rebuilt only inside the container.
-- **Status:** open.
-- **Test:** `test_rules_of_the_host_reject_a_syn`, expected to fail.
+- **Fix:** a second server runs on the host; see [the design](published-ports.md). The host needs that process: without it, the bug remains.
+- **Test:** `test_rules_of_the_host_reject_a_syn`.

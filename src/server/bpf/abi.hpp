@@ -13,9 +13,10 @@
 namespace syntick::server {
 
 // What the host's checks allow for a service.
-enum class Policy : uint8_t {
-  kStock,       // the service's packets may not be for a socket of this host
-  kAcceptOnly,  // a cookie might not open a connection, so none is issued
+enum class Policy : int8_t {
+  kForward = -1,  // NAT sends the service's packets to another server (forwarding.hpp)
+  kStock,         // the service's packets may not be for a socket of this host
+  kAcceptOnly,    // a cookie might not open a connection, so none is issued
   kIssueUnderFlood,
   kIssueAlways,
 };
@@ -42,7 +43,7 @@ struct Settings {
 enum class Steering : uint8_t {
   kExistingSocket,
   kNoListener,
-  kUnprotected,     // the service has Policy::kStock, or the lease has ended
+  kUnprotected,     // the service has Policy::kStock or kForward, or the lease has ended
   kLinuxHandshake,  // a SYN that Linux answers, or the completion of Linux's own cookie
   kSynAcceptQueueFull,
   kRequeued,

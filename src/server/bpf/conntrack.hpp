@@ -34,6 +34,9 @@ struct nf_conn {
   uint32_t mark;
   union {
     struct {
+      struct {
+        uint32_t td_end;
+      } seen[2];
       uint8_t state;
     } tcp;
   } proto;
@@ -131,9 +134,13 @@ SYNTICK_BPF_FUNCTION int apply_in_zone(__sk_buff* packet, uint32_t zone, uint32_
   } else if (action == kMarkEntryReplied) {
     bpf_ct_change_status(entry, SYNTICK_READ_KERNEL(entry->status) | IPS_SEEN_REPLY);
   } else {
+    const uint32_t original_end = SYNTICK_READ_KERNEL(entry->proto.tcp.seen[0].td_end);
+    const uint32_t reply_end = SYNTICK_READ_KERNEL(entry->proto.tcp.seen[1].td_end);
     tracked = {.local_flow = scratch->segment.flow,
                .status = static_cast<uint32_t>(SYNTICK_READ_KERNEL(entry->status)),
                .mark = SYNTICK_READ_KERNEL(entry->mark),
+               .client_end = options.dir == 0 ? original_end : reply_end,
+               .server_end = options.dir == 0 ? reply_end : original_end,
                .zone = static_cast<uint16_t>(zone),
                .tcp_state = SYNTICK_READ_KERNEL(entry->proto.tcp.state),
                .is_reply = options.dir != 0};

@@ -39,6 +39,8 @@ struct TrackedFlow {
   Flow local_flow{};  // from the client, after this host's destination NAT
   uint32_t status = 0;
   uint32_t mark = 0;
+  uint32_t client_end = 0;  // the sequence number after the last that conntrack has seen
+  uint32_t server_end = 0;
   uint16_t zone = 0;
   uint8_t tcp_state = 0;
   bool is_reply = false;  // the direction of the client's packets
@@ -103,6 +105,11 @@ struct Context {
 
   SYNTICK_INLINE const ServiceSettings& get_service_settings() const {
     return configuration->service_settings[configuration->service_version & 1];
+  }
+
+  SYNTICK_INLINE bool is_forwarded() const {
+    return get_service_settings().policies[scratch->service_index] == Policy::kForward &&
+           !scratch->is_self_test;
   }
 
   SYNTICK_INLINE void count_packet(Steering steering) const {

@@ -98,7 +98,11 @@ SYNTICK_BPF_FUNCTION int submit_syn(__sk_buff* packet, uint32_t hooks, uint32_t 
   if (!context) return kDrop;
   if (!requeue_copy(packet, *context.scratch, Stage::kSynSent)) return postpone_completion(packet);
   context.count_packet(Steering::kSynSubmitted);
-  return substitute_syn(packet, *context.scratch) ? observe_syn(packet, hooks, hash) : kDrop;
+  if (!substitute_syn(packet, *context.scratch)) return kDrop;
+  if (!context.is_forwarded()) return observe_syn(packet, hooks, hash);
+  packet->tc_index = kForwardedSynIndex;
+  set_syn_in_flight(true);
+  return kPass;
 }
 
 // Queues the completion again, and turns the original into the ACK for SYNPROXY's cookie. SYNPROXY then sends

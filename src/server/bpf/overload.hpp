@@ -14,7 +14,7 @@ SYNTICK_INLINE bool try_shed_syn(const Context& context, const FloodState& flood
   CpuSynState* state = find_value(cpu_syn_state, 0);
   const uint64_t now_ns = call_helper<BPF_FUNC_ktime_get_ns, uint64_t>();
   if (state == nullptr || now_ns >= floods.shedding_end_ns ||
-      context.get_service_settings().policies[context.scratch->service_index] == Policy::kStock) {
+      context.get_service_settings().policies[context.scratch->service_index] <= Policy::kStock) {
     return false;
   }
   if (now_ns >= state->next_reply_ns) {

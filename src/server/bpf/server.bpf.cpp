@@ -3,6 +3,7 @@
 #include <linux/if_packet.h>
 
 #include "server/bpf/completions.hpp"
+#include "server/bpf/forwarding.hpp"
 #include "server/bpf/nat.hpp"
 #include "server/bpf/recent_segments.hpp"
 #include "server/bpf/relay.hpp"
@@ -100,6 +101,8 @@ SYNTICK_INLINE int steer_by_socket(__sk_buff* packet, const Context& context) {
   }
   if ((segment.flags & kRst) != 0) [[unlikely]]
     record_reset(segment);
+  if (context.is_forwarded()) [[unlikely]]
+    return segment.is_syn() ? kPass : forward_segment(packet, context);
   bpf_sock* socket = find_socket(packet, find_local_flow(packet, scratch));
   if (socket == nullptr) return steer_without_listener(packet, context);
   const Policy policy = scratch.is_self_test || (segment.is_syn() && !can_check_firewall(packet))
@@ -119,7 +122,8 @@ SYNTICK_INLINE int run_stage(__sk_buff* packet, const Context& context) {
     return redirect_to_backlog(packet, scratch.stage);
   switch (scratch.stage) {
     [[likely]] case Stage::kArrived:
-      if (screen_arrival(packet, context)) return kDrop;
+      if (screen_arrival(packet, context))
+        return context.is_forwarded() ? forward_probe(packet, scratch) : kDrop;
       if (is_flow_pending(scratch, flow)) [[unlikely]] {
         context.count_packet(Steering::kRequeued);
         return requeue_packet(packet, scratch, Stage::kRequeued);
@@ -152,6 +156,8 @@ SYNTICK_INLINE int run_stage(__sk_buff* packet, const Context& context) {
       return scratch.is_self_test ? finish_self_test(packet) : check_opening(packet);
     case Stage::kDeliver:
       return kPass;
+    case Stage::kProbeForwarded:
+      return remove_probe_entry(packet, scratch);
     case Stage::kBacklogFull:
       update_keys(context);
       load_options(packet, context);
@@ -219,6 +225,8 @@ SYNTICK_INLINE int steer_packet(__sk_buff* packet) {
     if (clone_to_backlog(packet, stage)) return kDrop;
     packet->tc_index = kStageBase + static_cast<uint32_t>(Stage::kBacklogFull);
   }
+  // From the host, which has no egress program on a device without a subnet.
+  if (packet->tc_index == kForwardedSynIndex) return kDrop;
   if (!is_untagged_unicast_ip(packet)) return kPass;
   return with_scratch_lock([packet]() __attribute__((always_inline)) { return steer_ip_packet(packet); },
                            [packet]() __attribute__((always_inline)) { return wait_for_scratch(packet); });

@@ -52,6 +52,7 @@ enum class Stage : uint8_t {
   kPickedUp = 16,            // conntrack got an ACK instead, as in the middle of a connection
   kBacklogFull = 17,         // the backlog has refused its second pass, so the process must hold it
   kTrackedWithoutSyn = 24,   // like kTracked, after a SYN that the rules exempt from conntrack
+  kProbeForwarded = 28,      // removes the conntrack entry of a probe (forwarding.hpp)
 };
 
 // A packet's tc_index is kStageBase plus its Stage. Otherwise that field is 0, or a lower device's class.
@@ -61,6 +62,8 @@ inline constexpr uint32_t kMaxStageCount = 32;
 inline constexpr uint32_t kSecondPassFlag = kMaxStageCount;
 // The tc_index of a reconstructed segment that no rule after conntrack needs to see.
 inline constexpr uint32_t kConntrackOnlyIndex = kStageBase - 1;
+// The tc_index of a reconstructed SYN that NAT forwards. It must not reach the listener.
+inline constexpr uint32_t kForwardedSynIndex = kStageBase - 2;
 
 // How a packet reaches the steering program.
 enum class StageSource : uint8_t { kWire, kBacklog, kProcess };

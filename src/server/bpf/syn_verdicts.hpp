@@ -139,6 +139,7 @@ SYNTICK_BPF_SECTION("socket") int syntick_accept(__sk_buff* packet) {
 
 // Runs wherever replies leave the host. The client is past its handshake, so it gets no answer to the SYN.
 SYNTICK_BPF_SECTION("tc") int syntick_egress(__sk_buff* packet) {
+  if (packet->tc_index == kForwardedSynIndex) return kDrop;
   record_abort(packet);
   const uint32_t* is_in_flight = find_value(syn_in_flight, 0);
   return is_in_flight != nullptr && *is_in_flight && record_answered_syn(packet) ? kDrop : kPass;

@@ -39,7 +39,7 @@ SYNTICK_BPF_FUNCTION int handle_parsed_segment(xdp_md* frame) {
   Segment& segment = scratch.segment;
   const bool is_reset = (segment.flags & (kRst | kSyn)) == kRst;
   if ((!is_reset && !segment.is_completion_candidate()) ||
-      context.get_service_settings().policies[scratch.service_index] == Policy::kStock ||
+      context.get_service_settings().policies[scratch.service_index] <= Policy::kStock ||
       may_have_socket(*context.floods, segment.flow)) {
     return XDP_PASS;
   }

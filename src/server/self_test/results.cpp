@@ -16,8 +16,9 @@ namespace {
 // reset.
 Policy get_max_policy(SelfTestResult failure) {
   using enum SelfTestResult;
-  constexpr SelfTestResult kForeignResults[] = {kForeignAddress, kForwarded,   kVirtualService, kIntercepted,
-                                                kRewritten,      kHandoffLost, kSynNotObserved, kNotTracked};
+  if (failure == kForwarded) return Policy::kForward;
+  constexpr SelfTestResult kForeignResults[] = {kForeignAddress, kVirtualService, kIntercepted, kRewritten,
+                                                kHandoffLost,    kSynNotObserved, kNotTracked};
   return std::ranges::count(kForeignResults, failure) != 0 ? Policy::kStock : Policy::kAcceptOnly;
 }
 
@@ -38,8 +39,8 @@ std::string describe_failure(SelfTestResult failure, const Endpoint& listener, c
           "this host does not have the address of {}; add it to an interface, or correct --service", name);
     case kForwarded:
       return fmt::format(
-          "NAT forwards {0} to {1}; run `syntick server` in the listener's network namespace, with "
-          "--service {1} --public-address {0}",
+          "NAT forwards {0} to {1}; run another `syntick server` in the listener's network namespace, with "
+          "--service {1} --public-address {0}, and keep this one running for this host's firewall",
           name, format_endpoint(listener));
     case kTranslatedHere:
       return fmt::format(

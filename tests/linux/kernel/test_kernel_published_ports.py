@@ -1,21 +1,25 @@
 """A container's published port behind a filter, with a server on the host and one in the container."""
 
+import functools
 import ipaddress
+import re
+import signal
 
 import pytest
 
+from harness.admin import parse_endpoint
 from linux.fleet import SERVICE_ROUTE
 from support.echo_fleet import run_in_namespace
+from support.foreign_programs import TCX_EGRESS, list_tcx_programs
 from support.kernel_host import SERVICES, check_echo
-from support.linux_clients import RESET_ON_CLOSE, run_clients
-from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, CONTAINER_SERVICES, PUBLISHED_PORT,
-                                 load_ruleset)
-from support.waiting import wait_until
+from support.linux_clients import RESET_ON_CLOSE, close_silently, run_clients
+from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, CONTAINER_SERVICES, CONTAINER_SUBNET,
+                                 PUBLISHED_PORT, get_subnet_addresses, load_ruleset)
+from support.waiting import TIMEOUT_S, wait_until
 
-pytestmark = [pytest.mark.root, pytest.mark.slow,
-              pytest.mark.xfail(strict=True, reason="the host never sees the SYN")]
+pytestmark = [pytest.mark.root, pytest.mark.slow]
 
-FORWARD_CHAIN = "table inet firewall {{ chain ban {{ type filter hook forward priority 0; {}; }}; }}"
+SYN = "tcp flags syn / syn,ack"
 
 
 @pytest.fixture
@@ -23,11 +27,12 @@ def mode():
     return "filter"
 
 
-@pytest.fixture
-def testbed(create_testbed):
+def publish_port(testbed, has_subnet=True):
     """The filter is not yet inserted."""
-    testbed = create_testbed()
     testbed.container = testbed.create_container()
+    if not has_subnet:
+        testbed.server.run_ip("route flush dev containers", "route delete 2001:db8:9::/64", *(
+            f"route add {address} dev containers" for address in get_subnet_addresses(CONTAINER_SUBNET)))
     load_ruleset(testbed.server, PUBLISHED_PORT)
     testbed.application = testbed.start_application(port=CONTAINER_PORT, namespace=testbed.container)
     with testbed.container.enter():
@@ -37,6 +42,20 @@ def testbed(create_testbed):
     wait_until(lambda: testbed.get_problems().count("NAT forwards") == len(SERVICES), "the host's self-test")
     testbed.start_filter()
     return testbed
+
+
+@pytest.fixture
+def testbed(create_testbed):
+    return publish_port(create_testbed())
+
+
+def add_forward_rules(testbed, *rules):
+    load_ruleset(testbed.server, "table inet firewall { chain transit { type filter hook forward priority 0; "
+                                 f"{'; '.join(rules)}; }}; }}")
+
+
+def count_syns(namespace, table):
+    return int(re.search(r"packets (\d+)", namespace.run_command("nft", "list", "table", "inet", table))[1])
 
 
 def open_session(testbed, service, port=0):
@@ -74,9 +93,14 @@ def check_refusal(testbed, service, port):
         open_session(testbed, service, port)
 
 
-def test_rules_of_the_host_reject_a_syn(testbed):
+@pytest.mark.parametrize("is_process_running", [True, False])
+def test_rules_of_the_host_reject_a_syn(testbed, is_process_running):
     testbed.insert_filter()
-    load_ruleset(testbed.server, FORWARD_CHAIN.format("tcp flags syn / syn,ack reject with tcp reset"))
+    if not is_process_running:
+        testbed.node.stop(signal.SIGKILL)
+    run_clients(lambda service, _: testbed.request_echo(service))
+    testbed.application.peers.clear()
+    add_forward_rules(testbed, f"{SYN} reject with tcp reset")
     run_clients(lambda service, port: check_refusal(testbed, service, port))
     assert not testbed.application.peers
 
@@ -94,3 +118,87 @@ def test_withdraw_counts_sessions_on_reused_ports(testbed):
     clients = run_clients(lambda service, port: open_session(testbed, service, port))
     result = run_in_namespace(testbed.server, SERVICE_ROUTE, "withdraw")
     assert f"would reset {len(clients)} sessions" in result.stderr
+
+
+def test_dropped_syn_is_tried_again_until_the_rules_accept_it(testbed):
+    def start_connection(service, port):
+        client = testbed.create_client(service, port)
+        client.setblocking(False)
+        client.connect_ex(parse_endpoint(service))
+        return client
+
+    testbed.insert_filter()
+    add_forward_rules(testbed, f"{SYN} drop")
+    clients = run_clients(start_connection)
+    wait_until(lambda: testbed.node.get_counters()["steering"]["firewall_dropped"] > len(clients), "a retry")
+    assert not testbed.application.peers
+    testbed.server.run_command("nft", "delete table inet firewall")
+    wait_until(lambda: len(testbed.application.peers) == len(clients), "the connections")
+    for client in clients:
+        client.settimeout(TIMEOUT_S)
+        check_echo(client)
+
+
+def test_rule_that_rejects_syns_ends_no_session(testbed):
+    clients = run_clients(lambda service, _: open_session(testbed, service))
+    testbed.insert_filter()
+    clients += run_clients(lambda service, _: testbed.connect(service))
+    wait_until(lambda: len(testbed.application.peers) == len(clients), "the connections")
+    add_forward_rules(testbed, f"{SYN} reject with tcp reset")
+    for client in clients:
+        check_echo(client, 30_000)
+
+
+@pytest.mark.parametrize("mode", ["filter", "always"])
+@pytest.mark.parametrize("zone", [0, 7])
+def test_stateful_rules_of_the_host_see_one_syn_and_no_other_new_packet(testbed, mode, zone):
+    load_ruleset(testbed.server, "table inet zones { chain early { type filter hook prerouting priority raw; "
+                                 f"ct zone set {zone}; }}; }}")
+    testbed.server.set_sysctl("net.netfilter.nf_conntrack_tcp_loose", 0)
+    add_forward_rules(testbed, "ct state established accept",
+                      f"{SYN} tcp sport 20000-20999 counter accept", "meta l4proto tcp drop")
+    if mode == "filter":
+        testbed.insert_filter()
+    cookie_flags = run_clients(functools.partial(testbed.request_echo, size=30_000))
+    testbed.check_issuer(cookie_flags)
+    assert count_syns(testbed.server, "firewall") == len(cookie_flags)
+
+
+@pytest.mark.parametrize("has_subnet", [True, False])
+def test_rebuilt_syn_does_not_reach_the_listener(create_testbed, has_subnet):
+    """Without a subnet, the host has no egress program on the container's device."""
+    testbed = publish_port(create_testbed(), has_subnet)
+    assert bool(list_tcx_programs(testbed.server, "containers", TCX_EGRESS)) == has_subnet
+    load_ruleset(testbed.container, "table inet observer { chain input { type filter hook input priority 0; "
+                                    f"{SYN} tcp sport 20000-20999 counter; }}; }}")
+    testbed.insert_filter()
+    cookie_flags = run_clients(testbed.request_echo)
+    testbed.check_issuer(cookie_flags)
+    # The container's server rebuilds one itself.
+    assert len(cookie_flags) <= count_syns(testbed.container, "observer") < 2 * len(cookie_flags)
+
+
+def test_port_of_a_forgotten_session_can_be_reused(testbed):
+    run_clients(lambda service, port: close_silently(open_session(testbed, service, port)))
+    testbed.insert_filter()
+    testbed.check_issuer(run_clients(testbed.request_echo))
+
+
+def test_replayed_completion_leaves_the_entry_of_a_later_session(create_testbed):
+    def record_segment(segment):
+        if segment.is_to_server and segment.is_bare_ack:
+            completions.setdefault(segment.client_port, segment)
+        return 0
+
+    testbed = publish_port(create_testbed(round_trip_s=0))
+    testbed.insert_filter()
+    completions = {}
+    testbed.relay.rule = record_segment
+    run_clients(lambda service, port: abort_session(testbed, service, port))
+    clients = run_clients(lambda service, port: open_session(testbed, service, port))
+    submitted_count = testbed.node.get_counters()["steering"]["syn_submitted"]
+    for completion in completions.values():
+        testbed.relay.deliver_segment(completion)
+    for client in clients:
+        check_echo(client)
+    assert testbed.node.get_counters()["steering"]["syn_submitted"] == submitted_count

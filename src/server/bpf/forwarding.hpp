@@ -1,0 +1,97 @@
+// Shows this host's firewall and conntrack the handshakes of a service that NAT forwards, as to a container's
+// published port. Another server, in the listener's network namespace, opens the connections.
+#pragma once
+
+#include "server/bpf/completions.hpp"
+
+namespace syntick::server {
+
+// The current packet's completion has replaced the entry of a connection that may still exist.
+inline constexpr uint32_t kReplacedEntryMark = 0x8000'0000;
+
+// True if conntrack has seen both directions of the connection to which `segment` belongs.
+SYNTICK_INLINE bool fits_entry(const TrackedFlow& tracked, const Segment& segment) {
+  const uint32_t max_lag = tracked.tcp_state == TCP_CONNTRACK_SYN_RECV ? 0 : 1 << 20;
+  return (tracked.status & IPS_SEEN_REPLY) != 0 && tracked.client_end - segment.sequence <= max_lag &&
+         tracked.server_end - segment.acknowledgement <= max_lag;
+}
+
+SYNTICK_INLINE int pass_to_listener(const Context& context) {
+  release_completion(*context.scratch);
+  context.count_packet(Steering::kUnprotected);
+  return kPass;
+}
+
+// Leaves the completion to conntrack's pickup, whose entry checks no sequence numbers. Returns the verdict.
+SYNTICK_INLINE int forward_without_entry(__sk_buff* packet, const Context& context) {
+  if (apply_to_entry(packet, kExpireEntry)) apply_to_entry(packet, kExpireEntry);  // the lookup deletes it
+  record_completion(kAttempted);
+  return pass_to_listener(context);
+}
+
+// For a completion whose SYN has left the scratch's `tracked`. Returns the verdict.
+SYNTICK_INLINE int track_forwarded_handshake(__sk_buff* packet, const Context& context) {
+  const Stage stage = context.scratch->stage;
+  // Only the listener's server can tell which of the two connections is alive, so both must pass.
+  if (test_handshake_mark(kReplacedEntryMark, false) || stage == Stage::kTrackedOnInterface)
+    return forward_without_entry(packet, context);
+  return send_missed_segments(
+      packet, static_cast<uint32_t>(stage == Stage::kTracked ? Stage::kTrackedOnInterface : Stage::kTracked));
+}
+
+// For a segment other than a SYN. Returns kMustRefuse or the verdict. The replay set has a forwarded
+// completion under kAttempted, and a refused one under kOpened.
+SYNTICK_INLINE int forward_segment(__sk_buff* packet, const Context& context) {
+  Scratch& scratch = *context.scratch;
+  const TrackedFlow& tracked = scratch.tracked;
+  const Stage stage = scratch.stage;
+  if (stage == Stage::kSynSent) set_syn_in_flight(false);
+  if (!scratch.segment.is_completion_candidate()) return kPass;
+  const bool has_entry =
+      apply_to_entry(packet, kReadEntry) || (stage == Stage::kSynSent && search_zones(packet));
+  if (has_entry && fits_entry(tracked, scratch.segment)) [[likely]] {
+    if (tracked.tcp_state == TCP_CONNTRACK_SYN_RECV) record_completion(kAttempted);
+    return pass_to_listener(context);
+  }
+  const bool has_only_syn = has_entry && tracked.tcp_state == TCP_CONNTRACK_SYN_SENT;
+  // A replay must not replace the entry of a later connection.
+  if (AdmissionChecks{packet, context, nullptr}.validate_cookie() != CookieState::kValid ||
+      is_recorded_completion(kAttempted)) {
+    // Conntrack would call it invalid, and this host would reset it.
+    return has_only_syn ? kDrop : pass_to_listener(context);
+  }
+  if (stage == Stage::kRefuse) return refuse_completion(packet);
+  if (is_recorded_completion(kOpened)) return reset_client(packet);
+  if (stage == Stage::kResubmit && test_handshake_mark(kAbortMark, false)) {
+    record_completion(kOpened);
+    return kDrop;
+  }
+  // Conntrack keeps a SYN's entry only after the last rule has accepted it.
+  if (has_only_syn && tracked.client_end == scratch.segment.sequence)
+    return track_forwarded_handshake(packet, context);
+  if (has_entry && (tracked.status & IPS_SEEN_REPLY) != 0 && tracked.tcp_state >= TCP_CONNTRACK_ESTABLISHED &&
+      tracked.tcp_state <= TCP_CONNTRACK_CLOSE_WAIT) {
+    test_handshake_mark(kReplacedEntryMark, true);
+  }
+  const uint32_t hooks = find_hooks(packet);
+  if ((hooks & kNatHook) == 0) return pass_to_listener(context);  // the rule is gone
+  const int verdict =
+      stage == Stage::kSynSent ? apply_syn_verdict(packet, hooks) : claim_handshake(packet, hooks);
+  return verdict == kMayOpen ? pass_to_listener(context) : verdict;
+}
+
+// For the completion of a probe that opens no connection, which the listener's server must see. Returns the
+// verdict.
+SYNTICK_INLINE int forward_probe(__sk_buff* packet, Scratch& scratch) {
+  requeue_copy(packet, scratch, Stage::kProbeForwarded);
+  return kPass;
+}
+
+// For Stage::kProbeForwarded. `service-route` would count the probe's entry as a session.
+SYNTICK_INLINE int remove_probe_entry(__sk_buff* packet, const Scratch& scratch) {
+  if (apply_to_entry(packet, kReadEntry) && (scratch.tracked.status & IPS_SEEN_REPLY) == 0)
+    apply_to_entry(packet, kExpireEntry);
+  return kDrop;
+}
+
+}  // namespace syntick::server
