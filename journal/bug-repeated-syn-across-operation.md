@@ -1,20 +1,22 @@
-# A repeated SYN got two sequence numbers across an insertion or a removal
+# A repeated SYN got two sequence numbers across an insertion, a removal or an activation
 
 - **Found by** a model tester of the filter.
-- **Symptom:** a client behind a Linux NAT repeated its SYN, and a filter entered or left the path in between. `connect()` returned, and
+- **Symptom:** a client behind a Linux NAT repeated its SYN, and a filter entered or left the path, or a key was activated, in between. `connect()` returned, and
   then the client was reset or hung: about 60 of 100 after one lost SYN-ACK, and 100 of 100 over a path of 1.3 s.
-- **Cause:** one SYN-ACK had a cookie and the other Linux's own number. Conntrack follows only one of them. The end of a flood did the same.
+- **Cause:** one SYN-ACK had a cookie and the other Linux's own number. Conntrack follows only one of them. The end of a flood did the same, and an activation gave two cookies.
 - **Fix:** every change between Linux's numbers and cookies now happens where it costs nothing.
   - From Linux to cookies at a server, Linux's half-open socket answers the repeat. So `insert` first has the servers issue cookies, with
     probes that have another window scale, and waits 3.5 s. Under a flood they issue cookies already, and it does not wait.
   - From cookies to Linux, only at the end of a slot, where the cookie changes anyway. The new persistent map `held_slots` has each
     service's slot. A server starts a hold when it opens a filter's cookie, which also covers a filter's crash. `remove` sends the same probes,
     because a quiet service may have opened none.
+  - From one key to the next, also at the end of a slot. A node reports the activation as pending until then, and `retire` waits, so the
+    old key's last cookie still has its whole window.
 - **Rejected:** a filter that passes SYNs in its first seconds. It would cover a route that is changed by hand, but would delay the protection
   from a slow flood, and a filter cannot tell an insertion from the end of a pause in its traffic. The request needs no MAC of its own: the
   probe is authenticated and counts once, and anybody can start cookies with a flood.
-- **Cost:** cookies last up to 70 s longer after a flood, a large burst or a filter. Without a flood, `insert` takes 3.5 s longer. `remove`
-  takes about 0.3 s longer, and 2 s at worst. A SYN that a server looks up reads one more word.
+- **Cost:** cookies last up to 70 s longer after a flood, a large burst or a filter. Without a flood, `insert` takes 3.5 s longer. A rotation takes up
+  to 70 s longer. `remove` takes about 0.3 s longer, and 2 s at worst. A SYN that a server looks up reads one more word.
 - **Tests:** `test_route_changes_behind_nat.py` and `test_kernel_repeated_syns.py`.
 
 ## Left

@@ -123,8 +123,18 @@ std::vector<NodeProblem> find_unconfirmed_nodes(const Keyring& master, std::span
   return problems;
 }
 
-std::vector<NodeProblem> find_step_blockers(const Keyring& master, std::span<const NodeReport> reports) {
+std::vector<NodeProblem> find_unfinished_nodes(const Keyring& master, std::span<const NodeReport> reports) {
   std::vector<NodeProblem> problems = find_unconfirmed_nodes(master, reports);
+  if (!problems.empty()) return problems;
+  for (const NodeReport& report : reports) {
+    if (report.keyring.is_activation_pending)
+      problems.push_back({report.name, "issues with the previous key until its slot ends"});
+  }
+  return problems;
+}
+
+std::vector<NodeProblem> find_step_blockers(const Keyring& master, std::span<const NodeReport> reports) {
+  std::vector<NodeProblem> problems = find_unfinished_nodes(master, reports);
   if (!problems.empty()) return problems;
   if (get_next_step(master) == RotationStep::kPurge) return find_unexpired_nodes(reports);
   return find_clock_outliers(reports, master.get_max_clock_skew_ms());

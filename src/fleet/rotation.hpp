@@ -26,7 +26,9 @@ FleetParameters recover_parameters(const Keyring& master, std::span<const NodeRe
 
 // The nodes that have not proved, with a MAC under each of its keys, that they hold exactly `master`.
 std::vector<NodeProblem> find_unconfirmed_nodes(const Keyring& master, std::span<const NodeReport> reports);
-// The nodes that make the next step unsafe: unconfirmed ones, clock outliers, and those for which the
+// Those or, if there are none, the nodes that do not issue with its active key yet.
+std::vector<NodeProblem> find_unfinished_nodes(const Keyring& master, std::span<const NodeReport> reports);
+// The nodes that make the next step unsafe: unfinished ones, clock outliers, and those for which the
 // retired key has not expired.
 std::vector<NodeProblem> find_step_blockers(const Keyring& master, std::span<const NodeReport> reports);
 // The earliest clock reading at the last activation, plus the skew. `reports` must not be empty.

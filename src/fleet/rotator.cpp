@@ -231,7 +231,7 @@ void Rotator::publish_keyring() {
 
 void Rotator::confirm_keyring() {
   if (!has_nodes()) return;
-  wait_for_nodes(find_unconfirmed_nodes, options_.timeout_ms);
+  wait_for_nodes(find_unfinished_nodes, options_.timeout_ms);
   master_.clear_unconfirmed_generation(keyring_.generation);
   observer_.report_confirmation(keyring_, options_.inventory.nodes.size());
 }
@@ -240,6 +240,8 @@ void Rotator::confirm_keyring() {
 std::vector<NodeReport> Rotator::wait_for_nodes(FindProblems& find_problems, int64_t timeout_ms) {
   const std::vector<StatusKey> keys = derive_status_keys(keyring_);
   const int64_t start_ms = get_monotonic_ms();
+  const int64_t activation_timeout_ms =
+      timeout_ms + keyring_.keys.front().parameters.get_slot_length_ms() + kMaxPollIntervalMs;
   while (true) {
     // Waiting for a silent filter must not delay its ejection.
     const bool is_urgent = filter_guard_ && filter_guard_->has_pending_filter();
@@ -248,6 +250,10 @@ std::vector<NodeReport> Rotator::wait_for_nodes(FindProblems& find_problems, int
     master_.check_unchanged(keyring_);
     const std::vector<NodeProblem> problems = find_problems(keyring_, reports);
     const int64_t elapsed_ms = get_monotonic_ms() - start_ms;
+    // The wait for a slot's end does not count towards the timeout.
+    if (find_unconfirmed_nodes(keyring_, reports).empty() &&
+        !find_unfinished_nodes(keyring_, reports).empty())
+      timeout_ms = std::max(timeout_ms, activation_timeout_ms);
     if (filter_guard_) filter_guard_->check_filters(problems.empty() || elapsed_ms >= timeout_ms);
     if (problems.empty()) return reports;
     if (elapsed_ms >= timeout_ms) {

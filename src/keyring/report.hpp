@@ -20,10 +20,11 @@ struct KeyringReport {
   int64_t generation = 0;  // 0 until the first successful read
   std::vector<KeyReport> keys;
   int64_t unix_time_ms = 0;  // the node's clock at the instant to which the ages refer
-  // Since the node first held the present active key. Ages are measured on the monotonic clock.
+  // Since the node began to issue with the present active key. Ages are measured on the monotonic clock.
   int64_t activation_age_ms = 0;
-  int64_t last_read_age_ms = 0;  // since the last successful read
-  std::string read_error;        // empty if the last read succeeded
+  bool is_activation_pending = false;  // it issues with the previous key until the slot ends
+  int64_t last_read_age_ms = 0;        // since the last successful read
+  std::string read_error;              // empty if the last read succeeded
   uint64_t read_error_count = 0;
   uint64_t clock_step_count = 0;
 

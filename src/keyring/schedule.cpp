@@ -43,6 +43,13 @@ int64_t get_first_live_slot(const FleetParameters& parameters, int64_t unix_time
   return get_slot(parameters, unix_time_ms - get_lookback_ms(parameters));
 }
 
+uint32_t KeySchedule::get_issuer_index(int64_t unix_time_ms) const {
+  return is_activation_pending && window_count == kMaxBaseKeys &&
+                 get_slot(windows[1].parameters, unix_time_ms) == last_previous_slot
+             ? 1
+             : 0;
+}
+
 KeySelection select_live_keys(const KeySchedule& schedule, int64_t unix_time_ms) noexcept {
   KeySelection selection{
       .keys = {}, .begin_unix_time_ms = std::numeric_limits<int64_t>::min(), .end_unix_time_ms = kNoExpiry};
@@ -59,7 +66,7 @@ KeySelection select_live_keys(const KeySchedule& schedule, int64_t unix_time_ms)
   // Interleaved: both keys' current slots are likelier than either key's older slots.
   for (uint32_t key_index = 0; key_index < key_count; ++key_index) {
     const SlotWindow& window = schedule.windows[key_index];
-    uint32_t live_index = key_index;
+    uint32_t live_index = (key_index + schedule.get_issuer_index(unix_time_ms)) % key_count;
     for (const int64_t slot : order_live_slots(window.parameters, unix_time_ms)) {
       const int64_t window_index = slot - window.first_slot;
       if (window_index < 0 || window_index >= SlotWindow::kSlotCount) return selection;

@@ -26,6 +26,11 @@ struct SlotWindow {
 struct KeySchedule {
   SlotWindow windows[kMaxBaseKeys];
   uint32_t window_count;
+  bool is_activation_pending;
+  int64_t last_previous_slot;  // in which the previous key still issues, if `is_activation_pending`
+
+  // The index of the window that issues cookies.
+  uint32_t get_issuer_index(int64_t unix_time_ms) const;
 };
 
 // `keys` is the selection for every time in [begin_unix_time_ms, end_unix_time_ms).

@@ -12,6 +12,9 @@ namespace syntick {
 namespace {
 
 constexpr int64_t kMinClockStepMs = 500;
+// A lease defers an activation no longer, so that the previous key's last cookies precede its end by a
+// window.
+constexpr int64_t kMaxUnattendedDeferralMs = 5000;
 
 int64_t get_first_window_slot(const FleetParameters& parameters, int64_t unix_time_ms) {
   return get_first_live_slot(parameters, unix_time_ms) - SlotWindow::kMarginSlotCount;
@@ -58,10 +61,24 @@ void KeyringState::advance_clock(ClockReading now) {
     }
   }
   last_reading_ = now;
+  update_activation(now);
   for (const KeyReport& key : key_reports_) {
     if (max_unix_time_ms >= key.expiry_unix_time_ms.value_or(kNoExpiry)) drop_key(key.fingerprint);
   }
   if (!is_schedule_current(now.unix_time_ms)) derive_schedule(now.unix_time_ms);
+}
+
+void KeyringState::update_activation(ClockReading now) {
+  if (!last_previous_slot_) return;
+  const FleetParameters& parameters = keyring_->keys.front().parameters;
+  const int64_t slot = get_slot(parameters, now.unix_time_ms);
+  const int64_t age_ms = slot > *last_previous_slot_
+                             ? now.unix_time_ms - (*last_previous_slot_ + 1) * parameters.get_slot_length_ms()
+                             : 0;
+  activation_monotonic_ms_ = std::max(activation_monotonic_ms_, now.monotonic_ms - age_ms);
+  if (slot == *last_previous_slot_) return;
+  last_previous_slot_.reset();
+  is_schedule_stale_ = true;
 }
 
 void KeyringState::drop_key(Fingerprint fingerprint) {
@@ -81,6 +98,7 @@ KeyringReport KeyringState::get_report(ClockReading now) {
                        .keys = key_reports_,
                        .unix_time_ms = now.unix_time_ms,
                        .activation_age_ms = keyring_ ? now.monotonic_ms - activation_monotonic_ms_ : 0,
+                       .is_activation_pending = last_previous_slot_.has_value(),
                        .last_read_age_ms = keyring_ ? now.monotonic_ms - last_read_monotonic_ms_ : 0,
                        .read_error = read_error_,
                        .read_error_count = read_error_count_,
@@ -102,14 +120,17 @@ std::vector<KeySelection> KeyringState::list_future_keys(int64_t unix_time_ms, i
     }
   }
   const int64_t end_ms = unix_time_ms + duration_ms;
+  const int64_t deferral_end_ms = unix_time_ms + kMaxUnattendedDeferralMs;
   for (int64_t time_ms = unix_time_ms; time_ms < end_ms; time_ms = selections.back().end_unix_time_ms) {
+    schedule.is_activation_pending &= time_ms < deferral_end_ms;
     KeySelection selection = select_live_keys(schedule, time_ms);
     if (selection.keys.count == 0) {
       for (SlotWindow& window : windows)
         center_window(window, keyring_->keys[window.base_key_index], time_ms);
       selection = select_live_keys(schedule, time_ms);
     }
-    selection.end_unix_time_ms = std::min(selection.end_unix_time_ms, end_ms);
+    selection.end_unix_time_ms = std::min(
+        {selection.end_unix_time_ms, end_ms, schedule.is_activation_pending ? deferral_end_ms : end_ms});
     selections.push_back(selection);
   }
   return selections;
@@ -141,6 +162,14 @@ void KeyringState::replace_keyring(const Keyring& keyring, ClockReading now) {
   if (!keyring_ || keyring_->get_active_key() != keyring.get_active_key()) {
     activation_monotonic_ms_ = now.monotonic_ms;
   }
+  // A repeated SYN must get the same cookie, so the keys change with the slot. An expiry cannot wait for
+  // that.
+  last_previous_slot_.reset();
+  if (keyring_ && keyring_->get_phase() == RotationPhase::kStaged &&
+      keyring.get_phase() == RotationPhase::kActivated &&
+      keyring.keys.front().secret == keyring_->keys.front().secret) {
+    last_previous_slot_ = get_slot(keyring.keys.front().parameters, now.unix_time_ms);
+  }
   std::vector<KeyReport> reports;
   std::ranges::transform(keyring.keys, std::back_inserter(reports), make_key_report);
   for (const KeyReport& key : key_reports_) {
@@ -161,6 +190,8 @@ bool KeyringState::is_schedule_current(int64_t unix_time_ms) const {
 
 void KeyringState::derive_schedule(int64_t unix_time_ms) {
   KeySchedule schedule{};
+  schedule.is_activation_pending = last_previous_slot_.has_value();
+  schedule.last_previous_slot = last_previous_slot_.value_or(0);
   for (size_t key_index = 0; key_index < key_reports_.size(); ++key_index) {
     const BaseKey& key = keyring_->keys[key_index];
     const Fingerprint fingerprint = key_reports_[key_index].fingerprint;

@@ -42,6 +42,7 @@ class KeyringState {
  private:
   std::optional<std::string> find_refusal_reason(const Keyring& keyring) const;
   void replace_keyring(const Keyring& keyring, ClockReading now);
+  void update_activation(ClockReading now);
   bool is_schedule_current(int64_t unix_time_ms) const;
   void derive_schedule(int64_t unix_time_ms);
 
@@ -54,6 +55,7 @@ class KeyringState {
   KeySelection selection_{};
   std::optional<ClockReading> last_reading_;
   int64_t activation_monotonic_ms_ = 0;
+  std::optional<int64_t> last_previous_slot_;  // while the previous key still issues
   int64_t last_read_monotonic_ms_ = 0;
   std::string read_error_;
   uint64_t read_error_count_ = 0;

@@ -117,7 +117,8 @@ void add_retained_keys(const KeySchedule& schedule, std::span<const RetainedKey>
 void write_lease(const KeyringState& state, ClockReading now, int64_t duration_ms, KeyLeases& leases) {
   const std::optional<Keyring>& keyring = state.get_keyring();
   if (!keyring) return;
-  const SlotWindow& issuer = state.get_schedule().windows[0];
+  const SlotWindow& issuer =
+      state.get_schedule().windows[state.get_schedule().get_issuer_index(now.unix_time_ms)];
   std::vector<IssuedSlot> issued_slots = list_issued_slots(
       leases.leases[leases.version % 2], now.monotonic_ms, issuer.parameters.get_validity_ms() / 2);
   const std::vector<RetainedKey> retained_keys =

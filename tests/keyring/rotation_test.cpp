@@ -81,11 +81,34 @@ TEST(Rotation, RotationTimeIsTheEarliestReadingAtTheLastActivationPlusTheSkew) {
   fleet.deliver_keyring(0, master, kSlotStartMs + 1000);
   fleet.deliver_keyring(2, master, kSlotStartMs + 2000);
   fleet.deliver_keyring(1, master, kSlotStartMs + 9000);
-  for (const int64_t run_time_ms : {kSlotStartMs + 9000, kSlotStartMs + 600'000}) {
+  // Node 0 is in the previous slot, and node 1 is the last whose slot ends.
+  EXPECT_THAT(fleet.find_blockers(master, kSlotStartMs + 69'999),
+              ElementsAre(match_problem("1", "issues with the previous key")));
+  for (const int64_t run_time_ms : {kSlotStartMs + 70'000, kSlotStartMs + 600'000}) {
     EXPECT_THAT(fleet.find_blockers(master, run_time_ms), IsEmpty());
     EXPECT_EQ(compute_rotation_time_ms(master, fleet.get_reports(master, run_time_ms)),
-              kSlotStartMs + 9000 - 2000 + 5000);
+              kSlotStartMs + 70'000 - 2000 + 5000);
   }
+}
+
+TEST(Rotation, ActivationWaitsForTheEndOfTheSlotUnlessThePreviousKeyExpires) {
+  const auto get_issuer = [](const LiveKeys& keys) { return keys.keys[0].base_key_index; };
+  KeyringState state;
+  for (const int step_count : {1, 2})
+    state.accept_keyring(make_keyring(step_count), read_clock(kSlotStartMs + 1000));
+  // A lease is renewed every second, and activates early only if its process has stopped.
+  for (const auto& [start_ms, activation_ms] : {std::pair{1000, 6000}, {68'000, 70'000}}) {
+    for (const KeySelection& selection : state.list_future_keys(kSlotStartMs + start_ms, 200'000))
+      EXPECT_EQ(get_issuer(selection.keys),
+                selection.end_unix_time_ms <= kSlotStartMs + activation_ms ? 0 : 1);
+  }
+  KeyringState retired = state;
+  retired.accept_keyring(make_keyring(3), read_clock(kSlotStartMs + 2000));
+  EXPECT_EQ(get_issuer(retired.get_live_keys(read_clock(kSlotStartMs + 2000))), 1);
+
+  EXPECT_EQ(get_issuer(state.get_live_keys(read_clock(kSlotStartMs + 69'999))), 0);
+  EXPECT_EQ(get_issuer(state.get_live_keys(read_clock(kSlotStartMs + 70'000))), 1);
+  EXPECT_EQ(get_issuer(state.get_live_keys(read_clock(kSlotStartMs + 71'000, -10'000))), 1);
 }
 
 // Its previous process may have issued old cookies until it ended.

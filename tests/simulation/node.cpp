@@ -83,7 +83,20 @@ void Node::read_source() {
     context_.record_violation(Promise::kP1, fmt::format("{} refused the published keyring: {}", name_,
                                                         get_keyring_report().read_error));
   }
+  follow_activation();
   update_probe_log();
+}
+
+// While the previous key issues, the activation is due at the end of its slot.
+void Node::follow_activation() {
+  const int64_t now_ms = context_.get_time_ms();
+  activation_time_ms_ = std::min(activation_time_ms_, now_ms);
+  const LiveKeys& keys = keyring_.get_live_keys(read_clock());
+  if (keys.count == 0) return;
+  const BaseKey& issuer = keyring_.get_keyring()->keys[keys.keys[0].base_key_index];
+  if (issuer.role != KeyRole::kPrevious) return;
+  activation_time_ms_ =
+      now_ms + (keys.keys[0].slot + 1) * issuer.parameters.get_slot_length_ms() - read_clock().unix_time_ms;
 }
 
 void Node::run_timers() {
@@ -94,7 +107,9 @@ void Node::set_clock_offset(int64_t offset_ms) {
   clock_step_time_ms_ = context_.get_time_ms();
   // A clock that was far ahead has irreversibly expired the previous key, whose cookies may still arrive.
   if (!is_within_skew(clock_offset_ms_)) clock_recovery_time_ms_ = clock_step_time_ms_ + kValidityMs;
+  if (has_daemon()) follow_activation();
   clock_offset_ms_ = offset_ms;
+  if (has_daemon()) follow_activation();
   update_probe_log();
 }
 

@@ -84,6 +84,8 @@ class Node final : private lab::PacketSink {
   std::function<void(Packet)> send_to_client;
 
  private:
+  void follow_activation();
+
   void send_packet(const Endpoint& peer, PacketView packet) override;
   void set_probe_log(std::unique_ptr<ProbeLog> log);
   void update_probe_log();

@@ -10,7 +10,10 @@ import pytest
 from harness.clock import FakeClock
 from support.fleet import STEPS, Fleet, parse_events, wait_for_generation
 from support.processes import SYNTICK, run_command, run_syntick
+from support.slots import get_remaining_slot_s
 from support.waiting import TIMEOUT_S, wait_until
+
+SLOT_LENGTH_S = 70  # the default
 
 
 def get_fingerprints(keyring):
@@ -186,9 +189,11 @@ def test_old_key_lasts_one_window_also_on_a_restarted_node(tmp_path, nodes):
     for name in ("filter1", "server1"):
         fleet.start_node(name, environment=clock.environment)
     fleet.run_keys("stage")
-    before_activation_s = time.time()
-    fleet.run_keys("activate")
-    after_activation_s = time.time()
+    offset_s = round(get_remaining_slot_s(SLOT_LENGTH_S) - 3, 3)  # the activation waits for the slot's end
+    clock.set_offset(offset_s)
+    before_activation_s = time.time() + offset_s
+    fleet.run_keys("activate", timeout_s=SLOT_LENGTH_S + TIMEOUT_S)
+    after_activation_s = time.time() + offset_s
     fleet.run_keys("retire")
     expiry_s = fleet.read_master()["key"][0]["expiry_unix_time_ms"] / 1000
     assert before_activation_s + 120 <= expiry_s <= after_activation_s + 125

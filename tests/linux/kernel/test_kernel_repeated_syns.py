@@ -99,6 +99,22 @@ def test_end_of_standby(relayed_testbed):
     assert all(map(testbed.request_echo, SERVICES))
 
 
+@pytest.mark.parametrize("mode", ["always", pytest.param("filter", marks=pytest.mark.slow)])
+def test_activation_of_a_key(relayed_testbed):
+    def take_step(step, generation):
+        run_syntick("keys", step, "--keyring", testbed.keyring_path, "--no-inventory")
+        with (testbed.filter_host or testbed.server).enter():
+            wait_until(lambda: issuer.get_status()["keyring"]["generation"] == generation, f"the {step} step")
+
+    testbed = relayed_testbed
+    testbed.start_application()
+    testbed.start_syntick()
+    issuer = testbed.filter_node or testbed.node
+    take_step("stage", 2)
+    with check_repeated_syns(testbed):
+        take_step("activate", 3)
+
+
 @pytest.mark.parametrize("mode", ["filter"])
 @pytest.mark.parametrize("service", SERVICES)
 def test_late_copy_of_a_sessions_syn_gets_no_syn_ack(relayed_testbed, service):

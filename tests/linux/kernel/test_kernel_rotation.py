@@ -7,6 +7,7 @@ import pytest
 
 from harness.inventory import write_inventory
 from support.processes import run_syntick
+from support.slots import SHORT_SLOT_OPTIONS
 
 pytestmark = pytest.mark.root
 
@@ -46,6 +47,8 @@ def test_silent_node_is_excluded_only_if_the_router_does_not_use_it(
 
 def test_server_killed_after_activation_blocks_the_retirement(host, nodes, keyring_path, tmp_path):
     """Its program would accept the old key until its lease ends."""
+    keyring_path.unlink()
+    run_syntick("keys", "init", "--keyring", keyring_path, *SHORT_SLOT_OPTIONS)
     host.create_listener()
     fleet = {"server": host.start_server(), "filter": nodes.start_filter()}
     write_inventory(tmp_path / "inventory.toml",
