@@ -7,7 +7,8 @@
   challenge ACK. After standby it was a second sequence number.
 - **Fix:** `KnownSyns`, a table of 2^19 fingerprints of the SYNs that standby passed and of the handshakes whose completion validated. A SYN that
   is about to be answered is looked up, and passed if it is there. A SYN that only gets a cookie still leaves no state. Each entry
-  admits 15 repeats and the table 20,000 a second, so replays can neither flood a server nor use up the others' share. It is a BPF map of its own, so an
+  admits 15 repeats and the table 20,000 a second, so replays cannot flood a server. Beyond that rate a repeat is shed:
+  answering it, as at first, let a looped capture bring the bug back. It is a BPF map of its own, so an
   upgrade keeps the other state.
 - **Rejected:** `recent_completions` as the table. It is indexed by the cookie, so it lacks Linux's handshakes, and forgets with the slot. Dropping the
   repeat would hang a client whose first SYN was lost behind the filter.

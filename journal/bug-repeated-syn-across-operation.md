@@ -19,8 +19,17 @@
   to 70 s longer. `remove` takes about 0.3 s longer, and 2 s at worst. A SYN that a server looks up reads one more word.
 - **Tests:** `test_route_changes_behind_nat.py` and `test_kernel_repeated_syns.py`.
 
+## Failed attempts
+
+Both were found by a model tester of this fix.
+
+- A server held a slot only if no SYN had reached it for 1 s, so a health check hid the filter. Now any cookie of the current slot holds it.
+- `remove` read the master copy first, and hung on a stalled file system. It now waits 0.5 s for it.
+
 ## Left
 
+- Under a flood `insert` waits only 0.5 s, so as not to delay the protection. That leaves a client of another, unflooded service exposed if it
+  loses Linux's SYN-ACKs for longer.
 - An insertion by hand, by `watch`'s restoration or without probes has no such preparation. `syn_cookies = "always"` needs none.
 - A client that loses every SYN-ACK of Linux for over 3 s across `insert`.
 - A repeat across a change of the slot (`test_change_of_the_slot`, an expected failure). A node without state for each SYN computes the

@@ -1,4 +1,6 @@
 // `syntick remove`: withdraws the route, then reports only what the router or a filter confirms.
+#include <future>
+
 #include <fmt/format.h>
 
 #include "base/clock.hpp"
@@ -14,6 +16,7 @@
 namespace syntick {
 namespace {
 
+constexpr std::chrono::milliseconds kMasterCopyTimeout{500};
 constexpr int64_t kDrainIntervalMs = 500;
 constexpr int64_t kDefaultDrainTimeoutSeconds = 30;
 
@@ -30,12 +33,10 @@ class Removal {
 
   // Returns false if a filter is still in use at the timeout.
   bool run(int64_t timeout_s) {
-    try {
-      master_ = flags_.fleet.read_master_copy();
-    } catch (const InputError& error) {
-      keyring_error_ = error.what();
-    }
-    withdraw_routes();
+    // The master copy's file system may have stalled.
+    auto reading = std::async(std::launch::async, [this] { read_master_copy(); });
+    withdraw_routes(reading.wait_for(kMasterCopyTimeout) == std::future_status::ready);
+    reading.get();
     const int64_t deadline_ms = get_monotonic_ms() + timeout_s * 1000;
     poller_.poll_nodes(master_);
     DrainState state;
@@ -48,13 +49,21 @@ class Removal {
   }
 
  private:
+  void read_master_copy() {
+    try {
+      master_ = flags_.fleet.read_master_copy();
+    } catch (const InputError& error) {
+      keyring_error_ = error.what();
+    }
+  }
+
   // The servers of a quiet service may not have noticed the filters. A dead filter causes no wait for them.
-  void withdraw_routes() const {
+  void withdraw_routes(bool has_master_copy) const {
     Prober prober(inventory_, ProbeRate::kContinuous);
     try {
       FleetPoller filter_poller(filters_);
       FleetPoller poller(inventory_.nodes);
-      if (has_answering_filter(filter_poller.poll_nodes(master_, 0, kProbePollTimeoutMs)))
+      if (has_master_copy && has_answering_filter(filter_poller.poll_nodes(master_, 0, kProbePollTimeoutMs)))
         request_cookies(prober, poller, master_, 0, false);
     } catch (const std::runtime_error& error) {
       log_warning("cannot announce the removal to the servers: {}", error.what());

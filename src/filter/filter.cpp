@@ -98,13 +98,14 @@ void Filter::pass_known_syns(std::span<const PacketView> packets) {
     hashes[index] = hash_syn(packets[index]);
     __builtin_prefetch(&known_syns.get_bucket(hashes[index]));
   });
-  bool has_passed_syn = false;
+  bool has_known_syn = false;
   visit_outcomes(result_.outcomes, packet_count, Outcome::kSynAnswered, [&](uint32_t index) {
-    if (!known_syns.admit_repeat(hashes[index], now_ns_)) return;
-    result_.outcomes[index] = Outcome::kStandby;
-    has_passed_syn = true;
+    const Outcome outcome = known_syns.screen_syn(hashes[index], now_ns_);
+    if (outcome == Outcome::kSynAnswered) return;
+    result_.outcomes[index] = outcome;
+    has_known_syn = true;
   });
-  if (has_passed_syn) result_.count_outcomes(packet_count);
+  if (has_known_syn) result_.count_outcomes(packet_count);
 }
 
 // For a SYN whose IP header and fixed TCP header are valid.

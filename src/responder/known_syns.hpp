@@ -4,6 +4,7 @@
 
 #include "packet/segment.hpp"
 #include "responder/keyed_hash.hpp"
+#include "responder/outcome.hpp"
 #include "responder/token_bucket.hpp"
 
 namespace syntick {
@@ -47,15 +48,17 @@ struct KnownSyns {
     entries[0].store(syn_hash);
   }
 
-  // True if the SYN is to be passed.
-  SYNTICK_INLINE bool admit_repeat(uint64_t syn_hash, uint64_t now_ns) {
+  // The outcome of a SYN that is due a cookie unless it is known. Beyond the rate a repeat is shed, since
+  // Linux repeats its own SYN-ACK.
+  SYNTICK_INLINE Outcome screen_syn(uint64_t syn_hash, uint64_t now_ns) {
     SharedWord<uint64_t>* entry = find_entry(syn_hash);
     if (entry == nullptr) [[likely]]
-      return false;
+      return Outcome::kSynAnswered;
     const uint64_t bits = entry->load();
-    if ((bits & kMaxRepeatCount) == 0) return false;
+    if ((bits & kMaxRepeatCount) == 0) return Outcome::kSynAnswered;
     entry->compare_and_swap(bits, bits - 1);
-    return repeats.take_available_tokens(1, kMaxRepeatRate, kRepeatBurstNs, now_ns) != 0;
+    return repeats.take_available_tokens(1, kMaxRepeatRate, kRepeatBurstNs, now_ns) != 0 ? Outcome::kStandby
+                                                                                         : Outcome::kShed;
   }
 
  private:

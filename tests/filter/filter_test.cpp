@@ -79,6 +79,7 @@ TEST_F(FilterTest, PassesRepeatsAtABoundedRate) {
   for (const std::vector<Segment>& batch : batches) process_segments(batch);
   EXPECT_EQ(count_packets(Outcome::kStandby) - 10'000,
             KnownSyns::kMaxRepeatRate * KnownSyns::kRepeatBurstNs / kSecondNs);
+  EXPECT_EQ(count_packets(Outcome::kSynAnswered), 0);
 }
 
 TEST_F(FilterTest, OneConnectionCountsAsOneCompletionOnAnyWorker) {

@@ -29,9 +29,10 @@ SYNTICK_BPF_FUNCTION int insert_known_syn(uint64_t syn_hash) {
   return 0;
 }
 
-SYNTICK_BPF_FUNCTION int admit_repeated_syn(uint64_t syn_hash, uint64_t now_ns) {
+// Returns an Outcome.
+SYNTICK_BPF_FUNCTION int screen_known_syn(uint64_t syn_hash, uint64_t now_ns) {
   KnownSyns* syns = find_value(known_syns, 0U);
-  return syns != nullptr && syns->admit_repeat(syn_hash, now_ns);
+  return static_cast<int>(syns == nullptr ? Outcome::kSynAnswered : syns->screen_syn(syn_hash, now_ns));
 }
 
 SYNTICK_INLINE xdp_action pass_syn(XdpCpuState& cpu, uint8_t service_index) {
@@ -74,7 +75,10 @@ SYNTICK_INLINE xdp_action admit_syn(XdpCpuState& cpu, uint8_t service_index, Pro
     is_answered = state->shares.admit_all_syns(cpu.shed_state, 1, cpu.monotonic_ns) != 0;
   }
   if (!is_answered) return apply_outcome(cpu, Outcome::kShed);
-  return admit_repeated_syn(hash_syn(), cpu.monotonic_ns) != 0 ? pass_syn(cpu, service_index) : XDP_PASS;
+  const auto outcome = static_cast<Outcome>(screen_known_syn(hash_syn(), cpu.monotonic_ns));
+  if (outcome == Outcome::kSynAnswered) [[likely]]
+    return XDP_PASS;
+  return outcome == Outcome::kStandby ? pass_syn(cpu, service_index) : apply_outcome(cpu, Outcome::kShed);
 }
 
 // Returns the final Outcome of a SYN that admit_syn() accepted and that got no reply.

@@ -183,6 +183,18 @@ SYNTICK_BPF_FUNCTION int hold_all_services() {
   return 0;
 }
 
+// For the scratch's valid cookie. Its issuer may leave the path at any moment. One of an earlier slot may be
+// this server's own, and must not prolong the hold.
+SYNTICK_BPF_FUNCTION int hold_slot_of_cookie() {
+  const Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr || scratch->is_self_test || has_probe_window(scratch->segment.window)) return 0;
+  const uint64_t key_index = make_opaque<uint64_t>(scratch->handshake.live_key_index);
+  const SlotKey* keys = scratch->epoch.keys.keys;
+  if (key_index < kMaxLiveKeys && keys[key_index].slot >= keys[0].slot)
+    hold_slot(*scratch, scratch->service_index);
+  return 0;
+}
+
 // For a completion whose cookie has opened a connection. If no SYN reaches the service, a filter issued it,
 // and that filter's flood may arrive at any moment.
 SYNTICK_INLINE void detect_filter(const Context& context) {

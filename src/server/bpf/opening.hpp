@@ -86,6 +86,7 @@ SYNTICK_INLINE int open_connection(__sk_buff* packet, const Context& context, tc
     return kDrop;
   }
   context.count_packet(Reason::kAccepted);
+  hold_slot_of_cookie();
   return kPass;
 }
 

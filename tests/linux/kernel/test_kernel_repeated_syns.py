@@ -72,6 +72,23 @@ def test_unannounced_loss_of_a_filter(relayed_testbed, uses_xdp):
         time.sleep(FLOOD_HOLD_S)
 
 
+@pytest.mark.parametrize("mode", ["auto"])
+def test_loss_of_a_filter_that_some_syns_bypass(relayed_testbed):
+    """Such as those of a health check."""
+    testbed = relayed_testbed
+    testbed.start_application()
+    testbed.start_syntick()
+    testbed.start_filter()
+    for service in SERVICES:
+        assert not testbed.request_echo(service)
+        testbed.insert_filter()
+        assert testbed.request_echo(service)
+        testbed.remove_filter()
+    testbed.insert_filter()
+    with check_repeated_syns(testbed):
+        testbed.remove_filter()
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("mode", ["auto"])
 def test_end_of_a_flood(relayed_testbed):
