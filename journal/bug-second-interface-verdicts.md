@@ -9,3 +9,4 @@ Test: `InsertFailsIfSomeCompletionsMissTheServersProgramAndAreReset`.
 
 **A restart of one interface's process made the other's unready for 30 s.** It had seen handshakes on an interface without a process, and kept that
 problem for its whole lifetime. The problem now ends when that interface has a process again.
+Test: `test_server_is_not_ready_while_connections_bypass_its_interface`.
