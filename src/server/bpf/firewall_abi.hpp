@@ -11,6 +11,13 @@ inline constexpr uint32_t kLoopbackIndex = 1;
 enum SentinelKind : uint32_t { kPlainSentinel, kTransparentSentinel, kSentinelKindCount };
 inline constexpr char kSentinelMapName[] = "sentinel_ports";
 
+// The listeners to which the self-test has seen NAT send the services' ports. Its values are Endpoint.
+inline constexpr char kRedirectMapName[] = "redirects";
+
+SYNTICK_INLINE uint32_t make_redirect_key(uint32_t service_index, uint16_t port) {
+  return service_index << 16 | port;
+}
+
 // Has the index of the service interface. libbpf binds it to every program.
 #define SYNTICK_OWNER_SECTION ".rodata.owner"
 

@@ -5,6 +5,19 @@
 
 namespace syntick::server {
 
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_HASH, uint32_t, Endpoint, 4096> redirects{};
+
+// As find_local_flow(), but also for a SYN, which has no conntrack entry yet.
+SYNTICK_INLINE const Flow& predict_local_flow(__sk_buff* packet, Scratch& scratch) {
+  const Flow& flow = find_local_flow(packet, scratch);
+  if (!scratch.segment.is_syn() || &flow != &scratch.segment.flow) return flow;
+  const Endpoint* listener =
+      find_value(redirects, make_redirect_key(scratch.service_index, flow.destination_port));
+  if (listener == nullptr) [[likely]]
+    return flow;
+  return scratch.tracked.local_flow = {flow.source, listener->address, flow.source_port, listener->port};
+}
+
 // For a SYN that is left to Linux. If an earlier connection has left a reversed entry on its tuple, conntrack
 // would call it invalid. Returns the verdict.
 SYNTICK_BPF_FUNCTION int pass_syn(__sk_buff* packet) {

@@ -103,7 +103,7 @@ SYNTICK_INLINE int steer_by_socket(__sk_buff* packet, const Context& context) {
     record_reset(segment);
   if (context.is_forwarded()) [[unlikely]]
     return segment.is_syn() ? kPass : forward_segment(packet, context);
-  bpf_sock* socket = find_socket(packet, find_local_flow(packet, scratch));
+  bpf_sock* socket = find_socket(packet, predict_local_flow(packet, scratch));
   if (socket == nullptr) return steer_without_listener(packet, context);
   const Policy policy = scratch.is_self_test || (segment.is_syn() && !can_check_firewall(packet))
                             ? Policy::kAcceptOnly

@@ -8,9 +8,11 @@
 #include <linux/netfilter/nfnetlink.h>
 
 #include <algorithm>
+#include <cstring>
 #include <filesystem>
 #include <fstream>
 #include <iterator>
+#include <utility>
 
 namespace syntick::server {
 namespace {
@@ -30,16 +32,52 @@ void add_chain(const nlmsghdr& reply, Chains& chains) {
   }
 }
 
-void add_expression(const nlattr* expression, RuleFeatures& features) {
+// What the expressions of one rule have shown so far.
+struct RuleScan {
+  uint32_t source_offset = 0;  // in the IP header, while the latest load is that of the source address
+  std::optional<Address> source;
+  bool diverts = false;
+};
+
+void add_expression(const nlattr* expression, RuleScan& rule, RuleFeatures& features) {
+  constexpr uint32_t kIpv4SourceOffset = 12;
+  constexpr uint32_t kIpv6SourceOffset = 8;
   NetlinkAttributes attributes = parse_nested_attributes(expression);
   const std::string_view name = mnl_attr_get_str(attributes[NFTA_EXPR_NAME]);
-  features.matches_socket |= name == "socket";
-  if (name != "ct" && name != "match") return;
   NetlinkAttributes data = parse_nested_attributes(attributes[NFTA_EXPR_DATA]);
-  if (name == "match") {
-    features.matches_socket |= std::string_view(mnl_attr_get_str(data[NFTA_MATCH_NAME])) == "socket";
-  } else if (data.contains(NFTA_CT_SREG)) {
-    features.sets_connection_mark |= ntohl(mnl_attr_get_u32(data[NFTA_CT_KEY])) == NFT_CT_MARK;
+  const auto get_number = [&](uint16_t type) { return ntohl(mnl_attr_get_u32(data[type])); };
+  const auto get_text = [&](uint16_t type) { return std::string_view(mnl_attr_get_str(data[type])); };
+  features.matches_socket |= name == "socket" || (name == "match" && get_text(NFTA_MATCH_NAME) == "socket");
+  features.sets_connection_mark |=
+      name == "ct" && data.contains(NFTA_CT_SREG) && get_number(NFTA_CT_KEY) == NFT_CT_MARK;
+  rule.diverts |=
+      name == "tproxy" || (name == "nat" && get_number(NFTA_NAT_TYPE) == NFT_NAT_DNAT) ||
+      (name == "target" && (get_text(NFTA_TARGET_NAME) == "TPROXY" || get_text(NFTA_TARGET_NAME) == "DNAT"));
+  if (name == "bitwise") return;  // applies a prefix's mask
+  const uint32_t offset = std::exchange(rule.source_offset, 0);
+  if (name == "payload" && get_number(NFTA_PAYLOAD_BASE) == NFT_PAYLOAD_NETWORK_HEADER)
+    rule.source_offset = get_number(NFTA_PAYLOAD_OFFSET);
+  if (name != "cmp" || (offset != kIpv4SourceOffset && offset != kIpv6SourceOffset) ||
+      get_number(NFTA_CMP_OP) == NFT_CMP_NEQ) {
+    return;
+  }
+  const nlattr* prefix = parse_nested_attributes(data[NFTA_CMP_DATA])[NFTA_DATA_VALUE];
+  uint8_t bytes[sizeof(Address)] = {};
+  std::memcpy(bytes, mnl_attr_get_payload(prefix),
+              std::min<size_t>(mnl_attr_get_payload_len(prefix), sizeof(bytes)));
+  rule.source = offset == kIpv4SourceOffset ? Address::load_ipv4(bytes) : Address::load_ipv6(bytes);
+}
+
+void add_rule(const nlmsghdr& reply, RuleFeatures& features) {
+  constexpr size_t kMaxSourceCount = 16;
+  RuleScan rule;
+  const nlattr* expressions = parse_attributes(reply, sizeof(nfgenmsg))[NFTA_RULE_EXPRESSIONS];
+  for (const nlattr* expression : list_nested_attributes(expressions))
+    add_expression(expression, rule, features);
+  std::vector<Address>& sources = features.diverted_sources;
+  if (rule.diverts && rule.source && sources.size() < kMaxSourceCount &&
+      std::ranges::count(sources, *rule.source) == 0) {
+    sources.push_back(*rule.source);
   }
 }
 
@@ -97,16 +135,13 @@ Chains ChainMonitor::read_chains(const SelfTestSettings& settings) {
 RuleFeatures ChainMonitor::read_rule_features() {
   if (!nftables_features_) {
     RuleFeatures features;
-    dump_nftables(NFT_MSG_GETRULE, [&](const nlmsghdr& reply) {
-      const nlattr* expressions = parse_attributes(reply, sizeof(nfgenmsg))[NFTA_RULE_EXPRESSIONS];
-      for (const nlattr* expression : list_nested_attributes(expressions))
-        add_expression(expression, features);
-    });
+    dump_nftables(NFT_MSG_GETRULE, [&](const nlmsghdr& reply) { add_rule(reply, features); });
     nftables_features_ = features;
   }
-  return {
-      .sets_connection_mark = nftables_features_->sets_connection_mark || is_extension_used("xt_connmark"),
-      .matches_socket = nftables_features_->matches_socket || is_extension_used("xt_socket")};
+  RuleFeatures features = *nftables_features_;
+  features.sets_connection_mark |= is_extension_used("xt_connmark");
+  features.matches_socket |= is_extension_used("xt_socket");
+  return features;
 }
 
 }  // namespace syntick::server

@@ -1,8 +1,9 @@
-// Knows which kinds of netfilter chains the host has. It evaluates no rule.
+// Knows which kinds of netfilter chains and rules the host has. It evaluates no rule.
 #pragma once
 
 #include <array>
 #include <optional>
+#include <vector>
 
 #include "base/netlink.hpp"
 #include "server/self_test/flows.hpp"
@@ -20,6 +21,8 @@ struct Chains {
 struct RuleFeatures {
   bool sets_connection_mark = false;
   bool matches_socket = false;
+  // One address of each source prefix that a TPROXY or DNAT rule names, up to a limit.
+  std::vector<Address> diverted_sources{};
 };
 
 class ChainMonitor {

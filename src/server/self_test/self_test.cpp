@@ -1,11 +1,13 @@
 #include "server/self_test/self_test.hpp"
 
+#include <bpf/bpf.h>
 #include <linux/bpf.h>
 #include <linux/rtnetlink.h>
 
 #include "base/clock.hpp"
 #include "server/netfilter_modules.hpp"
 #include "server/routes.hpp"
+#include "server/tcp_sockets.hpp"
 
 namespace syntick::server {
 namespace {
@@ -25,6 +27,11 @@ constexpr uint32_t kMaxLostAttemptCount = 3;
 // PREROUTING rules may count the SYN that shows a translation, so it is sent only after a change, or rarely.
 constexpr int64_t kMinTranslationAgeMs = 1500;
 constexpr int64_t kMaxTranslationAgeMs = 30'000;
+// NAT may publish a range's port that has no listener. Of a long range, only the first ones are tested.
+constexpr size_t kMaxUnusedPortCount = 64;
+// For the other ports of one range, in one round.
+constexpr int64_t kMaxNewPortsTimeMs = 2000;
+constexpr int64_t kMaxKnownPortsTimeMs = 10;
 
 bool is_silent_failure(SelfTestResult result) {
   return result == kNotAssigned || result == kCompletionDropped || result == kIntercepted ||
@@ -85,17 +92,69 @@ void SelfTest::add_problems(HostReport& report, const LiveKeys& keys) {
   for (ServiceReport& service : report.services) {
     ServiceState& state = states_[service.index];
     if (state.service != service.service) state = {.service = service.service};
-    if (keys.count != 0 && get_boot_time_ms() - state.test_time_ms >= kMinRoundIntervalMs) {
-      update_state(service, report, keys.keys[0]);
+    if (keys.count != 0 && get_boot_time_ms() - state.listening_port.test_time_ms >= kMinRoundIntervalMs) {
+      test_port(service, service.listening_port, report, keys.keys[0], state.listening_port);
+      test_other_ports(service, report, keys.keys[0]);
     }
-    add_self_test_problem(state.result, state.listener, interface_, report, service);
+    const PortState* worst = &state.listening_port;
+    for (const auto& [port, other] : state.other_ports) {
+      if (!is_success(worst->result)) break;
+      if (other.result != kUnknown && other.result != kNoListener && !is_success(other.result))
+        worst = &other;
+    }
+    add_self_test_problem(worst->result, worst->listener, interface_, report, service);
   }
   tracer_.finish_round();
+  store_redirects(report);
 }
 
-void SelfTest::update_state(const ServiceReport& service, const HostReport& report, const SlotKey& key) {
-  ServiceState& state = states_[service.index];
-  const Endpoint endpoint{service.service.address, service.listening_port};
+void SelfTest::test_other_ports(const ServiceReport& service, const HostReport& report, const SlotKey& key) {
+  const Service& range = service.service;
+  std::set<uint16_t> ports;
+  if (range.first_port != range.last_port && chains_.may_redirect[range.address.is_ipv4()]) {
+    for (uint32_t port = range.first_port; port <= range.last_port && ports.size() < kMaxUnusedPortCount;
+         ++port)
+      ports.insert(port);
+    for (const Listener& listener : list_listeners()) {
+      if (listener.can_accept(range)) ports.insert(listener.endpoint.port);
+    }
+    ports.erase(service.listening_port);
+  }
+  std::map<uint16_t, PortState>& states = states_[service.index].other_ports;
+  std::erase_if(states, [&](const auto& entry) { return !ports.contains(entry.first); });
+  std::multimap<int64_t, uint16_t> ports_by_age;
+  for (const uint16_t port : ports) ports_by_age.emplace(states[port].test_time_ms, port);
+  const int64_t start_ms = get_boot_time_ms();
+  for (const auto& [test_time_ms, port] : ports_by_age) {
+    if (get_boot_time_ms() - start_ms >= (test_time_ms == 0 ? kMaxNewPortsTimeMs : kMaxKnownPortsTimeMs))
+      break;
+    test_port(service, port, report, key, states[port]);
+  }
+}
+
+void SelfTest::store_redirects(const HostReport& report) {
+  std::map<uint32_t, Endpoint> redirects;
+  for (const ServiceReport& service : report.services) {
+    const auto add_redirect = [&](const PortState& state) {
+      const Endpoint endpoint{service.service.address, state.translation.port};
+      if (is_success(state.result) && state.listener != endpoint)
+        redirects[make_redirect_key(service.index, endpoint.port)] = state.listener;
+    };
+    add_redirect(states_[service.index].listening_port);
+    for (const auto& [port, state] : states_[service.index].other_ports) add_redirect(state);
+  }
+  if (redirects == redirects_) return;
+  const int map = programs_.get_object().get_map_descriptor(kRedirectMapName);
+  for (const auto& [key, listener] : std::exchange(redirects_, redirects)) {
+    if (!redirects.contains(key)) bpf_map_delete_elem(map, &key);
+  }
+  // Linux answers the SYNs of a port that does not fit.
+  for (const auto& [key, listener] : redirects) bpf_map_update_elem(map, &key, &listener, BPF_ANY);
+}
+
+void SelfTest::test_port(const ServiceReport& service, uint16_t port, const HostReport& report,
+                         const SlotKey& key, PortState& state) {
+  const Endpoint endpoint{service.service.address, port};
   Target target{endpoint, service.public_endpoint,
                 endpoint, service.mac_address.value_or(report.devices.mac_address),
                 key,      service.index};
@@ -119,7 +178,7 @@ void SelfTest::update_state(const ServiceReport& service, const HostReport& repo
   state.listener = target.listener;
 }
 
-SelfTestResult SelfTest::test_service(Target& target, const HostReport& report, ServiceState& state) {
+SelfTestResult SelfTest::test_service(Target& target, const HostReport& report, PortState& state) {
   update_translation(target, state.is_source_refused || !report.virtual_service_marks.empty(),
                      state.translation);
   if (const auto& syn = state.translation.public_syn) {
@@ -172,12 +231,24 @@ Checkpoint SelfTest::trace_prerouting(const Endpoint& destination, MacAddress ma
   Segment syn = tracer_.make_syn(destination);
   // NAT rules do not see a packet of the completions' flow, which has a conntrack entry.
   syn.flow.source_port += kSelfTestPortCount;
-  const Checkpoint checkpoint = tracer_.trace_syn(syn, mac_address, Hook::kAfterPrerouting);
+  const auto trace_from = [&](const Address& source) {
+    syn.flow.source = source;
+    return tracer_.trace_syn(syn, mac_address, Hook::kAfterPrerouting);
+  };
+  const bool is_ipv4 = destination.address.is_ipv4();
+  for (const Address& source : rule_features_.diverted_sources) {
+    if (source.is_ipv4() != is_ipv4) continue;
+    const Checkpoint checkpoint = trace_from(source);
+    if (checkpoint.is_reached &&
+        (checkpoint.socket_state != 0 || !is_local_address(checkpoint.destination.address)))
+      return checkpoint;
+  }
+  const Checkpoint checkpoint = trace_from(get_self_test_address(is_ipv4));
   if (checkpoint.is_reached) return checkpoint;
   // A list of reserved ranges does not contain a neighbour of the service's address.
-  syn.flow.source = destination.address;
-  syn.flow.source.words[3] ^= htonl(8);
-  return tracer_.trace_syn(syn, mac_address, Hook::kAfterPrerouting);
+  Address neighbour = destination.address;
+  neighbour.words[3] ^= htonl(8);
+  return trace_from(neighbour);
 }
 
 SelfTestResult SelfTest::repeat_completion(const Target& target, SelfTestResult last_result) {

@@ -2,6 +2,7 @@
 // (docs/kernel-backend.md).
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "server/programs.hpp"
@@ -29,14 +30,18 @@ class SelfTest {
     uint64_t chains_version = 0;
     int64_t time_ms = 0;
   };
-  struct ServiceState {
-    Service service{};
+  struct PortState {
     Translation translation{};
     Endpoint listener{};
     int64_t test_time_ms = 0;
     SelfTestResult result = SelfTestResult::kUnknown;
     bool is_source_refused = false;  // so the completion may not show what later rules do
     uint32_t silent_round_count = 0;
+  };
+  struct ServiceState {
+    Service service{};
+    PortState listening_port{};                   // that of the ServiceReport
+    std::map<uint16_t, PortState> other_ports{};  // of a range, which PREROUTING may treat differently
   };
   // One service in one round.
   struct Target {
@@ -49,8 +54,11 @@ class SelfTest {
   };
 
   void read_ruleset();
-  void update_state(const ServiceReport& service, const HostReport& report, const SlotKey& key);
-  SelfTestResult test_service(Target& target, const HostReport& report, ServiceState& state);
+  void test_other_ports(const ServiceReport& service, const HostReport& report, const SlotKey& key);
+  void test_port(const ServiceReport& service, uint16_t port, const HostReport& report, const SlotKey& key,
+                 PortState& state);
+  void store_redirects(const HostReport& report);
+  SelfTestResult test_service(Target& target, const HostReport& report, PortState& state);
   void update_translation(const Target& target, bool needs_syn, Translation& translation);
   Checkpoint trace_prerouting(const Endpoint& destination, MacAddress mac_address);
   SelfTestResult repeat_completion(const Target& target, SelfTestResult last_result);
@@ -63,6 +71,7 @@ class SelfTest {
   ChainMonitor chain_monitor_;
   Chains chains_;
   RuleFeatures rule_features_;
+  std::map<uint32_t, Endpoint> redirects_;  // a copy of the BPF map
   std::array<ServiceState, kMaxServices> states_{};
 };
 

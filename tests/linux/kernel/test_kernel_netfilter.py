@@ -11,13 +11,14 @@ import pytest
 from support.admission_suite import GREETING
 from support.background import repeat_in_background
 from support.foreign_programs import list_tcx_programs
+from support.host_features import IP_TRANSPARENT, PROXY_PORT
 from support.kernel_host import (INTERFACE, SELF_TEST_ADDRESSES, SELF_TEST_PORT, SERVICE_PORT, SERVICES,
                                  check_echo, receive_exactly)
 from support.linux_clients import ClientStream, has_cookie, run_clients
 from support.packet_relay import DROP
 from support.processes import run_syntick
-from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_SERVICES, FILTER, STOCK, load_ruleset,
-                                 without_cookies)
+from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, CONTAINER_SERVICES, FILTER,
+                                 FLOODED_BACKLOG, PUBLISHED_PORT, STOCK, load_ruleset, without_cookies)
 from support.waiting import wait_until
 from test_kernel_firewall import (MASQUERADE, NOT_SYN, REDIRECT, REDIRECT_PORT, RULESETS, SYN, check_ban,
                                   connect, get_rule_counts, make_ban, make_chain, make_syn_proxy,
@@ -252,3 +253,42 @@ def test_detach_refuses_while_cookies_arrive_through_nfqueue(testbed):
         result = run_syntick("server", "detach", "--interface", INTERFACE, "--drain-time-s=10",
                              expected_code=1)
         assert "cookies still arrive" in result.stderr
+
+
+@pytest.mark.parametrize("mode", ["auto", "always"])
+@pytest.mark.parametrize("ports", [[REDIRECT_PORT], [REDIRECT_PORT, SERVICE_PORT]], ids=["one", "two"])
+def test_redirected_port_gets_cookies(testbed, ports):
+    replace_ruleset(testbed, REDIRECT)
+    for port in ports:
+        testbed.start_application(port=port, backlog=FLOODED_BACKLOG)
+    testbed.start_syntick()
+    with testbed.use_cookies():
+        assert any(run_clients(testbed.request_echo))
+
+
+@pytest.mark.parametrize("mode", ["always"])
+@pytest.mark.parametrize("has_proxy", [True, False], ids=["proxy", "no_proxy"])
+def test_published_port_in_a_range_is_found(testbed, has_proxy):
+    for port in (SERVICE_PORT - 1, SERVICE_PORT + 1, *[SERVICE_PORT] * has_proxy):
+        testbed.start_application(port=port)
+    application = testbed.start_application(port=CONTAINER_PORT, namespace=testbed.create_container())
+    ranges = [f"{service.rpartition(':')[0]}:{SERVICE_PORT - 1}-{SERVICE_PORT + 1}" for service in SERVICES]
+    testbed.start_syntick(services=ranges)
+    load_ruleset(testbed.server, PUBLISHED_PORT)
+    wait_until(lambda: testbed.get_problems().count("NAT forwards") == len(ranges))
+    assert len(run_clients(testbed.request_echo)) == len(application.peers)
+    load_ruleset(testbed.server, "flush table inet ports")
+    testbed.node.wait_until_ready()
+
+
+@pytest.mark.parametrize("mode", ["always"])
+def test_transparent_proxy_for_some_sources_is_found(testbed):
+    testbed.start_application()
+    proxy = testbed.start_application(port=PROXY_PORT, options=[IP_TRANSPARENT])
+    rules = "; ".join(
+        f"{family} saddr {address}/{length} tcp dport {SERVICE_PORT} tproxy {family} to :{PROXY_PORT}"
+        for family, address, length in zip(("ip", "ip6"), CLIENT_ADDRESSES, (25, 64)))
+    replace_ruleset(testbed, make_chain(rules, "prerouting", -150))
+    testbed.start_syntick(may_be_unready=True)
+    wait_until(lambda: testbed.get_problems().count("TPROXY") == len(SERVICES))
+    assert len(run_clients(testbed.request_echo)) == len(proxy.peers)

@@ -12,7 +12,7 @@ import pytest
 from support import host_features
 from support.daemons import write_config
 from support.foreign_programs import TCX_DROP, attach_marking_program, attach_tcx_program, list_tcx_programs
-from support.host_features import OBSTACLES, SKIP_STATIC_CHECKS, SUPPORTED_FEATURES, add_chain, redirect_port
+from support.host_features import OBSTACLES, SKIP_STATIC_CHECKS, SUPPORTED_FEATURES, add_chain
 from support.kernel_host import INTERFACE, SELF_TEST_ADDRESSES, SERVICE_PORT, SERVICES, check_echo
 from support.linux_clients import run_clients
 from support.processes import run_syntick
@@ -46,11 +46,6 @@ def wait_for_state(testbed, is_expected=lambda problems: not problems):
         time.sleep(0.05)
 
 
-def expects_cookies(mode, has_service_listener):
-    """Without a listener on the service's own port, the server leaves the SYNs to Linux."""
-    return mode == "filter" or (mode != "stock" and has_service_listener)
-
-
 def check_host(testbed, tmp_path, expected_code):
     path = tmp_path / "server.toml"
     write_config(path, interface=INTERFACE, service=SERVICES, keyring=str(testbed.keyring_path))
@@ -67,7 +62,7 @@ def test_supported_host_serves_cookie_clients(testbed, add_feature):
     testbed.start_syntick()
     with testbed.use_cookies():
         cookie_flags = run_clients(testbed.request_echo)
-    assert any(cookie_flags) == expects_cookies(testbed.mode, add_feature is not host_features.redirect_port)
+    assert any(cookie_flags) == (testbed.mode != "stock")
     assert testbed.node is None or testbed.node.is_ready()
 
 
@@ -138,8 +133,7 @@ def test_random_host_serves_cookies_or_is_unready(create_routed_host, seed):
             testbed.insert_filter()
         with testbed.use_cookies():
             cookie_flags = run_clients(testbed.request_echo)
-        # A redirected flood does not fill the listener of the service's own port.
-        assert any(cookie_flags) == (is_ready and (mode != "auto" or redirect_port not in features))
+        assert any(cookie_flags) == is_ready
 
 
 @with_own_cookies
