@@ -6,6 +6,11 @@ A model tester of host setups found it. Behind a filter, a ban in PREROUTING ref
 
 **Fix.** Such a completion first passes through the backlog, which clears the mark.
 
+**Still open.** The bridge also shows PREROUTING the real completion, without a conntrack entry. A rule may drop or redirect it before the
+program sees it. A program on the bridge's ports could send it straight to the bridge's tc hook, but past the `bridge` family's bans and the port's
+state, so it was not built. The self-test now traces such an ACK, and the server is unready instead of failing its clients.
+
 **Cost.** One more pass for each cookie connection on such a bridge.
 
-**Test.** `test_prerouting_ban_holds_behind_bridge_netfilter` in tests/linux/kernel/test_kernel_netfilter.py.
+**Tests.** `test_prerouting_ban_holds_behind_bridge_netfilter` and `test_linux_answers_where_bridge_netfilter_would_break_cookies`
+in tests/linux/kernel/test_kernel_netfilter.py.

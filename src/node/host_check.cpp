@@ -51,8 +51,10 @@ std::string HostCheck::format_text() const {
   std::string text;
   for (const std::string& problem : problems) text += fmt::format("host: {}\n", problem);
   for (const ServiceResult& result : services) {
-    text += fmt::format("{}: {} be protected{}\n", format_service(result.service),
-                        is_protectable(result) ? "can" : "cannot", problems.empty() ? "" : " on this host");
+    const char* verdict = result.is_verified ? "can be protected" : "not verified";
+    text += fmt::format("{}: {}{}\n", format_service(result.service),
+                        is_protectable(result) ? verdict : "cannot be protected",
+                        problems.empty() ? "" : " on this host");
     for (const std::string& problem : result.problems) text += fmt::format("  {}\n", problem);
   }
   for (const std::string& omission : omissions) text += fmt::format("not checked: {}\n", omission);

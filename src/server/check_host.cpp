@@ -1,5 +1,9 @@
 // `syntick check --host` for a server's configuration.
+#include <fmt/core.h>
+
 #include "base/clock.hpp"
+#include "base/endpoint.hpp"
+#include "base/services.hpp"
 #include "bpf/inspection.hpp"
 #include "lease/lease_access.hpp"
 #include "server/links.hpp"
@@ -20,7 +24,7 @@ bool has_program_without_self_test(const Interface& interface) {
 // With programs and a secret of its own, so that it needs no running server, and disturbs none. Returns
 // whether the host has a firewall.
 bool run_self_test(const Interface& interface, const ServiceConfig& config, ServerOptions options,
-                   HostReport& report) {
+                   HostReport& report, HostCheck& check) {
   constexpr int64_t kLeaseMs = 600'000;
   const Injector injector;
   Programs programs(interface, Purpose::kHostCheck);
@@ -40,6 +44,16 @@ bool run_self_test(const Interface& interface, const ServiceConfig& config, Serv
   SelfTest self_test(interface, programs, injector);
   const FileDescriptor link = link_to_ingress(programs.get_steering_program(), interface.index);
   self_test.add_problems(report, select_live_keys(keyring.get_schedule(), now.unix_time_ms).keys);
+  for (size_t position = 0; position < report.services.size(); ++position) {
+    const ServiceReport& service = report.services[position];
+    if (!self_test.is_refused(service.index)) continue;
+    check.services[position].is_verified = false;
+    check.omissions.push_back(fmt::format(
+        "whether a cookie opens a connection to {}: the firewall or the routes refuse the test's client {}; "
+        "open the port, and accept that address",
+        format_service(service.service),
+        format_address(get_self_test_address(service.service.address.is_ipv4()))));
+  }
   return programs.get_self_test_counts().steering[static_cast<size_t>(Steering::kSynSubmitted)] != 0;
 }
 
@@ -70,7 +84,7 @@ HostCheck check_server_host(const ServerConfig& config) {
     }
     constexpr ServerOptions kFewestOptions{kMinFleetMss, UINT16_MAX, 0,
                                            kTimestampsOption | kEcnOption | kWindowScalingOption};
-    if (run_self_test(interface, *services, options.value_or(kFewestOptions), report)) {
+    if (run_self_test(interface, *services, options.value_or(kFewestOptions), report, check)) {
       check.omissions.emplace_back(
           "which clients the firewall admits: its rules will decide that, as they do now");
     }

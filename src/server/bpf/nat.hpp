@@ -28,11 +28,19 @@ SYNTICK_BPF_FUNCTION int pass_syn(__sk_buff* packet) {
   bpf_sock* socket = find_socket(packet, context.scratch->tracked.local_flow);
   const tcp_sock* connection =
       socket == nullptr || socket->state == BPF_TCP_LISTEN ? nullptr : get_full_socket(socket);
-  if (connection == nullptr) apply_to_entry(packet, kExpireEntry);
-  // As with Linux's challenge ACK, a client that has forgotten the connection resets it and tries again.
-  const int verdict = connection == nullptr ? kPass : send_keepalive(packet, context, connection);
+  Scratch& scratch = *context.scratch;
+  if (connection == nullptr) {
+    apply_to_entry(packet, kExpireEntry);
+  } else {
+    // Linux answers a keepalive as it would the SYN, by the connection's own route. A client that has
+    // forgotten the connection then resets it, and tries again.
+    scratch.output = {.flow = scratch.segment.flow,
+                      .sequence = SYNTICK_READ_KERNEL(connection->rcv_nxt) - 1,
+                      .acknowledgement = SYNTICK_READ_KERNEL(connection->snd_una),
+                      .flags = kAck};
+  }
   if (socket != nullptr) release_socket(socket);
-  return verdict;
+  return connection == nullptr || substitute_output(packet) ? kPass : kDrop;
 }
 
 SYNTICK_BPF_FUNCTION int assign_translated_socket(__sk_buff* packet) {

@@ -50,4 +50,14 @@ Problems check_packet_sockets(const Interface& interface, bool is_ipv4) {
   return {};
 }
 
+const char* get_bridge_sysctl_name(bool is_ipv4) {
+  return is_ipv4 ? "bridge-nf-call-iptables" : "bridge-nf-call-ip6tables";
+}
+
+bool has_bridge_netfilter(bool is_ipv4) {
+  int value = 0;
+  std::ifstream(fmt::format("/proc/sys/net/bridge/{}", get_bridge_sysctl_name(is_ipv4))) >> value;
+  return value != 0;
+}
+
 }  // namespace syntick::server

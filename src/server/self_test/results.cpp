@@ -60,6 +60,12 @@ std::string describe_failure(SelfTestResult failure, const Endpoint& listener, c
           "that "
           "change a packet's hash",
           name);
+    case kBridged:
+      return fmt::format(
+          "br_netfilter runs PREROUTING ahead of interface {}, where the rules drop or redirect a cookie's "
+          "ACK "
+          "for {}; run `sysctl -w net.bridge.{}=0`",
+          interface.name, name, get_bridge_sysctl_name(report.service.address.is_ipv4()));
     case kNoListener:
       if (!obstacles.empty()) return obstacles.front();
       return fmt::format("no socket listens on {}; start the application, or correct --service",

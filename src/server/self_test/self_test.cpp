@@ -7,6 +7,7 @@
 #include "base/clock.hpp"
 #include "server/netfilter_modules.hpp"
 #include "server/routes.hpp"
+#include "server/self_test/causes.hpp"
 #include "server/tcp_sockets.hpp"
 
 namespace syntick::server {
@@ -75,7 +76,10 @@ struct SteeringCounts {
 }  // namespace
 
 SelfTest::SelfTest(Interface interface, const Programs& programs, const Injector& injector)
-    : interface_(std::move(interface)), programs_(programs), tracer_(programs, injector) {
+    : interface_(std::move(interface)),
+      is_bridge_(read_link(interface_.index).kind == "bridge"),
+      programs_(programs),
+      tracer_(programs, injector) {
   programs.get_self_test_settings().source_port = tracer_.get_source_port();
   read_ruleset();  // the steering program is attached before the first round
 }
@@ -194,6 +198,10 @@ SelfTestResult SelfTest::test_service(Target& target, const HostReport& report, 
   if (!is_local_address(target.listener.address)) {
     return target.listener.address == target.endpoint.address ? kForeignAddress : kForwarded;
   }
+  if (is_bridge_ && (target.listener != target.endpoint || state.translation.drops_early_ack) &&
+      has_bridge_netfilter(target.endpoint.address.is_ipv4())) {
+    return kBridged;
+  }
   if (!can_edit_conntrack_entries() && chains_.has_nat[target.endpoint.address.is_ipv4()] &&
       (target.listener != target.endpoint || rule_features_.sets_connection_mark)) {
     return kEntryNotEditable;
@@ -223,6 +231,8 @@ void SelfTest::update_translation(const Target& target, bool needs_syn, Translat
              translation.service_syn);
   update_syn(target.public_endpoint != target.endpoint && is_local_address(target.public_endpoint.address),
              target.public_endpoint, translation.public_syn);
+  if (is_due || !translation.service_syn)
+    translation.drops_early_ack = is_bridge_ && translation.service_syn && detect_dropped_ack(target);
   if (is_sent) translation.time_ms = now_ms;
   if (is_sent && !is_lost) translation.chains_version = chains_.version;
 }
@@ -249,6 +259,21 @@ Checkpoint SelfTest::trace_prerouting(const Endpoint& destination, MacAddress ma
   Address neighbour = destination.address;
   neighbour.words[3] ^= htonl(8);
   return trace_from(neighbour);
+}
+
+// True if PREROUTING passes a SYN, but no ACK without one. Each ACK is followed by a SYN as its control,
+// because an overloaded host loses both.
+bool SelfTest::detect_dropped_ack(const Target& target) {
+  const auto passes_prerouting = [&](uint8_t flags) {
+    Segment segment = tracer_.make_syn(target.endpoint);
+    segment.flow.source_port += kSelfTestPortCount;
+    segment.flags = flags;
+    return tracer_.trace_syn(segment, target.mac_address, Hook::kAfterPrerouting).is_reached;
+  };
+  for (uint32_t count = 0; count < kMaxLostAttemptCount; ++count) {
+    if (passes_prerouting(kAck) || !passes_prerouting(kSyn)) return false;
+  }
+  return true;
 }
 
 SelfTestResult SelfTest::repeat_completion(const Target& target, SelfTestResult last_result) {

@@ -20,12 +20,17 @@ class SelfTest {
   // The steering program must be attached, and have the services of `report` and a lease of `keys`.
   // Throws std::system_error.
   void add_problems(HostReport& report, const LiveKeys& keys);
+  // After add_problems(): true if the firewall or the routes have kept the test from opening a connection.
+  bool is_refused(uint32_t service_index) const {
+    return states_[service_index].listening_port.result == SelfTestResult::kRefused;
+  }
 
  private:
   // What PREROUTING does to a service's SYN.
   struct Translation {
     std::optional<Checkpoint> service_syn{};
     std::optional<Checkpoint> public_syn{};
+    bool drops_early_ack = false;  // which precedes its SYN; known only on a bridge
     uint16_t port = 0;
     uint64_t chains_version = 0;
     int64_t time_ms = 0;
@@ -61,11 +66,13 @@ class SelfTest {
   SelfTestResult test_service(Target& target, const HostReport& report, PortState& state);
   void update_translation(const Target& target, bool needs_syn, Translation& translation);
   Checkpoint trace_prerouting(const Endpoint& destination, MacAddress mac_address);
+  bool detect_dropped_ack(const Target& target);
   SelfTestResult repeat_completion(const Target& target, SelfTestResult last_result);
   SelfTestResult try_completion(const Target& target);
   SelfTestResult classify_trace(const Target& target, const Trace& trace);
 
   Interface interface_;
+  bool is_bridge_;
   const Programs& programs_;
   Tracer tracer_;
   ChainMonitor chain_monitor_;

@@ -5,16 +5,18 @@ import contextlib
 import signal
 import socket
 import struct
+import time
 
 import pytest
 
 from support.admission_suite import GREETING
 from support.background import repeat_in_background
+from support.daemons import write_config
 from support.foreign_programs import list_tcx_programs
 from support.host_features import IP_TRANSPARENT, PROXY_PORT
-from support.kernel_host import (INTERFACE, SELF_TEST_ADDRESSES, SELF_TEST_PORT, SERVICE_PORT, SERVICES,
-                                 check_echo, receive_exactly)
-from support.linux_clients import ClientStream, has_cookie, run_clients
+from support.kernel_host import (GATEWAY_IPV4, GATEWAY_IPV6, INTERFACE, SELF_TEST_ADDRESSES, SELF_TEST_PORT,
+                                 SERVICE_PORT, SERVICES, check_echo, receive_exactly)
+from support.linux_clients import ClientStream, close_silently, has_cookie, run_clients
 from support.packet_relay import DROP
 from support.processes import run_syntick
 from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, CONTAINER_SERVICES, FILTER,
@@ -29,6 +31,11 @@ pytestmark = [pytest.mark.root, pytest.mark.slow]
 SECOND_PORT = 80
 DROP_INVALID = make_chain("ct state invalid drop", priority=10)
 LATE_BAN = make_chain(make_ban(match="ct state new"), priority=10)
+
+
+def has_unacknowledged_data(testbed, port):
+    lines = testbed.server.run_command("ss", "-Htn", f"sport = :{port}").splitlines()
+    return any(line.split()[2] != "0" for line in lines)
 
 
 def flush_conntrack(namespace):
@@ -73,33 +80,33 @@ def move_server_to_bridge(testbed):
         testbed.server.set_sysctl(f"net.bridge.bridge-nf-call-{variant}", 1)
 
 
-@pytest.mark.parametrize("mode", [STOCK, pytest.param("always", marks=pytest.mark.guest)])
+@pytest.mark.parametrize("mode", [STOCK, pytest.param("filter", marks=pytest.mark.guest)])
 def test_two_redirected_ports_share_a_source_port(testbed):
     def use_both_ports(service, port):
         clients = []
         for destination in (service, second_services[service]):
             clients.append(testbed.connect(destination, port))
-            testbed.check_issuer([has_cookie(clients[-1])])
+            is_cookie = has_cookie(clients[-1])
             check_echo(clients[-1])
         for client in clients:
             check_echo(client, 200_000)
+        return is_cookie
 
     second_services = {service: f"{service.rpartition(':')[0]}:{SECOND_PORT}" for service in SERVICES}
     redirect = f"tcp dport {{ {SERVICE_PORT}, {SECOND_PORT} }} redirect to :{REDIRECT_PORT}"
     replace_ruleset(testbed,
                     make_chain(redirect, "prerouting", -100, "nat") + make_chain("ct state invalid drop"))
-    for port in (SERVICE_PORT, SECOND_PORT, REDIRECT_PORT):
-        testbed.start_application(port=port)
-    testbed.start_syntick(services=(*SERVICES, *second_services.values()))
-    run_clients(use_both_ports, 4)
+    testbed.start_application(port=REDIRECT_PORT)
+    if testbed.mode == "filter":
+        arguments = [f"--service={service}" for service in second_services.values()]
+        testbed.node = testbed.start_server(*arguments)
+        testbed.start_filter(arguments=arguments)
+        testbed.insert_filter()
+    testbed.check_issuer(run_clients(use_both_ports, 4))
 
 
 @without_cookies
 def test_redirected_session_outlives_its_conntrack_entry(testbed):
-    def has_unacknowledged_data():  # its retransmission would leave without the translation
-        lines = testbed.server.run_command("ss", "-Htn", f"sport = :{REDIRECT_PORT}").splitlines()
-        return any(line.split()[2] != "0" for line in lines)
-
     replace_ruleset(testbed, REDIRECT)
     for port in (SERVICE_PORT, REDIRECT_PORT):
         testbed.start_application(port=port)
@@ -107,7 +114,8 @@ def test_redirected_session_outlives_its_conntrack_entry(testbed):
     clients = {service: testbed.connect(service, timeout_s=30) for service in SERVICES}
     for client in clients.values():
         check_echo(client)
-    wait_until(lambda: not has_unacknowledged_data())
+    # A retransmission would leave without the translation.
+    wait_until(lambda: not has_unacknowledged_data(testbed, REDIRECT_PORT))
     flush_conntrack(testbed.server)
     run_clients(lambda service, _: check_echo(clients[service]), 1)
 
@@ -292,3 +300,107 @@ def test_transparent_proxy_for_some_sources_is_found(testbed):
     testbed.start_syntick(may_be_unready=True)
     wait_until(lambda: testbed.get_problems().count("TPROXY") == len(SERVICES))
     assert len(run_clients(testbed.request_echo)) == len(proxy.peers)
+
+
+BRIDGED_RULESETS = pytest.mark.parametrize("ruleset, port", [
+    (make_chain(f"ct state new {NOT_SYN} drop", "prerouting", -150), SERVICE_PORT),
+    (REDIRECT, REDIRECT_PORT),
+], ids=["new_needs_syn", "redirect"])
+
+
+@pytest.mark.parametrize("mode", ["always"])
+@BRIDGED_RULESETS
+def test_linux_answers_where_bridge_netfilter_would_break_cookies(testbed, ruleset, port):
+    move_server_to_bridge(testbed)
+    replace_ruleset(testbed, ruleset)
+    testbed.start_application(port=port)
+    testbed.start_syntick(may_be_unready=True)
+    wait_until(lambda: testbed.get_problems().count("br_netfilter") == len(SERVICES))
+    assert not any(run_clients(testbed.request_echo))
+    for variant in ("iptables", "ip6tables"):
+        testbed.server.set_sysctl(f"net.bridge.bridge-nf-call-{variant}", 0)
+    testbed.node.wait_until_ready()
+    assert all(run_clients(testbed.request_echo))
+
+
+@pytest.mark.xfail(strict=True, reason="the bridge runs PREROUTING before the steering program")
+@pytest.mark.parametrize("mode", [FILTER])
+@BRIDGED_RULESETS
+def test_filter_cookie_opens_a_connection_behind_bridge_netfilter(testbed, ruleset, port):
+    move_server_to_bridge(testbed)
+    replace_ruleset(testbed, ruleset)
+    testbed.start_application(port=port)
+    testbed.start_syntick(may_be_unready=True)
+    assert any(run_clients(lambda service, _: testbed.request_echo(service, timeout_s=3)))
+
+
+@pytest.mark.parametrize("mode", [STOCK])
+def test_host_check_does_not_vouch_for_a_closed_port(testbed, tmp_path):
+    path = tmp_path / "server.toml"
+    write_config(path, interface=INTERFACE, service=SERVICES, keyring=str(testbed.keyring_path))
+    testbed.start_application()
+    replace_ruleset(testbed, make_chain(f"tcp dport {SERVICE_PORT} drop"))
+    output = run_syntick("check", "--host", path).stdout
+    assert all(f"{service}: not verified" in output for service in SERVICES)
+    assert all(f"refuse the test's client {address}" in output for address in SELF_TEST_ADDRESSES)
+    replace_ruleset(testbed, RULESETS["stateful"])
+    assert run_syntick("check", "--host", path).stdout.count("can be protected") == len(SERVICES)
+
+
+def abandon_and_reuse_ports(testbed, stop_cookies):
+    """The clients of cookie connections vanish, and connect again from the same ports."""
+    def open_session(service, port):
+        client = connect(testbed, service, port)
+        is_cookie = has_cookie(client)
+        check_echo(client)
+        return client, is_cookie
+
+    def reuse_port(service, port):
+        check_echo(connect(testbed, service, port, timeout_s=10))
+
+    clients, cookie_flags = zip(*run_clients(open_session, 2))
+    testbed.check_issuer(cookie_flags)
+    stop_cookies()
+    wait_until(lambda: not has_unacknowledged_data(testbed, SERVICE_PORT))
+    for client in clients:
+        close_silently(client)
+    run_clients(reuse_port, 2)
+
+
+@pytest.mark.parametrize("mode", [STOCK, FILTER])
+def test_port_is_reused_beside_nat_and_routing_by_mark(testbed):
+    def route_by_mark():
+        if testbed.mode == "filter":
+            testbed.remove_filter()
+        for family, gateway in (("-4", GATEWAY_IPV4), ("-6", GATEWAY_IPV6)):
+            for command in (f"route add default via {gateway} table 7", "rule add fwmark 7 table 7",
+                            "route replace default dev unused0"):
+                testbed.server.run_command("ip", family, *command.split())
+
+    testbed.server.run_ip("link add unused0 up type veth peer unused1", "link set unused1 up")
+    marks = (make_chain(f"{SYN} ct mark set 7", "prerouting") +
+             make_chain("meta mark set ct mark", "output", -150, "route"))
+    with run_service(testbed, marks + MASQUERADE):
+        abandon_and_reuse_ports(testbed, route_by_mark)
+
+
+@pytest.mark.xfail(strict=True, reason="conntrack calls a SYN on a reversed entry invalid")
+@pytest.mark.parametrize("mode", ["always"])
+def test_port_is_reused_beside_nat_after_detach(testbed):
+    with run_service(testbed, DROP_INVALID + MASQUERADE):
+        abandon_and_reuse_ports(
+            testbed, lambda: run_syntick("server", "detach", "--force", "--interface", INTERFACE))
+
+
+@pytest.mark.parametrize("mode", [STOCK, pytest.param("always", marks=pytest.mark.xfail(
+    strict=True, reason="a reversed entry has the default timeouts"))])
+def test_timeout_policy_applies_beside_nat(testbed):
+    policy = "ct timeout sessions { protocol tcp; l3proto ip; policy = { established: 3600 }; }\n"
+    rules = (make_chain(f'ip protocol tcp tcp dport {SERVICE_PORT} ct timeout set "sessions"', "prerouting") +
+             make_chain(f"ct state new {NOT_SYN} drop"))
+    with run_service(testbed, policy + rules + MASQUERADE):
+        testbed.server.set_sysctl("net.netfilter.nf_conntrack_tcp_timeout_established", 1)
+        client = connect(testbed, SERVICES[0], timeout_s=10)
+        check_echo(client)
+        time.sleep(3)
+        check_echo(client)
