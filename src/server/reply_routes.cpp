@@ -69,22 +69,39 @@ Prefixes list_route_prefixes(uint8_t family) {
   return prefixes;
 }
 
-// True if `prefixes` has one of at least `min_length` for `address`.
-bool covers_address(const Prefixes& prefixes, uint32_t min_length, uint32_t is_ipv4, const Address& address) {
-  return std::any_of(prefixes.lengths.lower_bound(min_length), prefixes.lengths.end(), [&](uint32_t length) {
+// The length of the shortest of `prefixes` for `address` that has at least `min_length`.
+std::optional<uint32_t> find_covering_length(const Prefixes& prefixes, uint32_t min_length, uint32_t is_ipv4,
+                                             const Address& address) {
+  const auto end = prefixes.lengths.end();
+  const auto match = std::find_if(prefixes.lengths.lower_bound(min_length), end, [&](uint32_t length) {
     return prefixes.keys.contains(
         std::bit_cast<ReplyRoutes::Key>(RouteKey{length, is_ipv4, replace_prefix({}, address, length)}));
   });
+  return match == end ? std::nullopt : std::optional(*match);
 }
 
-// An address whose longest prefix is `key`. Nothing if longer prefixes cover all that are tried.
+// The first address after `prefix`. Nothing at the end of the address space.
+std::optional<Address> get_next_address(const Address& prefix, uint32_t prefix_length) {
+  Address address = replace_prefix({{UINT32_MAX, UINT32_MAX, UINT32_MAX, UINT32_MAX}}, prefix, prefix_length);
+  for (int index = 3; index >= 0; --index) {
+    address.words[index] = htonl(ntohl(address.words[index]) + 1);
+    if (address.words[index] != 0) return address;
+  }
+  return std::nullopt;
+}
+
+// An address whose longest prefix is `key`. Nothing if longer prefixes cover all of them.
 std::optional<Address> find_example_address(const RouteKey& key, const Prefixes& prefixes) {
-  constexpr const char* kIpv4Hosts[] = {"198.51.100.1:1", "198.18.219.102:1", "203.0.113.171:1"};
-  constexpr const char* kIpv6Hosts[] = {"[2001:db8:ffff::1]:1", "[2001:db8:5555:5555::5556]:1",
-                                        "[2001:db8:aaaa:aaaa::aaab]:1"};
+  // The first host is an ordinary unicast address also for a default route. The second starts at the bottom.
+  constexpr const char* kIpv4Hosts[] = {"198.51.100.1:1", "0.0.0.1:1"};
+  constexpr const char* kIpv6Hosts[] = {"[2001:db8:ffff::1]:1", "[::1]:1"};
   for (const char* host : key.is_ipv4 ? kIpv4Hosts : kIpv6Hosts) {
-    const Address address = replace_prefix(parse_endpoint(host).address, key.address, key.prefix_length);
-    if (!covers_address(prefixes, key.prefix_length + 1, key.is_ipv4, address)) return address;
+    std::optional address = replace_prefix(parse_endpoint(host).address, key.address, key.prefix_length);
+    while (address && replace_prefix({}, *address, key.prefix_length) == key.address) {
+      const auto length = find_covering_length(prefixes, key.prefix_length + 1, key.is_ipv4, *address);
+      if (!length) return address;
+      address = get_next_address(*address, *length);
+    }
   }
   return std::nullopt;
 }
@@ -147,7 +164,7 @@ void add_routes(std::span<const Service> services, const std::vector<Prefix>& ip
   for (const ReplyRoutes::Key& key : prefixes.keys) {
     ReplyRoutes::Value& route = routes[key];
     const std::optional<Address> client = find_example_address(std::bit_cast<RouteKey>(key), prefixes);
-    if (!client || covers_address(ipsec_prefixes, 0, is_ipv4, *client)) continue;
+    if (!client || find_covering_length(ipsec_prefixes, 0, is_ipv4, *client)) continue;
     NextHop next_hop = find_next_hop(socket, *client, rules, interface_index, interface_indexes);
     next_hop.is_ethernet = ethernet_indexes.contains(next_hop.interface_index);
     route = std::bit_cast<ReplyRoutes::Value>(next_hop);

@@ -8,7 +8,8 @@ namespace syntick::server {
 enum class SelfTestResult : uint8_t {
   kUnknown,  // the segments were lost on their way to the steering program, as under overload
   kOpened,
-  kRefused,  // the handoff held until the firewall or the routes turned the test's source away
+  kRefused,     // the handoff held until the firewall or the routes turned the test's source away
+  kUnroutable,  // it held up to TCP, which has no route to that source
   // What happens to a SYN.
   kForeignAddress,
   kForwarded,         // by destination NAT
@@ -30,7 +31,8 @@ enum class SelfTestResult : uint8_t {
 };
 
 inline bool is_success(SelfTestResult result) {
-  return result == SelfTestResult::kOpened || result == SelfTestResult::kRefused;
+  return result == SelfTestResult::kOpened || result == SelfTestResult::kRefused ||
+         result == SelfTestResult::kUnroutable;
 }
 
 // Limits the policy of `report` for a failure, and describes that unless `report` or `host` has a problem

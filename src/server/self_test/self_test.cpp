@@ -177,7 +177,7 @@ void SelfTest::test_port(const ServiceReport& service, uint16_t port, const Host
   if (is_silent_failure(result) && is_success(state.result) &&
       state.silent_round_count < kMinSilentRoundCount)
     return;
-  if (is_success(result)) state.is_source_refused = result == kRefused;
+  if (is_success(result)) state.is_source_refused = result != kOpened;
   state.result = result;
   state.listener = target.listener;
 }
@@ -350,7 +350,7 @@ SelfTestResult SelfTest::classify_trace(const Target& target, const Trace& trace
   // TCP opens no connection for a client to which the host has no route.
   NetlinkSocket socket(NETLINK_ROUTE);
   const Route route = look_up_route(socket, {get_self_test_address(is_ipv4), target.listener.address});
-  return route.type == RTN_UNICAST ? kNotOpened : kRefused;
+  return route.type == RTN_UNICAST ? kNotOpened : kUnroutable;
 }
 
 }  // namespace syntick::server

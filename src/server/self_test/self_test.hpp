@@ -20,7 +20,7 @@ class SelfTest {
   // The steering program must be attached, and have the services of `report` and a lease of `keys`.
   // Throws std::system_error.
   void add_problems(HostReport& report, const LiveKeys& keys);
-  // After add_problems(): true if the firewall or the routes have kept the test from opening a connection.
+  // After add_problems(): true if the firewall or the routes have stopped the test before TCP.
   bool is_refused(uint32_t service_index) const {
     return states_[service_index].listening_port.result == SelfTestResult::kRefused;
   }

@@ -404,3 +404,13 @@ def test_timeout_policy_applies_beside_nat(testbed):
         check_echo(client)
         time.sleep(3)
         check_echo(client)
+
+
+@pytest.mark.parametrize("mode", ["always"])
+def test_blackhole_routes_for_bogons_leave_cookies_on(testbed):
+    bogons = ("198.51.100.0/24", "203.0.113.0/24", "198.18.128.0/17",
+              "2001:db8:4000::/34", "2001:db8:8000::/33")
+    testbed.server.run_ip(*(f"route add blackhole {prefix}" for prefix in bogons))
+    testbed.start_application()
+    testbed.start_syntick()
+    assert all(run_clients(testbed.request_echo))
