@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import itertools
 import signal
 import socket
 import struct
@@ -9,6 +10,7 @@ import time
 
 import pytest
 
+from firewalls import BANNED_ADDRESSES
 from support.admission_suite import GREETING
 from support.background import repeat_in_background
 from support.daemons import write_config
@@ -21,10 +23,10 @@ from support.packet_relay import DROP
 from support.processes import run_syntick
 from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, CONTAINER_SERVICES, FILTER,
                                  FLOODED_BACKLOG, PUBLISHED_PORT, STOCK, load_ruleset, without_cookies)
-from support.waiting import wait_until
+from support.waiting import TIMEOUT_S, wait_until
 from test_kernel_firewall import (MASQUERADE, NOT_SYN, REDIRECT, REDIRECT_PORT, RULESETS, SYN, check_ban,
                                   connect, get_rule_counts, make_ban, make_chain, make_syn_proxy,
-                                  match_sources, replace_ruleset, run_service, serve_clients)
+                                  match_sources, replace_ruleset, run_service, serve_clients, try_request)
 
 pytestmark = [pytest.mark.root, pytest.mark.slow]
 
@@ -80,6 +82,21 @@ def move_server_to_bridge(testbed):
         testbed.server.set_sysctl(f"net.bridge.bridge-nf-call-{variant}", 1)
 
 
+def start_two_redirected_services(testbed):
+    """Return the second service for each of SERVICES. Both lead to one listener."""
+    second_services = {service: f"{service.rpartition(':')[0]}:{SECOND_PORT}" for service in SERVICES}
+    redirect = f"tcp dport {{ {SERVICE_PORT}, {SECOND_PORT} }} redirect to :{REDIRECT_PORT}"
+    replace_ruleset(testbed,
+                    make_chain(redirect, "prerouting", -100, "nat") + make_chain("ct state invalid drop"))
+    testbed.start_application(port=REDIRECT_PORT)
+    if testbed.mode == "filter":
+        arguments = [f"--service={service}" for service in second_services.values()]
+        testbed.node = testbed.start_server(*arguments)
+        testbed.start_filter(arguments=arguments)
+        testbed.insert_filter()
+    return second_services
+
+
 @pytest.mark.parametrize("mode", [STOCK, pytest.param("filter", marks=pytest.mark.guest)])
 def test_two_redirected_ports_share_a_source_port(testbed):
     def use_both_ports(service, port):
@@ -92,16 +109,7 @@ def test_two_redirected_ports_share_a_source_port(testbed):
             check_echo(client, 200_000)
         return is_cookie
 
-    second_services = {service: f"{service.rpartition(':')[0]}:{SECOND_PORT}" for service in SERVICES}
-    redirect = f"tcp dport {{ {SERVICE_PORT}, {SECOND_PORT} }} redirect to :{REDIRECT_PORT}"
-    replace_ruleset(testbed,
-                    make_chain(redirect, "prerouting", -100, "nat") + make_chain("ct state invalid drop"))
-    testbed.start_application(port=REDIRECT_PORT)
-    if testbed.mode == "filter":
-        arguments = [f"--service={service}" for service in second_services.values()]
-        testbed.node = testbed.start_server(*arguments)
-        testbed.start_filter(arguments=arguments)
-        testbed.insert_filter()
+    second_services = start_two_redirected_services(testbed)
     testbed.check_issuer(run_clients(use_both_ports, 4))
 
 
@@ -414,3 +422,40 @@ def test_blackhole_routes_for_bogons_leave_cookies_on(testbed):
     testbed.start_application()
     testbed.start_syntick()
     assert all(run_clients(testbed.request_echo))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the process reads the rules")
+@pytest.mark.parametrize("mode", ["always"])
+def test_ban_after_socket_match_holds_if_added_without_the_process(testbed):
+    with run_service(testbed, DROP_INVALID):
+        testbed.node.stop(signal.SIGKILL)
+        replace_ruleset(testbed, RULESETS["socket_match"] + DROP_INVALID)
+        assert try_request(testbed, SERVICES[0], timeout_s=TIMEOUT_S) == "timeout"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the self-test knows no source of a set")
+@pytest.mark.parametrize("mode", ["always"])
+def test_transparent_proxy_for_a_set_of_sources_serves_its_clients(testbed):
+    testbed.start_application()
+    testbed.start_application(port=PROXY_PORT, options=[IP_TRANSPARENT])
+    sources = f"{{ {CLIENT_ADDRESSES[0]}, {BANNED_ADDRESSES[0]} }}"
+    replace_ruleset(testbed, make_chain(
+        f"ip saddr {sources} tcp dport {SERVICE_PORT} tproxy ip to :{PROXY_PORT}", "prerouting", -150))
+    testbed.start_syntick()
+    assert try_request(testbed, SERVICES[0], CLIENT_ADDRESSES) == "served"
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="early demultiplexing finds the other connection")
+@pytest.mark.parametrize("mode", [FILTER])
+def test_connection_with_a_translated_port_outlives_detach(testbed):
+    second_services = start_two_redirected_services(testbed)
+    for port in itertools.count(20000):  # the filter passes SYNs while a busy machine delays its heartbeat
+        check_echo(testbed.connect(SERVICES[0], port))
+        client = testbed.connect(second_services[SERVICES[0]], port)
+        is_cookie = has_cookie(client)
+        check_echo(client)
+        if is_cookie:
+            break
+    run_syntick("server", "detach", "--force", "--interface", INTERFACE)
+    client.settimeout(3)
+    check_echo(client)
