@@ -10,6 +10,7 @@ flow's socket, and had it destroyed as abandoned.
 **Failed attempt.** That alone hung every second connection. Early demultiplexing runs before the source port is translated, and finds the
 first socket. NAT detaches that only in an entry's original direction. The program now assigns the right socket to such a flow's packets.
 
-**Cost.** After the first clash, each passed packet costs another conntrack lookup. After `detach`, such a connection stalls while its twin exists.
+**Cost.** After the first clash, each passed packet costs another conntrack lookup. Such a connection stalls without the program while its twin
+exists, so `detach` refuses until it has ended. Recreating its entry in the client's direction would send a packet untranslated in between.
 
 **Test.** `test_two_redirected_ports_share_a_source_port` in tests/linux/kernel/test_kernel_netfilter.py.

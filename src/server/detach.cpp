@@ -1,6 +1,11 @@
 #include "server/detach.hpp"
 
+#include <bpf/bpf.h>
 #include <fmt/core.h>
+#include <linux/netfilter/nf_conntrack_tcp.h>
+#include <linux/netfilter/nfnetlink.h>
+#include <linux/netfilter/nfnetlink_conntrack.h>
+#include <netinet/in.h>
 
 #include <algorithm>
 #include <atomic>
@@ -8,6 +13,8 @@
 #include <thread>
 
 #include "base/clock.hpp"
+#include "base/netlink.hpp"
+#include "bpf/inspection.hpp"
 #include "lease/lease_access.hpp"
 #include "lease/lease_writer.hpp"
 #include "server/programs.hpp"
@@ -67,6 +74,32 @@ class Drain {
   bool has_started_ = false;
 };
 
+// Throws if `program` assigns the sockets of established connections, which would stall without it.
+void require_no_port_clash(const FileDescriptor& program) {
+  const auto maps = open_program_maps(program.get());
+  const auto map = maps.find(kPortClashMapName);
+  const uint32_t key = 0;
+  uint32_t has_clash = 0;
+  if (map == maps.end() || bpf_map_lookup_elem(map->second.get(), &key, &has_clash) != 0 || has_clash == 0)
+    return;
+  uint32_t connection_count = 0;
+  const auto count_entry = [&](const nlmsghdr& reply) {
+    NetlinkAttributes entry = parse_attributes(reply, sizeof(nfgenmsg));
+    const nlattr* tcp = parse_nested_attributes(entry[CTA_PROTOINFO])[CTA_PROTOINFO_TCP];
+    const nlattr* state = parse_nested_attributes(tcp)[CTA_PROTOINFO_TCP_STATE];
+    connection_count += state != nullptr && mnl_attr_get_u8(state) == TCP_CONNTRACK_ESTABLISHED &&
+                        (ntohl(mnl_attr_get_u32(entry[CTA_STATUS])) & kPortClashStatus) == kPortClashStatus;
+  };
+  NetlinkSocket(NETLINK_NETFILTER)
+      .request_dump(NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_GET, nfgenmsg{}, "list the conntrack entries",
+                    count_entry);
+  if (connection_count == 0) return;
+  throw std::runtime_error(fmt::format(
+      "not detached: {} redirected connections share a source port with another, and would stall; wait until "
+      "they end, or pass --force",
+      connection_count));
+}
+
 }  // namespace
 
 bool is_attached(const Interface& interface) {
@@ -82,6 +115,7 @@ void drain_and_detach(const Interface& interface, std::optional<std::chrono::dur
         "not detached: the attached programs are from another version; restart `syntick server`, or pass "
         "--force");
   }
+  require_no_port_clash(programs[0]);
   if (get_remaining_lease_ms(state->leases) == 0) return force_detach(interface);  // it accepts no cookie
 
   fmt::print(stderr, "{}: draining {}\n", interface.name,
@@ -106,6 +140,7 @@ void drain_and_detach(const Interface& interface, std::optional<std::chrono::dur
     }
   }
   drain.extend_deadline(kFinalDrainStepMs);
+  require_no_port_clash(programs[0]);
   force_detach(interface);
 }
 

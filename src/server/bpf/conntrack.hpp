@@ -5,6 +5,7 @@
 #include <linux/netfilter/nf_conntrack_tcp.h>
 
 #include "bpf/map_layout.hpp"
+#include "server/bpf/firewall_abi.hpp"
 #include "server/bpf/sockets.hpp"
 
 union nf_inet_addr {
@@ -240,11 +241,10 @@ SYNTICK_BPF_FUNCTION int insert_reversed_entry(__sk_buff* packet) {
 }
 
 // True for an entry from insert_reversed_entry(). Unlike a reply's, it has never been through a NAT chain.
-// Translating the client's port hides that, so IPS_HELPER, which is inert without a helper, marks such a one.
+// Translating the client's port hides that, so such an entry has kPortClashStatus.
 SYNTICK_INLINE bool is_reversed(const TrackedFlow& tracked) {
-  constexpr uint32_t kOtherPortMask = IPS_NAT_MASK | IPS_HELPER;
-  return tracked.is_reply &&
-         ((tracked.status & IPS_DST_NAT_DONE) == 0 || (tracked.status & kOtherPortMask) == kOtherPortMask);
+  return tracked.is_reply && ((tracked.status & IPS_DST_NAT_DONE) == 0 ||
+                              (tracked.status & kPortClashStatus) == kPortClashStatus);
 }
 
 // True if the current packet belongs to the socket of the scratch's `tracked`.

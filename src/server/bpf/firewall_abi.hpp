@@ -1,6 +1,8 @@
 // What the firewall's part of the BPF programs shares with the process. Freestanding.
 #pragma once
 
+#include <linux/netfilter/nf_conntrack_common.h>
+
 #include "packet/address.hpp"
 
 namespace syntick::server {
@@ -17,6 +19,11 @@ inline constexpr char kRedirectMapName[] = "redirects";
 SYNTICK_INLINE uint32_t make_redirect_key(uint32_t service_index, uint16_t port) {
   return service_index << 16 | port;
 }
+
+// Its value is nonzero once a reversed conntrack entry has translated a client's port.
+inline constexpr char kPortClashMapName[] = "has_port_clash";
+// The status bits that mark such an entry. IPS_HELPER is inert without a helper.
+inline constexpr uint32_t kPortClashStatus = IPS_NAT_MASK | IPS_HELPER;
 
 // Has the index of the service interface. libbpf binds it to every program.
 #define SYNTICK_OWNER_SECTION ".rodata.owner"

@@ -445,9 +445,8 @@ def test_transparent_proxy_for_a_set_of_sources_serves_its_clients(testbed):
     assert try_request(testbed, SERVICES[0], CLIENT_ADDRESSES) == "served"
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="early demultiplexing finds the other connection")
-@pytest.mark.parametrize("mode", [FILTER])
-def test_connection_with_a_translated_port_outlives_detach(testbed):
+def connect_with_clashing_port(testbed):
+    """Return a cookie connection whose source port NAT has changed."""
     second_services = start_two_redirected_services(testbed)
     for port in itertools.count(20000):  # the filter passes SYNs while a busy machine delays its heartbeat
         check_echo(testbed.connect(SERVICES[0], port))
@@ -455,7 +454,25 @@ def test_connection_with_a_translated_port_outlives_detach(testbed):
         is_cookie = has_cookie(client)
         check_echo(client)
         if is_cookie:
-            break
+            return client
+
+
+@pytest.mark.parametrize("mode", [FILTER])
+def test_detach_waits_for_a_connection_with_a_translated_port(testbed):
+    arguments = ("server", "detach", "--interface", INTERFACE, "--drain-time-s=1")
+    client = connect_with_clashing_port(testbed)
+    testbed.remove_filter()
+    assert "would stall" in run_syntick(*arguments, expected_code=1).stderr
+    check_echo(client)
+    client.shutdown(socket.SHUT_WR)
+    assert client.recv(1) == b""
+    run_syntick(*arguments)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="early demultiplexing finds the other connection")
+@pytest.mark.parametrize("mode", [FILTER])
+def test_connection_with_a_translated_port_outlives_a_forced_detach(testbed):
+    client = connect_with_clashing_port(testbed)
     run_syntick("server", "detach", "--force", "--interface", INTERFACE)
     client.settimeout(3)
     check_echo(client)
