@@ -102,14 +102,16 @@ def test_only_the_faulty_filter_is_ejected(tmp_path, tmp_path_factory, is_standb
 def test_each_fault_is_ejected_within_its_deadline(tmp_path, tmp_path_factory):
     """The simulation asserts each delay. Here the median decides, so that one stall does not."""
     def measure_delay_s(fault_name):
-        tier.run_text("insert")
-        with tier.start_watch(), drop_frames(tier, tier.fleet.filters[0], fault_name):
+        node = tier.fleet.filters[0]
+        tier.router.namespace.run_command(*tier.router.filter_route, "restore", node.host.addresses[0])
+        with tier.start_watch(), drop_frames(tier, node, fault_name):
             start_s = time.monotonic()
-            wait_for_ejection(tier, tier.fleet.filters[0])
+            wait_for_ejection(tier, node)
             return time.monotonic() - start_s
 
     with FilterTier() as tier:
         tier.start_fleet(tmp_path, tmp_path_factory.mktemp("f"), filter_count=2)
+        tier.run_text("insert")
         for fault_name, deadline_s in EJECTION_DEADLINES_S.items():
             delays_s = [measure_delay_s(fault_name) for _ in range(3)]
             print(f"loses {fault_name}: ejected after {delays_s} s")
