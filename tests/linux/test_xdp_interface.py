@@ -132,19 +132,25 @@ def test_frames_that_the_driver_drops_are_reported(link):
     wait_for_recovery(link, node)
 
 
-def test_frames_that_reach_the_hosts_kernel_are_reported(link):
+@pytest.mark.parametrize("destination, tags", [(bytes.fromhex("020000000099"), b""), (b"", TOO_MANY_TAGS)],
+                         ids=["another_mac_address", "three_tags"])
+def test_frames_that_reach_the_hosts_kernel_are_reported(link, destination, tags):
     node = link.start_filter()
-    frame = link.make_frame(make_segment(), TOO_MANY_TAGS)
+    frame = destination + link.make_frame(make_segment(), tags)[len(destination):]
     assert "went to this host's kernel" in wait_for_loss_report(link, node, frame)
     wait_for_recovery(link, node)
 
 
 def test_frames_that_a_switch_floods_for_another_filter_are_no_loss(link):
     node = link.start_filter()
+    time.sleep(0.6)  # lets the monitor take samples from before the burst
+    node.process.send_signal(signal.SIGSTOP)  # keeps the burst short, however slow this test runs
+    for _ in range(20):
+        link.send_frame(bytes.fromhex("020000000099") + link.make_frame(make_segment())[6:])
+    node.process.send_signal(signal.SIGCONT)
     deadline_s = node.get_status()["uptime_seconds"] + LOSS_REPORT_TIMEOUT_S
     while (status := node.get_status())["uptime_seconds"] < deadline_s:
         assert status["problems"] == []
-        link.send_frame(bytes.fromhex("020000000099") + link.make_frame(make_segment())[6:])
         time.sleep(0.02)
 
 

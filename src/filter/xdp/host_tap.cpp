@@ -7,7 +7,9 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
+#include "base/clock.hpp"
 #include "base/system_call.hpp"
 #include "packet/ethernet.hpp"
 #include "packet/segment.hpp"
@@ -16,6 +18,10 @@ namespace syntick {
 namespace {
 
 constexpr uint64_t kMaxSampledFrames = 1024;
+// A switch floods a failed filter's frames until BFD expires. Frames for another MAC address that go on for
+// longer mean that the router has a wrong one for this filter.
+constexpr int64_t kMinForeignDurationMs = 600;
+constexpr int64_t kMaxForeignGapMs = 2000;
 
 bool has_service_address(const uint8_t* frame, const uint8_t* end, const ServiceSet& services) {
   const uint32_t ip_offset = find_ip_header(frame, end);
@@ -48,6 +54,7 @@ uint64_t HostTap::count_service_frames(const ServiceSet& services) {
   std::array<uint8_t, kMaxLinkHeaderSize + kIpv6HeaderSize> frame{};
   uint64_t sampled_count = 0;
   uint64_t match_count = 0;
+  uint64_t foreign_count = 0;
   for (; sampled_count < kMaxSampledFrames; ++sampled_count) {
     sockaddr_ll source{};
     socklen_t source_size = sizeof(source);
@@ -55,9 +62,13 @@ uint64_t HostTap::count_service_frames(const ServiceSet& services) {
                                   reinterpret_cast<sockaddr*>(&source), &source_size);
     if (size < 0 && errno == ENETDOWN) continue;  // reported once, ahead of the queued frames
     if (size < 0) break;
-    // A switch floods the frames for a station that has failed, such as another filter.
-    if (source.sll_pkttype == PACKET_HOST && has_service_address(frame.data(), frame.data() + size, services))
-      ++match_count;
+    if (has_service_address(frame.data(), frame.data() + size, services))
+      ++(source.sll_pkttype == PACKET_HOST ? match_count : foreign_count);
+  }
+  if (foreign_count > 0) {
+    const int64_t now_ms = get_monotonic_ms();
+    if (now_ms - std::exchange(last_foreign_ms_, now_ms) > kMaxForeignGapMs) first_foreign_ms_ = now_ms;
+    if (now_ms - first_foreign_ms_ >= kMinForeignDurationMs) match_count += foreign_count;
   }
   tpacket_stats statistics{};  // since the previous call
   socklen_t size = sizeof(statistics);

@@ -17,6 +17,9 @@ class HostTap {
  private:
   FileDescriptor socket_;
   uint64_t service_frame_count_ = 0;
+  // Of the latest series of service frames for another MAC address.
+  int64_t first_foreign_ms_ = 0;
+  int64_t last_foreign_ms_ = INT64_MIN / 2;
 };
 
 }  // namespace syntick
