@@ -5,6 +5,7 @@
 #include "packet/ethernet.hpp"
 #include "server/bpf/aborts.hpp"
 #include "server/bpf/firewall_abi.hpp"
+#include "server/bpf/linux_handshakes.hpp"
 #include "server/bpf/syn_records.hpp"
 
 namespace syntick::server {
@@ -117,6 +118,15 @@ SYNTICK_BPF_FUNCTION int record_answered_syn(__sk_buff* packet) {
   return record.set_verdict(SynVerdict::kProxied);
 }
 
+// For an outgoing packet of a half-open socket.
+SYNTICK_BPF_FUNCTION int record_syn_ack(__sk_buff* packet) {
+  HandshakeHeaders headers;
+  if (!load_handshake_headers(packet, headers) || headers.is_quoted || (headers.flags & kSyn) == 0) return 0;
+  if (bpf_sock* socket = packet->sk)
+    record_linux_handshake(socket, headers.flow.get_reverse(), headers.acknowledgement, headers.sequence + 1);
+  return 0;
+}
+
 // Returns the packet hash of the handshake for which SYNPROXY has sent `packet` as its second SYN, or 0.
 SYNTICK_BPF_FUNCTION uint32_t find_proxied_syn(__sk_buff* packet) {
   HandshakeHeaders headers;
@@ -141,6 +151,8 @@ SYNTICK_BPF_SECTION("socket") int syntick_accept(__sk_buff* packet) {
 SYNTICK_BPF_SECTION("tc") int syntick_egress(__sk_buff* packet) {
   if (packet->tc_index == kForwardedSynIndex) return kDrop;
   record_abort(packet);
+  if (const bpf_sock* socket = packet->sk; socket != nullptr && socket->state == BPF_TCP_NEW_SYN_RECV)
+    record_syn_ack(packet);
   const uint32_t* is_in_flight = find_value(syn_in_flight, 0);
   return is_in_flight != nullptr && *is_in_flight && record_answered_syn(packet) ? kDrop : kPass;
 }
