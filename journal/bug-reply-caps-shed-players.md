@@ -12,3 +12,6 @@ exceed a cap, so a burst was charged to the unproven bucket.
 
 **Test.** `SynsWithoutAReplyUseUpNoCap` in tests/xdp_program/admission_test.cpp, and `CapOnUnprovenSourcesSparesABurstOfProvenOnes` in
 tests/filter/reply_shares_test.cpp.
+
+The first fix refunded on XDP only. A model tester of it showed that the lookups had moved the tunnel to the same order of steps: 55 of 400 clients were answered.
+The tunnel now refunds too, with a test of the same name in tests/filter/filter_test.cpp.

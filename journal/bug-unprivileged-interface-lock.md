@@ -8,6 +8,6 @@ running".
 **Fix.** The lock is a packet fanout group with room for one member, which needs `CAP_NET_RAW`. A TAP device, as the server has, was rejected
 because the filter would then need the tun module. `filter detach` also holds the lock until it has detached the program.
 
-**Cost.** A filter with the old lock and one with the new do not see each other, so stop the one before starting the other, as the unit does.
+**Cost.** While an older filter's program is attached, its socket name still counts: without that, a model tester of the fix detached a running older filter.
 
-**Test.** `test_an_unprivileged_socket_does_not_keep_the_filter_from_starting` in tests/linux/test_xdp_filter.py.
+**Test.** `test_an_unprivileged_socket_does_not_keep_the_filter_from_starting` in tests/linux/test_xdp_filter.py, beside `test_a_running_filter_of_the_previous_release_is_left_in_place`.

@@ -150,6 +150,10 @@ struct ReplyShares {
       update_shares(get_min((now_ns - previous_ns) >> kTickShift, 16 * kWindowTicks), now_ns);
   }
 
+  SYNTICK_INLINE bool has_cap() const {
+    return (max_reply_rate.load() | max_unproven_reply_rate.load()) != 0;
+  }
+
   // While this is false, admit_all_syns() replaces admit_syn().
   SYNTICK_INLINE bool is_selecting(const QueueShedState& queue) const {
     return queue.shedder.is_overloaded() || (is_limited.load() | max_unproven_reply_rate.load()) != 0;
@@ -186,9 +190,9 @@ struct ReplyShares {
     return draw < selection.max_share && admit_unselected_syns(queue, selection, 1, now_ns) != 0;
   }
 
-  // Undoes the last admission of a single SYN, which then got no reply, so that it uses up no cap.
-  SYNTICK_INLINE void refund_syn(QueueShedState& queue) const {
-    const auto [share, source_class, priority] = queue.last_charge;
+  // Undoes the admission of a SYN that then got no reply, so that it uses up no cap.
+  SYNTICK_INLINE void refund_syn(QueueShedState& queue, const SynCharge& charge) const {
+    const auto [share, source_class, priority] = charge;
     SelectionCounts<uint64_t>& totals = queue.counts[get_class_index(source_class)];
     if (!has_cap() || totals.offered == 0) return;
     totals.offered -= kFullShare;
@@ -238,10 +242,6 @@ struct ReplyShares {
   }
 
   // The rest is internal.
-
-  SYNTICK_INLINE bool has_cap() const {
-    return (max_reply_rate.load() | max_unproven_reply_rate.load()) != 0;
-  }
 
   static SYNTICK_INLINE uint32_t get_class_index(SourceClass source_class) {
     return get_min(static_cast<uint32_t>(source_class), kSourceClassCount - 1);

@@ -62,10 +62,21 @@ void process_selected_packets(const Responder& responder, std::span<const Packet
   kept.count =
       shares.admit_selected_syns(queue, job.selection, packet_count - candidates.count - unscreened.count,
                                  kept.append_matches(job, Screening::kSelected), now_ns);
+  const uint32_t selected_end = kept.count;
   const uint32_t unselected_count = kept.append_matches(job, Screening::kUnselected);
   kept.count -=
       unselected_count - shares.admit_unselected_syns(queue, job.selection, unselected_count, now_ns);
+  const uint32_t screened_end = kept.count;
 
+  // Of the SYNs that are admitted one by one.
+  IndexList charged;
+  SynCharge charges[kMaxBatchSize];
+  const auto admit_syn = [&](uint16_t index, const Flow& flow, uint32_t sequence) {
+    if (!state.admit_syn(queue, flow, sequence, now_ns)) return false;
+    charges[charged.count] = queue.last_charge;
+    charged.indexes[charged.count++] = index;
+    return true;
+  };
   for (const uint16_t index : unscreened.get_indexes()) {
     const PacketView packet = packets[index];
     if (Segment syn; classify_headers(packet.data, packet.data + packet.size, *job.services, syn) ==
@@ -73,16 +84,28 @@ void process_selected_packets(const Responder& responder, std::span<const Packet
       result.service_indexes[index] =
           job.services->find_service(syn.flow.destination, syn.flow.destination_port).index;
       result.probe_flags[index] = has_probe_window(syn.window) ? 1 : 0;
-      if (!state.admit_syn(queue, syn.flow, syn.sequence, now_ns)) continue;
+      if (!admit_syn(index, syn.flow, syn.sequence)) continue;
     }
     kept.indexes[kept.count++] = index;
   }
   for (const uint16_t index : candidates.get_indexes()) {
     const auto [flow, sequence] = load_plain_syn(packets[index].data);
-    if (state.admit_syn(queue, flow, sequence, now_ns)) kept.indexes[kept.count++] = index;
+    if (admit_syn(index, flow, sequence)) kept.indexes[kept.count++] = index;
   }
   responder.answer_syns(packets, keys, kept.get_indexes(), result);
   result.count_outcomes(packet_count);
+
+  if (!shares.has_cap()) return;
+  const auto refund_syn = [&](uint16_t index, const SynCharge& charge) {
+    if (result.outcomes[index] != Outcome::kSynAnswered) shares.refund_syn(queue, charge);
+  };
+  for (uint32_t position = 0; position < screened_end; ++position) {
+    const ReplyPriority priority =
+        position < selected_end ? ReplyPriority::kUnproven : ReplyPriority::kUnselected;
+    refund_syn(kept.indexes[position], {job.selection.share, SourceClass::kUnproven, priority});
+  }
+  for (uint32_t position = 0; position < charged.count; ++position)
+    refund_syn(charged.indexes[position], charges[position]);
 }
 
 }  // namespace syntick

@@ -49,6 +49,19 @@ TEST_F(FilterTest, CountsValidationsAndPassesWhateverTheResult) {
   EXPECT_EQ(count_completions(Validation::kInvalid), 1);
 }
 
+TEST_F(FilterTest, SynsWithoutAReplyUseUpNoCap) {
+  FilterPolicy{.max_unproven_reply_rate = 2000}.apply_limits(*state_);
+  filter_.update_load(kSecondNs, {});
+  for (uint32_t index = 0; index < 2000; ++index) {
+    Segment syn = generator_.draw_syn(index % 2 == 0);
+    if (index % 4 < 2) state_->sources.insert_source(state_->sources.hash_source(syn.flow.source));
+    syn.options.has_mss = true;
+    syn.options.mss = 48;
+    ASSERT_NE(process_segment(syn), Outcome::kShed) << index;
+  }
+  EXPECT_EQ(process_segment(syn_), Outcome::kSynAnswered);
+}
+
 TEST_F(FilterTest, OverloadShedsSynsAndStillLearnsSources) {
   filter_.update_load(1, {.overflow_count = 3});
   EXPECT_EQ(process_segment(syn_), Outcome::kShed);

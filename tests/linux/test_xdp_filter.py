@@ -18,6 +18,7 @@ from scapy.packet import Raw
 from support.daemons import reload_node
 from support.frames import FILTER_INTERFACE, ROUTER_INTERFACE, FilterLink, strip_padding
 from support.processes import SYNTICK, NodeLauncher, run_command, run_syntick
+from support.release import get_released_syntick
 from support.tunnel import CLIENT_IPV4, CLIENT_IPV6, make_reply, make_syn, parse_packet, split_datagram
 from support.waiting import TIMEOUT_S, wait_until
 
@@ -313,6 +314,18 @@ def test_a_second_filter_fails_and_leaves_the_first_in_place(link):
     assert "stop the process" in run_command(*link.make_filter_command(), expected_code=1).stderr
     assert node.is_ready()
     request_cookie(link, make_syn(IPV4_SERVICE))
+
+
+@pytest.mark.slow
+def test_a_running_filter_of_the_previous_release_is_left_in_place(link, nodes):
+    nodes.start_command(get_released_syntick(), *link.make_filter_command()[1:])
+    # The lock of the releases between that one and this.
+    lock = link.enter_context(socket.socket(socket.AF_UNIX))
+    lock.bind(f"\0syntick-filter-{socket.if_nametoindex(FILTER_INTERFACE)}")
+    assert "another filter is running" in run_command(*link.make_filter_command(), expected_code=1).stderr
+    assert "is running" in run_syntick("filter", "detach", "--interface", FILTER_INTERFACE,
+                                       expected_code=1).stderr
+    assert link.get_program_id() is not None
 
 
 def test_an_unprivileged_socket_does_not_keep_the_filter_from_starting(link):

@@ -86,7 +86,7 @@ SYNTICK_BPF_FUNCTION int refuse_syn(Words<XdpCpuState>* cpu_words, int outcome) 
   FilterState* state = find_filter_state();
   if (state == nullptr || cpu_words == nullptr) return outcome;
   XdpCpuState& cpu = get_value(cpu_words);
-  state->shares.refund_syn(cpu.shed_state);
+  state->shares.refund_syn(cpu.shed_state, cpu.shed_state.last_charge);
   if (static_cast<Outcome>(outcome) != Outcome::kMssTooSmall) return outcome;
   return static_cast<int>(state->admit_small_mss_syn(cpu.monotonic_ns));
 }
