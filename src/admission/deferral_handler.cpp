@@ -16,6 +16,7 @@ constexpr uint32_t kFirstSearchDivisor = 64;
 constexpr int64_t kOwnHandshakeLifetimeMs = 1000;
 // An older report of a connection's silence would miss its answers since.
 constexpr int64_t kMaxSilenceReportAgeMs = 200;
+constexpr int64_t kMaxSegmentDelayMs = 2000;
 // An overload or an outage may lose a submission or its result. After this many in a row, the interval grows.
 constexpr uint8_t kMaxUnansweredCount = 3;
 constexpr int64_t kUnansweredRetryIntervalMs = 1000;
@@ -123,6 +124,13 @@ std::optional<Deferral> DeferralHandler::pop_due_segment(const LiveKeys& keys, i
   return std::nullopt;
 }
 
+bool DeferralHandler::is_held_as_valid(const Segment& segment) {
+  const HeldSegment* held = held_segments_.find_segment(segment.flow);
+  return held != nullptr && !held->is_finished && held->deferral.reason != Reason::kUnknownSegment &&
+         held->deferral.segment.sequence == segment.sequence &&
+         held->deferral.segment.acknowledgement == segment.acknowledgement;
+}
+
 // A tuple holds one segment. Another cookie or another kind of reason starts over. Null if there is no room.
 HeldSegment* DeferralHandler::hold_segment(const Deferral& deferral, int64_t now_ms) {
   HeldSegment fresh{};
@@ -196,7 +204,13 @@ DeferralHandler::Result DeferralHandler::probe_connection(const Deferral& deferr
   HeldSegment* held = hold_segment(deferral, now_ms);
   if (held == nullptr) return {is_bare_ack(deferral.segment) ? Reason::kRefused : Reason::kProbePending};
   if (now_ms - deferral.time_ms > kMaxSilenceReportAgeMs) return {Reason::kProbePending};
-  held->is_finished |= deferral.last_receive_ms > held->start_ms + kReceiveTimeErrorMs;
+  if (!held->is_finished && deferral.last_receive_ms > held->start_ms + kReceiveTimeErrorMs) {
+    // That may have been a delayed segment of an abandoned connection, so an early one only starts it over.
+    held->is_finished = now_ms - held->deferral.time_ms >= kMaxSegmentDelayMs;
+    held->start_ms = now_ms;
+    held->probe_count = 0;
+    return {Reason::kProbePending};
+  }
   if (held->is_finished) return {Reason::kProbePending};
 
   // A resubmission may come slightly less than an interval after the probe that the last one caused.

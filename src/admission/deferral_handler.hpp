@@ -44,6 +44,13 @@ class DeferralHandler {
   // Returns kEarlySegment or kDeadSession.
   Reason search_segment(const Deferral& deferral, const LiveKeys& keys);
 
+  // True if `segment` repeats a held completion whose cookie was valid.
+  bool is_held_as_valid(const Segment& segment);
+  // For such a segment once its key has expired. Only a submission can open its connection then.
+  void resume_submissions(const Segment& segment) {
+    held_segments_.find_segment(segment.flow)->has_data = false;
+  }
+
   // Call when the server has answered a client's SYN itself. No filter is answering then, so no key is
   // missing.
   void record_own_handshake(int64_t now_ms) { own_handshake_ms_ = now_ms; }

@@ -1,5 +1,7 @@
 #include "server/upcall_worker.hpp"
 
+#include <bpf/bpf.h>
+
 #include "admission/random_key.hpp"
 #include "lease/lease_access.hpp"
 
@@ -17,6 +19,7 @@ constexpr uint32_t kSearchBurstMs = 2500;
 UpcallWorker::UpcallWorker(const Programs& programs, const Injector& injector, const KeyReader& key_reader)
     : programs_(programs),
       injector_(injector),
+      expired_keys_map_(programs.get_object().get_map_descriptor("expired_keys")),
       key_reader_(key_reader),
       responder_(ServiceSet{}),
       deferral_handler_({.hash_key = generate_random_key(), .search_burst_ms = kSearchBurstMs}, responder_,
@@ -39,7 +42,8 @@ void UpcallWorker::run(WorkerContext& context) {
     const int64_t now_ms = get_boot_time_ms();
     if (std::atomic_ref(state.heartbeat_ms).exchange(now_ms, std::memory_order_relaxed) != now_ms)
       track_own_handshakes(now_ms);
-    update_keys(now_ms);
+    keys_ = read_leased_keys(state.leases, now_ms);
+    former_keys_.update_keys(keys_, now_ms);
     batch_size_ = 0;
     queue_.read_records();
     // In the order of urgency.
@@ -50,27 +54,24 @@ void UpcallWorker::run(WorkerContext& context) {
   }
 }
 
-// Slots expire one at a time, whereas an emergency rotation replaces all keys at once.
-void UpcallWorker::update_keys(int64_t now_ms) {
-  constexpr int64_t kRevocationMemoryMs = 200'000;  // a cookie's life with the default parameters
-  const LiveKeys old_keys = std::exchange(keys_, read_leased_keys(programs_.get_state().leases, now_ms));
-  const auto is_live = [this](const SlotKey& key) {
-    return std::ranges::any_of(std::span(keys_.keys, keys_.count),
-                               [&](const SlotKey& live_key) { return live_key.hash_key == key.hash_key; });
-  };
-  if (old_keys.count != 0 && std::ranges::none_of(std::span(old_keys.keys, old_keys.count), is_live)) {
-    revoked_keys_ = old_keys;
-    revocation_ms_ = now_ms;
-  }
-  if (now_ms - revocation_ms_ > kRevocationMemoryMs) revoked_keys_.count = 0;
-}
-
-bool UpcallWorker::has_revoked_cookie(const Deferral& deferral) const {
-  Handshake handshake;
-  return validate_completion(revoked_keys_, deferral.make_public_segment(), handshake);
+// A completion that was valid on arrival stays so while it is held.
+void UpcallWorker::provide_expired_key(const Deferral& deferral, int64_t now_ms) {
+  constexpr int64_t kLifetimeMs = 1000;
+  const Segment completion = deferral.make_public_segment();
+  if (Handshake handshake; validate_completion(keys_, completion, handshake)) return;
+  const SlotKey* key = former_keys_.find_expired_key(completion);
+  if (key == nullptr) return;
+  const uint64_t fingerprint = compute_replay_fingerprint(programs_.get_state().hash_key, deferral.segment);
+  const ExpiredKey value{*key, now_ms + kLifetimeMs};
+  if (bpf_map_update_elem(expired_keys_map_, &fingerprint, &value, BPF_ANY) != 0)
+    injection_failure_count_.add();
 }
 
 void UpcallWorker::handle_upcall(const Deferral& deferral) {
+  if (deferral.reason == Reason::kUnknownSegment && deferral_handler_.is_held_as_valid(deferral.segment) &&
+      former_keys_.find_expired_key(deferral.make_public_segment()) != nullptr) {
+    return deferral_handler_.resume_submissions(deferral.segment);
+  }
   const DeferralHandler::Result result =
       deferral_handler_.handle_segment(deferral, keys_, get_boot_time_ms());
   if (result.is_probe_due) inject_segment(deferral, Stage::kProbe);
@@ -85,6 +86,7 @@ bool UpcallWorker::submit_due_segments(int64_t now_ms) {
   for (uint32_t count = 0; count < kMaxUpcallBatchSize; ++count) {
     const std::optional<Deferral> due = deferral_handler_.pop_due_segment(keys_, now_ms);
     if (!due) return false;
+    if (due->reason != Reason::kUnknownSegment) provide_expired_key(*due, now_ms);
     inject_segment(*due, Stage::kResubmit);
   }
   return true;
@@ -124,7 +126,8 @@ void UpcallWorker::apply_decision(const Deferral& deferral, Reason reason) {
   // Both stages repeat the lookup, so neither resets a live connection. Linux also applies the firewall,
   // which may drop the completion of a handshake that it has not seen.
   if (reason == Reason::kDeadSession)
-    inject_segment(deferral, has_revoked_cookie(deferral) ? Stage::kRefuse : Stage::kDeliver);
+    inject_segment(
+        deferral, former_keys_.is_revoked(deferral.make_public_segment()) ? Stage::kRefuse : Stage::kDeliver);
 }
 
 void UpcallWorker::track_own_handshakes(int64_t now_ms) {

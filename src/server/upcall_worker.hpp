@@ -2,6 +2,7 @@
 #pragma once
 
 #include "admission/deferral_handler.hpp"
+#include "admission/former_keys.hpp"
 #include "keyring/reader.hpp"
 #include "node/worker_context.hpp"
 #include "server/injector.hpp"
@@ -29,22 +30,21 @@ class UpcallWorker {
   bool submit_due_segments(int64_t now_ms);
   bool detect_ack_flood(int64_t now_ms);
   bool run_search(int64_t now_ms);
-  void update_keys(int64_t now_ms);
-  bool has_revoked_cookie(const Deferral& deferral) const;
+  void provide_expired_key(const Deferral& deferral, int64_t now_ms);
   void apply_decision(const Deferral& deferral, Reason reason);
   void track_own_handshakes(int64_t now_ms);
   void inject_segment(const Deferral& deferral, Stage stage);
 
   const Programs& programs_;
   const Injector& injector_;
+  int expired_keys_map_;
   KeyReader key_reader_;
   Responder responder_;
   DeferralHandler deferral_handler_;
   SearchQueue searches_;
   RingReader queue_;
   LiveKeys keys_{};  // the program's
-  LiveKeys revoked_keys_{};
-  int64_t revocation_ms_ = 0;
+  FormerKeys former_keys_;
   uint32_t batch_size_ = 0;
   uint64_t own_handshake_count_ = 0;
   uint64_t invalid_completion_count_ = 0;

@@ -280,6 +280,14 @@ TEST_F(AdmissionTest, AbandonedConnectionIsReplacedForAClientThatSendsItsComplet
   EXPECT_EQ(advance_time(1500, silent_connection), Reason::kReplacedAbandoned);
 }
 
+TEST_F(AdmissionTest, DelayedSegmentOfAnAbandonedConnectionOnlyPostponesItsReplacement) {
+  decide(draw_completion(), silent_connection);
+  advance_time(500, silent_connection);
+  const Tuple connection{TupleState::kOpen, now_ms};
+  EXPECT_EQ(advance_time(1000, connection), Reason::kProbePending);
+  EXPECT_EQ(advance_time(1000, connection), Reason::kReplacedAbandoned);
+}
+
 TEST_F(AdmissionTest, FastOpenConnectionIsNeverReplaced) {
   EXPECT_EQ(decide(draw_completion(), {TupleState::kFastOpen}), Reason::kFastOpenConflict);
 }

@@ -19,7 +19,7 @@ struct AdmissionChecks {
     if (!update_keys(context)) return CookieState::kNoKeys;
     set_public_flow(context);
     load_options(packet, context);
-    const bool is_valid = has_valid_cookie();
+    const bool is_valid = has_valid_cookie() || (!is_first_admission(scratch.stage) && had_valid_cookie());
     if (is_first_admission(scratch.stage)) {
       ++(is_valid ? context.cpu_counts->valid_completions : context.cpu_counts->invalid_completions);
     }

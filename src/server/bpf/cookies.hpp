@@ -31,6 +31,25 @@ SYNTICK_BPF_FUNCTION int has_valid_cookie() {
           restore_linux_handshake());
 }
 
+// By replay fingerprint. The process writes an entry just before it submits that completion.
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_LRU_HASH, uint64_t, ExpiredKey, 1 << 14> expired_keys{};
+
+// As has_valid_cookie(), for a held completion whose key has expired since its arrival.
+SYNTICK_BPF_FUNCTION int had_valid_cookie() {
+  const Context context;
+  if (!context) return false;
+  Scratch& scratch = *context.scratch;
+  const ExpiredKey* entry =
+      find_value(expired_keys, compute_replay_fingerprint(context.state->hash_key, scratch.segment));
+  if (entry == nullptr || scratch.now_ms >= entry->end_ms ||
+      !decode_cookie(hash_flow(entry->key.hash_key, scratch.public_flow, scratch.segment.sequence - 1),
+                     entry->key.server, get_public_segment(scratch), scratch.handshake)) {
+    return false;
+  }
+  scratch.handshake.live_key_index = kMaxLiveKeys;
+  return true;
+}
+
 // The value from which the server's timestamps continue. Linux takes the echo's age for the first RTT sample,
 // and BBR for the path's minimum RTT.
 SYNTICK_BPF_FUNCTION uint32_t find_initial_timestamp() {

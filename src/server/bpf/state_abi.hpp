@@ -27,6 +27,12 @@ struct SharedState {
   alignas(64) uint32_t handshake_marks[1 << 16];  // fingerprints, direct-mapped
 };
 
+// Lets the submissions of one held completion validate until `end_ms`.
+struct ExpiredKey {
+  SlotKey key;
+  int64_t end_ms;
+};
+
 // The value of a ShardedMap that outlives the process. SharedState::hash_key selects the entries.
 struct AdmissionTables {
   ReplayBucket replay_buckets[kReplayBucketCount];

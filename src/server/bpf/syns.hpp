@@ -121,7 +121,7 @@ SYNTICK_INLINE bool screen_arrival(__sk_buff* packet, const Context& context) {
     if (action != ProbeAction::kNone) return action == ProbeAction::kDrop;
   }
   if (!segment.is_syn()) return false;
-  const FloodState* floods = find_value(flood_state, 0);
+  FloodState* floods = find_value(flood_state, 0);
   return floods != nullptr && try_shed_syn(context, *floods);
 }
 

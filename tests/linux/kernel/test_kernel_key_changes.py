@@ -1,5 +1,7 @@
 """A client whose handshake overlaps a change of the server's keys is served or reset."""
 
+import contextlib
+import select
 import shutil
 import socket
 import time
@@ -9,7 +11,7 @@ import pytest
 
 from support.admission_suite import GREETING
 from support.fleet import wait_for_generation
-from support.kernel_host import Application, receive_exactly
+from support.kernel_host import SERVICES, Application, receive_exactly
 from support.linux_clients import close_silently, run_clients
 from support.packet_relay import DROP
 from support.processes import run_syntick
@@ -80,3 +82,29 @@ def test_client_with_a_revoked_cookie_is_reset_behind_a_stateful_firewall(testbe
         with pytest.raises(ConnectionResetError):
             client.recv(1)
     assert not application.peers
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_revoked", [False, True], ids=["expired", "revoked"])
+def test_held_completion_outlasts_its_slot_but_not_an_emergency_rotation(testbed, keyring_path, is_revoked):
+    """Half of the clients send a request, which they retransmit after the slot has expired."""
+    keyring_path.unlink()
+    run_syntick("keys", "init", "--keyring", keyring_path, "--validity-s", 3, "--max-clock-skew-s", 1)
+    listener = testbed.create_listener(backlog=0)
+    testbed.start_syntick()
+    testbed.connect(SERVICES[0])  # fills the accept queue
+    testbed.start_filter()
+    testbed.insert_filter()
+    clients = run_clients(testbed.connect, 4)
+    for client in clients[:len(clients) // 2]:
+        client.sendall(b"request")
+    assert not select.select(clients, [], [], 10)[0], "a client was reset"
+    if is_revoked:
+        install_keyring(create_next_keyring(keyring_path), keyring_path)
+        wait_for_generation(testbed.node, 2)
+        time.sleep(2)  # for the last submission with the old key
+    listener.listen(128)
+    Application(listener, "greeting")
+    for client in clients:
+        with pytest.raises(ConnectionResetError) if is_revoked else contextlib.nullcontext():
+            receive_greetings([client])

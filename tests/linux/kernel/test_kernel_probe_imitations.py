@@ -38,11 +38,11 @@ def open_map(process_id, name):
     raise AssertionError(f"process {process_id} has no map {name}")
 
 
-def start_shedding(process_id):
+def start_shedding(process_id, end_ns=END_OF_TIME):
     """Write the FloodState of an overloaded server that answers one SYN a minute on each CPU."""
     with open(open_map(process_id, b"flood_state"), "r+b", 0) as file, mmap.mmap(file.fileno(), 40) as state:
         struct.pack_into("Q", state, 0, END_OF_TIME)
-        struct.pack_into("QQ", state, 24, 60 * 10**9, END_OF_TIME)
+        struct.pack_into("QQ", state, 24, 60 * 10**9, end_ns)
 
 
 @pytest.mark.slow
@@ -75,6 +75,22 @@ def test_overloaded_server_sheds_imitations_and_no_probe(testbed, uses_xdp):
     probe_count += len(early_probes)
     wait_until(lambda: sum(get_counts()) == probe_count + imitation_count, "a count of each SYN")
     assert probe_count <= get_counts()[0] <= probe_count + imitation_count / 2
+
+
+@pytest.mark.real_time
+@pytest.mark.parametrize("mode", ["always"])
+def test_shedding_lasts_as_long_as_the_flood_that_starves_the_process(testbed):
+    testbed.start_application()
+    testbed.start_syntick()
+    process, syns = testbed.node.process, imitate_probe_syns(400)
+    process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, process.pid, os.WSTOPPED)
+    start_shedding(process.pid, time.monotonic_ns() + 10**9)
+    for syn in syns:
+        send_packets(testbed, [syn])
+        time.sleep(0.01)
+    process.send_signal(signal.SIGCONT)
+    assert testbed.node.get_counters()["packets"]["shed"] > len(syns) / 2
 
 
 @pytest.mark.slow

@@ -9,9 +9,10 @@ import pytest
 
 from cookie_reference.packets import RST
 from support.admission_suite import GREETING
-from support.kernel_host import SERVICE_PORT, SERVICES, check_echo, receive_exactly
+from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, Application, check_echo, receive_exactly
 from support.linux_clients import RESET_ON_CLOSE, close_silently, run_clients
 from support.packet_relay import DROP, drop_first_match
+from support.processes import run_syntick
 from support.routed_host import STATEFUL_FIREWALL, also_in_guest, load_ruleset
 from support.waiting import wait_until
 
@@ -108,6 +109,35 @@ def test_tuple_that_is_reused_while_the_process_is_down_is_served_by_the_next_on
     time.sleep(0.5)
     testbed.start_server()
     receive_greetings()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="the first data of an idle connection is also a late completion")
+@pytest.mark.parametrize("mode", ["always"])
+def test_idle_connection_is_reset_after_its_server_has_lost_all_state(testbed):
+    listener = testbed.create_listener()
+    testbed.start_syntick()
+    client = testbed.connect(SERVICES[0])
+    close_silently(listener.accept()[0])
+    testbed.node.stop()
+    run_syntick("server", "detach", "--force", "--interface", INTERFACE)
+    testbed.start_server()
+    Application(listener, "echo")
+    client.sendall(b"request")
+    with pytest.raises(ConnectionResetError):
+        client.recv(1)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="nobody repeats a cookie's SYN-ACK")
+@pytest.mark.parametrize("mode", ["always"])
+def test_greeting_follows_a_completion_that_an_overloaded_queue_has_dropped(relayed_testbed):
+    testbed = relayed_testbed
+    testbed.relay.rule = drop_first_match(lambda segment: segment.is_bare_ack)
+    testbed.start_application("greeting")
+    testbed.start_syntick()
+    client = testbed.connect(SERVICES[0])
+    client.settimeout(3)
+    assert receive_exactly(client, len(GREETING)) == GREETING
 
 
 def test_thousands_of_forgotten_sessions_are_reset_at_once(testbed):
