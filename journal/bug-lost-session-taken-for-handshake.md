@@ -4,8 +4,9 @@ A model tester of the server found it: 20 of 20 clients without timestamps had n
 
 **Cause.** They still acknowledged their cookie, so the search called each segment early.
 
-**Fix.** The third transmission of a segment beyond the first byte is reset, because TCP repeats only its oldest unacknowledged one.
+**Fix.** A segment beyond the first byte is reset once its retransmissions are 3.5 s apart. **Cost:** such a reset takes 7 to 14 s.
 
-**Cost.** None.
+**Failed attempt.** A reset at the third transmission broke the simulation with seed 1. Its clients retransmit their whole window, and one
+had lost its first segment twice before a later one overtook it.
 
-**Tests.** `LostConnectionThatHasReceivedNoDataIsResetAtItsThirdTransmission`.
+**Test.** `LostConnectionThatHasReceivedNoDataIsResetOnceItHasBackedOff`.

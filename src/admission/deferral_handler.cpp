@@ -91,8 +91,12 @@ Reason DeferralHandler::search_segment(const Deferral& deferral, const LiveKeys&
       first_offset = middle_offset + 1;
     }
   }
-  // Its earlier bytes were acknowledged, so it had a connection, perhaps on another server.
-  if (deferral.retransmission.is_stream_head && first_offset > 0) return Reason::kDeadSession;
+  // Its earlier bytes were acknowledged, so it had a connection, perhaps on another server. A new client may
+  // retransmit its whole window, but hardly loses the first segment until its timer has backed off this far.
+  constexpr uint32_t kMinBackoffMs = 3500;
+  const RetransmissionRecord& retransmission = deferral.retransmission;
+  if (retransmission.is_stream_head && retransmission.age_ms >= kMinBackoffMs && first_offset > 0)
+    return Reason::kDeadSession;
   Segment completion = deferral.segment;
   completion.sequence -= first_offset;
   return replay_set_.contains(completion) ? Reason::kDeadSession : Reason::kEarlySegment;

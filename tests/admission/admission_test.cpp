@@ -179,13 +179,14 @@ TEST_F(AdmissionTest, LaterSegmentIsDroppedForEveryOffsetAndProfile) {
   }
 }
 
-TEST_F(AdmissionTest, LostConnectionThatHasReceivedNoDataIsResetAtItsThirdTransmission) {
+TEST_F(AdmissionTest, LostConnectionThatHasReceivedNoDataIsResetOnceItHasBackedOff) {
   for (int count = 0; count < 20; ++count) {
     const Segment segment = shift_segment(draw_completion(), 1 + 100 * count);
-    for (const Reason reason : {Reason::kEarlySegment, Reason::kEarlySegment, Reason::kDeadSession}) {
-      EXPECT_EQ(decide(segment), reason);
-      now_ms += 400;
+    for (const int64_t timeout_ms : {1000, 2000, 4000}) {
+      EXPECT_EQ(decide(segment), Reason::kEarlySegment);
+      now_ms += timeout_ms;
     }
+    EXPECT_EQ(decide(segment), Reason::kDeadSession);
   }
 }
 
