@@ -67,6 +67,7 @@ struct LossCounts {
 
 struct SampleCounts {
   double total = 0;
+  int64_t first_sample_ms = INT64_MAX;
   std::map<ProbeResult, LossCounts> losses;
 
   LossCounts get_losses(ProbeResult result) const {
@@ -78,6 +79,10 @@ struct ServerShares {
   double unreached = 1;  // the share of losses that servers may have caused
   double dead_hosts = 1;
 };
+
+bool is_repeatable_loss(const ProbeOutcome& outcome) {
+  return outcome.pattern == LossPattern::kPersistent || outcome.pattern == LossPattern::kIntermittent;
+}
 
 // Judges the samples of one AgeRange.
 class LossAnalysis {
@@ -167,6 +172,7 @@ class LossAnalysis {
     first_sample_ms_ = std::min(first_sample_ms_, time_ms);
     const auto add_to = [&](SampleCounts& counts) {
       ++counts.total;
+      counts.first_sample_ms = std::min(counts.first_sample_ms, time_ms);
       if (!outcome.is_lost() || outcome.pattern == LossPattern::kReturnPath) return;
       LossCounts& losses = counts.losses[outcome.result];
       ++losses.lost;
@@ -234,6 +240,15 @@ class LossAnalysis {
     return exceeds_share(lost_count, total, std::max(share, kShareMargin * history_.baseline_loss_share));
   }
 
+  // Within the range.
+  bool has_loss_since(size_t index, ProbeResult result, int64_t time_ms) const {
+    return std::ranges::any_of(history_.outcomes, [&](const ProbeOutcome& outcome) {
+      return outcome.is_sample() && outcome.filter_index == index && outcome.result == result &&
+             is_repeatable_loss(outcome) && outcome.exchange.start_ms >= time_ms &&
+             outcome.exchange.start_ms < end_ms_;
+    });
+  }
+
   bool is_filter_at_fault(size_t index, ProbeResult result) const {
     const SampleCounts& counts = filters_.at(index);
     const LossCounts losses = counts.get_losses(result);
@@ -241,6 +256,7 @@ class LossAnalysis {
     // The servers and the rest of the network affect all filters alike.
     const bool has_better_peer = std::ranges::any_of(filters_, [&](const auto& entry) {
       const SampleCounts& peer = entry.second;
+      if (!has_loss_since(index, result, peer.first_sample_ms)) return false;  // it was not in the path yet
       return exceeds_share(losses.lost, losses.lost + peer.get_losses(result).lost,
                            counts.total / (counts.total + peer.total / kShareMargin));
     });
@@ -538,9 +554,6 @@ void find_refused_services(const FleetView& view, const ProbeHistory& history, F
 
 std::vector<NodeProblem> select_faulty_filters(const FleetView& view, const ProbeHistory& history) {
   FaultReasons reasons;
-  const auto is_repeatable_loss = [](const ProbeOutcome& outcome) {
-    return outcome.pattern == LossPattern::kPersistent || outcome.pattern == LossPattern::kIntermittent;
-  };
   if (std::ranges::count_if(history.outcomes, is_repeatable_loss) >= kMinIntermittentLossCount) {
     // Players alone can overload the fleet too.
     const bool has_flood =
