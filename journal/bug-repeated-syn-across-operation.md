@@ -24,13 +24,16 @@
 Both were found by a model tester of this fix.
 
 - A server held a slot only if no SYN had reached it for 1 s, so a health check hid the filter. Now any cookie of the current slot holds it.
-- `remove` read the master copy first, and hung on a stalled file system. It now waits 0.5 s for it.
+- `remove` read the master copy first, and hung on a stalled file system. It now waits 0.5 s for it
+  (`test_remove_withdraws_the_route_while_reading_the_master_copy_blocks`).
 
 ## Left
 
 - Under a flood `insert` waits only 0.5 s, so as not to delay the protection. That leaves a client of another, unflooded service exposed if it
   loses Linux's SYN-ACKs for longer.
 - An insertion by hand, by `watch`'s restoration or without probes has no such preparation. `syn_cookies = "always"` needs none.
+- A filter that fails or returns to standby before a server has opened any of its cookies in that slot. Standby could resume only at the end of
+  a slot, but `standby_hold_s` promises otherwise; that was not built.
 - A client that loses every SYN-ACK of Linux for over 3 s across `insert`.
 - A repeat across a change of the slot (`test_change_of_the_slot`, an expected failure). A node without state for each SYN computes the
   cookie from the SYN and the time. The cookie must expire, so for any SYN there is an instant at which it changes, and a repeat does not say when

@@ -153,7 +153,7 @@ def test_standby_and_the_reply_cap_work_without_the_process(link):
     assert 0 < answered_count <= 200 * elapsed_s
     assert returned_count <= 64 + 100 * elapsed_s
     time.sleep(1)
-    assert not is_answered(link)
+    assert not is_answered(link, bytes(make_syn(SERVICE, sequence=2000)))  # a repeat would pass anyway
 
 
 def test_a_restart_keeps_the_standby_state_and_the_completions(link):

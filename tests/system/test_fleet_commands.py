@@ -3,6 +3,7 @@
 import contextlib
 import http.server
 import json
+import os
 import re
 import signal
 import subprocess
@@ -193,6 +194,24 @@ def test_remove_waits_for_the_drain(fleet, connect_tunnel):
     assert fleet.run_json("remove")[0]["drained"]
     fleet.nodes["filter1"].stop(signal.SIGKILL)
     assert fleet.run_json("remove")[0]["warnings"][0]["node"] == "filter1"
+
+
+def test_remove_withdraws_the_route_while_reading_the_master_copy_blocks(fleet, tmp_path):
+    """The read warns about the file's mode, and a full pipe blocks that as a stalled file system would."""
+    fleet.master_path.chmod(0o644)
+    reader, writer = os.pipe2(os.O_NONBLOCK)
+    with contextlib.suppress(BlockingIOError):
+        while True:
+            os.write(writer, bytes(4096))
+    os.set_blocking(writer, True)
+    command = [SYNTICK, "remove", *fleet.get_flags(), "--route-command", f"touch {tmp_path / 'withdrawn'}"]
+    with subprocess.Popen(map(str, command), stderr=writer) as process:
+        try:
+            wait_until((tmp_path / "withdrawn").exists, "the route command")
+        finally:
+            process.kill()
+            os.close(reader)
+            os.close(writer)
 
 
 def test_node_with_traffic_cannot_be_excluded_from_a_rotation(fleet, connect_tunnel):

@@ -53,11 +53,12 @@ def is_reset(client):
 
 
 @pytest.mark.parametrize("mode", ["auto"])
-@pytest.mark.parametrize("uses_xdp", [False, pytest.param(True, marks=pytest.mark.slow)])
+@pytest.mark.slow
+@pytest.mark.parametrize("uses_xdp", [False, True])
 def test_cookies_last_until_the_end_of_the_floods_slot(short_slots, testbed, uses_xdp):
     """No SYN goes to Linux when its half-open connections expire, whatever state the process is in."""
     def check_cookies():
-        deadline = time.monotonic() + 2.5  # longer than one hold
+        deadline = time.monotonic() + 2.5 + SHORT_SLOT_S  # longer than one hold and its slot
         while time.monotonic() < deadline:
             assert all(run_clients(testbed.request_echo))
             assert count_half_open_connections(testbed) == 0

@@ -10,7 +10,7 @@ from harness.admin import parse_endpoint
 from support.kernel_host import SERVICES, check_echo
 from support.packet_relay import DROP
 from support.processes import run_syntick
-from support.routed_host import FLOODED_BACKLOG, LIGHT_FLOOD_RATE
+from support.routed_host import CLIENT_ADDRESSES, FLOODED_BACKLOG, LIGHT_FLOOD_RATE
 from support.slots import make_long_slot_options
 from support.waiting import TIMEOUT_S, wait_until
 
@@ -156,3 +156,36 @@ def test_change_of_the_slot(relayed_testbed):
     relayed_testbed.start_syntick()
     with check_repeated_syns(relayed_testbed):
         time.sleep(5)  # one slot
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, reason="the filter cannot know that Linux has answered the SYN")
+@pytest.mark.parametrize("mode", ["auto"])
+def test_insertion_without_a_wait(relayed_testbed):
+    """By hand, or by `insert` while another service is flooded."""
+    relayed_testbed.start_application()
+    relayed_testbed.start_syntick()
+    relayed_testbed.start_filter()
+    with check_repeated_syns(relayed_testbed):
+        relayed_testbed.insert_filter()
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, reason="a server learns of a filter only from a completion")
+@pytest.mark.parametrize("mode", ["auto"])
+def test_return_to_standby_before_any_completion(relayed_testbed):
+    def is_on_standby():
+        with testbed.filter_host.enter():
+            return testbed.filter_node.get_status()["on_standby"]
+
+    testbed = relayed_testbed
+    testbed.start_application(backlog=4096)  # the SYNs that pass start no cookies
+    testbed.start_syntick()
+    testbed.start_filter(arguments=("--standby-rate", 50, "--standby-hold-s", 1))
+    testbed.insert_filter()
+    with contextlib.ExitStack() as stack:
+        with testbed.run_flood(LIGHT_FLOOD_RATE):
+            wait_until(lambda: not is_on_standby(), "the end of standby")
+            stack.enter_context(check_repeated_syns(testbed))
+            assert CLIENT_ADDRESSES[0] not in testbed.server.run_command("ss", "-tnH", "state", "syn-recv")
+        wait_until(is_on_standby, "the return to standby")
