@@ -5,6 +5,8 @@
   above 120, `detach` also reset genuine cookies.
 - **Cause.** The drain lasted a fixed 120 s, but a cookie validates for up to three slots, 210 s by default.
 - **Fix.** By default the drain lasts until every slot key that was live at its start, or at a completion during it, has left the lease.
+- **The first version had no minimum.** A model tester showed that an emergency rotation then ended the drain before it could detect a
+  filter. It now lasts at least the former 120 s.
 - **Cost.** A default `detach` takes 130 to 210 s instead of 120 s, and up to 60 s more if completions arrive during it.
 - **Not covered.** `--drain-time-s`, `--force` and a lease that ends first still lose the memory early.
-- **Test.** `test_detach_outlasts_the_cookies_that_it_would_forget`, with a short validity. The release fails it by its timeout.
+- **Test.** `test_detach_outlasts_the_cookies_that_it_would_forget`, `test_emergency_rotation_does_not_end_the_drain`.

@@ -31,6 +31,8 @@ constexpr int64_t kDrainStepMs = 1000;
 constexpr int64_t kFinalDrainStepMs = 60'000;
 // A later completion shows that a filter is in the path.
 constexpr std::chrono::duration<double> kMaxCompletionDelay(60);
+// Keys may end sooner, as in an emergency rotation, but a filter must still be detected.
+constexpr std::chrono::duration<double> kMinDrainTime = 2 * kMaxCompletionDelay;
 
 class Drain {
  public:
@@ -126,7 +128,8 @@ void drain_and_detach(const Interface& interface, std::optional<std::chrono::dur
   drain.extend_deadline();
   uint64_t accepted_count = drain.get_accepted_count();
   drain.record_live_keys();
-  while (drain_time ? get_elapsed_time() < *drain_time : drain.is_recorded_key_live()) {
+  while (get_elapsed_time() < drain_time.value_or(kMinDrainTime) ||
+         (!drain_time && drain.is_recorded_key_live())) {
     const bool is_late = get_elapsed_time() >= (drain_time ? *drain_time / 2 : kMaxCompletionDelay);
     drain.extend_deadline();
     const uint64_t count = drain.get_accepted_count();

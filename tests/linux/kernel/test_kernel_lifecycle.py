@@ -11,6 +11,8 @@ import time
 import pytest
 from scapy.layers.inet import TCP
 
+from harness.clock import FakeClock
+from support.fleet import wait_for_generation
 from support.kernel_host import INTERFACE, SERVICE_IPV4, SERVICES, check_echo
 from support.linux_clients import has_cookie
 from support.processes import SYNTICK, run_syntick
@@ -78,9 +80,10 @@ class Load:
 
 
 @contextlib.contextmanager
-def start_detach(node, drain_time_s, wrapper=()):
+def start_detach(node, drain_time_s=None, wrapper=()):
     """Run `detach` in the background, and yield once Linux answers the SYNs."""
-    command = [*wrapper, SYNTICK, *DETACH_ARGUMENTS, "--drain-time-s", str(drain_time_s)]
+    command = [*wrapper, SYNTICK, *DETACH_ARGUMENTS,
+               *(["--drain-time-s", str(drain_time_s)] if drain_time_s else [])]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
         try:
             wait_until(lambda: node.get_status()["kernel"]["draining"], "the drain to start")
@@ -237,19 +240,32 @@ def test_detach_keeps_draining_while_the_kernel_delays_the_removal(host):
 
 @pytest.mark.slow
 def test_detach_outlasts_the_cookies_that_it_would_forget(host, tmp_path):
+    """With slots of 50 s, a cookie from the first half of a slot validates for 120 to 148 s."""
     keyring_path = tmp_path / "short.toml"
-    run_syntick("keys", "init", "--keyring", keyring_path, "--validity-s", 4, "--max-clock-skew-s", 1)
-    host.start_application()
-    node = host.start_server(keyring=keyring_path)
+    run_syntick("keys", "init", "--keyring", keyring_path, "--validity-s", 96, "--max-clock-skew-s", 1)
+    clock = FakeClock(tmp_path / "clock", round(10 - time.time() % 50, 3))
+    listener = host.create_listener()
+    node = host.start_server(keyring=keyring_path, environment=clock.environment)
     link = host.open_link()
     syn_acks = [link.exchange_packet(make_syn(service)) for service in SERVICES]
-    run_syntick(*DETACH_ARGUMENTS)
+    run_syntick(*DETACH_ARGUMENTS, timeout_s=150 + TIMEOUT_S)
     assert node.process.wait(TIMEOUT_S) == 0
 
-    host.start_server(keyring=keyring_path)
+    host.start_server(keyring=keyring_path, environment=clock.environment)
     link = host.open_link()
-    for syn_ack in syn_acks:
-        assert link.exchange_packet(make_reply(syn_ack))[TCP].flags.R
+    with listener:
+        for syn_ack in syn_acks:
+            assert link.exchange_packet(make_reply(syn_ack))[TCP].flags.R
+
+
+def test_emergency_rotation_does_not_end_the_drain(host, keyring_path):
+    host.start_application()
+    node = host.start_server()
+    with start_detach(node) as detach:
+        run_syntick("keys", "rotate", "--emergency", "--keyring", keyring_path)
+        wait_for_generation(node, 2)
+        time.sleep(1)
+        assert detach.poll() is None and host.is_attached()
 
 
 def test_killed_detach_leaves_the_server_protected(host):
