@@ -6,10 +6,13 @@
 - **Cause.** `KeyringState::list_future_keys` leased a previous key that had no expiry for the whole lease.
 - **Fix.** The lease ends such a key as if it were retired at the last renewal: after `validity_s` plus the skew. A running process keeps
   moving that end.
+- **The first version was too early.** It counted from the renewal alone. Once nodes activated at the end of a slot, a model tester showed that
+  a server killed just after `activate` refused their last cookies. The end now counts from the latest slot in which a node can activate. If
+  `retire` runs without an inventory before that slot's end, the dead server keeps the key up to 77 s beyond the expiry.
 - **Set aside.** Making the steps refuse without an inventory breaks the documented use with other tooling, and `--no-inventory` would
   keep the hole. A flag in the keyring that says whether the rotation is checked would be refused by older nodes.
-- **Cost.** A dead server cannot tell a stalled rotation from a finished one. If `activate` has not reached some issuer 125 s after the
-  server's process died, the server refuses that issuer's cookies. That takes two lasting faults, and `watch` repairs the second by
+- **Cost.** A dead server cannot tell a stalled rotation from a finished one. If `activate` has not reached some issuer by that end
+  of the key, the server refuses that issuer's cookies. That takes two lasting faults, and `watch` repairs the second by
   delivering the keyring. This reverses the choice in [rotation.md](rotation.md#a-node-without-its-process).
 - **No fix possible.** A process that died before `activate` knows the old key only as the active one. With an inventory, such a server
   blocks the rotation; without one, the commands warn that they check no node.

@@ -20,6 +20,15 @@ int64_t get_first_window_slot(const FleetParameters& parameters, int64_t unix_ti
   return get_first_live_slot(parameters, unix_time_ms) - SlotWindow::kMarginSlotCount;
 }
 
+// When the last node activates, if this one reads `activate` at `unix_time_ms`: each waits for the end of its
+// slot.
+int64_t get_latest_activation_ms(const FleetParameters& parameters, int64_t unix_time_ms) {
+  constexpr int64_t kMaxDeliverySpreadMs = 2000;
+  return (get_slot(parameters, unix_time_ms + parameters.get_max_clock_skew_ms() + kMaxDeliverySpreadMs) +
+          1) *
+         parameters.get_slot_length_ms();
+}
+
 void center_window(SlotWindow& window, const BaseKey& key, int64_t unix_time_ms) {
   window.first_slot = get_first_window_slot(key.parameters, unix_time_ms);
   for (int64_t index = 0; index < SlotWindow::kSlotCount; ++index) {
@@ -116,7 +125,10 @@ std::vector<KeySelection> KeyringState::list_future_keys(int64_t unix_time_ms, i
     if (keyring_->keys[window.base_key_index].role == KeyRole::kPrevious &&
         window.expiry_unix_time_ms == kNoExpiry) {
       window.expiry_unix_time_ms =
-          unix_time_ms + window.parameters.get_max_clock_skew_ms() + window.parameters.get_validity_ms();
+          // The upper bound applies after a backward clock step.
+          std::clamp(fleet_activation_unix_time_ms_, unix_time_ms,
+                     get_latest_activation_ms(window.parameters, unix_time_ms)) +
+          window.parameters.get_max_clock_skew_ms() + window.parameters.get_validity_ms();
     }
   }
   const int64_t end_ms = unix_time_ms + duration_ms;
@@ -161,6 +173,8 @@ std::optional<std::string> KeyringState::find_refusal_reason(const Keyring& keyr
 void KeyringState::replace_keyring(const Keyring& keyring, ClockReading now) {
   if (!keyring_ || keyring_->get_active_key() != keyring.get_active_key()) {
     activation_monotonic_ms_ = now.monotonic_ms;
+    fleet_activation_unix_time_ms_ =
+        get_latest_activation_ms(keyring.keys.front().parameters, now.unix_time_ms);
   }
   // A repeated SYN must get the same cookie, so the keys change with the slot. An expiry cannot wait for
   // that.

@@ -30,8 +30,8 @@ class KeyringState {
   KeyringReport get_report(ClockReading now);
 
   // The live keys of the next `duration_ms`, in order, for a node that may learn of no further change. A
-  // previous key without an expiry ends as if it were retired now, because the rotation may go on without the
-  // node.
+  // previous key without an expiry ends as if it were retired as soon as all nodes have activated, because
+  // the rotation may go on without the node.
   std::vector<KeySelection> list_future_keys(int64_t unix_time_ms, int64_t duration_ms) const;
 
   const std::optional<Keyring>& get_keyring() const { return keyring_; }
@@ -55,6 +55,7 @@ class KeyringState {
   KeySelection selection_{};
   std::optional<ClockReading> last_reading_;
   int64_t activation_monotonic_ms_ = 0;
+  int64_t fleet_activation_unix_time_ms_ = 0;  // until then other nodes may issue with the previous key
   std::optional<int64_t> last_previous_slot_;  // while the previous key still issues
   int64_t last_read_monotonic_ms_ = 0;
   std::string read_error_;

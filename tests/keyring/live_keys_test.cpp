@@ -232,6 +232,21 @@ const LiveKeys& find_leased_keys(const std::vector<KeySelection>& lease, int64_t
   return std::ranges::upper_bound(lease, unix_time_ms, {}, &KeySelection::end_unix_time_ms)->keys;
 }
 
+TEST(FutureKeysTest, AcceptTheLastCookieOfANodeThatActivatesAtTheEndOfItsSlot) {
+  for (int64_t time_ms = kSlotStartMs; time_ms < kSlotStartMs + 70'000; time_ms += 1000) {
+    KeyringState server = make_state(make_keyring(1), time_ms);
+    ASSERT_TRUE(server.accept_keyring(make_keyring(2), read_clock(time_ms)));
+    const std::vector<KeySelection> lease = server.list_future_keys(time_ms, 960'000);
+    // The issuer reads the step 1 s later, and its clock is 5 s ahead or behind.
+    for (const int64_t offset_ms : {-5000, 5000}) {
+      const int64_t issue_ms = (get_slot({}, time_ms + 1000 + offset_ms) + 1) * 70'000 - 1;
+      ASSERT_TRUE(
+          is_valid(find_leased_keys(lease, issue_ms - offset_ms + 120'000), issue_old_cookie(issue_ms)));
+    }
+    ASSERT_EQ(find_leased_keys(lease, time_ms + 202'000).count, kMaxLiveSlots);
+  }
+}
+
 TEST(FutureKeysTest, EqualThoseOfARunningNode) {
   constexpr int64_t kStartMs = kSlotStartMs + 1234;
   constexpr int64_t kDurationMs = 960'000;
@@ -239,8 +254,11 @@ TEST(FutureKeysTest, EqualThoseOfARunningNode) {
     for (const int step_count : {0, 1, 2, 3}) {
       KeyringState state = make_state(make_keyring(step_count, kSlotStartMs, parameters), kStartMs);
       const std::vector<KeySelection> lease = state.list_future_keys(kStartMs, kDurationMs);
-      if (step_count == 2) {  // the rotation goes on at once
-        const Keyring retired = make_keyring(3, kStartMs + parameters.get_max_clock_skew_ms(), parameters);
+      if (step_count == 2) {  // the rotation goes on when the slot ends
+        const int64_t slot_end_ms =
+            (get_slot(parameters, kStartMs + parameters.get_max_clock_skew_ms() + 2000) + 1) *
+            parameters.get_slot_length_ms();
+        const Keyring retired = make_keyring(3, slot_end_ms + parameters.get_max_clock_skew_ms(), parameters);
         ASSERT_TRUE(state.accept_keyring(retired, read_clock(kStartMs)));
       }
       ASSERT_EQ(lease.back().end_unix_time_ms, kStartMs + kDurationMs);

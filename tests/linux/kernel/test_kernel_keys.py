@@ -55,6 +55,12 @@ def get_offset_to_slot(key, position_s):
     return round(position_s - time.time() % (reference.get_slot_length_ms(key) / 1000), 3)
 
 
+def wait_for_fleet_activation(old_key):
+    """A node may read `activate` 2 s after another, with its clock ahead, and then awaits its slot's end."""
+    time.sleep(2 + old_key.max_clock_skew_s)
+    time.sleep(-time.time() % (reference.get_slot_length_ms(old_key) / 1000))
+
+
 class CompletionSender:
     """Finds out which completions open a connection. Each has its own port, and no timestamps."""
 
@@ -202,6 +208,8 @@ def test_old_key_ends_with_its_window_when_the_process_is_killed_during_a_rotati
     for step in ("activate", "retire"):
         run_step(step)
         assert is_old_key_accepted() or get_unix_time_ms() > window_end_ms
+        if step == last_step == "activate":
+            wait_for_fleet_activation(old_key)
     time.sleep(max(window_end_ms - get_unix_time_ms(1), 0) / 1000)
     assert is_old_key_accepted() or get_unix_time_ms() > window_end_ms
 
@@ -226,6 +234,7 @@ def test_purged_key_is_refused_when_the_process_was_killed_after_activate(host, 
         run_syntick("keys", step, "--keyring", keyring_path)
     wait_for_generation(node, 3)
     node.stop(signal.SIGKILL)
+    wait_for_fleet_activation(old_key)
     run_syntick("keys", "retire", "--keyring", keyring_path)
     expiry_ms = read_key_tables(keyring_path)["previous"]["expiry_unix_time_ms"]
     wait_until(lambda: get_unix_time_ms(-old_key.max_clock_skew_s) > expiry_ms, "the old key's expiry")
@@ -246,6 +255,7 @@ def test_old_key_is_accepted_in_a_stalled_rotation_when_the_process_was_killed(h
         run_syntick("keys", step, "--keyring", keyring_path)
     new_key = read_key(keyring_path)
     host.start_server(keyring=keyring_path).stop(signal.SIGKILL)
+    wait_for_fleet_activation(old_key)
     time.sleep(old_key.validity_s + old_key.max_clock_skew_s + 0.5)
     completions = sender.make_completions(old_key, get_unix_time_ms())
     assert completions == sender.find_accepted(completions,
