@@ -6,6 +6,7 @@ A fleet on this machine gets no probes; tests/linux/test_probes.py has those.
 import re
 import shutil
 import signal
+import statistics
 import time
 
 import pytest
@@ -67,6 +68,23 @@ def test_wrong_clock_ejects_the_filter_until_it_is_right_or_removed(fleet, route
     clock.set_offset(0)
     time.sleep(DECISION_TIME_S)
     assert routed.get_commands().count("insert filter1") == 2
+
+
+@pytest.mark.slow
+@pytest.mark.exclusive
+def test_incompatible_filter_is_ejected_within_3_s(fleet, routed, clock):
+    """The simulation asserts each delay. Here the median decides, so that one stall does not."""
+    watch = routed.start_watch()
+    delays_s = []
+    for count in (1, 2, 3):
+        start_s = time.monotonic()
+        clock.set_offset(300)
+        wait_until(lambda: routed.get_commands().count("remove filter1") == count, "the ejection")
+        delays_s.append(time.monotonic() - start_s)
+        watch.wait_for_event("ejected", count)
+        clock.set_offset(0)
+        watch.wait_for_event("restored", count)
+    assert statistics.median(delays_s) <= 3
 
 
 @pytest.mark.slow
