@@ -8,7 +8,8 @@ A model tester of host setups found it. Behind a filter, a ban in PREROUTING ref
 
 **Still open.** The bridge also shows PREROUTING the real completion, without a conntrack entry. A rule may drop or redirect it before the
 program sees it. A program on the bridge's ports could send it straight to the bridge's tc hook, but past the `bridge` family's bans and the port's
-state, so it was not built. The self-test now traces such an ACK, and the server is unready instead of failing its clients.
+state, so it was not built. The self-test now traces such an ACK, and the server is unready instead of failing its clients. For the same reason, a
+ban of SYNs in the `bridge` family does not apply to a filter's cookies.
 
 **Cost.** One more pass for each cookie connection on such a bridge.
 

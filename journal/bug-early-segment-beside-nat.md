@@ -6,6 +6,10 @@ A model tester of host setups found it. If the final ACK and the first of two se
 
 **Fix.** Both now treat it as an unknown segment, as other hosts do. SYNPROXY still gets bare ACKs, and the segments of its own connections.
 
-**Cost.** Beside SYNPROXY, a client whose ACK to SYNPROXY is lost waits for a retransmission.
+**Failed attempt.** At first that applied to every host with NAT. A model tester then hung all sessions in a conntrack zone that the program did not
+know, and forwarded sessions after `conntrack -F`. It now needs a redirect that the self-test has seen, a running process, and no rule that may set a
+zone. Other hosts still reset such a client.
+
+**Cost.** After `conntrack -F`, a redirected session waits for one retransmission. Beside SYNPROXY, a client whose ACK to SYNPROXY is lost waits for a retransmission.
 
 **Test.** `test_early_segment_draws_no_reset` in tests/linux/kernel/test_kernel_netfilter.py.

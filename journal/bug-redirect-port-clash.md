@@ -10,6 +10,9 @@ flow's socket, and had it destroyed as abandoned.
 **Failed attempt.** That alone hung every second connection. Early demultiplexing runs before the source port is translated, and finds the
 first socket. NAT detaches that only in an entry's original direction. The program now assigns the right socket to such a flow's packets.
 
+A model tester then did the same with a direct connection to the redirect's target, whose own tuple is the first session's socket. If a segment does
+not fit that socket, the program now checks whether the socket's conntrack entry belongs to another flow.
+
 **Cost.** After the first clash, each passed packet costs another conntrack lookup. Such a connection stalls without the program while its twin
 exists, so `detach` refuses until it has ended. Recreating its entry in the client's direction would send a packet untranslated in between.
 

@@ -4,8 +4,9 @@ A model tester of host setups found it. After `conntrack -F`, 20 of 20 sessions 
 
 **Cause.** Conntrack picked the connection up again, but the program passed a translated flow only after its entry had seen a reply.
 
-**Fix.** It also passes a segment that fits the socket of the translated flow.
+**Fix.** It also passes the segments of an entry that conntrack has picked up, which is established without a reply. Looking for the
+translated flow's socket instead missed sessions that NAT forwards to a container.
 
-**Cost.** One socket lookup for an unknown segment whose entry is translated and unreplied.
+**Cost.** None.
 
 **Test.** `test_redirected_session_outlives_its_conntrack_entry` in tests/linux/kernel/test_kernel_netfilter.py.

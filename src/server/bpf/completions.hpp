@@ -70,12 +70,18 @@ SYNTICK_BPF_FUNCTION int handle_unmatched_reset(__sk_buff* packet) {
   return kDrop;
 }
 
+// False if a live session may have its conntrack entry in a zone that the program does not know.
+SYNTICK_INLINE bool can_find_every_entry(const Context& context) {
+  return (context.configuration->self_test.rule_kinds & kZoneRule) == 0 && is_process_running(context);
+}
+
 // True if the current packet may complete a handshake of SYNPROXY, or belongs to one of its connections. The
 // rule may be for another port, and Linux would then reset data or a FIN that has overtaken its completion.
 SYNTICK_BPF_FUNCTION int may_be_proxied(__sk_buff* packet) {
-  const Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr || !has_syn_proxy(packet)) return false;
-  return is_bare_ack(scratch->segment) ||
+  const Context context;
+  if (!context || !has_syn_proxy(packet)) return false;
+  const Scratch* scratch = context.scratch;
+  return is_bare_ack(scratch->segment) || !can_find_every_entry(context) ||
          (apply_to_entry(packet, kReadEntry) && (scratch->tracked.status & IPS_SEQ_ADJUST) != 0);
 }
 

@@ -218,8 +218,9 @@ SYNTICK_BPF_FUNCTION int insert_reversed_entry(__sk_buff* packet) {
   if (apply_in_zone(packet, tracked.zone, kExpireEntry)) apply_in_zone(packet, tracked.zone, kExpireEntry);
   const Flow& flow = scratch->segment.flow;
   // NAT would detach the request socket of a completion whose source address it rewrites.
+  if (!kCanEditEntries || (tracked.local_flow.source != flow.source && (tracked.status & IPS_DST_NAT) == 0))
+    tracked.local_flow.source_port = flow.source_port;
   tracked.local_flow.source = flow.source;
-  if ((tracked.status & IPS_DST_NAT) == 0) tracked.local_flow.source_port = flow.source_port;
   bpf_ct_opts options;
   nf_conn* entry =
       acquire_entry<bpf_skb_ct_alloc>(packet, tracked.local_flow.get_reverse(), tracked.zone, options);
@@ -228,10 +229,10 @@ SYNTICK_BPF_FUNCTION int insert_reversed_entry(__sk_buff* packet) {
   const bool has_other_port = tracked.local_flow.source_port != flow.source_port;
   if (uint32_t* flag = find_value(has_port_clash, 0); flag != nullptr && has_other_port) *flag = true;
   bpf_ct_set_status(entry, IPS_SEEN_REPLY | (has_other_port ? IPS_HELPER : 0));  // see is_reversed()
-  if ((tracked.status & IPS_DST_NAT) != 0 && kCanEditEntries) {
+  if ((tracked.status & IPS_DST_NAT) != 0 && kCanEditEntries)
     set_translation(entry, flow.destination, flow.destination_port, NF_NAT_MANIP_SRC);
-    if (has_other_port) set_translation(entry, flow.source, flow.source_port, NF_NAT_MANIP_DST);
-  }
+  if (has_other_port && kCanEditEntries)
+    set_translation(entry, flow.source, flow.source_port, NF_NAT_MANIP_DST);
   entry = bpf_ct_insert_entry(entry);
   if (entry == nullptr) return false;
   if (kCanEditEntries) SYNTICK_READ_KERNEL(entry->mark) = tracked.mark;
@@ -247,17 +248,6 @@ SYNTICK_INLINE bool is_reversed(const TrackedFlow& tracked) {
                               (tracked.status & kPortClashStatus) == kPortClashStatus);
 }
 
-// True if the current packet belongs to the socket of the scratch's `tracked`.
-SYNTICK_BPF_FUNCTION int fits_translated_socket(__sk_buff* packet) {
-  const Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr) return false;
-  bpf_sock* socket = find_socket(packet, scratch->tracked.local_flow);
-  if (socket == nullptr) return false;
-  const bool is_matching = inspect_tuple(socket, scratch->segment).state == TupleState::kMatching;
-  release_socket(socket);
-  return is_matching;
-}
-
 // True if netfilter sends the flow to a socket that the program has not looked up. False for the entry of a
 // reconstructed handshake, whose early segments Linux would reset.
 SYNTICK_BPF_FUNCTION int is_translated_flow(__sk_buff* packet) {
@@ -267,7 +257,7 @@ SYNTICK_BPF_FUNCTION int is_translated_flow(__sk_buff* packet) {
   if ((tracked.status & IPS_NAT_MASK) == 0) return false;
   if (tracked.is_reply) return !is_reversed(tracked);
   // Conntrack may have picked a connection up again, after it lost the first entry.
-  return (tracked.status & IPS_SEEN_REPLY) != 0 || fits_translated_socket(packet);
+  return (tracked.status & IPS_SEEN_REPLY) != 0 || tracked.tcp_state == TCP_CONNTRACK_ESTABLISHED;
 }
 
 // The current packet's flow after this host's destination NAT.

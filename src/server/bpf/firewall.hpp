@@ -49,7 +49,7 @@ SYNTICK_BPF_FUNCTION int has_input_observer(__sk_buff* packet) {
 // True if a `socket` match could take a sentinel for the application's listener, and skip a ban.
 SYNTICK_INLINE bool has_socket_rule() {
   const Settings* configuration = find_value(settings, 0);
-  return configuration != nullptr && configuration->self_test.has_socket_rule;
+  return configuration != nullptr && (configuration->self_test.rule_kinds & kSocketRule) != 0;
 }
 
 // False if the host has a firewall whose verdict cannot be observed. A cookie could then open no connection.
@@ -81,12 +81,8 @@ SYNTICK_BPF_FUNCTION int assign_to_sentinel(__sk_buff* packet, uint32_t hooks) {
 // Keeps a SYN from the application's listener, and has its verdict recorded under `hash`. Returns the
 // verdict.
 SYNTICK_BPF_FUNCTION int observe_syn(__sk_buff* packet, uint32_t hooks, uint32_t hash) {
-  // TCP discards a broadcast, whose only trace is its conntrack entry.
-  if (!has_input_observer(packet) &&
-      !(has_socket_rule() ? call_helper<BPF_FUNC_skb_change_type>(packet, PACKET_BROADCAST) == 0
-                          : assign_to_sentinel(packet, hooks))) {
-    return kDrop;  // like a dropped SYN, it is tried again
-  }
+  // Like a dropped SYN, it is tried again.
+  if (!has_input_observer(packet) && !assign_to_sentinel(packet, hooks)) return kDrop;
   call_helper<BPF_FUNC_set_hash>(packet, hash);
   set_syn_in_flight(true);
   return kPass;
@@ -216,11 +212,6 @@ SYNTICK_BPF_FUNCTION int apply_syn_verdict(__sk_buff* packet, uint32_t hooks) {
       }
       [[fallthrough]];
     case SynVerdict::kPending:
-      if (scratch.stage == Stage::kSynSent && has_socket_rule() && !has_input_observer(packet) &&
-          apply_to_entry(packet, kReadEntry) && scratch.tracked.tcp_state == TCP_CONNTRACK_SYN_SENT) {
-        record.set_verdict(SynVerdict::kAccepted);
-        return track_handshake(packet, hooks);
-      }
       if (!record.set_verdict(SynVerdict::kDropped)) break;
       context.count_packet(Steering::kFirewallDropped);
       // The client would retransmit a SYN, but never retransmits a bare ACK.

@@ -23,7 +23,7 @@ SYNTICK_INLINE uint32_t make_redirect_key(uint32_t service_index, uint16_t port)
 // Its value is nonzero once a reversed conntrack entry has translated a client's port.
 inline constexpr char kPortClashMapName[] = "has_port_clash";
 // The status bits that mark such an entry. IPS_HELPER is inert without a helper.
-inline constexpr uint32_t kPortClashStatus = IPS_NAT_MASK | IPS_HELPER;
+inline constexpr uint32_t kPortClashStatus = IPS_DST_NAT | IPS_HELPER;
 
 // Has the index of the service interface. libbpf binds it to every program.
 #define SYNTICK_OWNER_SECTION ".rodata.owner"

@@ -7,12 +7,16 @@ namespace syntick::server {
 
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_HASH, uint32_t, Endpoint, 4096> redirects{};
 
+SYNTICK_INLINE const Endpoint* find_redirect(const Scratch& scratch) {
+  return find_value(redirects,
+                    make_redirect_key(scratch.service_index, scratch.segment.flow.destination_port));
+}
+
 // As find_local_flow(), but also for a SYN, which has no conntrack entry yet.
 SYNTICK_INLINE const Flow& predict_local_flow(__sk_buff* packet, Scratch& scratch) {
   const Flow& flow = find_local_flow(packet, scratch);
   if (!scratch.segment.is_syn() || &flow != &scratch.segment.flow) return flow;
-  const Endpoint* listener =
-      find_value(redirects, make_redirect_key(scratch.service_index, flow.destination_port));
+  const Endpoint* listener = find_redirect(scratch);
   if (listener == nullptr) [[likely]]
     return flow;
   return scratch.tracked.local_flow = {flow.source, listener->address, flow.source_port, listener->port};
@@ -41,6 +45,25 @@ SYNTICK_BPF_FUNCTION int pass_syn(__sk_buff* packet) {
   }
   if (socket != nullptr) release_socket(socket);
   return connection == nullptr || substitute_output(packet) ? kPass : kDrop;
+}
+
+// For a segment that does not fit the connection on its tuple. True if NAT has redirected another flow to
+// that connection, and so gives this one another source port.
+SYNTICK_BPF_FUNCTION int has_found_redirected_socket(__sk_buff* packet) {
+  Scratch* scratch = find_value(scratch_map, 0);
+  ConntrackState* state = find_value(conntrack_state, 0);
+  if (scratch == nullptr || state == nullptr || (find_hooks(packet) & kNatHook) == 0 ||
+      (state->has_translated_flows && apply_to_entry(packet, kReadEntry))) {
+    return false;
+  }
+  Flow& flow = scratch->segment.flow;
+  flow = flow.get_reverse();
+  const Flow& replies = scratch->tracked.local_flow;
+  const bool is_redirected = apply_to_entry(packet, kReadEntry) &&
+                             (replies.source_port != flow.source_port || replies.source != flow.source);
+  flow = flow.get_reverse();
+  if (is_redirected && !state->has_translated_flows) state->has_translated_flows = true;
+  return is_redirected;
 }
 
 SYNTICK_BPF_FUNCTION int assign_translated_socket(__sk_buff* packet) {
@@ -76,9 +99,10 @@ SYNTICK_INLINE int steer_without_listener(__sk_buff* packet, const Context& cont
   if (const uint32_t hooks = is_protected ? find_hooks(packet) : 0; (hooks & kConntrackHook) != 0) {
     const Reason reason = decide_admission(scratch.segment, TupleState::kUnused, checks);
     // The listener behind NAT would reset a segment that has overtaken its completion.
-    if (reason == Reason::kUnknownSegment && (hooks & kNatHook) != 0 && !is_translated_flow(packet) &&
-        !may_be_proxied(packet))
+    if (reason == Reason::kUnknownSegment && find_redirect(scratch) != nullptr &&
+        can_find_every_entry(context) && !is_translated_flow(packet) && !may_be_proxied(packet)) {
       return sample_unknown_segment(packet);
+    }
     if (reason == Reason::kAccepted) {
       if (const int verdict = check_firewall(packet); verdict != kMayOpen) return verdict;
       release_handshake();

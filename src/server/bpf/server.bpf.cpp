@@ -47,6 +47,8 @@ SYNTICK_INLINE int steer_segment(__sk_buff* packet, const Context& context, bpf_
     context.count_packet(Steering::kUnprotected);
     return kPass;
   }
+  if (tuple.state != TupleState::kUnused && has_found_redirected_socket(packet))
+    return steer_without_listener(packet, context);
   if (scratch.stage == Stage::kTupleFreed && tuple.state != TupleState::kUnused) report_stale_socket(packet);
   if (is_first_admission(scratch.stage)) context.count_packet(Outcome::kSegment);
   return admit_segment(packet, context, socket, tuple);

@@ -50,6 +50,9 @@ void add_expression(const nlattr* expression, RuleScan& rule, RuleFeatures& feat
   features.matches_socket |= name == "socket" || (name == "match" && get_text(NFTA_MATCH_NAME) == "socket");
   features.sets_connection_mark |=
       name == "ct" && data.contains(NFTA_CT_SREG) && get_number(NFTA_CT_KEY) == NFT_CT_MARK;
+  features.may_set_zone |=
+      (name == "ct" && data.contains(NFTA_CT_SREG) && get_number(NFTA_CT_KEY) == NFT_CT_ZONE) ||
+      (name == "target" && get_text(NFTA_TARGET_NAME) == "CT");
   rule.diverts |=
       name == "tproxy" || (name == "nat" && get_number(NFTA_NAT_TYPE) == NFT_NAT_DNAT) ||
       (name == "target" && (get_text(NFTA_TARGET_NAME) == "TPROXY" || get_text(NFTA_TARGET_NAME) == "DNAT"));
@@ -141,6 +144,8 @@ RuleFeatures ChainMonitor::read_rule_features() {
   RuleFeatures features = *nftables_features_;
   features.sets_connection_mark |= is_extension_used("xt_connmark");
   features.matches_socket |= is_extension_used("xt_socket");
+  features.may_set_zone |= is_extension_used("xt_CT") || has_legacy_table("raw", true, false) ||
+                           has_legacy_table("raw", false, false);
   return features;
 }
 

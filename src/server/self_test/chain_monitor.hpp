@@ -21,6 +21,7 @@ struct Chains {
 struct RuleFeatures {
   bool sets_connection_mark = false;
   bool matches_socket = false;
+  bool may_set_zone = false;
   // One address of each source prefix that a TPROXY or DNAT rule names, up to a limit.
   std::vector<Address> diverted_sources{};
 };

@@ -26,6 +26,7 @@ SYNTICK_INLINE int get_input_priority(uint16_t source_port) {
   return INT32_MAX - 2 - (source_port - kFirstSelfTestPort);
 }
 
+enum RuleKind : uint8_t { kSocketRule = 1, kZoneRule = 2 };  // see RuleFeatures
 enum TableHook : uint8_t { kNatTableHook = 1, kMangleTableHook = 2 };
 
 // Its size is fixed, because a process reads the Settings of the previous release's program.
@@ -36,7 +37,7 @@ struct SelfTestSettings {
   uint16_t source_port;
   uint16_t listener_ports[2];  // by is_ipv4: of the private listener, once it takes reconstructed SYNs
   bool ignores_clients;        // for `check --host`: every other packet passes untouched
-  bool has_socket_rule;        // see RuleFeatures
+  uint8_t rule_kinds;          // a mask of RuleKind
   uint8_t table_hooks[2];  // by is_ipv4: the TableHook of those that the program has seen on the test's path
 };
 

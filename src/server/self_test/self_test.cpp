@@ -88,7 +88,8 @@ void SelfTest::read_ruleset() {
   SelfTestSettings& settings = programs_.get_self_test_settings();
   chains_ = chain_monitor_.read_chains(settings);
   rule_features_ = chain_monitor_.read_rule_features();
-  settings.has_socket_rule = rule_features_.matches_socket;
+  settings.rule_kinds =
+      (rule_features_.matches_socket ? kSocketRule : 0) | (rule_features_.may_set_zone ? kZoneRule : 0);
 }
 
 void SelfTest::add_problems(HostReport& report, const LiveKeys& keys) {

@@ -24,9 +24,10 @@ from support.processes import run_syntick
 from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, CONTAINER_SERVICES, FILTER,
                                  FLOODED_BACKLOG, PUBLISHED_PORT, STOCK, load_ruleset, without_cookies)
 from support.waiting import TIMEOUT_S, wait_until
-from test_kernel_firewall import (MASQUERADE, NOT_SYN, REDIRECT, REDIRECT_PORT, RULESETS, SYN, check_ban,
-                                  connect, get_rule_counts, make_ban, make_chain, make_syn_proxy,
-                                  match_sources, replace_ruleset, run_service, serve_clients, try_request)
+from test_kernel_firewall import (MASQUERADE, NOT_SYN, REDIRECT, REDIRECT_PORT, REFUSAL_TIMEOUT_S, RULESETS,
+                                  SYN, check_ban, connect, get_rule_counts, make_ban, make_chain,
+                                  make_syn_proxy, match_sources, replace_ruleset, run_service, serve_clients,
+                                  try_request)
 
 pytestmark = [pytest.mark.root, pytest.mark.slow]
 
@@ -82,9 +83,9 @@ def move_server_to_bridge(testbed):
         testbed.server.set_sysctl(f"net.bridge.bridge-nf-call-{variant}", 1)
 
 
-def start_two_redirected_services(testbed):
+def start_two_redirected_services(testbed, second_port=SECOND_PORT):
     """Return the second service for each of SERVICES. Both lead to one listener."""
-    second_services = {service: f"{service.rpartition(':')[0]}:{SECOND_PORT}" for service in SERVICES}
+    second_services = {service: f"{service.rpartition(':')[0]}:{second_port}" for service in SERVICES}
     redirect = f"tcp dport {{ {SERVICE_PORT}, {SECOND_PORT} }} redirect to :{REDIRECT_PORT}"
     replace_ruleset(testbed,
                     make_chain(redirect, "prerouting", -100, "nat") + make_chain("ct state invalid drop"))
@@ -98,7 +99,8 @@ def start_two_redirected_services(testbed):
 
 
 @pytest.mark.parametrize("mode", [STOCK, pytest.param("filter", marks=pytest.mark.guest)])
-def test_two_redirected_ports_share_a_source_port(testbed):
+@pytest.mark.parametrize("second_port", [SECOND_PORT, REDIRECT_PORT], ids=["redirected", "direct"])
+def test_two_redirected_ports_share_a_source_port(testbed, second_port):
     def use_both_ports(service, port):
         clients = []
         for destination in (service, second_services[service]):
@@ -109,7 +111,7 @@ def test_two_redirected_ports_share_a_source_port(testbed):
             check_echo(client, 200_000)
         return is_cookie
 
-    second_services = start_two_redirected_services(testbed)
+    second_services = start_two_redirected_services(testbed, second_port)
     testbed.check_issuer(run_clients(use_both_ports, 4))
 
 
@@ -152,8 +154,9 @@ def test_early_segment_draws_no_reset(relayed_testbed, ruleset, port):
 @pytest.mark.parametrize("ruleset, rp_filter", [
     (make_syn_proxy(f"iif {INTERFACE}"), 1),
     (make_syn_proxy(""), 0),
+    (make_chain("iif lo accept") + make_syn_proxy("").replace("ct state invalid drop", "accept"), 0),
     (make_chain("iif lo accept") + make_syn_proxy("") + make_chain("accept", "postrouting", 100, "nat"), 0),
-], ids=["rp_filter", "all_interfaces", "accepted_loopback"])
+], ids=["rp_filter", "all_interfaces", "accepted_loopback", "accepted_loopback_and_nat"])
 def test_ban_after_syn_proxy_holds(testbed, ruleset, rp_filter):
     def check_rules():
         testbed.check_issuer(serve_clients(testbed, size=200_000))
@@ -170,12 +173,24 @@ def test_ban_after_syn_proxy_holds(testbed, ruleset, rp_filter):
             assert list_tcx_programs(testbed.server, "lo") == []
 
 
-@pytest.mark.parametrize("mode", ["always", FILTER])
+@pytest.mark.parametrize("mode", ["always", pytest.param("filter", marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the match sees a sentinel, not the listener"))])
 def test_ban_after_socket_match_holds_without_the_process(testbed):
-    with run_service(testbed, RULESETS["socket_match"] + DROP_INVALID) as application:
+    with run_service(testbed, RULESETS["socket_match"]):
         testbed.node.stop(signal.SIGKILL)
+        timeout_s = TIMEOUT_S if testbed.mode == "filter" else REFUSAL_TIMEOUT_S
+        assert set(run_clients(lambda service, _: try_request(testbed, service, timeout_s=timeout_s))) == {
+            "timeout"}
+
+
+@pytest.mark.parametrize("mode", [FILTER])
+def test_harmless_socket_match_changes_no_verdict_without_the_process(testbed):
+    ruleset = (make_chain("socket transparent 1 meta mark set 1", "prerouting") +
+               make_chain(f"meta pkttype broadcast accept; {make_ban()}"))
+    with run_service(testbed, ruleset) as application:
+        testbed.node.stop(signal.SIGKILL)
+        assert any(serve_clients(testbed))
         check_ban(testbed, application)
-        assert any(serve_clients(testbed)) == (testbed.mode == "filter")
 
 
 @pytest.mark.parametrize("mode", [STOCK, "always"])
@@ -476,3 +491,42 @@ def test_connection_with_a_translated_port_outlives_a_forced_detach(testbed):
     run_syntick("server", "detach", "--force", "--interface", INTERFACE)
     client.settimeout(3)
     check_echo(client)
+
+
+@without_cookies
+def test_redirected_port_serves_clients_in_their_own_zone(testbed):
+    ipv4_address, ipv6_address = CLIENT_ADDRESSES
+    replies = f"ip daddr {ipv4_address} ct zone set 9; ip6 daddr {ipv6_address} ct zone set 9"
+    replace_ruleset(testbed, REDIRECT + make_chain(replies, "output", -300) +
+                    make_chain(match_sources(CLIENT_ADDRESSES, "ct zone set 9"), "prerouting", -300))
+    testbed.start_application(port=REDIRECT_PORT)
+    testbed.start_syntick()
+    serve_clients(testbed)
+
+
+@without_cookies
+def test_forwarded_session_beside_a_redirect_outlives_its_conntrack_entry(testbed):
+    container = testbed.create_container()
+    testbed.start_application(port=CONTAINER_PORT, namespace=container)
+    testbed.start_application(port=REDIRECT_PORT)
+    sources = f"{{ {CLIENT_ADDRESSES[0]}, {BANNED_ADDRESSES[0]} }}"
+    rule = f"ip saddr {sources} tcp dport {SERVICE_PORT} dnat ip to {CONTAINER_SERVICES[0]}"
+    replace_ruleset(testbed, make_chain(rule, "prerouting", -110, "nat") + REDIRECT)
+    testbed.start_syntick()
+    client = testbed.connect(SERVICES[0], timeout_s=30)
+    check_echo(client)
+    wait_until(lambda: container.run_command("ss", "-Htn").split()[2] == "0")
+    flush_conntrack(testbed.server)
+    check_echo(client)
+
+
+@pytest.mark.parametrize("mode", [STOCK, pytest.param("filter", marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the reconstructed SYN starts behind the bridge's hooks"))])
+def test_ban_in_the_bridge_family_holds(testbed):
+    move_server_to_bridge(testbed)
+    with run_service(testbed):
+        ban = make_chain(match_sources(BANNED_ADDRESSES, f"{SYN} drop"))
+        load_ruleset(testbed.server, f"table bridge bans {{ {ban} }}")
+        timeout_s = TIMEOUT_S if testbed.mode == "filter" else REFUSAL_TIMEOUT_S
+        assert set(run_clients(lambda service, _: try_request(testbed, service, timeout_s=timeout_s))) == {
+            "timeout"}
