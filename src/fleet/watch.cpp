@@ -65,6 +65,7 @@ void Watch::update_record(const FleetView& view, size_t index, const RouteStates
   const Compatibility compatibility = view.health.filter_verdicts[index].compatibility;
   if (std::exchange(record.compatibility, compatibility) != compatibility)
     record.compatibility_start_ms = view.monotonic_ms;
+  if (compatibility == Compatibility::kIncompatible) record.incompatible_ms = view.monotonic_ms;
 
   const RouteState state = get_route_state(routes, view.statuses[index].node.name);
   const bool may_be_in_path = view.is_in_path(index, routes, record.is_in_path);
@@ -83,7 +84,8 @@ void Watch::update_record(const FleetView& view, size_t index, const RouteStates
   // This also times an ejection by another watch, or by one that has ended.
   if (state == RouteState::kEjected && has_state_changed) {
     record.route_change_ms = view.monotonic_ms;
-    record.is_backing_off = compatibility != Compatibility::kIncompatible;
+    // The repair may have come while the route command ran.
+    record.is_backing_off = view.monotonic_ms - record.incompatible_ms > kRestorationDelayMs;
     if (record.is_backing_off)
       record.backoff_ms = std::clamp(2 * record.backoff_ms, kMinBackoffMs, kMaxBackoffMs);
   }

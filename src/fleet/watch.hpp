@@ -30,6 +30,7 @@ class Watch {
   struct FilterRecord {
     Compatibility compatibility = Compatibility::kUnknown;
     int64_t compatibility_start_ms = 0;
+    int64_t incompatible_ms = kNeverMs;  // the last poll at which it was
     bool is_in_path = false;
     RouteState state = RouteState::kUnknown;
     uint64_t bypass_flow_count = 0;  // of the other nodes, since the filter's last packet

@@ -72,6 +72,17 @@ TEST(Watch, EjectsAHarmfulFilterInTimeAndRestoresItOnceFit) {
   }
 }
 
+TEST(Watch, RestoresAFilterInTimeThatWasRepairedDuringItsEjection) {
+  WatchedFleet fleet;
+  fleet.nodes[0].status.is_ready = false;
+  for (int count = 0; count < 20 && fleet.ejections.empty(); ++count)
+    fleet.run_for(FleetModel::kPollIntervalMs);
+  ASSERT_EQ(fleet.routes["filter0"], RouteState::kEjected);
+  fleet.nodes[0].status.is_ready = true;
+  fleet.run_for(2500);
+  EXPECT_EQ(fleet.routes["filter0"], RouteState::kInPath);
+}
+
 TEST(Watch, EjectsAHarmfulFilterWithAnOutdatedMasterCopy) {
   WatchedFleet fleet(2);
   for (ModelNode& node : fleet.nodes) node.keyring = kOtherKeyring;
