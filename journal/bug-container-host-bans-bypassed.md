@@ -4,4 +4,4 @@
 - **Symptom:** 40 of 40 banned clients were served.
 - **Cause:** behind a filter, the host of a published port never sees the SYN. The SYN was rebuilt only inside the container.
 - **Fix:** a second server runs on the host; see [the design](published-ports.md). The host needs that process: without it, the bug remains.
-- **Test:** `test_rules_of_the_host_reject_a_syn`.
+- **Test:** `test_rules_of_the_host_reject_a_syn`, `test_dropped_syn_is_tried_again_until_the_rules_accept_it`.

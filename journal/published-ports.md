@@ -22,7 +22,7 @@ The self-test already found a forwarded service, and left it to Linux. It now se
   completion that was forwarded before, so that a replay cannot replace the entry of a later session.
 - If the old entry may belong to a live connection, the completion is picked up after its SYN was accepted. That entry checks no sequence numbers, so both
   connections reach the container's server, which finds out which is alive.
-- A probe's completion is forwarded without a SYN, and its entry is removed, so that a drain does not wait for it.
+- A probe's completion is forwarded without a SYN. A first version also removed its entry, which was needless: the prober's RST does.
 
 ## Cost
 

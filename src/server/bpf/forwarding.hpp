@@ -80,18 +80,4 @@ SYNTICK_INLINE int forward_segment(__sk_buff* packet, const Context& context) {
   return verdict == kMayOpen ? pass_to_listener(context) : verdict;
 }
 
-// For the completion of a probe that opens no connection, which the listener's server must see. Returns the
-// verdict.
-SYNTICK_INLINE int forward_probe(__sk_buff* packet, Scratch& scratch) {
-  requeue_copy(packet, scratch, Stage::kProbeForwarded);
-  return kPass;
-}
-
-// For Stage::kProbeForwarded. `service-route` would count the probe's entry as a session.
-SYNTICK_INLINE int remove_probe_entry(__sk_buff* packet, const Scratch& scratch) {
-  if (apply_to_entry(packet, kReadEntry) && (scratch.tracked.status & IPS_SEEN_REPLY) == 0)
-    apply_to_entry(packet, kExpireEntry);
-  return kDrop;
-}
-
 }  // namespace syntick::server

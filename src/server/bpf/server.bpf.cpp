@@ -125,8 +125,8 @@ SYNTICK_INLINE int run_stage(__sk_buff* packet, const Context& context) {
     return redirect_to_backlog(packet, scratch.stage);
   switch (scratch.stage) {
     [[likely]] case Stage::kArrived:
-      if (screen_arrival(packet, context))
-        return context.is_forwarded() ? forward_probe(packet, scratch) : kDrop;
+      // The listener's server must see a forwarded probe.
+      if (screen_arrival(packet, context)) return context.is_forwarded() ? kPass : kDrop;
       if (is_flow_pending(scratch, flow)) [[unlikely]] {
         context.count_packet(Steering::kRequeued);
         return requeue_packet(packet, scratch, Stage::kRequeued);
@@ -159,8 +159,6 @@ SYNTICK_INLINE int run_stage(__sk_buff* packet, const Context& context) {
       return scratch.is_self_test ? finish_self_test(packet) : check_opening(packet);
     case Stage::kDeliver:
       return kPass;
-    case Stage::kProbeForwarded:
-      return remove_probe_entry(packet, scratch);
     case Stage::kBacklogFull:
       update_keys(context);
       load_options(packet, context);

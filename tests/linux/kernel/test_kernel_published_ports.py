@@ -9,7 +9,9 @@ import pytest
 
 from harness.admin import parse_endpoint
 from linux.fleet import SERVICE_ROUTE
+from linux.network import NODE_INTERFACE, SERVICE_ADDRESSES
 from support.echo_fleet import run_in_namespace
+from support.filter_tier import FilterTier
 from support.foreign_programs import TCX_EGRESS, list_tcx_programs
 from support.kernel_host import SERVICES, check_echo
 from support.linux_clients import RESET_ON_CLOSE, close_silently, run_clients
@@ -54,7 +56,7 @@ def add_forward_rules(testbed, *rules):
                                  f"{'; '.join(rules)}; }}; }}")
 
 
-def count_syns(namespace, table):
+def count_packets(namespace, table):
     return int(re.search(r"packets (\d+)", namespace.run_command("nft", "list", "table", "inet", table))[1])
 
 
@@ -161,7 +163,7 @@ def test_stateful_rules_of_the_host_see_one_syn_and_no_other_new_packet(testbed,
         testbed.insert_filter()
     cookie_flags = run_clients(functools.partial(testbed.request_echo, size=30_000))
     testbed.check_issuer(cookie_flags)
-    assert count_syns(testbed.server, "firewall") == len(cookie_flags)
+    assert count_packets(testbed.server, "firewall") == len(cookie_flags)
 
 
 @pytest.mark.parametrize("has_subnet", [True, False])
@@ -175,7 +177,7 @@ def test_rebuilt_syn_does_not_reach_the_listener(create_testbed, has_subnet):
     cookie_flags = run_clients(testbed.request_echo)
     testbed.check_issuer(cookie_flags)
     # The container's server rebuilds one itself.
-    assert len(cookie_flags) <= count_syns(testbed.container, "observer") < 2 * len(cookie_flags)
+    assert len(cookie_flags) <= count_packets(testbed.container, "observer") < 2 * len(cookie_flags)
 
 
 def test_port_of_a_forgotten_session_can_be_reused(testbed):
@@ -202,3 +204,23 @@ def test_replayed_completion_leaves_the_entry_of_a_later_session(create_testbed)
     for client in clients:
         check_echo(client)
     assert testbed.node.get_counters()["steering"]["syn_submitted"] == submitted_count
+
+
+def test_completion_of_a_probe_reaches_the_container(tmp_path, tmp_path_factory):
+    """The counter matches the kinds of probe whose completion a server drops."""
+    rules = "; ".join(f"{family} daddr {address} meta l4proto tcp dnat {family} to {target}"
+                      for family, address, target in zip(("ip", "ip6"), SERVICE_ADDRESSES,
+                                                         CONTAINER_SERVICES))
+    with FilterTier() as tier:
+        tier.start_fleet(tmp_path, tmp_path_factory.mktemp("f"))
+        assert "\nVerified: " in tier.run_text("insert")
+        server = tier.fleet.servers[0]
+        host = server.host.namespace
+        container = tier.create_routed_namespace(host, "containers", NODE_INTERFACE, CONTAINER_SUBNET)
+        load_ruleset(container, "table inet observer { chain input { type filter hook input priority 0; "
+                                "tcp flags == ack tcp sequence & 4 == 0 counter; meta l4proto tcp drop; }; }")
+        with tier.add_rule(host, "nat hook prerouting", rules):
+            wait_until(lambda: str(server.fetch_status()["problems"]).count("NAT forwards") == 2,
+                       "the host's self-test")
+            with tier.start_watch():
+                wait_until(lambda: count_packets(container, "observer"), "a probe's completion")
