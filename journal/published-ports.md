@@ -23,6 +23,8 @@ The self-test already found a forwarded service, and left it to Linux. It now se
 - If the old entry may belong to a live connection, the completion is picked up after its SYN was accepted. That entry checks no sequence numbers, so both
   connections reach the container's server, which finds out which is alive.
 - A probe's completion is forwarded without a SYN. A first version also removed its entry, which was needless: the prober's RST does.
+- The conntrack zone comes from the self-test's SYN. A first version searched for it only after a rebuilt SYN, so the first handshake in a zone
+  could be shown to the rules twice.
 
 ## Cost
 

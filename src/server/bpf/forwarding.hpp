@@ -47,6 +47,7 @@ SYNTICK_INLINE int forward_segment(__sk_buff* packet, const Context& context) {
   const Stage stage = scratch.stage;
   if (stage == Stage::kSynSent) set_syn_in_flight(false);
   if (!scratch.segment.is_completion_candidate()) return kPass;
+  if (context.configuration->self_test.conntrack_zone != 0) adopt_self_test_zone();
   const bool has_entry =
       apply_to_entry(packet, kReadEntry) || (stage == Stage::kSynSent && search_zones(packet));
   if (has_entry && fits_entry(tracked, scratch.segment)) [[likely]] {

@@ -195,6 +195,8 @@ SelfTestResult SelfTest::test_service(Target& target, const HostReport& report, 
     if (syn->socket_state != 0) return kHandoffLost;
     if (syn->destination != target.endpoint && !syn->is_translated) return kRewritten;
   }
+  programs_.get_self_test_settings().conntrack_zone =
+      state.translation.service_syn.value_or(Checkpoint{}).conntrack_zone;
   // The steering program would find a wildcard listener even for packets that the host forwards or discards.
   if (!is_local_address(target.listener.address)) {
     return target.listener.address == target.endpoint.address ? kForeignAddress : kForwarded;
@@ -207,8 +209,6 @@ SelfTestResult SelfTest::test_service(Target& target, const HostReport& report, 
       (target.listener != target.endpoint || rule_features_.sets_connection_mark)) {
     return kEntryNotEditable;
   }
-  programs_.get_self_test_settings().conntrack_zone =
-      state.translation.service_syn.value_or(Checkpoint{}).conntrack_zone;
   return repeat_completion(target, state.result);
 }
 

@@ -153,9 +153,11 @@ def test_rule_that_rejects_syns_ends_no_session(testbed):
 
 @pytest.mark.parametrize("mode", ["filter", "always"])
 @pytest.mark.parametrize("zone", [0, 7])
-def test_stateful_rules_of_the_host_see_one_syn_and_no_other_new_packet(testbed, mode, zone):
+def test_stateful_rules_of_the_host_see_one_syn_and_no_other_new_packet(create_testbed, mode, zone):
+    testbed = create_testbed()
     load_ruleset(testbed.server, "table inet zones { chain early { type filter hook prerouting priority raw; "
                                  f"ct zone set {zone}; }}; }}")
+    publish_port(testbed)
     testbed.server.set_sysctl("net.netfilter.nf_conntrack_tcp_loose", 0)
     add_forward_rules(testbed, "ct state established accept",
                       f"{SYN} tcp sport 20000-20999 counter accept", "meta l4proto tcp drop")
