@@ -4,6 +4,7 @@ import functools
 import ipaddress
 import re
 import signal
+import time
 
 import pytest
 
@@ -13,8 +14,9 @@ from linux.network import NODE_INTERFACE, SERVICE_ADDRESSES
 from support.echo_fleet import run_in_namespace
 from support.filter_tier import FilterTier
 from support.foreign_programs import TCX_EGRESS, list_tcx_programs
-from support.kernel_host import SERVICES, check_echo
+from support.kernel_host import INTERFACE, SERVICES, check_echo
 from support.linux_clients import RESET_ON_CLOSE, close_silently, run_clients
+from support.processes import run_syntick
 from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, CONTAINER_SERVICES, CONTAINER_SUBNET,
                                  PUBLISHED_PORT, get_subnet_addresses, load_ruleset)
 from support.waiting import TIMEOUT_S, wait_until
@@ -105,6 +107,16 @@ def test_rules_of_the_host_reject_a_syn(testbed, is_process_running):
     add_forward_rules(testbed, f"{SYN} reject with tcp reset")
     run_clients(lambda service, port: check_refusal(testbed, service, port))
     assert not testbed.application.peers
+
+
+@pytest.mark.xfail(strict=True, reason="only a server on the host can show it the SYN")
+def test_rules_of_a_host_without_a_server_reject_a_syn(testbed):
+    run_syntick("server", "detach", "--interface", INTERFACE, "--force")
+    testbed.insert_filter()
+    add_forward_rules(testbed, f"{SYN} reject with tcp reset")
+    deadline = time.monotonic() + TIMEOUT_S  # the filter passes SYNs while its heartbeat is late
+    while time.monotonic() < deadline:
+        run_clients(lambda service, _: check_refusal(testbed, service, 0))
 
 
 def test_withdrawn_host_accepts_no_session(testbed):
