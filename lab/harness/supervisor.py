@@ -91,10 +91,13 @@ class Process:
         self.is_paused = True
         self.send_signal(signal.SIGSTOP)
 
-    async def kill(self) -> None:
+    def send_kill(self) -> None:
         self.is_exit_expected = True
         self.read_cpu_seconds()
         self.send_signal(signal.SIGKILL)
+
+    async def kill(self) -> None:
+        self.send_kill()
         await asyncio.wait([self.exit_task])
         self._child.wait()  # in case the task has failed
 

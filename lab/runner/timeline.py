@@ -126,7 +126,9 @@ class Timeline:
                 self._pinner.pin_workers(node.process for node in nodes)
                 await self._traffic.command_routers(event.action, indexes=indexes)
             case "kill":
-                await asyncio.gather(*(node.process.kill() for node in nodes))
+                # A server's exit waits for the kernel's RTNL lock, which would delay the next event.
+                for node in nodes:
+                    node.process.send_kill()
             case "destroy":
                 await asyncio.gather(*(node.destroy() for node in nodes))
             case "restart":

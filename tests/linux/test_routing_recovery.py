@@ -214,8 +214,11 @@ def test_drain_and_withdraw_see_redirected_sessions(network, launcher, server, k
             assert "would reset 1 sessions" in run_in_namespace(server, SERVICE_ROUTE, "withdraw").stderr
             drain = launcher.start_process("drain", server, SERVICE_ROUTE, "drain")
             wait_until(lambda: "waiting for 1 sessions" in read_log(launcher, "drain"), "the drain waits")
-            with pytest.raises(ConnectionRefusedError):
-                socket.create_connection((address, SERVICE_PORT), TIMEOUT_S)
+            # After a filter, the server issues cookies until the slot ends, and refuses their completions.
+            with pytest.raises(ConnectionError if has_cookie else ConnectionRefusedError):
+                with socket.create_connection((address, SERVICE_PORT), TIMEOUT_S) as client:
+                    assert has_cookie
+                    client.recv(1)
         launcher.wait_for_exit(drain)
 
 
