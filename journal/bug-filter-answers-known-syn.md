@@ -16,3 +16,12 @@
 - **Left:** a session that opened through another filter or none, or whose completion an overloaded filter did not validate.
 - **Tests:** `test_end_of_standby` and `test_late_copy_of_a_sessions_syn_gets_no_syn_ack`, and `PassesTheRepeatsOfKnownSyns` for each transport.
   Two unit tests had sent the same SYN for a new connection, and now change its sequence number.
+
+`bench/run veth --seconds 1` and `bench/run tunnel`, three runs each, alternating with a031130 on an idle 32-vCPU EPYC guest. The figures are million SYN/s on one
+core, as median (range), and include the filter's other fixes.
+
+| Path | a031130 | With the table |
+|---|---|---|
+| XDP, one frame per SYN on a veth | 2.98 (2.51 to 3.01) | 1.91 (1.48 to 2.17) |
+| Tunnel, one packet per datagram, 128 datagrams per send | 8.95 (8.84 to 9.14) | 8.91 (7.73 to 8.98) |
+| Tunnel, 24 packets per datagram, 44 datagrams per send | 18.2 (17.8 to 18.4) | 15.5 (13.7 to 16.6) |
