@@ -7,6 +7,9 @@ A model tester of host setups found it: 12,000 forged SYNs left 11,987 conntrack
 **Fix.** The self-test stores the listener that it saw NAT select for each port, and the program examines that one. XDP leaves such SYNs to tc
 if their own port has no listener.
 
+**Not fixed** on a host with any DNAT or TPROXY rule, or with iptables-legacy's NAT. A model tester showed that the new cookies reset the
+sources that another rule sends to a container.
+
 **Cost.** One lookup in a hash map for each SYN whose socket is looked up.
 
 **Test.** `test_redirected_port_gets_cookies` in tests/linux/kernel/test_kernel_netfilter.py.

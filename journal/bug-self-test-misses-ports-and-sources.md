@@ -4,11 +4,12 @@ A model tester of host setups found both. The server was ready, and all cookie c
 
 **Cause.** The test used one port of each service, and one source address.
 
-**Fix.** With a PREROUTING chain, it also tests a range's listening ports and its first 64 ports, the least recently tested first. It also traces
-a SYN from each source prefix that a TPROXY or DNAT rule names. Treating every TPROXY rule as an obstacle would have made working hosts unready.
+**Fix, for ports.** With a PREROUTING chain, it also tests a range's listening ports and its first 64 ports, the least recently tested first. A failure
+of one of those stops the server's own cookies, but the other ports still accept a filter's.
 
-**Not fixed.** Sources that a set, another rule or iptables-legacy selects. Finding those needs the [interpreter](firewall-rules.md) that was deleted.
+**Failed attempt, for sources.** It traced a SYN from each source prefix that a TPROXY or DNAT rule names. A model tester showed that those SYNs
+got a real client banned by a rate limit, and that one diverted source turned the whole service off. It was undone, so this case is open.
 
-**Cost.** Up to 10 ms for each range in a round, and PREROUTING sees one SYN for each such port and source.
+**Cost.** Up to 10 ms for each range in a round, and PREROUTING sees one SYN for each such port.
 
-**Tests.** `test_published_port_in_a_range_is_found` and `test_transparent_proxy_for_some_sources_is_found` in tests/linux/kernel/test_kernel_netfilter.py.
+**Test.** `test_published_port_in_a_range_is_found` in tests/linux/kernel/test_kernel_netfilter.py.

@@ -8,11 +8,9 @@
 #include <linux/netfilter/nfnetlink.h>
 
 #include <algorithm>
-#include <cstring>
 #include <filesystem>
 #include <fstream>
 #include <iterator>
-#include <utility>
 
 namespace syntick::server {
 namespace {
@@ -32,16 +30,7 @@ void add_chain(const nlmsghdr& reply, Chains& chains) {
   }
 }
 
-// What the expressions of one rule have shown so far.
-struct RuleScan {
-  uint32_t source_offset = 0;  // in the IP header, while the latest load is that of the source address
-  std::optional<Address> source;
-  bool diverts = false;
-};
-
-void add_expression(const nlattr* expression, RuleScan& rule, RuleFeatures& features) {
-  constexpr uint32_t kIpv4SourceOffset = 12;
-  constexpr uint32_t kIpv6SourceOffset = 8;
+void add_expression(const nlattr* expression, RuleFeatures& features) {
   NetlinkAttributes attributes = parse_nested_attributes(expression);
   const std::string_view name = mnl_attr_get_str(attributes[NFTA_EXPR_NAME]);
   NetlinkAttributes data = parse_nested_attributes(attributes[NFTA_EXPR_DATA]);
@@ -53,35 +42,14 @@ void add_expression(const nlattr* expression, RuleScan& rule, RuleFeatures& feat
   features.may_set_zone |=
       (name == "ct" && data.contains(NFTA_CT_SREG) && get_number(NFTA_CT_KEY) == NFT_CT_ZONE) ||
       (name == "target" && get_text(NFTA_TARGET_NAME) == "CT");
-  rule.diverts |=
+  features.may_divert |=
       name == "tproxy" || (name == "nat" && get_number(NFTA_NAT_TYPE) == NFT_NAT_DNAT) ||
       (name == "target" && (get_text(NFTA_TARGET_NAME) == "TPROXY" || get_text(NFTA_TARGET_NAME) == "DNAT"));
-  if (name == "bitwise") return;  // applies a prefix's mask
-  const uint32_t offset = std::exchange(rule.source_offset, 0);
-  if (name == "payload" && get_number(NFTA_PAYLOAD_BASE) == NFT_PAYLOAD_NETWORK_HEADER)
-    rule.source_offset = get_number(NFTA_PAYLOAD_OFFSET);
-  if (name != "cmp" || (offset != kIpv4SourceOffset && offset != kIpv6SourceOffset) ||
-      get_number(NFTA_CMP_OP) == NFT_CMP_NEQ) {
-    return;
-  }
-  const nlattr* prefix = parse_nested_attributes(data[NFTA_CMP_DATA])[NFTA_DATA_VALUE];
-  uint8_t bytes[sizeof(Address)] = {};
-  std::memcpy(bytes, mnl_attr_get_payload(prefix),
-              std::min<size_t>(mnl_attr_get_payload_len(prefix), sizeof(bytes)));
-  rule.source = offset == kIpv4SourceOffset ? Address::load_ipv4(bytes) : Address::load_ipv6(bytes);
 }
 
 void add_rule(const nlmsghdr& reply, RuleFeatures& features) {
-  constexpr size_t kMaxSourceCount = 16;
-  RuleScan rule;
   const nlattr* expressions = parse_attributes(reply, sizeof(nfgenmsg))[NFTA_RULE_EXPRESSIONS];
-  for (const nlattr* expression : list_nested_attributes(expressions))
-    add_expression(expression, rule, features);
-  std::vector<Address>& sources = features.diverted_sources;
-  if (rule.diverts && rule.source && sources.size() < kMaxSourceCount &&
-      std::ranges::count(sources, *rule.source) == 0) {
-    sources.push_back(*rule.source);
-  }
+  for (const nlattr* expression : list_nested_attributes(expressions)) add_expression(expression, features);
 }
 
 // True if a rule of either variant of iptables, in any namespace, uses the extension in `module_name`.
@@ -129,6 +97,7 @@ Chains ChainMonitor::read_chains(const SelfTestSettings& settings) {
     if (!has_nat && !has_legacy_table("mangle", is_ipv4, (hooks & kMangleTableHook) != 0)) continue;
     chains.has_nat[is_ipv4] |= has_nat;
     chains.may_redirect[is_ipv4] = true;
+    chains.has_legacy_rules = true;
     ++version_;  // iptables-legacy announces no change
   }
   chains.version = version_;

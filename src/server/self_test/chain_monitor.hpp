@@ -3,7 +3,6 @@
 
 #include <array>
 #include <optional>
-#include <vector>
 
 #include "base/netlink.hpp"
 #include "server/self_test/flows.hpp"
@@ -14,6 +13,7 @@ struct Chains {
   std::array<bool, 2> has_nat{};       // by is_ipv4
   std::array<bool, 2> may_redirect{};  // by is_ipv4: a PREROUTING chain, for destination NAT or TPROXY
   bool has_ingress = false;            // a chain that runs before the IP layer
+  bool has_legacy_rules = false;       // for NAT or TPROXY, which cannot be listed
   uint64_t version = 0;                // changes whenever a rule may have
 };
 
@@ -22,8 +22,7 @@ struct RuleFeatures {
   bool sets_connection_mark = false;
   bool matches_socket = false;
   bool may_set_zone = false;
-  // One address of each source prefix that a TPROXY or DNAT rule names, up to a limit.
-  std::vector<Address> diverted_sources{};
+  bool may_divert = false;  // by DNAT or TPROXY, perhaps for some sources only
 };
 
 class ChainMonitor {

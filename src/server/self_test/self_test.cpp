@@ -107,7 +107,10 @@ void SelfTest::add_problems(HostReport& report, const LiveKeys& keys) {
       if (other.result != kUnknown && other.result != kNoListener && !is_success(other.result))
         worst = &other;
     }
+    const Policy policy = service.policy;
     add_self_test_problem(worst->result, worst->listener, interface_, report, service);
+    // A filter's cookies still open the connections of the ports that work.
+    if (worst != &state.listening_port) service.policy = std::min(policy, Policy::kAcceptOnly);
   }
   tracer_.finish_round();
   store_redirects(report);
@@ -140,6 +143,8 @@ void SelfTest::test_other_ports(const ServiceReport& service, const HostReport& 
 void SelfTest::store_redirects(const HostReport& report) {
   std::map<uint32_t, Endpoint> redirects;
   for (const ServiceReport& service : report.services) {
+    // Other sources than the test's may go where no cookie works.
+    if (rule_features_.may_divert || chains_.has_legacy_rules) break;
     const auto add_redirect = [&](const PortState& state) {
       const Endpoint endpoint{service.service.address, state.translation.port};
       if (is_success(state.result) && state.listener != endpoint)
@@ -160,9 +165,13 @@ void SelfTest::store_redirects(const HostReport& report) {
 void SelfTest::test_port(const ServiceReport& service, uint16_t port, const HostReport& report,
                          const SlotKey& key, PortState& state) {
   const Endpoint endpoint{service.service.address, port};
-  Target target{endpoint, service.public_endpoint,
-                endpoint, service.mac_address.value_or(report.devices.mac_address),
-                key,      service.index};
+  Target target{endpoint,
+                service.public_endpoint,
+                endpoint,
+                service.mac_address.value_or(report.devices.mac_address),
+                key,
+                service.index,
+                port == service.listening_port};
   target.public_endpoint.port += endpoint.port - service.service.first_port;
 
   const bool is_ipv4 = endpoint.address.is_ipv4();
@@ -223,7 +232,7 @@ void SelfTest::update_translation(const Target& target, bool needs_syn, Translat
   const auto update_syn = [&](bool is_needed, const Endpoint& destination, std::optional<Checkpoint>& syn) {
     if (!is_needed) syn.reset();
     if (!is_needed || !is_due) return;
-    const Checkpoint checkpoint = trace_prerouting(destination, target.mac_address);
+    const Checkpoint checkpoint = trace_prerouting(destination, target);
     if (checkpoint.is_reached) syn = checkpoint;
     is_sent = true;
     is_lost |= !checkpoint.is_reached;
@@ -238,28 +247,17 @@ void SelfTest::update_translation(const Target& target, bool needs_syn, Translat
   if (is_sent && !is_lost) translation.chains_version = chains_.version;
 }
 
-Checkpoint SelfTest::trace_prerouting(const Endpoint& destination, MacAddress mac_address) {
+Checkpoint SelfTest::trace_prerouting(const Endpoint& destination, const Target& target) {
   Segment syn = tracer_.make_syn(destination);
   // NAT rules do not see a packet of the completions' flow, which has a conntrack entry.
   syn.flow.source_port += kSelfTestPortCount;
-  const auto trace_from = [&](const Address& source) {
-    syn.flow.source = source;
-    return tracer_.trace_syn(syn, mac_address, Hook::kAfterPrerouting);
-  };
-  const bool is_ipv4 = destination.address.is_ipv4();
-  for (const Address& source : rule_features_.diverted_sources) {
-    if (source.is_ipv4() != is_ipv4) continue;
-    const Checkpoint checkpoint = trace_from(source);
-    if (checkpoint.is_reached &&
-        (checkpoint.socket_state != 0 || !is_local_address(checkpoint.destination.address)))
-      return checkpoint;
-  }
-  const Checkpoint checkpoint = trace_from(get_self_test_address(is_ipv4));
-  if (checkpoint.is_reached) return checkpoint;
+  const Checkpoint checkpoint = tracer_.trace_syn(syn, target.mac_address, Hook::kAfterPrerouting);
+  // The SYNs for a range's ports could get a real neighbour banned.
+  if (checkpoint.is_reached || !target.is_listening_port) return checkpoint;
   // A list of reserved ranges does not contain a neighbour of the service's address.
-  Address neighbour = destination.address;
-  neighbour.words[3] ^= htonl(8);
-  return trace_from(neighbour);
+  syn.flow.source = destination.address;
+  syn.flow.source.words[3] ^= htonl(8);
+  return tracer_.trace_syn(syn, target.mac_address, Hook::kAfterPrerouting);
 }
 
 // True if PREROUTING passes a SYN, but no ACK without one. Each ACK is followed by a SYN as its control,

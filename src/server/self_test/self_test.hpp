@@ -56,6 +56,7 @@ class SelfTest {
     MacAddress mac_address;
     SlotKey key;
     uint32_t service_index;
+    bool is_listening_port;  // that of the ServiceReport
   };
 
   void read_ruleset();
@@ -65,7 +66,7 @@ class SelfTest {
   void store_redirects(const HostReport& report);
   SelfTestResult test_service(Target& target, const HostReport& report, PortState& state);
   void update_translation(const Target& target, bool needs_syn, Translation& translation);
-  Checkpoint trace_prerouting(const Endpoint& destination, MacAddress mac_address);
+  Checkpoint trace_prerouting(const Endpoint& destination, const Target& target);
   bool detect_dropped_ack(const Target& target);
   SelfTestResult repeat_completion(const Target& target, SelfTestResult last_result);
   SelfTestResult try_completion(const Target& target);

@@ -312,17 +312,27 @@ def test_published_port_in_a_range_is_found(testbed, has_proxy):
     testbed.node.wait_until_ready()
 
 
-@pytest.mark.parametrize("mode", ["always"])
-def test_transparent_proxy_for_some_sources_is_found(testbed):
+@pytest.mark.parametrize("mode", [FILTER])
+def test_local_port_of_a_range_accepts_cookies_beside_a_published_one(testbed):
     testbed.start_application()
-    proxy = testbed.start_application(port=PROXY_PORT, options=[IP_TRANSPARENT])
-    rules = "; ".join(
-        f"{family} saddr {address}/{length} tcp dport {SERVICE_PORT} tproxy {family} to :{PROXY_PORT}"
-        for family, address, length in zip(("ip", "ip6"), CLIENT_ADDRESSES, (25, 64)))
-    replace_ruleset(testbed, make_chain(rules, "prerouting", -150))
-    testbed.start_syntick(may_be_unready=True)
-    wait_until(lambda: testbed.get_problems().count("TPROXY") == len(SERVICES))
-    assert len(run_clients(testbed.request_echo)) == len(proxy.peers)
+    testbed.create_container()
+    ranges = [f"{service}-{SERVICE_PORT + 1}" for service in SERVICES]
+    testbed.start_syntick(services=ranges)
+    load_ruleset(testbed.server, PUBLISHED_PORT.replace(f"dport {SERVICE_PORT}", f"dport {SERVICE_PORT + 1}"))
+    wait_until(lambda: testbed.get_problems().count("NAT forwards") == len(ranges))
+    assert any(run_clients(testbed.request_echo))
+
+
+@pytest.mark.parametrize("mode", ["always"])
+def test_source_that_a_rule_forwards_is_neither_forged_nor_given_a_cookie(testbed):
+    application = testbed.start_application(port=CONTAINER_PORT, namespace=testbed.create_container())
+    testbed.start_application(port=REDIRECT_PORT)
+    match = f"ip saddr {CLIENT_ADDRESSES[0]} {SYN}"
+    replace_ruleset(testbed, REDIRECT + make_chain(f"{match} counter name connections", "prerouting", -300) +
+                    make_chain(f"{match} dnat ip to {CONTAINER_SERVICES[0]}", "prerouting", -110, "nat"))
+    testbed.start_syntick()
+    assert get_rule_counts(testbed)["connections"] == 0
+    assert not testbed.request_echo(SERVICES[0]) and len(application.peers) == 1
 
 
 BRIDGED_RULESETS = pytest.mark.parametrize("ruleset, port", [
@@ -448,7 +458,7 @@ def test_ban_after_socket_match_holds_if_added_without_the_process(testbed):
         assert try_request(testbed, SERVICES[0], timeout_s=TIMEOUT_S) == "timeout"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the self-test knows no source of a set")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the self-test has only its own source")
 @pytest.mark.parametrize("mode", ["always"])
 def test_transparent_proxy_for_a_set_of_sources_serves_its_clients(testbed):
     testbed.start_application()
