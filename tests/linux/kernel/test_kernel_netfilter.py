@@ -18,7 +18,7 @@ from support.foreign_programs import list_tcx_programs
 from support.host_features import IP_TRANSPARENT, PROXY_PORT
 from support.kernel_host import (GATEWAY_IPV4, GATEWAY_IPV6, INTERFACE, SELF_TEST_ADDRESSES, SELF_TEST_PORT,
                                  SERVICE_PORT, SERVICES, check_echo, receive_exactly)
-from support.linux_clients import ClientStream, close_silently, has_cookie, run_clients
+from support.linux_clients import RESET_ON_CLOSE, ClientStream, close_silently, has_cookie, run_clients
 from support.packet_relay import DROP
 from support.processes import run_syntick
 from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, CONTAINER_SERVICES, FILTER,
@@ -270,6 +270,21 @@ def test_request_behind_nfqueue_is_not_served_twice(relayed_testbed):
             testbed.relay.deliver_segment(request)
         wait_until(is_replay_handled)
         assert len(application.peers) == len(requests)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its RST shows that it has opened")
+@pytest.mark.parametrize("mode", ["always"])
+def test_aborted_connection_behind_nfqueue_is_accepted_once_if_its_reset_is_dropped(testbed):
+    application = testbed.start_application("close", options=[RESET_ON_CLOSE])
+    testbed.start_syntick()
+    load_ruleset(testbed.server, "table inet resets { chain output { type filter hook output priority 0; "
+                                 "oif != lo tcp flags & rst == rst drop; }; }")
+    with queue_client_packets(testbed):
+        for service in SERVICES * 5:
+            testbed.connect(service)
+            time.sleep(2)  # a held completion would be submitted again meanwhile
+            assert len(application.peers) == len(set(application.peers))
 
 
 @pytest.mark.parametrize("mode", [FILTER])
