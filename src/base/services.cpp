@@ -24,8 +24,7 @@ void check_services(std::span<const Service> services) {
     for (const Service& earlier : services.first(index)) {
       if (earlier == service)
         throw InputError(fmt::format("\"{}\" is listed twice; remove one", format_service(service)));
-      if (earlier.address == service.address &&
-          (earlier.has_port(service.first_port) || service.has_port(earlier.first_port))) {
+      if (earlier.overlaps(service)) {
         throw InputError(fmt::format("\"{}\" overlaps \"{}\"; list each port once", format_service(service),
                                      format_service(earlier)));
       }

@@ -17,6 +17,9 @@ struct Service {
   SYNTICK_INLINE bool has_port(uint16_t port) const {
     return static_cast<uint32_t>(port - first_port) < static_cast<uint32_t>(last_port + 1 - first_port);
   }
+  SYNTICK_INLINE bool overlaps(const Service& other) const {
+    return address == other.address && (has_port(other.first_port) || other.has_port(first_port));
+  }
   bool operator==(const Service&) const = default;
 };
 

@@ -4,6 +4,7 @@
 #include <sys/eventfd.h>
 
 #include "base/log.hpp"
+#include "base/services.hpp"
 #include "base/system_call.hpp"
 #include "bpf/inspection.hpp"
 
@@ -147,7 +148,7 @@ Problems Supervisor::check_host(const LiveKeys& keys) try {
   const auto [config, devices, device_problems] = load_shared(device_state_);
   if (!device_problems.empty()) return device_problems;
   HostReport report = inspect_host(interface_, *config, devices, keys);
-  update_services(config, report);
+  update_services(config, report, keys);
   if (!is_attached_) {
     programs_.attach_steering();
     is_attached_ = true;
@@ -162,17 +163,52 @@ Problems Supervisor::check_host(const LiveKeys& keys) try {
 }
 
 // A new service accepts cookies at once, since a filter may be answering for it, and issues them only after
-// its self-test.
-void Supervisor::update_services(const std::shared_ptr<const ServiceConfig>& config,
-                                 const HostReport& report) {
-  if (std::exchange(applied_config_, config) == config) return;
+// its self-test. A removed one issues none, and accepts those in flight until their slot has expired.
+void Supervisor::update_services(const std::shared_ptr<const ServiceConfig>& config, const HostReport& report,
+                                 const LiveKeys& keys) {
+  const bool has_expired_service =
+      std::erase_if(removed_services_, [&](const RemovedService& removed) {
+        return keys.count != 0 &&
+               std::ranges::count(keys.keys, keys.keys + keys.count, removed.slot, &SlotKey::slot) == 0;
+      }) != 0;
+  const std::shared_ptr<const ServiceConfig> old_config = std::exchange(applied_config_, config);
+  if (old_config == config && !has_expired_service) return;
+  if (old_config && old_config != config) {
+    for (const Service& service : list_services(old_config->services)) {
+      const uint8_t index = old_config->services.find_service(service.address, service.first_port).index;
+      removed_services_.push_back(
+          {service, settings_->public_endpoints[index], settings_->mac_addresses[index],
+           std::min(settings_->policies[index], Policy::kAcceptOnly), keys.keys[0].slot});
+    }
+  }
   for (const ServiceReport& service : report.services) {
     if (settings_->services.services[service.index] == service.service) continue;
     settings_->policies[service.index] = std::min(service.policy, Policy::kAcceptOnly);
     settings_->mac_addresses[service.index] = service.mac_address.value_or(MacAddress{});
   }
   config->copy_services(*settings_);
+  add_removed_services(config->services);
   programs_.set_services(*settings_);
+}
+
+// Forgets those that overlap a present service, which includes those that were not removed.
+void Supervisor::add_removed_services(const ServiceSet& present) {
+  std::vector<Service> services = list_services(present);
+  std::erase_if(removed_services_, [&](const RemovedService& removed) {
+    const auto overlaps = [&](const Service& service) { return service.overlaps(removed.service); };
+    if (services.size() == kMaxServices || std::ranges::any_of(services, overlaps)) return true;
+    services.push_back(removed.service);
+    return false;
+  });
+  if (removed_services_.empty()) return;
+  settings_->services = make_service_set(services, &present);
+  for (const RemovedService& removed : removed_services_) {
+    const uint8_t index =
+        settings_->services.find_service(removed.service.address, removed.service.first_port).index;
+    settings_->public_endpoints[index] = removed.public_endpoint;
+    settings_->mac_addresses[index] = removed.mac_address;
+    settings_->policies[index] = removed.policy;
+  }
 }
 
 void Supervisor::update_policies(const HostReport& report) {

@@ -45,6 +45,14 @@ class Supervisor {
     bool operator==(const DeviceState&) const = default;
   };
 
+  struct RemovedService {
+    Service service;
+    Endpoint public_endpoint;
+    MacAddress mac_address;
+    Policy policy;
+    int64_t slot;  // of its last cookies
+  };
+
   void repeat_check(WorkerContext& context, std::span<const int> descriptors,
                     const std::function<bool()>& run_check);
   // Copies one of the members that the mutex guards.
@@ -54,7 +62,9 @@ class Supervisor {
   }
   void check_devices();
   Problems check_host(const LiveKeys& keys);
-  void update_services(const std::shared_ptr<const ServiceConfig>& config, const HostReport& report);
+  void update_services(const std::shared_ptr<const ServiceConfig>& config, const HostReport& report,
+                       const LiveKeys& keys);
+  void add_removed_services(const ServiceSet& present);
   void update_policies(const HostReport& report);
   void require_same_interface() const;
   void publish_problems(const Problems& problems);
@@ -77,6 +87,7 @@ class Supervisor {
   BypassMonitor& bypass_monitor_;
   std::unique_ptr<ServiceSettings> settings_ = std::make_unique<ServiceSettings>();
   std::shared_ptr<const ServiceConfig> applied_config_;
+  std::vector<RemovedService> removed_services_;
 
   mutable std::mutex mutex_;
   std::shared_ptr<const ServiceConfig> config_;

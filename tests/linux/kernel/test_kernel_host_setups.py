@@ -12,6 +12,7 @@ from support.client_rate import select_client_rate
 from support.daemons import reload_node, write_config
 from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, check_echo, get_family
 from support.linux_clients import ClientStream, has_cookie
+from support.packet_relay import DROP
 from support.routed_host import (ALWAYS, AUTO, CLIENT_ADDRESSES, CONTAINER_SUBNET,
                                  SERVICE_ADDRESSES, STOCK, also_in_guest, configure_subnet,
                                  get_network_statistics, get_subnet_addresses, load_ruleset, without_cookies)
@@ -210,6 +211,24 @@ def test_end_of_the_key_lease_resets_no_handshake_in_flight(relayed_testbed):
         time.sleep(lease_s)
         clients.wait_for_new_clients()
     assert clients.results[0] and not clients.results[-1]
+
+
+@pytest.mark.parametrize("mode", ["always"])
+@pytest.mark.parametrize("kept_service, removed_service", [SERVICES, SERVICES[::-1]])
+def test_removed_service_issues_no_cookie_and_accepts_those_in_flight(
+        relayed_testbed, tmp_path, kept_service, removed_service):
+    testbed, config_path = relayed_testbed, tmp_path / "server.toml"
+    testbed.start_application()
+    write_config(config_path, service=SERVICES)
+    testbed.start_syntick("--config", config_path, services=())
+    testbed.relay.rule = lambda segment: DROP if segment.is_bare_ack and segment.is_to_server else 0
+    client = testbed.connect(removed_service)
+    assert has_cookie(client)
+    write_config(config_path, service=[kept_service])
+    assert reload_node(testbed.node) == ""
+    wait_until(lambda: not testbed.request_echo(removed_service), "the end of the service's cookies")
+    check_echo(client)
+    assert testbed.request_echo(kept_service) and testbed.node.is_ready()
 
 
 @pytest.mark.parametrize("mode", [AUTO])
