@@ -16,6 +16,16 @@ SYNTICK_INLINE bool fits_entry(const TrackedFlow& tracked, const Segment& segmen
          tracked.server_end - segment.acknowledgement <= max_lag;
 }
 
+// True if the current packet's connection opened on this host, before the service was forwarded.
+SYNTICK_BPF_FUNCTION int fits_local_socket(__sk_buff* packet) {
+  const Scratch* scratch = find_value(scratch_map, 0);
+  bpf_sock* socket = scratch == nullptr ? nullptr : find_socket(packet, scratch->segment.flow);
+  if (socket == nullptr) return false;
+  const bool is_matching = inspect_tuple(socket, scratch->segment).state == TupleState::kMatching;
+  release_socket(socket);
+  return is_matching;
+}
+
 SYNTICK_INLINE int pass_to_listener(const Context& context) {
   release_completion(*context.scratch);
   context.count_packet(Steering::kUnprotected);
@@ -61,6 +71,7 @@ SYNTICK_INLINE int forward_segment(__sk_buff* packet, const Context& context) {
     // Conntrack would call it invalid, and this host would reset it.
     return has_only_syn ? kDrop : pass_to_listener(context);
   }
+  if (fits_local_socket(packet)) return pass_to_listener(context);
   if (stage == Stage::kRefuse) return refuse_completion(packet);
   if (is_recorded_completion(kOpened)) return reset_client(packet);
   if (stage == Stage::kResubmit && test_handshake_mark(kAbortMark, false)) {

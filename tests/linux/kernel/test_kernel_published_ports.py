@@ -200,6 +200,48 @@ def test_port_of_a_forgotten_session_can_be_reused(testbed):
     testbed.check_issuer(run_clients(testbed.request_echo))
 
 
+def test_publishing_another_port_ends_no_local_session(create_testbed):
+    """The sessions have sent no data, and predate conntrack."""
+    testbed = create_testbed()
+    testbed.create_container()
+    application = testbed.start_application()
+    testbed.start_syntick(services=[f"{service}-444" for service in SERVICES])
+    clients = run_clients(lambda service, _: testbed.connect(service))
+    wait_until(lambda: len(application.peers) == len(clients), "the connections")
+    testbed.remove_filter()
+    load_ruleset(testbed.server, PUBLISHED_PORT.replace("dport 443", "dport 444"))
+    wait_until(lambda: testbed.get_problems().count("NAT forwards") == len(SERVICES), "the self-test")
+    for client in clients:
+        check_echo(client)
+
+
+@pytest.mark.xfail(strict=True, reason="the completion is picked up without its SYN's entry")
+def test_port_of_a_forgotten_session_can_be_reused_where_a_new_connection_needs_a_syn(testbed):
+    add_forward_rules(testbed, "ct state new tcp flags & (syn | ack) != syn drop")
+    run_clients(lambda service, port: close_silently(open_session(testbed, service, port)))
+    testbed.insert_filter()
+    testbed.check_issuer(run_clients(functools.partial(testbed.request_echo, timeout_s=10)))
+
+
+@pytest.mark.xfail(strict=True, reason="the self-test's SYN does not reveal the forwarding")
+def test_port_that_is_published_to_some_sources_is_served(create_testbed):
+    testbed = create_testbed()
+    container = testbed.create_container()
+    load_ruleset(testbed.server, "table inet allow { chain early { type filter hook prerouting priority raw; "
+                                 "ip saddr != 198.18.1.0/24 tcp dport 443 drop; }; }")
+    load_ruleset(testbed.server, PUBLISHED_PORT)
+    testbed.start_application(port=CONTAINER_PORT, namespace=container)
+    with container.enter():
+        testbed.start_server(*(f"--public-address={service}" for service in SERVICES),
+                             services=CONTAINER_SERVICES)
+    testbed.node = testbed.start_server(wait_for_ready=False)
+    wait_until(lambda: SERVICES[1] in testbed.get_problems(), "the host's self-test")
+    testbed.start_filter()
+    testbed.insert_filter()
+    testbed.check_issuer(run_clients(functools.partial(testbed.request_echo, timeout_s=5),
+                                     services=SERVICES[:1]))
+
+
 def test_replayed_completion_leaves_the_entry_of_a_later_session(create_testbed):
     def record_segment(segment):
         if segment.is_to_server and segment.is_bare_ack:
