@@ -21,11 +21,13 @@
 
 ## Failed attempts
 
-Both were found by a model tester of this fix.
+A model tester of this fix found the first two, and the audit the third.
 
 - A server held a slot only if no SYN had reached it for 1 s, so a health check hid the filter. Now any cookie of the current slot holds it.
 - `remove` read the master copy first, and hung on a stalled file system. It now waits 0.5 s for it
   (`test_remove_withdraws_the_route_while_reading_the_master_copy_blocks`).
+- At the end of a lease Linux answered `watch`'s probes, whose half-open connections started a hold. The restarted server then issued cookies for the rest
+  of that slot, without a flood. A server that cannot issue cookies now starts no hold (`test_server_that_cannot_issue_cookies_holds_no_slot`).
 
 ## Left
 

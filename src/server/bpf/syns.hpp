@@ -135,7 +135,9 @@ SYNTICK_INLINE bool is_probe_syn(const Scratch& scratch) {
 SYNTICK_INLINE int steer_syn(__sk_buff* packet, const Context& context, bpf_sock* socket, Policy policy) {
   Scratch& scratch = *context.scratch;
   const bool is_probe = policy == Policy::kIssueUnderFlood && is_probe_syn(scratch);
-  update_keys_per_tick(context);
+  // Linux then answers the probes too, and their half-open connections must not start a hold.
+  const bool can_issue = update_keys_per_tick(context) && !is_draining(context);
+  if (!can_issue && policy == Policy::kIssueUnderFlood) policy = Policy::kAcceptOnly;
   const SynAction action = sample_listener(scratch, socket, is_probe ? Policy::kIssueAlways : policy);
   if (is_probe) get_listener_sample(scratch).answer_count = 0;
   switch (action) {

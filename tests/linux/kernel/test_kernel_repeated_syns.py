@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import signal
 import time
 
 import pytest
@@ -146,6 +147,26 @@ def test_late_copy_of_a_sessions_syn_gets_no_syn_ack(relayed_testbed, service):
         testbed.relay.deliver_segment(syn)
         check_echo(client)
     assert syn.is_syn and not any(segment.is_syn for segment in segments[earlier_count:])
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mode", ["auto"])
+def test_server_that_cannot_issue_cookies_holds_no_slot(testbed):
+    """The last part of a lease only accepts cookies."""
+    def count_half_open_connections():
+        return len(testbed.server.run_command("ss", "-tnH", "state", "syn-recv").splitlines())
+
+    testbed.server.set_sysctl("net.ipv4.tcp_synack_retries", 0)
+    testbed.start_application(backlog=FLOODED_BACKLOG)
+    testbed.start_syntick("--key-lease-s", 40)  # it issues for an eighth of that
+    testbed.node.stop(signal.SIGKILL)
+    time.sleep(6)
+    testbed.send_forged_syns(FLOODED_BACKLOG)
+    assert not any(map(testbed.request_echo, SERVICES))
+    wait_until(lambda: count_half_open_connections() == 0, "the half-open connections to expire")
+    time.sleep(FLOOD_HOLD_S)
+    testbed.start_syntick()
+    assert not any(map(testbed.request_echo, SERVICES))
 
 
 @pytest.mark.slow
