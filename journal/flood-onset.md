@@ -62,5 +62,3 @@ daemons dead. On separate machines, none of 10,000 failed across an onset at 250
 
 Each further pulse within 63 s adds 128 half-open connections, so the second passes half of a backlog of 1,024, and the third or fourth that
 of 4,096. Linux then prunes the excess. This follows from the limits, and was not measured.
-
-The record of Linux's SYN-ACKs was built later, and covers these cases: see `bug-late-completion-reset-at-onset.md`.

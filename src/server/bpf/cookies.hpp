@@ -4,7 +4,6 @@
 #include "admission/initial_timestamp.hpp"
 #include "server/bpf/frames.hpp"
 #include "server/bpf/leased_keys.hpp"
-#include "server/bpf/linux_handshakes.hpp"
 
 namespace syntick::server {
 
@@ -22,13 +21,11 @@ SYNTICK_INLINE void load_options(__sk_buff* packet, const Context& context) {
   }
 }
 
-// Sets the scratch's handshake. The sequence number of a handshake that Linux has discarded counts as a
-// cookie.
+// Sets the scratch's handshake.
 SYNTICK_BPF_FUNCTION int has_valid_cookie() {
   Scratch* scratch = find_value(scratch_map, 0);
   return scratch != nullptr &&
-         (validate_completion(scratch->epoch.keys, get_public_segment(*scratch), scratch->handshake) ||
-          restore_linux_handshake());
+         validate_completion(scratch->epoch.keys, get_public_segment(*scratch), scratch->handshake);
 }
 
 // By replay fingerprint. The process writes an entry just before it submits that completion.

@@ -36,7 +36,6 @@ SYNTICK_INLINE int steer_segment(__sk_buff* packet, const Context& context, bpf_
     const Segment& segment = scratch.segment;
     const bool is_completion = socket->state == BPF_TCP_NEW_SYN_RECV && segment.is_completion_candidate();
     if (is_completion || socket->state == BPF_TCP_ESTABLISHED) record_recent_segment(segment);
-    if (socket->state == BPF_TCP_NEW_SYN_RECV) complete_linux_handshake(segment.acknowledgement);
     if (is_completion && is_new_handshake(scratch)) count_linux_connection(context);
     confirm_late_connection(socket);
     context.count_packet(Steering::kExistingSocket);

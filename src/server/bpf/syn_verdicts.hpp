@@ -5,7 +5,6 @@
 #include "packet/ethernet.hpp"
 #include "server/bpf/aborts.hpp"
 #include "server/bpf/firewall_abi.hpp"
-#include "server/bpf/linux_handshakes.hpp"
 #include "server/bpf/syn_records.hpp"
 
 namespace syntick::server {
@@ -118,32 +117,6 @@ SYNTICK_BPF_FUNCTION int record_answered_syn(__sk_buff* packet) {
   return record.set_verdict(SynVerdict::kProxied);
 }
 
-// True if NAT has left the packets of `socket` with its own addresses and ports, which are those of `flow`.
-SYNTICK_INLINE bool has_own_tuple(const volatile bpf_sock* socket, const Flow& flow) {
-  if (socket->src_port != flow.source_port || socket->dst_port != __builtin_bswap16(flow.destination_port))
-    return false;
-  // The verifier needs each load at a constant offset, so no load depends on the family.
-  const uint32_t ipv4_difference =
-      (socket->src_ip4 ^ flow.source.words[3]) | (socket->dst_ip4 ^ flow.destination.words[3]);
-  uint32_t ipv6_difference = 0;
-  SYNTICK_UNROLL
-  for (int index = 0; index < 4; ++index) {
-    ipv6_difference |= (socket->src_ip6[index] ^ flow.source.words[index]) |
-                       (socket->dst_ip6[index] ^ flow.destination.words[index]);
-  }
-  return (flow.is_ipv4() ? ipv4_difference : ipv6_difference) == 0;
-}
-
-// For an outgoing packet of a half-open socket. A translated one's completion may find no socket although it
-// has one, and would be taken for that of a discarded handshake.
-SYNTICK_BPF_FUNCTION int record_syn_ack(__sk_buff* packet) {
-  HandshakeHeaders headers;
-  if (!load_handshake_headers(packet, headers) || headers.is_quoted || (headers.flags & kSyn) == 0) return 0;
-  if (bpf_sock* socket = packet->sk; socket != nullptr && has_own_tuple(socket, headers.flow))
-    record_linux_handshake(socket, headers.flow.get_reverse(), headers.acknowledgement, headers.sequence + 1);
-  return 0;
-}
-
 // Returns the packet hash of the handshake for which SYNPROXY has sent `packet` as its second SYN, or 0.
 SYNTICK_BPF_FUNCTION uint32_t find_proxied_syn(__sk_buff* packet) {
   HandshakeHeaders headers;
@@ -168,8 +141,6 @@ SYNTICK_BPF_SECTION("socket") int syntick_accept(__sk_buff* packet) {
 SYNTICK_BPF_SECTION("tc") int syntick_egress(__sk_buff* packet) {
   if (packet->tc_index == kForwardedSynIndex) return kDrop;
   record_abort(packet);
-  if (const bpf_sock* socket = packet->sk; socket != nullptr && socket->state == BPF_TCP_NEW_SYN_RECV)
-    record_syn_ack(packet);
   const uint32_t* is_in_flight = find_value(syn_in_flight, 0);
   return is_in_flight != nullptr && *is_in_flight && record_answered_syn(packet) ? kDrop : kPass;
 }

@@ -16,6 +16,7 @@ pytestmark = pytest.mark.root
 
 CLIENT_OPTIONS = [make_mss_option(1300), make_scale_option(3)]
 NEGOTIATED_OPTIONS = 15  # timestamps, SACK, window scaling and ECN
+IS_RESET = pytest.mark.xfail(strict=True, raises=TimeoutError, reason="nothing remembers the handshake")
 
 
 def count_sockets(testbed, state):
@@ -43,7 +44,7 @@ def get_negotiation(connection):
 
 
 @pytest.mark.parametrize("mode, has_firewall", [
-    pytest.param("auto", False, marks=pytest.mark.guest), ("auto", True),
+    pytest.param("auto", False, marks=IS_RESET), pytest.param("auto", True, marks=[IS_RESET, pytest.mark.slow]),
     pytest.param("stock", False, marks=pytest.mark.slow)])
 def test_late_completion_opens_the_negotiated_connection(relayed_testbed, has_firewall):
     testbed = relayed_testbed
@@ -74,7 +75,8 @@ def test_late_completion_opens_the_negotiated_connection(relayed_testbed, has_fi
 
 
 @pytest.mark.parametrize("mode", ["auto"])
-@pytest.mark.parametrize("is_discarded", [False, True])
+@pytest.mark.parametrize("is_discarded", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=ConnectionResetError, reason="nothing remembers the handshake"))])
 @pytest.mark.parametrize("service", SERVICES)
 def test_replayed_or_altered_completion_opens_no_connection(relayed_testbed, service, is_discarded):
     def hold_completions(segment):

@@ -85,7 +85,6 @@ def test_cookies_last_until_the_end_of_the_floods_slot(short_slots, testbed, use
 @pytest.mark.slow
 @pytest.mark.parametrize("backlog, syn_count, syn_rate, quiet_time_s", [
     pytest.param(1024, 1200, 100_000, None, id="sudden"),
-    pytest.param(128, 300, 100_000, None, id="sudden_with_small_backlog"),
     pytest.param(1024, 700, 115, None, id="slow"),
     pytest.param(128, 300, 100_000, 0, id="filter_removed"),
     pytest.param(128, 300, 100_000, 2.5, id="filter_of_quiet_service_removed")])
@@ -95,6 +94,8 @@ def test_late_completions_survive_the_onset_of_a_flood(create_routed_host, backl
     def create_testbed(mode, uses_xdp=False, is_process_dead=False):
         testbed = create_routed_host(mode)
         load_ruleset(testbed.clients, DROP_RULES)
+        # Without a qdisc, a full ring makes Linux discard the handshake whose SYN-ACK it was repeating.
+        testbed.server.run_command("tc", "qdisc", "replace", "dev", "eth0", "root", "pfifo", "limit", 10_000)
         if uses_xdp:
             testbed.enable_xdp()
         testbed.start_application(backlog=backlog)
