@@ -208,7 +208,9 @@ DeferralHandler::Result DeferralHandler::probe_connection(const Deferral& deferr
   HeldSegment* held = hold_segment(deferral, now_ms);
   if (held == nullptr) return {is_bare_ack(deferral.segment) ? Reason::kRefused : Reason::kProbePending};
   if (now_ms - deferral.time_ms > kMaxSilenceReportAgeMs) return {Reason::kProbePending};
-  if (!held->is_finished && deferral.last_receive_ms > held->start_ms + kReceiveTimeErrorMs) {
+  // A completion that was queued while the process was down is older than its hold.
+  const int64_t silence_start_ms = std::min(held->start_ms, held->deferral.time_ms + kMaxSegmentDelayMs);
+  if (!held->is_finished && deferral.last_receive_ms > silence_start_ms + kReceiveTimeErrorMs) {
     // That may have been a delayed segment of an abandoned connection, so an early one only starts it over.
     held->is_finished = now_ms - held->deferral.time_ms >= kMaxSegmentDelayMs;
     held->start_ms = now_ms;

@@ -140,6 +140,17 @@ TEST_F(HeldCompletionTest, IsForgottenOnceItsClientHasBeenAnsweredWithoutAConnec
   EXPECT_EQ(submission_count, 1);
 }
 
+TEST_F(HeldCompletionTest, QueuedCompletionSparesAConnectionThatHasReceivedSegmentsSince) {
+  Deferral deferral = make_deferral(draw_completion(), Reason::kTupleInUse);
+  now_ms += 10'000;  // without a process
+  handler->handle_segment(deferral, keys, now_ms);
+  deferral.last_receive_ms = now_ms - 5000;
+  for (int count = 0; count < 10; ++count) {
+    deferral.time_ms = now_ms += 400;
+    EXPECT_EQ(handler->handle_segment(deferral, keys, now_ms).reason, Reason::kProbePending);
+  }
+}
+
 TEST_F(HeldCompletionTest, FullTableStillProbesAUsedTuple) {
   Segment completion = draw_completion();
   for (uint32_t count = 0; count < HeldSegments::kCapacity; ++count, ++completion.flow.source.words[3])
