@@ -5,8 +5,9 @@ A model tester of the server found it: with one of four listeners stalled, 44% o
 **Cause.** The program tested the queue of the member that its lookup had found, and TCP then selected again with another hash. A client
 needed room in both.
 
-**Fix.** A SYN or a completion meets a full queue only if every member's is full. A completion that TCP's choice drops is held.
+**Fix.** With a wildcard address, a SYN or a completion meets a full queue only if every member's is full. A completion that TCP's choice drops
+is held. The first version did so for every group, and half-accepted the clients of a listener with a specific address, whose two hashes are equal.
 
-**Cost.** The stalled listener's clients connect and are held, where Linux would drop their SYNs.
+**Cost.** A stalled wildcard listener's clients connect and are held, where Linux would drop their SYNs.
 
-**Tests.** `test_stalled_listener_in_a_reuseport_group_blocks_only_its_share`.
+**Tests.** `test_stalled_listener_in_a_reuseport_group_blocks_only_its_share`, `test_full_listener_of_a_group_refuses_its_clients_outright`.

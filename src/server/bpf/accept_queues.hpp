@@ -44,10 +44,12 @@ SYNTICK_BPF_FUNCTION int has_member_with_room(uint64_t listener_address) {
                                    __attribute__((always_inline)) { return !is_accept_queue_full(member); });
 }
 
+// True if every member that TCP may select is full.
 SYNTICK_INLINE bool are_accept_queues_full(const tcp_sock* listener) {
+  if (!is_accept_queue_full(listener)) return false;
+  if (SYNTICK_READ_KERNEL(reinterpret_cast<const sock_common*>(listener)->skc_rcv_saddr) != 0) return true;
   // The verifier takes the copy for a number.
-  return is_accept_queue_full(listener) &&
-         !has_member_with_room(reinterpret_cast<uint64_t>(copy_from_kernel(listener)));
+  return !has_member_with_room(reinterpret_cast<uint64_t>(copy_from_kernel(listener)));
 }
 
 }  // namespace syntick::server

@@ -7,6 +7,7 @@
 
 // The members that are read from the kernel's structures. libbpf relocates them by name.
 struct sock_common {
+  uint32_t skc_rcv_saddr;  // also for IPv6, 0 only with a wildcard address
   uint16_t skc_num;
   uint16_t skc_family;
   uint32_t skc_tw_rcv_nxt;
