@@ -11,7 +11,7 @@ import pytest
 from scapy.layers.inet import IP
 from scapy.layers.inet6 import IPv6
 
-from harness.admin import DEFAULT_ADMIN_PORT
+from harness.admin import DEFAULT_ADMIN_PORT, parse_endpoint
 from harness.daemons import make_daemon_command
 from harness.errors import LabError
 from harness.launcher import Launcher
@@ -22,6 +22,8 @@ from linux.network import (NODE_INTERFACE, SERVICE_ADDRESSES, SERVICE_PORT, SERV
 from linux.router import EXAMPLE_DIRECTORY, SYNC_SERVER_GROUPS, Router
 from support.echo_fleet import (EchoFleet, flap_carrier, get_bucket_gateways, read_log, run_in_namespace,
                                 write_services)
+from support.kernel_host import get_family
+from support.linux_clients import ClientStream
 from support.processes import SYNTICK
 
 pytestmark = [pytest.mark.root, pytest.mark.slow]
@@ -159,6 +161,28 @@ def test_a_filter_whose_session_began_with_a_tentative_address_gets_both_routes(
     wait_until(lambda: fleet.router.has_bgp_session(network.filter.addresses[0]), "the BGP session is up")
     network.filter.namespace.run_command(SERVICE_ROUTE, "announce")
     fleet.router.wait_for_filter_route(is_expected=True)
+
+
+def test_no_client_is_refused_while_a_routed_filter_cannot_be_resolved(network, launcher, directory, fleet):
+    def connect(service):
+        address = parse_endpoint(service)[0]
+        with network.workstation.namespace.create_socket(get_family(address)) as client:
+            client.settimeout(TIMEOUT_S)
+            client.connect((address, SERVICE_PORT))
+
+    namespace = network.filter.namespace
+    launcher.start_process("filter", namespace, *make_daemon_command(  # without a keyring, it passes SYNs
+        SYNTICK, "filter", NODE_INTERFACE, directory / "absent.toml", SERVICES))
+    wait_until(lambda: "xdp" in namespace.run_ip(f"link show {NODE_INTERFACE}"), "the filter is attached")
+    namespace.set_sysctl(f"net.ipv4.conf.{NODE_INTERFACE}.arp_ignore", 8)
+    namespace.run_ip(f"address delete {network.filter.addresses[1]}/64 dev {NODE_INTERFACE}")
+    network.router.run_ip("neighbour flush dev filters",
+                          *(f"route add {address} via {gateway} table 100"
+                            for address, gateway in zip(SERVICE_ADDRESSES, network.filter.addresses)))
+    with ClientStream(connect, 20):
+        time.sleep(4)  # a resolution fails after 3 s
+        namespace.set_sysctl(f"net.ipv4.conf.{NODE_INTERFACE}.arp_ignore", 0)
+        namespace.add_addresses(NODE_INTERFACE, f"{network.filter.addresses[1]}/64")
 
 
 def test_a_stall_between_two_reads_of_bird_removes_no_server(network, monkeypatch):
