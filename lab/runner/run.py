@@ -23,6 +23,8 @@ REPORT_FILE_NAMES = ("report.json", "report.html", "plot.svg")
 CALIBRATION_STEPS = (0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9, 1)
 # The calibration flood must exceed what the filters answer by this factor, or they were not saturated.
 MIN_CALIBRATION_OVERLOAD = 1.1
+# One slow second looks like a small overload, so this factor applies while the machine can generate more.
+TARGET_CALIBRATION_OVERLOAD = 1.5
 # A flood that does not saturate the filters is repeated at this multiple, while the machine can generate it.
 CALIBRATION_GROWTH = 2.5
 MIN_CALIBRATION_DELIVERY = 0.9
@@ -73,12 +75,16 @@ def _run_machine(settings: RunSettings, output_directory: Path) -> Path:
 
 def _measure_filter_capacity(original: Scenario, flood: Flood, output_directory: Path) -> float:
     """The most SYNs that the filters of t = 0 answer in a second."""
+    capacity_pps = 0.0
     while True:
-        capacity_pps, offered_pps = _run_calibration(original, flood, output_directory)
-        if 0 < MIN_CALIBRATION_OVERLOAD * capacity_pps <= offered_pps:
+        answered_pps, offered_pps = _run_calibration(original, flood, output_directory)
+        capacity_pps = max(capacity_pps, answered_pps)
+        can_grow = offered_pps >= MIN_CALIBRATION_DELIVERY * flood.rate_pps
+        overload = TARGET_CALIBRATION_OVERLOAD if can_grow else MIN_CALIBRATION_OVERLOAD
+        if 0 < overload * capacity_pps <= offered_pps:
             print(f"Measured capacity: {format_count(capacity_pps)} SYN/s\n", flush=True)
             return capacity_pps
-        if not capacity_pps or offered_pps < MIN_CALIBRATION_DELIVERY * flood.rate_pps:
+        if not capacity_pps or not can_grow:
             raise LabError(
                 f"cannot measure the capacity: the filters answered {format_count(capacity_pps)} of "
                 f"{format_count(offered_pps)} SYN/s; insert them at t = 0, and limit their CPU if this "
