@@ -32,7 +32,7 @@ struct AdmissionChecks {
     if (is_recorded_completion(kOpened)) return true;
     if (is_first_admission(scratch.stage))
       return is_bare_ack(scratch.segment) && is_recorded_completion(kAttempted);
-    return scratch.stage == Stage::kResubmit && follows_abort(scratch.segment) && record_completion(kOpened);
+    return scratch.stage == Stage::kResubmit && is_aborted(scratch.segment) && record_completion(kOpened);
   }
   SYNTICK_INLINE bool is_full() const { return listener != nullptr && are_accept_queues_full(listener); }
 };

@@ -167,6 +167,8 @@ SYNTICK_BPF_FUNCTION int claim_handshake(__sk_buff* packet, uint32_t hooks) {
   if (scratch.stage == Stage::kArrived && has_passed_bridge_netfilter(packet)) return wait_for_claimant();
   switch (record.get_verdict()) {
     case SynVerdict::kUnknown:
+      if (record.is_reserved(scratch.now_ms))
+        return defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));
       break;
     case SynVerdict::kPending:
     case SynVerdict::kProxied:
@@ -176,6 +178,7 @@ SYNTICK_BPF_FUNCTION int claim_handshake(__sk_buff* packet, uint32_t hooks) {
       if (age_ms < kClaimTimeoutMs) return wait_for_claimant();
       [[fallthrough]];
     case SynVerdict::kAcceptedEarlier:
+    case SynVerdict::kAcceptedLate:
       // With NAT, a completion without an entry would be reset.
       if (age_ms >= kAcceptanceTimeoutMs || ((hooks & kNatHook) != 0 && !apply_to_entry(packet, kReadEntry)))
         break;

@@ -108,9 +108,15 @@ SYNTICK_INLINE void record_connection(const Context& context) {
   detect_filter(context);
 }
 
-SYNTICK_BPF_FUNCTION int record_attempted_connection() {
+// `acknowledgement` is the completion's. The current packet may also acknowledge a greeting.
+SYNTICK_BPF_FUNCTION int record_attempted_connection(uint32_t acknowledgement) {
   const Context context;
-  if (context && is_recorded_completion(kAttempted)) record_connection(context);
+  if (!context) return 0;
+  Segment& segment = context.scratch->segment;
+  const uint32_t own_acknowledgement = segment.acknowledgement;
+  segment.acknowledgement = acknowledgement;
+  if (is_recorded_completion(kAttempted)) record_connection(context);
+  segment.acknowledgement = own_acknowledgement;
   return 0;
 }
 
@@ -121,8 +127,10 @@ SYNTICK_INLINE void confirm_late_connection(bpf_sock* socket) {
   if (flag == nullptr || *flag == 0) [[likely]]
     return;
   const tcp_sock* connection = get_full_socket(socket);
-  if (connection != nullptr && SYNTICK_READ_KERNEL(connection->bytes_received) == 0)
-    record_attempted_connection();
+  if (connection != nullptr && SYNTICK_READ_KERNEL(connection->bytes_received) == 0) {
+    record_attempted_connection(SYNTICK_READ_KERNEL(connection->snd_una) -
+                                SYNTICK_READ_KERNEL(connection->bytes_acked));
+  }
 }
 
 // Linux may still drop an assigned completion, for example in netfilter, and its retransmission must then not
@@ -143,6 +151,11 @@ SYNTICK_BPF_FUNCTION int confirm_connection(__sk_buff* packet) {
   return scratch.stage == Stage::kConfirmAndDeliver ? kPass : kDrop;
 }
 
+// True if either end has reset the connection of the current packet, which is `segment`.
+SYNTICK_INLINE bool is_aborted(const Segment& segment) {
+  return follows_abort(segment) || test_handshake_mark(kAbortMark, false);
+}
+
 // For a copy that finds no connection. Unless one end has already reset that, the completion is tried again:
 // it has lost a race with a SYN or for the accept queue, or Linux had no route, or a rule has dropped it.
 SYNTICK_INLINE int handle_failed_open(__sk_buff* packet, const Context& context, bpf_sock* socket) {
@@ -151,7 +164,7 @@ SYNTICK_INLINE int handle_failed_open(__sk_buff* packet, const Context& context,
   load_options(packet, context);
   update_keys(context);
   int verdict = kDrop;
-  if (follows_abort(context.scratch->segment) || test_handshake_mark(kAbortMark, false)) {
+  if (is_aborted(context.scratch->segment)) {
     record_completion(kOpened);
   } else if (listener == nullptr || may_have_overflowed(listener)) {
     verdict = defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));

@@ -14,6 +14,7 @@ enum class SynVerdict : uint8_t {
   kProxied,  // SYNPROXY answered with a SYN-ACK
   // No packet is.
   kAcceptedEarlier,
+  kAcceptedLate,  // by NFQUEUE, and the completion has not been submitted since
   kDropped,
   kRejected,  // netfilter answered with an RST or an ICMP error
 };
@@ -75,7 +76,14 @@ class SynRecord {
   SYNTICK_INLINE bool record_acceptance(uint32_t bit_count) const {
     const SynVerdict verdict = get_verdict(bit_count);
     return (verdict == SynVerdict::kPending && set_verdict(SynVerdict::kAccepted)) ||
-           (verdict == SynVerdict::kDropped && set_verdict(SynVerdict::kAcceptedEarlier));
+           (verdict == SynVerdict::kDropped && set_verdict(SynVerdict::kAcceptedLate));
+  }
+
+  // True if the entry's handshake still needs its verdict. Two that evicted each other would never open.
+  SYNTICK_INLINE bool is_reserved(int64_t now_ms) const {
+    constexpr uint64_t kReservationMs = 2500;
+    return static_cast<SynVerdict>(entry_ & kVerdictMask) == SynVerdict::kAcceptedLate &&
+           get_age_ms(now_ms) < kReservationMs;
   }
 
  private:

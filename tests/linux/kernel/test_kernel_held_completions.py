@@ -12,7 +12,7 @@ from harness.admin import parse_endpoint
 from support.admission_suite import GREETING
 from support.cookie_modes import beside_stock, force_cookies
 from support.kernel_host import GATEWAY_IPV4, GATEWAY_IPV6, INTERFACE, SERVICES, Application, receive_exactly
-from support.linux_clients import FIRST_CLIENT_PORT
+from support.linux_clients import FIRST_CLIENT_PORT, RESET_ON_CLOSE
 from support.packet_relay import DROP
 from support.routed_host import (CONTAINER_PORT, CONTAINER_SERVICES, PUBLISHED_PORT, STATEFUL_FIREWALL,
                                  get_network_statistics, load_ruleset)
@@ -97,6 +97,21 @@ def test_greeting_follows_a_stall_of_one_listener_in_a_reuseport_group(testbed):
         Application(stalled_listener, "greeting")
         for client in clients:
             assert receive_exactly(client, len(GREETING)) == GREETING
+
+
+@pytest.mark.parametrize("mode", ["always"])
+def test_held_client_that_has_sent_a_reset_opens_no_connection(relayed_testbed):
+    testbed = relayed_testbed
+    listener = testbed.create_listener(backlog=BACKLOG)
+    testbed.start_syntick()
+    for client in overflow_accept_queue(testbed):
+        client.setsockopt(*RESET_ON_CLOSE)
+        client.close()
+    wait_until(lambda: testbed.node.get_counters()["steering"]["not_completion"] >= WAITING_COUNT, "the RSTs")
+    accepted_count = testbed.node.get_counters()["admission_decisions"]["accepted"]
+    Application(listener, "greeting")
+    time.sleep(1)  # three submissions
+    assert testbed.node.get_counters()["admission_decisions"]["accepted"] == accepted_count
 
 
 @pytest.mark.parametrize("mode", ["always"])

@@ -49,7 +49,7 @@ def flush_conntrack(namespace):
 
 
 @contextlib.contextmanager
-def queue_client_packets(testbed):
+def queue_client_packets(testbed, interval_s=0.001):
     """Pass the clients' segments through NFQUEUE, whose consumer accepts all of them."""
     def send_request(message_type, attribute_type, value):
         body = struct.pack("=4xHH", 4 + len(value), attribute_type) + value
@@ -67,7 +67,7 @@ def queue_client_packets(testbed):
         send_request(2, 2, struct.pack("!IB3x", 0, 1))  # asks for metadata only
         for program, address in zip(("iptables-nft", "ip6tables-nft"), SELF_TEST_ADDRESSES):
             testbed.server.run_command(program, *f"-A INPUT -p tcp ! -s {address} -j NFQUEUE".split())
-        with repeat_in_background(accept_packet, 0.001):
+        with repeat_in_background(accept_packet, interval_s):
             yield
 
 
@@ -90,26 +90,28 @@ def start_two_redirected_services(testbed, second_port=SECOND_PORT):
     replace_ruleset(testbed,
                     make_chain(redirect, "prerouting", -100, "nat") + make_chain("ct state invalid drop"))
     testbed.start_application(port=REDIRECT_PORT)
-    if testbed.mode == "filter":
-        arguments = [f"--service={service}" for service in second_services.values()]
+    arguments = [f"--service={service}" for service in second_services.values()]
+    if testbed.mode != "stock":
         testbed.node = testbed.start_server(*arguments)
+    if testbed.mode == "filter":
         testbed.start_filter(arguments=arguments)
         testbed.insert_filter()
     return second_services
 
 
-@pytest.mark.parametrize("mode", [STOCK, pytest.param("filter", marks=pytest.mark.guest)])
+@pytest.mark.parametrize("mode", [STOCK, "always", pytest.param("filter", marks=pytest.mark.guest)])
 @pytest.mark.parametrize("second_port", [SECOND_PORT, REDIRECT_PORT], ids=["redirected", "direct"])
 def test_two_redirected_ports_share_a_source_port(testbed, second_port):
     def use_both_ports(service, port):
-        clients = []
+        clients, cookie_flags = [], []
         for destination in (service, second_services[service]):
             clients.append(testbed.connect(destination, port))
-            is_cookie = has_cookie(clients[-1])
+            cookie_flags.append(has_cookie(clients[-1]))
             check_echo(clients[-1])
         for client in clients:
             check_echo(client, 200_000)
-        return is_cookie
+        # A server leaves a SYN to Linux if its redirected tuple is in use.
+        return cookie_flags[0 if testbed.mode == "always" else 1]
 
     second_services = start_two_redirected_services(testbed, second_port)
     testbed.check_issuer(run_clients(use_both_ports, 4))
@@ -285,6 +287,21 @@ def test_aborted_connection_behind_nfqueue_is_accepted_once_if_its_reset_is_drop
             testbed.connect(service)
             time.sleep(2)  # a held completion would be submitted again meanwhile
             assert len(application.peers) == len(set(application.peers))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mode", ["always"])
+def test_each_waiting_client_behind_nfqueue_is_accepted_once(testbed):
+    """So many that some share an entry in the table of verdicts."""
+    def read_greeting(service):
+        with testbed.connect(service) as client:
+            assert receive_exactly(client, len(GREETING)) == GREETING
+
+    with run_service(testbed, DROP_INVALID, "greeting") as application, queue_client_packets(testbed, 0):
+        with ClientStream(read_greeting, 100) as clients:
+            time.sleep(20)
+        time.sleep(2.5)  # two more submissions of a completion that is still held
+    assert len(application.peers) == len(clients.results)
 
 
 @pytest.mark.parametrize("mode", [FILTER])

@@ -1,0 +1,11 @@
+# A held client that had given up made `detach` fail
+
+The audit of the promises showed it once: `detach` said that cookies still arrive, with no filter in the path.
+
+**Cause,** from reading: a client's RST left its completion held. A submission up to 60 s later opened the connection, reset it, and counted it.
+
+**Fix.** A submission that finds the mark of the client's RST only records the completion.
+
+**Cost.** One SipHash for each submission.
+
+**Test.** `test_held_client_that_has_sent_a_reset_opens_no_connection`.
