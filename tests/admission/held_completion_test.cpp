@@ -60,8 +60,10 @@ class HeldCompletionTest : public testing::Test {
         if (!reason) continue;
         due->reason = *reason;
         due->time_ms = now_ms;
-        if (handler->handle_segment(*due, keys, now_ms).reason == Reason::kRefused)
-          refusal_count += replay_set.insert(due->segment);
+        if (handler->handle_segment(*due, keys, now_ms).reason == Reason::kRefused) {
+          ++refusal_count;
+          replay_set.insert(due->segment);
+        }
       }
     }
   }

@@ -1,14 +1,17 @@
 """Checks one record of each deployment against the promises of the manual."""
 
 import collections
+import time
 
 import pytest
 
 from audit.deployments import FILTER, SERVERS, KernelDeployment, TunnelDeployment
 from audit.record import Record, run_checks
 from audit.socket_clients import FLIGHT_SIZE, MAX_HOLD_S
-from audit.timeline import MAX_CLOCK_SKEW_S, SESSION_COUNT, VALIDITY_S, Timeline
+from audit.timeline import (LAST_ACTIVATION_S, MAX_CLOCK_SKEW_S, SESSION_COUNT, SLOT_END_S, SLOT_LENGTH_S,
+                            VALIDITY_S, Timeline)
 from support.processes import NodeLauncher, run_syntick
+from support.slots import get_remaining_slot_s
 
 pytestmark = [pytest.mark.slow, pytest.mark.root]
 
@@ -91,15 +94,16 @@ def check_old_secret(record):
     activation = record.select_entries("rotation", event="activate")[0]
     retirement = record.select_entries("rotation", event="retire")[0]
     probes = record.select_entries("old_secret")
-    early = [probe for probe in probes if probe.sent_s < activation.start_s + VALIDITY_S - DELIVERY_MARGIN_S]
+    assert activation.start_s < LAST_ACTIVATION_S < retirement.start_s + DELIVERY_MARGIN_S
+    early = [probe for probe in probes if probe.sent_s < LAST_ACTIVATION_S + VALIDITY_S - DELIVERY_MARGIN_S]
     late = [probe for probe in probes if probe.sent_s > retirement.start_s + VALIDITY_S + MAX_CLOCK_SKEW_S]
     assert early and [probe for probe in early if probe.received != probe.sent] == []
     assert late and [probe for probe in late if probe.received == probe.sent] == []
     last_accept_s = max(probe.sent_s for probe in probes if probe.received == probe.sent)
     first_refusal_s = min(probe.sent_s for probe in probes if probe.received != probe.sent)
     return (f"{len(early)} accepted, {len(late)} refused; first refusal "
-            f"{first_refusal_s - activation.start_s:.1f} s and last accept "
-            f"{last_accept_s - activation.start_s:.1f} s after the activate step")
+            f"{first_refusal_s - LAST_ACTIVATION_S:.1f} s and last accept "
+            f"{last_accept_s - LAST_ACTIVATION_S:.1f} s after the last activation")
 
 
 def check_statelessness(record):
@@ -206,6 +210,7 @@ def test_record_satisfies_every_promise(deployment_type, tmp_path):
     with deployment_type(tmp_path, launcher, keyring_path) as deployment:
         deployment.callback(launcher.stop_nodes)
         deployment.start_fleet()
+        time.sleep((get_remaining_slot_s(SLOT_LENGTH_S) - SLOT_END_S) % SLOT_LENGTH_S)
         record = Record()
         deployment.callback(record.write_file, tmp_path / "record.jsonl")
         with record.add_entry("deployment", has_linux_nodes=deployment.HAS_LINUX_NODES,

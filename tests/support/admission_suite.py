@@ -182,7 +182,7 @@ class AdmissionSuite:
     def test_cookies_from_each_step_of_a_rotation_are_accepted(self, start_fleet, keyring_path):
         server, connector = start_fleet()
         connections = [connector.request_cookie()]
-        for generation, step in enumerate(["stage", "activate"], 2):
+        for generation, step in enumerate(["stage", "activate", "retire"], 2):
             run_syntick("keys", step, "--keyring", keyring_path)
             wait_until(lambda: all(node.get_status()["keyring"]["generation"] == generation
                                    for node in (server.node, server.issuer_node)), f"generation {generation}")

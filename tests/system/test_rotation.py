@@ -192,6 +192,7 @@ def test_old_key_lasts_one_window_also_on_a_restarted_node(tmp_path, nodes):
     offset_s = round(get_remaining_slot_s(SLOT_LENGTH_S) - 3, 3)  # the activation waits for the slot's end
     clock.set_offset(offset_s)
     before_activation_s = time.time() + offset_s
+    before_activation_s += -before_activation_s % SLOT_LENGTH_S
     fleet.run_keys("activate", timeout_s=SLOT_LENGTH_S + TIMEOUT_S)
     after_activation_s = time.time() + offset_s
     fleet.run_keys("retire")

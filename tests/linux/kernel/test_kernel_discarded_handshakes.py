@@ -44,7 +44,8 @@ def get_negotiation(connection):
 
 
 @pytest.mark.parametrize("mode, has_firewall", [
-    pytest.param("auto", False, marks=IS_RESET), pytest.param("auto", True, marks=[IS_RESET, pytest.mark.slow]),
+    pytest.param("auto", False, marks=IS_RESET),
+    pytest.param("auto", True, marks=[IS_RESET, pytest.mark.slow]),
     pytest.param("stock", False, marks=pytest.mark.slow)])
 def test_late_completion_opens_the_negotiated_connection(relayed_testbed, has_firewall):
     testbed = relayed_testbed

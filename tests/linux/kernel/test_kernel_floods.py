@@ -54,7 +54,7 @@ def is_reset(client):
 
 @pytest.mark.parametrize("mode", ["auto"])
 @pytest.mark.slow
-@pytest.mark.parametrize("uses_xdp", [False, True])
+@pytest.mark.parametrize("uses_xdp", [pytest.param(False, marks=pytest.mark.sanitized), True])
 def test_cookies_last_until_the_end_of_the_floods_slot(short_slots, testbed, uses_xdp):
     """No SYN goes to Linux when its half-open connections expire, whatever state the process is in."""
     def check_cookies():

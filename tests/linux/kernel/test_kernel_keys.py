@@ -205,6 +205,9 @@ def test_old_key_ends_with_its_window_when_the_process_is_killed_during_a_rotati
     new_key = read_key(keyring_path, "staged")
     assert is_old_key_accepted()
     window_end_ms = get_unix_time_ms(old_key.validity_s)  # at the earliest
+    if last_step == "activate":
+        window_end_ms = get_unix_time_ms(2 + old_key.max_clock_skew_s)
+        window_end_ms += -window_end_ms % reference.get_slot_length_ms(old_key) + 1000 * old_key.validity_s
     for step in ("activate", "retire"):
         run_step(step)
         assert is_old_key_accepted() or get_unix_time_ms() > window_end_ms
