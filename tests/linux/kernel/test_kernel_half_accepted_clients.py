@@ -1,0 +1,181 @@
+"""Known issues: a client gets a cookie that its server cannot turn into a working connection."""
+
+import contextlib
+import signal
+import socket
+import time
+
+import pytest
+
+from harness.clock import FakeClock
+from linux.fleet import SERVICE_ROUTE
+from support.admission_suite import GREETING
+from support.host_features import add_chain, open_packet_sockets
+from support.kernel_host import (INTERFACE, SERVICE_IPV4, SERVICE_PORT, Application, check_echo,
+                                 close_listener, receive_exactly)
+from support.known_issues import parametrize_trigger
+from support.linux_clients import FAST_OPEN_CONNECT, has_cookie
+from support.packet_relay import DROP
+from support.processes import SYNTICK, run_syntick
+from support.release import get_released_syntick
+from support.routed_host import CLIENT_ADDRESSES
+from support.waiting import TIMEOUT_S, wait_until
+
+pytestmark = [pytest.mark.root, pytest.mark.slow]
+
+RESPONSE_TIMEOUT_S = 3
+
+
+@pytest.fixture
+def mode():
+    return "filter"
+
+
+def fill_accept_queue(testbed, listener, _):
+    listener.listen(0)
+    testbed.connect(SERVICE_IPV4)
+    wait_until(testbed.get_socket_details, "a connection in the accept queue")
+
+
+def stop_application(_, listener, __):
+    close_listener(listener)
+
+
+def ban_client(testbed, *_):
+    add_chain(testbed, "bans", "input", f"ip saddr {CLIENT_ADDRESSES[0]} tcp dport {SERVICE_PORT} drop")
+
+
+def drain_server(testbed, _, nodes):
+    testbed.connect(SERVICE_IPV4)  # the drain waits for this session
+    wait_until(testbed.get_socket_details, "the session")
+    process = nodes.start_process("drain", testbed.server, SERVICE_ROUTE, "drain")
+    testbed.callback(nodes.kill_process, process)
+    wait_until(lambda: "waiting for" in process.read_log(), "the drain")
+
+
+@parametrize_trigger("has_filter", (ConnectionResetError, TimeoutError),
+                     "a filter answers a SYN without the server's state")
+@pytest.mark.parametrize("refuse_clients", [fill_accept_queue, stop_application, ban_client, drain_server])
+def test_client_is_served_or_refused_outright(testbed, nodes, refuse_clients, has_filter):
+    listener = testbed.create_listener()
+    testbed.start_syntick()
+    testbed.remove_filter()
+    refuse_clients(testbed, listener, nodes)
+    if has_filter:
+        testbed.insert_filter()
+    try:
+        client = testbed.connect(SERVICE_IPV4, timeout_s=TIMEOUT_S if has_filter else 1)
+    except (ConnectionRefusedError, TimeoutError):
+        return
+    client.settimeout(RESPONSE_TIMEOUT_S)
+    check_echo(client)
+
+
+@parametrize_trigger("has_packet_socket", ConnectionResetError, "an unready server keeps its route")
+def test_filter_client_is_served_after_a_change_of_the_host(testbed, has_packet_socket):
+    testbed.start_application()
+    testbed.start_syntick()
+    if has_packet_socket:
+        open_packet_sockets(testbed)
+        wait_until(lambda: SERVICE_IPV4 in testbed.get_problems(), "the server to be unready")
+    testbed.request_echo(SERVICE_IPV4)
+
+
+@parametrize_trigger("lacks_keyring", ConnectionResetError, "a server without keys validates no cookie")
+def test_filter_client_is_served_after_a_boot(testbed, tmp_path, lacks_keyring):
+    testbed.start_application()
+    testbed.start_server(keyring=tmp_path / "missing.toml" if lacks_keyring else None,
+                         wait_for_ready=not lacks_keyring)
+    testbed.start_filter()
+    testbed.insert_filter()
+    testbed.request_echo(SERVICE_IPV4)
+
+
+@parametrize_trigger("has_wrong_clock", ConnectionResetError, "a filter cannot see the servers' clocks")
+def test_filter_client_is_served_whatever_the_clock(testbed, tmp_path, has_wrong_clock):
+    testbed.start_application()
+    testbed.start_syntick(environment=FakeClock(tmp_path / "clock", 300 * has_wrong_clock).environment)
+    testbed.request_echo(SERVICE_IPV4)
+
+
+@parametrize_trigger("has_older_server", ConnectionResetError, "0.2.0 does not know cookie revision 3")
+def test_filter_client_is_served_in_any_order_of_upgrades(testbed, has_older_server):
+    testbed.start_application()
+    testbed.start_syntick(program=get_released_syntick() if has_older_server else SYNTICK)
+    testbed.request_echo(SERVICE_IPV4)
+
+
+@parametrize_trigger("is_paused", (ConnectionResetError, TimeoutError),
+                     "only the next self-test stops the cookies")
+@pytest.mark.parametrize("mode", ["always"])
+def test_client_is_served_between_a_change_of_the_host_and_the_next_self_test(testbed, is_paused):
+    """The pause extends the interval of 0.5 s between two self-tests."""
+    testbed.start_application()
+    testbed.start_syntick()
+    with contextlib.ExitStack() as cleanup:
+        if is_paused:
+            testbed.node.process.send_signal(signal.SIGSTOP)
+            cleanup.callback(testbed.node.process.send_signal, signal.SIGCONT)
+        open_packet_sockets(testbed)
+        if not is_paused:
+            wait_until(lambda: SERVICE_IPV4 in testbed.get_problems(), "the next self-test")
+        testbed.request_echo(SERVICE_IPV4, timeout_s=RESPONSE_TIMEOUT_S if is_paused else TIMEOUT_S)
+
+
+@parametrize_trigger("has_lease_ended", ConnectionResetError, "only the process derives keys")
+def test_filter_client_is_served_without_the_process(testbed, has_lease_ended):
+    testbed.start_application()
+    testbed.start_syntick("--key-lease-s", 3 if has_lease_ended else 960)
+    testbed.node.stop(signal.SIGKILL)
+    time.sleep(3.5)
+    testbed.request_echo(SERVICE_IPV4)
+
+
+@parametrize_trigger("is_killed", TimeoutError, "only the process submits a held completion")
+def test_held_client_is_greeted_after_a_stall(testbed, is_killed):
+    listener = testbed.create_listener()
+    testbed.start_syntick()
+    fill_accept_queue(testbed, listener, None)
+    client = testbed.connect(SERVICE_IPV4)
+    wait_until(lambda: testbed.node.get_counters()["admission_decisions"]["server_full"], "a held completion")
+    if is_killed:
+        testbed.node.stop(signal.SIGKILL)
+        client.settimeout(RESPONSE_TIMEOUT_S)
+    Application(listener, "greeting")
+    assert receive_exactly(client, len(GREETING)) == GREETING
+
+
+@parametrize_trigger("is_detached", ConnectionResetError, "Linux cannot validate the cookie")
+@pytest.mark.parametrize("mode", ["always"])
+def test_handshake_in_flight_survives_a_forced_detach(relayed_testbed, is_detached):
+    testbed = relayed_testbed
+    testbed.start_application()
+    testbed.start_syntick()
+    testbed.relay.rule = lambda segment: 0 if segment.is_syn else DROP
+    client = testbed.connect(SERVICE_IPV4)
+    assert has_cookie(client)
+    if is_detached:
+        run_syntick("server", "detach", "--force", "--interface", INTERFACE)
+    testbed.relay.rule = lambda segment: 0
+    check_echo(client)
+
+
+@parametrize_trigger("is_inserted", ConnectionResetError, "a filter cannot know that Linux has the data")
+@pytest.mark.parametrize("mode", ["auto"])
+def test_fast_open_client_that_repeats_its_syn_is_served(relayed_testbed, is_inserted):
+    testbed, request = relayed_testbed, b"request"
+    testbed.server.set_sysctl("net.ipv4.tcp_fastopen", 3)
+    testbed.clients.set_sysctl("net.ipv4.tcp_fastopen", 1)
+    application = testbed.start_application(options=[(socket.IPPROTO_TCP, socket.TCP_FASTOPEN, 64)])
+    testbed.start_syntick()
+    testbed.start_filter()
+    testbed.request_echo(SERVICE_IPV4, options=[FAST_OPEN_CONNECT])  # fetches the Fast Open cookie
+    end_loss = add_chain(testbed, "loss", "output", f"ip daddr {CLIENT_ADDRESSES[0]} drop")
+    client = testbed.connect(SERVICE_IPV4, options=[FAST_OPEN_CONNECT])
+    client.sendall(request)
+    wait_until(lambda: len(application.peers) == 2, "Linux to accept the data")
+    if is_inserted:
+        testbed.insert_filter()
+        wait_until(lambda: has_cookie(client), "the answer to the repeated SYN")
+    end_loss()
+    assert receive_exactly(client, len(request)) == request

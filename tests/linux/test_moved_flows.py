@@ -1,0 +1,87 @@
+"""Known issues: the example router sends a session's packets, or its ICMP errors, to another server."""
+
+import socket
+
+import pytest
+from scapy.layers.inet import ICMP, IP, TCP
+
+from linux.fleet import SERVICE_ROUTE
+from linux.network import SERVICE_ADDRESSES, SERVICE_PORT, WORKSTATION_ADDRESSES
+from linux.router import SYNC_SERVER_GROUPS
+from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
+from support.routed_host import get_network_statistics
+from test_routing_recovery import directory, fleet, insert_filter, launcher, network
+
+__all__ = ["directory", "fleet", "launcher", "network"]  # fixtures
+
+pytestmark = [pytest.mark.root, pytest.mark.slow]
+
+SESSION_COUNT = 100
+
+
+def check_no_reset(fleet):
+    try:
+        fleet.check_sessions()
+    except ConnectionResetError as error:
+        raise BrokenPromiseError("a session was reset") from error
+
+
+@parametrize_trigger("is_rebalanced", BrokenPromiseError, "a router cannot move only new flows")
+def test_sessions_survive_a_rebalance(network, fleet, is_rebalanced):
+    network.servers[0].namespace.run_command(SERVICE_ROUTE, "withdraw")
+    fleet.router.wait_for_group_size(2)
+    fleet.open_sessions(SESSION_COUNT)
+    fleet.use_every_bucket()
+    network.servers[0].namespace.run_command(SERVICE_ROUTE, "announce")
+    fleet.router.wait_for_group_size(3)
+    if is_rebalanced:
+        network.router.run_command(SYNC_SERVER_GROUPS, fleet.router.control_socket, "--rebalance")
+    check_no_reset(fleet)
+
+
+@parametrize_trigger("had_default_policy", BrokenPromiseError, "`configure-router` changes the hash")
+def test_sessions_survive_the_rollout_on_the_router(network, launcher, fleet, had_default_policy):
+    launcher.kill_process(fleet.router.group_synchronizer)  # it would restore the policy
+    network.router.set_sysctl("net.ipv4.fib_multipath_hash_policy", 0 if had_default_policy else 3)
+    fleet.open_sessions(SESSION_COUNT)
+    fleet.router.configure_host()
+    check_no_reset(fleet)
+
+
+@parametrize_trigger("has_new_seed", BrokenPromiseError, "the example leaves the hash's seed to each boot")
+def test_sessions_survive_the_hash_seed_of_a_reboot(network, fleet, has_new_seed):
+    network.router.set_sysctl("net.ipv4.fib_multipath_hash_seed", 1)
+    fleet.open_sessions(SESSION_COUNT)
+    network.router.set_sysctl("net.ipv4.fib_multipath_hash_seed", 1 + has_new_seed)
+    fleet.router.configure_host()
+    check_no_reset(fleet)
+
+
+@parametrize_trigger("uses_packet_hash", BrokenPromiseError, "a returned packet has another hash")
+def test_sessions_survive_an_insertion_with_any_hash_policy(network, launcher, fleet, keyring_path,
+                                                            uses_packet_hash):
+    insert_filter(network, launcher, keyring_path)
+    routes = [f"{address} via {gateway} table 100"
+              for address, gateway in zip(SERVICE_ADDRESSES, network.filter.addresses)]
+    network.router.run_ip(*(f"route delete {route}" for route in routes))
+    launcher.kill_process(fleet.router.group_synchronizer)  # it would restore the policy
+    network.router.set_sysctl("net.ipv4.fib_multipath_hash_policy", 1 if uses_packet_hash else 3)
+    fleet.open_sessions(SESSION_COUNT)
+    network.router.run_ip(*(f"route add {route}" for route in routes))
+    check_no_reset(fleet)
+
+
+@parametrize_trigger("exceeds_rate_limit", BrokenPromiseError, "the router broadcasts 1,000 errors a second")
+def test_packet_too_big_reaches_every_server(network, fleet, exceeds_rate_limit):
+    client, service = WORKSTATION_ADDRESSES[0], SERVICE_ADDRESSES[0]
+    error = bytes(IP(src=client, dst=service) / ICMP(type=3, code=4, nexthopmtu=1280) /
+                  IP(src=service, dst=client) / TCP(sport=SERVICE_PORT))
+    error_count = 2000 if exceeds_rate_limit else 100
+    fleet.open_sessions(SESSION_COUNT)  # resolves the neighbours
+    with network.workstation.namespace.create_socket(socket.AF_INET, socket.SOCK_RAW,
+                                                     socket.IPPROTO_RAW) as sender:
+        for _ in range(error_count):
+            sender.sendto(error, (service, 0))
+    fleet.check_sessions()
+    counts = [get_network_statistics(server.namespace)["IcmpInDestUnreachs"] for server in network.servers]
+    check_promise(min(counts) >= error_count, f"the servers received {counts} of {error_count} errors")
