@@ -1,14 +1,18 @@
 // The slot keys that were live until recently. They never validate a segment that is not held already.
 #pragma once
 
-#include <deque>
+#include <span>
 
+#include "admission/key_history.hpp"
 #include "cookie/cookie.hpp"
 
 namespace syntick {
 
 class FormerKeys {
  public:
+  // Keeps a reference to `storage`, and takes over the keys in it.
+  explicit FormerKeys(KeyHistories& storage) : storage_(storage) {}
+
   // Call whenever the live keys may have changed. `now_ms` is monotonic.
   void update_keys(const LiveKeys& keys, int64_t now_ms);
 
@@ -18,16 +22,14 @@ class FormerKeys {
   bool is_revoked(const Segment& completion) const;
 
  private:
-  struct FormerKey {
-    SlotKey key;
-    int64_t end_ms;
-    bool is_revoked;
-  };
-
+  const KeyHistory& get_history() const { return storage_.histories[storage_.version % 2]; }
+  std::span<const FormerKey> get_former_keys() const {
+    return {get_history().former_keys, get_history().former_key_count};
+  }
+  void store_history(const LiveKeys& live_keys, std::span<const FormerKey> former_keys);
   const FormerKey* find_key(const Segment& completion) const;
 
-  LiveKeys live_keys_{};
-  std::deque<FormerKey> keys_;
+  KeyHistories& storage_;
 };
 
 }  // namespace syntick

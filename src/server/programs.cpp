@@ -41,6 +41,11 @@ Programs::Programs(const Interface& interface, Purpose purpose)
   tables_ = map_zeroed_array<AdmissionTables>(1);
   bpf::map_shards(object_.get_map_descriptor(kTablesMapName), tables_.get(), sizeof(AdmissionTables),
                   !reused_maps.contains(kTablesMapName));
+  key_histories_ = object_.map_value<KeyHistories>(kKeyHistoriesMapName);
+  // No instruction refers to this map, so it would end with the process.
+  check_bpf_result(
+      bpf_prog_bind_map(get_steering_program(), object_.get_map_descriptor(kKeyHistoriesMapName), nullptr),
+      "bind the key histories to the steering program");
   counts_ = std::static_pointer_cast<CpuCounts>(
       map_bpf_array(object_.get_map_descriptor("counts"), (cpu_count_ + 1) * sizeof(CpuCounts)));
   settings_ = object_.map_value<Settings>("settings");

@@ -24,10 +24,19 @@ UpcallWorker::UpcallWorker(const Programs& programs, const Injector& injector, c
       responder_(ServiceSet{}),
       deferral_handler_({.hash_key = generate_random_key(), .search_burst_ms = kSearchBurstMs}, responder_,
                         programs.get_replay_set(), programs.get_held_segments()),
-      queue_(programs.get_upcall_queue(), [this](std::span<const uint8_t> record) {
-        handle_upcall(*reinterpret_cast<const Deferral*>(record.data()));
-        return ++batch_size_ < kMaxUpcallBatchSize;
-      }) {}
+      queue_(programs.get_upcall_queue(),
+             [this](std::span<const uint8_t> record) {
+               handle_upcall(*reinterpret_cast<const Deferral*>(record.data()));
+               return ++batch_size_ < kMaxUpcallBatchSize;
+             }),
+      former_keys_(programs.get_key_histories()) {
+  update_keys(get_boot_time_ms());  // before this process replaces its predecessor's lease
+}
+
+void UpcallWorker::update_keys(int64_t now_ms) {
+  keys_ = read_leased_keys(programs_.get_state().leases, now_ms);
+  former_keys_.update_keys(keys_, now_ms);
+}
 
 void UpcallWorker::run(WorkerContext& context) {
   SharedState& state = programs_.get_state();
@@ -36,14 +45,14 @@ void UpcallWorker::run(WorkerContext& context) {
     // A lease that an earlier process wrote may lack the key of a segment that would be reset.
     has_keyring = has_keyring || key_reader_.get_live_keys(get_unix_time_ms()).count != 0;
     if (!has_keyring) {
+      update_keys(get_boot_time_ms());
       context.wait_for_input(std::span<const int>(), kWorkerPollIntervalMs * kNanosecondsPerMillisecond);
       continue;
     }
     const int64_t now_ms = get_boot_time_ms();
     if (std::atomic_ref(state.heartbeat_ms).exchange(now_ms, std::memory_order_relaxed) != now_ms)
       track_own_handshakes(now_ms);
-    keys_ = read_leased_keys(state.leases, now_ms);
-    former_keys_.update_keys(keys_, now_ms);
+    update_keys(now_ms);
     batch_size_ = 0;
     queue_.read_records();
     // In the order of urgency.

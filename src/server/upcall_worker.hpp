@@ -26,6 +26,7 @@ class UpcallWorker {
   uint64_t get_injection_failure_count() const { return injection_failure_count_.get(); }
 
  private:
+  void update_keys(int64_t now_ms);
   void handle_upcall(const Deferral& deferral);
   bool submit_due_segments(int64_t now_ms);
   bool detect_ack_flood(int64_t now_ms);

@@ -1,1 +1,1 @@
-syntick_add_test(admission_test syntick_lab_server)
+syntick_add_test(admission_test syntick_fleet syntick_lab_server)

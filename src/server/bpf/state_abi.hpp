@@ -2,6 +2,7 @@
 #pragma once
 
 #include "admission/held_segment.hpp"
+#include "admission/key_history.hpp"
 #include "admission/replay_set.hpp"
 #include "lease/key_lease.hpp"
 #include "responder/token_bucket.hpp"
@@ -10,6 +11,7 @@ namespace syntick::server {
 
 inline constexpr char kStateMapName[] = "admission_state";
 inline constexpr char kTablesMapName[] = "table_shards";
+inline constexpr char kKeyHistoriesMapName[] = "key_histories";
 
 // Covers a cookie's 200 s at 10,000 connections/s, twice a server's share of a reconnect storm.
 inline constexpr uint32_t kReplayBucketCount = 1 << 16;

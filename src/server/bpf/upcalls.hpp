@@ -20,6 +20,10 @@ struct UpcallQueue {
 SYNTICK_BPF_MAP UpcallQueue upcalls{};
 SYNTICK_BPF_PERSISTENT(upcalls);
 
+// Only the process uses it.
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, KeyHistories, 1, BPF_F_MMAPABLE> key_histories{};
+SYNTICK_BPF_PERSISTENT(key_histories);
+
 // For each CPU. The bursts cover a server that has forgotten thousands of sessions.
 inline constexpr RateLimit kFirstSampleLimit{200, 8192};
 inline constexpr RateLimit kRepeatSampleLimit{4000, 8192};

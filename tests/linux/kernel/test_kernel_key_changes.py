@@ -3,6 +3,7 @@
 import contextlib
 import select
 import shutil
+import signal
 import socket
 import time
 import tomllib
@@ -68,16 +69,24 @@ def test_reused_tuple_waits_for_a_late_key(relayed_testbed, keyring_path, old_st
     receive_greetings(clients)
 
 
-def test_client_with_a_revoked_cookie_is_reset_behind_a_stateful_firewall(testbed, keyring_path):
+@pytest.mark.parametrize("restart", [None, "after_rotation", "across_rotation"])
+def test_client_with_a_revoked_cookie_is_reset_behind_a_stateful_firewall(testbed, keyring_path, restart):
     load_ruleset(testbed.server, STATEFUL_FIREWALL)
     testbed.server.set_sysctl(*STRICT_TRACKING)
     application = testbed.start_application("greeting")
     testbed.start_syntick()
     testbed.start_filter(keyring=shutil.copy(keyring_path, keyring_path.with_name("old.toml")))
     testbed.insert_filter()
+    if restart == "across_rotation":
+        testbed.node.stop(signal.SIGKILL)
     install_keyring(create_next_keyring(keyring_path), keyring_path)
+    if restart == "across_rotation":
+        testbed.start_syntick()
     wait_for_generation(testbed.node, 2)
     time.sleep(0.5)  # the process renews the program's keys
+    if restart == "after_rotation":
+        testbed.node.stop(signal.SIGKILL)
+        testbed.start_syntick()
     for client in run_clients(testbed.connect):
         with pytest.raises(ConnectionResetError):
             client.recv(1)
@@ -108,3 +117,50 @@ def test_held_completion_outlasts_its_slot_but_not_an_emergency_rotation(testbed
     for client in clients:
         with pytest.raises(ConnectionResetError) if is_revoked else contextlib.nullcontext():
             receive_greetings([client])
+
+
+def hold_clients_with_expired_key(testbed, keyring_path):
+    """Return the full listener and its held clients. The server's process has been killed."""
+    listener = testbed.create_listener(backlog=0)
+    testbed.start_syntick()
+    testbed.connect(SERVICES[0])  # fills the accept queue
+    testbed.start_filter(keyring=shutil.copy(keyring_path, keyring_path.with_name("old.toml")))
+    testbed.insert_filter()
+    clients = run_clients(testbed.connect, 4)
+    for step in ("stage", "activate"):
+        run_syntick("keys", step, "--keyring", keyring_path)
+    wait_for_generation(testbed.node, 3)
+    assert not select.select(clients, [], [], 1)[0], "a client was reset before its key expired"
+    run_syntick("keys", "retire", "--keyring", keyring_path,
+                "--rotation-time-ms", round(1000 * (time.time() - 120)))
+    wait_for_generation(testbed.node, 4)
+    assert testbed.node.get_status()["keyring"]["keys"][0]["expired"]
+    testbed.node.stop(signal.SIGKILL)
+    return listener, clients
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_revoked", [False, True], ids=["expired", "revoked"])
+def test_held_completion_outlasts_its_key_and_a_restart_but_not_an_emergency_rotation(
+        testbed, keyring_path, is_revoked):
+    listener, clients = hold_clients_with_expired_key(testbed, keyring_path)
+    if is_revoked:
+        run_syntick("keys", "rotate", "--emergency", "--no-inventory", "--keyring", keyring_path)
+    testbed.start_syntick()
+    if not is_revoked:
+        for client in clients[:len(clients) // 2]:
+            client.sendall(b"request")
+    listener.listen(128)
+    Application(listener, "greeting")
+    for client in clients:
+        with pytest.raises(ConnectionResetError) if is_revoked else contextlib.nullcontext():
+            receive_greetings([client])
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=ConnectionResetError, reason="only the process has the expired key")
+def test_held_client_with_an_expired_key_is_not_reset_while_the_process_is_down(testbed, keyring_path):
+    client = hold_clients_with_expired_key(testbed, keyring_path)[1][0]
+    client.sendall(b"request")
+    with pytest.raises(TimeoutError):
+        client.recv(1)
