@@ -10,3 +10,5 @@
   accepts a source that went back a generation; `install-keyring` refuses to write one, and `watch` replaces it.
 - **Test.** `test_clock_step_does_not_revive_a_key_that_expired_without_the_process`,
   `KeyringState.ExpiryDuringAPauseSurvivesAClockStepBack`.
+- **Expected failures.** `test_reboot_with_a_backward_clock_step_does_not_revive_an_expired_key`,
+  `test_restarted_node_refuses_a_source_that_went_back`.

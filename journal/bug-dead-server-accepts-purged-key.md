@@ -18,3 +18,7 @@
   blocks the rotation; without one, the commands warn that they check no node.
 - **Test.** `test_purged_key_is_refused_when_the_process_was_killed_after_activate`, and the restored assertions of
   `test_old_key_ends_with_its_window_when_the_process_is_killed_during_a_rotation`.
+- **Still open: the 77 s.** A later default expiry in `retire` would keep the key too long on every running node instead. Making `retire`
+  wait for the slot's end needs the time of `activate`, which the keyring lacks, and would stall scripts that run the steps in a row.
+- **Expected failures.** `test_dead_server_refuses_the_old_key_after_a_quick_rotation_without_an_inventory`,
+  `test_old_key_is_accepted_in_a_stalled_rotation_when_the_process_was_killed`.

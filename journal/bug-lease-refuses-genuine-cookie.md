@@ -12,3 +12,6 @@
 - **Not covered.** A lease shorter than 8/7 of `validity_s` ends cookies early, as its setting demands. If a rotation has stalled after
   `activate` for over a minute, all six slots have cookies, and a clock step replaces the oldest of the new key.
 - **Test.** `LeaseTest.LastIssuedCookieHasItsWholeValidity`, `LeaseTest.BriefClockStepInARotationKeepsEveryGenuineCookieValid`.
+- **Expected failures.** `test_cookie_of_a_dead_server_with_a_short_lease_is_accepted_for_its_validity`: validating beyond the lease would
+  keep a leaked key for longer than `key_lease_s` allows. `test_brief_clock_step_in_a_stalled_rotation_keeps_every_genuine_cookie_valid`
+  needs the eight live keys.

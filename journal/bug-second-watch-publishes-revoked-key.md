@@ -16,3 +16,6 @@
   the rotation until all nodes had lost their keyrings has no evidence of it; the first machine's `watch` replaces what it publishes.
 - **Test.** `tests/system/test_outdated_master_copy.py`, `Watch.EjectsAHarmfulFilterWithAnOutdatedMasterCopy`,
   `test_keyring_is_delivered_while_every_source_fails`.
+- **Expected failures.** `test_watch_with_an_outdated_master_copy_delivers_the_keyring`,
+  `test_watch_with_an_outdated_master_copy_restores_a_healthy_filter`,
+  `test_watch_that_missed_a_rotation_publishes_no_revoked_key_to_rebooted_nodes`.

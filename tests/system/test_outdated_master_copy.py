@@ -134,6 +134,44 @@ def test_watch_that_missed_a_rotation_publishes_no_revoked_key_to_rebooted_nodes
         assert "publishing keyring" not in watch.read_log()
 
 
+def wait_for_decision(watch, condition, description, poll_count):
+    """Counts polls, so that a busy machine cannot shorten the wait."""
+    for _ in range(poll_count // 3):
+        wait_for_polls(watch)
+        if condition():
+            return
+    pytest.fail(f"no {description} in {poll_count} polls")
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it lacks the fleet's secret")
+def test_watch_with_an_outdated_master_copy_delivers_the_keyring(fleet, tmp_path):
+    fleet.commands = {"insert_command": "true", "remove_command": "true",
+                      "publish_command": fleet.publish_command}
+    second_path = shutil.copy(fleet.master_path, tmp_path / "second.toml")
+    fleet.run_keys("rotate", "--emergency")
+    fleet.nodes["server1"].stop()
+    (source_path := fleet.get_source_path("server1")).write_text("")
+    fleet.start_node("server1", keyring=source_path, wait_for_ready=False)
+    with start_watch(fleet, second_path) as watch:
+        wait_for_decision(watch, source_path.read_text, "delivery", poll_count=18)
+    assert source_path.read_text() == fleet.master_path.read_text()
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it can authenticate no status reply")
+def test_watch_with_an_outdated_master_copy_restores_a_healthy_filter(fleet, tmp_path):
+    restored_path = tmp_path / "restored"
+    fleet.commands = {"insert_command": "true", "remove_command": "true", "eject_command": "true",
+                      "restore_command": f"touch {restored_path}",
+                      "route_status_command": "echo filter1 ejected"}
+    fleet.write_inventory()
+    second_path = shutil.copy(fleet.master_path, tmp_path / "second.toml")
+    fleet.run_keys("rotate", "--emergency")
+    with start_watch(fleet, second_path) as watch:
+        wait_for_decision(watch, restored_path.exists, "restoration", poll_count=51)  # its backoff takes 40
+
+
 @pytest.mark.xfail(strict=True, reason="a node stores no generation")
 def test_restarted_node_refuses_a_source_that_went_back(fleet):
     old_text = fleet.master_path.read_text()

@@ -26,7 +26,7 @@ from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES
 from support.linux_clients import ClientStream, close_silently
 from support.processes import run_syntick
 from support.routed_host import SERVICE_ADDRESSES
-from support.tunnel import CLIENT_IPV4, CLIENT_IPV6, make_syn
+from support.tunnel import CLIENT_IPV4, CLIENT_IPV6, make_reply, make_syn
 from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.root
@@ -98,6 +98,18 @@ class CompletionSender:
                 return ports
             close_silently(connection)
             ports.add(peer[1])
+
+
+class WrongVerdict(AssertionError):
+    """Distinguishes an expected failure from one in the test's setup."""
+
+
+def check_verdict(sender, completions, keyring_path, is_accepted, offset_s=0):
+    """The server must accept the active key of `keyring_path`. `offset_s` is its clock's."""
+    accepted = sender.find_accepted(
+        completions, lambda: sender.make_completions(read_key(keyring_path), get_unix_time_ms(offset_s)))
+    if accepted != (completions if is_accepted else []):
+        raise WrongVerdict(f"{len(accepted)} of {len(completions)} completions were accepted")
 
 
 def flip_acknowledgement_bits(completion, mask):
@@ -263,6 +275,69 @@ def test_old_key_is_accepted_in_a_stalled_rotation_when_the_process_was_killed(h
     completions = sender.make_completions(old_key, get_unix_time_ms())
     assert completions == sender.find_accepted(completions,
                                                lambda: sender.make_completions(new_key, get_unix_time_ms()))
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=WrongVerdict, reason="a server without its process misses `retire`")
+@pytest.mark.parametrize("last_step", ["stage", "activate"])
+def test_dead_server_refuses_the_old_key_after_a_quick_rotation_without_an_inventory(
+        host, tmp_path, last_step):
+    """The server's clock is the whole skew ahead, so the old key expires `validity_s` after `retire`."""
+    keyring_path, offset_s = tmp_path / "short.toml", 60
+    run_syntick("keys", "init", "--keyring", keyring_path, "--validity-s", 2, "--max-clock-skew-s", offset_s)
+    old_key, sender = read_key(keyring_path), CompletionSender(host)
+    clock = FakeClock(tmp_path / "clock", offset_s)
+    for step in ("stage", "activate"):
+        run_syntick("keys", step, "--keyring", keyring_path)
+        if step == last_step:
+            host.start_server(keyring=keyring_path, environment=clock.environment).stop(signal.SIGKILL)
+    run_syntick("keys", "retire", "--keyring", keyring_path)
+    time.sleep(old_key.validity_s + 0.5)
+    check_verdict(sender, sender.make_completions(old_key, get_unix_time_ms(offset_s)), keyring_path,
+                  is_accepted=False, offset_s=offset_s)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=WrongVerdict, reason="a short lease ends before its last cookies")
+def test_cookie_of_a_dead_server_with_a_short_lease_is_accepted_for_its_validity(host):
+    host.start_application("greeting")
+    node, link = host.start_server("--key-lease-s", 3), host.open_link()
+    syn_ack = link.exchange_packet(make_syn(SERVICES[0]))
+    node.stop(signal.SIGKILL)
+    time.sleep(3.5)
+    if link.exchange_packet(make_reply(syn_ack))[TCP].flags.R:
+        raise WrongVerdict("the completion was reset")
+
+
+@pytest.mark.xfail(strict=True, raises=WrongVerdict, reason="a seventh live key exceeds the lease's capacity")
+def test_brief_clock_step_in_a_stalled_rotation_keeps_every_genuine_cookie_valid(
+        host, keyring_path, tmp_path):
+    for step in ("stage", "activate"):
+        run_syntick("keys", step, "--keyring", keyring_path)
+    keys, sender = [read_key(keyring_path, role) for role in ("previous", "active")], CompletionSender(host)
+    clock = FakeClock(tmp_path / "clock", -300)
+    node = host.start_server(environment=clock.environment)
+    clock.set_offset(offset_s := get_offset_to_slot(keys[0], 0))  # the oldest slot ended 70 s ago
+    wait_until(lambda: node.get_status()["clock"]["step_count"], "the clock step")
+    completions = [completion for key in keys for age_s in (0, 30, 60, 90, 110)
+                   for completion in sender.make_completions(key, get_unix_time_ms(offset_s - age_s))]
+    check_verdict(sender, completions, keyring_path, is_accepted=True, offset_s=offset_s)
+
+
+@pytest.mark.xfail(strict=True, raises=WrongVerdict, reason="a node stores no expiry on disk")
+def test_reboot_with_a_backward_clock_step_does_not_revive_an_expired_key(host, keyring_path, tmp_path):
+    old_key, sender = read_key(keyring_path), CompletionSender(host)
+    for step in ("stage", "activate"):
+        run_syntick("keys", step, "--keyring", keyring_path)
+    run_syntick("keys", "retire", "--keyring", keyring_path,
+                "--rotation-time-ms", get_unix_time_ms(-old_key.validity_s))
+    node = host.start_server()
+    assert node.get_status()["keyring"]["keys"][0]["expired"]
+    node.stop()
+    run_syntick("server", "detach", "--interface", INTERFACE, "--force")  # loses the maps, as a reboot does
+    host.start_server(environment=FakeClock(tmp_path / "clock", -100).environment)
+    check_verdict(sender, sender.make_completions(old_key, get_unix_time_ms(-100)), keyring_path,
+                  is_accepted=False, offset_s=-100)
 
 
 @pytest.mark.xfail(strict=True, reason="the replay memory ends with the program")
