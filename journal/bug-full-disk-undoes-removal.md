@@ -5,5 +5,4 @@
 - **Cause.** A failed write of the record only logged a warning.
 - **Fix.** `remove` then deletes the record, which needs no space. `watch` restores no filter of unknown state.
 - **Cost.** Other ejected filters then need `insert`.
-- **Not covered.** On a read-only file system the record stays, and there is only the warning.
 - **Test.** `test_removal_on_a_full_disk_leaves_no_ejection_to_restore`.

@@ -35,7 +35,8 @@ class Removal {
   bool run(int64_t timeout_s) {
     // The master copy's file system may have stalled.
     auto reading = std::async(std::launch::async, [this] { read_master_copy(); });
-    withdraw_routes(reading.wait_for(kMasterCopyTimeout) == std::future_status::ready);
+    const bool is_recorded =
+        withdraw_routes(reading.wait_for(kMasterCopyTimeout) == std::future_status::ready);
     reading.get();
     const int64_t deadline_ms = get_monotonic_ms() + timeout_s * 1000;
     poller_.poll_nodes(master_);
@@ -45,6 +46,12 @@ class Removal {
       if (state.busy_filters.empty()) check_router(state);
     } while (!state.busy_filters.empty() && get_monotonic_ms() < deadline_ms);
     print_state(state);
+    if (!is_recorded) {
+      throw std::runtime_error(
+          fmt::format("cannot record the removal in {}.routes; stop `syntick watch` until `remove` succeeds "
+                      "with write access to that directory",
+                      inventory_.path));
+    }
     return state.busy_filters.empty();
   }
 
@@ -58,7 +65,7 @@ class Removal {
   }
 
   // The servers of a quiet service may not have noticed the filters. A dead filter causes no wait for them.
-  void withdraw_routes(bool has_master_copy) const {
+  bool withdraw_routes(bool has_master_copy) const {
     Prober prober(inventory_, ProbeRate::kContinuous);
     try {
       FleetPoller filter_poller(filters_);
@@ -68,7 +75,7 @@ class Removal {
     } catch (const std::runtime_error& error) {
       log_warning("cannot announce the removal to the servers: {}", error.what());
     }
-    routes_.remove_filters(filters_);
+    return routes_.remove_filters(filters_);
   }
 
   DrainState check_filters(const FleetView& view) const {

@@ -73,10 +73,14 @@ void Routes::insert_filters(Filters filters) const {
   update_record(filters, RouteState::kInPath);
 }
 
-void Routes::remove_filters(Filters filters) const {
+bool Routes::remove_filters(Filters filters) const {
   const FileDescriptor lock = lock_record();
-  update_record(filters, RouteState::kRemoved);
+  const std::string path = get_record_path();
+  // A stale record would let `watch` undo the removal. Deleting it needs no free space.
+  const bool is_record_stale = !update_record(filters, RouteState::kRemoved) && unlink(path.c_str()) != 0 &&
+                               access(path.c_str(), F_OK) == 0;
   run_shell_command(make_command("the route command", inventory_.remove_command, filters));
+  return !is_record_stale;
 }
 
 void Routes::eject_filters(Filters filters) const {
@@ -100,6 +104,7 @@ void Routes::restore_filters(Filters filters) const {
   const std::vector<InventoryNode> ejected =
       select_by_state(filters, read_record(), [](RouteState state) { return state == RouteState::kEjected; });
   if (ejected.empty()) return;
+  require_modifiable_record();
   try {
     run_shell_command(make_command("insert_command", inventory_.insert_command, ejected));
   } catch (const std::runtime_error&) {
@@ -138,19 +143,32 @@ RouteStates Routes::read_record() const {
                                        : RouteStates();
 }
 
-// A route change never depends on the record.
-void Routes::update_record(Filters filters, RouteState state) const try {
-  if (has_router_state()) return;
-  RouteStates states = read_record();
-  for (const InventoryNode& filter : filters) states[filter.name] = state;
+void Routes::write_record(const RouteStates& states) const {
   std::string text;
-  for (const auto& [name, recorded_state] : states)
-    text += fmt::format("{} {}\n", name, get_name(recorded_state));
+  for (const auto& [name, state] : states) text += fmt::format("{} {}\n", name, get_name(state));
   write_file(get_record_path(), text, WriteMode::kReplace, 0644);
+}
+
+// Returns false on failure, which must not prevent the route change.
+bool Routes::update_record(Filters filters, RouteState state) const try {
+  if (has_router_state()) return true;
+  const RouteStates previous_states = read_record();
+  RouteStates states = previous_states;
+  for (const InventoryNode& filter : filters) states[filter.name] = state;
+  if (states != previous_states) write_record(states);
+  return true;
 } catch (const std::runtime_error& error) {
-  // A stale `ejected` would let `watch` undo a removal. Deleting the record needs no free space.
-  if (state == RouteState::kRemoved) unlink(get_record_path().c_str());
   log_warning("`syntick watch` will not know of this route change: {}", error.what());
+  return false;
+}
+
+// Throws if a removal could neither have replaced nor have deleted the record, so `ejected` may be stale.
+void Routes::require_modifiable_record() const try {
+  write_record(read_record());
+} catch (const std::system_error& error) {
+  if (error.code().value() == ENOSPC || error.code().value() == EDQUOT) return;
+  throw std::runtime_error(
+      fmt::format("restoring no filter, because a removal may be unrecorded: {}", error.what()));
 }
 
 }  // namespace syntick

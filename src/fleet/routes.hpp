@@ -23,7 +23,8 @@ class Routes {
 
   RouteStates read_states(Filters filters) const;
   void insert_filters(Filters filters) const;
-  void remove_filters(Filters filters) const;
+  // Returns false if INVENTORY.routes keeps an earlier state, from which `watch` could restore a filter.
+  bool remove_filters(Filters filters) const;
   // Neither changes a removed filter's state, whichever command runs first.
   void eject_filters(Filters filters) const;
   void restore_filters(Filters filters) const;
@@ -33,7 +34,9 @@ class Routes {
   std::string get_record_path() const { return inventory_.path + ".routes"; }
   FileDescriptor lock_record() const;
   RouteStates read_record() const;
-  void update_record(Filters filters, RouteState state) const;
+  void write_record(const RouteStates& states) const;
+  bool update_record(Filters filters, RouteState state) const;
+  void require_modifiable_record() const;
 
   Inventory inventory_;
   bool is_unattended_;

@@ -85,7 +85,11 @@ void StaleFilterGuard::eject_filters(const std::vector<InventoryNode>& filters,
     const RouteState state = routes_.has_router_state()
                                  ? RouteState::kInPath
                                  : get_route_state(routes_.read_states(filter), filters[index].name);
-    state == RouteState::kUnknown ? routes_.remove_filters(filter) : routes_.eject_filters(filter);
+    if (state == RouteState::kUnknown) {
+      routes_.remove_filters(filter);
+    } else {
+      routes_.eject_filters(filter);
+    }
     report_ejection_(problems[index]);
   }
 }

@@ -3,23 +3,30 @@
 A fleet on this machine gets no probes; tests/linux/test_probes.py has those.
 """
 
+import contextlib
 import re
 import shutil
 import signal
 import statistics
+import subprocess
 import time
 
 import pytest
 
 from harness.clock import FakeClock
+from harness.errors import LabError
 from support.fleet import Fleet
 from support.lab_programs import SynFlood
 from support.processes import SYNTICK, run_command, run_syntick
 from support.routed_fleet import RoutedFleet
-from support.waiting import wait_until
+from support.waiting import TIMEOUT_S, wait_until
+from support.watch import WatchProcess
 
 # Longer than any delay of a decision that needs no backoff.
 DECISION_TIME_S = 4
+# Shell commands for a private mount namespace. $0 is the inventory's directory.
+READ_ONLY_DISK = 'mount --bind -o ro "$0" "$0"'
+FULL_DISK = 'cd "$0"; mount -t tmpfs -o size=8k tmpfs "$0"; cp inventory.toml inventory.toml.routes "$0"'
 
 
 @pytest.fixture
@@ -189,3 +196,67 @@ def test_removal_on_a_full_disk_leaves_no_ejection_to_restore(fleet):
     result = run_command("sh", "-c", 'trap "" XFSZ; ulimit -f 0; exec "$@"', "sh", SYNTICK, "remove",
                          *fleet.get_flags())
     assert "File too large" in result.stderr and not record_path.exists()
+
+
+def write_route_record(fleet, state):
+    """Return the file to which the route commands append their names."""
+    command_path = fleet.inventory_path.with_name("route-commands")
+    command_path.touch()
+    fleet.commands = {f"{name}_command": f"echo {name} >> {command_path}" for name in ("insert", "remove")}
+    fleet.inventory_path = fleet.inventory_path.with_name("disk") / "inventory.toml"
+    fleet.inventory_path.parent.mkdir()
+    fleet.write_inventory()
+    if state:
+        fleet.inventory_path.with_suffix(".toml.routes").write_text(f"filter1 {state}\n")
+    return command_path
+
+
+def make_disk_fault_command(fleet, fault_script, subcommand):
+    return ["unshare", "--mount", "sh", "-ec", f'{fault_script}; exec "$@"', fleet.inventory_path.parent,
+            SYNTICK, subcommand, *fleet.get_flags()]
+
+
+@pytest.mark.root
+@pytest.mark.parametrize("state, expected_code", [("ejected", 1), ("in_path", 1), ("removed", 0), (None, 0)])
+def test_removal_on_a_read_only_disk_fails_if_the_record_is_stale(fleet, state, expected_code):
+    command_path = write_route_record(fleet, state)
+    result = run_command(*make_disk_fault_command(fleet, READ_ONLY_DISK, "remove"),
+                         expected_code=expected_code)
+    assert command_path.read_text() == "remove\n"
+    assert ("cannot record the removal" in result.stderr) == bool(expected_code)
+
+
+@pytest.mark.root
+@pytest.mark.slow
+def test_watch_does_not_undo_a_removal_on_a_read_only_disk(fleet, clock, tmp_path):
+    command_path = write_route_record(fleet, "ejected")
+    clock.set_offset(300)
+    with WatchProcess(make_disk_fault_command(fleet, READ_ONLY_DISK, "watch"), tmp_path) as watch:
+        subprocess.run(make_disk_fault_command(fleet, READ_ONLY_DISK, "remove"), timeout=TIMEOUT_S)
+        clock.set_offset(0)
+        wait_until(lambda: "restoring no filter" in watch.read_log() or "insert" in command_path.read_text(),
+                   "the decision to restore the filter")
+    assert command_path.read_text() == "remove\n"
+
+
+@pytest.mark.root
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`remove` has no durable storage")
+def test_watch_does_not_undo_a_removal_once_the_disk_is_writable_again(fleet, clock, tmp_path):
+    command_path = write_route_record(fleet, "ejected")
+    clock.set_offset(300)
+    with WatchProcess([SYNTICK, "watch", *fleet.get_flags()], tmp_path) as watch:
+        subprocess.run(make_disk_fault_command(fleet, READ_ONLY_DISK, "remove"), timeout=TIMEOUT_S)
+        clock.set_offset(0)
+        with contextlib.suppress(LabError):
+            watch.wait_for_event("restored")
+    assert command_path.read_text() == "remove\n"
+
+
+@pytest.mark.root
+@pytest.mark.slow
+def test_watch_restores_a_filter_on_a_full_disk(fleet, tmp_path):
+    command_path = write_route_record(fleet, "ejected")
+    with WatchProcess(make_disk_fault_command(fleet, FULL_DISK, "watch"), tmp_path) as watch:
+        wait_until(lambda: "No space left" in watch.read_log(), "a failed write of the record")
+    assert "insert" in command_path.read_text()
