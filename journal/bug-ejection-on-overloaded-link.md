@@ -13,3 +13,7 @@ trial ejection, because a bad cable looks the same. The one ejection after a fil
 
 **Tests.** `WatchEjectsOnlyTheFaultyFilterBehindAnOverloadedLink`, `WatchKeepsASoleFilterThatPlayersOverload` and `WatchEjectsNoFilterWhenDeadHostsReturn`.
 `test_each_fault_is_ejected_within_its_deadline` asserts the manual's deadlines on real nodes.
+
+**Open.** `test_overloaded_link_to_the_servers_does_not_eject_a_sole_filter` shows the limit on real nodes, as an expected failure. No threshold can fix it:
+`WatchEjectsAFilterWithALessCommonFault` requires the ejection of a sole filter that loses half of its packets at random, and the probes of both cases have the same
+results. A fix needs control probes that reach the servers without the filter, and so a second route in the operator's router. That was not built.

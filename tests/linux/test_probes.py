@@ -13,6 +13,7 @@ import urllib.request
 import pytest
 
 from harness.admin import parse_endpoint
+from harness.errors import LabError
 from harness.namespace import Namespace
 from harness.processes import run_command
 from linux.fleet import SERVICE_ROUTE
@@ -177,6 +178,19 @@ def test_stalled_applications_are_named_and_eject_no_filter(tier):
     reasons = get_reasons(status["problems"])
     assert status["players"] == "failing" and sorted(reasons) == ["server1", "server2"]
     assert "check its application" in reasons["server1"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no probe reaches a server without the filter")
+def test_overloaded_link_to_the_servers_does_not_eject_a_sole_filter(tmp_path, tmp_path_factory):
+    """The link drops half of the service's packets, whether or not they have crossed the filter."""
+    with FilterTier() as tier:
+        tier.start_fleet(tmp_path, tmp_path_factory.mktemp("f"), filter_arguments=("--standby-rate=100000",))
+        tier.run_text("insert")
+        with (tier.start_watch() as watch,
+              tier.drop_packets(f'oifname "servers" tcp dport {SERVICE_PORT} numgen random mod 2 == 0'),
+              contextlib.suppress(LabError)):
+            watch.wait_for_event("ejected")
+        assert watch.get_events("ejected") == []
 
 
 def test_all_filters_stay_out_while_the_servers_cannot_use_cookies(tier):

@@ -3,6 +3,7 @@
 import collections
 import concurrent.futures
 import contextlib
+import errno
 import itertools
 import random
 import signal
@@ -27,6 +28,7 @@ pytestmark = pytest.mark.root
 IPV4_SERVICE, IPV6_SERVICE = SERVICES = NodeLauncher.SERVICES
 TAG_STACKS = [bytes.fromhex(tags) for tags in ("", "81000064", "88a8a00581000fa0", "8100000781000008")]
 SETTLE_TIME_S = 0.2
+SO_SNDBUFFORCE = 32
 
 # What follows the MSS option.
 COMMON_LAYOUTS = ["", "010303{scale}01010402", "0402080a{clock}010303{scale}", "010303{scale}0402080a{clock}",
@@ -389,6 +391,40 @@ def test_max_reply_rate_sheds_syns_but_not_segments(link):
     assert 0 < counts["syn_answered"] <= 200 * (time.monotonic() - start_s + 0.1)
     assert counts["shed"] == 2000 - counts["syn_answered"]
     assert counts["segment"] == 2000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a full ring drops frames before the program")
+def test_overload_of_syns_loses_no_session_packet(nodes, keyring_path):
+    """Deferred polls limit the filter, on any machine, to one ring of 256 frames every 0.25 s."""
+    def send_packet(packet):
+        try:
+            sender.sendto(link.make_frame(packet), (ROUTER_INTERFACE, 0))
+        except OSError as error:  # a veth reports its peer's full ring
+            if error.errno != errno.ENOBUFS:
+                raise
+
+    def has_marker_returned():
+        send_packet(marker)
+        returned_packets.update(frame[14:] for frame in iter(lambda: link.receive_frame(0.05), None))
+        return marker in returned_packets
+
+    marker, *segments = (bytes(make_segment(IPV4_SERVICE, sequence)) for sequence in range(65))
+    returned_packets = set()
+    with FilterLink(nodes, keyring_path, queue_count=1) as link:
+        link.start_filter()
+        sender = link.enter_context(link.router.create_socket(socket.AF_PACKET, socket.SOCK_RAW))
+        # Frames in the ring count against the send buffer, whose default size would pace the sender.
+        sender.setsockopt(socket.SOL_SOCKET, SO_SNDBUFFORCE, 32 << 20)
+        link.host.run_command("unshare", "--mount", "sh", "-ec", f"""mount -t sysfs sysfs /sys
+            echo 250000000 > /sys/class/net/{FILTER_INTERFACE}/gro_flush_timeout
+            echo 1000 > /sys/class/net/{FILTER_INTERFACE}/napi_defer_hard_irqs""")
+        link.exchange_packet(make_reply(request_cookie(link, make_syn(IPV4_SERVICE))))
+        forged_syn = bytes(make_syn(IPV4_SERVICE, source="240.0.0.1"))
+        for segment in segments:
+            for packet in [forged_syn] * 100 + [segment]:
+                send_packet(packet)
+        wait_until(has_marker_returned, "an empty receive ring")
+    assert len(returned_packets.intersection(segments)) == len(segments)
 
 
 def test_a_reload_changes_the_services_and_the_standby_rate(link, nodes, tmp_path):

@@ -1,6 +1,7 @@
 """`syntick filter` on a UDP tunnel, as its router sees it."""
 
 import collections
+import os
 import random
 import signal
 import time
@@ -158,6 +159,30 @@ def test_max_reply_rate_sheds_syns_but_no_segment(nodes, connect_tunnel):
     outcomes = count_outcomes(node)
     assert outcomes["syn_answered"] + outcomes["shed"] == 1 + 50 * 200
     assert 5 <= outcomes["syn_answered"] <= 5 + 100 * (time.monotonic() - start_s)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="forged ACKs share the sessions' receive queue")
+def test_overload_of_forged_acks_loses_no_session_packet(nodes, connect_tunnel):
+    """Pausing the filter makes the flood exceed its capacity on any machine."""
+    node = nodes.start_filter("--workers", 1)
+    flood, session = connect_tunnel(node), connect_tunnel(node)
+    syn_ack = session.exchange_packet(make_syn(IPV4_SERVICE))
+    completion, request = make_reply(syn_ack), make_reply(syn_ack, b"request")
+    session.exchange_packet(completion)
+    forged_ack = IP(src="240.0.0.1", dst=SERVICE_ADDRESS) / TCP(dport=SERVICE_PORT, flags="A")
+
+    node.process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, node.process.pid, os.WSTOPPED)
+    # The bundles exceed the largest receive buffer, 64 MiB. The single packets fill what they leave.
+    for datagram in [bytes(forged_ack / bytes(1460)) * 40] * 1200 + [bytes(forged_ack)] * 1200:
+        flood.send_packets(datagram)
+    session.send_packets(request)
+    node.process.send_signal(signal.SIGCONT)
+
+    # The filter keeps a session's order, so a later packet returns first only if `request` is lost.
+    first_packet = wait_until(lambda: session.send_packets(completion) or session.receive_packet(0.1),
+                              "a packet of the session")
+    assert bytes(first_packet) == bytes(request)
 
 
 def test_standby_answers_only_during_a_flood_and_its_hold_time(nodes, connect_tunnel):

@@ -1,6 +1,7 @@
 """Servers behind balancers, tunnels and DNAT, and beside other products' tcx programs."""
 
 import functools
+import time
 
 import pytest
 
@@ -12,9 +13,9 @@ from support.kernel_host import INTERFACE, SERVICES, check_echo, get_family
 from support.linux_clients import run_clients
 from support.packet_relay import DROP
 from support.processes import run_command, run_syntick
-from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, CONTAINER_SERVICES, ONLY_IN_GUEST,
-                                 PUBLISHED_PORT, SERVICE_ADDRESSES, also_in_guest, configure_subnet,
-                                 get_subnet_addresses, load_ruleset)
+from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, CONTAINER_SERVICES, HOST_CHECK_TIMEOUT_S,
+                                 ONLY_IN_GUEST, PUBLISHED_PORT, SERVICE_ADDRESSES, also_in_guest,
+                                 configure_subnet, get_subnet_addresses, load_ruleset)
 from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.root
@@ -136,6 +137,31 @@ def test_server_is_not_ready_while_connections_bypass_its_interface(testbed, add
     testbed.start_server(interface=TUNNEL)
     # Without a process there, the problem would last 30 s.
     wait_until(testbed.node.is_ready, "the server to notice the other interface's process", timeout_s=15)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="arrivals on its own interface hide a bypass")
+@pytest.mark.parametrize("mode", ["filter"])
+def test_server_is_not_ready_while_some_cookies_bypass_its_interface(testbed):
+    bypassing_ports = range(20_000, 30_000)
+    add_veth(testbed.server, "eth1", testbed.gateway, "eth1")
+    configure_subnet(UNDERLAY_SUBNET, testbed.server, "eth1", testbed.gateway, "eth1", False)
+    testbed.start_application()
+    testbed.start_syntick()
+    testbed.gateway.run_ip(
+        f"route add {SERVICE_ADDRESSES[0]} via {get_subnet_addresses(UNDERLAY_SUBNET)[0]} table 7",
+        f"rule add iif filters sport {bypassing_ports[0]}-{bypassing_ports[-1]} table 7")
+    reset_while_ready_count = 0
+    interval_s = 0.05
+    tolerated_count = round(HOST_CHECK_TIMEOUT_S / interval_s)
+    for port in bypassing_ports[:2 * tolerated_count]:
+        testbed.request_echo(SERVICES[0])
+        try:
+            testbed.request_echo(SERVICES[0], port)
+        except ConnectionError:
+            reset_while_ready_count += testbed.node.is_ready()
+        assert reset_while_ready_count <= tolerated_count
+        time.sleep(interval_s)
 
 
 def test_replies_take_the_route_when_a_balancer_sent_the_syn(testbed):
