@@ -4,8 +4,9 @@ The audit of the promises showed it once: `detach` said that cookies still arriv
 
 **Cause,** from reading: a client's RST left its completion held. A submission up to 60 s later opened the connection, reset it, and counted it.
 
-**Fix.** A submission that finds the mark of the client's RST only records the completion.
+**Fix.** A submission that finds the mark of the client's RST only records the completion. A late copy of such a completion is not
+held either: a model tester of the server's tables showed that it evicted its client's next attempt, which then hung.
 
 **Cost.** One SipHash for each submission.
 
-**Test.** `test_held_client_that_has_sent_a_reset_opens_no_connection`.
+**Test.** `test_held_client_that_has_sent_a_reset_opens_no_connection` and `test_late_copy_of_an_aborted_attempt_leaves_the_next_one_held`.

@@ -5,8 +5,10 @@ A model tester of the admission changes found it. [Queueing a reused port's comp
 **Cause.** The next process measured the old connection's silence from its own start. It overlooked segments that had arrived long after the
 completion, and replaced the connection if its peer then missed the keepalives.
 
-**Fix.** A segment more than 2 s after the completion ends the hold, as it does while the process runs.
+**Fix.** A completion that is 2 s old when its probe starts yields to any segment since its arrival. The first fix ignored the segments of
+those 2 s, and a model tester of the server's tables ended idle sessions with it. That tester also reached the probe from a hold for a full accept
+queue, so the arrival time now outlasts a change of the reason.
 
-**Cost.** None.
+**Cost.** If that segment was a late one of an abandoned connection, the new client depends on its own retransmission.
 
-**Test.** `HeldCompletionTest.QueuedCompletionSparesAConnectionThatHasReceivedSegmentsSince`.
+**Test.** `HeldCompletionTest.QueuedCompletionSparesAConnectionThatHasReceivedSegmentsSince` and `SparesAConnectionThatHasOpenedDuringItsHold`.

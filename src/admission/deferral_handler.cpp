@@ -25,6 +25,8 @@ constexpr int64_t kMaxUnansweredAgeMs = 3 * DeferralHandler::kMaxHoldMs;
 // A firewall's verdict on a handshake is cached for a second.
 constexpr int64_t kFirewallRetryIntervalMs = 1100;
 constexpr int64_t kMaxSubmissionsPerMs = 20;
+// A service counts as overloaded for this long after a completion has met its full accept queue.
+constexpr int64_t kOverloadLifetimeMs = 2000;
 
 // A valid completion for which the host has no room or no permission yet.
 bool is_blocked(Reason reason) { return reason == Reason::kServerFull || reason == Reason::kFirewallDropped; }
@@ -123,7 +125,10 @@ std::optional<Deferral> DeferralHandler::pop_due_segment(const LiveKeys& keys, i
       }
     }
     if (held->unanswered_count < kMaxUnansweredCount) ++held->unanswered_count;
-    return held->deferral;
+    Deferral due = held->deferral;
+    if (held->has_data && now_ms < overload_end_ms_[due.segment.flow.destination_port])
+      due.reason = Reason::kRefused;
+    return due;
   }
   return std::nullopt;
 }
@@ -147,8 +152,10 @@ HeldSegment* DeferralHandler::hold_segment(const Deferral& deferral, int64_t now
     return &held_segments_.insert_segment(fresh, compute_due_ms(fresh, now_ms));
   }
   const Reason held_reason = std::exchange(held->deferral.reason, deferral.reason);
-  if (held->deferral.segment.acknowledgement != deferral.segment.acknowledgement ||
-      (held_reason != deferral.reason && !(is_blocked(held_reason) && is_blocked(deferral.reason)))) {
+  if (held->deferral.segment.acknowledgement != deferral.segment.acknowledgement) {
+    *held = fresh;
+  } else if (held_reason != deferral.reason && !(is_blocked(held_reason) && is_blocked(deferral.reason))) {
+    fresh.deferral.time_ms = held->deferral.time_ms;  // a connection that was active since then is not older
     *held = fresh;
   }
   held->unanswered_count = 0;
@@ -188,6 +195,8 @@ Reason DeferralHandler::hold_completion(const Deferral& deferral, int64_t now_ms
   if (held == nullptr) return is_bare_ack(deferral.segment) ? final_reason : deferral.reason;
   held->has_data |= !is_bare_ack(deferral.segment);
   const bool is_overdue = deferral.time_ms - held->start_ms >= kMaxHoldMs;
+  if (!is_overdue && deferral.reason == Reason::kServerFull)
+    overload_end_ms_[deferral.segment.flow.destination_port] = deferral.time_ms + kOverloadLifetimeMs;
   // A refusal may be lost too, so only its record ends the hold.
   held->is_finished = is_overdue && final_reason != Reason::kRefused;
   return is_overdue ? final_reason : deferral.reason;
@@ -208,9 +217,11 @@ DeferralHandler::Result DeferralHandler::probe_connection(const Deferral& deferr
   HeldSegment* held = hold_segment(deferral, now_ms);
   if (held == nullptr) return {is_bare_ack(deferral.segment) ? Reason::kRefused : Reason::kProbePending};
   if (now_ms - deferral.time_ms > kMaxSilenceReportAgeMs) return {Reason::kProbePending};
-  // A completion that was queued while the process was down is older than its hold.
-  const int64_t silence_start_ms = std::min(held->start_ms, held->deferral.time_ms + kMaxSegmentDelayMs);
-  if (!held->is_finished && deferral.last_receive_ms > silence_start_ms + kReceiveTimeErrorMs) {
+  // A completion that has waited for the process or for room yields to any segment since its arrival.
+  const int64_t silence_start_ms = held->start_ms - held->deferral.time_ms >= kMaxSegmentDelayMs
+                                       ? held->deferral.time_ms - kReceiveTimeErrorMs
+                                       : held->start_ms + kReceiveTimeErrorMs;
+  if (!held->is_finished && deferral.last_receive_ms > silence_start_ms) {
     // That may have been a delayed segment of an abandoned connection, so an early one only starts it over.
     held->is_finished = now_ms - held->deferral.time_ms >= kMaxSegmentDelayMs;
     held->start_ms = now_ms;

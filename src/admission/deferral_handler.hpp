@@ -55,7 +55,8 @@ class DeferralHandler {
   // missing.
   void record_own_handshake(int64_t now_ms) { own_handshake_ms_ = now_ms; }
 
-  // The server submits the segment again as a bare ACK. Call it until it returns nothing.
+  // The server submits the segment again as a bare ACK, or may reset its client if the reason is kRefused.
+  // Call it until it returns nothing.
   std::optional<Deferral> pop_due_segment(const LiveKeys& keys, int64_t now_ms);
   std::optional<int64_t> get_next_due_ms() const { return held_segments_.get_next_due_ms(); }
 
@@ -80,6 +81,7 @@ class DeferralHandler {
   TokenBucket first_search_bucket_;
   TokenBucket repeat_search_bucket_;
   std::optional<int64_t> own_handshake_ms_;
+  std::map<uint16_t, int64_t> overload_end_ms_;  // by destination port
   uint32_t suspected_handshake_count_ = 0;
   int64_t suspicion_end_ms_ = 0;
   Counter search_count_;

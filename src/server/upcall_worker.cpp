@@ -96,7 +96,7 @@ bool UpcallWorker::submit_due_segments(int64_t now_ms) {
     const std::optional<Deferral> due = deferral_handler_.pop_due_segment(keys_, now_ms);
     if (!due) return false;
     if (due->reason != Reason::kUnknownSegment) provide_expired_key(*due, now_ms);
-    inject_segment(*due, Stage::kResubmit);
+    inject_segment(*due, due->reason == Reason::kRefused ? Stage::kRefuse : Stage::kResubmit);
   }
   return true;
 }

@@ -104,6 +104,29 @@ TEST_F(HeldCompletionTest, IsRetriedOnlyAtTheDeadlineOnceItsClientHasSentData) {
   EXPECT_EQ(submission_count, 1) << "the accept queue may have room by now";
 }
 
+TEST_F(HeldCompletionTest, WithDataIsRefusedWithoutAnAttemptWhileItsServiceIsOverloaded) {
+  const Segment segment = add_data(draw_completion());
+  defer_segment(segment);
+  advance_time(kMaxHoldMs - 100);
+  Segment other_segment = segment;
+  ++other_segment.flow.source_port;
+  defer_segment(other_segment);
+  EXPECT_EQ(handler->pop_due_segment(keys, now_ms + kRetryIntervalMs).value_or(Deferral{}).reason,
+            Reason::kRefused);
+}
+
+TEST_F(HeldCompletionTest, SparesAConnectionThatHasOpenedDuringItsHold) {
+  Deferral deferral = make_deferral(draw_completion(), Reason::kServerFull);
+  handler->handle_segment(deferral, keys, now_ms);
+  deferral.reason = Reason::kTupleInUse;
+  deferral.last_receive_ms = now_ms + 500;
+  now_ms += kMaxHoldMs;
+  for (int count = 0; count < 10; ++count) {
+    deferral.time_ms = now_ms += 400;
+    EXPECT_EQ(handler->handle_segment(deferral, keys, now_ms).reason, Reason::kProbePending);
+  }
+}
+
 TEST_F(HeldCompletionTest, IsRefusedAgainIfItsRefusalWasLost) {
   const Segment completion = draw_completion();
   defer_segment(completion);
@@ -146,7 +169,7 @@ TEST_F(HeldCompletionTest, QueuedCompletionSparesAConnectionThatHasReceivedSegme
   Deferral deferral = make_deferral(draw_completion(), Reason::kTupleInUse);
   now_ms += 10'000;  // without a process
   handler->handle_segment(deferral, keys, now_ms);
-  deferral.last_receive_ms = now_ms - 5000;
+  deferral.last_receive_ms = deferral.time_ms;  // the answer to the program's keepalive
   for (int count = 0; count < 10; ++count) {
     deferral.time_ms = now_ms += 400;
     EXPECT_EQ(handler->handle_segment(deferral, keys, now_ms).reason, Reason::kProbePending);

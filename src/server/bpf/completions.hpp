@@ -102,6 +102,12 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
     context.count_packet(Steering::kLinuxHandshake);
     return kPass;
   }
+  // A late copy from an aborted attempt would take the hold of its client's next one.
+  if ((reason == Reason::kServerFull || reason == Reason::kTupleInUse) &&
+      test_handshake_mark(kAbortMark, false)) {
+    context.count_packet(Reason::kReplay);
+    return kDrop;
+  }
   if (reason == Reason::kOutsideWindow ||
       (reason == Reason::kExistingConnection && scratch.segment.is_completion_candidate()))
     sample_outside_segment(packet);

@@ -115,6 +115,24 @@ def test_held_client_that_has_sent_a_reset_opens_no_connection(relayed_testbed):
 
 
 @pytest.mark.parametrize("mode", ["always"])
+@pytest.mark.parametrize("service", SERVICES)
+def test_late_copy_of_an_aborted_attempt_leaves_the_next_one_held(relayed_testbed, service):
+    testbed, completions, port = relayed_testbed, [], FIRST_CLIENT_PORT + CLIENT_COUNT
+    listener = testbed.create_listener(backlog=BACKLOG)
+    testbed.start_syntick()
+    testbed.relay.rule = lambda segment: completions.append(segment) if segment.is_bare_ack else 0
+    testbed.connect(service, port, options=[RESET_ON_CLOSE]).close()
+    client = testbed.connect(service, port)
+    wait_until(lambda: len(completions) >= 2, "both completions")
+    overflow_accept_queue(testbed)
+    for segment in reversed(completions):
+        testbed.relay.deliver_segment(segment)
+    time.sleep(0.5)  # for the process to hold them
+    Application(listener, "greeting")
+    assert receive_exactly(client, len(GREETING)) == GREETING
+
+
+@pytest.mark.parametrize("mode", ["always"])
 def test_stalled_listener_in_a_reuseport_group_blocks_only_its_share(testbed):
     """One of two listeners: half of the clients are served, where two selections would leave a quarter."""
     options, client_count = [(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)], 600
