@@ -1,8 +1,8 @@
 // Remembers the connections that this host has just reset. They leave no socket, unlike those that it closes.
 #pragma once
 
-#include "server/bpf/backlog.hpp"
-#include "server/bpf/sockets.hpp"
+#include "server/bpf/client_hash.hpp"
+#include "server/bpf/socket_window.hpp"
 
 namespace syntick::server {
 
@@ -17,25 +17,15 @@ struct RecentAborts {
 
   RecentAbort entries[1 << kIndexBitCount];
 };
-SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, RecentAborts, 1> recent_aborts{};
+SYNTICK_BPF_MAP bpf::Map<BPF_MAP_TYPE_ARRAY, uint32_t, RecentAborts, 1> recent_aborts{};
 
 SYNTICK_INLINE RecentAbort* find_recent_abort(uint32_t flow_hash) {
-  RecentAborts* table = find_value(recent_aborts, 0);
+  RecentAborts* table = bpf::find_value(recent_aborts, 0);
   return table == nullptr ? nullptr : &table->entries[flow_hash >> (32 - RecentAborts::kIndexBitCount)];
 }
 
-// For an outgoing packet. All that a closed TCP socket sends is its RST.
-SYNTICK_INLINE void record_abort(__sk_buff* packet) {
-  constexpr uint32_t kIpv4Family = 2;
-  bpf_sock* socket = packet->sk;
-  if (socket == nullptr || socket->state != BPF_TCP_CLOSE) [[likely]]
-    return;
-  const tcp_sock* connection = get_full_socket(socket);
-  if (connection == nullptr) return;
-  Flow flow{};
-  flow.source.words[3] =
-      socket->family == kIpv4Family ? make_opaque(socket->dst_ip4) : make_opaque(socket->dst_ip6[3]);
-  flow.source_port = __builtin_bswap16(socket->dst_port);
+// `flow` is from the client, and `connection` is its tcp_sock.
+SYNTICK_INLINE void store_abort(const Flow& flow, const auto* connection) {
   if (RecentAbort* entry = find_recent_abort(hash_client(flow)))
     *entry = {hash_client(flow), get_window(connection)};
 }

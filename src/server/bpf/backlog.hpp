@@ -2,15 +2,10 @@
 // handled the completion before them. With GRO, the program sees a whole batch before TCP sees any of it.
 #pragma once
 
+#include "server/bpf/client_hash.hpp"
 #include "server/bpf/context.hpp"
 
 namespace syntick::server {
-
-// Cheap and unkeyed, since a collision costs only a retransmission. The high bits are the best.
-SYNTICK_INLINE uint32_t hash_client(const Flow& flow) {
-  constexpr uint32_t kMultiplier = 0x9e37'79b1;  // Fibonacci hashing
-  return (flow.source.words[3] * kMultiplier + flow.source_port) * kMultiplier;
-}
 
 SYNTICK_INLINE PendingFlow& get_pending_flow(Scratch& scratch, uint32_t flow_hash) {
   return scratch.pending_flows[flow_hash >> 22];

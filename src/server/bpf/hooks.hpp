@@ -35,18 +35,9 @@ struct sk_buff {
   uint8_t active_extensions;
 };
 
-extern "C" {
-__attribute__((section(".ksyms"))) void* bpf_cast_to_kern_ctx(void* context);
-__attribute__((section(".ksyms"))) void* bpf_rdonly_cast(const void* address, uint32_t type_id);
-}
-
 namespace syntick::server {
 
 enum HookMask : uint32_t { kAnyHook = 1, kConntrackHook = 2, kNatHook = 4 };
-
-#define SYNTICK_CAST_KERNEL(Type, address) \
-  static_cast<const Type*>(                \
-      bpf_rdonly_cast(address, __builtin_btf_type_id(*(Type*)0, /* BPF_TYPE_ID_TARGET */ 1)))
 
 // The verifier reads memory only as a structure, and this one is a single pointer.
 SYNTICK_INLINE const void* read_kernel_pointer(const void* address) {

@@ -3,6 +3,7 @@
 
 #include "admission/rules.hpp"
 #include "server/bpf/context.hpp"
+#include "server/bpf/socket_window.hpp"
 #include "server/kernel_access.hpp"
 
 // The members that are read from the kernel's structures. libbpf relocates them by name.
@@ -174,34 +175,10 @@ SYNTICK_INLINE uint32_t get_half_open_count(const tcp_sock* listener) {
   return SYNTICK_READ_KERNEL(listener->inet_conn.icsk_accept_queue.qlen.counter);
 }
 
-// A connection's or handshake's position in its two streams.
-struct SocketWindow {
-  uint32_t receive_next;
-  uint32_t oldest_acknowledgement;  // that a delayed segment may have
-  // The end of the queued data. On a fast path an ACK can arrive before Linux has advanced SND.NXT.
-  uint32_t send_limit;
-
-  // False if `segment` may belong to a newer connection on the tuple, whose cookie is uniformly random.
-  SYNTICK_INLINE bool contains(const Segment& segment) const {
-    constexpr uint32_t kSequenceSlack = 1 << 26;  // above any default receive buffer
-    return segment.acknowledgement - oldest_acknowledgement <= send_limit - oldest_acknowledgement &&
-           segment.sequence - (receive_next - kSequenceSlack) <= 2 * kSequenceSlack;
-  }
-};
-
 struct Tuple {
   TupleState state;
   uint32_t reset_sequence;  // of an RST that removes this socket, unless it has received data since
 };
-
-SYNTICK_INLINE SocketWindow get_window(const tcp_sock* connection) {
-  // Linux's own limit for old acknowledgements (RFC 5961 section 5.2).
-  const uint64_t acknowledged_size = SYNTICK_READ_KERNEL(connection->bytes_acked);
-  const uint32_t max_window = SYNTICK_READ_KERNEL(connection->max_window);
-  const uint32_t slack = acknowledged_size < max_window ? acknowledged_size : max_window;
-  return {SYNTICK_READ_KERNEL(connection->rcv_nxt), SYNTICK_READ_KERNEL(connection->snd_una) - slack,
-          SYNTICK_READ_KERNEL(connection->write_seq)};
-}
 
 SYNTICK_INLINE Tuple inspect_tuple(bpf_sock* socket, const Segment& segment) {
   if (socket->state == BPF_TCP_LISTEN) return {TupleState::kUnused, 0};

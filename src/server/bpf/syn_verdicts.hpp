@@ -5,6 +5,7 @@
 #include "packet/ethernet.hpp"
 #include "server/bpf/aborts.hpp"
 #include "server/bpf/firewall_abi.hpp"
+#include "server/bpf/sockets.hpp"
 #include "server/bpf/syn_records.hpp"
 
 namespace syntick::server {
@@ -135,6 +136,21 @@ SYNTICK_BPF_SECTION("socket") int syntick_accept(__sk_buff* packet) {
   if (SynVerdictTable* table = find_value(syn_verdicts, 0))
     SynRecord(*table, packet->hash).record_acceptance(SynRecord::kPacketHashBitCount);
   return 0;
+}
+
+// For an outgoing packet. All that a closed TCP socket sends is its RST.
+SYNTICK_INLINE void record_abort(__sk_buff* packet) {
+  constexpr uint32_t kIpv4Family = 2;
+  bpf_sock* socket = packet->sk;
+  if (socket == nullptr || socket->state != BPF_TCP_CLOSE) [[likely]]
+    return;
+  const tcp_sock* connection = get_full_socket(socket);
+  if (connection == nullptr) return;
+  Flow flow{};
+  flow.source.words[3] =
+      socket->family == kIpv4Family ? make_opaque(socket->dst_ip4) : make_opaque(socket->dst_ip6[3]);
+  flow.source_port = __builtin_bswap16(socket->dst_port);
+  store_abort(flow, connection);
 }
 
 // Runs wherever replies leave the host. The client is past its handshake, so it gets no answer to the SYN.

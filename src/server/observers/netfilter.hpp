@@ -5,6 +5,7 @@
 
 #include "bpf/helpers.hpp"
 #include "packet/parse.hpp"
+#include "server/kernel_access.hpp"
 
 // The members that are read from the kernel's structures. libbpf relocates them by name.
 struct net {};
@@ -22,6 +23,14 @@ struct sock_common {
 };
 struct sock {
   sock_common __sk_common;  // NOLINT(bugprone-reserved-identifier)
+  uint16_t sk_type;
+};
+struct tcp_sock {
+  uint32_t rcv_nxt;
+  uint32_t snd_una;
+  uint32_t write_seq;
+  uint32_t max_window;
+  uint64_t bytes_acked;
 };
 struct nf_conntrack_zone {
   uint16_t id;
@@ -43,7 +52,6 @@ struct bpf_nf_ctx {
   sk_buff* skb;
 };
 
-extern "C" __attribute__((section(".ksyms"))) void* bpf_cast_to_kern_ctx(void* context);
 extern "C" __attribute__((section(".ksyms"))) int bpf_dynptr_from_skb(__sk_buff* packet, uint64_t flags,
                                                                       bpf_dynptr* contents);
 

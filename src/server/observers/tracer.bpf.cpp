@@ -1,5 +1,6 @@
 // Follows the self-test's segment from the IP layer to TCP, gives it a private listener, and drops whatever
 // the host sends in reply.
+#include "server/bpf/aborts.hpp"
 #include "server/observers/handshakes.hpp"
 #include "server/observers/lookups.hpp"
 #include "server/self_test/flows.hpp"
@@ -21,6 +22,18 @@ SYNTICK_INLINE bool has_other_peer(const TracerState& state, const sk_buff* pack
   if (socket == nullptr) return false;
   const uint16_t port = __builtin_bswap16(SYNTICK_READ_KERNEL(socket->__sk_common.skc_dport));
   return port != 0 && port != state.source_port && port != state.source.port;
+}
+
+// For an outgoing packet, before the rules. They may drop the RST by which the egress program knows of an
+// abort, and the process would then submit that connection's completion again.
+SYNTICK_INLINE void record_abort(sk_buff* packet) {
+  constexpr uint16_t kStreamType = 1;  // SOCK_STREAM
+  const sock* socket = SYNTICK_READ_KERNEL(packet->sk);
+  if (socket == nullptr || SYNTICK_READ_KERNEL(socket->__sk_common.skc_state) != BPF_TCP_CLOSE ||
+      SYNTICK_READ_KERNEL(socket->sk_type) != kStreamType) [[likely]]
+    return;
+  if (Headers headers; load_netfilter_headers(packet, headers) && headers.is_tcp)
+    store_abort(headers.flow.get_reverse(), SYNTICK_CAST_KERNEL(tcp_sock, socket));
 }
 
 // The sequence number is random, so neither a forged segment nor a delayed one matches.
@@ -91,6 +104,7 @@ SYNTICK_BPF_SECTION("netfilter") int syntick_output(bpf_nf_ctx* context) {
   Headers headers;
   TracerState* state = bpf::find_value(tracer_state, 0);
   sk_buff* packet = SYNTICK_READ_KERNEL(context->skb);
+  record_abort(packet);
   if (state == nullptr || has_other_peer(*state, packet) || !load_netfilter_headers(packet, headers))
     return kNetfilterAccept;
   const Flow flow = headers.flow.get_reverse();

@@ -55,7 +55,8 @@ void try_priority_offsets(const std::function<void(int)>& attach_programs) {
 
 Tracer::Tracer(const Programs& programs, const Injector& injector)
     : injector_(injector), object_(get_tracer_bpf_object()) {
-  object_.reuse_map("syn_verdicts", programs.get_object().get_map_descriptor("syn_verdicts"));
+  for (const char* name : {"syn_verdicts", "recent_aborts"})
+    object_.reuse_map(name, programs.get_object().get_map_descriptor(name));
   declare_netfilter_programs(object_);
   object_.load();
   state_ = object_.map_value<TracerState>("tracer_state");

@@ -274,8 +274,6 @@ def test_request_behind_nfqueue_is_not_served_twice(relayed_testbed):
         assert len(application.peers) == len(requests)
 
 
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its RST shows that it has opened")
 @pytest.mark.parametrize("mode", ["always"])
 def test_aborted_connection_behind_nfqueue_is_accepted_once_if_its_reset_is_dropped(testbed):
     application = testbed.start_application("close", options=[RESET_ON_CLOSE])
