@@ -8,7 +8,10 @@ A model tester of host setups found it. If the final ACK and the first of two se
 
 **Failed attempt.** At first that applied to every host with NAT. A model tester then hung all sessions in a conntrack zone that the program did not
 know, and forwarded sessions after `conntrack -F`. It now needs a redirect that the self-test has seen, a running process, and no rule that may set a
-zone. Other hosts still reset such a client.
+zone.
+
+**Still open.** Such a client is reset with a zone rule, with iptables-legacy's `raw` table, or without the process. On a redirected port, it also is beside
+any DNAT or TPROXY rule, or iptables-legacy's `nat` or `mangle` table. `test_early_segment_draws_no_reset_with_other_rules_or_no_process` is expected to fail.
 
 **Cost.** After `conntrack -F`, a redirected session waits for one retransmission. Beside SYNPROXY, a client whose ACK to SYNPROXY is lost waits for a retransmission.
 

@@ -12,6 +12,4 @@ RST was not recorded.
 
 **Tests.** `test_greeting_follows_an_outage_at_the_end_of_a_stall` and `SurvivesAnOutageThatLosesEverySubmissionBeyondTheDeadline`.
 
-**Open.** A model tester of this fix found that NFQUEUE in INPUT, with RSTs dropped in OUTPUT, lets an application accept a client again at each
-retry (6 times in 10 s) if it aborts that client before any data. The earlier hang needed no rule, so the fix stays.
-`test_aborted_connection_behind_nfqueue_is_accepted_once_if_its_reset_is_dropped` is an expected failure.
+**Regression.** This fix caused [another bug behind NFQUEUE](bug-dropped-reset-behind-nfqueue.md), which is fixed too.

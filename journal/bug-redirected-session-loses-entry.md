@@ -9,4 +9,6 @@ translated flow's socket instead missed sessions that NAT forwards to a containe
 
 **Cost.** None.
 
-**Test.** `test_redirected_session_outlives_its_conntrack_entry` in tests/linux/kernel/test_kernel_netfilter.py.
+**Test.** `test_redirected_session_outlives_its_conntrack_entry` in tests/linux/kernel/test_kernel_netfilter.py. The known issues
+wrongly said that such a session still hangs beside DNAT, TPROXY or iptables-legacy. None did in 24 setups, with and without a filter or the process;
+`test_redirected_session_beside_an_unrelated_rule_outlives_its_conntrack_entry` keeps four.

@@ -52,6 +52,11 @@ SYNTICK_INLINE bool has_socket_rule() {
   return configuration != nullptr && (configuration->self_test.rule_kinds & kSocketRule) != 0;
 }
 
+// True if a rule may forward the current packet's client, although it has not forwarded the self-test's.
+SYNTICK_INLINE bool may_be_diverted(const Context& context) {
+  return (context.configuration->self_test.rule_kinds & kDivertRule) != 0 && !context.scratch->is_self_test;
+}
+
 // False if the host has a firewall whose verdict cannot be observed. A cookie could then open no connection.
 SYNTICK_BPF_FUNCTION int can_check_firewall(__sk_buff* packet) {
   Scratch* scratch = find_value(scratch_map, 0);
@@ -95,8 +100,8 @@ SYNTICK_BPF_FUNCTION int submit_syn(__sk_buff* packet, uint32_t hooks, uint32_t 
   if (!requeue_copy(packet, *context.scratch, Stage::kSynSent)) return postpone_completion(packet);
   context.count_packet(Steering::kSynSubmitted);
   if (!substitute_syn(packet, *context.scratch)) return kDrop;
+  if (context.is_forwarded() || may_be_diverted(context)) packet->tc_index = kForwardedSynIndex;
   if (!context.is_forwarded()) return observe_syn(packet, hooks, hash);
-  packet->tc_index = kForwardedSynIndex;
   set_syn_in_flight(true);
   return kPass;
 }

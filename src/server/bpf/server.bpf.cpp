@@ -103,7 +103,7 @@ SYNTICK_INLINE int steer_by_socket(__sk_buff* packet, const Context& context) {
   }
   if ((segment.flags & kRst) != 0) [[unlikely]]
     record_reset(segment);
-  if (context.is_forwarded()) [[unlikely]]
+  if (detect_forwarding(packet, context)) [[unlikely]]
     return segment.is_syn() ? kPass : forward_segment(packet, context);
   bpf_sock* socket = find_socket(packet, predict_local_flow(packet, scratch));
   if (socket == nullptr) return steer_without_listener(packet, context);
@@ -151,6 +151,7 @@ SYNTICK_INLINE int run_stage(__sk_buff* packet, const Context& context) {
     case Stage::kTrackedOnInterface:
     case Stage::kPickedUp:
     case Stage::kTrackedWithoutSyn:
+    case Stage::kConfirmPickup:
       break;
     case Stage::kConfirm:
     case Stage::kConfirmAndDeliver:
@@ -190,6 +191,8 @@ SYNTICK_INLINE int steer_ip_packet(__sk_buff* packet) {
   const bool is_self_test = is_self_test_flow(flow);
   const SelfTestSettings& self_test = context.configuration->self_test;
   if (is_self_test ? flow.source_port != self_test.source_port : self_test.ignores_clients) return kPass;
+  // From the host, which has no egress program on a device without a subnet.
+  if (packet->tc_index == kForwardedSynIndex) return kDrop;
   const ServiceMatch match =
       context.get_service_settings().services.find_service(flow.destination, flow.destination_port);
   scratch.service_index = match.index;
@@ -225,8 +228,6 @@ SYNTICK_INLINE int steer_packet(__sk_buff* packet) {
     if (clone_to_backlog(packet, stage)) return kDrop;
     packet->tc_index = kStageBase + static_cast<uint32_t>(Stage::kBacklogFull);
   }
-  // From the host, which has no egress program on a device without a subnet.
-  if (packet->tc_index == kForwardedSynIndex) return kDrop;
   if (!is_untagged_unicast_ip(packet)) return kPass;
   return with_scratch_lock([packet]() __attribute__((always_inline)) { return steer_ip_packet(packet); },
                            [packet]() __attribute__((always_inline)) { return wait_for_scratch(packet); });

@@ -88,8 +88,9 @@ void SelfTest::read_ruleset() {
   SelfTestSettings& settings = programs_.get_self_test_settings();
   chains_ = chain_monitor_.read_chains(settings);
   rule_features_ = chain_monitor_.read_rule_features();
-  settings.rule_kinds =
-      (rule_features_.matches_socket ? kSocketRule : 0) | (rule_features_.may_set_zone ? kZoneRule : 0);
+  settings.rule_kinds = (rule_features_.matches_socket ? kSocketRule : 0) |
+                        (rule_features_.may_set_zone ? kZoneRule : 0) |
+                        (rule_features_.may_divert || chains_.has_legacy_rules ? kDivertRule : 0);
 }
 
 void SelfTest::add_problems(HostReport& report, const LiveKeys& keys) {
@@ -144,7 +145,7 @@ void SelfTest::store_redirects(const HostReport& report) {
   std::map<uint32_t, Endpoint> redirects;
   for (const ServiceReport& service : report.services) {
     // Other sources than the test's may go where no cookie works.
-    if (rule_features_.may_divert || chains_.has_legacy_rules) break;
+    if ((programs_.get_self_test_settings().rule_kinds & kDivertRule) != 0) break;
     const auto add_redirect = [&](const PortState& state) {
       const Endpoint endpoint{service.service.address, state.translation.port};
       if (is_success(state.result) && state.listener != endpoint)
@@ -317,9 +318,11 @@ SelfTestResult SelfTest::try_completion(const Target& target) {
   const bool is_opened = tracer_.trace_completion(completion, target.mac_address, is_finished);
   const Trace trace = tracer_.get_trace();
   const SteeringCounts counts(programs_.get_self_test_counts());
-  // A host without a firewall submits no SYN, and is spared the observers' cost per packet.
+  // A host without a firewall submits no SYN, and is spared the observers' cost per packet. Nor does one
+  // without a listener, but NAT may forward its clients' SYNs, which must then have no sentinel.
   if (uint16_t& port = settings.listener_ports[completion.flow.is_ipv4()];
-      port == 0 && counts.syn_submitted != start_counts.syn_submitted) {
+      port == 0 &&
+      (counts.syn_submitted != start_counts.syn_submitted || (settings.rule_kinds & kDivertRule) != 0)) {
     port = tracer_.observe_handshakes(completion.flow.is_ipv4());
     return try_completion(target);
   }

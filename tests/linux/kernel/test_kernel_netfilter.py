@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import functools
 import itertools
 import signal
 import socket
@@ -15,14 +16,16 @@ from support.admission_suite import GREETING
 from support.background import repeat_in_background
 from support.daemons import write_config
 from support.foreign_programs import list_tcx_programs
-from support.host_features import IP_TRANSPARENT, PROXY_PORT
+from support.host_features import (IP_TRANSPARENT, PROXY_PORT, add_chain, add_masquerading,
+                                   add_transparent_proxy, publish_container_port)
 from support.kernel_host import (GATEWAY_IPV4, GATEWAY_IPV6, INTERFACE, SELF_TEST_ADDRESSES, SELF_TEST_PORT,
                                  SERVICE_PORT, SERVICES, check_echo, receive_exactly)
 from support.linux_clients import RESET_ON_CLOSE, ClientStream, close_silently, has_cookie, run_clients
 from support.packet_relay import DROP
 from support.processes import run_syntick
 from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, CONTAINER_SERVICES, FILTER,
-                                 FLOODED_BACKLOG, PUBLISHED_PORT, STOCK, load_ruleset, without_cookies)
+                                 FLOODED_BACKLOG, PUBLISHED_PORT, SERVICE_ADDRESSES, STOCK, load_ruleset,
+                                 without_cookies)
 from support.waiting import TIMEOUT_S, wait_until
 from test_kernel_firewall import (MASQUERADE, NOT_SYN, REDIRECT, REDIRECT_PORT, REFUSAL_TIMEOUT_S, RULESETS,
                                   SYN, check_ban, connect, get_rule_counts, make_ban, make_chain,
@@ -33,6 +36,7 @@ pytestmark = [pytest.mark.root, pytest.mark.slow]
 
 SECOND_PORT = 80
 DROP_INVALID = make_chain("ct state invalid drop", priority=10)
+OTHER_SYN_PROXY = make_chain("tcp dport 22 ct state invalid,untracked synproxy mss 1440")
 LATE_BAN = make_chain(make_ban(match="ct state new"), priority=10)
 
 
@@ -49,8 +53,8 @@ def flush_conntrack(namespace):
 
 
 @contextlib.contextmanager
-def queue_client_packets(testbed, interval_s=0.001):
-    """Pass the clients' segments through NFQUEUE, whose consumer accepts all of them."""
+def queue_client_packets(testbed, interval_s=0.001, match="", before_verdict=lambda: None):
+    """Pass the clients' segments with iptables' `match` through NFQUEUE, whose consumer accepts each."""
     def send_request(message_type, attribute_type, value):
         body = struct.pack("=4xHH", 4 + len(value), attribute_type) + value
         netlink.send(struct.pack("=IHH8x", 16 + len(body), queue_subsystem | message_type, 1) + body)
@@ -58,6 +62,7 @@ def queue_client_packets(testbed, interval_s=0.001):
     def accept_packet():
         with contextlib.suppress(TimeoutError):
             packet_id = netlink.recv(4096)[24:28]
+            before_verdict()
             send_request(1, 2, struct.pack("!I", 1) + packet_id)
 
     netlink_netfilter, queue_subsystem = 12, 0x300
@@ -66,9 +71,31 @@ def queue_client_packets(testbed, interval_s=0.001):
         send_request(2, 1, struct.pack("B3x", 1))  # binds queue 0
         send_request(2, 2, struct.pack("!IB3x", 0, 1))  # asks for metadata only
         for program, address in zip(("iptables-nft", "ip6tables-nft"), SELF_TEST_ADDRESSES):
-            testbed.server.run_command(program, *f"-A INPUT -p tcp ! -s {address} -j NFQUEUE".split())
+            testbed.server.run_command(program, *f"-A INPUT -p tcp ! -s {address} {match} -j NFQUEUE".split())
         with repeat_in_background(accept_packet, interval_s):
             yield
+
+
+def make_early_loss_rule():
+    """A relay's rule that drops each client's last ACK of the handshake and its first data."""
+    def drop_first_two_segments(segment):
+        if segment.is_syn or not segment.is_to_server:
+            return 0
+        segment_counts[segment.client_port] += 1
+        return 0 if segment_counts[segment.client_port] > 2 else DROP
+
+    segment_counts = collections.Counter()
+    return drop_first_two_segments
+
+
+def add_unrelated_rule(testbed, kind):
+    """Add a rule for another port than the service's."""
+    if kind == "legacy":
+        testbed.server.run_command("iptables-legacy", *"--wait -t mangle -A INPUT -p tcp --dport 22".split())
+        return
+    statement, *chain = {"zone": ("ct zone set 9", -300), "tproxy": (f"tproxy to :{PROXY_PORT}", -150),
+                         "dnat": (f"dnat ip to {CONTAINER_SERVICES[0]}", -100, "nat")}[kind]
+    add_chain(testbed, "unrelated", "prerouting", f"tcp dport 22 {statement}", *chain)
 
 
 def move_server_to_bridge(testbed):
@@ -117,12 +144,7 @@ def test_two_redirected_ports_share_a_source_port(testbed, second_port):
     testbed.check_issuer(run_clients(use_both_ports, 4))
 
 
-@without_cookies
-def test_redirected_session_outlives_its_conntrack_entry(testbed):
-    replace_ruleset(testbed, REDIRECT)
-    for port in (SERVICE_PORT, REDIRECT_PORT):
-        testbed.start_application(port=port)
-    testbed.start_syntick()
+def check_redirected_sessions_after_flush(testbed):
     clients = {service: testbed.connect(service, timeout_s=30) for service in SERVICES}
     for client in clients.values():
         check_echo(client)
@@ -132,20 +154,23 @@ def test_redirected_session_outlives_its_conntrack_entry(testbed):
     run_clients(lambda service, _: check_echo(clients[service]), 1)
 
 
+@without_cookies
+def test_redirected_session_outlives_its_conntrack_entry(testbed):
+    replace_ruleset(testbed, REDIRECT)
+    for port in (SERVICE_PORT, REDIRECT_PORT):
+        testbed.start_application(port=port)
+    testbed.start_syntick()
+    check_redirected_sessions_after_flush(testbed)
+
+
 @pytest.mark.parametrize("mode", [STOCK, FILTER])
 @pytest.mark.parametrize("ruleset, port", [
     (REDIRECT, REDIRECT_PORT),
-    (make_chain("tcp dport 22 ct state invalid,untracked synproxy mss 1440"), SERVICE_PORT),
+    (OTHER_SYN_PROXY, SERVICE_PORT),
 ], ids=["redirect", "syn_proxy_for_another_port"])
 def test_early_segment_draws_no_reset(relayed_testbed, ruleset, port):
-    def drop_first_two_segments(segment):
-        if segment.is_syn or not segment.is_to_server:
-            return 0
-        segment_counts[segment.client_port] += 1
-        return 0 if segment_counts[segment.client_port] > 2 else DROP
-
-    testbed, segment_counts = relayed_testbed, collections.Counter()
-    testbed.relay.rule = drop_first_two_segments
+    testbed = relayed_testbed
+    testbed.relay.rule = make_early_loss_rule()
     replace_ruleset(testbed, ruleset)
     testbed.start_application(port=port)
     testbed.start_syntick()
@@ -386,7 +411,8 @@ def test_linux_answers_where_bridge_netfilter_would_break_cookies(testbed, rules
     assert all(run_clients(testbed.request_echo))
 
 
-@pytest.mark.xfail(strict=True, reason="the bridge runs PREROUTING before the steering program")
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the bridge runs PREROUTING before the steering program")
 @pytest.mark.parametrize("mode", [FILTER])
 @BRIDGED_RULESETS
 def test_filter_cookie_opens_a_connection_behind_bridge_netfilter(testbed, ruleset, port):
@@ -447,7 +473,8 @@ def test_port_is_reused_beside_nat_and_routing_by_mark(testbed):
         abandon_and_reuse_ports(testbed, route_by_mark)
 
 
-@pytest.mark.xfail(strict=True, reason="conntrack calls a SYN on a reversed entry invalid")
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="conntrack calls a SYN on a reversed entry invalid")
 @pytest.mark.parametrize("mode", ["always"])
 def test_port_is_reused_beside_nat_after_detach(testbed):
     with run_service(testbed, DROP_INVALID + MASQUERADE):
@@ -456,7 +483,7 @@ def test_port_is_reused_beside_nat_after_detach(testbed):
 
 
 @pytest.mark.parametrize("mode", [STOCK, pytest.param("always", marks=pytest.mark.xfail(
-    strict=True, reason="a reversed entry has the default timeouts"))])
+    strict=True, raises=TimeoutError, reason="a reversed entry has the default timeouts"))])
 def test_timeout_policy_applies_beside_nat(testbed):
     policy = "ct timeout sessions { protocol tcp; l3proto ip; policy = { established: 3600 }; }\n"
     rules = (make_chain(f'ip protocol tcp tcp dport {SERVICE_PORT} ct timeout set "sessions"', "prerouting") +
@@ -570,3 +597,84 @@ def test_ban_in_the_bridge_family_holds(testbed):
         timeout_s = TIMEOUT_S if testbed.mode == "filter" else REFUSAL_TIMEOUT_S
         assert set(run_clients(lambda service, _: try_request(testbed, service, timeout_s=timeout_s))) == {
             "timeout"}
+
+
+@pytest.mark.xfail(strict=True, raises=ConnectionError, reason="it may be a session with an unknown entry")
+@pytest.mark.parametrize("mode", [FILTER])
+@pytest.mark.parametrize("is_redirected, trigger", [
+    *((True, trigger) for trigger in ("zone", "dnat", "tproxy", "legacy", "no_process")),
+    *((False, trigger) for trigger in ("zone", "no_process"))])
+def test_early_segment_draws_no_reset_with_other_rules_or_no_process(relayed_testbed, is_redirected, trigger):
+    testbed = relayed_testbed
+    testbed.relay.rule = make_early_loss_rule()
+    replace_ruleset(testbed, REDIRECT if is_redirected else OTHER_SYN_PROXY)
+    if trigger != "no_process":
+        add_unrelated_rule(testbed, trigger)
+    testbed.start_application(port=REDIRECT_PORT if is_redirected else SERVICE_PORT)
+    testbed.start_syntick()
+    if trigger == "no_process":
+        testbed.node.stop(signal.SIGKILL)
+        time.sleep(1.1)  # until its last heartbeat has expired
+    wait_until(lambda: testbed.request_echo(SERVICES[0], size=3000), "a cookie connection")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a rule may divert some sources")
+@pytest.mark.parametrize("mode", ["always"])
+@pytest.mark.parametrize("kind", ["dnat", "tproxy", "legacy"])
+def test_redirected_port_gets_cookies_beside_an_unrelated_rule(testbed, kind):
+    replace_ruleset(testbed, REDIRECT)
+    add_unrelated_rule(testbed, kind)
+    testbed.start_application(port=REDIRECT_PORT)
+    testbed.start_syntick()
+    assert testbed.request_echo(SERVICES[0])
+
+
+@pytest.mark.parametrize("mode", ["auto", FILTER])
+@pytest.mark.parametrize("kind", ["dnat", "legacy"])
+def test_redirected_session_beside_an_unrelated_rule_outlives_its_conntrack_entry(testbed, kind):
+    replace_ruleset(testbed, REDIRECT)
+    add_unrelated_rule(testbed, kind)
+    testbed.start_application(port=REDIRECT_PORT)
+    testbed.start_syntick()
+    check_redirected_sessions_after_flush(testbed)
+
+
+@pytest.mark.parametrize("mode", [STOCK, pytest.param("always", marks=pytest.mark.xfail(
+    strict=True, raises=ConnectionError, reason="the completion has already passed the steering program"))])
+def test_first_nat_chain_resets_no_completion_in_netfilter(testbed):
+    """NFQUEUE keeps the completion between the steering program and NAT's hook while the chain is loaded."""
+    load_nat_once = functools.cache(lambda: add_masquerading(testbed))
+    with (run_service(testbed, DROP_INVALID),
+          queue_client_packets(testbed, match="! --syn", before_verdict=load_nat_once)):
+        testbed.request_echo(SERVICES[0])
+
+
+def check_readiness_promise(testbed, **options):
+    """Start the server and the filter. Unless the server reports a problem, it must serve a cookie client."""
+    testbed.start_syntick(may_be_unready=True, **options)
+    wait_until(lambda: testbed.node.is_ready() or SERVICE_ADDRESSES[0] in testbed.get_problems())
+    if testbed.node.is_ready():
+        wait_until(lambda: testbed.request_echo(SERVICES[0], timeout_s=3), "a cookie connection")
+
+
+@pytest.mark.xfail(strict=True, raises=(ConnectionError, TimeoutError),
+                   reason="a refused self-test counts as passed")
+@pytest.mark.parametrize("mode", [FILTER])
+def test_allow_list_hides_no_transparent_proxy(testbed):
+    testbed.start_application()
+    add_transparent_proxy(testbed)
+    other_sources = [f"!= {address}" for address in CLIENT_ADDRESSES]
+    add_chain(testbed, "allow", "prerouting", match_sources(other_sources, f"tcp dport {SERVICE_PORT} drop"),
+              -150)
+    check_readiness_promise(testbed)
+
+
+@pytest.mark.xfail(strict=True, raises=(ConnectionError, TimeoutError),
+                   reason="only the first 64 unused ports are tested")
+@pytest.mark.parametrize("mode", [FILTER])
+def test_published_port_at_the_end_of_a_long_range_is_found(testbed):
+    first_port = SERVICE_PORT - 64
+    testbed.start_application(port=first_port)
+    publish_container_port(testbed)
+    ranges = [f"{service.rpartition(':')[0]}:{first_port}-{SERVICE_PORT}" for service in SERVICES]
+    check_readiness_promise(testbed, services=ranges)

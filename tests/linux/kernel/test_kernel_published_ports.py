@@ -1,21 +1,25 @@
 """A container's published port behind a filter, with a server on the host and one in the container."""
 
+import contextlib
 import functools
 import ipaddress
+import itertools
 import re
 import signal
 import time
 
 import pytest
 
+from firewalls import BANNED_ADDRESSES
 from harness.admin import parse_endpoint
+from harness.errors import LabError
 from linux.fleet import SERVICE_ROUTE
 from linux.network import NODE_INTERFACE, SERVICE_ADDRESSES
 from support.echo_fleet import run_in_namespace
 from support.filter_tier import FilterTier
 from support.foreign_programs import TCX_EGRESS, list_tcx_programs
-from support.kernel_host import INTERFACE, SERVICES, check_echo
-from support.linux_clients import RESET_ON_CLOSE, close_silently, run_clients
+from support.kernel_host import INTERFACE, SELF_TEST_ADDRESSES, SERVICES, check_echo
+from support.linux_clients import FIRST_CLIENT_PORT, RESET_ON_CLOSE, close_silently, run_clients
 from support.processes import run_syntick
 from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, CONTAINER_SERVICES, CONTAINER_SUBNET,
                                  PUBLISHED_PORT, get_subnet_addresses, load_ruleset)
@@ -31,8 +35,8 @@ def mode():
     return "filter"
 
 
-def publish_port(testbed, has_subnet=True):
-    """The filter is not yet inserted."""
+def publish_port(testbed, has_subnet=True, problem="NAT forwards"):
+    """The filter is not yet inserted. The host's server reports `problem`, or is ready if that is None."""
     testbed.container = testbed.create_container()
     if not has_subnet:
         testbed.server.run_ip("route flush dev containers", "route delete 2001:db8:9::/64", *(
@@ -42,8 +46,9 @@ def publish_port(testbed, has_subnet=True):
     with testbed.container.enter():
         testbed.start_server(*(f"--public-address={service}" for service in SERVICES),
                              services=CONTAINER_SERVICES)
-    testbed.node = testbed.start_server(wait_for_ready=False)
-    wait_until(lambda: testbed.get_problems().count("NAT forwards") == len(SERVICES), "the host's self-test")
+    testbed.node = testbed.start_server(wait_for_ready=problem is None)
+    if problem:
+        wait_until(lambda: testbed.get_problems().count(problem) == len(SERVICES), "the host's self-test")
     testbed.start_filter()
     return testbed
 
@@ -109,7 +114,7 @@ def test_rules_of_the_host_reject_a_syn(testbed, is_process_running):
     assert not testbed.application.peers
 
 
-@pytest.mark.xfail(strict=True, reason="only a server on the host can show it the SYN")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a server on the host can show it the SYN")
 def test_rules_of_a_host_without_a_server_reject_a_syn(testbed):
     run_syntick("server", "detach", "--interface", INTERFACE, "--force")
     testbed.insert_filter()
@@ -215,7 +220,6 @@ def test_publishing_another_port_ends_no_local_session(create_testbed):
         check_echo(client)
 
 
-@pytest.mark.xfail(strict=True, reason="the completion is picked up without its SYN's entry")
 def test_port_of_a_forgotten_session_can_be_reused_where_a_new_connection_needs_a_syn(testbed):
     add_forward_rules(testbed, "ct state new tcp flags & (syn | ack) != syn drop")
     run_clients(lambda service, port: close_silently(open_session(testbed, service, port)))
@@ -223,7 +227,23 @@ def test_port_of_a_forgotten_session_can_be_reused_where_a_new_connection_needs_
     testbed.check_issuer(run_clients(functools.partial(testbed.request_echo, timeout_s=10)))
 
 
-@pytest.mark.xfail(strict=True, reason="the self-test's SYN does not reveal the forwarding")
+@pytest.mark.parametrize("marked_port", ["dport", pytest.param("sport", marks=pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="the picked-up entry lacks the SYN's mark"))])
+def test_port_of_a_forgotten_session_can_be_reused_where_packets_need_a_mark(testbed, marked_port):
+    def reuse_port():
+        port = next(ports)
+        testbed.remove_filter()
+        close_silently(open_session(testbed, SERVICES[0], port))
+        testbed.insert_filter()
+        return testbed.request_echo(SERVICES[0], port, 200_000,
+                                    timeout_s=TIMEOUT_S if marked_port == "dport" else 4)
+
+    ports = itertools.count(FIRST_CLIENT_PORT)
+    add_forward_rules(testbed, f"{SYN} ct mark set 7",
+                      f"tcp {marked_port} {CONTAINER_PORT} ct mark != 7 drop")
+    wait_until(reuse_port, "a cookie connection")
+
+
 def test_port_that_is_published_to_some_sources_is_served(create_testbed):
     testbed = create_testbed()
     container = testbed.create_container()
@@ -240,6 +260,43 @@ def test_port_that_is_published_to_some_sources_is_served(create_testbed):
     testbed.insert_filter()
     testbed.check_issuer(run_clients(functools.partial(testbed.request_echo, timeout_s=5),
                                      services=SERVICES[:1]))
+
+
+def publish_port_to_clients(testbed, problem="no socket listens"):
+    """NAT exempts every other source, and so the self-test's."""
+    load_ruleset(testbed.server, "table inet ports { chain publish { type nat hook prerouting priority -100; "
+                                 "ip saddr != %s accept; ip6 saddr != %s accept; }; }" % CLIENT_ADDRESSES)
+    publish_port(testbed, problem=problem)
+    testbed.insert_filter()
+
+
+def test_rules_judge_each_syn_once_where_only_some_sources_are_forwarded(create_testbed):
+    def request_echo_from(addresses, service, _):
+        return testbed.request_echo(service, size=30_000, source=addresses[SERVICES.index(service)])
+
+    testbed = create_testbed()
+    testbed.clients.add_addresses("clients", *BANNED_ADDRESSES)
+    local_application = testbed.start_application()
+    publish_port_to_clients(testbed, problem=None)
+    add_forward_rules(testbed, "ct state established accept", f"{SYN} counter accept",
+                      "meta l4proto tcp drop")
+    cookie_flags = run_clients(functools.partial(request_echo_from, CLIENT_ADDRESSES))
+    testbed.check_issuer(cookie_flags)
+    testbed.check_issuer(run_clients(functools.partial(request_echo_from, BANNED_ADDRESSES)))
+    assert count_packets(testbed.server, "firewall") == len(cookie_flags)
+    load_ruleset(testbed.server, f"insert rule inet firewall transit {SYN} reject with tcp reset")
+    for service in SERVICES:
+        with pytest.raises(ConnectionError):
+            request_echo_from(CLIENT_ADDRESSES, service, 0)
+    assert len(testbed.application.peers) == len(local_application.peers) == len(cookie_flags)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="Linux forwards no SYN that has a sentinel")
+def test_port_that_is_published_to_some_sources_is_served_without_the_process(create_testbed):
+    testbed = create_testbed()
+    publish_port_to_clients(testbed)
+    testbed.node.stop(signal.SIGKILL)
+    wait_until(lambda: testbed.request_echo(SERVICES[0], timeout_s=3), "a cookie connection")
 
 
 def test_replayed_completion_leaves_the_entry_of_a_later_session(create_testbed):
@@ -262,11 +319,15 @@ def test_replayed_completion_leaves_the_entry_of_a_later_session(create_testbed)
     assert testbed.node.get_counters()["steering"]["syn_submitted"] == submitted_count
 
 
-def test_completion_of_a_probe_reaches_the_container(tmp_path, tmp_path_factory):
+@pytest.mark.parametrize("exempts_self_test", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="no SYN reveals the path of a probe's completion"))])
+def test_completion_of_a_probe_reaches_the_container(tmp_path, tmp_path_factory, exempts_self_test):
     """The counter matches the kinds of probe whose completion a server drops."""
     rules = "; ".join(f"{family} daddr {address} meta l4proto tcp dnat {family} to {target}"
                       for family, address, target in zip(("ip", "ip6"), SERVICE_ADDRESSES,
                                                          CONTAINER_SERVICES))
+    if exempts_self_test:
+        rules = "ip saddr %s accept; ip6 saddr %s accept; " % SELF_TEST_ADDRESSES + rules
     with FilterTier() as tier:
         tier.start_fleet(tmp_path, tmp_path_factory.mktemp("f"))
         assert "\nVerified: " in tier.run_text("insert")
@@ -276,7 +337,11 @@ def test_completion_of_a_probe_reaches_the_container(tmp_path, tmp_path_factory)
         load_ruleset(container, "table inet observer { chain input { type filter hook input priority 0; "
                                 "tcp flags == ack tcp sequence & 4 == 0 counter; meta l4proto tcp drop; }; }")
         with tier.add_rule(host, "nat hook prerouting", rules):
-            wait_until(lambda: str(server.fetch_status()["problems"]).count("NAT forwards") == 2,
-                       "the host's self-test")
-            with tier.start_watch():
-                wait_until(lambda: count_packets(container, "observer"), "a probe's completion")
+            if not exempts_self_test:
+                wait_until(lambda: str(server.fetch_status()["problems"]).count("NAT forwards") == 2,
+                           "the host's self-test")
+            with tier.start_watch(), contextlib.suppress(LabError):
+                wait_until(lambda: count_packets(container, "observer"), "a probe's completion",
+                           5 if exempts_self_test else TIMEOUT_S)
+        if not count_packets(container, "observer"):
+            pytest.fail("no probe's completion has reached the container")
