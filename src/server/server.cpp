@@ -28,6 +28,19 @@ std::vector<Service> list_public_services(const ServerConfig& config) {
   return services;
 }
 
+// Flood holds and policies outlive the process by service index, so a restart must keep the indexes of
+// `attached_services`, as a reload does.
+void inherit_service_indexes(ServerConfig& config, const ServiceSet& attached_services) {
+  const std::vector<Service> configured_services = list_services(config.node.services);
+  config.node.services = make_service_set(configured_services, &attached_services);
+  if (config.public_endpoints.empty()) return;
+  const std::vector<Endpoint> endpoints = std::exchange(config.public_endpoints, {});
+  for (const Service& service : list_services(config.node.services)) {
+    const auto position = std::ranges::find(configured_services, service) - configured_services.begin();
+    config.public_endpoints.push_back(endpoints[position]);
+  }
+}
+
 void add_metrics(MetricRegistry& metrics, const Programs& programs, const UpcallWorker& worker) {
   const auto sum_element = [&programs](auto array, auto index) {
     return programs.sum_counts(
@@ -137,9 +150,11 @@ std::shared_ptr<ServiceConfig> make_service_config(const ServerConfig& config) {
   return result;
 }
 
-void run_server(const ServerConfig& config) {
+void run_server(ServerConfig& config) {
   const Interface interface = find_server_interface(config.interface_name);
   require_no_problems(check_loading_requirements());
+  if (const auto settings = read_attached_settings(interface))
+    inherit_service_indexes(config, settings->services);
 
   Node node("server", config.node);
   const Injector injector(interface);  // first, because it excludes other processes from the attached maps

@@ -30,7 +30,7 @@ std::shared_ptr<ServiceConfig> make_service_config(const ServerConfig& config);
 HostCheck check_server_host(const ServerConfig& config);
 
 // Checks the host, then serves until a signal or `syntick server detach` stops the node. The BPF programs
-// stay attached after a signal.
-void run_server(const ServerConfig& config);
+// stay attached after a signal. Services that the attached program has keep their indexes in `config`.
+void run_server(ServerConfig& config);
 
 }  // namespace syntick::server

@@ -2,23 +2,29 @@
 
 import collections
 import contextlib
+import shutil
 import signal
 import time
 
 import pytest
 
 from harness.admin import parse_endpoint
-from support.kernel_host import SERVICES, check_echo
+from support.kernel_host import SERVICE_PORT, SERVICES, check_echo
 from support.packet_relay import DROP
 from support.processes import run_syntick
 from support.routed_host import CLIENT_ADDRESSES, FLOODED_BACKLOG, LIGHT_FLOOD_RATE
-from support.slots import make_long_slot_options
+from support.slots import get_remaining_slot_s, make_long_slot_options
 from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.root
 
 CLIENT_COUNT = 10
 FLOOD_HOLD_S = 2.6  # with one sample
+SLOT_S, SLOT_OPTIONS = 6, ("--validity-s", 8, "--max-clock-skew-s", 1)
+
+
+class SequenceMismatchError(AssertionError):
+    """A client's SYN-ACKs have different sequence numbers."""
 
 
 @pytest.fixture
@@ -34,7 +40,7 @@ def keyring_path(tmp_path, key_options):
 
 
 @contextlib.contextmanager
-def check_repeated_syns(testbed):
+def check_repeated_syns(testbed, ports=(0,) * CLIENT_COUNT):
     """Clients send a SYN before the block, and lose each SYN-ACK until they repeat the SYN after it."""
     def record_segment(segment):
         if segment.is_syn and not segment.is_to_server:
@@ -46,8 +52,8 @@ def check_repeated_syns(testbed):
 
     sequences, repeating_ports, is_block_over = collections.defaultdict(set), set(), False
     testbed.relay.rule = record_segment
-    clients = {testbed.create_client(service, timeout_s=0): service
-               for service in SERVICES * (CLIENT_COUNT // 2)}
+    clients = {testbed.create_client(service, port, timeout_s=0): service
+               for service, port in zip(SERVICES * (CLIENT_COUNT // 2), ports)}
     for client, service in clients.items():
         client.connect_ex(parse_endpoint(service))
     wait_until(lambda: len(sequences) == CLIENT_COUNT, "each first SYN-ACK")
@@ -56,7 +62,14 @@ def check_repeated_syns(testbed):
     for client in clients:
         client.settimeout(3 * TIMEOUT_S)
         check_echo(client)
-    assert [len(values) for values in sequences.values()] == [1] * CLIENT_COUNT
+    if (counts := [len(values) for values in sequences.values()]) != [1] * CLIENT_COUNT:
+        raise SequenceMismatchError(f"sequence numbers per client: {counts}")
+
+
+def wait_for_filter_generation(testbed, generation):
+    with testbed.filter_host.enter():
+        wait_until(lambda: testbed.filter_node.get_status()["keyring"]["generation"] == generation,
+                   f"generation {generation} on the filter")
 
 
 @pytest.mark.parametrize("mode", ["filter"])
@@ -88,6 +101,22 @@ def test_loss_of_a_filter_that_some_syns_bypass(relayed_testbed):
     testbed.insert_filter()
     with check_repeated_syns(testbed):
         testbed.remove_filter()
+
+
+@pytest.mark.parametrize("mode", ["filter"])
+def test_restart_with_new_services_at_the_head_of_the_list(relayed_testbed):
+    testbed, new_port = relayed_testbed, SERVICE_PORT + 1
+    new_services = [service.replace(f":{SERVICE_PORT}", f":{new_port}") for service in SERVICES]
+    testbed.start_application()
+    testbed.start_application(port=new_port)
+    testbed.start_syntick()
+    wait_until(lambda: all(map(testbed.request_echo, SERVICES)), "a filter's cookie for each service")
+    testbed.remove_filter()
+    with check_repeated_syns(testbed):
+        testbed.node.stop(signal.SIGKILL)
+        services = [*new_services, *SERVICES]
+        # Public addresses pair with the services by position, and are part of the cookie.
+        testbed.start_server(*(f"--public-address={service}" for service in services), services=services)
 
 
 @pytest.mark.slow
@@ -210,3 +239,78 @@ def test_return_to_standby_before_any_completion(relayed_testbed):
             stack.enter_context(check_repeated_syns(testbed))
             assert CLIENT_ADDRESSES[0] not in testbed.server.run_command("ss", "-tnH", "state", "syn-recv")
         wait_until(is_on_standby, "the return to standby")
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=SequenceMismatchError,
+                   reason="the hold ends with the slot, and a router restores a filter unannounced")
+@pytest.mark.parametrize("mode, key_options", [("filter", SLOT_OPTIONS)])
+def test_return_of_a_filter_in_a_later_slot(relayed_testbed):
+    testbed = relayed_testbed
+    testbed.start_application()
+    testbed.start_syntick()
+    wait_until(lambda: all(map(testbed.request_echo, SERVICES)), "a filter's cookie for each service")
+    testbed.remove_filter()
+    time.sleep(max(FLOOD_HOLD_S, get_remaining_slot_s(SLOT_S) + 0.2))
+    with check_repeated_syns(testbed):
+        testbed.insert_filter()
+
+
+@pytest.mark.xfail(strict=True, raises=SequenceMismatchError,
+                   reason="Linux answers a SYN for a tuple in TIME_WAIT, even in a held slot")
+@pytest.mark.parametrize("mode", ["filter"])
+def test_loss_of_a_filter_while_tuples_are_in_time_wait(relayed_testbed):
+    testbed, ports = relayed_testbed, range(2000, 2000 + CLIENT_COUNT)
+    testbed.start_application("echo-once")
+    testbed.start_syntick()
+    for service, port in zip(SERVICES * (CLIENT_COUNT // 2), ports):
+        with testbed.connect(service, port) as client:
+            check_echo(client)
+            assert client.recv(1) == b""
+    wait_until(lambda: not testbed.clients.run_command("ss", "-tanH"), "the clients' sockets to close")
+    with check_repeated_syns(testbed, ports):
+        testbed.remove_filter()
+
+
+@pytest.mark.xfail(strict=True, raises=SequenceMismatchError,
+                   reason="a new process does not know that the activation was pending")
+@pytest.mark.parametrize("mode", ["always"])
+def test_restart_of_a_filter_while_an_activation_is_pending(relayed_testbed):
+    testbed = relayed_testbed
+    run_syntick("keys", "stage", "--keyring", testbed.keyring_path, "--no-inventory")
+    testbed.start_application()
+    testbed.start_syntick()
+    testbed.start_filter()
+    testbed.insert_filter()
+    run_syntick("keys", "activate", "--keyring", testbed.keyring_path, "--no-inventory")
+    wait_for_filter_generation(testbed, 3)
+    with check_repeated_syns(testbed):
+        testbed.filter_node.stop(signal.SIGKILL)
+        testbed.start_filter()
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=SequenceMismatchError,
+                   reason="each node activates a key at the end of the slot in which it reads the keyring")
+@pytest.mark.parametrize("mode, key_options", [("always", SLOT_OPTIONS)])
+def test_loss_of_a_filter_that_reads_an_activation_one_slot_later(relayed_testbed, tmp_path):
+    def has_server_activated():
+        keyring = testbed.node.get_status()["keyring"]
+        return keyring["generation"] == 3 and not keyring.get("activation_pending")
+
+    def deliver_keyring_to_filter():
+        shutil.copy(testbed.keyring_path, tmp_path / "copy.toml").replace(filter_keyring_path)
+
+    testbed, filter_keyring_path = relayed_testbed, tmp_path / "filter-keyring.toml"
+    run_syntick("keys", "stage", "--keyring", testbed.keyring_path, "--no-inventory")
+    deliver_keyring_to_filter()
+    testbed.start_application()
+    testbed.start_syntick()
+    testbed.start_filter(filter_keyring_path)
+    testbed.insert_filter()
+    run_syntick("keys", "activate", "--keyring", testbed.keyring_path, "--no-inventory")
+    wait_until(has_server_activated, "the server's activation", timeout_s=SLOT_S + TIMEOUT_S)
+    deliver_keyring_to_filter()
+    wait_for_filter_generation(testbed, 3)
+    with check_repeated_syns(testbed):
+        testbed.remove_filter()
