@@ -17,6 +17,8 @@ constexpr int64_t kOwnHandshakeLifetimeMs = 1000;
 // An older report of a connection's silence would miss its answers since.
 constexpr int64_t kMaxSilenceReportAgeMs = 200;
 constexpr int64_t kMaxSegmentDelayMs = 2000;
+// Once a connection may have answered. Linux answers every second keepalive, so this covers two lost answers.
+constexpr int64_t kMinSilenceAfterAnswerMs = 1750;
 // An overload or an outage may lose a submission or its result. After this many in a row, the interval grows.
 constexpr uint8_t kMaxUnansweredCount = 3;
 constexpr int64_t kUnansweredRetryIntervalMs = 1000;
@@ -32,11 +34,14 @@ constexpr int64_t kOverloadLifetimeMs = 2000;
 bool is_blocked(Reason reason) { return reason == Reason::kServerFull || reason == Reason::kFirewallDropped; }
 
 // Forged ACKs and banned clients cannot take the room of those that wait for the application.
-uint32_t get_max_held_count(Reason reason) {
+uint32_t get_max_stored_count(Reason reason) {
   if (reason == Reason::kUnknownSegment) return HeldSegments::kCapacity / 4;
-  // A probe ends within seconds, and a stall of one service must not block another's.
-  if (reason == Reason::kTupleInUse) return HeldSegments::kCapacity + HeldSegments::kCapacity / 4;
   return reason == Reason::kFirewallDropped ? HeldSegments::kCapacity / 2 : HeldSegments::kCapacity;
+}
+
+// A stall of one service must not block another's probes, late keys and rate-limited clients.
+uint32_t get_max_overflow_count(Reason reason) {
+  return reason == Reason::kServerFull ? 0 : HeldSegments::kCapacity / 4;
 }
 
 // Measured in journal/dead-session-search.md.
@@ -145,11 +150,15 @@ HeldSegment* DeferralHandler::hold_segment(const Deferral& deferral, int64_t now
   HeldSegment fresh{};
   fresh.deferral = deferral;
   fresh.start_ms = is_blocked(deferral.reason) ? deferral.time_ms : now_ms;
+  fresh.has_data = is_blocked(deferral.reason) && !is_bare_ack(deferral.segment);
   fresh.is_used = true;
   HeldSegment* held = held_segments_.find_segment(deferral.segment.flow);
   if (held == nullptr) {
-    if (held_segments_.get_size() >= get_max_held_count(deferral.reason)) return nullptr;
-    return &held_segments_.insert_segment(fresh, compute_due_ms(fresh, now_ms));
+    if (held_segments_.get_stored_count() < get_max_stored_count(deferral.reason))
+      return &held_segments_.insert_segment(fresh, compute_due_ms(fresh, now_ms));
+    if (held_segments_.get_overflow_count(deferral.reason) < get_max_overflow_count(deferral.reason))
+      return &held_segments_.insert_overflow_segment(fresh, compute_due_ms(fresh, now_ms));
+    return nullptr;
   }
   const Reason held_reason = std::exchange(held->deferral.reason, deferral.reason);
   if (held->deferral.segment.acknowledgement != deferral.segment.acknowledgement) {
@@ -164,7 +173,7 @@ HeldSegment* DeferralHandler::hold_segment(const Deferral& deferral, int64_t now
 
 bool DeferralHandler::is_obsolete(const HeldSegment& held, int64_t now_ms) const {
   // A client with data is served without its entry, so it makes room for those that are not.
-  if (held.has_data && held_segments_.get_size() > HeldSegments::kCapacity / 4 * 3) return true;
+  if (held.has_data && held_segments_.get_stored_count() > HeldSegments::kCapacity / 4 * 3) return true;
   const bool has_lapsed =
       held.deferral.reason == Reason::kUnknownSegment
           ? held.unanswered_count != 0
@@ -183,7 +192,9 @@ int64_t DeferralHandler::compute_due_ms(const HeldSegment& held, int64_t now_ms)
       held.deferral.reason == Reason::kServerFull
           ? kRetryIntervalMs
           : std::max(kFirewallRetryIntervalMs, now_ms - held.start_ms - 3 * kFirewallRetryIntervalMs);
-  const int64_t due_ms = now_ms + std::max(interval_ms, held_segments_.get_size() / kMaxSubmissionsPerMs);
+  // Before its deadline, an entry with data is due only to free its storage.
+  const uint32_t count = held.has_data ? held_segments_.get_stored_count() : held_segments_.get_size();
+  const int64_t due_ms = now_ms + std::max(interval_ms, count / kMaxSubmissionsPerMs);
   return std::max(now_ms + kRetryIntervalMs, std::min(due_ms, held.start_ms + kMaxHoldMs));
 }
 
@@ -221,18 +232,22 @@ DeferralHandler::Result DeferralHandler::probe_connection(const Deferral& deferr
   const int64_t silence_start_ms = held->start_ms - held->deferral.time_ms >= kMaxSegmentDelayMs
                                        ? held->deferral.time_ms - kReceiveTimeErrorMs
                                        : held->start_ms + kReceiveTimeErrorMs;
+  const auto has_answer = [&] {
+    return held->deferral.last_receive_ms > held->deferral.time_ms + kReceiveTimeErrorMs;
+  };
   if (!held->is_finished && deferral.last_receive_ms > silence_start_ms) {
-    // That may have been a delayed segment of an abandoned connection, so an early one only starts it over.
-    held->is_finished = now_ms - held->deferral.time_ms >= kMaxSegmentDelayMs;
-    held->start_ms = now_ms;
-    held->probe_count = 0;
-    return {Reason::kProbePending};
+    // The first may be a delayed segment of an abandoned connection, so an early one only starts it over.
+    held->is_finished = has_answer() || now_ms - held->deferral.time_ms >= kMaxSegmentDelayMs;
+    held->deferral.last_receive_ms = deferral.last_receive_ms;
+    held->start_ms = held->last_probe_ms = now_ms;
+    held->probe_count = 1;
+    return {Reason::kProbePending, !held->is_finished};
   }
   if (held->is_finished) return {Reason::kProbePending};
 
   // A resubmission may come slightly less than an interval after the probe that the last one caused.
   const bool is_last_probe_old = now_ms - held->last_probe_ms >= kRetryIntervalMs - kRetryIntervalMs / 6;
-  if (now_ms - held->start_ms >= kMinSilenceMs &&
+  if (now_ms - held->start_ms >= (has_answer() ? kMinSilenceAfterAnswerMs : kMinSilenceMs) &&
       held->probe_count >= kMinProbeCount + (is_last_probe_old ? 0 : 1)) {
     held->is_finished = true;
     return {Reason::kReplacedAbandoned};

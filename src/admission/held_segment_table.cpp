@@ -25,15 +25,21 @@ HeldSegment* HeldSegmentTable::find_segment(const Flow& flow) {
 }
 
 HeldSegment& HeldSegmentTable::insert_segment(const HeldSegment& segment, int64_t due_ms) {
-  const uint64_t key = compute_key(segment.deferral.segment.flow);
-  if (free_entries_.empty()) {
-    const bool is_full = storage_.end_index == HeldSegments::kCapacity;
-    free_entries_.push_back(is_full ? &overflow_entries_[key] : &storage_.entries[storage_.end_index++]);
-  }
+  if (free_entries_.empty()) free_entries_.push_back(&storage_.entries[storage_.end_index++]);
   HeldSegment& entry = *free_entries_.back();
   free_entries_.pop_back();
   entry = segment;
-  segments_.emplace(key, &entry);
+  return index_entry(entry, due_ms);
+}
+
+HeldSegment& HeldSegmentTable::insert_overflow_segment(const HeldSegment& segment, int64_t due_ms) {
+  HeldSegment& entry = overflow_entries_[segment.deferral.reason][compute_key(segment.deferral.segment.flow)];
+  entry = segment;
+  return index_entry(entry, due_ms);
+}
+
+HeldSegment& HeldSegmentTable::index_entry(HeldSegment& entry, int64_t due_ms) {
+  segments_.emplace(compute_key(entry.deferral.segment.flow), &entry);
   schedule_segment(entry, due_ms);
   return entry;
 }
@@ -49,7 +55,10 @@ void HeldSegmentTable::erase_segment(HeldSegment& segment) {
   segment.is_used = false;
   const uint64_t key = compute_key(segment.deferral.segment.flow);
   segments_.erase(key);
-  if (overflow_entries_.erase(key) == 0) free_entries_.push_back(&segment);
+  for (auto& [reason, entries] : overflow_entries_) {
+    if (entries.erase(key) != 0) return;
+  }
+  free_entries_.push_back(&segment);
 }
 
 std::optional<int64_t> HeldSegmentTable::get_next_due_ms() const {

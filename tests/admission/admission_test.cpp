@@ -381,6 +381,28 @@ TEST_F(AdmissionTest, ConnectionThatAnswersProbesIsNeverReplaced) {
   }
 }
 
+TEST_F(AdmissionTest, ConnectionThatHasAnsweredAProbeSurvivesTwoLostAnswers) {
+  constexpr int64_t kMinAnswerIntervalMs = 500;  // Linux's tcp_invalid_ratelimit
+  for (int64_t rtt_ms = 50; rtt_ms < 1000; rtt_ms += 50) {
+    for (const int first_lost_index : {1, 2}) {
+      Tuple tuple{TupleState::kOpen, now_ms - 1};
+      decide(draw_completion(), tuple);
+      std::vector<int64_t> answer_times_ms;
+      int64_t last_answer_ms = 0;
+      for (int step = 0, answer_index = 0; step < 6000; ++step) {
+        if (std::exchange(probe_count, 0) != 0 && now_ms - last_answer_ms >= kMinAnswerIntervalMs) {
+          last_answer_ms = now_ms;
+          if (answer_index < first_lost_index || answer_index > first_lost_index + 1)
+            answer_times_ms.push_back(now_ms + rtt_ms);
+          ++answer_index;
+        }
+        if (std::erase(answer_times_ms, now_ms) != 0) tuple.last_receive_ms = now_ms;
+        ASSERT_NE(advance_time(1, tuple), Reason::kReplacedAbandoned) << rtt_ms;
+      }
+    }
+  }
+}
+
 TEST_F(AdmissionTest, NothingIsResetWithoutKeysOrAnAnswerableSource) {
   for (const uint8_t flags : std::initializer_list<uint8_t>{kRst, kRst | kAck, kSyn | kAck, kFin, 0}) {
     Segment segment = draw_completion();

@@ -190,6 +190,19 @@ TEST_F(HeldCompletionTest, FullTableStillProbesAUsedTuple) {
   EXPECT_EQ(defer_segment(draw_completion()), Reason::kRefused);
 }
 
+TEST_F(HeldCompletionTest, FullTableStillHoldsForAFirewallAndALateKey) {
+  Segment completion = draw_completion();
+  for (uint32_t count = 0; count < HeldSegments::kCapacity; ++count, ++completion.flow.source.words[3])
+    ASSERT_EQ(defer_segment(completion), Reason::kServerFull);
+  for (uint32_t count = 0; count <= HeldSegments::kCapacity / 4; ++count, ++completion.flow.source.words[3]) {
+    defer_segment(completion, Reason::kFirewallDropped);
+    ASSERT_EQ(handler->is_held_as_valid(translate_segment(completion)), count < HeldSegments::kCapacity / 4);
+  }
+  Deferral deferral = make_deferral(completion, Reason::kUnknownSegment);
+  deferral.retransmission.began_bare = true;
+  EXPECT_EQ(handler->handle_segment(deferral, keys, now_ms).reason, Reason::kAwaitingKey);
+}
+
 TEST_F(HeldCompletionTest, GetsAnotherAttemptAfterAnOutageBeyondTheDeadline) {
   defer_segment(draw_completion());
   now_ms += 2 * kMaxHoldMs;
