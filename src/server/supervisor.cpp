@@ -154,12 +154,34 @@ Problems Supervisor::check_host(const LiveKeys& keys) try {
     is_attached_ = true;
     log_info("attached to interface {}", interface_.name);
   }
-  self_test_.add_problems(report, keys);
+  test_services(report, keys);
   bypass_monitor_.add_problems(config->services, report);
   update_policies(report);
   return report.list_all_problems();
 } catch (const std::system_error& error) {
   return {error.what()};
+}
+
+// A removed service is tested too, because the host may begin to forward it. Its problems are not reported.
+void Supervisor::test_services(HostReport& report, const LiveKeys& keys) {
+  if (removed_services_.empty()) return self_test_.add_problems(report, keys);
+  const auto config = std::make_unique<ServiceConfig>();
+  config->services = settings_->services;
+  std::ranges::copy(settings_->public_endpoints, config->public_endpoints.begin());
+  const auto present_count = std::ssize(report.services);
+  HostReport removed_report = inspect_host(interface_, *config, report.devices, keys);
+  for (ServiceReport& service : removed_report.services) {
+    const auto removed = std::ranges::find(removed_services_, service.service, &RemovedService::service);
+    if (removed == removed_services_.end()) continue;
+    service.policy = std::min(service.policy, removed->policy);
+    service.mac_address.reset();
+    if (removed->mac_address != MacAddress{}) service.mac_address = removed->mac_address;
+    report.services.push_back(service);
+  }
+  self_test_.add_problems(report, keys);
+  removed_report.services.assign(report.services.begin() + present_count, report.services.end());
+  report.services.erase(report.services.begin() + present_count, report.services.end());
+  update_policies(removed_report);
 }
 
 // A new service accepts cookies at once, since a filter may be answering for it, and issues them only after
@@ -191,15 +213,29 @@ void Supervisor::update_services(const std::shared_ptr<const ServiceConfig>& con
   programs_.set_services(*settings_);
 }
 
-// Forgets those that overlap a present service, which includes those that were not removed.
+// Forgets the ports that a present service has, which includes those that were not removed.
 void Supervisor::add_removed_services(const ServiceSet& present) {
   std::vector<Service> services = list_services(present);
-  std::erase_if(removed_services_, [&](const RemovedService& removed) {
-    const auto overlaps = [&](const Service& service) { return service.overlaps(removed.service); };
-    if (services.size() == kMaxServices || std::ranges::any_of(services, overlaps)) return true;
-    services.push_back(removed.service);
-    return false;
-  });
+  std::vector<RemovedService> pending = std::exchange(removed_services_, {});
+  while (!pending.empty() && services.size() < kMaxServices) {
+    RemovedService removed = pending.back();
+    pending.pop_back();
+    Service& range = removed.service;
+    const auto other =
+        std::ranges::find_if(services, [&](const Service& service) { return service.overlaps(range); });
+    if (other == services.end()) {
+      services.push_back(range);
+      removed_services_.push_back(removed);
+      continue;
+    }
+    if (range.first_port < other->first_port)
+      pending.emplace_back(removed).service.last_port = other->first_port - 1;
+    if (range.last_port > other->last_port) {
+      removed.public_endpoint.port += other->last_port + 1 - range.first_port;
+      range.first_port = other->last_port + 1;
+      pending.push_back(removed);
+    }
+  }
   if (removed_services_.empty()) return;
   settings_->services = make_service_set(services, &present);
   for (const RemovedService& removed : removed_services_) {

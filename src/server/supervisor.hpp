@@ -62,6 +62,7 @@ class Supervisor {
   }
   void check_devices();
   Problems check_host(const LiveKeys& keys);
+  void test_services(HostReport& report, const LiveKeys& keys);
   void update_services(const std::shared_ptr<const ServiceConfig>& config, const HostReport& report,
                        const LiveKeys& keys);
   void add_removed_services(const ServiceSet& present);

@@ -11,6 +11,7 @@ from harness.namespace import add_veth
 from support.client_rate import select_client_rate
 from support.daemons import reload_node, write_config
 from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, check_echo, get_family
+from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.linux_clients import ClientStream, has_cookie
 from support.packet_relay import DROP
 from support.routed_host import (ALWAYS, AUTO, CLIENT_ADDRESSES, CONTAINER_SUBNET,
@@ -229,6 +230,98 @@ def test_removed_service_issues_no_cookie_and_accepts_those_in_flight(
     wait_until(lambda: not testbed.request_echo(removed_service), "the end of the service's cookies")
     check_echo(client)
     assert testbed.request_echo(kept_service) and testbed.node.is_ready()
+
+
+def remove_port_during_handshake(testbed, config_path, old_ports, new_ports):
+    """Return a client of SERVICE_PORT whose completion was lost before the reload to `new_ports`."""
+    testbed.start_application()
+    for port in (SERVICE_PORT - 1, SERVICE_PORT + 1):
+        testbed.start_application(port=port)
+    write_config(config_path, service=[f"{SERVICE_ADDRESSES[0]}:{old_ports}"])
+    testbed.start_syntick("--config", config_path, services=())
+    testbed.relay.rule = lambda segment: DROP if segment.is_bare_ack and segment.is_to_server else 0
+    client = testbed.connect(SERVICES[0])
+    assert has_cookie(client)
+    write_config(config_path, service=[f"{SERVICE_ADDRESSES[0]}:{new_ports}"])
+    assert reload_node(testbed.node) == ""
+    wait_until(lambda: not testbed.request_echo(SERVICES[0]), "the end of the port's cookies")
+    return client
+
+
+@pytest.mark.parametrize("mode", ["always"])
+@pytest.mark.parametrize("kept_port", [SERVICE_PORT - 1, SERVICE_PORT + 1])
+def test_narrowed_range_accepts_the_cookies_in_flight(relayed_testbed, tmp_path, kept_port):
+    old_ports = f"{SERVICE_PORT - 1}-{SERVICE_PORT + 1}"
+    check_echo(remove_port_during_handshake(relayed_testbed, tmp_path / "server.toml", old_ports, kept_port))
+
+
+@pytest.mark.parametrize("mode", ["always"])
+@parametrize_trigger("restarts", BrokenPromiseError, "a restart forgets the removed services")
+def test_removed_service_accepts_cookies_after_a_restart(relayed_testbed, tmp_path, restarts):
+    testbed, config_path = relayed_testbed, tmp_path / "server.toml"
+    client = remove_port_during_handshake(testbed, config_path, SERVICE_PORT, SERVICE_PORT + 1)
+    if restarts:
+        testbed.node.stop()
+        testbed.start_syntick("--config", config_path, services=())
+    try:
+        check_echo(client)
+    except ConnectionResetError as error:
+        raise BrokenPromiseError("the handshake in flight was reset") from error
+
+
+@pytest.mark.parametrize("mode", [AUTO])
+def test_removed_service_is_forwarded_once_its_address_has_moved(testbed, tmp_path):
+    def is_served():
+        try:
+            with testbed.connect(service, timeout_s=1) as client:
+                check_echo(client)
+        except (TimeoutError, ConnectionResetError):
+            return False
+        return True
+
+    address, config_path = get_subnet_addresses(CONTAINER_SUBNET)[0], tmp_path / "server.toml"
+    service = f"{address}:{SERVICE_PORT}"
+    testbed.start_application()
+    testbed.start_application(namespace=testbed.create_container())
+    testbed.gateway.run_ip(f"route add {address} via {SERVICE_ADDRESSES[0]}")
+    testbed.server.run_ip(f"address add {address}/32 dev lo")
+    write_config(config_path, service=[*SERVICES, service])
+    testbed.start_syntick("--config", config_path, services=())
+    write_config(config_path, service=SERVICES)
+    assert reload_node(testbed.node) == ""
+    time.sleep(0.5)  # for the supervisor to apply the reload
+    testbed.server.run_ip(f"address delete {address}/32 dev lo")
+    wait_until(is_served, "the container's echo")
+    assert testbed.node.is_ready()
+
+
+@pytest.mark.parametrize("mode", ["always"])
+@parametrize_trigger("changes_interface", BrokenPromiseError, "each interface has its own replay set")
+def test_server_with_two_interfaces_serves_a_duplicate_once(relayed_testbed, changes_interface):
+    def record_request(segment):
+        if segment.is_to_server and segment.payload_size:
+            requests.append(segment)
+        return 0
+
+    def count_replays():
+        return sum(node.get_counters()["admission_decisions"]["replay"] for node in nodes)
+
+    testbed, requests = relayed_testbed, []
+    add_veth(testbed.server, "eth1", testbed.gateway, "eth1")
+    configure_subnet(UPLINK_SUBNET, testbed.server, "eth1", testbed.gateway, "eth1", has_default_route=False)
+    application = testbed.start_application()
+    nodes = [testbed.start_server(interface=interface) for interface in (INTERFACE, "eth1")]
+    testbed.relay.rule = record_request
+    assert testbed.request_echo(SERVICES[0])
+    wait_until(lambda: not testbed.get_socket_details("connected"), "the end of the connection")
+    testbed.relay.rule = lambda segment: DROP
+    if changes_interface:
+        next_hop = get_subnet_addresses(UPLINK_SUBNET)[0]
+        testbed.gateway.run_ip(f"route add {SERVICE_ADDRESSES[0]} via {next_hop}")
+    replay_count = count_replays()
+    testbed.relay.deliver_segment(requests[0])
+    wait_until(lambda: len(application.peers) > 1 or count_replays() > replay_count, "a decision")
+    check_promise(len(application.peers) == 1, "the duplicate opened a second connection")
 
 
 @pytest.mark.parametrize("mode", [AUTO])
