@@ -15,7 +15,9 @@ from harness.namespace import add_veth
 from support.admission_suite import GREETING
 from support.foreign_programs import TCX_EGRESS, list_tcx_programs
 from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, check_echo, receive_exactly
-from support.linux_clients import RESET_ON_CLOSE, ClientStream, close_silently, has_cookie, run_clients
+from support.known_issues import BrokenPromiseError, parametrize_trigger
+from support.linux_clients import (FIRST_CLIENT_PORT, RESET_ON_CLOSE, ClientStream, close_silently,
+                                   has_cookie, run_clients)
 from support.packet_relay import DROP, drop_first_match
 from support.processes import run_syntick
 from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, COOKIE_MODES, FILTER, HOST_CHECK_TIMEOUT_S,
@@ -386,6 +388,26 @@ def test_time_wait_tuple_is_reused_although_a_reset_cannot_remove_it(testbed, ob
         for _ in range(3):
             client_count = len(run_clients(request_until_close))
             wait_until(lambda: count_time_wait_sockets() == client_count)
+
+
+@pytest.mark.parametrize("mode", [FILTER])
+@parametrize_trigger("has_rfc1337", BrokenPromiseError, "only the process removes a socket that ignores RSTs")
+def test_time_wait_tuple_is_reused_without_a_process(testbed, has_rfc1337):
+    testbed.server.set_sysctl("net.ipv4.tcp_rfc1337", int(has_rfc1337))
+    testbed.start_application("echo-once")
+    testbed.start_syntick()
+    wait_until(lambda: testbed.request_echo(SERVICES[0]), "the filter's cookies")
+    with testbed.connect(SERVICES[0], FIRST_CLIENT_PORT) as client:
+        check_echo(client)
+        assert client.recv(1) == b""
+    wait_until(lambda: testbed.server.run_command("ss", "-Htn", "state", "time-wait",
+                                                  f"dport = :{FIRST_CLIENT_PORT}"))
+    testbed.node.stop(signal.SIGKILL)
+    client = testbed.connect(SERVICES[0], FIRST_CLIENT_PORT)
+    try:
+        check_echo(client)
+    except TimeoutError as error:
+        raise BrokenPromiseError("the client was neither served nor reset") from error
 
 
 @with_and_without_nat

@@ -9,8 +9,9 @@ import pytest
 
 from harness.namespace import add_veth
 from support.background import repeat_in_background
-from support.kernel_host import GATEWAY_IPV4, GATEWAY_IPV6, INTERFACE, SERVICE_PORT, SERVICES
-from support.linux_clients import run_clients
+from support.kernel_host import GATEWAY_IPV4, GATEWAY_IPV6, INTERFACE, SERVICE_PORT, SERVICES, check_echo
+from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
+from support.linux_clients import FIRST_CLIENT_PORT, close_silently, run_clients
 from support.routed_host import (CLIENT_ADDRESSES, ONLY_IN_GUEST, SERVICE_ADDRESSES, STOCK, configure_subnet,
                                  get_subnet_addresses, load_ruleset)
 from support.waiting import wait_until
@@ -67,6 +68,32 @@ def test_clients_connect_if_a_rule_routes_the_replies(testbed, selector, options
     testbed.start_application(options=options)
     testbed.start_syntick()
     check_clients(testbed, has_cookies)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mode", ["filter"])
+@parametrize_trigger("has_other_uplink", BrokenPromiseError, "keepalives ignore the socket's mark")
+def test_stale_completion_spares_a_session_that_is_routed_by_mark(relayed_testbed, has_other_uplink):
+    testbed, service, completions = relayed_testbed, SERVICES[0], []
+    if has_other_uplink:
+        add_dead_uplink(testbed)
+    change_rules(testbed, f"add fwmark 7 table {REPLY_TABLE}")
+    testbed.start_application(options=[(socket.SOL_SOCKET, socket.SO_MARK, 7)])
+    testbed.start_syntick()
+    wait_until(lambda: testbed.request_echo(service), "the filter's cookies")
+    testbed.relay.rule = lambda segment: completions.append(segment) if segment.is_bare_ack else 0
+    close_silently(testbed.connect(service, FIRST_CLIENT_PORT))
+    completion = wait_until(
+        lambda: next((segment for segment in completions if segment.client_port == FIRST_CLIENT_PORT), None))
+    testbed.relay.rule = lambda segment: 0
+    client = testbed.connect(service, FIRST_CLIENT_PORT)
+    check_echo(client)
+    testbed.relay.deliver_segment(completion)
+    wait_until(lambda: testbed.node.get_counters()["admission_decisions"]["probe_started"], "a keepalive")
+    time.sleep(4)  # longer than any probe
+    check_promise(testbed.node.get_counters()["admission_decisions"]["replaced_abandoned"] == 0,
+                  "a live session was replaced")
+    check_echo(client)
 
 
 @pytest.mark.parametrize("mode", ["always"])
