@@ -5,6 +5,7 @@ import contextlib
 import runpy
 import socket
 import time
+import types
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -148,6 +149,58 @@ def test_a_server_that_is_silent_for_three_minutes_keeps_its_sessions(fleet):
     fleet.check_sessions()
 
 
+def test_a_server_that_reboots_before_its_removal_gets_no_client_until_it_announces(network, launcher, fleet):
+    node, namespace = fleet.servers[0], fleet.servers[0].host.namespace
+    namespace.run_command("tc", "qdisc", "delete", "dev", NODE_INTERFACE, "root")
+    namespace.set_link_loss(NODE_INTERFACE, True)
+    launcher.kill_process(node.bird)
+    time.sleep(OUTAGE_DURATION_S)
+    namespace.set_link_loss(NODE_INTERFACE, False)
+    wait_until(lambda: all("lladdr" in network.router.run_ip(f"neighbour show {address}")
+                           for address in node.host.addresses), "the server answers ARP and NDP")
+    clients = []
+    for address in SERVICE_ADDRESSES * 50:
+        client = fleet.enter_context(network.workstation.namespace.create_socket(get_family(address)))
+        client.setblocking(False)
+        client.connect_ex((address, SERVICE_PORT))
+        client.settimeout(TIMEOUT_S)
+        clients.append(client)
+    time.sleep(2)
+    assert namespace.run_command("ss", "-Htn", f"sport = :{SERVICE_PORT}") == ""
+    node.start_bird()
+    for client in clients:
+        client.send(b"x")
+    assert len({client.family for client in clients if client.recv(100).decode() == node.name}) == 2
+
+
+def test_a_restart_after_a_carrier_loss_moves_no_silent_session(network, launcher, fleet):
+    router, namespace = fleet.router, fleet.servers[0].host.namespace
+    namespace.run_command(SERVICE_ROUTE, "withdraw")
+    router.wait_for_group_size(2)
+    fleet.open_sessions(60)
+    time.sleep(1)  # sync-server-groups reads the buckets after it has changed a group
+    flap_carrier(network, router)
+    router.wait_for_group_size(2)
+    launcher.kill_process(router.group_synchronizer)
+    namespace.run_command(SERVICE_ROUTE, "announce")
+    wait_until(lambda: f"via {fleet.servers[0].host.addresses[0]} " in network.router.run_command(
+        "birdc", "-s", router.control_socket, "show route table servers4"), "the route is back")
+    router.start_group_synchronizer()
+    time.sleep(3)
+    fleet.check_sessions()
+    fleet.use_every_bucket()
+    router.wait_for_group_size(3)
+    fleet.check_sessions()
+
+
+def test_a_router_whose_link_has_no_address_yet_gets_its_hash_policy(network):
+    """sync-server-groups restores the buckets as soon as the address is there."""
+    network.router.run_ip("address flush dev servers scope global")
+    run_in_namespace(network.router, EXAMPLE_DIRECTORY / "configure-router")
+    for family in ("ipv4", "ipv6"):
+        assert network.router.run_command("sysctl", "-n", f"net.{family}.fib_multipath_hash_policy") == "3\n"
+
+
 @pytest.mark.parametrize("end", ["router", "filter"])
 def test_a_filter_whose_session_began_with_a_tentative_address_gets_both_routes(network, launcher, directory,
                                                                                 fleet, end):
@@ -205,6 +258,23 @@ def test_a_stall_between_two_reads_of_bird_removes_no_server(network, monkeypatc
         bird.current_routes = routes
         patch.setattr(time, "monotonic", lambda: time.clock_gettime(time.CLOCK_MONOTONIC) + 200)
         assert departures.find_reasons(set(routes), stale_routes) == {}
+
+
+def test_a_server_that_fails_just_after_its_group_is_created_is_not_taken_for_another(network, capsys):
+    prefix = f"{SERVICE_ADDRESSES[1]}/128"
+    routes = {(host.addresses[1], "servers"): host.addresses[0] for host in network.servers}
+    network.router.run_ip(f"route add {prefix} via {network.servers[0].addresses[1]}", *(
+        f"neighbour replace {address} lladdr 02:00:00:00:00:01 dev servers"  # as with ipvlan
+        for host in network.servers for address in host.addresses))
+    bird = types.SimpleNamespace(read_routes=lambda: {prefix: routes},
+                                 read_sessions=lambda: dict.fromkeys(routes.values(), "server"))
+    script = runpy.run_path(SYNC_SERVER_GROUPS)
+    service = script["Service"](bird, prefix, [])
+    with network.router.enter():
+        service.update_group(script["Kernel"](), routes)
+        (gateway, _), _ = routes.popitem()
+        service.update_group(script["Kernel"](), routes)
+    assert f"{gateway} has no BGP session" in capsys.readouterr().err
 
 
 def test_the_id_of_a_group_that_no_poll_has_seen_is_not_reused(network):
