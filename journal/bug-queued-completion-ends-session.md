@@ -7,7 +7,8 @@ completion, and replaced the connection if its peer then missed the keepalives.
 
 **Fix.** A completion that is 2 s old when its probe starts yields to any segment since its arrival. The first fix ignored the segments of
 those 2 s, and a model tester of the server's tables ended idle sessions with it. That tester also reached the probe from a hold for a full accept
-queue, so the arrival time now outlasts a change of the reason.
+queue, so the arrival time now outlasts a change of the reason. Linux keeps the time to within 10 ms, so a segment that close to the
+completion extends the probe to 10 s. Counting it as later hung clients that reconnect at once, as another tester showed.
 
 **Cost.** If that segment was a late one of an abandoned connection, the new client depends on its own retransmission.
 

@@ -19,6 +19,8 @@ constexpr int64_t kMaxSilenceReportAgeMs = 200;
 constexpr int64_t kMaxSegmentDelayMs = 2000;
 // Once a connection may have answered. Linux answers every second keepalive, so this covers two lost answers.
 constexpr int64_t kMinSilenceAfterAnswerMs = 1750;
+// If a connection's last segment may have come just before or just after a stale completion.
+constexpr int64_t kMinAmbiguousSilenceMs = 10'000;
 // An overload or an outage may lose a submission or its result. After this many in a row, the interval grows.
 constexpr uint8_t kMaxUnansweredCount = 3;
 constexpr int64_t kUnansweredRetryIntervalMs = 1000;
@@ -32,6 +34,11 @@ constexpr int64_t kOverloadLifetimeMs = 2000;
 
 // A valid completion for which the host has no room or no permission yet.
 bool is_blocked(Reason reason) { return reason == Reason::kServerFull || reason == Reason::kFirewallDropped; }
+
+uint64_t hash_destination(const Deferral& deferral) {
+  const Flow& flow = deferral.segment.flow;
+  return hash_flow({}, {{}, flow.destination, 0, flow.destination_port}, 0);
+}
 
 // Forged ACKs and banned clients cannot take the room of those that wait for the application.
 uint32_t get_max_stored_count(Reason reason) {
@@ -131,8 +138,7 @@ std::optional<Deferral> DeferralHandler::pop_due_segment(const LiveKeys& keys, i
     }
     if (held->unanswered_count < kMaxUnansweredCount) ++held->unanswered_count;
     Deferral due = held->deferral;
-    if (held->has_data && now_ms < overload_end_ms_[due.segment.flow.destination_port])
-      due.reason = Reason::kRefused;
+    if (held->has_data && now_ms < overload_end_ms_[hash_destination(due)]) due.reason = Reason::kRefused;
     return due;
   }
   return std::nullopt;
@@ -206,8 +212,9 @@ Reason DeferralHandler::hold_completion(const Deferral& deferral, int64_t now_ms
   if (held == nullptr) return is_bare_ack(deferral.segment) ? final_reason : deferral.reason;
   held->has_data |= !is_bare_ack(deferral.segment);
   const bool is_overdue = deferral.time_ms - held->start_ms >= kMaxHoldMs;
-  if (!is_overdue && deferral.reason == Reason::kServerFull)
-    overload_end_ms_[deferral.segment.flow.destination_port] = deferral.time_ms + kOverloadLifetimeMs;
+  const bool is_from_client = deferral.time_ms == held->start_ms || !is_bare_ack(deferral.segment);
+  if (is_from_client && deferral.reason == Reason::kServerFull)
+    overload_end_ms_[hash_destination(deferral)] = deferral.time_ms + kOverloadLifetimeMs;
   // A refusal may be lost too, so only its record ends the hold.
   held->is_finished = is_overdue && final_reason != Reason::kRefused;
   return is_overdue ? final_reason : deferral.reason;
@@ -229,13 +236,12 @@ DeferralHandler::Result DeferralHandler::probe_connection(const Deferral& deferr
   if (held == nullptr) return {is_bare_ack(deferral.segment) ? Reason::kRefused : Reason::kProbePending};
   if (now_ms - deferral.time_ms > kMaxSilenceReportAgeMs) return {Reason::kProbePending};
   // A completion that has waited for the process or for room yields to any segment since its arrival.
-  const int64_t silence_start_ms = held->start_ms - held->deferral.time_ms >= kMaxSegmentDelayMs
-                                       ? held->deferral.time_ms - kReceiveTimeErrorMs
-                                       : held->start_ms + kReceiveTimeErrorMs;
+  const bool is_stale = held->start_ms - held->deferral.time_ms >= kMaxSegmentDelayMs;
+  const int64_t silence_start_ms = is_stale ? held->deferral.time_ms : held->start_ms;
   const auto has_answer = [&] {
     return held->deferral.last_receive_ms > held->deferral.time_ms + kReceiveTimeErrorMs;
   };
-  if (!held->is_finished && deferral.last_receive_ms > silence_start_ms) {
+  if (!held->is_finished && deferral.last_receive_ms > silence_start_ms + kReceiveTimeErrorMs) {
     // The first may be a delayed segment of an abandoned connection, so an early one only starts it over.
     held->is_finished = has_answer() || now_ms - held->deferral.time_ms >= kMaxSegmentDelayMs;
     held->deferral.last_receive_ms = deferral.last_receive_ms;
@@ -247,7 +253,10 @@ DeferralHandler::Result DeferralHandler::probe_connection(const Deferral& deferr
 
   // A resubmission may come slightly less than an interval after the probe that the last one caused.
   const bool is_last_probe_old = now_ms - held->last_probe_ms >= kRetryIntervalMs - kRetryIntervalMs / 6;
-  if (now_ms - held->start_ms >= (has_answer() ? kMinSilenceAfterAnswerMs : kMinSilenceMs) &&
+  int64_t min_silence_ms = has_answer() ? kMinSilenceAfterAnswerMs : kMinSilenceMs;
+  if (is_stale && deferral.last_receive_ms > silence_start_ms - kReceiveTimeErrorMs)
+    min_silence_ms = kMinAmbiguousSilenceMs;
+  if (now_ms - held->start_ms >= min_silence_ms &&
       held->probe_count >= kMinProbeCount + (is_last_probe_old ? 0 : 1)) {
     held->is_finished = true;
     return {Reason::kReplacedAbandoned};

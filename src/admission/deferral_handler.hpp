@@ -81,7 +81,7 @@ class DeferralHandler {
   TokenBucket first_search_bucket_;
   TokenBucket repeat_search_bucket_;
   std::optional<int64_t> own_handshake_ms_;
-  std::map<uint16_t, int64_t> overload_end_ms_;  // by destination port
+  std::map<uint64_t, int64_t> overload_end_ms_;  // by the hash of the destination
   uint32_t suspected_handshake_count_ = 0;
   int64_t suspicion_end_ms_ = 0;
   Counter search_count_;

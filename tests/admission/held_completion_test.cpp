@@ -115,6 +115,30 @@ TEST_F(HeldCompletionTest, WithDataIsRefusedWithoutAnAttemptWhileItsServiceIsOve
             Reason::kRefused);
 }
 
+TEST_F(HeldCompletionTest, WithDataGetsItsAttemptDespiteSubmissionsAndAnotherAddressesOverload) {
+  Segment segment = draw_completion();
+  defer_segment(add_data(segment));
+  advance_time(kMaxHoldMs / 2 + 100);
+  ++segment.flow.source_port;
+  defer_segment(segment);
+  advance_time(kMaxHoldMs / 2 - 101);
+  ++segment.flow.destination.words[3];
+  defer_segment(segment);
+  EXPECT_EQ(handler->pop_due_segment(keys, now_ms + 1).value_or(Deferral{}).reason, Reason::kServerFull);
+}
+
+TEST_F(HeldCompletionTest, QueuedCompletionReplacesAConnectionThatWasAbandonedJustBeforeIt) {
+  Deferral deferral = make_deferral(draw_completion(), Reason::kTupleInUse);
+  deferral.last_receive_ms = now_ms;
+  now_ms += 3000;  // without a process
+  for (int count = 0; count < 30; ++count, deferral.time_ms = now_ms += 400) {
+    if (handler->handle_segment(deferral, keys, now_ms).reason != Reason::kReplacedAbandoned) continue;
+    EXPECT_GE(count, 25) << "the segment may also have answered the program's keepalive";
+    return;
+  }
+  FAIL() << "the connection was not replaced";
+}
+
 TEST_F(HeldCompletionTest, SparesAConnectionThatHasOpenedDuringItsHold) {
   Deferral deferral = make_deferral(draw_completion(), Reason::kServerFull);
   handler->handle_segment(deferral, keys, now_ms);
@@ -169,7 +193,7 @@ TEST_F(HeldCompletionTest, QueuedCompletionSparesAConnectionThatHasReceivedSegme
   Deferral deferral = make_deferral(draw_completion(), Reason::kTupleInUse);
   now_ms += 10'000;  // without a process
   handler->handle_segment(deferral, keys, now_ms);
-  deferral.last_receive_ms = deferral.time_ms;  // the answer to the program's keepalive
+  deferral.last_receive_ms = deferral.time_ms + 20;  // the answer to the program's keepalive
   for (int count = 0; count < 10; ++count) {
     deferral.time_ms = now_ms += 400;
     EXPECT_EQ(handler->handle_segment(deferral, keys, now_ms).reason, Reason::kProbePending);
