@@ -8,8 +8,6 @@ namespace syntick::server {
 
 // The current packet's completion has replaced the entry of a connection that may still exist.
 inline constexpr uint32_t kReplacedEntryMark = 0x8000'0000;
-// It has been left to conntrack's pickup since.
-inline constexpr uint32_t kPickupMark = kReplacedEntryMark + 1;
 
 // Nonzero once NAT has forwarded a reconstructed SYN of a service without Policy::kForward.
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, uint32_t, 1> has_forwarding{};
@@ -52,7 +50,7 @@ SYNTICK_BPF_FUNCTION int has_forwarded_entry(__sk_buff* packet) {
 // True if NAT forwards the current packet. The rules may treat its source unlike the self-test's, so the
 // entry of its own SYN also counts.
 SYNTICK_INLINE bool detect_forwarding(__sk_buff* packet, const Context& context) {
-  if (context.is_forwarded() || context.scratch->stage == Stage::kConfirmPickup) return true;
+  if (context.is_forwarded()) return true;
   uint32_t* flag = find_value(has_forwarding, 0);
   if (flag == nullptr || (!*flag && (context.scratch->stage != Stage::kSynSent || !may_be_diverted(context))))
       [[likely]]
@@ -85,14 +83,9 @@ SYNTICK_INLINE int pass_to_listener(const Context& context) {
   return kPass;
 }
 
-// Leaves the completion to conntrack's pickup, whose entry checks no sequence numbers. With `should_confirm`,
-// a copy finds out whether the rules have allowed that. Returns the verdict.
-SYNTICK_INLINE int forward_without_entry(__sk_buff* packet, const Context& context, bool should_confirm) {
+// Leaves the completion to conntrack's pickup, whose entry checks no sequence numbers. Returns the verdict.
+SYNTICK_INLINE int forward_without_entry(__sk_buff* packet, const Context& context) {
   if (apply_to_entry(packet, kExpireEntry)) apply_to_entry(packet, kExpireEntry);  // the lookup deletes it
-  if (should_confirm && requeue_copy(packet, *context.scratch, Stage::kConfirmPickup)) {
-    context.count_packet(Steering::kUnprotected);
-    return kPass;
-  }
   record_completion(kAttempted);
   return pass_to_listener(context);
 }
@@ -100,11 +93,9 @@ SYNTICK_INLINE int forward_without_entry(__sk_buff* packet, const Context& conte
 // For a completion whose SYN has left the scratch's `tracked`. Returns the verdict.
 SYNTICK_INLINE int track_forwarded_handshake(__sk_buff* packet, const Context& context) {
   const Stage stage = context.scratch->stage;
-  if (stage == Stage::kTrackedOnInterface) return forward_without_entry(packet, context, false);
-  // Only the listener's server can tell which of the two connections is alive, so both must pass. Rules that
-  // have refused the pickup would refuse the old connection's too.
-  if (test_handshake_mark(kReplacedEntryMark, false) && !test_handshake_mark(kPickupMark, true))
-    return forward_without_entry(packet, context, true);
+  // Only the listener's server can tell which of the two connections is alive, so both must pass.
+  if (test_handshake_mark(kReplacedEntryMark, false) || stage == Stage::kTrackedOnInterface)
+    return forward_without_entry(packet, context);
   return send_missed_segments(
       packet, static_cast<uint32_t>(stage == Stage::kTracked ? Stage::kTrackedOnInterface : Stage::kTracked));
 }
@@ -120,11 +111,6 @@ SYNTICK_INLINE int forward_segment(__sk_buff* packet, const Context& context) {
   if (context.configuration->self_test.conntrack_zone != 0) adopt_self_test_zone();
   const bool has_entry =
       apply_to_entry(packet, kReadEntry) || (stage == Stage::kSynSent && search_zones(packet));
-  if (stage == Stage::kConfirmPickup && has_entry) {
-    record_completion(kAttempted);
-    release_completion(scratch);
-    return kDrop;
-  }
   if (has_entry && fits_entry(tracked, scratch.segment)) [[likely]] {
     if (tracked.tcp_state == TCP_CONNTRACK_SYN_RECV) record_completion(kAttempted);
     return pass_to_listener(context);
@@ -139,28 +125,20 @@ SYNTICK_INLINE int forward_segment(__sk_buff* packet, const Context& context) {
   if (fits_local_socket(packet)) return pass_to_listener(context);
   if (stage == Stage::kRefuse) return refuse_completion(packet);
   if (is_recorded_completion(kOpened)) return reset_client(packet);
-  if (stage == Stage::kResubmit && test_handshake_mark(kAbortMark, false)) {
+  // Conntrack keeps a SYN's entry only after the last rule has accepted it.
+  const bool is_syn_accepted = has_only_syn && tracked.client_end == scratch.segment.sequence;
+  // The delayed ACK of an aborted handshake must not replace the entry of a later connection either.
+  if ((stage == Stage::kResubmit || !is_syn_accepted) && test_handshake_mark(kAbortMark, false)) {
     record_completion(kOpened);
     return kDrop;
   }
-  // Conntrack keeps a SYN's entry only after the last rule has accepted it.
-  if (has_only_syn && tracked.client_end == scratch.segment.sequence)
-    return track_forwarded_handshake(packet, context);
-  // NFQUEUE has delayed the pickup.
-  if (has_entry && !has_only_syn && test_handshake_mark(kPickupMark, false)) {
-    record_completion(kAttempted);
-    return pass_to_listener(context);
-  }
+  if (is_syn_accepted) return track_forwarded_handshake(packet, context);
   if (has_entry && (tracked.status & IPS_SEEN_REPLY) != 0 && tracked.tcp_state >= TCP_CONNTRACK_ESTABLISHED &&
       tracked.tcp_state <= TCP_CONNTRACK_CLOSE_WAIT) {
     test_handshake_mark(kReplacedEntryMark, true);
   }
   const uint32_t hooks = find_hooks(packet);
   if ((hooks & kNatHook) == 0) return pass_to_listener(context);  // the rule is gone
-  // This copy still has the claim on its handshake.
-  if (stage == Stage::kConfirmPickup)
-    return submit_syn(packet, hooks,
-                      hash_handshake(bpf::get_words(scratch.segment.flow), scratch.segment.sequence));
   const int verdict =
       stage == Stage::kSynSent ? apply_syn_verdict(packet, hooks) : claim_handshake(packet, hooks);
   return verdict == kMayOpen ? pass_to_listener(context) : verdict;

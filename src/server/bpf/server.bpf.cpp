@@ -151,7 +151,6 @@ SYNTICK_INLINE int run_stage(__sk_buff* packet, const Context& context) {
     case Stage::kTrackedOnInterface:
     case Stage::kPickedUp:
     case Stage::kTrackedWithoutSyn:
-    case Stage::kConfirmPickup:
       break;
     case Stage::kConfirm:
     case Stage::kConfirmAndDeliver:

@@ -52,7 +52,6 @@ enum class Stage : uint8_t {
   kPickedUp = 16,            // conntrack got an ACK instead, as in the middle of a connection
   kBacklogFull = 17,         // the backlog has refused its second pass, so the process must hold it
   kTrackedWithoutSyn = 24,   // like kTracked, after a SYN that the rules exempt from conntrack
-  kConfirmPickup = 27,       // finds out whether conntrack has picked up a forwarded completion
 };
 
 // A packet's tc_index is kStageBase plus its Stage. Otherwise that field is 0, or a lower device's class.

@@ -53,7 +53,7 @@ def flush_conntrack(namespace):
 
 
 @contextlib.contextmanager
-def queue_client_packets(testbed, interval_s=0.001, match="", before_verdict=lambda: None):
+def queue_client_packets(testbed, interval_s=0.001, match="", before_verdict=lambda: None, chain="INPUT"):
     """Pass the clients' segments with iptables' `match` through NFQUEUE, whose consumer accepts each."""
     def send_request(message_type, attribute_type, value):
         body = struct.pack("=4xHH", 4 + len(value), attribute_type) + value
@@ -71,7 +71,8 @@ def queue_client_packets(testbed, interval_s=0.001, match="", before_verdict=lam
         send_request(2, 1, struct.pack("B3x", 1))  # binds queue 0
         send_request(2, 2, struct.pack("!IB3x", 0, 1))  # asks for metadata only
         for program, address in zip(("iptables-nft", "ip6tables-nft"), SELF_TEST_ADDRESSES):
-            testbed.server.run_command(program, *f"-A INPUT -p tcp ! -s {address} {match} -j NFQUEUE".split())
+            rule = f"-A {chain} -p tcp ! -s {address} {match} -j NFQUEUE"
+            testbed.server.run_command(program, *rule.split())
         with repeat_in_background(accept_packet, interval_s):
             yield
 

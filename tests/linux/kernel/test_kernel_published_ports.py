@@ -20,14 +20,17 @@ from support.filter_tier import FilterTier
 from support.foreign_programs import TCX_EGRESS, list_tcx_programs
 from support.kernel_host import INTERFACE, SELF_TEST_ADDRESSES, SERVICES, check_echo
 from support.linux_clients import FIRST_CLIENT_PORT, RESET_ON_CLOSE, close_silently, run_clients
+from support.packet_relay import DROP
 from support.processes import run_syntick
 from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, CONTAINER_SERVICES, CONTAINER_SUBNET,
                                  PUBLISHED_PORT, get_subnet_addresses, load_ruleset)
 from support.waiting import TIMEOUT_S, wait_until
+from test_kernel_netfilter import queue_client_packets
 
 pytestmark = [pytest.mark.root, pytest.mark.slow]
 
 SYN = "tcp flags syn / syn,ack"
+REQUIRE_SYN = "ct state new tcp flags & (syn | ack) != syn drop"
 
 
 @pytest.fixture
@@ -220,15 +223,16 @@ def test_publishing_another_port_ends_no_local_session(create_testbed):
         check_echo(client)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rules refuse the completion's pickup")
 def test_port_of_a_forgotten_session_can_be_reused_where_a_new_connection_needs_a_syn(testbed):
-    add_forward_rules(testbed, "ct state new tcp flags & (syn | ack) != syn drop")
+    add_forward_rules(testbed, REQUIRE_SYN)
     run_clients(lambda service, port: close_silently(open_session(testbed, service, port)))
     testbed.insert_filter()
     testbed.check_issuer(run_clients(functools.partial(testbed.request_echo, timeout_s=10)))
 
 
-@pytest.mark.parametrize("marked_port", ["dport", pytest.param("sport", marks=pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="the picked-up entry lacks the SYN's mark"))])
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the picked-up entry lacks the SYN's mark")
+@pytest.mark.parametrize("marked_port", ["dport", "sport"])
 def test_port_of_a_forgotten_session_can_be_reused_where_packets_need_a_mark(testbed, marked_port):
     def reuse_port():
         port = next(ports)
@@ -317,6 +321,50 @@ def test_replayed_completion_leaves_the_entry_of_a_later_session(create_testbed)
     for client in clients:
         check_echo(client)
     assert testbed.node.get_counters()["steering"]["syn_submitted"] == submitted_count
+
+
+@pytest.mark.parametrize("ruleset, is_reset_lost", [
+    *itertools.product(("queue_except_syn", "queue_all"), (False, True)), ("strict", False),
+    pytest.param("strict", True, marks=pytest.mark.xfail(
+        strict=True, raises=pytest.fail.Exception, reason="the stale completion replaces the entry"))])
+def test_delayed_completion_ends_no_later_session(create_testbed, ruleset, is_reset_lost):
+    def withhold_completion(segment):
+        if not (segment.is_to_server and segment.is_bare_ack):
+            return 0
+        completions.setdefault(segment.client_port, segment)
+        return DROP
+
+    def abort_handshake(service, port):
+        with testbed.connect(service, port) as client:
+            client.setsockopt(*RESET_ON_CLOSE)
+            if is_reset_lost:
+                close_silently(client)
+        wait_until(lambda: port in completions, "the withheld completion")
+
+    testbed = publish_port(create_testbed(round_trip_s=0))
+    add_forward_rules(testbed, "ct state invalid drop")
+    testbed.insert_filter()
+    completions = {}
+    testbed.relay.rule = withhold_completion
+    run_clients(abort_handshake)
+    testbed.relay.rule = lambda _: 0
+    clients = run_clients(functools.partial(open_session, testbed))
+    with contextlib.ExitStack() as stack:
+        if ruleset == "strict":
+            add_forward_rules(testbed, REQUIRE_SYN)
+        else:
+            stack.enter_context(queue_client_packets(testbed, chain="FORWARD",
+                                                     match="" if ruleset == "queue_all" else "! --syn"))
+        time.sleep(0.3)  # until the sessions' delayed ACKs have passed
+        for completion in completions.values():
+            testbed.relay.deliver_segment(completion)
+        time.sleep(4)  # until the container's server has probed the sessions
+        try:
+            for client in clients:
+                client.settimeout(5)
+                check_echo(client)
+        except (ConnectionError, TimeoutError) as error:
+            pytest.fail(f"a session has ended: {error!r}")
 
 
 @pytest.mark.parametrize("exempts_self_test", [False, pytest.param(True, marks=pytest.mark.xfail(
