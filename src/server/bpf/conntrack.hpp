@@ -248,6 +248,24 @@ SYNTICK_INLINE bool is_reversed(const TrackedFlow& tracked) {
                               (tracked.status & kPortClashStatus) == kPortClashStatus);
 }
 
+// For a reversed entry with NAT. Returns whether it leads to a connection. Such entries outlive the maps at a
+// detach or with the interface, so this restores what the program had learned from their handshakes.
+SYNTICK_BPF_FUNCTION int adopt_reversed_entry(__sk_buff* packet) {
+  const Scratch* scratch = find_value(scratch_map, 0);
+  ConntrackState* state = find_value(conntrack_state, 0);
+  uint32_t* port_clash_flag = find_value(has_port_clash, 0);
+  if (scratch == nullptr || state == nullptr || port_clash_flag == nullptr || scratch->is_self_test)
+    return false;
+  bpf_sock* socket = find_socket(packet, scratch->tracked.local_flow);
+  if (socket == nullptr) return false;
+  const bool is_listener = socket->state == BPF_TCP_LISTEN;
+  release_socket(socket);
+  if (is_listener) return false;
+  state->has_translated_flows = state->has_reversed_entries = true;
+  if ((scratch->tracked.status & kPortClashStatus) == kPortClashStatus) *port_clash_flag = true;
+  return true;
+}
+
 // True if netfilter sends the flow to a socket that the program has not looked up. False for the entry of a
 // reconstructed handshake, whose early segments Linux would reset.
 SYNTICK_BPF_FUNCTION int is_translated_flow(__sk_buff* packet) {
@@ -255,7 +273,7 @@ SYNTICK_BPF_FUNCTION int is_translated_flow(__sk_buff* packet) {
   if (scratch == nullptr || !apply_to_entry(packet, kReadEntry)) return false;
   const TrackedFlow& tracked = scratch->tracked;
   if ((tracked.status & IPS_NAT_MASK) == 0) return false;
-  if (tracked.is_reply) return !is_reversed(tracked);
+  if (tracked.is_reply) return !is_reversed(tracked) || adopt_reversed_entry(packet);
   // Conntrack may have picked a connection up again, after it lost the first entry.
   return (tracked.status & IPS_SEEN_REPLY) != 0 || tracked.tcp_state == TCP_CONNTRACK_ESTABLISHED;
 }

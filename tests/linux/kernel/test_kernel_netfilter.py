@@ -561,6 +561,29 @@ def test_connection_with_a_translated_port_outlives_a_forced_detach(testbed):
     check_echo(client)
 
 
+@pytest.mark.parametrize("mode", [FILTER])
+@pytest.mark.parametrize("ports", [[REDIRECT_PORT], [REDIRECT_PORT, SERVICE_PORT]],
+                         ids=["one_listener", "two_listeners"])
+def test_redirected_session_outlives_a_start_after_detach(testbed, ports):
+    def open_cookie_session(service):
+        client = testbed.connect(service)
+        is_cookie = has_cookie(client)
+        check_echo(client)
+        return is_cookie and client
+
+    replace_ruleset(testbed, REDIRECT)
+    for port in ports:
+        testbed.start_application(port=port)
+    testbed.start_syntick()
+    clients = [wait_until(lambda: open_cookie_session(service), "a cookie session") for service in SERVICES]
+    testbed.remove_filter()
+    run_syntick("server", "detach", "--force", "--interface", INTERFACE)
+    testbed.node.process.wait(TIMEOUT_S)
+    testbed.start_server()
+    for client in clients:
+        check_echo(client)
+
+
 @without_cookies
 def test_redirected_port_serves_clients_in_their_own_zone(testbed):
     ipv4_address, ipv6_address = CLIENT_ADDRESSES
