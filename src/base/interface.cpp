@@ -18,6 +18,12 @@ Interface find_any_interface(const std::string& name) {
   return {name, index};
 }
 
+void require_same_interface(const Interface& interface) {
+  const uint32_t index = if_nametoindex(interface.name.c_str());
+  if (index == 0 || index == interface.index) return;
+  throw std::runtime_error(fmt::format("interface {} was recreated; restart the process", interface.name));
+}
+
 uint16_t get_link_type(const Interface& interface) {
   return control_interface(interface.name, SIOCGIFHWADDR).ifr_hwaddr.sa_family;
 }

@@ -18,6 +18,10 @@ Interface find_interface(const std::string& name);
 // The same for any link type.
 Interface find_any_interface(const std::string& name);
 
+// Throws if another device has taken the name of `interface`. A node's programs ended with the old device,
+// and loading them again needs a new process's capabilities.
+void require_same_interface(const Interface& interface);
+
 // An ARPHRD_ constant.
 uint16_t get_link_type(const Interface& interface);
 uint32_t get_mtu(const Interface& interface);

@@ -79,7 +79,7 @@ void Supervisor::run(WorkerContext& context) {
   }
   repeat_check(context, std::array{host_check_event_.get()}, [&] {
     if (is_detached()) return false;
-    require_same_interface();
+    require_same_interface(interface_);
     publish_problems(check_host(key_reader_.get_live_keys(get_unix_time_ms())));
     return true;
   });
@@ -133,13 +133,6 @@ void Supervisor::check_devices() {
   const std::scoped_lock lock(mutex_);
   if (std::exchange(device_state_, state) != state || has_new_routes)
     eventfd_write(host_check_event_.get(), 1);
-}
-
-// All state ended with the old device, and loading the programs again needs a new process's capabilities.
-void Supervisor::require_same_interface() const {
-  const uint32_t index = if_nametoindex(interface_.name.c_str());
-  if (index == 0 || index == interface_.index) return;
-  throw std::runtime_error(fmt::format("interface {} was recreated; restart the process", interface_.name));
 }
 
 // If a check cannot be made, the policies stay as they were.

@@ -67,7 +67,6 @@ class Supervisor {
                        const LiveKeys& keys);
   void add_removed_services(const ServiceSet& present);
   void update_policies(const HostReport& report);
-  void require_same_interface() const;
   void publish_problems(const Problems& problems);
 
   Interface interface_;

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import pathlib
 import signal
+import subprocess
 import time
 
 import pytest
@@ -13,7 +14,7 @@ from support.foreign_programs import XDP_FLAGS, attach_xdp_program
 from support.frames import FILTER_INTERFACE, ROUTER_INTERFACE, FilterLink
 from support.processes import NodeLauncher, run_command, run_syntick
 from support.tunnel import make_syn
-from support.waiting import wait_until
+from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.root
 
@@ -249,6 +250,18 @@ def test_a_removed_interface_is_reported(link):
     node = link.start_filter()
     link.host.run_ip(f"link delete {FILTER_INTERFACE}")
     wait_until(lambda: "was removed" in get_problems(node), "the removal to be reported")
+
+
+def test_filter_exits_for_a_restart_when_its_interface_is_recreated(link):
+    with subprocess.Popen(link.make_filter_command(), stderr=subprocess.PIPE, text=True) as process:
+        try:
+            wait_until(link.get_program_id, "the program")
+            link.host.run_ip(f"link delete {FILTER_INTERFACE}",
+                             f"link add {FILTER_INTERFACE} type veth peer unused0")
+            assert "was recreated" in process.communicate(timeout=TIMEOUT_S)[1]
+            assert process.returncode == 1
+        finally:
+            process.kill()
 
 
 @pytest.mark.guest

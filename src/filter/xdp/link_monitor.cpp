@@ -67,7 +67,10 @@ LinkMonitor::LinkMonitor(const Topology& topology, const ServiceSet& services, F
 void LinkMonitor::run_loop(WorkerContext& context) {
   while (context.continue_running()) {
     notifications_.discard_notifications();
-    context.run_blocking([this] { update_report(); });
+    context.run_blocking([this] {
+      require_same_interface(interface_);
+      update_report();
+    });
     context.wait_for_input(
         notifications_.get_descriptor(),
         std::max<int64_t>(next_sample_ms_ - get_monotonic_ms(), 0) * kNanosecondsPerMillisecond);

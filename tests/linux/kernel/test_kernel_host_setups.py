@@ -1,5 +1,7 @@
 """Hosts that limit connections, forward for others, route by policy, or change while the server runs."""
 
+import contextlib
+import signal
 import socket
 import subprocess
 import threading
@@ -174,6 +176,19 @@ def test_restarts_reset_nobody_while_a_ban_list_grows(testbed):
     finally:
         is_stopping.set()
         thread.join()
+
+
+@pytest.mark.xfail(strict=True, raises=ConnectionError, reason="the program ends with the old device")
+@pytest.mark.parametrize("mode", ["filter"])
+def test_recreated_interface_resets_no_client_before_the_restart(testbed):
+    testbed.start_application()
+    testbed.start_syntick()
+    testbed.node.stop(signal.SIGKILL)
+    testbed.server.run_ip(f"link delete {INTERFACE}")
+    add_veth(testbed.gateway, INTERFACE, testbed.server, INTERFACE)
+    testbed.configure_addresses(INTERFACE)
+    with contextlib.suppress(TimeoutError):  # the client may wait for the restart
+        wait_until(lambda: testbed.request_echo(SERVICES[0]), "a cookie connection")
 
 
 def test_process_exits_for_a_restart_when_its_interface_is_recreated(host):
