@@ -7,7 +7,8 @@ seconds lost its sessions.
 so a stall of 2 s while a server reconnected looked like a withdrawal. That fits an intermittent failure of
 `test_no_fault_of_syntick_or_bird_moves_a_session`, which was not itself reproduced.
 
-**Fix.** A silent server stays for 30 s. Routes are read again after the sessions, and one poll adds at most 2 s to any timeout. A router
+**Fix.** A silent server stays for 30 s. Routes are read again after the sessions, and one poll adds at most 2 s to a timeout, or 10 s to
+that one. With 2 s, a busy router kept a dead server for over a minute (`test_slow_polls_do_not_delay_the_removal_of_a_dead_server`). A router
 cannot tell a longer pause from death, so that still moves the buckets.
 
 **Cost.** A dead host's share of new connections fails for 34 s instead of 7.

@@ -6,6 +6,7 @@ import runpy
 import socket
 import time
 import types
+import types
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -149,12 +150,15 @@ def test_a_server_that_is_silent_for_three_minutes_keeps_its_sessions(fleet):
     fleet.check_sessions()
 
 
-def test_a_server_that_reboots_before_its_removal_gets_no_client_until_it_announces(network, launcher, fleet):
+@pytest.mark.parametrize("downtime_s", [OUTAGE_DURATION_S, pytest.param(0, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a fast reboot looks like a restart of BIRD"))])
+def test_a_server_that_reboots_before_its_removal_gets_no_client_until_it_announces(network, launcher, fleet,
+                                                                                    downtime_s):
     node, namespace = fleet.servers[0], fleet.servers[0].host.namespace
     namespace.run_command("tc", "qdisc", "delete", "dev", NODE_INTERFACE, "root")
     namespace.set_link_loss(NODE_INTERFACE, True)
     launcher.kill_process(node.bird)
-    time.sleep(OUTAGE_DURATION_S)
+    time.sleep(downtime_s)
     namespace.set_link_loss(NODE_INTERFACE, False)
     wait_until(lambda: all("lladdr" in network.router.run_ip(f"neighbour show {address}")
                            for address in node.host.addresses), "the server answers ARP and NDP")
@@ -236,6 +240,19 @@ def test_no_client_is_refused_while_a_routed_filter_cannot_be_resolved(network, 
         time.sleep(4)  # a resolution fails after 3 s
         namespace.set_sysctl(f"net.ipv4.conf.{NODE_INTERFACE}.arp_ignore", 0)
         namespace.add_addresses(NODE_INTERFACE, f"{network.filter.addresses[1]}/64")
+
+
+def test_slow_polls_do_not_delay_the_removal_of_a_dead_server(network, monkeypatch):
+    prefix, start_time = f"{SERVICE_ADDRESSES[0]}/32", time.monotonic()
+    routes = {(host.addresses[0], "servers"): host.addresses[0] for host in network.servers}
+    dead_path = ("198.18.1.99", "servers")
+    bird = types.SimpleNamespace(read_routes=lambda: {prefix: routes}, read_sessions=dict)
+    with network.router.enter():
+        departures = runpy.run_path(str(SYNC_SERVER_GROUPS))["Departures"](bird, prefix)
+        for elapsed_s in range(0, 33, 8):
+            monkeypatch.setattr(time, "monotonic", lambda: start_time + elapsed_s)
+            reasons = departures.find_reasons({*routes, dead_path}, routes)
+            assert reasons.keys() == ({dead_path} if elapsed_s == 32 else set())
 
 
 def test_a_stall_between_two_reads_of_bird_removes_no_server(network, monkeypatch):
