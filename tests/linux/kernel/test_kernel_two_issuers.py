@@ -17,12 +17,14 @@ from support.linux_clients import FAST_OPEN_CONNECT, FIRST_CLIENT_PORT, run_clie
 from support.packet_relay import DROP
 from support.routed_host import STATEFUL_FIREWALL, get_network_statistics, load_ruleset
 from support.scripted_tcp import Connector, PortDemultiplexer
+from support.slots import get_remaining_slot_s
 from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.root
 
 # The clients' timers back off while the test holds their packets.
 CLIENT_TIMEOUT_S = 8 * TIMEOUT_S
+SLOT_LENGTH_S = 70
 LATER_PACKETS = ("other_syn_ack", "ack", "data", "syn")
 # Which SYN-ACK arrives first, and the order of those later packets that are not lost.
 DELIVERY_ORDERS = [(index, order) for index in (0, 1) for count in range(len(LATER_PACKETS) + 1)
@@ -104,6 +106,8 @@ def start_flood(testbed):
 
 
 def end_flood(testbed):
+    # Cookies last until their slot ends, so let that be in 20 s.
+    time.sleep((get_remaining_slot_s(SLOT_LENGTH_S) - 20) % SLOT_LENGTH_S)
     with testbed.run_flood():
         wait_for_issuer(testbed, is_cookie=True)
         yield
