@@ -75,13 +75,13 @@ def _run_machine(settings: RunSettings, output_directory: Path) -> Path:
 
 def _measure_filter_capacity(original: Scenario, flood: Flood, output_directory: Path) -> float:
     """The most SYNs that the filters of t = 0 answer in a second."""
-    capacity_pps = 0.0
+    capacity_pps = max_offered_pps = 0.0
     while True:
         answered_pps, offered_pps = _run_calibration(original, flood, output_directory)
-        capacity_pps = max(capacity_pps, answered_pps)
+        capacity_pps, max_offered_pps = max(capacity_pps, answered_pps), max(max_offered_pps, offered_pps)
         can_grow = offered_pps >= MIN_CALIBRATION_DELIVERY * flood.rate_pps
         overload = TARGET_CALIBRATION_OVERLOAD if can_grow else MIN_CALIBRATION_OVERLOAD
-        if 0 < overload * capacity_pps <= offered_pps:
+        if 0 < overload * capacity_pps <= max_offered_pps:
             print(f"Measured capacity: {format_count(capacity_pps)} SYN/s\n", flush=True)
             return capacity_pps
         if not capacity_pps or not can_grow:
