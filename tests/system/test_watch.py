@@ -16,6 +16,7 @@ import pytest
 from harness.clock import FakeClock
 from harness.errors import LabError
 from support.fleet import Fleet
+from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.lab_programs import SynFlood
 from support.processes import SYNTICK, run_command, run_syntick
 from support.routed_fleet import RoutedFleet
@@ -260,3 +261,17 @@ def test_watch_restores_a_filter_on_a_full_disk(fleet, tmp_path):
     with WatchProcess(make_disk_fault_command(fleet, FULL_DISK, "watch"), tmp_path) as watch:
         wait_until(lambda: "No space left" in watch.read_log(), "a failed write of the record")
     assert "insert" in command_path.read_text()
+
+
+@pytest.mark.root
+@pytest.mark.slow
+@parametrize_trigger("is_disk_full", BrokenPromiseError, "the record stays `ejected` after the restoration")
+def test_watch_ejects_a_restored_filter_again(fleet, clock, tmp_path, is_disk_full):
+    command_path = write_route_record(fleet, "ejected")
+    command = make_disk_fault_command(fleet, FULL_DISK if is_disk_full else "true", "watch")
+    with WatchProcess(command, tmp_path):
+        wait_until(lambda: "insert" in command_path.read_text(), "the restoration")
+        clock.set_offset(300)
+        with contextlib.suppress(LabError):
+            wait_until(lambda: "remove" in command_path.read_text(), "the ejection", timeout_s=12)
+    check_promise("remove" in command_path.read_text(), "a filter with a wrong clock stayed in the path")

@@ -1,0 +1,131 @@
+"""Known issues: a genuine completion is served twice, or neither served nor reset."""
+
+import itertools
+import socket
+import time
+
+import pytest
+
+from support.fleet import wait_for_generation
+from support.kernel_host import SERVICE_IPV4, Application, KernelHost
+from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
+from support.routed_host import STATEFUL_FIREWALL, load_ruleset
+from support.scripted_tcp import Connector, PortDemultiplexer, get_payload
+from support.waiting import TIMEOUT_S, wait_until
+from test_kernel_cookie_validity import REQUEST, is_request_served, wait_for_lease_renewal
+from test_kernel_key_changes import STRICT_TRACKING, create_next_keyring, install_keyring
+
+pytestmark = [pytest.mark.root, pytest.mark.slow]
+
+# Twice the time for which a completion waits for its key.
+HANG_TIMEOUT_S = 10
+SO_SNDBUFFORCE = 32
+
+
+def create_connector(link):
+    link = PortDemultiplexer(link)
+    return Connector(link, link, SERVICE_IPV4)
+
+
+def check_served_or_reset(link, port, retransmissions=()):
+    deadline_s = time.monotonic() + HANG_TIMEOUT_S
+    while True:
+        link.send_packets(*retransmissions)
+        replies = iter(lambda: link.receive_packet(port, 0.5), None)
+        if any(get_payload(reply) or reply["TCP"].flags.R for reply in replies):
+            return
+        check_promise(time.monotonic() < deadline_s, f"the client on {port=} was neither served nor reset")
+
+
+@parametrize_trigger("can_receive", BrokenPromiseError, "a retransmission is valid on every server")
+def test_request_is_served_once_if_a_server_cannot_transmit(
+        host, nodes, keyring_path, connect_tunnel, can_receive):
+    """The client gets no reply from the first server, and its retransmission reaches the second."""
+    host.start_application()
+    host.start_server()
+    connection = create_connector(connect_tunnel(nodes.start_filter())).request_cookie()
+    if can_receive:
+        assert is_request_served(host.open_link(), connection.make_segment(REQUEST))
+    other_host = host.enter_context(KernelHost(nodes, keyring_path))
+    other_host.start_application()
+    other_host.start_server()
+    served_count = can_receive + is_request_served(other_host.open_link(), connection.make_segment(REQUEST))
+    check_promise(served_count == 1, f"{served_count=}")
+
+
+@parametrize_trigger("has_ack_flood", BrokenPromiseError, "a bare ACK is dropped without a search budget")
+def test_client_with_a_revoked_cookie_is_reset_in_an_ack_flood(host, keyring_path, has_ack_flood):
+    host.start_application("greeting")
+    node, link = host.start_server(), host.open_link()
+    connector = create_connector(link)
+    forged_ack, *completions = [connector.request_cookie().make_segment() for _ in range(100)]
+    install_keyring(create_next_keyring(keyring_path), keyring_path)
+    wait_for_generation(node, 2)
+    wait_for_lease_renewal()
+    if has_ack_flood:
+        for port in range(30_000, 46_000):  # twice the burst of the search budget
+            forged_ack["TCP"].sport = port
+            link.send_packets(forged_ack)
+    link.send_packets(*completions)
+    for completion in completions:
+        check_served_or_reset(connector.server_link, completion.sport)
+
+
+@parametrize_trigger("has_health_checks", BrokenPromiseError, "the firewall drops it as a dead session")
+def test_completion_before_its_key_is_answered_behind_a_stateful_firewall(
+        host, nodes, keyring_path, has_health_checks):
+    def send_health_check():
+        if has_health_checks:
+            connector.request_cookie()
+        time.sleep(0.1)
+
+    def poll_decision():
+        send_health_check()
+        decisions = node.get_counters()["admission_decisions"]
+        return decisions["awaiting_key"] or decisions["dead_session"]
+
+    next_path = create_next_keyring(keyring_path)
+    host.start_application()
+    host.start_server(keyring=next_path)
+    completion = create_connector(host.open_link()).request_cookie(port=10_000).make_segment()
+    host = host.enter_context(KernelHost(nodes, keyring_path))
+    load_ruleset(host.server, STATEFUL_FIREWALL)
+    host.server.set_sysctl(*STRICT_TRACKING)
+    host.start_application("greeting")
+    node, connector = host.start_server(), create_connector(host.open_link())
+    for _ in range(20):
+        send_health_check()
+    connector.server_link.send_packets(completion)
+    wait_until(poll_decision, "a decision on the completion")
+    install_keyring(next_path, keyring_path)
+    wait_for_generation(node, 2)
+    check_served_or_reset(connector.server_link, completion.sport)
+
+
+@parametrize_trigger("is_in_window", BrokenPromiseError, "a segment in the old window is not validated")
+def test_cookie_near_the_end_of_a_time_wait_stream_is_answered(host, is_in_window):
+    def get_distance(pair):
+        return pair[1].syn_ack.seq - pair[0].syn_ack.seq
+
+    def request_cookie(sequence):
+        syn = connector.make_syn(port=10_000)
+        syn["TCP"].seq = sequence
+        return connector.request_cookie(syn)
+
+    listener = host.create_listener(options=[(socket.SOL_SOCKET, SO_SNDBUFFORCE, 1 << 22)])
+    listener.settimeout(TIMEOUT_S)
+    host.start_server()
+    connector = create_connector(host.open_link())
+    # The nearest two of 600 cookies for one tuple are tens of kilobytes apart.
+    connections = sorted(map(request_cookie, range(0, 60_000_000, 100_000)),
+                         key=lambda connection: connection.syn_ack.seq)
+    old, new = min(((old, new) for old, new in itertools.pairwise(connections)
+                    if old.syn_ack.ack < new.syn_ack.ack and get_distance((old, new)) > 10), key=get_distance)
+    old.send_segment()
+    with listener.accept()[0] as server_socket:
+        server_socket.sendall(bytes(get_distance((old, new)) + 100 if is_in_window else 1))
+    old.receive_until(lambda: old.has_received_fin)
+    old.close()
+    old.receive_until(lambda: old.received_packets[-1].ack == old.syn_ack.ack + 1)
+    Application(listener, "echo")
+    check_served_or_reset(new.link, new.port, [new.make_segment(REQUEST)])
