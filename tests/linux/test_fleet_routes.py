@@ -5,10 +5,11 @@ import time
 
 import pytest
 
-from linux.network import SERVICES
+from linux.network import NODE_INTERFACE, SERVICES
 from linux.sessions import Sessions
 from support.filter_tier import FILTER_SYN_ACKS, FORWARDED_SEGMENTS, FilterTier
 from support.fleet import parse_events
+from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.waiting import wait_until
 
 pytestmark = [pytest.mark.root, pytest.mark.slow, pytest.mark.sanitized]
@@ -119,3 +120,20 @@ def test_ack_flood_is_named_by_status_and_watch(lab):
         assert watch.wait_for_event("flood_started")["kind"] == "ack"
         assert f"Flood:   ACK flood on {SERVICES[0]}, " in lab.run_text("status")
     assert watch.wait_for_event("flood_ended")["peak_rate"] > 0
+
+
+@parametrize_trigger("changes_mac_address", BrokenPromiseError,
+                     "the router's IPv6 neighbour entry keeps the filter's old MAC address")
+def test_a_removed_filter_is_inserted_again(lab, changes_mac_address):
+    router, host = lab.network.router, lab.network.filter
+    router.set_sysctl("net.ipv6.neigh.filters.base_reachable_time_ms", 600_000)  # outlasts a slow run
+    host.namespace.set_sysctl(f"net.ipv4.conf.{NODE_INTERFACE}.arp_notify", 1)  # shortens the wait below
+    lab.run_text("insert")
+    router.run_command(*lab.router.filter_route, "remove", host.addresses[0])  # without the drain
+    if changes_mac_address:
+        mac_address = "02:00:00:00:02:77"
+        host.namespace.run_ip(f"link set {NODE_INTERFACE} address {mac_address}")
+        wait_until(lambda: mac_address in router.run_ip(f"neighbour show {host.addresses[0]}"),
+                   "the router's IPv4 neighbour entry has the new MAC address")
+    result = lab.run_json("insert", expected_code=None)
+    check_promise(result["inserted"], f"`insert` failed: {result}")
