@@ -3,7 +3,8 @@
 - **Found by** a model tester of the server's tables. It was a regression of [another fix](bug-delayed-segment-ends-probe.md).
 - **Symptom:** a stale completion reached a session with an RTT of 400 ms. It answered the first keepalive, lost one later answer, and was reset: 20 of 20.
 - **Cause:** every answer in the first 2 s started a new round of 1 s. Linux answers one keepalive per 500 ms, so each round depended on one packet.
-- **Fix:** a second answer ends the hold. The round after the first starts with a keepalive and lasts 1.75 s, which covers two lost answers at RTTs up to 950 ms.
-- **Cost:** an abandoned connection with one delayed segment is replaced 0.6 s later. If two arrive in different retry intervals, it counts as live, as in the
-  release. An outage that covers the whole second round still ends a session, as one that covers the first does.
-- **Test:** `ConnectionThatHasAnsweredAProbeSurvivesTwoLostAnswers`.
+- **Fix:** the round after an answer starts with a keepalive and lasts 1.75 s, which covers two lost answers at RTTs up to 950 ms.
+  Ending the hold at the second answer hung the new client after two delayed segments, as a model tester of this fix showed.
+- **Cost:** an abandoned connection with one delayed segment is replaced 0.6 s later.
+  An outage that covers a whole later round still ends a session, as one that covers the first does.
+- **Test:** `ConnectionThatHasAnsweredAProbeSurvivesTwoLostAnswers` and `ReplacesAnAbandonedConnectionAfterTwoDelayedSegments`.

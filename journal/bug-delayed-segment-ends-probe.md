@@ -4,6 +4,6 @@ A model tester of the whole cluster found it by reading. A client that reused th
 
 **Cause.** Any segment in the old connection's window counted as its peer's answer, and ended the hold.
 
-**Fix.** In the first 2 s, such a segment starts the probe over, [once](bug-answered-probe-ends-session.md). **Cost:** a live connection gets a few more keepalives.
+**Fix.** In the first 2 s, such a segment starts the probe over, [for longer](bug-answered-probe-ends-session.md). **Cost:** a live connection gets a few more keepalives.
 
 **Test.** `DelayedSegmentOfAnAbandonedConnectionOnlyPostponesItsReplacement`.

@@ -242,8 +242,8 @@ DeferralHandler::Result DeferralHandler::probe_connection(const Deferral& deferr
     return held->deferral.last_receive_ms > held->deferral.time_ms + kReceiveTimeErrorMs;
   };
   if (!held->is_finished && deferral.last_receive_ms > silence_start_ms + kReceiveTimeErrorMs) {
-    // The first may be a delayed segment of an abandoned connection, so an early one only starts it over.
-    held->is_finished = has_answer() || now_ms - held->deferral.time_ms >= kMaxSegmentDelayMs;
+    // That may be a delayed segment of an abandoned connection, so an early one only starts it over.
+    held->is_finished = now_ms - held->deferral.time_ms >= kMaxSegmentDelayMs;
     held->deferral.last_receive_ms = deferral.last_receive_ms;
     held->start_ms = held->last_probe_ms = now_ms;
     held->probe_count = 1;

@@ -139,6 +139,15 @@ TEST_F(HeldCompletionTest, QueuedCompletionReplacesAConnectionThatWasAbandonedJu
   FAIL() << "the connection was not replaced";
 }
 
+TEST_F(HeldCompletionTest, ReplacesAnAbandonedConnectionAfterTwoDelayedSegments) {
+  Deferral deferral = make_deferral(draw_completion(), Reason::kTupleInUse);
+  for (int count = 0; count < 12; ++count, deferral.time_ms = now_ms += 300) {
+    if (count == 1 || count == 2) deferral.last_receive_ms = now_ms - 100;
+    if (handler->handle_segment(deferral, keys, now_ms).reason == Reason::kReplacedAbandoned) return;
+  }
+  FAIL() << "the connection was not replaced";
+}
+
 TEST_F(HeldCompletionTest, SparesAConnectionThatHasOpenedDuringItsHold) {
   Deferral deferral = make_deferral(draw_completion(), Reason::kServerFull);
   handler->handle_segment(deferral, keys, now_ms);

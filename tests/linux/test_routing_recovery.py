@@ -6,7 +6,6 @@ import runpy
 import socket
 import time
 import types
-import types
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -242,10 +241,13 @@ def test_no_client_is_refused_while_a_routed_filter_cannot_be_resolved(network, 
         namespace.add_addresses(NODE_INTERFACE, f"{network.filter.addresses[1]}/64")
 
 
-def test_slow_polls_do_not_delay_the_removal_of_a_dead_server(network, monkeypatch):
+@pytest.mark.parametrize("is_permanent", [False, True])
+def test_slow_polls_do_not_delay_the_removal_of_a_dead_server(network, monkeypatch, is_permanent):
     prefix, start_time = f"{SERVICE_ADDRESSES[0]}/32", time.monotonic()
     routes = {(host.addresses[0], "servers"): host.addresses[0] for host in network.servers}
     dead_path = ("198.18.1.99", "servers")
+    if is_permanent:
+        network.router.run_ip(f"neighbour add {dead_path[0]} lladdr 02:00:00:00:01:63 dev servers")
     bird = types.SimpleNamespace(read_routes=lambda: {prefix: routes}, read_sessions=dict)
     with network.router.enter():
         departures = runpy.run_path(str(SYNC_SERVER_GROUPS))["Departures"](bird, prefix)
@@ -253,6 +255,7 @@ def test_slow_polls_do_not_delay_the_removal_of_a_dead_server(network, monkeypat
             monkeypatch.setattr(time, "monotonic", lambda: start_time + elapsed_s)
             reasons = departures.find_reasons({*routes, dead_path}, routes)
             assert reasons.keys() == ({dead_path} if elapsed_s == 32 else set())
+    assert bool(departures.suspended_paths) != is_permanent
 
 
 def test_a_stall_between_two_reads_of_bird_removes_no_server(network, monkeypatch):
