@@ -68,3 +68,18 @@ The controller still has no direct signal that the receive queue stays full.
 - Dropping an ACK or RST by the bitmap alone would save the lookup, but the bitmap can miss a socket.
 - A SYN that is left to Linux, such as one with a tiny MSS, still costs Linux's time plus a lookup.
 - The generator's IPv6 options have more padding than Linux accepts, so that tenth of the flood with IP options appears to be answered by no variant.
+
+## What the correctness fixes cost
+
+`bench/run server --rounds 2 --seconds 1`, three runs each of a031130 and 6130e4c, alternately, on an idle 32-vCPU EPYC guest: veth, one frame per
+packet. Each figure is the median and range of the runs' ratios to stock Linux. The fixes were measured only together, and every pair of ranges overlaps.
+
+| Ratio | a031130 | With the fixes |
+|---|---|---|
+| Connections/s | 0.95 (0.91 to 1.00) | 0.88 (0.85 to 0.94) |
+| CPU per packet of an upload | 1.01 (0.87 to 1.17) | 1.15 (1.00 to 1.24) |
+| With NAT: CPU per cookie connection | 1.16 (1.13 to 1.22) | 1.20 (1.18 to 1.20) |
+| SYN/s on one core | 1.88 (1.67 to 2.50) | 2.32 (2.13 to 2.66) |
+| The same with `--xdp` | 9.40 (8.40 to 10.72) | 9.42 (8.09 to 12.92) |
+| Forged ACK/s | 1.88 (1.72 to 2.06) | 1.75 (1.52 to 1.77) |
+| The same with `--xdp` | 3.21 (2.57 to 3.49) | 2.85 (2.82 to 3.04) |
