@@ -4,6 +4,7 @@ import contextlib
 import select
 import signal
 import socket
+import threading
 import time
 
 import pytest
@@ -14,6 +15,7 @@ from support.cookie_modes import beside_stock, force_cookies
 from support.kernel_host import GATEWAY_IPV4, GATEWAY_IPV6, INTERFACE, SERVICES, Application, receive_exactly
 from support.linux_clients import FIRST_CLIENT_PORT, RESET_ON_CLOSE
 from support.packet_relay import DROP
+from support.processes import run_syntick
 from support.routed_host import (CONTAINER_PORT, CONTAINER_SERVICES, PUBLISHED_PORT, STATEFUL_FIREWALL,
                                  get_network_statistics, load_ruleset)
 from support.waiting import TIMEOUT_S, wait_until
@@ -130,6 +132,19 @@ def test_late_copy_of_an_aborted_attempt_leaves_the_next_one_held(relayed_testbe
     time.sleep(0.5)  # for the process to hold them
     Application(listener, "greeting")
     assert receive_exactly(client, len(GREETING)) == GREETING
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mode", ["always"])
+def test_held_clients_that_open_late_in_a_drain_do_not_fail_the_detach(relayed_testbed):
+    testbed = relayed_testbed
+    listener = testbed.create_listener(backlog=BACKLOG)
+    testbed.start_syntick()
+    clients = overflow_accept_queue(testbed)
+    threading.Timer(7, Application, [listener, "greeting"]).start()
+    run_syntick("server", "detach", "--interface", INTERFACE, "--drain-time-s=12")
+    for client in clients:
+        assert receive_exactly(client, len(GREETING)) == GREETING
 
 
 @pytest.mark.parametrize("mode", ["always"])
