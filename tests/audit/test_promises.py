@@ -210,12 +210,14 @@ def test_record_satisfies_every_promise(deployment_type, tmp_path):
     with deployment_type(tmp_path, launcher, keyring_path) as deployment:
         deployment.callback(launcher.stop_nodes)
         deployment.start_fleet()
-        time.sleep((get_remaining_slot_s(SLOT_LENGTH_S) - SLOT_END_S) % SLOT_LENGTH_S)
         record = Record()
+        timeline = Timeline(deployment, launcher, keyring_path, record)
+        timeline.create_threads()
+        time.sleep((get_remaining_slot_s(SLOT_LENGTH_S) - SLOT_END_S) % SLOT_LENGTH_S)
+        record.start_time = time.monotonic()
         deployment.callback(record.write_file, tmp_path / "record.jsonl")
         with record.add_entry("deployment", has_linux_nodes=deployment.HAS_LINUX_NODES,
                               slow_service_requests=deployment.slow_service_requests):
-            timeline = Timeline(deployment, launcher, keyring_path, record)
             timeline.run_audit()
 
     print(f"record: {tmp_path / 'record.jsonl'}")

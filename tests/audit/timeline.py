@@ -32,6 +32,7 @@ SESSION_COUNT = 24
 ATTEMPT_RATE = int(os.environ.get("SYNTICK_AUDIT_ATTEMPT_RATE", 40))
 SLOW_ATTEMPT_RATE = 25
 PROBE_RATE = 5
+INITIAL_THREAD_COUNT = 1500
 HEARTBEAT_INTERVAL_S = 0.01
 FAULT_DURATION_S = 1.5
 OVERLOAD_DURATION_S = 4
@@ -53,6 +54,12 @@ class Timeline:
         self._record = record
         self._executor = ThreadPoolExecutor(max_workers=4096, initializer=pin_thread)
         self._futures = []
+
+    def create_threads(self):
+        """The executor waits for each new thread under its lock, which would delay the attempts."""
+        barrier = threading.Barrier(INITIAL_THREAD_COUNT)
+        with raise_priority():
+            wait_for_tasks([self._executor.submit(barrier.wait) for _ in range(INITIAL_THREAD_COUNT)])
 
     def run_audit(self):
         old_keyring_path = shutil.copy(self._keyring_path, self._keyring_path.with_name("old-keyring.toml"))
