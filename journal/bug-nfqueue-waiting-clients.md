@@ -6,6 +6,7 @@ CI showed two hung clients of 127, which repeated in 2 of 90 runs. The counters 
 every time. Also, the ACK of a greeting did not match the attempted completion, which stayed held and opened again once the connection had ended.
 
 **Fix.** An unread acceptance reserves its entry for 2.5 s. A connection without received data is recorded under its initial acknowledgement.
+One later run still accepted 2 of 1,793 twice. From reading, the client's ACK had preceded the record of the attempt, so the submission's mark counts too.
 
 **Cost.** Behind NFQUEUE, a colliding handshake waits about 1 s longer.
 

@@ -119,7 +119,9 @@ SYNTICK_BPF_FUNCTION int record_attempted_connection(uint32_t acknowledgement) {
   Segment& segment = context.scratch->segment;
   const uint32_t own_acknowledgement = segment.acknowledgement;
   segment.acknowledgement = acknowledgement;
-  if (is_recorded_completion(kAttempted)) record_connection(context);
+  // The mark precedes the opening, while the confirming copy may be slower than the client.
+  if (is_recorded_completion(kAttempted) || test_handshake_mark(kResubmittedMark, false))
+    record_connection(context);
   segment.acknowledgement = own_acknowledgement;
   return 0;
 }
