@@ -166,12 +166,14 @@ std::vector<NodeProblem> find_publication_blockers(const Keyring& next,
   for (const NodeStatus& status : statuses) {
     if (!status.has_reply()) continue;
     const KeyringReport& keyring = status.report.keyring;
-    if (supersedes_master(next, keyring)) {
+    if (const KeyringReport& last = keyring.get_last_keyring(); supersedes_master(next, last)) {
       problems.push_back(
           {status.node.name,
-           fmt::format("has generation {}{}; the master copy is out of date, so "
-                       "copy it back from a source",
-                       keyring.generation, keyring.generation == next.generation ? " with other keys" : "")});
+           fmt::format(
+               "has generation {}{}; the master copy is out of date, so "
+               "copy it back from a source{}",
+               last.generation, last.generation == next.generation ? " with other keys" : "",
+               keyring.recorded ? ", or replace it with `syntick keys init --fleet-id --generation`" : "")});
     } else if (std::optional<std::string> problem = find_mss_problem(status, parameters.server.mss)) {
       problems.push_back({status.node.name, std::move(*problem)});
     } else if (std::optional<std::string> option_problem = find_option_problem(status, parameters.server)) {

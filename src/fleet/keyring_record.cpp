@@ -1,27 +1,11 @@
 #include "fleet/keyring_record.hpp"
 
-#include <algorithm>
-#include <filesystem>
-#include <utility>
-
-#include <nlohmann/json.hpp>
-
-#include "base/file.hpp"
-#include "base/log.hpp"
 #include "fleet/rotation.hpp"
-#include "keyring/file.hpp"
 
 namespace syntick {
 
-KeyringRecord::KeyringRecord(const std::string& keyring_path) : path_(keyring_path + ".seen") {
-  try {
-    if (!std::filesystem::exists(path_)) return;
-    written_text_ = read_file(path_, kMaxKeyringSize);
-    keyring_ = nlohmann::json::parse(written_text_).get<KeyringReport>();
-  } catch (const std::exception&) {
-    log_warning("ignoring {}, which is unreadable or is no record of a keyring", path_);
-  }
-}
+KeyringRecord::KeyringRecord(const std::string& keyring_path)
+    : file_(keyring_path + ".seen"), keyring_(file_.read_report()) {}
 
 void KeyringRecord::update_keyring(const Keyring& master, std::span<const NodeReport> reports) {
   const KeyringReport* latest = nullptr;
@@ -30,13 +14,14 @@ void KeyringRecord::update_keyring(const Keyring& master, std::span<const NodeRe
   size_t confirmed_count = 0;
   size_t foreign_count = 0;
   for (const NodeReport& report : reports) {
-    if (supersedes_master(master, report.keyring)) {
-      if (latest == nullptr || report.keyring.generation > latest->generation) latest = &report.keyring;
+    const KeyringReport& keyring = report.keyring.get_last_keyring();
+    if (supersedes_master(master, keyring)) {
+      if (latest == nullptr || keyring.generation > latest->generation) latest = &keyring;
     } else if (holds_master(master, report)) {
-      confirmed = &report.keyring;
+      confirmed = &keyring;
       ++confirmed_count;
-    } else if (report.keyring.is_loaded() && report.keyring.fleet_id != master.fleet_id) {
-      foreign = &report.keyring;
+    } else if (keyring.is_loaded() && keyring.fleet_id != master.fleet_id) {
+      foreign = &keyring;
       ++foreign_count;
     }
   }
@@ -56,7 +41,7 @@ void KeyringRecord::update_keyring(const Keyring& master, std::span<const NodeRe
                 .read_error = {}};
     for (KeyReport& key : keyring_.keys) key.is_expired = false;  // differs between nodes
   }
-  if (keyring_.is_loaded()) write_record();
+  if (keyring_.is_loaded()) file_.write_report(keyring_);
 }
 
 bool KeyringRecord::is_master_outdated(const Keyring& master) const {
@@ -65,17 +50,5 @@ bool KeyringRecord::is_master_outdated(const Keyring& master) const {
 }
 
 bool KeyringRecord::was_master_used(const Keyring& master) const { return equals_master(master, keyring_); }
-
-void KeyringRecord::write_record() try {
-  std::string text = nlohmann::json(keyring_).dump() + '\n';
-  if (text == written_text_) return;
-  write_file(path_, text, WriteMode::kReplace, 0644);
-  written_text_ = std::move(text);
-  write_error_.clear();
-} catch (const std::system_error& error) {
-  if (std::exchange(write_error_, error.what()) != error.what())
-    log_warning("a restart of `syntick watch` will forget generation {}: {}", keyring_.generation,
-                error.what());
-}
 
 }  // namespace syntick

@@ -1,8 +1,9 @@
-// The latest keyring that `syntick watch` has seen on a node. It is kept in MASTER.seen, because after a
-// reboot of all nodes nothing else shows that the master copy's keys were revoked. Holds no secret.
+// The latest keyring that `syntick watch` has seen on a node. It is kept in MASTER.seen, because rebooted
+// nodes without their own record cannot show that the master copy's keys were revoked. Holds no secret.
 #pragma once
 
 #include "fleet/node_report.hpp"
+#include "keyring/report_file.hpp"
 
 namespace syntick {
 
@@ -20,12 +21,8 @@ class KeyringRecord {
   bool was_master_used(const Keyring& master) const;
 
  private:
-  void write_record();
-
-  const std::string path_;
+  ReportFile file_;
   KeyringReport keyring_;
-  std::string written_text_;
-  std::string write_error_;
 };
 
 }  // namespace syntick

@@ -8,14 +8,7 @@
 namespace syntick {
 namespace {
 
-bool is_same_key(const KeyReport& left, const KeyReport& right) {
-  return left.fingerprint == right.fingerprint && left.role == right.role &&
-         left.expiry_unix_time_ms == right.expiry_unix_time_ms;
-}
-
-std::optional<std::string> find_confirmation_problem(const Keyring& master,
-                                                     std::span<const KeyReport> master_keys,
-                                                     const NodeReport& report) {
+std::optional<std::string> find_confirmation_problem(const Keyring& master, const NodeReport& report) {
   if (auto problem = find_authentication_problem(master, report)) return problem;
   const KeyringReport& keyring = report.keyring;
   // With a failing source the node would miss the next step, or restart with another keyring.
@@ -24,10 +17,10 @@ std::optional<std::string> find_confirmation_problem(const Keyring& master,
     return fmt::format("has generation {}, expected {}{}", keyring.generation, master.generation,
                        keyring.generation > master.generation ? "; the master copy is out of date" : "");
   }
-  if (!std::ranges::equal(keyring.keys, master_keys, is_same_key)) {
+  if (!keyring.has_keys_of(master)) {
     return fmt::format("has other keys than the master copy in generation {}", master.generation);
   }
-  for (const KeyReport& key : master_keys) {
+  for (const KeyReport& key : keyring.keys) {
     if (!report.is_authenticated_by(key.fingerprint)) {
       return fmt::format("its status reply has no correct MAC for key {}",
                          format_fingerprint(key.fingerprint));
@@ -90,8 +83,10 @@ FleetParameters recover_parameters(const Keyring& master, std::span<const NodeRe
   std::vector<FleetParameters> reported;
   for (const NodeReport& report : reports) {
     if (report.is_authenticated()) return parameters;
-    const KeyReport* key = report.keyring.find_active_key();
-    if (key != nullptr && report.keyring.fleet_id == master.fleet_id) reported.push_back(key->parameters);
+    const KeyringReport& keyring = report.keyring.get_last_keyring();
+    if (equals_master(master, keyring)) return parameters;
+    const KeyReport* key = keyring.find_active_key();
+    if (key != nullptr && keyring.fleet_id == master.fleet_id) reported.push_back(key->parameters);
   }
   if (reported.empty()) return parameters;
   const FleetParameters& fleet = *std::ranges::max_element(
@@ -112,11 +107,9 @@ FleetParameters recover_parameters(const Keyring& master, std::span<const NodeRe
 }
 
 std::vector<NodeProblem> find_unconfirmed_nodes(const Keyring& master, std::span<const NodeReport> reports) {
-  std::vector<KeyReport> master_keys;
-  std::ranges::transform(master.keys, std::back_inserter(master_keys), make_key_report);
   std::vector<NodeProblem> problems;
   for (const NodeReport& report : reports) {
-    if (auto reason = find_confirmation_problem(master, master_keys, report)) {
+    if (auto reason = find_confirmation_problem(master, report)) {
       problems.push_back({report.name, std::move(*reason)});
     }
   }
@@ -166,7 +159,7 @@ bool supersedes_master(const Keyring& master, const KeyringReport& keyring) {
 
 bool equals_master(const Keyring& master, const KeyringReport& keyring) {
   return keyring.fleet_id == master.fleet_id && keyring.generation == master.generation &&
-         std::ranges::equal(keyring.keys, master.keys, is_same_key, {}, make_key_report);
+         keyring.has_keys_of(master);
 }
 
 bool holds_master(const Keyring& master, const NodeReport& report) {

@@ -18,6 +18,13 @@ bool KeyringReport::has_valid_key(Fingerprint fingerprint) const {
       keys, [&](const KeyReport& key) { return key.fingerprint == fingerprint && !key.is_expired; });
 }
 
+bool KeyringReport::has_keys_of(const Keyring& keyring) const {
+  return std::ranges::equal(keys, keyring.keys, [](const KeyReport& report, const BaseKey& key) {
+    return report.fingerprint == derive_fingerprint(key) && report.role == key.role &&
+           report.expiry_unix_time_ms == key.expiry_unix_time_ms;
+  });
+}
+
 KeyReport make_key_report(const BaseKey& key) {
   return {.fingerprint = derive_fingerprint(key),
           .role = key.role,
@@ -70,6 +77,7 @@ void to_json(nlohmann::json& json, const KeyringReport& report) {
           {"read_error", report.read_error},
           {"read_error_count", report.read_error_count},
           {"clock_step_count", report.clock_step_count}};
+  if (report.recorded) json["recorded"] = *report.recorded;
 }
 
 void from_json(const nlohmann::json& json, KeyringReport& report) {
@@ -83,6 +91,8 @@ void from_json(const nlohmann::json& json, KeyringReport& report) {
             .read_error = json.at("read_error"),
             .read_error_count = json.at("read_error_count"),
             .clock_step_count = json.at("clock_step_count")};
+  if (const auto recorded = json.find("recorded"); recorded != json.end() && !recorded->contains("recorded"))
+    report.recorded = std::make_shared<KeyringReport>(recorded->get<KeyringReport>());
 }
 
 }  // namespace syntick

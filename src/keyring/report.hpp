@@ -1,6 +1,8 @@
 // What a node says about its keyring: the "keyring" object of /status. Holds no secret.
 #pragma once
 
+#include <memory>
+
 #include <nlohmann/json_fwd.hpp>
 
 #include "keyring/keyring.hpp"
@@ -13,6 +15,8 @@ struct KeyReport {
   FleetParameters parameters{};
   std::optional<int64_t> expiry_unix_time_ms{};
   bool is_expired = false;
+
+  bool operator==(const KeyReport&) const = default;
 };
 
 struct KeyringReport {
@@ -27,8 +31,13 @@ struct KeyringReport {
   std::string read_error;              // empty if the last read succeeded
   uint64_t read_error_count = 0;
   uint64_t clock_step_count = 0;
+  // Until it is loaded: the last keyring of the node's previous process, if that was recorded.
+  std::shared_ptr<const KeyringReport> recorded{};
 
   bool is_loaded() const { return generation != 0; }
+  const KeyringReport& get_last_keyring() const { return recorded ? *recorded : *this; }
+  // Whether its keys, with their roles and expiries, are those of `keyring`.
+  bool has_keys_of(const Keyring& keyring) const;
   const KeyReport* find_active_key() const;
   // Whether it holds the key, and the key has not expired.
   bool has_valid_key(Fingerprint fingerprint) const;

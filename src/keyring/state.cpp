@@ -36,7 +36,25 @@ void center_window(SlotWindow& window, const BaseKey& key, int64_t unix_time_ms)
   }
 }
 
+// How long a restarted node has issued with `key`, or 0 if `record` does not show that it did.
+int64_t get_recorded_activation_age_ms(const KeyringReport& record, const BaseKey& key,
+                                       int64_t unix_time_ms) {
+  const KeyReport* active = record.find_active_key();
+  if (active == nullptr || active->fingerprint != derive_fingerprint(key) || record.is_activation_pending)
+    return 0;
+  return record.activation_age_ms + std::max<int64_t>(unix_time_ms - record.unix_time_ms, 0);
+}
+
 }  // namespace
+
+void KeyringState::restore_record(KeyringReport record, std::string record_path) {
+  if (!record.is_loaded()) return;
+  for (const KeyReport& key : record.keys) {
+    if (key.is_expired) drop_key(key.fingerprint);
+  }
+  record_ = std::make_shared<KeyringReport>(std::move(record));
+  record_path_ = std::move(record_path);
+}
 
 bool KeyringState::accept_keyring(const Keyring& keyring, ClockReading now) {
   advance_clock(now);
@@ -111,7 +129,8 @@ KeyringReport KeyringState::get_report(ClockReading now) {
                        .last_read_age_ms = keyring_ ? now.monotonic_ms - last_read_monotonic_ms_ : 0,
                        .read_error = read_error_,
                        .read_error_count = read_error_count_,
-                       .clock_step_count = clock_step_count_};
+                       .clock_step_count = clock_step_count_,
+                       .recorded = record_};
   for (KeyReport& key : report.keys) key.is_expired = dropped_keys_.contains(key.fingerprint);
   return report;
 }
@@ -149,16 +168,16 @@ std::vector<KeySelection> KeyringState::list_future_keys(int64_t unix_time_ms, i
 }
 
 std::optional<std::string> KeyringState::find_refusal_reason(const Keyring& keyring) const {
-  if (!keyring_) return std::nullopt;
-  if (keyring.fleet_id != keyring_->fleet_id) {
+  if (std::optional<std::string> conflict = find_record_conflict(keyring)) return conflict;
+  if (keyring_ && keyring.fleet_id != keyring_->fleet_id) {
     return fmt::format("the source has fleet id {}, expected {}; restart the node to change its fleet",
                        keyring.fleet_id, keyring_->fleet_id);
   }
-  if (keyring.generation < keyring_->generation) {
+  if (keyring_ && keyring.generation < keyring_->generation) {
     return fmt::format("the source has generation {}, lower than this node's {}; publish the master copy",
                        keyring.generation, keyring_->generation);
   }
-  if (keyring.generation == keyring_->generation) {
+  if (keyring_ && keyring.generation == keyring_->generation) {
     return fmt::format("the source's keys changed within generation {}; change keys only with `syntick keys`",
                        keyring.generation);
   }
@@ -170,11 +189,28 @@ std::optional<std::string> KeyringState::find_refusal_reason(const Keyring& keyr
   return std::nullopt;
 }
 
+// A restart may change the fleet.
+std::optional<std::string> KeyringState::find_record_conflict(const Keyring& keyring) const {
+  if (!record_ || keyring.fleet_id != record_->fleet_id || keyring.generation > record_->generation ||
+      (keyring.generation == record_->generation && record_->has_keys_of(keyring))) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "the source has generation {}, but {} records other keys in generation {}; publish the current master "
+      "copy",
+      keyring.generation, record_path_, record_->generation);
+}
+
 void KeyringState::replace_keyring(const Keyring& keyring, ClockReading now) {
   if (!keyring_ || keyring_->get_active_key() != keyring.get_active_key()) {
     activation_monotonic_ms_ = now.monotonic_ms;
     fleet_activation_unix_time_ms_ =
         get_latest_activation_ms(keyring.keys.front().parameters, now.unix_time_ms);
+  }
+  if (record_) {
+    activation_monotonic_ms_ -=
+        get_recorded_activation_age_ms(*record_, keyring.get_active_key(), now.unix_time_ms);
+    record_.reset();
   }
   // A repeated SYN must get the same cookie, so the keys change with the slot. An expiry cannot wait for
   // that.

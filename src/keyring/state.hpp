@@ -15,6 +15,8 @@ struct ClockReading {
 
 class KeyringState {
  public:
+  // Continues from an earlier process's last report, which was stored in `record_path`. Call it first.
+  void restore_record(KeyringReport record, std::string record_path);
   // Records a read of the source. Keeps the present keyring, records the reason and returns false if
   // `keyring` has another fleet id, has a lower or conflicting generation, or reactivates a dropped key.
   bool accept_keyring(const Keyring& keyring, ClockReading now);
@@ -41,11 +43,14 @@ class KeyringState {
 
  private:
   std::optional<std::string> find_refusal_reason(const Keyring& keyring) const;
+  std::optional<std::string> find_record_conflict(const Keyring& keyring) const;
   void replace_keyring(const Keyring& keyring, ClockReading now);
   void update_activation(ClockReading now);
   bool is_schedule_current(int64_t unix_time_ms) const;
   void derive_schedule(int64_t unix_time_ms);
 
+  std::shared_ptr<const KeyringReport> record_;  // until the first keyring
+  std::string record_path_;
   std::optional<Keyring> keyring_;
   std::vector<KeyReport> key_reports_;  // indexed like keyring_->keys
   std::set<Fingerprint> dropped_keys_;

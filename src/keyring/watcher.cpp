@@ -68,6 +68,11 @@ KeyringWatcher::~KeyringWatcher() {
     source_thread_.detach();
 }
 
+void KeyringWatcher::open_record(const std::string& path) {
+  const std::scoped_lock lock(mutex_);
+  state_.restore_record(recorder_.emplace(path).read_record(), path);
+}
+
 void KeyringWatcher::start_threads() {
   source_thread_ = std::jthread(std::bind_front(&KeyringWatcher::run_source_loop, this));
   clock_thread_ = std::jthread(std::bind_front(&KeyringWatcher::run_clock_loop, this));
@@ -118,7 +123,9 @@ void KeyringWatcher::run_clock_loop(const std::stop_token& stop_token) {
     if (std::exchange(logged_step_count, report.clock_step_count) != report.clock_step_count) {
       log_warning("the wall clock stepped to Unix time {} ms; check the time service", report.unix_time_ms);
     }
+    if (recorder_) recorder_->update_record(report);
   }
+  if (recorder_) recorder_->flush_record(get_snapshot().report);
 }
 
 bool KeyringWatcher::read_source(const std::stop_token& stop_token) {

@@ -7,6 +7,7 @@
 
 #include "base/event.hpp"
 #include "keyring/reader.hpp"
+#include "keyring/recorder.hpp"
 #include "keyring/source.hpp"
 #include "keyring/state.hpp"
 #include "keyring/status_mac.hpp"
@@ -28,6 +29,9 @@ class KeyringWatcher {
   // Abandons a read that is blocked, as on a stalled file system.
   ~KeyringWatcher();
 
+  // Keeps a record of the keyring in `path`, and refuses a source that is behind it. Call before
+  // start_threads.
+  void open_record(const std::string& path);
   // Call once, after kDeferStart.
   void start_threads();
 
@@ -71,6 +75,7 @@ class KeyringWatcher {
   uint64_t stored_version_ = 0;
   std::mutex log_mutex_;
   KeyringReport logged_report_;
+  std::optional<KeyringRecorder> recorder_;  // of the clock thread
   Event read_event_;
   // Separate, so that a slow source cannot delay slot keys.
   std::jthread source_thread_;

@@ -3,6 +3,8 @@
 #include <sys/signalfd.h>
 
 #include <csignal>
+#include <cstdlib>
+#include <cstring>
 
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
@@ -122,8 +124,13 @@ struct Node::Runtime {
   }
 };
 
-Node::Node(std::string role, const NodeConfig& config)
-    : runtime_(std::make_unique<Runtime>(std::move(role), config)) {
+Node::Node(const std::string& role, const NodeConfig& config)
+    : runtime_(std::make_unique<Runtime>(role, config)) {
+  // systemd sets it to a list of paths.
+  if (const char* paths = secure_getenv("STATE_DIRECTORY"); paths != nullptr && *paths != '\0') {
+    const std::string_view directory(paths, std::strcspn(paths, ":"));
+    runtime_->keyring_watcher.open_record(fmt::format("{}/{}-keys.json", directory, role));
+  }
   add_listening_endpoint("admin", runtime_->http_server.get_endpoint());
   add_status_section("reload", [this] {
     return nlohmann::json{{"count", runtime_->reload_count}, {"error", runtime_->reload_error}};

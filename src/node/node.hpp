@@ -29,7 +29,7 @@ class Node {
  public:
   // Blocks SIGHUP, SIGINT and SIGTERM, and binds the admin address. Starts no thread, and reads no keyring
   // yet.
-  Node(std::string role, const NodeConfig& config);
+  Node(const std::string& role, const NodeConfig& config);
   ~Node();
 
   KeyringWatcher& get_keyring_watcher();

@@ -77,12 +77,16 @@ def start_watch(fleet, keyring_path, name="watch"):
                          "--admin-listen", "127.0.0.1:0"], keyring_path.parent, name)
 
 
-def restart_nodes(fleet, source_text):
+def restart_nodes(fleet, source_text, has_state_directory=False):
+    """The units give each node a state directory."""
     for name, node in fleet.nodes.items():
         node.stop()
         fleet.get_source_path(name).write_text(source_text)
     for name in list(fleet.nodes):
-        node = fleet.start_node(name, keyring=fleet.get_source_path(name), wait_for_ready=False)
+        (state_directory := fleet.source_directory / name).mkdir(exist_ok=True)
+        environment = {"STATE_DIRECTORY": state_directory} if has_state_directory else {}
+        node = fleet.start_node(name, keyring=fleet.get_source_path(name), wait_for_ready=False,
+                                environment=environment)
         wait_until(lambda: node.is_ready() or node.get_status()["keyring"]["read_error"], "the first read")
 
 
@@ -122,12 +126,12 @@ def test_watch_replaces_a_revoked_key_that_every_node_got_back(fleet):
             wait_for_generation(node, 2)
 
 
-@pytest.mark.xfail(strict=True, reason="nothing on its machine or on a node shows the rotation")
 def test_watch_that_missed_a_rotation_publishes_no_revoked_key_to_rebooted_nodes(fleet, tmp_path):
     fleet.commands = {"insert_command": "true", "remove_command": "true", "publish_command": "true"}
     second_path = shutil.copy(fleet.master_path, tmp_path / "second.toml")
+    restart_nodes(fleet, fleet.master_path.read_text(), has_state_directory=True)
     fleet.run_keys("rotate", "--emergency")
-    restart_nodes(fleet, "")
+    restart_nodes(fleet, "", has_state_directory=True)
     with start_watch(fleet, second_path) as watch:
         wait_until(lambda: "publishing keyring" in watch.read_log() or "is out of date" in watch.read_log(),
                    "a decision about the master copy")
@@ -172,12 +176,41 @@ def test_watch_with_an_outdated_master_copy_restores_a_healthy_filter(fleet, tmp
         wait_for_decision(watch, restored_path.exists, "restoration", poll_count=51)  # its backoff takes 40
 
 
-@pytest.mark.xfail(strict=True, reason="a node stores no generation")
-def test_restarted_node_refuses_a_source_that_went_back(fleet):
+@pytest.mark.parametrize("is_same_generation", [False, True], ids=["older", "conflicting"])
+def test_restarted_node_refuses_a_source_that_went_back(fleet, is_same_generation):
     old_text = fleet.master_path.read_text()
+    restart_nodes(fleet, old_text, has_state_directory=True)
     fleet.run_keys("rotate", "--emergency")
-    restart_nodes(fleet, old_text)
+    fleet.master_path.write_text(old_text)
+    if is_same_generation:
+        run_syntick("keys", "rotate", "--emergency", "--no-inventory", "--keyring", fleet.master_path)
+    restart_nodes(fleet, fleet.master_path.read_text(), has_state_directory=True)
     assert not any(node.is_ready() for node in fleet.nodes.values())
+    assert [event["event"] for event in fleet.run_keys("publish", expected_code=1)] == ["refused"]
+
+    recorded = fleet.nodes["server1"].get_status()["keyring"]["recorded"]
+    fleet.master_path.unlink()
+    run_syntick("keys", "init", "--keyring", fleet.master_path, "--fleet-id", recorded["fleet_id"],
+                "--generation", recorded["generation"])
+    fleet.run_keys("rotate", "--emergency")
+    assert fleet.read_master()["key"][0]["validity_s"] == recorded["keys"][0]["validity_s"]
+
+
+def test_record_has_no_secret_and_never_blocks_a_valid_keyring(fleet, keyring_path):
+    restart_nodes(fleet, fleet.master_path.read_text(), has_state_directory=True)
+    fleet.run_keys("rotate", "--emergency")
+    for source_path in (fleet.master_path, keyring_path):  # the same keyring, then another fleet's
+        restart_nodes(fleet, source_path.read_text(), has_state_directory=True)
+        assert all(node.is_ready() for node in fleet.nodes.values())
+    for node in fleet.nodes.values():
+        node.stop()
+    damaged_path, unwritable_path, *_ = fleet.source_directory.glob("*/*-keys.json")
+    assert "secret" not in damaged_path.read_text()
+    damaged_path.write_text("{")
+    unwritable_path.unlink()
+    unwritable_path.mkdir()
+    restart_nodes(fleet, fleet.master_path.read_text(), has_state_directory=True)
+    fleet.run_keys("rotate", "--emergency")
 
 
 def test_master_copy_of_another_fleet_is_not_published(fleet, keyring_path):

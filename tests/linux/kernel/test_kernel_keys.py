@@ -324,18 +324,18 @@ def test_brief_clock_step_in_a_stalled_rotation_keeps_every_genuine_cookie_valid
     check_verdict(sender, completions, keyring_path, is_accepted=True, offset_s=offset_s)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongVerdict, reason="a node stores no expiry on disk")
 def test_reboot_with_a_backward_clock_step_does_not_revive_an_expired_key(host, keyring_path, tmp_path):
     old_key, sender = read_key(keyring_path), CompletionSender(host)
     for step in ("stage", "activate"):
         run_syntick("keys", step, "--keyring", keyring_path)
     run_syntick("keys", "retire", "--keyring", keyring_path,
                 "--rotation-time-ms", get_unix_time_ms(-old_key.validity_s))
-    node = host.start_server()
+    environment = {"STATE_DIRECTORY": tmp_path}  # as in the unit
+    node = host.start_server(environment=environment)
     assert node.get_status()["keyring"]["keys"][0]["expired"]
     node.stop()
     run_syntick("server", "detach", "--interface", INTERFACE, "--force")  # loses the maps, as a reboot does
-    host.start_server(environment=FakeClock(tmp_path / "clock", -100).environment)
+    host.start_server(environment=environment | FakeClock(tmp_path / "clock", -100).environment)
     check_verdict(sender, sender.make_completions(old_key, get_unix_time_ms(-100)), keyring_path,
                   is_accepted=False, offset_s=-100)
 
