@@ -11,11 +11,12 @@ SYNTICK_INLINE int send_keepalive(__sk_buff* packet, const Context& context, con
   return send_reply(packet);
 }
 
-SYNTICK_INLINE int steer_used_tuple(__sk_buff* packet, const Context& context, const tcp_sock* socket,
-                                    uint32_t reset_sequence) {
+// For a completion whose tuple has a connection that has received nothing for `idle_ms`. Returns the verdict,
+// which may be that of `send_probe()` or `replace_connection()`.
+SYNTICK_INLINE int probe_used_tuple(__sk_buff* packet, const Context& context, uint64_t idle_ms,
+                                    auto send_probe, auto replace_connection) {
   Scratch& scratch = *context.scratch;
   Deferral& deferral = scratch.deferral;
-  const uint64_t idle_ms = uint64_t{get_idle_jiffies(socket)} * context.configuration->jiffy_us / 1000;
   deferral.last_receive_ms = scratch.now_ms - static_cast<int64_t>(idle_ms);
   bool is_abandoned = scratch.stage == Stage::kReplace;
   if (!is_abandoned && scratch.stage != Stage::kProbe) {
@@ -31,8 +32,16 @@ SYNTICK_INLINE int steer_used_tuple(__sk_buff* packet, const Context& context, c
     ++context.cpu_counts->decisions[static_cast<uint32_t>(is_abandoned ? Reason::kReplacedAbandoned
                                                                        : Reason::kProbePending)];
   }
-  return is_abandoned ? discard_socket(packet, reset_sequence, false)
-                      : send_keepalive(packet, context, socket);
+  return is_abandoned ? replace_connection() : send_probe();
+}
+
+SYNTICK_INLINE int steer_used_tuple(__sk_buff* packet, const Context& context, const tcp_sock* socket,
+                                    uint32_t reset_sequence) {
+  const uint64_t idle_ms = uint64_t{get_idle_jiffies(socket)} * context.configuration->jiffy_us / 1000;
+  return probe_used_tuple(
+      packet, context, idle_ms,
+      [&]() __attribute__((always_inline)) { return send_keepalive(packet, context, socket); },
+      [&]() __attribute__((always_inline)) { return discard_socket(packet, reset_sequence, false); });
 }
 
 }  // namespace syntick::server
