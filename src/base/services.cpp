@@ -49,6 +49,15 @@ std::vector<uint8_t> assign_indexes(ServiceSet& set, std::span<const Service> se
       added.push_back(service);
     }
   }
+  // A changed port range inherits an index, and with it a flood's hold.
+  std::erase_if(added, [&](const Service& service) {
+    for (size_t index = 0; previous != nullptr && index < kMaxServices; ++index) {
+      if (set.services[index] != Service{} || !previous->services[index].overlaps(service)) continue;
+      store_service(index, service);
+      return true;
+    }
+    return false;
+  });
   for (const Service& service : added)
     store_service(std::ranges::find(set.services, Service{}) - set.services, service);
   return indexes;

@@ -14,8 +14,8 @@ namespace syntick {
 Service parse_service(std::string_view text);
 std::string format_service(const Service& service);
 
-// Refuses services that overlap, and more than kMaxServices. A service that `previous` has keeps its index,
-// so that counts by index continue across a reload; the others take the unused indexes in order.
+// Refuses services that overlap, and more than kMaxServices. A service that overlaps one of `previous` keeps
+// its index, so that counts by index continue across a reload; the others take the unused indexes in order.
 ServiceSet make_service_set(std::span<const Service> services, const ServiceSet* previous = nullptr);
 // One service for each endpoint.
 ServiceSet make_service_set(const std::vector<Endpoint>& endpoints);

@@ -100,6 +100,13 @@ TEST(ServiceSet, ServiceKeepsItsIndex) {
   EXPECT_FALSE(second.contains(parse_address("192.0.2.1"), 2));
 }
 
+TEST(ServiceSet, ChangedPortRangeKeepsItsIndex) {
+  const ServiceSet first = parse_set({"192.0.2.1:3-9"});
+  const ServiceSet second = parse_set({"192.0.2.2:1", "192.0.2.1:2-4", "192.0.2.1:8-10"}, &first);
+  EXPECT_EQ(second.find_service(parse_address("192.0.2.1"), 3).index, 0);
+  EXPECT_EQ(list_services(second).size(), 3);
+}
+
 TEST(ServiceSet, RetainedAddressHasNoPort) {
   const Address removed = parse_address("192.0.2.1");
   const ServiceSet first = parse_set({"192.0.2.1:1", "192.0.2.1:2", "192.0.2.2:1"});
