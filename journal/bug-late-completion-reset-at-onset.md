@@ -1,16 +1,20 @@
-# A late completion is reset at a flood's onset (open)
+# A late completion was reset at a flood's onset
 
 - **Found by** the lab's runs (`flood-onset.md`), and a model's review of eased tests.
-- **Symptom:** a client that Linux had answered is reset after `connect()`, if its completion comes a few seconds late: with a backlog below
+- **Symptom:** a client that Linux had answered was reset after `connect()`, if its completion came a few seconds late: with a backlog below
   1,024, in repeated pulses, or behind a qdisc of 1,000 packets (449 of 58,000). Stock Linux does the same.
 - **Cause:** Linux discards a half-open connection after 7 s if its queue is crowded, and at once if a qdisc drops the repeated SYN-ACK.
   Starting cookies earlier cannot prevent either.
-- **Attempt, undone** (commit df1ffb5): the egress program recorded each SYN-ACK of Linux's half-open sockets for 120 s, with the negotiated
-  options, in a map of 4 MiB. A completion without a socket that matched a record was admitted like a cookie's. One that reached Linux's own socket
-  marked the record. That served the late clients.
-- **Why it was undone:** a redirected port's completion has no socket on its own tuple, so all of its clients hung until translated SYN-ACKs were
-  left out. A model tester of the change then found six more regressions. Two served a request twice without a flood, which is worse than this bug.
-- **Another attempt needs:** to mark the record on every path by which Linux completes a handshake, also for a segment that follows a recent one;
-  to record only SYNs that the program passed; to handle a client's RST; and not to count a restored handshake as a filter's cookie, or
-  show its SYN to the firewall a second time.
-- **Test:** `test_late_completion_opens_the_negotiated_connection` in `test_kernel_discarded_handshakes.py`, an expected failure.
+- **Fix:** `linux_handshakes.hpp`. A SYN that is left to Linux reserves an entry, and the egress program fills it from the SYN-ACK and its socket. A
+  completion without a socket that matches an entry opens the connection. It skips the firewall's SYN rules, which have seen the real SYN, and counts as
+  Linux's. A segment that overtakes it is dropped.
+- **Failed attempt** (commit df1ffb5): an entry was marked when a segment matched Linux's half-open socket. Linux completes handshakes by other paths
+  too, and a model tester found six regressions, of which two served a request twice. Now the entry is erased at two points that need no
+  knowledge of those paths: when any other segment from the client's address and port is passed to Linux, and when any socket sends to them. A needless erasure only
+  brings back Linux's reset.
+- **Cost:** a persistent map of 3.5 MiB. Each passed segment and each packet that a socket sends reads one more cache line, of 512 KiB. A host with a redirected port now
+  looks up conntrack for each packet from its first handshake, not its first cookie. The time was not measured.
+- **Not restored:** a handshake with Fast Open data, which the application already has; one that BPF cannot recreate (Accurate ECN, microsecond
+  timestamps, an MSS below the minimum); and one whose completion Linux had ignored before it discarded the socket.
+- **Tests:** `test_kernel_discarded_handshakes.py`. `test_late_completions_survive_the_onset_of_a_flood` has lost its long qdisc, and has rows for a
+  backlog of 511, `pfifo_fast` and `fq_codel`. The lab's Linux nodes have the default queue length again.

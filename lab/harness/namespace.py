@@ -105,7 +105,7 @@ class Namespace:
 
     def set_link_loss(self, interface: str, drops_frames: bool) -> None:
         """Drop every frame that `interface` sends, while its carrier stays up."""
-        action = "add dev {} root pfifo limit 0" if drops_frames else "delete dev {} root"
+        action = "replace dev {} root pfifo limit 0" if drops_frames else "delete dev {} root"
         self.run_command("tc", "qdisc", *action.format(interface).split())
 
     def count_received_frames(self, interface: str) -> int:

@@ -29,8 +29,6 @@ DEFAULT_GATEWAY_MAC = "02:00:00:00:00:00"
 NODE_MAC = "02:01:00:00:00:00"
 # As on a host with 16 GiB. In a shared table, each server's socket dump would walk every other's sockets.
 TCP_HASH_TABLE_SIZE = 131_072
-# A card transmits while a CPU retransmits a flood's SYN-ACKs. A veth does not, so its qdisc must hold them.
-TRANSMIT_QUEUE_LENGTH = 32_767
 # Leaves room for an uneven hash, and for connections that outlive their clients.
 MAX_DESCRIPTOR_SHARE = 0.7
 KERNEL_COUNTERS = ("RetransSegs", "OutRsts", "ListenOverflows", "SyncookiesSent", "TCPSynRetrans")
@@ -140,7 +138,7 @@ class LinuxNode(Node):
         host = self._host = testbed.create_linked_namespace(
             link, GENERATOR_INTERFACE, NODE_INTERFACE, self._queue_count, TCP_HASH_TABLE_SIZE
         )
-        host.run_ip(f"link set {NODE_INTERFACE} address {NODE_MAC} txqueuelen {TRANSMIT_QUEUE_LENGTH}")
+        host.run_ip(f"link set {NODE_INTERFACE} address {NODE_MAC}")
         prepare_filter_link(link, GENERATOR_INTERFACE, host, NODE_INTERFACE)
         host.run_command("ethtool", "-K", NODE_INTERFACE, "gro", "on")
         for namespace, interface in ((link, GENERATOR_INTERFACE), (host, NODE_INTERFACE)):

@@ -19,7 +19,9 @@ struct AdmissionChecks {
     if (!update_keys(context)) return CookieState::kNoKeys;
     set_public_flow(context);
     load_options(packet, context);
-    const bool is_valid = has_valid_cookie() || (!is_first_admission(scratch.stage) && had_valid_cookie());
+    const bool is_valid = has_valid_cookie() || (!is_first_admission(scratch.stage) && had_valid_cookie()) ||
+                          (listener != nullptr && find_linux_handshake(scratch.segment.flow) != nullptr &&
+                           restore_linux_handshake(bpf::get_words(find_local_flow(packet, scratch))));
     if (is_first_admission(scratch.stage)) {
       ++(is_valid ? context.cpu_counts->valid_completions : context.cpu_counts->invalid_completions);
     }
@@ -118,6 +120,11 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
       context.count_packet(Reason::kReplacedTimeWait);
       return discard_socket(packet, tuple.reset_sequence, true);
     case Reason::kUnknownSegment:
+      if (find_linux_handshake(scratch.segment.flow) != nullptr &&
+          precedes_linux_completion(bpf::get_words(find_local_flow(packet, scratch)))) {
+        context.count_packet(Reason::kEarlySegment);
+        return kDrop;
+      }
       if (!has_linux_cookie(scratch, socket)) return sample_unknown_segment(packet);
       requeue_copy(packet, scratch, Stage::kConfirmLinuxCookie);
       context.count_packet(Steering::kLinuxHandshake);

@@ -69,6 +69,7 @@ struct Scratch : CachedEpoch {
   uint8_t service_index;
   bool is_fragment;
   bool is_self_test;  // false outside the steering program
+  bool is_restored;   // it completes a handshake that Linux has discarded
   Stage stage;
   SynOffer<uint32_t> offer;
   Handshake handshake;

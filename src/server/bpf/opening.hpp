@@ -64,10 +64,13 @@ SYNTICK_INLINE bool is_new_handshake(Scratch& scratch) {
 
 // The process has submitted the completion, so `detach` must not take it for a cookie that has just arrived.
 inline constexpr uint32_t kResubmittedMark = 0x8000'0001;
+// The handshake was Linux's, so it shows no filter.
+inline constexpr uint32_t kRestoredMark = 0x8000'0100;
 
 SYNTICK_INLINE int open_connection(__sk_buff* packet, const Context& context, tcp_sock* listener) {
   Scratch& scratch = *context.scratch;
   if (scratch.stage == Stage::kResubmit && !scratch.is_self_test) test_handshake_mark(kResubmittedMark, true);
+  if (scratch.is_restored) test_handshake_mark(kRestoredMark, true);
   if (const int verdict = check_firewall(packet); verdict != kMayOpen) return verdict;
   if (const int verdict = prepare_completion(packet); verdict != kMayOpen) return verdict;
   const Handshake& handshake = scratch.handshake;
@@ -106,6 +109,10 @@ SYNTICK_BPF_PERSISTENT(has_attempts);
 // For a completion whose connection exists.
 SYNTICK_INLINE void record_connection(const Context& context) {
   if (!record_completion(kOpened)) return;
+  if (test_handshake_mark(kRestoredMark, false)) {
+    count_linux_connection(context);
+    return;
+  }
   if (!test_handshake_mark(kResubmittedMark, false)) __sync_fetch_and_add(&context.state->accepted_count, 1);
   ++context.cpu_counts->cookie_connections;
   context.count_packet(TrafficKind::kHandshake);

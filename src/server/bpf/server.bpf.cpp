@@ -106,7 +106,11 @@ SYNTICK_INLINE int steer_by_socket(__sk_buff* packet, const Context& context) {
   if (detect_forwarding(packet, context)) [[unlikely]]
     return segment.is_syn() ? kPass : forward_segment(packet, context);
   bpf_sock* socket = find_socket(packet, predict_local_flow(packet, scratch));
-  if (socket == nullptr) return steer_without_listener(packet, context);
+  if (socket == nullptr) {
+    // NAT may lead it to a listener.
+    if (segment.is_syn()) reserve_linux_handshake(LinuxHandshakes::get_tag(segment.flow));
+    return steer_without_listener(packet, context);
+  }
   const Policy policy = scratch.is_self_test || (segment.is_syn() && !can_check_firewall(packet))
                             ? Policy::kAcceptOnly
                             : context.get_service_settings().policies[scratch.service_index];
@@ -213,8 +217,13 @@ SYNTICK_INLINE int steer_ip_packet(__sk_buff* packet) {
     if (CpuCounts* own_counts = find_value(counts, context.get_counts_index()))
       context.cpu_counts = own_counts;
   }
+  scratch.is_restored = false;
   const int verdict = run_stage(packet, context);
   scratch.is_self_test = false;
+  if ((scratch.segment.flags & kRst) != 0 ||
+      (verdict == kPass && !scratch.segment.is_syn() && !scratch.is_restored)) {
+    erase_linux_handshake(LinuxHandshakes::get_tag(flow));
+  }
   if (verdict == kMustRefuse) [[unlikely]]
     return verify_checksums(packet) ? refuse_completion(packet) : kDrop;
   if (verdict == kPass) resolve_port_clash(packet);

@@ -4,7 +4,9 @@
 #include "bpf/map_layout.hpp"
 #include "packet/ethernet.hpp"
 #include "server/bpf/aborts.hpp"
+#include "server/bpf/conntrack.hpp"
 #include "server/bpf/firewall_abi.hpp"
+#include "server/bpf/linux_handshakes.hpp"
 #include "server/bpf/sockets.hpp"
 #include "server/bpf/syn_records.hpp"
 
@@ -138,25 +140,48 @@ SYNTICK_BPF_SECTION("socket") int syntick_accept(__sk_buff* packet) {
   return 0;
 }
 
+// For an outgoing packet of a half-open socket. CWR selects Accurate ECN, which BPF cannot restore.
+SYNTICK_BPF_FUNCTION int record_syn_ack(__sk_buff* packet) {
+  HandshakeHeaders headers;
+  if (!load_handshake_headers(packet, headers) || headers.is_quoted ||
+      (headers.flags & (kSyn | kCwr)) != kSyn) {
+    return 0;
+  }
+  bpf_sock* socket = packet->sk;
+  ConntrackState* state = find_value(conntrack_state, 0);
+  if (socket == nullptr || state == nullptr) return 0;
+  const Flow flow = get_socket_flow(socket, headers.flow.get_reverse());
+  if (find_linux_handshake(flow) == nullptr) return 0;
+  const bool is_translated =
+      flow.destination_port != headers.flow.source_port || flow.destination != headers.flow.source;
+  if (is_translated && !state->has_translated_flows) state->has_translated_flows = true;
+  record_linux_handshake(socket, flow, headers.acknowledgement, headers.sequence + 1);
+  return 0;
+}
+
 // For an outgoing packet. All that a closed TCP socket sends is its RST.
-SYNTICK_INLINE void record_abort(__sk_buff* packet) {
+SYNTICK_INLINE void record_socket_state(__sk_buff* packet) {
   constexpr uint32_t kIpv4Family = 2;
   bpf_sock* socket = packet->sk;
-  if (socket == nullptr || socket->state != BPF_TCP_CLOSE) [[likely]]
+  if (socket == nullptr) return;
+  if (socket->state == BPF_TCP_NEW_SYN_RECV) {
+    record_syn_ack(packet);
     return;
-  const tcp_sock* connection = get_full_socket(socket);
-  if (connection == nullptr) return;
+  }
   Flow flow{};
   flow.source.words[3] =
       socket->family == kIpv4Family ? make_opaque(socket->dst_ip4) : make_opaque(socket->dst_ip6[3]);
   flow.source_port = __builtin_bswap16(socket->dst_port);
-  store_abort(flow, connection);
+  erase_linux_handshake(LinuxHandshakes::get_tag(flow));
+  if (socket->state != BPF_TCP_CLOSE) [[likely]]
+    return;
+  if (const tcp_sock* connection = get_full_socket(socket)) store_abort(flow, connection);
 }
 
 // Runs wherever replies leave the host. The client is past its handshake, so it gets no answer to the SYN.
 SYNTICK_BPF_SECTION("tc") int syntick_egress(__sk_buff* packet) {
   if (packet->tc_index == kForwardedSynIndex) return kDrop;
-  record_abort(packet);
+  record_socket_state(packet);
   const uint32_t* is_in_flight = find_value(syn_in_flight, 0);
   return is_in_flight != nullptr && *is_in_flight && record_answered_syn(packet) ? kDrop : kPass;
 }

@@ -4,9 +4,18 @@
 #include "cookie/common_layouts.hpp"
 #include "cookie/syn_ack.hpp"
 #include "server/bpf/frames.hpp"
+#include "server/bpf/linux_handshakes.hpp"
 #include "server/bpf/listener_samples.hpp"
+#include "server/bpf/nat.hpp"
 #include "server/bpf/overload.hpp"
 #include "server/bpf/probes.hpp"
+#include "server/bpf/upcalls.hpp"
+
+struct net___syns {
+  struct {
+    uint8_t sysctl_tcp_rfc1337;
+  } ipv4;
+};
 
 namespace syntick::server {
 
@@ -132,12 +141,33 @@ SYNTICK_INLINE bool is_probe_syn(const Scratch& scratch) {
   return state != nullptr && state->is_probe_syn;
 }
 
+// For a SYN whose tuple is in TIME_WAIT. True if its listener would give it a cookie on an unused tuple, as a
+// filter does on any (journal/bug-repeated-syn-in-time-wait.md).
+SYNTICK_BPF_FUNCTION int is_listener_on_cookies(__sk_buff* packet) {
+  const Context context;
+  if (!context || !has_flood_hold(*context.scratch)) return false;
+  // Only the process removes a TIME_WAIT socket that ignores RSTs.
+  const auto* host = reinterpret_cast<const net___syns*>(get_namespace(packet));
+  if (SYNTICK_READ_KERNEL(host->ipv4.sysctl_tcp_rfc1337) && !is_process_running(context)) return false;
+  Scratch* scratch = context.scratch;
+  Flow flow = predict_local_flow(packet, *scratch);
+  flow.source_port = 0;
+  bpf_sock* listener = find_socket(packet, flow);
+  if (listener == nullptr) return false;
+  const bool is_on_cookies = decide_syn(*scratch, listener, Policy::kIssueUnderFlood) == SynAction::kAnswer;
+  release_socket(listener);
+  return is_on_cookies;
+}
+
 SYNTICK_INLINE int steer_syn(__sk_buff* packet, const Context& context, bpf_sock* socket, Policy policy) {
   Scratch& scratch = *context.scratch;
   const bool is_probe = policy == Policy::kIssueUnderFlood && is_probe_syn(scratch);
   // Linux then answers the probes too, and their half-open connections must not start a hold.
   const bool can_issue = update_keys_per_tick(context) && !is_draining(context);
   if (!can_issue && policy == Policy::kIssueUnderFlood) policy = Policy::kAcceptOnly;
+  if (policy == Policy::kIssueUnderFlood && socket->state == BPF_TCP_TIME_WAIT &&
+      is_listener_on_cookies(packet))
+    policy = Policy::kIssueAlways;
   const SynAction action = sample_listener(scratch, socket, is_probe ? Policy::kIssueAlways : policy);
   if (is_probe) get_listener_sample(scratch).answer_count = 0;
   switch (action) {
@@ -156,6 +186,8 @@ SYNTICK_INLINE int steer_syn(__sk_buff* packet, const Context& context, bpf_sock
       return kDrop;
   }
   mark_tuple_used();
+  if (socket->state == BPF_TCP_LISTEN || socket->state == BPF_TCP_TIME_WAIT)
+    reserve_linux_handshake(LinuxHandshakes::get_tag(scratch.segment.flow));
   return kPass;
 }
 

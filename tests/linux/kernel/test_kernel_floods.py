@@ -14,7 +14,8 @@ from support.kernel_host import SERVICE_PORT, SERVICES, check_echo
 from support.linux_clients import close_silently, get_tcp_info, has_cookie, run_clients
 from support.probe_syns import generate_probe_syns
 from support.processes import run_syntick
-from support.routed_host import STATEFUL_FIREWALL, get_network_statistics, load_ruleset, without_cookies
+from support.routed_host import (ONLY_IN_GUEST, STATEFUL_FIREWALL, get_network_statistics, load_ruleset,
+                                 without_cookies)
 from support.slots import SHORT_SLOT_OPTIONS, SHORT_SLOT_S
 from support.waiting import wait_until
 
@@ -83,21 +84,23 @@ def test_cookies_last_until_the_end_of_the_floods_slot(short_slots, testbed, use
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("backlog, syn_count, syn_rate, quiet_time_s", [
-    pytest.param(1024, 1200, 100_000, None, id="sudden"),
-    pytest.param(1024, 700, 115, None, id="slow"),
-    pytest.param(128, 300, 100_000, 0, id="filter_removed"),
-    pytest.param(128, 300, 100_000, 2.5, id="filter_of_quiet_service_removed")])
+@pytest.mark.parametrize("backlog, syn_count, syn_rate, quiet_time_s, qdisc", [
+    pytest.param(1024, 1200, 100_000, None, "pfifo_fast", id="sudden"),
+    pytest.param(1024, 1200, 100_000, None, "noqueue", id="sudden_without_a_qdisc"),
+    pytest.param(511, 600, 100_000, None, "pfifo_fast", id="backlog_of_nginx"),
+    pytest.param(64, 100, 100_000, None, "fq_codel", id="fq_codel", marks=ONLY_IN_GUEST),
+    pytest.param(1024, 700, 115, None, "noqueue", id="slow"),
+    pytest.param(128, 300, 100_000, 0, "noqueue", id="filter_removed"),
+    pytest.param(128, 300, 100_000, 2.5, "noqueue", id="filter_of_quiet_service_removed")])
 def test_late_completions_survive_the_onset_of_a_flood(create_routed_host, backlog, syn_count, syn_rate,
-                                                       quiet_time_s):
+                                                       quiet_time_s, qdisc):
     """With `quiet_time_s`, a filter has served its last client that long before the flood."""
     def create_testbed(mode, uses_xdp=False, is_process_dead=False):
         testbed = create_routed_host(mode)
         load_ruleset(testbed.clients, DROP_RULES)
-        # Without a qdisc, a full ring makes Linux discard the handshake whose SYN-ACK it was repeating.
-        testbed.server.run_command("tc", "qdisc", "replace", "dev", "eth0", "root", "pfifo", "limit", 10_000)
         if uses_xdp:
             testbed.enable_xdp()
+        testbed.server.run_command("tc", "qdisc", "replace", "dev", "eth0", "root", qdisc)
         testbed.start_application(backlog=backlog)
         testbed.start_syntick()
         if is_process_dead:

@@ -256,8 +256,6 @@ def test_return_of_a_filter_in_a_later_slot(relayed_testbed):
         testbed.insert_filter()
 
 
-@pytest.mark.xfail(strict=True, raises=SequenceMismatchError,
-                   reason="Linux answers a SYN for a tuple in TIME_WAIT, even in a held slot")
 @pytest.mark.parametrize("mode", ["filter"])
 def test_loss_of_a_filter_while_tuples_are_in_time_wait(relayed_testbed):
     testbed, ports = relayed_testbed, range(2000, 2000 + CLIENT_COUNT)
