@@ -14,9 +14,13 @@
 - **Cost.** A dead server cannot tell a stalled rotation from a finished one. If `activate` has not reached some issuer by that end
   of the key, the server refuses that issuer's cookies. That takes two lasting faults, and `watch` repairs the second by
   delivering the keyring. This reverses the choice in [rotation.md](rotation.md#a-node-without-its-process).
-- **No fix possible.** A process that died before `activate` knows the old key only as the active one. With an inventory, such a server
-  blocks the rotation; without one, the commands warn that they check no node.
-- **Test.** `test_purged_key_is_refused_when_the_process_was_killed_after_activate`, and the restored assertions of
+- **Second fix.** A process that died before `activate`, or before an emergency rotation, left the old key active for the whole lease. `install-keyring` now runs
+  `syntick server update-lease`, which rewrites the lease of each server without a process from the delivered keyring. It matches the lease by
+  the replaced file's fingerprints, because a refused configuration is a likely reason for the process's absence. It never extends the lease, and takes no lock, which would fail a concurrent start.
+- **No fix possible with another delivery.** A BPF program can read no file or URL, and nodes exchange no messages. If nothing of syntick runs on the host, the
+  program sees the same inputs with and without a rotation, and must accept the old key without one. The rest of this entry applies to that case.
+- **Test.** `test_install_keyring_revokes_the_key_of_a_dead_server`, `test_install_keyring_takes_a_dead_server_through_a_rotation`,
+  `test_purged_key_is_refused_when_the_process_was_killed_after_activate`, and the restored assertions of
   `test_old_key_ends_with_its_window_when_the_process_is_killed_during_a_rotation`.
 - **Still open: the 77 s.** A later default expiry in `retire` would keep the key too long on every running node instead. Making `retire`
   wait for the slot's end needs the time of `activate`, which the keyring lacks, and would stall scripts that run the steps in a row.

@@ -12,10 +12,11 @@
 - **A twin.** `watch` published nothing while every node with the keyring had a failing source. A read error no longer counts there.
 - **Cost.** One file, written once per generation.
 - **No fix possible.** Without the secret, `watch` cannot deliver the keyring, probe, or authenticate a restoration. Nodes cannot hand it
-  over under the old key, which may be the leaked one, so the publish command must reach the second machine. A machine that was down from
-  the rotation until all nodes had lost their keyrings has no evidence of it; the first machine's `watch` replaces what it publishes.
+  over under the old key, which may be the leaked one, so the publish command must reach the second machine.
+  A restoration on unauthenticated replies would let whoever forges them insert a filter that resets every client.
+- **A machine that was down** from the rotation until all nodes had lost their keyrings had no evidence of it. Nodes now report their
+  [own record](bug-clock-step-revives-key.md) until they have a keyring, and `watch` and `keys` compare the master copy with it.
 - **Test.** `tests/system/test_outdated_master_copy.py`, `Watch.EjectsAHarmfulFilterWithAnOutdatedMasterCopy`,
   `test_keyring_is_delivered_while_every_source_fails`.
 - **Expected failures.** `test_watch_with_an_outdated_master_copy_delivers_the_keyring`,
-  `test_watch_with_an_outdated_master_copy_restores_a_healthy_filter`,
-  `test_watch_that_missed_a_rotation_publishes_no_revoked_key_to_rebooted_nodes`.
+  `test_watch_with_an_outdated_master_copy_restores_a_healthy_filter`.

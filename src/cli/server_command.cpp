@@ -5,9 +5,11 @@
 
 #include "base/endpoint.hpp"
 #include "base/errors.hpp"
+#include "keyring/file.hpp"
 #include "node/daemon_command.hpp"
 #include "server/detach.hpp"
 #include "server/host_checks.hpp"
+#include "server/lease_update.hpp"
 #include "server/server.hpp"
 
 namespace syntick {
@@ -89,12 +91,28 @@ void add_detach_command(CLI::App& server) {
   detach.callback([arguments] { run_detach(*arguments); });
 }
 
+void add_update_lease_command(CLI::App& server) {
+  const auto keyring_path = std::make_shared<std::string>();
+  const auto fingerprints = std::make_shared<std::vector<std::string>>();
+  CLI::App& command = *server.add_subcommand("update-lease", "Apply a new keyring while the process is down");
+  command.add_option("--keyring", *keyring_path, "The new keyring")->type_name("FILE")->required();
+  command.add_option("--replaces", *fingerprints, "Keys of the keyring that it replaces")
+      ->type_name("FINGERPRINT");
+  command.callback([keyring_path, fingerprints] {
+    for (const std::string& name :
+         server::update_unattended_leases(read_keyring_file(*keyring_path), *fingerprints))
+      fmt::print("{}: updated the key lease\n", name);
+  });
+}
+
 }  // namespace
 
 void add_server_command(CLI::App& app) {
-  add_detach_command(add_daemon_command(app, "server",
-                                        "Accept cookies on behalf of this host's TCP listeners",
-                                        std::make_shared<ServerDaemon>()));
+  CLI::App& server =
+      add_daemon_command(app, "server", "Accept cookies on behalf of this host's TCP listeners",
+                         std::make_shared<ServerDaemon>());
+  add_detach_command(server);
+  add_update_lease_command(server);
 }
 
 }  // namespace syntick

@@ -73,7 +73,8 @@ void MasterCopy::set_unconfirmed_generation(int64_t generation, RotationKind kin
 std::optional<RotationKind> MasterCopy::find_unconfirmed_rotation(int64_t generation) const {
   if (!std::filesystem::exists(lock_path_)) return std::nullopt;
   const std::string record = read_file(lock_path_, kMaxKeyringSize);
-  for (const RotationKind kind : {RotationKind::kPlanned, RotationKind::kEmergency}) {
+  for (const RotationKind kind :
+       {RotationKind::kPlanned, RotationKind::kEmergency, RotationKind::kActivated}) {
     if (record == format_record(generation, kind)) return kind;
   }
   return std::nullopt;
@@ -81,7 +82,8 @@ std::optional<RotationKind> MasterCopy::find_unconfirmed_rotation(int64_t genera
 
 void MasterCopy::clear_unconfirmed_generation(int64_t generation) {
   const FileDescriptor write_lock = lock_writes();
-  if (find_unconfirmed_rotation(generation)) set_unconfirmed_generation(0, RotationKind::kPlanned);
+  if (const auto kind = find_unconfirmed_rotation(generation); kind && kind != RotationKind::kActivated)
+    set_unconfirmed_generation(0, RotationKind::kPlanned);
 }
 
 FileDescriptor MasterCopy::open_lock_file() const {

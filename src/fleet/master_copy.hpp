@@ -8,8 +8,8 @@
 
 namespace syntick {
 
-// The value ends the record in the lock file.
-enum class RotationKind : char { kPlanned = '\n', kEmergency = '!' };
+// The value ends the record in the lock file. kActivated is a planned rotation that awaits `retire`.
+enum class RotationKind : char { kPlanned = '\n', kEmergency = '!', kActivated = '+' };
 
 class MasterCopy {
  public:
@@ -37,7 +37,7 @@ class MasterCopy {
   FileDescriptor lock_publications() const;
 
   // A rotation's last generation looks like that of a fleet at rest. This record tells a resumed run to
-  // finish it instead of starting another rotation.
+  // finish it instead of starting another rotation, and `syntick watch` that it may deliver a step.
   void set_unconfirmed_generation(int64_t generation, RotationKind kind);
   std::optional<RotationKind> find_unconfirmed_rotation(int64_t generation) const;
   void clear_unconfirmed_generation(int64_t generation);

@@ -7,6 +7,7 @@
 #include "base/clock.hpp"
 #include "base/log.hpp"
 #include "fleet/publication.hpp"
+#include "fleet/retirement.hpp"
 #include "fleet/rotation.hpp"
 
 namespace syntick {
@@ -14,12 +15,20 @@ namespace {
 
 constexpr int64_t kMinDeliveryIntervalMs = 2000;
 constexpr int64_t kMaxDeliveryIntervalMs = 60'000;
+constexpr int64_t kRetirementRetryIntervalMs = 10'000;
+
+// Whether a command wrote `master` after checking the nodes, and has not seen them confirm it.
+bool is_step_unconfirmed(const std::string& keyring_path, const Keyring& master) try {
+  return MasterCopy(keyring_path).find_unconfirmed_rotation(master.generation).has_value();
+} catch (const std::exception&) {
+  return false;
+}
 
 }  // namespace
 
 void KeyringRepublisher::update_nodes(const Keyring& master, std::span<const NodeStatus> statuses,
                                       const KeyringRecord& record) {
-  if (command_.empty() || is_publishing_ || record.is_master_outdated(master)) return;
+  if (is_busy_ || record.is_master_outdated(master)) return;
   const int64_t now_ms = get_monotonic_ms();
   std::vector<InventoryNode> due_nodes;
   for (const NodeStatus& status : statuses) {
@@ -32,8 +41,22 @@ void KeyringRepublisher::update_nodes(const Keyring& master, std::span<const Nod
     const auto entry = deliveries_.try_emplace(status.node.name, Delivery{now_ms, now_ms + delay_ms}).first;
     if (now_ms >= entry->second.next_attempt_ms) due_nodes.push_back(status.node);
   }
-  if (due_nodes.empty()) return;
-  if (!record.was_master_used(master) && !is_master_in_use(master, get_reports(statuses))) return;
+  if (now_ms >= next_retirement_attempt_ms_ && is_retirement_overdue(master, get_reports(statuses))) {
+    next_retirement_attempt_ms_ = now_ms + kRetirementRetryIntervalMs;
+    is_busy_ = true;
+    thread_ = std::jthread(&KeyringRepublisher::retire_key, this, master, get_reports(statuses));
+    return;
+  }
+  if (command_.empty() || due_nodes.empty()) return;
+  if (!record.was_master_used(master) && !is_master_in_use(master, get_reports(statuses)) &&
+      !is_step_unconfirmed(keyring_path_, master)) {
+    if (std::exchange(withheld_generation_, master.generation) != master.generation) {
+      log_warning(
+          "not publishing keyring generation {}, which no node has held, to {}; run `syntick keys publish`",
+          master.generation, fmt::join(get_node_names(due_nodes), ", "));
+    }
+    return;
+  }
   for (const InventoryNode& node : due_nodes) {
     Delivery& delivery = deliveries_.at(node.name);
     delivery.next_attempt_ms =
@@ -41,8 +64,18 @@ void KeyringRepublisher::update_nodes(const Keyring& master, std::span<const Nod
   }
   log_info("publishing keyring generation {} to {}", master.generation,
            fmt::join(get_node_names(due_nodes), ", "));
-  is_publishing_ = true;
+  is_busy_ = true;
   thread_ = std::jthread(std::bind_front(&KeyringRepublisher::publish_keyring, this), std::move(due_nodes));
+}
+
+void KeyringRepublisher::retire_key(const Keyring& master, const std::vector<NodeReport>& reports) {
+  try {
+    if (retire_previous_key(keyring_path_, inventory_path_, master, reports))
+      log_info("retired the previous key of a stopped rotation; run `syntick keys rotate` to purge it");
+  } catch (const std::exception& error) {
+    log_warning("cannot retire the previous key of a stopped rotation: {}", error.what());
+  }
+  is_busy_ = false;
 }
 
 void KeyringRepublisher::publish_keyring(const std::stop_token& stop_token,
@@ -56,7 +89,7 @@ void KeyringRepublisher::publish_keyring(const std::stop_token& stop_token,
   } catch (const std::exception& error) {
     log_warning("cannot publish the keyring to {}: {}", fmt::join(get_node_names(nodes), ", "), error.what());
   }
-  is_publishing_ = false;
+  is_busy_ = false;
 }
 
 }  // namespace syntick

@@ -179,8 +179,11 @@ void Rotator::take_next_step() {
   }
   keyring_ = master_.update_keyring([&](const Keyring& keyring) {
     master_.check_unchanged(keyring_);
-    if (step == RotationStep::kPurge && has_nodes())
-      master_.set_unconfirmed_generation(keyring.generation + 1, RotationKind::kPlanned);
+    if (has_nodes()) {
+      master_.set_unconfirmed_generation(keyring.generation + 1, step == RotationStep::kActivate
+                                                                     ? RotationKind::kActivated
+                                                                     : RotationKind::kPlanned);
+    }
     return next;
   });
   observer_.report_keyring(get_name(step), keyring_);

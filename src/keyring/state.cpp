@@ -90,7 +90,13 @@ void KeyringState::advance_clock(ClockReading now) {
   last_reading_ = now;
   update_activation(now);
   for (const KeyReport& key : key_reports_) {
-    if (max_unix_time_ms >= key.expiry_unix_time_ms.value_or(kNoExpiry)) drop_key(key.fingerprint);
+    if (!key.expiry_unix_time_ms) continue;
+    if (const int64_t remaining_ms = *key.expiry_unix_time_ms - max_unix_time_ms; remaining_ms > 0) {
+      expiry_monotonic_ms_ = std::min(expiry_monotonic_ms_, now.monotonic_ms + remaining_ms);
+    } else {
+      latch_expiry(key.fingerprint, now.monotonic_ms);
+    }
+    if (has_clock_passed_expiry_ && now.monotonic_ms >= expiry_monotonic_ms_) drop_key(key.fingerprint);
   }
   if (!is_schedule_current(now.unix_time_ms)) derive_schedule(now.unix_time_ms);
 }
@@ -106,6 +112,17 @@ void KeyringState::update_activation(ClockReading now) {
   if (slot == *last_previous_slot_) return;
   last_previous_slot_.reset();
   is_schedule_stale_ = true;
+}
+
+bool KeyringState::latch_expiry(Fingerprint fingerprint, int64_t monotonic_ms) {
+  if (!key_reports_.empty() && key_reports_.front().fingerprint == fingerprint &&
+      !dropped_keys_.contains(fingerprint) &&
+      monotonic_ms < expiry_monotonic_ms_ - 2 * key_reports_.front().parameters.get_max_clock_skew_ms()) {
+    has_clock_passed_expiry_ = true;
+    return false;
+  }
+  drop_key(fingerprint);
+  return true;
 }
 
 void KeyringState::drop_key(Fingerprint fingerprint) {
@@ -131,7 +148,10 @@ KeyringReport KeyringState::get_report(ClockReading now) {
                        .read_error_count = read_error_count_,
                        .clock_step_count = clock_step_count_,
                        .recorded = record_};
-  for (KeyReport& key : report.keys) key.is_expired = dropped_keys_.contains(key.fingerprint);
+  for (KeyReport& key : report.keys) {
+    key.is_expired = dropped_keys_.contains(key.fingerprint) ||
+                     now.unix_time_ms >= key.expiry_unix_time_ms.value_or(kNoExpiry);
+  }
   return report;
 }
 
@@ -220,6 +240,13 @@ void KeyringState::replace_keyring(const Keyring& keyring, ClockReading now) {
       keyring.keys.front().secret == keyring_->keys.front().secret) {
     last_previous_slot_ = get_slot(keyring.keys.front().parameters, now.unix_time_ms);
   }
+  // A longer time until the expiry means that this clock is behind.
+  const BaseKey& oldest = keyring.keys.front();
+  expiry_monotonic_ms_ =
+      now.monotonic_ms +
+      std::min(oldest.expiry_unix_time_ms.value_or(now.unix_time_ms) - now.unix_time_ms,
+               oldest.parameters.get_validity_ms() + 2 * oldest.parameters.get_max_clock_skew_ms());
+  has_clock_passed_expiry_ = false;
   std::vector<KeyReport> reports;
   std::ranges::transform(keyring.keys, std::back_inserter(reports), make_key_report);
   for (const KeyReport& key : key_reports_) {

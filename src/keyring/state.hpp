@@ -24,6 +24,9 @@ class KeyringState {
 
   // Latches an expiry, counts clock steps and derives slot keys.
   void advance_clock(ClockReading now);
+  // For a key whose expiry the wall clock has passed. Drops it and returns true, unless the clock has stepped
+  // so far ahead that it may be wrong. The key is then invalid only until the clock returns.
+  bool latch_expiry(Fingerprint fingerprint, int64_t monotonic_ms);
   // The key never validates again, whatever the clock or a later keyring says.
   void drop_key(Fingerprint fingerprint);
 
@@ -62,6 +65,8 @@ class KeyringState {
   int64_t activation_monotonic_ms_ = 0;
   int64_t fleet_activation_unix_time_ms_ = 0;  // until then other nodes may issue with the previous key
   std::optional<int64_t> last_previous_slot_;  // while the previous key still issues
+  int64_t expiry_monotonic_ms_ = 0;  // the earliest that any wall clock reading before the expiry implies
+  bool has_clock_passed_expiry_ = false;
   int64_t last_read_monotonic_ms_ = 0;
   std::string read_error_;
   uint64_t read_error_count_ = 0;

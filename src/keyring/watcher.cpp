@@ -45,8 +45,9 @@ void log_changes(const KeyringReport& before, const KeyringReport& after) {
 template <class Update>
 void KeyringWatcher::update_state(Update update) {
   const std::scoped_lock lock(mutex_);
-  state_.drop_key(shared_schedule_.get_expired_key());
+  const Fingerprint expired_key = shared_schedule_.get_expired_key();
   const ClockReading now{.unix_time_ms = get_unix_time_ms(), .monotonic_ms = get_monotonic_ms()};
+  if (!state_.latch_expiry(expired_key, now.monotonic_ms)) shared_schedule_.set_expired_key({});
   update(now);
   if (listener_) listener_(state_, now);
   if (stored_version_ == state_.get_schedule_version()) return;

@@ -112,20 +112,19 @@ void add_retained_keys(const KeySchedule& schedule, std::span<const RetainedKey>
   }
 }
 
-}  // namespace
-
-void write_lease(const KeyringState& state, ClockReading now, int64_t duration_ms, KeyLeases& leases) {
-  const std::optional<Keyring>& keyring = state.get_keyring();
-  if (!keyring) return;
+// Writes the successor of `previous` to `lease`.
+void fill_lease(const KeyringState& state, const Keyring& keyring, ClockReading now, int64_t duration_ms,
+                const KeyLease& previous, KeyLease& lease) {
   const SlotWindow& issuer =
       state.get_schedule().windows[state.get_schedule().get_issuer_index(now.unix_time_ms)];
-  std::vector<IssuedSlot> issued_slots = list_issued_slots(
-      leases.leases[leases.version % 2], now.monotonic_ms, issuer.parameters.get_validity_ms() / 2);
+  const int64_t validity_ms = issuer.parameters.get_validity_ms();
+  std::vector<IssuedSlot> issued_slots = list_issued_slots(previous, now.monotonic_ms, validity_ms);
   const std::vector<RetainedKey> retained_keys =
-      derive_retained_keys(state.get_schedule(), *keyring, issued_slots);
+      derive_retained_keys(state.get_schedule(), keyring, issued_slots);
+  // In a rotation, each retained key replaces a slot that may have cookies too.
+  std::vector<RetainedKey> replacing_keys = retained_keys;
+  for (RetainedKey& key : replacing_keys) key.end_ms -= validity_ms / 2;
 
-  const uint64_t version = leases.version + 1;
-  KeyLease& lease = leases.leases[version % 2];
   uint64_t epoch_count = 0;
   int64_t end_ms = now.monotonic_ms;
   const int64_t max_duration_ms = issuer.parameters.get_slot_length_ms() * KeyLease::kMaxEpochCount / 2;
@@ -134,20 +133,48 @@ void write_lease(const KeyringState& state, ClockReading now, int64_t duration_m
     const int64_t selection_end_ms = selection.end_unix_time_ms - now.unix_time_ms + now.monotonic_ms;
     while (end_ms < selection_end_ms && epoch_count < KeyLease::kMaxEpochCount) {
       KeyEpoch epoch{selection_end_ms, selection.keys};
-      add_retained_keys(state.get_schedule(), retained_keys, end_ms, epoch);
+      add_retained_keys(state.get_schedule(),
+                        epoch.keys.count < kMaxLiveKeys ? retained_keys : replacing_keys, end_ms, epoch);
       copy_epoch(epoch, lease.epochs[epoch_count++]);
       end_ms = epoch.end_ms;
     }
   }
   std::atomic_ref(lease.epoch_count).store(epoch_count);
   // The last cookie stays valid for its whole window, unless the lease is too short for that.
-  lease.issue_end_ms =
-      std::max(end_ms - issuer.parameters.get_validity_ms(),
-               now.monotonic_ms + std::max(kMinIssueTimeMs, (end_ms - now.monotonic_ms) / 8));
+  lease.issue_end_ms = end_ms - validity_ms;
+  if (lease.issue_end_ms < now.monotonic_ms + kMinIssueTimeMs)
+    lease.issue_end_ms = now.monotonic_ms + std::max(kMinIssueTimeMs, (end_ms - now.monotonic_ms) / 8);
   lease.issuer_fingerprint = static_cast<uint64_t>(issuer.fingerprint);
   issued_slots.resize(KeyLease::kMaxIssuedSlotCount);
   std::ranges::copy(issued_slots, lease.issued_slots);
-  std::atomic_ref(leases.version).store(version);
+}
+
+}  // namespace
+
+void write_lease(const KeyringState& state, ClockReading now, int64_t duration_ms, KeyLeases& leases) {
+  const std::optional<Keyring>& keyring = state.get_keyring();
+  if (!keyring) return;
+  const uint64_t version = leases.version;
+  fill_lease(state, *keyring, now, duration_ms, leases.leases[version % 2], leases.leases[(version + 1) % 2]);
+  std::atomic_ref(leases.version).store(version + 1);
+}
+
+bool replace_leased_keys(const Keyring& keyring, ClockReading now, KeyLeases& leases) {
+  uint64_t version = std::atomic_ref(leases.version).load();
+  const KeyLease& previous = leases.leases[version % 2];
+  const LiveKeys previous_keys = read_leased_keys(leases, now.monotonic_ms);
+  if (previous_keys.count == 0) return false;
+  KeyringState state;
+  state.accept_keyring(keyring, now);
+  drop_ended_key(leases, now.monotonic_ms, state);
+  state.advance_clock(now);
+  KeyLease& lease = leases.leases[(version + 1) % 2];
+  fill_lease(state, keyring, now, previous.epochs[previous.epoch_count - 1].end_ms - now.monotonic_ms,
+             previous, lease);
+  // Only the process can test that the host works with other parameters.
+  const bool is_tested = keyring.get_active_key().parameters.server == previous_keys.keys[0].server;
+  lease.issue_end_ms = is_tested ? std::min(lease.issue_end_ms, previous.issue_end_ms) : now.monotonic_ms;
+  return std::atomic_ref(leases.version).compare_exchange_strong(version, version + 1);
 }
 
 void drop_ended_key(const KeyLeases& leases, int64_t boot_time_ms, KeyringState& state) {

@@ -8,9 +8,13 @@ namespace syntick {
 
 // Replaces the current lease. `now.monotonic_ms` is the boot time. Writers must exclude each other.
 //
-// A slot key that has issued cookies stays in the lease for half a validity window, even if the wall clock
-// has stepped out of its slot, but never for longer than its base key (journal/clock-steps.md).
+// A slot key that has issued cookies stays in the lease for a validity window, or half of one in a
+// rotation, even if the wall clock has stepped out of its slot. It never outlasts its base key
+// (journal/clock-steps.md).
 void write_lease(const KeyringState& state, ClockReading now, int64_t duration_ms, KeyLeases& leases);
+
+// Gives a lease that no process renews the keys of `keyring`, without extending it. False if it has ended.
+bool replace_leased_keys(const Keyring& keyring, ClockReading now, KeyLeases& leases);
 
 // Drops the retired key from `state` if an earlier process's lease has ended it, in case the clock has
 // stepped back since.

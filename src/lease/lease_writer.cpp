@@ -29,12 +29,9 @@ LeaseWriter::~LeaseWriter() { watcher_.set_listener({}); }
 
 // BPF cannot read Unix time, so the deadlines are converted to the boot clock.
 void LeaseWriter::renew_lease(const KeyringState& keyring) {
-  int64_t boot_time_ms = 0;
-  int64_t clock_offset_ms = 0;
-  do {  // a pause between the two readings would shift every deadline
-    boot_time_ms = get_boot_time_ms();
-    clock_offset_ms = get_unix_time_ms() - boot_time_ms;
-  } while (get_boot_time_ms() - boot_time_ms > kMaxClockErrorMs);
+  const ClockReading now = read_lease_clocks();
+  const int64_t boot_time_ms = now.monotonic_ms;
+  const int64_t clock_offset_ms = now.unix_time_ms - boot_time_ms;
   const int64_t duration_ms = get_duration_ms_(*keyring.get_keyring());
   if (keyring.get_schedule_version() == schedule_version_ &&
       boot_time_ms - boot_time_ms_ < std::min(kMaxRenewalIntervalMs, duration_ms / 16) &&
@@ -44,7 +41,16 @@ void LeaseWriter::renew_lease(const KeyringState& keyring) {
   schedule_version_ = keyring.get_schedule_version();
   boot_time_ms_ = boot_time_ms;
   clock_offset_ms_ = clock_offset_ms;
-  write_lease(keyring, {boot_time_ms + clock_offset_ms, boot_time_ms}, duration_ms, leases_);
+  write_lease(keyring, now, duration_ms, leases_);
+}
+
+ClockReading read_lease_clocks() {
+  ClockReading now{};
+  do {  // a pause between the two readings would shift every deadline
+    now.monotonic_ms = get_boot_time_ms();
+    now.unix_time_ms = get_unix_time_ms();
+  } while (get_boot_time_ms() - now.monotonic_ms > kMaxClockErrorMs);
+  return now;
 }
 
 int64_t get_remaining_lease_ms(KeyLeases& leases) {

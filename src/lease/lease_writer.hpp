@@ -29,6 +29,9 @@ class LeaseWriter {
   int64_t clock_offset_ms_ = 0;
 };
 
+// The wall clock and the boot clock at one instant.
+ClockReading read_lease_clocks();
+
 // The time until the last epoch ends, or 0.
 int64_t get_remaining_lease_ms(KeyLeases& leases);
 

@@ -55,7 +55,7 @@ TEST(LeaseTest, HoldsExactlyTheLiveKeysWithoutAClockStep) {
   }
 }
 
-TEST(LeaseTest, KeysThatIssuedBeforeAClockStepAreRetainedForHalfAValidityWindow) {
+TEST(LeaseTest, KeysThatIssuedBeforeAClockStepAreRetainedForAWindowOrHalfInARotation) {
   for (const int step_count : {0, kStaged}) {
     for (const int64_t clock_error_ms : {-70'000'000, -280'000, 280'000, 70'000'000}) {
       const Keyring keyring = make_keyring(step_count);
@@ -67,7 +67,8 @@ TEST(LeaseTest, KeysThatIssuedBeforeAClockStepAreRetainedForHalfAValidityWindow)
       const SipKey later_key = node.get_issuing_key();
       ASSERT_NE(earlier_key, later_key);
 
-      for (int64_t remaining_ms = kRetentionMs; remaining_ms > 0; remaining_ms -= 20'000) {
+      for (int64_t remaining_ms = step_count == 0 ? 2 * kRetentionMs : kRetentionMs; remaining_ms > 0;
+           remaining_ms -= 20'000) {
         node.renew_lease(keyring, 0);
         EXPECT_EQ(node.get_keys().keys[0], get_expected_keys(keyring, node.now_ms).keys[0]);
         EXPECT_TRUE(node.has_key(get_expected_keys(keyring, node.now_ms - 55'000).keys[0].hash_key));
@@ -139,6 +140,29 @@ TEST(LeaseTest, LastIssuedCookieHasItsWholeValidity) {
     EXPECT_TRUE(node.has_key(node.get_keys(issue_time_ms - 1).keys[0].hash_key,
                              issue_time_ms - 1 + parameters.get_validity_ms()));
   }
+}
+
+TEST(LeaseTest, LeaseJustAboveTheValidityCoversItsLastCookie) {
+  const LeasingNode node;
+  write_lease(make_state(make_keyring()), read_clock(node.now_ms), 125'000, *node.leases);
+  EXPECT_EQ(node.leases->leases[1].issue_end_ms, node.now_ms + 5000);
+}
+
+TEST(LeaseTest, ReplacedKeysNeitherExtendTheLeaseNorIssueWithUntestedParameters) {
+  LeasingNode node;
+  node.renew_lease(make_keyring(), 0);
+  const int64_t issue_end_ms = node.leases->leases[1].issue_end_ms;
+  node.now_ms += kLeaseMs - 1000;
+  Keyring keyring{.fleet_id = "test-fleet", .generation = 2, .keys = {make_key(3)}};
+  ASSERT_TRUE(replace_leased_keys(keyring, read_clock(node.now_ms), *node.leases));
+  EXPECT_EQ(node.get_keys(), get_expected_keys(keyring, node.now_ms));
+  EXPECT_EQ(node.leases->leases[0].issue_end_ms, issue_end_ms);
+  EXPECT_FALSE(replace_leased_keys(keyring, read_clock(node.now_ms + 1000), *node.leases));
+
+  node.renew_lease(keyring, 0);
+  keyring.keys[0].parameters.server.mss = 2000;
+  ASSERT_TRUE(replace_leased_keys(keyring, read_clock(node.now_ms), *node.leases));
+  EXPECT_EQ(node.leases->leases[0].issue_end_ms, node.now_ms);
 }
 
 TEST(LeaseTest, EmergencyRotationRetainsNothing) {

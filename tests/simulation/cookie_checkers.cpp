@@ -148,12 +148,15 @@ void ExpiryChecker::check_node(ReplacedKey& replaced, Node& node) {
       node.test_completion(make_completion_under(replaced.key, unix_time_ms, context_.draw_syn()));
   if (!is_accepted) return;
   const int64_t remaining_ms = replaced.expiry_unix_time_ms - unix_time_ms;
-  if (remaining_ms <= 0 && node.get_generation() >= replaced.generation) replaced.expired_nodes.insert(&node);
+  const bool is_expired = remaining_ms <= 0 && node.get_generation() >= replaced.generation;
+  // An expiry that only a clock beyond the skew shows lasts until that clock is corrected.
+  if (is_expired && remaining_ms + node.get_clock_offset_ms() <= kMaxClockSkewMs)
+    replaced.expired_nodes.insert(&node);
   // A process that restarts before the purge, with its clock set back, cannot know that the key has expired.
   if (remaining_ms > 0 && node.get_start_time_ms() > replaced.publication_time_ms) {
     replaced.expired_nodes.erase(&node);
   }
-  const bool must_refuse = replaced.expired_nodes.contains(&node);
+  const bool must_refuse = is_expired || replaced.expired_nodes.contains(&node);
   const bool must_accept = remaining_ms > 0 && node.get_clock_step_time_ms() < replaced.publication_time_ms &&
                            !fleet_.has_emergency_since(replaced.publication_time_ms);
   if (!must_refuse && !must_accept) return;

@@ -1,14 +1,16 @@
-"""Known issues: the old key of a planned rotation lasts for more or less than one validity window."""
+"""The old key of a planned rotation lasts for one validity window, also after a fault."""
 
+import shutil
 import time
 
 import pytest
 
 from harness.clock import FakeClock
-from support.fleet import Fleet
+from support.fleet import Fleet, wait_for_generation
 from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.processes import run_syntick
 from support.waiting import wait_until
+from test_outdated_master_copy import restart_nodes, start_watch, wait_for_polls
 
 pytestmark = pytest.mark.slow
 
@@ -23,7 +25,41 @@ def test_old_key_ends_one_window_after_the_activation(fleet, is_interrupted):
     check_promise(not fleet.is_cookie_accepted(old_filter, server), "the old key outlasted validity_s")
 
 
-@parametrize_trigger("passes_expiry", BrokenPromiseError, "an expiry is final, so no step back revives a key")
+def test_watch_retires_the_old_key_of_a_stopped_rotation(tmp_path, nodes):
+    fleet = Fleet(tmp_path, nodes, ("--validity-s", 8, "--max-clock-skew-s", 1))
+    fleet.commands = {"insert_command": "true", "remove_command": "true",
+                      "publish_command": fleet.publish_command}
+    old_filter, server = fleet.start_outside_filter(), fleet.start_node("server1")
+    for step in ("stage", "activate"):
+        fleet.run_keys(step)
+    max_expiry_s = time.time() + 8 + 1
+    second_path = shutil.copy(fleet.master_path, tmp_path / "second.toml")
+    with start_watch(fleet, second_path, "second") as watch:
+        wait_until(lambda: server.get_status()["keyring"]["activation_age_ms"] > 5000, "the delay of watch")
+        wait_for_polls(watch)
+    assert second_path.read_text() == fleet.master_path.read_text()
+    with start_watch(fleet, fleet.master_path):
+        wait_for_generation(server, 4)
+        wait_until(lambda: time.time() > max_expiry_s, "the end of the window")
+        assert not fleet.is_cookie_accepted(old_filter, server)
+        fleet.run_keys("rotate")
+    assert fleet.read_master()["generation"] == 5
+
+
+def test_restart_after_the_activation_does_not_extend_the_window(fleet):
+    restart_nodes(fleet, fleet.master_path.read_text(), has_state_directory=True)
+    for step in ("stage", "activate"):
+        fleet.run_keys(step)
+    max_activation_s = time.time()
+    time.sleep(2)
+    restart_nodes(fleet, fleet.master_path.read_text(), has_state_directory=True)
+    fleet.run_keys("retire")
+    key = fleet.read_master()["key"][0]
+    window_s = key["expiry_unix_time_ms"] / 1000 - max_activation_s
+    assert window_s < key["validity_s"] + key["max_clock_skew_s"] + 1.5  # for a slow status reply
+
+
+@pytest.mark.parametrize("passes_expiry", [False, True])
 def test_old_key_survives_a_brief_clock_step(tmp_path, nodes, passes_expiry):
     fleet, clock = Fleet(tmp_path, nodes, ("--validity-s", 3600)), FakeClock(tmp_path / "clock")
     old_filter = fleet.start_outside_filter()

@@ -138,6 +138,17 @@ def test_watch_that_missed_a_rotation_publishes_no_revoked_key_to_rebooted_nodes
         assert "publishing keyring" not in watch.read_log()
 
 
+@pytest.mark.parametrize("arguments", [("stage",), ("rotate", "--emergency")], ids=["stage", "emergency"])
+def test_watch_delivers_a_step_that_reached_no_node(fleet, arguments):
+    fleet.commands = {"insert_command": "true", "remove_command": "true",
+                      "publish_command": fleet.publish_command}
+    fleet.write_inventory()
+    fleet.run_keys(*arguments, "--publish-command", "false", "--timeout", 1, expected_code=1)
+    with start_watch(fleet, fleet.master_path):
+        for node in fleet.nodes.values():
+            wait_for_generation(node, 2)
+
+
 def wait_for_decision(watch, condition, description, poll_count):
     """Counts polls, so that a busy machine cannot shorten the wait."""
     for _ in range(poll_count // 3):

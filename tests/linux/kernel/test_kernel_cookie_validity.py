@@ -1,5 +1,7 @@
 """Known issues: a server refuses a genuine cookie, or accepts a revoked or used one."""
 
+import os
+import shutil
 import signal
 import time
 
@@ -7,17 +9,18 @@ import pytest
 
 from cookie_reference import reference
 from harness.clock import FakeClock
+from harness.host import REPOSITORY_ROOT
 from support.fleet import wait_for_generation
 from support.kernel_host import SERVICE_IPV4, KernelHost, check_echo
 from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.linux_clients import has_cookie
 from support.packet_relay import DROP
-from support.processes import run_syntick
+from support.processes import SYNTICK, run_command, run_syntick
 from support.scripted_tcp import Connector, PortDemultiplexer, get_option, get_payload, subtract_sequences
 from support.tunnel import make_reply, make_syn
 from support.waiting import wait_until
 from test_kernel_key_changes import create_next_keyring, install_keyring
-from test_kernel_keys import get_offset_to_slot, read_key
+from test_kernel_keys import CompletionSender, check_verdict, get_offset_to_slot, get_unix_time_ms, read_key
 
 pytestmark = [pytest.mark.root, pytest.mark.slow]
 
@@ -87,7 +90,39 @@ def test_revoked_key_opens_no_connection(host, keyring_path, is_killed):
     check_promise(not is_request_served(link, segment), "a cookie of the revoked key was accepted")
 
 
-@parametrize_trigger("is_stepped", ConnectionResetError, "the lease retains slots for half of validity_s")
+def deliver_step(host, source_path, *arguments):
+    """Runs `keys` with `arguments` on a copy of `source_path`. Returns the log of install-keyring."""
+    master_path = shutil.copy(source_path, source_path.with_suffix(".master"))
+    run_syntick("keys", *arguments, "--no-inventory", "--keyring", master_path)
+    with host.server.enter():
+        return run_command(REPOSITORY_ROOT / "packaging/examples/routing/install-keyring", source_path,
+                           env=os.environ | {"PATH": f"{SYNTICK.parent}:{os.environ['PATH']}"},
+                           input=master_path.read_text()).stderr
+
+
+def test_install_keyring_revokes_the_key_of_a_dead_server(host, keyring_path, tmp_path):
+    sender, node = CompletionSender(host), host.start_server()
+    assert deliver_step(host, keyring_path, "rotate", "--emergency") == ""
+    wait_for_generation(node, 2)
+    node.stop(signal.SIGKILL)
+    run_syntick("keys", "init", "--keyring", tmp_path / "other-fleet.toml")
+    assert deliver_step(host, tmp_path / "other-fleet.toml", "rotate", "--emergency") == ""
+    completions = sender.make_completions(read_key(keyring_path), get_unix_time_ms())
+    deliver_step(host, keyring_path, "rotate", "--emergency")
+    check_verdict(sender, completions, keyring_path, is_accepted=False)
+
+
+def test_install_keyring_takes_a_dead_server_through_a_rotation(host, keyring_path):
+    old_key, sender = read_key(keyring_path), CompletionSender(host)
+    host.start_server().stop(signal.SIGKILL)
+    retire = ["retire", "--rotation-time-ms", get_unix_time_ms(-old_key.validity_s)]
+    for arguments in (["stage"], ["activate"], retire):
+        deliver_step(host, keyring_path, *arguments)
+        check_verdict(sender, sender.make_completions(old_key, get_unix_time_ms()), keyring_path,
+                      is_accepted=arguments != retire)
+
+
+@pytest.mark.parametrize("is_stepped", [False, True])
 @pytest.mark.parametrize("mode", ["always"])
 def test_old_cookie_survives_the_correction_of_the_clock(relayed_testbed, keyring_path, tmp_path, is_stepped):
     keyring_path.unlink()

@@ -1,0 +1,60 @@
+#include "server/lease_update.hpp"
+
+#include <algorithm>
+#include <memory>
+
+#include "base/clock.hpp"
+#include "base/system_call.hpp"
+#include "keyring/derive.hpp"
+#include "lease/lease_access.hpp"
+#include "lease/lease_writer.hpp"
+#include "server/attachment.hpp"
+#include "server/injector.hpp"
+#include "server/programs.hpp"
+
+namespace syntick::server {
+namespace {
+
+// Empty also if the interface has just been deleted, or the kernel lacks tcx, as a filter's may.
+std::vector<FileDescriptor> try_open_programs(uint32_t interface_index) try {
+  return open_steering_programs(interface_index);
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::no_such_device && error.code() != std::errc::no_such_file_or_directory &&
+      error.code() != std::errc::invalid_argument)
+    throw;
+  return {};
+}
+
+// Takes no lock, which would fail a start. A starting process loads its programs before it writes a lease.
+bool update_lease(uint32_t interface_index, const Keyring& keyring,
+                  std::span<const std::string> fingerprints) {
+  if (has_server_process(interface_index)) return false;
+  const std::vector<FileDescriptor> programs = try_open_programs(interface_index);
+  if (programs.empty()) return false;
+  const std::shared_ptr<SharedState> state = map_program_state(programs[0].get());
+  if (state == nullptr)
+    throw std::runtime_error(
+        "the attached programs are from another version, and keep their keys; start `syntick server`");
+  const KeyLease& lease = state->leases.leases[state->leases.version % 2];
+  return std::ranges::count(fingerprints, format_fingerprint(Fingerprint{lease.issuer_fingerprint})) != 0 &&
+         !has_server_process(interface_index) &&
+         replace_leased_keys(keyring, read_lease_clocks(), state->leases);
+}
+
+}  // namespace
+
+std::vector<std::string> update_unattended_leases(const Keyring& keyring,
+                                                  std::vector<std::string> replaced_fingerprints) {
+  for (const BaseKey& key : keyring.keys)
+    replaced_fingerprints.push_back(format_fingerprint(derive_fingerprint(key)));
+  const std::unique_ptr<struct if_nameindex, void (*)(struct if_nameindex*)> interfaces(if_nameindex(),
+                                                                                        if_freenameindex);
+  check_system_call(interfaces ? 0 : -1, "cannot list the network interfaces");
+  std::vector<std::string> names;
+  for (const auto* entry = interfaces.get(); entry->if_index != 0; ++entry) {
+    if (update_lease(entry->if_index, keyring, replaced_fingerprints)) names.emplace_back(entry->if_name);
+  }
+  return names;
+}
+
+}  // namespace syntick::server

@@ -1,0 +1,13 @@
+// Gives a new keyring to the programs whose `syntick server` process is down.
+#pragma once
+
+#include "keyring/keyring.hpp"
+
+namespace syntick::server {
+
+// Updates each such lease in this network namespace that issues with a key of `keyring` or of
+// `replaced_fingerprints`, so none of another fleet. Returns the interfaces' names.
+std::vector<std::string> update_unattended_leases(const Keyring& keyring,
+                                                  std::vector<std::string> replaced_fingerprints);
+
+}  // namespace syntick::server
