@@ -26,6 +26,9 @@ front of the servers during a flood, and removed afterwards, without disturbing 
 *filter detach*, *server detach* *--interface* _name_
 	Return an interface to stock Linux.
 
+*server update-lease* *--keyring* _file_ [*--replaces* _fingerprint_...]
+	Give a new keyring to a server whose process is down. The example *install-keyring* runs it.
+
 *reload* _pid_
 	Send SIGHUP to a node or to *watch*, and exit with 1 and the reason if it refuses its file. *systemctl reload* runs this.
 
@@ -72,6 +75,9 @@ _/etc/syntick/filter.toml_, _/etc/syntick/server.toml_
 
 _/run/syntick/keyring.toml_
 	A node's default keyring source. The user *syntick* must be able to read it.
+
+_/var/lib/syntick_
+	Each node's record of its last keyring, without secrets. The units pass it as *STATE_DIRECTORY*.
 
 _/etc/syntick/master-keyring.toml_, _/etc/syntick/inventory.toml_
 	Read by the fleet commands on the operator's machine.
