@@ -1,5 +1,6 @@
 """A run's master keyring, edited by `syntick keys`, and its delivery to one file per node."""
 import asyncio
+import re
 import statistics
 from collections.abc import Iterable
 from pathlib import Path
@@ -108,4 +109,5 @@ class MasterKeyring:
         elif step not in self._versions:
             options = [f"--rotation-time-ms={self.rotation_time_ms}"] if step == "retire" else []
             await self.run_command(step, *options)
-            self._versions[step] = self.path.read_bytes()
+            # Without the common slot, nodes activate one by one, so that cookies of both keys cross.
+            self._versions[step] = re.sub(rb"# last_previous_slot.*\n", b"", self.path.read_bytes())

@@ -5,6 +5,8 @@
 
 #include <fmt/core.h>
 
+#include "keyring/schedule.hpp"
+
 namespace syntick {
 namespace {
 
@@ -52,6 +54,7 @@ RotationStep get_next_step(const Keyring& keyring) { return static_cast<Rotation
 
 Keyring apply_next_step(Keyring keyring, const StepInputs& inputs) {
   std::vector<BaseKey>& keys = keyring.keys;
+  keyring.last_previous_slot.reset();
   switch (get_next_step(keyring)) {
     case RotationStep::kStage:
       keys.push_back(inputs.new_key);
@@ -60,6 +63,8 @@ Keyring apply_next_step(Keyring keyring, const StepInputs& inputs) {
     case RotationStep::kActivate:
       keys.front().role = KeyRole::kPrevious;
       keys.back().role = KeyRole::kActive;
+      if (inputs.latest_clock_ms)
+        keyring.last_previous_slot = get_delivery_slot(keys.front().parameters, *inputs.latest_clock_ms);
       break;
     case RotationStep::kRetire:
       keys.front().expiry_unix_time_ms = inputs.rotation_time_ms + keys.front().parameters.get_validity_ms();
@@ -74,6 +79,7 @@ Keyring apply_next_step(Keyring keyring, const StepInputs& inputs) {
 
 Keyring replace_all_keys(Keyring keyring, const BaseKey& new_key) {
   keyring.keys = {{.secret = new_key.secret, .parameters = new_key.parameters}};
+  keyring.last_previous_slot.reset();
   ++keyring.generation;
   return keyring;
 }

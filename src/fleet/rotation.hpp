@@ -10,8 +10,9 @@ namespace syntick {
 enum class RotationStep : uint8_t { kStage, kActivate, kRetire, kPurge };
 
 struct StepInputs {
-  BaseKey new_key{};             // for kStage
-  int64_t rotation_time_ms = 0;  // for kRetire
+  BaseKey new_key{};                         // for kStage
+  int64_t rotation_time_ms = 0;              // for kRetire
+  std::optional<int64_t> latest_clock_ms{};  // for kActivate: the highest Unix time of any node
 };
 
 std::string_view get_name(RotationStep step);

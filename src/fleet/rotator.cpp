@@ -11,6 +11,7 @@
 #include "fleet/exclusion.hpp"
 #include "fleet/publication.hpp"
 #include "fleet/status_client.hpp"
+#include "keyring/schedule.hpp"
 
 namespace syntick {
 namespace {
@@ -200,9 +201,13 @@ StepInputs Rotator::make_step_inputs(std::vector<NodeReport> reports) const {
     }
   }
   const int64_t local_time_ms = get_unix_time_ms() + keyring_.get_max_clock_skew_ms();
+  int64_t latest_clock_ms = reports.empty() ? local_time_ms : 0;
+  for (const NodeReport& report : reports)
+    latest_clock_ms = std::max(latest_clock_ms, get_unix_time_ms() + report.get_max_clock_offset_ms());
   return {.new_key = generate_key(keyring_),
           .rotation_time_ms = reports.empty() ? options_.rotation_time_ms.value_or(local_time_ms)
-                                              : compute_rotation_time_ms(keyring_, reports)};
+                                              : compute_rotation_time_ms(keyring_, reports),
+          .latest_clock_ms = latest_clock_ms};
 }
 
 BaseKey Rotator::generate_key(const Keyring& keyring) const {
@@ -243,8 +248,9 @@ void Rotator::confirm_keyring() {
 std::vector<NodeReport> Rotator::wait_for_nodes(FindProblems& find_problems, int64_t timeout_ms) {
   const std::vector<StatusKey> keys = derive_status_keys(keyring_);
   const int64_t start_ms = get_monotonic_ms();
-  const int64_t activation_timeout_ms =
-      timeout_ms + keyring_.keys.front().parameters.get_slot_length_ms() + kMaxPollIntervalMs;
+  const FleetParameters parameters = keyring_.keys.front().parameters;
+  const int64_t activation_timeout_ms = timeout_ms + kMaxDeliverySpreadMs + parameters.get_slot_length_ms() +
+                                        parameters.get_max_clock_skew_ms() + kMaxPollIntervalMs;
   while (true) {
     // Waiting for a silent filter must not delay its ejection.
     const bool is_urgent = filter_guard_ && filter_guard_->has_pending_filter();

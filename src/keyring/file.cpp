@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cctype>
+#include <charconv>
 #include <limits>
 #include <map>
 #include <mutex>
@@ -21,6 +22,8 @@ namespace {
 
 constexpr int64_t kMaxJsonInteger = (int64_t{1} << 53) - 1;
 constexpr size_t kMaxFleetIdLength = 40;  // too short for a misplaced secret
+// A comment, because earlier releases refuse an unknown key, and must still follow a rotation.
+constexpr std::string_view kLastSlotPrefix = "\n# last_previous_slot = ";
 
 template <class Integer>
 Integer get_integer(const TomlValue& table, std::string_view key, int64_t minimum,
@@ -91,6 +94,15 @@ std::string parse_fleet_id(const TomlValue& value) {
   return text;
 }
 
+std::optional<int64_t> parse_last_previous_slot(std::string_view text) {
+  const size_t offset = text.find(kLastSlotPrefix);
+  if (offset == std::string_view::npos) return std::nullopt;
+  text.remove_prefix(offset + kLastSlotPrefix.size());
+  int64_t slot = 0;
+  if (std::from_chars(text.data(), text.data() + text.size(), slot).ec != std::errc{}) return std::nullopt;
+  return slot;
+}
+
 // The quoted secret comes last, so that a truncated key does not parse.
 std::string format_key(const BaseKey& key) {
   std::string text = fmt::format("\n[[key]]\nrole = \"{}\"\n", get_name(key.role));
@@ -132,6 +144,8 @@ Keyring parse_keyring(std::string_view text, const std::string& source_name) {
     phase.throw_error(fmt::format("expected \"{}\" for these keys; if the file is truncated, copy it again",
                                   get_name(keyring.get_phase())));
   }
+  if (keyring.get_phase() == RotationPhase::kActivated)
+    keyring.last_previous_slot = parse_last_previous_slot(text);
   return keyring;
 }
 
@@ -140,6 +154,7 @@ std::string format_keyring(const Keyring& keyring) {
       "# Secret. Change this file only with `syntick keys`.\n"
       "version = {}\nfleet_id = \"{}\"\ngeneration = {}\nphase = \"{}\"\n",
       kCookieFormatVersion, keyring.fleet_id, keyring.generation, get_name(keyring.get_phase()));
+  if (keyring.last_previous_slot) text += fmt::format("{}{}\n", kLastSlotPrefix, *keyring.last_previous_slot);
   for (const BaseKey& key : keyring.keys) text += format_key(key);
   return text;
 }

@@ -73,6 +73,8 @@ struct Keyring {
   std::string fleet_id;
   int64_t generation = 1;
   std::vector<BaseKey> keys;  // one active key and at most one other; the older key first
+  // The last slot in which the previous key issues. Only in RotationPhase::kActivated, and optional there.
+  std::optional<int64_t> last_previous_slot{};
 
   const BaseKey& get_active_key() const;
   RotationPhase get_phase() const;

@@ -43,9 +43,13 @@ int64_t get_first_live_slot(const FleetParameters& parameters, int64_t unix_time
   return get_slot(parameters, unix_time_ms - get_lookback_ms(parameters));
 }
 
+int64_t get_delivery_slot(const FleetParameters& parameters, int64_t unix_time_ms) {
+  return get_slot(parameters, unix_time_ms + kMaxDeliverySpreadMs);
+}
+
 uint32_t KeySchedule::get_issuer_index(int64_t unix_time_ms) const {
   return is_activation_pending && window_count == kMaxBaseKeys &&
-                 get_slot(windows[1].parameters, unix_time_ms) == last_previous_slot
+                 get_slot(windows[1].parameters, unix_time_ms) <= last_previous_slot
              ? 1
              : 0;
 }

@@ -12,8 +12,8 @@ namespace syntick {
 namespace {
 
 constexpr int64_t kMinClockStepMs = 500;
-// A lease defers an activation no longer, so that the previous key's last cookies precede its end by a
-// window.
+// Unless the keyring names the slot, a lease defers an activation no longer, so that the previous key's last
+// cookies precede its end by a window.
 constexpr int64_t kMaxUnattendedDeferralMs = 5000;
 
 int64_t get_first_window_slot(const FleetParameters& parameters, int64_t unix_time_ms) {
@@ -23,9 +23,7 @@ int64_t get_first_window_slot(const FleetParameters& parameters, int64_t unix_ti
 // When the last node activates, if this one reads `activate` at `unix_time_ms`: each waits for the end of its
 // slot.
 int64_t get_latest_activation_ms(const FleetParameters& parameters, int64_t unix_time_ms) {
-  constexpr int64_t kMaxDeliverySpreadMs = 2000;
-  return (get_slot(parameters, unix_time_ms + parameters.get_max_clock_skew_ms() + kMaxDeliverySpreadMs) +
-          1) *
+  return (get_delivery_slot(parameters, unix_time_ms + parameters.get_max_clock_skew_ms()) + 1) *
          parameters.get_slot_length_ms();
 }
 
@@ -109,7 +107,7 @@ void KeyringState::update_activation(ClockReading now) {
                              ? now.unix_time_ms - (*last_previous_slot_ + 1) * parameters.get_slot_length_ms()
                              : 0;
   activation_monotonic_ms_ = std::max(activation_monotonic_ms_, now.monotonic_ms - age_ms);
-  if (slot == *last_previous_slot_) return;
+  if (first_previous_slot_ <= slot && slot <= *last_previous_slot_) return;
   last_previous_slot_.reset();
   is_schedule_stale_ = true;
 }
@@ -163,15 +161,20 @@ std::vector<KeySelection> KeyringState::list_future_keys(int64_t unix_time_ms, i
   for (SlotWindow& window : windows) {
     if (keyring_->keys[window.base_key_index].role == KeyRole::kPrevious &&
         window.expiry_unix_time_ms == kNoExpiry) {
+      // The upper bound applies after a backward clock step.
+      int64_t activation_ms = std::clamp(fleet_activation_unix_time_ms_, unix_time_ms,
+                                         get_latest_activation_ms(window.parameters, unix_time_ms));
+      if (last_previous_slot_) {
+        activation_ms =
+            std::max(activation_ms, (*last_previous_slot_ + 1) * window.parameters.get_slot_length_ms());
+      }
       window.expiry_unix_time_ms =
-          // The upper bound applies after a backward clock step.
-          std::clamp(fleet_activation_unix_time_ms_, unix_time_ms,
-                     get_latest_activation_ms(window.parameters, unix_time_ms)) +
-          window.parameters.get_max_clock_skew_ms() + window.parameters.get_validity_ms();
+          activation_ms + window.parameters.get_max_clock_skew_ms() + window.parameters.get_validity_ms();
     }
   }
   const int64_t end_ms = unix_time_ms + duration_ms;
-  const int64_t deferral_end_ms = unix_time_ms + kMaxUnattendedDeferralMs;
+  const int64_t deferral_end_ms =
+      keyring_->last_previous_slot ? end_ms : unix_time_ms + kMaxUnattendedDeferralMs;
   for (int64_t time_ms = unix_time_ms; time_ms < end_ms; time_ms = selections.back().end_unix_time_ms) {
     schedule.is_activation_pending &= time_ms < deferral_end_ms;
     KeySelection selection = select_live_keys(schedule, time_ms);
@@ -235,10 +238,18 @@ void KeyringState::replace_keyring(const Keyring& keyring, ClockReading now) {
   // A repeated SYN must get the same cookie, so the keys change with the slot. An expiry cannot wait for
   // that.
   last_previous_slot_.reset();
-  if (keyring_ && keyring_->get_phase() == RotationPhase::kStaged &&
-      keyring.get_phase() == RotationPhase::kActivated &&
-      keyring.keys.front().secret == keyring_->keys.front().secret) {
-    last_previous_slot_ = get_slot(keyring.keys.front().parameters, now.unix_time_ms);
+  const FleetParameters& parameters = keyring.keys.front().parameters;
+  first_previous_slot_ = get_slot(parameters, now.unix_time_ms);
+  if (keyring.last_previous_slot) {
+    // The bound is for an operator's clock that is ahead.
+    const int64_t slot =
+        std::min(*keyring.last_previous_slot,
+                 get_delivery_slot(parameters, now.unix_time_ms + 2 * parameters.get_max_clock_skew_ms()));
+    if (slot >= first_previous_slot_) last_previous_slot_ = slot;
+  } else if (keyring_ && keyring_->get_phase() == RotationPhase::kStaged &&
+             keyring.get_phase() == RotationPhase::kActivated &&
+             keyring.keys.front().secret == keyring_->keys.front().secret) {
+    last_previous_slot_ = first_previous_slot_;
   }
   // A longer time until the expiry means that this clock is behind.
   const BaseKey& oldest = keyring.keys.front();

@@ -64,6 +64,7 @@ class KeyringState {
   std::optional<ClockReading> last_reading_;
   int64_t activation_monotonic_ms_ = 0;
   int64_t fleet_activation_unix_time_ms_ = 0;  // until then other nodes may issue with the previous key
+  int64_t first_previous_slot_ = 0;            // a clock that steps back before it ends the deferral
   std::optional<int64_t> last_previous_slot_;  // while the previous key still issues
   int64_t expiry_monotonic_ms_ = 0;  // the earliest that any wall clock reading before the expiry implies
   bool has_clock_passed_expiry_ = false;

@@ -270,10 +270,9 @@ def test_loss_of_a_filter_while_tuples_are_in_time_wait(relayed_testbed):
         testbed.remove_filter()
 
 
-@pytest.mark.xfail(strict=True, raises=SequenceMismatchError,
-                   reason="a new process does not know that the activation was pending")
+@pytest.mark.parametrize("outage_s", [0, pytest.param(8, marks=pytest.mark.slow)])
 @pytest.mark.parametrize("mode", ["always"])
-def test_restart_of_a_filter_while_an_activation_is_pending(relayed_testbed):
+def test_restart_of_a_filter_while_an_activation_is_pending(relayed_testbed, outage_s):
     testbed = relayed_testbed
     run_syntick("keys", "stage", "--keyring", testbed.keyring_path, "--no-inventory")
     testbed.start_application()
@@ -284,12 +283,11 @@ def test_restart_of_a_filter_while_an_activation_is_pending(relayed_testbed):
     wait_for_filter_generation(testbed, 3)
     with check_repeated_syns(testbed):
         testbed.filter_node.stop(signal.SIGKILL)
+        time.sleep(outage_s)
         testbed.start_filter()
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=SequenceMismatchError,
-                   reason="each node activates a key at the end of the slot in which it reads the keyring")
 @pytest.mark.parametrize("mode, key_options", [("always", SLOT_OPTIONS)])
 def test_loss_of_a_filter_that_reads_an_activation_one_slot_later(relayed_testbed, tmp_path):
     def has_server_activated():
