@@ -77,7 +77,7 @@ void Supervisor::run(WorkerContext& context) {
     if (key_reader_.get_live_keys(get_unix_time_ms()).count != 0) has_keys_ = true;
     context.wait_for_input(std::span<const int>(), kPollIntervalNs);
   }
-  repeat_check(context, std::array{host_check_event_.get()}, [&] {
+  repeat_check(context, std::array{host_check_event_.get(), self_test_.get_descriptor()}, [&] {
     if (is_detached()) return false;
     require_same_interface(interface_);
     publish_problems(check_host(key_reader_.get_live_keys(get_unix_time_ms())));

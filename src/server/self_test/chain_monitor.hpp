@@ -29,6 +29,9 @@ class ChainMonitor {
  public:
   ChainMonitor();
 
+  // Readable from a change of the nftables ruleset until read_chains().
+  int get_descriptor() const { return notifications_.get_descriptor(); }
+
   // The hooks in `settings` stand in for the list of iptables-legacy's tables, if that is unreadable.
   Chains read_chains(const SelfTestSettings& settings);
   // After read_chains(). Lists every rule after a change.

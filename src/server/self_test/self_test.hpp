@@ -17,6 +17,9 @@ class SelfTest {
   // Needs the capabilities that load a BPF program.
   SelfTest(Interface interface, const Programs& programs, const Injector& injector);
 
+  // Readable when the ruleset has changed, and add_problems() is due.
+  int get_descriptor() const { return chain_monitor_.get_descriptor(); }
+
   // The steering program must be attached, and have the services of `report` and a lease of `keys`.
   // Throws std::system_error.
   void add_problems(HostReport& report, const LiveKeys& keys);
