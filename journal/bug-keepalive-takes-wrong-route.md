@@ -1,11 +1,14 @@
-# Open: keepalives and refusals ignore a socket's mark and device
+# Keepalives and refusals ignored a socket's mark and device
 
 - **Found by** a model tester of the server's tables.
-- **Symptom:** replies are routed by fwmark or `SO_BINDTODEVICE`, and the default route does not reach the clients. A stale completion then ends the live
-  session on its tuple, and a held client hangs instead of being reset after 60 s. From reading, no keepalive is sent under an IPsec policy either.
-- **Cause:** `send_reply` takes the likeliest route, and the process counts a keepalive whether or not it could arrive.
-- **No fix was built.** Never replacing a connection whose route is ambiguous would hang every reuse of an abandoned tuple on such hosts, also where
-  keepalives do arrive. Replying by the arrival path alone would break asymmetric routing.
-- **Design:** for an ambiguous route or a bound socket, send a second copy to the neighbour that delivered the completion. That needs a new stage that is
-  safe across an upgrade, and a new send path for tunnels and for the verifier of Linux 6.12.
-- **Test:** `test_stale_completion_spares_a_session_that_is_routed_by_mark` is an expected failure.
+- **Symptom:** replies were routed by fwmark or `SO_BINDTODEVICE`, and the default route did not reach the clients. A stale completion then ended the live
+  session on its tuple, and a held client hung instead of being reset after 60 s.
+- **Cause:** `send_reply` took the likeliest route, and a keepalive counted even if there was no route at all.
+- **Fix:** the process already asks Linux for the route of every class of packet that the rules tell apart. It now keeps all the distinct paths, and those of a
+  socket that is bound to the service interface. Each keepalive and RST is sent by all of them. A connection is never replaced if that list may lack its path:
+  the rules are too many or unknown, a route encapsulates, there are over nine paths, or the socket is bound to another device. The completion is refused
+  instead. Without any path, as under an IPsec policy, the connection counts as alive.
+- **Set aside:** the socket's cached route misses a mark that netfilter sets, and the arrival path misses direct server return.
+- **Cost:** uplinks that a connection does not use get copies of these segments. Where the list is incomplete, a client cannot reuse an abandoned
+  connection's port until that has timed out: it is reset, or gets no reply if no listed path reaches it.
+- **Tests:** `test_stale_completion_spares_a_session_that_is_routed_by_mark`, `test_abandoned_connection_that_is_routed_by_mark_is_replaced`.

@@ -74,6 +74,7 @@ Route request_route(NetlinkSocket& socket, const RouteQuery& query, uint32_t fla
           mnl_attr_put_u16(&message, RTA_DPORT, htons(query.destination_port));
           mnl_attr_put_u32(&message, RTA_MARK, query.mark);
           mnl_attr_put_u32(&message, RTA_UID, query.user_id);
+          mnl_attr_put_u32(&message, RTA_OIF, query.bound_interface_index);
         });
   } catch (const std::system_error&) {
     return {RTN_UNREACHABLE};  // each kind of rejecting route has its own error, as has a foreign source

@@ -18,6 +18,7 @@ struct RouteQuery {
   uint32_t mark = 0;
   uint32_t user_id = 0;
   uint8_t traffic_class = 0;
+  uint32_t bound_interface_index = 0;  // of SO_BINDTODEVICE
 
   bool operator==(const RouteQuery&) const = default;
 };

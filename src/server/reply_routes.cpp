@@ -11,6 +11,7 @@
 #include <algorithm>
 #include <atomic>
 #include <bit>
+#include <ranges>
 #include <set>
 
 #include "base/endpoint.hpp"
@@ -106,12 +107,27 @@ std::optional<Address> find_example_address(const RouteKey& key, const Prefixes&
   return std::nullopt;
 }
 
-// That of the first of `rules.queries` that has a path. Adds every path's interface to `interface_indexes`.
-NextHop find_next_hop(NetlinkSocket& socket, const Address& client, const RoutingRules& rules,
-                      uint32_t service_interface_index, std::set<uint32_t>& interface_indexes) {
-  NextHop next_hop{};
-  next_hop.is_ambiguous = !rules.are_queries_complete;
+const Route::Path& select_path(const std::vector<Route::Path>& paths, uint32_t service_interface_index) {
+  const auto path = std::ranges::find(paths, service_interface_index, &Route::Path::interface_index);
+  return path == paths.end() ? paths.front() : *path;
+}
+
+// One for each route that a connection may have. The first is that of the first of `rules.queries` that has a
+// path. Adds every path's interface to `interface_indexes`.
+std::vector<NextHop> find_next_hops(NetlinkSocket& socket, const Address& client, const RoutingRules& rules,
+                                    uint32_t service_interface_index, std::set<uint32_t>& interface_indexes) {
+  bool is_ambiguous = !rules.are_queries_complete;
+  bool has_unknown_path = !rules.are_queries_complete;
   std::vector<Route::Path> paths;
+  std::vector<Route::Path> selected_paths;
+  const auto add_route = [&](const Route& route) {
+    if (route.type != RTN_UNICAST) return;
+    has_unknown_path |= route.paths.empty();
+    if (route.paths.empty()) return;
+    const Route::Path& path = select_path(route.paths, service_interface_index);
+    if (std::ranges::count(selected_paths, path) == 0) selected_paths.push_back(path);
+  };
+  std::vector<RouteQuery> bound_queries;
   for (RouteQuery query : rules.queries) {
     query.destination = client;
     const Route route = look_up_route(socket, query);
@@ -122,17 +138,29 @@ NextHop find_next_hop(NetlinkSocket& socket, const Address& client, const Routin
         interface_indexes.insert(path.interface_index);
     }
     if (paths.empty() && route.type == RTN_UNICAST) paths = route.paths;
-    if (route.type != RTN_UNICAST || paths.empty() || paths != route.paths) next_hop.is_ambiguous = true;
+    if (route.type != RTN_UNICAST || paths.empty() || paths != route.paths) is_ambiguous = true;
+    add_route(route);
+    if (rules.has_output_interface_rule || route.paths.empty() ||
+        select_path(route.paths, service_interface_index).interface_index != service_interface_index) {
+      bound_queries.emplace_back(query).bound_interface_index = service_interface_index;
+    }
   }
-  if (paths.empty()) return {};
-  auto path = std::ranges::find(paths, service_interface_index, &Route::Path::interface_index);
-  if (path == paths.end()) path = paths.begin();
-  next_hop.interface_index = path->interface_index;
-  if (const std::optional<Address>& gateway = path->gateway) next_hop.gateway = make_neighbour(*gateway);
-  next_hop.is_multipath = paths.size() > 1;
-  next_hop.is_service_interface = next_hop.interface_index == service_interface_index;
-  next_hop.suits_bound_listener = next_hop.is_service_interface && !rules.has_output_interface_rule;
-  return next_hop;
+  for (const RouteQuery& query : bound_queries) add_route(look_up_route(socket, query));
+  if (selected_paths.empty()) return {};
+
+  std::vector<NextHop> next_hops(std::min<size_t>(selected_paths.size(), 1 + kMaxAlternativeCount));
+  for (size_t index = 0; index < next_hops.size(); ++index) {
+    const auto& [interface_index, gateway] = selected_paths[index];
+    next_hops[index].interface_index = interface_index;
+    if (gateway) next_hops[index].gateway = make_neighbour(*gateway);
+  }
+  NextHop& first = next_hops.front();
+  first.is_ambiguous = is_ambiguous || paths.empty();
+  first.has_unknown_alternative = has_unknown_path || next_hops.size() < selected_paths.size();
+  first.is_multipath = paths.size() > 1;
+  first.is_service_interface = first.interface_index == service_interface_index;
+  first.suits_bound_listener = first.is_service_interface && !rules.has_output_interface_rule;
+  return next_hops;
 }
 
 std::set<uint32_t> list_ethernet_interfaces() {
@@ -149,7 +177,7 @@ std::set<uint32_t> list_ethernet_interfaces() {
 // Linux evaluates its own rules and tables, for one address of each prefix. `services` are of one family.
 void add_routes(std::span<const Service> services, const std::vector<Prefix>& ipsec_clients,
                 uint32_t interface_index, std::set<uint32_t>& interface_indexes,
-                std::map<ReplyRoutes::Key, ReplyRoutes::Value>& routes) {
+                ReplyRoutes::Routes& routes) {
   const bool is_ipv4 = services.front().address.is_ipv4();
   const RoutingRules rules = read_routing_rules(services);
   Prefixes prefixes = list_route_prefixes(get_family(services.front().address));
@@ -162,12 +190,12 @@ void add_routes(std::span<const Service> services, const std::vector<Prefix>& ip
   const std::set<uint32_t> ethernet_indexes = list_ethernet_interfaces();
   NetlinkSocket socket(NETLINK_ROUTE);
   for (const ReplyRoutes::Key& key : prefixes.keys) {
-    ReplyRoutes::Value& route = routes[key];
+    std::vector<NextHop>& next_hops = routes[key];
     const std::optional<Address> client = find_example_address(std::bit_cast<RouteKey>(key), prefixes);
     if (!client || find_covering_length(ipsec_prefixes, 0, is_ipv4, *client)) continue;
-    NextHop next_hop = find_next_hop(socket, *client, rules, interface_index, interface_indexes);
-    next_hop.is_ethernet = ethernet_indexes.contains(next_hop.interface_index);
-    route = std::bit_cast<ReplyRoutes::Value>(next_hop);
+    next_hops = find_next_hops(socket, *client, rules, interface_index, interface_indexes);
+    for (NextHop& next_hop : next_hops)
+      next_hop.is_ethernet = ethernet_indexes.contains(next_hop.interface_index);
   }
 }
 
@@ -219,7 +247,7 @@ bool ReplyRoutes::update_routes(const ServiceSet& service_set) {
     return false;
   services_.clear();  // so that a failure is retried
   interface_indexes_ = {interface_index_};
-  std::map<Key, Value> routes;
+  Routes routes;
   for (const bool is_ipv4 : {true, false}) {
     std::vector<Service> services = all_services;
     std::erase_if(services, [&](const Service& service) { return service.address.is_ipv4() != is_ipv4; });
@@ -245,10 +273,17 @@ uint16_t ReplyRoutes::store_next_hop(const Value& next_hop) {
   return next_hop_indexes_[next_hop] = index;
 }
 
-void ReplyRoutes::store_routes(const std::map<Key, Value>& routes) {
+void ReplyRoutes::store_routes(const Routes& routes) {
   std::map<Key, uint16_t> indexes;
   std::set<uint16_t> used_indexes;
-  for (const auto& [key, next_hop] : routes) used_indexes.insert(indexes[key] = store_next_hop(next_hop));
+  for (const auto& [key, next_hops] : routes) {
+    uint16_t& index = indexes[key];
+    for (NextHop next_hop : next_hops | std::views::reverse) {
+      next_hop.alternative_index = index;
+      used_indexes.insert(index = store_next_hop(std::bit_cast<Value>(next_hop)));
+      if (index == 0) break;
+    }
+  }
   // New routes come first, so that a replaced route leaves no gap, and again last, if the map was full.
   const auto write_routes = [&] {
     for (const auto& [key, index] : indexes) bpf_map_update_elem(route_map_, &key, &index, BPF_ANY);

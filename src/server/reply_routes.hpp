@@ -19,6 +19,7 @@ class ReplyRoutes {
  public:
   using Key = std::array<uint32_t, sizeof(RouteKey) / sizeof(uint32_t)>;  // sorts by prefix length
   using Value = std::array<uint32_t, sizeof(NextHop) / sizeof(uint32_t)>;
+  using Routes = std::map<Key, std::vector<NextHop>>;  // each next hop is followed by its alternatives
 
   // Of several paths, replies prefer one by the service interface `interface_index`.
   ReplyRoutes(const BpfObject& object, uint32_t interface_index);
@@ -32,7 +33,7 @@ class ReplyRoutes {
 
  private:
   uint16_t store_next_hop(const Value& next_hop);
-  void store_routes(const std::map<Key, Value>& routes);
+  void store_routes(const Routes& routes);
 
   uint32_t interface_index_;
   int route_map_;

@@ -152,17 +152,21 @@ SYNTICK_INLINE bool substitute_output(__sk_buff* packet) {
   return store_output(packet, serialize_output(), false);
 }
 
-// Sends `size` output bytes instead of the packet. Returns the verdict.
-SYNTICK_INLINE int send_output(__sk_buff* packet, const Context& context, uint32_t size,
-                               const ReplyPath& path) {
+SYNTICK_INLINE bool prepare_output(__sk_buff* packet, const Context& context, uint32_t size) {
   // The helper that routes the packet expects an Ethernet header, and replaces it.
   if (!store_output(packet, size, true) ||
       (context.configuration->link_header_size == 0 &&
        call_helper<BPF_FUNC_skb_change_head>(packet, kEthernetHeaderSize, uint64_t{0}) != 0)) {
     ++context.cpu_counts->send_failures;
-    return kDrop;
+    return false;
   }
-  return redirect_packet(path);
+  return true;
+}
+
+// Sends `size` output bytes instead of the packet. Returns the verdict.
+SYNTICK_INLINE int send_output(__sk_buff* packet, const Context& context, uint32_t size,
+                               const ReplyPath& path) {
+  return prepare_output(packet, context, size) ? redirect_packet(path) : kDrop;
 }
 
 // As send_output(), for a packet that has passed has_finished_checksums().
@@ -181,15 +185,54 @@ SYNTICK_INLINE int send_finished_output(__sk_buff* packet, const Context& contex
 }
 
 // Sends the scratch's output segment to the current packet's source, instead of that packet. Returns the
-// verdict.
+// verdict. Only Linux knows the mark that a connection's packets will have, so each possible path gets a
+// copy.
 SYNTICK_BPF_FUNCTION int send_reply(__sk_buff* packet) {
   const Context context;
   const RouteTable* table = find_value(route_table, 0);
   if (!context || table == nullptr) return kDrop;
   const Flow& flow = context.scratch->segment.flow;
-  const ReplyPath path =
-      select_reply_path(packet, *context.scratch, *table, find_route(*table, flow.source, flow.is_ipv4()));
-  return path.interface_index == 0 ? kDrop : send_output(packet, context, serialize_output(), path);
+  const RouteEntry& route = find_route(*table, flow.source, flow.is_ipv4());
+  const ReplyPath path = select_reply_path(packet, *context.scratch, *table, route);
+  if (path.interface_index == 0 || !prepare_output(packet, context, serialize_output())) return kDrop;
+  const uint32_t mark = packet->mark;
+  uint64_t index = route.next_hop.alternative_index;
+  for (uint32_t count = 0; count < kMaxAlternativeCount && index != 0; ++count) {
+    packet->tc_index = kReplyCopyIndex;
+    packet->mark = index;
+    call_helper<BPF_FUNC_clone_redirect>(packet, packet->ifindex, uint64_t{BPF_F_INGRESS});
+    packet->tc_index = 0;
+    packet->mark = mark;
+    index = table->entries[make_opaque(index) % kMaxNextHopCount].next_hop.alternative_index;
+  }
+  return redirect_packet(path);
+}
+
+// For a packet with kReplyCopyIndex. Returns the verdict.
+SYNTICK_BPF_FUNCTION int send_reply_copy(__sk_buff* packet) {
+  const Settings* configuration = find_value(settings, 0);
+  const RouteTable* table = find_value(route_table, 0);
+  if (configuration == nullptr || table == nullptr ||
+      (configuration->link_header_size == 0 &&
+       call_helper<BPF_FUNC_skb_change_head>(packet, kEthernetHeaderSize, uint64_t{0}) != 0)) {
+    return kDrop;
+  }
+  const NextHop& next_hop = table->entries[make_opaque<uint64_t>(packet->mark) % kMaxNextHopCount].next_hop;
+  packet->tc_index = 0;
+  packet->mark = 0;
+  // Linux's own lookup would lack the mark, so the neighbour is always named.
+  ReplyPath path{next_hop.interface_index, next_hop.gateway};
+  if (path.neighbour.family == 0) {
+    Address client{{0, 0, Address::kIpv4Marker, 0}};
+    if (packet->protocol == __builtin_bswap16(kEtherTypeIpv4)) {
+      call_helper<BPF_FUNC_skb_load_bytes>(packet, kEthernetHeaderSize + kIpv4HeaderSize - 4,
+                                           &client.words[3], 4);
+    } else {
+      call_helper<BPF_FUNC_skb_load_bytes>(packet, kEthernetHeaderSize + kIpv6HeaderSize - 16, &client, 16);
+    }
+    path.neighbour = make_neighbour(client);
+  }
+  return redirect_packet(path);
 }
 
 }  // namespace syntick::server

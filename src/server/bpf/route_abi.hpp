@@ -14,6 +14,7 @@ struct RouteKey {
 };
 inline constexpr uint32_t kMaxRouteCount = 1 << 16;
 inline constexpr uint32_t kMaxNextHopCount = 1 << 12;
+inline constexpr uint32_t kMaxAlternativeCount = 8;
 
 // The kernel's struct bpf_redir_neigh.
 struct Neighbour {
@@ -36,7 +37,9 @@ struct NextHop {
   uint32_t is_multipath : 1;
   uint32_t is_ethernet : 1;
   uint32_t is_service_interface : 1;
-  uint32_t suits_bound_listener : 28;  // also the route of a listener with SO_BINDTODEVICE
+  uint32_t suits_bound_listener : 1;     // also the route of a listener with SO_BINDTODEVICE
+  uint32_t has_unknown_alternative : 1;  // a connection may take a path that is not in the list below
+  uint32_t alternative_index : 26;       // the entry of the next path that a connection may take, or 0
 };
 
 struct RouteEntry {

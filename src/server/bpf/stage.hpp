@@ -63,6 +63,8 @@ inline constexpr uint32_t kSecondPassFlag = kMaxStageCount;
 inline constexpr uint32_t kConntrackOnlyIndex = kStageBase - 1;
 // The tc_index of a reconstructed SYN that NAT forwards. It must not reach the listener.
 inline constexpr uint32_t kForwardedSynIndex = kStageBase - 2;
+// The tc_index of a reply's copy that is to take the route whose index is its mark.
+inline constexpr uint32_t kReplyCopyIndex = kStageBase - 16;
 
 // How a packet reaches the steering program.
 enum class StageSource : uint8_t { kWire, kBacklog, kProcess };

@@ -4,11 +4,54 @@
 #include "server/bpf/opening.hpp"
 #include "server/bpf/upcalls.hpp"
 
+struct net_device___paths {
+  int ifindex;
+};
+struct dst_entry___paths {
+  net_device___paths* dev;
+};
+struct sock___paths {
+  dst_entry___paths* sk_dst_cache;
+};
+struct sock_common___paths {
+  int skc_bound_dev_if;
+};
+
 namespace syntick::server {
 
 SYNTICK_INLINE int send_keepalive(__sk_buff* packet, const Context& context, const tcp_sock* socket) {
   make_keepalive(socket, context.scratch->segment.flow, context.scratch->output);
   return send_reply(packet);
+}
+
+// 0 without SO_BINDTODEVICE. The route names the member of a VRF.
+SYNTICK_INLINE uint32_t get_bound_interface_index(const tcp_sock* socket) {
+  const int index =
+      SYNTICK_READ_KERNEL(reinterpret_cast<const sock_common___paths*>(socket)->skc_bound_dev_if);
+  const auto* route = SYNTICK_READ_KERNEL(reinterpret_cast<const sock___paths*>(socket)->sk_dst_cache);
+  if (index == 0 || route == nullptr) return index;
+  const net_device___paths* device = SYNTICK_READ_KERNEL(route->dev);
+  return SYNTICK_READ_KERNEL(device->ifindex);
+}
+
+// Of the paths that a connection may take, those by which send_reply() can send.
+enum PathCoverage : int { kNoPath, kSomePaths, kEveryPath };
+
+SYNTICK_BPF_FUNCTION int get_path_coverage(__sk_buff* packet, uint32_t bound_interface_index) {
+  const Scratch* scratch = find_value(scratch_map, 0);
+  const RouteTable* table = find_value(route_table, 0);
+  if (scratch == nullptr || table == nullptr) return kNoPath;
+  const Flow& flow = scratch->segment.flow;
+  const RouteEntry& route = find_route(*table, flow.source, flow.is_ipv4());
+  if (select_reply_path(packet, *scratch, *table, route).interface_index == 0) return kNoPath;
+  const NextHop* next_hop = &route.next_hop;
+  if (next_hop->has_unknown_alternative) return kSomePaths;
+  for (uint32_t count = 0; count <= kMaxAlternativeCount; ++count) {
+    if (bound_interface_index == 0 || bound_interface_index == next_hop->interface_index) return kEveryPath;
+    next_hop =
+        &table->entries[make_opaque<uint64_t>(next_hop->alternative_index) % kMaxNextHopCount].next_hop;
+  }
+  return kSomePaths;
 }
 
 // For a completion whose tuple has a connection that has received nothing for `idle_ms`. Returns the verdict,
@@ -37,11 +80,16 @@ SYNTICK_INLINE int probe_used_tuple(__sk_buff* packet, const Context& context, u
 
 SYNTICK_INLINE int steer_used_tuple(__sk_buff* packet, const Context& context, const tcp_sock* socket,
                                     uint32_t reset_sequence) {
-  const uint64_t idle_ms = uint64_t{get_idle_jiffies(socket)} * context.configuration->jiffy_us / 1000;
+  const int coverage = get_path_coverage(packet, get_bound_interface_index(socket));
+  // The silence of a peer that gets no keepalive proves nothing.
+  const uint64_t idle_ms =
+      coverage == kNoPath ? 0 : uint64_t{get_idle_jiffies(socket)} * context.configuration->jiffy_us / 1000;
   return probe_used_tuple(
       packet, context, idle_ms,
       [&]() __attribute__((always_inline)) { return send_keepalive(packet, context, socket); },
-      [&]() __attribute__((always_inline)) { return discard_socket(packet, reset_sequence, false); });
+      [&]() __attribute__((always_inline)) {
+        return coverage == kEveryPath ? discard_socket(packet, reset_sequence, false) : kMustRefuse;
+      });
 }
 
 }  // namespace syntick::server

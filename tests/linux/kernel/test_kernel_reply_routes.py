@@ -10,7 +10,7 @@ import pytest
 from harness.namespace import add_veth
 from support.background import repeat_in_background
 from support.kernel_host import GATEWAY_IPV4, GATEWAY_IPV6, INTERFACE, SERVICE_PORT, SERVICES, check_echo
-from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
+from support.known_issues import check_promise
 from support.linux_clients import FIRST_CLIENT_PORT, close_silently, run_clients
 from support.routed_host import (CLIENT_ADDRESSES, ONLY_IN_GUEST, SERVICE_ADDRESSES, STOCK, configure_subnet,
                                  get_subnet_addresses, load_ruleset)
@@ -70,17 +70,39 @@ def test_clients_connect_if_a_rule_routes_the_replies(testbed, selector, options
     check_clients(testbed, has_cookies)
 
 
+def start_routed_service(testbed, routing):
+    """With "many_marks", the server cannot enumerate the routes."""
+    if routing != "control":
+        add_dead_uplink(testbed)
+    if routing != "device":
+        for mark in range(5, 75 if routing == "many_marks" else 6):
+            change_rules(testbed, f"add fwmark {mark} table {REPLY_TABLE}")
+    if routing == "connection_mark":
+        load_ruleset(testbed.server, CONNECTION_MARKS)
+    options = {"device": [BIND_TO_DEVICE], "connection_mark": []}
+    testbed.start_application(options=options.get(routing, [(socket.SOL_SOCKET, socket.SO_MARK, 5)]))
+    testbed.start_syntick()
+    wait_until(lambda: all(map(testbed.request_echo, SERVICES)), "the filter's cookies")
+
+
+@pytest.mark.parametrize("mode", ["filter"])
+@pytest.mark.parametrize("routing", ["socket_mark", "device"])
+def test_abandoned_connection_that_is_routed_by_mark_is_replaced(testbed, routing):
+    start_routed_service(testbed, routing)
+    client = testbed.connect(SERVICES[0], FIRST_CLIENT_PORT)
+    check_echo(client)
+    close_silently(client)
+    testbed.request_echo(SERVICES[0], FIRST_CLIENT_PORT)
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("mode", ["filter"])
-@parametrize_trigger("has_other_uplink", BrokenPromiseError, "keepalives ignore the socket's mark")
-def test_stale_completion_spares_a_session_that_is_routed_by_mark(relayed_testbed, has_other_uplink):
-    testbed, service, completions = relayed_testbed, SERVICES[0], []
-    if has_other_uplink:
-        add_dead_uplink(testbed)
-    change_rules(testbed, f"add fwmark 7 table {REPLY_TABLE}")
-    testbed.start_application(options=[(socket.SOL_SOCKET, socket.SO_MARK, 7)])
-    testbed.start_syntick()
-    wait_until(lambda: testbed.request_echo(service), "the filter's cookies")
+@pytest.mark.parametrize("routing, service", [
+    ("control", SERVICES[0]), ("socket_mark", SERVICES[0]), ("connection_mark", SERVICES[1]),
+    ("device", SERVICES[0]), ("device", SERVICES[1]), ("many_marks", SERVICES[0])])
+def test_stale_completion_spares_a_session_that_is_routed_by_mark(relayed_testbed, routing, service):
+    testbed, completions = relayed_testbed, []
+    start_routed_service(testbed, routing)
     testbed.relay.rule = lambda segment: completions.append(segment) if segment.is_bare_ack else 0
     close_silently(testbed.connect(service, FIRST_CLIENT_PORT))
     completion = wait_until(
