@@ -8,5 +8,9 @@
 - **The first version had no minimum.** A model tester showed that an emergency rotation then ended the drain before it could detect a
   filter. It now lasts at least the former 120 s.
 - **Cost.** A default `detach` takes 130 to 210 s instead of 120 s, and up to 60 s more if completions arrive during it.
-- **Not covered.** `--drain-time-s`, `--force` and a lease that ends first still lose the memory early.
-- **Test.** `test_detach_outlasts_the_cookies_that_it_would_forget`, `test_emergency_rotation_does_not_end_the_drain`.
+- **`--drain-time-s`, `--force` and a lease that ended first** still lost the memory early. `detach` now binds the replay set, but no cookie key, to the
+  filter of an orphaned loopback socket, which Linux frees once the cookies have expired. A start finds it [as it finds another
+  interface's](bug-replay-on-second-interface.md). A file or a pinned map would need someone to delete it. That keeps 32 MB and the network
+  namespace for 220 s by default.
+- **Test.** `test_detach_outlasts_the_cookies_that_it_would_forget`, `test_emergency_rotation_does_not_end_the_drain`,
+  `test_replay_is_refused_after_a_forced_detach_and_a_start`.

@@ -22,28 +22,28 @@ FileDescriptor create_shard() {
       "create a shard of a BPF map"));
 }
 
-std::vector<FileDescriptor> create_shards(int sharded_map, uint32_t shard_count) {
-  std::vector<FileDescriptor> shards;
+// Creates those that `shards` lacks.
+void store_shards(int sharded_map, uint32_t shard_count, std::vector<FileDescriptor>& shards) {
   std::vector<uint32_t> indexes;
   std::vector<int> descriptors;
   for (uint32_t index = 0; index < shard_count; ++index) {
     indexes.push_back(index);
-    descriptors.push_back(shards.emplace_back(create_shard()).get());
+    if (index == shards.size()) shards.push_back(create_shard());
+    descriptors.push_back(shards[index].get());
   }
   // One call, because the kernel waits for an RCU grace period after each.
   check_bpf_result(
       bpf_map_update_batch(sharded_map, indexes.data(), descriptors.data(), &shard_count, nullptr),
       "store the shards of a BPF map");
-  return shards;
 }
+
+}  // namespace
 
 FileDescriptor open_shard(int sharded_map, uint32_t index) {
   uint32_t map_id = 0;
   check_bpf_result(bpf_map_lookup_elem(sharded_map, &index, &map_id), "find a shard of a BPF map");
   return FileDescriptor(check_bpf_result(bpf_map_get_fd_by_id(map_id), "open a shard of a BPF map"));
 }
-
-}  // namespace
 
 FileDescriptor define_shards(const BpfObject& object, const char* name) {
   FileDescriptor shard = create_shard();
@@ -52,10 +52,10 @@ FileDescriptor define_shards(const BpfObject& object, const char* name) {
   return shard;
 }
 
-void map_shards(int sharded_map, void* address, size_t size, bool should_create) {
+void map_shards(int sharded_map, void* address, size_t size, bool should_create,
+                std::vector<FileDescriptor> shards) {
   const uint32_t shard_count = get_object_info<bpf_map_info>(sharded_map).max_entries;
-  std::vector<FileDescriptor> shards;
-  if (should_create) shards = create_shards(sharded_map, shard_count);
+  if (should_create) store_shards(sharded_map, shard_count, shards);
   for (uint32_t index = 0; index < shard_count; ++index) {
     if (!should_create) shards.push_back(open_shard(sharded_map, index));
     const size_t offset = index * sizeof(Shard);

@@ -7,6 +7,8 @@
 #ifdef __bpf__
 #include "bpf/helpers.hpp"
 #else
+#include <vector>
+
 #include "base/file_descriptor.hpp"
 #include "bpf/object.hpp"
 #endif
@@ -49,8 +51,12 @@ SYNTICK_INLINE Element* find_element(ShardedMap<Value>& map, uint32_t index) {
 [[nodiscard]] FileDescriptor define_shards(const BpfObject& object, const char* name);
 
 // Maps the value of `sharded_map`, of `size` bytes, over the memory at `address`. With `should_create`, it
-// first fills the map with zeroed shards; without, it requires CAP_SYS_ADMIN.
-void map_shards(int sharded_map, void* address, size_t size, bool should_create);
+// first fills the map with `shards` and then zeroed ones; without, it requires CAP_SYS_ADMIN.
+void map_shards(int sharded_map, void* address, size_t size, bool should_create,
+                std::vector<FileDescriptor> shards = {});
+
+// Requires CAP_SYS_ADMIN.
+FileDescriptor open_shard(int sharded_map, uint32_t index);
 
 // Maps a BPF_F_MMAPABLE array over the memory at `address`, excluded from core dumps.
 void map_at_address(int map, void* address, size_t size);

@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "base/clock.hpp"
+#include "base/log.hpp"
 #include "base/netlink.hpp"
 #include "bpf/inspection.hpp"
 #include "lease/lease_access.hpp"
@@ -39,7 +40,9 @@ class Drain {
   explicit Drain(SharedState& state) : state_(state) {}
   Drain(const Drain&) = delete;
   Drain& operator=(const Drain&) = delete;
-  ~Drain() { std::atomic_ref(state_.drain_deadline_ms).store(0); }
+  ~Drain() {
+    if (has_started_) std::atomic_ref(state_.drain_deadline_ms).store(0);
+  }
 
   // Drains for one poll interval.
   void extend_deadline(int64_t step_ms = kDrainStepMs) {
@@ -63,8 +66,8 @@ class Drain {
     }
   }
 
-  bool is_recorded_key_live() const {
-    const LiveKeys keys = read_leased_keys(state_.leases, get_boot_time_ms());
+  bool is_recorded_key_live(int64_t delay_s = 0) const {
+    const LiveKeys keys = read_leased_keys(state_.leases, get_boot_time_ms() + 1000 * delay_s);
     return std::ranges::any_of(std::span(keys.keys, keys.count), [&](const SlotKey& key) {
       return std::ranges::count(recorded_keys_, key.hash_key) != 0;
     });
@@ -100,6 +103,32 @@ void require_no_port_clash(const FileDescriptor& program) {
       "not detached: {} redirected connections share a source port with another, and would stall; wait until "
       "they end, or pass --force",
       connection_count));
+}
+
+// The next start must find the replay memory of `program` for as long as it would accept those cookies.
+void retain_program_replay_memory(int program) try {
+  constexpr uint32_t kDefaultCookieLifetimeS = 210;  // the lease may end before its keys do
+  constexpr uint32_t kStepS = 10;
+  const std::optional<ReplayMemory> memory = open_program_replay_memory(program);
+  if (!memory) return;
+  const std::shared_ptr<SharedState> state = map_program_state(program);
+  Drain drain(*state);
+  drain.record_live_keys();
+  uint32_t duration_s = kDefaultCookieLifetimeS;
+  while (drain.is_recorded_key_live(duration_s)) duration_s += kStepS;
+  retain_replay_memory(*memory, duration_s + kStepS);
+} catch (const std::system_error& error) {
+  log_warning("the replay memory is lost: {}", error.what());
+}
+
+void detach_programs(const Interface& interface) {
+  detach_xdp_front(interface);  // first, because only the tc program accepts its cookies
+  const std::vector<FileDescriptor> programs = open_steering_programs(interface.index);
+  for (const FileDescriptor& program : programs) {
+    detach_program(interface.index, program.get());
+    if (const auto state = map_program_state(program.get())) std::atomic_ref(state->is_detached).store(1);
+  }
+  AttachedSynObservers(interface.index, programs).remove();
 }
 
 }  // namespace
@@ -144,17 +173,14 @@ void drain_and_detach(const Interface& interface, std::optional<std::chrono::dur
   }
   drain.extend_deadline(kFinalDrainStepMs);
   require_no_port_clash(programs[0]);
-  force_detach(interface);
+  if (drain_time || get_remaining_lease_ms(state->leases) == 0) return force_detach(interface);
+  detach_programs(interface);
 }
 
 void force_detach(const Interface& interface) {
-  detach_xdp_front(interface);  // first, because only the tc program accepts its cookies
   const std::vector<FileDescriptor> programs = open_steering_programs(interface.index);
-  for (const FileDescriptor& program : programs) {
-    detach_program(interface.index, program.get());
-    if (const auto state = map_program_state(program.get())) std::atomic_ref(state->is_detached).store(1);
-  }
-  AttachedSynObservers(interface.index, programs).remove();
+  if (!programs.empty()) retain_program_replay_memory(programs[0].get());
+  detach_programs(interface);
 }
 
 }  // namespace syntick::server

@@ -12,11 +12,11 @@ bool is_attached(const Interface& interface);
 
 // Lets Linux answer SYNs for `drain_time`, while the program still accepts the cookies already issued, and
 // then detaches. Throws, with the service restored, if cookies still arrive in the second half of that time.
-// Without `drain_time`, it drains until those cookies have expired, because the replay memory is lost with
-// the program, and throws if one arrives after 60 s.
+// Without `drain_time`, it drains until those cookies have expired, and throws if one arrives after 60 s.
 void drain_and_detach(const Interface& interface, std::optional<std::chrono::duration<double>> drain_time);
 
-// Detaches at once. Linux resets the completion of every cookie in flight.
+// Detaches at once. Linux resets the completion of every cookie in flight. The replay memory remains until
+// its cookies have expired.
 void force_detach(const Interface& interface);
 
 }  // namespace syntick::server

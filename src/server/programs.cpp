@@ -37,10 +37,7 @@ Programs::Programs(const Interface& interface, Purpose purpose)
   object_.load();
 
   state_ = object_.map_value<SharedState>(kStateMapName);
-  if (!reused_maps.contains(kStateMapName)) state_->hash_key = generate_random_key();
-  tables_ = map_zeroed_array<AdmissionTables>(1);
-  bpf::map_shards(object_.get_map_descriptor(kTablesMapName), tables_.get(), sizeof(AdmissionTables),
-                  !reused_maps.contains(kTablesMapName));
+  map_tables(reused_maps, purpose);
   key_histories_ = object_.map_value<KeyHistories>(kKeyHistoriesMapName);
   // No instruction refers to this map, so it would end with the process.
   check_bpf_result(
@@ -56,6 +53,22 @@ Programs::Programs(const Interface& interface, Purpose purpose)
   settings_->self_test.ignores_clients = purpose == Purpose::kHostCheck;
   settings_->interface_index = interface.index;
   settings_->link_header_size = get_link_type(interface) == ARPHRD_ETHER ? kEthernetHeaderSize : 0;
+}
+
+void Programs::map_tables(const std::set<std::string>& reused_maps, Purpose purpose) {
+  const bool has_hash_key = reused_maps.contains(kStateMapName);
+  const bool has_tables = reused_maps.contains(kTablesMapName);
+  std::optional<ReplayRegistration> registration;
+  if (purpose == Purpose::kServing) registration.emplace();
+  ReplayMemory memory =
+      (registration && !has_hash_key && !has_tables ? registration->find_memory() : std::nullopt)
+          .value_or(ReplayMemory{generate_random_key()});
+  if (!has_hash_key) state_->hash_key = memory.hash_key;
+  const int tables_map = object_.get_map_descriptor(kTablesMapName);
+  tables_ = map_zeroed_array<AdmissionTables>(1);
+  bpf::map_shards(tables_map, tables_.get(), sizeof(AdmissionTables), !has_tables, std::move(memory.shards));
+  if (registration)
+    registration->publish_memory(open_replay_memory(state_->hash_key, tables_map), get_steering_program());
 }
 
 void Programs::set_services(const ServiceSettings& services) {
@@ -136,6 +149,14 @@ std::shared_ptr<SharedState> map_program_state(int program) {
   BpfObject object(get_server_bpf_object());
   return object.reuse_maps(program).contains(kStateMapName) ? object.map_value<SharedState>(kStateMapName)
                                                             : nullptr;
+}
+
+std::optional<ReplayMemory> open_program_replay_memory(int program) {
+  BpfObject object(get_server_bpf_object());
+  const std::set<std::string> maps = object.reuse_maps(program);
+  if (!maps.contains(kStateMapName) || !maps.contains(kTablesMapName)) return std::nullopt;
+  return open_replay_memory(object.map_value<SharedState>(kStateMapName)->hash_key,
+                            object.get_map_descriptor(kTablesMapName));
 }
 
 }  // namespace server

@@ -9,6 +9,7 @@
 #include "bpf/object.hpp"
 #include "server/attachment.hpp"
 #include "server/bpf/abi.hpp"
+#include "server/replay_memory.hpp"
 #include "server/syn_observers.hpp"
 
 namespace syntick::server {
@@ -61,6 +62,7 @@ class Programs {
   }
 
  private:
+  void map_tables(const std::set<std::string>& reused_maps, Purpose purpose);
   void move_steering_first() const;
 
   Interface interface_;
@@ -81,5 +83,7 @@ Interface find_server_interface(const std::string& name);
 
 // Null if `program` is of a version with another layout.
 std::shared_ptr<SharedState> map_program_state(int program);
+// Likewise.
+std::optional<ReplayMemory> open_program_replay_memory(int program);
 
 }  // namespace syntick::server

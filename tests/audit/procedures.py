@@ -18,6 +18,7 @@ from linux.network import NODE_INTERFACE, SERVICE_ADDRESSES
 from audit.bgp_fleet import CLIENT_ADDRESSES, CURRENT_VERSION, ROUTER, VALIDITY_S
 from audit.fleet_operator import FAULT_DURATION_S, Operator
 from support.fleet import STEPS
+from support.kernel_host import DROP_REPLAY_MEMORY
 
 DETACH_TIME_S = 3
 TAKEOVER_TIME_S = 5
@@ -184,6 +185,7 @@ class Procedures(Operator):
             fleet.launcher.kill_process(process)
         fleet.launcher.stop_process(server.bird)
         fleet.run_on_node(server, "syntick", "server", "detach", "--force", "--interface", NODE_INTERFACE)
+        fleet.run_on_node(server, *DROP_REPLAY_MEMORY)
         fleet.run_on_node(server, "nft", "flush ruleset")
         with server.host.namespace.enter():  # a reboot clears /run
             runpy.run_path(SERVICE_ROUTE)["set_flag"]("draining", False)

@@ -32,6 +32,8 @@ GATEWAY_IPV4, GATEWAY_IPV6 = "192.0.2.254", "2001:db8::fe"
 SELF_TEST_ADDRESSES, SELF_TEST_PORT = ("198.19.255.253", "2001:db8:fffd::1"), 1024
 # In an emulated guest, a session stays idle for minutes while a server restarts repeatedly.
 IDLE_TIMEOUT_S = None if is_in_guest() else 4 * TIMEOUT_S
+# After `server detach --force`, this does what else a reboot would.
+DROP_REPLAY_MEMORY = ("ss", "--kill", "--tcp", "state", "fin-wait-1", "src 127.0.0.1 and dst 127.0.0.1")
 
 ETH_P_ALL = 3
 SO_ATTACH_FILTER = 26

@@ -441,9 +441,12 @@ def test_packet_steering_on_loopback_reorders_no_handshake(testbed, nat):
 
 @pytest.mark.parametrize("mode", ["always"])
 def test_sentinels_are_restored_and_never_left_behind(testbed):
-    def count_sentinels():
+    def list_sentinels():
         sockets = (line.split() for line in testbed.server.run_command("ss", "-Htn").splitlines())
-        return collections.Counter(fields[0] for fields in sockets if fields[3] == fields[4])
+        return {fields[3]: fields[0] for fields in sockets if fields[3] == fields[4]}
+
+    def count_sentinels():
+        return collections.Counter(list_sentinels().values())
 
     with run_service(testbed, STATEFUL):
         testbed.server.run_command("ss", "--kill", "--tcp")
@@ -452,9 +455,11 @@ def test_sentinels_are_restored_and_never_left_behind(testbed):
         assert count_sentinels() == {"FIN-WAIT-1": 2}
         testbed.start_syntick()
         assert count_sentinels() == {"ESTAB": 2}
+        sentinels = list_sentinels()
         testbed.node.stop()
         run_syntick("server", "detach", "--force", "--interface", INTERFACE)
-        assert not count_sentinels()
+        assert not sentinels.keys() & list_sentinels().keys()
+        assert count_sentinels() == {"FIN-WAIT-1": 1}  # a new one, which expires with the replay memory
 
 
 @pytest.mark.parametrize("mode", ["always"])

@@ -311,8 +311,9 @@ def test_removed_service_is_forwarded_once_its_address_has_moved(testbed, tmp_pa
 
 
 @pytest.mark.parametrize("mode", ["always"])
-@parametrize_trigger("changes_interface", BrokenPromiseError, "each interface has its own replay set")
-def test_server_with_two_interfaces_serves_a_duplicate_once(relayed_testbed, changes_interface):
+@pytest.mark.parametrize("changes_interface, is_sequential", [(False, True), (True, True), (True, False)])
+def test_server_with_two_interfaces_serves_a_duplicate_once(
+        relayed_testbed, changes_interface, is_sequential):
     def record_request(segment):
         if segment.is_to_server and segment.payload_size:
             requests.append(segment)
@@ -325,7 +326,9 @@ def test_server_with_two_interfaces_serves_a_duplicate_once(relayed_testbed, cha
     add_veth(testbed.server, "eth1", testbed.gateway, "eth1")
     configure_subnet(UPLINK_SUBNET, testbed.server, "eth1", testbed.gateway, "eth1", has_default_route=False)
     application = testbed.start_application()
-    nodes = [testbed.start_server(interface=interface) for interface in (INTERFACE, "eth1")]
+    nodes = [testbed.start_server(interface=interface, wait_for_ready=is_sequential)
+             for interface in (INTERFACE, "eth1")]
+    wait_until(lambda: all(node.is_ready() for node in nodes), "both processes")
     testbed.relay.rule = record_request
     assert testbed.request_echo(SERVICES[0])
     wait_until(lambda: not testbed.get_socket_details("connected"), "the end of the connection")

@@ -340,7 +340,6 @@ def test_reboot_with_a_backward_clock_step_does_not_revive_an_expired_key(host, 
                   is_accepted=False, offset_s=-100)
 
 
-@pytest.mark.xfail(strict=True, reason="the replay memory ends with the program")
 def test_replay_is_refused_after_a_forced_detach_and_a_start(host, keyring_path):
     def make_completions():
         return sender.make_completions(key, get_unix_time_ms())

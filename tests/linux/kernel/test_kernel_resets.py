@@ -9,7 +9,8 @@ import pytest
 
 from cookie_reference.packets import RST
 from support.admission_suite import GREETING
-from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, Application, check_echo, receive_exactly
+from support.kernel_host import (DROP_REPLAY_MEMORY, INTERFACE, SERVICE_PORT, SERVICES, Application,
+                                 check_echo, receive_exactly)
 from support.linux_clients import RESET_ON_CLOSE, close_silently, run_clients
 from support.packet_relay import DROP, drop_first_match
 from support.processes import run_syntick
@@ -121,6 +122,7 @@ def test_idle_connection_is_reset_after_its_server_has_lost_all_state(testbed):
     close_silently(listener.accept()[0])
     testbed.node.stop()
     run_syntick("server", "detach", "--force", "--interface", INTERFACE)
+    testbed.server.run_command(*DROP_REPLAY_MEMORY)
     testbed.start_server()
     Application(listener, "echo")
     client.sendall(b"request")
