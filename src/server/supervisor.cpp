@@ -188,9 +188,11 @@ void Supervisor::update_services(const std::shared_ptr<const ServiceConfig>& con
       }) != 0;
   const std::shared_ptr<const ServiceConfig> old_config = std::exchange(applied_config_, config);
   if (old_config == config && !has_expired_service) return;
-  if (old_config && old_config != config) {
-    for (const Service& service : list_services(old_config->services)) {
-      const uint8_t index = old_config->services.find_service(service.address, service.first_port).index;
+  if (old_config != config) {
+    // At a start, these are the attached program's, including those that it had removed.
+    const ServiceSet& old_services = old_config ? old_config->services : settings_->services;
+    for (const Service& service : list_services(old_services)) {
+      const uint8_t index = old_services.find_service(service.address, service.first_port).index;
       removed_services_.push_back(
           {service, settings_->public_endpoints[index], settings_->mac_addresses[index],
            std::min(settings_->policies[index], Policy::kAcceptOnly), keys.keys[0].slot});

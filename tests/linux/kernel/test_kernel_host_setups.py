@@ -13,7 +13,7 @@ from harness.namespace import add_veth
 from support.client_rate import select_client_rate
 from support.daemons import reload_node, write_config
 from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, check_echo, get_family
-from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
+from support.known_issues import BrokenPromiseError, check_promise
 from support.linux_clients import ClientStream, has_cookie
 from support.packet_relay import DROP
 from support.routed_host import (ALWAYS, AUTO, CLIENT_ADDRESSES, CONTAINER_SUBNET,
@@ -271,7 +271,7 @@ def test_narrowed_range_accepts_the_cookies_in_flight(relayed_testbed, tmp_path,
 
 
 @pytest.mark.parametrize("mode", ["always"])
-@parametrize_trigger("restarts", BrokenPromiseError, "a restart forgets the removed services")
+@pytest.mark.parametrize("restarts", [False, True])
 def test_removed_service_accepts_cookies_after_a_restart(relayed_testbed, tmp_path, restarts):
     testbed, config_path = relayed_testbed, tmp_path / "server.toml"
     client = remove_port_during_handshake(testbed, config_path, SERVICE_PORT, SERVICE_PORT + 1)
