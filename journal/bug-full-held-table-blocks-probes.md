@@ -8,6 +8,6 @@ hung.
 **Fix.** Probes may take 16,384 further entries on the heap, beyond which the client is reset. Reserving part of the table would have
 lowered its capacity.
 
-**Cost.** Those entries do not survive a restart.
+**Cost.** Those entries [did not survive a restart](bug-restart-with-full-held-table.md) at first.
 
 **Tests.** `FullTableStillProbesAUsedTuple`.

@@ -14,12 +14,12 @@ revocation between two processes just as one during a pause. It is a new map, so
 **Set aside.** Replaying the lease's epochs would tell a stop of over two slots from an emergency rotation. But a completion could then
 open 16 minutes late, when the replay memory may have lost it. With the default parameters two slots outlast every hold.
 
-**Still open.** The program reads neither the held table nor those keys. While no process runs, it takes such a client's retransmitted
-data for a lost session, and resets it. To drop it instead, the program would have to try up to 256 former keys.
-`test_held_client_with_an_expired_key_is_not_reset_while_the_process_is_down` is an expected failure.
+**Without a process,** the program took such a client's retransmitted data for a lost session, and reset it. It now keeps the fingerprints
+of the last 258,000 completions that it has deferred, in 2 MB, and drops those that are neither opened nor refused until a process is back.
 
 **Cost.** A completion that arrived in its key's window may open during the rest of its hold, also after `purge`. The map has 25 kB, and
 keeps former slot keys, but no secret, while no process runs.
 
 **Tests.** `test_held_completion_outlasts_its_slot_but_not_an_emergency_rotation`,
-`test_held_completion_outlasts_its_key_and_a_restart_but_not_an_emergency_rotation`, `FormerKeysTest`.
+`test_held_completion_outlasts_its_key_and_a_restart_but_not_an_emergency_rotation`, `FormerKeysTest`,
+`test_held_client_with_an_expired_key_is_not_reset_while_the_process_is_down`.

@@ -66,8 +66,11 @@ int32_t get_last_search_offset(const LiveKeys& keys) {
 }  // namespace
 
 DeferralHandler::DeferralHandler(const DeferralHandlerConfig& config, const Responder& responder,
-                                 const ReplaySet& replay_set, HeldSegments& storage)
-    : responder_(responder), replay_set_(replay_set), held_segments_(storage, config.hash_key) {
+                                 const ReplaySet& replay_set, HeldSegments& storage,
+                                 HeldSegments& overflow_storage)
+    : responder_(responder),
+      replay_set_(replay_set),
+      held_segments_(storage, overflow_storage, config.hash_key) {
   const uint32_t rate = config.max_search_hash_rate.value_or(get_default_search_hash_rate(responder));
   const auto burst_size = static_cast<uint32_t>(uint64_t{rate} * config.search_burst_ms / 1000);
   first_search_limit_ = {rate / kFirstSearchDivisor, burst_size};
@@ -163,7 +166,7 @@ HeldSegment* DeferralHandler::hold_segment(const Deferral& deferral, int64_t now
     if (held_segments_.get_stored_count() < get_max_stored_count(deferral.reason))
       return &held_segments_.insert_segment(fresh, compute_due_ms(fresh, now_ms));
     if (held_segments_.get_overflow_count(deferral.reason) < get_max_overflow_count(deferral.reason))
-      return &held_segments_.insert_overflow_segment(fresh, compute_due_ms(fresh, now_ms));
+      return held_segments_.insert_overflow_segment(fresh, compute_due_ms(fresh, now_ms));
     return nullptr;
   }
   const Reason held_reason = std::exchange(held->deferral.reason, deferral.reason);

@@ -28,10 +28,10 @@ class DeferralHandler {
   // Linux keeps a half-open connection for 63 s, and its own cookies are valid for 60 s at least.
   static constexpr int64_t kMaxHoldMs = 60'000;
 
-  // Keeps references to `responder` and `storage`, and takes over the segments in the latter. Times are
+  // Keeps references to `responder` and both storages, and takes over the segments in the latter. Times are
   // monotonic.
   DeferralHandler(const DeferralHandlerConfig& config, const Responder& responder,
-                  const ReplaySet& replay_set, HeldSegments& storage);
+                  const ReplaySet& replay_set, HeldSegments& storage, HeldSegments& overflow_storage);
 
   // The server then resets the segment for kDeadSession and kRefused, replaces the connection for
   // kReplacedAbandoned, and sends it a keepalive if `is_probe_due`. For kUnknownSegment it gets the final

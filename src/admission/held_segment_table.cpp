@@ -6,15 +6,17 @@ namespace syntick {
 
 // A process that was killed may have left one entry half written. That is harmless, because admission
 // validates every submitted segment again.
-HeldSegmentTable::HeldSegmentTable(HeldSegments& storage, const SipKey& hash_key)
-    : storage_(storage), hash_key_(hash_key) {
-  for (HeldSegment& entry : std::span(storage.entries, storage.end_index)) {
-    entry.is_used =
-        entry.is_used && segments_.emplace(compute_key(entry.deferral.segment.flow), &entry).second;
-    if (entry.is_used) {
-      schedule_segment(entry, 0);
-    } else {
-      free_entries_.push_back(&entry);
+HeldSegmentTable::HeldSegmentTable(HeldSegments& storage, HeldSegments& overflow_storage,
+                                   const SipKey& hash_key)
+    : pool_{storage}, overflow_pool_{overflow_storage}, hash_key_(hash_key) {
+  for (Pool* pool : {&pool_, &overflow_pool_}) {
+    for (HeldSegment& entry : std::span(pool->storage.entries, pool->storage.end_index)) {
+      entry.is_used = entry.is_used && find_segment(entry.deferral.segment.flow) == nullptr;
+      if (entry.is_used) {
+        index_entry(*pool, entry, 0);
+      } else {
+        pool->free_entries.push_back(&entry);
+      }
     }
   }
 }
@@ -24,24 +26,19 @@ HeldSegment* HeldSegmentTable::find_segment(const Flow& flow) {
   return position == segments_.end() ? nullptr : position->second;
 }
 
-HeldSegment& HeldSegmentTable::insert_segment(const HeldSegment& segment, int64_t due_ms) {
-  if (free_entries_.empty()) free_entries_.push_back(&storage_.entries[storage_.end_index++]);
-  HeldSegment& entry = *free_entries_.back();
-  free_entries_.pop_back();
+HeldSegment& HeldSegmentTable::store_segment(Pool& pool, const HeldSegment& segment, int64_t due_ms) {
+  if (pool.free_entries.empty()) pool.free_entries.push_back(&pool.storage.entries[pool.storage.end_index++]);
+  HeldSegment& entry = *pool.free_entries.back();
+  pool.free_entries.pop_back();
   entry = segment;
-  return index_entry(entry, due_ms);
-}
-
-HeldSegment& HeldSegmentTable::insert_overflow_segment(const HeldSegment& segment, int64_t due_ms) {
-  HeldSegment& entry = overflow_entries_[segment.deferral.reason][compute_key(segment.deferral.segment.flow)];
-  entry = segment;
-  return index_entry(entry, due_ms);
-}
-
-HeldSegment& HeldSegmentTable::index_entry(HeldSegment& entry, int64_t due_ms) {
-  segments_.emplace(compute_key(entry.deferral.segment.flow), &entry);
-  schedule_segment(entry, due_ms);
+  index_entry(pool, entry, due_ms);
   return entry;
+}
+
+void HeldSegmentTable::index_entry(const Pool& pool, HeldSegment& entry, int64_t due_ms) {
+  segments_.emplace(compute_key(entry.deferral.segment.flow), &entry);
+  if (&pool == &overflow_pool_) overflow_entries_[entry.deferral.reason].insert(&entry);
+  schedule_segment(entry, due_ms);
 }
 
 HeldSegment* HeldSegmentTable::pop_due_segment(int64_t now_ms) {
@@ -53,12 +50,11 @@ HeldSegment* HeldSegmentTable::pop_due_segment(int64_t now_ms) {
 
 void HeldSegmentTable::erase_segment(HeldSegment& segment) {
   segment.is_used = false;
-  const uint64_t key = compute_key(segment.deferral.segment.flow);
-  segments_.erase(key);
+  segments_.erase(compute_key(segment.deferral.segment.flow));
   for (auto& [reason, entries] : overflow_entries_) {
-    if (entries.erase(key) != 0) return;
+    if (entries.erase(&segment) != 0) return overflow_pool_.free_entries.push_back(&segment);
   }
-  free_entries_.push_back(&segment);
+  pool_.free_entries.push_back(&segment);
 }
 
 std::optional<int64_t> HeldSegmentTable::get_next_due_ms() const {

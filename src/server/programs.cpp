@@ -34,15 +34,20 @@ Programs::Programs(const Interface& interface, Purpose purpose)
   object_.set_constant(".rodata.conntrack", can_edit_conntrack_entries());
   object_.set_constant(SYNTICK_OWNER_SECTION, interface.index);
   const FileDescriptor shard_template = bpf::define_shards(object_, kTablesMapName);
+  const FileDescriptor overflow_template = bpf::define_shards(object_, kOverflowMapName);
   object_.load();
 
   state_ = object_.map_value<SharedState>(kStateMapName);
   map_tables(reused_maps, purpose);
   key_histories_ = object_.map_value<KeyHistories>(kKeyHistoriesMapName);
-  // No instruction refers to this map, so it would end with the process.
-  check_bpf_result(
-      bpf_prog_bind_map(get_steering_program(), object_.get_map_descriptor(kKeyHistoriesMapName), nullptr),
-      "bind the key histories to the steering program");
+  overflow_segments_ = map_zeroed_array<HeldSegments>(1);
+  bpf::map_shards(object_.get_map_descriptor(kOverflowMapName), overflow_segments_.get(),
+                  sizeof(HeldSegments), !reused_maps.contains(kOverflowMapName));
+  // No instruction refers to these maps, so they would end with the process.
+  for (const char* name : {kKeyHistoriesMapName, kOverflowMapName}) {
+    check_bpf_result(bpf_prog_bind_map(get_steering_program(), object_.get_map_descriptor(name), nullptr),
+                     "bind a map to the steering program");
+  }
   counts_ = std::static_pointer_cast<CpuCounts>(
       map_bpf_array(object_.get_map_descriptor("counts"), (cpu_count_ + 1) * sizeof(CpuCounts)));
   settings_ = object_.map_value<Settings>("settings");

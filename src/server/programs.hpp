@@ -42,6 +42,7 @@ class Programs {
     return {tables_[0].replay_buckets, kReplayBucketCount, state_->hash_key};
   }
   HeldSegments& get_held_segments() const { return tables_[0].held_segments; }
+  HeldSegments& get_overflow_segments() const { return overflow_segments_[0]; }
   KeyHistories& get_key_histories() const { return *key_histories_; }
   // Gives any map or program by its name: get_map_descriptor(), map_value() and get_program_descriptor().
   const BpfObject& get_object() const { return object_; }
@@ -73,6 +74,7 @@ class Programs {
   AttachedSynObservers old_observers_{interface_.index, old_programs_};
   std::shared_ptr<SharedState> state_;
   std::shared_ptr<AdmissionTables[]> tables_;
+  std::shared_ptr<HeldSegments[]> overflow_segments_;
   std::shared_ptr<KeyHistories> key_histories_;
   std::shared_ptr<Settings> settings_;
   std::shared_ptr<CpuCounts> counts_;

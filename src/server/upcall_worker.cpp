@@ -23,7 +23,8 @@ UpcallWorker::UpcallWorker(const Programs& programs, const Injector& injector, c
       key_reader_(key_reader),
       responder_(ServiceSet{}),
       deferral_handler_({.hash_key = generate_random_key(), .search_burst_ms = kSearchBurstMs}, responder_,
-                        programs.get_replay_set(), programs.get_held_segments()),
+                        programs.get_replay_set(), programs.get_held_segments(),
+                        programs.get_overflow_segments()),
       queue_(programs.get_upcall_queue(),
              [this](std::span<const uint8_t> record) {
                handle_upcall(*reinterpret_cast<const Deferral*>(record.data()));

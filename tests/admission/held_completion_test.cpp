@@ -17,7 +17,7 @@ class HeldCompletionTest : public testing::Test {
 
   void restart_process() {
     handler = std::make_unique<DeferralHandler>(DeferralHandlerConfig{{generator.draw_word(), 1}}, responder,
-                                                replay_set, storage[0]);
+                                                replay_set, storage[0], storage[1]);
   }
 
   Segment draw_completion() {
@@ -73,7 +73,7 @@ class HeldCompletionTest : public testing::Test {
   Responder responder{kServices};
   std::vector<ReplayBucket> replay_buckets = std::vector<ReplayBucket>(256);
   ReplaySet replay_set{replay_buckets.data(), 256, {1, 2}};
-  std::shared_ptr<HeldSegments[]> storage = map_zeroed_array<HeldSegments>(1);
+  std::shared_ptr<HeldSegments[]> storage = map_zeroed_array<HeldSegments>(2);
   std::unique_ptr<DeferralHandler> handler;
   int64_t now_ms = 100'000;
   int64_t submission_count = 0;

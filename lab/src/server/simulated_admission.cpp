@@ -61,8 +61,9 @@ SimulatedAdmission::SimulatedAdmission(const AdmissionConfig& config, const Resp
     : config_(config),
       replay_set_(replay_set),
       history_(map_zeroed_array<HistoryEntry>(kHistorySize)),
-      held_segments_(map_zeroed_array<HeldSegments>(1)),
-      deferral_handler_(config.deferral_handler, responder, replay_set, held_segments_[0]) {}
+      held_segments_(map_zeroed_array<HeldSegments>(2)),
+      deferral_handler_(config.deferral_handler, responder, replay_set, held_segments_[0],
+                        held_segments_[1]) {}
 
 bool SimulatedAdmission::should_answer_syns(uint32_t connection_count) const {
   return connection_count < config_.max_connections - config_.max_connections / kHeadroomDivisor;

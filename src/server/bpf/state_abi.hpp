@@ -11,6 +11,7 @@ namespace syntick::server {
 
 inline constexpr char kStateMapName[] = "admission_state";
 inline constexpr char kTablesMapName[] = "table_shards";
+inline constexpr char kOverflowMapName[] = "overflow_shards";
 inline constexpr char kKeyHistoriesMapName[] = "key_histories";
 
 // Covers a cookie's 200 s at 10,000 connections/s, twice a server's share of a reconnect storm.

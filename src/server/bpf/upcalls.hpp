@@ -20,9 +20,11 @@ struct UpcallQueue {
 SYNTICK_BPF_MAP UpcallQueue upcalls{};
 SYNTICK_BPF_PERSISTENT(upcalls);
 
-// Only the process uses it.
+// Only the process uses these.
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, KeyHistories, 1, BPF_F_MMAPABLE> key_histories{};
 SYNTICK_BPF_PERSISTENT(key_histories);
+SYNTICK_BPF_MAP bpf::ShardedMap<HeldSegments> overflow_shards{};
+SYNTICK_BPF_PERSISTENT(overflow_shards);
 
 // For each CPU. The bursts cover a server that has forgotten thousands of sessions.
 inline constexpr RateLimit kFirstSampleLimit{200, 8192};
@@ -79,6 +81,20 @@ SYNTICK_INLINE bool send_upcall(__sk_buff* packet, const Context& context, Reaso
   return true;
 }
 
+// The valid completions that were deferred. In the replay set, they would evict those of connections.
+inline constexpr uint32_t kDeferralBucketCount = 4096;
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, ReplayBucket, kDeferralBucketCount> deferral_set{};
+SYNTICK_BPF_PERSISTENT(deferral_set);
+
+// Returns whether the current packet was in that set, and inserts it if `should_insert`.
+SYNTICK_BPF_FUNCTION int test_deferral_record(int should_insert) {
+  const Context context;
+  if (!context) return false;
+  const uint64_t fingerprint = compute_replay_fingerprint(context.state->hash_key, context.scratch->segment);
+  ReplayBucket* bucket = find_value(deferral_set, get_replay_bucket_index(fingerprint, kDeferralBucketCount));
+  return bucket != nullptr && (should_insert ? !bucket->insert(fingerprint) : bucket->contains(fingerprint));
+}
+
 // Instead of a verdict: the current packet's client would hang unless it is reset.
 inline constexpr int kMustRefuse = 101;
 
@@ -89,6 +105,7 @@ SYNTICK_BPF_FUNCTION int defer_segment(__sk_buff* packet, uint32_t reason) {
   mark_tuple_used();  // so that the client's RST is recorded
   if (take_token(*context.scratch, context.scratch->completion_bucket, kCompletionLimit) &&
       send_upcall(packet, context, static_cast<Reason>(reason))) {
+    test_deferral_record(true);
     return kDrop;
   }
   context.count_packet(Steering::kSegmentQueueFull);
@@ -144,6 +161,12 @@ SYNTICK_BPF_FUNCTION int sample_unknown_segment(__sk_buff* packet) {
   if (scratch.stage != Stage::kResubmit) context.count_packet(TrafficKind::kAck);
   if (is_sampled && take_token(scratch, context.state->unknown_segment_bucket, kUnknownSegmentLimit) &&
       send_upcall(packet, context, Reason::kUnknownSegment) && is_process_running(context)) {
+    return kDrop;
+  }
+  // Only the process has the key of a held completion that has expired.
+  if (retransmission.is_stream_head && !is_process_running(context) && test_deferral_record(false) &&
+      !is_recorded_completion(kOpened) && !is_recorded_completion(kReleased)) {
+    context.count_packet(Reason::kAwaitingKey);
     return kDrop;
   }
   context.count_packet(retransmission.is_stream_head ? Reason::kDeadSession : Reason::kSearchBudgetExhausted);

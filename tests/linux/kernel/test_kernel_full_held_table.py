@@ -11,7 +11,7 @@ import pytest
 from harness.admin import parse_endpoint
 from support.admission_suite import GREETING
 from support.kernel_host import SERVICE_PORT, SERVICES, get_family, receive_exactly
-from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
+from support.known_issues import check_promise
 from support.linux_clients import FIRST_CLIENT_PORT, close_silently
 from support.waiting import wait_until
 
@@ -35,7 +35,7 @@ def fill_held_table(testbed):
 
 
 @pytest.mark.parametrize("mode", ["filter"])
-@parametrize_trigger("restarts", BrokenPromiseError, "the entries beyond the table are on the heap")
+@pytest.mark.parametrize("restarts", [False, True])
 def test_tuple_of_an_abandoned_connection_is_reused_with_a_full_table(testbed, restarts):
     def count_decisions(reason):
         return testbed.node.get_counters()["admission_decisions"][reason]

@@ -158,7 +158,6 @@ def test_held_completion_outlasts_its_key_and_a_restart_but_not_an_emergency_rot
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=ConnectionResetError, reason="only the process has the expired key")
 def test_held_client_with_an_expired_key_is_not_reset_while_the_process_is_down(testbed, keyring_path):
     client = hold_clients_with_expired_key(testbed, keyring_path)[1][0]
     client.sendall(b"request")
