@@ -8,16 +8,18 @@ namespace syntick::server {
 
 // A connection's or handshake's position in its two streams.
 struct SocketWindow {
+  static constexpr uint32_t kSequenceSlack = 1 << 26;  // above any default receive buffer
+
   uint32_t receive_next;
   uint32_t oldest_acknowledgement;  // that a delayed segment may have
   // The end of the queued data. On a fast path an ACK can arrive before Linux has advanced SND.NXT.
   uint32_t send_limit;
 
   // False if `segment` may belong to a newer connection on the tuple, whose cookie is uniformly random.
-  SYNTICK_INLINE bool contains(const Segment& segment) const {
-    constexpr uint32_t kSequenceSlack = 1 << 26;  // above any default receive buffer
+  SYNTICK_INLINE bool contains(const Segment& segment, uint32_t backward_slack = kSequenceSlack,
+                               uint32_t forward_slack = kSequenceSlack) const {
     return segment.acknowledgement - oldest_acknowledgement <= send_limit - oldest_acknowledgement &&
-           segment.sequence - (receive_next - kSequenceSlack) <= 2 * kSequenceSlack;
+           segment.sequence - (receive_next - backward_slack) <= backward_slack + forward_slack;
   }
 };
 

@@ -46,6 +46,7 @@ struct tcp_sock {
   uint64_t tcp_mstamp;
   uint32_t tsoffset;
   uint32_t rcv_nxt;
+  uint32_t rcv_wnd;
   uint32_t snd_una;
   uint32_t write_seq;
   uint32_t rcv_tstamp;
@@ -182,19 +183,29 @@ struct Tuple {
 
 SYNTICK_INLINE Tuple inspect_tuple(bpf_sock* socket, const Segment& segment) {
   if (socket->state == BPF_TCP_LISTEN) return {TupleState::kUnused, 0};
-  const auto match = [&](SocketWindow window, TupleState otherwise) __attribute__((always_inline)) {
-    return Tuple{window.contains(segment) ? TupleState::kMatching : otherwise, window.receive_next};
+  const auto match = [&](SocketWindow window, TupleState otherwise,
+                         auto... slack) __attribute__((always_inline)) {
+    return Tuple{window.contains(segment, slack...) ? TupleState::kMatching : otherwise, window.receive_next};
   };
   if (const tcp_sock* full = get_full_socket(socket)) {
-    const Tuple tuple = match(get_window(full), TupleState::kOpen);
+    // From the SYN to a probe beyond the window. Linux counts bytes before it advances RCV.NXT.
+    const SocketWindow window = get_window(full);
+    asm volatile("" : : "r"(window.receive_next) : "memory");
+    const uint32_t received_size =
+        get_min<uint64_t>(SYNTICK_READ_KERNEL(full->bytes_received), SocketWindow::kSequenceSlack);
+    const Tuple tuple =
+        match(window, TupleState::kOpen, received_size + 2, SYNTICK_READ_KERNEL(full->rcv_wnd) + 2);
     const bool is_fast_open = tuple.state == TupleState::kOpen && SYNTICK_READ_KERNEL(full->fastopen_rsk);
     return {is_fast_open ? TupleState::kFastOpen : tuple.state, tuple.reset_sequence};
   }
   if (const auto* closed = call_helper<BPF_FUNC_skc_to_tcp_timewait_sock, sock_common*>(socket)) {
     constexpr uint32_t kTimeWaitSlack = 1 << 12;
     const uint32_t send_limit = SYNTICK_READ_KERNEL(closed->skc_tw_snd_nxt);
+    // A retransmission acknowledges the FIN. Only a delayed copy does not, and it needs no reply.
+    const uint32_t backward_slack =
+        segment.acknowledgement == send_limit ? SocketWindow::kSequenceSlack : 1 << 16;
     return match({SYNTICK_READ_KERNEL(closed->skc_tw_rcv_nxt), send_limit - kTimeWaitSlack, send_limit},
-                 TupleState::kReplaceable);
+                 TupleState::kReplaceable, backward_slack, 1U);
   }
   if (const auto* request = call_helper<BPF_FUNC_skc_to_tcp_request_sock, tcp_request_sock*>(socket)) {
     const uint32_t send_limit = SYNTICK_READ_KERNEL(request->snt_isn) + 1;

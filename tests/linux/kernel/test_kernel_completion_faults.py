@@ -102,8 +102,8 @@ def test_completion_before_its_key_is_answered_behind_a_stateful_firewall(
     check_served_or_reset(connector.server_link, completion.sport)
 
 
-@parametrize_trigger("is_in_window", BrokenPromiseError, "a segment in the old window is not validated")
-def test_cookie_near_the_end_of_a_time_wait_stream_is_answered(host, is_in_window):
+@pytest.mark.parametrize("is_in_window, is_abandoned", [(False, False), (True, False), (True, True)])
+def test_cookie_near_the_end_of_a_time_wait_stream_is_answered(host, is_in_window, is_abandoned):
     def get_distance(pair):
         return pair[1].syn_ack.seq - pair[0].syn_ack.seq
 
@@ -122,10 +122,16 @@ def test_cookie_near_the_end_of_a_time_wait_stream_is_answered(host, is_in_windo
     old, new = min(((old, new) for old, new in itertools.pairwise(connections)
                     if old.syn_ack.ack < new.syn_ack.ack and get_distance((old, new)) > 10), key=get_distance)
     old.send_segment()
-    with listener.accept()[0] as server_socket:
-        server_socket.sendall(bytes(get_distance((old, new)) + 100 if is_in_window else 1))
-    old.receive_until(lambda: old.has_received_fin)
-    old.close()
-    old.receive_until(lambda: old.received_packets[-1].ack == old.syn_ack.ack + 1)
+    server_socket = host.enter_context(listener.accept()[0])
+    stream = bytes(get_distance((old, new)) + 100 if is_in_window else 1)
+    server_socket.sendall(stream)
+    if is_abandoned:
+        old.expect_stream(stream)
+        old.receive_until_silence()
+    else:
+        server_socket.close()
+        old.receive_until(lambda: old.has_received_fin)
+        old.close()
+        old.receive_until(lambda: old.received_packets[-1].ack == old.syn_ack.ack + 1)
     Application(listener, "echo")
     check_served_or_reset(new.link, new.port, [new.make_segment(REQUEST)])
