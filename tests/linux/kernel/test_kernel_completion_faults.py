@@ -1,15 +1,18 @@
 """Known issues: a genuine completion is served twice, or neither served nor reset."""
 
+import ipaddress
 import itertools
+import signal
 import socket
 import time
 
 import pytest
 
+from cookie_reference.packets import Segment, encode_packet
 from support.fleet import wait_for_generation
-from support.kernel_host import SERVICE_IPV4, Application, KernelHost
+from support.kernel_host import GATEWAY_IPV4, SERVICE_IPV4, SERVICE_PORT, Application, KernelHost
 from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
-from support.routed_host import STATEFUL_FIREWALL, load_ruleset
+from support.routed_host import SERVICE_ADDRESSES, STATEFUL_FIREWALL, get_network_statistics, load_ruleset
 from support.scripted_tcp import Connector, PortDemultiplexer, get_payload
 from support.waiting import TIMEOUT_S, wait_until
 from test_kernel_cookie_validity import REQUEST, is_request_served, wait_for_lease_renewal
@@ -20,6 +23,7 @@ pytestmark = [pytest.mark.root, pytest.mark.slow]
 # Twice the time for which a completion waits for its key.
 HANG_TIMEOUT_S = 10
 SO_SNDBUFFORCE = 32
+FIN_AND_ACK = 0x11
 
 
 def create_connector(link):
@@ -135,3 +139,23 @@ def test_cookie_near_the_end_of_a_time_wait_stream_is_answered(host, is_in_windo
         old.receive_until(lambda: old.received_packets[-1].ack == old.syn_ack.ack + 1)
     Application(listener, "echo")
     check_served_or_reset(new.link, new.port, [new.make_segment(REQUEST)])
+
+
+@parametrize_trigger("has_collisions", BrokenPromiseError, "segments evict each other's records")
+def test_every_lost_connection_is_reset_at_its_third_transmission(host, has_collisions):
+    """Among 16,000 segments, about 15 pairs share an entry of the history, as each does in an ACK flood."""
+    def count_resets():
+        return get_network_statistics(host.server)["TcpOutRsts"]
+
+    host.start_application()
+    host.start_server().stop(signal.SIGKILL)
+    link, old_count = host.open_link(), count_resets()
+    addresses = [ipaddress.ip_address(address) for address in (GATEWAY_IPV4, SERVICE_ADDRESSES[0])]
+    frames = [link.make_frame(encode_packet(Segment(*addresses, port, SERVICE_PORT, 1, flags=FIN_AND_ACK)))
+              for port in range(20_000, 36_000 if has_collisions else 20_001)]
+    for _ in range(3):
+        for frame in frames:
+            link.socket.send(frame)
+        time.sleep(0.5)
+    reset_count = count_resets() - old_count
+    check_promise(reset_count >= len(frames), f"{reset_count=} for {len(frames)} connections")

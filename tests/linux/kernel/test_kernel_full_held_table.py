@@ -34,6 +34,15 @@ def fill_held_table(testbed):
                     close_silently(client)
 
 
+def start_with_full_table(testbed):
+    testbed.create_listener(STALLED_PORT, backlog=16)
+    testbed.node = testbed.start_server(services=ALL_SERVICES)
+    testbed.start_filter(arguments=[f"--service={service}" for service in STALLED_SERVICES])
+    testbed.insert_filter()
+    fill_held_table(testbed)
+    wait_until(lambda: testbed.node.get_counters()["admission_decisions"]["refused"], "the table is full")
+
+
 @pytest.mark.parametrize("mode", ["filter"])
 @pytest.mark.parametrize("restarts", [False, True])
 def test_tuple_of_an_abandoned_connection_is_reused_with_a_full_table(testbed, restarts):
@@ -41,12 +50,7 @@ def test_tuple_of_an_abandoned_connection_is_reused_with_a_full_table(testbed, r
         return testbed.node.get_counters()["admission_decisions"][reason]
 
     testbed.start_application("greeting")
-    testbed.create_listener(STALLED_PORT, backlog=16)
-    testbed.node = testbed.start_server(services=ALL_SERVICES)
-    testbed.start_filter(arguments=[f"--service={service}" for service in STALLED_SERVICES])
-    testbed.insert_filter()
-    fill_held_table(testbed)
-    wait_until(lambda: count_decisions("refused"), "the table is full")
+    start_with_full_table(testbed)
     # On a busy machine, a probe may end before the kill, so there are three trials.
     for port in range(FIRST_CLIENT_PORT, FIRST_CLIENT_PORT + 3):
         client = testbed.connect(SERVICES[0], port)
@@ -60,3 +64,11 @@ def test_tuple_of_an_abandoned_connection_is_reused_with_a_full_table(testbed, r
             testbed.node = testbed.start_server(services=ALL_SERVICES)
         check_promise(select.select([client], [], [], 8)[0], "the client is neither served nor reset")
         assert receive_exactly(client, len(GREETING)) == GREETING
+
+
+@pytest.mark.xfail(strict=True, raises=ConnectionResetError, reason="the table has a fixed size")
+@pytest.mark.parametrize("mode", ["filter"])
+def test_client_beyond_a_full_table_is_not_reset_before_its_deadline(testbed):
+    start_with_full_table(testbed)
+    with pytest.raises(TimeoutError):
+        testbed.connect(STALLED_SERVICES[0], FIRST_CLIENT_PORT).recv(1)
