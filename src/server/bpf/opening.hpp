@@ -8,6 +8,7 @@
 #include "server/bpf/flood_holds.hpp"
 #include "server/bpf/records.hpp"
 #include "server/bpf/time_wait.hpp"
+#include "server/bpf/time_wait_removal.hpp"
 #include "server/bpf/upcalls.hpp"
 
 namespace syntick::server {
@@ -67,6 +68,17 @@ inline constexpr uint32_t kResubmittedMark = 0x8000'0001;
 // The handshake was Linux's, so it shows no filter.
 inline constexpr uint32_t kRestoredMark = 0x8000'0100;
 
+// The acknowledgement numbers of the completions that were just given to TCP. Direct-mapped.
+struct RecentOpenings {
+  uint32_t acknowledgements[1 << 16];
+};
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, RecentOpenings, 1> recent_openings{};
+
+SYNTICK_INLINE uint32_t* find_recent_opening(const Flow& flow) {
+  RecentOpenings* table = find_value(recent_openings, 0);
+  return table == nullptr ? nullptr : &table->acknowledgements[hash_client(flow) >> 16];
+}
+
 SYNTICK_INLINE int open_connection(__sk_buff* packet, const Context& context, tcp_sock* listener) {
   Scratch& scratch = *context.scratch;
   if (scratch.stage == Stage::kResubmit && !scratch.is_self_test) test_handshake_mark(kResubmittedMark, true);
@@ -92,6 +104,8 @@ SYNTICK_INLINE int open_connection(__sk_buff* packet, const Context& context, tc
     context.count_packet(Steering::kOpenFailed);
     return kDrop;
   }
+  if (uint32_t* opening = find_recent_opening(scratch.segment.flow))
+    *opening = scratch.segment.acknowledgement;
   context.count_packet(Reason::kAccepted);
   hold_slot_of_cookie();
   return kPass;
@@ -109,6 +123,10 @@ SYNTICK_BPF_PERSISTENT(has_attempts);
 // For a completion whose connection exists.
 SYNTICK_INLINE void record_connection(const Context& context) {
   if (!record_completion(kOpened)) return;
+  const Segment& completion = context.scratch->segment;
+  if (uint32_t* opening = find_recent_opening(completion.flow);
+      opening && *opening == completion.acknowledgement)
+    *opening = 0;
   if (test_handshake_mark(kRestoredMark, false)) {
     count_linux_connection(context);
     return;
@@ -119,31 +137,44 @@ SYNTICK_INLINE void record_connection(const Context& context) {
   detect_filter(context);
 }
 
-// `acknowledgement` is the completion's. The current packet may also acknowledge a greeting.
-SYNTICK_BPF_FUNCTION int record_attempted_connection(uint32_t acknowledgement) {
+// The numbers are the completion's. The current packet may also acknowledge a greeting.
+SYNTICK_BPF_FUNCTION int record_attempted_connection(uint32_t sequence, uint32_t acknowledgement) {
   const Context context;
   if (!context) return 0;
   Segment& segment = context.scratch->segment;
+  const uint32_t* flag = find_value(has_attempts, 0);
+  const uint32_t* opening = find_recent_opening(segment.flow);
+  const bool is_unconfirmed = opening != nullptr && *opening == acknowledgement;
+  if ((!is_unconfirmed && (flag == nullptr || *flag == 0)) || segment.sequence != sequence) [[likely]]
+    return 0;
   const uint32_t own_acknowledgement = segment.acknowledgement;
   segment.acknowledgement = acknowledgement;
-  // The mark precedes the opening, while the confirming copy may be slower than the client.
-  if (is_recorded_completion(kAttempted) || test_handshake_mark(kResubmittedMark, false))
+  if (is_unconfirmed || is_recorded_completion(kAttempted) || test_handshake_mark(kResubmittedMark, false))
     record_connection(context);
   segment.acknowledgement = own_acknowledgement;
   return 0;
 }
 
 // For a segment that fits `socket`. NFQUEUE opens a connection only after its confirming copy has missed it,
-// so the first data must record it.
+// and on another CPU a whole connection may outrun that copy. So the client's next segment must record it.
 SYNTICK_INLINE void confirm_late_connection(bpf_sock* socket) {
-  const uint32_t* flag = find_value(has_attempts, 0);
-  if (flag == nullptr || *flag == 0) [[likely]]
-    return;
   const tcp_sock* connection = get_full_socket(socket);
   if (connection != nullptr && SYNTICK_READ_KERNEL(connection->bytes_received) == 0) {
-    record_attempted_connection(SYNTICK_READ_KERNEL(connection->snd_una) -
-                                SYNTICK_READ_KERNEL(connection->bytes_acked));
+    record_attempted_connection(
+        SYNTICK_READ_KERNEL(connection->rcv_nxt),
+        SYNTICK_READ_KERNEL(connection->snd_una) - SYNTICK_READ_KERNEL(connection->bytes_acked));
   }
+}
+
+// After a zero echo, the client's PAWS reference may be almost half the timestamp space behind. A keepalive
+// draws the ACK that advances it. Returns the verdict for the confirming copy.
+SYNTICK_INLINE int request_first_timestamp(__sk_buff* packet, const Context& context) {
+  Scratch& scratch = *context.scratch;
+  load_options(packet, context);
+  if (!scratch.segment.options.has_timestamps || scratch.segment.options.timestamp_echo != 0) return kDrop;
+  scratch.output = scratch.segment;
+  --scratch.output.sequence;
+  return substitute_output(packet) ? kPass : kDrop;
 }
 
 // Linux may still drop an assigned completion, for example in netfilter, and its retransmission must then not
@@ -161,6 +192,7 @@ SYNTICK_BPF_FUNCTION int confirm_connection(__sk_buff* packet) {
     scratch.output = {.flow = scratch.segment.flow, .sequence = scratch.segment.sequence, .flags = kRst};
     return substitute_output(packet) ? kPass : kDrop;
   }
+  if (scratch.stage == Stage::kConfirm) return request_first_timestamp(packet, context);
   return scratch.stage == Stage::kConfirmAndDeliver ? kPass : kDrop;
 }
 
@@ -236,6 +268,7 @@ SYNTICK_BPF_FUNCTION int discard_socket(__sk_buff* packet, uint32_t reset_sequen
   if (scratch->stage == Stage::kTupleFreed) {
     // An entry that missed the RST would take the reconstructed SYN past the rules for new connections.
     if (is_time_wait) apply_to_entry(packet, kExpireEntry);
+    if (is_time_wait && substitute_removing_syn(packet, reset_sequence)) return kPass;
     return defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));
   }
   // Behind destination NAT, the old socket may become known only after the SYN.

@@ -10,7 +10,8 @@ import pytest
 
 from cookie_reference.packets import Segment, encode_packet
 from support.fleet import wait_for_generation
-from support.kernel_host import GATEWAY_IPV4, SERVICE_IPV4, SERVICE_PORT, Application, KernelHost
+from support.foreign_programs import TCX_DROP, attach_tcx_program
+from support.kernel_host import GATEWAY_IPV4, INTERFACE, SERVICE_IPV4, SERVICE_PORT, Application, KernelHost
 from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.routed_host import SERVICE_ADDRESSES, STATEFUL_FIREWALL, get_network_statistics, load_ruleset
 from support.scripted_tcp import Connector, PortDemultiplexer, get_payload
@@ -24,6 +25,9 @@ pytestmark = [pytest.mark.root, pytest.mark.slow]
 HANG_TIMEOUT_S = 10
 SO_SNDBUFFORCE = 32
 FIN_AND_ACK = 0x11
+# if (skb->tc_index == kStageBase + Stage::kConfirm) return TCX_DROP
+DROP_CONFIRMING_COPIES = [(0x61, 0x12, 44, 0), (0x55, 0x02, 2, 0xf903),
+                          (0xb7, 0x00, 0, TCX_DROP), (0x95, 0x00, 0, 0)]
 
 
 def create_connector(link):
@@ -159,3 +163,19 @@ def test_every_lost_connection_is_reset_at_its_third_transmission(host, has_coll
         time.sleep(0.5)
     reset_count = count_resets() - old_count
     check_promise(reset_count >= len(frames), f"{reset_count=} for {len(frames)} connections")
+
+
+def test_connection_that_outruns_its_confirming_copy_is_accepted_once(host):
+    application = host.start_application()
+    host.start_server().stop(signal.SIGKILL)  # the process would move its program ahead
+    attach_tcx_program(host.server, INTERFACE, DROP_CONFIRMING_COPIES, is_first=True)
+    connection = create_connector(host.open_link()).request_cookie()
+    connection.send_segment()
+    request = connection.send_segment(REQUEST)
+    connection.expect_stream(REQUEST)
+    connection.send_segment(flags="R")
+    wait_until(lambda: not host.get_socket_details("connected"), "the end of the connection")
+    connection.receive_until_silence()
+    connection.link.send_packets(request)
+    connection.expect_reset(request)
+    assert len(application.peers) == 1

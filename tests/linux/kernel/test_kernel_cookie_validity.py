@@ -159,9 +159,22 @@ def test_replayed_request_is_served_once(host, nodes, keyring_path, is_other_ser
     check_promise(not is_request_served(host.open_link(), segment), "the request was served twice")
 
 
+def test_zero_echo_draws_an_ack_that_advances_the_paws_reference(host):
+    host.start_application()
+    host.start_server()
+    link = PortDemultiplexer(host.open_link())
+    connection = Connector(link, link, SERVICE_IPV4).request_cookie()
+    syn_ack_timestamp, connection.timestamp_echo = connection.timestamp_echo, 0
+    connection.send_segment()
+    connection.receive_until(lambda: connection.received_packets)
+    ack = connection.received_packets[0]
+    assert connection.get_server_offset(ack) == 0
+    assert subtract_sequences(get_option(ack, "Timestamp")[0], syn_ack_timestamp) >= 0
+
+
 @parametrize_trigger("has_zero_echo", BrokenPromiseError, "the server can only bound the SYN-ACK's TSval")
 def test_timestamp_passes_paws_after_an_idle_day(host, has_zero_echo):
-    """Extrapolates from each first timestamp. After a zero echo, about 4% of the connections fail."""
+    """Extrapolates from each first segment, as if it was lost. After a zero echo, about 4% fail."""
     idle_time_ms = 86_400_000
     host.start_application("greeting")
     host.start_server()

@@ -15,7 +15,7 @@ from harness.namespace import add_veth
 from support.admission_suite import GREETING
 from support.foreign_programs import TCX_EGRESS, list_tcx_programs
 from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, check_echo, receive_exactly
-from support.known_issues import BrokenPromiseError, parametrize_trigger
+from support.known_issues import BrokenPromiseError
 from support.linux_clients import (FIRST_CLIENT_PORT, RESET_ON_CLOSE, ClientStream, close_silently,
                                    has_cookie, run_clients)
 from support.packet_relay import DROP, drop_first_match
@@ -391,19 +391,22 @@ def test_time_wait_tuple_is_reused_although_a_reset_cannot_remove_it(testbed, ob
 
 
 @pytest.mark.parametrize("mode", [FILTER])
-@parametrize_trigger("has_rfc1337", BrokenPromiseError, "only the process removes a socket that ignores RSTs")
-def test_time_wait_tuple_is_reused_without_a_process(testbed, has_rfc1337):
+@pytest.mark.parametrize("has_rfc1337, has_firewall, service", [
+    (False, False, SERVICES[0]), (True, False, SERVICES[0]), (True, True, SERVICES[1])])
+def test_time_wait_tuple_is_reused_without_a_process(testbed, has_rfc1337, has_firewall, service):
+    if has_firewall:
+        replace_ruleset(testbed, STATEFUL)
     testbed.server.set_sysctl("net.ipv4.tcp_rfc1337", int(has_rfc1337))
     testbed.start_application("echo-once")
     testbed.start_syntick()
-    wait_until(lambda: testbed.request_echo(SERVICES[0]), "the filter's cookies")
-    with testbed.connect(SERVICES[0], FIRST_CLIENT_PORT) as client:
+    wait_until(lambda: testbed.request_echo(service), "the filter's cookies")
+    with testbed.connect(service, FIRST_CLIENT_PORT) as client:
         check_echo(client)
         assert client.recv(1) == b""
     wait_until(lambda: testbed.server.run_command("ss", "-Htn", "state", "time-wait",
                                                   f"dport = :{FIRST_CLIENT_PORT}"))
     testbed.node.stop(signal.SIGKILL)
-    client = testbed.connect(SERVICES[0], FIRST_CLIENT_PORT)
+    client = testbed.connect(service, FIRST_CLIENT_PORT)
     try:
         check_echo(client)
     except TimeoutError as error:

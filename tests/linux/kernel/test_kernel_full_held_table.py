@@ -69,6 +69,7 @@ def test_tuple_of_an_abandoned_connection_is_reused_with_a_full_table(testbed, r
 @pytest.mark.xfail(strict=True, raises=ConnectionResetError, reason="the table has a fixed size")
 @pytest.mark.parametrize("mode", ["filter"])
 def test_client_beyond_a_full_table_is_not_reset_before_its_deadline(testbed):
+    testbed.start_application()
     start_with_full_table(testbed)
     with pytest.raises(TimeoutError):
         testbed.connect(STALLED_SERVICES[0], FIRST_CLIENT_PORT).recv(1)
