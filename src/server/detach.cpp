@@ -18,6 +18,7 @@
 #include "bpf/inspection.hpp"
 #include "lease/lease_access.hpp"
 #include "lease/lease_writer.hpp"
+#include "server/opening_zone.hpp"
 #include "server/programs.hpp"
 #include "server/xdp_front.hpp"
 
@@ -129,6 +130,7 @@ void detach_programs(const Interface& interface) {
     if (const auto state = map_program_state(program.get())) std::atomic_ref(state->is_detached).store(1);
   }
   AttachedSynObservers(interface.index, programs).remove();
+  delete_opening_table();  // another interface's server adds it again
 }
 
 }  // namespace

@@ -120,6 +120,8 @@ enum EntryAction : uint32_t {
   kReadEntry,         // into the scratch's `tracked`
   kExpireEntry,       // the next lookup deletes it
   kMarkEntryReplied,  // its packets are no longer NEW
+  kFindEntry,
+  kFindEstablishedEntry,
 };
 
 // Returns false if the current packet has no entry in `zone`.
@@ -130,7 +132,11 @@ SYNTICK_BPF_FUNCTION int apply_in_zone(__sk_buff* packet, uint32_t zone, uint32_
   nf_conn* entry = acquire_entry<bpf_skb_ct_lookup>(packet, scratch->segment.flow, zone, options);
   if (entry == nullptr) return false;
   TrackedFlow& tracked = scratch->tracked;
-  if (action == kExpireEntry) {
+  bool is_found = true;
+  if (action >= kFindEntry) {
+    is_found =
+        action == kFindEntry || SYNTICK_READ_KERNEL(entry->proto.tcp.state) == TCP_CONNTRACK_ESTABLISHED;
+  } else if (action == kExpireEntry) {
     bpf_ct_change_timeout(entry, 0);
   } else if (action == kMarkEntryReplied) {
     bpf_ct_change_status(entry, SYNTICK_READ_KERNEL(entry->status) | IPS_SEEN_REPLY);
@@ -158,7 +164,11 @@ SYNTICK_BPF_FUNCTION int apply_in_zone(__sk_buff* packet, uint32_t zone, uint32_
                          : SYNTICK_READ_KERNEL(entry->tuplehash[0])));
   }
   bpf_ct_release(entry);
-  return true;
+  return is_found;
+}
+
+SYNTICK_INLINE void delete_entry(__sk_buff* packet, uint16_t zone) {
+  if (apply_in_zone(packet, zone, kExpireEntry)) apply_in_zone(packet, zone, kExpireEntry);
 }
 
 // Returns false if the current packet has no entry in a known zone.
@@ -176,7 +186,8 @@ inline constexpr uint32_t kZoneBlockSize = 256;  // keeps the loops short for th
 
 SYNTICK_BPF_FUNCTION int search_zone_block(__sk_buff* packet, uint32_t first_zone) {
   for (uint32_t offset = 0; offset < kZoneBlockSize; ++offset) {
-    if (apply_in_zone(packet, first_zone + offset, kReadEntry)) return true;
+    const uint32_t zone = first_zone + offset;
+    if (apply_in_zone(packet, zone, kReadEntry)) return zone != kOpeningZone;
   }
   return false;
 }
@@ -205,30 +216,33 @@ SYNTICK_BPF_FUNCTION int search_zones(__sk_buff* packet) {
   return false;
 }
 
-// Replaces the current packet's entry by one for the scratch's `tracked` in which the server is the
+// Replaces the current packet's entry in `zone` by one for the scratch's `tracked` in which the server is the
 // originator.
-SYNTICK_BPF_FUNCTION int insert_reversed_entry(__sk_buff* packet) {
-  constexpr uint32_t kTimeoutMs = 10'000;  // until its first packet
+SYNTICK_BPF_FUNCTION int insert_reversed_entry(__sk_buff* packet, uint32_t zone) {
+  constexpr uint32_t kTimeoutMs = 10'000;  // until its first packet, or fixed if it is temporary
+  const bool is_temporary = zone == kOpeningZone;
   Scratch* scratch = find_value(scratch_map, 0);
   ConntrackState* state = find_value(conntrack_state, 0);
   if (scratch == nullptr || state == nullptr) return false;
   TrackedFlow& tracked = scratch->tracked;
   if (!kCanEditEntries && ((tracked.status & IPS_DST_NAT) != 0 || tracked.mark != 0)) return false;
-  if (!state->has_reversed_entries && !scratch->is_self_test) state->has_reversed_entries = true;
-  if (apply_in_zone(packet, tracked.zone, kExpireEntry)) apply_in_zone(packet, tracked.zone, kExpireEntry);
+  if (!state->has_reversed_entries && !scratch->is_self_test && !is_temporary)
+    state->has_reversed_entries = true;
+  delete_entry(packet, zone);
   const Flow& flow = scratch->segment.flow;
   // NAT would detach the request socket of a completion whose source address it rewrites.
   if (!kCanEditEntries || (tracked.local_flow.source != flow.source && (tracked.status & IPS_DST_NAT) == 0))
     tracked.local_flow.source_port = flow.source_port;
   tracked.local_flow.source = flow.source;
   bpf_ct_opts options;
-  nf_conn* entry =
-      acquire_entry<bpf_skb_ct_alloc>(packet, tracked.local_flow.get_reverse(), tracked.zone, options);
+  nf_conn* entry = acquire_entry<bpf_skb_ct_alloc>(packet, tracked.local_flow.get_reverse(), zone, options);
   if (entry == nullptr) return false;
   bpf_ct_set_timeout(entry, kTimeoutMs);
   const bool has_other_port = tracked.local_flow.source_port != flow.source_port;
-  if (uint32_t* flag = find_value(has_port_clash, 0); flag != nullptr && has_other_port) *flag = true;
-  bpf_ct_set_status(entry, IPS_SEEN_REPLY | (has_other_port ? IPS_HELPER : 0));  // see is_reversed()
+  if (uint32_t* flag = find_value(has_port_clash, 0); flag != nullptr && has_other_port && !is_temporary)
+    *flag = true;
+  const uint32_t lasting_status = has_other_port ? IPS_HELPER : 0;  // see is_reversed()
+  bpf_ct_set_status(entry, IPS_SEEN_REPLY | (is_temporary ? IPS_FIXED_TIMEOUT : lasting_status));
   if ((tracked.status & IPS_DST_NAT) != 0 && kCanEditEntries)
     set_translation(entry, flow.destination, flow.destination_port, NF_NAT_MANIP_SRC);
   if (has_other_port && kCanEditEntries)
@@ -237,7 +251,7 @@ SYNTICK_BPF_FUNCTION int insert_reversed_entry(__sk_buff* packet) {
   if (entry == nullptr) return false;
   if (kCanEditEntries) SYNTICK_READ_KERNEL(entry->mark) = tracked.mark;
   bpf_ct_release(entry);
-  tracked.is_reply = true;
+  tracked.is_reply = !is_temporary;
   return true;
 }
 
@@ -274,6 +288,7 @@ SYNTICK_BPF_FUNCTION int is_translated_flow(__sk_buff* packet) {
   const TrackedFlow& tracked = scratch->tracked;
   if ((tracked.status & IPS_NAT_MASK) == 0) return false;
   if (tracked.is_reply) return !is_reversed(tracked) || adopt_reversed_entry(packet);
+  if (apply_in_zone(packet, kOpeningZone, kFindEntry)) return false;
   // Conntrack may have picked a connection up again, after it lost the first entry.
   return (tracked.status & IPS_SEEN_REPLY) != 0 || tracked.tcp_state == TCP_CONNTRACK_ESTABLISHED;
 }

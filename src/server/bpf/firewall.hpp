@@ -128,8 +128,13 @@ SYNTICK_BPF_FUNCTION int answer_syn_proxy(__sk_buff* packet, uint64_t hash) {
   return substitute_output(packet) ? kPass : kDrop;
 }
 
-// Runs at the ingress of the loopback device, where it finds the second SYN of answer_syn_proxy().
+// Runs at the ingress of the loopback device, where it finds the second SYN of answer_syn_proxy(), and a
+// segment of send_missed_segments().
 SYNTICK_BPF_SECTION("tc") int syntick_proxied(__sk_buff* packet) {
+  if (packet->tc_index == kOpeningZoneIndex) [[unlikely]] {
+    packet->priority = kOpeningPriority;
+    packet->tc_index = kConntrackOnlyIndex;
+  }
   const ProxyCookies* cookies = find_value(proxy_cookies, 0);
   if (cookies == nullptr || !cookies->is_used) [[likely]]
     return kPass;

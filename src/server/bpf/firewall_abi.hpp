@@ -25,6 +25,12 @@ inline constexpr char kPortClashMapName[] = "has_port_clash";
 // The status bits that mark such an entry. IPS_HELPER is inert without a helper.
 inline constexpr uint32_t kPortClashStatus = IPS_DST_NAT | IPS_HELPER;
 
+// The conntrack zone of the ACK that opens a connection beside NAT, the packet priority that selects it, and
+// the priority of the chain that does so (server/opening_zone.hpp). The first rule to set a zone wins.
+inline constexpr uint16_t kOpeningZone = 63'993;
+inline constexpr uint32_t kOpeningPriority = 0xf9f9'f9f9;
+inline constexpr int kOpeningHookPriority = -63'993;
+
 // Has the index of the service interface. libbpf binds it to every program.
 #define SYNTICK_OWNER_SECTION ".rodata.owner"
 

@@ -106,6 +106,8 @@ SYNTICK_INLINE int open_connection(__sk_buff* packet, const Context& context, tc
   }
   if (uint32_t* opening = find_recent_opening(scratch.segment.flow))
     *opening = scratch.segment.acknowledgement;
+  // An RST closes the entry, so the next attempt has a reversed one, and a rule's RST then leaves the host.
+  if ((find_hooks(packet) & kConntrackHook) != 0 && !scratch.tracked.is_reply) begin_opening(scratch.segment);
   context.count_packet(Reason::kAccepted);
   hold_slot_of_cookie();
   return kPass;
@@ -187,6 +189,7 @@ SYNTICK_BPF_FUNCTION int confirm_connection(__sk_buff* packet) {
     count_linux_connection(context);
   } else {
     record_connection(context);
+    if (end_opening(scratch.segment)) delete_entry(packet, kOpeningZone);
   }
   if (test_handshake_mark(kAbortMark, false)) {
     scratch.output = {.flow = scratch.segment.flow, .sequence = scratch.segment.sequence, .flags = kRst};

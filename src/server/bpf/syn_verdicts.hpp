@@ -5,7 +5,9 @@
 #include "packet/ethernet.hpp"
 #include "server/bpf/aborts.hpp"
 #include "server/bpf/conntrack.hpp"
+#include "server/bpf/detached_sockets.hpp"
 #include "server/bpf/firewall_abi.hpp"
+#include "server/bpf/hooks.hpp"
 #include "server/bpf/linux_handshakes.hpp"
 #include "server/bpf/sockets.hpp"
 #include "server/bpf/syn_records.hpp"
@@ -178,10 +180,23 @@ SYNTICK_INLINE void record_socket_state(__sk_buff* packet) {
   if (const tcp_sock* connection = get_full_socket(socket)) store_abort(flow, connection);
 }
 
+// For an outgoing packet. True for Linux's RST in answer to a completion that is opening its connection.
+SYNTICK_BPF_FUNCTION int is_reset_of_opening(__sk_buff* packet) {
+  HandshakeHeaders headers;
+  return load_handshake_headers(packet, headers) && !headers.is_quoted && headers.flags == kRst &&
+         (find_hooks(packet) & kNatHook) != 0 &&
+         take_opening_reset(headers.flow.destination_port, headers.sequence);
+}
+
 // Runs wherever replies leave the host. The client is past its handshake, so it gets no answer to the SYN.
 SYNTICK_BPF_SECTION("tc") int syntick_egress(__sk_buff* packet) {
   if (packet->tc_index == kForwardedSynIndex) return kDrop;
   record_socket_state(packet);
+  // The steering program's own RSTs have arrived on an interface.
+  if (packet->len <= kEthernetHeaderSize + kIpv6HeaderSize + kTcpHeaderSize && packet->ingress_ifindex == 0 &&
+      is_reset_of_opening(packet)) {
+    return kDrop;
+  }
   const uint32_t* is_in_flight = find_value(syn_in_flight, 0);
   return is_in_flight != nullptr && *is_in_flight && record_answered_syn(packet) ? kDrop : kPass;
 }

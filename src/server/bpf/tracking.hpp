@@ -13,6 +13,9 @@ namespace syntick::server {
 // Instead of a verdict: the current packet may open its connection.
 inline constexpr int kMayOpen = 100;
 
+// The tc_index of a reconstructed segment for kOpeningZone. A redirect clears the packet's priority.
+inline constexpr uint32_t kOpeningZoneIndex = kStageBase - 16;
+
 // For a completion that cannot take its next step now. Its client may never repeat it, so the process does.
 // Returns the verdict.
 SYNTICK_INLINE int postpone_completion(__sk_buff* packet) {
@@ -45,6 +48,13 @@ SYNTICK_BPF_FUNCTION int send_missed_segments(__sk_buff* packet, uint32_t next_s
   } else if (scratch->tracked.is_reply) {
     is_stored = send_copy(kServer, kSyn) && send_copy(kClient, kSyn | kAck) &&
                 store_broadcast_segment(packet, kServer, kAck);
+  } else if (apply_in_zone(packet, kOpeningZone, kFindEntry)) {
+    // The client's own entry will miss the ACK that opens the connection.
+    is_stored = send_copy(kServer, kSyn | kAck);
+    packet->tc_index = kOpeningZoneIndex;
+    is_stored = is_stored && (stage != Stage::kTracked || send_copy(kServer, kAck));
+    packet->tc_index = kConntrackOnlyIndex;
+    is_stored = is_stored && store_broadcast_segment(packet, kClient, kAck);
   } else {
     is_stored = store_broadcast_segment(packet, kServer, kSyn | kAck);
   }
@@ -60,8 +70,28 @@ SYNTICK_INLINE bool needs_reversal(const TrackedFlow& tracked, uint32_t hooks) {
          (!tracked.is_reply || (tracked.status & IPS_SEEN_REPLY) == 0);
 }
 
-SYNTICK_INLINE int track_reversed_handshake(__sk_buff* packet) {
-  if (!insert_reversed_entry(packet)) return postpone_completion(packet);
+// Only the ACK that opens the connection needs a reversed entry. If that is in kOpeningZone, the connection
+// keeps the entry of its SYN, which is `tracked`. Otherwise it replaces that.
+SYNTICK_INLINE uint16_t select_reversal_zone(__sk_buff* packet, const Scratch& scratch) {
+  const TrackedFlow& tracked = scratch.tracked;
+  const nf_hook_entries* hooks = get_ip_hooks<kPrerouting>(packet);
+  const bool can_keep_entry = !tracked.is_reply && tracked.tcp_state <= TCP_CONNTRACK_ESTABLISHED &&
+                              tracked.local_flow.source == scratch.segment.flow.source &&
+                              // A rule that admits only the client's zone may have dropped that ACK.
+                              (tracked.zone == 0 || !is_recorded_completion(kAttempted));
+  return can_keep_entry && hooks != nullptr && has_hook_with_priority(hooks, kOpeningHookPriority)
+             ? kOpeningZone
+             : tracked.zone;
+}
+
+// Returns the verdict.
+SYNTICK_BPF_FUNCTION int track_reversed_handshake(__sk_buff* packet, uint32_t zone) {
+  const Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr) return kDrop;
+  // Before Linux 6.11, a program can insert no entry into a zone.
+  if (!insert_reversed_entry(packet, zone) &&
+      (zone != kOpeningZone || !insert_reversed_entry(packet, scratch->tracked.zone)))
+    return postpone_completion(packet);
   return send_missed_segments(packet, static_cast<uint32_t>(Stage::kTracked));
 }
 
@@ -72,7 +102,8 @@ SYNTICK_INLINE int track_handshake_without_syn(__sk_buff* packet, Stage next_sta
   const ConntrackState* state = find_value(conntrack_state, 0);
   if (scratch == nullptr || state == nullptr) return kDrop;
   scratch->tracked = {.local_flow = scratch->segment.flow, .zone = state->last_zone};
-  if (insert_reversed_entry(packet)) return send_missed_segments(packet, static_cast<uint32_t>(next_stage));
+  if (insert_reversed_entry(packet, state->last_zone))
+    return send_missed_segments(packet, static_cast<uint32_t>(next_stage));
   return next_stage == Stage::kTrackedWithoutSyn ? kMayOpen : kDrop;  // a full table stops no untracked flow
 }
 
@@ -88,7 +119,8 @@ SYNTICK_BPF_FUNCTION int track_handshake(__sk_buff* packet, uint32_t hooks) {
   if (state->last_zone != scratch->tracked.zone) state->last_zone = scratch->tracked.zone;
   const uint32_t status = scratch->tracked.status;
   if ((status & IPS_DST_NAT) != 0 && !state->has_translated_flows) state->has_translated_flows = true;
-  if (needs_reversal(scratch->tracked, hooks)) return track_reversed_handshake(packet);
+  if (needs_reversal(scratch->tracked, hooks))
+    return track_reversed_handshake(packet, select_reversal_zone(packet, *scratch));
   if ((status & IPS_SEEN_REPLY) != 0) {
     // An earlier completion has come this far, but a full backlog may have lost its segments.
     const bool is_incomplete =
@@ -128,6 +160,12 @@ SYNTICK_BPF_FUNCTION int verify_tracking(__sk_buff* packet, uint32_t hooks) {
                                                   : (tracked.status & IPS_SEEN_REPLY) != 0;
   if (has_seen_segments && (scratch->is_self_test || !needs_reversal(tracked, hooks))) [[likely]]
     return kMayOpen;
+  if (has_seen_segments && !tracked.is_reply) {
+    if (!apply_in_zone(packet, kOpeningZone, kFindEstablishedEntry))
+      return track_reversed_handshake(packet, tracked.zone);  // the rules have changed meanwhile
+    packet->priority = kOpeningPriority;
+    return kMayOpen;
+  }
   if (scratch->stage == Stage::kTracked)
     return send_missed_segments(packet, static_cast<uint32_t>(Stage::kTrackedOnInterface));
   // With NAT, an entry in the client's direction would get it reset, so it waits for another attempt.

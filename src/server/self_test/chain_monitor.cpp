@@ -12,13 +12,19 @@
 #include <fstream>
 #include <iterator>
 
+#include "server/opening_zone.hpp"
+
 namespace syntick::server {
 namespace {
+
+bool is_opening_table(const nlattr* name) {
+  return std::string_view(mnl_attr_get_str(name)) == kOpeningTableName;
+}
 
 void add_chain(const nlmsghdr& reply, Chains& chains) {
   NetlinkAttributes attributes = parse_attributes(reply, sizeof(nfgenmsg));
   const nlattr* hook = parse_nested_attributes(attributes[NFTA_CHAIN_HOOK])[NFTA_HOOK_HOOKNUM];
-  if (hook == nullptr) return;
+  if (hook == nullptr || is_opening_table(attributes[NFTA_CHAIN_TABLE])) return;
   const uint8_t family = static_cast<const nfgenmsg*>(mnl_nlmsg_get_payload(&reply))->nfgen_family;
   const uint32_t ingress_hook =
       family == NFPROTO_NETDEV ? uint32_t{NF_NETDEV_INGRESS} : uint32_t{NF_INET_INGRESS};
@@ -48,7 +54,12 @@ void add_expression(const nlattr* expression, RuleFeatures& features) {
 }
 
 void add_rule(const nlmsghdr& reply, RuleFeatures& features) {
-  const nlattr* expressions = parse_attributes(reply, sizeof(nfgenmsg))[NFTA_RULE_EXPRESSIONS];
+  NetlinkAttributes attributes = parse_attributes(reply, sizeof(nfgenmsg));
+  if (is_opening_table(attributes[NFTA_RULE_TABLE])) {
+    features.sets_opening_zone = true;
+    return;
+  }
+  const nlattr* expressions = attributes[NFTA_RULE_EXPRESSIONS];
   for (const nlattr* expression : list_nested_attributes(expressions)) add_expression(expression, features);
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/clock.hpp"
 #include "server/netfilter_modules.hpp"
+#include "server/opening_zone.hpp"
 #include "server/routes.hpp"
 #include "server/self_test/causes.hpp"
 #include "server/tcp_sockets.hpp"
@@ -93,8 +94,20 @@ void SelfTest::read_ruleset() {
                         (rule_features_.may_divert || chains_.has_legacy_rules ? kDivertRule : 0);
 }
 
+// A firewall's reload may delete the table. Without NAT, it would only keep conntrack on. Returns whether the
+// ruleset has changed.
+bool SelfTest::update_opening_table() {
+  if (programs_.get_self_test_settings().ignores_clients) return false;
+  const bool was_needed = needs_opening_table_;
+  needs_opening_table_ = (chains_.has_nat[0] || chains_.has_nat[1]) &&
+                         std::atomic_ref(programs_.get_state().is_detached).load() == 0;
+  if (needs_opening_table_ == rule_features_.sets_opening_zone) return false;
+  return needs_opening_table_ ? add_opening_table() : was_needed && delete_opening_table();
+}
+
 void SelfTest::add_problems(HostReport& report, const LiveKeys& keys) {
   read_ruleset();
+  if (update_opening_table()) read_ruleset();
   for (ServiceReport& service : report.services) {
     ServiceState& state = states_[service.index];
     if (state.service != service.service) state = {.service = service.service};
@@ -114,6 +127,8 @@ void SelfTest::add_problems(HostReport& report, const LiveKeys& keys) {
     if (worst != &state.listening_port) service.policy = std::min(policy, Policy::kAcceptOnly);
   }
   tracer_.finish_round();
+  // The test may have revealed iptables-legacy's NAT, and `detach` may have run meanwhile.
+  if (update_opening_table()) read_ruleset();
   store_redirects(report);
 }
 

@@ -63,6 +63,7 @@ class SelfTest {
   };
 
   void read_ruleset();
+  bool update_opening_table();
   void test_other_ports(const ServiceReport& service, const HostReport& report, const SlotKey& key);
   void test_port(const ServiceReport& service, uint16_t port, const HostReport& report, const SlotKey& key,
                  PortState& state);
@@ -82,6 +83,7 @@ class SelfTest {
   ChainMonitor chain_monitor_;
   Chains chains_;
   RuleFeatures rule_features_;
+  bool needs_opening_table_ = false;
   std::map<uint32_t, Endpoint> redirects_;  // a copy of the BPF map
   std::array<ServiceState, kMaxServices> states_{};
 };

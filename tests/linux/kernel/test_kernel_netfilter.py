@@ -474,8 +474,6 @@ def test_port_is_reused_beside_nat_and_routing_by_mark(testbed):
         abandon_and_reuse_ports(testbed, route_by_mark)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="conntrack calls a SYN on a reversed entry invalid")
 @pytest.mark.parametrize("mode", ["always"])
 def test_port_is_reused_beside_nat_after_detach(testbed):
     with run_service(testbed, DROP_INVALID + MASQUERADE):
@@ -483,8 +481,7 @@ def test_port_is_reused_beside_nat_after_detach(testbed):
             testbed, lambda: run_syntick("server", "detach", "--force", "--interface", INTERFACE))
 
 
-@pytest.mark.parametrize("mode", [STOCK, pytest.param("always", marks=pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="a reversed entry has the default timeouts"))])
+@pytest.mark.parametrize("mode", [STOCK, pytest.param("always", marks=pytest.mark.guest)])
 def test_timeout_policy_applies_beside_nat(testbed):
     policy = "ct timeout sessions { protocol tcp; l3proto ip; policy = { established: 3600 }; }\n"
     rules = (make_chain(f'ip protocol tcp tcp dport {SERVICE_PORT} ct timeout set "sessions"', "prerouting") +
@@ -528,9 +525,17 @@ def test_transparent_proxy_for_a_set_of_sources_serves_its_clients(testbed):
     assert try_request(testbed, SERVICES[0], CLIENT_ADDRESSES) == "served"
 
 
-def connect_with_clashing_port(testbed):
+def delete_opening_table(testbed):
+    """As a firewall's reload while the process is down. Later cookie connections have reversed entries."""
+    testbed.node.stop(signal.SIGKILL)
+    load_ruleset(testbed.server, "delete table inet syntick_opening")
+
+
+def connect_with_clashing_port(testbed, is_reversed=False):
     """Return a cookie connection whose source port NAT has changed."""
     second_services = start_two_redirected_services(testbed)
+    if is_reversed:
+        delete_opening_table(testbed)
     for port in itertools.count(20000):  # the filter passes SYNs while a busy machine delays its heartbeat
         check_echo(testbed.connect(SERVICES[0], port))
         client = testbed.connect(second_services[SERVICES[0]], port)
@@ -543,7 +548,7 @@ def connect_with_clashing_port(testbed):
 @pytest.mark.parametrize("mode", [FILTER])
 def test_detach_waits_for_a_connection_with_a_translated_port(testbed):
     arguments = ("server", "detach", "--interface", INTERFACE, "--drain-time-s=1")
-    client = connect_with_clashing_port(testbed)
+    client = connect_with_clashing_port(testbed, is_reversed=True)
     testbed.remove_filter()
     assert "would stall" in run_syntick(*arguments, expected_code=1).stderr
     check_echo(client)
@@ -552,7 +557,6 @@ def test_detach_waits_for_a_connection_with_a_translated_port(testbed):
     run_syntick(*arguments)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="early demultiplexing finds the other connection")
 @pytest.mark.parametrize("mode", [FILTER])
 def test_connection_with_a_translated_port_outlives_a_forced_detach(testbed):
     client = connect_with_clashing_port(testbed)
@@ -663,8 +667,7 @@ def test_redirected_session_beside_an_unrelated_rule_outlives_its_conntrack_entr
     check_redirected_sessions_after_flush(testbed)
 
 
-@pytest.mark.parametrize("mode", [STOCK, pytest.param("always", marks=pytest.mark.xfail(
-    strict=True, raises=ConnectionError, reason="the completion has already passed the steering program"))])
+@pytest.mark.parametrize("mode", [STOCK, "always"])
 def test_first_nat_chain_resets_no_completion_in_netfilter(testbed):
     """NFQUEUE keeps the completion between the steering program and NAT's hook while the chain is loaded."""
     load_nat_once = functools.cache(lambda: add_masquerading(testbed))

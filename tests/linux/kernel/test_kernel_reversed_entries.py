@@ -1,4 +1,4 @@
-"""Known issues: beside a NAT chain, conntrack lists the server as a cookie connection's originator."""
+"""Beside a NAT chain, only the ACK that opens a cookie connection has a reversed conntrack entry."""
 
 import socket
 import struct
@@ -6,19 +6,21 @@ import struct
 import pytest
 
 from harness.admin import parse_endpoint
-from support.kernel_host import SERVICE_IPV4, SERVICE_PORT
+from support.kernel_host import INTERFACE, SERVICE_IPV4, SERVICE_PORT
 from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
-from support.routed_host import CLIENT_ADDRESSES
-from support.waiting import TIMEOUT_S
+from support.processes import run_syntick
+from support.routed_host import CLIENT_ADDRESSES, load_ruleset
+from support.waiting import TIMEOUT_S, wait_until
 from test_kernel_firewall import (MASQUERADE, NOT_SYN, REFUSAL_TIMEOUT_S, make_chain, replace_ruleset,
                                   run_service, try_request)
 
-pytestmark = [pytest.mark.root, pytest.mark.slow, pytest.mark.parametrize("mode", ["filter"]),
-              parametrize_trigger("has_nat", BrokenPromiseError, "the conntrack entry is reversed")]
+pytestmark = [pytest.mark.root, pytest.mark.slow, pytest.mark.parametrize("mode", ["filter"])]
+with_and_without_nat = pytest.mark.parametrize("has_nat", [False, True], ids=["control", "has_nat"])
 
 SO_ORIGINAL_DST = 80
 
 
+@with_and_without_nat
 def test_original_destination_is_the_service(testbed, has_nat):
     replace_ruleset(testbed, make_chain("ct state invalid drop") + MASQUERADE * has_nat)
     listener = testbed.create_listener()
@@ -31,6 +33,7 @@ def test_original_destination_is_the_service(testbed, has_nat):
     check_promise(destination == parse_endpoint(SERVICE_IPV4), f"SO_ORIGINAL_DST is {destination}")
 
 
+@parametrize_trigger("has_nat", BrokenPromiseError, "the entry of the opening ACK is reversed")
 def test_rule_on_the_direction_admits_a_client(testbed, has_nat):
     rule = f"tcp dport {SERVICE_PORT} ct direction reply drop"
     with run_service(testbed, make_chain(rule) + MASQUERADE * has_nat):
@@ -39,6 +42,7 @@ def test_rule_on_the_direction_admits_a_client(testbed, has_nat):
         check_promise(result == "served", f"{result=}, {testbed.get_problems()=}")
 
 
+@with_and_without_nat
 def test_ban_on_the_original_source_holds_after_the_syn(testbed, has_nat):
     """As a ban that is meant to cut off a client's open connections."""
     rule = f"{NOT_SYN} ct original ip saddr {CLIENT_ADDRESSES[0]} drop"
@@ -46,3 +50,27 @@ def test_ban_on_the_original_source_holds_after_the_syn(testbed, has_nat):
         timeout_s = TIMEOUT_S if has_nat else REFUSAL_TIMEOUT_S
         result = try_request(testbed, SERVICE_IPV4, CLIENT_ADDRESSES, timeout_s)
         check_promise(result != "served", "the banned client was served")
+
+
+def test_rule_that_rejects_the_completion_resets_its_client(testbed):
+    rule = f"ip saddr {CLIENT_ADDRESSES[0]} {NOT_SYN} reject with tcp reset"
+    with run_service(testbed, make_chain(rule) + MASQUERADE):
+        assert try_request(testbed, SERVICE_IPV4, CLIENT_ADDRESSES, TIMEOUT_S) == "refused"
+
+
+def test_opening_table_exists_only_beside_nat_and_a_server(testbed):
+    def has_table():
+        return "syntick_opening" in testbed.server.run_command("nft", "list", "tables")
+
+    with run_service(testbed, MASQUERADE):
+        saved_ruleset = testbed.server.run_command("nft", "list", "ruleset")
+        assert "ct zone set" in saved_ruleset
+        load_ruleset(testbed.server, "flush ruleset\n" + saved_ruleset)
+        assert testbed.server.run_command("nft", "list", "ruleset") == saved_ruleset
+        load_ruleset(testbed.server, "delete table inet host")
+        wait_until(lambda: not has_table())
+        replace_ruleset(testbed, MASQUERADE)
+        wait_until(has_table)
+        run_syntick("server", "detach", "--force", "--interface", INTERFACE)
+        testbed.node.process.wait(TIMEOUT_S)
+        assert not has_table()
