@@ -2,16 +2,35 @@
 //
 // Netfilter never saw the handshake's SYN, so it gets a reconstructed one. The process's programs take that
 // from the application's listener (server/observers/handshakes.hpp). Without them it is assigned to a
-// sentinel (server/sentinel.hpp), which `socket` matches then see instead of that listener.
+// sentinel (server/sentinel.hpp), which `socket` matches then see instead of that listener. If the rules
+// may have such a match, an earlier SYN goes to the listener itself, whose answer is dropped.
 #pragma once
 
+#include "server/bpf/bridges.hpp"
 #include "server/bpf/floods.hpp"
 #include "server/bpf/syn_verdicts.hpp"
 #include "server/bpf/tracking.hpp"
 #include "server/bpf/upcalls.hpp"
 #include "server/self_test/steering.hpp"
 
+struct net___generation {
+  struct {
+    uint32_t base_seq;  // older kernels keep it out of reach
+  } nft;
+};
+
 namespace syntick::server {
+
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, uint32_t, 1> nft_generation{};
+
+// Handshake marks.
+inline constexpr uint32_t kListenerAnsweredMark = 0x8000'0010;  // the application's listener has got its SYN
+inline constexpr uint32_t kSentinelMissedMark = 0x8000'0011;    // its SYN has not reached its sentinel
+// The tc_index of a reconstructed SYN on its way through a bridge, plus its SynTarget.
+inline constexpr uint32_t kBridgedSynIndex = kStageBase - 32;
+
+// Where a reconstructed SYN goes after the rules.
+enum SynTarget : uint32_t { kObserver, kListener, kSynTargetCount };
 
 // Returns a reference that release_socket() must drop, or null.
 SYNTICK_INLINE bpf_sock* find_sentinel(__sk_buff* packet, uint32_t hooks) {
@@ -52,6 +71,15 @@ SYNTICK_INLINE bool has_socket_rule() {
   return configuration != nullptr && (configuration->self_test.rule_kinds & kSocketRule) != 0;
 }
 
+// True unless the nftables ruleset is the one that the process has read.
+SYNTICK_BPF_FUNCTION int may_have_new_rules(__sk_buff* packet) {
+  const auto* host = reinterpret_cast<const net___generation*>(get_namespace(packet));
+  const uint32_t* generation = find_value(nft_generation, 0);
+  return generation == nullptr ||
+         !__builtin_preserve_field_info(host->nft.base_seq, /* BPF_CORE_FIELD_EXISTS */ 2) ||
+         SYNTICK_READ_KERNEL(host->nft.base_seq) != *generation;
+}
+
 // True if a rule may forward the current packet's client, although it has not forwarded the self-test's.
 SYNTICK_INLINE bool may_be_diverted(const Context& context) {
   return (context.configuration->self_test.rule_kinds & kDivertRule) != 0 && !context.scratch->is_self_test;
@@ -65,7 +93,7 @@ SYNTICK_BPF_FUNCTION int can_check_firewall(__sk_buff* packet) {
   const uint64_t jiffies = call_helper<BPF_FUNC_jiffies64, uint64_t>();
   uint64_t& checked_jiffies = scratch->sentinel_jiffies[scratch->segment.flow.is_ipv4() ? 1 : 0];
   if (checked_jiffies == jiffies) return true;
-  if (const uint32_t hooks = find_hooks(packet); hooks != 0) {
+  if (const uint32_t hooks = find_hooks(packet); hooks != 0 || has_bridge_hooks(packet)) {
     bpf_sock* sentinel = find_sentinel(packet, hooks);
     if (sentinel == nullptr) return false;
     release_socket(sentinel);
@@ -87,23 +115,79 @@ SYNTICK_BPF_FUNCTION int assign_to_sentinel(__sk_buff* packet, uint32_t hooks) {
 // verdict.
 SYNTICK_BPF_FUNCTION int observe_syn(__sk_buff* packet, uint32_t hooks, uint32_t hash) {
   // Like a dropped SYN, it is tried again.
-  if (!has_input_observer(packet) && !assign_to_sentinel(packet, hooks)) return kDrop;
+  // The listener's answer to SYNPROXY's SYN would open a connection, so that verdict cannot be observed.
+  if (!has_input_observer(packet) &&
+      ((has_socket_rule() && has_syn_proxy(packet)) || !assign_to_sentinel(packet, hooks)))
+    return kDrop;
   call_helper<BPF_FUNC_set_hash>(packet, hash);
   set_syn_in_flight(true);
   return kPass;
 }
 
-// Queues the completion again, and turns the original into its SYN. Returns the verdict.
-SYNTICK_BPF_FUNCTION int submit_syn(__sk_buff* packet, uint32_t hooks, uint32_t hash) {
+// Returns the SynTarget for the current packet's handshake.
+SYNTICK_BPF_FUNCTION uint32_t select_syn_target(__sk_buff* packet) {
+  const Context context;
+  if (!context || context.scratch->is_self_test) return kObserver;
+  if (context.is_forwarded()) return kListener;
+  if (has_input_observer(packet) || has_syn_proxy(packet) ||
+      test_handshake_mark(kListenerAnsweredMark, false))
+    return kObserver;
+  return has_socket_rule() || may_have_new_rules(packet) || test_handshake_mark(kSentinelMissedMark, false)
+             ? kListener
+             : kObserver;
+}
+
+// Gives a reconstructed SYN to the IP layer. Returns the verdict.
+SYNTICK_BPF_FUNCTION int deliver_syn(__sk_buff* packet, uint32_t target, uint32_t hash) {
   const Context context;
   if (!context) return kDrop;
-  if (!requeue_copy(packet, *context.scratch, Stage::kSynSent)) return postpone_completion(packet);
-  context.count_packet(Steering::kSynSubmitted);
-  if (!substitute_syn(packet, *context.scratch)) return kDrop;
-  if (context.is_forwarded() || may_be_diverted(context)) packet->tc_index = kForwardedSynIndex;
-  if (!context.is_forwarded()) return observe_syn(packet, hooks, hash);
+  packet->tc_index = context.is_forwarded() || may_be_diverted(context) ? kForwardedSynIndex : 0;
+  if (target == kObserver) return observe_syn(packet, find_hooks(packet), hash);
   set_syn_in_flight(true);
   return kPass;
+}
+
+// Queues the completion again, and turns the original into its SYN. Returns the verdict.
+SYNTICK_BPF_FUNCTION int submit_syn(__sk_buff* packet, uint32_t hash) {
+  const Context context;
+  if (!context) return kDrop;
+  const bool is_bridged = !context.scratch->is_self_test && has_bridge_hooks(packet);
+  if (!requeue_copy(packet, *context.scratch, Stage::kSynSent, is_bridged ? kSecondPassFlag : 0))
+    return postpone_completion(packet);
+  context.count_packet(Steering::kSynSubmitted);
+  if (!substitute_syn(packet, *context.scratch)) return kDrop;
+  const uint32_t target = select_syn_target(packet);
+  if (!is_bridged) return deliver_syn(packet, target, hash);
+  const uint32_t port_index = select_bridge_port(packet);
+  if (port_index == 0) return kDrop;
+  set_syn_in_flight(true);
+  packet->tc_index = kBridgedSynIndex + target;
+  return call_helper<BPF_FUNC_redirect, int>(port_index, uint64_t{BPF_F_INGRESS});
+}
+
+SYNTICK_INLINE bool is_bridged_syn(const __sk_buff* packet) {
+  return packet->tc_index - kBridgedSynIndex < kSynTargetCount;
+}
+
+// For the SYN of submit_syn(), which is `syn`, once the bridge has passed it. Returns the verdict.
+SYNTICK_INLINE int deliver_bridged_syn(__sk_buff* packet, const Segment& syn) {
+  return deliver_syn(packet, packet->tc_index - kBridgedSynIndex,
+                     hash_handshake(bpf::get_words(syn.flow), syn.sequence + 1));
+}
+
+// Sets `mark`, and lets the current packet's handshake submit another SYN at once. False, without the latter,
+// if it had that mark.
+SYNTICK_BPF_FUNCTION int restart_handshake(uint32_t mark) {
+  const Scratch* scratch = find_value(scratch_map, 0);
+  SynVerdictTable* table = find_value(syn_verdicts, 0);
+  if (scratch == nullptr || table == nullptr || test_handshake_mark(mark, true)) return false;
+  return read_syn_record(*table, scratch->segment).set_verdict(SynVerdict::kUnknown);
+}
+
+// Has the completion repeat its admission. Returns the verdict.
+SYNTICK_INLINE int requeue_completion(__sk_buff* packet, Scratch& scratch) {
+  if (requeue_copy(packet, scratch, Stage::kWaiting)) return kDrop;
+  return defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));
 }
 
 // Queues the completion again, and turns the original into the ACK for SYNPROXY's cookie. SYNPROXY then sends
@@ -170,8 +254,7 @@ SYNTICK_BPF_FUNCTION int claim_handshake(__sk_buff* packet, uint32_t hooks) {
   const SynRecord record = read_syn_record(*table, scratch.segment);
   const uint64_t age_ms = record.get_age_ms(scratch.now_ms);
   const auto wait_for_claimant = [&]() __attribute__((always_inline)) {
-    if (requeue_copy(packet, scratch, Stage::kWaiting)) return kDrop;
-    return defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));
+    return requeue_completion(packet, scratch);
   };
   // A SYN in this buffer would skip PREROUTING. The backlog clears the bridge's state.
   if (scratch.stage == Stage::kArrived && has_passed_bridge_netfilter(packet)) return wait_for_claimant();
@@ -204,7 +287,7 @@ SYNTICK_BPF_FUNCTION int claim_handshake(__sk_buff* packet, uint32_t hooks) {
   }
   if (!record.claim_entry(SynVerdict::kPending, scratch.now_ms)) return wait_for_claimant();
   apply_to_entry(packet, kExpireEntry);  // an earlier connection's would make the SYN invalid or established
-  return submit_syn(packet, hooks, record.get_hash());
+  return submit_syn(packet, record.get_hash());
 }
 
 // For the stages of submit_syn(). Returns kMayOpen or the verdict.
@@ -219,12 +302,18 @@ SYNTICK_BPF_FUNCTION int apply_syn_verdict(__sk_buff* packet, uint32_t hooks) {
     case SynVerdict::kAccepted:
       return track_handshake(packet, hooks);
     case SynVerdict::kProxied:
+      if (!has_syn_proxy(packet) && restart_handshake(kListenerAnsweredMark))
+        return requeue_completion(packet, scratch);
       if (scratch.stage == Stage::kSynSent) {
         record.set_verdict(SynVerdict::kPending);
         return answer_syn_proxy(packet, record.get_hash());
       }
       [[fallthrough]];
     case SynVerdict::kPending:
+      // Linux forwards no SYN that has a sentinel.
+      if (may_be_diverted(context) && !has_input_observer(packet) && select_syn_target(packet) == kObserver &&
+          restart_handshake(kSentinelMissedMark))
+        return requeue_completion(packet, scratch);
       if (!record.set_verdict(SynVerdict::kDropped)) break;
       context.count_packet(Steering::kFirewallDropped);
       // The client would retransmit a SYN, but never retransmits a bare ACK.
@@ -248,7 +337,7 @@ SYNTICK_BPF_FUNCTION int test_syn_path(__sk_buff* packet, uint32_t hooks) {
   const SynRecord record = read_syn_record(*table, context.scratch->segment);
   if (context.scratch->stage != Stage::kSynSent) {
     if (!record.claim_entry(SynVerdict::kPending, context.scratch->now_ms)) return kDrop;
-    return submit_syn(packet, hooks, record.get_hash());
+    return submit_syn(packet, record.get_hash());
   }
   set_syn_in_flight(false);
   if (record.get_verdict() == SynVerdict::kPending) context.count_packet(Steering::kFirewallDropped);
@@ -265,7 +354,7 @@ SYNTICK_BPF_FUNCTION int check_firewall(__sk_buff* packet) {
   if (scratch == nullptr || (scratch->is_self_test && is_stale_self_test())) return kDrop;
   mark_tuple_used();
   const uint32_t hooks = find_hooks(packet);
-  if (hooks == 0) return kMayOpen;
+  if (hooks == 0 && !has_bridge_hooks(packet)) return kMayOpen;
   int verdict = kMayOpen;
   switch (scratch->stage) {
     case Stage::kSynSent:

@@ -25,6 +25,9 @@ inline constexpr char kPortClashMapName[] = "has_port_clash";
 // The status bits that mark such an entry. IPS_HELPER is inert without a helper.
 inline constexpr uint32_t kPortClashStatus = IPS_DST_NAT | IPS_HELPER;
 
+// Its value is the generation of the nftables ruleset that the process has read.
+inline constexpr char kGenerationMapName[] = "nft_generation";
+
 // The conntrack zone of the ACK that opens a connection beside NAT, the packet priority that selects it, and
 // the priority of the chain that does so (server/opening_zone.hpp). The first rule to set a zone wins.
 inline constexpr uint16_t kOpeningZone = 63'993;

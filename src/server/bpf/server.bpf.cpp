@@ -205,6 +205,8 @@ SYNTICK_INLINE int steer_ip_packet(__sk_buff* packet) {
     return kPass;
   }
   if (packet->pkt_type != PACKET_HOST && !claim_frame(packet)) return kPass;
+  if (is_bridged_syn(packet)) [[unlikely]]
+    return deliver_bridged_syn(packet, scratch.segment);
   scratch.stage = Stage::kArrived;
   if (has_stage(packet)) {
     scratch.stage = static_cast<Stage>(packet->tc_index - kStageBase);

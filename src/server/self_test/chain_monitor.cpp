@@ -70,12 +70,13 @@ bool is_extension_used(const std::string& module_name) {
   return rule_count > 0;
 }
 
-void dump_nftables(uint16_t message_type, const NetlinkSocket::ReplyHandler& handle_reply) {
+void dump_nftables(uint16_t message_type, const NetlinkSocket::ReplyHandler& handle_reply,
+                   const NetlinkSocket::AttributeWriter& edit_request = {}) {
   NetlinkSocket socket(NETLINK_NETFILTER);
   socket.allow_concurrent_changes();  // each leads to another reading
   try {
     socket.request_dump(NFNL_SUBSYS_NFTABLES << 8 | message_type, nfgenmsg{}, "list the nftables ruleset",
-                        handle_reply);
+                        handle_reply, edit_request);
   } catch (const std::system_error& error) {
     if (error.code() != std::errc::invalid_argument) throw;  // otherwise the kernel lacks nftables
   }
@@ -97,6 +98,13 @@ Chains ChainMonitor::read_chains(const SelfTestSettings& settings) {
   if (is_outdated_) {
     nftables_chains_ = {};
     nftables_features_.reset();
+    dump_nftables(
+        NFT_MSG_GETGEN,
+        [&](const nlmsghdr& reply) {
+          nftables_chains_.generation =
+              ntohl(mnl_attr_get_u32(parse_attributes(reply, sizeof(nfgenmsg))[NFTA_GEN_ID]));
+        },
+        [](nlmsghdr& request) { request.nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK; });
     dump_nftables(NFT_MSG_GETCHAIN, [&](const nlmsghdr& reply) { add_chain(reply, nftables_chains_); });
     is_outdated_ = false;
     ++version_;

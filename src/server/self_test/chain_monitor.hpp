@@ -14,6 +14,7 @@ struct Chains {
   std::array<bool, 2> may_redirect{};  // by is_ipv4: a PREROUTING chain, for destination NAT or TPROXY
   bool has_ingress = false;            // a chain that runs before the IP layer
   bool has_legacy_rules = false;       // for NAT or TPROXY, which cannot be listed
+  uint32_t generation = 0;             // of the nftables ruleset, before it was read
   uint64_t version = 0;                // changes whenever a rule may have
 };
 

@@ -201,8 +201,7 @@ def test_ban_after_syn_proxy_holds(testbed, ruleset, rp_filter):
             assert list_tcx_programs(testbed.server, "lo") == []
 
 
-@pytest.mark.parametrize("mode", ["always", pytest.param("filter", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the match sees a sentinel, not the listener"))])
+@pytest.mark.parametrize("mode", ["always", FILTER])
 def test_ban_after_socket_match_holds_without_the_process(testbed):
     with run_service(testbed, RULESETS["socket_match"]):
         testbed.node.stop(signal.SIGKILL)
@@ -504,7 +503,6 @@ def test_blackhole_routes_for_bogons_leave_cookies_on(testbed):
     assert all(run_clients(testbed.request_echo))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the process reads the rules")
 @pytest.mark.parametrize("mode", ["always"])
 def test_ban_after_socket_match_holds_if_added_without_the_process(testbed):
     with run_service(testbed, DROP_INVALID):
@@ -615,8 +613,7 @@ def test_forwarded_session_beside_a_redirect_outlives_its_conntrack_entry(testbe
     check_echo(client)
 
 
-@pytest.mark.parametrize("mode", [STOCK, pytest.param("filter", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the reconstructed SYN starts behind the bridge's hooks"))])
+@pytest.mark.parametrize("mode", [STOCK, FILTER])
 def test_ban_in_the_bridge_family_holds(testbed):
     move_server_to_bridge(testbed)
     with run_service(testbed):
@@ -625,6 +622,39 @@ def test_ban_in_the_bridge_family_holds(testbed):
         timeout_s = TIMEOUT_S if testbed.mode == "filter" else REFUSAL_TIMEOUT_S
         assert set(run_clients(lambda service, _: try_request(testbed, service, timeout_s=timeout_s))) == {
             "timeout"}
+
+
+@pytest.mark.parametrize("mode", [pytest.param("filter", marks=pytest.mark.guest)])
+@pytest.mark.parametrize("calls_iptables", [0, 1])
+def test_bridge_family_counts_each_connection_once(testbed, calls_iptables):
+    move_server_to_bridge(testbed)
+    for variant in ("iptables", "ip6tables"):
+        testbed.server.set_sysctl(f"net.bridge.bridge-nf-call-{variant}", calls_iptables)
+    with run_service(testbed) as application:
+        load_ruleset(testbed.server,
+                     f"table bridge bans {{ counter connections {{}}; {make_chain(make_ban())} }}")
+        cookie_flags = serve_clients(testbed)
+        assert any(cookie_flags) and get_rule_counts(testbed)["connections"] == len(cookie_flags)
+        testbed.node.stop(signal.SIGKILL)
+        assert any(serve_clients(testbed))
+        check_ban(testbed, application)
+
+
+@pytest.mark.parametrize("mode", [pytest.param("always", marks=pytest.mark.guest)])
+@pytest.mark.parametrize("nat", ["", MASQUERADE], ids=["plain", "nat"])
+@pytest.mark.parametrize("syncookies", [1, 2])
+def test_only_new_rules_cost_a_second_syn_without_the_process(testbed, nat, syncookies):
+    def read_greeting(service, _):
+        assert receive_exactly(connect(testbed, service), len(GREETING)) == GREETING
+
+    testbed.server.set_sysctl("net.ipv4.tcp_syncookies", syncookies)
+    with run_service(testbed, RULESETS["stateful"] + nat, "greeting"):
+        testbed.node.stop(signal.SIGKILL)
+        client_count = len(run_clients(read_greeting))
+        assert get_rule_counts(testbed) == {"connections": client_count, "strays": 0}
+        load_ruleset(testbed.server, "add table inet other")
+        run_clients(read_greeting)
+        assert get_rule_counts(testbed) == {"connections": 3 * client_count, "strays": 0}
 
 
 @pytest.mark.xfail(strict=True, raises=ConnectionError, reason="it may be a session with an unknown entry")

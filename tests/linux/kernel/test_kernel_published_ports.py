@@ -295,7 +295,6 @@ def test_rules_judge_each_syn_once_where_only_some_sources_are_forwarded(create_
     assert len(testbed.application.peers) == len(local_application.peers) == len(cookie_flags)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="Linux forwards no SYN that has a sentinel")
 def test_port_that_is_published_to_some_sources_is_served_without_the_process(create_testbed):
     testbed = create_testbed()
     publish_port_to_clients(testbed)

@@ -1,0 +1,106 @@
+// Finds the bridge port on which a frame has arrived. A reconstructed SYN must enter there to meet the rules
+// of the bridge family, which precede the bridge's tc hook.
+#pragma once
+
+#include "server/bpf/hooks.hpp"
+
+struct rtnl_link_ops {
+  const char* kind;
+};
+struct net_device___bridges {
+  int ifindex;
+  const struct rtnl_link_ops* rtnl_link_ops;
+};
+struct net___bridges {
+  struct {
+    nf_hook_entries* hooks_bridge[5];  // depends on the kernel's configuration
+  } nf;
+};
+struct net_bridge_vlan_group {
+  uint16_t pvid;
+};
+struct net_bridge {
+  hlist_head fdb_list;
+  net_bridge_vlan_group* vlgrp;  // depends on the kernel's configuration
+  uint16_t vlan_proto;           // the same
+};
+struct net_bridge_port {
+  net_device___bridges* dev;
+};
+struct net_bridge_fdb_entry {
+  net_bridge_port* dst;
+  struct {
+    struct {
+    } addr;
+    uint16_t vlan_id;
+  } key;
+  hlist_node fdb_node;
+};
+
+namespace syntick::server {
+
+// True if `packet` has come through a bridge's netfilter hooks.
+SYNTICK_BPF_FUNCTION int has_bridge_hooks(__sk_buff* packet) {
+  constexpr uint32_t kBridgeKindPrefix = __builtin_bswap32(0x6272'6964);  // "brid"
+  const auto* host = reinterpret_cast<const net___bridges*>(get_namespace(packet));
+  if (!SYNTICK_IS_KERNEL_MEMBER_SET(host->nf.hooks_bridge[kPrerouting]) &&
+      !SYNTICK_IS_KERNEL_MEMBER_SET(host->nf.hooks_bridge[kInput])) {
+    return false;
+  }
+  const auto* device = reinterpret_cast<const net_device___bridges*>(get_device(packet));
+  const rtnl_link_ops* operations = copy_from_kernel(SYNTICK_READ_KERNEL(device->rtnl_link_ops));
+  const char* kind = copy_from_kernel(SYNTICK_READ_KERNEL(operations->kind));
+  return copy_from_kernel(*reinterpret_cast<const uint32_t*>(kind)) == kBridgeKindPrefix;
+}
+
+// Returns the index of the entry's port if it is for `source` in the bridge's own VLAN, and tags `packet` for
+// that. Otherwise 0.
+SYNTICK_BPF_FUNCTION uint32_t match_bridge_entry(__sk_buff* packet, uint64_t bridge_address,
+                                                 uint64_t entry_address, uint64_t source) {
+  const auto* bridge = reinterpret_cast<const net_bridge*>(bridge_address);
+  const auto* entry = reinterpret_cast<const net_bridge_fdb_entry*>(entry_address);
+  if (!__builtin_preserve_field_info(entry->dst, /* BPF_CORE_FIELD_EXISTS */ 2)) return 0;
+  uint64_t address = 0;
+  call_helper<BPF_FUNC_probe_read_kernel>(&address, kMacAddressSize, &SYNTICK_READ_KERNEL(entry->key.addr));
+  if (address != source) return 0;
+  if (const uint16_t vlan_id = copy_from_kernel(SYNTICK_READ_KERNEL(entry->key.vlan_id));
+      vlan_id != 0 && __builtin_preserve_field_info(bridge->vlgrp, /* BPF_CORE_FIELD_EXISTS */ 2)) {
+    const net_bridge_vlan_group* group = copy_from_kernel(SYNTICK_READ_KERNEL(bridge->vlgrp));
+    if (vlan_id != copy_from_kernel(SYNTICK_READ_KERNEL(group->pvid))) return 0;
+    call_helper<BPF_FUNC_skb_vlan_push>(packet, copy_from_kernel(SYNTICK_READ_KERNEL(bridge->vlan_proto)),
+                                        vlan_id);
+  }
+  const net_bridge_port* port = copy_from_kernel(SYNTICK_READ_KERNEL(entry->dst));
+  const net_device___bridges* device = copy_from_kernel(SYNTICK_READ_KERNEL(port->dev));
+  return copy_from_kernel(SYNTICK_READ_KERNEL(device->ifindex));
+}
+
+// For a packet on a bridge. Prepares it for the port on which the bridge has learned its source, and returns
+// that port's index, or 0.
+SYNTICK_BPF_FUNCTION uint32_t select_bridge_port(__sk_buff* packet) {
+  constexpr uint32_t kMaxEntryCount = 2048;
+  const net_bridge_fdb_entry* const no_entry = nullptr;
+  // The types are missing unless the bridge module is loaded.
+  if (!__builtin_preserve_field_info(no_entry->fdb_node, /* BPF_CORE_FIELD_EXISTS */ 2)) return 0;
+  uint64_t source = 0;
+  call_helper<BPF_FUNC_skb_load_bytes>(packet, kMacAddressSize, &source, kMacAddressSize);
+  // A device's private data follows it.
+  const uint64_t bridge_address =
+      reinterpret_cast<uint64_t>(
+          copy_from_kernel(SYNTICK_READ_KERNEL(static_cast<sk_buff*>(bpf_cast_to_kern_ctx(packet))->dev))) +
+      __builtin_preserve_type_info(*static_cast<net_device*>(nullptr), /* BPF_TYPE_SIZE */ 1);
+  const auto* bridge = reinterpret_cast<const net_bridge*>(bridge_address);
+  auto node = reinterpret_cast<uint64_t>(&SYNTICK_READ_KERNEL(bridge->fdb_list));
+  for (uint32_t count = 0; count < kMaxEntryCount; ++count) {
+    node =
+        copy_from_kernel(*reinterpret_cast<const uint64_t*>(node));  // a head's `first`, or a node's `next`
+    if (node == 0) break;
+    const uint64_t entry =
+        node - __builtin_preserve_field_info(no_entry->fdb_node, /* BPF_CORE_FIELD_BYTE_OFFSET */ 0);
+    if (const uint32_t port_index = match_bridge_entry(packet, bridge_address, entry, source))
+      return port_index;
+  }
+  return 0;
+}
+
+}  // namespace syntick::server
