@@ -43,8 +43,8 @@ std::optional<uint16_t> HostCheck::read_keyring_mss(const KeyringSourceOptions& 
 }
 
 bool HostCheck::are_all_protectable() const {
-  return std::ranges::all_of(services,
-                             [this](const ServiceResult& result) { return is_protectable(result); });
+  return std::ranges::all_of(
+      services, [this](const ServiceResult& result) { return is_protectable(result) && result.is_verified; });
 }
 
 std::string HostCheck::format_text() const {

@@ -6,7 +6,7 @@
 
 #include "bpf/map_layout.hpp"
 #include "server/bpf/firewall_abi.hpp"
-#include "server/bpf/sockets.hpp"
+#include "server/bpf/hooks.hpp"
 
 union nf_inet_addr {
   uint32_t all[4];
@@ -193,15 +193,11 @@ SYNTICK_BPF_FUNCTION int search_zone_block(__sk_buff* packet, uint32_t first_zon
 }
 
 // Reads the current packet's entry from whichever zone has it, and remembers that zone. Nothing tells a tc
-// program which zone the rules select. A search in vain takes milliseconds, and every NOTRACK flow would
-// cause one, so it is repeated early only if a connection has failed to open.
-SYNTICK_BPF_FUNCTION int search_zones(__sk_buff* packet) {
+// program which zone the rules select. A search in vain takes milliseconds.
+SYNTICK_BPF_FUNCTION int find_zone(__sk_buff* packet) {
   const Scratch* scratch = find_value(scratch_map, 0);
   ConntrackState* state = find_value(conntrack_state, 0);
   if (scratch == nullptr || state == nullptr) return false;
-  int64_t& failed_search_ms = state->failed_search_ms[make_opaque<uint64_t>(scratch->is_self_test) & 1];
-  const int64_t interval_ms = state->has_failed_open ? 1000 : 60'000;
-  if (failed_search_ms != 0 && scratch->now_ms - failed_search_ms < interval_ms) return false;
   for (uint32_t first_zone = 0; first_zone <= UINT16_MAX; first_zone += kZoneBlockSize) {
     if (!search_zone_block(packet, first_zone)) continue;
     if (state->zones[0] == scratch->tracked.zone || scratch->tracked.zone == 0)
@@ -211,6 +207,19 @@ SYNTICK_BPF_FUNCTION int search_zones(__sk_buff* packet) {
     state->zones[0] = scratch->tracked.zone;
     return true;
   }
+  return false;
+}
+
+// find_zone() for a handshake. Every NOTRACK flow would cause a search in vain, so that is repeated early
+// only if a connection has failed to open.
+SYNTICK_BPF_FUNCTION int search_zones(__sk_buff* packet) {
+  const Scratch* scratch = find_value(scratch_map, 0);
+  ConntrackState* state = find_value(conntrack_state, 0);
+  if (scratch == nullptr || state == nullptr) return false;
+  int64_t& failed_search_ms = state->failed_search_ms[make_opaque<uint64_t>(scratch->is_self_test) & 1];
+  const int64_t interval_ms = state->has_failed_open ? 1000 : 60'000;
+  if (failed_search_ms != 0 && scratch->now_ms - failed_search_ms < interval_ms) return false;
+  if (find_zone(packet)) return true;
   failed_search_ms = scratch->now_ms;
   state->has_failed_open = false;
   return false;
@@ -280,11 +289,32 @@ SYNTICK_BPF_FUNCTION int adopt_reversed_entry(__sk_buff* packet) {
   return true;
 }
 
+// When search_session_zone() has last failed.
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, int64_t, 1> zone_search_ms{};
+
+// find_zone() for a segment without a socket. Its session may be redirected in a zone that no cookie has
+// revealed.
+SYNTICK_BPF_FUNCTION int search_session_zone(__sk_buff* packet) {
+  constexpr int64_t kIntervalMs = 1000;
+  const Context context;
+  int64_t* failed_search_ms = find_value(zone_search_ms, 0);
+  if (!context || failed_search_ms == nullptr ||
+      (context.configuration->self_test.rule_kinds & kZoneRule) == 0 ||
+      context.scratch->now_ms - *failed_search_ms < kIntervalMs || (find_hooks(packet) & kNatHook) == 0) {
+    return false;
+  }
+  *failed_search_ms = context.scratch->now_ms;  // in advance, so that a flood occupies only one CPU
+  if (!find_zone(packet)) return false;
+  *failed_search_ms = 0;
+  return true;
+}
+
 // True if netfilter sends the flow to a socket that the program has not looked up. False for the entry of a
 // reconstructed handshake, whose early segments Linux would reset.
 SYNTICK_BPF_FUNCTION int is_translated_flow(__sk_buff* packet) {
   const Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr || !apply_to_entry(packet, kReadEntry)) return false;
+  if (scratch == nullptr || (!apply_to_entry(packet, kReadEntry) && !search_session_zone(packet)))
+    return false;
   const TrackedFlow& tracked = scratch->tracked;
   if ((tracked.status & IPS_NAT_MASK) == 0) return false;
   if (tracked.is_reply) return !is_reversed(tracked) || adopt_reversed_entry(packet);

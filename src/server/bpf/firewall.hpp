@@ -71,8 +71,14 @@ SYNTICK_INLINE bool has_socket_rule() {
   return configuration != nullptr && (configuration->self_test.rule_kinds & kSocketRule) != 0;
 }
 
-// True unless the nftables ruleset is the one that the process has read.
+// True unless the process has read the nftables ruleset, or is about to.
 SYNTICK_BPF_FUNCTION int may_have_new_rules(__sk_buff* packet) {
+  const Context context;
+  if (bpf_sock* sentinel = context && is_process_running(context) ? find_sentinel(packet, 0) : nullptr) {
+    const bool has_owner = sentinel->state == BPF_TCP_ESTABLISHED;  // a heartbeat outlasts its process
+    release_socket(sentinel);
+    if (has_owner) return false;
+  }
   const auto* host = reinterpret_cast<const net___generation*>(get_namespace(packet));
   const uint32_t* generation = find_value(nft_generation, 0);
   return generation == nullptr ||

@@ -144,6 +144,7 @@ SYNTICK_BPF_FUNCTION int verify_tracking(__sk_buff* packet, uint32_t hooks) {
       return track_handshake_without_syn(packet, Stage::kTracked);
     }
     apply_to_entry(packet, kMarkEntryReplied);
+    if (apply_in_zone(packet, kOpeningZone, kFindEstablishedEntry)) packet->priority = kOpeningPriority;
     return kMayOpen;
   }
   // The client has reset it, or the table is full.
@@ -168,8 +169,11 @@ SYNTICK_BPF_FUNCTION int verify_tracking(__sk_buff* packet, uint32_t hooks) {
   }
   if (scratch->stage == Stage::kTracked)
     return send_missed_segments(packet, static_cast<uint32_t>(Stage::kTrackedOnInterface));
-  // With NAT, an entry in the client's direction would get it reset, so it waits for another attempt.
-  if (!scratch->is_self_test && (hooks & kNatHook) != 0) return postpone_completion(packet);
+  // With NAT, an entry in the client's direction would get it reset, so it waits for another attempt. A
+  // pickup on the loopback device would get another translation.
+  if (!scratch->is_self_test && (hooks & kNatHook) != 0 &&
+      ((tracked.status & IPS_NAT_MASK) != 0 || !apply_in_zone(packet, kOpeningZone, kFindEstablishedEntry)))
+    return postpone_completion(packet);
   apply_to_entry(packet, kExpireEntry);
   return send_missed_segments(packet, static_cast<uint32_t>(Stage::kPickedUp));
 }

@@ -36,7 +36,9 @@ void add_chain(const nlmsghdr& reply, Chains& chains) {
   }
 }
 
-void add_expression(const nlattr* expression, RuleFeatures& features) {
+// `read_diversion` parses the expression's rule.
+void add_expression(const nlattr* expression, const std::function<Diversion()>& read_diversion,
+                    RuleFeatures& features) {
   NetlinkAttributes attributes = parse_nested_attributes(expression);
   const std::string_view name = mnl_attr_get_str(attributes[NFTA_EXPR_NAME]);
   NetlinkAttributes data = parse_nested_attributes(attributes[NFTA_EXPR_DATA]);
@@ -48,9 +50,12 @@ void add_expression(const nlattr* expression, RuleFeatures& features) {
   features.may_set_zone |=
       (name == "ct" && data.contains(NFTA_CT_SREG) && get_number(NFTA_CT_KEY) == NFT_CT_ZONE) ||
       (name == "target" && get_text(NFTA_TARGET_NAME) == "CT");
-  features.may_divert |=
-      name == "tproxy" || (name == "nat" && get_number(NFTA_NAT_TYPE) == NFT_NAT_DNAT) ||
-      (name == "target" && (get_text(NFTA_TARGET_NAME) == "TPROXY" || get_text(NFTA_TARGET_NAME) == "DNAT"));
+  const bool is_proxy = name == "tproxy" || (name == "target" && get_text(NFTA_TARGET_NAME) == "TPROXY");
+  if (is_proxy || (name == "nat" && get_number(NFTA_NAT_TYPE) == NFT_NAT_DNAT) ||
+      (name == "target" && get_text(NFTA_TARGET_NAME) == "DNAT")) {
+    features.may_divert = true;
+    features.diversions.emplace_back(read_diversion()).is_proxy = is_proxy;
+  }
 }
 
 void add_rule(const nlmsghdr& reply, RuleFeatures& features) {
@@ -59,8 +64,10 @@ void add_rule(const nlmsghdr& reply, RuleFeatures& features) {
     features.sets_opening_zone = true;
     return;
   }
-  const nlattr* expressions = attributes[NFTA_RULE_EXPRESSIONS];
-  for (const nlattr* expression : list_nested_attributes(expressions)) add_expression(expression, features);
+  const std::vector<const nlattr*> expressions = list_nested_attributes(attributes[NFTA_RULE_EXPRESSIONS]);
+  const uint8_t family = static_cast<const nfgenmsg*>(mnl_nlmsg_get_payload(&reply))->nfgen_family;
+  for (const nlattr* expression : expressions)
+    add_expression(expression, [&] { return parse_diversion(family, expressions); }, features);
 }
 
 // True if a rule of either variant of iptables, in any namespace, uses the extension in `module_name`.

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/netlink.hpp"
+#include "server/self_test/diversions.hpp"
 #include "server/self_test/flows.hpp"
 
 namespace syntick::server {
@@ -25,6 +26,7 @@ struct RuleFeatures {
   bool may_set_zone = false;
   bool sets_opening_zone = false;  // the server's own rule, which counts for nothing else
   bool may_divert = false;         // by DNAT or TPROXY, perhaps for some sources only
+  std::vector<Diversion> diversions{};
 };
 
 class ChainMonitor {

@@ -47,6 +47,10 @@ std::string describe_failure(SelfTestResult failure, const Endpoint& listener, c
           "this host itself redirects {0}, the --public-address of {1}; use --service {0} instead of both "
           "options",
           format_endpoint(report.public_endpoint), name);
+    case kSomeProxied:
+      return fmt::format(
+          "a TPROXY rule takes some clients of {}, whose cookies open no connection; use REDIRECT instead",
+          name);
     case kVirtualService:
       return describe_virtual_service(report.service);
     case kEntryNotEditable:

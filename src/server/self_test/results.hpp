@@ -14,6 +14,7 @@ enum class SelfTestResult : uint8_t {
   kForeignAddress,
   kForwarded,         // by destination NAT
   kTranslatedHere,    // from the public endpoint, after the steering program
+  kSomeProxied,       // a TPROXY rule names the service, for other sources than the test's
   kVirtualService,    // of IPVS
   kEntryNotEditable,  // the rules may give it what can_edit_conntrack_entries() rules out
   kSynNotObserved,    // the completion passes netfilter, but the substitute for its SYN leaves no verdict

@@ -29,7 +29,8 @@ constexpr uint32_t kMaxLostAttemptCount = 3;
 // PREROUTING rules may count the SYN that shows a translation, so it is sent only after a change, or rarely.
 constexpr int64_t kMinTranslationAgeMs = 1500;
 constexpr int64_t kMaxTranslationAgeMs = 30'000;
-// NAT may publish a range's port that has no listener. Of a long range, only the first ones are tested.
+// NAT may publish a range's port that has no listener. Of a long range, only the first ones are tested,
+// and those that a rule names.
 constexpr size_t kMaxUnusedPortCount = 64;
 // For the other ports of one range, in one round.
 constexpr int64_t kMaxNewPortsTimeMs = 2000;
@@ -108,10 +109,19 @@ bool SelfTest::update_opening_table() {
   return needs_opening_table_ ? add_opening_table() : was_needed && delete_opening_table();
 }
 
+// False if they were attached already.
+bool SelfTest::attach_observers(bool is_ipv4) {
+  uint16_t& port = programs_.get_self_test_settings().listener_ports[is_ipv4];
+  if (port != 0) return false;
+  port = tracer_.observe_handshakes(is_ipv4);
+  return true;
+}
+
 void SelfTest::add_problems(HostReport& report, const LiveKeys& keys) {
   read_ruleset();
   if (update_opening_table()) read_ruleset();
   for (ServiceReport& service : report.services) {
+    if (rule_features_.matches_socket) attach_observers(service.service.address.is_ipv4());
     ServiceState& state = states_[service.index];
     if (state.service != service.service) state = {.service = service.service};
     if (keys.count != 0 && get_boot_time_ms() - state.listening_port.test_time_ms >= kMinRoundIntervalMs) {
@@ -144,6 +154,9 @@ void SelfTest::test_other_ports(const ServiceReport& service, const HostReport& 
       ports.insert(port);
     for (const Listener& listener : list_listeners()) {
       if (listener.can_accept(range)) ports.insert(listener.endpoint.port);
+    }
+    for (const Diversion& rule : rule_features_.diversions) {
+      if (rule.port && rule.names_service(range, interface_)) ports.insert(*rule.port);
     }
     ports.erase(service.listening_port);
   }
@@ -222,6 +235,12 @@ SelfTestResult SelfTest::test_service(Target& target, const HostReport& report, 
     if (report.virtual_service_marks.contains(syn->mark)) return kVirtualService;
     if (syn->socket_state != 0) return kHandoffLost;
     if (syn->destination != target.endpoint && !syn->is_translated) return kRewritten;
+  }
+  for (const Diversion& rule : rule_features_.diversions) {
+    if (rule.is_proxy && !rule.has_other_condition &&
+        (rule.matches_source || !state.translation.service_syn) &&
+        rule.names_service({target.endpoint.address, target.endpoint.port, target.endpoint.port}, interface_))
+      return kSomeProxied;
   }
   programs_.get_self_test_settings().conntrack_zone =
       state.translation.service_syn.value_or(Checkpoint{}).conntrack_zone;
@@ -338,10 +357,8 @@ SelfTestResult SelfTest::try_completion(const Target& target) {
   const SteeringCounts counts(programs_.get_self_test_counts());
   // A host without a firewall submits no SYN, and is spared the observers' cost per packet. Nor does one
   // without a listener, but NAT may forward its clients' SYNs, which must then have no sentinel.
-  if (uint16_t& port = settings.listener_ports[completion.flow.is_ipv4()];
-      port == 0 &&
-      (counts.syn_submitted != start_counts.syn_submitted || (settings.rule_kinds & kDivertRule) != 0)) {
-    port = tracer_.observe_handshakes(completion.flow.is_ipv4());
+  if ((counts.syn_submitted != start_counts.syn_submitted || (settings.rule_kinds & kDivertRule) != 0) &&
+      attach_observers(completion.flow.is_ipv4())) {
     return try_completion(target);
   }
   if (is_opened) {

@@ -64,6 +64,7 @@ class SelfTest {
 
   void read_ruleset();
   bool update_opening_table();
+  bool attach_observers(bool is_ipv4);
   void test_other_ports(const ServiceReport& service, const HostReport& report, const SlotKey& key);
   void test_port(const ServiceReport& service, uint16_t port, const HostReport& report, const SlotKey& key,
                  PortState& state);

@@ -223,7 +223,6 @@ def test_publishing_another_port_ends_no_local_session(create_testbed):
         check_echo(client)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rules refuse the completion's pickup")
 def test_port_of_a_forgotten_session_can_be_reused_where_a_new_connection_needs_a_syn(testbed):
     add_forward_rules(testbed, REQUIRE_SYN)
     run_clients(lambda service, port: close_silently(open_session(testbed, service, port)))
@@ -231,7 +230,6 @@ def test_port_of_a_forgotten_session_can_be_reused_where_a_new_connection_needs_
     testbed.check_issuer(run_clients(functools.partial(testbed.request_echo, timeout_s=10)))
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the picked-up entry lacks the SYN's mark")
 @pytest.mark.parametrize("marked_port", ["dport", "sport"])
 def test_port_of_a_forgotten_session_can_be_reused_where_packets_need_a_mark(testbed, marked_port):
     def reuse_port():
@@ -322,10 +320,8 @@ def test_replayed_completion_leaves_the_entry_of_a_later_session(create_testbed)
     assert testbed.node.get_counters()["steering"]["syn_submitted"] == submitted_count
 
 
-@pytest.mark.parametrize("ruleset, is_reset_lost", [
-    *itertools.product(("queue_except_syn", "queue_all"), (False, True)), ("strict", False),
-    pytest.param("strict", True, marks=pytest.mark.xfail(
-        strict=True, raises=pytest.fail.Exception, reason="the stale completion replaces the entry"))])
+@pytest.mark.parametrize("is_reset_lost", [False, True])
+@pytest.mark.parametrize("ruleset", ["queue_except_syn", "queue_all", "strict"])
 def test_delayed_completion_ends_no_later_session(create_testbed, ruleset, is_reset_lost):
     def withhold_completion(segment):
         if not (segment.is_to_server and segment.is_bare_ack):
