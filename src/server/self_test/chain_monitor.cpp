@@ -47,6 +47,7 @@ void add_expression(const nlattr* expression, const std::function<Diversion()>& 
   features.matches_socket |= name == "socket" || (name == "match" && get_text(NFTA_MATCH_NAME) == "socket");
   features.sets_connection_mark |=
       name == "ct" && data.contains(NFTA_CT_SREG) && get_number(NFTA_CT_KEY) == NFT_CT_MARK;
+  features.matches_direction |= name == "ct" && get_number(NFTA_CT_KEY) == NFT_CT_DIRECTION;
   features.may_set_zone |=
       (name == "ct" && data.contains(NFTA_CT_SREG) && get_number(NFTA_CT_KEY) == NFT_CT_ZONE) ||
       (name == "target" && get_text(NFTA_TARGET_NAME) == "CT");

@@ -23,6 +23,7 @@ struct Chains {
 struct RuleFeatures {
   bool sets_connection_mark = false;
   bool matches_socket = false;
+  bool matches_direction = false;
   bool may_set_zone = false;
   bool sets_opening_zone = false;  // the server's own rule, which counts for nothing else
   bool may_divert = false;         // by DNAT or TPROXY, perhaps for some sources only

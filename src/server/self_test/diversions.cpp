@@ -80,8 +80,8 @@ bool store_equality(Field field, const nlattr* value, Diversion& diversion) {
 
 }  // namespace
 
-bool Diversion::names_service(const Service& service, const Interface& interface) const {
-  return port && service.has_port(*port) && address.value_or(service.address) == service.address &&
+bool Diversion::may_match(const Service& service, const Interface& interface) const {
+  return (!port || service.has_port(*port)) && address.value_or(service.address) == service.address &&
          protocol.value_or(IPPROTO_TCP) == IPPROTO_TCP &&
          (family == NFPROTO_INET || family == (service.address.is_ipv4() ? NFPROTO_IPV4 : NFPROTO_IPV6)) &&
          interface_index.value_or(interface.index) == interface.index &&

@@ -22,8 +22,9 @@ struct Diversion {
   std::optional<uint32_t> interface_index{};
   std::optional<std::string> interface_name{};
 
-  // True if the rule names a port of `service`, and nothing that excludes its packets.
-  bool names_service(const Service& service, const Interface& interface) const;
+  bool operator==(const Diversion&) const = default;
+  // False if a condition excludes every packet of `service`.
+  bool may_match(const Service& service, const Interface& interface) const;
 };
 
 // `family` is that of the rule's table.

@@ -105,6 +105,10 @@ std::string describe_failure(SelfTestResult failure, const Endpoint& listener, c
       return describe_cause(
           "the ACK lost its listener on the way to TCP; exempt the service from TPROXY rules, and from tc "
           "programs that redirect packets or assign sockets");
+    case kReplyRefused:
+      return describe_cause(
+          "the rules refuse its ACK, which conntrack calls a reply on a host with NAT; exempt the service "
+          "from `ct direction` rules, and accept the self-test's address");
     case kNotOpened:
       return describe_cause(
           "TCP discarded the ACK; look for the reason in `nstat` and in the security modules' logs");

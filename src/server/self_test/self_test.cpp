@@ -38,7 +38,8 @@ constexpr int64_t kMaxKnownPortsTimeMs = 10;
 
 bool is_silent_failure(SelfTestResult result) {
   return result == kNotAssigned || result == kCompletionDropped || result == kIntercepted ||
-         result == kNotOpened || result == kSynNotObserved || result == kNotTracked;
+         result == kNotOpened || result == kSynNotObserved || result == kNotTracked ||
+         result == kReplyRefused;
 }
 
 // What the steering program has done with the self-test's completions.
@@ -89,7 +90,16 @@ SelfTest::SelfTest(Interface interface, const Programs& programs, const Injector
 void SelfTest::read_ruleset() {
   SelfTestSettings& settings = programs_.get_self_test_settings();
   chains_ = chain_monitor_.read_chains(settings);
-  rule_features_ = chain_monitor_.read_rule_features();
+  const RuleFeatures old_features = std::exchange(rule_features_, chain_monitor_.read_rule_features());
+  // Such a rule may break cookies, so its test is due at once.
+  for (ServiceState& state : states_) {
+    if (std::ranges::any_of(rule_features_.diversions, [&](const Diversion& rule) {
+          return state.service != Service{} && rule.may_match(state.service, interface_) &&
+                 std::ranges::find(old_features.diversions, rule) == old_features.diversions.end();
+        })) {
+      state.listening_port.test_time_ms = state.listening_port.translation.time_ms = 0;
+    }
+  }
   settings.rule_kinds = (rule_features_.matches_socket ? kSocketRule : 0) |
                         (rule_features_.may_set_zone ? kZoneRule : 0) |
                         (rule_features_.may_divert || chains_.has_legacy_rules ? kDivertRule : 0);
@@ -156,7 +166,7 @@ void SelfTest::test_other_ports(const ServiceReport& service, const HostReport& 
       if (listener.can_accept(range)) ports.insert(listener.endpoint.port);
     }
     for (const Diversion& rule : rule_features_.diversions) {
-      if (rule.port && rule.names_service(range, interface_)) ports.insert(*rule.port);
+      if (rule.port && rule.may_match(range, interface_)) ports.insert(*rule.port);
     }
     ports.erase(service.listening_port);
   }
@@ -176,10 +186,18 @@ void SelfTest::store_redirects(const HostReport& report) {
   std::map<uint32_t, Endpoint> redirects;
   for (const ServiceReport& service : report.services) {
     // Other sources than the test's may go where no cookie works.
-    if ((programs_.get_self_test_settings().rule_kinds & kDivertRule) != 0) break;
+    const auto may_divert = [&](const Diversion& rule) {
+      return rule.may_match(service.service, interface_);
+    };
+    if (chains_.has_legacy_rules || std::ranges::any_of(rule_features_.diversions, may_divert)) continue;
     const auto add_redirect = [&](const PortState& state) {
       const Endpoint endpoint{service.service.address, state.translation.port};
-      if (is_success(state.result) && state.listener != endpoint)
+      // A later TPROXY rule sees the listener's port.
+      const auto is_proxied = [&](const Diversion& rule) {
+        return rule.is_proxy && rule.port.value_or(state.listener.port) == state.listener.port;
+      };
+      if (is_success(state.result) && state.listener != endpoint &&
+          std::ranges::none_of(rule_features_.diversions, is_proxied))
         redirects[make_redirect_key(service.index, endpoint.port)] = state.listener;
     };
     add_redirect(states_[service.index].listening_port);
@@ -237,9 +255,9 @@ SelfTestResult SelfTest::test_service(Target& target, const HostReport& report, 
     if (syn->destination != target.endpoint && !syn->is_translated) return kRewritten;
   }
   for (const Diversion& rule : rule_features_.diversions) {
-    if (rule.is_proxy && !rule.has_other_condition &&
+    if (rule.is_proxy && rule.port && !rule.has_other_condition &&
         (rule.matches_source || !state.translation.service_syn) &&
-        rule.names_service({target.endpoint.address, target.endpoint.port, target.endpoint.port}, interface_))
+        rule.may_match({target.endpoint.address, target.endpoint.port, target.endpoint.port}, interface_))
       return kSomeProxied;
   }
   programs_.get_self_test_settings().conntrack_zone =
@@ -256,7 +274,11 @@ SelfTestResult SelfTest::test_service(Target& target, const HostReport& report, 
       (target.listener != target.endpoint || rule_features_.sets_connection_mark)) {
     return kEntryNotEditable;
   }
-  return repeat_completion(target, state.result);
+  const SelfTestResult result = repeat_completion(target, state.result);
+  return result == kRefused && rule_features_.matches_direction &&
+                 chains_.has_nat[target.endpoint.address.is_ipv4()]
+             ? kReplyRefused
+             : result;
 }
 
 void SelfTest::update_translation(const Target& target, bool needs_syn, Translation& translation) {

@@ -658,11 +658,15 @@ def test_only_new_rules_cost_a_second_syn_without_the_process(testbed, nat, sync
         assert get_rule_counts(testbed) == {"connections": 3 * client_count, "strays": 0}
 
 
-@pytest.mark.xfail(strict=True, raises=ConnectionError, reason="it may be a session with an unknown entry")
+IS_RESET = pytest.mark.xfail(strict=True, raises=ConnectionError,
+                             reason="it may be a session with an unknown entry")
+
+
 @pytest.mark.parametrize("mode", [FILTER])
 @pytest.mark.parametrize("is_redirected, trigger", [
-    *((True, trigger) for trigger in ("zone", "dnat", "tproxy", "legacy", "no_process")),
-    *((False, trigger) for trigger in ("zone", "no_process"))])
+    (True, "dnat"), (True, "tproxy"),
+    *(pytest.param(True, trigger, marks=IS_RESET) for trigger in ("zone", "legacy", "no_process")),
+    *(pytest.param(False, trigger, marks=IS_RESET) for trigger in ("zone", "no_process"))])
 def test_early_segment_draws_no_reset_with_other_rules_or_no_process(relayed_testbed, is_redirected, trigger):
     testbed = relayed_testbed
     testbed.relay.rule = make_early_loss_rule()
@@ -677,9 +681,9 @@ def test_early_segment_draws_no_reset_with_other_rules_or_no_process(relayed_tes
     wait_until(lambda: testbed.request_echo(SERVICES[0], size=3000), "a cookie connection")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a rule may divert some sources")
 @pytest.mark.parametrize("mode", ["always"])
-@pytest.mark.parametrize("kind", ["dnat", "tproxy", "legacy"])
+@pytest.mark.parametrize("kind", ["dnat", "tproxy", pytest.param("legacy", marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="such a rule may divert some sources"))])
 def test_redirected_port_gets_cookies_beside_an_unrelated_rule(testbed, kind):
     replace_ruleset(testbed, REDIRECT)
     add_unrelated_rule(testbed, kind)

@@ -18,6 +18,7 @@ pytestmark = [pytest.mark.root, pytest.mark.slow, pytest.mark.parametrize("mode"
 with_and_without_nat = pytest.mark.parametrize("has_nat", [False, True], ids=["control", "has_nat"])
 
 SO_ORIGINAL_DST = 80
+DROP_REPLIES = make_chain(f"tcp dport {SERVICE_PORT} ct direction reply drop")
 
 
 @with_and_without_nat
@@ -35,11 +36,17 @@ def test_original_destination_is_the_service(testbed, has_nat):
 
 @parametrize_trigger("has_nat", BrokenPromiseError, "the entry of the opening ACK is reversed")
 def test_rule_on_the_direction_admits_a_client(testbed, has_nat):
-    rule = f"tcp dport {SERVICE_PORT} ct direction reply drop"
-    with run_service(testbed, make_chain(rule) + MASQUERADE * has_nat):
+    with run_service(testbed):
+        replace_ruleset(testbed, DROP_REPLIES + MASQUERADE * has_nat)
         timeout_s = REFUSAL_TIMEOUT_S if has_nat else TIMEOUT_S
         result = try_request(testbed, SERVICE_IPV4, CLIENT_ADDRESSES, timeout_s)
         check_promise(result == "served", f"{result=}, {testbed.get_problems()=}")
+
+
+def test_server_is_not_ready_if_a_rule_on_the_direction_refuses_its_clients(testbed):
+    with run_service(testbed):
+        replace_ruleset(testbed, DROP_REPLIES + MASQUERADE)
+        wait_until(lambda: "ct direction" in testbed.get_problems())
 
 
 @with_and_without_nat
