@@ -6,3 +6,8 @@
 - **Fix:** a second server runs on the host; see [the design](published-ports.md). The host needs that process: without it, the bug remains.
 - **Test:** `test_rules_of_the_host_reject_a_syn`, `test_dropped_syn_is_tried_again_until_the_rules_accept_it`.
 - **Still open** on a host without a server: `test_rules_of_a_host_without_a_server_reject_a_syn`, expected to fail.
+
+No change of the container's server or the filter can fix that. The host's rules need a SYN on the host's interface. A filter cannot send one for each
+completion: it keeps no state, so it cannot hold the completion, and a dropped SYN tells it nothing. The container's server can
+inject only on its own link, after the host has reset or passed the completion. Nor can it report the gap, because a host without a server looks
+like a cloud's NAT, which has no rules and needs none.

@@ -8,5 +8,8 @@
 - **Fix:** a completion with the abort mark is dropped before it replaces the entry.
 - **Cost:** one hash and one table read for each pass of a forwarded completion. Not measured.
 - **Test:** `test_delayed_completion_ends_no_later_session`.
-- **Still open** with the strict rule if the attempt's RST is lost: that row of the test is expected to fail. From reading, the same holds if the RST
-  follows the ACK, then also behind NFQUEUE, or if its mark is evicted. The host would have to probe the old connection before it replaces the entry. Not tried.
+- **Second fix,** for a lost RST: the host holds the completion and probes the old connection, as a server does for its own sockets. The keepalives
+  take their sequence numbers from the conntrack entry, and any segment that fits it counts as an answer.
+- **Wrong guess:** that the new client's other segments could pass meanwhile. Conntrack called them invalid, and the host reset 10 of 10. They are dropped.
+- **Its cost:** a client that reuses a forgotten connection's port waits for two rounds of probes, and each forwarded segment costs a hash lookup.
+  The keepalives have no timestamps. A client that ignores those is treated as before.

@@ -11,8 +11,10 @@ know, and forwarded sessions after `conntrack -F`. It now needs a redirect that 
 zone.
 
 **Still open.** Such a client is reset with a zone rule, with iptables-legacy's `raw` table, or without the process. On a redirected port, it also is beside
-any DNAT or TPROXY rule, or iptables-legacy's `nat` or `mangle` table. `test_early_segment_draws_no_reset_with_other_rules_or_no_process` is expected to fail.
+a DNAT or TPROXY rule that may match the service, or iptables-legacy's `nat` or `mangle` table. Those rows of `test_early_segment_draws_no_reset_with_other_rules_or_no_process` are expected to fail.
 
 **Cost.** After `conntrack -F`, a redirected session waits for one retransmission. Beside SYNPROXY, a client whose ACK to SYNPROXY is lost waits for a retransmission.
 
 **Test.** `test_early_segment_draws_no_reset` in tests/linux/kernel/test_kernel_netfilter.py.
+
+**Later.** A DNAT or TPROXY rule no longer counts if it names another port, address or interface than the service's.

@@ -8,7 +8,6 @@
 - **Cost:** one array lookup for each segment whose socket is looked up. With a DNAT rule, one conntrack lookup for each cookie connection, and after
   the first forwarded one, a conntrack and a route lookup for each segment. Not measured. There is one new persistent map.
 - **Tests:** `test_port_that_is_published_to_some_sources_is_served`, `test_rules_judge_each_syn_once_where_only_some_sources_are_forwarded`.
-- **Still open,** with expected failures:
-  - Without the process, the SYN needs a sentinel in case it is local: `test_port_that_is_published_to_some_sources_is_served_without_the_process`.
-  - A probe's completion has no SYN, so the host still drops it: `test_completion_of_a_probe_reaches_the_container`.
+- **Without the process,** a SYN that has missed its sentinel is repeated without one: `test_port_that_is_published_to_some_sources_is_served_without_the_process`.
+- **Still open,** with an expected failure. A probe's completion has no SYN, so the host still drops it: `test_completion_of_a_probe_reaches_the_container`.
 - **From reading, not run:** it also misses an entry in a zone that the program does not know, and one that is flushed before the client's first data.

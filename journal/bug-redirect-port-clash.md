@@ -17,3 +17,6 @@ not fit that socket, the program now checks whether the socket's conntrack entry
 exists, so `detach` refuses until it has ended. Recreating its entry in the client's direction would send a packet untranslated in between.
 
 **Test.** `test_two_redirected_ports_share_a_source_port` in tests/linux/kernel/test_kernel_netfilter.py.
+
+**Later.** A connection that [keeps its SYN's entry](bug-reversed-entry-changes-matches.md) needs none of this, and outlives `detach --force`:
+`test_connection_with_a_translated_port_outlives_a_forced_detach`.

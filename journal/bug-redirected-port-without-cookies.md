@@ -7,8 +7,8 @@ A model tester of host setups found it: 12,000 forged SYNs left 11,987 conntrack
 **Fix.** The self-test stores the listener that it saw NAT select for each port, and the program examines that one. XDP leaves such SYNs to tc
 if their own port has no listener.
 
-**Not fixed** on a host with any DNAT or TPROXY rule, or with iptables-legacy's `nat` or `mangle` table, unless the port has a listener of its own. A model tester showed that the new cookies reset the
-sources that another rule sends to a container. `test_redirected_port_gets_cookies_beside_an_unrelated_rule` is expected to fail.
+**Not fixed** on a host with a DNAT or TPROXY rule that names no other port, address or interface, or with iptables-legacy's `nat` or `mangle` table, unless the port has a listener of its own. A model tester showed that the new cookies reset the
+sources that another rule sends to a container. `test_redirected_port_gets_cookies_beside_an_unrelated_rule` is expected to fail for iptables-legacy.
 
 **Cost.** One lookup in a hash map for each SYN whose socket is looked up.
 

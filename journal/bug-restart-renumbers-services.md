@@ -8,5 +8,6 @@
 - **Fix:** a new process gives each service the index that the attached program has for it, and reorders the public addresses to match. No map changes.
 - **Rejected:** moving the maps' entries. The old program uses them until the new one is attached.
 - **Cost:** after such a restart, `/status` lists the services by index, as it does after a reload. The fleet's commands sort them.
-- **Left:** a service whose port range changes counts as a new one, as in a reload, and may get another index.
+- **A changed port range** counted as a new service, also in a reload, and could lose its index. It now inherits that of a range that it
+  overlaps: `ServiceSet.ChangedPortRangeKeepsItsIndex`. Of a range that is split, only the first part does.
 - **Test:** `test_restart_with_new_services_at_the_head_of_the_list`. The tester's script now serves 20 of 20.

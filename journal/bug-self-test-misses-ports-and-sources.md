@@ -8,8 +8,14 @@ A model tester of host setups found both. The server was ready, and all cookie c
 of one of those stops the server's own cookies, but the other ports still accept a filter's.
 
 **Failed attempt, for sources.** It traced a SYN from each source prefix that a TPROXY or DNAT rule names. A model tester showed that those SYNs
-got a real client banned by a rate limit, and that one diverted source turned the whole service off. It was undone, so this case is open.
+got a real client banned by a rate limit, and that one diverted source turned the whole service off. It was undone.
 
 **Cost.** Up to 10 ms for each range in a round, and PREROUTING sees one SYN for each such port.
 
 **Test.** `test_published_port_in_a_range_is_found` in tests/linux/kernel/test_kernel_netfilter.py.
+
+**Second fix.** The process reads the destination of each TPROXY and DNAT rule, and sends no further SYN from a client's address. A range's port that
+a rule names is tested. A TPROXY rule that names the service, for some sources or behind a rule that refuses the test, makes the server unready, so
+Linux answers. A filter's cookie cannot work there, because TPROXY replaces the request socket. Ports in a set, and iptables-legacy, are still missed.
+Tests: `test_published_port_at_the_end_of_a_long_range_is_found`, `test_allow_list_hides_no_transparent_proxy` and
+`test_transparent_proxy_for_a_set_of_sources_serves_its_clients`.

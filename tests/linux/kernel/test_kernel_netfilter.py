@@ -99,7 +99,7 @@ def add_unrelated_rule(testbed, kind):
     add_chain(testbed, "unrelated", "prerouting", f"tcp dport 22 {statement}", *chain)
 
 
-def move_server_to_bridge(testbed):
+def move_server_to_bridge(testbed, calls_iptables=1):
     """INTERFACE becomes a bridge, whose br_netfilter runs PREROUTING before the steering program."""
     testbed.server.run_ip(f"address flush dev {INTERFACE}", f"link set {INTERFACE} down",
                           f"link set {INTERFACE} name port0",
@@ -108,7 +108,8 @@ def move_server_to_bridge(testbed):
     testbed.gateway.run_ip(f"address flush dev {INTERFACE}")
     testbed.configure_addresses(INTERFACE)
     for variant in ("iptables", "ip6tables"):
-        testbed.server.set_sysctl(f"net.bridge.bridge-nf-call-{variant}", 1)
+        with contextlib.nullcontext() if calls_iptables else contextlib.suppress(FileNotFoundError):
+            testbed.server.set_sysctl(f"net.bridge.bridge-nf-call-{variant}", calls_iptables)
 
 
 def start_two_redirected_services(testbed, second_port=SECOND_PORT):
@@ -504,10 +505,12 @@ def test_blackhole_routes_for_bogons_leave_cookies_on(testbed):
 
 
 @pytest.mark.parametrize("mode", ["always"])
-def test_ban_after_socket_match_holds_if_added_without_the_process(testbed):
+@pytest.mark.parametrize("proxy", ["", pytest.param(OTHER_SYN_PROXY, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the process reads the rules"))], ids=["plain", "proxy"])
+def test_ban_after_socket_match_holds_if_added_without_the_process(testbed, proxy):
     with run_service(testbed, DROP_INVALID):
         testbed.node.stop(signal.SIGKILL)
-        replace_ruleset(testbed, RULESETS["socket_match"] + DROP_INVALID)
+        replace_ruleset(testbed, RULESETS["socket_match"] + DROP_INVALID + proxy)
         assert try_request(testbed, SERVICES[0], timeout_s=TIMEOUT_S) == "timeout"
 
 
@@ -625,12 +628,10 @@ def test_ban_in_the_bridge_family_holds(testbed):
             "timeout"}
 
 
-@pytest.mark.parametrize("mode", [pytest.param("filter", marks=pytest.mark.guest)])
-@pytest.mark.parametrize("calls_iptables", [0, 1])
+@pytest.mark.parametrize("mode", [FILTER])
+@pytest.mark.parametrize("calls_iptables", [pytest.param(0, marks=pytest.mark.guest), 1])
 def test_bridge_family_counts_each_connection_once(testbed, calls_iptables):
-    move_server_to_bridge(testbed)
-    for variant in ("iptables", "ip6tables"):
-        testbed.server.set_sysctl(f"net.bridge.bridge-nf-call-{variant}", calls_iptables)
+    move_server_to_bridge(testbed, calls_iptables)
     with run_service(testbed) as application:
         load_ruleset(testbed.server,
                      f"table bridge bans {{ counter connections {{}}; {make_chain(make_ban())} }}")
@@ -641,7 +642,7 @@ def test_bridge_family_counts_each_connection_once(testbed, calls_iptables):
         check_ban(testbed, application)
 
 
-@pytest.mark.parametrize("mode", [pytest.param("always", marks=pytest.mark.guest)])
+@pytest.mark.parametrize("mode", ["always"])
 @pytest.mark.parametrize("nat", ["", MASQUERADE], ids=["plain", "nat"])
 @pytest.mark.parametrize("syncookies", [1, 2])
 def test_only_new_rules_cost_a_second_syn_without_the_process(testbed, nat, syncookies):
@@ -730,10 +731,16 @@ def test_allow_list_hides_no_transparent_proxy(testbed):
 
 
 @pytest.mark.parametrize("mode", [FILTER])
-def test_published_port_at_the_end_of_a_long_range_is_found(testbed):
+@pytest.mark.parametrize("is_in_set", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=(ConnectionError, TimeoutError), reason="the process reads no set"))])
+def test_published_port_at_the_end_of_a_long_range_is_found(testbed, is_in_set):
     first_port = SERVICE_PORT - 64
     testbed.start_application(port=first_port)
-    publish_container_port(testbed)
+    flush_rules = publish_container_port(testbed)
+    if is_in_set:
+        flush_rules()
+        load_ruleset(testbed.server,
+                     PUBLISHED_PORT.replace(f"dport {SERVICE_PORT}", f"dport {{ 22, {SERVICE_PORT} }}"))
     ranges = [f"{service.rpartition(':')[0]}:{first_port}-{SERVICE_PORT}" for service in SERVICES]
     check_readiness_promise(testbed, services=ranges)
 

@@ -14,24 +14,44 @@ from support.waiting import TIMEOUT_S, wait_until
 from test_kernel_firewall import (MASQUERADE, NOT_SYN, REFUSAL_TIMEOUT_S, make_chain, replace_ruleset,
                                   run_service, try_request)
 
-pytestmark = [pytest.mark.root, pytest.mark.slow, pytest.mark.parametrize("mode", ["filter"])]
+pytestmark = [pytest.mark.root, pytest.mark.slow]
 with_and_without_nat = pytest.mark.parametrize("has_nat", [False, True], ids=["control", "has_nat"])
 
 SO_ORIGINAL_DST = 80
 DROP_REPLIES = make_chain(f"tcp dport {SERVICE_PORT} ct direction reply drop")
 
 
-@with_and_without_nat
-def test_original_destination_is_the_service(testbed, has_nat):
+@pytest.fixture
+def mode():
+    return "filter"
+
+
+def check_original_destination(testbed, has_nat, after_start=lambda: None):
     replace_ruleset(testbed, make_chain("ct state invalid drop") + MASQUERADE * has_nat)
     listener = testbed.create_listener()
     listener.settimeout(TIMEOUT_S)
     testbed.start_syntick()
+    after_start()
     testbed.connect(SERVICE_IPV4)
     with listener.accept()[0] as connection:
         port, address = struct.unpack("!2xH4s8x", connection.getsockopt(socket.SOL_IP, SO_ORIGINAL_DST, 16))
     destination = socket.inet_ntoa(address), port
     check_promise(destination == parse_endpoint(SERVICE_IPV4), f"SO_ORIGINAL_DST is {destination}")
+
+
+@with_and_without_nat
+def test_original_destination_is_the_service(testbed, has_nat):
+    check_original_destination(testbed, has_nat)
+
+
+@pytest.mark.parametrize("mode", ["always"])
+@parametrize_trigger("has_nat", BrokenPromiseError, "only the process restores its table")
+def test_original_destination_is_the_service_after_a_reload_without_the_process(testbed, has_nat):
+    def reload_firewall():
+        testbed.node.stop()
+        replace_ruleset(testbed, make_chain("ct state invalid drop") + MASQUERADE * has_nat)
+
+    check_original_destination(testbed, has_nat, reload_firewall)
 
 
 @parametrize_trigger("has_nat", BrokenPromiseError, "the entry of the opening ACK is reversed")
