@@ -151,7 +151,9 @@ def test_self_test_is_invisible(testbed, tmp_path, change_host):
     wait_until(testbed.is_attached, "the program")
     load_ruleset(testbed.gateway, "table inet leaks { chain rules { type filter hook prerouting priority 0; "
                                   "ip daddr %s counter; ip6 daddr %s counter; }; }" % SELF_TEST_ADDRESSES)
-    check_host(testbed, tmp_path, int(change_host in OBSTACLES))
+    is_refused = change_host in (host_features.ban_self_test_addresses,
+                                 host_features.reset_self_test_addresses)
+    check_host(testbed, tmp_path, int(change_host in OBSTACLES or is_refused))
     assert link.receive_packet(timeout_s=1.5) is None
     for namespace in (testbed.server, testbed.gateway):
         assert namespace.run_command("nft", "list", "ruleset").count("counter packets 0 ") == 2
