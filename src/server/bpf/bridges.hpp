@@ -39,12 +39,25 @@ struct net_bridge_fdb_entry {
 
 namespace syntick::server {
 
-// True if `packet` has come through a bridge's netfilter hooks.
-SYNTICK_BPF_FUNCTION int has_bridge_hooks(__sk_buff* packet) {
+// The hook of a chain or a table has an argument, unlike those of br_netfilter.
+SYNTICK_INLINE bool has_rule_hook(const nf_hook_entries* list) {
+  constexpr uint64_t kMaxHookCount = 4;
+  if (list == nullptr) return false;
+  const uint64_t count = SYNTICK_READ_KERNEL(list->num_hook_entries);
+  for (uint64_t index = 0; index < count && index < kMaxHookCount; ++index) {
+    if (read_kernel_pointer(reinterpret_cast<const void* const*>(list) + 2 + 2 * index) != nullptr)
+      return true;
+  }
+  return false;
+}
+
+// True if `packet` has come through rules of the bridge family.
+SYNTICK_BPF_FUNCTION int has_bridge_rules(__sk_buff* packet) {
   constexpr uint32_t kBridgeKindPrefix = __builtin_bswap32(0x6272'6964);  // "brid"
   const auto* host = reinterpret_cast<const net___bridges*>(get_namespace(packet));
-  if (!SYNTICK_IS_KERNEL_MEMBER_SET(host->nf.hooks_bridge[kPrerouting]) &&
-      !SYNTICK_IS_KERNEL_MEMBER_SET(host->nf.hooks_bridge[kInput])) {
+  if (!__builtin_preserve_field_info(host->nf.hooks_bridge, /* BPF_CORE_FIELD_EXISTS */ 2) ||
+      (!has_rule_hook(SYNTICK_READ_KERNEL(host->nf.hooks_bridge[kPrerouting])) &&
+       !has_rule_hook(SYNTICK_READ_KERNEL(host->nf.hooks_bridge[kInput])))) {
     return false;
   }
   const auto* device = reinterpret_cast<const net_device___bridges*>(get_device(packet));

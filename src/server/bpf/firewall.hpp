@@ -99,7 +99,7 @@ SYNTICK_BPF_FUNCTION int can_check_firewall(__sk_buff* packet) {
   const uint64_t jiffies = call_helper<BPF_FUNC_jiffies64, uint64_t>();
   uint64_t& checked_jiffies = scratch->sentinel_jiffies[scratch->segment.flow.is_ipv4() ? 1 : 0];
   if (checked_jiffies == jiffies) return true;
-  if (const uint32_t hooks = find_hooks(packet); hooks != 0 || has_bridge_hooks(packet)) {
+  if (const uint32_t hooks = find_hooks(packet); hooks != 0 || has_bridge_rules(packet)) {
     bpf_sock* sentinel = find_sentinel(packet, hooks);
     if (sentinel == nullptr) return false;
     release_socket(sentinel);
@@ -157,7 +157,7 @@ SYNTICK_BPF_FUNCTION int deliver_syn(__sk_buff* packet, uint32_t target, uint32_
 SYNTICK_BPF_FUNCTION int submit_syn(__sk_buff* packet, uint32_t hash) {
   const Context context;
   if (!context) return kDrop;
-  const bool is_bridged = !context.scratch->is_self_test && has_bridge_hooks(packet);
+  const bool is_bridged = !context.scratch->is_self_test && has_bridge_rules(packet);
   if (!requeue_copy(packet, *context.scratch, Stage::kSynSent, is_bridged ? kSecondPassFlag : 0))
     return postpone_completion(packet);
   context.count_packet(Steering::kSynSubmitted);
@@ -360,7 +360,7 @@ SYNTICK_BPF_FUNCTION int check_firewall(__sk_buff* packet) {
   if (scratch == nullptr || (scratch->is_self_test && is_stale_self_test())) return kDrop;
   mark_tuple_used();
   const uint32_t hooks = find_hooks(packet);
-  if (hooks == 0 && !has_bridge_hooks(packet)) return kMayOpen;
+  if (hooks == 0 && !has_bridge_rules(packet)) return kMayOpen;
   int verdict = kMayOpen;
   switch (scratch->stage) {
     case Stage::kSynSent:

@@ -4,6 +4,8 @@
 #include <linux/bpf.h>
 #include <linux/rtnetlink.h>
 
+#include <algorithm>
+
 #include "base/clock.hpp"
 #include "server/netfilter_modules.hpp"
 #include "server/opening_zone.hpp"

@@ -770,3 +770,21 @@ def test_cookie_client_in_its_own_zone_is_served_beside_nat(testbed, nat):
     timeout_s = REFUSAL_TIMEOUT_S if nat == REDIRECT else TIMEOUT_S
     with run_service(testbed, nat + CLIENT_ZONE, port=REDIRECT_PORT):
         assert all(run_clients(functools.partial(testbed.request_echo, timeout_s=timeout_s)))
+
+
+@pytest.mark.parametrize("mode", ["always"])
+def test_time_wait_tuple_is_reused_at_once_with_new_rules_and_no_process(testbed):
+    def request_until_close(service, port):
+        peer_count = len(application.peers)
+        with connect(testbed, service, port) as client:
+            wait_until(lambda: len(application.peers) > peer_count, "a connection without a retransmission")
+            check_echo(client)
+            assert client.recv(1) == b""
+        wait_until(lambda: testbed.server.run_command("ss", "-Htn", "state", "time-wait", f"dport = :{port}"))
+
+    testbed.server.set_sysctl("net.ipv4.tcp_synack_retries", 0)
+    with run_service(testbed, kind="echo-once") as application:
+        testbed.node.stop(signal.SIGKILL)
+        replace_ruleset(testbed, RULESETS["stateful"])
+        for port, service in list(enumerate(SERVICES, 20000)) * 2:
+            request_until_close(service, port)
