@@ -287,7 +287,10 @@ SYNTICK_BPF_FUNCTION int discard_socket(__sk_buff* packet, uint32_t reset_sequen
   // A half-open socket's replacement has the same sequence number, so a second CPU's RST could reset that.
   // The claim names a period of 128 ms, so that it lapses, and the other CPU's clock may be in the next or
   // last.
-  const uint32_t swap_mark = kAbortMark + 2 + (static_cast<uint64_t>(scratch->now_ms) >> 7 & 0x3fff'ffff);
+  // The handshake's own half-open socket may follow an old one within that period.
+  const uint32_t own_socket_offset = reset_sequence == scratch->segment.sequence ? 1 << 16 : 0;
+  const uint32_t swap_mark =
+      kAbortMark + 2 + own_socket_offset + (static_cast<uint64_t>(scratch->now_ms) >> 7 & 0x3fff'ffff);
   if (test_handshake_mark(swap_mark, true) || test_handshake_mark(swap_mark - 1, false) ||
       test_handshake_mark(swap_mark + 1, false)) {
     return kDrop;
