@@ -788,3 +788,23 @@ def test_time_wait_tuple_is_reused_at_once_with_new_rules_and_no_process(testbed
         replace_ruleset(testbed, RULESETS["stateful"])
         for port, service in list(enumerate(SERVICES, 20000)) * 2:
             request_until_close(service, port)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reconstructed SYN starts above the port")
+@pytest.mark.parametrize("mode", [FILTER])
+def test_ingress_ban_of_a_lower_device_holds(testbed):
+    move_server_to_bridge(testbed)
+    with run_service(testbed, make_chain(make_ban(), "ingress device port0")):
+        wait_until(lambda: testbed.request_echo(SERVICES[0]), "a cookie connection")
+        assert try_request(testbed, SERVICES[0], timeout_s=TIMEOUT_S) == "timeout"
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the SYN's port is unknown")
+@pytest.mark.parametrize("mode", ["always"])
+def test_bridge_port_without_learning_serves_cookie_clients(testbed):
+    move_server_to_bridge(testbed)
+    testbed.server.run_ip("link set port0 type bridge_slave learning off",
+                          "link set port0 type bridge_slave fdb_flush")
+    with run_service(testbed):
+        load_ruleset(testbed.server, f"table bridge rules {{ {make_chain('counter')} }}")
+        testbed.request_echo(SERVICES[0], timeout_s=REFUSAL_TIMEOUT_S)
