@@ -15,6 +15,7 @@ struct TunnelWorker {
   Filter& filter;
   BacklogSignals& backlogs;
   KeyReader keys;
+  OrderedForwarder forwarder{port};
 
   // Returns when the node stops.
   void run(WorkerContext& context);

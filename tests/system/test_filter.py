@@ -140,6 +140,28 @@ def test_every_worker_answers(nodes, connect_tunnel, listen):
     assert count_outcomes(node) == {"syn_answered": 30}
 
 
+def test_workers_that_share_a_long_queue_keep_the_order_of_a_flow(nodes, connect_tunnel):
+    node = nodes.start_filter("--workers", 4)
+    tunnel = connect_tunnel(node)
+    syn_ack = tunnel.exchange_packet(make_syn(IPV4_SERVICE))
+    *segments, last_segment = (bytes(make_reply(syn_ack, b"%04d" % index)) for index in range(401))
+    dropped_packets = edit_syn(TCP, flags="SF") * 1000
+
+    node.process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, node.process.pid, os.WSTOPPED)
+    for segment in segments:
+        tunnel.send_packets(segment, dropped_packets)
+    node.process.send_signal(signal.SIGCONT)
+
+    indexes = []
+    while not (packet := tunnel.receive_packet(0.1)) or bytes(packet) != last_segment:
+        if packet:
+            indexes.append(segments.index(bytes(packet)))
+        else:
+            tunnel.send_packets(last_segment)
+    assert len(indexes) > 1 and indexes == list(range(len(indexes)))  # a small queue drops the last ones
+
+
 def test_unlisted_peer_gets_no_answer(nodes, connect_tunnel):
     node = nodes.start_filter("--tunnel-peer", "127.0.1.0/24")
     connect_tunnel(node).send_packets(make_syn(IPV4_SERVICE))
