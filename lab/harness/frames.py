@@ -6,6 +6,7 @@ import tempfile
 import time
 from typing import IO
 
+from harness.host import get_binary
 from harness.namespace import Namespace
 from harness.processes import EventProcess, Message
 
@@ -19,6 +20,16 @@ def prepare_filter_link(router: Namespace, router_interface: str, host: Namespac
     """
     router.run_command("ethtool", "-K", router_interface, "tx", "off", "txvlan", "off", "gro", "on")
     host.run_command("ethtool", "-K", filter_interface, "tx", "off")
+
+
+def attach_router_program(namespace: Namespace, interface: str, mode: str, name: str) -> None:
+    path = pathlib.Path(get_binary("syntick-lab")).with_name("lab-router.bpf.o")
+    namespace.run_ip(f"link set {interface} {mode} object {path} program {name}")
+
+
+def accept_xdp_frames(namespace: Namespace, interface: str) -> None:
+    """On Linux 6.12, an XDP frame wakes a veth's NAPI instance only if that veth has a program too."""
+    attach_router_program(namespace, interface, "xdpdrv", "pass_frame")
 
 
 class FrameFlood(EventProcess):

@@ -1,4 +1,4 @@
-"""Controls where and when the kernel polls the receive queues of a lab veth. Needs Linux 6.17 or newer."""
+"""Controls where and when the kernel polls the receive queues of a lab veth. Polling needs Linux 6.17."""
 
 import errno
 import os
@@ -6,6 +6,7 @@ import socket
 import struct
 
 from harness.namespace import Namespace
+from linux.placement import write_device_files
 
 _NETLINK_GENERIC = 16
 _REQUEST, _ACKNOWLEDGE, _DUMP = 0x1, 0x4, 0x300
@@ -54,7 +55,7 @@ def _configure_napis(namespace: Namespace, interface: str, settings: dict[int, i
         [reply] = _send_request(channel, _CONTROL_FAMILY, _GET_FAMILY, {_FAMILY_NAME: b"netdev\0"})
         [family] = struct.unpack("H", reply[_FAMILY_ID])
         selector = {_NAPI_INTERFACE_INDEX: struct.pack("I", socket.if_nametoindex(interface))}
-        for napi in _send_request(channel, family, _NAPI_GET, selector, _DUMP):
+        for napi in _send_request(channel, family, _NAPI_GET, selector, _DUMP) if settings else ():
             _send_request(channel, family, _NAPI_SET, {_NAPI_ID: napi[_NAPI_ID]} | values)
         return _send_request(channel, family, _NAPI_GET, selector, _DUMP)
 
@@ -79,7 +80,8 @@ def start_polling_threads(namespace: Namespace, interface: str) -> tuple[list[in
 
 def start_receive_threads(namespace: Namespace, interface: str) -> list[int]:
     """Give each NAPI instance a thread that runs only while frames wait, and return the thread ids."""
-    napis = _configure_napis(namespace, interface, {_NAPI_THREADED: _THREADED_ENABLED})
+    write_device_files(namespace, interface, {"threaded": 1})
+    napis = _configure_napis(namespace, interface, {})
     return [struct.unpack("I", napi[_NAPI_THREAD_ID])[0] for napi in napis]
 
 

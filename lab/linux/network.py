@@ -13,7 +13,7 @@ import itertools
 import json
 import os
 
-from harness.frames import prepare_filter_link
+from harness.frames import accept_xdp_frames, prepare_filter_link
 from harness.namespace import Namespace
 from harness.subnets import GATEWAY_NUMBER, get_subnet_addresses, get_subnet_prefixes
 from harness.testbed import Testbed
@@ -75,6 +75,8 @@ class Network(Testbed):
         self.router.set_sysctl("net.ipv4.ip_early_demux", 0)  # saves a socket lookup per forwarded packet
         self.filter = self._add_host(self.router, "filters", NODE_INTERFACE, FILTER_LINK, queue_count)
         prepare_filter_link(self.router, "filters", self.filter.namespace, NODE_INTERFACE)
+        if not has_xdp_router:
+            self._accept_filter_frames()
         self._add_flood(queue_count)
         self._add_clients()
 
@@ -117,6 +119,9 @@ class Network(Testbed):
         for family, prefix in zip(("-4", "-6"), FLOOD_PREFIXES):
             self.router.run_command("ip", family, "rule", "add" if is_blocked else "delete", "priority", 50,
                                     "iif", "servers", "to", prefix, "blackhole")
+
+    def _accept_filter_frames(self) -> None:
+        accept_xdp_frames(self.router, "filters")
 
     def _add_bridge(self, name: str, options: str = "") -> None:
         self.router.run_ip(f"link add {name} {options} type bridge mcast_snooping 0", f"link set {name} up")

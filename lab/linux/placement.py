@@ -48,7 +48,7 @@ def assign_cpus(cpus: list[int], *, has_xdp_router: bool = False) -> Placement:
                        for start, end in itertools.pairwise(bounds)))
 
 
-def _write_device_files(namespace: Namespace, interface: str, values: dict[str, object]) -> None:
+def write_device_files(namespace: Namespace, interface: str, values: dict[str, object]) -> None:
     commands = ["mount -t sysfs sysfs /sys",  # sysfs shows the devices of the namespace that mounts it
                 *(f"echo {value} > /sys/class/net/{interface}/{name}" for name, value in values.items())]
     namespace.run_command("unshare", "--mount", "sh", "-e", standard_input="\n".join(commands))
@@ -59,13 +59,13 @@ def _write_cpu_masks(namespace: Namespace, interface: str, cpus_by_file: dict[st
         size = 4 * (max(cpus, default=0) // 32 + 1)
         return sum(1 << cpu for cpu in cpus).to_bytes(size, "big").hex(",", 4)
 
-    _write_device_files(namespace, interface,
-                        {f"queues/{name}": format_mask(cpus) for name, cpus in cpus_by_file.items()})
+    write_device_files(namespace, interface,
+                       {f"queues/{name}": format_mask(cpus) for name, cpus in cpus_by_file.items()})
 
 
 def defer_receive(namespace: Namespace, interface: str, interval_ns: int) -> None:
     """Under load, process the frames of `interface` in one batch per `interval_ns`, instead of one by one."""
-    _write_device_files(namespace, interface, {"napi_defer_hard_irqs": 2, "gro_flush_timeout": interval_ns})
+    write_device_files(namespace, interface, {"napi_defer_hard_irqs": 2, "gro_flush_timeout": interval_ns})
 
 
 def set_receive_cpus(namespace: Namespace, interface: str, cpus: list[int]) -> None:

@@ -1,9 +1,8 @@
 """Makes the lab's router forward inbound TCP in XDP. BIRD and the routing files still decide every route."""
 
 import json
-import pathlib
 
-from harness.host import get_binary
+from harness.frames import accept_xdp_frames, attach_router_program
 from linux.network import CLIENT_PREFIXES, FLOOD_PREFIXES, GENERATOR_INTERFACE, NODE_INTERFACE, Host, Network
 from linux.placement import Placement, defer_receive, set_receive_cpus, set_transmit_cpus
 
@@ -30,23 +29,19 @@ def _connect_port(network: Network, port: str, router_interface: str, host: Host
     network.router.add_neighbours(router_interface, mac_address, *host.addresses)
 
 
-def _attach_program(network: Network, port: str, mode: str, name: str) -> None:
-    path = pathlib.Path(get_binary("syntick-lab")).with_name("lab-router.bpf.o")
-    network.router.run_ip(f"link set {port} {mode} object {path} program {name}")
-
-
 def attach_xdp_router(network: Network, placement: Placement) -> None:
     """Each of the filter's queues has one producing CPU, which sends it both forged and real frames."""
     _connect_port(network, "filters", "filters", network.filter)
     _connect_port(network, "flood", "flood", network.flood)
     for number, server in enumerate(network.servers, start=1):
         _connect_port(network, f"port{number}", "servers", server)
+        accept_xdp_frames(server.namespace, server.interface)
     network.clients.namespace.run_command("ethtool", "-K", GENERATOR_INTERFACE, "tx", "off")
-    _attach_program(network, "filters", "xdpdrv", "route_filtered")
-    _attach_program(network, "flood", "xdpdrv", "route_inbound")
+    attach_router_program(network.router, "filters", "xdpdrv", "route_filtered")
+    attach_router_program(network.router, "flood", "xdpdrv", "route_inbound")
     defer_receive(network.router, "flood", 2 * BATCH_INTERVAL_NS)
     # Generic XDP runs after RPS, which moves the clients' frames to the flood's CPUs through a deep queue.
-    _attach_program(network, "clients", "xdpgeneric", "route_inbound")
+    attach_router_program(network.router, "clients", "xdpgeneric", "route_inbound")
     network.router.run_command("nft", "--file", "-", standard_input=_COUNTER_RULES)
     cpus = placement.get_queue_cpus()
     set_receive_cpus(network.router, "clients", cpus)

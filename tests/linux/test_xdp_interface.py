@@ -10,6 +10,7 @@ import time
 import pytest
 from scapy.layers.inet import TCP
 
+from harness.frames import accept_xdp_frames
 from support.foreign_programs import XDP_FLAGS, attach_xdp_program
 from support.frames import FILTER_INTERFACE, ROUTER_INTERFACE, FilterLink
 from support.processes import NodeLauncher, run_command, run_syntick
@@ -128,8 +129,9 @@ def test_no_thread_keeps_cap_sys_admin(link):
 def test_frames_that_the_driver_drops_are_reported(link):
     node = link.start_filter()
     link.router.run_command("ethtool", "-K", ROUTER_INTERFACE, "gro", "off")
+    link.router.run_ip(f"link set {ROUTER_INTERFACE} xdpdrv off")
     assert "ethtool -K PEER gro on" in wait_for_loss_report(link, node, link.make_frame(make_segment()))
-    link.router.run_command("ethtool", "-K", ROUTER_INTERFACE, "gro", "on")
+    accept_xdp_frames(link.router, ROUTER_INTERFACE)
     wait_for_recovery(link, node)
 
 
@@ -270,7 +272,6 @@ def test_filter_exits_for_a_restart_when_its_interface_is_recreated(link):
                                   "active-backup fail_over_mac active"], ids=["lacp", "active_backup"])
 def test_a_bond_is_filtered_before_and_after_a_member_fails(nodes, keyring_path, mode):
     with FilterLink(nodes, keyring_path, bond_options=f"miimon 20 mode {mode}") as link:
-        attach_xdp_program(link.router, ROUTER_INTERFACE)
         node = link.start_filter()
         if mode.startswith("802.3ad"):
             wait_until(lambda: all(end.run_command("ip", "-details", "link").count(LACP_DISTRIBUTING) == 2

@@ -5,7 +5,7 @@ import json
 import os
 import random
 
-from harness.frames import FrameFlood, prepare_filter_link
+from harness.frames import FrameFlood, accept_xdp_frames, prepare_filter_link
 from harness.plans import make_flood_plan
 from harness.processes import run_command
 from harness.subnets import GATEWAY_NUMBER, get_subnet_prefixes
@@ -31,11 +31,15 @@ class SwitchedNetwork(Network):
         self.router.add_addresses("filters", *get_subnet_prefixes(FILTER_LINK, GATEWAY_NUMBER))
         return self.add_filter(1)
 
+    def _accept_filter_frames(self):
+        """add_filter() does it for each port of the bridge."""
+
     def add_filter(self, number):
         port = f"filter{number}"
         namespace = self.create_linked_namespace(self.router, port, NODE_INTERFACE)
         self.router.run_ip(f"link set {port} master filters")
         prepare_filter_link(self.router, port, namespace, NODE_INTERFACE)
+        accept_xdp_frames(self.router, port)
         return configure_host(namespace, NODE_INTERFACE, FILTER_LINK, number)
 
 

@@ -5,7 +5,7 @@ import socket
 import struct
 
 from harness.daemons import make_daemon_command
-from harness.frames import prepare_filter_link
+from harness.frames import accept_xdp_frames, prepare_filter_link
 from harness.namespace import add_veth
 from harness.testbed import Testbed
 from support.processes import SYNTICK, NodeLauncher, run_command
@@ -61,6 +61,7 @@ class FilterLink(Testbed):
                 namespace.run_ip(f"link add {bond} up type bond {bond_options}",
                                  *(f"link set {bond}{suffix} {setting}" for suffix in suffixes
                                    for setting in ("down", f"master {bond}")))
+        accept_xdp_frames(self.router, ROUTER_INTERFACE)
         self.read_mac_addresses()
         self._nodes = nodes
         self._keyring_path = keyring_path

@@ -1,11 +1,13 @@
-"""Which rows of a matrix `make test` and each sanitizer run, and the order of the tests."""
+"""Which rows of a matrix `make test`, each sanitizer and the guest run, and the order of the tests."""
 
 import collections
 import fnmatch
 import zlib
 
+# The tests of the BPF programs, whose results depend on the kernel's release.
+GUEST_PATHS = ("tests/linux/kernel/", "tests/linux/test_xdp_")
 # Each row in these starts its own daemons, which takes up to one CPU second.
-SAMPLED_PATHS = ("tests/linux/kernel/", "tests/linux/test_xdp_", "tests/system/test_admission.py")
+SAMPLED_PATHS = (*GUEST_PATHS, "tests/system/test_admission.py")
 # The rows of these modules differ only in what the BPF programs and the firewall see, which no sanitizer
 # instruments.
 BPF_MATRIX_MODULES = {f"test_kernel_{name}" for name in (
@@ -36,6 +38,18 @@ def sample_matrices(items):
         for row in rows:
             row.add_marker("slow")
             row.add_marker("address_sanitized" if row.path.stem in BPF_MATRIX_MODULES else "sanitized")
+
+
+def sample_guest_rows(items):
+    """Mark one row `guest` in each module of GUEST_PATHS that has none: its first short one, if possible."""
+    modules = collections.defaultdict(list)
+    for item in items:
+        if item.nodeid.startswith(GUEST_PATHS):
+            modules[item.path].append(item)
+    for rows in modules.values():
+        if not any(row.get_closest_marker("guest") for row in rows):
+            min(rows, key=lambda row: [row.get_closest_marker(name) is not None
+                                       for name in ("xfail", "exclusive", "slow")]).add_marker("guest")
 
 
 def get_start_rank(item):

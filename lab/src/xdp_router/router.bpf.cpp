@@ -81,5 +81,6 @@ SYNTICK_INLINE long route_frame(xdp_md* context, bool is_diverted) {
 
 SYNTICK_BPF_SECTION("xdp") long route_inbound(xdp_md* context) { return route_frame(context, true); }
 SYNTICK_BPF_SECTION("xdp") long route_filtered(xdp_md* context) { return route_frame(context, false); }
+SYNTICK_BPF_SECTION("xdp.frags") long pass_frame([[maybe_unused]] xdp_md* context) { return XDP_PASS; }
 
 }  // namespace syntick::lab
