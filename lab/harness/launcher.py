@@ -41,9 +41,9 @@ class Launcher:
         self._processes.append(process)
         return process
 
-    def wait_for_exit(self, process: Process, expected_status: int = 0) -> None:
+    def wait_for_exit(self, process: Process, expected_status: int = 0, timeout_s: float = TIMEOUT_S) -> None:
         """Raise LabError unless `process` exits with `expected_status`, which is -N for signal N."""
-        wait_until(lambda: process.poll() is not None, f"{process.name} exits")
+        wait_until(lambda: process.poll() is not None, f"{process.name} exits", timeout_s=timeout_s)
         if process.returncode != expected_status:
             raise LabError(process.describe_exit())
         self._processes.remove(process)

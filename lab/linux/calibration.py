@@ -27,6 +27,13 @@ def get_unlimited_rate(testbed: Testbed) -> float:
     return UNLIMITED_RATE_PER_CPU * len(testbed.settings.placement.router_cpus)
 
 
+def measure_server_idle_share(testbed: Testbed, duration_s: float) -> float:
+    server_cpus = testbed.settings.placement.server_cpus
+    old_idle_s = read_idle_seconds(server_cpus)
+    time.sleep(duration_s)
+    return (read_idle_seconds(server_cpus) - old_idle_s) / duration_s
+
+
 def _lower_rate(rate: float) -> float:
     return float(f"{rate * RATE_FACTOR:.2g}")
 
@@ -37,13 +44,10 @@ def _find_sustained_rates(testbed: Testbed, path_name: str, rates: Rates, is_fil
     The result is one step lower still. Stages last longer than a trial, a virtual CPU's speed varies during
     that time, and they also restart processes.
     """
-    server_cpus = testbed.settings.placement.server_cpus
     for trial_index in range(MAX_TRIAL_COUNT):
         old_drop_count = testbed.network.count_server_drops()
         with testbed.apply_load(rates, is_filtered) as load:
-            old_idle_s = read_idle_seconds(server_cpus)
-            time.sleep(TRIAL_DURATION_S)
-            idle_share = (read_idle_seconds(server_cpus) - old_idle_s) / TRIAL_DURATION_S
+            idle_share = measure_server_idle_share(testbed, TRIAL_DURATION_S)
         # Linux's retransmitted SYN-ACKs would hide these.
         drop_rate = (testbed.network.count_server_drops() - old_drop_count) / TRIAL_DURATION_S
         answered_rate = min(load.flood.syn_ack_rate, load.flood.sent_rate - drop_rate)

@@ -24,7 +24,8 @@ _MAX_DEFAULT_TIMEOUT_SERVER_COUNT = 4
 def load_firewall_mix(servers: list[Host]) -> None:
     """Each firewall gets a contiguous quarter of `servers`, so each CPU of the round-robin gets all four."""
     for index, server in enumerate(servers):
-        if len(servers) > _MAX_DEFAULT_TIMEOUT_SERVER_COUNT:
+        # The first server stands for a real host in the stage "one-server".
+        if index > 0 and len(servers) > _MAX_DEFAULT_TIMEOUT_SERVER_COUNT:
             for state, timeout_s in _CONNTRACK_TIMEOUTS_S.items():
                 server.namespace.set_sysctl(f"net.netfilter.nf_conntrack_tcp_timeout_{state}", timeout_s)
         match 4 * index // len(servers):

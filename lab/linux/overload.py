@@ -1,14 +1,19 @@
-"""The stage in which the flood exceeds what the filter can answer."""
+"""The stages in which the flood takes all the CPU time of the filter, or of the servers."""
 
 import time
 
 from linux.attempts import MIN_GENERATED_SHARE
-from linux.testbed import FloodSummary, Testbed
+from linux.calibration import MIN_SERVER_IDLE_SHARE, measure_server_idle_share
+from linux.checks import keep_sessions
+from linux.testbed import FloodSummary, Rates, Testbed
 
 FIRST_RATE = 500_000  # one CPU answers more
 RATE_FACTOR = 1.1
 TRIAL_DURATION_S = 1
 LOAD_FACTOR = 1.5
+MAX_STARVED_IDLE_SHARE = 0.02
+# With the default duration, longer than the silence after which the router removes a server.
+STARVATION_DURATION_MULTIPLE = 8
 
 
 def _run_flood(testbed: Testbed, rate: float, duration_s: float) -> FloodSummary:
@@ -26,14 +31,41 @@ def _measure_capacity(testbed: Testbed, max_rate: float) -> float:
     return capacity
 
 
+def _count_shed_syns(testbed: Testbed) -> int:
+    return int(testbed.fleet.filter.fetch_status()["counters"]["packets"]["shed"])
+
+
 def run_overload(testbed: Testbed) -> None:
-    """BFD on the only queue of a saturated filter"""
+    """BFD and sessions on the only queue of a saturated filter"""
     fleet, max_rate = testbed.fleet, testbed.settings.filtered_rates.flood_rate
     fleet.remove_filter()
     testbed.network.confine_filter()
     fleet.insert_filter()
     capacity = _measure_capacity(testbed, max_rate)
-    flood = _run_flood(testbed, min(max_rate, LOAD_FACTOR * capacity), testbed.settings.duration_s)
-    testbed.results.add_check("saturation", flood.sent_rate >= MIN_GENERATED_SHARE * LOAD_FACTOR * capacity,
-                              f"{flood}; the capacity is {capacity:,.0f}", is_speed=True,
-                              failure_verdict="invalid")
+    old_shed_count = _count_shed_syns(testbed)
+    with keep_sessions(testbed, "overload"):
+        flood = _run_flood(testbed, min(max_rate, LOAD_FACTOR * capacity), testbed.settings.duration_s)
+    is_saturated = flood.sent_rate >= MIN_GENERATED_SHARE * LOAD_FACTOR * capacity
+    testbed.results.add_check("saturation", is_saturated, f"{flood}; the capacity is {capacity:,.0f}",
+                              is_speed=True, failure_verdict="invalid")
+    if is_saturated:
+        shed_count = _count_shed_syns(testbed) - old_shed_count
+        testbed.results.add_check("shedding", shed_count > 0, f"{shed_count:,} SYNs")
+
+
+def run_starvation(testbed: Testbed) -> None:
+    """sessions on servers to which the flood leaves no idle time"""
+    settings = testbed.settings
+    rates, max_rate = settings.direct_rates, settings.filtered_rates.flood_rate
+
+    def measure_idle_share(duration_s: float) -> float:
+        with testbed.apply_load(rates, is_filtered=False):
+            return measure_server_idle_share(testbed, duration_s)
+
+    with keep_sessions(testbed, "starvation"):
+        while rates.flood_rate < max_rate and measure_idle_share(TRIAL_DURATION_S) > MAX_STARVED_IDLE_SHARE:
+            rates = Rates(min(max_rate, rates.flood_rate * RATE_FACTOR), rates.connection_rate)
+        idle_share = measure_idle_share(STARVATION_DURATION_MULTIPLE * settings.duration_s)
+    testbed.results.add_check("saturation", idle_share < MIN_SERVER_IDLE_SHARE,
+                              f"the servers were {idle_share:.0%} idle at {rates.flood_rate:,.0f} SYN/s",
+                              is_speed=True, failure_verdict="invalid")

@@ -15,6 +15,7 @@ from linux.checks import SETTLE_TIME_S, check_load, keep_sessions, restart_daemo
 from linux.fleet import SERVICE_ROUTE, Server
 from linux.negotiation import check_negotiation
 from linux.network import NODE_INTERFACE
+from linux.overload import run_starvation
 from linux.testbed import Rates, Testbed
 
 MAX_PROCESS_OUTAGE_MS = 100
@@ -188,4 +189,5 @@ def run_one_server(testbed: Testbed) -> None:
 
 # "one-server" is last, because a server that rejoins a resilient group gets only idle buckets.
 STAGES = {"curl": run_curl, "connections": run_connections, "faults": run_faults,
-          "maintenance": run_maintenance, "rollout": run_rollout, "one-server": run_one_server}
+          "maintenance": run_maintenance, "rollout": run_rollout, "starvation": run_starvation,
+          "one-server": run_one_server}

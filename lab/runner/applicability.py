@@ -6,6 +6,8 @@ from runner.scenario import Action, Event, PassCriteria, Probe, Role, Scenario
 
 # Linux forgets a half-open connection after its last SYN-ACK, with the default tcp_synack_retries.
 LINUX_HANDSHAKE_TIMEOUT_S = 60
+# Linux's retransmission timeout without an RTT sample.
+SLOW_RECOVERY_S = 3
 CRITERION_REASONS = {
     "min_killed_sessions_reset": "a Linux host keeps its sessions when its syntick process is killed",
     "require_forged_timeouts": "Linux keeps an idle connection until the application closes it",
@@ -63,7 +65,8 @@ def adapt_scenario(original: Scenario) -> tuple[Scenario, list[str]]:
     if has_slow_loss_recovery(scenario):
         notes.append(
             "the response time of admitted mss_only clients with random loss: without timestamps or SACK, "
-            "Linux first retransmits after 3 s, as with its own cookies, so they are exempt attempts"
+            f"Linux first retransmits after {SLOW_RECOVERY_S} s, as with its own cookies, so their deadline "
+            "is that much later"
         )
     if _select_nodes(scenario, "stop_source") & _select_nodes(scenario, "restart"):
         notes.append("the check of a node that restarts without its keyring: its BPF program has a key lease")

@@ -5,7 +5,7 @@ from typing import get_args
 
 import numpy
 
-from runner.applicability import has_slow_loss_recovery
+from runner.applicability import SLOW_RECOVERY_S, has_slow_loss_recovery
 from runner.client_records import Kind, Mask, Outcome, Records, has_happened, is_within
 from runner.outages import find_killed_connections, find_omitted_samples, list_server_losses
 from runner.results import Results
@@ -128,8 +128,6 @@ class Analysis:
         self.is_scored = self.is_attempt & ~self._is_exempt(connections) & ~self._is_on_exempt_server
         if self._criteria.exempt_new_sources:
             self.is_scored &= find_returning_sources(connections)
-        if has_slow_loss_recovery(results.scenario):
-            self.is_scored &= ~_find_slow_recoveries(connections)
         self.is_request_scored = (
             ~requests["is_final"] & ~self._is_exempt(requests) & ~self._is_on_exempt_server[rows]
         )
@@ -137,6 +135,9 @@ class Analysis:
         self._is_accepted = has_happened(connections["acknowledged_s"]) | self._is_answered
         response_time_s = connections["response_s"] - connections["scheduled_s"]
         self.is_success = response_time_s <= SUCCESS_TIMEOUT_S
+        if has_slow_loss_recovery(results.scenario):
+            is_recovered = response_time_s <= SUCCESS_TIMEOUT_S + SLOW_RECOVERY_S
+            self.is_success |= is_recovered & _find_slow_recoveries(connections)
         # An excess is NaN if there was no response or the sample is omitted.
         is_omitted, is_request_omitted = find_omitted_samples(results)
         self.handshake_excess_s = numpy.where(

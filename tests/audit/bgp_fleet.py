@@ -41,6 +41,7 @@ PYTHON_MODULE = ("env", f"PYTHONPATH={REPOSITORY_ROOT / 'lab'}:{REPOSITORY_ROOT 
                  "nice", "-n", CLIENT_NICENESS, sys.executable, "-m")
 STATEFUL_FIREWALL = """table inet stateful { chain input {
                          type filter hook input priority filter; ct state invalid drop; }; }"""
+FAMILIES = ("ip", "ip6")
 FORGED_SYN_COUNTER = f"""table inet audit {{ counter forged_syns {{}}; chain forward {{
   type filter hook forward priority filter
   oifname "servers" ip saddr {FLOOD_PREFIXES[0]} tcp flags & (syn | ack) == syn counter name forged_syns
@@ -125,6 +126,27 @@ class BgpFleet(Testbed):
     def count_forged_syns_to_servers(self):
         output = self.network.router.run_command("nft", "--json", "list counter inet audit forged_syns")
         return json.loads(output)["nftables"][-1]["counter"]["packets"]
+
+    def record_flows(self, server):
+        """Make the router note the players' flows that it sends to `server`."""
+        for family, prefix, address in zip(FAMILIES, FLOOD_PREFIXES, server.host.addresses):
+            self.network.router.run_command("nft", f"""table {family} audit {{
+              set flows {{ type inet_service . inet_service; flags dynamic; size 65535; }}
+              chain forward {{
+                type filter hook forward priority filter
+                {family} saddr != {prefix} rt nexthop {address} add @flows {{ tcp sport . tcp dport }}
+              }}
+            }}""")
+
+    def take_flows(self):
+        """Return the service address, the client's port and the service's port of each noted flow."""
+        flows = []
+        for family, address in zip(FAMILIES, SERVICE_ADDRESSES):
+            output = self.network.router.run_command("nft", "--json", f"list set {family} audit flows")
+            flows += [[address, *element["concat"]]
+                      for element in json.loads(output)["nftables"][-1]["set"].get("elem", [])]
+            self.network.router.run_command("nft", f"delete table {family} audit")
+        return flows
 
     def install_package(self, host_name, version):
         self._replace_link(host_name, "bin", version.bin_directory)

@@ -5,10 +5,14 @@ import json
 import signal
 import time
 
+from harness.waiting import TIMEOUT_S
+
 from audit.bgp_fleet import PYTHON_MODULE
 
 FAULT_DURATION_S = 1.5
 SETTLE_TIME_S = 1
+# A drain also waits for the flood's half-open sockets, which last for 63 s.
+DRAIN_TIMEOUT_S = 63 + TIMEOUT_S
 
 
 class Operator:
@@ -107,13 +111,12 @@ class Operator:
 
     def drain_server(self, server):
         fleet = self._fleet
-        # A drain also waits for the flood's half-open sockets, which last for 63 s by default.
-        server.host.namespace.set_sysctl("net.ipv4.tcp_synack_retries", 1)
+        fleet.record_flows(server)
         drain = server.start_process("drain", *fleet.make_command(server.name, "service-route", "drain"))
         time.sleep(2 * FAULT_DURATION_S)
         status = fleet.has_syntick and fleet.run_command("status", expected_code=None).stdout
         group_sizes = fleet.router.get_group_sizes()
         self._players.send_signal(signal.SIGUSR1)
-        fleet.launcher.wait_for_exit(drain)
+        fleet.launcher.wait_for_exit(drain, timeout_s=DRAIN_TIMEOUT_S)
         fleet.router.wait_for_group_size(len(fleet.servers) - 1)
-        return {"group_sizes_with_sessions": group_sizes, "status": status}
+        return {"group_sizes_with_sessions": group_sizes, "status": status, "flows": fleet.take_flows()}

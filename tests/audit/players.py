@@ -123,7 +123,7 @@ class Players:
                     async with asyncio.timeout(BANNED_TIMEOUT_S if is_banned else RESPONSE_TIMEOUT_S):
                         await send_request(connection, entry, self._record)
                 except OSError as error:
-                    entry.error = type(error).__name__
+                    entry.error, entry.client_port = type(error).__name__, connection.getsockname()[1]
                     # An orphaned socket would go on retransmitting into later operations.
                     connection.setsockopt(*RESET_ON_CLOSE)
             if entry.error or is_banned:

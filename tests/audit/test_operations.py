@@ -72,7 +72,9 @@ def is_exempt(record, attempt):
     # connect() itself reports a reset that arrives before the client has read its result.
     is_refused = attempt.error == "ConnectionRefusedError" or (
         attempt.error == "ConnectionResetError" and (attempt.connected_s is None or has_cookie(attempt)))
-    if is_refused and is_during(attempt, select_operations(record, "drain_server")):
+    if is_refused and is_during(attempt, [
+            drain for drain in select_operations(record, "drain_server")
+            if [attempt.address, attempt.client_port, attempt.port] in drain.flows]):
         return True
     if is_rehashed(record, attempt, attempt.start_s):
         return True

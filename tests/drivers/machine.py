@@ -13,7 +13,7 @@ from support.waiting import wait_until
 
 # Longer than the agent's timeout for a command.
 REPLY_TIMEOUT_S = 120
-START_TIMEOUT_S = 180
+START_TIMEOUT_S = 60
 EXIT_TIMEOUT_S = 60
 
 

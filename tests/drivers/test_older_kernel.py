@@ -10,7 +10,7 @@ from support.processes import run_command
 pytestmark = [pytest.mark.root, pytest.mark.drivers]
 
 SHARD_COUNT = 12
-TIMEOUT_S = 1500
+TIMEOUT_S = 900
 
 
 @pytest.mark.parametrize("shard_index", range(SHARD_COUNT))

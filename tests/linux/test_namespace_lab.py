@@ -28,7 +28,7 @@ DEMO = [REPOSITORY_ROOT / "lab/linux/demo", "--servers=3", "--connection-rate=24
 @pytest.mark.sanitized
 @pytest.mark.xdist_group("namespace_lab")  # two at once would pin their routers to the same CPUs
 @pytest.mark.parametrize("stages", [("curl", "connections", "faults"), ("maintenance",),
-                                    ("rollout", "one-server"),
+                                    ("rollout", "starvation", "one-server"),
                                     ("full-rate", "full-rate-faults", "pulses", "overload")], ids="+".join)
 def test_every_check_passes_that_does_not_depend_on_speed(tmp_path, stages):
     demo = subprocess.run([*DEMO, "--output", tmp_path, *(f"--stage={stage}" for stage in stages)],

@@ -451,14 +451,15 @@ def test_phase_has_its_own_tail_without_omissions(run):
     assert late.handshakes.slowest_ms == pytest.approx(2000)
 
 
-@pytest.mark.parametrize("column, value", [("stack", 0), ("is_impaired", False), ("acknowledged_s", 5)])
-def test_linux_nodes_exempt_only_a_lost_response_to_an_admitted_mss_only_client(run, column, value):
+@pytest.mark.parametrize("column, value", [("stack", 0), ("is_impaired", False), ("acknowledged_s", 5),
+                                           ("response_s", 7)])
+def test_linux_nodes_wait_only_for_a_lost_response_to_an_admitted_mss_only_client(run, column, value):
     run.criteria.min_success, run.scenario.clients.loss = 1, 0.01
     run.connections["stack"][0] = 4
     run.delay_responses(0)
     assert run.judge().verdict == "failed"
     run.scenario.lab.nodes = "linux"
-    assert run.check_failures().figures.attempts.exempt_count == 1
+    assert run.check_failures().figures.attempts.exempt_count == 0
     run.connections[column][0] = value
     assert run.judge().verdict == "failed"
 

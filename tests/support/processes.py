@@ -17,7 +17,7 @@ from support.waiting import TIMEOUT_S, wait_until
 SYNTICK = BIN_DIRECTORY / "syntick"
 SYNTICK_LAB = BIN_DIRECTORY / "syntick-lab"
 # An emulated guest takes up to a minute to verify the server's BPF programs.
-START_TIMEOUT_S = 180 if is_in_guest() else TIMEOUT_S
+START_TIMEOUT_S = 60 if is_in_guest() else TIMEOUT_S
 
 run_command = functools.partial(processes.run_command, timeout_s=TIMEOUT_S)
 

@@ -64,7 +64,8 @@ EXTRA_OVERRIDES = {
     "no-filter": ["sessions.count=3_600_000"],
     # A scaled-down flood cannot saturate a whole core. The limit is 5 x SCALE cores.
     "overload": [
-        "pass.min_answered_capacity=0",  # a speed criterion
+        # The share depends on the CPU's speed. A filter that answered only the players would reach 0.002.
+        "pass.min_answered_capacity=0.05",
         'event=[{at_s=0, action="insert", role="filter", index_range=[0, 0]}, '
         '{at_s=0, action="limit_cpu", role="filter", index_range=[0, 0], value=5}]'
     ],
