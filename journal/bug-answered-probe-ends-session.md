@@ -6,5 +6,9 @@
 - **Fix:** the round after an answer starts with a keepalive and lasts 1.75 s, which covers two lost answers at RTTs up to 950 ms.
   Ending the hold at the second answer hung the new client after two delayed segments, as a model tester of this fix showed.
 - **Cost:** an abandoned connection with one delayed segment is replaced 0.6 s later.
-  An outage that covers a whole later round still ends a session, as one that covers the first does.
-- **Test:** `ConnectionThatHasAnsweredAProbeSurvivesTwoLostAnswers` and `ReplacesAnAbandonedConnectionAfterTwoDelayedSegments`.
+- **A model tester of the server** then ended sessions that had answered three or four keepalives, by an outage of 2.5 s. The third answer now ends the hold.
+  So three delayed segments in different intervals of 300 ms hang a new client that waits for a greeting.
+- **Open:** an outage that covers a whole round before the third answer still ends a session. The server then receives exactly what it would from an abandoned
+  connection and a new client that waits for a greeting. P1 requires it to serve that client, so a longer round only lengthens the outage that it takes.
+  `test_session_survives_a_stale_completion_before_an_outage` is an expected failure.
+- **Test:** `ConnectionThatHasAnsweredAProbeSurvivesTwoLostAnswers`, `SparesAConnectionInAnOutageAfterThreeAnswers` and `ReplacesAnAbandonedConnectionAfterTwoDelayedSegments`.

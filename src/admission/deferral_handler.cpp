@@ -17,6 +17,7 @@ constexpr int64_t kOwnHandshakeLifetimeMs = 1000;
 // An older report of a connection's silence would miss its answers since.
 constexpr int64_t kMaxSilenceReportAgeMs = 200;
 constexpr int64_t kMaxSegmentDelayMs = 2000;
+constexpr uint8_t kMaxDelayedSegmentCount = 2;
 // Once a connection may have answered. Linux answers every second keepalive, so this covers two lost answers.
 constexpr int64_t kMinSilenceAfterAnswerMs = 1750;
 // If a connection's last segment may have come just before or just after a stale completion.
@@ -161,6 +162,7 @@ HeldSegment* DeferralHandler::hold_segment(const Deferral& deferral, int64_t now
   fresh.start_ms = is_blocked(deferral.reason) ? deferral.time_ms : now_ms;
   fresh.has_data = is_blocked(deferral.reason) && !is_bare_ack(deferral.segment);
   fresh.is_used = true;
+  if (deferral.reason == Reason::kTupleInUse) fresh.get_answer_count() = 0;
   HeldSegment* held = held_segments_.find_segment(deferral.segment.flow);
   if (held == nullptr) {
     if (held_segments_.get_stored_count() < get_max_stored_count(deferral.reason))
@@ -246,7 +248,8 @@ DeferralHandler::Result DeferralHandler::probe_connection(const Deferral& deferr
   };
   if (!held->is_finished && deferral.last_receive_ms > silence_start_ms + kReceiveTimeErrorMs) {
     // That may be a delayed segment of an abandoned connection, so an early one only starts it over.
-    held->is_finished = now_ms - held->deferral.time_ms >= kMaxSegmentDelayMs;
+    held->is_finished = ++held->get_answer_count() > kMaxDelayedSegmentCount ||
+                        now_ms - held->deferral.time_ms >= kMaxSegmentDelayMs;
     held->deferral.last_receive_ms = deferral.last_receive_ms;
     held->start_ms = held->last_probe_ms = now_ms;
     held->probe_count = 1;

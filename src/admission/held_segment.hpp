@@ -15,6 +15,9 @@ struct HeldSegment {
   bool has_data;             // the client has sent data, which it retransmits
   bool is_finished;
   bool is_used;
+
+  // For kTupleInUse. A new member would change the layout, and an upgrade would lose the replay set.
+  SYNTICK_INLINE uint8_t& get_answer_count() { return deferral.retransmission.count; }
 };
 
 // Zero-filled at first.

@@ -148,6 +148,14 @@ TEST_F(HeldCompletionTest, ReplacesAnAbandonedConnectionAfterTwoDelayedSegments)
   FAIL() << "the connection was not replaced";
 }
 
+TEST_F(HeldCompletionTest, SparesAConnectionInAnOutageAfterThreeAnswers) {
+  Deferral deferral = make_deferral(draw_completion(), Reason::kTupleInUse);
+  for (int count = 0; count < 20; ++count, deferral.time_ms = now_ms += 300) {
+    if (count >= 1 && count <= 3) deferral.last_receive_ms = now_ms - 100;
+    ASSERT_NE(handler->handle_segment(deferral, keys, now_ms).reason, Reason::kReplacedAbandoned);
+  }
+}
+
 TEST_F(HeldCompletionTest, SparesAConnectionThatHasOpenedDuringItsHold) {
   Deferral deferral = make_deferral(draw_completion(), Reason::kServerFull);
   handler->handle_segment(deferral, keys, now_ms);

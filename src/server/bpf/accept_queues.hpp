@@ -5,6 +5,7 @@
 
 struct sock_reuseport {
   uint16_t num_socks;
+  struct bpf_prog* prog;
   sock* socks[];
 };
 struct sock___with_group {  // libbpf ignores the suffix
@@ -44,10 +45,19 @@ SYNTICK_BPF_FUNCTION int has_member_with_room(uint64_t listener_address) {
                                    __attribute__((always_inline)) { return !is_accept_queue_full(member); });
 }
 
+// A lookup has no packet, so it ignores the program that selects TCP's member.
+SYNTICK_INLINE bool has_selector(const tcp_sock* listener) {
+  const sock_reuseport* group =
+      SYNTICK_READ_KERNEL(reinterpret_cast<const sock___with_group*>(listener)->sk_reuseport_cb);
+  return group != nullptr && SYNTICK_READ_KERNEL(group->prog) != nullptr;
+}
+
 // True if every member that TCP may select is full.
 SYNTICK_INLINE bool are_accept_queues_full(const tcp_sock* listener) {
   if (!is_accept_queue_full(listener)) return false;
-  if (SYNTICK_READ_KERNEL(reinterpret_cast<const sock_common*>(listener)->skc_rcv_saddr) != 0) return true;
+  if (SYNTICK_READ_KERNEL(reinterpret_cast<const sock_common*>(listener)->skc_rcv_saddr) != 0 &&
+      !has_selector(listener))
+    return true;
   // The verifier takes the copy for a number.
   return !has_member_with_room(reinterpret_cast<uint64_t>(copy_from_kernel(listener)));
 }

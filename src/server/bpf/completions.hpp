@@ -134,6 +134,9 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
                                     : steer_used_tuple(packet, context, full_socket, tuple.reset_sequence);
     case Reason::kServerFull:
       context.count_packet(Reason::kServerFull);
+      // `detach` must know that cookies arrive, and ignores this one's later opening.
+      if (is_first_admission(scratch.stage) && !scratch.is_restored && !test_deferral_record(false))
+        __sync_fetch_and_add(&context.state->accepted_count, 1);
       return defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));
     case Reason::kFastOpenConflict:  // Linux resets the client, and no retransmission may open a connection
       record_completion(kOpened);

@@ -1,9 +1,11 @@
 """A client that connects while the accept queue is full is served or reset within a bounded time."""
 
 import contextlib
+import ctypes
 import select
 import signal
 import socket
+import struct
 import threading
 import time
 
@@ -11,9 +13,11 @@ import pytest
 
 from harness.admin import parse_endpoint
 from support.admission_suite import GREETING
+from support.background import repeat_in_background
 from support.cookie_modes import beside_stock, force_cookies
 from support.kernel_host import GATEWAY_IPV4, GATEWAY_IPV6, INTERFACE, SERVICES, Application, receive_exactly
-from support.linux_clients import FIRST_CLIENT_PORT, RESET_ON_CLOSE
+from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
+from support.linux_clients import FIRST_CLIENT_PORT, RESET_ON_CLOSE, close_silently
 from support.packet_relay import DROP
 from support.processes import run_syntick
 from support.routed_host import (CONTAINER_PORT, CONTAINER_SERVICES, PUBLISHED_PORT, STATEFUL_FIREWALL,
@@ -22,6 +26,7 @@ from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.root
 
+SO_ATTACH_REUSEPORT_CBPF = 51
 BACKLOG = 16  # Linux queues one connection more
 CLIENT_COUNT = 30
 WAITING_COUNT = CLIENT_COUNT - BACKLOG - 1
@@ -145,6 +150,58 @@ def test_held_clients_that_open_late_in_a_drain_do_not_fail_the_detach(relayed_t
     run_syntick("server", "detach", "--interface", INTERFACE, "--drain-time-s=12")
     for client in clients:
         assert receive_exactly(client, len(GREETING)) == GREETING
+
+
+@pytest.mark.parametrize("mode", ["filter"])
+def test_detach_refuses_while_the_cookies_of_a_filter_are_held(testbed):
+    testbed.create_listener(backlog=0)
+    testbed.start_syntick()
+    with repeat_in_background(lambda: testbed.create_client(SERVICES[0], timeout_s=0)
+                              .connect_ex(parse_endpoint(SERVICES[0])), 0.05):
+        wait_until(lambda: testbed.node.get_counters()["admission_decisions"]["server_full"], "a full queue")
+        run_syntick("server", "detach", "--interface", INTERFACE, "--drain-time-s=4", expected_code=1)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mode", ["filter"])
+@parametrize_trigger("has_outage", BrokenPromiseError, "an outage looks like an abandoned connection")
+def test_session_survives_a_stale_completion_before_an_outage(relayed_testbed, has_outage):
+    testbed, completions = relayed_testbed, []
+    application = testbed.start_application()
+    testbed.start_syntick()
+    wait_until(lambda: testbed.request_echo(SERVICES[0]), "the filter's cookies")
+    testbed.relay.rule = lambda segment: (
+        completions.append(segment) if segment.is_bare_ack and segment.client_port == FIRST_CLIENT_PORT
+        else 0)
+    close_silently(testbed.connect(SERVICES[0], FIRST_CLIENT_PORT))
+    wait_until(lambda: completions, "the completion")
+    testbed.relay.rule = lambda segment: 0
+    client = testbed.connect(SERVICES[0], FIRST_CLIENT_PORT)
+    wait_until(lambda: client.getsockname() in application.peers, "the session")
+    testbed.relay.rule = lambda segment: DROP if has_outage else 0
+    testbed.relay.deliver_segment(completions[0])
+    time.sleep(4)  # longer than any probe
+    check_promise(testbed.node.get_counters()["admission_decisions"]["replaced_abandoned"] == 0,
+                  "a live session was replaced")
+
+
+@pytest.mark.parametrize("mode", ["always"])
+def test_selector_of_a_reuseport_group_avoids_a_full_listener(testbed):
+    def select_member(index):
+        code = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, index))  # return index
+        program = struct.pack("HP", 1, ctypes.addressof(code))
+        listeners[0].setsockopt(socket.SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, program)
+
+    endpoint = parse_endpoint(SERVICES[0])
+    listeners = [testbed.enter_context(socket.create_server(endpoint, backlog=size, reuse_port=True))
+                 for size in (0, 128)]
+    select_member(0)
+    testbed.connect(SERVICES[0])
+    wait_until(testbed.get_socket_details, "a full accept queue")
+    select_member(1)
+    Application(listeners[1], "echo")
+    testbed.start_syntick(services=SERVICES[:1])
+    assert all(testbed.request_echo(SERVICES[0]) for _ in range(30))
 
 
 @pytest.mark.parametrize("mode", ["always"])
