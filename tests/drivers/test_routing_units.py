@@ -47,7 +47,8 @@ def install_server(root):
     for name, text in files.items():
         (root / name).parent.mkdir(parents=True, exist_ok=True)
         (root / name).write_text(text)
-    run_command("systemctl", "--root", root, "enable", "application", "configure-server")
+    run_command("systemctl", "--root", root, "enable", "application", "configure-server",
+                "service-route-watch")
 
 
 def test_a_server_enters_the_path_at_boot_and_stays_across_a_restart_of_networkd(tmp_path, tmp_path_factory):
@@ -66,6 +67,7 @@ def test_a_server_enters_the_path_at_boot_and_stays_across_a_restart_of_networkd
                    "BIRD to start before the address is there", timeout_s=START_TIMEOUT_S)
         system.run_command("systemctl", "enable", "--now", "systemd-networkd", "service-route-watch")
         wait_until(lambda: router.get_group_sizes() == [1, 1], "both routes", timeout_s=START_TIMEOUT_S)
+        assert "dropping the service's" in system.run_command("journalctl", "--unit", "service-route-boot")
         client = network.workstation.namespace
         sessions = [stack.enter_context(open_connection(client, (address, SERVICE_PORT)))
                     for address in SERVICE_ADDRESSES]

@@ -1,13 +1,15 @@
-"""Known issues: the example router sends a session's packets, or its ICMP errors, to another server."""
+"""Whether the example router sends a session's packets, or its ICMP errors, to another server."""
 
 import socket
 
 import pytest
 from scapy.layers.inet import ICMP, IP, TCP
 
+from harness.waiting import wait_until
 from linux.fleet import SERVICE_ROUTE
 from linux.network import SERVICE_ADDRESSES, SERVICE_PORT, WORKSTATION_ADDRESSES
-from linux.router import SYNC_SERVER_GROUPS
+from linux.router import EXAMPLE_DIRECTORY, SYNC_SERVER_GROUPS
+from support.echo_fleet import get_bucket_gateways
 from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.routed_host import get_network_statistics
 from test_routing_recovery import directory, fleet, insert_filter, launcher, network
@@ -17,6 +19,7 @@ __all__ = ["directory", "fleet", "launcher", "network"]  # fixtures
 pytestmark = [pytest.mark.root, pytest.mark.slow]
 
 SESSION_COUNT = 100
+SEED_SYSCTL = "net.ipv4.fib_multipath_hash_seed"
 
 
 def check_no_reset(fleet):
@@ -48,16 +51,43 @@ def test_sessions_survive_the_rollout_on_the_router(network, launcher, fleet, ha
     check_no_reset(fleet)
 
 
-@parametrize_trigger("has_new_seed", BrokenPromiseError, "the example leaves the hash's seed to each boot")
-def test_sessions_survive_the_hash_seed_of_a_reboot(network, fleet, has_new_seed):
-    network.router.set_sysctl("net.ipv4.fib_multipath_hash_seed", 1)
+def reset_hash_settings(network, seed=0):
+    """As a boot does."""
+    for name, value in [(SEED_SYSCTL, seed), ("net.ipv4.nexthop_compat_mode", 1),
+                        ("net.ipv4.fib_multipath_hash_policy", 0), ("net.ipv6.fib_multipath_hash_policy", 0)]:
+        network.router.set_sysctl(name, value)
+
+
+def read_seed(network):
+    return int(network.router.run_command("sysctl", "--values", SEED_SYSCTL))
+
+
+def test_sessions_survive_a_reboot_of_the_router(network, launcher, fleet, directory):
+    router = fleet.router
     fleet.open_sessions(SESSION_COUNT)
-    network.router.set_sysctl("net.ipv4.fib_multipath_hash_seed", 1 + has_new_seed)
-    fleet.router.configure_host()
-    check_no_reset(fleet)
+    wait_until(lambda: (path := directory / "buckets.json").exists() and path.read_text().count("servers")
+               == len(get_bucket_gateways(router)), "the state is saved")
+    launcher.kill_process(router.group_synchronizer)
+    launcher.stop_process(router.bird)
+    network.router.run_ip("nexthop flush")
+    reset_hash_settings(network)
+    router.start_daemons()
+    if read_seed(network) == 0:  # Linux's own seed would differ after a real boot
+        network.router.set_sysctl(SEED_SYSCTL, 1)
+    router.wait_for_group_size(len(fleet.servers))
+    fleet.check_sessions()
 
 
-@parametrize_trigger("uses_packet_hash", BrokenPromiseError, "a returned packet has another hash")
+def test_configure_router_keeps_a_seed_that_is_set_or_in_use(network):
+    reset_hash_settings(network, seed=7)
+    network.router.run_command(EXAMPLE_DIRECTORY / "configure-router")
+    assert read_seed(network) == 7
+    network.router.set_sysctl(SEED_SYSCTL, 0)  # as the previous release left it
+    network.router.run_command(EXAMPLE_DIRECTORY / "configure-router")
+    assert read_seed(network) == 0
+
+
+@parametrize_trigger("uses_packet_hash", BrokenPromiseError, "only `filter-route` checks the hash")
 def test_sessions_survive_an_insertion_with_any_hash_policy(network, launcher, fleet, keyring_path,
                                                             uses_packet_hash):
     insert_filter(network, launcher, keyring_path)

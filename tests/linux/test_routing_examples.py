@@ -393,10 +393,9 @@ def test_a_fragmented_group_of_600_servers_is_restored_updated_and_rebalanced(ru
         wait_until(lambda: "state UP" in router.run_ip("link show servers"), "the carrier")
         run_paths = paths + random.choices(paths[1:], k=BUCKET_COUNT // run_length - len(paths))
         saved_paths = [path for path in run_paths for _ in range(run_length)]
-        group_id = read_kernel().write_group(None, [], script["plan_members"](saved_paths))
+        group_id = read_kernel().restore_group(saved_paths)
         restored_paths = read_kernel().read_bucket_paths(group_id)
-        moved_count = sum(old != new for old, new in zip(saved_paths, restored_paths, strict=True))
-        assert moved_count <= max(len(run_paths) - script["MAX_MEMBER_COUNT"], 0)
+        assert restored_paths == saved_paths
 
         members = read_kernel().get_members(group_id)
         del members[dead_path := restored_paths[-1]]

@@ -149,15 +149,12 @@ def test_a_server_that_is_silent_for_three_minutes_keeps_its_sessions(fleet):
     fleet.check_sessions()
 
 
-@pytest.mark.parametrize("downtime_s", [OUTAGE_DURATION_S, pytest.param(0, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a fast reboot looks like a restart of BIRD"))])
-def test_a_server_that_reboots_before_its_removal_gets_no_client_until_it_announces(network, launcher, fleet,
-                                                                                    downtime_s):
+def test_a_server_that_reboots_before_its_removal_gets_no_client_until_it_announces(network, launcher, fleet):
     node, namespace = fleet.servers[0], fleet.servers[0].host.namespace
     namespace.run_command("tc", "qdisc", "delete", "dev", NODE_INTERFACE, "root")
     namespace.set_link_loss(NODE_INTERFACE, True)
     launcher.kill_process(node.bird)
-    time.sleep(downtime_s)
+    time.sleep(OUTAGE_DURATION_S)
     namespace.set_link_loss(NODE_INTERFACE, False)
     wait_until(lambda: all("lladdr" in network.router.run_ip(f"neighbour show {address}")
                            for address in node.host.addresses), "the server answers ARP and NDP")
@@ -174,6 +171,49 @@ def test_a_server_that_reboots_before_its_removal_gets_no_client_until_it_announ
     for client in clients:
         client.send(b"x")
     assert len({client.family for client in clients if client.recv(100).decode() == node.name}) == 2
+
+
+def test_a_booted_server_resets_no_client_although_the_router_suspends_nothing(network, launcher, server,
+                                                                               keyring_path, tmp_path):
+    admin_endpoint, source_path = f"127.0.0.1:{DEFAULT_ADMIN_PORT}", tmp_path / "delivered.toml"
+    server.run_command(SERVICE_ROUTE, "boot")  # as in a rollout
+    assert server.run_command("nft", "list ruleset") == ""
+    server.run_ip("address flush dev lo scope global")
+    server.run_command(SERVICE_ROUTE, "boot")
+    server.run_command(EXAMPLE_DIRECTORY / "configure-server")
+    insert_filter(network, launcher, keyring_path)
+    with contextlib.ExitStack() as stack:
+        def connect_clients():
+            with network.workstation.namespace.enter():
+                for address in SERVICE_ADDRESSES:
+                    client = stack.enter_context(socket.create_connection((address, SERVICE_PORT), TIMEOUT_S))
+                    client.send(b"x")
+
+        connect_clients()
+        with server.enter():
+            listener = socket.create_server(("", SERVICE_PORT), family=socket.AF_INET6, dualstack_ipv6=True)
+        stack.enter_context(listener).settimeout(TIMEOUT_S)
+        launcher.start_process("syntick", server, *make_daemon_command(
+            SYNTICK, "server", NODE_INTERFACE, source_path, SERVICES, admin_endpoint=admin_endpoint))
+        connect_clients()
+        source_path.hardlink_to(keyring_path)
+        launcher.wait_until_ready(server, admin_endpoint)
+        connect_clients()
+        server.run_command(SERVICE_ROUTE, "announce")
+        for _ in range(3 * len(SERVICE_ADDRESSES)):
+            stack.enter_context(connection := listener.accept()[0]).settimeout(TIMEOUT_S)
+            assert connection.recv(2) == b"x"
+
+
+def test_a_suspended_server_whose_bird_stays_stopped_resumes_its_sessions(launcher, fleet):
+    node, namespace = fleet.servers[0], fleet.servers[0].host.namespace
+    fleet.open_sessions(60)
+    namespace.run_command("tc", "qdisc", "delete", "dev", NODE_INTERFACE, "root")
+    namespace.set_link_loss(NODE_INTERFACE, True)
+    launcher.kill_process(node.bird)
+    wait_until(lambda: read_log(launcher, "router-groups").count("suspended") == 2, "both suspensions")
+    namespace.set_link_loss(NODE_INTERFACE, False)
+    fleet.check_sessions()
 
 
 def test_a_restart_after_a_carrier_loss_moves_no_silent_session(network, launcher, fleet):
@@ -348,6 +388,23 @@ def test_a_withdrawn_server_accepts_no_session_until_it_announces(network, serve
         socket.create_connection((address, SERVICE_PORT), TIMEOUT_S).close()
 
 
+@pytest.mark.parametrize("address", SERVICE_ADDRESSES)
+def test_a_listener_that_returns_after_the_withdrawal_gets_no_session_until_announced(network, server,
+                                                                                      address):
+    """The router may be about to move the server's buckets."""
+    apply_state = runpy.run_path(str(SERVICE_ROUTE))["apply_state"]
+    server.run_command(SERVICE_ROUTE, "announce")
+    with network.workstation.namespace.create_socket(get_family(address)) as client, server.enter():
+        apply_state("closed", "")
+        with socket.create_server(("", SERVICE_PORT), family=socket.AF_INET6, dualstack_ipv6=True):
+            client.settimeout(0.5)
+            with pytest.raises(TimeoutError):
+                client.connect((address, SERVICE_PORT))
+            apply_state("listening", "")
+            client.settimeout(TIMEOUT_S)
+            client.send(b"x")
+
+
 def test_a_drain_outlasts_a_firewall_reload_and_a_restart_of_watch(launcher, fleet):
     node, namespace = fleet.servers[0], fleet.servers[0].host.namespace
     namespace.run_command(SERVICE_ROUTE, "drain")
@@ -473,8 +530,6 @@ def test_a_filter_is_ejected_after_a_disk_fault(network, launcher, directory, fa
     assert network.router.run_command(*router.filter_route, "status", address) == f"{address} ejected\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="BIRD selects the lowest IPv6 address as its next hop, even outside the link")
 def test_a_node_with_a_second_ipv6_prefix_announces_both_addresses(network, launcher, directory):
     router = Router(network.router, launcher, directory)
     router.start_daemons()
