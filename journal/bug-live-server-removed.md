@@ -17,3 +17,6 @@ cannot tell a longer pause from death, so that still moves the buckets.
 `test_a_stall_between_two_reads_of_bird_removes_no_server`.
 `test_a_server_that_is_silent_for_three_minutes_keeps_its_sessions` is an expected failure. Keeping the buckets for good would fail a dead host's share of
 all new connections, and sending only those elsewhere needs state for each connection on the router, which a flood would fill.
+
+**Why no timeout fixes it.** Until a paused server returns, the router has seen exactly what it sees of a dead one, so it treats both alike. If it keeps the buckets,
+one dead server of 60 fails 1.7% of the handshakes for good, against the brief's 99%. If it moves them, each bucket soon has sessions on two servers, and can go to only one.

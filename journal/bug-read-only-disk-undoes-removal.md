@@ -8,6 +8,6 @@
 - **Cost.** One more write for each restoration. On a read-only disk, an ejected filter that nobody removed stays out too.
 - **Tests.** `test_watch_does_not_undo_a_removal_on_a_read_only_disk`, `test_removal_on_a_read_only_disk_fails_if_the_record_is_stale` and
   `test_watch_restores_a_filter_on_a_full_disk`.
-- **Open.** If the failed `remove` is not repeated, a `watch` that can write the record restores the filter, as after the disk's repair.
-  A second record in `/run` was not built, because it would not survive the reboot that such a repair usually takes.
-  `test_watch_does_not_undo_a_removal_once_the_disk_is_writable_again` is an expected failure.
+- **After the disk's repair,** `watch` restored the filter too. The removal is now [kept under `/run`](bug-watch-keeps-failed-filter-on-full-disk.md).
+- **Open: a reboot loses that.** With a read-only disk, the machine's state after a reboot is the same whether or not `remove` ran, and without it `watch` must restore
+  the filter. Only the router can remember, with `route_status_command`. `test_watch_does_not_undo_a_removal_once_the_disk_is_writable_again[is_run_lost]` is an expected failure.

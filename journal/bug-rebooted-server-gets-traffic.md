@@ -13,10 +13,12 @@ set expires after 10 s, so a dead script blocks no server.
 Rejected: a rule on the server from boot to announcement, which cannot tell a boot from a rollout under load, and a removal when BGP returns without
 a route, which races with the application's start.
 
-**Cost.** A server that was cut off resumes when its BGP session does, some seconds after its link. If its BIRD is dead too, it gets no traffic until
-BIRD returns. The router runs `nft` every 3 s during a suspension.
+**Cost.** A server that was cut off resumes when its BGP session does, some seconds after its link.
+The router runs `nft` every 3 s during a suspension.
 
-**Not covered,** by reading: a reboot within about 7 s and a reboot of the only announced server, both as before the regression, and a restart of
-sync-server-groups after the host is back but before it announces.
+**Second fix.** The router misses a reboot within about 7 s or of the only server, and forgets a suspension when its script restarts. So the server got a rule
+after all: `service-route boot` drops the service's packets until the announcement, for at most 180 s. Its unit runs before the network, and a host that
+has the service address already, as in a rollout, gets no rule. The self-test's sources are exempt. A client of such a server waits for a retransmission.
+Tests: `test_a_booted_server_resets_no_client_although_the_router_suspends_nothing`, and tests/drivers/test_routing_units.py for the unit.
 
 **Test.** `test_a_server_that_reboots_before_its_removal_gets_no_client_until_it_announces` in tests/linux/test_routing_recovery.py.

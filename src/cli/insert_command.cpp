@@ -35,6 +35,7 @@ class Insertion {
   // Returns false if the insertion was refused or failed.
   bool run() {
     const FleetView& view = poller_.poll_nodes(master_);
+    if (poller_.find_withdrawn_servers(routes_)) poller_.poll_nodes(master_);  // updates `view`
     const FleetHealth health = view.health;
     const std::vector<NodeProblem> blockers = health.get_problems(Severity::kPlayersAtRisk);
     std::optional<InsertionResult> result;

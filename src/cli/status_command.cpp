@@ -31,6 +31,7 @@ class StatusCommand {
       : flags_(flags), inventory_(flags.fleet.read_inventory()) {}
 
   void run() {
+    prober_.get_monitor().set_new_services(flags_.required_services);
     prober_.update(poller_.poll_nodes(flags_.fleet.read_master_copy()), {});
     const char* separator = isatty(STDOUT_FILENO) != 0 ? "\x1b[H\x1b[2J" : "\n";
     StatusReport report = fetch_report(0);
@@ -54,6 +55,7 @@ class StatusCommand {
     auto route_query = std::async(std::launch::async,
                                   [this] { return routes_.read_states(select_filters(inventory_.nodes)); });
     const Keyring master = read_keyring_file(flags_.fleet.keyring_path);
+    poller_.find_withdrawn_servers(routes_);
     TrafficSample traffic;
     while (true) {
       const FleetView& view = poller_.poll_nodes(master, kProbePollIntervalMs);
@@ -103,7 +105,10 @@ class StatusCommand {
       findings.push_back({problem, Severity::kPromiseAtRisk});
     for (const NodeProblem& problem : probes.idle_servers) findings.push_back({problem, Severity::kWarning});
     RouteStates routes = infer_routes(view);
-    return {std::move(view), std::move(routes), std::move(players), probes.describe_gaps()};
+    std::string gaps = probes.describe_gaps();
+    if (gaps.empty() && probes.unprobed_service)
+      gaps = fmt::format("{} is not probed until the other nodes have it", *probes.unprobed_service);
+    return {std::move(view), std::move(routes), std::move(players), std::move(gaps)};
   }
 
   const StatusFlags& flags_;

@@ -359,10 +359,13 @@ bool is_lost_since_insertion(const ProbeHistory& history, const ProbedService& s
 // Whether the filters receive nothing at all for the service's address, while probes to others arrive.
 bool is_address_silent(const ProbeHistory& history, const ProbedService& service) {
   const int64_t start_ms = std::max(service.outage_start_ms, service.traffic_ms);
+  // The servers get a new address first, and the router last.
+  const bool may_be_unrouted =
+      service.is_new || (service.is_unknown_to_filters && history.direct_arrival_ms != kNeverMs);
   if (service.outage_start_ms <= history.direct_arrival_ms || history.now_ms - start_ms < kMinSilenceMs ||
       service.traffic_ms - kMaxTrafficLagMs >
           std::max(service.outage_start_ms, history.now_ms - kProbeHistoryMs) ||
-      (service.is_new && !service.has_reached_fleet)) {
+      (may_be_unrouted && !service.has_reached_fleet)) {
     return false;
   }
   double lost_count = 0;

@@ -1,6 +1,7 @@
 // Polls a list of nodes, and keeps the latest view of them.
 #pragma once
 
+#include "fleet/routes.hpp"
 #include "fleet/status_client.hpp"
 #include "fleet/view.hpp"
 
@@ -13,8 +14,12 @@ class FleetPoller {
   // Polls once `interval_ms` have passed since the start of the previous poll.
   const FleetView& poll_nodes(const Keyring& master, int64_t interval_ms = 0,
                               long timeout_ms = kStatusTimeoutMs);
+  // Asks the router about the latest poll's unready servers, and returns whether it has withdrawn any. Those
+  // count as draining in later polls, because a closed listener drains a server too.
+  bool find_withdrawn_servers(const Routes& routes);
 
  private:
+  RouteStates withdrawn_servers_;
   std::vector<InventoryNode> nodes_;
   std::optional<FleetView> view_;
   std::vector<std::optional<uint64_t>> probe_indexes_;

@@ -273,8 +273,13 @@ ProbeDiagnosis diagnose_probes(const FleetView& view, const ProbeHistory& histor
   check_each_service(history, diagnosis);
   check_servers(view, history, diagnosis);
   check_losses(history, diagnosis);
+  std::vector<std::string> probed_services;
+  for (const ProbedService& service : history.services)
+    probed_services.push_back(format_service(service.service));
   for (size_t index = 0; index < view.statuses.size(); ++index) {
     const NodeStatus& status = view.statuses[index];
+    if (!status.node.is_filter && !diagnosis.unprobed_service)
+      diagnosis.unprobed_service = find_uncovered_service(status.services, probed_services);
     if (std::ranges::count(diagnosis.uncovered_names, status.node.name) == 0) continue;
     if (history.tracker.has_reported_since(index, history.now_ms)) ++diagnosis.awaited_node_count;
     if (status.has_reply() && !status.probes)

@@ -20,7 +20,8 @@ struct ProbeDiagnosis {
   std::vector<std::string> uncovered_names;          // the nodes through which too few probes have succeeded
   std::vector<std::string> bypassed_filter_names;
   std::vector<std::string>
-      unverified_services;        // no probe has opened a connection, or the latest crossed no filter
+      unverified_services;  // no probe has opened a connection, or the latest crossed no filter
+  std::optional<std::string> unprobed_service{};  // that a server has ahead of the filters
   size_t awaited_node_count = 0;  // the nodes and services about which more probes would tell more
   bool is_path_usable = false;    // for at least one service
   bool has_opened_connection = false;

@@ -193,6 +193,8 @@ void ProbeMonitor::update_services(const FleetView& view) {
           return status.node.is_filter &&
                  (!status.report.is_authenticated() || has_address(status.services, service.address));
         });
+    services.back().is_new |=
+        services.back().is_unknown_to_filters && has_address(new_services_, service.address);
   }
   if (services.empty()) return;
   const bool has_changed =

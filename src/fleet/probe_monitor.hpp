@@ -27,6 +27,8 @@ class ProbeMonitor {
   // Forgets which nodes the earlier probes covered, but not what they showed about this machine's path.
   void restart_coverage(int64_t now_ms);
   void set_rate(ProbeRate rate) { rate_ = rate; }
+  // The operator is adding `services`, so an address of theirs that no filter has may not be routed yet.
+  void set_new_services(std::vector<std::string> services) { new_services_ = std::move(services); }
 
   const ProbeDiagnosis& get_diagnosis() const { return diagnosis_; }
   uint64_t get_success_count() const { return success_count_; }
@@ -58,6 +60,7 @@ class ProbeMonitor {
   ProbeHistory history_;
   ConnectionProbePlanner planner_;
   std::map<uint64_t, RepeatedFlow> repeated_flows_;  // by the id of the lost sample
+  std::vector<std::string> new_services_;
   int64_t coverage_start_ms_ = kNeverMs;
   int64_t first_delivery_ms_ = INT64_MAX;  // to any server
   std::vector<Address> next_hops_;

@@ -41,16 +41,20 @@ void RouteWorker::run_loop(const std::stop_token& stop_token) {
     std::string error;
     try {
       apply_decisions(decisions, events);
-      states = routes_.read_states(filters_);
     } catch (const std::exception& exception) {
       error = exception.what();
+    }
+    try {
+      states = routes_.read_states(filters_);  // a command that failed may still have changed some routes
+    } catch (const std::exception& exception) {
+      if (error.empty()) error = exception.what();
     }
     lock.lock();
     for (const RouteEvent& event : events) {
       states_[event.filter_name] =
           event.kind == RouteEvent::Kind::kEjected ? RouteState::kEjected : RouteState::kInPath;
     }
-    has_failed_ = !states;
+    has_failed_ = !error.empty();
     if (states) states_ = std::move(*states);
     if (has_changes) pending_decisions_ = {};  // they were made before these changes
     if (std::exchange(previous_error, error) != error && !error.empty())

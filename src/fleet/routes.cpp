@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -21,6 +22,20 @@ constexpr int64_t kRouteStatusTimeoutMs = 5000;
 // Outlasts a restoration and its undoing. A holder that takes longer is paused, and must not block a removal.
 constexpr int64_t kRecordLockTimeoutMs = 2 * kUnattendedTimeoutMs + 1000;
 constexpr size_t kMaxRecordSize = size_t{1024} * 1024;
+constexpr const char* kVolatileRecordDirectory = "/run/syntick-routes";
+
+std::string format_route_states(const RouteStates& states) {
+  std::string text;
+  for (const auto& [name, state] : states) text += fmt::format("{} {}\n", name, get_name(state));
+  return text;
+}
+
+void write_volatile_record(const std::string& path, const RouteStates& states) try {
+  mkdir(kVolatileRecordDirectory, 0755);
+  write_file(path, format_route_states(states), WriteMode::kReplace, 0644);
+} catch (const std::system_error& error) {
+  log_warning("`syntick watch` will not know of this route change: {}", error.what());
+}
 
 // Lines of "KEY STATE".
 RouteStates parse_route_states(const std::string& text, std::string_view source_name) {
@@ -111,7 +126,11 @@ void Routes::restore_filters(Filters filters) const {
     run_shell_command(make_command("remove_command", inventory_.remove_command, ejected));
     throw;
   }
-  update_record(ejected, RouteState::kInPath);
+  // `watch` would never eject a filter that the record calls ejected. Deleting it needs no free space.
+  if (!update_record(ejected, RouteState::kInPath) &&
+      get_route_state(read_record(), ejected[0].name) == RouteState::kEjected) {
+    unlink(get_record_path().c_str());
+  }
 }
 
 ShellCommand Routes::make_command(std::string description, const std::string& text, Filters filters) const {
@@ -137,16 +156,31 @@ FileDescriptor Routes::lock_record() const {
   return file;
 }
 
-RouteStates Routes::read_record() const {
-  const std::string path = get_record_path();
-  return std::filesystem::exists(path) ? parse_route_states(read_file(path, kMaxRecordSize), path)
-                                       : RouteStates();
+// The file that overrides this version of the record, while the record cannot be written. Empty without one.
+std::string Routes::get_volatile_record_path() const {
+  struct stat status{};
+  if (stat(get_record_path().c_str(), &status) != 0) return "";
+  return fmt::format("{}/{}-{}-{}.{:09}", kVolatileRecordDirectory, status.st_dev, status.st_ino,
+                     status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
 }
 
+RouteStates Routes::read_record() const {
+  for (const std::string& path : {get_volatile_record_path(), get_record_path()}) {
+    if (access(path.c_str(), F_OK) == 0) return parse_route_states(read_file(path, kMaxRecordSize), path);
+  }
+  return {};
+}
+
+// If this throws, `states` may still hold until the next boot.
 void Routes::write_record(const RouteStates& states) const {
-  std::string text;
-  for (const auto& [name, state] : states) text += fmt::format("{} {}\n", name, get_name(state));
-  write_file(get_record_path(), text, WriteMode::kReplace, 0644);
+  const std::string volatile_path = get_volatile_record_path();
+  try {
+    write_file(get_record_path(), format_route_states(states), WriteMode::kReplace, 0644);
+    unlink(volatile_path.c_str());
+  } catch (const std::system_error&) {
+    if (!volatile_path.empty()) write_volatile_record(volatile_path, states);
+    throw;
+  }
 }
 
 // Returns false on failure, which must not prevent the route change.
@@ -158,7 +192,7 @@ bool Routes::update_record(Filters filters, RouteState state) const try {
   if (states != previous_states) write_record(states);
   return true;
 } catch (const std::runtime_error& error) {
-  log_warning("`syntick watch` will not know of this route change: {}", error.what());
+  log_warning("cannot record this route change on disk: {}", error.what());
   return false;
 }
 

@@ -32,6 +32,7 @@ class Routes {
  private:
   ShellCommand make_command(std::string description, const std::string& text, Filters filters) const;
   std::string get_record_path() const { return inventory_.path + ".routes"; }
+  std::string get_volatile_record_path() const;
   FileDescriptor lock_record() const;
   RouteStates read_record() const;
   void write_record(const RouteStates& states) const;

@@ -1,15 +1,17 @@
 """The fleet commands on the example routing, with Linux's servers and clients."""
 
 import shutil
+import socket
 import time
 
 import pytest
 
-from linux.network import NODE_INTERFACE, SERVICES
+from linux.fleet import SERVICE_ROUTE
+from linux.network import NODE_INTERFACE, SERVICE_ADDRESSES, SERVICE_PORT, SERVICES
 from linux.sessions import Sessions
+from support.echo_fleet import read_log
 from support.filter_tier import FILTER_SYN_ACKS, FORWARDED_SEGMENTS, FilterTier
 from support.fleet import parse_events
-from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.waiting import wait_until
 
 pytestmark = [pytest.mark.root, pytest.mark.slow, pytest.mark.sanitized]
@@ -122,8 +124,7 @@ def test_ack_flood_is_named_by_status_and_watch(lab):
     assert watch.wait_for_event("flood_ended")["peak_rate"] > 0
 
 
-@parametrize_trigger("changes_mac_address", BrokenPromiseError,
-                     "the router's IPv6 neighbour entry keeps the filter's old MAC address")
+@pytest.mark.parametrize("changes_mac_address", [False, True])
 def test_a_removed_filter_is_inserted_again(lab, changes_mac_address):
     router, host = lab.network.router, lab.network.filter
     router.set_sysctl("net.ipv6.neigh.filters.base_reachable_time_ms", 600_000)  # outlasts a slow run
@@ -136,4 +137,55 @@ def test_a_removed_filter_is_inserted_again(lab, changes_mac_address):
         wait_until(lambda: mac_address in router.run_ip(f"neighbour show {host.addresses[0]}"),
                    "the router's IPv4 neighbour entry has the new MAC address")
     result = lab.run_json("insert", expected_code=None)
-    check_promise(result["inserted"], f"`insert` failed: {result}")
+    assert result["inserted"], result
+
+
+def test_insert_changes_no_route_while_the_router_would_move_sessions(lab):
+    for family in ("ipv4", "ipv6"):
+        lab.network.router.set_sysctl(name := f"net.{family}.fib_multipath_hash_policy", 1)
+        for path in lab.directory.glob("blocked-filter-*"):  # an announcement alone would insert the filter
+            path.unlink()
+        assert not lab.run_json("insert", expected_code=1)["inserted"]
+        lab.network.router.set_sysctl(name, 3)
+    assert "> added" not in read_log(lab.launcher, "router-bird")
+    assert lab.run_json("insert")["inserted"] and "> added" in read_log(lab.launcher, "router-bird")
+
+
+def test_an_unready_server_blocks_an_insertion_only_while_it_is_routed(lab):
+    server = lab.fleet.servers[0]
+    lab.launcher.stop_process(server.daemon)
+    server.arguments = (f"--service={SERVICE_ADDRESSES[0]}:81",)  # has no listener
+    server.start_daemon()
+    wait_until(lambda: ":81" in str(server.fetch_status().get("problems")), "the server is not ready")
+    assert not lab.run_json("insert", expected_code=1)["safe"]
+    server.host.namespace.run_command(SERVICE_ROUTE, "withdraw", "--force")  # starts no drain
+    lab.router.wait_for_group_size(1)
+    assert lab.run_json("insert")["inserted"] and lab.run_json("status")["healthy"]
+
+
+def test_an_address_that_only_the_servers_have_yet_blames_no_filter(lab):
+    service = f"192.0.2.2:{SERVICE_PORT}"
+    lab.network.router.run_ip("route add 192.0.2.0/24 dev clients")  # as a default route would
+    for server in lab.fleet.servers:
+        lab.launcher.stop_process(server.daemon)
+        server.host.namespace.run_ip("address add 192.0.2.2 dev lo")
+        server.arguments = (f"--service={service}",)
+        server.start_daemon()
+        server.wait_until_ready()
+    with lab.run_flood("syn", 20_000):
+        wait_until(lambda: lab.run_json("status", expected_code=None)["floods"], "the flood")
+        assert lab.run_json("insert")["inserted"]
+    assert lab.run_json("status", "--service", service)["healthy"]
+
+
+def test_status_does_not_verify_a_port_that_it_has_not_probed(lab):
+    service = f"{SERVICE_ADDRESSES[0]}:81"
+    for server in lab.fleet.servers:
+        lab.launcher.stop_process(server.daemon)
+        with server.host.namespace.enter():
+            lab.enter_context(socket.create_server(("", 81)))
+        server.arguments = (f"--service={service}",)
+        server.start_daemon()
+        server.wait_until_ready()
+    status = lab.run_json("status", "--service", service)
+    assert not status["verified"] and service in status["unverified_reason"]

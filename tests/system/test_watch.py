@@ -16,7 +16,7 @@ import pytest
 from harness.clock import FakeClock
 from harness.errors import LabError
 from support.fleet import Fleet
-from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
+from support.known_issues import parametrize_trigger
 from support.lab_programs import SynFlood
 from support.processes import SYNTICK, run_command, run_syntick
 from support.routed_fleet import RoutedFleet
@@ -27,6 +27,7 @@ from support.watch import WatchProcess
 DECISION_TIME_S = 4
 # Shell commands for a private mount namespace. $0 is the inventory's directory.
 READ_ONLY_DISK = 'mount --bind -o ro "$0" "$0"'
+PRIVATE_RUN = "; mount -t tmpfs tmpfs /run"  # what is written there is lost, as at a reboot
 FULL_DISK = 'cd "$0"; mount -t tmpfs -o size=8k tmpfs "$0"; cp inventory.toml inventory.toml.routes "$0"'
 
 
@@ -233,7 +234,8 @@ def test_watch_does_not_undo_a_removal_on_a_read_only_disk(fleet, clock, tmp_pat
     command_path = write_route_record(fleet, "ejected")
     clock.set_offset(300)
     with WatchProcess(make_disk_fault_command(fleet, READ_ONLY_DISK, "watch"), tmp_path) as watch:
-        subprocess.run(make_disk_fault_command(fleet, READ_ONLY_DISK, "remove"), timeout=TIMEOUT_S)
+        subprocess.run(make_disk_fault_command(fleet, READ_ONLY_DISK + PRIVATE_RUN, "remove"),
+                       timeout=TIMEOUT_S)
         clock.set_offset(0)
         wait_until(lambda: "restoring no filter" in watch.read_log() or "insert" in command_path.read_text(),
                    "the decision to restore the filter")
@@ -242,12 +244,13 @@ def test_watch_does_not_undo_a_removal_on_a_read_only_disk(fleet, clock, tmp_pat
 
 @pytest.mark.root
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`remove` has no durable storage")
-def test_watch_does_not_undo_a_removal_once_the_disk_is_writable_again(fleet, clock, tmp_path):
+@parametrize_trigger("is_run_lost", AssertionError, "`remove` has no durable storage")
+def test_watch_does_not_undo_a_removal_once_the_disk_is_writable_again(fleet, clock, tmp_path, is_run_lost):
+    fault_script = READ_ONLY_DISK + PRIVATE_RUN * is_run_lost
     command_path = write_route_record(fleet, "ejected")
     clock.set_offset(300)
     with WatchProcess([SYNTICK, "watch", *fleet.get_flags()], tmp_path) as watch:
-        subprocess.run(make_disk_fault_command(fleet, READ_ONLY_DISK, "remove"), timeout=TIMEOUT_S)
+        subprocess.run(make_disk_fault_command(fleet, fault_script, "remove"), timeout=TIMEOUT_S)
         clock.set_offset(0)
         with contextlib.suppress(LabError):
             watch.wait_for_event("restored")
@@ -265,7 +268,7 @@ def test_watch_restores_a_filter_on_a_full_disk(fleet, tmp_path):
 
 @pytest.mark.root
 @pytest.mark.slow
-@parametrize_trigger("is_disk_full", BrokenPromiseError, "the record stays `ejected` after the restoration")
+@pytest.mark.parametrize("is_disk_full", [False, True])
 def test_watch_ejects_a_restored_filter_again(fleet, clock, tmp_path, is_disk_full):
     command_path = write_route_record(fleet, "ejected")
     command = make_disk_fault_command(fleet, FULL_DISK if is_disk_full else "true", "watch")
@@ -274,4 +277,21 @@ def test_watch_ejects_a_restored_filter_again(fleet, clock, tmp_path, is_disk_fu
         clock.set_offset(300)
         with contextlib.suppress(LabError):
             wait_until(lambda: "remove" in command_path.read_text(), "the ejection", timeout_s=12)
-    check_promise("remove" in command_path.read_text(), "a filter with a wrong clock stayed in the path")
+    assert command_path.read_text() == "insert\nremove\n"
+
+
+@pytest.mark.slow
+def test_watch_ejects_a_filter_that_a_failing_command_has_restored(fleet, clock, tmp_path):
+    """As `filter-route restore` fails if another filter of its arguments is absent."""
+    (state_path := tmp_path / "state").write_text("ejected\n")
+    write_state = f"> {state_path}.new; mv {state_path}.new {state_path}"
+    fleet.commands = {"insert_command": "true", "remove_command": "true",
+                      "eject_command": f"echo ejected {write_state}",
+                      "restore_command": f"echo in_path {write_state}; false",
+                      "route_status_command": f"echo filter1 $(cat {state_path}) | tee {state_path}.read"}
+    fleet.write_inventory()
+    (read_path := tmp_path / "state.read").touch()
+    with WatchProcess([SYNTICK, "watch", *fleet.get_flags()], tmp_path) as watch:
+        wait_until(lambda: "in_path" in read_path.read_text(), "a read of the restored route")
+        clock.set_offset(300)
+        watch.wait_for_event("ejected")
