@@ -8,5 +8,6 @@
 - **Test:** `test_redirected_session_in_its_own_zone_outlives_a_start`.
 
 That test found a second bug: beside NAT, a cookie client in such a zone hung, because the reconstructed SYN-ACK falls into another zone. Conntrack now picks
-its connection up, as it does without NAT. A redirected client still hangs, since a pickup on `lo` would get another translation:
+its connection up, as it does without NAT. A redirected client is picked up on the service interface, for its translation, and still hangs if
+the rules refuse that:
 `test_cookie_client_in_its_own_zone_is_served_beside_nat`.

@@ -32,7 +32,9 @@ SYNTICK_BPF_FUNCTION int send_missed_segments(__sk_buff* packet, uint32_t next_s
   if (!requeue_copy(packet, *scratch, stage, kSecondPassFlag)) return postpone_completion(packet);
   if (!make_broadcast(packet)) return kDrop;
   uint32_t interface_index = packet->ifindex;
-  if (stage != Stage::kTrackedOnInterface) {
+  // NAT rules depend on the interface, so a pickup on the loopback device would get another translation.
+  if (stage != Stage::kTrackedOnInterface &&
+      (stage != Stage::kPickedUp || (scratch->tracked.status & IPS_NAT_MASK) == 0)) {
     interface_index = kLoopbackIndex;
     bypass_loopback_rps(packet);
   }
@@ -144,7 +146,14 @@ SYNTICK_BPF_FUNCTION int verify_tracking(__sk_buff* packet, uint32_t hooks) {
       return track_handshake_without_syn(packet, Stage::kTracked);
     }
     apply_to_entry(packet, kMarkEntryReplied);
-    if (apply_in_zone(packet, kOpeningZone, kFindEstablishedEntry)) packet->priority = kOpeningPriority;
+    if (scratch->is_self_test || !apply_in_zone(packet, kOpeningZone, kReadEntry)) return kMayOpen;
+    const Flow syn_flow = scratch->tracked.local_flow;
+    if (!apply_to_entry(packet, kReadEntry) || scratch->tracked.local_flow != syn_flow) {
+      apply_to_entry(packet, kExpireEntry);  // the next attempt begins with a SYN
+      release_handshake();
+      return defer_segment(packet, static_cast<uint32_t>(Reason::kFirewallDropped));
+    }
+    packet->priority = kOpeningPriority;
     return kMayOpen;
   }
   // The client has reset it, or the table is full.
@@ -169,10 +178,9 @@ SYNTICK_BPF_FUNCTION int verify_tracking(__sk_buff* packet, uint32_t hooks) {
   }
   if (scratch->stage == Stage::kTracked)
     return send_missed_segments(packet, static_cast<uint32_t>(Stage::kTrackedOnInterface));
-  // With NAT, an entry in the client's direction would get it reset, so it waits for another attempt. A
-  // pickup on the loopback device would get another translation.
+  // With NAT, an entry in the client's direction would get it reset, so it waits for another attempt.
   if (!scratch->is_self_test && (hooks & kNatHook) != 0 &&
-      ((tracked.status & IPS_NAT_MASK) != 0 || !apply_in_zone(packet, kOpeningZone, kFindEstablishedEntry)))
+      !apply_in_zone(packet, kOpeningZone, kFindEstablishedEntry))
     return postpone_completion(packet);
   apply_to_entry(packet, kExpireEntry);
   return send_missed_segments(packet, static_cast<uint32_t>(Stage::kPickedUp));

@@ -763,11 +763,12 @@ def test_redirected_session_in_its_own_zone_outlives_a_start(testbed):
 
 
 @pytest.mark.parametrize("mode", ["always"])
-@pytest.mark.parametrize("nat", [MASQUERADE, pytest.param(REDIRECT, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no reconstructed SYN-ACK reaches the client's zone"))],
-    ids=["masquerade", "redirect"])
+@pytest.mark.parametrize("nat", [MASQUERADE, REDIRECT, pytest.param(
+    REDIRECT + RULESETS["stateful"],
+    marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rules refuse the pickup"))],
+    ids=["masquerade", "redirect", "strict_redirect"])
 def test_cookie_client_in_its_own_zone_is_served_beside_nat(testbed, nat):
-    timeout_s = REFUSAL_TIMEOUT_S if nat == REDIRECT else TIMEOUT_S
+    timeout_s = TIMEOUT_S if nat in (MASQUERADE, REDIRECT) else REFUSAL_TIMEOUT_S
     with run_service(testbed, nat + CLIENT_ZONE, port=REDIRECT_PORT):
         assert all(run_clients(functools.partial(testbed.request_echo, timeout_s=timeout_s)))
 
