@@ -47,6 +47,17 @@ SYNTICK_BPF_FUNCTION int had_valid_cookie() {
   return true;
 }
 
+// A client that has repeated its SYN without ECN may have seen a later timestamp, with the other ECN bit.
+// This moves the scratch's echo past that, so far that Linux takes no RTT sample from either old value.
+// Returns whether it did (journal/bug-first-timestamp-and-rtt.md).
+SYNTICK_INLINE bool advance_ecn_echo(Scratch& scratch) {
+  constexpr uint32_t kEcnBit = 1U << kTimestampTagBits;
+  uint32_t& echo = scratch.segment.options.timestamp_echo;
+  if (!scratch.handshake.has_ecn || scratch.is_restored || (echo & kEcnBit) != 0) return false;
+  echo += 4 * kEcnBit;
+  return true;
+}
+
 // The value from which the server's timestamps continue. Linux takes the echo's age for the first RTT sample,
 // and BBR for the path's minimum RTT.
 SYNTICK_BPF_FUNCTION uint32_t find_initial_timestamp() {

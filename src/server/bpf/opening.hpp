@@ -42,13 +42,13 @@ SYNTICK_BPF_FUNCTION int prepare_completion(__sk_buff* packet) {
   const Segment& segment = scratch->segment;
   const bool is_plain = segment.payload_size == 0 && segment.flags == kAck && !scratch->is_fragment &&
                         (get_tcp_header(*scratch)[12] & kReservedAndAeMask) == 0;
-  if (!is_plain && !verify_checksums(packet)) {
+  if ((!is_plain || scratch->handshake.has_ecn) && !verify_checksums(packet)) {
     context.count_packet(Outcome::kBadChecksum);
     return kDrop;
   }
   if (!requeue_copy(packet, *scratch, is_plain ? Stage::kConfirm : Stage::kConfirmAndDeliver))
     return postpone_completion(packet);
-  if (is_plain) return kMayOpen;
+  if (!advance_ecn_echo(*scratch) && is_plain) return kMayOpen;
   scratch->output = segment;
   scratch->output.flags = kAck;
   return substitute_output(packet) ? kMayOpen : kDrop;

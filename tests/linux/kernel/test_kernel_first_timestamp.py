@@ -20,7 +20,6 @@ def get_timestamp(packet):
     return dict(packet[TCP].options)["Timestamp"][0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cookie's ECN bit is bit 20 of its timestamp")
 def test_timestamps_start_after_both_replies_to_a_syn_that_is_repeated_without_ecn(host):
     listener = host.create_listener()
     host.start_server()
