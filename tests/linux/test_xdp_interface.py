@@ -12,7 +12,9 @@ from scapy.layers.inet import TCP
 
 from harness.frames import accept_xdp_frames
 from support.foreign_programs import XDP_FLAGS, attach_xdp_program
+from support.foreign_programs import XDP_DROP, XDP_FLAGS, attach_xdp_program
 from support.frames import FILTER_INTERFACE, ROUTER_INTERFACE, FilterLink
+from support.known_issues import BrokenPromiseError, check_promise
 from support.processes import NodeLauncher, run_command, run_syntick
 from support.tunnel import make_syn
 from support.waiting import TIMEOUT_S, wait_until
@@ -69,7 +71,7 @@ def wait_for_loss_report(link, node, frame):
     link.send_frame(frame)
     deadline_s = node.get_status()["uptime_seconds"] + LOSS_REPORT_TIMEOUT_S
     while (status := node.get_status())["ready"]:
-        assert status["uptime_seconds"] < deadline_s, "the filter still reports ready"
+        check_promise(status["uptime_seconds"] < deadline_s, "the filter still reports ready")
         link.send_frame(frame)
         time.sleep(0.02)
     return "; ".join(status["problems"])
@@ -133,6 +135,13 @@ def test_frames_that_the_driver_drops_are_reported(link):
     assert "ethtool -K PEER gro on" in wait_for_loss_report(link, node, link.make_frame(make_segment()))
     accept_xdp_frames(link.router, ROUTER_INTERFACE)
     wait_for_recovery(link, node)
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="the driver counts the frames as sent")
+def test_frames_that_are_lost_without_a_count_are_reported(link):
+    node = link.start_filter()
+    attach_xdp_program(link.router, ROUTER_INTERFACE, verdict=XDP_DROP)
+    wait_for_loss_report(link, node, link.make_frame(make_segment()))
 
 
 @pytest.mark.parametrize("destination, tags", [(bytes.fromhex("020000000099"), b""), (b"", TOO_MANY_TAGS)],

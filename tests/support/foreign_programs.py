@@ -6,7 +6,7 @@ import struct
 
 PROGRAM_TYPE_TC, PROGRAM_TYPE_XDP = 3, 6
 XDP_FLAGS = {"xdpgeneric": 2, "xdp": 4}
-XDP_PASS = 2
+XDP_DROP, XDP_PASS = 1, 2
 TCX_INGRESS, TCX_EGRESS, ATTACH_BEFORE = 46, 47, 8
 TCX_NEXT, TCX_PASS, TCX_DROP = -1, 0, 2
 MAX_TCX_PROGRAM_COUNT = 64
@@ -23,9 +23,9 @@ def load_program(program_type, verdict, instructions=()):
                                      ctypes.c_size_t(len(instructions)), None), "rb")
 
 
-def attach_xdp_program(namespace, interface, mode="xdp"):
-    """It passes every frame. On older kernels, a veth's XDP_TX wakes only a peer that has a program."""
-    with namespace.enter(), load_program(PROGRAM_TYPE_XDP, XDP_PASS) as program:
+def attach_xdp_program(namespace, interface, mode="xdp", verdict=XDP_PASS):
+    """On older kernels, a veth's XDP_TX wakes only a peer that has a program."""
+    with namespace.enter(), load_program(PROGRAM_TYPE_XDP, verdict) as program:
         index = socket.if_nametoindex(interface)
         assert libbpf.bpf_xdp_attach(index, program.fileno(), XDP_FLAGS[mode], None) == 0
 
