@@ -21,8 +21,6 @@ namespace syntick {
 namespace {
 
 constexpr int64_t kBaselineIntervalMs = 500;
-// With the baseline, a client that Linux has answered can repeat its SYN three times before a filter sees it.
-constexpr int64_t kLinuxHandshakeWaitMs = 2750;
 
 class Insertion {
  public:

@@ -13,6 +13,7 @@
 #include "base/log.hpp"
 #include "cli/commands.hpp"
 #include "cli/fleet_flags.hpp"
+#include "fleet/cookie_request.hpp"
 #include "fleet/poller.hpp"
 #include "fleet/prober.hpp"
 #include "fleet/republisher.hpp"
@@ -140,6 +141,18 @@ class WatchService {
     }
   }
 
+  // As `insert` does, has the servers issue cookies first.
+  void prepare_restorations(const FleetView& view, WatchDecisions& decisions) {
+    if (!decisions.is_restoration_near || !prober_->start_cookie_requests()) {
+      prober_->stop_cookie_requests();
+      cookie_wait_end_ms_.reset();
+      return;
+    }
+    constexpr int64_t kDeliveryMs = 750;
+    if (!cookie_wait_end_ms_) cookie_wait_end_ms_ = view.monotonic_ms + kDeliveryMs + kLinuxHandshakeWaitMs;
+    if (view.monotonic_ms < *cookie_wait_end_ms_ && !has_syn_flood(view)) decisions.restorations.clear();
+  }
+
   void poll_fleet() {
     reload_master_copy();
     const FleetView& view = poller_->poll_nodes(master_, 0, kProbePollTimeoutMs);
@@ -150,7 +163,9 @@ class WatchService {
     RouteStates routes;
     const std::vector<RouteEvent> events = worker_->exchange_decisions([&](const RouteStates& states) {
       routes = states;
-      return decisions = watch_.update(view, routes, prober_->update(view, routes));
+      decisions = watch_.update(view, routes, prober_->update(view, routes));
+      prepare_restorations(view, decisions);
+      return decisions;
     });
     for (const RouteEvent& event : events) {
       metrics_.count_route_event(event);
@@ -225,6 +240,7 @@ class WatchService {
   WatchMetrics metrics_;
   std::optional<HttpServer> http_server_;
   Watch watch_;
+  std::optional<int64_t> cookie_wait_end_ms_;
   bool is_cut_off_ = false;
   std::optional<RouteWorker> worker_;
 };

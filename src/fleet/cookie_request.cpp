@@ -11,10 +11,6 @@ namespace {
 // A server whose route is withdrawn gets no request.
 constexpr int64_t kDeliveryTimeoutMs = 1000;
 
-bool has_syn_flood(const FleetView& view) {
-  return std::ranges::count(sum_floods(view.statuses), TrafficKind::kSyn, &Flood::kind) != 0;
-}
-
 // Adds the servers that report a probe to `reached_indexes`. Returns whether that includes all that can.
 bool update_reached_servers(const FleetView& view, std::set<size_t>& reached_indexes) {
   bool is_complete = true;
@@ -28,6 +24,10 @@ bool update_reached_servers(const FleetView& view, std::set<size_t>& reached_ind
 }
 
 }  // namespace
+
+bool has_syn_flood(const FleetView& view) {
+  return std::ranges::count(sum_floods(view.statuses), TrafficKind::kSyn, &Flood::kind) != 0;
+}
 
 bool has_answering_filter(const FleetView& view) {
   return std::ranges::any_of(view.statuses, [](const NodeStatus& status) {

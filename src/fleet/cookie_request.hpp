@@ -7,6 +7,11 @@
 
 namespace syntick {
 
+// With the baseline, a client that Linux has answered can repeat its SYN three times before a filter sees it.
+inline constexpr int64_t kLinuxHandshakeWaitMs = 2750;
+
+bool has_syn_flood(const FleetView& view);
+
 // True if a filter reports that it answers SYNs, instead of passing them on standby.
 bool has_answering_filter(const FleetView& view);
 

@@ -31,6 +31,7 @@ WatchDecisions Watch::update(const FleetView& view, const RouteStates& routes, c
                            .flood_events = flood_tracker_.update(view),
                            .is_cut_off = is_cut_off(view.statuses)};
   const bool are_cookies_refused = do_most_servers_refuse_cookies(view, probes);
+  if (are_cookies_refused) cookie_refusal_ms_ = view.monotonic_ms;
   for (size_t index = 0; index < records_.size(); ++index) {
     if (!view.statuses[index].node.is_filter) continue;
     update_record(view, index, routes);
@@ -56,6 +57,11 @@ WatchDecisions Watch::update(const FleetView& view, const RouteStates& routes, c
                (!record.is_backing_off || view.monotonic_ms - record.route_change_ms >= record.backoff_ms)) {
       decisions.restorations.push_back(name);
     }
+    // Cookies last for a slot, so not if they may have caused the ejection.
+    decisions.is_restoration_near |= record.state == RouteState::kEjected &&
+                                     record.compatibility == Compatibility::kCompatible &&
+                                     !view.statuses[index].is_on_standby && !record.is_backing_off &&
+                                     view.monotonic_ms - cookie_refusal_ms_ >= kBackoffResetMs;
   }
   return decisions;
 }

@@ -15,6 +15,7 @@ struct WatchDecisions {
   std::vector<std::string> restorations;
   std::vector<Flood> flood_events;
   bool is_cut_off = false;
+  bool is_restoration_near = false;  // of a filter that answers SYNs, so the servers should issue cookies too
 };
 
 class Watch {
@@ -45,6 +46,7 @@ class Watch {
 
   std::vector<FilterRecord> records_;  // indexed like the statuses
   FloodTracker flood_tracker_;
+  int64_t cookie_refusal_ms_ = kNeverMs;  // the last poll at which most servers refused cookies
   bool has_router_state_ = true;
 };
 

@@ -75,3 +75,18 @@ def test_filter_on_standby_leaves_the_handshakes_to_linux(tier):
     for command in ("insert", "remove"):
         tier.run_text(command)
         assert not any(request_page(tier, service) for service in SERVICES * 5)
+
+
+def test_watch_starts_cookies_for_a_restoration(tier):
+    host = tier.fleet.filter.host
+    host.namespace.run_command(SERVICE_ROUTE, "announce")
+    for action in ("insert", "eject"):
+        tier.router.namespace.run_command(*tier.router.filter_route, action, host.addresses[0])
+    tier.router.wait_for_filter_route(is_expected=False)
+    assert not any(request_page(tier, service) for service in SERVICES)
+    with tier.start_watch() as watch:
+        watch.wait_for_event("restored")
+    # No client has crossed the filter, so only `watch` can have started the cookies.
+    tier.router.namespace.run_command(*tier.router.filter_route, "eject", host.addresses[0])
+    tier.router.wait_for_filter_route(is_expected=False)
+    assert all(request_page(tier, service) for service in SERVICES * 5)
