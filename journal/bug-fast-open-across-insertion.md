@@ -6,6 +6,7 @@ A model review of the manual's limits found it.
 A second connection would deliver the request twice, so the server resets the client.
 
 **No fix was built.** Keeping the first connection needs its sequence numbers translated for life, which [was rejected](spliced-handshake.md). The wait of
-`insert` is meant for the SYNs that are repeated within 3.5 s.
+`insert` is meant for the SYNs that are repeated within 3.5 s. Linux repeats the SYN without its data and option, so this is the
+[unannounced insertion](bug-repeated-syn-across-operation.md#an-unannounced-insertion), and has the same remedies.
 
 **Test.** `test_fast_open_client_that_repeats_its_syn_is_served` is an expected failure.

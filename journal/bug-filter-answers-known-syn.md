@@ -13,7 +13,8 @@
 - **Rejected:** `recent_completions` as the table. It is indexed by the cookie, so it lacks Linux's handshakes, and forgets with the slot. Dropping the
   repeat would hang a client whose first SYN was lost behind the filter.
 - **Cost:** 4 MiB, and for each answered SYN two multiplications and one random cache line.
-- **Left:** a session that opened through another filter or none, or whose completion an overloaded filter did not validate.
+- **Left:** a session that opened through another filter or none, or whose completion an overloaded filter did not validate. If it has been idle since the filter
+  entered the path, the late SYN is all that the filter knows of it, and looks like a new client's. Only a filter that answers no SYN avoids that.
 - **Tests:** `test_end_of_standby` and `test_late_copy_of_a_sessions_syn_gets_no_syn_ack`, and `PassesTheRepeatsOfKnownSyns` for each transport.
   Two unit tests had sent the same SYN for a new connection, and now change its sequence number.
 

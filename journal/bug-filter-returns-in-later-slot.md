@@ -5,7 +5,6 @@
   A cut within one slot hung none.
 - **Cause:** the servers' hold ends with the slot, and Linux answers again. The router's restoration is then an
   [insertion without a wait](bug-repeated-syn-across-operation.md#left).
-- **Design, not built:** holding one more slot would cover only short outages, and keep cookies on for 70 s longer after each removal. To cover any
-  outage, a filter must pass SYNs for 3.5 s after it returns, and have the servers issue cookies meanwhile. It needs the routing daemon's state for
-  that, because it cannot tell a return from a pause in its traffic.
+- **Attempt:** a filter that [passes SYNs for 3.5 s after a silence](bug-repeated-syn-across-operation.md#an-unannounced-insertion) passes the test, but was not
+  merged. Holding one more slot would cover only short outages, and keep cookies on for 70 s longer after each removal.
 - **Test:** `test_return_of_a_filter_in_a_later_slot`, an expected failure.

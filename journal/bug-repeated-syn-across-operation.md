@@ -7,6 +7,8 @@
 - **Fix:** every change between Linux's numbers and cookies now happens where it costs nothing.
   - From Linux to cookies at a server, Linux's half-open socket answers the repeat. So `insert` first has the servers issue cookies, with
     probes that have another window scale, and waits 3.5 s. Under a flood they issue cookies already, and it does not wait.
+  - `watch` does the same before it restores a filter, which then takes 3.5 s instead of 2 without a flood. A wait of 2 s still reset 1 client of 665 in one run.
+    `test_watch_starts_cookies_for_a_restoration` checks the cookies, but not the wait.
   - From cookies to Linux, only at the end of a slot, where the cookie changes anyway. The new persistent map `held_slots` has each
     service's slot. A server starts a hold when it opens a filter's cookie, which also covers a filter's crash. `remove` sends the same probes,
     because a quiet service may have opened none.
@@ -33,11 +35,31 @@ A model tester of this fix found the first two, and the audit the third.
 
 - Under a flood `insert` waits only 0.5 s, so as not to delay the protection. That leaves a client of another, unflooded service exposed if it
   loses Linux's SYN-ACKs for longer.
-- An insertion by hand, by `watch`'s restoration or without probes has no such preparation. `syn_cookies = "always"` needs none.
+- An [unannounced insertion](#an-unannounced-insertion) has no such preparation. `syn_cookies = "always"` needs none. Nor has a restoration after an
+  ejection that cookies may have caused, because the hold would outlast a second ejection.
 - A filter that fails or returns to standby before a server has opened any of its cookies in that slot. Standby could resume only at the end of
   a slot, but `standby_hold_s` promises otherwise; that was not built.
 - A client that loses every SYN-ACK of Linux for over 3 s across `insert`.
 - A repeat across a change of the slot (`test_change_of_the_slot`, an expected failure). A node without state for each SYN computes the
   cookie from the SYN and the time. The cookie must expire, so for any SYN there is an instant at which it changes, and a repeat does not say when
-  the first SYN was sent. Staggering that instant by flow only moves it. Making the second number follow the first would satisfy conntrack
-  after a lost SYN-ACK, but not when the client acknowledges the first, and would make the cookie guessable.
+  the first SYN was sent. Staggering that instant by flow only moves it. Conntrack would accept both numbers if they were within
+  one window, at most 2^16. But then whoever has an expired cookie guesses the current one once in 2^16 attempts, where the brief allows 2^-24.
+
+## An unannounced insertion
+
+A filter sees no reply of a server, and a repeated SYN looks like a first one. So if Linux answers SYNs while there is no flood, a filter that answers the first
+SYN that it gets can give it a second number. The connection cannot survive that: the NAT follows the first SYN-ACK after the repeat, and the server never
+sees the client's ACK. One of the two premises must go.
+
+| Design | Result |
+|---|---|
+| Servers always issue cookies | `syn_cookies = "always"`. As the default, it would bring every limit of cookies into plain use. |
+| A filter passes SYNs below a rate | `standby_rate`. |
+| A filter passes SYNs for 3.5 s after 2.5 s without traffic, below 100,000 a second | Built for XDP: [filter-entry-wait.patch](filter-entry-wait.patch). Not merged. |
+
+With the patch, the tester's four trials failed 0 of 100 clients each, and `test_insertion_without_a_wait` and `test_return_of_a_filter_in_a_later_slot`
+passed. But a ready filter with little traffic then no longer answers SYNs, as the manual says that it does: 20 of 77 sampled tests failed. Merging it means
+changing that promise and those tests, for which there was no time. It does not cover a return to standby, or a flood of another service.
+
+Not built: the filter marks the SYNs that it passes, and a server answers a marked SYN with a cookie unless it has a socket for it. Clients would then
+always get a cookie behind a filter, and the server would learn of the filter before any completion. The mark is a message between nodes, against P6.

@@ -10,4 +10,7 @@ and for a full ring, which is why the rule does not apply at 1,500 and above.
 
 **Cost.** An overloaded veth with a small MTU is unready too.
 
+**Left.** The frames are lost until the ejection. The card or the router drops them before any program of the filter runs, and a session keeps the MSS that it
+negotiated before the insertion, so only a larger MTU or leaving the path helps.
+
 **Test.** `test_frames_above_a_small_mtu_are_reported` in tests/linux/test_xdp_interface.py.
