@@ -11,7 +11,6 @@ import pytest
 from scapy.layers.inet import TCP
 
 from harness.frames import accept_xdp_frames
-from support.foreign_programs import XDP_FLAGS, attach_xdp_program
 from support.foreign_programs import XDP_DROP, XDP_FLAGS, attach_xdp_program
 from support.frames import FILTER_INTERFACE, ROUTER_INTERFACE, FilterLink
 from support.known_issues import BrokenPromiseError, check_promise
