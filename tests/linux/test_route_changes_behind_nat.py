@@ -7,7 +7,7 @@ import pytest
 
 from harness.admin import parse_endpoint
 from linux.fleet import SERVICE_ROUTE
-from linux.network import SERVICE_PORT, SERVICES
+from linux.network import NODE_INTERFACE, SERVICE_PORT, SERVICES
 from support.filter_tier import FilterTier
 from support.kernel_host import open_connection
 from support.linux_clients import ClientStream, collect_results, has_cookie
@@ -80,11 +80,14 @@ def test_filter_on_standby_leaves_the_handshakes_to_linux(tier):
 def test_watch_starts_cookies_for_a_restoration(tier):
     host = tier.fleet.filter.host
     host.namespace.run_command(SERVICE_ROUTE, "announce")
-    for action in ("insert", "eject"):
-        tier.router.namespace.run_command(*tier.router.filter_route, action, host.addresses[0])
-    tier.router.wait_for_filter_route(is_expected=False)
-    assert not any(request_page(tier, service) for service in SERVICES)
+    tier.router.namespace.run_command(*tier.router.filter_route, "insert", host.addresses[0])
+    tier.router.wait_for_filter_route(is_expected=True)
     with tier.start_watch() as watch:
+        host.namespace.run_ip(f"link set {NODE_INTERFACE} mtu 1400")
+        watch.wait_for_event("ejected")
+        tier.router.wait_for_filter_route(is_expected=False)
+        assert not any(request_page(tier, service) for service in SERVICES)
+        host.namespace.run_ip(f"link set {NODE_INTERFACE} mtu 1500")
         watch.wait_for_event("restored")
     # No client has crossed the filter, so only `watch` can have started the cookies.
     tier.router.namespace.run_command(*tier.router.filter_route, "eject", host.addresses[0])
