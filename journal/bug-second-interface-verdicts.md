@@ -11,10 +11,8 @@ Test: `InsertFailsIfSomeCompletionsMissTheServersProgramAndAreReset`.
 problem for its whole lifetime. The problem now ends when that interface has a process again.
 Test: `test_server_is_not_ready_while_connections_bypass_its_interface`.
 
-**Open: in the first case, the server itself stays ready.** It reports a bypass only while its own interface gets no handshake.
-`test_server_is_not_ready_while_some_cookies_bypass_its_interface` is an expected failure.
-
-Without that condition the test passed, but a local container's connections to the service made a healthy server unready. `insert` refuses an
-unready server, so the attempt was undone. The `sk_lookup` program sees no TCP header, and so cannot tell such a SYN from a filter's completion.
-A fix that was not built: after a lookup on another interface, sample that interface's ACKs for the service, and report a bypass
-if one has a valid cookie that the steering program has not seen.
+**In the first case, the server itself stayed ready.** It reported a bypass only while its own interface got no handshake. Without that condition,
+a local container's connections made a healthy server unready, because the `sk_lookup` program sees no TCP header.
+After a handshake on another interface, a tcx program there now saves each ACK's numbers for that lookup. The server reports a bypass if
+an ACK that found no connection has a valid cookie. The program costs two header reads for each packet of that interface, and ends with the process.
+Test: `test_server_is_not_ready_while_some_cookies_bypass_its_interface`.

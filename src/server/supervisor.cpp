@@ -148,7 +148,7 @@ Problems Supervisor::check_host(const LiveKeys& keys) try {
     log_info("attached to interface {}", interface_.name);
   }
   test_services(report, keys);
-  bypass_monitor_.add_problems(config->services, report);
+  bypass_monitor_.add_problems(config->services, keys, report);
   update_policies(report);
   return report.list_all_problems();
 } catch (const std::system_error& error) {

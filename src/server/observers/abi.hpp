@@ -7,11 +7,20 @@
 
 namespace syntick::server {
 
+struct AckSample {
+  Flow flow;
+  uint32_t sequence;
+  uint32_t acknowledgement;
+};
+
 // Where a service's handshakes have arrived since the process last cleared this.
 struct Arrivals {
   uint32_t has_own_arrival;  // on the server's interface
   uint32_t other_interface_index;
   Address other_source;  // of the first handshake on that interface
+  // An ACK without a connection on another interface. The index is written last.
+  AckSample ack;
+  uint32_t ack_interface_index;
 };
 
 struct BypassState {

@@ -140,7 +140,6 @@ def test_server_is_not_ready_while_connections_bypass_its_interface(testbed, add
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="arrivals on its own interface hide a bypass")
 @pytest.mark.parametrize("mode", ["filter"])
 def test_server_is_not_ready_while_some_cookies_bypass_its_interface(testbed):
     bypassing_ports = range(20_000, 30_000)
