@@ -13,6 +13,7 @@ constexpr uint32_t kMaxUpcallBatchSize = 64;
 constexpr int64_t kWorkerPollIntervalMs = 10;
 // Lets 8,000 forgotten sessions queue for a search at once.
 constexpr uint32_t kSearchBurstMs = 2500;
+constexpr size_t kMaxDroppedAckCount = 8192;
 
 }  // namespace
 
@@ -30,7 +31,8 @@ UpcallWorker::UpcallWorker(const Programs& programs, const Injector& injector, c
                handle_upcall(*reinterpret_cast<const Deferral*>(record.data()));
                return ++batch_size_ < kMaxUpcallBatchSize;
              }),
-      former_keys_(programs.get_key_histories()) {
+      former_keys_(programs.get_key_histories()),
+      dropped_acks_(kMaxDroppedAckCount) {
   update_keys(get_boot_time_ms());  // before this process replaces its predecessor's lease
 }
 
@@ -53,9 +55,11 @@ void UpcallWorker::run(WorkerContext& context) {
     const int64_t now_ms = get_boot_time_ms();
     if (std::atomic_ref(state.heartbeat_ms).exchange(now_ms, std::memory_order_relaxed) != now_ms)
       track_own_handshakes(now_ms);
+    const LiveKeys previous_keys = keys_;
     update_keys(now_ms);
     batch_size_ = 0;
     queue_.read_records();
+    if (keys_ != previous_keys) submit_dropped_completions(now_ms);
     // In the order of urgency.
     if (batch_size_ == kMaxUpcallBatchSize || submit_due_segments(now_ms) || run_search(now_ms)) continue;
     const int64_t timeout_ms = std::min(deferral_handler_.get_next_due_ms().value_or(INT64_MAX) - now_ms,
@@ -85,6 +89,11 @@ void UpcallWorker::handle_upcall(const Deferral& deferral) {
   const DeferralHandler::Result result =
       deferral_handler_.handle_segment(deferral, keys_, get_boot_time_ms());
   if (result.is_probe_due) inject_segment(deferral, Stage::kProbe);
+  // A revoked completion needs no search, and a client that waits for a greeting never repeats it.
+  if ((result.reason == Reason::kUnknownSegment || result.reason == Reason::kSearchBudgetExhausted) &&
+      is_bare_ack(deferral.segment) && former_keys_.is_revoked(deferral.make_public_segment())) {
+    return apply_decision(deferral, Reason::kDeadSession);
+  }
   if (result.reason != Reason::kUnknownSegment) return apply_decision(deferral, result.reason);
   if (searches_.push_segment(deferral)) return;
   apply_decision(deferral, deferral.retransmission.is_stream_head ? Reason::kDeadSession
@@ -127,6 +136,8 @@ bool UpcallWorker::run_search(int64_t now_ms) {
 }
 
 void UpcallWorker::apply_decision(const Deferral& deferral, Reason reason) {
+  if (reason == Reason::kSearchBudgetExhausted && is_bare_ack(deferral.segment))
+    dropped_acks_[dropped_ack_count_++ % kMaxDroppedAckCount] = deferral;
   // The program counts these.
   if (reason == deferral.reason) return;
   if (reason == Reason::kRefused) return inject_segment(deferral, Stage::kRefuse);
@@ -140,13 +151,26 @@ void UpcallWorker::apply_decision(const Deferral& deferral, Reason reason) {
         deferral, former_keys_.is_revoked(deferral.make_public_segment()) ? Stage::kRefuse : Stage::kDeliver);
 }
 
+// In an ACK flood, a completion whose key is about to arrive may not be held.
+void UpcallWorker::submit_dropped_completions(int64_t now_ms) {
+  for (Deferral& deferral : dropped_acks_) {
+    Handshake handshake;
+    if (deferral.reason == Reason::kUnknownSegment && now_ms - deferral.time_ms < kKeyGraceMs &&
+        validate_completion(keys_, deferral.make_public_segment(), handshake)) {
+      inject_segment(std::exchange(deferral, {}), Stage::kResubmit);
+    }
+  }
+}
+
 void UpcallWorker::track_own_handshakes(int64_t now_ms) {
-  const uint64_t count = programs_.sum_counts([](CpuCounts& counts) -> auto& {
-    return counts.linux_connections;
-  }) + programs_.sum_counts([](CpuCounts& counts) -> auto& {
-    return counts.outcomes[static_cast<size_t>(Outcome::kSynAnswered)];
-  });
-  if (std::exchange(own_handshake_count_, count) != count) deferral_handler_.record_own_handshake(now_ms);
+  const uint64_t connection_count = programs_.sum_counts(&CpuCounts::cookie_connections);
+  const uint64_t cookie_count = programs_.sum_counts(
+      [](CpuCounts& counts) -> auto& { return counts.outcomes[static_cast<size_t>(Outcome::kSynAnswered)]; });
+  // Health checks reach a server directly, even behind a filter.
+  const bool is_behind_filter = filter_evidence_.update_counts(cookie_count, connection_count, now_ms);
+  const uint64_t count = programs_.sum_counts(&CpuCounts::linux_connections) + cookie_count;
+  if (std::exchange(own_handshake_count_, count) != count && !is_behind_filter)
+    deferral_handler_.record_own_handshake(now_ms);
 }
 
 void UpcallWorker::inject_segment(const Deferral& deferral, Stage stage) {

@@ -5,6 +5,7 @@
 #include "admission/former_keys.hpp"
 #include "keyring/reader.hpp"
 #include "node/worker_context.hpp"
+#include "server/filter_evidence.hpp"
 #include "server/injector.hpp"
 #include "server/programs.hpp"
 #include "server/ring_reader.hpp"
@@ -33,6 +34,7 @@ class UpcallWorker {
   bool run_search(int64_t now_ms);
   void provide_expired_key(const Deferral& deferral, int64_t now_ms);
   void apply_decision(const Deferral& deferral, Reason reason);
+  void submit_dropped_completions(int64_t now_ms);
   void track_own_handshakes(int64_t now_ms);
   void inject_segment(const Deferral& deferral, Stage stage);
 
@@ -47,7 +49,10 @@ class UpcallWorker {
   LiveKeys keys_{};  // the program's
   FormerKeys former_keys_;
   uint32_t batch_size_ = 0;
+  std::vector<Deferral> dropped_acks_;  // a ring of the last bare ACKs that got no search
+  uint64_t dropped_ack_count_ = 0;
   uint64_t own_handshake_count_ = 0;
+  FilterEvidence filter_evidence_;
   uint64_t invalid_completion_count_ = 0;
   int64_t flood_sample_ms_ = 0;  // when that was read
   bool is_flooded_ = false;

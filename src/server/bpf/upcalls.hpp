@@ -7,6 +7,7 @@
 #include "server/bpf/frames.hpp"
 #include "server/bpf/leased_keys.hpp"
 #include "server/bpf/records.hpp"
+#include "server/bpf/revoked_keys.hpp"
 
 namespace syntick::server {
 
@@ -20,9 +21,7 @@ struct UpcallQueue {
 SYNTICK_BPF_MAP UpcallQueue upcalls{};
 SYNTICK_BPF_PERSISTENT(upcalls);
 
-// Only the process uses these.
-SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, KeyHistories, 1, BPF_F_MMAPABLE> key_histories{};
-SYNTICK_BPF_PERSISTENT(key_histories);
+// Only the process uses it.
 SYNTICK_BPF_MAP bpf::ShardedMap<HeldSegments> overflow_shards{};
 SYNTICK_BPF_PERSISTENT(overflow_shards);
 
@@ -169,6 +168,10 @@ SYNTICK_BPF_FUNCTION int sample_unknown_segment(__sk_buff* packet) {
     context.count_packet(Reason::kAwaitingKey);
     return kDrop;
   }
+  // A client that waits for a greeting never repeats its ACK.
+  if (is_bare_ack(scratch.segment) && has_revoked_cookie(is_process_running(context)) &&
+      !is_translated_flow(packet))
+    return kMustRefuse;
   context.count_packet(retransmission.is_stream_head ? Reason::kDeadSession : Reason::kSearchBudgetExhausted);
   return retransmission.is_stream_head ? request_reset(scratch) : kDrop;
 }

@@ -2,6 +2,7 @@
 
 import ipaddress
 import itertools
+import shutil
 import signal
 import socket
 import time
@@ -13,6 +14,7 @@ from support.fleet import wait_for_generation
 from support.foreign_programs import TCX_DROP, attach_tcx_program
 from support.kernel_host import GATEWAY_IPV4, INTERFACE, SERVICE_IPV4, SERVICE_PORT, Application, KernelHost
 from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
+from support.processes import run_syntick
 from support.routed_host import SERVICE_ADDRESSES, STATEFUL_FIREWALL, get_network_statistics, load_ruleset
 from support.scripted_tcp import Connector, PortDemultiplexer, get_payload
 from support.waiting import TIMEOUT_S, wait_until
@@ -24,6 +26,7 @@ pytestmark = [pytest.mark.root, pytest.mark.slow]
 # Twice the time for which a completion waits for its key.
 HANG_TIMEOUT_S = 10
 SO_SNDBUFFORCE = 32
+SO_RCVBUFFORCE = 33
 FIN_AND_ACK = 0x11
 # if (skb->tc_index == kStageBase + Stage::kConfirm) return TCX_DROP
 DROP_CONFIRMING_COPIES = [(0x61, 0x12, 44, 0), (0x55, 0x02, 2, 0xf903),
@@ -61,7 +64,7 @@ def test_request_is_served_once_if_a_server_cannot_transmit(
     check_promise(served_count == 1, f"{served_count=}")
 
 
-@parametrize_trigger("has_ack_flood", BrokenPromiseError, "a bare ACK is dropped without a search budget")
+@pytest.mark.parametrize("has_ack_flood", [False, True])
 def test_client_with_a_revoked_cookie_is_reset_in_an_ack_flood(host, keyring_path, has_ack_flood):
     host.start_application("greeting")
     node, link = host.start_server(), host.open_link()
@@ -71,6 +74,7 @@ def test_client_with_a_revoked_cookie_is_reset_in_an_ack_flood(host, keyring_pat
     wait_for_generation(node, 2)
     wait_for_lease_renewal()
     if has_ack_flood:
+        link.socket.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 25)  # the forged ACKs get resets too
         for port in range(30_000, 46_000):  # twice the burst of the search budget
             forged_ack["TCP"].sport = port
             link.send_packets(forged_ack)
@@ -79,9 +83,8 @@ def test_client_with_a_revoked_cookie_is_reset_in_an_ack_flood(host, keyring_pat
         check_served_or_reset(connector.server_link, completion.sport)
 
 
-@parametrize_trigger("has_health_checks", BrokenPromiseError, "the firewall drops it as a dead session")
-def test_completion_before_its_key_is_answered_behind_a_stateful_firewall(
-        host, nodes, keyring_path, has_health_checks):
+def check_completion_before_its_key(host, nodes, keyring_path, has_health_checks, has_filter_client=False,
+                                    forged_ack_count=0):
     def send_health_check():
         if has_health_checks:
             connector.request_cookie()
@@ -94,20 +97,44 @@ def test_completion_before_its_key_is_answered_behind_a_stateful_firewall(
 
     next_path = create_next_keyring(keyring_path)
     host.start_application()
-    host.start_server(keyring=next_path)
-    completion = create_connector(host.open_link()).request_cookie(port=10_000).make_segment()
+    issuer_path = shutil.copy(keyring_path, keyring_path.with_name("issuer.toml"))
+    issuer, connector = host.start_server(keyring=issuer_path), create_connector(host.open_link())
+    old_completions = [connector.request_cookie(port=port).make_segment() for port in range(10_001, 10_051)]
+    install_keyring(next_path, issuer_path)
+    wait_for_generation(issuer, 2)
+    completion = connector.request_cookie(port=10_000).make_segment()
     host = host.enter_context(KernelHost(nodes, keyring_path))
     load_ruleset(host.server, STATEFUL_FIREWALL)
     host.server.set_sysctl(*STRICT_TRACKING)
     host.start_application("greeting")
     node, connector = host.start_server(), create_connector(host.open_link())
+    if has_filter_client:
+        connector.server_link.send_packets(*old_completions)
     for _ in range(20):
         send_health_check()
-    connector.server_link.send_packets(completion)
+    forged_acks = [completion.copy() for _ in range(forged_ack_count)]
+    for port, forged_ack in enumerate(forged_acks, 30_000):
+        forged_ack["TCP"].sport = port
+    connector.server_link.send_packets(*forged_acks, completion)
     wait_until(poll_decision, "a decision on the completion")
     install_keyring(next_path, keyring_path)
     wait_for_generation(node, 2)
     check_served_or_reset(connector.server_link, completion.sport)
+
+
+@parametrize_trigger("has_health_checks", BrokenPromiseError, "the firewall drops it as a dead session")
+def test_completion_before_its_key_is_answered_behind_a_stateful_firewall(
+        host, nodes, keyring_path, has_health_checks):
+    check_completion_before_its_key(host, nodes, keyring_path, has_health_checks)
+
+
+def test_health_checks_behind_a_filter_do_not_end_the_wait_for_a_key(host, nodes, keyring_path):
+    check_completion_before_its_key(host, nodes, keyring_path, has_health_checks=True, has_filter_client=True)
+
+
+def test_completion_before_its_key_is_answered_without_a_search_budget(host, nodes, keyring_path):
+    run_syntick("keys", "init", "--keyring", path := keyring_path.with_name("wide.toml"), "--window", 65535)
+    check_completion_before_its_key(host, nodes, path, has_health_checks=False, forged_ack_count=4000)
 
 
 @pytest.mark.parametrize("is_in_window, is_abandoned", [(False, False), (True, False), (True, True)])
