@@ -540,3 +540,13 @@ def test_a_node_with_a_second_ipv6_prefix_announces_both_addresses(network, laun
     wait_until(router.count_filter_routes, "the router has a route to the filter")
     time.sleep(2)
     assert router.count_filter_routes() == len(SERVICE_ADDRESSES)
+
+
+def test_filter_route_finds_the_routes_of_a_table_that_has_a_name(network):
+    gateway = network.filter.addresses[0]
+    network.router.run_ip(f"route add {SERVICE_ADDRESSES[0]} via {gateway} table 100 protocol bird")
+    path = EXAMPLE_DIRECTORY / "filter-route"
+    script = f"import runpy; print(*runpy.run_path('{path}')['read_kernel_gateways']())"
+    assert network.router.run_command("unshare", "--mount", "sh", "-ec", """
+        mount -t tmpfs tmpfs /etc; mkdir /etc/iproute2; echo 100 filters > /etc/iproute2/rt_tables
+        /usr/bin/python3 -c "$0" """, script) == f"{gateway}\n"
