@@ -310,3 +310,19 @@ def test_loss_of_a_filter_that_reads_an_activation_one_slot_later(relayed_testbe
     wait_for_filter_generation(testbed, 3)
     with check_repeated_syns(testbed):
         testbed.remove_filter()
+
+
+@pytest.mark.xfail(strict=True, raises=SequenceMismatchError, reason="the nodes issue with different keys")
+@pytest.mark.parametrize("mode", ["always"])
+def test_loss_of_a_filter_that_has_missed_an_activation(relayed_testbed, tmp_path):
+    testbed = relayed_testbed
+    run_syntick("keys", "stage", "--keyring", testbed.keyring_path, "--no-inventory")
+    filter_keyring_path = shutil.copy(testbed.keyring_path, tmp_path / "filter-keyring.toml")
+    for step in ("activate", "retire"):
+        run_syntick("keys", step, "--keyring", testbed.keyring_path, "--no-inventory")
+    testbed.start_application()
+    testbed.start_syntick()
+    testbed.start_filter(filter_keyring_path)
+    testbed.insert_filter()
+    with check_repeated_syns(testbed):
+        testbed.remove_filter()
