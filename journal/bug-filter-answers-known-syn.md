@@ -26,3 +26,6 @@ core, as median (range), and include the filter's other fixes.
 | XDP, one frame per SYN on a veth | 2.98 (2.51 to 3.01) | 1.91 (1.48 to 2.17) |
 | Tunnel, one packet per datagram, 128 datagrams per send | 8.95 (8.84 to 9.14) | 8.91 (7.73 to 8.98) |
 | Tunnel, 24 packets per datagram, 44 datagrams per send | 18.2 (17.8 to 18.4) | 15.5 (13.7 to 16.6) |
+
+`few-tuples.toml` used 2.8 of its three tunnel workers' cores on a031130. With the table it needs all three, sheds 1 to 2% of its 15 M SYN/s, and
+[fails at full size](bug-tunnel-workers-reorder-flow.md) on that machine. The scenario is unchanged.

@@ -58,8 +58,8 @@ sees the client's ACK. One of the two premises must go.
 | A filter passes SYNs for 3.5 s after 2.5 s without traffic, below 100,000 a second | Built for XDP: [filter-entry-wait.patch](filter-entry-wait.patch). Not merged. |
 
 With the patch, the tester's four trials failed 0 of 100 clients each, and `test_insertion_without_a_wait` and `test_return_of_a_filter_in_a_later_slot`
-passed. But a ready filter with little traffic then no longer answers SYNs, as the manual says that it does: 20 of 77 sampled tests failed. Merging it means
-changing that promise and those tests, for which there was no time. It does not cover a return to standby, or a flood of another service.
+passed. But a ready filter with little traffic then no longer answers SYNs, as the manual says that it does: 20 of 77 sampled tests failed. Every user would lose that promise, and a flood
+below that rate would reach the servers for 3.5 s, to protect an insertion that bypasses `insert`. So the attempt failed. It does not cover a return to standby, or a flood of another service.
 
 Not built: the filter marks the SYNs that it passes, and a server answers a marked SYN with a cookie unless it has a socket for it. Clients would then
 always get a cookie behind a filter, and the server would learn of the filter before any completion. The mark is a message between nodes, against P6.

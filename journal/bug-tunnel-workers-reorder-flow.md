@@ -1,12 +1,22 @@
-# Tunnel workers that shared a queue reordered a flow
+# Tunnel workers that share a queue reorder a flow
 
-A model reader of the manual found that one paragraph promised the order of passed packets and another denied it. After a pause of a filter
+Open. A model reader of the manual found that one paragraph promised the order of passed packets and another denied it. After a pause of a filter
 with four workers, packet 33 of a session returned before packet 0.
 
 **Cause.** An idle worker serves the socket of one whose queue delay exceeds 1 ms, and each sent what it had received as soon as it was done.
+TCP restores the order, so a session loses no byte.
 
-**Fix.** Each receive call on a socket takes a ticket. A worker answers its SYNs at once, and sends its passed packets when its ticket is current.
+**Failed attempt (656cc01, undone).** Each receive call on a socket took a ticket under a mutex. A worker answered its SYNs at once, and sent its passed
+packets when its ticket was current. A model tester saw 0 of 108,000 packets reordered, against 116 of 54,000 before. But the workers then waited for
+each other, and a flood from one tuple kept players out, which is worse. `lab/run lab/scenarios/few-tuples.toml` sends 15 M SYN/s to three workers, with
+one packet per datagram in segmented sends. Three runs each, alternating with a031130 on 32 EPYC vCPUs:
 
-**Cost.** A mutex for each receive call. Workers that share a socket copy from it one at a time, and wait for one that the scheduler has preempted.
+| | Million SYN/s answered, at the peak | Players answered in 3 s | Verdicts |
+|---|---|---|---|
+| a031130 | 15.0 to 15.1 | 100% | 6 passed |
+| 959934e, before the attempt | 14.7 (14.7 to 14.8) | 99.94% (99.83 to 99.95) | [2 failed](bug-filter-answers-known-syn.md), 1 invalid |
+| With tickets | 7.5 (4.3 to 8.2) | 94.7% (88.1 to 96.3) | 2 failed, 1 invalid |
 
-**Test.** `test_workers_that_share_a_long_queue_keep_the_order_of_a_flow` in tests/system/test_filter.py failed in 3 of 3 runs without the fix.
+Without the mutex, nothing tells in which order two concurrent `recvmmsg()` calls took their datagrams.
+
+**Test.** `test_flow_keeps_its_order_in_a_long_queue` is an expected failure.

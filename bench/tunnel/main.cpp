@@ -53,15 +53,13 @@ double measure_filter(const PackedSends& sends) {
   const UdpSocket socket = open_loopback_socket();
   TunnelPort port(socket, {.peers = {}, .datagrams_per_send = sends.datagrams_per_send});
   Filter filter(get_services());
-  OrderedForwarder forwarder(port);
-  ForwardingOrder order;
   const auto serve_datagrams = [&] {
     const Counter& total = port.get_counters().datagrams_received;
     const uint64_t previous_total = total.get();
-    if (!forwarder.receive_datagrams(socket, order)) return 0U;
+    if (!port.receive_datagrams()) return 0U;
     const int64_t now_ns = get_monotonic_ns();
     filter.update_load(now_ns, port.get_reader().measure_queue(now_ns));
-    filter_received_packets(port, forwarder, filter, kKeys);
+    filter_received_packets(port, filter, kKeys);
     return static_cast<uint32_t>(total.get() - previous_total);
   };
   return measure_rate({socket, serve_datagrams, is_valid_syn_ack}, sends, kRunDuration);

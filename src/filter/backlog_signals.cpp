@@ -9,7 +9,6 @@ namespace syntick {
 BacklogSignals::BacklogSignals(std::span<const UdpSocket> sockets)
     : sockets_(sockets),
       is_backlogged_(sockets.size()),
-      orders_(sockets.size()),
       backlog_count_(check_system_call(eventfd(0, EFD_SEMAPHORE | EFD_NONBLOCK | EFD_CLOEXEC),
                                        "cannot create an eventfd")) {}
 

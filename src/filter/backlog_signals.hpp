@@ -4,7 +4,6 @@
 #include <atomic>
 #include <span>
 
-#include "filter/ordered_forwarder.hpp"
 #include "tunnel/udp_socket.hpp"
 
 namespace syntick {
@@ -18,17 +17,12 @@ class BacklogSignals {
   void set_backlogged(uint32_t worker_index, bool is_backlogged);
   // The socket of a backlogged worker, or nullptr. Searches from the one after `worker_index`.
   const UdpSocket* find_backlogged_socket(uint32_t worker_index) const;
-  const UdpSocket& get_socket(uint32_t worker_index) const { return sockets_[worker_index]; }
-  ForwardingOrder& get_order(const UdpSocket& socket) {
-    return orders_[static_cast<size_t>(&socket - sockets_.data())];
-  }
   // Readable while any worker is backlogged.
   int get_descriptor() const { return backlog_count_.get(); }
 
  private:
   std::span<const UdpSocket> sockets_;
   std::vector<std::atomic<bool>> is_backlogged_;
-  std::vector<ForwardingOrder> orders_;
   FileDescriptor backlog_count_;  // an eventfd semaphore
 };
 

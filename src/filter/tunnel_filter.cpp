@@ -6,6 +6,16 @@
 namespace syntick {
 namespace {
 
+void write_passed_packets(TunnelWriter& writer, uint32_t destination, std::span<const PacketView> packets,
+                          const BatchResult& result) {
+  for (const uint16_t index : std::span(result.other_indexes, result.other_count)) {
+    if (get_verdict(result.outcomes[index]) != Verdict::kPass) continue;
+    writer.forward_packet(destination, packets[index]);
+    // A truncated packet for another address passes too, and must not swallow the next one.
+    if (!is_whole_packet(packets[index])) writer.end_datagram(destination);
+  }
+}
+
 void write_replies(TunnelWriter& writer, uint32_t destination, const BatchResult& result,
                    uint32_t packet_count) {
   static constexpr auto kAllIndexes = [] {
@@ -24,15 +34,14 @@ void write_replies(TunnelWriter& writer, uint32_t destination, const BatchResult
 
 }  // namespace
 
-void filter_received_packets(TunnelPort& port, OrderedForwarder& forwarder, Filter& filter,
-                             const LiveKeys& keys) {
+void filter_received_packets(TunnelPort& port, Filter& filter, const LiveKeys& keys) {
   while (const TunnelBatch* batch = port.read_batch()) {
     const BatchResult& result = filter.process_batch(batch->packets, keys);
-    forwarder.write_passed_packets(*batch, result);
     const uint32_t destination = port.find_destination(batch->peer);
+    write_passed_packets(port.get_writer(), destination, batch->packets, result);
     write_replies(port.get_writer(), destination, result, static_cast<uint32_t>(batch->packets.size()));
   }
-  forwarder.flush_packets();
+  port.flush_packets();
 }
 
 }  // namespace syntick

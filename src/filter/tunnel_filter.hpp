@@ -2,13 +2,12 @@
 #pragma once
 
 #include "filter/filter.hpp"
-#include "filter/ordered_forwarder.hpp"
+#include "tunnel/tunnel_port.hpp"
 
 namespace syntick {
 
-// Runs `filter` on the packets of the forwarder's last receive_datagrams(), and sends each reply and passed
-// packet to the peer that it came from. Never allocates or throws.
-void filter_received_packets(TunnelPort& port, OrderedForwarder& forwarder, Filter& filter,
-                             const LiveKeys& keys);
+// Runs `filter` on the packets of the port's last receive_datagrams(), and sends each reply and passed
+// packet to the peer that it came from. Never allocates, locks or throws.
+void filter_received_packets(TunnelPort& port, Filter& filter, const LiveKeys& keys);
 
 }  // namespace syntick

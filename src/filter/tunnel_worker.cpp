@@ -12,25 +12,25 @@ void TunnelWorker::run(WorkerContext& context) {
 }
 
 bool TunnelWorker::serve_own_queue() {
-  const UdpSocket& socket = backlogs.get_socket(index);
-  if (!forwarder.receive_datagrams(socket, backlogs.get_order(socket))) {
+  if (!port.receive_datagrams()) {
     backlogs.set_backlogged(index, false);
     return false;
   }
   const int64_t now_ns = get_monotonic_ns();
   filter.update_load(now_ns, port.get_reader().measure_queue(now_ns));
   backlogs.set_backlogged(index, filter.is_backlogged());
-  filter_received_packets(port, forwarder, filter, keys.get_live_keys(get_unix_time_ms()));
+  filter_received_packets(port, filter, keys.get_live_keys(get_unix_time_ms()));
   return true;
 }
 
+// This can reorder a flow's packets, which costs less than the SYNs that the other worker would shed.
 bool TunnelWorker::serve_backlogged_queue() {
   const UdpSocket* socket = backlogs.find_backlogged_socket(index);
-  if (socket == nullptr || !forwarder.receive_datagrams(*socket, backlogs.get_order(*socket))) return false;
+  if (socket == nullptr || !port.get_reader().receive_datagrams(*socket)) return false;
   // Only the socket's own worker tracks its delay and drops. An overflow also shows in the fill ratio.
   filter.update_load(get_monotonic_ns(),
                      {.fill_share = socket->read_receive_buffer().get_fill_share(), .is_drained = false});
-  filter_received_packets(port, forwarder, filter, keys.get_live_keys(get_unix_time_ms()));
+  filter_received_packets(port, filter, keys.get_live_keys(get_unix_time_ms()));
   return true;
 }
 

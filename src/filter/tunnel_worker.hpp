@@ -15,7 +15,6 @@ struct TunnelWorker {
   Filter& filter;
   BacklogSignals& backlogs;
   KeyReader keys;
-  OrderedForwarder forwarder{port};
 
   // Returns when the node stops.
   void run(WorkerContext& context);

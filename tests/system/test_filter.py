@@ -10,6 +10,7 @@ import pytest
 from scapy.layers.inet import ICMP, IP, TCP, UDP
 
 from harness.admin import parse_endpoint
+from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.lab_programs import SynFlood
 from support.processes import NodeLauncher, run_syntick
 from support.tunnel import CLIENT_IPV4, make_reply, make_syn, split_datagram
@@ -140,26 +141,30 @@ def test_every_worker_answers(nodes, connect_tunnel, listen):
     assert count_outcomes(node) == {"syn_answered": 30}
 
 
-def test_workers_that_share_a_long_queue_keep_the_order_of_a_flow(nodes, connect_tunnel):
-    node = nodes.start_filter("--workers", 4)
-    tunnel = connect_tunnel(node)
-    syn_ack = tunnel.exchange_packet(make_syn(IPV4_SERVICE))
+@pytest.mark.slow
+@parametrize_trigger("has_idle_workers", BrokenPromiseError, "idle workers serve a long queue in parallel")
+def test_flow_keeps_its_order_in_a_long_queue(nodes, connect_tunnel, has_idle_workers):
+    node = nodes.start_filter("--workers", 4 if has_idle_workers else 1)
+    syn_ack = connect_tunnel(node).exchange_packet(make_syn(IPV4_SERVICE))
     *segments, last_segment = (bytes(make_reply(syn_ack, b"%04d" % index)) for index in range(401))
     dropped_packets = edit_syn(TCP, flags="SF") * 1000
 
-    node.process.send_signal(signal.SIGSTOP)
-    os.waitid(os.P_PID, node.process.pid, os.WSTOPPED)
-    for segment in segments:
-        tunnel.send_packets(segment, dropped_packets)
-    node.process.send_signal(signal.SIGCONT)
+    for _ in range(10):  # the scheduler may keep the order in one round
+        tunnel = connect_tunnel(node)
+        node.process.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, node.process.pid, os.WSTOPPED)
+        for segment in segments:
+            tunnel.send_packets(segment, dropped_packets)
+        node.process.send_signal(signal.SIGCONT)
 
-    indexes = []
-    while not (packet := tunnel.receive_packet(0.1)) or bytes(packet) != last_segment:
-        if packet:
-            indexes.append(segments.index(bytes(packet)))
-        else:
-            tunnel.send_packets(last_segment)
-    assert len(indexes) > 1 and indexes == list(range(len(indexes)))  # a small queue drops the last ones
+        indexes = []
+        while not (packet := tunnel.receive_packet(0.1)) or bytes(packet) != last_segment:
+            if packet:
+                indexes.append(segments.index(bytes(packet)))
+            else:
+                tunnel.send_packets(last_segment)
+        assert len(indexes) > 1
+        check_promise(indexes == sorted(indexes), f"the segments returned in the order {indexes}")
 
 
 def test_unlisted_peer_gets_no_answer(nodes, connect_tunnel):
