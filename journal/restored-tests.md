@@ -15,3 +15,5 @@ A model reviewer compared the tests with their history, and found failing runs t
 
 `overload.toml` still does not score the success of new players during the flood. Their SYNs look like the flood's, so a filter at twice its capacity
 must refuse about half of them. None may be half-accepted, and `overload-recovery.toml` scores them from 1 s after the flood.
+
+Two faults had left CI, and are back: a partition during a rotation on Linux nodes, and a rotation whose keyrings are on a disk.

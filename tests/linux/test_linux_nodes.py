@@ -34,9 +34,9 @@ lab = {{ packets_per_datagram = 20, router_round_us = 1000 }}
 """
 
 
-def run_scenario(directory, *arguments):
+def run_scenario(directory, *arguments, scenario=SCENARIO):
     """The descriptor limit is below a server's sessions, so its application needs several processes."""
-    (directory / "scenario.toml").write_text(SCENARIO)
+    (directory / "scenario.toml").write_text(scenario)
     result = run_command("prlimit", "--nofile=256", REPOSITORY_ROOT / "lab/run", directory / "scenario.toml",
                          "--nodes=linux", *arguments, "--output", directory,
                          expected_code=None, timeout_s=300)
@@ -60,6 +60,14 @@ def test_sessions_survive_killed_daemons_and_a_destroyed_filter(tmp_path, server
     assert ("xdp_active" in counters["server"]) == (servers == "xdp")
     names = [note.partition(":")[0] for note in report["settings"]["not_applicable"]]
     assert names == ["limit_cpu server 0 (0.1) at 1 s", "fleet.max_connections", "Linux's own handshake"]
+
+
+@pytest.mark.slow
+def test_partition_and_wrong_clock_block_a_rotation_and_harm_no_other_server(tmp_path):
+    report = run_scenario(tmp_path, "--scale=0.004", "--set=fleet.servers=8",
+                          "--set=lab.router_round_us=1000",
+                          scenario=(REPOSITORY_ROOT / "lab/scenarios/rotation-blocked.toml").read_text())
+    assert [report["promises"][name]["verdict"] for name in ("P1", "P4")] == ["held"] * 2
 
 
 @pytest.mark.slow

@@ -16,7 +16,7 @@ BPF_MATRIX_MODULES = {f"test_kernel_{name}" for name in (
 # Patterns of test ids, longest test first. A long test that starts last keeps every other worker idle.
 LONGEST_TESTS = [
     "test_older_kernel.py", "test_fleet_scale.py*600", "scaled_down?large-fleet", "scaled_down?rotation",
-    "scaled_down?forged-completions", "a_billion_syns", "scaled_down?faults-at-peak",
+    "scaled_down?forged-completions", "a_billion_syns", "scaled_down?faults-at-peak", "block_a_rotation",
     "does_not_depend_on_speed", "through_faults_of_the_router", "test_machines_that_run_apart",
     "test_package.py", "test_filter_faults.py", "test_routing_examples.py", "scaled_down",
     "test_the_loaded_program_passes", "test_rules_judge_and_count"]

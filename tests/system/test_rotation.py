@@ -1,8 +1,10 @@
 """`syntick keys` on real nodes."""
 
 import json
+import pathlib
 import shutil
 import signal
+import tempfile
 import time
 
 import pytest
@@ -49,6 +51,18 @@ def test_steps_keep_their_order_and_can_be_repeated(keyring_path):
     for generation, step in enumerate(STEPS[:3], start=2):
         assert [json.loads(run_step(step).stdout)["generation"] for _ in range(2)] == [generation] * 2
     assert "may be valid" in run_step("purge", expected_code=1).stderr
+
+
+@pytest.mark.slow
+def test_rotation_with_the_keyrings_on_a_disk(nodes):
+    """CI keeps the other tests' files in memory."""
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as directory:
+        fleet = Fleet(pathlib.Path(directory), nodes)
+        for name in ("filter1", "server1"):
+            fleet.start_node(name)
+        old_filter = fleet.start_outside_filter()
+        fleet.run_keys("rotate")
+        check_rotated(fleet, 5, old_filter)
 
 
 def test_rotation_changes_key_and_parameters_and_shows_no_secret(fleet):
