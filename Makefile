@@ -62,10 +62,10 @@ build-tests:
 	@$(CONFIGURE) -DBUILD_TESTING=ON
 	$(COMPILE) --target $(TEST_BUILD_TARGET)
 
-# The upgrade tests would otherwise compile it beside tests that run in real time.
+# The upgrade tests would otherwise compile them beside tests that run in real time.
 build-previous:
 	@$(INSTALL_PACKAGES) build test
-	PYTHONPATH=lab:tests $(PYTHON) -c 'from support import release; release.get_released_syntick()'
+	PYTHONPATH=lab:tests $(PYTHON) -c 'from support import release; release.build_releases()'
 
 test: TEST_BUILD_TARGET := test-programs
 test: test-unit test-processes
@@ -102,7 +102,7 @@ test-audit: build-tests build-previous
 	  --ignore tests/audit/test_promises.py
 
 # Downloads QEMU and the kernels once, into $SYNTICK_GUEST_CACHE or .cache/guests. CI=true fails on a skip.
-test-drivers: build-tests package-trixie
+test-drivers: build-tests build-previous package-trixie
 	CI=true $(PYTEST) --numprocesses $(LONG_TEST_JOBS) --tb=short tests/drivers
 
 fuzz:

@@ -13,4 +13,4 @@
   interface's](bug-replay-on-second-interface.md). A file or a pinned map would need someone to delete it. That keeps 32 MB and the network
   namespace for 220 s by default.
 - **Test.** `test_detach_outlasts_the_cookies_that_it_would_forget`, `test_emergency_rotation_does_not_end_the_drain`,
-  `test_replay_is_refused_after_a_forced_detach_and_a_start`.
+  `test_replay_is_refused_after_a_forced_detach_or_an_upgrade`.

@@ -4,10 +4,9 @@ import json
 
 import pytest
 
-from harness.frames import FrameFlood
 from harness.namespace import Namespace, add_veth
 from harness.plans import make_flood_plan
-from support.frames import FILTER_INTERFACE, ROUTER_INTERFACE, FilterLink
+from support.frames import FILTER_INTERFACE, FilterLink
 from support.processes import SYNTICK_LAB, NodeLauncher, run_command, run_syntick
 
 pytestmark = pytest.mark.root
@@ -18,8 +17,7 @@ def make_plan(kind="syn"):
 
 
 def run_flood(link, plan, keyring_path, shape=None):
-    with FrameFlood(link.router, SYNTICK_LAB, plan, "--interface", ROUTER_INTERFACE, "--workers", 4,
-                    "--gateway-mac", link.filter_mac, "--keyring", keyring_path) as flood:
+    with link.create_flood(plan, "--workers", 4, "--keyring", keyring_path) as flood:
         flood.send_command("shape", **shape or {})
         flood.start_flood()
         return flood.wait_for_event("finished")

@@ -9,12 +9,11 @@ import time
 import pytest
 from scapy.layers.inet import TCP
 
-from harness.frames import FrameFlood
 from harness.plans import make_flood_plan
 from support.forged_packets import forge_syns
-from support.frames import ROUTER_INTERFACE, FilterLink
-from support.processes import SYNTICK, SYNTICK_LAB, NodeLauncher, run_syntick
-from support.release import get_released_syntick
+from support.frames import FilterLink
+from support.processes import SYNTICK, NodeLauncher, run_syntick
+from support.release import LAST_RELEASE_COMMIT, get_released_syntick
 from support.tunnel import make_reply, make_syn, parse_packet
 from support.waiting import wait_until
 
@@ -43,8 +42,7 @@ def is_answered(link, syn=SYN):
 @contextlib.contextmanager
 def check_flood_is_answered(link, keyring_path):
     plan = make_flood_plan(NodeLauncher.SERVICES, 120, {"syn": 4000}, ipv6_fraction=0.3)
-    with FrameFlood(link.router, SYNTICK_LAB, plan, "--interface", ROUTER_INTERFACE, "--gateway-mac",
-                    link.filter_mac, "--keyring", keyring_path) as flood:
+    with link.create_flood(plan, "--keyring", keyring_path) as flood:
         flood.start_flood()
         yield
         report = flood.request_report()
@@ -176,6 +174,17 @@ def test_the_release_can_be_upgraded_and_restored(link, nodes):
         node = nodes.start_command(binary, *link.make_filter_command("--offload=true")[1:])
         wait_until(lambda: is_answered(link) and node.get_counters()["offloaded_syns"], "a SYN-ACK")
         node.stop()
+
+
+@pytest.mark.slow
+def test_no_syn_passes_during_an_upgrade_from_the_last_release_or_a_rollback(link, nodes, keyring_path):
+    released_syntick = get_released_syntick(LAST_RELEASE_COMMIT)
+    node = nodes.start_command(released_syntick, *link.make_filter_command()[1:])
+    with check_flood_is_answered(link, keyring_path):
+        for binary in (SYNTICK, released_syntick):
+            node.stop()
+            node = nodes.start_command(binary, *link.make_filter_command()[1:])
+            wait_until(lambda: node.get_counters()["packets"]["syn_answered"], "the new program to answer")
 
 
 @pytest.mark.slow

@@ -1,14 +1,15 @@
 """A veth link between a router's namespace and a filter's, and raw Ethernet frames on it."""
 
+import contextlib
 import json
 import socket
 import struct
 
 from harness.daemons import make_daemon_command
-from harness.frames import accept_xdp_frames, prepare_filter_link
+from harness.frames import FrameFlood, accept_xdp_frames, prepare_filter_link
 from harness.namespace import add_veth
 from harness.testbed import Testbed
-from support.processes import SYNTICK, NodeLauncher, run_command
+from support.processes import SYNTICK, SYNTICK_LAB, NodeLauncher, run_command
 from support.waiting import TIMEOUT_S
 
 ROUTER_INTERFACE = "lab-router"
@@ -76,6 +77,14 @@ class FilterLink(Testbed):
 
     def start_filter(self, *arguments, keyring=None, **options):
         return self._nodes.start_command(*self.make_filter_command(*arguments, keyring=keyring), **options)
+
+    @contextlib.contextmanager
+    def create_flood(self, plan, *arguments):
+        """The flood counts its replies with an XDP program, which replaces that of the router's end."""
+        self.router.run_ip(f"link set {ROUTER_INTERFACE} xdpdrv off")
+        with FrameFlood(self.router, SYNTICK_LAB, plan, "--interface", ROUTER_INTERFACE,
+                        "--gateway-mac", self.filter_mac, *arguments) as flood:
+            yield flood
 
     def get_program_id(self):
         """The id of the XDP program on the filter's interface, or None."""

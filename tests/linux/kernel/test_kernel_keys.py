@@ -24,7 +24,8 @@ from support.client_rate import select_client_rate
 from support.fleet import STEPS, wait_for_generation
 from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES
 from support.linux_clients import ClientStream, close_silently
-from support.processes import run_syntick
+from support.processes import SYNTICK, run_syntick
+from support.release import LAST_RELEASE_COMMIT, get_released_syntick
 from support.routed_host import SERVICE_ADDRESSES
 from support.tunnel import CLIENT_IPV4, CLIENT_IPV6, make_reply, make_syn
 from support.waiting import TIMEOUT_S, wait_until
@@ -340,15 +341,19 @@ def test_reboot_with_a_backward_clock_step_does_not_revive_an_expired_key(host, 
                   is_accepted=False, offset_s=-100)
 
 
-def test_replay_is_refused_after_a_forced_detach_and_a_start(host, keyring_path):
+@pytest.mark.parametrize("is_upgrade", [False, pytest.param(True, marks=pytest.mark.slow)])
+def test_replay_is_refused_after_a_forced_detach_or_an_upgrade(host, keyring_path, is_upgrade):
     def make_completions():
         return sender.make_completions(key, get_unix_time_ms())
 
     key, sender = read_key(keyring_path), CompletionSender(host)
-    node = host.start_server()
+    node = host.start_server(program=get_released_syntick(LAST_RELEASE_COMMIT) if is_upgrade else SYNTICK)
     completions = make_completions()
     assert sender.find_accepted(completions, make_completions) == completions
-    run_syntick("server", "detach", "--interface", INTERFACE, "--force")
+    if is_upgrade:
+        node.stop()
+    else:
+        run_syntick("server", "detach", "--interface", INTERFACE, "--force")
     node.process.wait(TIMEOUT_S)
     host.start_server()
     assert sender.find_accepted(completions, make_completions) == []
