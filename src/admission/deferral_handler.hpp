@@ -51,6 +51,11 @@ class DeferralHandler {
     held_segments_.find_segment(segment.flow)->has_data = false;
   }
 
+  // The tuple's held segment, if any, is not submitted again.
+  void cancel_hold(const Flow& flow) {
+    if (HeldSegment* held = held_segments_.find_segment(flow)) held->is_finished = true;
+  }
+
   // Call when the server has answered a client's SYN itself. No filter is answering then, so no key is
   // missing.
   void record_own_handshake(int64_t now_ms) { own_handshake_ms_ = now_ms; }

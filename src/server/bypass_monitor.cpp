@@ -82,8 +82,10 @@ void BypassMonitor::read_ack(const ServiceReport& service, const LiveKeys& keys,
 
 void BypassMonitor::sample_acks(uint32_t interface_index) {
   if (sampler_links_.contains(interface_index) || sampler_links_.size() == kMaxSampledInterfaceCount) return;
-  sampler_links_[interface_index] = std::async(
-      std::launch::async, link_to_ingress, object_.get_program_descriptor("syntick_ack"), interface_index);
+  // The lookups of a stopped process's steering program must precede the sample, because they are no bypass.
+  sampler_links_[interface_index] =
+      std::async(std::launch::async, link_last_to_ingress, object_.get_program_descriptor("syntick_ack"),
+                 interface_index);
 }
 
 void BypassMonitor::read_arrivals(uint32_t service_index, int64_t now_ms) {

@@ -13,21 +13,25 @@
 namespace syntick {
 namespace {
 
-bool has_drain_table() try {
-  const auto select_table = [](nlmsghdr& message) {
+bool has_inet_table(const char* name) try {
+  const auto select_table = [&](nlmsghdr& message) {
     message.nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK;
-    mnl_attr_put_strz(&message, NFTA_TABLE_NAME, "syntick_drain");
+    mnl_attr_put_strz(&message, NFTA_TABLE_NAME, name);
   };
   NetlinkSocket(NETLINK_NETFILTER)
       .request_dump(
           NFNL_SUBSYS_NFTABLES << 8 | NFT_MSG_GETTABLE, nfgenmsg{NFPROTO_INET, NFNETLINK_V0, 0},
-          "read the drain's table", [](const nlmsghdr&) {}, select_table);
+          "read an nftables table", [](const nlmsghdr&) {}, select_table);
   return true;
 } catch (const std::system_error&) {
   return false;  // there is no such table, or no nftables
 }
 
+bool has_drain_table() { return has_inet_table("syntick_drain"); }
+
 }  // namespace
+
+bool is_host_unannounced() { return has_inet_table("syntick_unannounced"); }
 
 void report_drain(Node& node) {
   node.add_status_section("draining", has_drain_table);

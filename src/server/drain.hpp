@@ -1,4 +1,4 @@
-// Tells the operator's commands that this host refuses new connections on purpose.
+// Detects that this host refuses new connections on purpose.
 #pragma once
 
 #include "node/node.hpp"
@@ -8,5 +8,9 @@ namespace syntick {
 // Adds "draining" to the node's status and metrics: whether the nftables table `inet syntick_drain` exists,
 // which `service-route drain` creates.
 void report_drain(Node& node);
+
+// Whether the table `inet syntick_unannounced` exists, with which `service-route` drops the service's packets
+// while the router may move this host's flows.
+bool is_host_unannounced();
 
 }  // namespace syntick

@@ -46,6 +46,10 @@ FileDescriptor link_to_ingress(int program, uint32_t interface_index) {
   return create_link({program, interface_index, kIngressAttachType, kLinkBefore}, "tcx ingress");
 }
 
+FileDescriptor link_last_to_ingress(int program, uint32_t interface_index) {
+  return create_link({program, interface_index, kIngressAttachType}, "tcx ingress");
+}
+
 FileDescriptor link_to_netfilter(int program, bool is_ipv4, uint32_t hook, int32_t priority) {
   return create_link(
       {program, 0, kNetfilterAttachType, 0, is_ipv4 ? uint32_t{AF_INET} : AF_INET6, hook, priority},

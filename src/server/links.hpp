@@ -10,6 +10,8 @@ namespace syntick::server {
 FileDescriptor link_to_socket_lookup(int program);
 // Ahead of the interface's other tcx ingress programs.
 FileDescriptor link_to_ingress(int program, uint32_t interface_index);
+// Behind them.
+FileDescriptor link_last_to_ingress(int program, uint32_t interface_index);
 // `hook` is an NF_INET_ constant. Throws std::system_error with EBUSY if a BPF program has that `priority`.
 FileDescriptor link_to_netfilter(int program, bool is_ipv4, uint32_t hook, int32_t priority);
 

@@ -4,6 +4,7 @@
 
 #include "admission/random_key.hpp"
 #include "lease/lease_access.hpp"
+#include "server/drain.hpp"
 
 namespace syntick::server {
 namespace {
@@ -81,7 +82,19 @@ void UpcallWorker::provide_expired_key(const Deferral& deferral, int64_t now_ms)
     injection_failure_count_.add();
 }
 
+bool UpcallWorker::may_flows_move(int64_t now_ms) {
+  constexpr int64_t kSampleIntervalMs = 100;
+  if (now_ms - announcement_sample_ms_ >= kSampleIntervalMs) {
+    announcement_sample_ms_ = now_ms;
+    is_unannounced_ = is_host_unannounced();
+  }
+  return is_unannounced_;
+}
+
 void UpcallWorker::handle_upcall(const Deferral& deferral) {
+  // A later submission could duplicate a connection that another server has opened meanwhile.
+  if (deferral.reason == Reason::kFirewallDropped && may_flows_move(get_boot_time_ms()))
+    return deferral_handler_.cancel_hold(deferral.segment.flow);
   if (deferral.reason == Reason::kUnknownSegment && deferral_handler_.is_held_as_valid(deferral.segment) &&
       former_keys_.find_expired_key(deferral.make_public_segment()) != nullptr) {
     return deferral_handler_.resume_submissions(deferral.segment);

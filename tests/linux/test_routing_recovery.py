@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import runpy
+import select
 import socket
 import time
 import types
@@ -23,7 +24,8 @@ from linux.network import (NODE_INTERFACE, SERVICE_ADDRESSES, SERVICE_PORT, SERV
 from linux.router import EXAMPLE_DIRECTORY, SYNC_SERVER_GROUPS, Router
 from support.echo_fleet import (EchoFleet, flap_carrier, get_bucket_gateways, read_log, run_in_namespace,
                                 write_services)
-from support.kernel_host import get_family
+from support.kernel_host import get_family, open_connection
+from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.linux_clients import ClientStream
 from support.processes import SYNTICK
 
@@ -80,6 +82,12 @@ def insert_filter(network, launcher, keyring_path):
     network.router.run_command(EXAMPLE_DIRECTORY / "configure-router")
     network.router.run_ip(*(f"route add {address} via {gateway} table 100"
                             for address, gateway in zip(SERVICE_ADDRESSES, network.filter.addresses)))
+
+
+def run_boot_units(server):
+    server.run_ip("address flush dev lo scope global")
+    server.run_command(SERVICE_ROUTE, "boot")
+    server.run_command(EXAMPLE_DIRECTORY / "configure-server")
 
 
 def restart_bird_with_tentative_address(launcher, router, node):
@@ -149,12 +157,20 @@ def test_a_server_that_is_silent_for_three_minutes_keeps_its_sessions(fleet):
     fleet.check_sessions()
 
 
-def test_a_server_that_reboots_before_its_removal_gets_no_client_until_it_announces(network, launcher, fleet):
+@pytest.mark.parametrize("downtime_s, has_boot_unit", [
+    (OUTAGE_DURATION_S, False), (0, True), pytest.param(0, False, marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="a fast reboot looks like a restart of BIRD"))])
+def test_a_server_that_reboots_before_its_removal_gets_no_client_until_it_announces(
+        network, launcher, fleet, downtime_s, has_boot_unit):
     node, namespace = fleet.servers[0], fleet.servers[0].host.namespace
     namespace.run_command("tc", "qdisc", "delete", "dev", NODE_INTERFACE, "root")
     namespace.set_link_loss(NODE_INTERFACE, True)
     launcher.kill_process(node.bird)
-    time.sleep(OUTAGE_DURATION_S)
+    if has_boot_unit:
+        launcher.kill_process(node.route_watcher)
+        namespace.run_command(SERVICE_ROUTE, "withdraw", "--force")
+        run_boot_units(namespace)
+    time.sleep(downtime_s)
     namespace.set_link_loss(NODE_INTERFACE, False)
     wait_until(lambda: all("lladdr" in network.router.run_ip(f"neighbour show {address}")
                            for address in node.host.addresses), "the server answers ARP and NDP")
@@ -167,6 +183,8 @@ def test_a_server_that_reboots_before_its_removal_gets_no_client_until_it_announ
         clients.append(client)
     time.sleep(2)
     assert namespace.run_command("ss", "-Htn", f"sport = :{SERVICE_PORT}") == ""
+    if has_boot_unit:
+        namespace.run_command(SERVICE_ROUTE, "announce")
     node.start_bird()
     for client in clients:
         client.send(b"x")
@@ -178,9 +196,7 @@ def test_a_booted_server_resets_no_client_although_the_router_suspends_nothing(n
     admin_endpoint, source_path = f"127.0.0.1:{DEFAULT_ADMIN_PORT}", tmp_path / "delivered.toml"
     server.run_command(SERVICE_ROUTE, "boot")  # as in a rollout
     assert server.run_command("nft", "list ruleset") == ""
-    server.run_ip("address flush dev lo scope global")
-    server.run_command(SERVICE_ROUTE, "boot")
-    server.run_command(EXAMPLE_DIRECTORY / "configure-server")
+    run_boot_units(server)
     insert_filter(network, launcher, keyring_path)
     with contextlib.ExitStack() as stack:
         def connect_clients():
@@ -203,6 +219,49 @@ def test_a_booted_server_resets_no_client_although_the_router_suspends_nothing(n
         for _ in range(3 * len(SERVICE_ADDRESSES)):
             stack.enter_context(connection := listener.accept()[0]).settimeout(TIMEOUT_S)
             assert connection.recv(2) == b"x"
+
+
+@pytest.fixture
+def unannounced_listener(network, launcher, server, keyring_path):
+    """Of a ready server that has just booted behind a filter."""
+    admin_endpoint = f"127.0.0.1:{DEFAULT_ADMIN_PORT}"
+    run_boot_units(server)
+    insert_filter(network, launcher, keyring_path)
+    with server.enter():
+        listener = socket.create_server(("", SERVICE_PORT), family=socket.AF_INET6, dualstack_ipv6=True)
+    with listener:
+        launcher.start_process("syntick", server, *make_daemon_command(
+            SYNTICK, "server", NODE_INTERFACE, keyring_path, SERVICES, admin_endpoint=admin_endpoint))
+        launcher.wait_until_ready(server, admin_endpoint)
+        yield listener
+
+
+def test_a_completion_from_before_the_announcement_opens_no_connection(network, server, unannounced_listener):
+    """The router has moved its flow, so another server may have the session."""
+    wait_for_keyring = runpy.run_path(str(SERVICE_ROUTE))["wait_for_keyring"]
+    wait_for_keyring.__globals__["has_current_keyring"] = lambda status: False
+    with contextlib.ExitStack() as stack:
+        for address in SERVICE_ADDRESSES:
+            stack.enter_context(open_connection(network.workstation.namespace, (address, SERVICE_PORT)))
+        deadline = time.monotonic() + TIMEOUT_S
+        with server.enter():
+            wait_for_keyring(("127.0.0.1", DEFAULT_ADMIN_PORT), TIMEOUT_S)
+        assert time.monotonic() < deadline, "a valid cookie must end the wait for the keyring"
+        network.router.run_ip(*(f"route replace blackhole {address}" for address in SERVICE_ADDRESSES))
+        server.run_command(SERVICE_ROUTE, "announce")
+        assert not select.select([unannounced_listener], [], [], 3)[0]
+
+
+@parametrize_trigger("is_announced_late", BrokenPromiseError, "an unannounced server holds no completion")
+def test_a_booted_server_accepts_a_client_that_waits_for_a_greeting(network, launcher, server,
+                                                                    unannounced_listener, is_announced_late):
+    if not is_announced_late:
+        launcher.start_process("route", server, SERVICE_ROUTE, "watch", "127.0.0.1", DEFAULT_ADMIN_PORT,
+                               "--keyring-timeout", 0)
+        wait_until(lambda: count_announcements(server), "the announcement")
+    with open_connection(network.workstation.namespace, (SERVICE_ADDRESSES[0], SERVICE_PORT)):
+        server.run_command(SERVICE_ROUTE, "announce")
+        check_promise(select.select([unannounced_listener], [], [], 5)[0], "the client hangs")
 
 
 def test_a_suspended_server_whose_bird_stays_stopped_resumes_its_sessions(launcher, fleet):
