@@ -95,7 +95,7 @@ class WatchService {
     poller_.emplace(inventory.nodes);
     prober_.emplace(inventory, ProbeRate::kContinuous);
     watch_.reset_nodes();
-    watch_.set_has_router_state(Routes(inventory).has_router_state());
+    watch_.set_has_router_state(routes_.emplace(inventory, true).has_router_state());
     report_event(
         LogLevel::kInfo, fmt::format("watching {} nodes", inventory.nodes.size()),
         {{"event", "watching"},
@@ -167,6 +167,9 @@ class WatchService {
       prepare_restorations(view, decisions);
       return decisions;
     });
+    // Unready servers delay a restoration, unless they get no traffic.
+    poller_->track_withdrawn_servers(
+        *routes_, std::ranges::count(routes, RouteState::kEjected, &RouteStates::value_type::second) != 0);
     for (const RouteEvent& event : events) {
       metrics_.count_route_event(event);
       report_route_event(event);
@@ -233,6 +236,7 @@ class WatchService {
   bool is_master_outdated_ = false;
   sigset_t signals_{};
   std::optional<KeyringRepublisher> republisher_;
+  std::optional<Routes> routes_;
   std::optional<FleetPoller> poller_;
   std::optional<Prober> prober_;
   std::string probe_path_problem_;

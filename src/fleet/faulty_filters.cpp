@@ -361,7 +361,8 @@ bool is_address_silent(const ProbeHistory& history, const ProbedService& service
   const int64_t start_ms = std::max(service.outage_start_ms, service.traffic_ms);
   // The servers get a new address first, and the router last.
   const bool may_be_unrouted =
-      service.is_new || (service.is_unknown_to_filters && history.direct_arrival_ms != kNeverMs);
+      service.is_new || (service.is_unknown_to_filters &&
+                         (history.direct_arrival_ms != kNeverMs || !service.has_had_connections));
   if (service.outage_start_ms <= history.direct_arrival_ms || history.now_ms - start_ms < kMinSilenceMs ||
       service.traffic_ms - kMaxTrafficLagMs >
           std::max(service.outage_start_ms, history.now_ms - kProbeHistoryMs) ||

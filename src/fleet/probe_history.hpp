@@ -69,6 +69,7 @@ struct ProbedService {
   bool is_unknown_to_filters = false;   // none of them has its address, so none reports its probes
   bool was_reached_directly = false;    // before the latest insertion
   bool is_new = false;                  // added while this command ran, so perhaps not routed yet
+  bool has_had_connections = false;     // a server has counted one, so it was routed
   int64_t arrival_ms = kNeverMs;        // a probe last reached the fleet
   int64_t outage_start_ms = INT64_MAX;  // no probe has reached the fleet since
   int64_t last_loss_ms = kNeverMs;

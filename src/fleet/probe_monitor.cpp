@@ -193,6 +193,10 @@ void ProbeMonitor::update_services(const FleetView& view) {
           return status.node.is_filter &&
                  (!status.report.is_authenticated() || has_address(status.services, service.address));
         });
+    services.back().has_had_connections |= std::ranges::any_of(view.statuses, [&](const NodeStatus& status) {
+      const auto count = status.service_connections.find(text);
+      return !status.node.is_filter && count != status.service_connections.end() && count->second > 0;
+    });
     services.back().is_new |=
         services.back().is_unknown_to_filters && has_address(new_services_, service.address);
   }

@@ -189,7 +189,8 @@ bool Routes::update_record(Filters filters, RouteState state) const try {
   const RouteStates previous_states = read_record();
   RouteStates states = previous_states;
   for (const InventoryNode& filter : filters) states[filter.name] = state;
-  if (states != previous_states) write_record(states);
+  if (states != previous_states || access(get_volatile_record_path().c_str(), F_OK) == 0)
+    write_record(states);
   return true;
 } catch (const std::runtime_error& error) {
   log_warning("cannot record this route change on disk: {}", error.what());

@@ -33,6 +33,7 @@ class Watch {
     int64_t compatibility_start_ms = 0;
     int64_t incompatible_ms = kNeverMs;  // the last poll at which it was
     bool is_in_path = false;
+    bool was_in_path = false;  // otherwise its ejection predates this record
     RouteState state = RouteState::kUnknown;
     uint64_t bypass_flow_count = 0;  // of the other nodes, since the filter's last packet
     int64_t route_change_ms = 0;

@@ -163,6 +163,21 @@ def test_an_unready_server_blocks_an_insertion_only_while_it_is_routed(lab):
     assert lab.run_json("insert")["inserted"] and lab.run_json("status")["healthy"]
 
 
+def test_withdrawn_unready_servers_do_not_delay_a_restoration(tmp_path, tmp_path_factory):
+    with Lab() as lab:
+        lab.start_fleet(tmp_path, tmp_path_factory.mktemp("f"), server_count=3)
+        lab.run_text("insert")
+        for server in lab.fleet.servers[:2]:
+            server.host.namespace.run_command(SERVICE_ROUTE, "withdraw", "--force")
+            lab.launcher.stop_process(server.daemon)
+            server.arguments = (f"--service={SERVICE_ADDRESSES[0]}:81",)  # has no listener
+            server.start_daemon()
+            wait_until(lambda: ":81" in str(server.fetch_status().get("problems")), "the server is not ready")
+        lab.router.wait_for_group_size(1)
+        lab.network.router.run_command(*lab.router.filter_route, "eject", lab.network.filter.addresses[0])
+        lab.start_watch().wait_for_event("restored")
+
+
 def test_an_address_that_only_the_servers_have_yet_blames_no_filter(lab):
     service = f"192.0.2.2:{SERVICE_PORT}"
     lab.network.router.run_ip("route add 192.0.2.0/24 dev clients")  # as a default route would
@@ -175,7 +190,8 @@ def test_an_address_that_only_the_servers_have_yet_blames_no_filter(lab):
     with lab.run_flood("syn", 20_000):
         wait_until(lambda: lab.run_json("status", expected_code=None)["floods"], "the flood")
         assert lab.run_json("insert")["inserted"]
-    assert lab.run_json("status", "--service", service)["healthy"]
+        assert lab.run_json("insert")["inserted"]  # no probe of this process precedes the insertion
+    assert lab.run_json("status", "--service", service)["healthy"] and lab.run_json("status")["healthy"]
 
 
 def test_status_does_not_verify_a_port_that_it_has_not_probed(lab):

@@ -8,8 +8,9 @@ import pytest
 from harness.admin import parse_endpoint
 from linux.fleet import SERVICE_ROUTE
 from linux.network import NODE_INTERFACE, SERVICE_PORT, SERVICES
-from support.filter_tier import FilterTier
+from support.filter_tier import FORWARDED_SEGMENTS, FilterTier
 from support.kernel_host import open_connection
+from support.known_issues import BrokenPromiseError, check_promise
 from support.linux_clients import ClientStream, collect_results, has_cookie
 from support.slots import make_long_slot_options
 from support.waiting import wait_until
@@ -77,19 +78,31 @@ def test_filter_on_standby_leaves_the_handshakes_to_linux(tier):
         assert not any(request_page(tier, service) for service in SERVICES * 5)
 
 
-def test_watch_starts_cookies_for_a_restoration(tier):
+@pytest.mark.parametrize("ejection", ["for_mtu", "before_watch", pytest.param("unexplained", marks=(
+    pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="a trial starts no cookies")))])
+def test_watch_starts_cookies_for_a_restoration(tier, ejection):
+    def eject_filter():
+        tier.router.namespace.run_command(*tier.router.filter_route, "eject", host.addresses[0])
+
     host = tier.fleet.filter.host
     host.namespace.run_command(SERVICE_ROUTE, "announce")
     tier.router.namespace.run_command(*tier.router.filter_route, "insert", host.addresses[0])
     tier.router.wait_for_filter_route(is_expected=True)
-    with tier.start_watch() as watch:
-        host.namespace.run_ip(f"link set {NODE_INTERFACE} mtu 1400")
-        watch.wait_for_event("ejected")
-        tier.router.wait_for_filter_route(is_expected=False)
+    if ejection == "before_watch":
+        eject_filter()
         assert not any(request_page(tier, service) for service in SERVICES)
-        host.namespace.run_ip(f"link set {NODE_INTERFACE} mtu 1500")
+    with tier.start_watch() as watch:
+        if ejection == "for_mtu":
+            host.namespace.run_ip(f"link set {NODE_INTERFACE} mtu 1400")
+            watch.wait_for_event("ejected")
+            tier.router.wait_for_filter_route(is_expected=False)
+            assert not any(request_page(tier, service) for service in SERVICES)
+            host.namespace.run_ip(f"link set {NODE_INTERFACE} mtu 1500")
+        elif ejection == "unexplained":
+            with tier.drop_packets(FORWARDED_SEGMENTS):
+                watch.wait_for_event("ejected")
         watch.wait_for_event("restored")
     # No client has crossed the filter, so only `watch` can have started the cookies.
-    tier.router.namespace.run_command(*tier.router.filter_route, "eject", host.addresses[0])
+    eject_filter()
     tier.router.wait_for_filter_route(is_expected=False)
-    assert all(request_page(tier, service) for service in SERVICES * 5)
+    check_promise(all(request_page(tier, service) for service in SERVICES * 5), "Linux answered a SYN")

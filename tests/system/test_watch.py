@@ -229,6 +229,14 @@ def test_removal_on_a_read_only_disk_fails_if_the_record_is_stale(fleet, state, 
 
 
 @pytest.mark.root
+def test_removal_that_is_repeated_after_the_repair_of_the_disk_is_saved(fleet):
+    write_route_record(fleet, "ejected")
+    run_command(*make_disk_fault_command(fleet, READ_ONLY_DISK, "remove"), expected_code=1)
+    run_command(SYNTICK, "remove", *fleet.get_flags())
+    assert fleet.inventory_path.with_suffix(".toml.routes").read_text() == "filter1 removed\n"
+
+
+@pytest.mark.root
 @pytest.mark.slow
 def test_watch_does_not_undo_a_removal_on_a_read_only_disk(fleet, clock, tmp_path):
     command_path = write_route_record(fleet, "ejected")
