@@ -1,6 +1,8 @@
 """Whether the example router sends a session's packets, or its ICMP errors, to another server."""
 
+import runpy
 import socket
+import time
 
 import pytest
 from scapy.layers.inet import ICMP, IP, TCP
@@ -42,6 +44,17 @@ def test_sessions_survive_a_rebalance(network, fleet, is_rebalanced):
     check_no_reset(fleet)
 
 
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="a silent session's bucket counts as idle")
+def test_silent_sessions_survive_the_return_of_a_server(network, fleet):
+    network.servers[0].namespace.run_command(SERVICE_ROUTE, "withdraw")
+    fleet.router.wait_for_group_size(2)
+    fleet.open_sessions(SESSION_COUNT)
+    time.sleep(runpy.run_path(str(SYNC_SERVER_GROUPS))["IDLE_TIMER_S"] + 1)
+    network.servers[0].namespace.run_command(SERVICE_ROUTE, "announce")
+    fleet.router.wait_for_group_size(3)
+    check_no_reset(fleet)
+
+
 @parametrize_trigger("had_default_policy", BrokenPromiseError, "`configure-router` changes the hash")
 def test_sessions_survive_the_rollout_on_the_router(network, launcher, fleet, had_default_policy):
     launcher.kill_process(fleet.router.group_synchronizer)  # it would restore the policy
@@ -62,8 +75,11 @@ def read_seed(network):
     return int(network.router.run_command("sysctl", "--values", SEED_SYSCTL))
 
 
-def test_sessions_survive_a_reboot_of_the_router(network, launcher, fleet, directory):
+@parametrize_trigger("had_random_seed", BrokenPromiseError, "Linux does not reveal its own seed")
+def test_sessions_survive_a_reboot_of_the_router(network, launcher, fleet, directory, had_random_seed):
     router = fleet.router
+    if had_random_seed:  # as the previous release left it
+        network.router.set_sysctl(SEED_SYSCTL, 0)
     fleet.open_sessions(SESSION_COUNT)
     wait_until(lambda: (path := directory / "buckets.json").exists() and path.read_text().count("servers")
                == len(get_bucket_gateways(router)), "the state is saved")
@@ -75,7 +91,7 @@ def test_sessions_survive_a_reboot_of_the_router(network, launcher, fleet, direc
     if read_seed(network) == 0:  # Linux's own seed would differ after a real boot
         network.router.set_sysctl(SEED_SYSCTL, 1)
     router.wait_for_group_size(len(fleet.servers))
-    fleet.check_sessions()
+    check_no_reset(fleet)
 
 
 def test_configure_router_keeps_a_seed_that_is_set_or_in_use(network):
