@@ -22,3 +22,4 @@ has the service address already, as in a rollout, gets no rule. The self-test's 
 Tests: `test_a_booted_server_resets_no_client_although_the_router_suspends_nothing`, and tests/drivers/test_routing_units.py for the unit.
 
 **Test.** `test_a_server_that_reboots_before_its_removal_gets_no_client_until_it_announces` in tests/linux/test_routing_recovery.py.
+Its fast reboot without that unit, as on a container's host without `service-route-watch`, remains an expected failure.

@@ -9,6 +9,7 @@
     probes that have another window scale, and waits 3.5 s. Under a flood they issue cookies already, and it does not wait.
   - `watch` does the same before it restores a filter, which then takes 3.5 s instead of 2 without a flood.
     `test_watch_starts_cookies_for_a_restoration` checks the cookies, but not the wait.
+    A model tester found that a restarted `watch` did not. It now does in the last 3.5 s of its 10 s, if its probes have opened a connection.
   - From cookies to Linux, only at the end of a slot, where the cookie changes anyway. The new persistent map `held_slots` has each
     service's slot. A server starts a hold when it opens a filter's cookie, which also covers a filter's crash. `remove` sends the same probes,
     because a quiet service may have opened none.
@@ -35,8 +36,8 @@ A model tester of this fix found the first two, and the audit the third.
 
 - Under a flood `insert` waits only 0.5 s, so as not to delay the protection. That leaves a client of another, unflooded service exposed if it
   loses Linux's SYN-ACKs for longer.
-- An [unannounced insertion](#an-unannounced-insertion) has no such preparation. `syn_cookies = "always"` needs none. Nor has a restoration on trial, after
-  a restart of `watch`, or within 60 s of refused cookies: cookies may have caused that ejection, and the hold would outlast a second ejection.
+- An [unannounced insertion](#an-unannounced-insertion) has no such preparation. `syn_cookies = "always"` needs none. Nor has a restoration on trial (an expected failure)
+  or within 60 s of refused cookies: cookies may have caused that ejection, and the hold would outlast a second ejection.
 - A filter that fails or returns to standby before a server has opened any of its cookies in that slot. Standby could resume only at the end of
   a slot, but `standby_hold_s` promises otherwise; that was not built.
 - A client that loses every SYN-ACK of Linux for over 3 s across `insert`.

@@ -7,4 +7,4 @@
 - **Limit.** A router that an older script has configured keeps its random seed, because a change would reset the sessions during the upgrade.
   Linux does not reveal that seed, so the first reboot after the upgrade still moves them. Before 6.11, Linux has no such setting.
 - **Tests.** `test_sessions_survive_a_reboot_of_the_router` replaces an expected failure that stood for a reboot with two explicit seeds, which
-  look like an operator's. `test_configure_router_keeps_a_seed_that_is_set_or_in_use` covers the upgrade.
+  look like an operator's. Its case with Linux's own seed is an expected failure. `test_configure_router_keeps_a_seed_that_is_set_or_in_use` covers the upgrade.

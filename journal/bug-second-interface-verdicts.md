@@ -16,3 +16,7 @@ a local container's connections made a healthy server unready, because the `sk_l
 After a handshake on another interface, a tcx program there now saves each ACK's numbers for that lookup. The server reports a bypass if
 an ACK that found no connection has a valid cookie. The program costs two header reads for each packet of that interface, and ends with the process.
 Test: `test_server_is_not_ready_while_some_cookies_bypass_its_interface`.
+
+**That fix blamed an interface whose stopped process's programs opened every cookie,** as a model tester of it found. The sampler ran first, so the steering
+program's own lookup counted as Linux's. The sampler now runs last. It misses a packet for which another tcx program has returned a final verdict.
+Test: `test_cookies_that_a_stopped_process_opens_on_another_interface_are_no_bypass`.
