@@ -130,7 +130,8 @@ void detach_programs(const Interface& interface) {
     if (const auto state = map_program_state(program.get())) std::atomic_ref(state->is_detached).store(1);
   }
   AttachedSynObservers(interface.index, programs).remove();
-  delete_opening_table();  // another interface's server adds it again
+  // Another interface's server adds them again.
+  for (const bool is_ipv4 : {true, false}) delete_opening_table(is_ipv4);
 }
 
 }  // namespace

@@ -17,7 +17,9 @@ constexpr char kChainName[] = "prerouting";
 // An atomic change of the table.
 class Transaction {
  public:
-  Transaction() { add_message(NFNL_MSG_BATCH_BEGIN, 0); }
+  explicit Transaction(bool is_ipv4) : family_(is_ipv4 ? NFPROTO_IPV4 : NFPROTO_IPV6) {
+    add_message(NFNL_MSG_BATCH_BEGIN, 0);
+  }
 
   nlmsghdr* add_command(uint16_t type, uint16_t flags = 0) {
     nlmsghdr* message = add_message(NFNL_SUBSYS_NFTABLES << 8 | type, flags);
@@ -39,10 +41,11 @@ class Transaction {
     message_->nlmsg_type = type;
     message_->nlmsg_flags = NLM_F_REQUEST | flags;
     *static_cast<nfgenmsg*>(mnl_nlmsg_put_extra_header(message_, sizeof(nfgenmsg))) = {
-        NFPROTO_INET, NFNETLINK_V0, htons(NFNL_SUBSYS_NFTABLES)};
+        family_, NFNETLINK_V0, htons(NFNL_SUBSYS_NFTABLES)};
     return message_;
   }
 
+  uint8_t family_;
   alignas(nlmsghdr) char buffer_[1024]{};
   size_t size_ = 0;  // without `message_`
   nlmsghdr* message_ = nullptr;
@@ -70,8 +73,8 @@ void put_expression(nlmsghdr* rule, const char* name,
 
 }  // namespace
 
-bool add_opening_table() {
-  Transaction transaction;
+bool add_opening_table(bool is_ipv4) {
+  Transaction transaction(is_ipv4);
   transaction.add_command(NFT_MSG_NEWTABLE, NLM_F_CREATE);
   nlmsghdr* chain = transaction.add_command(NFT_MSG_NEWCHAIN, NLM_F_CREATE);
   mnl_attr_put_strz(chain, NFTA_CHAIN_NAME, kChainName);
@@ -80,21 +83,34 @@ bool add_opening_table() {
     mnl_attr_put_u32(chain, NFTA_HOOK_PRIORITY, htonl(kOpeningHookPriority));
   });
   mnl_attr_put_strz(transaction.add_command(NFT_MSG_DELRULE), NFTA_RULE_CHAIN, kChainName);
-  nlmsghdr* rule = transaction.add_command(NFT_MSG_NEWRULE, NLM_F_CREATE);
-  mnl_attr_put_strz(rule, NFTA_RULE_CHAIN, kChainName);
-  put_nest(rule, NFTA_RULE_EXPRESSIONS, [&] {
-    put_expression(rule, "meta", {{NFTA_META_KEY, NFT_META_PRIORITY}, {NFTA_META_DREG, NFT_REG_1}});
-    put_expression(rule, "cmp", {{NFTA_CMP_SREG, NFT_REG_1}, {NFTA_CMP_OP, NFT_CMP_EQ}}, NFTA_CMP_DATA,
-                   &kOpeningPriority, sizeof(kOpeningPriority));
+  const auto add_rule = [&](uint32_t priority, const std::function<void(nlmsghdr*)>& put_zone) {
+    nlmsghdr* rule = transaction.add_command(NFT_MSG_NEWRULE, NLM_F_CREATE);
+    mnl_attr_put_strz(rule, NFTA_RULE_CHAIN, kChainName);
+    put_nest(rule, NFTA_RULE_EXPRESSIONS, [&] {
+      put_expression(rule, "meta", {{NFTA_META_KEY, NFT_META_PRIORITY}, {NFTA_META_DREG, NFT_REG_1}});
+      put_expression(rule, "cmp", {{NFTA_CMP_SREG, NFT_REG_1}, {NFTA_CMP_OP, NFT_CMP_EQ}}, NFTA_CMP_DATA,
+                     &priority, sizeof(priority));
+      put_zone(rule);
+      put_expression(rule, "ct", {{NFTA_CT_KEY, NFT_CT_ZONE}, {NFTA_CT_SREG, NFT_REG_1}});
+    });
+  };
+  add_rule(kOpeningPriority, [](nlmsghdr* rule) {
     put_expression(rule, "immediate", {{NFTA_IMMEDIATE_DREG, NFT_REG_1}}, NFTA_IMMEDIATE_DATA, &kOpeningZone,
                    sizeof(kOpeningZone));
-    put_expression(rule, "ct", {{NFTA_CT_KEY, NFT_CT_ZONE}, {NFTA_CT_SREG, NFT_REG_1}});
+  });
+  add_rule(kClientZonePriority, [](nlmsghdr* rule) {
+    constexpr uint32_t kUrgentPointerOffset = 18;
+    put_expression(rule, "payload",
+                   {{NFTA_PAYLOAD_DREG, NFT_REG_1},
+                    {NFTA_PAYLOAD_BASE, NFT_PAYLOAD_TRANSPORT_HEADER},
+                    {NFTA_PAYLOAD_OFFSET, kUrgentPointerOffset},
+                    {NFTA_PAYLOAD_LEN, sizeof(uint16_t)}});
   });
   return transaction.commit_commands();
 }
 
-bool delete_opening_table() {
-  Transaction transaction;
+bool delete_opening_table(bool is_ipv4) {
+  Transaction transaction(is_ipv4);
   transaction.add_command(NFT_MSG_DELTABLE);
   return transaction.commit_commands();
 }

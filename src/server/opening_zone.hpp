@@ -1,12 +1,13 @@
-// The nftables rule that puts a packet with kOpeningPriority into kOpeningZone (server/bpf/tracking.hpp).
+// The nftables rules that select the conntrack zones of reconstructed segments (server/bpf/tracking.hpp).
 #pragma once
 
 namespace syntick::server {
 
-inline constexpr char kOpeningTableName[] = "syntick_opening";  // of the family inet
+// One for each address family, because its rules turn conntrack on.
+inline constexpr char kOpeningTableName[] = "syntick_opening";
 
 // These return false if the kernel refuses, for example because it lacks nftables or conntrack zones.
-bool add_opening_table();
-bool delete_opening_table();
+bool add_opening_table(bool is_ipv4);
+bool delete_opening_table(bool is_ipv4);
 
 }  // namespace syntick::server

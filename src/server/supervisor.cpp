@@ -199,8 +199,13 @@ void Supervisor::update_services(const std::shared_ptr<const ServiceConfig>& con
     }
   }
   for (const ServiceReport& service : report.services) {
-    if (settings_->services.services[service.index] == service.service) continue;
-    settings_->policies[service.index] = std::min(service.policy, Policy::kAcceptOnly);
+    const Service& old_service = settings_->services.services[service.index];
+    if (old_service == service.service) continue;
+    // A changed range stays protected, unless the rules may treat its new ports differently.
+    const bool is_tested = old_service.overlaps(service.service) && !self_test_.may_divert(service.service);
+    Policy& policy = settings_->policies[service.index];
+    policy =
+        std::min(service.policy, is_tested ? std::max(policy, Policy::kAcceptOnly) : Policy::kAcceptOnly);
     settings_->mac_addresses[service.index] = service.mac_address.value_or(MacAddress{});
   }
   config->copy_services(*settings_);

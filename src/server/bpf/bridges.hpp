@@ -20,12 +20,18 @@ struct net_bridge_vlan_group {
   uint16_t pvid;
 };
 struct net_bridge {
+  struct {
+  } port_list;
   hlist_head fdb_list;
   net_bridge_vlan_group* vlgrp;  // depends on the kernel's configuration
   uint16_t vlan_proto;           // the same
 };
 struct net_bridge_port {
   net_device___bridges* dev;
+  struct {
+  } list;
+  unsigned long flags;
+  uint8_t state;
 };
 struct net_bridge_fdb_entry {
   net_bridge_port* dst;
@@ -66,6 +72,11 @@ SYNTICK_BPF_FUNCTION int has_bridge_rules(__sk_buff* packet) {
   return copy_from_kernel(*reinterpret_cast<const uint32_t*>(kind)) == kBridgeKindPrefix;
 }
 
+SYNTICK_INLINE uint32_t get_port_index(const net_bridge_port* port) {
+  const net_device___bridges* device = copy_from_kernel(SYNTICK_READ_KERNEL(port->dev));
+  return copy_from_kernel(SYNTICK_READ_KERNEL(device->ifindex));
+}
+
 // Returns the index of the entry's port if it is for `source` in the bridge's own VLAN, and tags `packet` for
 // that. Otherwise 0.
 SYNTICK_BPF_FUNCTION uint32_t match_bridge_entry(__sk_buff* packet, uint64_t bridge_address,
@@ -83,18 +94,55 @@ SYNTICK_BPF_FUNCTION uint32_t match_bridge_entry(__sk_buff* packet, uint64_t bri
     call_helper<BPF_FUNC_skb_vlan_push>(packet, copy_from_kernel(SYNTICK_READ_KERNEL(bridge->vlan_proto)),
                                         vlan_id);
   }
-  const net_bridge_port* port = copy_from_kernel(SYNTICK_READ_KERNEL(entry->dst));
-  const net_device___bridges* device = copy_from_kernel(SYNTICK_READ_KERNEL(port->dev));
-  return copy_from_kernel(SYNTICK_READ_KERNEL(device->ifindex));
+  return get_port_index(copy_from_kernel(SYNTICK_READ_KERNEL(entry->dst)));
 }
 
-// For a packet on a bridge. Prepares it for the port on which the bridge has learned its source, and returns
-// that port's index, or 0.
-SYNTICK_BPF_FUNCTION uint32_t select_bridge_port(__sk_buff* packet) {
-  constexpr uint32_t kMaxEntryCount = 2048;
+inline constexpr uint32_t kBridgeBlockSize = 512;  // keeps the loops short for the verifier
+
+// match_bridge_entry() for the entries that follow `node`, which it advances. That is 0 at the list's end.
+SYNTICK_BPF_FUNCTION uint32_t search_bridge_block(__sk_buff* packet, uint64_t bridge_address, uint64_t* node,
+                                                  uint64_t source) {
   const net_bridge_fdb_entry* const no_entry = nullptr;
   // The types are missing unless the bridge module is loaded.
-  if (!__builtin_preserve_field_info(no_entry->fdb_node, /* BPF_CORE_FIELD_EXISTS */ 2)) return 0;
+  if (node == nullptr || !__builtin_preserve_field_info(no_entry->fdb_node, /* BPF_CORE_FIELD_EXISTS */ 2))
+    return 0;
+  for (uint32_t count = 0; count < kBridgeBlockSize; ++count) {
+    *node = copy_from_kernel(*reinterpret_cast<const uint64_t*>(*node));  // `first` or `next`
+    if (*node == 0) break;
+    const uint64_t entry =
+        *node - __builtin_preserve_field_info(no_entry->fdb_node, /* BPF_CORE_FIELD_BYTE_OFFSET */ 0);
+    if (const uint32_t port_index = match_bridge_entry(packet, bridge_address, entry, source))
+      return port_index;
+  }
+  return 0;
+}
+
+// Returns the index of the bridge's oldest forwarding port that learns no addresses, or 0.
+SYNTICK_BPF_FUNCTION uint32_t find_non_learning_port(uint64_t bridge_address) {
+  constexpr uint32_t kMaxPortCount = 1024;
+  constexpr uint64_t kLearningFlag = 1 << 5;
+  constexpr uint8_t kForwardingState = 3;
+  const auto* bridge = reinterpret_cast<const net_bridge*>(bridge_address);
+  const net_bridge_port* port = nullptr;
+  if (!__builtin_preserve_field_info(port->list, /* BPF_CORE_FIELD_EXISTS */ 2)) return 0;
+  const auto head = reinterpret_cast<uint64_t>(&SYNTICK_READ_KERNEL(bridge->port_list));
+  uint64_t node = head;
+  for (uint32_t count = 0; count < kMaxPortCount; ++count) {
+    node = copy_from_kernel(reinterpret_cast<const uint64_t*>(node)[1]);  // `prev`
+    if (node == head) break;
+    port = reinterpret_cast<const net_bridge_port*>(
+        node - __builtin_preserve_field_info(port->list, /* BPF_CORE_FIELD_BYTE_OFFSET */ 0));
+    if ((copy_from_kernel(SYNTICK_READ_KERNEL(port->flags)) & kLearningFlag) == 0 &&
+        copy_from_kernel(SYNTICK_READ_KERNEL(port->state)) == kForwardingState) {
+      return get_port_index(port);
+    }
+  }
+  return 0;
+}
+
+// For a packet on a bridge. Prepares it for the port on which the bridge has learned its source, or else for
+// one that learns none. Returns that port's index, or 0.
+SYNTICK_BPF_FUNCTION uint32_t select_bridge_port(__sk_buff* packet) {
   uint64_t source = 0;
   call_helper<BPF_FUNC_skb_load_bytes>(packet, kMacAddressSize, &source, kMacAddressSize);
   // A device's private data follows it.
@@ -103,17 +151,13 @@ SYNTICK_BPF_FUNCTION uint32_t select_bridge_port(__sk_buff* packet) {
           copy_from_kernel(SYNTICK_READ_KERNEL(static_cast<sk_buff*>(bpf_cast_to_kern_ctx(packet))->dev))) +
       __builtin_preserve_type_info(*static_cast<net_device*>(nullptr), /* BPF_TYPE_SIZE */ 1);
   const auto* bridge = reinterpret_cast<const net_bridge*>(bridge_address);
+  if (!__builtin_preserve_field_info(bridge->fdb_list, /* BPF_CORE_FIELD_EXISTS */ 2)) return 0;
   auto node = reinterpret_cast<uint64_t>(&SYNTICK_READ_KERNEL(bridge->fdb_list));
-  for (uint32_t count = 0; count < kMaxEntryCount; ++count) {
-    node =
-        copy_from_kernel(*reinterpret_cast<const uint64_t*>(node));  // a head's `first`, or a node's `next`
-    if (node == 0) break;
-    const uint64_t entry =
-        node - __builtin_preserve_field_info(no_entry->fdb_node, /* BPF_CORE_FIELD_BYTE_OFFSET */ 0);
-    if (const uint32_t port_index = match_bridge_entry(packet, bridge_address, entry, source))
+  for (uint32_t count = 0; count < kBridgeBlockSize && node != 0; ++count) {
+    if (const uint32_t port_index = search_bridge_block(packet, bridge_address, &node, source))
       return port_index;
   }
-  return 0;
+  return find_non_learning_port(bridge_address);
 }
 
 }  // namespace syntick::server

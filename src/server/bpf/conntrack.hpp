@@ -119,10 +119,13 @@ SYNTICK_INLINE void set_translation(nf_conn* entry, const Address& address, uint
 enum EntryAction : uint32_t {
   kReadEntry,         // into the scratch's `tracked`
   kExpireEntry,       // the next lookup deletes it
+  kShortenEntry,      // to kReversedEntryTimeoutMs
   kMarkEntryReplied,  // its packets are no longer NEW
   kFindEntry,
   kFindEstablishedEntry,
 };
+
+inline constexpr uint32_t kReversedEntryTimeoutMs = 10'000;  // until its next packet
 
 // Returns false if the current packet has no entry in `zone`.
 SYNTICK_BPF_FUNCTION int apply_in_zone(__sk_buff* packet, uint32_t zone, uint32_t action) {
@@ -136,8 +139,8 @@ SYNTICK_BPF_FUNCTION int apply_in_zone(__sk_buff* packet, uint32_t zone, uint32_
   if (action >= kFindEntry) {
     is_found =
         action == kFindEntry || SYNTICK_READ_KERNEL(entry->proto.tcp.state) == TCP_CONNTRACK_ESTABLISHED;
-  } else if (action == kExpireEntry) {
-    bpf_ct_change_timeout(entry, 0);
+  } else if (action == kExpireEntry || action == kShortenEntry) {
+    bpf_ct_change_timeout(entry, action == kExpireEntry ? 0 : kReversedEntryTimeoutMs);
   } else if (action == kMarkEntryReplied) {
     bpf_ct_change_status(entry, SYNTICK_READ_KERNEL(entry->status) | IPS_SEEN_REPLY);
   } else {
@@ -169,6 +172,12 @@ SYNTICK_BPF_FUNCTION int apply_in_zone(__sk_buff* packet, uint32_t zone, uint32_
 
 SYNTICK_INLINE void delete_entry(__sk_buff* packet, uint16_t zone) {
   if (apply_in_zone(packet, zone, kExpireEntry)) apply_in_zone(packet, zone, kExpireEntry);
+}
+
+// Each packet in kOpeningZone renews its entry for days, and only a confirmed opening deletes it. With
+// IPS_FIXED_TIMEOUT, nothing could.
+SYNTICK_INLINE void shorten_opening_entry(__sk_buff* packet) {
+  if ((find_hooks(packet) & kNatHook) != 0) apply_in_zone(packet, kOpeningZone, kShortenEntry);
 }
 
 // Returns false if the current packet has no entry in a known zone.
@@ -228,7 +237,6 @@ SYNTICK_BPF_FUNCTION int search_zones(__sk_buff* packet) {
 // Replaces the current packet's entry in `zone` by one for the scratch's `tracked` in which the server is the
 // originator.
 SYNTICK_BPF_FUNCTION int insert_reversed_entry(__sk_buff* packet, uint32_t zone) {
-  constexpr uint32_t kTimeoutMs = 10'000;  // until its first packet, or fixed if it is temporary
   const bool is_temporary = zone == kOpeningZone;
   Scratch* scratch = find_value(scratch_map, 0);
   ConntrackState* state = find_value(conntrack_state, 0);
@@ -246,12 +254,12 @@ SYNTICK_BPF_FUNCTION int insert_reversed_entry(__sk_buff* packet, uint32_t zone)
   bpf_ct_opts options;
   nf_conn* entry = acquire_entry<bpf_skb_ct_alloc>(packet, tracked.local_flow.get_reverse(), zone, options);
   if (entry == nullptr) return false;
-  bpf_ct_set_timeout(entry, kTimeoutMs);
+  bpf_ct_set_timeout(entry, kReversedEntryTimeoutMs);
   const bool has_other_port = tracked.local_flow.source_port != flow.source_port;
   if (uint32_t* flag = find_value(has_port_clash, 0); flag != nullptr && has_other_port && !is_temporary)
     *flag = true;
-  const uint32_t lasting_status = has_other_port ? IPS_HELPER : 0;  // see is_reversed()
-  bpf_ct_set_status(entry, IPS_SEEN_REPLY | (is_temporary ? IPS_FIXED_TIMEOUT : lasting_status));
+  const uint32_t lasting_status = has_other_port && !is_temporary ? IPS_HELPER : 0;  // see is_reversed()
+  bpf_ct_set_status(entry, IPS_SEEN_REPLY | lasting_status);
   if ((tracked.status & IPS_DST_NAT) != 0 && kCanEditEntries)
     set_translation(entry, flow.destination, flow.destination_port, NF_NAT_MANIP_SRC);
   if (has_other_port && kCanEditEntries)
@@ -271,6 +279,14 @@ SYNTICK_INLINE bool is_reversed(const TrackedFlow& tracked) {
                               (tracked.status & kPortClashStatus) == kPortClashStatus);
 }
 
+SYNTICK_INLINE bool has_connection(__sk_buff* packet, const TrackedFlow& tracked) {
+  bpf_sock* socket = find_socket(packet, tracked.local_flow);
+  if (socket == nullptr) return false;
+  const bool is_listener = socket->state == BPF_TCP_LISTEN;
+  release_socket(socket);
+  return !is_listener;
+}
+
 // For a reversed entry with NAT. Returns whether it leads to a connection. Such entries outlive the maps at a
 // detach or with the interface, so this restores what the program had learned from their handshakes.
 SYNTICK_BPF_FUNCTION int adopt_reversed_entry(__sk_buff* packet) {
@@ -279,11 +295,7 @@ SYNTICK_BPF_FUNCTION int adopt_reversed_entry(__sk_buff* packet) {
   uint32_t* port_clash_flag = find_value(has_port_clash, 0);
   if (scratch == nullptr || state == nullptr || port_clash_flag == nullptr || scratch->is_self_test)
     return false;
-  bpf_sock* socket = find_socket(packet, scratch->tracked.local_flow);
-  if (socket == nullptr) return false;
-  const bool is_listener = socket->state == BPF_TCP_LISTEN;
-  release_socket(socket);
-  if (is_listener) return false;
+  if (!has_connection(packet, scratch->tracked)) return false;
   state->has_translated_flows = state->has_reversed_entries = true;
   if ((scratch->tracked.status & kPortClashStatus) == kPortClashStatus) *port_clash_flag = true;
   return true;
@@ -318,7 +330,7 @@ SYNTICK_BPF_FUNCTION int is_translated_flow(__sk_buff* packet) {
   const TrackedFlow& tracked = scratch->tracked;
   if ((tracked.status & IPS_NAT_MASK) == 0) return false;
   if (tracked.is_reply) return !is_reversed(tracked) || adopt_reversed_entry(packet);
-  if (apply_in_zone(packet, kOpeningZone, kFindEntry)) return false;
+  if (apply_in_zone(packet, kOpeningZone, kFindEntry)) return has_connection(packet, tracked);
   // Conntrack may have picked a connection up again, after it lost the first entry.
   return (tracked.status & IPS_SEEN_REPLY) != 0 || tracked.tcp_state == TCP_CONNTRACK_ESTABLISHED;
 }

@@ -3,7 +3,7 @@
 // Netfilter never saw the handshake's SYN, so it gets a reconstructed one. The process's programs take that
 // from the application's listener (server/observers/handshakes.hpp). Without them it is assigned to a
 // sentinel (server/sentinel.hpp), which `socket` matches then see instead of that listener. If the rules
-// may have such a match, an earlier SYN goes to the listener itself, whose answer is dropped.
+// may have such a match, the SYN goes to the listener itself, whose answer is dropped.
 #pragma once
 
 #include "server/bpf/bridges.hpp"
@@ -23,14 +23,18 @@ namespace syntick::server {
 
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, uint32_t, 1> nft_generation{};
 
-// Handshake marks.
-inline constexpr uint32_t kListenerAnsweredMark = 0x8000'0010;  // the application's listener has got its SYN
-inline constexpr uint32_t kSentinelMissedMark = 0x8000'0011;    // its SYN has not reached its sentinel
-// The tc_index of a reconstructed SYN on its way through a bridge, plus its SynTarget.
-inline constexpr uint32_t kBridgedSynIndex = kStageBase - 32;
+// The handshake's SYN has not reached its sentinel.
+inline constexpr uint32_t kSentinelMissedMark = 0x8000'0011;
 
 // Where a reconstructed SYN goes after the rules.
-enum SynTarget : uint32_t { kObserver, kListener, kSynTargetCount };
+enum SynTarget : uint32_t { kObserver, kListener };
+
+// The SynTarget of each reconstructed SYN on its way through a bridge, indexed like the SynVerdictTable. The
+// packet cannot carry it, because a classifier on the bridge's port overwrites its tc_index.
+struct BridgedSyns {
+  uint8_t targets[1 << 16];
+};
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, BridgedSyns, 1> bridged_syns{};
 
 // Returns a reference that release_socket() must drop, or null.
 SYNTICK_INLINE bpf_sock* find_sentinel(__sk_buff* packet, uint32_t hooks) {
@@ -165,20 +169,25 @@ SYNTICK_BPF_FUNCTION int submit_syn(__sk_buff* packet, uint32_t hash) {
   const uint32_t target = select_syn_target(packet);
   if (!is_bridged) return deliver_syn(packet, target, hash);
   const uint32_t port_index = select_bridge_port(packet);
-  if (port_index == 0) return kDrop;
+  BridgedSyns* syns = find_value(bridged_syns, 0);
+  if (port_index == 0 || syns == nullptr) return kDrop;
   set_syn_in_flight(true);
-  packet->tc_index = kBridgedSynIndex + target;
+  syns->targets[make_opaque<uint64_t>(hash) & UINT16_MAX] = target;
   return call_helper<BPF_FUNC_redirect, int>(port_index, uint64_t{BPF_F_INGRESS});
 }
 
-SYNTICK_INLINE bool is_bridged_syn(const __sk_buff* packet) {
-  return packet->tc_index - kBridgedSynIndex < kSynTargetCount;
-}
-
-// For the SYN of submit_syn(), which is `syn`, once the bridge has passed it. Returns the verdict.
-SYNTICK_INLINE int deliver_bridged_syn(__sk_buff* packet, const Segment& syn) {
-  return deliver_syn(packet, packet->tc_index - kBridgedSynIndex,
-                     hash_handshake(bpf::get_words(syn.flow), syn.sequence + 1));
+// For a SYN that a bridge's rules have passed. Returns the verdict if it is from submit_syn(), or else
+// kMayOpen.
+SYNTICK_BPF_FUNCTION int deliver_bridged_syn(__sk_buff* packet) {
+  const Scratch* scratch = find_value(scratch_map, 0);
+  SynVerdictTable* table = find_value(syn_verdicts, 0);
+  const BridgedSyns* syns = find_value(bridged_syns, 0);
+  if (scratch == nullptr || table == nullptr || syns == nullptr) return kDrop;
+  const uint64_t hash = hash_handshake(bpf::get_words(scratch->segment.flow), scratch->segment.sequence + 1);
+  // NFQUEUE may have delayed it until it counts as dropped.
+  const SynVerdict verdict = SynRecord(*table, hash).get_verdict();
+  if (verdict != SynVerdict::kPending && verdict != SynVerdict::kDropped) return kMayOpen;
+  return deliver_syn(packet, syns->targets[make_opaque(hash) & UINT16_MAX], hash);
 }
 
 // Sets `mark`, and lets the current packet's handshake submit another SYN at once. False, without the latter,
@@ -188,6 +197,19 @@ SYNTICK_BPF_FUNCTION int restart_handshake(uint32_t mark) {
   SynVerdictTable* table = find_value(syn_verdicts, 0);
   if (scratch == nullptr || table == nullptr || test_handshake_mark(mark, true)) return false;
   return read_syn_record(*table, scratch->segment).set_verdict(SynVerdict::kUnknown);
+}
+
+// For a reconstructed SYN that has left a half-open socket, and so has passed the rules. If it was meant for
+// an observer, a rule may have diverted it, so it is repeated once. Returns false after that.
+SYNTICK_BPF_FUNCTION int record_half_open_socket(__sk_buff* packet) {
+  const Scratch* scratch = find_value(scratch_map, 0);
+  SynVerdictTable* table = find_value(syn_verdicts, 0);
+  if (scratch == nullptr || table == nullptr) return false;
+  // discard_socket() would give a SYN in an unknown zone a second entry.
+  if ((find_hooks(packet) & kConntrackHook) != 0 && !apply_to_entry(packet, kFindEntry)) search_zones(packet);
+  if (select_syn_target(packet) == kObserver) return restart_handshake(kListenerAnsweredMark);
+  test_handshake_mark(kListenerAnsweredMark, true);
+  return read_syn_record(*table, scratch->segment).claim_entry(SynVerdict::kAcceptedEarlier, scratch->now_ms);
 }
 
 // Has the completion repeat its admission. Returns the verdict.
@@ -221,8 +243,8 @@ SYNTICK_BPF_FUNCTION int answer_syn_proxy(__sk_buff* packet, uint64_t hash) {
 // Runs at the ingress of the loopback device, where it finds the second SYN of answer_syn_proxy(), and a
 // segment of send_missed_segments().
 SYNTICK_BPF_SECTION("tc") int syntick_proxied(__sk_buff* packet) {
-  if (packet->tc_index == kOpeningZoneIndex) [[unlikely]] {
-    packet->priority = kOpeningPriority;
+  if (packet->tc_index == kOpeningZoneIndex || packet->tc_index == kClientZoneIndex) [[unlikely]] {
+    packet->priority = packet->tc_index == kOpeningZoneIndex ? kOpeningPriority : kClientZonePriority;
     packet->tc_index = kConntrackOnlyIndex;
   }
   const ProxyCookies* cookies = find_value(proxy_cookies, 0);

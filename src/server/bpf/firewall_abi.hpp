@@ -33,6 +33,8 @@ inline constexpr char kGenerationMapName[] = "nft_generation";
 inline constexpr uint16_t kOpeningZone = 63'993;
 inline constexpr uint32_t kOpeningPriority = 0xf9f9'f9f9;
 inline constexpr int kOpeningHookPriority = -63'993;
+// The priority of a reconstructed segment whose urgent pointer has its zone, in host byte order.
+inline constexpr uint32_t kClientZonePriority = 0xf9f9'f9f8;
 
 // Has the index of the service interface. libbpf binds it to every program.
 #define SYNTICK_OWNER_SECTION ".rodata.owner"

@@ -12,6 +12,9 @@ inline constexpr uint32_t kReplacedEntryMark = 0x8000'0000;
 inline constexpr uint32_t kProbingMark = 0x8000'0014;
 inline constexpr uint32_t kProbeSentMark = 0x8000'0012;
 inline constexpr uint32_t kProbeAnsweredMark = 0x8000'0013;
+// Its client has sent something that TCP retransmits, and it has replaced the entry before the probes' end.
+inline constexpr uint32_t kRetransmittingMark = 0x8000'0015;
+inline constexpr uint32_t kReplacedEarlyMark = 0x8000'0016;
 
 // By hash_client(), for a forwarded connection whose tuple a completion has claimed: the jiffies of its last
 // segment since then, or 0.
@@ -104,7 +107,7 @@ SYNTICK_INLINE int track_forwarded_handshake(__sk_buff* packet, const Context& c
   // The probes may not have reached the client. Then both connections must pass, and the listener's server
   // decides.
   if ((test_handshake_mark(kReplacedEntryMark, false) && !test_handshake_mark(kProbeAnsweredMark, false)) ||
-      stage == Stage::kTrackedOnInterface)
+      test_handshake_mark(kReplacedEarlyMark, false) || stage == Stage::kTrackedOnInterface)
     return forward_without_entry(packet, context);
   return send_missed_segments(
       packet, static_cast<uint32_t>(stage == Stage::kTracked ? Stage::kTrackedOnInterface : Stage::kTracked));
@@ -130,6 +133,14 @@ SYNTICK_BPF_FUNCTION int probe_forwarded_connection(__sk_buff* packet) {
   const uint64_t idle_ms = receive_time == 0 ? kSilentIdleMs
                                              : (call_helper<BPF_FUNC_jiffies64, uint64_t>() - receive_time) *
                                                    context.configuration->jiffy_us / 1000;
+  // Without the process, only retransmissions time the probes. A client that waits for a greeting sends
+  // nothing after its answer to the first one.
+  if (!is_bare_ack(scratch.segment)) test_handshake_mark(kRetransmittingMark, true);
+  if (!is_process_running(context) && idle_ms >= kMinSilenceMs &&
+      test_handshake_mark(kProbeAnsweredMark, false) && !test_handshake_mark(kRetransmittingMark, false)) {
+    test_handshake_mark(kReplacedEarlyMark, true);
+    return kMayOpen;
+  }
   const auto send_probe = [&]() __attribute__((always_inline)) {
     test_handshake_mark(kProbeSentMark, true);
     scratch.output = {.flow = scratch.segment.flow.get_reverse(),

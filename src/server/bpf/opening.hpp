@@ -274,9 +274,8 @@ SYNTICK_BPF_FUNCTION int discard_socket(__sk_buff* packet, uint32_t reset_sequen
     if (is_time_wait && substitute_removing_syn(packet, reset_sequence)) return kPass;
     return defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));
   }
-  // The listener has got the reconstructed SYN. If that was meant for an observer, a rule has diverted it.
   if (scratch->stage == Stage::kSynSent && reset_sequence == scratch->segment.sequence &&
-      !restart_handshake(kListenerAnsweredMark)) {
+      !record_half_open_socket(packet)) {
     return defer_segment(packet, static_cast<uint32_t>(Reason::kFirewallDropped));
   }
   // Behind destination NAT, the old socket may become known only after the SYN.

@@ -104,11 +104,20 @@ SYNTICK_BPF_FUNCTION int make_broadcast(__sk_buff* packet) {
          call_helper<BPF_FUNC_skb_change_type>(packet, PACKET_BROADCAST) == 0;
 }
 
-SYNTICK_BPF_FUNCTION int store_broadcast_segment(__sk_buff* packet, uint32_t sender, uint32_t flags) {
-  const Scratch* scratch = find_value(scratch_map, 0);
+// `urgent_pointer` is stored without a byte swap.
+SYNTICK_BPF_FUNCTION int store_broadcast_segment(__sk_buff* packet, uint32_t sender, uint32_t flags,
+                                                 uint32_t urgent_pointer = 0) {
+  Scratch* scratch = find_value(scratch_map, 0);
   if (scratch == nullptr) return false;
   reconstruct_segment(sender, flags);
   const uint64_t size = bpf::clamp_size<1, sizeof(Scratch::output_bytes)>(serialize_handshake_segment());
+  if (urgent_pointer != 0) {
+    uint8_t* checksum =
+        scratch->output_bytes + (scratch->segment.flow.is_ipv4() ? kIpv4HeaderSize : kIpv6HeaderSize) + 16;
+    store_raw(checksum, static_cast<uint16_t>(~load_raw<uint16_t>(checksum)));
+    store_raw(checksum + 2, static_cast<uint16_t>(urgent_pointer));
+    store_raw(checksum, finish_checksum(sum_bytes(checksum, 4)));
+  }
   return call_helper<BPF_FUNC_skb_store_bytes>(packet, kEthernetHeaderSize, scratch->output_bytes, size,
                                                uint64_t{BPF_F_RECOMPUTE_CSUM}) == 0;
 }

@@ -126,6 +126,7 @@ SYNTICK_INLINE int run_stage(__sk_buff* packet, const Context& context) {
   const Flow& flow = scratch.segment.flow;
   if (get_stage_source(scratch.stage) == StageSource::kBacklog && !remove_pending_packet(scratch))
     return redirect_to_backlog(packet, scratch.stage);
+  if (!is_first_admission(scratch.stage)) shorten_opening_entry(packet);
   switch (scratch.stage) {
     [[likely]] case Stage::kArrived:
       // The listener's server must see a forwarded probe.
@@ -205,8 +206,9 @@ SYNTICK_INLINE int steer_ip_packet(__sk_buff* packet) {
     return kPass;
   }
   if (packet->pkt_type != PACKET_HOST && !claim_frame(packet)) return kPass;
-  if (is_bridged_syn(packet)) [[unlikely]]
-    return deliver_bridged_syn(packet, scratch.segment);
+  if (scratch.segment.is_syn() && has_bridge_rules(packet)) [[unlikely]] {
+    if (const int verdict = deliver_bridged_syn(packet); verdict != kMayOpen) return verdict;
+  }
   scratch.stage = Stage::kArrived;
   if (has_stage(packet)) {
     scratch.stage = static_cast<Stage>(packet->tc_index - kStageBase);

@@ -5,6 +5,7 @@
 #include "server/bpf/conntrack.hpp"
 #include "server/bpf/hooks.hpp"
 #include "server/bpf/reconstruction.hpp"
+#include "server/bpf/records.hpp"
 #include "server/bpf/syn_verdicts.hpp"
 #include "server/bpf/upcalls.hpp"
 
@@ -13,8 +14,24 @@ namespace syntick::server {
 // Instead of a verdict: the current packet may open its connection.
 inline constexpr int kMayOpen = 100;
 
-// The tc_index of a reconstructed segment for kOpeningZone. A redirect clears the packet's priority.
-inline constexpr uint32_t kOpeningZoneIndex = kStageBase - 16;
+// The tc_index of a reconstructed segment that needs kOpeningPriority or kClientZonePriority, which a
+// redirect would clear.
+inline constexpr uint32_t kOpeningZoneIndex = kStageBase - 17;
+inline constexpr uint32_t kClientZoneIndex = kStageBase - 18;
+
+// The application's listener has got the handshake's SYN.
+inline constexpr uint32_t kListenerAnsweredMark = 0x8000'0010;
+
+// True if the scratch's `tracked` has followed that listener's SYN-ACK, or the RST for its half-open socket.
+SYNTICK_BPF_FUNCTION int needs_resynchronization() {
+  const Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr || scratch->tracked.is_reply) return false;
+  const TrackedFlow& tracked = scratch->tracked;
+  return (tracked.tcp_state == TCP_CONNTRACK_CLOSE ||
+          (tracked.tcp_state == TCP_CONNTRACK_SYN_RECV &&
+           tracked.server_end != scratch->segment.acknowledgement)) &&
+         test_handshake_mark(kListenerAnsweredMark, false);
+}
 
 // For a completion that cannot take its next step now. Its client may never repeat it, so the process does.
 // Returns the verdict.
@@ -38,12 +55,29 @@ SYNTICK_BPF_FUNCTION int send_missed_segments(__sk_buff* packet, uint32_t next_s
     interface_index = kLoopbackIndex;
     bypass_loopback_rps(packet);
   }
-  const auto send_copy = [&](Sender sender, uint8_t flags) __attribute__((always_inline)) {
-    return store_broadcast_segment(packet, sender, flags) &&
+  const auto send_copy = [&](Sender sender, uint8_t flags, uint16_t zone = 0) __attribute__((always_inline)) {
+    return store_broadcast_segment(packet, sender, flags, zone) &&
            call_helper<BPF_FUNC_clone_redirect>(packet, interface_index, uint64_t{BPF_F_INGRESS}) == 0;
+  };
+  // Conntrack adopts the numbers of a SYN-ACK that answers a SYN that it has ignored. A SYN directly after an
+  // RST would instead start a new connection, which limits would count.
+  const auto resynchronize_entry = [&](uint16_t zone) __attribute__((always_inline)) {
+    return !needs_resynchronization() ||
+           (send_copy(kServer, kSyn | kAck, zone) && send_copy(kClient, kSyn, zone));
   };
   const bool creates_entry = stage == Stage::kPickedUp;
   if (!creates_entry) packet->tc_index = kConntrackOnlyIndex;
+  // A zone rule on the client's address misses the SYN-ACK on either device.
+  if (const uint16_t zone = scratch->tracked.zone;
+      zone != 0 && stage == Stage::kTracked && !scratch->tracked.is_reply) {
+    packet->tc_index = kClientZoneIndex;
+    if (!resynchronize_entry(zone) || !send_copy(kServer, kSyn | kAck, zone) ||
+        !send_copy(kClient, kAck, zone))
+      return kDrop;
+    packet->tc_index = kConntrackOnlyIndex;
+  } else if (!creates_entry && !resynchronize_entry(0)) {
+    return kDrop;
+  }
   bool is_stored = false;
   if (creates_entry) {
     is_stored = store_broadcast_segment(packet, kClient, kAck);
@@ -77,10 +111,15 @@ SYNTICK_INLINE bool needs_reversal(const TrackedFlow& tracked, uint32_t hooks) {
 SYNTICK_INLINE uint16_t select_reversal_zone(__sk_buff* packet, const Scratch& scratch) {
   const TrackedFlow& tracked = scratch.tracked;
   const nf_hook_entries* hooks = get_ip_hooks<kPrerouting>(packet);
-  const bool can_keep_entry = !tracked.is_reply && tracked.tcp_state <= TCP_CONNTRACK_ESTABLISHED &&
-                              tracked.local_flow.source == scratch.segment.flow.source &&
-                              // A rule that admits only the client's zone may have dropped that ACK.
-                              (tracked.zone == 0 || !is_recorded_completion(kAttempted));
+  // A rule that admits only the client's zone may have dropped that ACK, or a rule's RST has closed its
+  // entry.
+  const bool was_refused =
+      is_recorded_completion(kAttempted) &&
+      (tracked.zone != 0 || (apply_in_zone(packet, kOpeningZone, kFindEntry) &&
+                             !apply_in_zone(packet, kOpeningZone, kFindEstablishedEntry)));
+  const bool can_keep_entry = !tracked.is_reply &&
+                              (tracked.tcp_state <= TCP_CONNTRACK_ESTABLISHED || needs_resynchronization()) &&
+                              tracked.local_flow.source == scratch.segment.flow.source && !was_refused;
   return can_keep_entry && hooks != nullptr && has_hook_with_priority(hooks, kOpeningHookPriority)
              ? kOpeningZone
              : tracked.zone;
@@ -104,6 +143,16 @@ SYNTICK_INLINE int track_handshake_without_syn(__sk_buff* packet, Stage next_sta
   const ConntrackState* state = find_value(conntrack_state, 0);
   if (scratch == nullptr || state == nullptr) return kDrop;
   scratch->tracked = {.local_flow = scratch->segment.flow, .zone = state->last_zone};
+  // The rules in INPUT must see the self-test's completion where NAT sends a client's.
+  if (const Settings* configuration = find_value(settings, 0);
+      configuration != nullptr && scratch->is_self_test) {
+    Flow& flow = scratch->tracked.local_flow;
+    flow.destination = configuration->self_test.listener.address;
+    flow.destination_port = configuration->self_test.listener.port;
+    if (flow.destination != scratch->segment.flow.destination ||
+        flow.destination_port != scratch->segment.flow.destination_port)
+      scratch->tracked.status = IPS_DST_NAT;
+  }
   if (insert_reversed_entry(packet, state->last_zone))
     return send_missed_segments(packet, static_cast<uint32_t>(next_stage));
   return next_stage == Stage::kTrackedWithoutSyn ? kMayOpen : kDrop;  // a full table stops no untracked flow
@@ -123,7 +172,7 @@ SYNTICK_BPF_FUNCTION int track_handshake(__sk_buff* packet, uint32_t hooks) {
   if ((status & IPS_DST_NAT) != 0 && !state->has_translated_flows) state->has_translated_flows = true;
   if (needs_reversal(scratch->tracked, hooks))
     return track_reversed_handshake(packet, select_reversal_zone(packet, *scratch));
-  if ((status & IPS_SEEN_REPLY) != 0) {
+  if ((status & IPS_SEEN_REPLY) != 0 && !needs_resynchronization()) {
     // An earlier completion has come this far, but a full backlog may have lost its segments.
     const bool is_incomplete =
         is_reversed(scratch->tracked) && scratch->tracked.tcp_state < TCP_CONNTRACK_ESTABLISHED;
@@ -166,8 +215,9 @@ SYNTICK_BPF_FUNCTION int verify_tracking(__sk_buff* packet, uint32_t hooks) {
       apply_to_entry(packet, kExpireEntry);  // the lookup deletes it
     return kMayOpen;
   }
-  const bool has_seen_segments = tracked.is_reply ? tracked.tcp_state == TCP_CONNTRACK_ESTABLISHED
-                                                  : (tracked.status & IPS_SEEN_REPLY) != 0;
+  const bool has_seen_segments = tracked.is_reply
+                                     ? tracked.tcp_state == TCP_CONNTRACK_ESTABLISHED
+                                     : (tracked.status & IPS_SEEN_REPLY) != 0 && !needs_resynchronization();
   if (has_seen_segments && (scratch->is_self_test || !needs_reversal(tracked, hooks))) [[likely]]
     return kMayOpen;
   if (has_seen_segments && !tracked.is_reply) {

@@ -144,8 +144,9 @@ SYNTICK_BPF_SECTION("socket") int syntick_listen(__sk_buff* packet) {
   if (state == nullptr || !load_headers(load_bytes, headers) || !is_traced_segment(*state, headers) ||
       is_in_other_namespace(packet))
     return 0;
+  const uint32_t size = bpf::make_opaque<uint32_t>(state->trace.listener.is_last) != 0 ? 0 : packet->len;
   record_arrival(headers, state->trace.listener);
-  return static_cast<int>(packet->len);
+  return static_cast<int>(size);
 }
 
 }  // namespace syntick::server

@@ -3,11 +3,14 @@
 #include <netinet/in.h>
 
 #include <linux/netfilter.h>
+#include <linux/netfilter/nf_conntrack_common.h>
 #include <linux/netfilter/nf_tables.h>
 #include <linux/netfilter/nf_tables_compat.h>
 #include <linux/netfilter/nfnetlink.h>
+#include <linux/netfilter/xt_conntrack.h>
 
 #include <algorithm>
+#include <cstring>
 #include <filesystem>
 #include <fstream>
 #include <iterator>
@@ -21,11 +24,13 @@ bool is_opening_table(const nlattr* name) {
   return std::string_view(mnl_attr_get_str(name)) == kOpeningTableName;
 }
 
-void add_chain(const nlmsghdr& reply, Chains& chains) {
+void add_chain(const nlmsghdr& reply, Chains& chains, std::set<ChainId>& base_chains) {
   NetlinkAttributes attributes = parse_attributes(reply, sizeof(nfgenmsg));
   const nlattr* hook = parse_nested_attributes(attributes[NFTA_CHAIN_HOOK])[NFTA_HOOK_HOOKNUM];
   if (hook == nullptr || is_opening_table(attributes[NFTA_CHAIN_TABLE])) return;
   const uint8_t family = static_cast<const nfgenmsg*>(mnl_nlmsg_get_payload(&reply))->nfgen_family;
+  base_chains.emplace(family, mnl_attr_get_str(attributes[NFTA_CHAIN_TABLE]),
+                      mnl_attr_get_str(attributes[NFTA_CHAIN_NAME]));
   const uint32_t ingress_hook =
       family == NFPROTO_NETDEV ? uint32_t{NF_NETDEV_INGRESS} : uint32_t{NF_INET_INGRESS};
   chains.has_ingress |= ntohl(mnl_attr_get_u32(hook)) == ingress_hook;
@@ -36,18 +41,37 @@ void add_chain(const nlmsghdr& reply, Chains& chains) {
   }
 }
 
-// `read_diversion` parses the expression's rule.
-void add_expression(const nlattr* expression, const std::function<Diversion()>& read_diversion,
-                    RuleFeatures& features) {
+// For iptables' `conntrack` match. Its later revisions only widen and add the last members.
+void add_conntrack_match(const nlattr* information, RuleFeatures& features) {
+  xt_conntrack_mtinfo2 match{};
+  std::memcpy(&match, mnl_attr_get_payload(information),
+              std::min<size_t>(sizeof(match), mnl_attr_get_payload_len(information)));
+  features.matches_direction |= (match.match_flags & XT_CONNTRACK_DIRECTION) != 0;
+  features.matches_entry |= (match.match_flags & ~(XT_CONNTRACK_STATE | XT_CONNTRACK_STATE_ALIAS)) != 0;
+  features.matches_entry |= (match.state_mask & XT_CONNTRACK_STATE_DNAT) != 0;
+}
+
+void add_expression(const nlattr* expression, Diversion& rule, RuleFeatures& features) {
   NetlinkAttributes attributes = parse_nested_attributes(expression);
   const std::string_view name = mnl_attr_get_str(attributes[NFTA_EXPR_NAME]);
   NetlinkAttributes data = parse_nested_attributes(attributes[NFTA_EXPR_DATA]);
   const auto get_number = [&](uint16_t type) { return ntohl(mnl_attr_get_u32(data[type])); };
   const auto get_text = [&](uint16_t type) { return std::string_view(mnl_attr_get_str(data[type])); };
-  features.matches_socket |= name == "socket" || (name == "match" && get_text(NFTA_MATCH_NAME) == "socket");
+  features.matches_socket |= rule.matches_socket;
   features.sets_connection_mark |=
       name == "ct" && data.contains(NFTA_CT_SREG) && get_number(NFTA_CT_KEY) == NFT_CT_MARK;
-  features.matches_direction |= name == "ct" && get_number(NFTA_CT_KEY) == NFT_CT_DIRECTION;
+  if (name == "ct" && data.contains(NFTA_CT_DREG)) {
+    const uint32_t key = get_number(NFTA_CT_KEY);
+    features.matches_direction |= key == NFT_CT_DIRECTION;
+    features.matches_entry |=
+        key == NFT_CT_STATUS || key == NFT_CT_LABELS || data.contains(NFTA_CT_DIRECTION);
+    features.matches_connection_mark |= key == NFT_CT_MARK;
+  } else if (name == "match") {
+    if (get_text(NFTA_MATCH_NAME) == "conntrack") add_conntrack_match(data[NFTA_MATCH_INFO], features);
+    features.matches_entry |= get_text(NFTA_MATCH_NAME) == "connlabel";
+    features.matches_connection_mark |= get_text(NFTA_MATCH_NAME) == "connmark";
+  }
+  features.matches_connection_mark |= name == "target" && get_text(NFTA_TARGET_NAME) == "CONNMARK";
   features.may_set_zone |=
       (name == "ct" && data.contains(NFTA_CT_SREG) && get_number(NFTA_CT_KEY) == NFT_CT_ZONE) ||
       (name == "target" && get_text(NFTA_TARGET_NAME) == "CT");
@@ -55,20 +79,23 @@ void add_expression(const nlattr* expression, const std::function<Diversion()>& 
   if (is_proxy || (name == "nat" && get_number(NFTA_NAT_TYPE) == NFT_NAT_DNAT) ||
       (name == "target" && get_text(NFTA_TARGET_NAME) == "DNAT")) {
     features.may_divert = true;
-    features.diversions.emplace_back(read_diversion()).is_proxy = is_proxy;
+    rule.is_proxy = is_proxy;
+    features.diversions.push_back(rule);
   }
 }
 
-void add_rule(const nlmsghdr& reply, RuleFeatures& features) {
+void add_rule(const nlmsghdr& reply, RuleFeatures& features, std::vector<Diversion>& rules) {
   NetlinkAttributes attributes = parse_attributes(reply, sizeof(nfgenmsg));
+  const uint8_t family = static_cast<const nfgenmsg*>(mnl_nlmsg_get_payload(&reply))->nfgen_family;
   if (is_opening_table(attributes[NFTA_RULE_TABLE])) {
-    features.sets_opening_zone = true;
+    features.has_opening_table[family == NFPROTO_IPV4] = true;
     return;
   }
   const std::vector<const nlattr*> expressions = list_nested_attributes(attributes[NFTA_RULE_EXPRESSIONS]);
-  const uint8_t family = static_cast<const nfgenmsg*>(mnl_nlmsg_get_payload(&reply))->nfgen_family;
-  for (const nlattr* expression : expressions)
-    add_expression(expression, [&] { return parse_diversion(family, expressions); }, features);
+  Diversion& rule = rules.emplace_back(parse_diversion(family, expressions));
+  rule.chain = {family, mnl_attr_get_str(attributes[NFTA_RULE_TABLE]),
+                mnl_attr_get_str(attributes[NFTA_RULE_CHAIN])};
+  for (const nlattr* expression : expressions) add_expression(expression, rule, features);
 }
 
 // True if a rule of either variant of iptables, in any namespace, uses the extension in `module_name`.
@@ -105,6 +132,7 @@ Chains ChainMonitor::read_chains(const SelfTestSettings& settings) {
   is_outdated_ |= notifications_.discard_notifications();
   if (is_outdated_) {
     nftables_chains_ = {};
+    base_chains_.clear();
     nftables_features_.reset();
     dump_nftables(
         NFT_MSG_GETGEN,
@@ -113,7 +141,8 @@ Chains ChainMonitor::read_chains(const SelfTestSettings& settings) {
               ntohl(mnl_attr_get_u32(parse_attributes(reply, sizeof(nfgenmsg))[NFTA_GEN_ID]));
         },
         [](nlmsghdr& request) { request.nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK; });
-    dump_nftables(NFT_MSG_GETCHAIN, [&](const nlmsghdr& reply) { add_chain(reply, nftables_chains_); });
+    dump_nftables(NFT_MSG_GETCHAIN,
+                  [&](const nlmsghdr& reply) { add_chain(reply, nftables_chains_, base_chains_); });
     is_outdated_ = false;
     ++version_;
   }
@@ -134,7 +163,11 @@ Chains ChainMonitor::read_chains(const SelfTestSettings& settings) {
 RuleFeatures ChainMonitor::read_rule_features() {
   if (!nftables_features_) {
     RuleFeatures features;
-    dump_nftables(NFT_MSG_GETRULE, [&](const nlmsghdr& reply) { add_rule(reply, features); });
+    std::vector<Diversion> rules;
+    dump_nftables(NFT_MSG_GETRULE, [&](const nlmsghdr& reply) { add_rule(reply, features, rules); });
+    for (Diversion& rule : rules) rule.is_in_base_chain = base_chains_.contains(rule.chain);
+    proxy_ruleset_ =
+        std::ranges::any_of(rules, &Diversion::is_proxy) ? std::move(rules) : std::vector<Diversion>();
     nftables_features_ = features;
   }
   RuleFeatures features = *nftables_features_;

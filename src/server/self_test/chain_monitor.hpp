@@ -3,6 +3,7 @@
 
 #include <array>
 #include <optional>
+#include <set>
 
 #include "base/netlink.hpp"
 #include "server/self_test/diversions.hpp"
@@ -24,9 +25,11 @@ struct RuleFeatures {
   bool sets_connection_mark = false;
   bool matches_socket = false;
   bool matches_direction = false;
+  bool matches_entry = false;  // its status, labels or tuples, which a reversed conntrack entry lacks
+  bool matches_connection_mark = false;
   bool may_set_zone = false;
-  bool sets_opening_zone = false;  // the server's own rule, which counts for nothing else
-  bool may_divert = false;         // by DNAT or TPROXY, perhaps for some sources only
+  std::array<bool, 2> has_opening_table{};  // by is_ipv4; its rules count for nothing else
+  bool may_divert = false;                  // by DNAT or TPROXY, perhaps for some sources only
   std::vector<Diversion> diversions{};
 };
 
@@ -41,11 +44,15 @@ class ChainMonitor {
   Chains read_chains(const SelfTestSettings& settings);
   // After read_chains(). Lists every rule after a change.
   RuleFeatures read_rule_features();
+  // After read_rule_features(): every rule, if one is a TPROXY rule.
+  std::span<const Diversion> get_proxy_ruleset() const { return proxy_ruleset_; }
 
  private:
   NetlinkSocket notifications_;
   Chains nftables_chains_;
+  std::set<ChainId> base_chains_;
   std::optional<RuleFeatures> nftables_features_;
+  std::vector<Diversion> proxy_ruleset_;
   bool is_outdated_ = true;
   uint64_t version_ = 0;
 };

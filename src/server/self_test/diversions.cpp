@@ -4,7 +4,10 @@
 
 #include <linux/netfilter.h>
 #include <linux/netfilter/nf_tables.h>
+#include <linux/netfilter/nf_tables_compat.h>
 
+#include <algorithm>
+#include <set>
 #include <utility>
 
 namespace syntick::server {
@@ -78,7 +81,62 @@ bool store_equality(Field field, const nlattr* value, Diversion& diversion) {
   }
 }
 
+void store_verdict(const nlattr* verdict, Diversion& diversion) {
+  NetlinkAttributes attributes = parse_nested_attributes(verdict);
+  if (!attributes.contains(NFTA_VERDICT_CODE)) return;
+  const auto code = static_cast<int32_t>(ntohl(mnl_attr_get_u32(attributes[NFTA_VERDICT_CODE])));
+  diversion.leaves_chain = code == NF_ACCEPT || code == NFT_RETURN || code == NFT_GOTO;
+  if (code == NFT_JUMP || code == NFT_GOTO)
+    diversion.target_chain = mnl_attr_get_str(attributes[NFTA_VERDICT_CHAIN]);
+}
+
+// Follows a TPROXY rule back to its base chain.
+class ProxySearch {
+ public:
+  ProxySearch(std::span<const Diversion> ruleset, const Service& service, const Interface& interface)
+      : ruleset_(ruleset), service_(service), interface_(interface) {}
+
+  // True if SYNs of the service reach and match `rule`. With `needs_source`, a rule on the way must name
+  // sources.
+  bool is_matched(const Diversion& rule, bool needs_source) {
+    if (rule.has_other_condition || !rule.may_match(service_, interface_) ||
+        !visited_.emplace(&rule, needs_source).second) {
+      return false;
+    }
+    needs_source &= !rule.matches_source;
+    for (const Diversion& earlier : std::span(ruleset_.data(), &rule)) {
+      // A `socket` match exempts only the proxy's own connections.
+      if (!earlier.leaves_chain || earlier.matches_socket || earlier.chain != rule.chain ||
+          !earlier.may_match(service_, interface_)) {
+        continue;
+      }
+      if (!earlier.matches_source) return false;
+      needs_source &= earlier.has_other_condition;
+    }
+    for (const Diversion& caller : ruleset_) {
+      const auto& [family, table, chain] = caller.chain;
+      if (std::tie(family, table, caller.target_chain) != rule.chain) continue;
+      if (is_matched(caller, needs_source)) return true;
+    }
+    return rule.is_in_base_chain && !needs_source;
+  }
+
+ private:
+  std::span<const Diversion> ruleset_;
+  const Service& service_;
+  const Interface& interface_;
+  std::set<std::pair<const Diversion*, bool>> visited_;
+};
+
 }  // namespace
+
+bool has_proxied_clients(std::span<const Diversion> ruleset, const Service& service,
+                         const Interface& interface, bool is_test_spared) {
+  ProxySearch search(ruleset, service, interface);
+  return std::ranges::any_of(ruleset, [&](const Diversion& rule) {
+    return rule.is_proxy && rule.port && search.is_matched(rule, is_test_spared);
+  });
+}
 
 bool Diversion::may_match(const Service& service, const Interface& interface) const {
   return (!port || service.has_port(*port)) && address.value_or(service.address) == service.address &&
@@ -95,6 +153,11 @@ Diversion parse_diversion(uint8_t family, std::span<const nlattr* const> express
     NetlinkAttributes attributes = parse_nested_attributes(expression);
     const std::string_view name = mnl_attr_get_str(attributes[NFTA_EXPR_NAME]);
     NetlinkAttributes data = parse_nested_attributes(attributes[NFTA_EXPR_DATA]);
+    if (name == "immediate")
+      store_verdict(parse_nested_attributes(data[NFTA_IMMEDIATE_DATA])[NFTA_DATA_VERDICT], diversion);
+    diversion.matches_socket |=
+        name == "socket" ||
+        (name == "match" && std::string_view(mnl_attr_get_str(data[NFTA_MATCH_NAME])) == "socket");
     if (name == "meta" || name == "payload") {
       field = identify_field(name, data);
       diversion.matches_source |= field == Field::kSource;

@@ -108,7 +108,8 @@ std::string describe_failure(SelfTestResult failure, const Endpoint& listener, c
     case kReplyRefused:
       return describe_cause(
           "the rules refuse its ACK, which conntrack calls a reply on a host with NAT; exempt the service "
-          "from `ct direction` rules, and accept the self-test's address");
+          "from rules on `ct direction`, `ct original`, `ct status` and `ct label` that match more than "
+          "SYNs");
     case kNotOpened:
       return describe_cause(
           "TCP discarded the ACK; look for the reason in `nstat` and in the security modules' logs");

@@ -28,7 +28,7 @@ enum class SelfTestResult : uint8_t {
   kIntercepted,        // the same, and so is a SYN
   kRewritten,          // to another destination, without conntrack
   kHandoffLost,        // it lost its request socket
-  kReplyRefused,       // perhaps by a rule on conntrack's direction, in which NAT needs it to be a reply
+  kReplyRefused,       // unlike a SYN, and a rule may notice that NAT needs its entry to be reversed
   kNotOpened,
 };
 

@@ -114,11 +114,21 @@ void SelfTest::read_ruleset() {
 // ruleset has changed.
 bool SelfTest::update_opening_table() {
   if (programs_.get_self_test_settings().ignores_clients) return false;
-  const bool was_needed = needs_opening_table_;
-  needs_opening_table_ = (chains_.has_nat[0] || chains_.has_nat[1]) &&
-                         std::atomic_ref(programs_.get_state().is_detached).load() == 0;
-  if (needs_opening_table_ == rule_features_.sets_opening_zone) return false;
-  return needs_opening_table_ ? add_opening_table() : was_needed && delete_opening_table();
+  bool has_changed = false;
+  for (const bool is_ipv4 : {true, false}) {
+    const bool is_needed =
+        chains_.has_nat[is_ipv4] && std::atomic_ref(programs_.get_state().is_detached).load() == 0;
+    const bool was_needed = std::exchange(needs_opening_table_[is_ipv4], is_needed);
+    if (is_needed != rule_features_.has_opening_table[is_ipv4])
+      has_changed |= is_needed ? add_opening_table(is_ipv4) : was_needed && delete_opening_table(is_ipv4);
+  }
+  return has_changed;
+}
+
+bool SelfTest::may_divert(const Service& service) const {
+  return chains_.has_legacy_rules ||
+         std::ranges::any_of(rule_features_.diversions,
+                             [&](const Diversion& rule) { return rule.may_match(service, interface_); });
 }
 
 // False if they were attached already.
@@ -188,10 +198,7 @@ void SelfTest::store_redirects(const HostReport& report) {
   std::map<uint32_t, Endpoint> redirects;
   for (const ServiceReport& service : report.services) {
     // Other sources than the test's may go where no cookie works.
-    const auto may_divert = [&](const Diversion& rule) {
-      return rule.may_match(service.service, interface_);
-    };
-    if (chains_.has_legacy_rules || std::ranges::any_of(rule_features_.diversions, may_divert)) continue;
+    if (may_divert(service.service)) continue;
     const auto add_redirect = [&](const PortState& state) {
       const Endpoint endpoint{service.service.address, state.translation.port};
       // A later TPROXY rule sees the listener's port.
@@ -256,11 +263,10 @@ SelfTestResult SelfTest::test_service(Target& target, const HostReport& report, 
     if (syn->socket_state != 0) return kHandoffLost;
     if (syn->destination != target.endpoint && !syn->is_translated) return kRewritten;
   }
-  for (const Diversion& rule : rule_features_.diversions) {
-    if (rule.is_proxy && rule.port && !rule.has_other_condition &&
-        (rule.matches_source || !state.translation.service_syn) &&
-        rule.may_match({target.endpoint.address, target.endpoint.port, target.endpoint.port}, interface_))
-      return kSomeProxied;
+  if (has_proxied_clients(chain_monitor_.get_proxy_ruleset(),
+                          {target.endpoint.address, target.endpoint.port, target.endpoint.port}, interface_,
+                          state.translation.service_syn.has_value())) {
+    return kSomeProxied;
   }
   programs_.get_self_test_settings().conntrack_zone =
       state.translation.service_syn.value_or(Checkpoint{}).conntrack_zone;
@@ -277,10 +283,25 @@ SelfTestResult SelfTest::test_service(Target& target, const HostReport& report, 
     return kEntryNotEditable;
   }
   const SelfTestResult result = repeat_completion(target, state.result);
-  return result == kRefused && rule_features_.matches_direction &&
-                 chains_.has_nat[target.endpoint.address.is_ipv4()]
-             ? kReplyRefused
-             : result;
+  // Unlike a client's completion, the test's has no mark from a SYN.
+  const bool may_need_own_entry = rule_features_.matches_direction ||
+                                  (rule_features_.matches_entry && !rule_features_.matches_connection_mark);
+  if (result != kRefused || !may_need_own_entry || !chains_.has_nat[target.endpoint.address.is_ipv4()] ||
+      !is_syn_accepted(target, state.syn_control)) {
+    return result;
+  }
+  return repeat_completion(target, state.result, kReplyRefused);
+}
+
+// Limits count this SYN, so only a few follow each change of the ruleset.
+bool SelfTest::is_syn_accepted(const Target& target, SynControl& control) {
+  if (control.generation != chains_.generation) control = {.generation = chains_.generation};
+  if (!control.is_accepted && control.attempt_count < kMaxLostAttemptCount) {
+    ++control.attempt_count;
+    control.is_accepted =
+        tracer_.trace_syn(tracer_.make_syn(target.endpoint), target.mac_address, &Trace::listener).is_reached;
+  }
+  return control.is_accepted;
 }
 
 void SelfTest::update_translation(const Target& target, bool needs_syn, Translation& translation) {
@@ -337,16 +358,22 @@ bool SelfTest::detect_dropped_ack(const Target& target) {
   return true;
 }
 
-SelfTestResult SelfTest::repeat_completion(const Target& target, SelfTestResult last_result) {
+// `refusal_result` replaces kRefused.
+SelfTestResult SelfTest::repeat_completion(const Target& target, SelfTestResult last_result,
+                                           SelfTestResult refusal_result) {
+  const auto run_attempt = [&] {
+    const SelfTestResult result = try_completion(target);
+    return result == kRefused ? refusal_result : result;
+  };
   const int64_t deadline_ms = get_boot_time_ms() + kMaxRepetitionTimeMs;
-  SelfTestResult result = try_completion(target);
+  SelfTestResult result = run_attempt();
   for (uint32_t count = 1; count < kMaxAttemptCount; ++count) {
     if (result == kUnknown
             ? count >= kMaxLostAttemptCount
             : !is_silent_failure(result) || result == last_result || get_boot_time_ms() >= deadline_ms)
       break;
     sleep_ms(1);
-    result = try_completion(target);
+    result = run_attempt();
   }
   if (result != kCompletionDropped) return result;
   // The control: where a SYN fares no better, stock Linux would not serve this client either.

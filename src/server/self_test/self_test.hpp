@@ -27,6 +27,8 @@ class SelfTest {
   bool is_refused(uint32_t service_index) const {
     return states_[service_index].listening_port.result == SelfTestResult::kRefused;
   }
+  // True if a DNAT or TPROXY rule may match `service`.
+  bool may_divert(const Service& service) const;
 
  private:
   // What PREROUTING does to a service's SYN.
@@ -38,6 +40,12 @@ class SelfTest {
     uint64_t chains_version = 0;
     int64_t time_ms = 0;
   };
+  // Whether the rules of one generation pass the SYN of a refused completion.
+  struct SynControl {
+    uint32_t generation = 0;
+    uint32_t attempt_count = 0;
+    bool is_accepted = false;
+  };
   struct PortState {
     Translation translation{};
     Endpoint listener{};
@@ -45,6 +53,7 @@ class SelfTest {
     SelfTestResult result = SelfTestResult::kUnknown;
     bool is_source_refused = false;  // so the completion may not show what later rules do
     uint32_t silent_round_count = 0;
+    SynControl syn_control{};
   };
   struct ServiceState {
     Service service{};
@@ -72,8 +81,10 @@ class SelfTest {
   SelfTestResult test_service(Target& target, const HostReport& report, PortState& state);
   void update_translation(const Target& target, bool needs_syn, Translation& translation);
   Checkpoint trace_prerouting(const Endpoint& destination, const Target& target);
+  bool is_syn_accepted(const Target& target, SynControl& control);
   bool detect_dropped_ack(const Target& target);
-  SelfTestResult repeat_completion(const Target& target, SelfTestResult last_result);
+  SelfTestResult repeat_completion(const Target& target, SelfTestResult last_result,
+                                   SelfTestResult refusal_result = SelfTestResult::kRefused);
   SelfTestResult try_completion(const Target& target);
   SelfTestResult classify_trace(const Target& target, const Trace& trace);
 
@@ -84,8 +95,8 @@ class SelfTest {
   ChainMonitor chain_monitor_;
   Chains chains_;
   RuleFeatures rule_features_;
-  bool needs_opening_table_ = false;
-  std::map<uint32_t, Endpoint> redirects_;  // a copy of the BPF map
+  std::array<bool, 2> needs_opening_table_{};  // by is_ipv4
+  std::map<uint32_t, Endpoint> redirects_;     // a copy of the BPF map
   std::array<ServiceState, kMaxServices> states_{};
 };
 

@@ -90,8 +90,11 @@ Segment Tracer::make_syn(const Endpoint& destination) const {
 
 Checkpoint Tracer::trace_syn(const Segment& syn, MacAddress mac_address, Hook hook) {
   attach_hook(hook, syn.flow.is_ipv4());
-  const auto checkpoint =
-      hook == Hook::kBeforePrerouting ? &Trace::before_prerouting : &Trace::after_prerouting;
+  return trace_syn(syn, mac_address,
+                   hook == Hook::kBeforePrerouting ? &Trace::before_prerouting : &Trace::after_prerouting);
+}
+
+Checkpoint Tracer::trace_syn(const Segment& syn, MacAddress mac_address, Checkpoint Trace::* checkpoint) {
   Trace trace{};
   (trace.*checkpoint).is_last = true;
   inject_segment(syn, mac_address, Stage::kDeliver, trace);

@@ -25,6 +25,8 @@ class Tracer {
 
   // Drops `syn` at `hook`, so that no later rule counts it. The result is not reached if the SYN was lost.
   Checkpoint trace_syn(const Segment& syn, MacAddress mac_address, Hook hook);
+  // The same for `checkpoint`, whose program must be attached.
+  Checkpoint trace_syn(const Segment& syn, MacAddress mac_address, Checkpoint Trace::* checkpoint);
 
   // Waits until a connection opens, `is_finished()` or a timeout. Returns whether one opened, and closes it.
   bool trace_completion(const Segment& completion, MacAddress mac_address,

@@ -20,6 +20,7 @@ from support.host_features import (IP_TRANSPARENT, PROXY_PORT, add_chain, add_ma
                                    add_transparent_proxy, publish_container_port)
 from support.kernel_host import (GATEWAY_IPV4, GATEWAY_IPV6, INTERFACE, SELF_TEST_ADDRESSES, SELF_TEST_PORT,
                                  SERVICE_PORT, SERVICES, check_echo, receive_exactly)
+from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.linux_clients import RESET_ON_CLOSE, ClientStream, close_silently, has_cookie, run_clients
 from support.packet_relay import DROP
 from support.processes import run_syntick
@@ -524,13 +525,28 @@ def test_transparent_proxy_for_a_set_of_sources_serves_its_clients(testbed):
         f"ip saddr {sources} tcp dport {SERVICE_PORT} tproxy ip to :{PROXY_PORT}", "prerouting", -150))
     testbed.start_syntick(may_be_unready=True)
     wait_until(lambda: testbed.get_problems().count("TPROXY") == 1)
-    wait_until(lambda: testbed.request_echo(SERVICES[0], timeout_s=3) or testbed.mode == "always")
+    if testbed.mode == "always":
+        assert try_request(testbed, SERVICES[0], CLIENT_ADDRESSES) == "served"
+    else:
+        wait_until(lambda: testbed.request_echo(SERVICES[0], timeout_s=REFUSAL_TIMEOUT_S))
+
+
+@pytest.mark.parametrize("mode", ["always"])
+@pytest.mark.parametrize("rules, is_proxied", [
+    ("fib daddr type local accept; jump proxy", False), ("iifname unused0 jump proxy", False),
+    ("counter", False), ("iif lo accept; socket transparent 1 accept; jump proxy", True)])
+def test_transparent_proxy_counts_only_if_clients_reach_its_rule(testbed, rules, is_proxied):
+    proxy = f"ip saddr {BANNED_ADDRESSES[0]} tcp dport {SERVICE_PORT} tproxy ip to :{PROXY_PORT}"
+    replace_ruleset(testbed, f"chain proxy {{ {proxy}; }}\n" + make_chain(rules, "prerouting", -150))
+    testbed.start_application()
+    testbed.start_syntick(may_be_unready=is_proxied)
+    wait_until(lambda: ("TPROXY" in testbed.get_problems()) == is_proxied)
 
 
 def delete_opening_table(testbed):
     """As a firewall's reload while the process is down. Later cookie connections have reversed entries."""
     testbed.node.stop(signal.SIGKILL)
-    load_ruleset(testbed.server, "delete table inet syntick_opening")
+    load_ruleset(testbed.server, "delete table ip syntick_opening; delete table ip6 syntick_opening")
 
 
 def connect_with_clashing_port(testbed, is_reversed=False):
@@ -643,20 +659,35 @@ def test_bridge_family_counts_each_connection_once(testbed, calls_iptables):
 
 
 @pytest.mark.parametrize("mode", ["always"])
-@pytest.mark.parametrize("nat", ["", MASQUERADE], ids=["plain", "nat"])
-@pytest.mark.parametrize("syncookies", [1, 2])
-def test_only_new_rules_cost_a_second_syn_without_the_process(testbed, nat, syncookies):
+@pytest.mark.parametrize("nat", ["", pytest.param(MASQUERADE, marks=pytest.mark.guest)], ids=["plain", "nat"])
+@parametrize_trigger("uses_linux_cookies", BrokenPromiseError, "a SYN-ACK does not prove an acceptance")
+def test_rules_count_each_connection_once_without_the_process(testbed, nat, uses_linux_cookies):
     def read_greeting(service, _):
         assert receive_exactly(connect(testbed, service), len(GREETING)) == GREETING
 
-    testbed.server.set_sysctl("net.ipv4.tcp_syncookies", syncookies)
+    testbed.server.set_sysctl("net.ipv4.tcp_syncookies", 2 if uses_linux_cookies else 1)
     with run_service(testbed, RULESETS["stateful"] + nat, "greeting"):
         testbed.node.stop(signal.SIGKILL)
         client_count = len(run_clients(read_greeting))
         assert get_rule_counts(testbed) == {"connections": client_count, "strays": 0}
         load_ruleset(testbed.server, "add table inet other")
         run_clients(read_greeting)
-        assert get_rule_counts(testbed) == {"connections": 3 * client_count, "strays": 0}
+        counts = get_rule_counts(testbed)
+        assert counts["strays"] == 0 and counts["connections"] <= 3 * client_count
+        check_promise(counts["connections"] == 2 * client_count, f"{counts=}, {client_count=}")
+
+
+@pytest.mark.parametrize("mode", ["always"])
+@pytest.mark.parametrize("nat", ["", MASQUERADE], ids=["plain", "nat"])
+@pytest.mark.parametrize("name", ["new_state", "stateful", "zone", "zone_of_interface"])
+def test_changed_rules_hold_without_the_process(testbed, name, nat):
+    with run_service(testbed, DROP_INVALID + nat) as application:
+        testbed.node.stop(signal.SIGKILL)
+        load_ruleset(testbed.server, f"table inet host {{ {RULESETS[name]} }}")
+        cookie_flags = serve_clients(testbed)
+        assert all(cookie_flags)
+        assert get_rule_counts(testbed) == {"connections": len(cookie_flags), "strays": 0}
+        check_ban(testbed, application)
 
 
 IS_RESET = pytest.mark.xfail(strict=True, raises=ConnectionError,
@@ -763,14 +794,11 @@ def test_redirected_session_in_its_own_zone_outlives_a_start(testbed):
 
 
 @pytest.mark.parametrize("mode", ["always"])
-@pytest.mark.parametrize("nat", [MASQUERADE, REDIRECT, pytest.param(
-    REDIRECT + RULESETS["stateful"],
-    marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rules refuse the pickup"))],
-    ids=["masquerade", "redirect", "strict_redirect"])
+@pytest.mark.parametrize("nat", [MASQUERADE, REDIRECT, REDIRECT + RULESETS["stateful"]],
+                         ids=["masquerade", "redirect", "strict_redirect"])
 def test_cookie_client_in_its_own_zone_is_served_beside_nat(testbed, nat):
-    timeout_s = TIMEOUT_S if nat in (MASQUERADE, REDIRECT) else REFUSAL_TIMEOUT_S
     with run_service(testbed, nat + CLIENT_ZONE, port=REDIRECT_PORT):
-        assert all(run_clients(functools.partial(testbed.request_echo, timeout_s=timeout_s)))
+        assert all(serve_clients(testbed, 5))
 
 
 @pytest.mark.parametrize("mode", ["always"])
@@ -800,12 +828,34 @@ def test_ingress_ban_of_a_lower_device_holds(testbed):
         assert try_request(testbed, SERVICES[0], timeout_s=TIMEOUT_S) == "timeout"
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the SYN's port is unknown")
+BRIDGE_PORT_BATCHES = {
+    "ip": "link set port0 type bridge_slave learning off\nlink set port0 type bridge_slave fdb_flush\n",
+    "tc": "qdisc add dev port0 clsact\nfilter add dev port0 ingress u32 match u32 0 0 flowid :1\n",
+    "bridge": "".join(f"fdb add 02:aa:00:00:{index >> 8:02x}:{index & 255:02x} dev port0 master dynamic\n"
+                      for index in range(2100)),
+}
+
+
 @pytest.mark.parametrize("mode", ["always"])
-def test_bridge_port_without_learning_serves_cookie_clients(testbed):
-    move_server_to_bridge(testbed)
-    testbed.server.run_ip("link set port0 type bridge_slave learning off",
-                          "link set port0 type bridge_slave fdb_flush")
+@pytest.mark.parametrize("program", BRIDGE_PORT_BATCHES, ids=["no_learning", "classifier", "many_addresses"])
+def test_bridge_rules_hang_no_cookie_client(testbed, tmp_path, program):
+    move_server_to_bridge(testbed, calls_iptables=0)
+    (tmp_path / "batch").write_text(BRIDGE_PORT_BATCHES[program])
     with run_service(testbed):
+        testbed.request_echo(SERVICES[0])
+        testbed.server.run_command(program, "-batch", tmp_path / "batch")
         load_ruleset(testbed.server, f"table bridge rules {{ {make_chain('counter')} }}")
-        testbed.request_echo(SERVICES[0], timeout_s=REFUSAL_TIMEOUT_S)
+        assert all(run_clients(testbed.request_echo))
+
+
+@pytest.mark.parametrize("mode", ["always"])
+def test_restart_with_a_changed_port_range_leaves_no_syn_to_linux(testbed):
+    testbed.start_application()
+    # Each port of the new range then prolongs the first self-test.
+    replace_ruleset(testbed, make_chain("counter", "prerouting"))
+    testbed.start_syntick()
+    with ClientStream(testbed.request_echo, 100) as clients:
+        testbed.node.stop()
+        testbed.start_syntick(services=[f"{service}-{SERVICE_PORT + 60}" for service in SERVICES])
+        clients.wait_for_new_clients(5)
+    assert all(clients.results)

@@ -38,14 +38,14 @@ def mode():
     return "filter"
 
 
-def publish_port(testbed, has_subnet=True, problem="NAT forwards"):
+def publish_port(testbed, has_subnet=True, problem="NAT forwards", kind="echo"):
     """The filter is not yet inserted. The host's server reports `problem`, or is ready if that is None."""
     testbed.container = testbed.create_container()
     if not has_subnet:
         testbed.server.run_ip("route flush dev containers", "route delete 2001:db8:9::/64", *(
             f"route add {address} dev containers" for address in get_subnet_addresses(CONTAINER_SUBNET)))
     load_ruleset(testbed.server, PUBLISHED_PORT)
-    testbed.application = testbed.start_application(port=CONTAINER_PORT, namespace=testbed.container)
+    testbed.application = testbed.start_application(kind, port=CONTAINER_PORT, namespace=testbed.container)
     with testbed.container.enter():
         testbed.start_server(*(f"--public-address={service}" for service in SERVICES),
                              services=CONTAINER_SERVICES)
@@ -206,6 +206,24 @@ def test_port_of_a_forgotten_session_can_be_reused(testbed):
     run_clients(lambda service, port: close_silently(open_session(testbed, service, port)))
     testbed.insert_filter()
     testbed.check_issuer(run_clients(testbed.request_echo))
+
+
+def test_port_of_a_forgotten_session_gets_a_greeting_without_the_process(create_testbed):
+    def read_greeting(service, port):
+        client = testbed.connect(service, port, timeout_s=10)
+        assert client.recv(100)
+        check_echo(client)
+        return client
+
+    testbed = publish_port(create_testbed(), kind="greeting")
+    clients = run_clients(read_greeting)
+    wait_until(lambda: "timer:(on" not in testbed.container.run_command("ss", "-Htno"))
+    for client in clients:
+        close_silently(client)
+    testbed.insert_filter()
+    testbed.node.stop(signal.SIGKILL)
+    time.sleep(1.1)  # until its last heartbeat has expired
+    run_clients(read_greeting)
 
 
 def test_publishing_another_port_ends_no_local_session(create_testbed):

@@ -6,13 +6,13 @@ import struct
 import pytest
 
 from harness.admin import parse_endpoint
-from support.kernel_host import INTERFACE, SERVICE_IPV4, SERVICE_PORT
+from support.kernel_host import INTERFACE, SERVICE_IPV4, SERVICE_IPV6, SERVICE_PORT
 from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.processes import run_syntick
 from support.routed_host import CLIENT_ADDRESSES, load_ruleset
 from support.waiting import TIMEOUT_S, wait_until
-from test_kernel_firewall import (MASQUERADE, NOT_SYN, REFUSAL_TIMEOUT_S, make_chain, replace_ruleset,
-                                  run_service, try_request)
+from test_kernel_firewall import (MASQUERADE, NOT_SYN, REDIRECT, REDIRECT_PORT, REFUSAL_TIMEOUT_S, make_chain,
+                                  replace_ruleset, run_service, try_request)
 
 pytestmark = [pytest.mark.root, pytest.mark.slow]
 with_and_without_nat = pytest.mark.parametrize("has_nat", [False, True], ids=["control", "has_nat"])
@@ -63,10 +63,40 @@ def test_rule_on_the_direction_admits_a_client(testbed, has_nat):
         check_promise(result == "served", f"{result=}, {testbed.get_problems()=}")
 
 
-def test_server_is_not_ready_if_a_rule_on_the_direction_refuses_its_clients(testbed):
-    with run_service(testbed):
-        replace_ruleset(testbed, DROP_REPLIES + MASQUERADE)
+@pytest.mark.parametrize("ruleset", [
+    DROP_REPLIES + MASQUERADE, REDIRECT + make_chain(f"tcp dport {REDIRECT_PORT} ct status ! dnat drop"),
+    MASQUERADE], ids=["direction", "status", "iptables"])
+def test_server_is_not_ready_if_a_rule_on_the_direction_refuses_its_clients(testbed, ruleset):
+    with run_service(testbed, port=REDIRECT_PORT):
+        replace_ruleset(testbed, ruleset)
+        if ruleset == MASQUERADE:
+            rule = f"-A INPUT -p tcp --dport {SERVICE_PORT} -m conntrack --ctdir REPLY -j DROP"
+            testbed.server.run_command("iptables-nft", *rule.split())
         wait_until(lambda: "ct direction" in testbed.get_problems())
+
+
+@pytest.mark.parametrize("mode", ["always"])
+def test_allow_list_beside_a_harmless_rule_on_the_direction_leaves_cookies_on(testbed):
+    allow_list = make_chain(f"ip saddr {CLIENT_ADDRESSES[0]} accept; tcp dport {SERVICE_PORT} drop")
+    with run_service(testbed, allow_list + make_chain("ct direction reply accept", "forward") + MASQUERADE):
+        assert testbed.request_echo(SERVICE_IPV4)
+
+
+@pytest.mark.guest
+@pytest.mark.parametrize("mode", ["always"])
+def test_open_connection_has_no_entry_in_the_opening_zone(testbed):
+    with run_service(testbed, MASQUERADE):
+        assert testbed.request_echo(SERVICE_IPV4)
+        assert "zone=63993" not in testbed.server.run_command("cat", "/proc/net/nf_conntrack")
+
+
+@pytest.mark.parametrize("mode", ["always"])
+def test_ipv4_nat_turns_no_ipv6_conntrack_on(testbed):
+    load_ruleset(testbed.server, f"table ip host {{ {MASQUERADE} }}")
+    testbed.start_application()
+    testbed.start_syntick()
+    assert testbed.request_echo(SERVICE_IPV6)
+    assert "ipv6" not in testbed.server.run_command("cat", "/proc/net/nf_conntrack")
 
 
 @with_and_without_nat
