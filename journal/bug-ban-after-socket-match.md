@@ -20,8 +20,8 @@ process now wakes at each change instead, and attaches its observers at once for
 **Not fixed.** A first such rule that is added while the process is down, with iptables-legacy, which has no generation, or beside SYNPROXY. There
 the listener's SYN-ACK would open a connection, so a known match admits nobody. Doing that after every change would stop hosts that work.
 
-**Cost.** While the process is down, a host with such a match issues no cookie. There, and after any change of the ruleset, limits count a connection
+**Cost.** While the process is down, a host with such a match issues no cookie. There, and after any change of the ruleset, limits [may count](bug-limit-counts-twice-without-process.md) a connection
 twice, and a rule that drops every RST delays its client. Kernels that keep the generation out of `struct net` always pay this without the process.
 
 **Tests.** `test_ban_after_socket_match_holds_without_the_process`, `..._if_added_without_the_process` and
-`test_only_new_rules_cost_a_second_syn_without_the_process` in tests/linux/kernel/test_kernel_netfilter.py.
+`test_rules_count_each_connection_once_without_the_process` in tests/linux/kernel/test_kernel_netfilter.py.

@@ -22,3 +22,5 @@ matches `ct original` and spares SYNs drops the client's data, but not that ACK.
 lists. Both end when `bpf_sk_assign_tcp_reqsk` initializes the port.
 
 **Tests.** tests/linux/kernel/test_kernel_reversed_entries.py. Those with `parametrize_trigger` are expected failures.
+
+**Without the process, nothing can restore the table.** `flush ruleset` spares only a table whose owner's socket is open, and no BPF function adds a rule or sets a packet's zone.

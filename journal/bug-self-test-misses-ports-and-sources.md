@@ -16,6 +16,6 @@ got a real client banned by a rate limit, and that one diverted source turned th
 
 **Second fix.** The process reads the destination of each TPROXY and DNAT rule, and sends no further SYN from a client's address. A range's port that
 a rule names is tested. A TPROXY rule that names the service, for some sources or behind a rule that refuses the test, makes the server unready, so
-Linux answers. A filter's cookie cannot work there, because TPROXY replaces the request socket. Ports in a set, and iptables-legacy, are still missed.
+Linux answers. A filter's cookie cannot work there, because TPROXY replaces the request socket. It also reads a rule's own list of ports. Intervals, named sets and iptables-legacy are still missed.
 Tests: `test_published_port_at_the_end_of_a_long_range_is_found`, `test_allow_list_hides_no_transparent_proxy` and
 `test_transparent_proxy_for_a_set_of_sources_serves_its_clients`.

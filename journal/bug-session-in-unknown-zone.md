@@ -7,7 +7,7 @@
 - **Cost:** on such a host, an ACK flood causes one search of some milliseconds a second, and can delay a session's own search.
 - **Test:** `test_redirected_session_in_its_own_zone_outlives_a_start`.
 
-That test found a second bug: beside NAT, a cookie client in such a zone hung, because the reconstructed SYN-ACK falls into another zone. Conntrack now picks
-its connection up, as it does without NAT. A redirected client is picked up on the service interface, for its translation, and still hangs if
-the rules refuse that:
+That test found a second bug: beside NAT, a cookie client in such a zone hung, because the reconstructed SYN-ACK falls into another zone. A pickup, as without NAT,
+still hung a redirected client under strict rules. A rule of the server's own table now takes the zone from a reconstructed segment's urgent pointer; `nft` could not
+load a saved rule that takes it from the mark. That costs two more segments on `lo` for a cookie connection in a zone other than 0:
 `test_cookie_client_in_its_own_zone_is_served_beside_nat`.

@@ -2,6 +2,7 @@
 // of the bridge family, which precede the bridge's tc hook.
 #pragma once
 
+#include "server/bpf/context.hpp"
 #include "server/bpf/hooks.hpp"
 
 struct rtnl_link_ops {
@@ -57,12 +58,15 @@ SYNTICK_INLINE bool has_rule_hook(const nf_hook_entries* list) {
   return false;
 }
 
-// True if `packet` has come through rules of the bridge family.
+// True if `packet` has come through rules of the bridge family, or may have through a port's ingress chain.
 SYNTICK_BPF_FUNCTION int has_bridge_rules(__sk_buff* packet) {
   constexpr uint32_t kBridgeKindPrefix = __builtin_bswap32(0x6272'6964);  // "brid"
+  const Settings* configuration = find_value(settings, 0);
   const auto* host = reinterpret_cast<const net___bridges*>(get_namespace(packet));
   if (!__builtin_preserve_field_info(host->nf.hooks_bridge, /* BPF_CORE_FIELD_EXISTS */ 2) ||
-      (!has_rule_hook(SYNTICK_READ_KERNEL(host->nf.hooks_bridge[kPrerouting])) &&
+      configuration == nullptr ||
+      ((configuration->self_test.rule_kinds & kIngressRule) == 0 &&
+       !has_rule_hook(SYNTICK_READ_KERNEL(host->nf.hooks_bridge[kPrerouting])) &&
        !has_rule_hook(SYNTICK_READ_KERNEL(host->nf.hooks_bridge[kInput])))) {
     return false;
   }

@@ -14,6 +14,7 @@
 #include <filesystem>
 #include <fstream>
 #include <iterator>
+#include <utility>
 
 #include "server/opening_zone.hpp"
 
@@ -75,13 +76,9 @@ void add_expression(const nlattr* expression, Diversion& rule, RuleFeatures& fea
   features.may_set_zone |=
       (name == "ct" && data.contains(NFTA_CT_SREG) && get_number(NFTA_CT_KEY) == NFT_CT_ZONE) ||
       (name == "target" && get_text(NFTA_TARGET_NAME) == "CT");
-  const bool is_proxy = name == "tproxy" || (name == "target" && get_text(NFTA_TARGET_NAME) == "TPROXY");
-  if (is_proxy || (name == "nat" && get_number(NFTA_NAT_TYPE) == NFT_NAT_DNAT) ||
-      (name == "target" && get_text(NFTA_TARGET_NAME) == "DNAT")) {
-    features.may_divert = true;
-    rule.is_proxy = is_proxy;
-    features.diversions.push_back(rule);
-  }
+  rule.is_proxy |= name == "tproxy" || (name == "target" && get_text(NFTA_TARGET_NAME) == "TPROXY");
+  rule.is_destination_nat |= (name == "nat" && get_number(NFTA_NAT_TYPE) == NFT_NAT_DNAT) ||
+                             (name == "target" && get_text(NFTA_TARGET_NAME) == "DNAT");
 }
 
 void add_rule(const nlmsghdr& reply, RuleFeatures& features, std::vector<Diversion>& rules) {
@@ -114,6 +111,42 @@ void dump_nftables(uint16_t message_type, const NetlinkSocket::ReplyHandler& han
                         handle_reply, edit_request);
   } catch (const std::system_error& error) {
     if (error.code() != std::errc::invalid_argument) throw;  // otherwise the kernel lacks nftables
+  }
+}
+
+// Empty if the rule has no `port_set`, or that has intervals or is gone.
+std::vector<uint16_t> read_port_set(const Diversion& rule) try {
+  if (rule.port_set.empty() || rule.port) return {};
+  std::vector<uint16_t> ports;
+  bool has_intervals = false;
+  const auto add_elements = [&](const nlmsghdr& reply) {
+    for (const nlattr* element :
+         list_nested_attributes(parse_attributes(reply, sizeof(nfgenmsg))[NFTA_SET_ELEM_LIST_ELEMENTS])) {
+      NetlinkAttributes attributes = parse_nested_attributes(element);
+      const nlattr* key = parse_nested_attributes(attributes[NFTA_SET_ELEM_KEY])[NFTA_DATA_VALUE];
+      has_intervals |= key == nullptr || attributes.contains(NFTA_SET_ELEM_FLAGS);
+      if (key != nullptr) ports.push_back(ntohs(mnl_attr_get_u16(key)));
+    }
+  };
+  dump_nftables(NFT_MSG_GETSETELEM, add_elements, [&](nlmsghdr& request) {
+    static_cast<nfgenmsg*>(mnl_nlmsg_get_payload(&request))->nfgen_family = std::get<0>(rule.chain);
+    mnl_attr_put_strz(&request, NFTA_SET_ELEM_LIST_TABLE, std::get<1>(rule.chain).c_str());
+    mnl_attr_put_strz(&request, NFTA_SET_ELEM_LIST_SET, rule.port_set.c_str());
+  });
+  return has_intervals ? std::vector<uint16_t>() : ports;
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::no_such_file_or_directory) throw;
+  return {};
+}
+
+// Appends `rule`, or a copy for each port of its set.
+void expand_port_set(const Diversion& rule, std::vector<Diversion>& rules) {
+  const std::vector<uint16_t> ports =
+      rule.is_proxy || rule.is_destination_nat ? read_port_set(rule) : std::vector<uint16_t>();
+  if (ports.empty()) rules.push_back(rule);
+  for (const uint16_t port : ports) {
+    rules.emplace_back(rule).port = port;
+    rules.back().port_set.clear();
   }
 }
 
@@ -165,7 +198,13 @@ RuleFeatures ChainMonitor::read_rule_features() {
     RuleFeatures features;
     std::vector<Diversion> rules;
     dump_nftables(NFT_MSG_GETRULE, [&](const nlmsghdr& reply) { add_rule(reply, features, rules); });
-    for (Diversion& rule : rules) rule.is_in_base_chain = base_chains_.contains(rule.chain);
+    for (Diversion& rule : std::exchange(rules, {})) {
+      rule.is_in_base_chain = base_chains_.contains(rule.chain);
+      expand_port_set(rule, rules);
+    }
+    std::ranges::copy_if(rules, std::back_inserter(features.diversions),
+                         [](const Diversion& rule) { return rule.is_proxy || rule.is_destination_nat; });
+    features.may_divert = !features.diversions.empty();
     proxy_ruleset_ =
         std::ranges::any_of(rules, &Diversion::is_proxy) ? std::move(rules) : std::vector<Diversion>();
     nftables_features_ = features;

@@ -81,6 +81,12 @@ bool store_equality(Field field, const nlattr* value, Diversion& diversion) {
   }
 }
 
+// True for a lookup that is not inverted, in an anonymous set or map.
+bool is_constant_lookup(NetlinkAttributes& data) {
+  return std::string_view(mnl_attr_get_str(data[NFTA_LOOKUP_SET])).starts_with("__") &&
+         mnl_attr_get_u32(data[NFTA_LOOKUP_FLAGS]) == 0;
+}
+
 void store_verdict(const nlattr* verdict, Diversion& diversion) {
   NetlinkAttributes attributes = parse_nested_attributes(verdict);
   if (!attributes.contains(NFTA_VERDICT_CODE)) return;
@@ -99,7 +105,7 @@ class ProxySearch {
   // True if SYNs of the service reach and match `rule`. With `needs_source`, a rule on the way must name
   // sources.
   bool is_matched(const Diversion& rule, bool needs_source) {
-    if (rule.has_other_condition || !rule.may_match(service_, interface_) ||
+    if (rule.has_other_condition || !rule.port_set.empty() || !rule.may_match(service_, interface_) ||
         !visited_.emplace(&rule, needs_source).second) {
       return false;
     }
@@ -164,6 +170,9 @@ Diversion parse_diversion(uint8_t family, std::span<const nlattr* const> express
     } else if (field == Field::kSource &&
                (name == "cmp" || name == "bitwise" || name == "lookup" || name == "range")) {
       continue;
+    } else if (field == Field::kPort && name == "lookup" && diversion.port_set.empty() &&
+               is_constant_lookup(data)) {
+      diversion.port_set = mnl_attr_get_str(data[NFTA_LOOKUP_SET]);
     } else if (name == "cmp" && ntohl(mnl_attr_get_u32(data[NFTA_CMP_OP])) == NFT_CMP_EQ) {
       diversion.has_other_condition |=
           !store_equality(field, parse_nested_attributes(data[NFTA_CMP_DATA])[NFTA_DATA_VALUE], diversion);

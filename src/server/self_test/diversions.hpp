@@ -16,6 +16,7 @@ using ChainId = std::tuple<uint8_t, std::string, std::string>;  // family, table
 // An empty member matches everything.
 struct Diversion {
   bool is_proxy = false;
+  bool is_destination_nat = false;
   bool matches_source = false;
   bool has_other_condition = false;
   uint8_t family = 0;  // an NFPROTO_ constant
@@ -24,6 +25,7 @@ struct Diversion {
   std::optional<Address> address{};
   std::optional<uint32_t> interface_index{};
   std::optional<std::string> interface_name{};
+  std::string port_set{};  // the name of a constant set, which stands in for `port`
   ChainId chain{};
   bool is_in_base_chain = false;
   std::string target_chain{};  // of a jump or goto

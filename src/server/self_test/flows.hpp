@@ -26,7 +26,8 @@ SYNTICK_INLINE int get_input_priority(uint16_t source_port) {
   return INT32_MAX - 2 - (source_port - kFirstSelfTestPort);
 }
 
-enum RuleKind : uint8_t { kSocketRule = 1, kZoneRule = 2, kDivertRule = 4 };  // see RuleFeatures
+// See RuleFeatures and Chains.
+enum RuleKind : uint8_t { kSocketRule = 1, kZoneRule = 2, kDivertRule = 4, kIngressRule = 8 };
 enum TableHook : uint8_t { kNatTableHook = 1, kMangleTableHook = 2 };
 
 // Its size is fixed, because a process reads the Settings of the previous release's program.

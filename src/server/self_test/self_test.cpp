@@ -104,7 +104,8 @@ void SelfTest::read_ruleset() {
   }
   settings.rule_kinds = (rule_features_.matches_socket ? kSocketRule : 0) |
                         (rule_features_.may_set_zone ? kZoneRule : 0) |
-                        (rule_features_.may_divert || chains_.has_legacy_rules ? kDivertRule : 0);
+                        (rule_features_.may_divert || chains_.has_legacy_rules ? kDivertRule : 0) |
+                        (chains_.has_ingress ? kIngressRule : 0);
   const uint32_t key = 0;
   bpf_map_update_elem(programs_.get_object().get_map_descriptor(kGenerationMapName), &key,
                       &chains_.generation, BPF_ANY);

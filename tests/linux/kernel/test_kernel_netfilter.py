@@ -536,7 +536,8 @@ def test_transparent_proxy_for_a_set_of_sources_serves_its_clients(testbed):
     ("fib daddr type local accept; jump proxy", False), ("iifname unused0 jump proxy", False),
     ("counter", False), ("iif lo accept; socket transparent 1 accept; jump proxy", True)])
 def test_transparent_proxy_counts_only_if_clients_reach_its_rule(testbed, rules, is_proxied):
-    proxy = f"ip saddr {BANNED_ADDRESSES[0]} tcp dport {SERVICE_PORT} tproxy ip to :{PROXY_PORT}"
+    ports = f"{{ 22, {SERVICE_PORT} }}" if is_proxied else SERVICE_PORT
+    proxy = f"ip saddr {BANNED_ADDRESSES[0]} tcp dport {ports} tproxy ip to :{PROXY_PORT}"
     replace_ruleset(testbed, f"chain proxy {{ {proxy}; }}\n" + make_chain(rules, "prerouting", -150))
     testbed.start_application()
     testbed.start_syntick(may_be_unready=is_proxied)
@@ -762,16 +763,16 @@ def test_allow_list_hides_no_transparent_proxy(testbed):
 
 
 @pytest.mark.parametrize("mode", [FILTER])
-@pytest.mark.parametrize("is_in_set", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=(ConnectionError, TimeoutError), reason="the process reads no set"))])
-def test_published_port_at_the_end_of_a_long_range_is_found(testbed, is_in_set):
+@pytest.mark.parametrize("other_ports", ["", "22", pytest.param("22-25", marks=pytest.mark.xfail(
+    strict=True, raises=(ConnectionError, TimeoutError), reason="the process reads no intervals"))])
+def test_published_port_at_the_end_of_a_long_range_is_found(testbed, other_ports):
     first_port = SERVICE_PORT - 64
     testbed.start_application(port=first_port)
     flush_rules = publish_container_port(testbed)
-    if is_in_set:
+    if other_ports:
         flush_rules()
-        load_ruleset(testbed.server,
-                     PUBLISHED_PORT.replace(f"dport {SERVICE_PORT}", f"dport {{ 22, {SERVICE_PORT} }}"))
+        match = f"dport {{ {other_ports}, {SERVICE_PORT} }}"
+        load_ruleset(testbed.server, PUBLISHED_PORT.replace(f"dport {SERVICE_PORT}", match))
     ranges = [f"{service.rpartition(':')[0]}:{first_port}-{SERVICE_PORT}" for service in SERVICES]
     check_readiness_promise(testbed, services=ranges)
 
@@ -819,10 +820,15 @@ def test_time_wait_tuple_is_reused_at_once_with_new_rules_and_no_process(testbed
             request_until_close(service, port)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reconstructed SYN starts above the port")
 @pytest.mark.parametrize("mode", [FILTER])
-def test_ingress_ban_of_a_lower_device_holds(testbed):
+@parametrize_trigger("is_macvlan", AssertionError, "the reconstructed SYN starts above the lower device")
+def test_ingress_ban_of_a_lower_device_holds(testbed, is_macvlan):
     move_server_to_bridge(testbed)
+    if is_macvlan:
+        testbed.server.run_ip(f"link delete {INTERFACE}",
+                              f"link add {INTERFACE} link port0 address 02:00:00:00:00:99 up type macvlan")
+        testbed.gateway.run_ip(f"address flush dev {INTERFACE}")
+        testbed.configure_addresses(INTERFACE)
     with run_service(testbed, make_chain(make_ban(), "ingress device port0")):
         wait_until(lambda: testbed.request_echo(SERVICES[0]), "a cookie connection")
         assert try_request(testbed, SERVICES[0], timeout_s=TIMEOUT_S) == "timeout"
