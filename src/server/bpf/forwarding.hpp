@@ -136,8 +136,8 @@ SYNTICK_BPF_FUNCTION int probe_forwarded_connection(__sk_buff* packet) {
   // Without the process, only retransmissions time the probes. A client that waits for a greeting sends
   // nothing after its answer to the first one.
   if (!is_bare_ack(scratch.segment)) test_handshake_mark(kRetransmittingMark, true);
-  if (!is_process_running(context) && idle_ms >= kMinSilenceMs &&
-      test_handshake_mark(kProbeAnsweredMark, false) && !test_handshake_mark(kRetransmittingMark, false)) {
+  if (!is_process_running(context) && receive_time == 0 && test_handshake_mark(kProbeAnsweredMark, false) &&
+      !test_handshake_mark(kRetransmittingMark, false)) {
     test_handshake_mark(kReplacedEarlyMark, true);
     return kMayOpen;
   }

@@ -19,6 +19,7 @@ from support.echo_fleet import run_in_namespace
 from support.filter_tier import FilterTier
 from support.foreign_programs import TCX_EGRESS, list_tcx_programs
 from support.kernel_host import INTERFACE, SELF_TEST_ADDRESSES, SERVICES, check_echo
+from support.known_issues import parametrize_trigger
 from support.linux_clients import FIRST_CLIENT_PORT, RESET_ON_CLOSE, close_silently, run_clients
 from support.packet_relay import DROP
 from support.processes import run_syntick
@@ -208,7 +209,8 @@ def test_port_of_a_forgotten_session_can_be_reused(testbed):
     testbed.check_issuer(run_clients(testbed.request_echo))
 
 
-def test_port_of_a_forgotten_session_gets_a_greeting_without_the_process(create_testbed):
+@parametrize_trigger("is_strict", AssertionError, "the rules refuse the completion's pickup")
+def test_port_of_a_forgotten_session_gets_a_greeting_without_the_process(create_testbed, is_strict):
     def read_greeting(service, port):
         client = testbed.connect(service, port, timeout_s=10)
         assert client.recv(100)
@@ -216,6 +218,8 @@ def test_port_of_a_forgotten_session_gets_a_greeting_without_the_process(create_
         return client
 
     testbed = publish_port(create_testbed(), kind="greeting")
+    if is_strict:
+        add_forward_rules(testbed, REQUIRE_SYN)
     clients = run_clients(read_greeting)
     wait_until(lambda: "timer:(on" not in testbed.container.run_command("ss", "-Htno"))
     for client in clients:
