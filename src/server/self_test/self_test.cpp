@@ -197,9 +197,18 @@ void SelfTest::test_other_ports(const ServiceReport& service, const HostReport& 
 
 void SelfTest::store_redirects(const HostReport& report) {
   std::map<uint32_t, Endpoint> redirects;
+  // Otherwise a TPROXY rule that has missed the test's SYN misses every client's.
+  const bool has_branch = std::ranges::any_of(chain_monitor_.get_proxy_ruleset(), [](const Diversion& rule) {
+    return rule.matches_source || rule.leaves_chain || !rule.target_chain.empty();
+  });
   for (const ServiceReport& service : report.services) {
     // Other sources than the test's may go where no cookie works.
-    if (may_divert(service.service)) continue;
+    const auto may_divert_others = [&](const Diversion& rule) {
+      return rule.may_match(service.service, interface_) &&
+             (!rule.is_proxy || rule.has_other_condition || has_branch);
+    };
+    if (chains_.has_legacy_rules || std::ranges::any_of(rule_features_.diversions, may_divert_others))
+      continue;
     const auto add_redirect = [&](const PortState& state) {
       const Endpoint endpoint{service.service.address, state.translation.port};
       // A later TPROXY rule sees the listener's port.
