@@ -11,3 +11,5 @@
 - **A changed port range** counted as a new service, also in a reload, and could lose its index. It now inherits that of a range that it
   overlaps: `ServiceSet.ChangedPortRangeKeepsItsIndex`. Of a range that is split, only the first part does.
 - **Test:** `test_restart_with_new_services_at_the_head_of_the_list`. The tester's script now serves 20 of 20.
+- **Its policy** still fell back until the self-test, so a model tester saw Linux send 105 to 115 cookies. It now stays, unless a DNAT or TPROXY rule may match
+  the range: `test_restart_with_a_changed_port_range_leaves_no_syn_to_linux`.
