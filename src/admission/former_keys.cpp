@@ -7,9 +7,6 @@
 namespace syntick {
 namespace {
 
-// Above the longest hold, and a cookie's life with the default parameters.
-constexpr int64_t kRetentionMs = 200'000;
-
 bool contains_key(const LiveKeys& keys, const SlotKey& key) {
   return std::ranges::count(std::span(keys.keys, keys.count), key.hash_key, &SlotKey::hash_key) != 0;
 }
@@ -18,7 +15,9 @@ bool contains_key(const LiveKeys& keys, const SlotKey& key) {
 
 void FormerKeys::update_keys(const LiveKeys& keys, int64_t now_ms) {
   const LiveKeys& old_keys = get_history().live_keys;
-  const auto is_outdated = [&](const FormerKey& former) { return now_ms - former.end_ms > kRetentionMs; };
+  const auto is_outdated = [&](const FormerKey& former) {
+    return now_ms - former.end_ms > KeyHistory::kRetentionMs;
+  };
   if (keys == old_keys && (get_former_keys().empty() || !is_outdated(get_former_keys().front()))) return;
 
   std::vector former_keys(get_former_keys().begin(), get_former_keys().end());

@@ -12,6 +12,8 @@ struct FormerKey {
 };
 
 struct KeyHistory {
+  // Above the longest hold, and a cookie's life with the default parameters.
+  static constexpr int64_t kRetentionMs = 200'000;
   static constexpr uint32_t kCapacity = 256;  // above 200 s of the shortest slots, for two base keys
 
   LiveKeys live_keys;

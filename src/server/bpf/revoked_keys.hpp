@@ -25,7 +25,6 @@ SYNTICK_BPF_FUNCTION int has_cookie_of(uint32_t history_version, uint32_t is_liv
 // For a segment that no live key has validated. It hashes only briefly after a
 // revocation, because every forged ACK pays for that.
 SYNTICK_BPF_FUNCTION int has_revoked_cookie(uint32_t has_process) {
-  constexpr int64_t kMaxRevocationAgeMs = 60'000;
   const Context context;
   const KeyHistories* histories = find_value(key_histories, 0);
   if (!context || histories == nullptr) return false;
@@ -35,14 +34,13 @@ SYNTICK_BPF_FUNCTION int has_revoked_cookie(uint32_t has_process) {
   // The process records a change of the keys after the program has seen it.
   const bool is_outdated =
       has_process != 0 && history.live_keys.keys[0].hash_key != scratch.epoch.keys.keys[0].hash_key;
-  for (uint32_t index = 0; index < kMaxLiveKeys; ++index) {
-    const uint64_t former_index =
-        make_opaque<uint64_t>(history.former_key_count - 1 - index) % KeyHistory::kCapacity;
+  const uint32_t key_count = is_outdated ? history.live_keys.count : history.former_key_count;
+  // The newest former keys may be the new secret's, whose slots have expired since.
+  for (uint32_t index = 0; index < 2 * kMaxLiveKeys && index < key_count; ++index) {
+    const uint64_t former_index = make_opaque<uint64_t>(key_count - 1 - index) % KeyHistory::kCapacity;
     const FormerKey& former = history.former_keys[former_index];
-    if (is_outdated ? index >= history.live_keys.count
-                    : !former.is_revoked || scratch.now_ms - former.end_ms > kMaxRevocationAgeMs) {
-      return false;
-    }
+    if (!is_outdated && (!former.is_revoked || scratch.now_ms - former.end_ms > KeyHistory::kRetentionMs))
+      continue;
     if (has_cookie_of(version, is_outdated, is_outdated ? index : former_index)) return true;
   }
   return false;

@@ -64,15 +64,19 @@ def test_request_is_served_once_if_a_server_cannot_transmit(
     check_promise(served_count == 1, f"{served_count=}")
 
 
-@pytest.mark.parametrize("has_ack_flood", [False, True])
-def test_client_with_a_revoked_cookie_is_reset_in_an_ack_flood(host, keyring_path, has_ack_flood):
+@pytest.mark.parametrize("has_ack_flood, has_slot_change", [(False, False), (True, False), (True, True)])
+def test_client_with_a_revoked_cookie_is_reset_in_an_ack_flood(host, keyring_path, has_ack_flood,
+                                                               has_slot_change):
     host.start_application("greeting")
     node, link = host.start_server(), host.open_link()
     connector = create_connector(link)
     forged_ack, *completions = [connector.request_cookie().make_segment() for _ in range(100)]
-    install_keyring(create_next_keyring(keyring_path), keyring_path)
+    flags = ["--validity-s=20", "--max-clock-skew-s=1"] if has_slot_change else []
+    install_keyring(create_next_keyring(keyring_path, *flags), keyring_path)
     wait_for_generation(node, 2)
     wait_for_lease_renewal()
+    if has_slot_change:
+        time.sleep(12)  # the length of a slot
     if has_ack_flood:
         link.socket.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 25)  # the forged ACKs get resets too
         for port in range(30_000, 46_000):  # twice the burst of the search budget

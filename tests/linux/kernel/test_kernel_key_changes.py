@@ -24,11 +24,11 @@ pytestmark = [pytest.mark.root, pytest.mark.parametrize("mode", ["auto"])]
 STRICT_TRACKING = ("net.netfilter.nf_conntrack_tcp_loose", 0)
 
 
-def create_next_keyring(keyring_path):
+def create_next_keyring(keyring_path, *flags):
     """As after an emergency rotation."""
     path = keyring_path.with_name("next.toml")
     fleet_id = tomllib.loads(keyring_path.read_text())["fleet_id"]
-    run_syntick("keys", "init", "--keyring", path, "--fleet-id", fleet_id, "--generation", 2)
+    run_syntick("keys", "init", "--keyring", path, "--fleet-id", fleet_id, "--generation", 2, *flags)
     return path
 
 
