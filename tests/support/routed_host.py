@@ -135,7 +135,7 @@ class RoutedHost(KernelHost):
         while not has_checked_host() and time.monotonic() < deadline:
             time.sleep(0.05)
 
-    def start_filter(self, keyring=None, program=SYNTICK, arguments=()):
+    def start_filter(self, keyring=None, program=SYNTICK, arguments=(), **options):
         """Start the filter outside the path."""
         if self.filter_host is None:
             self.filter_host = self.create_linked_namespace(self.gateway, "filters", INTERFACE)
@@ -148,7 +148,7 @@ class RoutedHost(KernelHost):
         with self.filter_host.enter():
             self.filter_node = self._nodes.start_command(
                 *make_daemon_command(program, "filter", INTERFACE, keyring or self.keyring_path, SERVICES,
-                                     *arguments))
+                                     *arguments), **options)
 
     def insert_filter(self):
         routes = zip(SERVICE_ADDRESSES, get_subnet_addresses(FILTER_SUBNET))

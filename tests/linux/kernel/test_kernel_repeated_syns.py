@@ -9,7 +9,9 @@ import time
 import pytest
 
 from harness.admin import parse_endpoint
+from harness.clock import FakeClock
 from support.kernel_host import SERVICE_PORT, SERVICES, check_echo
+from support.known_issues import parametrize_trigger
 from support.packet_relay import DROP
 from support.processes import run_syntick
 from support.routed_host import CLIENT_ADDRESSES, FLOODED_BACKLOG, LIGHT_FLOOD_RATE
@@ -206,6 +208,21 @@ def test_change_of_the_slot(relayed_testbed):
     relayed_testbed.start_syntick()
     with check_repeated_syns(relayed_testbed):
         time.sleep(5)  # one slot
+
+
+@pytest.mark.slow
+@parametrize_trigger("has_skew", SequenceMismatchError, "the filter is still in the previous slot")
+@pytest.mark.parametrize("mode, key_options", [("always", ("--validity-s", 4, "--max-clock-skew-s", 5))])
+def test_removal_just_after_the_servers_slot_has_changed(relayed_testbed, tmp_path, has_skew):
+    clock = FakeClock(tmp_path / "clock")
+    clock.set_offset(-4.8 if has_skew else 0)
+    relayed_testbed.start_application()
+    relayed_testbed.start_syntick()
+    relayed_testbed.start_filter(environment=clock.environment)
+    relayed_testbed.insert_filter()
+    time.sleep(get_remaining_slot_s(12) + 0.2)
+    with check_repeated_syns(relayed_testbed):
+        relayed_testbed.remove_filter()
 
 
 @pytest.mark.slow
