@@ -211,10 +211,12 @@ class Procedures(Operator):
             fleet.start_daemon(server)
             wait_until(server.fetch_status, "the daemon answers")
             time.sleep(FAULT_DURATION_S)
+        # `watch` may retire the old key during the wait, and that step reaches all nodes together.
+        expected_generation = self._read_master()["generation"]
         wait_until(lambda: self._is_announcing(server), "the announcement")
         generation = server.fetch_status()["keyring"]["generation"]
         fleet.router.wait_for_group_size(len(fleet.servers))
-        return {"has_current_keyring": generation == self._read_master()["generation"]}
+        return {"has_current_keyring": generation >= expected_generation}
 
     def rebalance_servers(self):
         fleet = self._fleet
