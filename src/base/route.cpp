@@ -2,10 +2,15 @@
 
 #include <linux/rtnetlink.h>
 
+#include <algorithm>
 #include <system_error>
 
 namespace syntick {
 namespace {
+
+// For each kind of rejecting route, a foreign source, a missing device and a kernel without IPv6.
+constexpr int kNoRouteErrors[] = {ENETUNREACH,   EHOSTUNREACH, EACCES,   EINVAL,     EAGAIN,      ESRCH,
+                                  EADDRNOTAVAIL, ENODEV,       ENETDOWN, EOPNOTSUPP, EAFNOSUPPORT};
 
 Address load_address(int family, const void* address) {
   const auto* bytes = static_cast<const uint8_t*>(address);
@@ -76,8 +81,9 @@ Route request_route(NetlinkSocket& socket, const RouteQuery& query, uint32_t fla
           mnl_attr_put_u32(&message, RTA_UID, query.user_id);
           mnl_attr_put_u32(&message, RTA_OIF, query.bound_interface_index);
         });
-  } catch (const std::system_error&) {
-    return {RTN_UNREACHABLE};  // each kind of rejecting route has its own error, as has a foreign source
+  } catch (const std::system_error& error) {
+    if (std::ranges::count(kNoRouteErrors, error.code().value()) == 0) throw;
+    return {RTN_UNREACHABLE};
   }
   return route;
 }

@@ -8,9 +8,11 @@
 #include <algorithm>
 #include <atomic>
 #include <bit>
+#include <system_error>
 #include <utility>
 
 #include "base/clock.hpp"
+#include "base/log.hpp"
 #include "base/netlink.hpp"
 
 namespace syntick::server {
@@ -18,6 +20,7 @@ namespace {
 
 constexpr uint32_t kMinNewTupleCount = TupleBitmap::kBitCount / 32;
 constexpr int64_t kRebuildPauseFactor = 50;  // so rebuilding takes at most 2% of a core
+constexpr int64_t kRebuildRetryIntervalMs = 1000;
 constexpr int64_t kBitmapPollIntervalNs = 100 * kNanosecondsPerMillisecond;
 constexpr int64_t kUnusedBitmapLifetimeMs = 60'000;  // spans the pauses of a pulsed flood
 
@@ -28,8 +31,9 @@ uint32_t count_used_tuples(FloodState& floods) {
   return count;
 }
 
-// The programs mark both bitmaps, which covers the sockets that appear during the dump.
-void rebuild_bitmap(FloodState& floods, WorkerContext& context) {
+// The programs mark both bitmaps, which covers the sockets that appear during the dump. After a failure
+// this returns false, and the current bitmap, which has every socket, stays in use.
+bool rebuild_bitmap(FloodState& floods, WorkerContext& context) try {
   constexpr int64_t kSocketCreationTimeMs = 10;  // from the mark that this erases
   TupleBitmap& bitmap = floods.used_tuples[(floods.tuple_version + 1) % 2];
   for (uint64_t& word : bitmap.words) std::atomic_ref(word).store(0, std::memory_order_relaxed);
@@ -49,6 +53,10 @@ void rebuild_bitmap(FloodState& floods, WorkerContext& context) {
         });
   }
   ++std::atomic_ref(floods.tuple_version);
+  return true;
+} catch (const std::system_error& error) {
+  log_warning("cannot rebuild the bitmap of used tuples: {}", error.what());
+  return false;
 }
 
 // Returns when there has been no flood for kUnusedBitmapLifetimeMs.
@@ -66,7 +74,10 @@ void follow_flood(FloodState& floods, WorkerContext& context) {
     if (last_flood_ms < next_rebuild_ms || count_used_tuples(floods) < rebuilt_count + kMinNewTupleCount)
       continue;
     const int64_t start_ns = read_clock_ns(CLOCK_THREAD_CPUTIME_ID);
-    rebuild_bitmap(floods, context);
+    if (!rebuild_bitmap(floods, context)) {
+      next_rebuild_ms = get_boot_time_ms() + kRebuildRetryIntervalMs;
+      continue;
+    }
     rebuilt_count = count_used_tuples(floods);
     const int64_t cpu_time_ns = read_clock_ns(CLOCK_THREAD_CPUTIME_ID) - start_ns;
     next_rebuild_ms = get_boot_time_ms() + kRebuildPauseFactor * cpu_time_ns / kNanosecondsPerMillisecond;

@@ -1,1 +1,1 @@
-syntick_add_test(server_test syntick_base)
+syntick_add_test(server_test syntick_server)
