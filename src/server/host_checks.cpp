@@ -12,6 +12,7 @@
 #include "base/capabilities.hpp"
 #include "base/services.hpp"
 #include "packet/segment.hpp"
+#include "server/routing_policy.hpp"
 #include "server/self_test/causes.hpp"
 #include "server/tcp_sockets.hpp"
 #include "server/virtual_services.hpp"
@@ -44,11 +45,14 @@ constexpr Capability kCapabilities[] = {
     {CAP_SYS_ADMIN, "CAP_SYS_ADMIN", "load the BPF programs and open the maps of attached ones"},
 };
 
-bool is_sysctl_zero(std::string name) {
+// -1 if it is absent.
+int64_t read_sysctl(std::string name) {
   std::ranges::replace(name, '.', '/');
-  int value = 0;
-  return std::ifstream("/proc/sys/" + name) >> value && value == 0;
+  int64_t value = 0;
+  return std::ifstream("/proc/sys/" + name) >> value ? value : -1;
 }
+
+bool is_sysctl_zero(std::string name) { return read_sysctl(std::move(name)) == 0; }
 
 Problems check_sysctls(const LiveKeys& keys) {
   Problems problems;
@@ -122,6 +126,24 @@ void check_virtual_services(const VirtualServices& virtual_services, ServiceRepo
   }
 }
 
+// A requeued or submitted completion has no security path, so the inbound policy drops it. A single address
+// is usually the tunnel's own peer, whose SYNs are encrypted when they cross a filter.
+Problems check_ipsec_tunnels(const std::vector<Service>& all_services) {
+  for (const bool is_ipv4 : {true, false}) {
+    std::vector<Service> services = all_services;
+    std::erase_if(services, [&](const Service& service) { return service.address.is_ipv4() != is_ipv4; });
+    if (services.empty()) continue;
+    for (const Prefix& clients : list_ipsec_clients(services, IpsecPolicyKind::kInboundTunnel)) {
+      if (clients.length == 128) continue;
+      return {
+          fmt::format("the IPsec tunnel policy for clients in {} drops a filter's cookies; end the tunnel on "
+                      "another host, or exclude the services from the policy's selector",
+                      format_prefix(clients))};
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 void ServiceConfig::copy_services(ServiceSettings& settings) const {
@@ -141,7 +163,9 @@ Problems HostReport::list_all_problems() const {
 }
 
 DeviceInspector::DeviceInspector(Interface interface)
-    : interface_(std::move(interface)), macvlans_(interface_.index) {}
+    : interface_(std::move(interface)),
+      macvlans_(interface_.index),
+      ipsec_notifications_(subscribe_to_ipsec_policies()) {}
 
 DeviceReport DeviceInspector::inspect_devices(const ServiceSet& services, bool needs_obstacles) {
   DeviceReport report{.mac_address = read_link(interface_.index).mac_address};
@@ -149,6 +173,13 @@ DeviceReport DeviceInspector::inspect_devices(const ServiceSet& services, bool n
     report.macvlan_addresses[services.find_service(service.address, service.first_port).index] =
         macvlans_.find_mac_address(service.address);
   }
+  if (ipsec_notifications_ &&
+      (ipsec_notifications_->discard_notifications() || ipsec_services_ != list_services(services))) {
+    ipsec_services_.clear();  // so that a failure is retried
+    ipsec_problems_ = check_ipsec_tunnels(list_services(services));
+    ipsec_services_ = list_services(services);
+  }
+  report.ipsec_problems = ipsec_problems_;
   if (needs_obstacles) report.obstacles = check_later_devices(interface_);
   return report;
 }
@@ -178,6 +209,7 @@ HostReport inspect_host(const Interface& interface, const ServiceConfig& config,
     check_listeners(listeners, interface, entry);
     check_virtual_services(virtual_services, entry);
   }
+  append_problems(report.problems, devices.ipsec_problems);  // Linux answers those clients under any Policy
   return report;
 }
 
@@ -218,6 +250,12 @@ uint8_t get_disabled_tcp_options() {
     if (is_sysctl_zero(sysctl.name)) options |= sysctl.option;
   }
   return options;
+}
+
+// Entries of a full table expire all the time, so it counts as full slightly below its limit.
+bool is_conntrack_table_full() {
+  const int64_t max_count = read_sysctl("net.netfilter.nf_conntrack_max");
+  return max_count > 0 && read_sysctl("net.netfilter.nf_conntrack_count") >= max_count - max_count / 32;
 }
 
 uint32_t get_max_mss(const Interface& interface) {

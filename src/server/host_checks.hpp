@@ -39,6 +39,7 @@ struct DeviceReport {
   MacAddress mac_address{};                                                 // the interface's
   std::array<std::optional<MacAddress>, kMaxServices> macvlan_addresses{};  // by service index
   Problems obstacles{};  // the devices that would explain a failed self-test
+  Problems ipsec_problems{};
 
   bool operator==(const DeviceReport&) const = default;
 };
@@ -62,6 +63,9 @@ class DeviceInspector {
  private:
   Interface interface_;
   MacvlanMonitor macvlans_;
+  std::optional<NetlinkSocket> ipsec_notifications_;
+  std::vector<Service> ipsec_services_;  // for which ipsec_problems_ is current
+  Problems ipsec_problems_;
 };
 
 // Checks the sysctls, the MTU, the listeners and IPVS, all of which can change while the server runs. Throws
@@ -74,6 +78,7 @@ Problems check_loading_requirements();
 Problems check_capabilities();
 // The bits of ServerOptions::disabled_options whose sysctls are 0.
 uint8_t get_disabled_tcp_options();
+bool is_conntrack_table_full();
 uint32_t get_max_mss(const Interface& interface);
 std::string describe_virtual_service(const Service& service);
 

@@ -7,6 +7,7 @@
 
 #include "admission/random_key.hpp"
 #include "base/errors.hpp"
+#include "base/link.hpp"
 #include "base/log.hpp"
 #include "base/mapped_memory.hpp"
 #include "bpf/inspection.hpp"
@@ -146,6 +147,13 @@ Interface find_server_interface(const std::string& name) {
         fmt::format("interface '{}' has the unsupported link type {}; set --interface to the Ethernet, TUN, "
                     "WireGuard or IP-in-IP device that receives the services' packets",
                     name, get_link_type(interface)));
+  }
+  // Its packets keep an Ethernet header, and a requeued one would fail its policy.
+  if (read_link(interface.index).kind == "xfrm") {
+    throw InputError(
+        fmt::format("interface '{}' is an xfrm interface, on which no cookie opens a connection; end the "
+                    "IPsec tunnel on another host",
+                    name));
   }
   return interface;
 }

@@ -6,8 +6,6 @@
 #include <netinet/in.h>
 #include <sys/epoll.h>
 
-#include <linux/xfrm.h>  // after glibc's definition of in6_addr
-
 #include <algorithm>
 #include <atomic>
 #include <bit>
@@ -213,13 +211,6 @@ void store_blocks(const std::map<ReplyRoutes::Key, uint16_t>& routes, RouteTable
     for (uint32_t block = 0; block < kRouteBlockCount; ++block)
       std::atomic_ref(table.blocks[is_ipv4][block]).store(blocks[is_ipv4][block], std::memory_order_release);
   }
-}
-
-std::optional<NetlinkSocket> subscribe_to_ipsec_policies() try {
-  return NetlinkSocket(NETLINK_XFRM, XFRMGRP_POLICY | XFRMGRP_EXPIRE);
-} catch (const std::system_error& error) {
-  if (error.code() != std::errc::protocol_not_supported) throw;
-  return std::nullopt;
 }
 
 }  // namespace

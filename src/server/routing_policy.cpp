@@ -76,6 +76,17 @@ std::vector<RouteQuery> list_queries(std::span<const Service> services, const Se
   return queries;
 }
 
+bool requires_inbound_tunnel(const xfrm_userpolicy_info& policy, const NetlinkAttributes& attributes) {
+  if (policy.dir != XFRM_POLICY_IN || policy.action != XFRM_POLICY_ALLOW || !attributes.contains(XFRMA_TMPL))
+    return false;
+  const nlattr* attribute = attributes.at(XFRMA_TMPL);
+  const std::span templates(static_cast<const xfrm_user_tmpl*>(mnl_attr_get_payload(attribute)),
+                            mnl_attr_get_payload_len(attribute) / sizeof(xfrm_user_tmpl));
+  return std::ranges::any_of(templates, [](const xfrm_user_tmpl& entry) {
+    return entry.mode == XFRM_MODE_TUNNEL && entry.optional == 0;
+  });
+}
+
 }  // namespace
 
 RoutingRules read_routing_rules(std::span<const Service> services) {
@@ -99,7 +110,14 @@ RoutingRules read_routing_rules(std::span<const Service> services) {
   return rules;
 }
 
-std::vector<Prefix> list_ipsec_clients(std::span<const Service> services) {
+std::optional<NetlinkSocket> subscribe_to_ipsec_policies() try {
+  return NetlinkSocket(NETLINK_XFRM, XFRMGRP_POLICY | XFRMGRP_EXPIRE);
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::protocol_not_supported) throw;
+  return std::nullopt;
+}
+
+std::vector<Prefix> list_ipsec_clients(std::span<const Service> services, IpsecPolicyKind kind) {
   std::vector<Prefix> clients;
   const auto add_policy = [&](const nlmsghdr& reply) {
     xfrm_userpolicy_info policy;  // netlink aligns only to 4 bytes
@@ -113,6 +131,7 @@ std::vector<Prefix> list_ipsec_clients(std::span<const Service> services) {
         (selector.proto != 0 && selector.proto != IPPROTO_TCP)) {
       return;
     }
+    if (kind == IpsecPolicyKind::kInboundTunnel && !requires_inbound_tunnel(policy, attributes)) return;
     const Prefix source = load_prefix(selector.family, selector.saddr.a6, selector.prefixlen_s);
     const Prefix destination = load_prefix(selector.family, selector.daddr.a6, selector.prefixlen_d);
     const bool is_outgoing = policy.dir == XFRM_POLICY_OUT;

@@ -1,8 +1,11 @@
 """A cookie's SYN-ACK takes the path of Linux's own, or Linux answers the SYN."""
 
+import ipaddress
 import pathlib
 import re
+import select
 import socket
+import subprocess
 import time
 
 import pytest
@@ -10,11 +13,11 @@ import pytest
 from harness.namespace import add_veth
 from support.background import repeat_in_background
 from support.kernel_host import GATEWAY_IPV4, GATEWAY_IPV6, INTERFACE, SERVICE_PORT, SERVICES, check_echo
-from support.known_issues import check_promise
+from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.linux_clients import FIRST_CLIENT_PORT, close_silently, run_clients
-from support.routed_host import (CLIENT_ADDRESSES, ONLY_IN_GUEST, SERVICE_ADDRESSES, STOCK, configure_subnet,
-                                 get_subnet_addresses, load_ruleset)
-from support.waiting import wait_until
+from support.routed_host import (CLIENT_ADDRESSES, ONLY_IN_GUEST, SERVICE_ADDRESSES, STATEFUL_FIREWALL, STOCK,
+                                 configure_subnet, get_subnet_addresses, load_ruleset)
+from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.root
 
@@ -180,11 +183,10 @@ def test_client_that_must_use_ipsec_gets_no_syn_ack_in_clear(testbed, direction)
         assert is_refused(service)
 
 
-@beside_stock_in_guest
-def test_ipsec_clients_are_served(testbed):
+def add_ipsec_tunnels(testbed, clients):
     configure_subnet(UNDERLAY_SUBNET, testbed.server, INTERFACE, testbed.gateway, INTERFACE, False)
     tunnels = zip(get_subnet_addresses(UNDERLAY_SUBNET, 254), get_subnet_addresses(UNDERLAY_SUBNET))
-    for outer, inner in zip(tunnels, zip(CLIENT_ADDRESSES, SERVICE_ADDRESSES)):
+    for outer, inner in zip(tunnels, zip(clients, SERVICE_ADDRESSES)):
         for step, directions in ((1, ("in", "out")), (-1, ("out", "fwd"))):
             template = "src {} dst {} proto esp".format(*outer[::step])
             for namespace, direction in zip((testbed.server, testbed.gateway), directions):
@@ -192,9 +194,48 @@ def test_ipsec_clients_are_served(testbed):
                     f"xfrm state add {template} spi 256 mode tunnel aead rfc4106(gcm(aes)) 0x{'11' * 20} 128",
                     "xfrm policy add src {} dst {} ".format(*inner[::step])
                     + f"dir {direction} tmpl {template} mode tunnel")
+
+
+@beside_stock_in_guest
+def test_ipsec_clients_are_served(testbed):
+    add_ipsec_tunnels(testbed, CLIENT_ADDRESSES)
     testbed.start_application()
     testbed.start_syntick()
     check_clients(testbed, has_cookies=False)
+
+
+@pytest.mark.parametrize("mode", [pytest.param("always", marks=ONLY_IN_GUEST)])
+def test_ipsec_tunnel_for_a_network_makes_the_server_unready(testbed):
+    testbed.start_application()
+    testbed.start_syntick()
+    add_ipsec_tunnels(testbed, [ipaddress.ip_network(address).supernet(4) for address in CLIENT_ADDRESSES])
+    wait_until(lambda: "IPsec tunnel" in testbed.get_problems(), "the problem")
+    assert not testbed.node.is_ready()
+    check_clients(testbed, has_cookies=False)
+    testbed.server.run_ip("xfrm policy flush")
+    testbed.node.wait_until_ready()
+
+
+@pytest.mark.parametrize("mode", [pytest.param("always", marks=ONLY_IN_GUEST)])
+@parametrize_trigger("has_firewall", BrokenPromiseError, "a requeued completion has no security path")
+def test_ready_server_opens_a_cookie_from_an_ipsec_tunnel_for_one_address(relayed_testbed, has_firewall):
+    testbed, completions = relayed_testbed, []
+    load_ruleset(testbed.server, STATEFUL_FIREWALL * has_firewall)
+    listener = testbed.create_listener()
+    testbed.start_syntick()
+    testbed.relay.rule = lambda segment: 0 if segment.is_syn else completions.append(segment)
+    testbed.connect(SERVICES[0])
+    add_ipsec_tunnels(testbed, CLIENT_ADDRESSES)
+    testbed.relay.deliver_segment(wait_until(lambda: completions, "the completion")[0])
+    check_promise(select.select([listener], [], [], 5)[0] or not testbed.node.is_ready(), "the client hangs")
+
+
+@pytest.mark.parametrize("mode", [pytest.param("auto", marks=ONLY_IN_GUEST)])
+def test_server_refuses_an_xfrm_interface(testbed):
+    testbed.server.run_ip(f"link add ipsec0 type xfrm dev {INTERFACE} if_id 7", "link set ipsec0 up")
+    command = list(map(str, testbed.get_server_command(interface="ipsec0")))
+    result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+    assert result.returncode == 2 and "xfrm interface" in result.stderr
 
 
 @beside_stock
