@@ -9,7 +9,5 @@
 - **A model tester of the server** then ended sessions that had answered three or four keepalives, by an outage of 2.5 s. The third answer now ends the hold.
   That spares the tester's sessions if the outage starts after 1.6 s, but still none of 6 if it starts after 1.1 s.
   So three delayed segments in different intervals of 300 ms hang a new client that waits for a greeting.
-- **Open:** an outage that covers a whole round before the third answer still ends a session. The server then receives exactly what it would from an abandoned
-  connection and a new client that waits for a greeting. P1 requires it to serve that client, so a longer round only lengthens the outage that it takes.
-  `test_session_survives_a_stale_completion_before_an_outage` is an expected failure.
+- An outage that covered a whole round before the third answer still ended a session, until [the new client had to answer](bug-outage-ends-probed-session.md).
 - **Test:** `ConnectionThatHasAnsweredAProbeSurvivesTwoLostAnswers`, `SparesAConnectionInAnOutageAfterThreeAnswers` and `ReplacesAnAbandonedConnectionAfterTwoDelayedSegments`.

@@ -7,7 +7,7 @@
 namespace syntick {
 
 // An open connection yields its tuple to a new handshake only after its peer has ignored probes for this
-// long.
+// long, and the new client has then been heard again.
 inline constexpr int64_t kMinSilenceMs = 1000;
 
 // A segment that decide_admission() could not settle, as a DeferralHandler gets it. It has no payload.
@@ -26,6 +26,10 @@ struct Deferral {
   int64_t time_ms;                      // when the segment was deferred
   int64_t last_receive_ms;  // for kTupleInUse: when the connection last got a segment in its window
 
+  // For kTupleInUse: the server has repeated it, not the client. A new member would change a map's layout.
+  SYNTICK_INLINE bool is_submission() const { return retransmission.is_repeat; }
+  SYNTICK_INLINE void set_is_submission(bool value) { retransmission.is_repeat = value; }
+
   SYNTICK_INLINE Segment make_bare_ack() const {
     Segment bare = segment;
     bare.flags = kAck;
@@ -40,5 +44,16 @@ struct Deferral {
     return result;
   }
 };
+
+// The client answers it with a copy of `completion`. `timestamp` must not be before the SYN-ACK's.
+SYNTICK_INLINE void make_client_keepalive(const Segment& completion, uint32_t timestamp, Segment& keepalive) {
+  keepalive = {.flow = completion.flow.get_reverse(),
+               .sequence = completion.acknowledgement - 1,
+               .acknowledgement = completion.sequence,
+               .flags = kAck};
+  keepalive.options.has_timestamps = completion.options.has_timestamps;
+  keepalive.options.timestamp_value = timestamp;
+  keepalive.options.timestamp_echo = completion.options.timestamp_value;
+}
 
 }  // namespace syntick

@@ -9,6 +9,7 @@ namespace {
 
 constexpr int32_t kFirstSearchOffset = -1;
 constexpr uint32_t kMinProbeCount = 3;
+constexpr uint32_t kMaxProbeCount = 75;  // over 3 minutes, with the backoff
 // Linux keeps a connection's last receive time in ticks of up to this length.
 constexpr int64_t kReceiveTimeErrorMs = 10;
 // Most of the search budget is reserved for repeats, so that an ACK flood cannot starve dead sessions.
@@ -22,6 +23,10 @@ constexpr uint8_t kMaxDelayedSegmentCount = 2;
 constexpr int64_t kMinSilenceAfterAnswerMs = 1750;
 // If a connection's last segment may have come just before or just after a stale completion.
 constexpr int64_t kMinAmbiguousSilenceMs = 10'000;
+// While neither peer of a tuple answers, the interval of probes is this fraction of the silence, up to a
+// limit.
+constexpr int64_t kProbeBackoffDivisor = 10;
+constexpr int64_t kMaxProbeIntervalMs = 4000;
 // An overload or an outage may lose a submission or its result. After this many in a row, the interval grows.
 constexpr uint8_t kMaxUnansweredCount = 3;
 constexpr int64_t kUnansweredRetryIntervalMs = 1000;
@@ -84,7 +89,7 @@ DeferralHandler::Result DeferralHandler::handle_segment(const Deferral& deferral
   if (deferral.reason == Reason::kTupleInUse) return probe_connection(deferral, now_ms);
   if (deferral.reason == Reason::kOutsideWindow) {
     hold_until_key(deferral, now_ms);
-    return {deferral.reason};
+    return {.reason = deferral.reason, .is_submission_due = confirm_client(deferral)};
   }
   return {hold_completion(deferral, now_ms)};
 }
@@ -162,7 +167,7 @@ HeldSegment* DeferralHandler::hold_segment(const Deferral& deferral, int64_t now
   fresh.start_ms = is_blocked(deferral.reason) ? deferral.time_ms : now_ms;
   fresh.has_data = is_blocked(deferral.reason) && !is_bare_ack(deferral.segment);
   fresh.is_used = true;
-  if (deferral.reason == Reason::kTupleInUse) fresh.get_answer_count() = 0;
+  if (deferral.reason == Reason::kTupleInUse) fresh.deferral.retransmission = {};
   HeldSegment* held = held_segments_.find_segment(deferral.segment.flow);
   if (held == nullptr) {
     if (held_segments_.get_stored_count() < get_max_stored_count(deferral.reason))
@@ -198,6 +203,9 @@ bool DeferralHandler::is_obsolete(const HeldSegment& held, int64_t now_ms) const
 int64_t DeferralHandler::compute_due_ms(const HeldSegment& held, int64_t now_ms) const {
   if (held.unanswered_count >= kMaxUnansweredCount && held.deferral.reason != Reason::kFirewallDropped)
     return now_ms + std::max(kUnansweredRetryIntervalMs, held_segments_.get_size() / kMaxSubmissionsPerMs);
+  if (held.deferral.reason == Reason::kTupleInUse)
+    return now_ms +
+           std::clamp((now_ms - held.start_ms) / kProbeBackoffDivisor, kRetryIntervalMs, kMaxProbeIntervalMs);
   if (!is_blocked(held.deferral.reason)) return now_ms + kRetryIntervalMs;
   const int64_t interval_ms =
       held.deferral.reason == Reason::kServerFull
@@ -235,10 +243,28 @@ void DeferralHandler::hold_until_key(Deferral deferral, int64_t now_ms) {
     hold_segment(deferral, now_ms);
 }
 
-// The old connection yields only if its peer ignores several keepalives.
+// Returns whether `deferral` is the first sign that a held completion's client has outlasted a round of
+// probes. Its cookie need not validate: the client may have sent data, or its key may have expired.
+bool DeferralHandler::confirm_client(const Deferral& deferral) {
+  HeldSegment* held = held_segments_.find_segment(deferral.segment.flow);
+  if (held == nullptr || held->deferral.reason != Reason::kTupleInUse || held->is_client_confirmed())
+    return false;
+  const Segment& completion = held->deferral.segment;
+  const bool is_duplicate =
+      is_bare_ack(deferral.segment) && completion.options.has_timestamps &&
+      deferral.segment.options.has_timestamps &&
+      !is_before(completion.options.timestamp_value, deferral.segment.options.timestamp_value);
+  held->is_client_confirmed() = completion.acknowledgement == deferral.segment.acknowledgement &&
+                                !is_duplicate && deferral.time_ms - held->start_ms >= kMinSilenceMs;
+  return held->is_client_confirmed();
+}
+
+// The old connection yields only if its peer ignores several keepalives. An outage is silent too, so the new
+// client must also answer.
 DeferralHandler::Result DeferralHandler::probe_connection(const Deferral& deferral, int64_t now_ms) {
   HeldSegment* held = hold_segment(deferral, now_ms);
   if (held == nullptr) return {is_bare_ack(deferral.segment) ? Reason::kRefused : Reason::kProbePending};
+  if (!deferral.is_submission()) confirm_client(deferral);
   if (now_ms - deferral.time_ms > kMaxSilenceReportAgeMs) return {Reason::kProbePending};
   // A completion that has waited for the process or for room yields to any segment since its arrival.
   const bool is_stale = held->start_ms - held->deferral.time_ms >= kMaxSegmentDelayMs;
@@ -253,6 +279,7 @@ DeferralHandler::Result DeferralHandler::probe_connection(const Deferral& deferr
     held->deferral.last_receive_ms = deferral.last_receive_ms;
     held->start_ms = held->last_probe_ms = now_ms;
     held->probe_count = 1;
+    held->is_client_confirmed() = false;
     return {Reason::kProbePending, !held->is_finished};
   }
   if (held->is_finished) return {Reason::kProbePending};
@@ -262,14 +289,17 @@ DeferralHandler::Result DeferralHandler::probe_connection(const Deferral& deferr
   int64_t min_silence_ms = has_answer() ? kMinSilenceAfterAnswerMs : kMinSilenceMs;
   if (is_stale && deferral.last_receive_ms > silence_start_ms - kReceiveTimeErrorMs)
     min_silence_ms = kMinAmbiguousSilenceMs;
-  if (now_ms - held->start_ms >= min_silence_ms &&
+  const int64_t silence_ms = now_ms - held->start_ms;
+  if (held->is_client_confirmed() && silence_ms >= min_silence_ms &&
       held->probe_count >= kMinProbeCount + (is_last_probe_old ? 0 : 1)) {
     held->is_finished = true;
     return {Reason::kReplacedAbandoned};
   }
   if (held->probe_count != 0 && !is_last_probe_old) return {Reason::kProbePending};
   held->last_probe_ms = now_ms;
-  return {held->probe_count++ == 0 ? Reason::kProbeStarted : Reason::kProbePending, true};
+  held->is_finished = held->probe_count >= kMaxProbeCount;
+  return {held->probe_count++ == 0 ? Reason::kProbeStarted : Reason::kProbePending, true,
+          silence_ms >= kMinSilenceMs && !held->is_client_confirmed()};
 }
 
 Reason DeferralHandler::handle_unknown_segment(const Deferral& deferral, const LiveKeys& keys,

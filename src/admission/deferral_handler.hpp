@@ -39,11 +39,17 @@ class DeferralHandler {
   struct Result {
     Reason reason;
     bool is_probe_due = false;
+    bool is_client_probe_due = false;  // send make_client_keepalive() too
+    bool is_submission_due = false;    // submit the tuple's held completion at once
   };
   Result handle_segment(const Deferral& deferral, const LiveKeys& keys, int64_t now_ms);
   // Returns kEarlySegment or kDeadSession.
   Reason search_segment(const Deferral& deferral, const LiveKeys& keys);
 
+  // After kReplacedAbandoned or `is_submission_due`.
+  const Deferral& get_held_completion(const Flow& flow) {
+    return held_segments_.find_segment(flow)->deferral;
+  }
   // True if `segment` repeats a held completion whose cookie was valid.
   bool is_held_as_valid(const Segment& segment);
   // For such a segment once its key has expired. Only a submission can open its connection then.
@@ -73,6 +79,7 @@ class DeferralHandler {
   int64_t compute_due_ms(const HeldSegment& held, int64_t now_ms) const;
   Reason hold_completion(const Deferral& deferral, int64_t now_ms);
   void hold_until_key(Deferral deferral, int64_t now_ms);
+  bool confirm_client(const Deferral& deferral);
   Result probe_connection(const Deferral& deferral, int64_t now_ms);
   Reason handle_unknown_segment(const Deferral& deferral, const LiveKeys& keys, int64_t now_ms);
   void count_suspected_handshake(const Deferral& deferral, int64_t now_ms);

@@ -18,6 +18,7 @@ struct HeldSegment {
 
   // For kTupleInUse. A new member would change the layout, and an upgrade would lose the replay set.
   SYNTICK_INLINE uint8_t& get_answer_count() { return deferral.retransmission.count; }
+  SYNTICK_INLINE bool& is_client_confirmed() { return deferral.retransmission.began_bare; }
 };
 
 // Zero-filled at first.

@@ -5,6 +5,7 @@
 #include "admission/random_key.hpp"
 #include "lease/lease_access.hpp"
 #include "server/drain.hpp"
+#include "server/host_checks.hpp"
 
 namespace syntick::server {
 namespace {
@@ -102,6 +103,15 @@ void UpcallWorker::handle_upcall(const Deferral& deferral) {
   const DeferralHandler::Result result =
       deferral_handler_.handle_segment(deferral, keys_, get_boot_time_ms());
   if (result.is_probe_due) inject_segment(deferral, Stage::kProbe);
+  if (result.is_client_probe_due) inject_segment(deferral, Stage::kProbeClient);
+  if (result.is_submission_due)
+    submit_segment(deferral_handler_.get_held_completion(deferral.segment.flow), get_boot_time_ms());
+  // A full conntrack table drops a SYN as a ban does, but its client must not be forgotten without a reply.
+  if (result.reason == Reason::kFirewallDropped && is_bare_ack(deferral.segment) &&
+      !deferral_handler_.is_held_as_valid(deferral.segment) &&
+      detect_full_conntrack_table(get_boot_time_ms())) {
+    return apply_decision(deferral, Reason::kRefused);
+  }
   // A revoked completion needs no search, and a client that waits for a greeting never repeats it.
   if ((result.reason == Reason::kUnknownSegment || result.reason == Reason::kSearchBudgetExhausted) &&
       is_bare_ack(deferral.segment) && former_keys_.is_revoked(deferral.make_public_segment())) {
@@ -113,13 +123,17 @@ void UpcallWorker::handle_upcall(const Deferral& deferral) {
                                                                   : Reason::kSearchBudgetExhausted);
 }
 
+void UpcallWorker::submit_segment(const Deferral& deferral, int64_t now_ms) {
+  if (deferral.reason != Reason::kUnknownSegment) provide_expired_key(deferral, now_ms);
+  inject_segment(deferral, deferral.reason == Reason::kRefused ? Stage::kRefuse : Stage::kResubmit);
+}
+
 // Returns whether more may be due. Batches keep the results from overflowing the upcall queue.
 bool UpcallWorker::submit_due_segments(int64_t now_ms) {
   for (uint32_t count = 0; count < kMaxUpcallBatchSize; ++count) {
     const std::optional<Deferral> due = deferral_handler_.pop_due_segment(keys_, now_ms);
     if (!due) return false;
-    if (due->reason != Reason::kUnknownSegment) provide_expired_key(*due, now_ms);
-    inject_segment(*due, due->reason == Reason::kRefused ? Stage::kRefuse : Stage::kResubmit);
+    submit_segment(*due, now_ms);
   }
   return true;
 }
@@ -134,6 +148,15 @@ bool UpcallWorker::detect_ack_flood(int64_t now_ms) {
         1000 * (count - std::exchange(invalid_completion_count_, count)) > kMinFloodRate * elapsed_ms;
   }
   return is_flooded_;
+}
+
+bool UpcallWorker::detect_full_conntrack_table(int64_t now_ms) {
+  constexpr int64_t kSampleIntervalMs = 100;
+  if (now_ms >= next_conntrack_sample_ms_) {
+    next_conntrack_sample_ms_ = now_ms + kSampleIntervalMs;
+    has_full_conntrack_table_ = is_conntrack_table_full();
+  }
+  return has_full_conntrack_table_;
 }
 
 // Returns whether one has run. A heavy flood's first transmissions are nearly all forged, so they wait until
@@ -156,7 +179,9 @@ void UpcallWorker::apply_decision(const Deferral& deferral, Reason reason) {
   if (reason == Reason::kRefused) return inject_segment(deferral, Stage::kRefuse);
 
   decision_counts_[static_cast<size_t>(reason)].add();
-  if (reason == Reason::kReplacedAbandoned) inject_segment(deferral, Stage::kReplace);
+  // The timestamp of a later copy would inflate the first RTT sample.
+  if (reason == Reason::kReplacedAbandoned)
+    inject_segment(deferral_handler_.get_held_completion(deferral.segment.flow), Stage::kReplace);
   // Both stages repeat the lookup, so neither resets a live connection. Linux also applies the firewall,
   // which may drop the completion of a handshake that it has not seen.
   if (reason == Reason::kDeadSession)

@@ -40,9 +40,17 @@ class AdmissionTest : public testing::Test {
     return completion;
   }
 
-  Reason decide(const Segment& segment, const Tuple& tuple = {}, uint32_t connection_count = 0) {
-    const Decision decision = admission.decide(segment, tuple, connection_count, keys, now_ms);
+  static Segment repeat_segment(Segment segment) {
+    ++segment.options.timestamp_value;
+    return segment;
+  }
+
+  Reason decide(const Segment& segment, const Tuple& tuple = {}, uint32_t connection_count = 0,
+                bool is_submission = false) {
+    const Decision decision =
+        admission.decide(segment, tuple, connection_count, keys, now_ms, {}, is_submission);
     probe_count += decision.action == Action::kProbe;
+    if (decision.is_client_probe_due && is_client_reachable) return decide(repeat_segment(segment), tuple);
     return decision.reason;
   }
 
@@ -52,7 +60,7 @@ class AdmissionTest : public testing::Test {
     for (const int64_t end_ms = now_ms + duration_ms; now_ms < end_ms;) {
       ++now_ms;
       while (const auto due = deferral_handler.pop_due_segment(keys, now_ms))
-        reason = decide(due->make_bare_ack(), tuple);
+        reason = decide(due->make_bare_ack(), tuple, 0, true);
     }
     return reason;
   }
@@ -67,6 +75,7 @@ class AdmissionTest : public testing::Test {
   DeferralHandler& deferral_handler = admission.get_deferral_handler();
   int64_t now_ms = 100'000;
   uint32_t probe_count = 0;
+  bool is_client_reachable = true;  // a completion's sender answers keepalives
   const Tuple silent_connection{TupleState::kOpen, now_ms - 1};
 };
 
@@ -269,10 +278,11 @@ TEST_F(AdmissionTest, AbandonedConnectionIsReplacedAfterOneSecondOfProbes) {
   const Segment completion = draw_completion();
   EXPECT_EQ(decide(completion, silent_connection), Reason::kProbeStarted);
   EXPECT_EQ(advance_time(999, silent_connection), Reason::kProbePending);
-  EXPECT_EQ(decide(completion, silent_connection), Reason::kProbePending);
+  EXPECT_EQ(decide(repeat_segment(completion), silent_connection), Reason::kProbePending);
   EXPECT_EQ(probe_count, 4U);
   advance_time(1);
-  EXPECT_EQ(decide(completion, silent_connection, kMaxConnections), Reason::kReplacedAbandoned);
+  EXPECT_EQ(decide(repeat_segment(completion), silent_connection, kMaxConnections),
+            Reason::kReplacedAbandoned);
   EXPECT_EQ(advance_time(1000), std::nullopt);
 }
 
@@ -287,6 +297,25 @@ TEST_F(AdmissionTest, DelayedSegmentOfAnAbandonedConnectionOnlyPostponesItsRepla
   const Tuple connection{TupleState::kOpen, now_ms};
   EXPECT_EQ(advance_time(1000, connection), Reason::kProbePending);
   EXPECT_EQ(advance_time(1000, connection), Reason::kReplacedAbandoned);
+}
+
+TEST_F(AdmissionTest, SilenceOfBothPeersReplacesNothing) {
+  is_client_reachable = false;
+  Segment completion = draw_completion();
+  while (!completion.options.has_timestamps) completion = draw_completion();
+  decide(completion, silent_connection);
+  EXPECT_EQ(advance_time(2000, silent_connection), Reason::kProbePending);
+  EXPECT_EQ(decide(completion, silent_connection), Reason::kProbePending) << "a duplicate is no answer";
+  EXPECT_EQ(advance_time(240'000, silent_connection), Reason::kProbePending);
+  EXPECT_FALSE(deferral_handler.get_next_due_ms());
+}
+
+TEST_F(AdmissionTest, AbandonedConnectionIsReplacedAfterAnOutageOfThreeMinutes) {
+  is_client_reachable = false;
+  decide(draw_completion(), silent_connection);
+  EXPECT_EQ(advance_time(180'000, silent_connection), Reason::kProbePending);
+  is_client_reachable = true;
+  EXPECT_EQ(advance_time(4000, silent_connection), Reason::kReplacedAbandoned);
 }
 
 TEST_F(AdmissionTest, FastOpenConnectionIsNeverReplaced) {
@@ -356,7 +385,7 @@ TEST_F(AdmissionTest, ElapsedTimeWithoutProbesReplacesNothing) {
   const Segment completion = draw_completion();
   decide(completion, silent_connection);
   now_ms += 5000;  // as if the process was paused
-  EXPECT_EQ(decide(completion, silent_connection), Reason::kProbePending);
+  EXPECT_EQ(decide(repeat_segment(completion), silent_connection), Reason::kProbePending);
 }
 
 TEST_F(AdmissionTest, DifferentCookiesDoNotAddUpToAReplacement) {
@@ -375,7 +404,7 @@ TEST_F(AdmissionTest, ConnectionThatAnswersProbesIsNeverReplaced) {
     for (int step = 0; step < 20'000; ++step) {
       ASSERT_NE(advance_time(1, tuple), Reason::kReplacedAbandoned);
       if (std::erase(answer_times_ms, now_ms) != 0) tuple.last_receive_ms = now_ms;
-      ASSERT_NE(decide(completion, tuple), Reason::kReplacedAbandoned);
+      ASSERT_NE(decide(repeat_segment(completion), tuple), Reason::kReplacedAbandoned);
       if (std::exchange(probe_count, 0) != 0) answer_times_ms.push_back(now_ms + rtt_ms);
     }
   }

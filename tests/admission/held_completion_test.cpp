@@ -51,6 +51,12 @@ class HeldCompletionTest : public testing::Test {
     return handler->handle_segment(make_deferral(segment, reason), keys, now_ms).reason;
   }
 
+  // As its client does.
+  Reason repeat_segment(Deferral& deferral) {
+    ++deferral.segment.options.timestamp_value;
+    return handler->handle_segment(deferral, keys, now_ms).reason;
+  }
+
   // Each submission comes back with `reason`, or is lost without one.
   void advance_time(int64_t duration_ms, std::optional<Reason> reason = Reason::kServerFull) {
     for (const int64_t end_ms = now_ms + duration_ms; now_ms < end_ms;) {
@@ -132,7 +138,7 @@ TEST_F(HeldCompletionTest, QueuedCompletionReplacesAConnectionThatWasAbandonedJu
   deferral.last_receive_ms = now_ms;
   now_ms += 3000;  // without a process
   for (int count = 0; count < 30; ++count, deferral.time_ms = now_ms += 400) {
-    if (handler->handle_segment(deferral, keys, now_ms).reason != Reason::kReplacedAbandoned) continue;
+    if (repeat_segment(deferral) != Reason::kReplacedAbandoned) continue;
     EXPECT_GE(count, 25) << "the segment may also have answered the program's keepalive";
     return;
   }
@@ -143,7 +149,7 @@ TEST_F(HeldCompletionTest, ReplacesAnAbandonedConnectionAfterTwoDelayedSegments)
   Deferral deferral = make_deferral(draw_completion(), Reason::kTupleInUse);
   for (int count = 0; count < 12; ++count, deferral.time_ms = now_ms += 300) {
     if (count == 1 || count == 2) deferral.last_receive_ms = now_ms - 100;
-    if (handler->handle_segment(deferral, keys, now_ms).reason == Reason::kReplacedAbandoned) return;
+    if (repeat_segment(deferral) == Reason::kReplacedAbandoned) return;
   }
   FAIL() << "the connection was not replaced";
 }
@@ -152,7 +158,7 @@ TEST_F(HeldCompletionTest, SparesAConnectionInAnOutageAfterThreeAnswers) {
   Deferral deferral = make_deferral(draw_completion(), Reason::kTupleInUse);
   for (int count = 0; count < 20; ++count, deferral.time_ms = now_ms += 300) {
     if (count >= 1 && count <= 3) deferral.last_receive_ms = now_ms - 100;
-    ASSERT_NE(handler->handle_segment(deferral, keys, now_ms).reason, Reason::kReplacedAbandoned);
+    ASSERT_NE(repeat_segment(deferral), Reason::kReplacedAbandoned);
   }
 }
 
@@ -164,7 +170,7 @@ TEST_F(HeldCompletionTest, SparesAConnectionThatHasOpenedDuringItsHold) {
   now_ms += kMaxHoldMs;
   for (int count = 0; count < 10; ++count) {
     deferral.time_ms = now_ms += 400;
-    EXPECT_EQ(handler->handle_segment(deferral, keys, now_ms).reason, Reason::kProbePending);
+    EXPECT_EQ(repeat_segment(deferral), Reason::kProbePending);
   }
 }
 
@@ -213,7 +219,7 @@ TEST_F(HeldCompletionTest, QueuedCompletionSparesAConnectionThatHasReceivedSegme
   deferral.last_receive_ms = deferral.time_ms + 20;  // the answer to the program's keepalive
   for (int count = 0; count < 10; ++count) {
     deferral.time_ms = now_ms += 400;
-    EXPECT_EQ(handler->handle_segment(deferral, keys, now_ms).reason, Reason::kProbePending);
+    EXPECT_EQ(repeat_segment(deferral), Reason::kProbePending);
   }
 }
 
@@ -224,6 +230,7 @@ TEST_F(HeldCompletionTest, FullTableStillProbesAUsedTuple) {
   EXPECT_EQ(defer_segment(completion, Reason::kTupleInUse), Reason::kProbeStarted);
   for (const Reason reason : {Reason::kProbePending, Reason::kProbePending, Reason::kReplacedAbandoned}) {
     now_ms += 400;
+    ++completion.options.timestamp_value;
     EXPECT_EQ(defer_segment(completion, Reason::kTupleInUse), reason);
   }
   advance_time(4000);

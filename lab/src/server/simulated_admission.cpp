@@ -70,7 +70,8 @@ bool SimulatedAdmission::should_answer_syns(uint32_t connection_count) const {
 }
 
 Decision SimulatedAdmission::decide(const Segment& segment, const Tuple& tuple, uint32_t connection_count,
-                                    const LiveKeys& keys, int64_t now_ms, const Deferral::Origin& origin) {
+                                    const LiveKeys& keys, int64_t now_ms, const Deferral::Origin& origin,
+                                    bool is_submission) {
   Decision decision{};
   AdmissionChecks checks{*this, segment, connection_count, keys, now_ms, decision.handshake};
   DeferralHandler::Result result{decide_admission(segment, tuple.state, checks)};
@@ -82,6 +83,7 @@ Decision SimulatedAdmission::decide(const Segment& segment, const Tuple& tuple, 
                       {},
                       now_ms,
                       tuple.last_receive_ms};
+    deferral.set_is_submission(is_submission);
     if (result.reason == Reason::kUnknownSegment) {
       deferral.retransmission =
           record_transmission(history_.get(), config_.deferral_handler.hash_key, segment, now_ms);
@@ -91,9 +93,11 @@ Decision SimulatedAdmission::decide(const Segment& segment, const Tuple& tuple, 
       result.reason = deferral_handler_.search_segment(deferral, keys);
   }
   decision.reason = result.reason;
+  decision.is_client_probe_due = result.is_client_probe_due;
   decision.action = result.is_probe_due ? Action::kProbe : get_action(result.reason, tuple.state);
   if (result.reason == Reason::kServerFull) replay_set_.insert(segment, kReleased);
-  if (decision.action == Action::kAccept || decision.action == Action::kReplace) {
+  if (decision.action == Action::kAccept || decision.action == Action::kReplace ||
+      decision.action == Action::kProbe) {
     const Handshake& handshake = decision.handshake;
     decision.initial_timestamp =
         handshake.has_timestamps && segment.options.timestamp_echo == 0

@@ -28,7 +28,8 @@ enum class Action : uint8_t {
 struct Decision {
   Action action;
   Reason reason;
-  // For kAccept and kReplace.
+  bool is_client_probe_due;  // for kProbe: send make_client_keepalive() too
+  // For kAccept, kReplace and kProbe.
   Handshake handshake;
   uint32_t initial_timestamp;  // from which the server's timestamps continue
 };
@@ -56,10 +57,10 @@ class SimulatedAdmission {
 
   // `segment` has Outcome::kSegment. `connection_count` excludes TIME_WAIT. `now_ms` is monotonic.
   Decision decide(const Segment& segment, const Tuple& tuple, uint32_t connection_count, const LiveKeys& keys,
-                  int64_t now_ms, const Deferral::Origin& origin = {});
+                  int64_t now_ms, const Deferral::Origin& origin = {}, bool is_submission = false);
   void record_connection(const Segment& completion);
 
-  // The server calls decide() again for each of its due segments.
+  // The server calls decide() again for each of its due segments, with `is_submission`.
   DeferralHandler& get_deferral_handler() { return deferral_handler_; }
   const DeferralHandler& get_deferral_handler() const { return deferral_handler_; }
   const AdmissionCounters& get_counters() const { return counters_; }

@@ -159,7 +159,7 @@ void SimulatedServer::run_timers(const LiveKeys& keys, int64_t now_ms) {
     const Deferral& held = *due;
     const uint32_t index = sessions_.find(held.segment.flow);
     if (index != kNoIndex && sessions_[index].connection.is_in_window(held.segment)) continue;
-    process_segment(held.make_bare_ack(), nullptr, std::bit_cast<Endpoint>(held.origin), keys, now_ms);
+    process_segment(held.make_bare_ack(), nullptr, std::bit_cast<Endpoint>(held.origin), keys, now_ms, true);
   }
 }
 
@@ -170,11 +170,11 @@ int64_t SimulatedServer::get_next_deadline_ms(int64_t now_ms) const {
 }
 
 Reason SimulatedServer::process_segment(const Segment& segment, const uint8_t* payload, const Endpoint& peer,
-                                        const LiveKeys& keys, int64_t now_ms) {
+                                        const LiveKeys& keys, int64_t now_ms, bool is_submission) {
   uint32_t index = sessions_.find(segment.flow);
   const Tuple tuple = index == kNoIndex ? Tuple{} : inspect_tuple(sessions_[index].connection, segment);
   const Decision decision = admission_.decide(segment, tuple, get_open_count(), keys, now_ms,
-                                              std::bit_cast<Deferral::Origin>(peer));
+                                              std::bit_cast<Deferral::Origin>(peer), is_submission);
   switch (decision.action) {
     case Action::kDrop:
       return decision.reason;
@@ -183,6 +183,11 @@ Reason SimulatedServer::process_segment(const Segment& segment, const uint8_t* p
       return decision.reason;
     case Action::kProbe:
       send_keepalive(index, now_ms);
+      if (decision.is_client_probe_due) {
+        Segment keepalive;
+        make_client_keepalive(segment, decision.initial_timestamp, keepalive);
+        send_segment(peer, keepalive, nullptr);
+      }
       return decision.reason;
     case Action::kReplace:
       count_close(sessions_[index], CloseReason::kReplaced);

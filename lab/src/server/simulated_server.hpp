@@ -95,7 +95,7 @@ class SimulatedServer {
   uint32_t answer_probes(std::span<const PacketView> packets, const LiveKeys& keys, bool has_room);
   ProbeAction record_probe(std::span<const PacketView> packets, uint32_t index);
   Reason process_segment(const Segment& segment, const uint8_t* payload, const Endpoint& peer,
-                         const LiveKeys& keys, int64_t now_ms);
+                         const LiveKeys& keys, int64_t now_ms, bool is_submission = false);
   void process_other_traffic(PacketView packet, int64_t now_ms);
   uint32_t open_session(const Segment& completion, const Decision& decision, const Endpoint& peer,
                         int64_t now_ms);

@@ -147,6 +147,7 @@ SYNTICK_INLINE int run_stage(__sk_buff* packet, const Context& context) {
     case Stage::kRequeued:
     case Stage::kTupleFreed:
     case Stage::kProbe:
+    case Stage::kProbeClient:
     case Stage::kReplace:
     case Stage::kRefuse:
     case Stage::kWaiting:

@@ -52,6 +52,7 @@ enum class Stage : uint8_t {
   kPickedUp = 16,            // conntrack got an ACK instead, as in the middle of a connection
   kBacklogFull = 17,         // the backlog has refused its second pass, so the process must hold it
   kTrackedWithoutSyn = 24,   // like kTracked, after a SYN that the rules exempt from conntrack
+  kProbeClient = 25,         // like kProbe, with the completion's sequence numbers
 };
 
 // A packet's tc_index is kStageBase plus its Stage. Otherwise that field is 0, or a lower device's class.
@@ -76,6 +77,7 @@ SYNTICK_INLINE StageSource get_stage_source(Stage stage) {
     case Stage::kResubmit:
     case Stage::kDeliver:
     case Stage::kProbe:
+    case Stage::kProbeClient:
     case Stage::kReplace:
     case Stage::kRefuse:
       return StageSource::kProcess;

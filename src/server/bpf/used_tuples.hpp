@@ -24,6 +24,16 @@ SYNTICK_INLINE int send_keepalive(__sk_buff* packet, const Context& context, con
   return send_reply(packet);
 }
 
+// For the current packet, a valid completion. Returns the verdict.
+SYNTICK_BPF_FUNCTION int send_client_keepalive(__sk_buff* packet) {
+  Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr) return kDrop;
+  if (scratch->segment.options.timestamp_echo != 0) advance_ecn_echo(*scratch);
+  const uint32_t echo = scratch->segment.options.timestamp_echo;
+  make_client_keepalive(scratch->segment, echo != 0 ? echo : find_initial_timestamp(), scratch->output);
+  return send_reply(packet);
+}
+
 // 0 without SO_BINDTODEVICE. The route names the member of a VRF.
 SYNTICK_INLINE uint32_t get_bound_interface_index(const tcp_sock* socket) {
   const int index =
@@ -59,7 +69,9 @@ SYNTICK_BPF_FUNCTION int get_path_coverage(__sk_buff* packet, uint32_t bound_int
 SYNTICK_INLINE int probe_used_tuple(__sk_buff* packet, const Context& context, uint64_t idle_ms,
                                     auto send_probe, auto replace_connection) {
   Scratch& scratch = *context.scratch;
+  if (scratch.stage == Stage::kProbeClient) return send_client_keepalive(packet);
   Deferral& deferral = scratch.deferral;
+  deferral.set_is_submission(!is_first_admission(scratch.stage));
   deferral.last_receive_ms = scratch.now_ms - static_cast<int64_t>(idle_ms);
   bool is_abandoned = scratch.stage == Stage::kReplace;
   if (!is_abandoned && scratch.stage != Stage::kProbe) {

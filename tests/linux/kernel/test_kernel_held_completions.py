@@ -15,7 +15,8 @@ from harness.admin import parse_endpoint
 from support.admission_suite import GREETING
 from support.background import repeat_in_background
 from support.cookie_modes import beside_stock, force_cookies
-from support.kernel_host import GATEWAY_IPV4, GATEWAY_IPV6, INTERFACE, SERVICES, Application, receive_exactly
+from support.kernel_host import (GATEWAY_IPV4, GATEWAY_IPV6, INTERFACE, SERVICES, Application, check_echo,
+                                 receive_exactly)
 from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.linux_clients import FIRST_CLIENT_PORT, RESET_ON_CLOSE, close_silently
 from support.packet_relay import DROP
@@ -162,27 +163,73 @@ def test_detach_refuses_while_the_cookies_of_a_filter_are_held(testbed):
         run_syntick("server", "detach", "--interface", INTERFACE, "--drain-time-s=4", expected_code=1)
 
 
-@pytest.mark.slow
-@pytest.mark.parametrize("mode", ["filter"])
-@parametrize_trigger("has_outage", BrokenPromiseError, "an outage looks like an abandoned connection")
-def test_session_survives_a_stale_completion_before_an_outage(relayed_testbed, has_outage):
-    testbed, completions = relayed_testbed, []
+def check_session_survives(testbed, has_outage, stale_request=b""):
+    """An earlier attempt's completion arrives, and 2 s later its request, or else a duplicate."""
+    completions = []
     application = testbed.start_application()
     testbed.start_syntick()
     wait_until(lambda: testbed.request_echo(SERVICES[0]), "the filter's cookies")
     testbed.relay.rule = lambda segment: (
-        completions.append(segment) if segment.is_bare_ack and segment.client_port == FIRST_CLIENT_PORT
+        completions.append(segment) if not segment.is_syn and segment.client_port == FIRST_CLIENT_PORT
         else 0)
-    close_silently(testbed.connect(SERVICES[0], FIRST_CLIENT_PORT))
-    wait_until(lambda: completions, "the completion")
+    client = testbed.connect(SERVICES[0], FIRST_CLIENT_PORT)
+    client.sendall(stale_request)
+    close_silently(client)
+    wait_until(lambda: completions and completions[-1].payload_size == len(stale_request), "the completion")
     testbed.relay.rule = lambda segment: 0
     client = testbed.connect(SERVICES[0], FIRST_CLIENT_PORT)
     wait_until(lambda: client.getsockname() in application.peers, "the session")
     testbed.relay.rule = lambda segment: DROP if has_outage else 0
     testbed.relay.deliver_segment(completions[0])
-    time.sleep(4)  # longer than any probe
+    time.sleep(2)
+    testbed.relay.deliver_segment(completions[-1])
+    time.sleep(2)
     check_promise(testbed.node.get_counters()["admission_decisions"]["replaced_abandoned"] == 0,
                   "a live session was replaced")
+    testbed.relay.rule = lambda segment: 0
+    check_echo(client)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mode", ["filter"])
+@pytest.mark.parametrize("has_outage", [False, True], ids=["control", "has_outage"])
+def test_session_survives_a_stale_completion_before_an_outage(relayed_testbed, has_outage):
+    check_session_survives(relayed_testbed, has_outage)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mode", ["filter"])
+@parametrize_trigger("has_outage", BrokenPromiseError, "it looks like a new client's retransmission")
+def test_session_survives_a_second_stale_segment(relayed_testbed, has_outage):
+    check_session_survives(relayed_testbed, has_outage, b"request")
+
+
+@pytest.mark.parametrize("mode", [pytest.param("always", marks=pytest.mark.guest)])
+@pytest.mark.parametrize("has_timestamps", [False, True])
+def test_abandoned_tuple_is_reused_by_a_client_with_a_stateful_firewall(relayed_testbed, has_timestamps):
+    def list_acks():
+        return {segment.sequence: segment for segment in completions if segment.is_bare_ack}.values()
+
+    testbed, completions = relayed_testbed, []
+    testbed.clients.set_sysctl("net.ipv4.tcp_timestamps", int(has_timestamps))
+    load_ruleset(testbed.clients, STATEFUL_FIREWALL)
+    listener = testbed.create_listener()
+    listener.settimeout(TIMEOUT_S)
+    testbed.start_syntick()
+    # The server gets both completions late, because Linux would answer a SYN on a tuple that is in use.
+    testbed.relay.rule = lambda segment: 0 if segment.is_syn else completions.append(segment)
+    for service in SERVICES:
+        testbed.connect(service, FIRST_CLIENT_PORT, options=[RESET_ON_CLOSE]).close()
+    clients = [testbed.connect(service, FIRST_CLIENT_PORT) for service in SERVICES]
+    wait_until(lambda: len(list_acks()) == 2 * len(SERVICES), "all completions")
+    testbed.relay.rule = lambda segment: 0
+    for index, segment in enumerate(list_acks()):
+        testbed.relay.deliver_segment(segment)
+        if index < len(SERVICES):
+            testbed.enter_context(listener.accept()[0])
+    Application(listener, "greeting")
+    for client in clients:
+        assert receive_exactly(client, len(GREETING)) == GREETING
 
 
 @pytest.mark.parametrize("mode", ["always"])

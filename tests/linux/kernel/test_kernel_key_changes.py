@@ -17,6 +17,7 @@ from support.linux_clients import close_silently, run_clients
 from support.packet_relay import DROP
 from support.processes import run_syntick
 from support.routed_host import STATEFUL_FIREWALL, load_ruleset
+from support.waiting import wait_until
 
 pytestmark = [pytest.mark.root, pytest.mark.parametrize("mode", ["auto"])]
 
@@ -66,6 +67,10 @@ def test_reused_tuple_waits_for_a_late_key(relayed_testbed, keyring_path, old_st
     clients = run_clients(testbed.connect)
     time.sleep(0.2)
     install_keyring(next_path, keyring_path)
+    if old_state == "abandoned":  # the clients must answer a keepalive once their held completions are valid
+        wait_until(lambda: testbed.node.get_counters()["admission_decisions"]["probe_started"]
+                   >= len(clients), "a probe for each client")
+        testbed.relay.rule = lambda segment: 0
     receive_greetings(clients)
 
 

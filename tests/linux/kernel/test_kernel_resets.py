@@ -104,11 +104,14 @@ def test_tuple_that_is_reused_while_the_process_is_down_is_served_by_the_next_on
     time.sleep(1.5)  # the program takes the process for dead after 1 s
     for client in clients:
         close_silently(client)
-    # Linux answers a keepalive with a copy of its completion, but other clients need not.
+    # Linux answers a keepalive with a copy of its completion, which would hide the loss of the queued one.
     testbed.relay.rule = lambda segment: DROP if segment.is_bare_ack and not segment.is_to_server else 0
     clients = run_clients(testbed.connect)
     time.sleep(0.5)
-    testbed.start_server()
+    node = testbed.start_server()
+    wait_until(lambda: node.get_counters()["admission_decisions"]["probe_started"] >= len(clients),
+               "a probe for each client")
+    testbed.relay.rule = lambda segment: 0
     receive_greetings()
 
 

@@ -1,0 +1,13 @@
+# An outage just after a stale completion ended a session
+
+- **Found by** a model tester of the server.
+- **Symptom:** a delayed ACK of an earlier attempt reached an idle session, and an outage of 2.5 s followed. 12 of 12 sessions hung.
+- **Cause:** silence alone replaced a connection. [Longer rounds](bug-answered-probe-ends-session.md) only lengthened the outage that it took.
+- **Fix:** after 1 s of silence, the server also sends keepalives with the completion's sequence numbers. A real client answers those, even behind a stateful firewall.
+  The connection is replaced only after a segment with that cookie has arrived, at least 1 s into the silence. A bare ACK with an unchanged timestamp does not count.
+  While neither peer answers, the probes back off to 4 s, and end after 3 minutes without a replacement.
+- **Cost:** a replacement takes one more round trip. A client that waits for a greeting and answers no keepalive, against RFC 9293, is not served on an abandoned tuple.
+- **Open:** two stale segments of one attempt, over 1 s apart, with an outage between them. A keepalive cannot carry a nonce: a client takes no timestamp
+  from a segment outside its window, and one that it took would invalidate its cookie. `test_session_survives_a_second_stale_segment` is an expected failure.
+- **Tests:** `test_session_survives_a_stale_completion_before_an_outage`, `test_abandoned_tuple_is_reused_by_a_client_with_a_stateful_firewall`,
+  `SilenceOfBothPeersReplacesNothing` and `AbandonedConnectionIsReplacedAfterAnOutageOfThreeMinutes`.
