@@ -9,6 +9,7 @@
   because earlier releases refuse an unknown key. Without that line, a node behaves as before. The lab's scenarios delete it, so that cookies of both keys
   still cross in them.
 - **Cost:** a rotation takes up to 7 s longer.
-- **Left:** a node that gets the keyring after that slot differs from the others until it does, and then activates at once. Nodes exchange no
-  messages, so the others cannot wait for it.
-- **Test:** `test_loss_of_a_filter_that_reads_an_activation_one_slot_later`.
+- **Left:** a node that gets the keyring after that slot differs from the others until its own slot ends. Nodes exchange no
+  messages, so the others cannot wait for it. [Activating at once was worse](bug-late-activation-changes-key-in-slot.md).
+- **Test:** `KeyringState.ActivatesWhenTheNamedSlotEndsOrElseThePresentOne`.
+- **Expected failure:** `test_loss_of_a_filter_that_reads_an_activation_one_slot_later`.

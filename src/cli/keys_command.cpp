@@ -87,6 +87,7 @@ void run_init(const KeysFlags& flags) {
   if (!flags.fleet_id.empty()) keyring.fleet_id = flags.fleet_id;
   keyring.generation = flags.generation.value_or(1);
   write_keyring_file(path, keyring, WriteMode::kCreate);
+  MasterCopy(path).discard_record();
   KeyringPrinter(flags.fleet.prints_json).report_keyring("init", keyring);
 }
 

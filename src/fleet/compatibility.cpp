@@ -162,11 +162,13 @@ std::vector<NodeProblem> find_publication_blockers(const Keyring& next,
                                                    std::span<const NodeStatus> statuses) {
   const FleetParameters& parameters = next.keys.back().parameters;
   std::vector<NodeProblem> problems;
+  const std::vector<NodeReport> reports = get_reports(statuses);
   bool tightens_skew = false;
   for (const NodeStatus& status : statuses) {
     if (!status.has_reply()) continue;
     const KeyringReport& keyring = status.report.keyring;
-    if (const KeyringReport& last = keyring.get_last_keyring(); supersedes_master(next, last)) {
+    if (const KeyringReport& last = keyring.get_last_keyring();
+        supersedes_master(next, last) && !is_record_ignored(next, status.report, reports)) {
       problems.push_back(
           {status.node.name,
            fmt::format(
@@ -183,7 +185,7 @@ std::vector<NodeProblem> find_publication_blockers(const Keyring& next,
     tightens_skew |= key != nullptr && parameters.max_clock_skew_s < key->parameters.max_clock_skew_s;
   }
   if (tightens_skew) {
-    std::ranges::move(find_clock_outliers(get_reports(statuses), parameters.get_max_clock_skew_ms()),
+    std::ranges::move(find_clock_outliers(reports, parameters.get_max_clock_skew_ms()),
                       std::back_inserter(problems));
   }
   return problems;

@@ -16,6 +16,7 @@ void KeyringRecord::update_keyring(const Keyring& master, std::span<const NodeRe
   for (const NodeReport& report : reports) {
     const KeyringReport& keyring = report.keyring.get_last_keyring();
     if (supersedes_master(master, keyring)) {
+      if (is_record_ignored(master, report, reports)) continue;
       if (latest == nullptr || keyring.generation > latest->generation) latest = &keyring;
     } else if (holds_master(master, report)) {
       confirmed = &keyring;

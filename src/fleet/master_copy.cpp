@@ -73,8 +73,8 @@ void MasterCopy::set_unconfirmed_generation(int64_t generation, RotationKind kin
 std::optional<RotationKind> MasterCopy::find_unconfirmed_rotation(int64_t generation) const {
   if (!std::filesystem::exists(lock_path_)) return std::nullopt;
   const std::string record = read_file(lock_path_, kMaxKeyringSize);
-  for (const RotationKind kind :
-       {RotationKind::kPlanned, RotationKind::kEmergency, RotationKind::kActivated}) {
+  for (const RotationKind kind : {RotationKind::kPlanned, RotationKind::kEmergency, RotationKind::kActivated,
+                                  RotationKind::kRetiredByWatch}) {
     if (record == format_record(generation, kind)) return kind;
   }
   return std::nullopt;
@@ -82,8 +82,14 @@ std::optional<RotationKind> MasterCopy::find_unconfirmed_rotation(int64_t genera
 
 void MasterCopy::clear_unconfirmed_generation(int64_t generation) {
   const FileDescriptor write_lock = lock_writes();
-  if (const auto kind = find_unconfirmed_rotation(generation); kind && kind != RotationKind::kActivated)
+  if (const auto kind = find_unconfirmed_rotation(generation);
+      kind == RotationKind::kPlanned || kind == RotationKind::kEmergency)
     set_unconfirmed_generation(0, RotationKind::kPlanned);
+}
+
+void MasterCopy::discard_record() const {
+  if (std::filesystem::exists(lock_path_))
+    check_system_call(ftruncate(lock_writes().get(), 0), "cannot truncate {}", lock_path_);
 }
 
 FileDescriptor MasterCopy::open_lock_file() const {

@@ -9,7 +9,7 @@
 namespace syntick {
 
 // The value ends the record in the lock file. kActivated is a planned rotation that awaits `retire`.
-enum class RotationKind : char { kPlanned = '\n', kEmergency = '!', kActivated = '+' };
+enum class RotationKind : char { kPlanned = '\n', kEmergency = '!', kActivated = '+', kRetiredByWatch = '-' };
 
 class MasterCopy {
  public:
@@ -41,6 +41,8 @@ class MasterCopy {
   void set_unconfirmed_generation(int64_t generation, RotationKind kind);
   std::optional<RotationKind> find_unconfirmed_rotation(int64_t generation) const;
   void clear_unconfirmed_generation(int64_t generation);
+  // For a new master copy: the record is that of a lost one.
+  void discard_record() const;
 
  private:
   FileDescriptor open_lock_file() const;

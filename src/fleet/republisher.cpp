@@ -15,6 +15,7 @@ namespace {
 
 constexpr int64_t kMinDeliveryIntervalMs = 2000;
 constexpr int64_t kMaxDeliveryIntervalMs = 60'000;
+constexpr int64_t kRetirementIntervalMs = 1000;
 constexpr int64_t kRetirementRetryIntervalMs = 10'000;
 
 // Whether a command wrote `master` after checking the nodes, and has not seen them confirm it.
@@ -31,24 +32,37 @@ void KeyringRepublisher::update_nodes(const Keyring& master, std::span<const Nod
   if (is_busy_ || record.is_master_outdated(master)) return;
   const int64_t now_ms = get_monotonic_ms();
   std::vector<InventoryNode> due_nodes;
+  const std::vector<NodeReport> reports = get_reports(statuses);
+  // Otherwise an operator may be replacing the fleet.
+  const bool has_majority =
+      2 * std::ranges::count_if(reports, &NodeReport::is_authenticated) > std::ssize(reports);
   for (const NodeStatus& status : statuses) {
-    if (!is_behind_master(master, status.report)) {
+    const KeyringReport& keyring = status.report.keyring;
+    const bool is_foreign = has_majority && keyring.is_loaded() && keyring.fleet_id != master.fleet_id;
+    if ((!is_foreign && !is_behind_master(master, status.report)) ||
+        has_record_conflict(master, status.report)) {
       deliveries_.erase(status.node.name);
       continue;
     }
     // In a rotation, each node is behind until it rereads its source.
-    const int64_t delay_ms = status.report.keyring.is_loaded() ? kSourceRereadTimeMs : 0;
+    const int64_t delay_ms = keyring.is_loaded() ? kSourceRereadTimeMs : 0;
     const auto entry = deliveries_.try_emplace(status.node.name, Delivery{now_ms, now_ms + delay_ms}).first;
     if (now_ms >= entry->second.next_attempt_ms) due_nodes.push_back(status.node);
   }
-  if (now_ms >= next_retirement_attempt_ms_ && is_retirement_overdue(master, get_reports(statuses))) {
-    next_retirement_attempt_ms_ = now_ms + kRetirementRetryIntervalMs;
+  if (is_retirement_overdue(master, reports) &&
+      std::exchange(overdue_generation_, master.generation) != master.generation) {
+    log_warning("the previous key of generation {} has no expiry yet; run `syntick keys rotate`",
+                master.generation);
+  }
+  if (command_.empty()) return;
+  if (due_nodes.empty()) {
+    if (master.get_phase() != RotationPhase::kActivated || now_ms < next_retirement_attempt_ms_) return;
+    next_retirement_attempt_ms_ = now_ms + kRetirementIntervalMs;
     is_busy_ = true;
-    thread_ = std::jthread(&KeyringRepublisher::retire_key, this, master, get_reports(statuses));
+    thread_ = std::jthread(&KeyringRepublisher::retire_key, this, master, reports);
     return;
   }
-  if (command_.empty() || due_nodes.empty()) return;
-  if (!record.was_master_used(master) && !is_master_in_use(master, get_reports(statuses)) &&
+  if (!record.was_master_used(master) && !is_master_in_use(master, reports) &&
       !is_step_unconfirmed(keyring_path_, master)) {
     if (std::exchange(withheld_generation_, master.generation) != master.generation) {
       log_warning(
@@ -74,6 +88,7 @@ void KeyringRepublisher::retire_key(const Keyring& master, const std::vector<Nod
       log_info("retired the previous key of a stopped rotation; run `syntick keys rotate` to purge it");
   } catch (const std::exception& error) {
     log_warning("cannot retire the previous key of a stopped rotation: {}", error.what());
+    next_retirement_attempt_ms_ += kRetirementRetryIntervalMs;
   }
   is_busy_ = false;
 }

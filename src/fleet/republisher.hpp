@@ -13,7 +13,7 @@ namespace syntick {
 
 class KeyringRepublisher {
  public:
-  // Delivers nothing if `inventory` has no publish_command.
+  // Delivers and retires nothing if `inventory` has no publish_command.
   KeyringRepublisher(std::string keyring_path, const Inventory& inventory)
       : keyring_path_(std::move(keyring_path)),
         inventory_path_(inventory.path),
@@ -34,7 +34,8 @@ class KeyringRepublisher {
   const std::string keyring_path_;
   const std::string inventory_path_;
   const std::string command_;
-  int64_t next_retirement_attempt_ms_ = 0;
+  int64_t next_retirement_attempt_ms_ = 0;      // owned by thread_ while is_busy_
+  int64_t overdue_generation_ = 0;              // of the last warning
   int64_t withheld_generation_ = 0;             // of the last warning
   std::map<std::string, Delivery> deliveries_;  // by node name
   std::atomic<bool> is_busy_ = false;

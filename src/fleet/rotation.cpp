@@ -172,6 +172,17 @@ bool holds_master(const Keyring& master, const NodeReport& report) {
   return report.is_authenticated() && equals_master(master, report.keyring);
 }
 
+bool has_record_conflict(const Keyring& master, const NodeReport& report) {
+  return report.keyring.recorded && report.keyring.recorded->forbids_keyring(master);
+}
+
+bool is_record_ignored(const Keyring& master, const NodeReport& report, std::span<const NodeReport> reports) {
+  const auto has_conflict = [&](const NodeReport& other) { return has_record_conflict(master, other); };
+  return report.keyring.recorded &&
+         (!has_conflict(report) || std::ranges::count_if(reports, &NodeReport::is_authenticated) >
+                                       std::ranges::count_if(reports, has_conflict));
+}
+
 bool is_behind_master(const Keyring& master, const NodeReport& report) {
   const KeyringReport& keyring = report.keyring;
   // Without an error, it has not finished its first read.

@@ -41,6 +41,11 @@ bool supersedes_master(const Keyring& master, const KeyringReport& keyring);
 bool equals_master(const Keyring& master, const KeyringReport& keyring);
 // The same for an authenticated node. Its source may be failing.
 bool holds_master(const Keyring& master, const NodeReport& report);
+// Whether the node has restarted without a keyring, and its record makes it refuse `master`.
+bool has_record_conflict(const Keyring& master, const NodeReport& report);
+// Whether the node's record is no evidence against `master`: it permits `master`, or more nodes are
+// authenticated than have a conflicting record.
+bool is_record_ignored(const Keyring& master, const NodeReport& report, std::span<const NodeReport> reports);
 // Whether the node replies, and has no keyring or an older generation of `master`.
 bool is_behind_master(const Keyring& master, const NodeReport& report);
 // Whether publishing `master` only completes what an operator's command began: some node holds it and

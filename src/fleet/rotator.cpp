@@ -10,6 +10,7 @@
 #include "fleet/compatibility.hpp"
 #include "fleet/exclusion.hpp"
 #include "fleet/publication.hpp"
+#include "fleet/retirement.hpp"
 #include "fleet/status_client.hpp"
 #include "keyring/schedule.hpp"
 
@@ -36,7 +37,10 @@ Rotator::Rotator(RotationOptions options, RotationObserver& observer)
 void Rotator::run_step(RotationStep step) {
   begin_planned_change();
   const RotationStep next_step = get_next_step(keyring_);
-  const bool is_repeated = (static_cast<int>(step) + 1) % 4 == static_cast<int>(next_step);
+  const bool is_repeated =
+      (static_cast<int>(step) + 1) % 4 == static_cast<int>(next_step) ||
+      (step == RotationStep::kActivate &&
+       master_.find_unconfirmed_rotation(keyring_.generation) == RotationKind::kRetiredByWatch);
   if (is_repeated) {
     resume_rotation();
   } else if (step == next_step) {
@@ -69,14 +73,25 @@ void Rotator::run_emergency_rotation() {
       changes_parameters ? poll_nodes(kStatusTimeoutMs) : poll_nodes_urgently();
   // The master copy of an interrupted emergency rotation is on no node either, but has the intended
   // parameters.
-  if (!master_.find_unconfirmed_rotation(present.generation))
-    key.parameters = options_.change_parameters(recover_parameters(present, get_reports(statuses)));
+  bool skips_generation = false;
+  if (!master_.find_unconfirmed_rotation(present.generation)) {
+    const std::vector<NodeReport> reports = get_reports(statuses);
+    key.parameters = options_.change_parameters(recover_parameters(present, reports));
+    // A lost master copy's last step may have reached only a node that is silent now.
+    const bool is_replacement = std::ranges::any_of(reports, [&](const NodeReport& report) {
+      return supersedes_master(present, report.keyring.get_last_keyring());
+    });
+    skips_generation = is_replacement && (!options_.inventory.excluded_nodes.empty() ||
+                                          !std::ranges::all_of(statuses, &NodeStatus::has_reply));
+  }
   // Read again, because a planned rotation may have taken a step during the poll.
   check_publication(replace_all_keys(master_.read_keyring(), key), statuses);
   master_.try_lock_rotation();  // if a planned rotation holds it, that one stops when it sees the new keyring
   keyring_ = master_.update_keyring([&](const Keyring& keyring) {
-    if (has_nodes()) master_.set_unconfirmed_generation(keyring.generation + 1, RotationKind::kEmergency);
-    return replace_all_keys(keyring, key);
+    Keyring next = replace_all_keys(keyring, key);
+    if (skips_generation) ++next.generation;
+    if (has_nodes()) master_.set_unconfirmed_generation(next.generation, RotationKind::kEmergency);
+    return next;
   });
   observer_.report_keyring("emergency", keyring_);
   guard_filters();
@@ -239,7 +254,8 @@ void Rotator::publish_keyring() {
 
 void Rotator::confirm_keyring() {
   if (!has_nodes()) return;
-  wait_for_nodes(find_unfinished_nodes, options_.timeout_ms);
+  const std::vector<NodeReport> reports = wait_for_nodes(find_unfinished_nodes, options_.timeout_ms);
+  if (options_.inventory.excluded_nodes.empty()) record_activation(master_.get_path(), keyring_, reports);
   master_.clear_unconfirmed_generation(keyring_.generation);
   observer_.report_confirmation(keyring_, options_.inventory.nodes.size());
 }

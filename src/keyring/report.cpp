@@ -25,6 +25,15 @@ bool KeyringReport::has_keys_of(const Keyring& keyring) const {
   });
 }
 
+bool KeyringReport::forbids_keyring(const Keyring& keyring) const {
+  if (keyring.fleet_id != fleet_id || keyring.generation > generation) return false;
+  const Fingerprint active = derive_fingerprint(keyring.get_active_key());
+  return keyring.generation < generation - 1 ||
+         std::ranges::none_of(
+             keys,
+             [&](const KeyReport& key) { return key.fingerprint == active && !key.expiry_unix_time_ms; });
+}
+
 KeyReport make_key_report(const BaseKey& key) {
   return {.fingerprint = derive_fingerprint(key),
           .role = key.role,

@@ -38,6 +38,9 @@ struct KeyringReport {
   const KeyringReport& get_last_keyring() const { return recorded ? *recorded : *this; }
   // Whether its keys, with their roles and expiries, are those of `keyring`.
   bool has_keys_of(const Keyring& keyring) const;
+  // For a record: whether the restarted node refuses `keyring`. It may change its fleet, or undo one planned
+  // step, which may have reached no other node.
+  bool forbids_keyring(const Keyring& keyring) const;
   const KeyReport* find_active_key() const;
   // Whether it holds the key, and the key has not expired.
   bool has_valid_key(Fingerprint fingerprint) const;

@@ -43,6 +43,17 @@ int64_t get_recorded_activation_age_ms(const KeyringReport& record, const BaseKe
   return record.activation_age_ms + std::max<int64_t>(unix_time_ms - record.unix_time_ms, 0);
 }
 
+// Whether `keyring` undoes the `retire` or the `purge` that `record` shows.
+bool extends_recorded_key(const KeyringReport& record, const Keyring& keyring) {
+  const BaseKey& oldest = keyring.keys.front();
+  return keyring.fleet_id == record.fleet_id && keyring.generation <= record.generation &&
+         std::ranges::none_of(record.keys, [&](const KeyReport& key) {
+           return key.fingerprint == derive_fingerprint(oldest) &&
+                  key.expiry_unix_time_ms.value_or(kNoExpiry) >=
+                      oldest.expiry_unix_time_ms.value_or(kNoExpiry);
+         });
+}
+
 }  // namespace
 
 void KeyringState::restore_record(KeyringReport record, std::string record_path) {
@@ -88,15 +99,25 @@ void KeyringState::advance_clock(ClockReading now) {
   last_reading_ = now;
   update_activation(now);
   for (const KeyReport& key : key_reports_) {
-    if (!key.expiry_unix_time_ms) continue;
-    if (const int64_t remaining_ms = *key.expiry_unix_time_ms - max_unix_time_ms; remaining_ms > 0) {
-      expiry_monotonic_ms_ = std::min(expiry_monotonic_ms_, now.monotonic_ms + remaining_ms);
-    } else {
-      latch_expiry(key.fingerprint, now.monotonic_ms);
-    }
-    if (has_clock_passed_expiry_ && now.monotonic_ms >= expiry_monotonic_ms_) drop_key(key.fingerprint);
+    if (key.expiry_unix_time_ms) update_expiry(key, now, max_unix_time_ms);
   }
   if (!is_schedule_current(now.unix_time_ms)) derive_schedule(now.unix_time_ms);
+}
+
+void KeyringState::update_expiry(const KeyReport& key, ClockReading now, int64_t max_unix_time_ms) {
+  const int64_t skew_ms = key.parameters.get_max_clock_skew_ms();
+  const int64_t offset_ms = max_unix_time_ms - now.monotonic_ms;
+  const int64_t expiry_ms = *key.expiry_unix_time_ms - offset_ms;
+  if (expiry_ms <= expiry_monotonic_ms_) {
+    if (!max_trusted_offset_ms_) max_trusted_offset_ms_ = offset_ms + skew_ms;
+    if (offset_ms <= *max_trusted_offset_ms_) expiry_monotonic_ms_ = expiry_ms;
+  }
+  if (now.monotonic_ms >= expiry_ms) latch_expiry(key.fingerprint, now.monotonic_ms);
+  if (!has_clock_passed_expiry_) return;
+  // Only a step back to a trusted offset is a correction.
+  const bool is_revived = now.unix_time_ms < *key.expiry_unix_time_ms &&
+                          now.unix_time_ms - now.monotonic_ms > max_trusted_offset_ms_;
+  if (is_revived || now.monotonic_ms >= expiry_monotonic_ms_) drop_key(key.fingerprint);
 }
 
 void KeyringState::update_activation(ClockReading now) {
@@ -212,12 +233,8 @@ std::optional<std::string> KeyringState::find_refusal_reason(const Keyring& keyr
   return std::nullopt;
 }
 
-// A restart may change the fleet.
 std::optional<std::string> KeyringState::find_record_conflict(const Keyring& keyring) const {
-  if (!record_ || keyring.fleet_id != record_->fleet_id || keyring.generation > record_->generation ||
-      (keyring.generation == record_->generation && record_->has_keys_of(keyring))) {
-    return std::nullopt;
-  }
+  if (!record_ || !record_->forbids_keyring(keyring)) return std::nullopt;
   return fmt::format(
       "the source has generation {}, but {} records other keys in generation {}; publish the current master "
       "copy",
@@ -230,9 +247,11 @@ void KeyringState::replace_keyring(const Keyring& keyring, ClockReading now) {
     fleet_activation_unix_time_ms_ =
         get_latest_activation_ms(keyring.keys.front().parameters, now.unix_time_ms);
   }
+  const BaseKey& oldest = keyring.keys.front();
   if (record_) {
     activation_monotonic_ms_ -=
         get_recorded_activation_age_ms(*record_, keyring.get_active_key(), now.unix_time_ms);
+    if (extends_recorded_key(*record_, keyring)) drop_key(derive_fingerprint(oldest));
     record_.reset();
   }
   // A repeated SYN must get the same cookie, so the keys change with the slot. An expiry cannot wait for
@@ -240,23 +259,21 @@ void KeyringState::replace_keyring(const Keyring& keyring, ClockReading now) {
   last_previous_slot_.reset();
   const FleetParameters& parameters = keyring.keys.front().parameters;
   first_previous_slot_ = get_slot(parameters, now.unix_time_ms);
+  if (keyring_ && keyring_->get_phase() == RotationPhase::kStaged &&
+      keyring.get_phase() == RotationPhase::kActivated && oldest.secret == keyring_->keys.front().secret) {
+    last_previous_slot_ = first_previous_slot_;
+  }
   if (keyring.last_previous_slot) {
     // The bound is for an operator's clock that is ahead.
     const int64_t slot =
         std::min(*keyring.last_previous_slot,
                  get_delivery_slot(parameters, now.unix_time_ms + 2 * parameters.get_max_clock_skew_ms()));
     if (slot >= first_previous_slot_) last_previous_slot_ = slot;
-  } else if (keyring_ && keyring_->get_phase() == RotationPhase::kStaged &&
-             keyring.get_phase() == RotationPhase::kActivated &&
-             keyring.keys.front().secret == keyring_->keys.front().secret) {
-    last_previous_slot_ = first_previous_slot_;
   }
   // A longer time until the expiry means that this clock is behind.
-  const BaseKey& oldest = keyring.keys.front();
   expiry_monotonic_ms_ =
-      now.monotonic_ms +
-      std::min(oldest.expiry_unix_time_ms.value_or(now.unix_time_ms) - now.unix_time_ms,
-               oldest.parameters.get_validity_ms() + 2 * oldest.parameters.get_max_clock_skew_ms());
+      now.monotonic_ms + parameters.get_validity_ms() + 2 * parameters.get_max_clock_skew_ms();
+  max_trusted_offset_ms_.reset();
   has_clock_passed_expiry_ = false;
   std::vector<KeyReport> reports;
   std::ranges::transform(keyring.keys, std::back_inserter(reports), make_key_report);

@@ -48,6 +48,7 @@ class KeyringState {
   std::optional<std::string> find_refusal_reason(const Keyring& keyring) const;
   std::optional<std::string> find_record_conflict(const Keyring& keyring) const;
   void replace_keyring(const Keyring& keyring, ClockReading now);
+  void update_expiry(const KeyReport& key, ClockReading now, int64_t max_unix_time_ms);
   void update_activation(ClockReading now);
   bool is_schedule_current(int64_t unix_time_ms) const;
   void derive_schedule(int64_t unix_time_ms);
@@ -66,7 +67,9 @@ class KeyringState {
   int64_t fleet_activation_unix_time_ms_ = 0;  // until then other nodes may issue with the previous key
   int64_t first_previous_slot_ = 0;            // a clock that steps back before it ends the deferral
   std::optional<int64_t> last_previous_slot_;  // while the previous key still issues
-  int64_t expiry_monotonic_ms_ = 0;  // the earliest that any wall clock reading before the expiry implies
+  int64_t expiry_monotonic_ms_ = 0;            // the earliest that a trusted wall clock reading implies
+  // Unix time minus monotonic time, of the first plausible reading with this keyring, plus the skew.
+  std::optional<int64_t> max_trusted_offset_ms_;
   bool has_clock_passed_expiry_ = false;
   int64_t last_read_monotonic_ms_ = 0;
   std::string read_error_;

@@ -1,6 +1,7 @@
 #include "server/lease_update.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <memory>
 
 #include "base/clock.hpp"
@@ -25,19 +26,26 @@ std::vector<FileDescriptor> try_open_programs(uint32_t interface_index) try {
   return {};
 }
 
+// A paused process rereads its source when it resumes, and then writes its own lease.
+bool is_process_running(uint32_t interface_index, SharedState* state) {
+  constexpr int64_t kMinPauseMs = 2000;
+  return has_server_process(interface_index) &&
+         (state == nullptr || get_boot_time_ms() - std::atomic_ref(state->heartbeat_ms).load() < kMinPauseMs);
+}
+
 // Takes no lock, which would fail a start. A starting process loads its programs before it writes a lease.
 bool update_lease(uint32_t interface_index, const Keyring& keyring,
                   std::span<const std::string> fingerprints) {
-  if (has_server_process(interface_index)) return false;
   const std::vector<FileDescriptor> programs = try_open_programs(interface_index);
   if (programs.empty()) return false;
   const std::shared_ptr<SharedState> state = map_program_state(programs[0].get());
+  if (is_process_running(interface_index, state.get())) return false;
   if (state == nullptr)
     throw std::runtime_error(
         "the attached programs are from another version, and keep their keys; start `syntick server`");
   const KeyLease& lease = state->leases.leases[state->leases.version % 2];
   return std::ranges::count(fingerprints, format_fingerprint(Fingerprint{lease.issuer_fingerprint})) != 0 &&
-         !has_server_process(interface_index) &&
+         !is_process_running(interface_index, state.get()) &&
          replace_leased_keys(keyring, read_lease_clocks(), state->leases);
 }
 

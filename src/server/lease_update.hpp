@@ -1,4 +1,4 @@
-// Gives a new keyring to the programs whose `syntick server` process is down.
+// Gives a new keyring to the programs whose `syntick server` process is down or paused.
 #pragma once
 
 #include "keyring/keyring.hpp"

@@ -149,6 +149,45 @@ TEST(KeyringState, ExpiryDuringAPauseSurvivesAClockStepBack) {
   EXPECT_FALSE(is_valid(state.get_live_keys(read_clock(kExpiryMs + 5000, -8000)), completion));
 }
 
+TEST(KeyringState, ClockThatRunsPastTheExpiryAfterAStepOnlySuspendsTheKey) {
+  KeyringState state = make_state(make_keyring(3));
+  const Segment completion = issue_old_cookie(kSlotStartMs);
+  EXPECT_TRUE(is_valid(state.get_live_keys(read_clock(kSlotStartMs, 118'000)), completion));
+  EXPECT_FALSE(is_valid(state.get_live_keys(read_clock(kSlotStartMs + 4000, 118'000)), completion));
+  KeyringState uncorrected = state;
+  EXPECT_FALSE(is_valid(uncorrected.get_live_keys(read_clock(kSlotStartMs + 4000, 113'000)), completion));
+  EXPECT_TRUE(is_valid(state, kSlotStartMs + 4000, completion));
+  EXPECT_FALSE(is_valid(state.get_live_keys(read_clock(kExpiryMs, -60'000)), completion));
+}
+
+TEST(KeyringState, ActivatesWhenTheNamedSlotEndsOrElseThePresentOne) {
+  const Keyring activated = apply_next_step(make_keyring(1), {.latest_clock_ms = kSlotStartMs - 1000});
+  for (const auto& [delivery_ms, activation_ms] :
+       {std::pair(-1000, 70'000), {1000, 70'000}, {71'000, 140'000}}) {
+    KeyringState state = make_state(make_keyring(1), kSlotStartMs - 1000);
+    ASSERT_TRUE(state.accept_keyring(activated, read_clock(kSlotStartMs + delivery_ms)));
+    EXPECT_EQ(state.get_live_keys(read_clock(kSlotStartMs + activation_ms - 1)).keys[0].base_key_index, 0);
+    EXPECT_EQ(state.get_live_keys(read_clock(kSlotStartMs + activation_ms)).keys[0].base_key_index, 1);
+  }
+}
+
+TEST(KeyringState, RecordPermitsUndoingOnePlannedStepButExtendsNoKey) {
+  const ClockReading now = read_clock(kSlotStartMs);
+  const auto restart_node = [&](const Keyring& keyring) {
+    KeyringState state;
+    state.restore_record(make_state(keyring).get_report(now), "record");
+    return state;
+  };
+  for (int step_count = 1; step_count <= 4; ++step_count) {
+    const Keyring earlier = make_keyring(step_count - 1);
+    KeyringState state = restart_node(make_keyring(step_count));
+    ASSERT_TRUE(state.accept_keyring(earlier, now));
+    EXPECT_EQ(is_valid(state, kSlotStartMs, issue_old_cookie(kSlotStartMs)), step_count < 3);
+    EXPECT_FALSE(restart_node(make_keyring(step_count + 1)).accept_keyring(earlier, now));
+    EXPECT_FALSE(restart_node(replace_all_keys(earlier, make_key(3))).accept_keyring(earlier, now));
+  }
+}
+
 TEST(KeyringState, ReportsClockStepsAndRecovers) {
   constexpr int64_t kYearMs = int64_t{365} * 86'400'000;
   KeyringState state = make_state(make_keyring());

@@ -152,13 +152,16 @@ void ExpiryChecker::check_node(ReplacedKey& replaced, Node& node) {
   // An expiry that only a clock beyond the skew shows lasts until that clock is corrected.
   if (is_expired && remaining_ms + node.get_clock_offset_ms() <= kMaxClockSkewMs)
     replaced.expired_nodes.insert(&node);
-  // A process that restarts before the purge, with its clock set back, cannot know that the key has expired.
-  if (remaining_ms > 0 && node.get_start_time_ms() > replaced.publication_time_ms) {
-    replaced.expired_nodes.erase(&node);
-  }
   const bool must_refuse = is_expired || replaced.expired_nodes.contains(&node);
-  const bool must_accept = remaining_ms > 0 && node.get_clock_step_time_ms() < replaced.publication_time_ms &&
-                           !fleet_.has_emergency_since(replaced.publication_time_ms);
+  // A reading past the expiry is final within twice the skew of it, by a clock that may be ahead by the skew.
+  const bool may_be_final =
+      node.get_max_unix_time_ms() >= replaced.expiry_unix_time_ms &&
+      (remaining_ms + node.get_clock_offset_ms() <= 3 * kMaxClockSkewMs || node.had_ambiguous_clock());
+  const bool may_have_ended = node.get_clock_step_time_ms() >= replaced.publication_time_ms &&
+                              (node.get_generation() > replaced.generation ||
+                               (node.get_generation() == replaced.generation && may_be_final));
+  const bool must_accept =
+      remaining_ms > 0 && !may_have_ended && !fleet_.has_emergency_since(replaced.publication_time_ms);
   if (!must_refuse && !must_accept) return;
   context_.count_event(must_refuse ? "expired keys presented" : "retired keys presented");
   if (*is_accepted == must_accept) return;

@@ -1,6 +1,7 @@
 #include "simulation/node.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/clock.hpp"
 #include "keyring/file.hpp"
@@ -61,7 +62,14 @@ std::optional<ProbeReport> Node::read_probe_report(std::optional<uint64_t> first
 void Node::kill_process() {
   filter_.reset();
   server_.reset();
+  if (get_generation() != 0) {
+    record_.generation = get_generation();
+    record_.keys = get_keyring_report().keys;
+    std::erase_if(record_.keys, [](const KeyReport& key) { return !key.is_expired; });
+    had_ambiguous_clock_ |= !has_correct_clock();
+  }
   keyring_ = {};
+  keyring_.restore_record(record_, name_);
   client_counts = {};
   address_syn_counts.clear();
   service_connection_counts.clear();
@@ -78,7 +86,14 @@ void Node::read_source() {
   const std::optional<Keyring>& held = keyring_.get_keyring();
   if (!held) ready_time_ms_ = now_ms;
   if (!held || held->get_active_key().secret != source_.get_active_key().secret) activation_time_ms_ = now_ms;
-  if (has_unread_keyring()) status_keys_ = derive_status_keys(source_);
+  if (std::exchange(last_generation_, source_.generation) != source_.generation) {
+    max_unix_time_ms_ = 0;
+    had_ambiguous_clock_ = false;
+  }
+  if (has_unread_keyring()) {
+    status_keys_ = derive_status_keys(source_);
+    had_ambiguous_clock_ |= !has_correct_clock();
+  }
   if (!keyring_.accept_keyring(source_, read_clock())) {
     context_.record_violation(Promise::kP1, fmt::format("{} refused the published keyring: {}", name_,
                                                         get_keyring_report().read_error));
@@ -108,6 +123,8 @@ void Node::set_clock_offset(int64_t offset_ms) {
   // A clock that was far ahead has irreversibly expired the previous key, whose cookies may still arrive.
   if (!is_within_skew(clock_offset_ms_)) clock_recovery_time_ms_ = clock_step_time_ms_ + kValidityMs;
   if (has_daemon()) follow_activation();
+  max_unix_time_ms_ = get_max_unix_time_ms();
+  had_ambiguous_clock_ |= kMaxClockSkewMs < offset_ms && offset_ms < clock_offset_ms_;
   clock_offset_ms_ = offset_ms;
   if (has_daemon()) follow_activation();
   update_probe_log();

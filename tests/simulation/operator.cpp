@@ -36,9 +36,16 @@ void Operator::poll_nodes() {
 
   const int64_t error_ms = defect == Defect::kLateExpiry ? 1000 : 0;
   context_.count_event(fmt::format("{} steps", get_name(step)));
+  // With even seeds, the keyring names no slot for the activation, like one of an earlier release.
+  std::optional<int64_t> latest_clock_ms;
+  for (const NodeReport& report : reports) {
+    if (context_.options.seed % 2 != 0)
+      latest_clock_ms = std::max(latest_clock_ms.value_or(0), report.keyring.unix_time_ms);
+  }
   replace_master(
       apply_next_step(master, {.new_key = context_.draw_key(),
-                               .rotation_time_ms = compute_rotation_time_ms(master, reports) + error_ms}));
+                               .rotation_time_ms = compute_rotation_time_ms(master, reports) + error_ms,
+                               .latest_clock_ms = latest_clock_ms}));
   // The command is killed and run again later. It keeps no state but the master copy.
   if (!context_.random.draw_bernoulli(0.25)) return;
   resume_time_ms_ = context_.get_time_ms() + context_.draw_between(0, 30'000);

@@ -9,8 +9,8 @@ from harness.clock import FakeClock
 from support.fleet import Fleet, wait_for_generation
 from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.processes import run_syntick
-from support.waiting import wait_until
-from test_outdated_master_copy import restart_nodes, start_watch, wait_for_polls
+from support.waiting import TIMEOUT_S, wait_until
+from test_outdated_master_copy import enable_publication, restart_nodes, start_watch, wait_for_polls
 
 pytestmark = pytest.mark.slow
 
@@ -44,6 +44,28 @@ def test_watch_retires_the_old_key_of_a_stopped_rotation(tmp_path, nodes):
         assert not fleet.is_cookie_accepted(old_filter, server)
         fleet.run_keys("rotate")
     assert fleet.read_master()["generation"] == 5
+
+
+def test_watch_retires_the_old_key_although_a_node_fails_after_its_activation(fleet):
+    enable_publication(fleet)
+    for step in ("stage", "activate"):
+        fleet.run_keys(step)
+    fleet.nodes["filter1"].stop()
+    with start_watch(fleet, fleet.master_path):
+        wait_for_generation(fleet.nodes["server1"], 4)
+    fleet.start_node("filter1")
+    fleet.run_keys("activate")  # a repeated step
+    assert fleet.read_master()["generation"] == 4
+
+
+def test_watch_without_a_publish_command_only_warns_about_a_stopped_rotation(fleet):
+    fleet.commands = {"insert_command": "true", "remove_command": "true"}
+    fleet.write_inventory()
+    for step in ("stage", "activate"):
+        fleet.run_keys(step)
+    with start_watch(fleet, fleet.master_path) as watch:
+        wait_until(lambda: "syntick keys rotate" in watch.read_log(), "the warning", timeout_s=7 + TIMEOUT_S)
+    assert fleet.read_master()["generation"] == 3
 
 
 def test_restart_after_the_activation_does_not_extend_the_window(fleet):

@@ -254,3 +254,67 @@ def test_replacement_of_a_lost_master_copy_keeps_the_fleet_parameters(fleet):
     fleet.run_keys("rotate", "--emergency", "--window-scale", 7)
     key = fleet.read_master()["key"][0]
     assert key == lost["key"][0] | {"secret": key["secret"], "window": 8192, "window_scale": 7}
+
+
+def replace_master_copy(fleet, *arguments, **options):
+    lost = fleet.read_master()
+    fleet.master_path.unlink()
+    run_syntick("keys", "init", "--keyring", fleet.master_path, "--fleet-id", lost["fleet_id"],
+                "--generation", lost["generation"])
+    fleet.run_keys("rotate", "--emergency", *arguments, **options)
+
+
+@pytest.mark.parametrize("is_activated", [False, True], ids=["unconfirmed", "activated"])
+def test_lock_file_of_a_lost_master_copy_does_not_reset_the_fleet_parameters(fleet, is_activated):
+    validity_s = fleet.read_master()["key"][0]["validity_s"]
+    if is_activated:
+        for step in ("stage", "activate"):
+            fleet.run_keys(step)
+    else:
+        fleet.run_keys("rotate", "--emergency", "--publish-command", "false", "--timeout", 1, expected_code=1)
+    replace_master_copy(fleet)
+    assert fleet.read_master()["key"][0]["validity_s"] == validity_s
+
+
+def enable_publication(fleet):
+    fleet.commands = {"insert_command": "true", "remove_command": "true",
+                      "publish_command": fleet.publish_command}
+    fleet.write_inventory()
+
+
+@pytest.mark.parametrize("arguments, is_replaced",
+                         [(["stage"], False), (["stage"], True), (["rotate", "--emergency"], False)],
+                         ids=["copied", "replaced", "emergency"])
+def test_lost_step_that_one_node_recorded_blocks_no_delivery(fleet, arguments, is_replaced):
+    def start_without_keyring(name):
+        (source_path := fleet.get_source_path(name)).write_text("")
+        return fleet.start_node(name, keyring=source_path, wait_for_ready=False,
+                                environment={"STATE_DIRECTORY": fleet.source_directory / name})
+
+    enable_publication(fleet)
+    for name in ("server8", "server9"):
+        fleet.start_node(name)
+    restart_nodes(fleet, fleet.master_path.read_text(), has_state_directory=True)
+    run_syntick("keys", *arguments, "--no-inventory", "--keyring", fleet.get_source_path("server8"))
+    wait_for_generation(fleet.nodes["server8"], 2)
+    for name in ("server8", "server9"):
+        fleet.nodes[name].stop()
+    if is_replaced:
+        replace_master_copy(fleet, "--timeout", 1, expected_code=1)
+    recorded, other = start_without_keyring("server8"), start_without_keyring("server9")
+    with start_watch(fleet, fleet.master_path):
+        wait_for_generation(other, fleet.read_master()["generation"])
+        if arguments == ["stage"]:
+            wait_for_generation(recorded, fleet.read_master()["generation"])
+        else:
+            wait_until(lambda: "records other keys" in recorded.get_status()["keyring"]["read_error"],
+                       "the refusal of the revoked key")
+    fleet.run_keys("publish")
+
+
+def test_watch_replaces_the_source_of_a_node_with_the_keyring_of_another_fleet(fleet, keyring_path):
+    enable_publication(fleet)
+    source_path = shutil.copy(keyring_path, fleet.get_source_path("server9"))
+    fleet.start_node("server9", keyring=source_path)
+    with start_watch(fleet, fleet.master_path):
+        wait_until(lambda: source_path.read_text() == fleet.master_path.read_text(), "the delivery")

@@ -20,7 +20,8 @@ from support.scripted_tcp import Connector, PortDemultiplexer, get_option, get_p
 from support.tunnel import make_reply, make_syn
 from support.waiting import wait_until
 from test_kernel_key_changes import create_next_keyring, install_keyring
-from test_kernel_keys import CompletionSender, check_verdict, get_offset_to_slot, get_unix_time_ms, read_key
+from test_kernel_keys import (CompletionSender, WrongVerdict, check_verdict, get_offset_to_slot,
+                              get_unix_time_ms, read_key)
 
 pytestmark = [pytest.mark.root, pytest.mark.slow]
 
@@ -110,6 +111,26 @@ def test_install_keyring_revokes_the_key_of_a_dead_server(host, keyring_path, tm
     completions = sender.make_completions(read_key(keyring_path), get_unix_time_ms())
     deliver_step(host, keyring_path, "rotate", "--emergency")
     check_verdict(sender, completions, keyring_path, is_accepted=False)
+
+
+@parametrize_trigger("pauses_after_delivery", WrongVerdict, "a running process updates its own lease")
+def test_install_keyring_revokes_the_key_of_a_paused_server(host, keyring_path, pauses_after_delivery):
+    sender, node = CompletionSender(host), host.start_server()
+    if pauses_after_delivery:  # to a copy, so that the process cannot read it first
+        deliver_step(host, shutil.copy(keyring_path, keyring_path.with_suffix(".unread")),
+                     "rotate", "--emergency")
+    node.process.send_signal(signal.SIGSTOP)
+    try:
+        time.sleep(2.5)
+        completions = sender.make_completions(read_key(keyring_path), get_unix_time_ms())
+        if not pauses_after_delivery:
+            deliver_step(host, keyring_path, "rotate", "--emergency")
+        check_verdict(sender, completions, keyring_path, is_accepted=False)
+    finally:
+        node.process.send_signal(signal.SIGCONT)
+    wait_for_generation(node, 2)
+    check_verdict(sender, sender.make_completions(read_key(keyring_path), get_unix_time_ms()), keyring_path,
+                  is_accepted=True)
 
 
 def test_install_keyring_takes_a_dead_server_through_a_rotation(host, keyring_path):

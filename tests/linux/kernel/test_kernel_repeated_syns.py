@@ -305,6 +305,8 @@ def test_restart_of_a_filter_while_an_activation_is_pending(relayed_testbed, out
 
 
 @pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=SequenceMismatchError,
+                   reason="a node that reads `activate` after the named slot keeps its key for that slot")
 @pytest.mark.parametrize("mode, key_options", [("always", SLOT_OPTIONS)])
 def test_loss_of_a_filter_that_reads_an_activation_one_slot_later(relayed_testbed, tmp_path):
     def has_server_activated():
