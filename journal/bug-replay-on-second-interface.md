@@ -8,4 +8,6 @@
   the higher map ID waits for the other, so there is no lock that a local user could take.
 - **Cost:** a first start reads the name of every BPF map. Two sets that the previous release created cannot be merged, because their fingerprints have
   different keys. Such a host needs one `detach` or a reboot.
+- **Open:** until then it has the bug, as a model tester confirmed. Adopting the other set at the upgrade would forget the interface's own recent completions,
+  whose duplicates are likelier. A fix would check both sets for one cookie lifetime; there was no time to build it. The test's last row is an expected failure.
 - **Test:** `test_server_with_two_interfaces_serves_a_duplicate_once`.

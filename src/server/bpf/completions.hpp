@@ -13,15 +13,17 @@ struct AdmissionChecks {
   __sk_buff* packet;
   const Context& context;
   const tcp_sock* listener;  // null if the tuple is in use
+  bool is_half_open = false;
 
   SYNTICK_INLINE CookieState validate_cookie() const {
     Scratch& scratch = *context.scratch;
     if (!update_keys(context)) return CookieState::kNoKeys;
     set_public_flow(context);
     load_options(packet, context);
-    const bool is_valid = has_valid_cookie() || (!is_first_admission(scratch.stage) && had_valid_cookie()) ||
-                          (listener != nullptr && find_linux_handshake(scratch.segment.flow) != nullptr &&
-                           restore_linux_handshake(bpf::get_words(find_local_flow(packet, scratch))));
+    const bool is_valid =
+        has_valid_cookie() || (!is_first_admission(scratch.stage) && had_valid_cookie()) ||
+        ((listener != nullptr || is_half_open) && find_linux_handshake(scratch.segment.flow) != nullptr &&
+         restore_linux_handshake(packet, bpf::get_words(find_local_flow(packet, scratch))));
     if (is_first_admission(scratch.stage)) {
       ++(is_valid ? context.cpu_counts->valid_completions : context.cpu_counts->invalid_completions);
     }
@@ -98,7 +100,8 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
     return kPass;
   }
   if (scratch.stage == Stage::kRefuse) return refuse_completion(packet);
-  AdmissionChecks checks{packet, context, is_unused ? full_socket : nullptr};
+  AdmissionChecks checks{packet, context, is_unused ? full_socket : nullptr,
+                         socket->state == BPF_TCP_NEW_SYN_RECV};
   const Reason reason = decide_admission(scratch.segment, tuple.state, checks);
   if ((reason == Reason::kUnknownSegment || reason == Reason::kOutsideWindow) && may_be_proxied(packet)) {
     context.count_packet(Steering::kLinuxHandshake);
@@ -118,10 +121,12 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
       return full_socket == nullptr ? kDrop : open_connection(packet, context, full_socket);
     case Reason::kReplacedTimeWait:
       context.count_packet(Reason::kReplacedTimeWait);
+      if (socket->state == BPF_TCP_TIME_WAIT && try_removing_syn_first(packet, tuple.reset_sequence))
+        return kPass;
       return discard_socket(packet, tuple.reset_sequence, true);
     case Reason::kUnknownSegment:
       if (find_linux_handshake(scratch.segment.flow) != nullptr &&
-          precedes_linux_completion(bpf::get_words(find_local_flow(packet, scratch)))) {
+          precedes_linux_completion(packet, bpf::get_words(find_local_flow(packet, scratch)))) {
         context.count_packet(Reason::kEarlySegment);
         return kDrop;
       }

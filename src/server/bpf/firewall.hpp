@@ -396,8 +396,6 @@ SYNTICK_BPF_FUNCTION int check_firewall(__sk_buff* packet) {
       verdict = verify_tracking(packet, hooks);
       break;
     default:
-      // The firewall has accepted the real SYN. NAT would detach the socket unless the entry is reversed.
-      if (scratch->is_restored) return (hooks & kNatHook) != 0 ? track_handshake(packet, hooks) : kMayOpen;
       if (!scratch->is_self_test) return claim_handshake(packet, hooks);
       if ((hooks & kConntrackHook) != 0) return track_handshake_without_syn(packet, Stage::kTracked);
   }

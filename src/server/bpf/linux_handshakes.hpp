@@ -3,12 +3,19 @@
 // (journal/bug-late-completion-reset-at-onset.md).
 //
 // An entry must never outlive the opening of its connection, or a replay would open a second one. So any
-// other packet of the client that reaches Linux or leaves it erases the entry, whatever its numbers.
+// other packet of the client that reaches Linux or leaves it erases the entry, whatever its numbers. Those
+// on another interface would go unnoticed, so a host that has one restores nothing.
 #pragma once
 
+#include "server/bpf/bit_fields.hpp"
 #include "server/bpf/client_hash.hpp"
+#include "server/bpf/flood_holds.hpp"
+#include "server/bpf/other_interfaces.hpp"
 #include "server/bpf/sockets.hpp"
 
+struct sock_common___handshakes {
+  sock* skc_listener;
+};
 struct request_sock___handshakes {
   uint16_t mss;
 };
@@ -18,28 +25,16 @@ struct inet_request_sock___handshakes {
 struct tcp_request_sock___handshakes {
   bool tfo_listener;
   bool req_usec_ts;
+  uint8_t accecn_ok : 1;
 };
-
-// The arguments of the builtin select the byte offset, the byte size and the two shifts.
-#define SYNTICK_READ_BIT_FIELD(object, member)                               \
-  read_bit_field(object, __builtin_preserve_field_info((object)->member, 0), \
-                 __builtin_preserve_field_info((object)->member, 1),         \
-                 __builtin_preserve_field_info((object)->member, 4),         \
-                 __builtin_preserve_field_info((object)->member, 5))
 
 namespace syntick::server {
 
-SYNTICK_INLINE uint8_t read_bit_field(const void* object, uint32_t offset, uint32_t size, uint32_t left_shift,
-                                      uint32_t right_shift) {
-  uint64_t bits = 0;
-  call_helper<BPF_FUNC_probe_read_kernel>(&bits, size, static_cast<const uint8_t*>(object) + offset);
-  return bits << left_shift >> right_shift;
-}
-
 struct LinuxHandshake {
-  uint64_t fingerprint;  // of the socket's flow and the completion's ACK number; 0 until the SYN-ACK
-  uint32_t sequence;     // of the completion
-  uint32_t end_s;        // on CLOCK_BOOTTIME
+  uint64_t fingerprint;        // of the socket's flow and the completion's ACK number; 0 until the SYN-ACK
+  uint64_t first_fingerprint;  // if Linux has answered a copy of the SYN after a discard; otherwise 0
+  uint32_t sequence;           // of the completion
+  uint32_t end_s;              // on CLOCK_BOOTTIME
   uint16_t client_mss;
   uint8_t client_window_scale;
   uint8_t server_window_scale;
@@ -61,6 +56,7 @@ struct LinuxHandshakes {
 
   uint32_t tags[kEntryCount];  // 0 if unused; apart from `entries`, because every packet reads them
   LinuxHandshake entries[kEntryCount];
+  uint32_t crowding_end_s;  // kLifetimeS after a listener last had many half-open connections
 };
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, LinuxHandshakes, 1> linux_syn_acks{};
 SYNTICK_BPF_PERSISTENT(linux_syn_acks);
@@ -110,6 +106,15 @@ SYNTICK_BPF_FUNCTION int erase_linux_handshake(uint32_t tag) {
 SYNTICK_BPF_FUNCTION int reserve_linux_handshake(uint32_t tag) {
   LinuxHandshakes* table = find_value(linux_syn_acks, 0);
   if (table == nullptr) return 0;
+  const uint32_t now_s = get_boot_time_s();
+  const auto index = make_opaque<uint64_t>(find_handshake_index(tag));
+  if (index < LinuxHandshakes::kEntryCount && now_s < table->entries[index].end_s) {
+    LinuxHandshake& entry = table->entries[index];
+    if (entry.first_fingerprint == 0) entry.first_fingerprint = entry.fingerprint;
+    entry.fingerprint = 0;
+    entry.end_s = now_s + LinuxHandshakes::kLifetimeS;
+    return 0;
+  }
   erase_linux_handshake(tag);
   const uint64_t first_index = LinuxHandshakes::get_first_index(tag);
   uint32_t* tags = &table->tags[first_index];
@@ -122,7 +127,7 @@ SYNTICK_BPF_FUNCTION int reserve_linux_handshake(uint32_t tag) {
   }
   const uint64_t offset = make_opaque(min_rank) % LinuxHandshakes::kBucketSize;
   entries[offset].fingerprint = 0;
-  entries[offset].end_s = get_boot_time_s() + LinuxHandshakes::kLifetimeS;
+  entries[offset].end_s = now_s + LinuxHandshakes::kLifetimeS;
   __sync_lock_test_and_set(&tags[offset], tag);
   return 0;
 }
@@ -144,9 +149,22 @@ SYNTICK_INLINE Flow get_socket_flow(const bpf_sock* socket, Flow flow) {
   return flow;
 }
 
+// Linux discards handshakes early from half of the backlog, and a qdisc or ring holds at least 256 SYN-ACKs.
+// The limits here are half of those.
+SYNTICK_BPF_FUNCTION int record_crowding(uint64_t listener_address) {
+  constexpr uint32_t kMaxCount = 128;
+  const tcp_sock* listener = SYNTICK_CAST_KERNEL(tcp_sock, reinterpret_cast<const void*>(listener_address));
+  LinuxHandshakes* table = find_value(linux_syn_acks, 0);
+  if (table == nullptr || get_half_open_count(listener) <= get_min(get_backlog(listener) / 4, kMaxCount))
+    return 0;
+  const uint32_t end_s = get_boot_time_s() + LinuxHandshakes::kLifetimeS;
+  if (table->crowding_end_s != end_s) table->crowding_end_s = end_s;  // all CPUs share the cache line
+  return 0;
+}
+
 // For a SYN-ACK of the half-open `socket`. The numbers are those of its completion.
-SYNTICK_INLINE void record_linux_handshake(bpf_sock* socket, const Flow& flow, uint32_t sequence,
-                                           uint32_t acknowledgement) {
+SYNTICK_INLINE void record_linux_handshake(__sk_buff* packet, bpf_sock* socket, const Flow& flow,
+                                           uint32_t sequence, uint32_t acknowledgement) {
   const auto* request = call_helper<BPF_FUNC_skc_to_tcp_request_sock, tcp_request_sock___handshakes*>(socket);
   LinuxHandshake* entry = find_linux_handshake(flow);
   // The application has the data of a Fast Open SYN, and a second connection would continue it.
@@ -154,9 +172,18 @@ SYNTICK_INLINE void record_linux_handshake(bpf_sock* socket, const Flow& flow, u
       SYNTICK_READ_KERNEL(request->tfo_listener) || SYNTICK_READ_KERNEL(request->req_usec_ts)) {
     return;
   }
+  if (has_other_interface(packet)) return;
+  const auto* common = reinterpret_cast<const sock_common___handshakes*>(request);
+  record_crowding(reinterpret_cast<uint64_t>(copy_from_kernel(SYNTICK_READ_KERNEL(common->skc_listener))));
+  if (__builtin_preserve_field_info(request->accecn_ok, /* BPF_CORE_FIELD_EXISTS */ 2) &&
+      SYNTICK_READ_BIT_FIELD(request, accecn_ok)) {
+    return;  // BPF cannot select Accurate ECN
+  }
   const uint16_t mss = SYNTICK_READ_KERNEL(reinterpret_cast<const request_sock___handshakes*>(request)->mss);
   if (mss < get_min_mss(flow.is_ipv4())) return;  // Linux assigns no socket with such an MSS
   const auto* options = reinterpret_cast<const inet_request_sock___handshakes*>(request);
+  const bool has_ecn = SYNTICK_READ_BIT_FIELD(options, ecn_ok);  // a repeated SYN may omit it
+  if (entry->sequence != sequence || entry->has_ecn != has_ecn) entry->first_fingerprint = 0;
   entry->sequence = sequence;
   entry->client_mss = mss;
   entry->client_window_scale = SYNTICK_READ_BIT_FIELD(options, wscale_ok) != 0
@@ -165,36 +192,40 @@ SYNTICK_INLINE void record_linux_handshake(bpf_sock* socket, const Flow& flow, u
   entry->server_window_scale = SYNTICK_READ_BIT_FIELD(options, rcv_wscale);
   entry->sack_permitted = SYNTICK_READ_BIT_FIELD(options, sack_ok);
   entry->has_timestamps = SYNTICK_READ_BIT_FIELD(options, tstamp_ok);
-  entry->has_ecn = SYNTICK_READ_BIT_FIELD(options, ecn_ok);
+  entry->has_ecn = has_ecn;
   entry->fingerprint = fingerprint_handshake(bpf::get_words(flow), acknowledgement);
 }
 
-// The entry whose SYN-ACK `segment` acknowledges, or null. Here and below, `local_flow` is the segment's flow
-// after this host's NAT, and has no socket.
-SYNTICK_INLINE const LinuxHandshake* find_acknowledged_handshake(const Segment& segment,
+// The entry whose SYN-ACK the scratch's segment acknowledges, if a flood can explain its discard; otherwise
+// null. Here and below, `local_flow` is the segment's flow after this host's NAT, and has no connection.
+SYNTICK_INLINE const LinuxHandshake* find_acknowledged_handshake(__sk_buff* packet, const Scratch& scratch,
                                                                  const bpf::Words<Flow>* local_flow) {
-  const LinuxHandshake* entry = find_linux_handshake(segment.flow);
-  if (entry == nullptr || get_boot_time_s() >= entry->end_s ||
-      entry->fingerprint != fingerprint_handshake(local_flow, segment.acknowledgement)) {
+  const LinuxHandshakes* table = find_value(linux_syn_acks, 0);
+  const LinuxHandshake* entry = find_linux_handshake(scratch.segment.flow);
+  const uint32_t now_s = get_boot_time_s();
+  if (table == nullptr || entry == nullptr || now_s >= entry->end_s ||
+      (now_s >= table->crowding_end_s && !has_flood_hold(scratch))) {
     return nullptr;
   }
-  return entry;
+  const uint64_t fingerprint = fingerprint_handshake(local_flow, scratch.segment.acknowledgement);
+  if (fingerprint != entry->fingerprint && fingerprint != entry->first_fingerprint) return nullptr;
+  return has_other_interface(packet) ? nullptr : entry;
 }
 
 // True if the scratch's segment has overtaken the completion of a handshake that Linux has discarded.
-SYNTICK_BPF_FUNCTION int precedes_linux_completion(const bpf::Words<Flow>* local_flow) {
+SYNTICK_BPF_FUNCTION int precedes_linux_completion(__sk_buff* packet, const bpf::Words<Flow>* local_flow) {
   const Scratch* scratch = find_value(scratch_map, 0);
   if (scratch == nullptr) return false;
-  const LinuxHandshake* entry = find_acknowledged_handshake(scratch->segment, local_flow);
+  const LinuxHandshake* entry = find_acknowledged_handshake(packet, *scratch, local_flow);
   return entry != nullptr && is_before(entry->sequence, scratch->segment.sequence);
 }
 
 // Sets the scratch's handshake if its segment is such a completion.
-SYNTICK_BPF_FUNCTION int restore_linux_handshake(const bpf::Words<Flow>* local_flow) {
+SYNTICK_BPF_FUNCTION int restore_linux_handshake(__sk_buff* packet, const bpf::Words<Flow>* local_flow) {
   Scratch* scratch = find_value(scratch_map, 0);
   if (scratch == nullptr) return false;
   const Segment& segment = scratch->segment;
-  const LinuxHandshake* entry = find_acknowledged_handshake(segment, local_flow);
+  const LinuxHandshake* entry = find_acknowledged_handshake(packet, *scratch, local_flow);
   if (entry == nullptr || entry->sequence != segment.sequence) return false;
   const bool has_timestamps = entry->has_timestamps && segment.options.has_timestamps;
   if (has_timestamps && segment.options.timestamp_echo == 0) return false;  // the server's clock is unknown

@@ -142,13 +142,10 @@ SYNTICK_BPF_SECTION("socket") int syntick_accept(__sk_buff* packet) {
   return 0;
 }
 
-// For an outgoing packet of a half-open socket. CWR selects Accurate ECN, which BPF cannot restore.
+// For an outgoing packet of a half-open socket.
 SYNTICK_BPF_FUNCTION int record_syn_ack(__sk_buff* packet) {
   HandshakeHeaders headers;
-  if (!load_handshake_headers(packet, headers) || headers.is_quoted ||
-      (headers.flags & (kSyn | kCwr)) != kSyn) {
-    return 0;
-  }
+  if (!load_handshake_headers(packet, headers) || headers.is_quoted || (headers.flags & kSyn) == 0) return 0;
   bpf_sock* socket = packet->sk;
   ConntrackState* state = find_value(conntrack_state, 0);
   if (socket == nullptr || state == nullptr) return 0;
@@ -157,7 +154,7 @@ SYNTICK_BPF_FUNCTION int record_syn_ack(__sk_buff* packet) {
   const bool is_translated =
       flow.destination_port != headers.flow.source_port || flow.destination != headers.flow.source;
   if (is_translated && !state->has_translated_flows) state->has_translated_flows = true;
-  record_linux_handshake(socket, flow, headers.acknowledgement, headers.sequence + 1);
+  record_linux_handshake(packet, socket, flow, headers.acknowledgement, headers.sequence + 1);
   return 0;
 }
 

@@ -11,12 +11,6 @@
 #include "server/bpf/probes.hpp"
 #include "server/bpf/upcalls.hpp"
 
-struct net___syns {
-  struct {
-    uint8_t sysctl_tcp_rfc1337;
-  } ipv4;
-};
-
 namespace syntick::server {
 
 template <bool kIsIpv4>
@@ -146,9 +140,8 @@ SYNTICK_INLINE bool is_probe_syn(const Scratch& scratch) {
 SYNTICK_BPF_FUNCTION int is_listener_on_cookies(__sk_buff* packet) {
   const Context context;
   if (!context || !has_flood_hold(*context.scratch)) return false;
-  // Only the process removes a TIME_WAIT socket that ignores RSTs.
-  const auto* host = reinterpret_cast<const net___syns*>(get_namespace(packet));
-  if (SYNTICK_READ_KERNEL(host->ipv4.sysctl_tcp_rfc1337) && !is_process_running(context)) return false;
+  // If a rule drops the SYN of time_wait_removal.hpp, only the process removes a socket that ignores RSTs.
+  if (has_rfc1337(packet) && !is_process_running(context)) return false;
   Scratch* scratch = context.scratch;
   Flow flow = predict_local_flow(packet, *scratch);
   flow.source_port = 0;

@@ -1,11 +1,23 @@
-// Removes a TIME_WAIT socket that ignores RSTs (tcp_rfc1337) while no process can destroy it.
+// Removes a TIME_WAIT socket that ignores RSTs (tcp_rfc1337) without the process.
 #pragma once
 
 #include "server/bpf/backlog.hpp"
+#include "server/bpf/conntrack.hpp"
 #include "server/bpf/sockets.hpp"
 #include "server/bpf/upcalls.hpp"
 
+struct net___time_wait {
+  struct {
+    uint8_t sysctl_tcp_rfc1337;
+  } ipv4;
+};
+
 namespace syntick::server {
+
+SYNTICK_INLINE bool has_rfc1337(__sk_buff* packet) {
+  const auto* host = reinterpret_cast<const net___time_wait*>(get_namespace(packet));
+  return SYNTICK_READ_KERNEL(host->ipv4.sysctl_tcp_rfc1337);
+}
 
 // A SYN after the stream's end removes the socket, and then goes to the listener. That drops it without a
 // reply because of its MD5 option. A kernel without TCP-MD5 drops it for its FIN, as most firewalls would
@@ -27,16 +39,33 @@ SYNTICK_BPF_FUNCTION uint32_t serialize_removing_syn(uint32_t sequence) {
 }
 
 // Queues the completion again, and turns the original into that SYN, at most once in a second.
-SYNTICK_BPF_FUNCTION int substitute_removing_syn(__sk_buff* packet, uint32_t receive_next) {
+SYNTICK_BPF_FUNCTION int submit_removing_syn(__sk_buff* packet, uint32_t receive_next) {
   constexpr uint32_t kFirstMark = 0xc000'0000;
   const Context context;
-  if (!context || is_process_running(context)) return false;
+  if (!context) return false;
   Scratch& scratch = *context.scratch;
   if (test_handshake_mark(kFirstMark | static_cast<uint64_t>(scratch.now_ms) >> 10, true) ||
       !requeue_copy(packet, scratch, Stage::kTupleFreed)) {
     return false;
   }
   return store_output(packet, serialize_removing_syn(receive_next + 1), false);
+}
+
+// For a socket that has survived an RST, and that no process will destroy.
+SYNTICK_BPF_FUNCTION int substitute_removing_syn(__sk_buff* packet, uint32_t receive_next) {
+  const Context context;
+  return context && !is_process_running(context) && submit_removing_syn(packet, receive_next);
+}
+
+// Skips an RST that the socket would ignore. The process may have just died or paused, and would otherwise
+// race with the SYN and destroy the next socket.
+SYNTICK_BPF_FUNCTION int try_removing_syn_first(__sk_buff* packet, uint32_t receive_next) {
+  const Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr || !is_first_admission(scratch->stage) || !has_rfc1337(packet) ||
+      !verify_checksums(packet))
+    return false;
+  apply_to_entry(packet, kExpireEntry);
+  return submit_removing_syn(packet, receive_next);
 }
 
 }  // namespace syntick::server

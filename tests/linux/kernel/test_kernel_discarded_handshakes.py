@@ -1,16 +1,22 @@
 """A client stays connected when Linux discards the handshake that it has answered."""
 
 import dataclasses
+import signal
+import socket
 
 import pytest
 from scapy.layers.inet import TCP
 
+from cookie_reference.packets import ACK, CWR, ECE
+from harness.namespace import add_veth
 from support.host_features import REDIRECT_PORT
 from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, check_echo
-from support.linux_clients import (FIRST_CLIENT_PORT, RESET_ON_CLOSE, get_tcp_info, has_cookie,
-                                   make_mss_option, make_scale_option)
+from support.known_issues import BrokenPromiseError, check_promise
+from support.linux_clients import (FAST_OPEN_CONNECT, FIRST_CLIENT_PORT, RESET_ON_CLOSE, get_tcp_info,
+                                   has_cookie, make_mss_option, make_scale_option)
 from support.packet_relay import DROP, drop_first_match
-from support.routed_host import STATEFUL_FIREWALL, load_ruleset
+from support.routed_host import (SERVICE_ADDRESSES, STATEFUL_FIREWALL, configure_subnet,
+                                 get_subnet_addresses, load_ruleset)
 from support.tunnel import parse_packet
 from support.waiting import TIMEOUT_S, wait_until
 
@@ -18,6 +24,9 @@ pytestmark = pytest.mark.root
 
 CLIENT_OPTIONS = [make_mss_option(1300), make_scale_option(3)]
 NEGOTIATED_OPTIONS = 15  # timestamps, SACK, window scaling and ECN
+UNRELATED_NAT = """table inet nat { chain translate {
+  type nat hook postrouting priority srcnat; ip saddr 198.19.7.0/24 masquerade
+}; }"""
 
 
 def count_sockets(testbed, state, port=SERVICE_PORT):
@@ -25,10 +34,32 @@ def count_sockets(testbed, state, port=SERVICE_PORT):
     return len(output.splitlines())
 
 
-def discard_handshakes(testbed, port=SERVICE_PORT):
+def crowd_syn_queue(testbed, port=SERVICE_PORT):
+    """With too few SYNs to start cookies."""
+    testbed.send_forged_syns(200)
+    wait_until(lambda: count_sockets(testbed, "syn-recv", port) > 150, "the forged SYNs")
+
+
+def drop_completions(segment):
+    is_ack = segment.flags & ~(ECE | CWR) == ACK and segment.payload_size == 0  # Accurate ECN sets them
+    return DROP if is_ack and segment.is_to_server else 0
+
+
+def is_served(client):
+    try:
+        check_echo(client)
+    except ConnectionResetError:
+        return False
+    return True
+
+
+def discard_handshakes(testbed, port=SERVICE_PORT, has_flood=True, remaining_count=0):
     """Linux does so when a qdisc drops a repeated SYN-ACK."""
+    if has_flood:
+        crowd_syn_queue(testbed, port)
     testbed.server.set_link_loss(INTERFACE, True)
-    wait_until(lambda: count_sockets(testbed, "syn-recv", port) == 0, "Linux to discard its handshakes")
+    wait_until(lambda: count_sockets(testbed, "syn-recv", port) == remaining_count,
+               "Linux to discard its handshakes")
     testbed.server.set_link_loss(INTERFACE, False)
 
 
@@ -60,7 +91,7 @@ def test_late_completion_opens_the_negotiated_connection(relayed_testbed, has_fi
         testbed.relay.rule = lambda segment: 0
         testbed.connect(service, options=CLIENT_OPTIONS)
         expected = get_negotiation(testbed.enter_context(listener.accept()[0]))
-        testbed.relay.rule = lambda segment: DROP if segment.is_bare_ack and segment.is_to_server else 0
+        testbed.relay.rule = drop_completions
         client = testbed.connect(service, options=CLIENT_OPTIONS)
         assert not has_cookie(client)
         discard_handshakes(testbed)
@@ -106,17 +137,13 @@ def test_replayed_or_altered_completion_opens_no_connection(relayed_testbed, ser
 
 @pytest.mark.parametrize("mode", ["auto"])
 def test_late_completion_is_not_taken_for_a_cookie(relayed_testbed):
-    """It starts no cookies, meets no SYN rule again, and survives the loss of its first segment."""
+    """It starts no cookies, and survives the loss of its first segment."""
     testbed = relayed_testbed
     testbed.start_application()
     testbed.start_syntick()
-    testbed.relay.rule = lambda segment: DROP if segment.is_bare_ack and segment.is_to_server else 0
+    testbed.relay.rule = drop_completions
     clients = [testbed.connect(service) for service in SERVICES]
     discard_handshakes(testbed)
-    ports = ", ".join(str(client.getsockname()[1]) for client in clients)
-    load_ruleset(testbed.server, f"""table inet bans {{ chain input {{
-      type filter hook input priority 0; tcp sport {{ {ports} }} tcp flags syn drop
-    }}; }}""")
     for client in clients:
         testbed.relay.rule = drop_first_match(lambda segment: segment.payload_size != 0)
         check_echo(client, size=3000)
@@ -153,8 +180,144 @@ def test_late_completion_on_a_redirected_port(relayed_testbed):
     }}; }}""")
     testbed.start_application(port=REDIRECT_PORT)
     testbed.start_syntick(may_be_unready=True)
-    testbed.relay.rule = lambda segment: DROP if segment.is_bare_ack and segment.is_to_server else 0
+    testbed.relay.rule = drop_completions
     clients = [testbed.connect(service) for service in SERVICES]
     discard_handshakes(testbed, REDIRECT_PORT)
     for client in clients:
         check_echo(client)
+
+
+@pytest.mark.parametrize("mode", ["auto"])
+@pytest.mark.parametrize("has_nat, is_process_dead", [
+    (True, False),
+    pytest.param(False, False, marks=pytest.mark.slow),
+    pytest.param(True, True, marks=pytest.mark.slow)])
+def test_ban_after_the_syn_refuses_a_late_completion(relayed_testbed, has_nat, is_process_dead):
+    testbed = relayed_testbed
+    load_ruleset(testbed.server, """table inet bans { set ports { type inet_service; }; chain input {
+      type filter hook input priority 0; ct state established accept
+      tcp sport @ports tcp flags syn reject with tcp reset
+    }; }""")
+    if has_nat:
+        load_ruleset(testbed.server, UNRELATED_NAT)
+    testbed.start_application()
+    testbed.start_syntick()
+    testbed.relay.rule = drop_completions
+    clients = [testbed.connect(service, port) for port in (FIRST_CLIENT_PORT, 0) for service in SERVICES]
+    load_ruleset(testbed.server, f"add element inet bans ports {{ {FIRST_CLIENT_PORT} }}")
+    if is_process_dead:
+        testbed.node.stop(signal.SIGKILL)
+    discard_handshakes(testbed)
+    testbed.server.run_command("conntrack", "-F")
+    assert list(map(is_served, clients)) == [False, False, True, True]
+
+
+@pytest.mark.parametrize("mode", ["auto"])
+def test_handshake_is_not_restored_without_a_flood(relayed_testbed):
+    testbed = relayed_testbed
+    testbed.start_application()
+    testbed.start_syntick()
+    testbed.relay.rule = drop_completions
+    clients = [testbed.connect(service) for service in SERVICES]
+    discard_handshakes(testbed, has_flood=False)
+    assert not any(map(is_served, clients))
+
+
+@pytest.mark.parametrize("mode", ["auto"])
+@pytest.mark.parametrize("is_interface_deleted", [False, True])
+def test_request_that_arrived_on_another_interface_is_served_once(relayed_testbed, is_interface_deleted):
+    """The interface exists for the SYN or for the duplicate. The server acknowledges nothing."""
+    def add_interface():
+        add_veth(testbed.server, "eth1", testbed.gateway, "eth1")
+        configure_subnet(7, testbed.server, "eth1", testbed.gateway, "eth1", has_default_route=False)
+
+    testbed, segments = relayed_testbed, []
+    listener = testbed.create_listener()
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 0)
+    listener.settimeout(TIMEOUT_S)
+    testbed.start_syntick()
+    crowd_syn_queue(testbed)
+    if is_interface_deleted:
+        add_interface()
+    testbed.relay.rule = lambda segment: segments.append(segment) or drop_completions(segment)
+    with testbed.connect(SERVICES[0], options=[RESET_ON_CLOSE]) as client:
+        if not is_interface_deleted:
+            add_interface()
+        testbed.gateway.run_ip(f"route add {SERVICE_ADDRESSES[0]} via {get_subnet_addresses(7)[0]}")
+        client.send(b"request")
+    assert testbed.enter_context(listener.accept()[0]).recv(100) == b"request"
+    wait_until(lambda: count_sockets(testbed, "established") == 0, "the end of the connection")
+    testbed.gateway.run_ip("link del eth1" if is_interface_deleted else f"route del {SERVICE_ADDRESSES[0]}")
+    testbed.relay.rule = lambda segment: 0
+    testbed.relay.deliver_segment(next(segment for segment in segments if segment.payload_size != 0))
+    testbed.connect(SERVICES[0], FIRST_CLIENT_PORT)
+    connection, peer = listener.accept()
+    connection.close()
+    assert peer[1] == FIRST_CLIENT_PORT
+
+
+@pytest.mark.parametrize("mode", ["auto"])
+def test_late_completion_survives_a_copy_of_its_syn(relayed_testbed):
+    testbed, segments = relayed_testbed, []
+    load_ruleset(testbed.server, STATEFUL_FIREWALL)
+    testbed.start_application()
+    testbed.start_syntick()
+    testbed.relay.rule = lambda segment: segments.append(segment) or drop_completions(segment)
+    clients = [testbed.connect(service) for service in SERVICES]
+    discard_handshakes(testbed)
+    for syn in [segment for segment in segments if segment.is_syn and segment.is_to_server]:
+        testbed.relay.deliver_segment(syn)
+    wait_until(lambda: count_sockets(testbed, "syn-recv") == len(clients), "the second handshakes")
+    assert all(map(is_served, clients))
+
+
+NOT_RESTORED = pytest.mark.xfail(strict=True, raises=BrokenPromiseError,
+                                 reason="the server cannot restore this handshake safely")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mode", ["auto"])
+@pytest.mark.parametrize("obstacle", [
+    "none", "interface_that_is_down", "bridge_ports",
+    *(pytest.param(name, marks=NOT_RESTORED)
+      for name in ("second_interface", "accurate_ecn", "ignored_ack"))])
+def test_late_completion_is_served_despite_an_obstacle(relayed_testbed, obstacle):
+    testbed = relayed_testbed
+    testbed.relay.rule = drop_completions
+    if "interface" in obstacle:
+        state = "up" if obstacle == "second_interface" else "down"
+        testbed.server.run_ip(f"link add br0 {state} type bridge")
+    elif obstacle == "bridge_ports":
+        testbed.server.run_ip("link add br0 type bridge", "link add port0 type veth peer port1",
+                              *(f"link set {name} master br0 up" for name in ("port0", "port1")))
+    elif obstacle == "accurate_ecn":
+        if "tcp_ecn_option" not in testbed.server.run_command("ls", "/proc/sys/net/ipv4"):
+            pytest.skip("this kernel has no Accurate ECN")
+        for namespace in (testbed.clients, testbed.server):
+            namespace.set_sysctl("net.ipv4.tcp_ecn", 3)
+    elif obstacle == "ignored_ack":
+        testbed.relay.rule = lambda segment: 0
+        load_ruleset(testbed.server, f"""table inet loss {{ chain input {{
+          type filter hook input priority 0; tcp sport {FIRST_CLIENT_PORT} tcp flags == ack drop
+        }}; }}""")
+    testbed.start_application()
+    testbed.start_syntick()
+    client = testbed.connect(SERVICES[0], FIRST_CLIENT_PORT)
+    discard_handshakes(testbed)
+    load_ruleset(testbed.server, "flush ruleset")
+    check_promise(is_served(client), "the client was reset")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mode", ["auto"])
+def test_fast_open_handshake_is_not_discarded(relayed_testbed):
+    testbed = relayed_testbed
+    for namespace in (testbed.clients, testbed.server):
+        namespace.set_sysctl("net.ipv4.tcp_fastopen", 0x607)  # for every listener, and without cookies
+    testbed.start_application()
+    testbed.start_syntick()
+    testbed.relay.rule = drop_completions
+    client = testbed.connect(SERVICES[0], options=[FAST_OPEN_CONNECT])
+    check_echo(client)
+    discard_handshakes(testbed, remaining_count=1)
+    check_echo(client)

@@ -10,14 +10,14 @@ import pytest
 
 from harness.admin import parse_endpoint
 from support.forged_packets import forge_syns, repeat_packets, send_packets
-from support.kernel_host import SERVICE_PORT, SERVICES, check_echo
-from support.linux_clients import close_silently, get_tcp_info, has_cookie, run_clients
+from support.kernel_host import SERVICE_PORT, SERVICES, Application, check_echo
+from support.linux_clients import FIRST_CLIENT_PORT, close_silently, get_tcp_info, has_cookie, run_clients
 from support.probe_syns import generate_probe_syns
 from support.processes import run_syntick
 from support.routed_host import (ONLY_IN_GUEST, STATEFUL_FIREWALL, get_network_statistics, load_ruleset,
                                  without_cookies)
 from support.slots import SHORT_SLOT_OPTIONS, SHORT_SLOT_S
-from support.waiting import wait_until
+from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.root
 
@@ -200,3 +200,21 @@ def test_client_connects_on_the_tuple_of_a_forged_handshake(testbed, uses_xdp):
         assert set(run_clients(testbed.request_echo)) == {testbed.mode == "auto"}
     # Stock Linux has the client reset the old handshake and repeat its SYN.
     assert (get_network_statistics(testbed.clients)["TcpExtTCPSynRetrans"] == 0) == (testbed.mode == "auto")
+
+
+@pytest.mark.parametrize("mode", ["auto"])
+def test_greeting_reaches_a_time_wait_tuple_just_after_the_process_has_died(testbed):
+    testbed.server.set_sysctl("net.ipv4.tcp_rfc1337", 1)
+    listener = testbed.create_listener()
+    listener.settimeout(TIMEOUT_S)
+    testbed.start_syntick()
+    with testbed.connect(SERVICES[0], FIRST_CLIENT_PORT) as client:
+        listener.accept()[0].close()
+        assert client.recv(1) == b""
+    wait_until(lambda: testbed.get_socket_details("time-wait"), "the TIME_WAIT socket")
+    with testbed.run_flood(500):
+        wait_until(lambda: has_cookie(testbed.connect(SERVICES[0])), "cookies")
+        testbed.node.stop(signal.SIGKILL)
+        client = testbed.connect(SERVICES[0], FIRST_CLIENT_PORT)
+    Application(listener, "greeting")
+    assert client.recv(1)
