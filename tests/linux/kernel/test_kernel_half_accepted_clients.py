@@ -1,6 +1,7 @@
 """Known issues: a client gets a cookie that its server cannot turn into a working connection."""
 
 import contextlib
+import select
 import signal
 import socket
 import time
@@ -13,7 +14,7 @@ from support.admission_suite import GREETING
 from support.host_features import add_chain, open_packet_sockets
 from support.kernel_host import (INTERFACE, SERVICE_IPV4, SERVICE_PORT, Application, check_echo,
                                  close_listener, receive_exactly)
-from support.known_issues import parametrize_trigger
+from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.linux_clients import FAST_OPEN_CONNECT, has_cookie
 from support.packet_relay import DROP
 from support.processes import SYNTICK, run_syntick
@@ -69,6 +70,33 @@ def test_client_is_served_or_refused_outright(testbed, nodes, refuse_clients, ha
         return
     client.settimeout(RESPONSE_TIMEOUT_S)
     check_echo(client)
+
+
+@parametrize_trigger("has_late_copy", BrokenPromiseError, "a completion that a rule rejects is not recorded")
+def test_rejected_request_is_not_served_later(relayed_testbed, has_late_copy):
+    def delay_request(segment):
+        if not segment.is_to_server or segment.is_syn:
+            return 0
+        requests.append(segment)
+        return DROP
+
+    testbed, requests = relayed_testbed, []
+    listener = testbed.create_listener()
+    testbed.start_syntick()
+    add_chain(testbed, "bans", "input",
+              f"ip saddr {CLIENT_ADDRESSES[0]} tcp flags syn reject with tcp reset")
+    testbed.relay.rule = delay_request
+    client = testbed.connect(SERVICE_IPV4)
+    client.sendall(b"request")
+    request = wait_until(lambda: next((item for item in requests if not item.is_bare_ack), None), "a request")
+    testbed.relay.deliver_segment(request)
+    with pytest.raises(ConnectionResetError):
+        client.recv(1)
+    testbed.server.run_command("nft", "flush ruleset")
+    time.sleep(RESPONSE_TIMEOUT_S)
+    if has_late_copy:
+        testbed.relay.deliver_segment(request)
+    check_promise(not select.select([listener], [], [], 1)[0], "the application got the rejected request")
 
 
 @parametrize_trigger("has_packet_socket", ConnectionResetError, "an unready server keeps its route")
