@@ -221,6 +221,13 @@ def test_a_booted_server_resets_no_client_although_the_router_suspends_nothing(n
             assert connection.recv(2) == b"x"
 
 
+@pytest.mark.parametrize("uptime_s, is_current", [(0.5, False), (7, True)])
+def test_an_activation_age_from_before_the_boot_does_not_end_the_wait_for_the_keyring(uptime_s, is_current):
+    status = {"ready": True, "uptime_seconds": uptime_s,
+              "keyring": {"read_error_count": 0, "activation_age_ms": 3_600_000}}
+    assert runpy.run_path(str(SERVICE_ROUTE))["has_current_keyring"](status) == is_current
+
+
 @pytest.fixture
 def unannounced_listener(network, launcher, server, keyring_path):
     """Of a ready server that has just booted behind a filter."""
