@@ -67,13 +67,20 @@ SYNTICK_BPF_FUNCTION int send_missed_segments(__sk_buff* packet, uint32_t next_s
   };
   const bool creates_entry = stage == Stage::kPickedUp;
   if (!creates_entry) packet->tc_index = kConntrackOnlyIndex;
-  // A zone rule on the client's address misses the SYN-ACK on either device.
+  // A zone rule on the client's address misses the SYN-ACK on either device. The server's own zone rule also
+  // overrides NOTRACK on the loopback device, so zone 0 has it as the second choice.
   if (const uint16_t zone = scratch->tracked.zone;
-      zone != 0 && stage == Stage::kTracked && !scratch->tracked.is_reply) {
+      stage == (zone != 0 ? Stage::kTracked : Stage::kTrackedOnInterface) && !scratch->tracked.is_reply) {
+    const uint32_t next_interface_index = interface_index;
+    const uint32_t queue_mapping = packet->queue_mapping;
+    interface_index = kLoopbackIndex;
+    bypass_loopback_rps(packet);
     packet->tc_index = kClientZoneIndex;
     if (!resynchronize_entry(zone) || !send_copy(kServer, kSyn | kAck, zone) ||
         !send_copy(kClient, kAck, zone))
       return kDrop;
+    interface_index = next_interface_index;
+    packet->queue_mapping = queue_mapping;
     packet->tc_index = kConntrackOnlyIndex;
   } else if (!creates_entry && !resynchronize_entry(0)) {
     return kDrop;

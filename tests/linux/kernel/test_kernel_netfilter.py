@@ -803,6 +803,26 @@ def test_cookie_client_in_its_own_zone_is_served_beside_nat(testbed, nat):
 
 
 @pytest.mark.parametrize("mode", ["always"])
+@pytest.mark.parametrize("nat", [MASQUERADE, REDIRECT], ids=["masquerade", "redirect"])
+def test_cookie_client_is_served_with_untracked_loopback_and_strict_rules(testbed, nat):
+    raw = make_chain(f"iif lo notrack; iif {INTERFACE} fib saddr type local drop", "prerouting", -300)
+    strict = make_chain(f"ct state invalid drop; ct state new {NOT_SYN} drop")
+    with run_service(testbed, nat + raw + strict, port=REDIRECT_PORT):
+        assert all(serve_clients(testbed))
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="conntrack misses the self-test")
+@pytest.mark.parametrize("mode", ["always"])
+def test_server_is_ready_with_untracked_loopback_beside_nat(testbed):
+    raw = make_chain(f"iif lo notrack; iif {INTERFACE} fib saddr type local drop", "prerouting", -300)
+    replace_ruleset(testbed, MASQUERADE + raw)
+    testbed.start_application()
+    testbed.start_syntick(may_be_unready=True)
+    wait_until(lambda: testbed.node.is_ready() or "conntrack missed" in testbed.get_problems())
+    check_promise(testbed.node.is_ready(), testbed.get_problems())
+
+
+@pytest.mark.parametrize("mode", ["always"])
 def test_time_wait_tuple_is_reused_at_once_with_new_rules_and_no_process(testbed):
     def request_until_close(service, port):
         peer_count = len(application.peers)
