@@ -12,3 +12,7 @@
 - **Cost:** uplinks that a connection does not use get copies of these segments. Where the list is incomplete, a client cannot reuse an abandoned
   connection's port until that has timed out: it is reset, or gets no reply if no listed path reaches it.
 - **Tests:** `test_stale_completion_spares_a_session_that_is_routed_by_mark`, `test_abandoned_connection_that_is_routed_by_mark_is_replaced`.
+
+**Open.** A model tester of this fix reset 10 of 10 clients that reused an abandoned port, with ten unrelated rules whose selectors exceed 64 combinations.
+The fix stays, because the old bug ended sessions. Listing the paths by the rules' tables has not been tried. The row `many_marks` of
+`test_abandoned_connection_that_is_routed_by_mark_is_replaced` is an expected failure.

@@ -89,7 +89,9 @@ def start_routed_service(testbed, routing):
 
 
 @pytest.mark.parametrize("mode", ["filter"])
-@pytest.mark.parametrize("routing", ["socket_mark", "device"])
+@pytest.mark.parametrize("routing", ["socket_mark", "device", pytest.param(
+    "many_marks", marks=pytest.mark.xfail(strict=True, raises=ConnectionError,
+                                          reason="the server cannot probe by unknown routes"))])
 def test_abandoned_connection_that_is_routed_by_mark_is_replaced(testbed, routing):
     start_routed_service(testbed, routing)
     client = testbed.connect(SERVICES[0], FIRST_CLIENT_PORT)
