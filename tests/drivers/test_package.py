@@ -46,6 +46,9 @@ def check_unit(testbed, system, role, keyring_path):
         testbed.wait_for_carrier(role)
         expected_count = count_connections() + testbed.check_connections()
         wait_until(lambda: count_connections() == expected_count, f"{expected_count} cookie connections")
+    system.install_file(configuration_path, "invalid\n")
+    system.run_command("systemctl", "reload", f"syntick-{role}", expected_code=1)
+    assert nodes[role].get_counters()["reload_failed"] == 1
     assert system.run_command("systemctl", "show", "-P", "NRestarts", f"syntick-{role}") == "0\n"
 
 
