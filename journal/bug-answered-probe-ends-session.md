@@ -11,3 +11,5 @@
   So three delayed segments in different intervals of 300 ms hang a new client that waits for a greeting.
 - An outage that covered a whole round before the third answer still ended a session, until [the new client had to answer](bug-outage-ends-probed-session.md).
 - **Test:** `ConnectionThatHasAnsweredAProbeSurvivesTwoLostAnswers`, `SparesAConnectionInAnOutageAfterThreeAnswers` and `ReplacesAnAbandonedConnectionAfterTwoDelayedSegments`.
+
+The client that answers no keepalive has the expected failure `test_abandoned_tuple_is_reused_by_a_client_that_waits_for_a_greeting`.

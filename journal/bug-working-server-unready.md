@@ -13,3 +13,6 @@ Tests: `test_allow_list_beside_a_harmless_rule_on_the_direction_leaves_cookies_o
 
 **A server whose firewall also refuses that SYN stays ready.** A closed port and an allow list look the same from every address that the test may use, and the host with the
 allow list works. SYNs from [real clients' addresses](bug-self-test-misses-ports-and-sources.md) were tried, and got them banned.
+
+**Open.** A model tester of this fix made a working server unready with three more rulesets: a verdict map or a drop before a TPROXY rule, and a `ct status` rule
+with an allow list that drops only ACKs. No fix has been tried. `test_server_is_ready_if_no_client_reaches_a_tproxy_rule` is an expected failure for the first.

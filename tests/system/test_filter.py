@@ -164,7 +164,7 @@ def test_flow_keeps_its_order_in_a_long_queue(nodes, connect_tunnel, has_idle_wo
             else:
                 tunnel.send_packets(last_segment)
         assert len(indexes) > 1
-        check_promise(indexes == sorted(indexes), f"the segments returned in the order {indexes}")
+        check_promise(indexes == list(range(len(indexes))), f"the segments returned in the order {indexes}")
 
 
 def test_unlisted_peer_gets_no_answer(nodes, connect_tunnel):

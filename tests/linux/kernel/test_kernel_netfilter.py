@@ -21,7 +21,8 @@ from support.host_features import (IP_TRANSPARENT, PROXY_PORT, add_chain, add_ma
 from support.kernel_host import (GATEWAY_IPV4, GATEWAY_IPV6, INTERFACE, SELF_TEST_ADDRESSES, SELF_TEST_PORT,
                                  SERVICE_PORT, SERVICES, check_echo, receive_exactly)
 from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
-from support.linux_clients import RESET_ON_CLOSE, ClientStream, close_silently, has_cookie, run_clients
+from support.linux_clients import (FIRST_CLIENT_PORT, RESET_ON_CLOSE, ClientStream, close_silently,
+                                   has_cookie, run_clients)
 from support.packet_relay import DROP
 from support.processes import run_syntick
 from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, CONTAINER_SERVICES, FILTER,
@@ -872,6 +873,49 @@ def test_bridge_rules_hang_no_cookie_client(testbed, tmp_path, program):
         testbed.server.run_command(program, "-batch", tmp_path / "batch")
         load_ruleset(testbed.server, f"table bridge rules {{ {make_chain('counter')} }}")
         assert all(run_clients(testbed.request_echo))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mode", ["always"])
+@parametrize_trigger("is_hub", TimeoutError, "a bridge that learns nothing names no port for the SYN")
+def test_ingress_chain_of_a_bridge_port_hangs_no_cookie_client(testbed, is_hub):
+    move_server_to_bridge(testbed, calls_iptables=0)
+    if is_hub:
+        testbed.server.run_ip(f"link set {INTERFACE} type bridge ageing_time 0 fdb_flush")
+    with run_service(testbed):
+        testbed.request_echo(SERVICES[0])
+        load_ruleset(testbed.server, "table netdev rules { chain ingress { "
+                                     "type filter hook ingress device port0 priority 0; counter; }; }")
+        time.sleep(3)  # the server follows a change of the host within this time
+        check_echo(testbed.connect(SERVICES[0], timeout_s=3))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mode", ["filter"])
+@parametrize_trigger("has_rfc1337", BrokenPromiseError, "the rules see the SYN that removes the socket")
+def test_rules_count_a_connection_on_a_time_wait_tuple_once(testbed, has_rfc1337):
+    testbed.server.set_sysctl("net.ipv4.tcp_rfc1337", int(has_rfc1337))
+    with run_service(testbed, RULESETS["stateful"], "echo-once"):
+        for _ in range(2):
+            with testbed.connect(SERVICES[0], FIRST_CLIENT_PORT) as client:
+                check_echo(client)
+                assert client.recv(1) == b""
+            wait_until(lambda: testbed.get_socket_details("time-wait"), "the TIME_WAIT socket")
+        count = get_rule_counts(testbed)["connections"]
+        check_promise(count == 2, f"the rules counted {count} connections")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mode", ["always"])
+@parametrize_trigger("has_verdict_map", BrokenPromiseError, "the host check reads no verdict map")
+def test_server_is_ready_if_no_client_reaches_a_tproxy_rule(testbed, has_verdict_map):
+    address = SERVICE_ADDRESSES[0]
+    match = f"vmap {{ {address} : accept }}" if has_verdict_map else f"{address} accept"
+    rule = f"ip saddr 240.1.0.0/16 tcp dport {{ 80, {SERVICE_PORT} }} tproxy ip to :3129"
+    with run_service(testbed):
+        replace_ruleset(testbed, make_chain(f"ip daddr {match}; {rule}", "prerouting"))
+        time.sleep(3)  # the server follows a change of the host within this time
+        check_promise(not testbed.get_problems(), testbed.get_problems())
 
 
 @pytest.mark.parametrize("mode", ["always"])
