@@ -83,3 +83,17 @@ packet. Each figure is the median and range of the runs' ratios to stock Linux. 
 | The same with `--xdp` | 9.40 (8.40 to 10.72) | 9.42 (8.09 to 12.92) |
 | Forged ACK/s | 1.88 (1.72 to 2.06) | 1.75 (1.52 to 1.77) |
 | The same with `--xdp` | 3.21 (2.57 to 3.49) | 2.85 (2.82 to 3.04) |
+
+The same command for e525b84, which adds the restoration of discarded handshakes and the later netfilter fixes. The third run of each commit was invalid,
+because the generator was the limit, so each cell has the other two. Stock Linux's own rate varied twofold, so these runs resolve no cost.
+
+| Ratio | a031130 | e525b84 |
+|---|---|---|
+| Connections/s | 0.94, 1.10 | 1.01, 0.78 |
+| CPU per packet of an upload | 1.07, 1.09 | 1.00, 1.20 |
+| With NAT: CPU per connection | 1.03, 1.03 | 1.09, 0.98 |
+| With NAT: CPU per cookie connection | 1.16, 1.12 | 1.29, 1.07 |
+| SYN/s on one core | 1.96, 1.92 | 2.45, 2.86 |
+| The same with `--xdp` | 11.70, 6.57 | 3.90, 7.42 |
+| Forged ACK/s | 1.61, 1.22 | 2.21, 1.02 |
+| The same with `--xdp` | 3.39, 1.45 | 3.29, 1.46 |
