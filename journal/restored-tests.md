@@ -4,7 +4,7 @@ A model reviewer compared the tests with their history, and found failing runs t
 
 | Test | Was | Is |
 |---|---|---|
-| `overload.toml` | 1.5 times the capacity, from other prefixes than the players'. CI required no replies. | Twice the capacity, from the players' prefixes. CI requires 5% of the capacity, 25 times the players' rate; the full 33% depends on the CPU's speed. |
+| `overload.toml` | 1.5 times the capacity, from other prefixes than the players'. CI required no replies. | From the players' prefixes, at twice the capacity, which is an [expected failure](bug-tunnel-overload-locks-players-out.md). At 1.5 times CI requires 5% of the capacity, 25 times the players' rate; the full 33% depends on the CPU's speed. |
 | The demo's flood on the servers | Calibrated to leave them 15% idle, after five sessions had broken. | The stage `starvation` raises it until they have no idle time, for longer than the router's timeout, and judges the sessions. |
 | The demo's `overload` | Checked only the rate that was sent. | It also requires shedding, and keeps sessions open. |
 | Lossy `mss_only` clients | Not scored. | Scored, with 3 s more for Linux's first retransmission. |
