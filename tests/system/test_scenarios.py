@@ -164,9 +164,11 @@ def test_returning_players_get_in_from_twice_the_capacity(tmp_path):
     for multiple in (2, 4, 8):
         report = run_scaled_down(tmp_path, "overload", f"flood.0.capacity_multiple={multiple}",
                                  expected_code=None)
+        failed_names = [check["name"] for check in report["checks"] if not check["has_passed"]]
+        assert "crashes" not in failed_names
         if multiple == 2:
-            assert report["figures"]["failures"]["broken_sessions"] == 0
-            assert report["figures"]["failures"]["half_accepted"] == 0
+            assert report["invalid_reasons"] == []
+            assert all(name.startswith(("success", "answered share")) for name in failed_names), failed_names
         success = report["figures"]["attempts"]["success"]
         check_promise(success >= 0.999, f"{success=} at {multiple} times the capacity")
 
