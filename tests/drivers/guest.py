@@ -15,6 +15,9 @@ from harness.waiting import wait_until
 # The guest sees the `shared_directory` of boot_guest here, and can write nowhere else on the host.
 GUEST_SHARED_DIRECTORY = "/run/shared"
 KERNEL_ARGUMENTS = "console=ttyS0 loglevel=5 panic=-1 mitigations=off cryptomgr.notests no_timer_check"
+# With "fast string" features, Linux copies and clears memory with `rep movsb` and `rep stosb`, which QEMU
+# emulates one byte at a time. That is two thirds of the time to verify the server's programs.
+CPU_MODEL = "max,-la57,-erms,-fsrm,-fzrm,-fsrs,-fsrc"
 MEMORY_MIB_PER_CPU = 1024
 BOOT_TIMEOUT_S = 180
 # On a busy host, an emulated CPU occasionally gets no timer interrupt from the boot onwards.
@@ -106,7 +109,7 @@ def _start_qemu(kernel_name, shared_directory, namespace, cards, cpu_count):
     qemu_command = [
         *images.get_tool_command("usr/bin/qemu-system-x86_64"), "-L", tools / "usr/share/qemu",
         "-L", tools / "usr/share/seabios", "-nodefaults", "-no-user-config", "-no-reboot", "-display", "none",
-        "-accel", "tcg", "-machine", "q35", "-cpu", "max,-la57", "-smp", cpu_count,
+        "-accel", "tcg", "-machine", "q35", "-cpu", CPU_MODEL, "-smp", cpu_count,
         "-m", MEMORY_MIB_PER_CPU * (cpu_count + 1), "-serial", f"file:{shared_directory}/console.log",
         "-kernel", images.fetch_kernel(kernel_name) / "vmlinuz",
         "-initrd", images.build_initramfs(kernel_name), "-append", KERNEL_ARGUMENTS, "-device", "virtio-rng",
