@@ -46,7 +46,8 @@ SYNTICK_INLINE uint64_t compute_replay_fingerprint(const SipKey& hash_key, const
 enum Record : uint32_t {
   kOpened,     // or refused for good
   kAttempted,  // it was given to TCP, with an unknown result
-  kReleased,   // Linux or the firewall has answered its client, so it need not be held
+  kReleased,   // Linux has answered its client, so it need not be held
+  kRejected,   // in addition to kOpened: the firewall has refused its SYN
 };
 
 SYNTICK_INLINE uint64_t compute_record_fingerprint(const SipKey& hash_key, const Segment& completion,

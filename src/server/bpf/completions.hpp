@@ -149,6 +149,8 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
       return kPass;
     case Reason::kReplay:  // its connection is gone, so Linux resets it
       context.count_packet(Reason::kReplay);
+      // The first RST may be lost, and a stateful firewall would drop the retransmission.
+      if (tuple.state != TupleState::kOpen && is_recorded_completion(kRejected)) return kMustRefuse;
       return is_unused && is_recorded_completion(kOpened) ? request_reset(scratch) : kDrop;
     case Reason::kOutsideWindow:
       context.count_packet(Reason::kOutsideWindow);

@@ -103,6 +103,7 @@ SYNTICK_INLINE int steer_without_listener(__sk_buff* packet, const Context& cont
         can_find_every_entry(context) && !is_translated_flow(packet) && !may_be_proxied(packet)) {
       return sample_unknown_segment(packet);
     }
+    if (reason == Reason::kReplay && is_recorded_completion(kRejected)) return kMustRefuse;
     if (reason == Reason::kAccepted) {
       if (const int verdict = check_firewall(packet); verdict != kMayOpen) return verdict;
       release_handshake();

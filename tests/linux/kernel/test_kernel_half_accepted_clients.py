@@ -8,18 +8,19 @@ import time
 
 import pytest
 
+from cookie_reference.packets import RST
 from harness.clock import FakeClock
 from linux.fleet import SERVICE_ROUTE
 from support.admission_suite import GREETING
 from support.host_features import add_chain, open_packet_sockets
 from support.kernel_host import (INTERFACE, SERVICE_IPV4, SERVICE_PORT, Application, check_echo,
                                  close_listener, receive_exactly)
-from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
+from support.known_issues import check_promise, parametrize_trigger
 from support.linux_clients import FAST_OPEN_CONNECT, has_cookie
 from support.packet_relay import DROP
 from support.processes import SYNTICK, run_syntick
 from support.release import get_released_syntick
-from support.routed_host import CLIENT_ADDRESSES
+from support.routed_host import CLIENT_ADDRESSES, STATEFUL_FIREWALL, load_ruleset
 from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = [pytest.mark.root, pytest.mark.slow]
@@ -72,7 +73,7 @@ def test_client_is_served_or_refused_outright(testbed, nodes, refuse_clients, ha
     check_echo(client)
 
 
-@parametrize_trigger("has_late_copy", BrokenPromiseError, "a completion that a rule rejects is not recorded")
+@pytest.mark.parametrize("has_late_copy", [False, True], ids=["control", "has_late_copy"])
 def test_rejected_request_is_not_served_later(relayed_testbed, has_late_copy):
     def delay_request(segment):
         if not segment.is_to_server or segment.is_syn:
@@ -97,6 +98,25 @@ def test_rejected_request_is_not_served_later(relayed_testbed, has_late_copy):
     if has_late_copy:
         testbed.relay.deliver_segment(request)
     check_promise(not select.select([listener], [], [], 1)[0], "the application got the rejected request")
+
+
+@pytest.mark.parametrize("has_listener", [False, True])
+def test_rejected_client_whose_reset_is_lost_gets_another(relayed_testbed, has_listener):
+    testbed = relayed_testbed
+    listener = testbed.create_listener()
+    load_ruleset(testbed.server, STATEFUL_FIREWALL)
+    testbed.start_syntick()
+    add_chain(testbed, "bans", "input", f"ip saddr {CLIENT_ADDRESSES[0]} tcp flags syn reject", priority=-1)
+    if not has_listener:
+        close_listener(listener)
+    resets = []
+    testbed.relay.rule = lambda segment: resets.append(segment) if segment.flags & RST else 0
+    client = testbed.connect(SERVICE_IPV4)
+    wait_until(lambda: resets, "the first reset")
+    testbed.relay.rule = lambda segment: 0
+    with pytest.raises(ConnectionResetError):
+        client.sendall(b"request")
+        client.recv(1)
 
 
 @parametrize_trigger("has_packet_socket", ConnectionResetError, "an unready server keeps its route")
