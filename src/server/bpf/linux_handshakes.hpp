@@ -127,6 +127,7 @@ SYNTICK_BPF_FUNCTION int reserve_linux_handshake(uint32_t tag) {
   }
   const uint64_t offset = make_opaque(min_rank) % LinuxHandshakes::kBucketSize;
   entries[offset].fingerprint = 0;
+  entries[offset].first_fingerprint = 0;
   entries[offset].end_s = now_s + LinuxHandshakes::kLifetimeS;
   __sync_lock_test_and_set(&tags[offset], tag);
   return 0;

@@ -271,6 +271,27 @@ def test_late_completion_survives_a_copy_of_its_syn(relayed_testbed):
     assert all(map(is_served, clients))
 
 
+@pytest.mark.parametrize("mode", ["auto"])
+def test_copy_of_a_syn_does_not_revive_an_aborted_handshake(relayed_testbed):
+    def deliver_syn():
+        testbed.relay.deliver_segment(segments[0])
+        wait_until(lambda: count_sockets(testbed, "syn-recv") == 1, "another handshake")
+
+    testbed, segments = relayed_testbed, []
+    application = testbed.start_application()
+    testbed.start_syntick()
+    testbed.relay.rule = lambda segment: segments.append(segment) or drop_completions(segment)
+    with testbed.connect(SERVICES[0], FIRST_CLIENT_PORT, options=[RESET_ON_CLOSE]):
+        discard_handshakes(testbed)
+        deliver_syn()
+    wait_until(lambda: count_sockets(testbed, "syn-recv") == 0, "the reset")
+    testbed.relay.rule = lambda segment: DROP if segment.client_port == FIRST_CLIENT_PORT else 0
+    deliver_syn()
+    testbed.relay.deliver_segment(next(segment for segment in segments if segment.is_bare_ack))
+    testbed.request_echo(SERVICES[0])
+    assert len(application.peers) == 1
+
+
 NOT_RESTORED = pytest.mark.xfail(strict=True, raises=BrokenPromiseError,
                                  reason="the server cannot restore this handshake safely")
 
