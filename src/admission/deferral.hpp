@@ -29,6 +29,9 @@ struct Deferral {
   // For kTupleInUse: the server has repeated it, not the client. A new member would change a map's layout.
   SYNTICK_INLINE bool is_submission() const { return retransmission.is_repeat; }
   SYNTICK_INLINE void set_is_submission(bool value) { retransmission.is_repeat = value; }
+  // Likewise: by its timestamp, it was sent before the connection's last segment.
+  SYNTICK_INLINE bool precedes_connection() const { return retransmission.is_stream_head; }
+  SYNTICK_INLINE void set_precedes_connection(bool value) { retransmission.is_stream_head = value; }
 
   SYNTICK_INLINE Segment make_bare_ack() const {
     Segment bare = segment;

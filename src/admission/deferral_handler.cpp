@@ -254,8 +254,12 @@ bool DeferralHandler::confirm_client(const Deferral& deferral) {
       is_bare_ack(deferral.segment) && completion.options.has_timestamps &&
       deferral.segment.options.has_timestamps &&
       !is_before(completion.options.timestamp_value, deferral.segment.options.timestamp_value);
+  // A client's clock may also have restarted, so its answer to a keepalive counts with any timestamp.
+  const bool is_stale_data = deferral.reason == Reason::kTupleInUse && deferral.precedes_connection() &&
+                             !is_bare_ack(deferral.segment);
   held->is_client_confirmed() = completion.acknowledgement == deferral.segment.acknowledgement &&
-                                !is_duplicate && deferral.time_ms - held->start_ms >= kMinSilenceMs;
+                                !is_duplicate && !is_stale_data &&
+                                deferral.time_ms - held->start_ms >= kMinSilenceMs;
   return held->is_client_confirmed();
 }
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import dataclasses
 import select
 import signal
 import socket
@@ -10,6 +11,7 @@ import threading
 import time
 
 import pytest
+from scapy.layers.inet import TCP
 
 from harness.admin import parse_endpoint
 from support.admission_suite import GREETING
@@ -17,12 +19,13 @@ from support.background import repeat_in_background
 from support.cookie_modes import beside_stock, force_cookies
 from support.kernel_host import (GATEWAY_IPV4, GATEWAY_IPV6, INTERFACE, SERVICES, Application, check_echo,
                                  receive_exactly)
-from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
+from support.known_issues import BrokenPromiseError, check_promise
 from support.linux_clients import FIRST_CLIENT_PORT, RESET_ON_CLOSE, close_silently
 from support.packet_relay import DROP
 from support.processes import run_syntick
 from support.routed_host import (CONTAINER_PORT, CONTAINER_SERVICES, PUBLISHED_PORT, STATEFUL_FIREWALL,
                                  get_network_statistics, load_ruleset)
+from support.tunnel import parse_packet
 from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.root
@@ -199,9 +202,38 @@ def test_session_survives_a_stale_completion_before_an_outage(relayed_testbed, h
 
 @pytest.mark.slow
 @pytest.mark.parametrize("mode", ["filter"])
-@parametrize_trigger("has_outage", BrokenPromiseError, "it looks like a new client's retransmission")
-def test_session_survives_a_second_stale_segment(relayed_testbed, has_outage):
+@pytest.mark.parametrize("has_outage, has_timestamps", [
+    (False, False), (True, True), pytest.param(True, False, marks=pytest.mark.xfail(
+        strict=True, raises=BrokenPromiseError, reason="it looks like a new client's retransmission"))])
+def test_session_survives_a_second_stale_segment(relayed_testbed, has_outage, has_timestamps):
+    relayed_testbed.clients.set_sysctl("net.ipv4.tcp_timestamps", int(has_timestamps))
     check_session_survives(relayed_testbed, has_outage, b"request")
+
+
+@pytest.mark.parametrize("mode", ["filter"])
+def test_abandoned_tuple_is_reused_by_a_client_whose_clock_has_restarted(relayed_testbed):
+    def advance_timestamp(segment):
+        if not segment.is_to_server or segment.payload_size == 0:
+            return 0
+        packet = parse_packet(segment.packet)
+        value, echo = dict(packet[TCP].options)["Timestamp"]
+        packet[TCP].options = [("NOP", None), ("NOP", None), ("Timestamp", ((value + 200_000) % 2**32, echo))]
+        del packet[TCP].chksum
+        testbed.relay.deliver_segment(dataclasses.replace(segment, packet=bytes(packet)))
+        return DROP
+
+    testbed = relayed_testbed
+    testbed.start_application()
+    testbed.start_syntick()
+    wait_until(lambda: testbed.request_echo(SERVICES[0]), "the filter's cookies")
+    testbed.relay.rule = advance_timestamp
+    client = testbed.connect(SERVICES[0], FIRST_CLIENT_PORT)
+    check_echo(client)
+    time.sleep(0.3)  # for its delayed ACK
+    close_silently(client)
+    testbed.relay.rule = lambda segment: 0
+    testbed.request_echo(SERVICES[0], FIRST_CLIENT_PORT)
+    assert testbed.node.get_counters()["admission_decisions"]["replaced_abandoned"] == 1
 
 
 @pytest.mark.parametrize("mode", [pytest.param("always", marks=pytest.mark.guest)])
