@@ -6,8 +6,10 @@
 - **Fix:** the set is the first 16 shards of a map of maps, so two programs can share them with no change of layout. Each steering program holds a small map
   with its network namespace, the hash key and those shards' IDs. A first start looks for one among the kernel's maps. Of two simultaneous starts, the one with
   the higher map ID waits for the other, so there is no lock that a local user could take.
-- **Cost:** a first start reads the name of every BPF map. Two sets that the previous release created cannot be merged, because their fingerprints have
-  different keys. Such a host needs one `detach` or a reboot.
-- **Open:** until then it has the bug, as a model tester confirmed. Adopting the other set at the upgrade would forget the interface's own recent completions,
-  whose duplicates are likelier. A fix would check both sets for one cookie lifetime; there was no time to build it. The test's last row is an expected failure.
+- **Cost:** a first start reads the name of every BPF map.
+- **After an upgrade in place** the bug remained, as a model tester confirmed: two inherited sets cannot be merged, because their fingerprints have different keys.
+  Adopting the other set would forget the interface's own recent completions, whose duplicates are likelier, and its key also hashes four other tables.
+- **Second fix:** every start looks for a published set with another key. If there is one, the program reads and writes both, and publishes that one.
+  Connections from before the upgrade stay known only to their own interface.
+- **Cost:** such an interface hashes each completion twice, until a `detach` or a reboot. Every start reads the name of every BPF map.
 - **Test:** `test_server_with_two_interfaces_serves_a_duplicate_once`.

@@ -36,9 +36,11 @@ Programs::Programs(const Interface& interface, Purpose purpose)
   object_.set_constant(SYNTICK_OWNER_SECTION, interface.index);
   const FileDescriptor shard_template = bpf::define_shards(object_, kTablesMapName);
   const FileDescriptor overflow_template = bpf::define_shards(object_, kOverflowMapName);
+  const FileDescriptor linked_template = bpf::define_shards(object_, kLinkedReplayMapName);
   object_.load();
 
   state_ = object_.map_value<SharedState>(kStateMapName);
+  settings_ = object_.map_value<Settings>("settings");
   map_tables(reused_maps, purpose);
   key_histories_ = object_.map_value<KeyHistories>(kKeyHistoriesMapName);
   overflow_segments_ = map_zeroed_array<HeldSegments>(1);
@@ -51,7 +53,6 @@ Programs::Programs(const Interface& interface, Purpose purpose)
   }
   counts_ = std::static_pointer_cast<CpuCounts>(
       map_bpf_array(object_.get_map_descriptor("counts"), (cpu_count_ + 1) * sizeof(CpuCounts)));
-  settings_ = object_.map_value<Settings>("settings");
   timespec jiffy{};
   clock_getres(CLOCK_MONOTONIC_COARSE, &jiffy);
   settings_->jiffy_us = jiffy.tv_nsec / 1000;
@@ -73,8 +74,17 @@ void Programs::map_tables(const std::set<std::string>& reused_maps, Purpose purp
   const int tables_map = object_.get_map_descriptor(kTablesMapName);
   tables_ = map_zeroed_array<AdmissionTables>(1);
   bpf::map_shards(tables_map, tables_.get(), sizeof(AdmissionTables), !has_tables, std::move(memory.shards));
-  if (registration)
-    registration->publish_memory(open_replay_memory(state_->hash_key, tables_map), get_steering_program());
+  if (!registration) return;
+  // Sets with different keys cannot be merged.
+  std::optional<ReplayMemory> linked = registration->find_memory(state_->hash_key);
+  if (linked) {
+    bpf::store_shards(object_.get_map_descriptor(kLinkedReplayMapName), linked->shards.size(),
+                      linked->shards);
+    settings_->linked_hash_key = linked->hash_key;
+    settings_->has_linked_replay_set = true;
+  }
+  registration->publish_memory(linked ? std::move(*linked) : open_replay_memory(state_->hash_key, tables_map),
+                               get_steering_program());
 }
 
 void Programs::set_services(const ServiceSettings& services) {

@@ -97,13 +97,14 @@ ReplayRegistration::ReplayRegistration()
   store_description(map_.get(), {namespace_cookie_});
 }
 
-std::optional<ReplayMemory> ReplayRegistration::find_memory() const {
+std::optional<ReplayMemory> ReplayRegistration::find_memory(const std::optional<SipKey>& excluded_key) const {
   constexpr int64_t kTimeoutMs = 20'000;
   constexpr int64_t kRetryIntervalMs = 20;
   const uint32_t own_id = get_object_info<bpf_map_info>(map_.get()).id;
   for (const int64_t end_ms = get_boot_time_ms() + kTimeoutMs;; sleep_ms(kRetryIntervalMs)) {
     bool must_wait = false;
     for (const auto& [id, description] : list_descriptions(namespace_cookie_) | std::views::reverse) {
+      if (description.hash_key == excluded_key) continue;
       if (std::optional<ReplayMemory> memory = open_described_memory(description)) return memory;
       must_wait |= id < own_id && description.shard_ids[0] == 0;
     }

@@ -24,8 +24,9 @@ class ReplayRegistration {
   ReplayRegistration();
 
   // The memory that is published in this namespace. Waits for earlier registrations to publish theirs, so
-  // that only one of two simultaneous starts finds none, and throws if that takes too long.
-  std::optional<ReplayMemory> find_memory() const;
+  // that only one of two simultaneous starts finds none, and throws if that takes too long. Skips one with
+  // `excluded_key`.
+  std::optional<ReplayMemory> find_memory(const std::optional<SipKey>& excluded_key = std::nullopt) const;
   // `program` must hold the shards.
   void publish_memory(const ReplayMemory& memory, int program) const;
 

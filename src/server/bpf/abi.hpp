@@ -34,6 +34,9 @@ struct Settings {
   uint32_t link_header_size;
   uint32_t jiffy_us;
   uint32_t cpu_count;
+  // If this interface has inherited a replay set of its own, it also uses the one that the others share.
+  bool has_linked_replay_set;
+  SipKey linked_hash_key;
   SelfTestSettings self_test;
   uint32_t service_version;  // its lowest bit selects the current ServiceSettings
   ServiceSettings service_settings[2];

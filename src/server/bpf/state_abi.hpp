@@ -11,6 +11,7 @@ namespace syntick::server {
 
 inline constexpr char kStateMapName[] = "admission_state";
 inline constexpr char kTablesMapName[] = "table_shards";
+inline constexpr char kLinkedReplayMapName[] = "linked_shards";
 inline constexpr char kOverflowMapName[] = "overflow_shards";
 inline constexpr char kKeyHistoriesMapName[] = "key_histories";
 

@@ -16,7 +16,7 @@ from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, check_echo, g
 from support.known_issues import BrokenPromiseError, check_promise
 from support.linux_clients import ClientStream, has_cookie
 from support.packet_relay import DROP
-from support.processes import SYNTICK
+from support.release import LAST_RELEASE_COMMIT, get_released_syntick
 from support.routed_host import (ALWAYS, AUTO, CLIENT_ADDRESSES, CONTAINER_SUBNET,
                                  SERVICE_ADDRESSES, STOCK, also_in_guest, configure_subnet,
                                  get_network_statistics, get_subnet_addresses, load_ruleset, without_cookies)
@@ -312,12 +312,12 @@ def test_removed_service_is_forwarded_once_its_address_has_moved(testbed, tmp_pa
 
 
 @pytest.mark.parametrize("mode", ["always"])
-@pytest.mark.parametrize("changes_interface, is_sequential, is_upgrade", [
-    (False, True, False), (True, True, False), (True, False, False),
-    pytest.param(True, True, True, marks=[pytest.mark.slow, pytest.mark.xfail(
-        strict=True, raises=BrokenPromiseError, reason="each interface keeps its inherited replay memory")])])
+@pytest.mark.parametrize("changes_interface, is_sequential, upgrade_order", [
+    (False, True, ()), (True, True, ()), (True, False, ()),
+    *(pytest.param(True, True, order, marks=pytest.mark.slow)
+      for order in [(INTERFACE, "eth1"), ("eth1", INTERFACE), ("eth1", INTERFACE, "eth1")])])
 def test_server_with_two_interfaces_serves_a_duplicate_once(
-        relayed_testbed, tmp_path, changes_interface, is_sequential, is_upgrade):
+        relayed_testbed, changes_interface, is_sequential, upgrade_order):
     def record_request(segment):
         if segment.is_to_server and segment.payload_size:
             requests.append(segment)
@@ -330,14 +330,12 @@ def test_server_with_two_interfaces_serves_a_duplicate_once(
     add_veth(testbed.server, "eth1", testbed.gateway, "eth1")
     configure_subnet(UPLINK_SUBNET, testbed.server, "eth1", testbed.gateway, "eth1", has_default_route=False)
     application = testbed.start_application()
-    if is_upgrade:
-        old_program = tmp_path / "syntick"  # its replay memory has a name that no other process finds
-        old_program.write_bytes(SYNTICK.read_bytes().replace(b"syntick_replay", b"syntick_unused"))
-        old_program.chmod(0o700)
-        testbed.start_server().stop()
-        testbed.start_server(interface="eth1", program=old_program).stop()
+    for interface in set(upgrade_order):
+        testbed.start_server(interface=interface, program=get_released_syntick(LAST_RELEASE_COMMIT)).stop()
+    for interface in upgrade_order[:-2]:
+        testbed.start_server(interface=interface).stop()
     nodes = [testbed.start_server(interface=interface, wait_for_ready=is_sequential)
-             for interface in (INTERFACE, "eth1")]
+             for interface in upgrade_order[-2:] or (INTERFACE, "eth1")]
     wait_until(lambda: all(node.is_ready() for node in nodes), "both processes")
     testbed.relay.rule = record_request
     assert testbed.request_echo(SERVICES[0])
