@@ -6,13 +6,16 @@
 - **Cause:** `send_reply` took the likeliest route, and a keepalive counted even if there was no route at all.
 - **Fix:** the process already asks Linux for the route of every class of packet that the rules tell apart. It now keeps all the distinct paths, and those of a
   socket that is bound to the service interface. Each keepalive and RST is sent by all of them. A connection is never replaced if that list may lack its path:
-  the rules are too many or unknown, a route encapsulates, there are over nine paths, or the socket is bound to another device. The completion is refused
+  a route encapsulates, there are over nine paths, or the socket is bound to another device. The completion is refused
   instead. Without any path, as under an IPsec policy, the connection counts as alive.
 - **Set aside:** the socket's cached route misses a mark that netfilter sets, and the arrival path misses direct server return.
 - **Cost:** uplinks that a connection does not use get copies of these segments. Where the list is incomplete, a client cannot reuse an abandoned
   connection's port until that has timed out: it is reset, or gets no reply if no listed path reaches it.
 - **Tests:** `test_stale_completion_spares_a_session_that_is_routed_by_mark`, `test_abandoned_connection_that_is_routed_by_mark_is_replaced`.
 
-**Open.** A model tester of this fix reset 10 of 10 clients that reused an abandoned port, with ten unrelated rules whose selectors exceed 64 combinations.
-The fix stays, because the old bug ended sessions. Listing the paths by the rules' tables has not been tried. The row `many_marks` of
-`test_abandoned_connection_that_is_routed_by_mark_is_replaced` is an expected failure.
+**Regression, fixed.** A model tester of this fix reset 10 of 10 clients that reused an abandoned port, with ten unrelated rules whose selectors exceed 64 combinations.
+If the rules are too many or unknown, the process now takes every route that covers the client in any table that a rule names. That includes whatever a rule selects.
+One query for each rule would not: an earlier rule may capture that query, but not every packet of the later rule.
+**Cost:** such a host also sends keepalives and RSTs by routes that others override, and these count towards the nine paths. With `nexthop_compat_mode=0`,
+Linux lists no path of a route with a nexthop object, so the list stays incomplete.
+**Test:** the row `many_marks` of `test_abandoned_connection_that_is_routed_by_mark_is_replaced`.

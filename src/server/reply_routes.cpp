@@ -32,6 +32,8 @@ constexpr uint32_t kFamilyBitCount = 32;
 struct Prefixes {
   std::set<ReplyRoutes::Key> keys;
   std::set<uint32_t> lengths;
+  // Only if the rules' queries are incomplete: the routes of every table that a rule names.
+  std::multimap<ReplyRoutes::Key, Route> routes;
 };
 
 // `host` with its leading bits replaced by those of `prefix`.
@@ -44,16 +46,23 @@ Address replace_prefix(Address host, const Address& prefix, uint32_t prefix_leng
   return host;
 }
 
-// Of larger tables, the shortest prefixes are kept.
-void add_prefix(const Prefix& prefix, bool is_ipv4, Prefixes& prefixes) {
-  const uint32_t length = kFamilyBitCount + prefix.length;
-  prefixes.keys.insert(
-      std::bit_cast<ReplyRoutes::Key>(RouteKey{length, is_ipv4, replace_prefix({}, prefix.address, length)}));
-  prefixes.lengths.insert(length);
-  if (prefixes.keys.size() > kMaxRouteCount / 2) prefixes.keys.erase(std::prev(prefixes.keys.end()));
+ReplyRoutes::Key make_key(uint32_t length, uint32_t is_ipv4, const Address& address) {
+  return std::bit_cast<ReplyRoutes::Key>(RouteKey{length, is_ipv4, replace_prefix({}, address, length)});
 }
 
-Prefixes list_route_prefixes(uint8_t family) {
+// Of larger tables, the shortest prefixes are kept.
+void add_prefix(const Prefix& prefix, bool is_ipv4, Prefixes& prefixes,
+                std::optional<Route> route = std::nullopt) {
+  const uint32_t length = kFamilyBitCount + prefix.length;
+  const ReplyRoutes::Key key = make_key(length, is_ipv4, prefix.address);
+  prefixes.keys.insert(key);
+  prefixes.lengths.insert(length);
+  if (route) prefixes.routes.emplace(key, std::move(*route));
+  if (prefixes.keys.size() > kMaxRouteCount / 2)
+    prefixes.routes.erase(prefixes.keys.extract(std::prev(prefixes.keys.end())).value());
+}
+
+Prefixes list_route_prefixes(uint8_t family, const RoutingRules& rules) {
   Prefixes prefixes;
   rtmsg request{};
   request.rtm_family = family;
@@ -62,8 +71,13 @@ Prefixes list_route_prefixes(uint8_t family) {
   socket.request_dump(RTM_GETROUTE, request, "list the routes", [&](const nlmsghdr& reply) {
     const auto& header = *static_cast<const rtmsg*>(mnl_nlmsg_get_payload(&reply));
     if (header.rtm_family != family) return;
-    add_prefix(load_prefix(family, parse_attributes(reply, sizeof(header))[RTA_DST], header.rtm_dst_len),
-               family == AF_INET, prefixes);
+    NetlinkAttributes attributes = parse_attributes(reply, sizeof(header));
+    const nlattr* table = attributes[RTA_TABLE];
+    const bool is_candidate =
+        !rules.are_queries_complete &&
+        rules.tables.contains(table != nullptr ? mnl_attr_get_u32(table) : header.rtm_table);
+    add_prefix(load_prefix(family, attributes[RTA_DST], header.rtm_dst_len), family == AF_INET, prefixes,
+               is_candidate ? std::optional(parse_route(reply)) : std::nullopt);
   });
   return prefixes;
 }
@@ -73,8 +87,7 @@ std::optional<uint32_t> find_covering_length(const Prefixes& prefixes, uint32_t 
                                              const Address& address) {
   const auto end = prefixes.lengths.end();
   const auto match = std::find_if(prefixes.lengths.lower_bound(min_length), end, [&](uint32_t length) {
-    return prefixes.keys.contains(
-        std::bit_cast<ReplyRoutes::Key>(RouteKey{length, is_ipv4, replace_prefix({}, address, length)}));
+    return prefixes.keys.contains(make_key(length, is_ipv4, address));
   });
   return match == end ? std::nullopt : std::optional(*match);
 }
@@ -113,9 +126,10 @@ const Route::Path& select_path(const std::vector<Route::Path>& paths, uint32_t s
 // One for each route that a connection may have. The first is that of the first of `rules.queries` that has a
 // path. Adds every path's interface to `interface_indexes`.
 std::vector<NextHop> find_next_hops(NetlinkSocket& socket, const Address& client, const RoutingRules& rules,
-                                    uint32_t service_interface_index, std::set<uint32_t>& interface_indexes) {
+                                    const Prefixes& prefixes, uint32_t service_interface_index,
+                                    std::set<uint32_t>& interface_indexes) {
   bool is_ambiguous = !rules.are_queries_complete;
-  bool has_unknown_path = !rules.are_queries_complete;
+  bool has_unknown_path = false;
   std::vector<Route::Path> paths;
   std::vector<Route::Path> selected_paths;
   const auto add_route = [&](const Route& route) {
@@ -144,6 +158,13 @@ std::vector<NextHop> find_next_hops(NetlinkSocket& socket, const Address& client
     }
   }
   for (const RouteQuery& query : bound_queries) add_route(look_up_route(socket, query));
+  // Whatever the rules select, it is one of their tables' routes that cover the client.
+  if (!rules.are_queries_complete) {
+    for (const uint32_t length : prefixes.lengths) {
+      const auto [first, end] = prefixes.routes.equal_range(make_key(length, client.is_ipv4(), client));
+      for (const auto& [key, route] : std::ranges::subrange(first, end)) add_route(route);
+    }
+  }
   if (selected_paths.empty()) return {};
 
   std::vector<NextHop> next_hops(std::min<size_t>(selected_paths.size(), 1 + kMaxAlternativeCount));
@@ -178,7 +199,7 @@ void add_routes(std::span<const Service> services, const std::vector<Prefix>& ip
                 ReplyRoutes::Routes& routes) {
   const bool is_ipv4 = services.front().address.is_ipv4();
   const RoutingRules rules = read_routing_rules(services);
-  Prefixes prefixes = list_route_prefixes(get_family(services.front().address));
+  Prefixes prefixes = list_route_prefixes(get_family(services.front().address), rules);
   Prefixes ipsec_prefixes;
   for (const Prefix& prefix : rules.destinations) add_prefix(prefix, is_ipv4, prefixes);
   for (const Prefix& prefix : ipsec_clients) {
@@ -191,7 +212,7 @@ void add_routes(std::span<const Service> services, const std::vector<Prefix>& ip
     std::vector<NextHop>& next_hops = routes[key];
     const std::optional<Address> client = find_example_address(std::bit_cast<RouteKey>(key), prefixes);
     if (!client || find_covering_length(ipsec_prefixes, 0, is_ipv4, *client)) continue;
-    next_hops = find_next_hops(socket, *client, rules, interface_index, interface_indexes);
+    next_hops = find_next_hops(socket, *client, rules, prefixes, interface_index, interface_indexes);
     for (NextHop& next_hop : next_hops)
       next_hop.is_ethernet = ethernet_indexes.contains(next_hop.interface_index);
   }

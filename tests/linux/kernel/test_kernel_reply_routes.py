@@ -74,7 +74,7 @@ def test_clients_connect_if_a_rule_routes_the_replies(testbed, selector, options
 
 
 def start_routed_service(testbed, routing):
-    """With "many_marks", the server cannot enumerate the routes."""
+    """With "many_marks", the server must find the routes in the tables."""
     if routing != "control":
         add_dead_uplink(testbed)
     if routing != "device":
@@ -89,9 +89,7 @@ def start_routed_service(testbed, routing):
 
 
 @pytest.mark.parametrize("mode", ["filter"])
-@pytest.mark.parametrize("routing", ["socket_mark", "device", pytest.param(
-    "many_marks", marks=pytest.mark.xfail(strict=True, raises=ConnectionError,
-                                          reason="the server cannot probe by unknown routes"))])
+@pytest.mark.parametrize("routing", ["socket_mark", "device", "many_marks"])
 def test_abandoned_connection_that_is_routed_by_mark_is_replaced(testbed, routing):
     start_routed_service(testbed, routing)
     client = testbed.connect(SERVICES[0], FIRST_CLIENT_PORT)
@@ -104,7 +102,8 @@ def test_abandoned_connection_that_is_routed_by_mark_is_replaced(testbed, routin
 @pytest.mark.parametrize("mode", ["filter"])
 @pytest.mark.parametrize("routing, service", [
     ("control", SERVICES[0]), ("socket_mark", SERVICES[0]), ("connection_mark", SERVICES[1]),
-    ("device", SERVICES[0]), ("device", SERVICES[1]), ("many_marks", SERVICES[0])])
+    ("device", SERVICES[0]), ("device", SERVICES[1]), ("many_marks", SERVICES[0]),
+    ("many_marks", SERVICES[1])])
 def test_stale_completion_spares_a_session_that_is_routed_by_mark(relayed_testbed, routing, service):
     testbed, completions = relayed_testbed, []
     start_routed_service(testbed, routing)
