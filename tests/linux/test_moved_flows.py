@@ -1,5 +1,6 @@
 """Whether the example router sends a session's packets, or its ICMP errors, to another server."""
 
+import json
 import runpy
 import socket
 import time
@@ -11,7 +12,7 @@ from harness.waiting import wait_until
 from linux.fleet import SERVICE_ROUTE
 from linux.network import SERVICE_ADDRESSES, SERVICE_PORT, WORKSTATION_ADDRESSES
 from linux.router import EXAMPLE_DIRECTORY, SYNC_SERVER_GROUPS
-from support.echo_fleet import get_bucket_gateways
+from support.echo_fleet import flap_carrier, get_bucket_gateways
 from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.routed_host import get_network_statistics
 from test_routing_recovery import directory, fleet, insert_filter, launcher, network
@@ -21,6 +22,7 @@ __all__ = ["directory", "fleet", "launcher", "network"]  # fixtures
 pytestmark = [pytest.mark.root, pytest.mark.slow]
 
 SESSION_COUNT = 100
+PREVIOUS_IDLE_TIMER_S = 120
 SEED_SYSCTL = "net.ipv4.fib_multipath_hash_seed"
 
 
@@ -44,15 +46,46 @@ def test_sessions_survive_a_rebalance(network, fleet, is_rebalanced):
     check_no_reset(fleet)
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="a silent session's bucket counts as idle")
 def test_silent_sessions_survive_the_return_of_a_server(network, fleet):
     network.servers[0].namespace.run_command(SERVICE_ROUTE, "withdraw")
     fleet.router.wait_for_group_size(2)
     fleet.open_sessions(SESSION_COUNT)
-    time.sleep(runpy.run_path(str(SYNC_SERVER_GROUPS))["IDLE_TIMER_S"] + 1)
+    time.sleep(PREVIOUS_IDLE_TIMER_S + 1)
     network.servers[0].namespace.run_command(SERVICE_ROUTE, "announce")
     fleet.router.wait_for_group_size(3)
     check_no_reset(fleet)
+
+
+def test_silent_sessions_survive_a_join_of_a_restored_group_behind_a_filter(network, launcher, fleet,
+                                                                            keyring_path):
+    """No bucket has had a packet since its restoration, and a lookup of the service finds the filter."""
+    network.servers[0].namespace.run_command(SERVICE_ROUTE, "withdraw")
+    fleet.router.wait_for_group_size(2)
+    fleet.open_sessions(SESSION_COUNT)
+    insert_filter(network, launcher, keyring_path)
+    flap_carrier(network, fleet.router)
+    fleet.router.wait_for_group_size(2)
+    network.servers[0].namespace.run_command(SERVICE_ROUTE, "announce")
+    fleet.router.wait_for_group_size(3)
+    check_no_reset(fleet)
+
+
+def test_an_upgrade_replaces_the_idle_timer_and_moves_no_bucket(network, launcher, fleet):
+    def read_idle_timers():
+        groups = json.loads(network.router.run_command("ip", "-json", "nexthop", "show", "groups"))
+        return {group["resilient_args"]["idle_timer"] for group in groups}
+
+    launcher.kill_process(fleet.router.group_synchronizer)
+    script = runpy.run_path(str(SYNC_SERVER_GROUPS))
+    script["replace_group"].__globals__["IDLE_TIMER_S"] = PREVIOUS_IDLE_TIMER_S
+    with network.router.enter():
+        for group_id, members in script["read_nexthops"]()[2].items():
+            script["replace_group"](group_id, members)
+    assert read_idle_timers() == {PREVIOUS_IDLE_TIMER_S}
+    gateways = get_bucket_gateways(fleet.router)
+    fleet.router.start_group_synchronizer()
+    wait_until(lambda: min(read_idle_timers()) >= 49 * 86400, "a timer of 49 days")
+    assert get_bucket_gateways(fleet.router) == gateways
 
 
 @parametrize_trigger("had_default_policy", BrokenPromiseError, "`configure-router` changes the hash")
