@@ -17,6 +17,7 @@
 #include "fleet/poller.hpp"
 #include "fleet/prober.hpp"
 #include "fleet/republisher.hpp"
+#include "fleet/slot_wait.hpp"
 #include "fleet/watch_metrics.hpp"
 #include "keyring/file.hpp"
 #include "node/http_server.hpp"
@@ -141,8 +142,9 @@ class WatchService {
     }
   }
 
-  // As `insert` does, has the servers issue cookies first.
+  // As `insert` does, has the servers issue cookies first, and waits until all nodes are in one slot.
   void prepare_restorations(const FleetView& view, WatchDecisions& decisions) {
+    if (get_slot_wait_ms(view) > 0 && !has_syn_flood(view)) decisions.restorations.clear();
     if (!decisions.is_restoration_near || !prober_->start_cookie_requests()) {
       prober_->stop_cookie_requests();
       cookie_wait_end_ms_.reset();

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <set>
 
+#include "base/log.hpp"
 #include "fleet/floods.hpp"
+#include "fleet/slot_wait.hpp"
 
 namespace syntick {
 namespace {
@@ -21,6 +23,12 @@ bool update_reached_servers(const FleetView& view, std::set<size_t>& reached_ind
     is_complete &= reached_indexes.contains(index);
   }
   return is_complete;
+}
+
+bool has_unready_filter(const FleetView& view) {
+  return std::ranges::any_of(view.statuses, [](const NodeStatus& status) {
+    return status.node.is_filter && !(status.report.is_authenticated() && status.is_ready);
+  });
 }
 
 }  // namespace
@@ -43,16 +51,27 @@ void request_cookies(Prober& prober, FleetPoller& poller, const Keyring& master,
     return &view;
   };
   const auto is_urgent = [&](const FleetView& view) { return yields_to_flood && has_syn_flood(view); };
-  if (!prober.start_cookie_requests()) return;
+  const bool has_requests = prober.start_cookie_requests();
   const FleetView* view = poll_nodes(0);
-  const int64_t timeout_ms = view->monotonic_ms + kDeliveryTimeoutMs;
-  std::set<size_t> reached_indexes;
-  do {
-    if (is_urgent(*view)) return;
-    view = poll_nodes(kProbePollIntervalMs);
-  } while (!update_reached_servers(*view, reached_indexes) && view->monotonic_ms < timeout_ms);
-  const int64_t end_ms = view->monotonic_ms + (reached_indexes.empty() ? 0 : wait_ms);
-  while (view->monotonic_ms < end_ms && !is_urgent(*view)) view = poll_nodes(kProbePollIntervalMs);
+  if (has_requests) {
+    const int64_t timeout_ms = view->monotonic_ms + kDeliveryTimeoutMs;
+    std::set<size_t> reached_indexes;
+    do {
+      if (is_urgent(*view)) return;
+      view = poll_nodes(kProbePollIntervalMs);
+    } while (!update_reached_servers(*view, reached_indexes) && view->monotonic_ms < timeout_ms);
+    const int64_t end_ms = view->monotonic_ms + (reached_indexes.empty() ? 0 : wait_ms);
+    while (view->monotonic_ms < end_ms && !is_urgent(*view)) view = poll_nodes(kProbePollIntervalMs);
+  }
+  // Computed once, so that the wait is bounded whatever the clocks do.
+  const int64_t slot_wait_ms = get_slot_wait_ms(*view);
+  const int64_t common_slot_ms = view->monotonic_ms + slot_wait_ms;
+  const auto must_wait = [&] {
+    return view->monotonic_ms < common_slot_ms && !is_urgent(*view) && !has_unready_filter(*view);
+  };
+  if (must_wait())
+    log_info("the nodes' clocks differ; waiting {} ms until all are in one slot", slot_wait_ms);
+  while (must_wait()) view = poll_nodes(kProbePollIntervalMs);
 }
 
 }  // namespace syntick

@@ -16,7 +16,8 @@ bool has_syn_flood(const FleetView& view);
 bool has_answering_filter(const FleetView& view);
 
 // Starts the requests of `prober`, which last until its stop_cookie_requests(). Returns `wait_ms` after they
-// have reached the servers. Does not wait if they reach none, or under a SYN flood if `yields_to_flood`.
+// have reached any servers, and then only once all nodes are in one slot, or a filter is unready. Does not
+// wait under a SYN flood if `yields_to_flood`.
 void request_cookies(Prober& prober, FleetPoller& poller, const Keyring& master, int64_t wait_ms,
                      bool yields_to_flood);
 

@@ -214,6 +214,7 @@ def test_change_of_the_slot(relayed_testbed):
 @parametrize_trigger("has_skew", SequenceMismatchError, "the filter is still in the previous slot")
 @pytest.mark.parametrize("mode, key_options", [("always", ("--validity-s", 4, "--max-clock-skew-s", 5))])
 def test_removal_just_after_the_servers_slot_has_changed(relayed_testbed, tmp_path, has_skew):
+    """By hand, or by a failure. `remove` would wait."""
     clock = FakeClock(tmp_path / "clock")
     clock.set_offset(-4.8 if has_skew else 0)
     relayed_testbed.start_application()
