@@ -10,6 +10,8 @@
   instant before the announcement, while the router removes the server.
 - **Open.** A client that waits for a greeting hangs if its completion meets a suspension, as with the router's. Its ACK looks like that of a client that is about to
   send a request. A reset at once would fail those too, and a later reset or opening would enter their sessions on another server.
-  By reading, a completion is still held if the process was paused or down from its arrival until the announcement. There was no time for that case.
+  Not built: after the announcement the server could send such a client a keepalive. Its answer is a completion again, which goes to whichever server now has
+  the flow, and is harmless to a session. No server can do that for a suspension on the router.
+- **A process that was paused or down** from the completion's arrival until the announcement [still opened it](bug-suspension-outlasts-daemon.md).
 - **Tests.** `test_a_completion_from_before_the_announcement_opens_no_connection`, and the expected failure
   `test_a_booted_server_accepts_a_client_that_waits_for_a_greeting`.

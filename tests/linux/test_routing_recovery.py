@@ -4,6 +4,7 @@ import collections
 import contextlib
 import runpy
 import select
+import signal
 import socket
 import time
 import types
@@ -228,19 +229,33 @@ def test_an_activation_age_from_before_the_boot_does_not_end_the_wait_for_the_ke
     assert runpy.run_path(str(SERVICE_ROUTE))["has_current_keyring"](status) == is_current
 
 
-@pytest.fixture
-def unannounced_listener(network, launcher, server, keyring_path):
-    """Of a ready server that has just booted behind a filter."""
+def start_server_daemon(launcher, server, keyring_path):
     admin_endpoint = f"127.0.0.1:{DEFAULT_ADMIN_PORT}"
+    daemon = launcher.start_process("syntick", server, *make_daemon_command(
+        SYNTICK, "server", NODE_INTERFACE, keyring_path, SERVICES, admin_endpoint=admin_endpoint))
+    launcher.wait_until_ready(server, admin_endpoint)
+    return daemon
+
+
+@pytest.fixture
+def booted_listener(network, launcher, server, keyring_path):
     run_boot_units(server)
     insert_filter(network, launcher, keyring_path)
     with server.enter():
         listener = socket.create_server(("", SERVICE_PORT), family=socket.AF_INET6, dualstack_ipv6=True)
     with listener:
-        launcher.start_process("syntick", server, *make_daemon_command(
-            SYNTICK, "server", NODE_INTERFACE, keyring_path, SERVICES, admin_endpoint=admin_endpoint))
-        launcher.wait_until_ready(server, admin_endpoint)
         yield listener
+
+
+@pytest.fixture
+def unannounced_daemon(launcher, server, keyring_path, booted_listener):
+    return start_server_daemon(launcher, server, keyring_path)
+
+
+@pytest.fixture
+def unannounced_listener(booted_listener, unannounced_daemon):
+    """Of a ready server that has just booted behind a filter."""
+    return booted_listener
 
 
 def test_a_completion_from_before_the_announcement_opens_no_connection(network, server, unannounced_listener):
@@ -256,6 +271,34 @@ def test_a_completion_from_before_the_announcement_opens_no_connection(network, 
         assert time.monotonic() < deadline, "a valid cookie must end the wait for the keyring"
         network.router.run_ip(*(f"route replace blackhole {address}" for address in SERVICE_ADDRESSES))
         server.run_command(SERVICE_ROUTE, "announce")
+        assert not select.select([unannounced_listener], [], [], 3)[0]
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL])
+def test_a_daemon_that_was_down_across_the_announcement_opens_no_earlier_completion(
+        network, launcher, server, keyring_path, tmp_path, unannounced_daemon, unannounced_listener,
+        signal_number):
+    def read_ruleset():
+        return server.run_command("nft", "list ruleset")
+
+    (config_path := tmp_path / "server.toml").write_text(f'service = "{SERVICES[0]}"\n')
+    if signal_number == signal.SIGSTOP:
+        unannounced_daemon.send_signal(signal.SIGSTOP)
+    else:
+        launcher.kill_process(unannounced_daemon)
+    with contextlib.ExitStack() as stack:
+        for address in SERVICE_ADDRESSES:
+            stack.enter_context(open_connection(network.workstation.namespace, (address, SERVICE_PORT)))
+        wait_until(lambda: "elements = { tcp" in read_ruleset(), "a dropped completion")
+        network.router.run_ip(*(f"route replace blackhole {address}" for address in SERVICE_ADDRESSES))
+        launcher.start_process("route", server, SERVICE_ROUTE, "watch", "127.0.0.1", DEFAULT_ADMIN_PORT,
+                               "--keyring-timeout", 0, "--config", config_path)
+        wait_until(lambda: "recent_drops" not in read_ruleset(), "the end of the suspension")
+        if signal_number == signal.SIGSTOP:
+            unannounced_daemon.send_signal(signal.SIGCONT)
+        else:
+            start_server_daemon(launcher, server, keyring_path)
+        wait_until(lambda: "syntick_unannounced" not in read_ruleset(), "the deletion of the table")
         assert not select.select([unannounced_listener], [], [], 3)[0]
 
 
