@@ -7,4 +7,7 @@
   back to such a clock.
 - **Cost.** A clock that is behind when `retire` arrives, is corrected, and is behind again after the expiry gives the same readings. That node accepts the key
   again, but no longer than if it had never been corrected.
+- **No fix is possible for both.** One clock is right, steps forward past the expiry and returns. The other is behind, is corrected and falls behind again. If `retire` comes late
+  by the same amount, the keyring and every reading of both clocks are equal, but the first node must accept the key and the second must refuse it. Only another source of time could tell.
+  `test_expired_key_stays_invalid_when_the_clock_falls_behind` is an expected failure.
 - **Tests.** `KeyringState.ClockThatRunsPastTheExpiryAfterAStepOnlySuspendsTheKey`. The simulation's checker no longer excuses every stepped clock, or a restart.

@@ -94,3 +94,26 @@ def test_old_key_survives_a_brief_clock_step(tmp_path, nodes, passes_expiry):
         wait_until(lambda: server.get_status()["clock"]["step_count"] >= step_count, "the clock step")
         wait_until(lambda: fleet.is_cookie_accepted(server, server), "slot keys for the new time")
     check_promise(fleet.is_cookie_accepted(old_filter, server), "the old key ended before its expiry")
+
+
+@parametrize_trigger("starts_behind", BrokenPromiseError, "a brief step forward gives the same readings")
+def test_expired_key_stays_invalid_when_the_clock_falls_behind(tmp_path, nodes, starts_behind):
+    def step_clock(offset_s):
+        step_count = server.get_status()["clock"]["step_count"]
+        clock.set_offset(offset_s)
+        wait_until(lambda: server.get_status()["clock"]["step_count"] > step_count, "the clock step")
+        wait_until(lambda: fleet.is_cookie_accepted(server, server), "slot keys for the new time")
+
+    fleet = Fleet(tmp_path, nodes, ("--validity-s", 3600))
+    clock = FakeClock(tmp_path / "clock", -1000 * starts_behind)
+    old_filter = nodes.start_filter(keyring=shutil.copy(fleet.master_path, tmp_path / "old.toml"),
+                                    environment=clock.environment)
+    rotation_time_ms = round(1000 * (time.time() - 3700))  # the old key expired 100 s ago
+    for arguments in (["stage"], ["activate"], ["retire", "--rotation-time-ms", rotation_time_ms]):
+        run_syntick("keys", *arguments, "--keyring", fleet.master_path)
+    server = fleet.start_node("server1", environment=clock.environment)
+    if starts_behind:
+        step_clock(0)
+    assert not fleet.is_cookie_accepted(old_filter, server)
+    step_clock(-1000)
+    check_promise(not fleet.is_cookie_accepted(old_filter, server), "the expired key is valid again")

@@ -19,7 +19,7 @@ from support.echo_fleet import run_in_namespace
 from support.filter_tier import FilterTier
 from support.foreign_programs import TCX_EGRESS, list_tcx_programs
 from support.kernel_host import INTERFACE, SELF_TEST_ADDRESSES, SERVICES, check_echo
-from support.known_issues import parametrize_trigger
+from support.known_issues import BrokenPromiseError, parametrize_trigger
 from support.linux_clients import FIRST_CLIENT_PORT, RESET_ON_CLOSE, close_silently, run_clients
 from support.packet_relay import DROP
 from support.processes import run_syntick
@@ -342,9 +342,8 @@ def test_replayed_completion_leaves_the_entry_of_a_later_session(create_testbed)
     assert testbed.node.get_counters()["steering"]["syn_submitted"] == submitted_count
 
 
-@pytest.mark.parametrize("is_reset_lost", [False, True])
-@pytest.mark.parametrize("ruleset", ["queue_except_syn", "queue_all", "strict"])
-def test_delayed_completion_ends_no_later_session(create_testbed, ruleset, is_reset_lost):
+def abort_handshakes(testbed, is_reset_lost):
+    """Insert the filter, and return the completions, which have not reached the server."""
     def withhold_completion(segment):
         if not (segment.is_to_server and segment.is_bare_ack):
             return 0
@@ -358,13 +357,20 @@ def test_delayed_completion_ends_no_later_session(create_testbed, ruleset, is_re
                 close_silently(client)
         wait_until(lambda: port in completions, "the withheld completion")
 
-    testbed = publish_port(create_testbed(round_trip_s=0))
-    add_forward_rules(testbed, "ct state invalid drop")
     testbed.insert_filter()
     completions = {}
     testbed.relay.rule = withhold_completion
     run_clients(abort_handshake)
     testbed.relay.rule = lambda _: 0
+    return list(completions.values())
+
+
+@pytest.mark.parametrize("is_reset_lost", [False, True])
+@pytest.mark.parametrize("ruleset", ["queue_except_syn", "queue_all", "strict"])
+def test_delayed_completion_ends_no_later_session(create_testbed, ruleset, is_reset_lost):
+    testbed = publish_port(create_testbed(round_trip_s=0))
+    add_forward_rules(testbed, "ct state invalid drop")
+    completions = abort_handshakes(testbed, is_reset_lost)
     clients = run_clients(functools.partial(open_session, testbed))
     with contextlib.ExitStack() as stack:
         if ruleset == "strict":
@@ -373,7 +379,7 @@ def test_delayed_completion_ends_no_later_session(create_testbed, ruleset, is_re
             stack.enter_context(queue_client_packets(testbed, chain="FORWARD",
                                                      match="" if ruleset == "queue_all" else "! --syn"))
         time.sleep(0.3)  # until the sessions' delayed ACKs have passed
-        for completion in completions.values():
+        for completion in completions:
             testbed.relay.deliver_segment(completion)
         time.sleep(4)  # until the container's server has probed the sessions
         try:
@@ -382,6 +388,29 @@ def test_delayed_completion_ends_no_later_session(create_testbed, ruleset, is_re
                 check_echo(client)
         except (ConnectionError, TimeoutError) as error:
             pytest.fail(f"a session has ended: {error!r}")
+
+
+@parametrize_trigger("is_duplicated", BrokenPromiseError, "the second copy counts as the answer to a probe")
+def test_delayed_completion_ends_no_later_session_without_the_process(create_testbed, is_duplicated):
+    testbed = publish_port(create_testbed(round_trip_s=0))
+    completions = abort_handshakes(testbed, is_reset_lost=True)
+    clients = run_clients(functools.partial(open_session, testbed))
+    add_forward_rules(testbed, "ct state invalid drop", REQUIRE_SYN)
+    testbed.node.stop(signal.SIGKILL)
+    time.sleep(1.1)  # until its last heartbeat has expired
+    testbed.relay.rule = lambda segment: 0 if segment.is_to_server else 0.5  # the copies precede any answer
+    for completion in completions:
+        for _ in range(1 + is_duplicated):
+            testbed.relay.deliver_segment(completion)
+            time.sleep(0.005)
+    time.sleep(2)
+    testbed.relay.rule = lambda _: 0
+    try:
+        for client in clients:
+            client.settimeout(5)
+            check_echo(client)
+    except (ConnectionError, TimeoutError) as error:
+        raise BrokenPromiseError("a session has ended") from error
 
 
 @pytest.mark.parametrize("exempts_self_test", [False, pytest.param(True, marks=pytest.mark.xfail(
