@@ -6,7 +6,7 @@ A model tester of the routing files found it. `drain` and `withdraw` counted no 
 
 **Fix.** The count includes the connections that conntrack has translated from a service address, and the rule precedes NAT.
 
-**Cost.** Each count dumps the conntrack table, once per second during a drain.
+**Cost.** Each count dumps the conntrack table, once per second during a drain that has [no other session](bug-drain-stalls-cpu.md).
 
 **Test.** `test_drain_and_withdraw_see_redirected_sessions` in tests/linux/test_routing_recovery.py.
 

@@ -229,6 +229,29 @@ def test_an_activation_age_from_before_the_boot_does_not_end_the_wait_for_the_ke
     assert runpy.run_path(str(SERVICE_ROUTE))["has_current_keyring"](status) == is_current
 
 
+def test_a_drain_does_not_poll_the_conntrack_table_while_a_session_has_a_socket(network, server):
+    drain_server = runpy.run_path(str(SERVICE_ROUTE))["drain_server"]
+    dump_count = poll_count = 0
+
+    def dump_conntrack():
+        nonlocal dump_count
+        dump_count += 1
+        return []
+
+    def reconcile_drain():
+        nonlocal poll_count
+        poll_count += 1
+        return poll_count <= 3
+
+    drain_server.__globals__.update(dump_conntrack=dump_conntrack, reconcile_drain=reconcile_drain,
+                                    POLL_INTERVAL_S=0)
+    service = (SERVICE_ADDRESSES[0], SERVICE_PORT)
+    with server.enter(), socket.create_server(service), socket.create_connection(service):
+        with pytest.raises(SystemExit, match="cancelled"):
+            drain_server()
+    assert dump_count == 1, "only the first log line needs the number of sessions"
+
+
 def start_server_daemon(launcher, server, keyring_path):
     admin_endpoint = f"127.0.0.1:{DEFAULT_ADMIN_PORT}"
     daemon = launcher.start_process("syntick", server, *make_daemon_command(
