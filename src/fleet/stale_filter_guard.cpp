@@ -23,6 +23,18 @@ std::vector<InventoryNode> list_guarded_nodes(const Inventory& inventory) {
   return nodes;
 }
 
+// Since the first server activated the new key. Empty if none has it.
+std::optional<int64_t> find_key_age_ms(std::span<const NodeStatus> statuses) {
+  std::optional<int64_t> max_age_ms;
+  for (const NodeStatus& status : statuses) {
+    const NodeReport& report = status.report;
+    if (status.node.is_filter || !report.is_authenticated()) continue;
+    const int64_t age_ms = report.keyring.activation_age_ms + get_unix_time_ms() - report.reply_time_ms;
+    max_age_ms = std::max(max_age_ms.value_or(age_ms), age_ms);
+  }
+  return max_age_ms;
+}
+
 }  // namespace
 
 StaleFilterGuard::StaleFilterGuard(const Inventory& inventory, Keyring master,
@@ -34,15 +46,18 @@ StaleFilterGuard::StaleFilterGuard(const Inventory& inventory, Keyring master,
 
 void StaleFilterGuard::check_filters(bool is_final) {
   if (!is_final && get_monotonic_ms() < next_poll_ms_) return;
-  const std::vector<NodeStatus> statuses = fetch_statuses(
-      nodes_, derive_status_keys(master_), is_final ? kStatusTimeoutMs : kGuardStatusTimeoutMs);
+  // The caller's own poll would also wait for the silent filter, and so delay its ejection.
+  if (const std::optional<int64_t> remaining_ms = poll_filters(is_final, kGuardStatusTimeoutMs))
+    poll_filters(is_final, std::max(*remaining_ms, kGuardStatusTimeoutMs));
+}
+
+std::optional<int64_t> StaleFilterGuard::poll_filters(bool is_final, long timeout_ms) {
+  const std::vector<NodeStatus> statuses =
+      fetch_statuses(nodes_, derive_status_keys(master_), is_final ? kStatusTimeoutMs : timeout_ms);
   next_poll_ms_ = get_monotonic_ms() + kGuardPollIntervalMs;
-  const bool is_overdue = std::ranges::any_of(statuses, [&](const NodeStatus& status) {
-    const NodeReport& report = status.report;
-    const int64_t key_age_ms = report.keyring.activation_age_ms + get_unix_time_ms() - report.reply_time_ms;
-    return !status.node.is_filter && report.is_authenticated() &&
-           (is_final || key_age_ms >= kSourceRereadTimeMs);
-  });
+  const std::optional<int64_t> key_age_ms = find_key_age_ms(statuses);
+  const bool is_overdue = key_age_ms && (is_final || *key_age_ms >= kSourceRereadTimeMs);
+  std::optional<int64_t> remaining_ms;
   std::vector<InventoryNode> filters;
   std::vector<NodeProblem> problems;
   for (const NodeStatus& status : statuses) {
@@ -53,9 +68,11 @@ void StaleFilterGuard::check_filters(bool is_final) {
     } else if (is_overdue || status.is_connection_refused) {  // without a process, it cannot get the key
       filters.push_back(status.node);
       problems.push_back({status.node.name, *problem});
+    } else if (key_age_ms && !status.has_reply()) {
+      remaining_ms = kSourceRereadTimeMs - *key_age_ms;
     }
   }
-  if (filters.empty()) return;
+  if (filters.empty()) return remaining_ms;
   try {
     eject_filters(filters, problems);
     for (const InventoryNode& filter : filters) handled_names_.insert(filter.name);
@@ -63,6 +80,7 @@ void StaleFilterGuard::check_filters(bool is_final) {
     log_warning("cannot take {} out of the path: {}", fmt::join(get_node_names(filters), ", "), error.what());
     next_poll_ms_ += kEjectionRetryIntervalMs;
   }
+  return std::nullopt;
 }
 
 bool StaleFilterGuard::has_pending_filter() const {

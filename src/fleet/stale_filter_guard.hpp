@@ -2,6 +2,7 @@
 // servers have it: the servers would refuse all of its cookies. A silent filter may issue them too.
 #pragma once
 
+#include <optional>
 #include <set>
 
 #include "fleet/node_report.hpp"
@@ -20,6 +21,8 @@ class StaleFilterGuard {
   bool has_pending_filter() const;
 
  private:
+  // Returns the time until a silent filter is overdue.
+  std::optional<int64_t> poll_filters(bool is_final, long timeout_ms);
   void eject_filters(const std::vector<InventoryNode>& filters, const std::vector<NodeProblem>& problems);
 
   Routes routes_;
