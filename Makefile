@@ -98,7 +98,7 @@ test-exclusive: build-tests
 # shares no core with the others.
 test-audit: build-tests build-previous
 	$(PYTEST) --numprocesses 2 -rA tests/audit/test_promises.py
-	$(PYTEST) --numprocesses $(shell expr $(JOBS) / 2 + 1) --maxprocesses 8 -rA tests/audit \
+	$(PYTEST) --numprocesses $(shell expr $(JOBS) / 2 + 1) --maxprocesses 8 -rA -m slow tests/audit \
 	  --ignore tests/audit/test_promises.py
 
 # Downloads QEMU and the kernels once, into $SYNTICK_GUEST_CACHE or .cache/guests. CI=true fails on a skip.

@@ -22,9 +22,9 @@ from linux.router import EXAMPLE_DIRECTORY, Router
 
 from audit.deployments import FILTER, MAX_FLOOD_DURATION_S, SERVERS, make_audit_flood_plan, start_frame_flood
 from audit.players import BANNED_ADDRESSES, ROUTER_ADDRESS
-from audit.scheduling import CLIENT_NICENESS, raise_priority
+from audit.scheduling import CLIENT_NICENESS, COMMAND_CPUS, TRAFFIC_CPUS, use_cpus
 from support.daemons import write_config
-from support.packet_relay import PacketRelay
+from support.packet_relay import open_tun_devices
 from support.processes import run_command
 
 # Linux never announces this scale here, so a client can tell a cookie from Linux's own handshake.
@@ -75,16 +75,18 @@ class BgpFleet(Testbed):
 
     def create_hosts(self):
         """Start every BIRD and the applications."""
+        self.enter_context(use_cpus(COMMAND_CPUS))
         self.network = self.enter_context(Network(len(SERVERS)))
         self._delay_clients()
         self.network.router.run_command("nft", FORGED_SYN_COUNTER)
         self._replace_link(ROUTER, "routing", self._initial_version.routing_directory)
         self.router = Router(self.network.router, self.launcher, self.directory,
                              self._get_link(ROUTER, "routing"))
-        self.router.start_bird()
-        self.filter = Node(FILTER, "filter", self.network.filter, self.launcher, self.directory)
-        self.servers = [Node(name, "server", host, self.launcher, self.directory)
-                        for name, host in zip(SERVERS, self.network.servers)]
+        with use_cpus(TRAFFIC_CPUS):
+            self.router.start_bird()
+            self.filter = Node(FILTER, "filter", self.network.filter, self.launcher, self.directory)
+            self.servers = [Node(name, "server", host, self.launcher, self.directory)
+                            for name, host in zip(SERVERS, self.network.servers)]
         self.nodes = [self.filter, *self.servers] if self.has_syntick else []
         for node in (self.filter, *self.servers):
             self.install_package(node.name, self._initial_version)
@@ -121,7 +123,13 @@ class BgpFleet(Testbed):
         if is_pulsed:
             plan["flood"][:1] = [plan["flood"][0] | {"interval_s": [start_s, start_s + PULSE_DURATION_S]}
                                  for start_s in range(0, MAX_FLOOD_DURATION_S // 2, PULSE_PERIOD_S)]
-        return self.enter_context(start_frame_flood(self.network, plan))
+        with use_cpus(TRAFFIC_CPUS):
+            return self.enter_context(start_frame_flood(self.network, plan))
+
+    def start_module(self, name, namespace, module, *arguments, **options):
+        """Start a Python module that sends, relays or answers the players' traffic."""
+        with use_cpus(TRAFFIC_CPUS):
+            return self.launcher.start_process(name, namespace, *PYTHON_MODULE, module, *arguments, **options)
 
     def count_forged_syns_to_servers(self):
         output = self.network.router.run_command("nft", "--json", "list counter inet audit forged_syns")
@@ -177,10 +185,14 @@ class BgpFleet(Testbed):
             defaults |= self._filter_options
         write_config(node.directory / f"{node.role}.toml", **defaults | options)
 
+    def start_bird(self, node):
+        with use_cpus(TRAFFIC_CPUS):
+            node.start_bird()
+
     def start_application(self, server):
         self.run_on_node(server, "configure-server")
-        server.application = server.start_process("application", *PYTHON_MODULE, "audit.application",
-                                                  server.name)
+        server.application = self.start_module(f"{server.name}-application", server.host.namespace,
+                                               "audit.application", server.name)
 
     def start_route_watcher(self, server):
         self.write_config(server)
@@ -230,8 +242,10 @@ class BgpFleet(Testbed):
     def _delay_clients(self):
         """With a round trip, handshakes are in flight at every operation."""
         clients, router = self.network.clients.namespace, self.network.router
-        with raise_priority():
-            self.enter_context(PacketRelay(clients, router, "access", ROUND_TRIP_TIME_S))
+        with open_tun_devices(clients, router, "access") as descriptors:
+            self.delay_line = self.start_module("delay-line", None, "audit.delay_line", ROUND_TRIP_TIME_S,
+                                                *descriptors, uses_pipes=True, pass_fds=descriptors)
+        assert self.delay_line.stdout.readline(), self.delay_line.read_log()
         router.add_addresses("access", ROUTER_ADDRESS)
         clients.add_addresses("access", *CLIENT_ADDRESSES, *BANNED_ADDRESSES)
         clients.run_ip(*(f"route add {service} dev access src {client}"

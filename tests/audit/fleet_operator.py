@@ -7,8 +7,6 @@ import time
 
 from harness.waiting import TIMEOUT_S
 
-from audit.bgp_fleet import PYTHON_MODULE
-
 FAULT_DURATION_S = 1.5
 SETTLE_TIME_S = 1
 # A drain also waits for the flood's half-open sockets, which last for 63 s.
@@ -30,9 +28,8 @@ class Operator:
         players_path = fleet.directory / "players.jsonl"
         with record.add_entry("generators", flood_share=1) as generators:
             flood = flood_shape and fleet.start_flood(flood_shape == "pulsed")
-            self._players = fleet.launcher.start_process("players", fleet.network.clients.namespace,
-                                                         *PYTHON_MODULE, "audit.players", players_path,
-                                                         record.start_time)
+            self._players = fleet.start_module("players", fleet.network.clients.namespace, "audit.players",
+                                               players_path, record.start_time)
             self._apply_operation(time.sleep, 2)
             yield
             self._apply_operation(time.sleep, 2)
@@ -100,9 +97,10 @@ class Operator:
         self.start_daemon(node)
 
     def insert_filter(self):
-        output = self._fleet.run_command("insert").stdout
+        result = self._fleet.run_command("insert", expected_code=None)
+        assert result.returncode == 0, " ".join((result.stdout + result.stderr).splitlines())
         self._is_inserted = True
-        return {"output": output}
+        return {"output": result.stdout}
 
     def remove_filter(self):
         """`watch` is running, and must not restore the filter."""

@@ -90,13 +90,11 @@ class Players:
 
     async def _measure_delays(self):
         """The router resets each heartbeat, so the interval includes the delays of the clients' own link."""
-        with self._record.add_entry("heartbeat", max_interval_s=0) as entry:
-            while not self._is_stopping:
-                start_s = self._record.get_time_s()
+        while not self._is_stopping:
+            with self._record.add_entry("heartbeat"):
                 with contextlib.suppress(ConnectionRefusedError):
                     await asyncio.open_connection(ROUTER_ADDRESS, PORTS[0])
                 await asyncio.sleep(HEARTBEAT_INTERVAL_S)
-                entry.max_interval_s = max(entry.max_interval_s, self._record.get_time_s() - start_s)
 
     async def _start_attempts(self, kind, rate):
         time_s = self._record.get_time_s()
@@ -132,12 +130,12 @@ class Players:
                 self._failed_session_count = max(self._failed_session_count - 1, 0)
                 await self._run_session(connection, index, entry.server, entry.start_s)
 
-    async def _run_session(self, connection, index, server, start_s):
+    async def _run_session(self, connection, index, server, previous_start_s):
         await asyncio.sleep(MESSAGE_INTERVAL_S)
         while not (self._is_stopping or (self._is_draining and server == DRAINED_SERVER)):
             lost_count = count_lost_segments(connection)
-            with self._record.add_entry("message", session=index, session_start_s=start_s, server=server,
-                                        received=None, error=None) as entry:
+            with self._record.add_entry("message", session=index, previous_start_s=previous_start_s,
+                                        server=server, received=None, error=None) as entry:
                 try:
                     async with asyncio.timeout(RESPONSE_TIMEOUT_S):
                         await send_message(connection, entry, random.randint(1, MAX_MESSAGE_SIZE))
@@ -146,6 +144,7 @@ class Players:
                     entry.error, entry.lost_count = type(error).__name__, 0
                     self._failed_session_count += 1
                     return
+            previous_start_s = entry.start_s
             await asyncio.sleep(MESSAGE_INTERVAL_S)
             entry.lost_count = count_lost_segments(connection) - lost_count
 

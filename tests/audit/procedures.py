@@ -204,7 +204,7 @@ class Procedures(Operator):
             f"route get {SERVICE_ADDRESSES[0]} from {CLIENT_ADDRESSES[0]} iif filters "
             f"ipproto tcp sport {port}" for port in range(1, 25_000)))
         with fleet.cut_ssh(server):
-            server.start_bird()
+            fleet.start_bird(server)
             fleet.start_application(server)
             fleet.start_route_watcher(server)
             time.sleep(2 * FAULT_DURATION_S)
@@ -237,7 +237,7 @@ class Procedures(Operator):
             fleet.launcher.stop_process(process)
         fleet.run_on_node(node, "syntick", "filter", "detach", "--interface", NODE_INTERFACE)
         fleet.get_keyring_path(node).unlink()
-        node.start_bird()
+        fleet.start_bird(node)
         self.start_daemon(node)
         wait_until(lambda: fleet.router.count_bgp_sessions() == len(fleet.nodes), "every BGP session is up")
 

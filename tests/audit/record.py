@@ -43,11 +43,11 @@ class Record:
 
 def run_checks(checks, *records):
     """Print the result of every check, and then fail if any has failed."""
-    failed_names = []
+    failures = []
     for check in checks:
         try:
             print(f"{check.__name__}: {check(*records)}")
         except AssertionError as error:
             print(f"{check.__name__}: FAILED: {error}")
-            failed_names.append(check.__name__)
-    assert not failed_names, f"failed checks: {failed_names}"
+            failures.append(f"{check.__name__}: {error}")
+    assert not failures, "; ".join(failures)

@@ -5,6 +5,23 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 
 CLIENT_NICENESS = -10
+# Without kernel preemption, no priority helps on a CPU that dumps the conntrack table or creates a large BPF
+# map (journal/bug-audit-clients-stall.md). The load, the applications and BIRD therefore have CPUs on which
+# no fleet runs a daemon of syntick or a command.
+ALL_CPUS = sorted(os.sched_getaffinity(0))
+TRAFFIC_CPUS = ALL_CPUS[len(ALL_CPUS) // 2:]
+COMMAND_CPUS = ALL_CPUS[:len(ALL_CPUS) // 2] or ALL_CPUS
+
+
+@contextlib.contextmanager
+def use_cpus(cpus):
+    """Confine the calling thread to `cpus`. The processes that it starts stay there."""
+    old_cpus = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, cpus)
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, old_cpus)
 
 
 @contextlib.contextmanager

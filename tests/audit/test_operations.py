@@ -12,13 +12,15 @@ from audit.deployments import FILTER, SERVERS
 from audit.operations import Operations
 from audit.players import DRAINED_SERVER, INITIAL_SESSION_COUNT
 from audit.record import Record, run_checks
-from audit.socket_clients import MESSAGE_INTERVAL_S
 from audit.test_promises import DEADLINE_S, MIN_FLOOD_SHARE
 
 pytestmark = [pytest.mark.slow, pytest.mark.root]
 
 # Linux's minimum retransmission timeout.
 MAX_HEARTBEAT_INTERVAL_S = 0.2
+# Of one operation. The rest then still includes most of its fault.
+MAX_GAP_SHARE = 1 / 3
+EXEMPTING_KINDS = ("rehash", "harmful_filter", "key_mismatch", "stall", "ban", "expired_lease")
 # A client whose connect() returned this long before a fault may still have its completion in flight.
 FLIGHT_TIME_S = 5 * ROUND_TRIP_TIME_S
 LINK_CUTS = ("cut_filter_link", "cut_server_link")
@@ -59,11 +61,11 @@ def assert_none(record, entries, description):
         raise AssertionError(f"{len(entries)} {description}: {dict(counts)}; the first: {entries[0]}")
 
 
-def is_rehashed(record, entry, connection_start_s):
-    """Return whether the router moved flows during the connection, which was reset at its next segment."""
+def is_rehashed(record, entry):
+    """Return whether the router moved flows during the connection, which was reset at its next exchange."""
+    start_s = entry.previous_start_s if entry.kind == "message" else entry.start_s
     return entry.error == "ConnectionResetError" and any(
-        connection_start_s <= rehash.end_s and rehash.start_s <= entry.end_s
-        and entry.start_s <= rehash.end_s + 2 * MESSAGE_INTERVAL_S + FLIGHT_TIME_S
+        start_s <= rehash.end_s and rehash.start_s <= entry.end_s
         for rehash in record.select_entries("rehash"))
 
 
@@ -76,7 +78,7 @@ def is_exempt(record, attempt):
             drain for drain in select_operations(record, "drain_server")
             if [attempt.address, attempt.client_port, attempt.port] in drain.flows]):
         return True
-    if is_rehashed(record, attempt, attempt.start_s):
+    if is_rehashed(record, attempt):
         return True
     if not has_cookie(attempt):
         return False
@@ -86,15 +88,46 @@ def is_exempt(record, attempt):
     return is_during(attempt, record.select_entries("harmful_filter") + record.select_entries("key_mismatch"))
 
 
+def measure_overlap_s(gaps, start_s, end_s):
+    return sum(max(min(gap.end_s, end_s) - max(gap.start_s, start_s), 0) for gap in gaps)
+
+
+def find_harmful_gaps(record):
+    """Return what the gaps between heartbeats may have hidden. Any other gap only makes connections late."""
+    heartbeats = record.select_entries("heartbeat")
+    gaps = [entry for entry in heartbeats if entry.end_s - entry.start_s > MAX_HEARTBEAT_INTERVAL_S]
+    start_s, end_s = heartbeats[0].start_s, heartbeats[-1].end_s
+    problems = []
+    if measure_overlap_s(gaps, start_s, end_s) > (1 - MIN_FLOOD_SHARE) * (end_s - start_s):
+        problems.append("too much of the run")
+    for operation in record.select_entries("operation"):
+        duration_s = operation.end_s - operation.start_s
+        if measure_overlap_s(gaps, operation.start_s, operation.end_s) > MAX_GAP_SHARE * duration_s:
+            problems.append(f"too much of {operation.name}")
+    # A late timestamp could move a failure into an exemption, or an admission out of a ban.
+    for interval in select_operations(record, *LINK_CUTS) + [
+            entry for kind in EXEMPTING_KINDS for entry in record.select_entries(kind)]:
+        if any(measure_overlap_s(gaps, time_s - FLIGHT_TIME_S, time_s + FLIGHT_TIME_S)
+               for time_s in (interval.start_s, interval.end_s)):
+            problems.append(f"a boundary of {getattr(interval, 'name', interval.kind)}")
+    # check_emergency_rotations measures the time from the first failed attempt to the last.
+    if any(measure_overlap_s(gaps, entry.start_s, entry.end_s)
+           for entry in record.select_entries("key_mismatch", node=FILTER)):
+        problems.append("a filter's key_mismatch")
+    return problems
+
+
 def check_validity(record):
-    stall_s = record.select_entries("heartbeat")[0].max_interval_s
+    interval_s = max(entry.end_s - entry.start_s for entry in record.select_entries("heartbeat"))
+    gap_problems = find_harmful_gaps(record)
     flood_share = record.select_entries("generators")[0].flood_share
     operations = [entry for entry in record.select_entries("operation") if entry.name not in LINK_CUTS]
     drop_count = sum(operation.drop_count for operation in operations)
     bfd_failure_count = sum(operation.bfd_failure_count for operation in operations)
-    summary = (f"heartbeats at most {stall_s:.3f} s apart, {flood_share:.2%} of the flood sent; on intact "
-               f"links {drop_count} frames dropped and {bfd_failure_count} BFD failures")
-    if stall_s > MAX_HEARTBEAT_INTERVAL_S or flood_share < MIN_FLOOD_SHARE or drop_count or bfd_failure_count:
+    summary = (f"heartbeats at most {interval_s:.3f} s apart, {flood_share:.2%} of the flood sent; on intact "
+               f"links {drop_count} frames dropped and {bfd_failure_count} BFD failures"
+               + "".join(f"; gaps cover {problem}" for problem in gap_problems))
+    if gap_problems or flood_share < MIN_FLOOD_SHARE or drop_count or bfd_failure_count:
         pytest.fail(f"INVALID run, without a verdict on any promise: {summary}", pytrace=False)
     return summary
 
@@ -103,7 +136,7 @@ def check_sessions(record):
     """P2 and P7: no fault or command ends a session or alters a byte."""
     messages = record.select_entries("message")
     assert_none(record, [message for message in messages if not is_served(message)
-                         and not is_rehashed(record, message, message.session_start_s)], "messages failed")
+                         and not is_rehashed(record, message)], "messages failed")
     session_count = len({message.session for message in messages})
     assert session_count > INITIAL_SESSION_COUNT
     slowest_s = max(message.end_s - message.start_s for message in messages)
@@ -130,7 +163,7 @@ def check_attempts(record):
     assert_none(record, [attempt for attempt in failures if not is_exempt(record, attempt)], "failed")
     counts = collections.Counter(record.select_entries("deliveries")[0].request_ids)
     assert_none(record, [attempt for attempt in attempts if counts[attempt.request_id] not in (
-        (0, 1) if is_rehashed(record, attempt, attempt.start_s) else (is_served(attempt),))],
+        (0, 1) if is_rehashed(record, attempt) else (is_served(attempt),))],
         "requests with a wrong delivery count")
     errors = collections.Counter(attempt.error for attempt in failures)
     return (f"{len(attempts) - len(failures)} of {len(attempts)} served once, "

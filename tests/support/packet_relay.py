@@ -59,17 +59,32 @@ def parse_segment(packet, is_to_server):
                           flags, find_timestamp(tcp[20:header_size]), len(tcp) - header_size)
 
 
-class PacketRelay(contextlib.ExitStack):
-    """Joins a TUN device named `interface` in each of two namespaces.
+@contextlib.contextmanager
+def open_tun_devices(client_side, server_side, interface):
+    """Yield the descriptor of a new TUN device named `interface` in each of two namespaces."""
+    with contextlib.ExitStack() as stack:
+        descriptors = []
+        for namespace in (client_side, server_side):
+            with namespace.enter():
+                descriptors.append(descriptor := os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK))
+                stack.callback(os.close, descriptor)
+                request = struct.pack("16sH22x", interface.encode(), IFF_TUN | IFF_NO_PI)
+                fcntl.ioctl(descriptor, TUNSETIFF, request)
+            namespace.run_ip(f"link set {interface} txqueuelen 10000 up")
+        yield descriptors
+
+
+class TunRelay(contextlib.ExitStack):
+    """Joins the client's and the server's TUN device, whose `descriptors` must outlast it.
 
     `rule(segment)` returns DROP or an extra delay in seconds. It runs in the relay's thread.
     """
 
-    def __init__(self, client_side, server_side, interface, round_trip_s=0):
+    def __init__(self, descriptors, round_trip_s):
         super().__init__()
         self.rule = lambda segment: 0
         self._delay_s = round_trip_s / 2
-        self._descriptors = [self._open_device(side, interface) for side in (client_side, server_side)]
+        self._descriptors = descriptors
         self._is_stopping = threading.Event()
         thread = threading.Thread(target=self._relay_packets)
         thread.start()
@@ -78,15 +93,6 @@ class PacketRelay(contextlib.ExitStack):
 
     def deliver_segment(self, segment):
         os.write(self._descriptors[segment.is_to_server], segment.packet)
-
-    def _open_device(self, namespace, interface):
-        with namespace.enter():
-            descriptor = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
-            self.callback(os.close, descriptor)
-            request = struct.pack("16sH22x", interface.encode(), IFF_TUN | IFF_NO_PI)
-            fcntl.ioctl(descriptor, TUNSETIFF, request)
-        namespace.run_ip(f"link set {interface} txqueuelen 10000 up")
-        return descriptor
 
     def _read_segments(self, descriptor):
         with contextlib.suppress(BlockingIOError):
@@ -108,6 +114,19 @@ class PacketRelay(contextlib.ExitStack):
                         heapq.heappush(pending, (due_time, next(arrival_indexes), segment))
             while pending and pending[0][0] <= time.monotonic():
                 self.deliver_segment(heapq.heappop(pending)[2])
+
+
+class PacketRelay(TunRelay):
+    """Joins a TUN device named `interface` in each of two namespaces."""
+
+    def __init__(self, client_side, server_side, interface, round_trip_s=0):
+        self._devices = contextlib.ExitStack()
+        super().__init__(self._devices.enter_context(open_tun_devices(client_side, server_side, interface)),
+                         round_trip_s)
+
+    def __exit__(self, *exception):
+        with self._devices:
+            return super().__exit__(*exception)
 
 
 def drop_first_match(predicate):

@@ -1,0 +1,38 @@
+# The audit's clients and BIRD stalled behind other fleets' system calls
+
+CI found it on a slower machine: six of eight runs were invalid, with heartbeats 0.21 to 0.34 s apart, and `insert` failed in a seventh.
+
+**Cause.** The kernel is not preemptible, and nine fleets shared all CPUs, so niceness protected nobody. A real-time thread on each of 8 CPUs
+logged its delays, and `perf` named what ran meanwhile:
+
+| Stall of one CPU | What ran | When |
+|---|---|---|
+| 0.13 to 0.22 s | `array_map_alloc`, zeroing a large map | Four times at the start of the upgrade test and four times at its rollback, which start the four nodes of 0.2.0 |
+| 0.04 to 0.08 s | `ctnetlink_dump_table`, with softirqs disabled | Up to three times per second during a drain: [bug-drain-stalls-cpu.md](bug-drain-stalls-cpu.md) |
+
+The dumps are the likely regression: the audit had begun to let a drain wait 63 s for the flood's half-open sockets. CI's machine was not measured.
+
+The delay line was also a thread of the test. Python 3.11.2 holds the interpreter's lock during `vfork`, which took up to 47 ms.
+
+The rollback runs at 60 s, as does the other tests' `insert`. In one run the filter's BFD session, which has 150 ms, expired there. Pausing the filter's BIRD for
+0.25 s during `insert` gives CI's output, followed by "its route is absent". That answer is true, so `insert` is unchanged.
+
+**Fix.** The players, the delay line, the flood, the applications and BIRD have half of the CPUs, and daemons and commands the other half. The delay line is a process.
+
+**Validity.** A hypervisor can still stall any CPU. A gap over 0.2 s used to invalidate the run even if every connection then kept every promise. Deadlines count from
+an attempt's scheduled time, so a gap only makes them harder to meet. It can hide a failure in two ways, and `find_harmful_gaps` rejects both:
+
+- It withholds load: the gaps cover over 2% of the run, which is the flood's tolerance, or over a third of one operation.
+- It shifts a timestamp that a check relies on: it is near either end of an exemption or a ban, or inside the interval in which a stale filter's harm is timed.
+
+A dropped frame, a BFD failure and a short flood still invalidate the run.
+
+**Cost.** The audit can no longer notice, by chance, a node whose start stalls its own BIRD. A shorter gap may fall on the instant of an operation, so that no
+handshake is in flight then; at 60 attempts per second that already happens to about 30% of instants.
+
+**Test.** The audit itself, and tests/audit/test_judgement.py.
+
+**Wrong guesses.** Garbage collection took up to 71 ms, but only before the load began. BPF verification takes 0.3 s, but yields the CPU.
+
+**Seen and left.** A killed server's sentinel sockets keep its namespace, with three programs and their maps, for 18 minutes. With several test runs on one machine,
+that came to 1,100 namespaces and 19 GB.
