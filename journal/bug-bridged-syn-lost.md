@@ -7,5 +7,5 @@
 - **Cost:** each SYN that reaches tc checks for such rules, and on such a bridge costs a hash. The search is linear in the number of addresses. Not measured.
 - **Test:** `test_bridge_rules_hang_no_cookie_client`.
 
-**A ban in a port's ingress chain** now holds too, because the SYN takes that path on a host with any ingress chain. That chain counts a connection twice if the server issued
-its cookie. Other lower devices are still open, and were not attempted: `test_ingress_ban_of_a_lower_device_holds`.
+**A ban in a port's ingress chain** now holds too, because the SYN takes that path on a host with any ingress chain.
+[Other lower devices](bug-ingress-ban-of-lower-device.md) are still open.

@@ -11,6 +11,7 @@ struct rtnl_link_ops {
 struct net_device___bridges {
   int ifindex;
   const struct rtnl_link_ops* rtnl_link_ops;
+  nf_hook_entries* nf_hooks_ingress;  // depends on the kernel's configuration
 };
 struct net___bridges {
   struct {
@@ -24,6 +25,7 @@ struct net_bridge {
   struct {
   } port_list;
   hlist_head fdb_list;
+  unsigned long ageing_time;
   net_bridge_vlan_group* vlgrp;  // depends on the kernel's configuration
   uint16_t vlan_proto;           // the same
 };
@@ -58,16 +60,20 @@ SYNTICK_INLINE bool has_rule_hook(const nf_hook_entries* list) {
   return false;
 }
 
-// True if `packet` has come through rules of the bridge family, or may have through a port's ingress chain.
+SYNTICK_INLINE bool has_bridge_family_rules(__sk_buff* packet) {
+  const auto* host = reinterpret_cast<const net___bridges*>(get_namespace(packet));
+  return __builtin_preserve_field_info(host->nf.hooks_bridge, /* BPF_CORE_FIELD_EXISTS */ 2) &&
+         (has_rule_hook(SYNTICK_READ_KERNEL(host->nf.hooks_bridge[kPrerouting])) ||
+          has_rule_hook(SYNTICK_READ_KERNEL(host->nf.hooks_bridge[kInput])));
+}
+
+// True if `packet` is on a bridge, and its port may matter: to the bridge family, an ingress chain or
+// `physdev`.
 SYNTICK_BPF_FUNCTION int has_bridge_rules(__sk_buff* packet) {
   constexpr uint32_t kBridgeKindPrefix = __builtin_bswap32(0x6272'6964);  // "brid"
   const Settings* configuration = find_value(settings, 0);
-  const auto* host = reinterpret_cast<const net___bridges*>(get_namespace(packet));
-  if (!__builtin_preserve_field_info(host->nf.hooks_bridge, /* BPF_CORE_FIELD_EXISTS */ 2) ||
-      configuration == nullptr ||
-      ((configuration->self_test.rule_kinds & kIngressRule) == 0 &&
-       !has_rule_hook(SYNTICK_READ_KERNEL(host->nf.hooks_bridge[kPrerouting])) &&
-       !has_rule_hook(SYNTICK_READ_KERNEL(host->nf.hooks_bridge[kInput])))) {
+  if (configuration == nullptr || ((configuration->self_test.rule_kinds & (kIngressRule | kPortRule)) == 0 &&
+                                   !has_bridge_family_rules(packet))) {
     return false;
   }
   const auto* device = reinterpret_cast<const net_device___bridges*>(get_device(packet));
@@ -76,9 +82,15 @@ SYNTICK_BPF_FUNCTION int has_bridge_rules(__sk_buff* packet) {
   return copy_from_kernel(*reinterpret_cast<const uint32_t*>(kind)) == kBridgeKindPrefix;
 }
 
+// Added to a port's index.
+inline constexpr uint32_t kIngressChainFlag = 1U << 31;
+
 SYNTICK_INLINE uint32_t get_port_index(const net_bridge_port* port) {
   const net_device___bridges* device = copy_from_kernel(SYNTICK_READ_KERNEL(port->dev));
-  return copy_from_kernel(SYNTICK_READ_KERNEL(device->ifindex));
+  const bool has_chain =
+      __builtin_preserve_field_info(device->nf_hooks_ingress, /* BPF_CORE_FIELD_EXISTS */ 2) &&
+      copy_from_kernel(SYNTICK_READ_KERNEL(device->nf_hooks_ingress)) != nullptr;
+  return copy_from_kernel(SYNTICK_READ_KERNEL(device->ifindex)) | (has_chain ? kIngressChainFlag : 0);
 }
 
 // Returns the index of the entry's port if it is for `source` in the bridge's own VLAN, and tags `packet` for
@@ -130,13 +142,16 @@ SYNTICK_BPF_FUNCTION uint32_t find_non_learning_port(uint64_t bridge_address) {
   const net_bridge_port* port = nullptr;
   if (!__builtin_preserve_field_info(port->list, /* BPF_CORE_FIELD_EXISTS */ 2)) return 0;
   const auto head = reinterpret_cast<uint64_t>(&SYNTICK_READ_KERNEL(bridge->port_list));
+  // With an ageing time of 0, no port learns.
+  const uint64_t learning_mask = make_opaque<uint64_t>(
+      copy_from_kernel(SYNTICK_READ_KERNEL(bridge->ageing_time)) == 0 ? 0 : kLearningFlag);
   uint64_t node = head;
   for (uint32_t count = 0; count < kMaxPortCount; ++count) {
     node = copy_from_kernel(reinterpret_cast<const uint64_t*>(node)[1]);  // `prev`
     if (node == head) break;
     port = reinterpret_cast<const net_bridge_port*>(
         node - __builtin_preserve_field_info(port->list, /* BPF_CORE_FIELD_BYTE_OFFSET */ 0));
-    if ((copy_from_kernel(SYNTICK_READ_KERNEL(port->flags)) & kLearningFlag) == 0 &&
+    if ((copy_from_kernel(SYNTICK_READ_KERNEL(port->flags)) & learning_mask) == 0 &&
         copy_from_kernel(SYNTICK_READ_KERNEL(port->state)) == kForwardingState) {
       return get_port_index(port);
     }
@@ -146,7 +161,7 @@ SYNTICK_BPF_FUNCTION uint32_t find_non_learning_port(uint64_t bridge_address) {
 
 // For a packet on a bridge. Prepares it for the port on which the bridge has learned its source, or else for
 // one that learns none. Returns that port's index, or 0.
-SYNTICK_BPF_FUNCTION uint32_t select_bridge_port(__sk_buff* packet) {
+SYNTICK_BPF_FUNCTION uint32_t find_bridge_port(__sk_buff* packet) {
   uint64_t source = 0;
   call_helper<BPF_FUNC_skb_load_bytes>(packet, kMacAddressSize, &source, kMacAddressSize);
   // A device's private data follows it.
@@ -162,6 +177,25 @@ SYNTICK_BPF_FUNCTION uint32_t select_bridge_port(__sk_buff* packet) {
       return port_index;
   }
   return find_non_learning_port(bridge_address);
+}
+
+// True if a rule of the IP layer may ask for the port, which only a packet that has come through it can tell.
+SYNTICK_INLINE bool has_port_rule() {
+  const Settings* configuration = find_value(settings, 0);
+  return configuration != nullptr && (configuration->self_test.rule_kinds & kPortRule) != 0;
+}
+
+inline constexpr uint32_t kPortWithoutRules = UINT32_MAX;
+
+// As find_bridge_port(), but returns kPortWithoutRules if the way through the port leads past no rule. Its
+// traffic shaper would only delay a SYN.
+SYNTICK_BPF_FUNCTION uint32_t select_bridge_port(__sk_buff* packet) {
+  const uint32_t port_index = find_bridge_port(packet);
+  if (port_index == 0 || (port_index & kIngressChainFlag) != 0 || has_port_rule() ||
+      has_bridge_family_rules(packet))
+    return port_index & ~kIngressChainFlag;
+  if (packet->vlan_present) call_helper<BPF_FUNC_skb_vlan_pop>(packet);
+  return kPortWithoutRules;
 }
 
 }  // namespace syntick::server

@@ -121,8 +121,13 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
       return full_socket == nullptr ? kDrop : open_connection(packet, context, full_socket);
     case Reason::kReplacedTimeWait:
       context.count_packet(Reason::kReplacedTimeWait);
-      if (socket->state == BPF_TCP_TIME_WAIT && try_removing_syn_first(packet, tuple.reset_sequence))
-        return kPass;
+      if (socket->state == BPF_TCP_TIME_WAIT) {
+        if (is_removed_by_own_syn(packet, get_socket_address(socket), tuple.reset_sequence)) {
+          const int verdict = check_firewall(packet);
+          return verdict == kMayOpen ? kDrop : verdict;
+        }
+        if (try_removing_syn_first(packet, tuple.reset_sequence)) return kPass;
+      }
       return discard_socket(packet, tuple.reset_sequence, true);
     case Reason::kUnknownSegment:
       if (find_linux_handshake(scratch.segment.flow) != nullptr &&

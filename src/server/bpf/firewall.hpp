@@ -11,6 +11,7 @@
 #include "server/bpf/syn_verdicts.hpp"
 #include "server/bpf/tracking.hpp"
 #include "server/bpf/upcalls.hpp"
+#include "server/bpf/verdict_observers.hpp"
 #include "server/self_test/steering.hpp"
 
 struct net___generation {
@@ -35,45 +36,10 @@ struct BridgedSyns {
   uint8_t targets[1 << 16];
 };
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, BridgedSyns, 1> bridged_syns{};
+// The clients' own SYNs that have passed a bridge's rules, as SynVerdict::kAccepted.
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, SynVerdictTable, 1> passed_syns{};
 
-// Returns a reference that release_socket() must drop, or null.
-SYNTICK_INLINE bpf_sock* find_sentinel(__sk_buff* packet, uint32_t hooks) {
-  constexpr uint32_t kLoopbackAddress = __builtin_bswap32(0x7f00'0001);
-  // NAT detaches any other socket than a transparent one, but rules may exempt the packets of those.
-  const uint32_t* port =
-      find_value(sentinel_ports, (hooks & kNatHook) != 0 ? kTransparentSentinel : kPlainSentinel);
-  if (port == nullptr) return nullptr;
-  const uint16_t wire_port = __builtin_bswap16(*port);
-  decltype(bpf_sock_tuple::ipv4) tuple{kLoopbackAddress, kLoopbackAddress, wire_port, wire_port};
-  auto* socket = call_helper<BPF_FUNC_skc_lookup_tcp, bpf_sock*>(packet, &tuple, sizeof(tuple),
-                                                                 int64_t{BPF_F_CURRENT_NETNS}, uint64_t{0});
-  if (socket == nullptr || socket->state == BPF_TCP_ESTABLISHED || socket->state == BPF_TCP_FIN_WAIT1)
-    return socket;
-  release_socket(socket);
-  return nullptr;
-}
-
-// True while the process's netfilter program, lookup program and listener all exist.
-SYNTICK_BPF_FUNCTION int has_input_observer(__sk_buff* packet) {
-  const Settings* configuration = find_value(settings, 0);
-  const nf_hook_entries* hooks = get_ip_hooks<kInput>(packet);
-  if (configuration == nullptr || hooks == nullptr) return false;
-  const SelfTestSettings& process = configuration->self_test;
-  if (!has_hook_with_priority(hooks, get_input_priority(process.source_port))) return false;
-  const uint64_t is_ipv4 = make_opaque<uint64_t>(packet->protocol == __builtin_bswap16(kEtherTypeIpv4)) & 1;
-  const Address address = get_self_test_address(is_ipv4);
-  bpf_sock* listener = find_socket(packet, {address, address, process.source_port, 0});
-  if (listener == nullptr) return false;
-  const bool is_own = listener->src_port == process.listener_ports[is_ipv4];
-  release_socket(listener);
-  return is_own;
-}
-
-// True if a `socket` match could take a sentinel for the application's listener, and skip a ban.
-SYNTICK_INLINE bool has_socket_rule() {
-  const Settings* configuration = find_value(settings, 0);
-  return configuration != nullptr && (configuration->self_test.rule_kinds & kSocketRule) != 0;
-}
+SYNTICK_BPF_FUNCTION int has_input_observer(__sk_buff* packet) { return detect_input_observer(packet); }
 
 // True unless the process has read the nftables ruleset, or is about to.
 SYNTICK_BPF_FUNCTION int may_have_new_rules(__sk_buff* packet) {
@@ -95,22 +61,13 @@ SYNTICK_INLINE bool may_be_diverted(const Context& context) {
   return (context.configuration->self_test.rule_kinds & kDivertRule) != 0 && !context.scratch->is_self_test;
 }
 
-// False if the host has a firewall whose verdict cannot be observed. A cookie could then open no connection.
 SYNTICK_BPF_FUNCTION int can_check_firewall(__sk_buff* packet) {
-  Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr) return false;
-  // A flood costs one check per tick and address family.
-  const uint64_t jiffies = call_helper<BPF_FUNC_jiffies64, uint64_t>();
-  uint64_t& checked_jiffies = scratch->sentinel_jiffies[scratch->segment.flow.is_ipv4() ? 1 : 0];
-  if (checked_jiffies == jiffies) return true;
-  if (const uint32_t hooks = find_hooks(packet); hooks != 0 || has_bridge_rules(packet)) {
-    bpf_sock* sentinel = find_sentinel(packet, hooks);
-    if (sentinel == nullptr) return false;
-    release_socket(sentinel);
-    if (has_socket_rule() && !has_input_observer(packet)) return false;
-  }
-  checked_jiffies = jiffies;
-  return true;
+  return can_observe_verdicts(
+      packet,
+      [packet]() __attribute__((always_inline)) {
+        return find_hooks(packet) | (has_bridge_rules(packet) ? kAnyHook : 0);
+      },
+      [packet]() __attribute__((always_inline)) { return has_input_observer(packet); });
 }
 
 SYNTICK_BPF_FUNCTION int assign_to_sentinel(__sk_buff* packet, uint32_t hooks) {
@@ -157,18 +114,30 @@ SYNTICK_BPF_FUNCTION int deliver_syn(__sk_buff* packet, uint32_t target, uint32_
   return kPass;
 }
 
+// True, once, if the bridge's rules have just passed the real SYN of the current packet's handshake. They
+// would count a reconstructed one as another connection.
+SYNTICK_BPF_FUNCTION int take_passed_syn() {
+  constexpr uint64_t kMaxAgeMs = 4000;  // a ban that is added meanwhile misses this handshake
+  const Scratch* scratch = find_value(scratch_map, 0);
+  SynVerdictTable* table = find_value(passed_syns, 0);
+  if (scratch == nullptr || table == nullptr || has_port_rule()) return false;
+  const SynRecord record = read_syn_record(*table, scratch->segment);
+  return record.get_verdict() == SynVerdict::kAccepted && record.get_age_ms(scratch->now_ms) < kMaxAgeMs &&
+         record.set_verdict(SynVerdict::kUnknown);
+}
+
 // Queues the completion again, and turns the original into its SYN. Returns the verdict.
 SYNTICK_BPF_FUNCTION int submit_syn(__sk_buff* packet, uint32_t hash) {
   const Context context;
   if (!context) return kDrop;
-  const bool is_bridged = !context.scratch->is_self_test && has_bridge_rules(packet);
+  const bool is_bridged = !context.scratch->is_self_test && has_bridge_rules(packet) && !take_passed_syn();
   if (!requeue_copy(packet, *context.scratch, Stage::kSynSent, is_bridged ? kSecondPassFlag : 0))
     return postpone_completion(packet);
   context.count_packet(Steering::kSynSubmitted);
   if (!substitute_syn(packet, *context.scratch)) return kDrop;
   const uint32_t target = select_syn_target(packet);
-  if (!is_bridged) return deliver_syn(packet, target, hash);
-  const uint32_t port_index = select_bridge_port(packet);
+  const uint32_t port_index = is_bridged ? select_bridge_port(packet) : kPortWithoutRules;
+  if (port_index == kPortWithoutRules) return deliver_syn(packet, target, hash);
   BridgedSyns* syns = find_value(bridged_syns, 0);
   if (port_index == 0 || syns == nullptr) return kDrop;
   set_syn_in_flight(true);
@@ -186,8 +155,14 @@ SYNTICK_BPF_FUNCTION int deliver_bridged_syn(__sk_buff* packet) {
   const uint64_t hash = hash_handshake(bpf::get_words(scratch->segment.flow), scratch->segment.sequence + 1);
   // NFQUEUE may have delayed it until it counts as dropped.
   const SynVerdict verdict = SynRecord(*table, hash).get_verdict();
-  if (verdict != SynVerdict::kPending && verdict != SynVerdict::kDropped) return kMayOpen;
-  return deliver_syn(packet, syns->targets[make_opaque(hash) & UINT16_MAX], hash);
+  if (verdict == SynVerdict::kPending || verdict == SynVerdict::kDropped)
+    return deliver_syn(packet, syns->targets[make_opaque(hash) & UINT16_MAX], hash);
+  // Later rules may need a mark, which only the bridge's rules can set again.
+  if (SynVerdictTable* passed = find_value(passed_syns, 0); passed != nullptr && packet->mark == 0) {
+    SynRecord(*passed, hash)
+        .claim_entry(SynVerdict::kAccepted, call_helper<BPF_FUNC_ktime_get_boot_ns, uint64_t>() / 1'000'000);
+  }
+  return kMayOpen;
 }
 
 // Sets `mark`, and lets the current packet's handshake submit another SYN at once. False, without the latter,

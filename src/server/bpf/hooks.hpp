@@ -34,6 +34,12 @@ struct sk_buff {
   net_device* dev;
   uint8_t active_extensions;
 };
+struct xdp_rxq_info {
+  net_device* dev;
+};
+struct xdp_buff {
+  xdp_rxq_info* rxq;
+};
 
 namespace syntick::server {
 
@@ -60,19 +66,34 @@ SYNTICK_INLINE const net_device* get_device(__sk_buff* packet) {
   return SYNTICK_READ_KERNEL(static_cast<sk_buff*>(bpf_cast_to_kern_ctx(packet))->dev);
 }
 
-SYNTICK_INLINE const net* get_namespace(__sk_buff* packet) {
+SYNTICK_INLINE const net_device* get_device(xdp_md* frame) {
+  const xdp_rxq_info* queue = SYNTICK_READ_KERNEL(static_cast<xdp_buff*>(bpf_cast_to_kern_ctx(frame))->rxq);
+  return SYNTICK_READ_KERNEL(queue->dev);
+}
+
+SYNTICK_INLINE bool is_ipv4_packet(const __sk_buff* packet) {
+  return packet->protocol == __builtin_bswap16(kEtherTypeIpv4);
+}
+
+// For the frame that has the scratch's flow.
+SYNTICK_INLINE bool is_ipv4_packet(const xdp_md*) {
+  const Scratch* scratch = find_value(scratch_map, 0);
+  return scratch != nullptr && scratch->segment.flow.is_ipv4();
+}
+
+SYNTICK_INLINE const net* get_namespace(auto* packet) {
   return SYNTICK_READ_KERNEL(get_device(packet)->nd_net.net);
 }
 
 enum IpHook : uint32_t { kPrerouting = 0, kInput = 1, kPostrouting = 4 };
 
 template <IpHook kHook>
-SYNTICK_INLINE const nf_hook_entries* get_ip_hooks(__sk_buff* packet) {
+SYNTICK_INLINE const nf_hook_entries* get_ip_hooks(auto* packet) {
   const net* host = get_namespace(packet);
   // The verifier needs a constant offset for each load.
   const nf_hook_entries* ipv4_hooks = make_opaque(SYNTICK_READ_KERNEL(host->nf.hooks_ipv4[kHook]));
   const nf_hook_entries* ipv6_hooks = make_opaque(SYNTICK_READ_KERNEL(host->nf.hooks_ipv6[kHook]));
-  return packet->protocol == __builtin_bswap16(kEtherTypeIpv4) ? ipv4_hooks : ipv6_hooks;
+  return is_ipv4_packet(packet) ? ipv4_hooks : ipv6_hooks;
 }
 
 SYNTICK_INLINE uint32_t inspect_ip_hooks(const nf_hook_entries* prerouting, const nf_hook_entries* input) {
@@ -85,11 +106,13 @@ SYNTICK_INLINE uint32_t inspect_ip_hooks(const nf_hook_entries* prerouting, cons
 }
 
 // Returns a HookMask, which is 0 if netfilter cannot drop `packet` on its way to TCP.
-SYNTICK_BPF_FUNCTION uint32_t find_hooks(__sk_buff* packet) {
+SYNTICK_INLINE uint32_t inspect_hooks(auto* packet) {
   const net_device* device = get_device(packet);
   const uint32_t device_hooks = SYNTICK_IS_KERNEL_MEMBER_SET(device->nf_hooks_ingress) ? kAnyHook : 0;
   return device_hooks | inspect_ip_hooks(get_ip_hooks<kPrerouting>(packet), get_ip_hooks<kInput>(packet));
 }
+
+SYNTICK_BPF_FUNCTION uint32_t find_hooks(__sk_buff* packet) { return inspect_hooks(packet); }
 
 // True if br_netfilter has already taken `packet` through PREROUTING, which IP then skips.
 SYNTICK_BPF_FUNCTION int has_passed_bridge_netfilter(__sk_buff* packet) {

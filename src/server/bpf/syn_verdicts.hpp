@@ -15,7 +15,6 @@
 namespace syntick::server {
 
 SYNTICK_BPF_PERSISTENT(syn_verdicts);
-SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, uint32_t, kSentinelKindCount> sentinel_ports{};
 // Tells the egress programs of one service interface from another's.
 SYNTICK_BPF_SECTION(SYNTICK_OWNER_SECTION) const volatile uint32_t kServiceInterfaceIndex = 0;
 // Nonzero while one of this CPU's reconstructed SYNs may be in netfilter.

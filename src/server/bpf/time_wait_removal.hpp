@@ -3,6 +3,7 @@
 
 #include "server/bpf/backlog.hpp"
 #include "server/bpf/conntrack.hpp"
+#include "server/bpf/firewall.hpp"
 #include "server/bpf/sockets.hpp"
 #include "server/bpf/upcalls.hpp"
 
@@ -10,6 +11,13 @@ struct net___time_wait {
   struct {
     uint8_t sysctl_tcp_rfc1337;
   } ipv4;
+};
+struct tcp_timewait_sock___time_wait {
+  struct {
+    uint8_t tw_substate;
+  } tw_sk;
+  uint32_t tw_ts_recent;
+  int tw_ts_recent_stamp;
 };
 
 namespace syntick::server {
@@ -55,6 +63,41 @@ SYNTICK_BPF_FUNCTION int submit_removing_syn(__sk_buff* packet, uint32_t receive
 SYNTICK_BPF_FUNCTION int substitute_removing_syn(__sk_buff* packet, uint32_t receive_next) {
   const Context context;
   return context && !is_process_running(context) && submit_removing_syn(packet, receive_next);
+}
+
+// A function that the verifier checks by itself takes no socket, so this turns the pointer into a number.
+SYNTICK_INLINE uint64_t get_socket_address(bpf_sock* socket) {
+  return copy_from_kernel(*reinterpret_cast<const uint64_t*>(&socket));
+}
+
+// True if the handshake's reconstructed SYN removes the socket on its way to the process's listener, as the
+// client's would have. The rules then see no other SYN.
+SYNTICK_BPF_FUNCTION int is_removed_by_own_syn(__sk_buff* packet, uint64_t socket_address,
+                                               uint32_t receive_next) {
+  const Scratch* scratch = find_value(scratch_map, 0);
+  SynVerdictTable* table = find_value(syn_verdicts, 0);
+  if (scratch == nullptr || table == nullptr || scratch->is_self_test || !has_rfc1337(packet) ||
+      !has_input_observer(packet) || has_syn_proxy(packet)) {
+    return false;
+  }
+  // In the other stages and after the other verdicts, the socket has survived an attempt to remove it.
+  const SynVerdict verdict = read_syn_record(*table, scratch->segment).get_verdict();
+  if ((!is_first_admission(scratch->stage) && scratch->stage != Stage::kWaiting &&
+       scratch->stage != Stage::kResubmit && scratch->stage != Stage::kSynSent) ||
+      (verdict > SynVerdict::kPending && verdict < SynVerdict::kDropped)) {
+    return false;
+  }
+  const auto* socket = reinterpret_cast<const tcp_timewait_sock___time_wait*>(socket_address);
+  if (copy_from_kernel(SYNTICK_READ_KERNEL(socket->tw_sk.tw_substate)) != BPF_TCP_TIME_WAIT) return false;
+  // Linux's condition: a later timestamp decides, and otherwise a later sequence number.
+  const Segment& completion = scratch->segment;
+  if (completion.options.has_timestamps &&
+      copy_from_kernel(SYNTICK_READ_KERNEL(socket->tw_ts_recent_stamp)) != 0) {
+    const auto lead = static_cast<int32_t>(completion.options.timestamp_value -
+                                           copy_from_kernel(SYNTICK_READ_KERNEL(socket->tw_ts_recent)));
+    if (lead != 0) return lead > 0;
+  }
+  return static_cast<int32_t>(completion.sequence - 1 - receive_next) > 0;
 }
 
 // Skips an RST that the socket would ignore. The process may have just died or paused, and would otherwise

@@ -3,6 +3,7 @@
 
 #include "server/bpf/listener_samples.hpp"
 #include "server/bpf/overload.hpp"
+#include "server/bpf/verdict_observers.hpp"
 #include "server/bpf/xdp_context.hpp"
 #include "xdp/bpf/general_syn.hpp"
 
@@ -17,6 +18,14 @@ struct DeferredSyn {
 };
 inline constexpr int kSynDeferred = XDP_REDIRECT + 1;
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, DeferredSyn, 1> deferred_syn{};
+
+SYNTICK_BPF_FUNCTION uint32_t find_frame_hooks(xdp_md* frame) { return inspect_hooks(frame); }
+
+SYNTICK_BPF_FUNCTION int can_check_frame_firewall(xdp_md* frame) {
+  return can_observe_verdicts(
+      frame, [frame]() __attribute__((always_inline)) { return find_frame_hooks(frame); },
+      [frame]() __attribute__((always_inline)) { return detect_input_observer(frame); });
+}
 
 // For the scratch's flow. Returns XDP_TX if the SYN is due a cookie, and otherwise the verdict.
 SYNTICK_BPF_FUNCTION int look_up_syn(xdp_md* frame) {
@@ -57,7 +66,9 @@ SYNTICK_INLINE int admit_syn(xdp_md* frame, const XdpContext& context, bool is_i
     if (source + kMacAddressSize > bpf::Frame(frame).get_end() || load_mac_address(source) != gateway)
       return XDP_PASS;
   }
-  const int action = try_skip_lookup(scratch, *context.floods) ? XDP_TX : look_up_syn(frame);
+  int action = XDP_TX;
+  if (!try_skip_lookup(scratch, *context.floods))
+    action = can_check_frame_firewall(frame) ? look_up_syn(frame) : XDP_PASS;
   if (action == XDP_PASS || !can_carry_syn_ack(route, get_listener_sample(scratch).is_bound_to_device))
     return XDP_PASS;
   record_if_probe(frame, scratch);

@@ -25,16 +25,21 @@ bool is_opening_table(const nlattr* name) {
   return std::string_view(mnl_attr_get_str(name)) == kOpeningTableName;
 }
 
-void add_chain(const nlmsghdr& reply, Chains& chains, std::set<ChainId>& base_chains) {
+void add_chain(const nlmsghdr& reply, Chains& chains, std::set<ChainId>& base_chains,
+               IngressChains& ingress_chains) {
   NetlinkAttributes attributes = parse_attributes(reply, sizeof(nfgenmsg));
   const nlattr* hook = parse_nested_attributes(attributes[NFTA_CHAIN_HOOK])[NFTA_HOOK_HOOKNUM];
   if (hook == nullptr || is_opening_table(attributes[NFTA_CHAIN_TABLE])) return;
   const uint8_t family = static_cast<const nfgenmsg*>(mnl_nlmsg_get_payload(&reply))->nfgen_family;
-  base_chains.emplace(family, mnl_attr_get_str(attributes[NFTA_CHAIN_TABLE]),
+  const ChainId chain(family, mnl_attr_get_str(attributes[NFTA_CHAIN_TABLE]),
                       mnl_attr_get_str(attributes[NFTA_CHAIN_NAME]));
+  base_chains.insert(chain);
   const uint32_t ingress_hook =
       family == NFPROTO_NETDEV ? uint32_t{NF_NETDEV_INGRESS} : uint32_t{NF_INET_INGRESS};
-  chains.has_ingress |= ntohl(mnl_attr_get_u32(hook)) == ingress_hook;
+  if (ntohl(mnl_attr_get_u32(hook)) == ingress_hook) {
+    chains.has_ingress = true;
+    ingress_chains[chain] = parse_hook_devices(attributes[NFTA_CHAIN_HOOK]);
+  }
   for (const bool is_ipv4 : {true, false}) {
     if (family != NFPROTO_INET && family != (is_ipv4 ? NFPROTO_IPV4 : NFPROTO_IPV6)) continue;
     chains.has_nat[is_ipv4] |= std::string_view(mnl_attr_get_str(attributes[NFTA_CHAIN_TYPE])) == "nat";
@@ -49,10 +54,21 @@ void add_conntrack_match(const nlattr* information, RuleFeatures& features) {
               std::min<size_t>(sizeof(match), mnl_attr_get_payload_len(information)));
   features.matches_direction |= (match.match_flags & XT_CONNTRACK_DIRECTION) != 0;
   features.matches_entry |= (match.match_flags & ~(XT_CONNTRACK_STATE | XT_CONNTRACK_STATE_ALIAS)) != 0;
-  features.matches_entry |= (match.state_mask & XT_CONNTRACK_STATE_DNAT) != 0;
+  features.matches_translation |= (match.state_mask & XT_CONNTRACK_STATE_DNAT) != 0;
 }
 
-void add_expression(const nlattr* expression, Diversion& rule, RuleFeatures& features) {
+// For the expression after a load of `ct status`, which may be null.
+bool selects_translation_bit(const nlattr* expression) {
+  NetlinkAttributes attributes = parse_nested_attributes(expression);
+  if (expression == nullptr || std::string_view(mnl_attr_get_str(attributes[NFTA_EXPR_NAME])) != "bitwise")
+    return false;
+  const std::vector<uint8_t> mask =
+      read_data(parse_nested_attributes(attributes[NFTA_EXPR_DATA])[NFTA_BITWISE_MASK]);
+  return mask.size() == sizeof(uint32_t) && load_raw<uint32_t>(mask.data()) == IPS_DST_NAT;
+}
+
+void add_expression(const nlattr* expression, const nlattr* next_expression, Diversion& rule,
+                    RuleFeatures& features) {
   NetlinkAttributes attributes = parse_nested_attributes(expression);
   const std::string_view name = mnl_attr_get_str(attributes[NFTA_EXPR_NAME]);
   NetlinkAttributes data = parse_nested_attributes(attributes[NFTA_EXPR_DATA]);
@@ -64,12 +80,15 @@ void add_expression(const nlattr* expression, Diversion& rule, RuleFeatures& fea
   if (name == "ct" && data.contains(NFTA_CT_DREG)) {
     const uint32_t key = get_number(NFTA_CT_KEY);
     features.matches_direction |= key == NFT_CT_DIRECTION;
+    const bool is_translation = key == NFT_CT_STATUS && selects_translation_bit(next_expression);
+    features.matches_translation |= is_translation;
     features.matches_entry |=
-        key == NFT_CT_STATUS || key == NFT_CT_LABELS || data.contains(NFTA_CT_DIRECTION);
+        (key == NFT_CT_STATUS && !is_translation) || key == NFT_CT_LABELS || data.contains(NFTA_CT_DIRECTION);
     features.matches_connection_mark |= key == NFT_CT_MARK;
   } else if (name == "match") {
     if (get_text(NFTA_MATCH_NAME) == "conntrack") add_conntrack_match(data[NFTA_MATCH_INFO], features);
     features.matches_entry |= get_text(NFTA_MATCH_NAME) == "connlabel";
+    features.matches_bridge_port |= get_text(NFTA_MATCH_NAME) == "physdev";
     features.matches_connection_mark |= get_text(NFTA_MATCH_NAME) == "connmark";
   }
   features.matches_connection_mark |= name == "target" && get_text(NFTA_TARGET_NAME) == "CONNMARK";
@@ -81,7 +100,8 @@ void add_expression(const nlattr* expression, Diversion& rule, RuleFeatures& fea
                              (name == "target" && get_text(NFTA_TARGET_NAME) == "DNAT");
 }
 
-void add_rule(const nlmsghdr& reply, RuleFeatures& features, std::vector<Diversion>& rules) {
+void add_rule(const nlmsghdr& reply, bool has_ingress, RuleFeatures& features,
+              std::vector<Diversion>& rules) {
   NetlinkAttributes attributes = parse_attributes(reply, sizeof(nfgenmsg));
   const uint8_t family = static_cast<const nfgenmsg*>(mnl_nlmsg_get_payload(&reply))->nfgen_family;
   if (is_opening_table(attributes[NFTA_RULE_TABLE])) {
@@ -92,7 +112,10 @@ void add_rule(const nlmsghdr& reply, RuleFeatures& features, std::vector<Diversi
   Diversion& rule = rules.emplace_back(parse_diversion(family, expressions));
   rule.chain = {family, mnl_attr_get_str(attributes[NFTA_RULE_TABLE]),
                 mnl_attr_get_str(attributes[NFTA_RULE_CHAIN])};
-  for (const nlattr* expression : expressions) add_expression(expression, rule, features);
+  rule.is_syn_rule = has_ingress && is_syn_rule(expressions);
+  for (size_t index = 0; index < expressions.size(); ++index)
+    add_expression(expressions[index], index + 1 < expressions.size() ? expressions[index + 1] : nullptr,
+                   rule, features);
 }
 
 // True if a rule of either variant of iptables, in any namespace, uses the extension in `module_name`.
@@ -114,40 +137,77 @@ void dump_nftables(uint16_t message_type, const NetlinkSocket::ReplyHandler& han
   }
 }
 
-// Empty if the rule has no `port_set`, or that has intervals or is gone.
-std::vector<uint16_t> read_port_set(const Diversion& rule) try {
-  if (rule.port_set.empty() || rule.port) return {};
-  std::vector<uint16_t> ports;
-  bool has_intervals = false;
-  const auto add_elements = [&](const nlmsghdr& reply) {
-    for (const nlattr* element :
-         list_nested_attributes(parse_attributes(reply, sizeof(nfgenmsg))[NFTA_SET_ELEM_LIST_ELEMENTS])) {
-      NetlinkAttributes attributes = parse_nested_attributes(element);
-      const nlattr* key = parse_nested_attributes(attributes[NFTA_SET_ELEM_KEY])[NFTA_DATA_VALUE];
-      has_intervals |= key == nullptr || attributes.contains(NFTA_SET_ELEM_FLAGS);
-      if (key != nullptr) ports.push_back(ntohs(mnl_attr_get_u16(key)));
-    }
+// For the set `name` in the table of `rule`. One that is gone has no elements.
+void dump_set(const Diversion& rule, const std::string& name,
+              const std::function<void(const nlattr*)>& handle_element) try {
+  const auto handle_reply = [&](const nlmsghdr& reply) {
+    std::ranges::for_each(
+        list_nested_attributes(parse_attributes(reply, sizeof(nfgenmsg))[NFTA_SET_ELEM_LIST_ELEMENTS]),
+        handle_element);
   };
-  dump_nftables(NFT_MSG_GETSETELEM, add_elements, [&](nlmsghdr& request) {
+  dump_nftables(NFT_MSG_GETSETELEM, handle_reply, [&](nlmsghdr& request) {
     static_cast<nfgenmsg*>(mnl_nlmsg_get_payload(&request))->nfgen_family = std::get<0>(rule.chain);
     mnl_attr_put_strz(&request, NFTA_SET_ELEM_LIST_TABLE, std::get<1>(rule.chain).c_str());
-    mnl_attr_put_strz(&request, NFTA_SET_ELEM_LIST_SET, rule.port_set.c_str());
+    mnl_attr_put_strz(&request, NFTA_SET_ELEM_LIST_SET, name.c_str());
   });
-  return has_intervals ? std::vector<uint16_t>() : ports;
 } catch (const std::system_error& error) {
   if (error.code() != std::errc::no_such_file_or_directory) throw;
-  return {};
 }
 
-// Appends `rule`, or a copy for each port of its set.
-void expand_port_set(const Diversion& rule, std::vector<Diversion>& rules) {
-  const std::vector<uint16_t> ports =
-      rule.is_proxy || rule.is_destination_nat ? read_port_set(rule) : std::vector<uint16_t>();
-  if (ports.empty()) rules.push_back(rule);
-  for (const uint16_t port : ports) {
-    rules.emplace_back(rule).port = port;
-    rules.back().port_set.clear();
+// Empty if the `port_set` of `rule` is empty, or has an element that is no port.
+std::vector<PortRange> read_port_set(const Diversion& rule) {
+  std::set<uint16_t> first_ports;
+  std::set<uint16_t> end_ports;  // each follows an interval
+  bool has_other_element = false;
+  dump_set(rule, rule.port_set, [&](const nlattr* element) {
+    NetlinkAttributes attributes = parse_nested_attributes(element);
+    const std::vector<uint8_t> key = read_data(attributes[NFTA_SET_ELEM_KEY]);
+    has_other_element |= key.size() != sizeof(uint16_t);
+    if (has_other_element) return;
+    (attributes.contains(NFTA_SET_ELEM_FLAGS) ? end_ports : first_ports).insert(load_be16(key.data()));
+  });
+  if (has_other_element) return {};
+  std::vector<PortRange> ranges;
+  for (const uint16_t port : first_ports) {
+    const auto end = end_ports.upper_bound(port);
+    const uint16_t last_port = end == end_ports.end() ? UINT16_MAX : *end - 1;
+    ranges.push_back({port, end_ports.empty() ? port : last_port});
   }
+  return ranges;
+}
+
+// Appends `rule` with the contents of its port set, or a copy for each port of an anonymous one.
+void expand_port_set(Diversion rule, std::vector<Diversion>& rules) {
+  const bool is_needed = rule.is_proxy || rule.is_destination_nat || rule.is_syn_rule;
+  const std::vector<PortRange> ranges =
+      is_needed && !rule.port_set.empty() && !rule.port ? read_port_set(rule) : std::vector<PortRange>();
+  if (ranges.empty()) return rules.push_back(rule);
+  const bool is_constant = std::exchange(rule.port_set, {}).starts_with("__");
+  if (is_constant && std::ranges::all_of(ranges, [](PortRange range) { return range.first == range.last; })) {
+    for (const PortRange range : ranges) rules.emplace_back(rule).port = range.first;
+  } else {
+    rules.emplace_back(rule).port_ranges = ranges;
+  }
+}
+
+// Appends a copy of `rule` for each element of its verdict map, or else `rule` itself.
+void expand_verdict_map(const Diversion& rule, std::vector<Diversion>& rules) {
+  // The others may have many elements, none of which selects a service.
+  if (rule.verdict_key == Field::kNone || rule.verdict_key == Field::kOther ||
+      rule.verdict_key == Field::kSource)
+    return rules.push_back(rule);
+  std::vector<Diversion> copies;
+  bool has_other_element = false;
+  dump_set(rule, rule.verdict_map, [&](const nlattr* element) {
+    const std::optional<Diversion> copy = apply_map_element(rule, element);
+    has_other_element |= !copy;
+    if (copy) copies.push_back(*copy);
+  });
+  if (has_other_element) {
+    copies = {rule};
+    copies.front().leaves_chain = copies.front().has_other_condition = true;
+  }
+  std::ranges::move(copies, std::back_inserter(rules));
 }
 
 bool has_legacy_table(std::string_view table, bool is_ipv4, bool has_hook) {
@@ -166,6 +226,7 @@ Chains ChainMonitor::read_chains(const SelfTestSettings& settings) {
   if (is_outdated_) {
     nftables_chains_ = {};
     base_chains_.clear();
+    ingress_chains_.clear();
     nftables_features_.reset();
     dump_nftables(
         NFT_MSG_GETGEN,
@@ -174,8 +235,9 @@ Chains ChainMonitor::read_chains(const SelfTestSettings& settings) {
               ntohl(mnl_attr_get_u32(parse_attributes(reply, sizeof(nfgenmsg))[NFTA_GEN_ID]));
         },
         [](nlmsghdr& request) { request.nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK; });
-    dump_nftables(NFT_MSG_GETCHAIN,
-                  [&](const nlmsghdr& reply) { add_chain(reply, nftables_chains_, base_chains_); });
+    dump_nftables(NFT_MSG_GETCHAIN, [&](const nlmsghdr& reply) {
+      add_chain(reply, nftables_chains_, base_chains_, ingress_chains_);
+    });
     is_outdated_ = false;
     ++version_;
   }
@@ -197,21 +259,31 @@ RuleFeatures ChainMonitor::read_rule_features() {
   if (!nftables_features_) {
     RuleFeatures features;
     std::vector<Diversion> rules;
-    dump_nftables(NFT_MSG_GETRULE, [&](const nlmsghdr& reply) { add_rule(reply, features, rules); });
+    dump_nftables(NFT_MSG_GETRULE, [&](const nlmsghdr& reply) {
+      add_rule(reply, nftables_chains_.has_ingress, features, rules);
+    });
+    const bool has_proxy = std::ranges::any_of(rules, &Diversion::is_proxy);
     for (Diversion& rule : std::exchange(rules, {})) {
       rule.is_in_base_chain = base_chains_.contains(rule.chain);
-      expand_port_set(rule, rules);
+      if (!rule.verdict_map.empty() && (has_proxy || ingress_chains_.contains(rule.chain))) {
+        expand_verdict_map(rule, rules);
+      } else {
+        expand_port_set(std::move(rule), rules);
+      }
     }
+    features.ingress_syn_rules = find_ingress_syn_rules(ingress_chains_, rules);
     std::ranges::copy_if(rules, std::back_inserter(features.diversions),
                          [](const Diversion& rule) { return rule.is_proxy || rule.is_destination_nat; });
     features.may_divert = !features.diversions.empty();
-    proxy_ruleset_ =
-        std::ranges::any_of(rules, &Diversion::is_proxy) ? std::move(rules) : std::vector<Diversion>();
+    proxy_ruleset_ = has_proxy ? std::move(rules) : std::vector<Diversion>();
     nftables_features_ = features;
   }
   RuleFeatures features = *nftables_features_;
   features.sets_connection_mark |= is_extension_used("xt_connmark");
   features.matches_socket |= is_extension_used("xt_socket");
+  features.matches_bridge_port |=
+      is_extension_used("xt_physdev") &&
+      (has_legacy_table("filter", true, false) || has_legacy_table("filter", false, false));
   features.may_set_zone |= is_extension_used("xt_CT") || has_legacy_table("raw", true, false) ||
                            has_legacy_table("raw", false, false);
   return features;

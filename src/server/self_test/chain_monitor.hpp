@@ -8,6 +8,7 @@
 #include "base/netlink.hpp"
 #include "server/self_test/diversions.hpp"
 #include "server/self_test/flows.hpp"
+#include "server/self_test/ingress_rules.hpp"
 
 namespace syntick::server {
 
@@ -24,13 +25,16 @@ struct Chains {
 struct RuleFeatures {
   bool sets_connection_mark = false;
   bool matches_socket = false;
+  bool matches_bridge_port = false;  // by iptables' `physdev`
   bool matches_direction = false;
-  bool matches_entry = false;  // its status, labels or tuples, which a reversed conntrack entry lacks
+  bool matches_entry = false;        // its status, labels or tuples, which a reversed conntrack entry lacks
+  bool matches_translation = false;  // only whether destination NAT applies
   bool matches_connection_mark = false;
   bool may_set_zone = false;
   std::array<bool, 2> has_opening_table{};  // by is_ipv4; its rules count for nothing else
   bool may_divert = false;                  // by DNAT or TPROXY, perhaps for some sources only
   std::vector<Diversion> diversions{};
+  std::vector<IngressRule> ingress_syn_rules{};
 };
 
 class ChainMonitor {
@@ -51,6 +55,7 @@ class ChainMonitor {
   NetlinkSocket notifications_;
   Chains nftables_chains_;
   std::set<ChainId> base_chains_;
+  IngressChains ingress_chains_;
   std::optional<RuleFeatures> nftables_features_;
   std::vector<Diversion> proxy_ruleset_;
   bool is_outdated_ = true;

@@ -1,4 +1,4 @@
-// Reads the destination of a TPROXY or DNAT rule, for the ports and sources that the self-test cannot try.
+// Reads the conditions of a rule, for the ports, sources and devices that the self-test cannot try.
 #pragma once
 
 #include <optional>
@@ -13,6 +13,36 @@ namespace syntick::server {
 
 using ChainId = std::tuple<uint8_t, std::string, std::string>;  // family, table and name
 
+// What an expression loads.
+enum class Field : uint8_t {
+  kNone,
+  kOther,
+  kFamily,
+  kProtocol,
+  kInterfaceIndex,
+  kInterfaceName,
+  kSource,
+  kAddress,
+  kPort
+};
+
+struct PortRange {
+  uint16_t first = 0;
+  uint16_t last = UINT16_MAX;
+
+  bool operator==(const PortRange&) const = default;
+};
+
+// The addresses whose first bytes equal `value` under `mask`.
+struct SourcePrefix {
+  uint32_t offset = 0;  // in the IP header
+  std::vector<uint8_t> value{};
+  std::vector<uint8_t> mask{};
+
+  bool operator==(const SourcePrefix&) const = default;
+  bool contains(const SourcePrefix& other) const;
+};
+
 // An empty member matches everything.
 struct Diversion {
   bool is_proxy = false;
@@ -25,23 +55,41 @@ struct Diversion {
   std::optional<Address> address{};
   std::optional<uint32_t> interface_index{};
   std::optional<std::string> interface_name{};
-  std::string port_set{};  // the name of a constant set, which stands in for `port`
+  std::string port_set{};  // the name of a set that stands in for `port`, until it has been read
+  // Of a comparison or of that set. may_match() ignores them, because a named set may change unannounced.
+  std::vector<PortRange> port_ranges{};
+  std::optional<SourcePrefix> source{};  // if that is the only condition on the source
+  std::string verdict_map{};             // its name, until it has been read
+  Field verdict_key = Field::kNone;
   ChainId chain{};
   bool is_in_base_chain = false;
   std::string target_chain{};  // of a jump or goto
   bool leaves_chain = false;   // by accept, return or goto
+  bool drops = false;
+  bool is_syn_rule = false;  // it treats a SYN and an ACK differently
   bool matches_socket = false;
 
   bool operator==(const Diversion&) const = default;
   // False if a condition excludes every packet of `service`.
   bool may_match(const Service& service, const Interface& interface) const;
+  // False if a condition on the port is unknown, or excludes `service_port`.
+  bool is_port_included(uint16_t service_port) const;
+  // Of each port and interval that the rule names, the first port that `service` has.
+  std::vector<uint16_t> list_sample_ports(const Service& service) const;
 };
+
+// The bytes of an expression's operand. Empty if `data` is null.
+std::vector<uint8_t> read_data(const nlattr* data);
 
 // `family` is that of the rule's table.
 Diversion parse_diversion(uint8_t family, std::span<const nlattr* const> expressions);
 
-// True if a TPROXY rule of `ruleset` is known to take clients of `service`. `is_test_spared` says that the
-// self-test's source is not one of them.
+// The rule that one element of the verdict map of `rule` stands for. Nothing if the element is no single
+// value of a field that Diversion represents.
+std::optional<Diversion> apply_map_element(const Diversion& rule, const nlattr* element);
+
+// True if a TPROXY rule of `ruleset` is known to take clients of `service`, which has one port.
+// `is_test_spared` says that the self-test's source is not one of them.
 bool has_proxied_clients(std::span<const Diversion> ruleset, const Service& service,
                          const Interface& interface, bool is_test_spared);
 

@@ -27,7 +27,7 @@ SYNTICK_INLINE int get_input_priority(uint16_t source_port) {
 }
 
 // See RuleFeatures and Chains.
-enum RuleKind : uint8_t { kSocketRule = 1, kZoneRule = 2, kDivertRule = 4, kIngressRule = 8 };
+enum RuleKind : uint8_t { kSocketRule = 1, kZoneRule = 2, kDivertRule = 4, kIngressRule = 8, kPortRule = 16 };
 enum TableHook : uint8_t { kNatTableHook = 1, kMangleTableHook = 2 };
 
 // Its size is fixed, because a process reads the Settings of the previous release's program.

@@ -64,6 +64,11 @@ std::string describe_failure(SelfTestResult failure, const Endpoint& listener, c
           "that "
           "change a packet's hash",
           name);
+    case kSynRuleBypassed:
+      return fmt::format(
+          "the ingress chain of a device below interface {0} has a rule on the TCP flags or options of the "
+          "SYNs for {1}, which a filter's cookies bypass; move that chain to {0}, or add {0} to its devices",
+          interface.name, name);
     case kBridged:
       return fmt::format(
           "br_netfilter runs PREROUTING ahead of interface {}, where the rules drop or redirect a cookie's "

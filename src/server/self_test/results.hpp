@@ -18,6 +18,7 @@ enum class SelfTestResult : uint8_t {
   kVirtualService,    // of IPVS
   kEntryNotEditable,  // the rules may give it what can_edit_conntrack_entries() rules out
   kSynNotObserved,    // the completion passes netfilter, but the substitute for its SYN leaves no verdict
+  kSynRuleBypassed,   // it meets a rule on a lower device, and a reconstructed one does not
   kBridged,  // br_netfilter shows PREROUTING a completion before its SYN, and the rules drop or redirect it
   // Where the completion ends, in the order of the receive path.
   kNoListener,

@@ -102,10 +102,10 @@ void SelfTest::read_ruleset() {
       state.listening_port.test_time_ms = state.listening_port.translation.time_ms = 0;
     }
   }
-  settings.rule_kinds = (rule_features_.matches_socket ? kSocketRule : 0) |
-                        (rule_features_.may_set_zone ? kZoneRule : 0) |
-                        (rule_features_.may_divert || chains_.has_legacy_rules ? kDivertRule : 0) |
-                        (chains_.has_ingress ? kIngressRule : 0);
+  settings.rule_kinds =
+      (rule_features_.matches_socket ? kSocketRule : 0) | (rule_features_.may_set_zone ? kZoneRule : 0) |
+      (rule_features_.may_divert || chains_.has_legacy_rules ? kDivertRule : 0) |
+      (chains_.has_ingress ? kIngressRule : 0) | (rule_features_.matches_bridge_port ? kPortRule : 0);
   const uint32_t key = 0;
   bpf_map_update_elem(programs_.get_object().get_map_descriptor(kGenerationMapName), &key,
                       &chains_.generation, BPF_ANY);
@@ -143,6 +143,8 @@ bool SelfTest::attach_observers(bool is_ipv4) {
 void SelfTest::add_problems(HostReport& report, const LiveKeys& keys) {
   read_ruleset();
   if (update_opening_table()) read_ruleset();
+  const std::vector<Diversion> bypassed_rules =
+      find_bypassed_rules(rule_features_.ingress_syn_rules, interface_);
   for (ServiceReport& service : report.services) {
     if (rule_features_.matches_socket) attach_observers(service.service.address.is_ipv4());
     ServiceState& state = states_[service.index];
@@ -161,6 +163,12 @@ void SelfTest::add_problems(HostReport& report, const LiveKeys& keys) {
     add_self_test_problem(worst->result, worst->listener, interface_, report, service);
     // A filter's cookies still open the connections of the ports that work.
     if (worst != &state.listening_port) service.policy = std::min(policy, Policy::kAcceptOnly);
+    if (std::ranges::any_of(bypassed_rules, [&](const Diversion& rule) {
+          return rule.may_match(service.service, interface_) &&
+                 (rule.port_ranges.empty() || !rule.list_sample_ports(service.service).empty());
+        })) {
+      add_self_test_problem(kSynRuleBypassed, worst->listener, interface_, report, service);
+    }
   }
   tracer_.finish_round();
   // The test may have revealed iptables-legacy's NAT, and `detach` may have run meanwhile.
@@ -179,7 +187,8 @@ void SelfTest::test_other_ports(const ServiceReport& service, const HostReport& 
       if (listener.can_accept(range)) ports.insert(listener.endpoint.port);
     }
     for (const Diversion& rule : rule_features_.diversions) {
-      if (rule.port && rule.may_match(range, interface_)) ports.insert(*rule.port);
+      if (!rule.may_match(range, interface_)) continue;
+      for (const uint16_t port : rule.list_sample_ports(range)) ports.insert(port);
     }
     ports.erase(service.listening_port);
   }
@@ -294,8 +303,10 @@ SelfTestResult SelfTest::test_service(Target& target, const HostReport& report, 
   }
   const SelfTestResult result = repeat_completion(target, state.result);
   // Unlike a client's completion, the test's has no mark from a SYN.
-  const bool may_need_own_entry = rule_features_.matches_direction ||
-                                  (rule_features_.matches_entry && !rule_features_.matches_connection_mark);
+  const bool matches_entry = rule_features_.matches_entry ||
+                             (rule_features_.matches_translation && target.listener != target.endpoint);
+  const bool may_need_own_entry =
+      rule_features_.matches_direction || (matches_entry && !rule_features_.matches_connection_mark);
   if (result != kRefused || !may_need_own_entry || !chains_.has_nat[target.endpoint.address.is_ipv4()] ||
       !is_syn_accepted(target, state.syn_control)) {
     return result;

@@ -535,7 +535,11 @@ def test_transparent_proxy_for_a_set_of_sources_serves_its_clients(testbed):
 @pytest.mark.parametrize("mode", ["always"])
 @pytest.mark.parametrize("rules, is_proxied", [
     ("fib daddr type local accept; jump proxy", False), ("iifname unused0 jump proxy", False),
-    ("counter", False), ("iif lo accept; socket transparent 1 accept; jump proxy", True)])
+    ("counter", False), ("iif lo accept; socket transparent 1 accept; jump proxy", True),
+    (f"ip daddr vmap {{ {SERVICE_ADDRESSES[0]} : accept }}; jump proxy", False),
+    (f"tcp dport vmap {{ 22 : accept, {SERVICE_PORT} : jump proxy }}", True),
+    (f"ip saddr {BANNED_ADDRESSES[0]}/27 drop; jump proxy", False),
+    ("ip saddr 240.1.0.0/16 drop; ip daddr vmap { 240.2.0.1 : accept }; jump proxy", True)])
 def test_transparent_proxy_counts_only_if_clients_reach_its_rule(testbed, rules, is_proxied):
     ports = f"{{ 22, {SERVICE_PORT} }}" if is_proxied else SERVICE_PORT
     proxy = f"ip saddr {BANNED_ADDRESSES[0]} tcp dport {ports} tproxy ip to :{PROXY_PORT}"
@@ -543,6 +547,18 @@ def test_transparent_proxy_counts_only_if_clients_reach_its_rule(testbed, rules,
     testbed.start_application()
     testbed.start_syntick(may_be_unready=is_proxied)
     wait_until(lambda: ("TPROXY" in testbed.get_problems()) == is_proxied)
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="the host check follows one base chain")
+@pytest.mark.parametrize("mode", ["always"])
+def test_server_is_ready_if_another_chain_drops_the_proxied_sources(testbed):
+    match = f"ip saddr {BANNED_ADDRESSES[0]} tcp dport {SERVICE_PORT}"
+    replace_ruleset(testbed, make_chain(f"{match} drop", "prerouting", -300) +
+                    make_chain(f"{match} tproxy ip to :{PROXY_PORT}", "prerouting", -150))
+    testbed.start_application()
+    testbed.start_syntick(may_be_unready=True)
+    wait_until(lambda: testbed.node.is_ready() or "TPROXY" in testbed.get_problems())
+    check_promise(testbed.node.is_ready(), testbed.get_problems())
 
 
 def delete_opening_table(testbed):
@@ -764,8 +780,7 @@ def test_allow_list_hides_no_transparent_proxy(testbed):
 
 
 @pytest.mark.parametrize("mode", [FILTER])
-@pytest.mark.parametrize("other_ports", ["", "22", pytest.param("22-25", marks=pytest.mark.xfail(
-    strict=True, raises=(ConnectionError, TimeoutError), reason="the process reads no intervals"))])
+@pytest.mark.parametrize("other_ports", ["", "22", "22-25"])
 def test_published_port_at_the_end_of_a_long_range_is_found(testbed, other_ports):
     first_port = SERVICE_PORT - 64
     testbed.start_application(port=first_port)
@@ -776,6 +791,21 @@ def test_published_port_at_the_end_of_a_long_range_is_found(testbed, other_ports
         load_ruleset(testbed.server, PUBLISHED_PORT.replace(f"dport {SERVICE_PORT}", match))
     ranges = [f"{service.rpartition(':')[0]}:{first_port}-{SERVICE_PORT}" for service in SERVICES]
     check_readiness_promise(testbed, services=ranges)
+
+
+@pytest.mark.parametrize("mode", ["always"])
+@pytest.mark.parametrize("ports, is_proxied", [
+    ("@single", True), ("@intervals", True), (f"22-{SERVICE_PORT}", True), (f"22-{SERVICE_PORT - 1}", False),
+    (f"{{ 22-{SERVICE_PORT - 1}, {SERVICE_PORT + 1}-65535 }}", False)])
+def test_transparent_proxy_is_found_by_a_set_or_interval_of_ports(testbed, ports, is_proxied):
+    sets = (f"set single {{ type inet_service; elements = {{ 22, {SERVICE_PORT} }}; }}\n"
+            "set intervals { type inet_service; flags interval; "
+            f"elements = {{ 22, {SERVICE_PORT - 1}-65535 }}; }}\n")
+    proxy = f"ip saddr {BANNED_ADDRESSES[0]} tcp dport {ports} tproxy ip to :{PROXY_PORT}"
+    replace_ruleset(testbed, sets + make_chain(proxy, "prerouting", -150))
+    testbed.start_application()
+    testbed.start_syntick(may_be_unready=is_proxied)
+    wait_until(lambda: ("TPROXY" in testbed.get_problems()) == is_proxied)
 
 
 CLIENT_ZONE = make_zone("ip saddr %s ct zone set 9; ip6 saddr %s" % CLIENT_ADDRESSES,
@@ -841,18 +871,49 @@ def test_time_wait_tuple_is_reused_at_once_with_new_rules_and_no_process(testbed
             request_until_close(service, port)
 
 
+def move_server_to_macvlan(testbed):
+    """After move_server_to_bridge()."""
+    testbed.server.run_ip(f"link delete {INTERFACE}",
+                          f"link add {INTERFACE} link port0 address 02:00:00:00:00:99 up type macvlan")
+    testbed.gateway.run_ip(f"address flush dev {INTERFACE}")
+    testbed.configure_addresses(INTERFACE)
+
+
+@pytest.mark.parametrize("mode", ["always"])
+def test_server_is_not_ready_while_a_lower_device_has_a_rule_for_syns(testbed):
+    def load_rules(rules, devices="port0"):
+        ingress = make_chain(rules, f"ingress devices = {{ {devices} }}")
+        load_ruleset(testbed.server,
+                     f"flush ruleset; table netdev host {{ chain bans {{ {ban}; }}\n{ingress} }}")
+
+    ban = f"ip saddr {BANNED_ADDRESSES[0]} {SYN} drop"
+    harmless_rules = (f"ip saddr {BANNED_ADDRESSES[0]} drop; tcp flags & (fin|syn) == fin|syn drop; "
+                      "tcp flags syn counter; tcp dport 22 tcp flags syn drop")
+    move_server_to_bridge(testbed, calls_iptables=0)
+    move_server_to_macvlan(testbed)
+    testbed.start_application()
+    testbed.start_syntick()
+    for rules, repair in ((ban, (ban, f"port0, {INTERFACE}")), ("jump bans", (harmless_rules,)),
+                          ("tcp option maxseg size 1-900 drop", (ban, "lo"))):
+        load_rules(rules)
+        wait_until(lambda: "move that chain" in testbed.get_problems())
+        assert not testbed.node.is_ready()
+        load_rules(*repair)
+        testbed.node.wait_until_ready()
+
+
 @pytest.mark.parametrize("mode", [FILTER])
 @parametrize_trigger("is_macvlan", AssertionError, "the reconstructed SYN starts above the lower device")
 def test_ingress_ban_of_a_lower_device_holds(testbed, is_macvlan):
     move_server_to_bridge(testbed)
     if is_macvlan:
-        testbed.server.run_ip(f"link delete {INTERFACE}",
-                              f"link add {INTERFACE} link port0 address 02:00:00:00:00:99 up type macvlan")
-        testbed.gateway.run_ip(f"address flush dev {INTERFACE}")
-        testbed.configure_addresses(INTERFACE)
-    with run_service(testbed, make_chain(make_ban(), "ingress device port0")):
-        wait_until(lambda: testbed.request_echo(SERVICES[0]), "a cookie connection")
-        assert try_request(testbed, SERVICES[0], timeout_s=TIMEOUT_S) == "timeout"
+        move_server_to_macvlan(testbed)
+    testbed.clients.add_addresses("clients", *BANNED_ADDRESSES)
+    replace_ruleset(testbed, make_chain(make_ban(), "ingress device port0"))
+    testbed.start_application()
+    testbed.start_syntick(may_be_unready=is_macvlan)
+    wait_until(lambda: testbed.request_echo(SERVICES[0]), "a cookie connection")
+    assert try_request(testbed, SERVICES[0], timeout_s=TIMEOUT_S) == "timeout"
 
 
 BRIDGE_PORT_BATCHES = {
@@ -863,7 +924,7 @@ BRIDGE_PORT_BATCHES = {
 }
 
 
-@pytest.mark.parametrize("mode", ["always"])
+@pytest.mark.parametrize("mode", [FILTER])  # only a filter's cookie sends a SYN through the port
 @pytest.mark.parametrize("program", BRIDGE_PORT_BATCHES, ids=["no_learning", "classifier", "many_addresses"])
 def test_bridge_rules_hang_no_cookie_client(testbed, tmp_path, program):
     move_server_to_bridge(testbed, calls_iptables=0)
@@ -875,47 +936,79 @@ def test_bridge_rules_hang_no_cookie_client(testbed, tmp_path, program):
         assert all(run_clients(testbed.request_echo))
 
 
-@pytest.mark.slow
-@pytest.mark.parametrize("mode", ["always"])
-@parametrize_trigger("is_hub", TimeoutError, "a bridge that learns nothing names no port for the SYN")
-def test_ingress_chain_of_a_bridge_port_hangs_no_cookie_client(testbed, is_hub):
+PORT_BAN = make_chain(make_ban(), "ingress device port0")
+
+
+@pytest.mark.parametrize("mode", ["always", FILTER])
+@pytest.mark.parametrize("is_hub", [False, True], ids=["learning", "hub"])
+def test_ingress_chain_of_a_bridge_port_sees_each_connection_once(testbed, is_hub):
     move_server_to_bridge(testbed, calls_iptables=0)
     if is_hub:
         testbed.server.run_ip(f"link set {INTERFACE} type bridge ageing_time 0 fdb_flush")
-    with run_service(testbed):
-        testbed.request_echo(SERVICES[0])
-        load_ruleset(testbed.server, "table netdev rules { chain ingress { "
-                                     "type filter hook ingress device port0 priority 0; counter; }; }")
-        time.sleep(3)  # the server follows a change of the host within this time
-        check_echo(testbed.connect(SERVICES[0], timeout_s=3))
+    with run_service(testbed, PORT_BAN) as application:
+        cookie_flags = serve_clients(testbed)
+        assert any(cookie_flags) and get_rule_counts(testbed)["connections"] == len(cookie_flags)
+        check_ban(testbed, application)
 
 
-@pytest.mark.slow
-@pytest.mark.parametrize("mode", ["filter"])
-@parametrize_trigger("has_rfc1337", BrokenPromiseError, "the rules see the SYN that removes the socket")
-def test_rules_count_a_connection_on_a_time_wait_tuple_once(testbed, has_rfc1337):
+@pytest.mark.parametrize("mode", [STOCK, "always", FILTER])
+def test_ban_by_bridge_port_holds(testbed):
+    move_server_to_bridge(testbed)
+    testbed.clients.add_addresses("clients", *BANNED_ADDRESSES)
+    rule = f"-A INPUT -s {BANNED_ADDRESSES[0]} -p tcp --syn -m physdev --physdev-in port0 -j DROP"
+    testbed.server.run_command("iptables-nft", *rule.split())
+    testbed.start_application()
+    testbed.start_syntick()
+    assert any(serve_clients(testbed)) == (testbed.mode != "stock")
+    assert try_request(testbed, SERVICES[0]) == "timeout"
+
+
+@pytest.mark.parametrize("mode, device", [("always", "port0"), ("filter", "lo"), pytest.param(
+    "filter", "port0", marks=pytest.mark.xfail(strict=True, raises=BrokenPromiseError,
+                                               reason="the shaper delays the reconstructed SYN"))])
+def test_shaped_bridge_port_delays_no_cookie_client(testbed, device):
+    def read_greeting(service, _):
+        assert receive_exactly(connect(testbed, service), len(GREETING)) == GREETING
+
+    move_server_to_bridge(testbed, calls_iptables=0)
+    testbed.server.run_ip("link add shaper0 up type ifb")
+    redirect = "filter add dev port0 ingress u32 match u32 0 0 action mirred egress redirect dev shaper0"
+    for command in ("qdisc add dev port0 ingress", redirect):
+        testbed.server.run_command("tc", *command.split())
+    with run_service(testbed, make_chain(make_ban(), f"ingress device {device}"), "greeting"):
+        run_clients(read_greeting)
+        counts = testbed.node.get_counters()["steering"]
+        assert counts["syn_submitted"] > 0
+        check_promise(counts["firewall_dropped"] == 0, f"a SYN came late: {counts=}")
+
+
+@pytest.mark.parametrize("mode", [FILTER])
+@pytest.mark.parametrize("has_rfc1337, nat, process_signal", [
+    (False, "", signal.SIGCONT), (True, "", signal.SIGCONT), (True, MASQUERADE, signal.SIGSTOP),
+    pytest.param(True, "", signal.SIGKILL, marks=pytest.mark.xfail(
+        strict=True, raises=BrokenPromiseError, reason="the rules see the SYN that removes the socket"))],
+    ids=["control", "rfc1337", "paused_with_nat", "no_process"])
+def test_rules_count_a_connection_on_a_time_wait_tuple_once(testbed, has_rfc1337, nat, process_signal):
+    def request_until_close(service):
+        with connect(testbed, service, FIRST_CLIENT_PORT) as client:
+            check_echo(client)
+            assert client.recv(1) == b""
+        wait_until(lambda: testbed.server.run_command(
+            "ss", "-Htn", "state", "time-wait", "src", service, f"dport = :{FIRST_CLIENT_PORT}"))
+
     testbed.server.set_sysctl("net.ipv4.tcp_rfc1337", int(has_rfc1337))
-    with run_service(testbed, RULESETS["stateful"], "echo-once"):
-        for _ in range(2):
-            with testbed.connect(SERVICES[0], FIRST_CLIENT_PORT) as client:
-                check_echo(client)
-                assert client.recv(1) == b""
-            wait_until(lambda: testbed.get_socket_details("time-wait"), "the TIME_WAIT socket")
-        count = get_rule_counts(testbed)["connections"]
-        check_promise(count == 2, f"the rules counted {count} connections")
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize("mode", ["always"])
-@parametrize_trigger("has_verdict_map", BrokenPromiseError, "the host check reads no verdict map")
-def test_server_is_ready_if_no_client_reaches_a_tproxy_rule(testbed, has_verdict_map):
-    address = SERVICE_ADDRESSES[0]
-    match = f"vmap {{ {address} : accept }}" if has_verdict_map else f"{address} accept"
-    rule = f"ip saddr 240.1.0.0/16 tcp dport {{ 80, {SERVICE_PORT} }} tproxy ip to :3129"
-    with run_service(testbed):
-        replace_ruleset(testbed, make_chain(f"ip daddr {match}; {rule}", "prerouting"))
-        time.sleep(3)  # the server follows a change of the host within this time
-        check_promise(not testbed.get_problems(), testbed.get_problems())
+    with run_service(testbed, RULESETS["stateful"] + nat, "echo-once"):
+        if process_signal == signal.SIGKILL:
+            testbed.node.stop(signal.SIGKILL)
+        else:
+            testbed.node.process.send_signal(process_signal)
+        try:
+            for service in list(SERVICES) * 2:
+                request_until_close(service)
+        finally:
+            testbed.node.process.send_signal(signal.SIGCONT)
+        counts = get_rule_counts(testbed)
+        check_promise(counts == {"connections": 2 * len(SERVICES), "strays": 0}, f"{counts=}")
 
 
 @pytest.mark.parametrize("mode", ["always"])

@@ -82,6 +82,14 @@ def test_allow_list_beside_a_harmless_rule_on_the_direction_leaves_cookies_on(te
         assert testbed.request_echo(SERVICE_IPV4)
 
 
+@pytest.mark.parametrize("mode", ["always"])
+def test_allow_list_for_acks_beside_a_rule_on_translation_leaves_cookies_on(testbed):
+    rules = (f"ct status dnat accept; ip saddr {CLIENT_ADDRESSES[0]} accept; "
+             f"tcp dport {SERVICE_PORT} tcp flags & (syn|ack) == ack drop")
+    with run_service(testbed, make_chain(rules) + MASQUERADE):
+        assert testbed.request_echo(SERVICE_IPV4)
+
+
 @pytest.mark.guest
 @pytest.mark.parametrize("mode", ["always"])
 def test_open_connection_has_no_entry_in_the_opening_zone(testbed):

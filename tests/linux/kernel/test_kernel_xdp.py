@@ -155,6 +155,21 @@ def test_xdp_and_tc_send_the_same_syn_ack(testbed):
         assert from_xdp in (before, after)  # which differ if the time slot has changed
 
 
+@pytest.mark.parametrize("mode", ["always"])
+def test_xdp_issues_no_cookie_while_the_firewall_cannot_be_checked(testbed):
+    """The IPv6 SYNs meet no rule, so their cookies keep the XDP program active."""
+    load_ruleset(testbed.server, """table ip host { chain input { type filter hook input priority 0
+        socket transparent 1 accept; tcp dport 22 ct state invalid,untracked synproxy mss 1440; }; }""")
+    testbed.start_application()
+    testbed.start_syntick()
+    with run_flood_on_xdp(testbed):
+        assert testbed.request_echo(SERVICES[0])
+        testbed.node.stop(signal.SIGKILL)
+        time.sleep(0.1)  # a successful check lasts for one tick
+        assert testbed.request_echo(SERVICES[1])
+        assert not any(testbed.request_echo(SERVICES[0]) for _ in range(5))
+
+
 @pytest.mark.parametrize("starts_before_the_server", [False, True])
 @pytest.mark.parametrize("uses_xdp", [False, True])
 @pytest.mark.slow

@@ -1,0 +1,11 @@
+# A ready server bypassed a ban of SYNs on a lower device
+
+A model tester of host setups found it. Behind a filter, a banned client of a macvlan was served, although the parent's ingress chain dropped its SYNs.
+
+- **Cause:** the reconstructed SYN starts on the service interface, or on a bridge's port, and so above that chain.
+- **Fix, of the status only:** the process walks the devices below the interface, and is unready if one has an ingress chain that reaches a rule for the service's SYNs.
+  It evaluates the rule's test of the flags for a SYN and for an ACK, so the usual drops of sources and of invalid flags do not count: the completion meets those itself.
+- **Cost:** such a server is unready and issues no cookie, also without a filter, until the chain is on the interface. With such a rule on any other device, each check lists the links.
+- **Still open:** a filter that is in the path regardless has its cookies accepted. Refusing them would reset every other client too. Sending the SYN through the lower device was not
+  built: it needs the VLAN's tags and the bond's active member without the process, and a wrong guess or a shaper there hangs every client, as it did [on bridges](bug-bridge-with-ingress-chain.md).
+- **Tests:** `test_server_is_not_ready_while_a_lower_device_has_a_rule_for_syns`, and the expected failure `test_ingress_ban_of_a_lower_device_holds`.
