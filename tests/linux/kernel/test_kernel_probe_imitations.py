@@ -1,5 +1,6 @@
 """A flood with the probes' window gets none of their exemptions."""
 
+import contextlib
 import ctypes
 import itertools
 import mmap
@@ -24,6 +25,7 @@ pytestmark = pytest.mark.root
 
 MAP_NAME_OFFSET = 24  # in struct bpf_map_info
 END_OF_TIME = 2**63
+MAX_FLOOD_PAUSE_NS = 250_000_000  # two of them are kExtensionNs in overload.hpp
 
 
 def open_map(process_id, name):
@@ -38,11 +40,16 @@ def open_map(process_id, name):
     raise AssertionError(f"process {process_id} has no map {name}")
 
 
-def start_shedding(process_id, end_ns=END_OF_TIME):
-    """Write the FloodState of an overloaded server that answers one SYN a minute on each CPU."""
+@contextlib.contextmanager
+def map_flood_state(process_id):
     with open(open_map(process_id, b"flood_state"), "r+b", 0) as file, mmap.mmap(file.fileno(), 40) as state:
-        struct.pack_into("Q", state, 0, END_OF_TIME)
-        struct.pack_into("QQ", state, 24, 60 * 10**9, end_ns)
+        yield state
+
+
+def start_shedding(state, end_ns=END_OF_TIME):
+    """Write the FloodState of an overloaded server that answers one SYN a minute on each CPU."""
+    struct.pack_into("Q", state, 0, END_OF_TIME)
+    struct.pack_into("QQ", state, 24, 60 * 10**9, end_ns)
 
 
 @pytest.mark.slow
@@ -68,7 +75,8 @@ def test_overloaded_server_sheds_imitations_and_no_probe(testbed, uses_xdp):
     process = testbed.node.process
     process.send_signal(signal.SIGSTOP)  # it would end the shedding
     os.waitid(os.P_PID, process.pid, os.WSTOPPED)
-    start_shedding(process.pid)
+    with map_flood_state(process.pid) as state:
+        start_shedding(state)
     send_packets(testbed, imitate_probe_syns(imitation_count))
     send_packets(testbed, itertools.islice(probes, probe_count))
     process.send_signal(signal.SIGCONT)
@@ -80,17 +88,28 @@ def test_overloaded_server_sheds_imitations_and_no_probe(testbed, uses_xdp):
 @pytest.mark.real_time
 @pytest.mark.parametrize("mode", ["always"])
 def test_shedding_lasts_as_long_as_the_flood_that_starves_the_process(testbed):
+    def pace_syns(state):
+        """A stall of this sender ends the flood, so the next SYN starts another, with a limit for 1 s."""
+        previous_ns = end_ns = 0
+        for syn in syns:
+            now_ns = time.monotonic_ns()
+            if now_ns - previous_ns > MAX_FLOOD_PAUSE_NS:
+                start_shedding(state, end_ns := now_ns + 10**9)
+            if now_ns < end_ns:
+                syns_within_limit.append(syn)
+            previous_ns = now_ns
+            yield syn
+            time.sleep(0.01)
+
     testbed.start_application()
     testbed.start_syntick()
-    process, syns = testbed.node.process, imitate_probe_syns(400)
+    process, syns, syns_within_limit = testbed.node.process, imitate_probe_syns(400), []
     process.send_signal(signal.SIGSTOP)
     os.waitid(os.P_PID, process.pid, os.WSTOPPED)
-    start_shedding(process.pid, time.monotonic_ns() + 10**9)
-    for syn in syns:
-        send_packets(testbed, [syn])
-        time.sleep(0.01)
+    with map_flood_state(process.pid) as state:
+        send_packets(testbed, pace_syns(state))
     process.send_signal(signal.SIGCONT)
-    assert testbed.node.get_counters()["packets"]["shed"] > len(syns) / 2
+    assert testbed.node.get_counters()["packets"]["shed"] > max(len(syns) / 2, len(syns_within_limit))
 
 
 @pytest.mark.slow
