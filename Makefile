@@ -21,9 +21,10 @@ PYTHON := /usr/bin/python3
 INSTALL_PACKAGES := packaging/install-packages
 CONFIGURE := cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 COMPILE := cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
-# Most tests on real processes wait on timers. A scenario or a guest keeps one to two cores busy.
+# Most tests on real processes wait on timers. A scenario keeps one to two cores busy, and a guest up to three.
 TEST_JOBS ?= $(shell expr $(JOBS) / 2 + 5)
 LONG_TEST_JOBS ?= $(shell expr \( $(JOBS) + 1 \) / 2)
+GUEST_JOBS ?= $(shell expr \( $(JOBS) \* 2 + 4 \) / 5)
 TEST_BUILD_TARGET := all
 TEST_MARKERS ?= not slow
 SLOW_MARKERS := slow and not drivers and not exclusive
@@ -33,6 +34,7 @@ PYTEST := $(PYTHON) -m pytest --dist loadgroup --durations 10 $(PYTEST_OPTIONS)
 export SYNTICK_BIN_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/bin
 
 .PHONY: build demo demo-linux build-benchmark build-tests build-previous test test-unit test-processes test-slow
+.PHONY: test-unit-simulation test-unit-components
 .PHONY: test-forgery test-simulation test-linux test-system test-exclusive test-audit
 .PHONY: test-drivers fuzz lint package package-bookworm package-trixie clean
 .NOTPARALLEL:
@@ -71,7 +73,12 @@ test: TEST_BUILD_TARGET := test-programs
 test: test-unit test-processes
 
 test-unit: build-tests
-	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure --no-tests=error
+	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure --no-tests=error $(CTEST_FILTER)
+
+# The two parts of test-unit. Only the second has tests that run in real time.
+test-unit-simulation: CTEST_FILTER := --tests-regex '^simulation_'
+test-unit-components: CTEST_FILTER := --exclude-regex '^simulation_'
+test-unit-simulation test-unit-components: test-unit
 
 test-processes: build-tests
 	$(PYTEST) --numprocesses $(TEST_JOBS) -m '($(TEST_MARKERS)) and not (drivers or exclusive or real_time)'
@@ -86,7 +93,7 @@ test-simulation: build-tests
 	$(BUILD_DIRECTORY)/tests/bin/simulation_test --gtest_filter='Seeds/*'
 
 test-linux: build-tests build-previous
-	$(PYTEST) --numprocesses $(shell expr $(JOBS) \* 3 / 4 + 1) --maxprocesses 16 -m '$(SLOW_MARKERS)' tests/linux
+	$(PYTEST) --numprocesses $(shell expr $(JOBS) \* 6 / 5) --maxprocesses 16 -m '$(SLOW_MARKERS)' tests/linux
 
 test-system: build-tests build-previous
 	$(PYTEST) --numprocesses $(LONG_TEST_JOBS) -m '$(SLOW_MARKERS)' --ignore tests/linux --ignore tests/audit
@@ -103,7 +110,7 @@ test-audit: build-tests build-previous
 
 # Downloads QEMU and the kernels once, into $SYNTICK_GUEST_CACHE or .cache/guests. CI=true fails on a skip.
 test-drivers: build-tests build-previous package-trixie
-	CI=true $(PYTEST) --numprocesses $(LONG_TEST_JOBS) --tb=short tests/drivers
+	CI=true $(PYTEST) --numprocesses $(GUEST_JOBS) --tb=short tests/drivers
 
 fuzz:
 	@$(INSTALL_PACKAGES) build test sanitize

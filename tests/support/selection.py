@@ -19,8 +19,8 @@ LONGEST_TESTS = [
     "scaled_down?forged-completions", "a_billion_syns", "scaled_down?faults-at-peak", "block_a_rotation",
     "does_not_depend_on_speed", "through_faults_of_the_router", "test_machines_that_run_apart",
     "twice_the_capacity",
-    "test_package.py", "test_filter_faults.py", "test_routing_examples.py", "scaled_down",
-    "test_the_loaded_program_passes", "test_rules_judge_and_count"]
+    "test_routing_units.py", "test_package.py", "test_filter_faults.py", "test_routing_examples.py",
+    "scaled_down", "test_the_loaded_program_passes", "test_rules_judge_and_count"]
 
 
 def sample_matrices(items):
