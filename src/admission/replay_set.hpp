@@ -47,7 +47,7 @@ enum Record : uint32_t {
   kOpened,     // or refused for good
   kAttempted,  // it was given to TCP, with an unknown result
   kReleased,   // Linux has answered its client, so it need not be held
-  kRejected,   // in addition to kOpened: the firewall has refused its SYN
+  kRejected,   // in addition to kOpened: its client was reset for a rule or a closed port
 };
 
 SYNTICK_INLINE uint64_t compute_record_fingerprint(const SipKey& hash_key, const Segment& completion,

@@ -229,13 +229,12 @@ SYNTICK_BPF_SECTION("tc") int syntick_proxied(__sk_buff* packet) {
   return hash == 0 ? kPass : observe_syn(packet, find_hooks(packet), hash);
 }
 
-// Returns the verdict. The records keep a late copy from opening the connection once the rule is gone.
+// Returns the verdict.
 SYNTICK_BPF_FUNCTION int reset_client(__sk_buff* packet) {
   const Context context;
   if (!context) return kDrop;
   Scratch& scratch = *context.scratch;
-  record_completion(kRejected);
-  record_completion(kOpened);
+  record_rejection();
   scratch.output = {
       .flow = scratch.segment.flow.get_reverse(), .sequence = scratch.segment.acknowledgement, .flags = kRst};
   return send_reply(packet);

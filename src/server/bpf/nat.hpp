@@ -96,17 +96,19 @@ SYNTICK_INLINE int steer_without_listener(__sk_buff* packet, const Context& cont
   const bool is_protected =
       context.get_service_settings().policies[scratch.service_index] != Policy::kStock &&
       !scratch.is_self_test;
-  if (const uint32_t hooks = is_protected ? find_hooks(packet) : 0; (hooks & kConntrackHook) != 0) {
+  if (is_protected) {
     const Reason reason = decide_admission(scratch.segment, TupleState::kUnused, checks);
     // The listener behind NAT would reset a segment that has overtaken its completion.
     if (reason == Reason::kUnknownSegment && find_redirect(scratch) != nullptr &&
-        can_find_every_entry(context) && !is_translated_flow(packet) && !may_be_proxied(packet)) {
+        (find_hooks(packet) & kConntrackHook) != 0 && can_find_every_entry(context) &&
+        !is_translated_flow(packet) && !may_be_proxied(packet)) {
       return sample_unknown_segment(packet);
     }
-    if (reason == Reason::kReplay && is_recorded_completion(kRejected)) return kMustRefuse;
-    if (reason == Reason::kAccepted) {
+    // The first RST may be lost.
+    if (reason == Reason::kAccepted || (reason == Reason::kReplay && is_recorded_completion(kRejected))) {
       if (const int verdict = check_firewall(packet); verdict != kMayOpen) return verdict;
       release_handshake();
+      record_rejection();
     }
   }
   release_completion(scratch);

@@ -51,6 +51,12 @@ SYNTICK_BPF_FUNCTION int is_recorded_completion(uint32_t record) {
   return true;
 }
 
+// Keeps a late copy from opening the connection once the rule is gone or the listener is back.
+SYNTICK_INLINE void record_rejection() {
+  record_completion(kRejected);
+  record_completion(kOpened);
+}
+
 // For a completion that is settled without a record of kOpened. The process would submit it again.
 SYNTICK_INLINE void release_completion(const Scratch& scratch) {
   if (!is_first_admission(scratch.stage) && !scratch.is_self_test) record_completion(kReleased);

@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from cookie_reference.packets import RST
+from cookie_reference.packets import RST, SYN
 from harness.clock import FakeClock
 from linux.fleet import SERVICE_ROUTE
 from support.admission_suite import GREETING
@@ -16,7 +16,7 @@ from support.host_features import add_chain, open_packet_sockets
 from support.kernel_host import (INTERFACE, SERVICE_IPV4, SERVICE_PORT, Application, check_echo,
                                  close_listener, receive_exactly)
 from support.known_issues import check_promise, parametrize_trigger
-from support.linux_clients import FAST_OPEN_CONNECT, has_cookie
+from support.linux_clients import FAST_OPEN_CONNECT, FIRST_CLIENT_PORT, has_cookie
 from support.packet_relay import DROP
 from support.processes import SYNTICK, run_syntick
 from support.release import get_released_syntick
@@ -98,6 +98,40 @@ def test_rejected_request_is_not_served_later(relayed_testbed, has_late_copy):
     if has_late_copy:
         testbed.relay.deliver_segment(request)
     check_promise(not select.select([listener], [], [], 1)[0], "the application got the rejected request")
+
+
+@pytest.mark.parametrize("ruleset", ["", STATEFUL_FIREWALL], ids=["plain", "stateful"])
+def test_request_that_met_no_listener_is_not_served_later(relayed_testbed, ruleset):
+    testbed, segments = relayed_testbed, []
+    listener = testbed.create_listener()
+    load_ruleset(testbed.server, ruleset)
+    testbed.start_syntick()
+    testbed.relay.rule = lambda segment: 0 if segment.flags & (SYN | RST) else segments.append(segment)
+    client = testbed.connect(SERVICE_IPV4, FIRST_CLIENT_PORT)
+    client.sendall(b"request")
+    request = wait_until(lambda: next((item for item in segments if item.payload_size), None), "a request")
+    close_listener(listener)
+    testbed.relay.deliver_segment(request)
+    with pytest.raises(ConnectionResetError):
+        client.recv(1)
+    application = testbed.start_application()
+    testbed.relay.rule = lambda segment: 0
+    testbed.relay.deliver_segment(request)
+    testbed.request_echo(SERVICE_IPV4)
+    assert FIRST_CLIENT_PORT not in [port for _, port in application.peers]
+
+
+def test_client_that_a_rule_drops_during_a_restart_is_served(testbed):
+    listener = testbed.create_listener()
+    testbed.start_syntick()
+    remove_rule = add_chain(testbed, "restart", "input", f"tcp dport {SERVICE_PORT} drop")
+    close_listener(listener)
+    client = testbed.connect(SERVICE_IPV4)
+    client.sendall(b"request")
+    wait_until(lambda: testbed.node.get_counters()["steering"]["firewall_dropped"], "the completion")
+    testbed.start_application()
+    remove_rule()
+    assert receive_exactly(client, 7) == b"request"
 
 
 @pytest.mark.parametrize("has_listener", [False, True])

@@ -1,0 +1,9 @@
+# A request that met a closed port was served from a late copy
+
+- **Found by** a model fixer, which looked for other cases of [a rejected request's bug](bug-rejected-request-served-later.md).
+- **Symptom:** behind a filter, a client was reset while its application restarted. A copy of its request then reached the new listener, and was served.
+- **Cause:** Linux reset the completion, and nothing recorded that.
+- **Fix:** it is recorded like a rejected one. Any firewall now sees its SYN first, also without conntrack, because a client that a rule drops
+  is not reset and must be served later. While the port stays closed, a copy takes the same way again: NAT may lead it to a container.
+- **Cost:** on every host, segments for a closed service port are checked for a cookie. Each such client takes three entries of the replay memory.
+- **Tests:** `test_request_that_met_no_listener_is_not_served_later` and `test_client_that_a_rule_drops_during_a_restart_is_served`.
