@@ -223,6 +223,7 @@ def test_abandoned_tuple_is_reused_by_a_client_whose_clock_has_restarted(relayed
         return DROP
 
     testbed = relayed_testbed
+    load_ruleset(testbed.clients, STATEFUL_FIREWALL)
     testbed.start_application()
     testbed.start_syntick()
     wait_until(lambda: testbed.request_echo(SERVICES[0]), "the filter's cookies")
