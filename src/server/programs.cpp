@@ -67,16 +67,19 @@ void Programs::map_tables(const std::set<std::string>& reused_maps, Purpose purp
   const bool has_tables = reused_maps.contains(kTablesMapName);
   std::optional<ReplayRegistration> registration;
   if (purpose == Purpose::kServing) registration.emplace();
-  ReplayMemory memory =
-      (registration && !has_hash_key && !has_tables ? registration->find_memory() : std::nullopt)
-          .value_or(ReplayMemory{generate_random_key()});
+  const bool is_first_start = !has_hash_key && !has_tables;
+  std::optional<ReplayMemory> shared =
+      registration && is_first_start ? registration->find_memory() : std::nullopt;
+  const bool is_only_memory = is_first_start && !shared;
+  ReplayMemory memory = std::move(shared).value_or(ReplayMemory{generate_random_key()});
   if (!has_hash_key) state_->hash_key = memory.hash_key;
   const int tables_map = object_.get_map_descriptor(kTablesMapName);
   tables_ = map_zeroed_array<AdmissionTables>(1);
   bpf::map_shards(tables_map, tables_.get(), sizeof(AdmissionTables), !has_tables, std::move(memory.shards));
   if (!registration) return;
   // Sets with different keys cannot be merged.
-  std::optional<ReplayMemory> linked = registration->find_memory(state_->hash_key);
+  std::optional<ReplayMemory> linked =
+      is_only_memory ? std::nullopt : registration->find_memory(state_->hash_key);
   if (linked) {
     bpf::store_shards(object_.get_map_descriptor(kLinkedReplayMapName), linked->shards.size(),
                       linked->shards);
