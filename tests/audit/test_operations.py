@@ -150,7 +150,12 @@ def check_forwarding(record):
     messages = record.select_entries("message")
     intact = [message for message in messages
               if not any(message.start_s <= cut.end_s and cut.start_s <= message.end_s for cut in cuts)]
-    assert_none(record, [message for message in intact if message.lost_count > 0], "messages lost a segment")
+    # The report of a duplicate may arrive only during the session's next message, whose count it lowers.
+    late_counts = {(message.session, message.previous_start_s): -min(message.lost_count, 0)
+                   for message in messages}
+    assert_none(record, [message for message in intact
+                         if message.lost_count > late_counts.get((message.session, message.start_s), 0)],
+                "messages lost a segment")
     lost_count = sum(message.lost_count for message in messages)
     assert lost_count > 0, "the clients did not notice the link cuts"
     return f"0 segments lost in {len(intact)} messages; {lost_count} on cut links"
