@@ -30,7 +30,7 @@ A dropped frame, a BFD failure and a short flood still invalidate the run.
 A gap also made `check_forwarding` count five spurious retransmissions as losses, because their D-SACKs arrived during the next message. It now credits those.
 
 **Result.** Nine fleets passed three times on 8 CPUs of a loaded machine. With 60% of each CPU also taken by a real-time thread, four of six runs were invalid for gaps
-within the same 30 s, whose cause was not found. The other two passed.
+within the same 30 s, whose cause was not found. The other two passed. A repeat under `perf` gave no result: `ip link` blocked for over 60 s.
 
 **Cost.** The audit can no longer notice, by chance, a node whose start stalls its own BIRD. A shorter gap may fall on the instant of an operation, so that no
 handshake is in flight then; at 60 attempts per second that already happens to about 30% of instants.
