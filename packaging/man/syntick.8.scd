@@ -27,7 +27,7 @@ front of the servers during a flood, and removed afterwards, without disturbing 
 	Return an interface to stock Linux.
 
 *server update-lease* *--keyring* _file_ [*--replaces* _fingerprint_...]
-	Give a new keyring to a server whose process is down. The example *install-keyring* runs it.
+	Give a new keyring to a server whose process is down, on this host or in its containers. The example *install-keyring* runs it.
 
 *reload* _pid_
 	Send SIGHUP to a node or to *watch*, and exit with 1 and the reason if it refuses its file. *systemctl reload* runs this.

@@ -1,8 +1,11 @@
 #include "server/lease_update.hpp"
 
+#include <sched.h>
+
 #include <algorithm>
 #include <atomic>
 #include <memory>
+#include <thread>
 
 #include "base/clock.hpp"
 #include "base/system_call.hpp"
@@ -11,6 +14,7 @@
 #include "lease/lease_writer.hpp"
 #include "server/attachment.hpp"
 #include "server/injector.hpp"
+#include "server/peer_namespaces.hpp"
 #include "server/programs.hpp"
 
 namespace syntick::server {
@@ -49,19 +53,38 @@ bool update_lease(uint32_t interface_index, const Keyring& keyring,
          replace_leased_keys(keyring, read_lease_clocks(), state->leases);
 }
 
+// Of the calling thread's network namespace. Appends the names of the updated interfaces to `names`.
+void update_interfaces(const Keyring& keyring, std::span<const std::string> fingerprints,
+                       std::vector<std::string>& names) {
+  const std::unique_ptr<struct if_nameindex, void (*)(struct if_nameindex*)> interfaces(if_nameindex(),
+                                                                                        if_freenameindex);
+  check_system_call(interfaces ? 0 : -1, "cannot list the network interfaces");
+  for (const auto* entry = interfaces.get(); entry->if_index != 0; ++entry) {
+    if (update_lease(entry->if_index, keyring, fingerprints)) names.emplace_back(entry->if_name);
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> update_unattended_leases(const Keyring& keyring,
                                                   std::vector<std::string> replaced_fingerprints) {
   for (const BaseKey& key : keyring.keys)
     replaced_fingerprints.push_back(format_fingerprint(derive_fingerprint(key)));
-  const std::unique_ptr<struct if_nameindex, void (*)(struct if_nameindex*)> interfaces(if_nameindex(),
-                                                                                        if_freenameindex);
-  check_system_call(interfaces ? 0 : -1, "cannot list the network interfaces");
   std::vector<std::string> names;
-  for (const auto* entry = interfaces.get(); entry->if_index != 0; ++entry) {
-    if (update_lease(entry->if_index, keyring, replaced_fingerprints)) names.emplace_back(entry->if_name);
-  }
+  std::exception_ptr error;  // one server's failure must not leave the others their old keys
+  const auto update_namespace = [&](const FileDescriptor* peer) {
+    try {
+      if (peer != nullptr)
+        check_system_call(setns(peer->get(), CLONE_NEWNET), "cannot enter a container's network namespace");
+      update_interfaces(keyring, replaced_fingerprints, names);
+    } catch (const std::exception&) {
+      error = std::current_exception();
+    }
+  };
+  update_namespace(nullptr);
+  // The caller's thread stays in its namespace.
+  for (const FileDescriptor& peer : open_peer_namespaces()) std::thread(update_namespace, &peer).join();
+  if (error) std::rethrow_exception(error);
   return names;
 }
 

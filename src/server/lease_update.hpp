@@ -5,7 +5,7 @@
 
 namespace syntick::server {
 
-// Updates each such lease in this network namespace that issues with a key of `keyring` or of
+// Updates each such lease in this network namespace and its peers that issues with a key of `keyring` or of
 // `replaced_fingerprints`, so none of another fleet. Returns the interfaces' names.
 std::vector<std::string> update_unattended_leases(const Keyring& keyring,
                                                   std::vector<std::string> replaced_fingerprints);

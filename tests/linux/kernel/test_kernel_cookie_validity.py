@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import subprocess
 import time
 
 import pytest
@@ -91,14 +92,18 @@ def test_revoked_key_opens_no_connection(host, keyring_path, is_killed):
     check_promise(not is_request_served(link, segment), "a cookie of the revoked key was accepted")
 
 
+def run_install_keyring(namespace, source_path, text):
+    with namespace.enter():
+        return run_command(REPOSITORY_ROOT / "packaging/examples/routing/install-keyring", source_path,
+                           env=os.environ | {"PATH": f"{SYNTICK.parent}:{os.environ['PATH']}"},
+                           input=text).stderr
+
+
 def deliver_step(host, source_path, *arguments):
     """Runs `keys` with `arguments` on a copy of `source_path`. Returns the log of install-keyring."""
     master_path = shutil.copy(source_path, source_path.with_suffix(".master"))
     run_syntick("keys", *arguments, "--no-inventory", "--keyring", master_path)
-    with host.server.enter():
-        return run_command(REPOSITORY_ROOT / "packaging/examples/routing/install-keyring", source_path,
-                           env=os.environ | {"PATH": f"{SYNTICK.parent}:{os.environ['PATH']}"},
-                           input=master_path.read_text()).stderr
+    return run_install_keyring(host.server, source_path, master_path.read_text())
 
 
 def test_install_keyring_revokes_the_key_of_a_dead_server(host, keyring_path, tmp_path):
@@ -111,6 +116,38 @@ def test_install_keyring_revokes_the_key_of_a_dead_server(host, keyring_path, tm
     completions = sender.make_completions(read_key(keyring_path), get_unix_time_ms())
     deliver_step(host, keyring_path, "rotate", "--emergency")
     check_verdict(sender, completions, keyring_path, is_accepted=False)
+
+
+@pytest.mark.parametrize("fault", ["missed_delivery", "deleted_source"])
+def test_install_keyring_revokes_a_key_that_the_source_no_longer_has(host, keyring_path, fault):
+    sender, old_key, old_text = CompletionSender(host), read_key(keyring_path), keyring_path.read_text()
+    run_install_keyring(host.server, keyring_path, old_text)
+    host.start_server().stop(signal.SIGKILL)
+    new_path = create_next_keyring(keyring_path)
+    if fault == "missed_delivery":
+        install_keyring(new_path, keyring_path)
+    else:
+        keyring_path.unlink()
+    run_install_keyring(host.server, keyring_path, new_path.read_text())
+    check_verdict(sender, sender.make_completions(old_key, get_unix_time_ms()), new_path, is_accepted=False)
+    keyring_path.unlink()  # so a late delivery is installed
+    assert "has a newer keyring" in run_install_keyring(host.server, keyring_path, old_text)
+    check_verdict(sender, sender.make_completions(old_key, get_unix_time_ms()), new_path, is_accepted=False)
+
+
+def test_install_keyring_revokes_the_key_of_a_dead_server_in_a_container(host, keyring_path, tmp_path):
+    sender, old_key = CompletionSender(host), read_key(keyring_path)
+    host.start_server().stop(signal.SIGKILL)
+    container_host = host.create_linked_namespace(host.server, "uplink", "container")
+    new_text = create_next_keyring(keyring_path).read_text()
+    with host.server.enter():
+        application = subprocess.Popen(["cat"], stdin=subprocess.PIPE)
+    with application:
+        unrelated_path = shutil.copy(keyring_path, tmp_path / "unrelated.toml")
+        assert run_install_keyring(host.create_namespace(), unrelated_path, new_text) == ""
+        run_install_keyring(container_host, keyring_path, new_text)
+    check_verdict(sender, sender.make_completions(old_key, get_unix_time_ms()), keyring_path,
+                  is_accepted=False)
 
 
 @parametrize_trigger("pauses_after_delivery", WrongVerdict, "a running process updates its own lease")
