@@ -80,6 +80,14 @@ constexpr int64_t kDefaultTimeoutSeconds = 300;
 void run_init(const KeysFlags& flags) {
   const std::string& path = flags.fleet.keyring_path;
   if (std::filesystem::exists(std::filesystem::symlink_status(path))) {
+    try {
+      read_keyring_file(path);
+    } catch (const std::exception& error) {
+      throw std::runtime_error(fmt::format(
+          "{} already exists, but is no usable keyring ({}); restore the master copy, or move the file away "
+          "and repeat this command",
+          path, error.what()));
+    }
     throw std::runtime_error(
         fmt::format("{} already exists; change its key with `syntick keys rotate`", path));
   }

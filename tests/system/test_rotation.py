@@ -242,3 +242,14 @@ def test_emergency_rotation_lists_every_excluded_node_that_keeps_the_old_key(fle
 def test_closed_stdout_does_not_write_to_the_lock_file(keyring_path):
     run_command("sh", "-c", 'exec "$@" >&-', "sh", SYNTICK, "keys", "stage", "--keyring", keyring_path)
     assert keyring_path.with_suffix(".toml.lock").read_text() == ""
+
+
+@pytest.mark.parametrize("is_symlink", [False, True])
+def test_init_does_not_recommend_rotating_an_unusable_master_copy(tmp_path, is_symlink):
+    path = tmp_path / "master.toml"
+    if is_symlink:
+        path.symlink_to(tmp_path / "absent.toml")
+    else:
+        path.touch(0o600)
+    message = run_syntick("keys", "init", "--keyring", path, expected_code=1).stderr
+    assert "restore the master copy" in message and "keys rotate" not in message
