@@ -39,5 +39,6 @@ handshake is in flight then; at 60 attempts per second that already happens to a
 
 **Wrong guesses.** Garbage collection took up to 71 ms, but only before the load began. BPF verification takes 0.3 s, but yields the CPU.
 
-**Seen and left.** A killed server's sentinel sockets keep its namespace, with three programs and their maps, for 18 minutes. With several test runs on one machine,
-that came to 1,100 namespaces and 19 GB.
+**Leaked namespaces.** A stopped server's sentinel sockets kept its namespace, with three programs and their maps, for 18 minutes. With several test runs on one machine,
+that came to 1,100 namespaces and 19 GB, which Linux then tore down beside later tests. The lab now destroys those sockets with the namespace
+(`test_namespace_of_a_stopped_server_ends_with_its_testbed`).

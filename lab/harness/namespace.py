@@ -56,7 +56,11 @@ class Namespace:
         return self
 
     def __exit__(self, *exception: object) -> None:
-        os.close(self._descriptor)
+        try:
+            # A stopped server's sentinel sockets would keep the namespace and its BPF maps for 18 minutes.
+            self.run_command("ss", "--kill", "--tcp", "state", "fin-wait-1", "src", "127.0.0.1")
+        finally:
+            os.close(self._descriptor)
 
     @contextlib.contextmanager
     def enter(self) -> Iterator[None]:

@@ -8,7 +8,9 @@ from harness.host import REPOSITORY_ROOT, get_binary
 from harness.namespace import Namespace, add_veth
 from harness.subnets import get_subnet_prefixes
 from linux.network import SERVER_LINK
+from support.kernel_host import KernelHost
 from support.processes import run_command
+from support.waiting import wait_until
 
 pytestmark = pytest.mark.root
 
@@ -91,3 +93,12 @@ def test_gateway_refuses_an_interface_that_is_not_the_labs():
         result = run_command(get_binary("syntick-lab"), "gateway", "--listen=127.0.0.1:0", "--interface=eth0",
                              f"--namespace={left.path}", "--client-host=127.0.0.1", expected_code=2)
     assert "interface 'eth0' is not the lab's" in result.stderr
+
+
+def test_namespace_of_a_stopped_server_ends_with_its_testbed(nodes, keyring_path):
+    with Namespace() as observer:
+        with KernelHost(nodes, keyring_path) as host:
+            add_veth(observer, "observer", host.server, "observed")
+            host.start_application()
+            host.start_server().stop()
+        wait_until(lambda: "observer" not in observer.run_ip("link show"), "the end of the namespace")

@@ -13,6 +13,7 @@ ROUND_TRIP_S = 0.03
 def host(nodes, keyring_path):
     with KernelHost(nodes, keyring_path) as host:
         yield host
+        nodes.stop_nodes()  # while their interfaces exist
 
 
 @pytest.fixture(params=MODES)
@@ -26,6 +27,7 @@ def create_routed_host(nodes, keyring_path):
     raise_file_limit()
     with contextlib.ExitStack() as stack:
         yield lambda mode, **options: stack.enter_context(RoutedHost(mode, nodes, keyring_path, **options))
+        nodes.stop_nodes()
 
 
 @pytest.fixture
