@@ -38,4 +38,4 @@ All 36 cases passed with six to nine guests on eight cores.
 To reproduce the failure, `test_server_accepts_connections_with_and_without_a_filter[6.12-igb]` ran on two cores beside four busy loops. Before, its
 first start timed out. Now that takes 34 s, but **the restart under busy sessions still timed out**.
 On four cores beside eight busy loops, the first start took 38 s with two emulated CPUs and 47 s with three, so the drivers' guests keep two.
-That run was ended before the restart finished. The gain of the kernel tests' third CPU was not measured.
+Both runs failed after the first starts, the one with two CPUs again at the restart. The gain of the kernel tests' third CPU was not measured.
