@@ -12,6 +12,7 @@ from linux.sessions import Sessions
 from support.echo_fleet import read_log
 from support.filter_tier import FILTER_SYN_ACKS, FORWARDED_SEGMENTS, FilterTier
 from support.fleet import parse_events
+from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.waiting import wait_until
 
 pytestmark = [pytest.mark.root, pytest.mark.slow, pytest.mark.sanitized]
@@ -192,6 +193,41 @@ def test_an_address_that_only_the_servers_have_yet_blames_no_filter(lab):
         assert lab.run_json("insert")["inserted"]
         assert lab.run_json("insert")["inserted"]  # no probe of this process precedes the insertion
     assert lab.run_json("status", "--service", service)["healthy"] and lab.run_json("status")["healthy"]
+
+
+def add_service(lab, service):
+    for node in lab.fleet.nodes:
+        lab.launcher.stop_process(node.daemon)
+        node.arguments = (f"--service={service}",)
+        node.start_daemon()
+        node.wait_until_ready()
+    lab.router.wait_for_group_size(len(lab.fleet.servers))
+
+
+@parametrize_trigger("is_idle", BrokenPromiseError, "without players, a lost address looks the same")
+def test_an_address_that_is_not_routed_yet_blames_no_filter(lab, is_idle):
+    lab.network.router.run_ip("route add 192.0.2.0/24 dev clients")  # as a default route would
+    for server in lab.fleet.servers:
+        server.host.namespace.run_ip("address add 192.0.2.2 dev lo")
+    add_service(lab, f"192.0.2.2:{SERVICE_PORT}")
+    lab.fleet.insert_filter()
+    if not is_idle:
+        lab.start_clients()
+    status = lab.run_json("status", expected_code=None)
+    check_promise(status["healthy"], status["problems"])
+    assert "192.0.2.2" in status["unverified_reason"] and lab.run_json("insert")["inserted"]
+
+
+@parametrize_trigger("has_unused_ports", BrokenPromiseError, "the search for a listener hides each refusal")
+def test_status_fails_if_the_firewall_rejects_a_port_range(lab, has_unused_ports):
+    for server in lab.fleet.servers:
+        with server.host.namespace.enter():
+            lab.enter_context(socket.create_server(("", 2000)))
+    add_service(lab, f"{SERVICE_ADDRESSES[0]}:{1000 if has_unused_ports else 2000}-2000")
+    for server in lab.fleet.servers:
+        lab.enter_context(lab.add_rule(server.host.namespace, "filter hook input",
+                                       "tcp dport 1000-2000 reject with tcp reset"))
+    check_promise(not lab.run_json("status", expected_code=None)["healthy"], "status found no problem")
 
 
 def test_status_does_not_verify_a_port_that_it_has_not_probed(lab):

@@ -2,18 +2,25 @@
 
 import concurrent.futures
 import itertools
+import signal
+import socket
 
 import pytest
+from scapy.layers.inet import IP, TCP
+from scapy.layers.l2 import Ether
 
 from harness.admin import parse_endpoint
+from harness.daemons import make_daemon_command
 from linux.fleet import SERVICE_ROUTE
-from linux.network import NODE_INTERFACE, SERVICE_PORT, SERVICES
+from linux.network import NODE_INTERFACE, SERVICE_ADDRESSES, SERVICE_PORT, SERVICES
+from support.daemons import write_config
 from support.filter_tier import FORWARDED_SEGMENTS, FilterTier
-from support.kernel_host import open_connection
-from support.known_issues import BrokenPromiseError, check_promise
+from support.kernel_host import ETH_P_ALL, open_connection
+from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.linux_clients import ClientStream, collect_results, has_cookie
+from support.processes import SYNTICK
 from support.slots import make_long_slot_options
-from support.waiting import wait_until
+from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = [pytest.mark.root, pytest.mark.slow]
 
@@ -69,6 +76,54 @@ def test_removal_of_a_filter_that_has_served_no_client(tier):
             wait_until(lambda: count_waiting_clients() == CLIENT_COUNT, "each first SYN")
             tier.run_text("remove")
         assert all(collect_results(futures))
+
+
+@parametrize_trigger("is_between_syns", BrokenPromiseError, "a reload starts no cookies on the servers")
+def test_reload_adds_a_service_to_an_inserted_filter(tier, is_between_syns):
+    def open_capture():
+        with workstation.enter():
+            capture = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(ETH_P_ALL))
+        capture.settimeout(TIMEOUT_S)
+        return capture
+
+    def receive_segment(capture, flags):
+        frames = (Ether(capture.recv(2048)) for _ in itertools.count())
+        return next(frame[IP] for frame in frames if TCP in frame and frame[TCP].flags == flags)
+
+    def add_service():
+        write_config(config_path, service=[other_service, SERVICES[0]])
+        node.daemon.send_signal(signal.SIGHUP)
+        wait_until(lambda: SERVICES[0] in node.fetch_status()["services"], "the reload")
+
+    workstation, node = tier.network.workstation.namespace, tier.fleet.filter
+    config_path, other_service = tier.directory / "filter.toml", f"{SERVICE_ADDRESSES[0]}:81"
+    write_config(config_path, service=[other_service])
+    tier.launcher.stop_process(node.daemon)
+    node.daemon = node.start_process("syntick", *make_daemon_command(
+        SYNTICK, node.role, NODE_INTERFACE, node.keyring_path, (), "--config", config_path,
+        admin_endpoint=node.admin_endpoint))
+    node.wait_until_ready()
+    node.host.namespace.run_command(SERVICE_ROUTE, "announce")
+    tier.router.namespace.run_command(*tier.router.filter_route, "insert", node.host.addresses[0])
+    tier.router.wait_for_filter_route(is_expected=True)
+    if not is_between_syns:
+        add_service()
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        with tier.add_rule(workstation, "filter hook input", f'iifname "{NODE_INTERFACE}" {SYN_ACKS} drop'):
+            with open_capture() as capture:
+                future = executor.submit(request_page, tier, SERVICES[0])
+                syn_ack = receive_segment(capture, "SA")
+            if is_between_syns:
+                add_service()
+            with open_capture() as capture:
+                for _ in range(2):  # the reply to the first of them crosses the NAT before the second
+                    receive_segment(capture, "S")
+            # The first SYN-ACK arrives only now, as on a slow path.
+            del syn_ack[TCP].chksum
+            with workstation.enter(), socket.socket(type=socket.SOCK_RAW, proto=socket.IPPROTO_RAW) as sender:
+                sender.sendto(bytes(syn_ack), (syn_ack.dst, 0))
+        error = future.exception()
+    check_promise(error is None, repr(error))
 
 
 @pytest.mark.parametrize("tier", [("--standby-rate=100000",)], indirect=True)

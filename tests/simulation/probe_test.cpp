@@ -478,6 +478,17 @@ TEST_P(ProbeTest, WatchAndStatusFindAnAddressThatIsLostAtAllFilters) {
   }
 }
 
+TEST_P(ProbeTest, AnAddressThatIsNotRoutedYetBlamesNoFilter) {
+  ProbeScenario scenario = make_scenario(2);
+  scenario.drop_packets(Hop::kToRouter, nullptr, is_ipv6);
+  scenario.start_players(100);
+  scenario.run_for(3000);
+  EXPECT_THAT(describe_status(scenario), testing::StartsWith("unverified: no probe to [2001:db8::1]:8443"));
+  scenario.start_watch();
+  scenario.run_for(15'000);
+  EXPECT_EQ(describe_ejections(scenario), "");
+}
+
 TEST_P(ProbeTest, OneFilterThatLosesOneAddressIsFoundAmongManyServices) {
   for (const uint32_t extra_service_count : {4, 60}) {
     for (const uint32_t filter_count : {1, 2, 4}) {

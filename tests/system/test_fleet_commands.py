@@ -8,10 +8,13 @@ import re
 import signal
 import subprocess
 import threading
+import time
 
 import pytest
 
 from support.background import repeat_in_background
+from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
+from support.lab_programs import SynFlood
 from support.processes import SYNTICK, NodeLauncher, run_syntick
 from support.tunnel import make_syn
 from support.waiting import wait_until
@@ -111,6 +114,24 @@ def test_status_names_each_kind_of_flood(fleet, connect_tunnel, flags, service, 
     packet["TCP"].flags = flags
     with send_packets(connect_tunnel(fleet.nodes["filter1"]), *[bytes(packet)] * 100):
         wait_until(lambda: get_flood_line().startswith(title + ", "), title)
+
+
+@pytest.mark.slow
+@parametrize_trigger("is_spread", BrokenPromiseError, "the flood threshold applies to each node")
+def test_status_names_a_flood_on_the_servers(fleet, tmp_path, is_spread):
+    def has_flood():
+        return fleet.run_json("status", expected_code=None)[0]["floods"]
+
+    servers = [fleet.nodes["server1"], fleet.nodes["server2"], *map(fleet.start_node, ["server3", "server4"])]
+    rates = {server: 1000 for server in servers} if is_spread else {servers[0]: 20_000}
+    with contextlib.ExitStack() as stack:
+        for index, (server, rate_pps) in enumerate(rates.items()):
+            (directory := tmp_path / f"flood{index}").mkdir()
+            stack.enter_context(SynFlood(directory, server.tunnel, rate_pps, 600))
+        if is_spread:
+            time.sleep(3)  # a node names a flood within 2 s
+            check_promise(has_flood(), "status named no flood")
+        wait_until(has_flood, "the flood")
 
 
 def test_status_requires_a_service_of_every_server(fleet):
