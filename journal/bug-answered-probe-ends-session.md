@@ -12,4 +12,4 @@
 - An outage that covered a whole round before the third answer still ended a session, until [the new client had to answer](bug-outage-ends-probed-session.md).
 - **Test:** `ConnectionThatHasAnsweredAProbeSurvivesTwoLostAnswers`, `SparesAConnectionInAnOutageAfterThreeAnswers` and `ReplacesAnAbandonedConnectionAfterTwoDelayedSegments`.
 
-The client that has no timestamps and answers no keepalive has the expected failure `test_abandoned_tuple_is_reused_by_a_client_that_waits_for_a_greeting`.
+The client that answers no keepalive has the expected failure `test_abandoned_tuple_is_reused_by_a_client_that_waits_for_a_greeting`.

@@ -15,12 +15,11 @@
   Conntrack, which stands in for a container's socket, keeps no timestamp. Without the process, no answer is recognized, so retransmissions must count.
   A keepalive cannot carry a nonce: a client takes no timestamp from a segment outside its window, and one that it took would invalidate its cookie.
   The first test's row without timestamps is an expected failure.
-- **Third fix,** for the client that waits for a greeting and answers no keepalive: it need not answer if its timestamp is later than the connection's latest by the
-  connection's idle time, within 2 s. An earlier attempt on the same clock has an earlier one. The old peer must still ignore its keepalives.
-  **Cost:** with random offsets, one stale completion in a million passes this check, and an outage then ends the session.
-  **Test:** `test_abandoned_tuple_is_reused_by_a_client_that_waits_for_a_greeting`.
-- **No fix is possible for such a client without comparable timestamps.** The server receives one valid bare ACK and then nothing from either peer.
+- **No fix is possible for a client that waits for a greeting and answers no keepalive.** The server receives one valid bare ACK and then nothing from either peer.
   It receives the same from a stale completion before an outage, so a replacement after any silence ends the sessions whose outage is longer.
-  The cookie dates its SYN only to a slot. That test's row without timestamps is an expected failure.
+  The cookie dates its SYN only to a slot, and a later timestamp proves nothing, since clients may choose a random offset for each connection.
+- **Failed attempt, reverted:** that client did not have to answer if its timestamp was later than the connection's latest by the connection's idle time, within 2 s.
+  A model tester then ended 6 of 6 live sessions with one stale segment and an outage of 2.5 s, both for a client whose timestamps start at 1 in each connection
+  and for two clients on one NAT port whose clocks are 1.5 s apart. **Test:** `test_session_survives_a_stale_completion_with_a_later_timestamp`.
 - **Tests:** `test_session_survives_a_stale_completion_before_an_outage`, `test_abandoned_tuple_is_reused_by_a_client_with_a_stateful_firewall`,
   `SilenceOfBothPeersReplacesNothing` and `AbandonedConnectionIsReplacedAfterAnOutageOfThreeMinutes`.

@@ -10,21 +10,6 @@ namespace syntick {
 // long, and the new client has then been heard again.
 inline constexpr int64_t kMinSilenceMs = 1000;
 
-// Whether a completion was sent before or after the last segment of its tuple's connection. An earlier
-// release leaves a number up to kMaxTransmissionCount in its place.
-enum class TimestampOrder : uint8_t { kUnknown, kEarlier = kMaxTransmissionCount + 1, kLater };
-
-// `difference` is the completion's timestamp minus that of the connection's last segment, `idle_ms` ago.
-// kLater may end a session, so the two must fit one clock of 1 kHz. Random offsets do so once in a million.
-SYNTICK_INLINE TimestampOrder compare_timestamps(uint32_t difference, uint64_t idle_ms) {
-  constexpr uint32_t kMaxAge = 1 << 20;  // 17 minutes at 1 kHz
-  constexpr uint32_t kMaxJitterMs = 2000;
-  if (-difference < kMaxAge) return TimestampOrder::kEarlier;
-  return difference + uint64_t{kMaxJitterMs} - idle_ms < uint64_t{2} * kMaxJitterMs
-             ? TimestampOrder::kLater
-             : TimestampOrder::kUnknown;
-}
-
 // A segment that decide_admission() could not settle, as a DeferralHandler gets it. It has no payload.
 struct Deferral {
   // Where the segment came from, in the server's own terms: a link-layer header or a tunnel peer.
@@ -44,11 +29,9 @@ struct Deferral {
   // For kTupleInUse: the server has repeated it, not the client. A new member would change a map's layout.
   SYNTICK_INLINE bool is_submission() const { return retransmission.is_repeat; }
   SYNTICK_INLINE void set_is_submission(bool value) { retransmission.is_repeat = value; }
-  // Also for kTupleInUse.
-  SYNTICK_INLINE TimestampOrder get_order() const {
-    return static_cast<TimestampOrder>(retransmission.count);
-  }
-  SYNTICK_INLINE void set_order(TimestampOrder order) { retransmission.count = static_cast<uint8_t>(order); }
+  // Likewise: by its timestamp, it was sent before the connection's last segment.
+  SYNTICK_INLINE bool precedes_connection() const { return retransmission.is_stream_head; }
+  SYNTICK_INLINE void set_precedes_connection(bool value) { retransmission.is_stream_head = value; }
 
   SYNTICK_INLINE Segment make_bare_ack() const {
     Segment bare = segment;

@@ -255,8 +255,7 @@ bool DeferralHandler::confirm_client(const Deferral& deferral) {
       deferral.segment.options.has_timestamps &&
       !is_before(completion.options.timestamp_value, deferral.segment.options.timestamp_value);
   // A client's clock may also have restarted, so its answer to a keepalive counts with any timestamp.
-  const bool is_stale_data = deferral.reason == Reason::kTupleInUse &&
-                             deferral.get_order() == TimestampOrder::kEarlier &&
+  const bool is_stale_data = deferral.reason == Reason::kTupleInUse && deferral.precedes_connection() &&
                              !is_bare_ack(deferral.segment);
   held->is_client_confirmed() = completion.acknowledgement == deferral.segment.acknowledgement &&
                                 !is_duplicate && !is_stale_data &&
@@ -269,11 +268,7 @@ bool DeferralHandler::confirm_client(const Deferral& deferral) {
 DeferralHandler::Result DeferralHandler::probe_connection(const Deferral& deferral, int64_t now_ms) {
   HeldSegment* held = hold_segment(deferral, now_ms);
   if (held == nullptr) return {is_bare_ack(deferral.segment) ? Reason::kRefused : Reason::kProbePending};
-  if (!deferral.is_submission()) {
-    confirm_client(deferral);
-    // The client has given up the old connection, so it need not answer.
-    held->is_client_confirmed() |= deferral.get_order() == TimestampOrder::kLater;
-  }
+  if (!deferral.is_submission()) confirm_client(deferral);
   if (now_ms - deferral.time_ms > kMaxSilenceReportAgeMs) return {Reason::kProbePending};
   // A completion that has waited for the process or for room yields to any segment since its arrival.
   const bool is_stale = held->start_ms - held->deferral.time_ms >= kMaxSegmentDelayMs;

@@ -299,17 +299,6 @@ TEST_F(AdmissionTest, DelayedSegmentOfAnAbandonedConnectionOnlyPostponesItsRepla
   EXPECT_EQ(advance_time(1000, connection), Reason::kReplacedAbandoned);
 }
 
-TEST_F(AdmissionTest, OnlyTimestampsOfOneClockAreOrdered) {
-  EXPECT_EQ(compare_timestamps(0, 0), TimestampOrder::kEarlier);
-  EXPECT_EQ(compare_timestamps(-1U, 0), TimestampOrder::kEarlier);
-  EXPECT_EQ(compare_timestamps(-200'000U, 5000), TimestampOrder::kEarlier);
-  EXPECT_EQ(compare_timestamps(1, 0), TimestampOrder::kLater);
-  EXPECT_EQ(compare_timestamps(59'000, 60'000), TimestampOrder::kLater);
-  EXPECT_EQ(compare_timestamps(57'000, 60'000), TimestampOrder::kUnknown);
-  EXPECT_EQ(compare_timestamps(63'000, 60'000), TimestampOrder::kUnknown);
-  EXPECT_EQ(compare_timestamps(1U << 31, 0), TimestampOrder::kUnknown);
-}
-
 TEST_F(AdmissionTest, SilenceOfBothPeersReplacesNothing) {
   is_client_reachable = false;
   Segment completion = draw_completion();

@@ -64,24 +64,23 @@ SYNTICK_BPF_FUNCTION int get_path_coverage(__sk_buff* packet, uint32_t bound_int
   return kSomePaths;
 }
 
-SYNTICK_INLINE TimestampOrder get_timestamp_order(const Segment& segment, const tcp_sock* socket,
-                                                  uint64_t idle_ms) {
-  if (!segment.options.has_timestamps || SYNTICK_READ_KERNEL(socket->rx_opt.ts_recent_stamp) == 0)
-    return TimestampOrder::kUnknown;
-  return compare_timestamps(segment.options.timestamp_value - SYNTICK_READ_KERNEL(socket->rx_opt.ts_recent),
-                            idle_ms);
+// True if the timestamp of `segment` is not after the connection's latest, and close enough to be of its
+// clock.
+SYNTICK_INLINE bool precedes_connection(const Segment& segment, const tcp_sock* socket) {
+  constexpr uint32_t kMaxAge = 1 << 20;  // 17 minutes at 1 kHz
+  return segment.options.has_timestamps && SYNTICK_READ_KERNEL(socket->rx_opt.ts_recent_stamp) != 0 &&
+         SYNTICK_READ_KERNEL(socket->rx_opt.ts_recent) - segment.options.timestamp_value < kMaxAge;
 }
 
 // For a completion whose tuple has a connection that has received nothing for `idle_ms`. Returns the verdict,
 // which may be that of `send_probe()` or `replace_connection()`.
 SYNTICK_INLINE int probe_used_tuple(__sk_buff* packet, const Context& context, uint64_t idle_ms,
-                                    auto send_probe, auto replace_connection,
-                                    TimestampOrder order = TimestampOrder::kUnknown) {
+                                    auto send_probe, auto replace_connection, bool is_earlier = false) {
   Scratch& scratch = *context.scratch;
   if (scratch.stage == Stage::kProbeClient) return send_client_keepalive(packet);
   Deferral& deferral = scratch.deferral;
   deferral.set_is_submission(!is_first_admission(scratch.stage));
-  deferral.set_order(order);
+  deferral.set_precedes_connection(is_earlier);
   deferral.last_receive_ms = scratch.now_ms - static_cast<int64_t>(idle_ms);
   bool is_abandoned = scratch.stage == Stage::kReplace;
   if (!is_abandoned && scratch.stage != Stage::kProbe) {
@@ -112,7 +111,7 @@ SYNTICK_INLINE int steer_used_tuple(__sk_buff* packet, const Context& context, c
       [&]() __attribute__((always_inline)) {
         return coverage == kEveryPath ? discard_socket(packet, reset_sequence, false) : kMustRefuse;
       },
-      get_timestamp_order(context.scratch->segment, socket, idle_ms));
+      precedes_connection(context.scratch->segment, socket));
 }
 
 }  // namespace syntick::server

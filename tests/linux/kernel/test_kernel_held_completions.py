@@ -166,7 +166,15 @@ def test_detach_refuses_while_the_cookies_of_a_filter_are_held(testbed):
         run_syntick("server", "detach", "--interface", INTERFACE, "--drain-time-s=4", expected_code=1)
 
 
-def check_session_survives(testbed, has_outage, stale_request=b""):
+def advance_timestamp(segment, tick_count):
+    packet = parse_packet(segment.packet)
+    value, echo = dict(packet[TCP].options)["Timestamp"]
+    packet[TCP].options = [("NOP", None), ("NOP", None), ("Timestamp", ((value + tick_count) % 2**32, echo))]
+    del packet[TCP].chksum
+    return dataclasses.replace(segment, packet=bytes(packet))
+
+
+def check_session_survives(testbed, has_outage, stale_request=b"", clock_skew_ms=0):
     """An earlier attempt's completion arrives, and 2 s later its request, or else a duplicate."""
     completions = []
     application = testbed.start_application()
@@ -182,6 +190,8 @@ def check_session_survives(testbed, has_outage, stale_request=b""):
     testbed.relay.rule = lambda segment: 0
     client = testbed.connect(SERVICES[0], FIRST_CLIENT_PORT)
     wait_until(lambda: client.getsockname() in application.peers, "the session")
+    if clock_skew_ms:
+        completions = [advance_timestamp(segment, clock_skew_ms) for segment in completions]
     testbed.relay.rule = lambda segment: DROP if has_outage else 0
     testbed.relay.deliver_segment(completions[0])
     time.sleep(2)
@@ -202,6 +212,12 @@ def test_session_survives_a_stale_completion_before_an_outage(relayed_testbed, h
 
 @pytest.mark.slow
 @pytest.mark.parametrize("mode", ["filter"])
+def test_session_survives_a_stale_completion_with_a_later_timestamp(relayed_testbed):
+    check_session_survives(relayed_testbed, has_outage=True, clock_skew_ms=1500)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mode", ["filter"])
 @pytest.mark.parametrize("has_outage, has_timestamps", [
     (False, False), (True, True), pytest.param(True, False, marks=pytest.mark.xfail(
         strict=True, raises=BrokenPromiseError, reason="it looks like a new client's retransmission"))])
@@ -212,14 +228,10 @@ def test_session_survives_a_second_stale_segment(relayed_testbed, has_outage, ha
 
 @pytest.mark.parametrize("mode", ["filter"])
 def test_abandoned_tuple_is_reused_by_a_client_whose_clock_has_restarted(relayed_testbed):
-    def advance_timestamp(segment):
+    def advance_clock(segment):
         if not segment.is_to_server or segment.payload_size == 0:
             return 0
-        packet = parse_packet(segment.packet)
-        value, echo = dict(packet[TCP].options)["Timestamp"]
-        packet[TCP].options = [("NOP", None), ("NOP", None), ("Timestamp", ((value + 200_000) % 2**32, echo))]
-        del packet[TCP].chksum
-        testbed.relay.deliver_segment(dataclasses.replace(segment, packet=bytes(packet)))
+        testbed.relay.deliver_segment(advance_timestamp(segment, 200_000))
         return DROP
 
     testbed = relayed_testbed
@@ -227,7 +239,7 @@ def test_abandoned_tuple_is_reused_by_a_client_whose_clock_has_restarted(relayed
     testbed.start_application()
     testbed.start_syntick()
     wait_until(lambda: testbed.request_echo(SERVICES[0]), "the filter's cookies")
-    testbed.relay.rule = advance_timestamp
+    testbed.relay.rule = advance_clock
     client = testbed.connect(SERVICES[0], FIRST_CLIENT_PORT)
     check_echo(client)
     time.sleep(0.3)  # for its delayed ACK

@@ -13,6 +13,7 @@ import pytest
 from support.admission_suite import GREETING
 from support.fleet import wait_for_generation
 from support.kernel_host import SERVICES, Application, receive_exactly
+from support.known_issues import parametrize_trigger
 from support.linux_clients import FIRST_CLIENT_PORT, close_silently, run_clients
 from support.packet_relay import DROP
 from support.processes import run_syntick
@@ -171,11 +172,8 @@ def test_held_client_with_an_expired_key_is_not_reset_while_the_process_is_down(
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("ignores_keepalives, has_timestamps", [
-    (False, False), (True, True), pytest.param(True, False, marks=pytest.mark.xfail(
-        strict=True, raises=TimeoutError, reason="such a client looks like a stale completion"))])
-def test_abandoned_tuple_is_reused_by_a_client_that_waits_for_a_greeting(
-        relayed_testbed, ignores_keepalives, has_timestamps):
+@parametrize_trigger("ignores_keepalives", TimeoutError, "such a client looks like a stale completion")
+def test_abandoned_tuple_is_reused_by_a_client_that_waits_for_a_greeting(relayed_testbed, ignores_keepalives):
     def pass_only_the_completion(segment):
         if not segment.is_to_server or not segment.is_bare_ack:
             return 0
@@ -183,7 +181,6 @@ def test_abandoned_tuple_is_reused_by_a_client_that_waits_for_a_greeting(
         return DROP if ignores_keepalives and len(acks) > 1 else 0
 
     testbed, acks = relayed_testbed, []
-    testbed.clients.set_sysctl("net.ipv4.tcp_timestamps", int(has_timestamps))
     testbed.start_application("greeting")
     testbed.start_syntick()
     client = testbed.connect(SERVICES[0], FIRST_CLIENT_PORT)
