@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "bpf/inspection.hpp"
+#include "bpf/object.hpp"
 
 namespace syntick::server {
 namespace {
@@ -23,6 +24,14 @@ void attach_program(uint32_t interface_index, TcxHook hook, int program, uint32_
                    "attach a tcx program");
 }
 
+std::shared_ptr<const Settings> map_program_settings(const FileDescriptor& program) {
+  const auto maps = open_program_maps(program.get());
+  const auto map = maps.find("settings");
+  if (map == maps.end() || get_object_info<bpf_map_info>(map->second.get()).value_size != sizeof(Settings))
+    return nullptr;
+  return std::static_pointer_cast<Settings>(map_bpf_array(map->second.get(), sizeof(Settings)));
+}
+
 }  // namespace
 
 std::vector<uint32_t> list_program_ids(uint32_t interface_index, TcxHook hook) {
@@ -39,7 +48,9 @@ std::vector<FileDescriptor> open_programs(uint32_t interface_index, TcxHook hook
                                           std::string_view name_prefix) {
   std::vector<FileDescriptor> programs;
   for (const uint32_t id : list_program_ids(interface_index, hook)) {
-    FileDescriptor program(check_bpf_result(bpf_prog_get_fd_by_id(id), "open an attached BPF program"));
+    const int descriptor = bpf_prog_get_fd_by_id(id);
+    if (descriptor == -ENOENT) continue;  // detached since the query
+    FileDescriptor program(check_bpf_result(descriptor, "open an attached BPF program"));
     const auto information = get_object_info<bpf_prog_info>(program.get());
     if (std::string_view(information.name).starts_with(name_prefix)) programs.push_back(std::move(program));
   }
@@ -47,7 +58,19 @@ std::vector<FileDescriptor> open_programs(uint32_t interface_index, TcxHook hook
 }
 
 std::vector<FileDescriptor> open_steering_programs(uint32_t interface_index) {
-  return open_programs(interface_index, TcxHook::kIngress, "syntick_steer");
+  std::vector<FileDescriptor> programs = open_programs(interface_index, TcxHook::kIngress, "syntick_steer");
+  std::erase_if(programs, [](const FileDescriptor& program) {
+    const std::shared_ptr<const Settings> settings = map_program_settings(program);
+    return settings && settings->self_test.ignores_clients;
+  });
+  return programs;
+}
+
+std::shared_ptr<const Settings> map_attached_settings(uint32_t interface_index) {
+  for (const FileDescriptor& program : open_steering_programs(interface_index)) {
+    if (auto settings = map_program_settings(program)) return settings;
+  }
+  return nullptr;
 }
 
 void attach_first(uint32_t interface_index, int program, TcxHook hook) {

@@ -3,10 +3,12 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string_view>
 #include <vector>
 
 #include "base/file_descriptor.hpp"
+#include "server/bpf/abi.hpp"
 
 namespace syntick::server {
 
@@ -18,8 +20,11 @@ std::vector<uint32_t> list_program_ids(uint32_t interface_index, TcxHook hook = 
 // Those whose names start with `name_prefix`. Requires CAP_SYS_ADMIN.
 std::vector<FileDescriptor> open_programs(uint32_t interface_index, TcxHook hook,
                                           std::string_view name_prefix);
-// One, or two if a process died while it was moving one.
+// One, or two if a process died while it was moving one. Omits those of `check --host`, which have the same
+// name but none of the server's state.
 std::vector<FileDescriptor> open_steering_programs(uint32_t interface_index);
+// Null if no steering program is attached, or its Settings have another layout.
+std::shared_ptr<const Settings> map_attached_settings(uint32_t interface_index);
 
 void attach_first(uint32_t interface_index, int program, TcxHook hook = TcxHook::kIngress);
 // Atomic.

@@ -6,7 +6,6 @@
 #include "base/log.hpp"
 #include "base/services.hpp"
 #include "base/system_call.hpp"
-#include "bpf/inspection.hpp"
 
 namespace syntick::server {
 namespace {
@@ -29,16 +28,9 @@ void clear_event(const FileDescriptor& event) {
 }  // namespace
 
 std::unique_ptr<ServiceSettings> read_attached_settings(const Interface& interface) {
-  for (const FileDescriptor& program : open_steering_programs(interface.index)) {
-    const auto maps = open_program_maps(program.get());
-    const auto map = maps.find("settings");
-    if (map == maps.end() || get_object_info<bpf_map_info>(map->second.get()).value_size != sizeof(Settings))
-      continue;
-    const auto settings =
-        std::static_pointer_cast<Settings>(map_bpf_array(map->second.get(), sizeof(Settings)));
-    return std::make_unique<ServiceSettings>(settings->service_settings[settings->service_version % 2]);
-  }
-  return nullptr;
+  const std::shared_ptr<const Settings> settings = map_attached_settings(interface.index);
+  if (!settings) return nullptr;
+  return std::make_unique<ServiceSettings>(settings->service_settings[settings->service_version % 2]);
 }
 
 Supervisor::Supervisor(const Interface& interface, Programs& programs, const Injector& injector,

@@ -78,13 +78,22 @@ struct SteeringCounts {
   uint64_t syn_lost;
 };
 
+// A stopped server's program still claims the flows of its source port. A new server replaces that program,
+// but `check --host` runs beside it. Returns 0 for none.
+uint16_t find_excluded_port(const Interface& interface, const Programs& programs) {
+  if (!programs.get_self_test_settings().ignores_clients) return 0;
+  const std::shared_ptr<const Settings> settings = map_attached_settings(interface.index);
+  if (settings) return settings->self_test.source_port;
+  return open_steering_programs(interface.index).empty() ? 0 : kFirstSelfTestPort;  // an earlier release's
+}
+
 }  // namespace
 
 SelfTest::SelfTest(Interface interface, const Programs& programs, const Injector& injector)
     : interface_(std::move(interface)),
       is_bridge_(read_link(interface_.index).kind == "bridge"),
       programs_(programs),
-      tracer_(programs, injector) {
+      tracer_(programs, injector, find_excluded_port(interface_, programs)) {
   programs.get_self_test_settings().source_port = tracer_.get_source_port();
   read_ruleset();  // the steering program is attached before the first round
 }

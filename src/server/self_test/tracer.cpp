@@ -53,7 +53,7 @@ void try_priority_offsets(const std::function<void(int)>& attach_programs) {
 
 }  // namespace
 
-Tracer::Tracer(const Programs& programs, const Injector& injector)
+Tracer::Tracer(const Programs& programs, const Injector& injector, uint16_t excluded_port)
     : injector_(injector), object_(get_tracer_bpf_object()) {
   for (const char* name : {"syn_verdicts", "recent_aborts"})
     object_.reuse_map(name, programs.get_object().get_map_descriptor(name));
@@ -64,6 +64,8 @@ Tracer::Tracer(const Programs& programs, const Injector& injector)
   lookup_link_ = link_to_socket_lookup(object_.get_program_descriptor("syntick_lookup"));
   // Linux gives a hook's priority to only one BPF program, which makes the source port this process's own.
   try_priority_offsets([&](int offset) {
+    if (kFirstSelfTestPort + offset == excluded_port)
+      throw std::system_error(EBUSY, std::generic_category(), "cannot reserve the self-test's source port");
     for (const bool is_ipv4 : {true, false}) {
       output_links_[is_ipv4] = link_to_netfilter(object_.get_program_descriptor("syntick_output"), is_ipv4,
                                                  NF_INET_LOCAL_OUT, INT_MIN + 1 + offset);

@@ -16,8 +16,8 @@ enum class Hook : uint8_t { kBeforePrerouting, kAfterPrerouting };
 
 class Tracer {
  public:
-  // Needs the capabilities that load a BPF program.
-  Tracer(const Programs& programs, const Injector& injector);
+  // Needs the capabilities that load a BPF program. Its source port is never `excluded_port`.
+  Tracer(const Programs& programs, const Injector& injector, uint16_t excluded_port);
 
   uint16_t get_source_port() const { return state_->source_port; }
   // A SYN from the self-test's source, with a random sequence number.
