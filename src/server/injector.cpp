@@ -35,11 +35,16 @@ Injector::Injector(std::string name) : name_(std::move(name)), device_(create_tu
 
 void Injector::attach_program(int program) const { attach_first(if_nametoindex(name_.c_str()), program); }
 
-void Injector::set_device_up() const {
+void Injector::set_device_up() const try {
   if ((control_interface(name_, SIOCGIFFLAGS).ifr_flags & IFF_UP) != 0) return;
   ifreq request{};
   request.ifr_flags = IFF_UP | IFF_NOARP;
   control_interface(name_, SIOCSIFFLAGS, request);
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::no_such_device) throw;
+  // The heartbeat of a process that cannot inject would keep the program from resetting lost sessions.
+  throw std::runtime_error(
+      fmt::format("the TAP device {} was deleted or renamed; restart the process", name_));
 }
 
 bool Injector::inject_bare_ack(const Deferral& deferral, Stage stage) const {

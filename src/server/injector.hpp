@@ -15,7 +15,8 @@ class Injector {
   Injector();
 
   void attach_program(int program) const;
-  // Also undoes an `ip link set down`.
+  // Also undoes an `ip link set down`. If the device is gone, the exception is no std::system_error, so it
+  // ends the process.
   void set_device_up() const;
 
   // Linux normally processes the segment, which has no payload, before this returns. False if the device

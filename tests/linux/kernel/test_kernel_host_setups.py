@@ -192,6 +192,17 @@ def test_recreated_interface_resets_no_client_before_the_restart(testbed):
         wait_until(lambda: testbed.request_echo(SERVICES[0]), "a cookie connection")
 
 
+def test_process_exits_for_a_restart_when_its_tap_device_is_deleted(host):
+    with subprocess.Popen(host.get_server_command(), stderr=subprocess.PIPE, text=True) as process:
+        try:
+            wait_until(host.is_attached, "the program")
+            host.server.run_ip(f"link delete syntick{socket.if_nametoindex(INTERFACE)}")
+            assert "was deleted" in process.communicate(timeout=TIMEOUT_S)[1]
+            assert process.returncode == 1
+        finally:
+            process.kill()
+
+
 def test_process_exits_for_a_restart_when_its_interface_is_recreated(host):
     with subprocess.Popen(host.get_server_command(), stderr=subprocess.PIPE, text=True) as process:
         try:
