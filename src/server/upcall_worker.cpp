@@ -100,6 +100,9 @@ void UpcallWorker::handle_upcall(const Deferral& deferral) {
       former_keys_.find_expired_key(deferral.make_public_segment()) != nullptr) {
     return deferral_handler_.resume_submissions(deferral.segment);
   }
+  // The program saw it before update_keys() had recorded the revocation, and will now refuse it.
+  if (deferral.reason == Reason::kOutsideWindow && former_keys_.is_revoked(deferral.make_public_segment()))
+    return inject_segment(deferral, Stage::kResubmit);
   const DeferralHandler::Result result =
       deferral_handler_.handle_segment(deferral, keys_, get_boot_time_ms());
   if (result.is_probe_due) inject_segment(deferral, Stage::kProbe);

@@ -31,6 +31,11 @@ SYNTICK_INLINE bool update_keys_per_tick(const Context& context) {
   return update_keys(context);
 }
 
+SYNTICK_INLINE bool is_process_running(const Context& context) {
+  constexpr int64_t kMaxHeartbeatAgeMs = 1000;
+  return context.scratch->now_ms - context.state->heartbeat_ms < kMaxHeartbeatAgeMs;
+}
+
 // Sets the flow that the current packet's cookie covers, which differs from its own behind destination NAT.
 SYNTICK_INLINE void set_public_flow(const Context& context) {
   Scratch& scratch = *context.scratch;

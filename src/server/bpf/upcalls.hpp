@@ -33,11 +33,6 @@ inline constexpr RateLimit kSentResetLimit{10'000, 16'384};
 // For all CPUs together, so that a flood's cost to the process does not grow with their number.
 inline constexpr RateLimit kUnknownSegmentLimit{8000, 32'768};
 
-SYNTICK_INLINE bool is_process_running(const Context& context) {
-  constexpr int64_t kMaxHeartbeatAgeMs = 1000;
-  return context.scratch->now_ms - context.state->heartbeat_ms < kMaxHeartbeatAgeMs;
-}
-
 // Sets the retransmission record of the scratch's deferral.
 SYNTICK_BPF_FUNCTION int update_retransmission_record() {
   const Context context;

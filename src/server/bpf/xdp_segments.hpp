@@ -4,6 +4,7 @@
 #include "server/bpf/cookies.hpp"
 #include "server/bpf/linux_handshakes.hpp"
 #include "server/bpf/records.hpp"
+#include "server/bpf/revoked_keys.hpp"
 #include "server/bpf/sockets.hpp"
 #include "server/bpf/xdp_context.hpp"
 
@@ -65,6 +66,8 @@ SYNTICK_BPF_FUNCTION int handle_parsed_segment(xdp_md* frame) {
   }
   if (context.cpu_state->passed_segment_bucket.take_tokens(kPassedSegmentLimit, scratch.now_ms))
     return XDP_PASS;
+  // The tc program resets this client, which may never repeat its ACK.
+  if (is_bare_ack(segment) && has_revoked_cookie(is_process_running(context))) return XDP_PASS;
   if (find_linux_handshake(segment.flow) != nullptr) return XDP_PASS;
   // In this order, the cache misses in the history and in the socket table can overlap.
   if ((!is_reset && !record_first_transmission()) ||
