@@ -210,3 +210,35 @@ def test_connection_that_outruns_its_confirming_copy_is_accepted_once(host):
     connection.link.send_packets(request)
     connection.expect_reset(request)
     assert len(application.peers) == 1
+
+
+@parametrize_trigger("is_reset_first", BrokenPromiseError, "the reset of a dead session leaves no record")
+def test_request_that_was_reset_for_a_late_key_is_not_served(host, nodes, keyring_path, connect_tunnel,
+                                                             is_reset_first):
+    next_path = create_next_keyring(keyring_path)
+    host.start_application()
+    node, link = host.start_server(), host.open_link()
+    connection = create_connector(connect_tunnel(nodes.start_filter(keyring=next_path))).request_cookie()
+    request = connection.make_segment(REQUEST)
+    if is_reset_first:
+        assert link.exchange_packet(request)["TCP"].flags.R
+    install_keyring(next_path, keyring_path)
+    wait_for_generation(node, 2)
+    wait_for_lease_renewal()
+    check_promise(is_request_served(link, request) != is_reset_first, "a reset request was served")
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="a held completion has no payload")
+def test_held_request_is_served_or_reset_without_a_retransmission(host, nodes, connect_tunnel):
+    """A Linux client whose retransmission at 54 s met a full accept queue sends the next one at 107 s."""
+    listener = host.create_listener(backlog=0)
+    node, link = host.start_server(), PortDemultiplexer(host.open_link())
+    connection = create_connector(connect_tunnel(nodes.start_filter())).request_cookie()
+    host.enter_context(host.connect())
+    wait_until(host.get_socket_details, "a full accept queue")
+    link.send_packets(connection.make_segment(REQUEST))
+    wait_until(lambda: node.get_counters()["admission_decisions"]["server_full"], "the hold")
+    Application(listener, "echo")
+    replies = iter(lambda: link.receive_packet(connection.port, max(deadline_s - time.monotonic(), 0)), None)
+    deadline_s = time.monotonic() + 61
+    check_promise(any(get_payload(reply) or reply["TCP"].flags.R for reply in replies), "no reply in 61 s")

@@ -231,6 +231,34 @@ def test_ready_server_opens_a_cookie_from_an_ipsec_tunnel_for_one_address(relaye
     check_promise(select.select([listener], [], [], 5)[0] or not testbed.node.is_ready(), "the client hangs")
 
 
+def check_readiness(testbed):
+    testbed.start_application()
+    testbed.start_syntick(may_be_unready=True)
+    wait_until(lambda: testbed.node.is_ready() or re.search("IPsec|too long", testbed.get_problems()),
+               "the result of the host check")
+    check_promise(testbed.node.is_ready(), testbed.get_problems())
+
+
+@pytest.mark.parametrize("mode", [pytest.param("always", marks=ONLY_IN_GUEST)])
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="the check ignores policies' priorities")
+def test_server_is_ready_if_a_bypass_policy_overrides_an_ipsec_tunnel(testbed):
+    selector = "xfrm policy add src 244.2.0.0/24 dst {} dir in priority {}"
+    testbed.server.run_ip(
+        selector.format("192.0.2.0/24", 100) + " tmpl src 244.0.0.1 dst 198.18.1.1 proto esp mode tunnel",
+        selector.format(SERVICE_ADDRESSES[0], 1))
+    check_readiness(testbed)
+
+
+@pytest.mark.parametrize("mode", ["always"])
+@pytest.mark.parametrize("next_hop_count", [64, pytest.param(250, marks=pytest.mark.xfail(
+    strict=True, raises=BrokenPromiseError, reason="the reply to the route lookup is too long"))])
+def test_server_is_ready_beside_a_route_with_many_next_hops(testbed, next_hop_count):
+    testbed.server.add_addresses(INTERFACE, "198.18.99.254/24")
+    next_hops = " ".join(f"nexthop via 198.18.99.{index + 1}" for index in range(next_hop_count))
+    testbed.server.run_command("ip", "route", "add", "243.3.0.0/16", *next_hops.split())
+    check_readiness(testbed)
+
+
 @pytest.mark.parametrize("mode", [pytest.param("auto", marks=ONLY_IN_GUEST)])
 def test_server_refuses_an_xfrm_interface(testbed):
     testbed.server.run_ip(f"link add ipsec0 type xfrm dev {INTERFACE} if_id 7", "link set ipsec0 up")
