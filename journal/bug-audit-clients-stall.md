@@ -19,23 +19,15 @@ The rollback runs at 60 s, as does the other tests' `insert`. In one run the fil
 
 **Fix.** The players, the delay line, the flood, the applications and BIRD have half of the CPUs, and daemons and commands the other half. The delay line is a process.
 
-**Validity.** A hypervisor can still stall any CPU. A gap over 0.2 s used to invalidate the run even if every connection then kept every promise. Deadlines count from
-an attempt's scheduled time, so a gap only makes them harder to meet. It can hide a failure in two ways, and `find_harmful_gaps` rejects both:
+**Undone.** A rule that accepted gaps over 0.2 s unless they covered a third of an operation, 2% of the run or the edge of an exemption, and a credit for late D-SACKs.
+A model reviewer showed records of a node that stalls traffic, and of a lost segment, that passed them. Any such gap invalidates the run, so a hypervisor's stall can still fail CI.
 
-- It withholds load: the gaps cover over 2% of the run, which is the flood's tolerance, or over a third of one operation.
-- It shifts a timestamp that a check relies on: it is near either end of an exemption or a ban, or inside the interval in which a stale filter's harm is timed.
-
-A dropped frame, a BFD failure and a short flood still invalidate the run.
-
-A gap also made `check_forwarding` count five spurious retransmissions as losses, because their D-SACKs arrived during the next message. It now credits those.
-
-**Result.** Nine fleets passed three times on 8 CPUs of a loaded machine. With 60% of each CPU also taken by a real-time thread, four of six runs were invalid for gaps
+**Result,** with that rule. Nine fleets passed three times on 8 CPUs of a loaded machine. With 60% of each CPU also taken by a real-time thread, four of six runs were invalid for gaps
 within the same 30 s, whose cause was not found. The other two passed. A repeat under `perf` gave no result: `ip link` blocked for over 60 s.
 
-**Cost.** The audit can no longer notice, by chance, a node whose start stalls its own BIRD. A shorter gap may fall on the instant of an operation, so that no
-handshake is in flight then; at 60 attempts per second that already happens to about 30% of instants.
+**Cost.** The audit can no longer notice, by chance, a node whose start stalls its own BIRD.
 
-**Test.** The audit itself, and tests/audit/test_judgement.py.
+**Test.** The audit itself.
 
 **Wrong guesses.** Garbage collection took up to 71 ms, but only before the load began. BPF verification takes 0.3 s, but yields the CPU.
 

@@ -6,7 +6,8 @@ The audit found it with nine fleets on 8 CPUs: a filter that was cut off reset p
 only every 0.9 s. A slow `eject_command` used up the rest.
 
 **Fix.** With a silent filter that is not due yet, the guard at once polls again, until the deadline or for 0.5 s. With a paused filter, the command ran 1.53 to 1.58 s
-after the server's activation before, and 1.21 s after it now, in 7 of 8 runs. The eighth took 2.11 s, which was not investigated.
+after the server's activation before, and 1.21 s after it now, in 7 of 8 runs. The eighth took 2.11 s, which was not investigated. Over 128 rotations with varied delivery delays,
+a model reviewer measured 1.21 to 1.70 s, because a poll waits at least 0.5 s.
 
 **Cost.** While a filter is silent, the rotation may notice its timeout or a newer keyring up to 1.2 s later.
 

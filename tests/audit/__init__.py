@@ -2,7 +2,6 @@
 
 Each run writes what its clients sent and received to record.jsonl, and one function per promise checks it.
 A run whose clients, links or flood fell behind ends as INVALID, without a verdict.
-`find_harmful_gaps` lists the stalls that do this to test_operations.py and test_procedures.py.
 
 test_promises.py holds, forges and replays raw completions during one rotation with the default keyring, on
 the tunnel and on Linux servers behind the XDP filter. SYNTICK_AUDIT_SYN_RATE (100,000) sets its flood.

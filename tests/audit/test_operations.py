@@ -18,9 +18,6 @@ pytestmark = [pytest.mark.slow, pytest.mark.root]
 
 # Linux's minimum retransmission timeout.
 MAX_HEARTBEAT_INTERVAL_S = 0.2
-# Of one operation. The rest then still includes most of its fault.
-MAX_GAP_SHARE = 1 / 3
-EXEMPTING_KINDS = ("rehash", "harmful_filter", "key_mismatch", "stall", "ban", "expired_lease")
 # A client whose connect() returned this long before a fault may still have its completion in flight.
 FLIGHT_TIME_S = 5 * ROUND_TRIP_TIME_S
 LINK_CUTS = ("cut_filter_link", "cut_server_link")
@@ -66,6 +63,7 @@ def is_rehashed(record, entry):
     start_s = entry.previous_start_s if entry.kind == "message" else entry.start_s
     return entry.error == "ConnectionResetError" and any(
         start_s <= rehash.end_s and rehash.start_s <= entry.end_s
+        and entry.start_s <= rehash.end_s + DEADLINE_S
         for rehash in record.select_entries("rehash"))
 
 
@@ -88,46 +86,15 @@ def is_exempt(record, attempt):
     return is_during(attempt, record.select_entries("harmful_filter") + record.select_entries("key_mismatch"))
 
 
-def measure_overlap_s(gaps, start_s, end_s):
-    return sum(max(min(gap.end_s, end_s) - max(gap.start_s, start_s), 0) for gap in gaps)
-
-
-def find_harmful_gaps(record):
-    """Return what the gaps between heartbeats may have hidden. Any other gap only makes connections late."""
-    heartbeats = record.select_entries("heartbeat")
-    gaps = [entry for entry in heartbeats if entry.end_s - entry.start_s > MAX_HEARTBEAT_INTERVAL_S]
-    start_s, end_s = heartbeats[0].start_s, heartbeats[-1].end_s
-    problems = []
-    if measure_overlap_s(gaps, start_s, end_s) > (1 - MIN_FLOOD_SHARE) * (end_s - start_s):
-        problems.append("too much of the run")
-    for operation in record.select_entries("operation"):
-        duration_s = operation.end_s - operation.start_s
-        if measure_overlap_s(gaps, operation.start_s, operation.end_s) > MAX_GAP_SHARE * duration_s:
-            problems.append(f"too much of {operation.name}")
-    # A late timestamp could move a failure into an exemption, or an admission out of a ban.
-    for interval in select_operations(record, *LINK_CUTS) + [
-            entry for kind in EXEMPTING_KINDS for entry in record.select_entries(kind)]:
-        if any(measure_overlap_s(gaps, time_s - FLIGHT_TIME_S, time_s + FLIGHT_TIME_S)
-               for time_s in (interval.start_s, interval.end_s)):
-            problems.append(f"a boundary of {getattr(interval, 'name', interval.kind)}")
-    # check_emergency_rotations measures the time from the first failed attempt to the last.
-    if any(measure_overlap_s(gaps, entry.start_s, entry.end_s)
-           for entry in record.select_entries("key_mismatch", node=FILTER)):
-        problems.append("a filter's key_mismatch")
-    return problems
-
-
 def check_validity(record):
-    interval_s = max(entry.end_s - entry.start_s for entry in record.select_entries("heartbeat"))
-    gap_problems = find_harmful_gaps(record)
+    stall_s = max(entry.end_s - entry.start_s for entry in record.select_entries("heartbeat"))
     flood_share = record.select_entries("generators")[0].flood_share
     operations = [entry for entry in record.select_entries("operation") if entry.name not in LINK_CUTS]
     drop_count = sum(operation.drop_count for operation in operations)
     bfd_failure_count = sum(operation.bfd_failure_count for operation in operations)
-    summary = (f"heartbeats at most {interval_s:.3f} s apart, {flood_share:.2%} of the flood sent; on intact "
-               f"links {drop_count} frames dropped and {bfd_failure_count} BFD failures"
-               + "".join(f"; gaps cover {problem}" for problem in gap_problems))
-    if gap_problems or flood_share < MIN_FLOOD_SHARE or drop_count or bfd_failure_count:
+    summary = (f"heartbeats at most {stall_s:.3f} s apart, {flood_share:.2%} of the flood sent; on intact "
+               f"links {drop_count} frames dropped and {bfd_failure_count} BFD failures")
+    if stall_s > MAX_HEARTBEAT_INTERVAL_S or flood_share < MIN_FLOOD_SHARE or drop_count or bfd_failure_count:
         pytest.fail(f"INVALID run, without a verdict on any promise: {summary}", pytrace=False)
     return summary
 
@@ -150,12 +117,7 @@ def check_forwarding(record):
     messages = record.select_entries("message")
     intact = [message for message in messages
               if not any(message.start_s <= cut.end_s and cut.start_s <= message.end_s for cut in cuts)]
-    # The report of a duplicate may arrive only during the session's next message, whose count it lowers.
-    late_counts = {(message.session, message.previous_start_s): -min(message.lost_count, 0)
-                   for message in messages}
-    assert_none(record, [message for message in intact
-                         if message.lost_count > late_counts.get((message.session, message.start_s), 0)],
-                "messages lost a segment")
+    assert_none(record, [message for message in intact if message.lost_count > 0], "messages lost a segment")
     lost_count = sum(message.lost_count for message in messages)
     assert lost_count > 0, "the clients did not notice the link cuts"
     return f"0 segments lost in {len(intact)} messages; {lost_count} on cut links"
