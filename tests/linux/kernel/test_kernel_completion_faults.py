@@ -16,7 +16,7 @@ from support.kernel_host import GATEWAY_IPV4, INTERFACE, SERVICE_IPV4, SERVICE_P
 from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.processes import run_syntick
 from support.routed_host import SERVICE_ADDRESSES, STATEFUL_FIREWALL, get_network_statistics, load_ruleset
-from support.scripted_tcp import Connector, PortDemultiplexer, get_payload
+from support.scripted_tcp import Connector, PortDemultiplexer, get_option, get_payload
 from support.waiting import TIMEOUT_S, wait_until
 from test_kernel_cookie_validity import REQUEST, is_request_served, wait_for_lease_renewal
 from test_kernel_key_changes import STRICT_TRACKING, create_next_keyring, install_keyring
@@ -173,7 +173,11 @@ def test_cookie_near_the_end_of_a_time_wait_stream_is_answered(host, is_in_windo
         old.close()
         old.receive_until(lambda: old.received_packets[-1].ack == old.syn_ack.ack + 1)
     Application(listener, "echo")
-    check_served_or_reset(new.link, new.port, [new.make_segment(REQUEST)])
+    # Both connections are one client's, so its clock has not gone back.
+    request = new.make_segment(REQUEST)
+    timestamp = get_option(old.make_segment(), "Timestamp")[0]
+    request["TCP"].options = [("NOP", None), ("NOP", None), ("Timestamp", (timestamp, new.timestamp_echo))]
+    check_served_or_reset(new.link, new.port, [request])
 
 
 @parametrize_trigger("has_collisions", BrokenPromiseError, "segments evict each other's records")
