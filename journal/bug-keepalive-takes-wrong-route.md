@@ -19,3 +19,8 @@ One query for each rule would not: an earlier rule may capture that query, but n
 **Cost:** such a host also sends keepalives and RSTs by routes that others override, and these count towards the nine paths. With `nexthop_compat_mode=0`,
 Linux lists no path of a route with a nexthop object, so the list stays incomplete.
 **Test:** the row `many_marks` of `test_abandoned_connection_that_is_routed_by_mark_is_replaced`.
+
+**Open.** A model tester showed both remaining cases on a host with 100 rules: with ten more gateways in their tables 4 of 4 clients that reused an abandoned port were reset,
+and with `nexthop_compat_mode=0` 4 of 4 timed out. No fix was tried. The first needs more copies of each keepalive, and the second a dump of the nexthop objects.
+Two rows of `test_abandoned_connection_is_replaced_on_a_host_with_many_rules` are expected failures.
+`test_connection_with_unknown_paths_is_kept_and_the_new_client_is_reset` shows the refusal that protects the session.

@@ -132,12 +132,14 @@ std::vector<NextHop> find_next_hops(NetlinkSocket& socket, const Address& client
   bool has_unknown_path = false;
   std::vector<Route::Path> paths;
   std::vector<Route::Path> selected_paths;
+  std::vector<Route::Path> multipath_legs;
   const auto add_route = [&](const Route& route) {
     if (route.type != RTN_UNICAST) return;
     has_unknown_path |= route.paths.empty();
     if (route.paths.empty()) return;
     const Route::Path& path = select_path(route.paths, service_interface_index);
     if (std::ranges::count(selected_paths, path) == 0) selected_paths.push_back(path);
+    if (route.paths.size() > 1) std::ranges::copy(route.paths, std::back_inserter(multipath_legs));
   };
   std::vector<RouteQuery> bound_queries;
   for (RouteQuery query : rules.queries) {
@@ -166,6 +168,11 @@ std::vector<NextHop> find_next_hops(NetlinkSocket& socket, const Address& client
     }
   }
   if (selected_paths.empty()) return {};
+  // The selected leg's gateway may be dead. Any live leg reaches the client, so the list may omit some.
+  for (const Route::Path& leg : multipath_legs) {
+    if (selected_paths.size() <= kMaxAlternativeCount && std::ranges::count(selected_paths, leg) == 0)
+      selected_paths.push_back(leg);
+  }
 
   std::vector<NextHop> next_hops(std::min<size_t>(selected_paths.size(), 1 + kMaxAlternativeCount));
   for (size_t index = 0; index < next_hops.size(); ++index) {

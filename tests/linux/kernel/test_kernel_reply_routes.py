@@ -43,6 +43,12 @@ def add_dead_uplink(testbed):
                             for suffix in (f"table {REPLY_TABLE}", "metric 5000")))
 
 
+def add_silent_multipath_gateway(testbed):
+    testbed.server.set_sysctl("net.ipv4.fib_multipath_use_neigh", 1)
+    testbed.server.run_ip(f"neighbour add 192.0.2.253 dev {INTERFACE} nud failed",
+                          f"route replace default nexthop via 192.0.2.253 nexthop via {GATEWAY_IPV4}")
+
+
 def change_rules(testbed, command):
     for family in ("-4", "-6"):
         testbed.server.run_command("ip", family, "rule", *command.split())
@@ -120,6 +126,71 @@ def test_stale_completion_spares_a_session_that_is_routed_by_mark(relayed_testbe
     check_promise(testbed.node.get_counters()["admission_decisions"]["replaced_abandoned"] == 0,
                   "a live session was replaced")
     check_echo(client)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mode", ["filter"])
+def test_stale_completions_spare_a_session_beside_a_dead_multipath_gateway(relayed_testbed):
+    testbed, completions = relayed_testbed, []
+    testbed.clients.set_sysctl("net.ipv4.tcp_timestamps", 0)  # so that a duplicate confirms the new client
+    add_silent_multipath_gateway(testbed)
+    testbed.start_application()
+    testbed.start_syntick()
+    wait_until(lambda: testbed.request_echo(SERVICES[0]), "the filter's cookies")
+    testbed.relay.rule = lambda segment: completions.append(segment) if segment.is_bare_ack else 0
+    close_silently(testbed.connect(SERVICES[0], FIRST_CLIENT_PORT))
+    completion = wait_until(
+        lambda: next((segment for segment in completions if segment.client_port == FIRST_CLIENT_PORT), None))
+    testbed.relay.rule = lambda segment: 0
+    check_echo(client := testbed.connect(SERVICES[0], FIRST_CLIENT_PORT))
+    time.sleep(0.3)  # for its delayed ACK
+    for _ in range(2):
+        testbed.relay.deliver_segment(completion)
+        time.sleep(2)
+    decisions = testbed.node.get_counters()["admission_decisions"]
+    assert decisions["probe_started"] and not decisions["replaced_abandoned"]
+    check_echo(client)
+
+
+def abandon_connection_with_many_rules(testbed, obstacle):
+    """Return the application. `obstacle` keeps the server from listing every path to the client."""
+    for mark in range(5, 75):
+        testbed.server.run_ip(f"rule add fwmark {mark} table {100 + mark}")
+    if obstacle == "many_gateways":
+        testbed.server.run_ip(*(f"route add default via 192.0.2.{mark + 100} table {100 + mark}"
+                                for mark in range(5, 15)))
+    if obstacle == "nexthop_object":
+        testbed.server.set_sysctl("net.ipv4.nexthop_compat_mode", 0)
+        testbed.server.run_ip(f"nexthop add id 1 via {GATEWAY_IPV4} dev {INTERFACE}",
+                              "route add default nhid 1 table 105")
+    application = testbed.start_application()
+    testbed.start_syntick()
+    wait_until(lambda: testbed.request_echo(SERVICES[0]), "the filter's cookies")
+    check_echo(client := testbed.connect(SERVICES[0], FIRST_CLIENT_PORT))
+    close_silently(client)
+    return application
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mode", ["filter"])
+@pytest.mark.parametrize("obstacle", [None, *(pytest.param(name, marks=pytest.mark.xfail(
+    strict=True, raises=BrokenPromiseError, reason="the server cannot probe by unknown paths"))
+    for name in ("many_gateways", "nexthop_object"))])
+def test_abandoned_connection_is_replaced_on_a_host_with_many_rules(testbed, obstacle):
+    abandon_connection_with_many_rules(testbed, obstacle)
+    try:
+        testbed.request_echo(SERVICES[0], FIRST_CLIENT_PORT)
+    except (ConnectionResetError, TimeoutError) as error:
+        raise BrokenPromiseError("the new client was not served") from error
+
+
+@pytest.mark.parametrize("mode", ["filter"])
+def test_connection_with_unknown_paths_is_kept_and_the_new_client_is_reset(testbed):
+    application = abandon_connection_with_many_rules(testbed, "many_gateways")
+    with pytest.raises(ConnectionResetError):
+        testbed.request_echo(SERVICES[0], FIRST_CLIENT_PORT)
+    assert [port for _, port in application.peers].count(FIRST_CLIENT_PORT) == 1
+    assert testbed.node.get_counters()["admission_decisions"]["refused"]
 
 
 @pytest.mark.parametrize("mode", ["always"])
@@ -269,9 +340,7 @@ def test_server_refuses_an_xfrm_interface(testbed):
 
 @beside_stock
 def test_replies_avoid_the_silent_gateway_of_a_multipath_route(testbed):
-    testbed.server.set_sysctl("net.ipv4.fib_multipath_use_neigh", 1)
-    testbed.server.run_ip(f"neighbour add 192.0.2.253 dev {INTERFACE} nud failed",
-                          f"route replace default nexthop via 192.0.2.253 nexthop via {GATEWAY_IPV4}")
+    add_silent_multipath_gateway(testbed)
     testbed.start_application()
     testbed.start_syntick()
     assert not any(run_clients(testbed.request_echo, services=SERVICES[:1]))
