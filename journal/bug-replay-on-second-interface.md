@@ -13,3 +13,9 @@
   Connections from before the upgrade stay known only to their own interface.
 - **Cost:** such an interface hashes each completion twice, until a `detach` or a reboot. Every start reads the name of every BPF map.
 - **Test:** `test_server_with_two_interfaces_serves_a_duplicate_once`.
+- **After `detach --force`** of an upgraded interface, a model tester saw duplicates served again: the detach published that interface's private set, and the next start
+  linked to it, because it was the newest.
+- **Third fix:** the newest description is always that of the common set. A detach retains both sets, in that order, and a start publishes only the common one.
+- **Cost:** a restart reads the name of every BPF map twice. A start links to one other set at most, so after forced detaches of two upgraded interfaces,
+  the connections that the first one opened before its upgrade are forgotten.
+- **Test:** `test_interfaces_share_replays_after_a_forced_detach_of_an_upgraded_one`.

@@ -78,16 +78,19 @@ void Programs::map_tables(const std::set<std::string>& reused_maps, Purpose purp
   bpf::map_shards(tables_map, tables_.get(), sizeof(AdmissionTables), !has_tables, std::move(memory.shards));
   if (!registration) return;
   // Sets with different keys cannot be merged.
-  std::optional<ReplayMemory> linked =
-      is_only_memory ? std::nullopt : registration->find_memory(state_->hash_key);
+  std::optional<ReplayMemory> linked = is_only_memory ? std::nullopt : registration->find_memory();
+  const bool is_common_memory = !linked || linked->hash_key == state_->hash_key;
+  // A detach may have retained an upgraded interface's private set, which must not become the common one.
+  if (linked && is_common_memory) linked = registration->find_memory(state_->hash_key);
   if (linked) {
     bpf::store_shards(object_.get_map_descriptor(kLinkedReplayMapName), linked->shards.size(),
                       linked->shards);
     settings_->linked_hash_key = linked->hash_key;
     settings_->has_linked_replay_set = true;
   }
-  registration->publish_memory(linked ? std::move(*linked) : open_replay_memory(state_->hash_key, tables_map),
-                               get_steering_program());
+  registration->publish_memory(
+      linked && !is_common_memory ? std::move(*linked) : open_replay_memory(state_->hash_key, tables_map),
+      get_steering_program());
 }
 
 void Programs::set_services(const ServiceSettings& services) {

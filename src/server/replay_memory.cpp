@@ -124,9 +124,21 @@ void ReplayRegistration::publish_memory(const ReplayMemory& memory, int program)
 
 void retain_replay_memory(const ReplayMemory& memory, uint32_t duration_s) {
   const FileDescriptor program = load_retaining_program();
-  for (const FileDescriptor& shard : memory.shards)
-    check_bpf_result(bpf_prog_bind_map(program.get(), shard.get(), nullptr), "retain the replay memory");
-  ReplayRegistration().publish_memory(memory, program.get());
+  const auto retain_memory = [&](const ReplayMemory& retained, const ReplayRegistration& registration) {
+    for (const FileDescriptor& shard : retained.shards)
+      check_bpf_result(bpf_prog_bind_map(program.get(), shard.get(), nullptr), "retain the replay memory");
+    registration.publish_memory(retained, program.get());
+  };
+  // The newest description must remain that of the set that all interfaces share.
+  const ReplayRegistration own_registration;
+  const ReplayRegistration common_registration;
+  for (const auto& [id, description] : list_descriptions(get_namespace_cookie()) | std::views::reverse) {
+    const std::optional<ReplayMemory> common = open_described_memory(description);
+    if (!common) continue;
+    if (common->hash_key != memory.hash_key) retain_memory(*common, common_registration);
+    break;
+  }
+  retain_memory(memory, own_registration);
   const Sentinel orphan(program.get(), false, duration_s);
 }
 

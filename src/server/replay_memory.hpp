@@ -23,8 +23,8 @@ class ReplayRegistration {
  public:
   ReplayRegistration();
 
-  // The memory that is published in this namespace. Waits for earlier registrations to publish theirs, so
-  // that only one of two simultaneous starts finds none, and throws if that takes too long. Skips one with
+  // The newest memory that is published in this namespace. Waits for earlier registrations to publish theirs,
+  // so that only one of two simultaneous starts finds none, and throws if that takes too long. Skips one with
   // `excluded_key`.
   std::optional<ReplayMemory> find_memory(const std::optional<SipKey>& excluded_key = std::nullopt) const;
   // `program` must hold the shards.

@@ -16,6 +16,7 @@ from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, check_echo, g
 from support.known_issues import BrokenPromiseError, check_promise
 from support.linux_clients import ClientStream, has_cookie
 from support.packet_relay import DROP
+from support.processes import run_syntick
 from support.release import LAST_RELEASE_COMMIT, get_released_syntick
 from support.routed_host import (ALWAYS, AUTO, CLIENT_ADDRESSES, CONTAINER_SUBNET,
                                  SERVICE_ADDRESSES, STOCK, also_in_guest, configure_subnet,
@@ -359,6 +360,37 @@ def test_server_with_two_interfaces_serves_a_duplicate_once(
     testbed.relay.deliver_segment(requests[0])
     wait_until(lambda: len(application.peers) > 1 or count_replays() > replay_count, "a decision")
     check_promise(len(application.peers) == 1, "the duplicate opened a second connection")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mode", ["always"])
+def test_interfaces_share_replays_after_a_forced_detach_of_an_upgraded_one(relayed_testbed):
+    def record_request(segment):
+        if segment.is_to_server and segment.payload_size:
+            requests.append(segment)
+        return 0
+
+    testbed, requests = relayed_testbed, []
+    for interface, subnet in [("eth1", UPLINK_SUBNET), ("eth2", UPLINK_SUBNET + 1)]:
+        add_veth(testbed.server, interface, testbed.gateway, interface)
+        configure_subnet(subnet, testbed.server, interface, testbed.gateway, interface,
+                         has_default_route=False)
+    application = testbed.start_application()
+    for interface in (INTERFACE, "eth1", "eth2"):
+        testbed.start_server(interface=interface, program=get_released_syntick(LAST_RELEASE_COMMIT)).stop()
+    testbed.start_server()
+    testbed.start_server(interface="eth2").stop()
+    run_syntick("server", "detach", "--force", "--interface", "eth2")
+    node = testbed.start_server(interface="eth1")
+    testbed.relay.rule = record_request
+    assert testbed.request_echo(SERVICES[0])
+    wait_until(lambda: not testbed.get_socket_details("connected"), "the end of the connection")
+    testbed.relay.rule = lambda segment: DROP
+    testbed.gateway.run_ip(f"route add {SERVICE_ADDRESSES[0]} via {get_subnet_addresses(UPLINK_SUBNET)[0]}")
+    testbed.relay.deliver_segment(requests[0])
+    wait_until(lambda: len(application.peers) > 1 or node.get_counters()["admission_decisions"]["replay"],
+               "a decision")
+    assert len(application.peers) == 1
 
 
 @pytest.mark.parametrize("mode", [AUTO])
