@@ -7,3 +7,7 @@
   is not reset and must be served later. While the port stays closed, a copy takes the same way again: NAT may lead it to a container.
 - **Cost:** on every host, segments for a closed service port are checked for a cookie. Each such client takes three entries of the replay memory.
 - **Tests:** `test_request_that_met_no_listener_is_not_served_later` and `test_client_that_a_rule_drops_during_a_restart_is_served`.
+- **Open regression:** a model tester reset 4 of 4 clients in a restart of 0.45 s on a host whose rules drop outgoing RSTs. Any client whose first RST is lost fares the same.
+  Before the fix its retransmission was served. That segment equals a late copy, and only a keepalive to the client could tell them apart, which was not tried.
+  The fix stays: the old bug executed a request whose client had seen it fail, while this one resets a client that the lost RST would have reset anyway.
+  `test_client_whose_reset_is_lost_during_a_restart_is_served` is an expected failure.

@@ -11,6 +11,9 @@
   if its timestamp is up to 2^20 ticks before the connection's latest. An answer to a keepalive still does, because a client's clock may restart.
   **Cost:** such a restarted client depends on that answer, which an ACK flood can keep from the process.
   **Tests:** `test_session_survives_a_second_stale_segment` and `test_abandoned_tuple_is_reused_by_a_client_whose_clock_has_restarted`.
+- **Open regression of the second fix:** a client whose clock has restarted, and which sends a request but answers no keepalive, hangs on an abandoned tuple
+  (6 of 6, by a model tester). Its retransmissions are exactly the stale data that the fix ignores. The fix stays, because the old bug ended sessions.
+  A row of `test_abandoned_tuple_is_reused_by_a_client_whose_clock_has_restarted` is an expected failure.
 - **Open:** without comparable timestamps, those two segments are exactly what a new client sends whose keepalives are lost, so any rule fails one of them.
   Conntrack, which stands in for a container's socket, keeps no timestamp. Without the process, no answer is recognized, so retransmissions must count.
   A keepalive cannot carry a nonce: a client takes no timestamp from a segment outside its window, and one that it took would invalidate its cookie.

@@ -121,6 +121,23 @@ def test_request_that_met_no_listener_is_not_served_later(relayed_testbed, rules
     assert FIRST_CLIENT_PORT not in [port for _, port in application.peers]
 
 
+@parametrize_trigger("sends_during_restart", ConnectionResetError, "it looks like a late copy")
+def test_client_whose_reset_is_lost_during_a_restart_is_served(relayed_testbed, sends_during_restart):
+    testbed, resets = relayed_testbed, []
+    listener = testbed.create_listener()
+    testbed.start_syntick()
+    testbed.relay.rule = lambda segment: 0 if segment.flags & SYN else DROP
+    client = testbed.connect(SERVICE_IPV4)
+    close_listener(listener)
+    if sends_during_restart:
+        testbed.relay.rule = lambda segment: resets.append(segment) if segment.flags & RST else 0
+    client.sendall(b"request")
+    wait_until(lambda: resets or not sends_during_restart, "the first reset")
+    testbed.start_application()
+    testbed.relay.rule = lambda segment: 0
+    assert receive_exactly(client, 7) == b"request"
+
+
 def test_client_that_a_rule_drops_during_a_restart_is_served(testbed):
     listener = testbed.create_listener()
     testbed.start_syntick()

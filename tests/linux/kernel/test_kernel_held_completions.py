@@ -227,7 +227,9 @@ def test_session_survives_a_second_stale_segment(relayed_testbed, has_outage, ha
 
 
 @pytest.mark.parametrize("mode", ["filter"])
-def test_abandoned_tuple_is_reused_by_a_client_whose_clock_has_restarted(relayed_testbed):
+@pytest.mark.parametrize("ignores_keepalives", [False, pytest.param(True, marks=[
+    pytest.mark.slow, pytest.mark.xfail(strict=True, raises=TimeoutError, reason="its data looks stale")])])
+def test_abandoned_tuple_is_reused_by_a_client_whose_clock_has_restarted(relayed_testbed, ignores_keepalives):
     def advance_clock(segment):
         if not segment.is_to_server or segment.payload_size == 0:
             return 0
@@ -244,8 +246,11 @@ def test_abandoned_tuple_is_reused_by_a_client_whose_clock_has_restarted(relayed
     check_echo(client)
     time.sleep(0.3)  # for its delayed ACK
     close_silently(client)
-    testbed.relay.rule = lambda segment: 0
-    testbed.request_echo(SERVICES[0], FIRST_CLIENT_PORT)
+    testbed.relay.rule = lambda segment: (
+        DROP if ignores_keepalives and segment.is_to_server and segment.is_bare_ack else 0)
+    client = testbed.connect(SERVICES[0], FIRST_CLIENT_PORT)
+    client.settimeout(8 if ignores_keepalives else TIMEOUT_S)  # a replacement takes under 2 s
+    check_echo(client)
     assert testbed.node.get_counters()["admission_decisions"]["replaced_abandoned"] == 1
 
 
