@@ -84,6 +84,7 @@ SYNTICK_BPF_FUNCTION int has_bridge_rules(__sk_buff* packet) {
 
 // Added to a port's index.
 inline constexpr uint32_t kIngressChainFlag = 1U << 31;
+inline constexpr uint32_t kNonLearningPortFlag = 1U << 30;  // the packet may have come through another one
 
 SYNTICK_INLINE uint32_t get_port_index(const net_bridge_port* port) {
   const net_device___bridges* device = copy_from_kernel(SYNTICK_READ_KERNEL(port->dev));
@@ -153,7 +154,7 @@ SYNTICK_BPF_FUNCTION uint32_t find_non_learning_port(uint64_t bridge_address) {
         node - __builtin_preserve_field_info(port->list, /* BPF_CORE_FIELD_BYTE_OFFSET */ 0));
     if ((copy_from_kernel(SYNTICK_READ_KERNEL(port->flags)) & learning_mask) == 0 &&
         copy_from_kernel(SYNTICK_READ_KERNEL(port->state)) == kForwardingState) {
-      return get_port_index(port);
+      return get_port_index(port) | kNonLearningPortFlag;
     }
   }
   return 0;
@@ -191,9 +192,10 @@ inline constexpr uint32_t kPortWithoutRules = UINT32_MAX;
 // traffic shaper would only delay a SYN.
 SYNTICK_BPF_FUNCTION uint32_t select_bridge_port(__sk_buff* packet) {
   const uint32_t port_index = find_bridge_port(packet);
-  if (port_index == 0 || (port_index & kIngressChainFlag) != 0 || has_port_rule() ||
-      has_bridge_family_rules(packet))
-    return port_index & ~kIngressChainFlag;
+  // `physdev` would apply another port's bans to a client whose port is a guess.
+  if (port_index == 0 || (port_index & kIngressChainFlag) != 0 ||
+      ((port_index & kNonLearningPortFlag) == 0 && has_port_rule()) || has_bridge_family_rules(packet))
+    return port_index & ~(kIngressChainFlag | kNonLearningPortFlag);
   if (packet->vlan_present) call_helper<BPF_FUNC_skb_vlan_pop>(packet);
   return kPortWithoutRules;
 }

@@ -14,6 +14,7 @@
 #include <filesystem>
 #include <fstream>
 #include <iterator>
+#include <set>
 #include <utility>
 
 #include "server/opening_zone.hpp"
@@ -25,7 +26,7 @@ bool is_opening_table(const nlattr* name) {
   return std::string_view(mnl_attr_get_str(name)) == kOpeningTableName;
 }
 
-void add_chain(const nlmsghdr& reply, Chains& chains, std::set<ChainId>& base_chains,
+void add_chain(const nlmsghdr& reply, Chains& chains, BaseChains& base_chains,
                IngressChains& ingress_chains) {
   NetlinkAttributes attributes = parse_attributes(reply, sizeof(nfgenmsg));
   const nlattr* hook = parse_nested_attributes(attributes[NFTA_CHAIN_HOOK])[NFTA_HOOK_HOOKNUM];
@@ -33,7 +34,7 @@ void add_chain(const nlmsghdr& reply, Chains& chains, std::set<ChainId>& base_ch
   const uint8_t family = static_cast<const nfgenmsg*>(mnl_nlmsg_get_payload(&reply))->nfgen_family;
   const ChainId chain(family, mnl_attr_get_str(attributes[NFTA_CHAIN_TABLE]),
                       mnl_attr_get_str(attributes[NFTA_CHAIN_NAME]));
-  base_chains.insert(chain);
+  base_chains[chain] = ntohl(mnl_attr_get_u32(hook));
   const uint32_t ingress_hook =
       family == NFPROTO_NETDEV ? uint32_t{NF_NETDEV_INGRESS} : uint32_t{NF_INET_INGRESS};
   if (ntohl(mnl_attr_get_u32(hook)) == ingress_hook) {
@@ -88,7 +89,7 @@ void add_expression(const nlattr* expression, const nlattr* next_expression, Div
   } else if (name == "match") {
     if (get_text(NFTA_MATCH_NAME) == "conntrack") add_conntrack_match(data[NFTA_MATCH_INFO], features);
     features.matches_entry |= get_text(NFTA_MATCH_NAME) == "connlabel";
-    features.matches_bridge_port |= get_text(NFTA_MATCH_NAME) == "physdev";
+    rule.matches_bridge_port |= get_text(NFTA_MATCH_NAME) == "physdev";
     features.matches_connection_mark |= get_text(NFTA_MATCH_NAME) == "connmark";
   }
   features.matches_connection_mark |= name == "target" && get_text(NFTA_TARGET_NAME) == "CONNMARK";
@@ -112,7 +113,7 @@ void add_rule(const nlmsghdr& reply, bool has_ingress, RuleFeatures& features,
   Diversion& rule = rules.emplace_back(parse_diversion(family, expressions));
   rule.chain = {family, mnl_attr_get_str(attributes[NFTA_RULE_TABLE]),
                 mnl_attr_get_str(attributes[NFTA_RULE_CHAIN])};
-  rule.is_syn_rule = has_ingress && is_syn_rule(expressions);
+  rule.is_syn_ban = has_ingress && is_syn_ban(family, expressions);
   for (size_t index = 0; index < expressions.size(); ++index)
     add_expression(expressions[index], index + 1 < expressions.size() ? expressions[index + 1] : nullptr,
                    rule, features);
@@ -178,7 +179,7 @@ std::vector<PortRange> read_port_set(const Diversion& rule) {
 
 // Appends `rule` with the contents of its port set, or a copy for each port of an anonymous one.
 void expand_port_set(Diversion rule, std::vector<Diversion>& rules) {
-  const bool is_needed = rule.is_proxy || rule.is_destination_nat || rule.is_syn_rule;
+  const bool is_needed = rule.is_proxy || rule.is_destination_nat || rule.is_syn_ban;
   const std::vector<PortRange> ranges =
       is_needed && !rule.port_set.empty() && !rule.port ? read_port_set(rule) : std::vector<PortRange>();
   if (ranges.empty()) return rules.push_back(rule);
@@ -196,18 +197,49 @@ void expand_verdict_map(const Diversion& rule, std::vector<Diversion>& rules) {
   if (rule.verdict_key == Field::kNone || rule.verdict_key == Field::kOther ||
       rule.verdict_key == Field::kSource)
     return rules.push_back(rule);
+  struct UnreadableMap : std::exception {};
+  constexpr size_t kMaxElementCount = 1024;  // each change of the ruleset repeats the dump
   std::vector<Diversion> copies;
-  bool has_other_element = false;
-  dump_set(rule, rule.verdict_map, [&](const nlattr* element) {
-    const std::optional<Diversion> copy = apply_map_element(rule, element);
-    has_other_element |= !copy;
-    if (copy) copies.push_back(*copy);
-  });
-  if (has_other_element) {
+  try {
+    dump_set(rule, rule.verdict_map, [&](const nlattr* element) {
+      const std::optional<Diversion> copy = apply_map_element(rule, element);
+      if (!copy || copies.size() == kMaxElementCount) throw UnreadableMap();
+      copies.push_back(*copy);
+    });
+  } catch (const UnreadableMap&) {
     copies = {rule};
-    copies.front().leaves_chain = copies.front().has_other_condition = true;
   }
   std::ranges::move(copies, std::back_inserter(rules));
+}
+
+std::set<ChainId> find_reachable_chains(const ChainId& base_chain, std::span<const Diversion> ruleset) {
+  const auto& [family, table, name] = base_chain;
+  std::set<ChainId> chains{base_chain};
+  bool has_unknown_jump = false;
+  for (std::pair<size_t, bool> previous; previous != std::pair(chains.size(), has_unknown_jump);) {
+    previous = {chains.size(), has_unknown_jump};
+    for (const Diversion& rule : ruleset) {
+      if (std::get<0>(rule.chain) != family || std::get<1>(rule.chain) != table) continue;
+      if (has_unknown_jump && !rule.is_in_base_chain) chains.insert(rule.chain);
+      if (!chains.contains(rule.chain)) continue;
+      has_unknown_jump |= !rule.verdict_map.empty();
+      if (!rule.target_chain.empty()) chains.emplace(family, table, rule.target_chain);
+    }
+  }
+  return chains;
+}
+
+// True if a packet for this host may reach a `physdev` match. Most of them are for forwarded packets.
+bool has_input_port_rule(const BaseChains& base_chains, std::span<const Diversion> ruleset) {
+  if (std::ranges::none_of(ruleset, &Diversion::matches_bridge_port)) return false;
+  for (const auto& [base_chain, hook] : base_chains) {
+    if (hook != NF_INET_PRE_ROUTING && hook != NF_INET_LOCAL_IN) continue;
+    const std::set<ChainId> chains = find_reachable_chains(base_chain, ruleset);
+    for (const Diversion& rule : ruleset) {
+      if (rule.matches_bridge_port && chains.contains(rule.chain)) return true;
+    }
+  }
+  return false;
 }
 
 bool has_legacy_table(std::string_view table, bool is_ipv4, bool has_hook) {
@@ -265,12 +297,13 @@ RuleFeatures ChainMonitor::read_rule_features() {
     const bool has_proxy = std::ranges::any_of(rules, &Diversion::is_proxy);
     for (Diversion& rule : std::exchange(rules, {})) {
       rule.is_in_base_chain = base_chains_.contains(rule.chain);
-      if (!rule.verdict_map.empty() && (has_proxy || ingress_chains_.contains(rule.chain))) {
+      if (!rule.verdict_map.empty() && has_proxy) {
         expand_verdict_map(rule, rules);
       } else {
         expand_port_set(std::move(rule), rules);
       }
     }
+    features.matches_bridge_port = has_input_port_rule(base_chains_, rules);
     features.ingress_syn_rules = find_ingress_syn_rules(ingress_chains_, rules);
     std::ranges::copy_if(rules, std::back_inserter(features.diversions),
                          [](const Diversion& rule) { return rule.is_proxy || rule.is_destination_nat; });

@@ -2,8 +2,8 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
-#include <set>
 
 #include "base/netlink.hpp"
 #include "server/self_test/diversions.hpp"
@@ -11,6 +11,8 @@
 #include "server/self_test/ingress_rules.hpp"
 
 namespace syntick::server {
+
+using BaseChains = std::map<ChainId, uint32_t>;  // with the hook of each
 
 struct Chains {
   std::array<bool, 2> has_nat{};       // by is_ipv4
@@ -25,7 +27,7 @@ struct Chains {
 struct RuleFeatures {
   bool sets_connection_mark = false;
   bool matches_socket = false;
-  bool matches_bridge_port = false;  // by iptables' `physdev`
+  bool matches_bridge_port = false;  // by iptables' `physdev`, in PREROUTING or INPUT
   bool matches_direction = false;
   bool matches_entry = false;        // its status, labels or tuples, which a reversed conntrack entry lacks
   bool matches_translation = false;  // only whether destination NAT applies
@@ -54,7 +56,7 @@ class ChainMonitor {
  private:
   NetlinkSocket notifications_;
   Chains nftables_chains_;
-  std::set<ChainId> base_chains_;
+  BaseChains base_chains_;
   IngressChains ingress_chains_;
   std::optional<RuleFeatures> nftables_features_;
   std::vector<Diversion> proxy_ruleset_;

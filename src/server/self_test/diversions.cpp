@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 
+#include <linux/if_ether.h>
 #include <linux/netfilter.h>
 #include <linux/netfilter/nf_tables.h>
 #include <linux/netfilter/nf_tables_compat.h>
@@ -20,6 +21,8 @@ Field identify_field(std::string_view expression_name, NetlinkAttributes& data) 
     switch (get_number(NFTA_META_KEY)) {
       case NFT_META_NFPROTO:
         return Field::kFamily;
+      case NFT_META_PROTOCOL:
+        return Field::kEtherType;
       case NFT_META_L4PROTO:
         return Field::kProtocol;
       case NFT_META_IIF:
@@ -47,6 +50,12 @@ bool store_equality(Field field, const nlattr* value, Diversion& diversion) {
   switch (field) {
     case Field::kFamily:
       diversion.family = *bytes;
+      return true;
+    case Field::kEtherType:
+      if (diversion.family != NFPROTO_NETDEV ||
+          (load_be16(bytes) != ETH_P_IP && load_be16(bytes) != ETH_P_IPV6))
+        return false;
+      diversion.family = load_be16(bytes) == ETH_P_IP ? NFPROTO_IPV4 : NFPROTO_IPV6;
       return true;
     case Field::kProtocol:
       diversion.protocol = *bytes;
@@ -125,7 +134,8 @@ class ProxySearch {
     }
     needs_source &= !rule.matches_source;
     for (const Diversion& earlier : std::span(ruleset_.data(), &rule)) {
-      if (earlier.chain == rule.chain && drops_proxied_clients(earlier)) return false;
+      if (earlier.chain == rule.chain && (drops_proxied_clients(earlier) || may_exempt_service(earlier)))
+        return false;
       // A `socket` match exempts only the proxy's own connections.
       if (!earlier.leaves_chain || earlier.matches_socket || earlier.chain != rule.chain ||
           !earlier.may_match(service_, interface_)) {
@@ -146,6 +156,12 @@ class ProxySearch {
   bool depends_only_on_source(const Diversion& rule) const {
     return !rule.has_other_condition && rule.is_port_included(service_.first_port) &&
            rule.may_match(service_, interface_);
+  }
+
+  // An unread verdict map rarely exempts a port that the proxy names, but often one of an interval or named
+  // set.
+  bool may_exempt_service(const Diversion& rule) const {
+    return !proxy_.port && !rule.verdict_map.empty() && rule.may_match(service_, interface_);
   }
 
   bool drops_proxied_clients(const Diversion& rule) const {

@@ -18,6 +18,7 @@ enum class Field : uint8_t {
   kNone,
   kOther,
   kFamily,
+  kEtherType,
   kProtocol,
   kInterfaceIndex,
   kInterfaceName,
@@ -66,7 +67,8 @@ struct Diversion {
   std::string target_chain{};  // of a jump or goto
   bool leaves_chain = false;   // by accept, return or goto
   bool drops = false;
-  bool is_syn_rule = false;  // it treats a SYN and an ACK differently
+  bool is_syn_ban = false;           // it drops SYNs, but no ACK
+  bool matches_bridge_port = false;  // by iptables' `physdev`
   bool matches_socket = false;
 
   bool operator==(const Diversion&) const = default;

@@ -10,7 +10,6 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
-#include <set>
 #include <utility>
 
 namespace syntick::server {
@@ -50,21 +49,12 @@ std::vector<std::string> list_bypassed_devices(const Interface& interface) {
   return names;
 }
 
-std::set<ChainId> find_reachable_chains(const ChainId& base_chain, std::span<const Diversion> ruleset) {
-  const auto& [family, table, name] = base_chain;
-  std::set<ChainId> chains{base_chain};
-  bool has_unknown_jump = false;
-  for (std::pair<size_t, bool> previous; previous != std::pair(chains.size(), has_unknown_jump);) {
-    previous = {chains.size(), has_unknown_jump};
-    for (const Diversion& rule : ruleset) {
-      if (std::get<0>(rule.chain) != family || std::get<1>(rule.chain) != table) continue;
-      if (has_unknown_jump && !rule.is_in_base_chain) chains.insert(rule.chain);
-      if (!chains.contains(rule.chain)) continue;
-      has_unknown_jump |= !rule.verdict_map.empty();
-      if (!rule.target_chain.empty()) chains.emplace(family, table, rule.target_chain);
-    }
-  }
-  return chains;
+bool is_unconditional_jump(const Diversion& rule) {
+  return !rule.target_chain.empty() && rule == Diversion{.family = std::get<0>(rule.chain),
+                                                         .chain = rule.chain,
+                                                         .is_in_base_chain = rule.is_in_base_chain,
+                                                         .target_chain = rule.target_chain,
+                                                         .leaves_chain = rule.leaves_chain};
 }
 
 }  // namespace
@@ -82,21 +72,18 @@ std::vector<std::string> parse_hook_devices(const nlattr* hook) {
   return devices;
 }
 
-bool is_syn_rule(std::span<const nlattr* const> expressions) {
+bool is_syn_ban(uint8_t family, std::span<const nlattr* const> expressions) {
   constexpr uint32_t kFlagsOffset = 13;
   // Each array is for a SYN and for an ACK.
   std::array<uint8_t, 2> flags{};
-  std::array<bool, 2> may_match{true, true};
+  std::array<bool, 2> matches{true, true};
   bool are_flags_loaded = false;
-  bool has_unknown_condition = false;  // which may tell them apart
-  bool has_effect = false;
+  std::vector<const nlattr*> other_expressions;
   for (const nlattr* expression : expressions) {
     NetlinkAttributes attributes = parse_nested_attributes(expression);
     const std::string_view name = mnl_attr_get_str(attributes[NFTA_EXPR_NAME]);
     NetlinkAttributes data = parse_nested_attributes(attributes[NFTA_EXPR_DATA]);
     const auto get_number = [&](uint16_t type) { return ntohl(mnl_attr_get_u32(data[type])); };
-    has_effect |= name == "immediate" || name == "reject" || name == "dynset" ||
-                  (name == "lookup" && data.contains(NFTA_LOOKUP_DREG));
     if (std::exchange(are_flags_loaded, false)) {
       const std::vector<uint8_t> mask =
           name == "bitwise" ? read_data(data[NFTA_BITWISE_MASK]) : std::vector<uint8_t>();
@@ -105,36 +92,49 @@ bool is_syn_rule(std::span<const nlattr* const> expressions) {
         are_flags_loaded = true;
       } else if (name == "cmp" && get_number(NFTA_CMP_OP) <= NFT_CMP_NEQ) {
         for (size_t index = 0; index < flags.size(); ++index) {
-          may_match[index] &= (flags[index] == read_data(data[NFTA_CMP_DATA]).at(0)) ==
-                              (get_number(NFTA_CMP_OP) == NFT_CMP_EQ);
+          matches[index] &= (flags[index] == read_data(data[NFTA_CMP_DATA]).at(0)) ==
+                            (get_number(NFTA_CMP_OP) == NFT_CMP_EQ);
         }
       } else {
-        has_unknown_condition |= flags[0] != flags[1];
+        return false;
       }
-    }
-    if (name == "payload" && get_number(NFTA_PAYLOAD_BASE) == NFT_PAYLOAD_TRANSPORT_HEADER &&
-        get_number(NFTA_PAYLOAD_OFFSET) == kFlagsOffset) {
+    } else if (name == "payload" && get_number(NFTA_PAYLOAD_BASE) == NFT_PAYLOAD_TRANSPORT_HEADER &&
+               get_number(NFTA_PAYLOAD_OFFSET) == kFlagsOffset && get_number(NFTA_PAYLOAD_LEN) == 1) {
       flags = {TH_SYN, TH_ACK};
       are_flags_loaded = true;
+    } else if (name == "lookup" &&
+               !std::string_view(mnl_attr_get_str(data[NFTA_LOOKUP_SET])).starts_with("__")) {
+      return false;  // a named set may be empty
+    } else if (name != "log") {
+      other_expressions.push_back(expression);
     }
-    has_unknown_condition |= name == "osf" || (name == "exthdr" && data.contains(NFTA_EXTHDR_DREG) &&
-                                               get_number(NFTA_EXTHDR_OP) == NFT_EXTHDR_OP_TCPOPT);
   }
-  return has_effect && (may_match[0] != may_match[1] || (may_match[0] && has_unknown_condition));
+  if (!matches[0] || matches[1]) return false;
+  const Diversion rule = parse_diversion(family, other_expressions);
+  return rule.drops && !rule.has_other_condition && !rule.interface_index && !rule.interface_name;
 }
 
 std::vector<IngressRule> find_ingress_syn_rules(const IngressChains& chains,
                                                 std::span<const Diversion> ruleset) {
+  constexpr int kMaxJumpCount = 16;  // a dump during a change may show a cycle
   std::vector<IngressRule> rules;
   for (const auto& [base_chain, devices] : chains) {
-    const std::set<ChainId> reachable_chains = find_reachable_chains(base_chain, ruleset);
-    for (const Diversion& rule : ruleset) {
-      if (!rule.is_syn_rule || !reachable_chains.contains(rule.chain)) continue;
-      Diversion& copy = rules.emplace_back(IngressRule{devices, rule}).rule;
-      // Diversion::may_match() knows only the IP families and the service interface.
-      if (copy.family == NFPROTO_NETDEV) copy.family = NFPROTO_INET;
-      copy.interface_index.reset();
-      copy.interface_name.reset();
+    ChainId chain = base_chain;
+    for (int jump_count = 0; jump_count < kMaxJumpCount; ++jump_count) {
+      const Diversion* first_exit = nullptr;
+      for (const Diversion& rule : ruleset) {
+        if (rule.chain != chain) continue;
+        if (rule.leaves_chain || !rule.target_chain.empty() || !rule.verdict_map.empty()) {
+          first_exit = &rule;
+          break;
+        }
+        if (!rule.is_syn_ban || !rule.port_set.empty()) continue;
+        Diversion& copy = rules.emplace_back(IngressRule{devices, rule}).rule;
+        // Diversion::may_match() knows only the IP families.
+        if (copy.family == NFPROTO_NETDEV) copy.family = NFPROTO_INET;
+      }
+      if (first_exit == nullptr || !is_unconditional_jump(*first_exit)) break;
+      std::get<2>(chain) = first_exit->target_chain;
     }
   }
   return rules;

@@ -1,4 +1,4 @@
-// Finds the rules for SYNs in the ingress chains of the devices below the interface. A reconstructed SYN
+// Finds the bans of SYNs in the ingress chains of the devices below the interface. A reconstructed SYN
 // starts above them, so a cookie's client bypasses them.
 #pragma once
 
@@ -20,10 +20,11 @@ struct IngressRule {
 // `hook` is a chain's NFTA_CHAIN_HOOK.
 std::vector<std::string> parse_hook_devices(const nlattr* hook);
 
-// True if the rule has an effect, and may match a plain SYN without a plain ACK, or the reverse.
-bool is_syn_rule(std::span<const nlattr* const> expressions);
+// True if the rule drops a plain SYN but no plain ACK, and its other conditions are all known. `family` is
+// that of its table.
+bool is_syn_ban(uint8_t family, std::span<const nlattr* const> expressions);
 
-// The rules with `is_syn_rule` that the packets of `chains` may reach.
+// The rules with `is_syn_ban` that no packet of `chains` can skip by an earlier accept, return or jump.
 std::vector<IngressRule> find_ingress_syn_rules(const IngressChains& chains,
                                                 std::span<const Diversion> ruleset);
 

@@ -66,7 +66,7 @@ std::string describe_failure(SelfTestResult failure, const Endpoint& listener, c
           name);
     case kSynRuleBypassed:
       return fmt::format(
-          "the ingress chain of a device below interface {0} has a rule on the TCP flags or options of the "
+          "the ingress chain of a device below interface {0} has a rule that drops "
           "SYNs for {1}, which a filter's cookies bypass; move that chain to {0}, or add {0} to its devices",
           interface.name, name);
     case kBridged:

@@ -176,7 +176,10 @@ void SelfTest::add_problems(HostReport& report, const LiveKeys& keys) {
           return rule.may_match(service.service, interface_) &&
                  (rule.port_ranges.empty() || !rule.list_sample_ports(service.service).empty());
         })) {
+      // The server's own cookies answer SYNs that have passed the rule, so they stay on.
+      const Policy tested_policy = service.policy;
       add_self_test_problem(kSynRuleBypassed, worst->listener, interface_, report, service);
+      service.policy = tested_policy;
     }
   }
   tracer_.finish_round();

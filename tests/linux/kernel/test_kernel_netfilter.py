@@ -538,6 +538,7 @@ def test_transparent_proxy_for_a_set_of_sources_serves_its_clients(testbed):
     ("counter", False), ("iif lo accept; socket transparent 1 accept; jump proxy", True),
     (f"ip daddr vmap {{ {SERVICE_ADDRESSES[0]} : accept }}; jump proxy", False),
     (f"tcp dport vmap {{ 22 : accept, {SERVICE_PORT} : jump proxy }}", True),
+    ("tcp dport vmap { 20-22 : accept, 25 : drop }; jump proxy", True),
     (f"ip saddr {BANNED_ADDRESSES[0]}/27 drop; jump proxy", False),
     ("ip saddr 240.1.0.0/16 drop; ip daddr vmap { 240.2.0.1 : accept }; jump proxy", True)])
 def test_transparent_proxy_counts_only_if_clients_reach_its_rule(testbed, rules, is_proxied):
@@ -547,6 +548,22 @@ def test_transparent_proxy_counts_only_if_clients_reach_its_rule(testbed, rules,
     testbed.start_application()
     testbed.start_syntick(may_be_unready=is_proxied)
     wait_until(lambda: ("TPROXY" in testbed.get_problems()) == is_proxied)
+
+
+@pytest.mark.parametrize("mode", ["always"])
+@pytest.mark.parametrize("match, ports", [
+    (f"ip daddr {SERVICE_ADDRESSES[0]} accept", f"{{ 80, {SERVICE_PORT} }}"),
+    (f"ip daddr vmap {{ {SERVICE_ADDRESSES[0]} : accept }}", f"{{ 80, {SERVICE_PORT} }}"),
+    ("fib daddr type vmap { local : accept }", f"1-{SERVICE_PORT}"),
+    pytest.param("fib daddr type vmap { local : accept }", SERVICE_PORT, marks=pytest.mark.xfail(
+        strict=True, raises=BrokenPromiseError, reason="the host check cannot read this verdict map"))],
+    ids=["control", "verdict_map", "unread_map_and_interval", "unread_map_and_port"])
+def test_server_is_ready_if_no_client_reaches_a_tproxy_rule(testbed, match, ports):
+    rule = f"ip saddr 240.1.0.0/16 tcp dport {ports} tproxy ip to :3129"
+    with run_service(testbed):
+        replace_ruleset(testbed, make_chain(f"{match}; {rule}", "prerouting"))
+        time.sleep(3)  # the server follows a change of the host within this time
+        check_promise(not testbed.get_problems(), testbed.get_problems())
 
 
 @pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="the host check follows one base chain")
@@ -888,16 +905,19 @@ def test_server_is_not_ready_while_a_lower_device_has_a_rule_for_syns(testbed):
 
     ban = f"ip saddr {BANNED_ADDRESSES[0]} {SYN} drop"
     harmless_rules = (f"ip saddr {BANNED_ADDRESSES[0]} drop; tcp flags & (fin|syn) == fin|syn drop; "
-                      "tcp flags syn counter; tcp dport 22 tcp flags syn drop")
+                      "tcp flags syn counter; tcp dport 22 tcp flags syn drop; "
+                      f"tcp option maxseg size 1-535 drop; tcp dport != {SERVICE_PORT} tcp flags syn drop; "
+                      "ip daddr 240.1.0.0/24 tcp flags syn drop; tcp dport 22 jump bans")
     move_server_to_bridge(testbed, calls_iptables=0)
     move_server_to_macvlan(testbed)
     testbed.start_application()
     testbed.start_syntick()
     for rules, repair in ((ban, (ban, f"port0, {INTERFACE}")), ("jump bans", (harmless_rules,)),
-                          ("tcp option maxseg size 1-900 drop", (ban, "lo"))):
+                          (ban, (f"tcp dport {SERVICE_PORT} accept; {ban}",)), (ban, (ban, "lo"))):
         load_rules(rules)
         wait_until(lambda: "move that chain" in testbed.get_problems())
         assert not testbed.node.is_ready()
+        assert testbed.request_echo(SERVICES[0])
         load_rules(*repair)
         testbed.node.wait_until_ready()
 
@@ -924,7 +944,7 @@ BRIDGE_PORT_BATCHES = {
 }
 
 
-@pytest.mark.parametrize("mode", [FILTER])  # only a filter's cookie sends a SYN through the port
+@pytest.mark.parametrize("mode", ["always", FILTER])
 @pytest.mark.parametrize("program", BRIDGE_PORT_BATCHES, ids=["no_learning", "classifier", "many_addresses"])
 def test_bridge_rules_hang_no_cookie_client(testbed, tmp_path, program):
     move_server_to_bridge(testbed, calls_iptables=0)
@@ -934,6 +954,63 @@ def test_bridge_rules_hang_no_cookie_client(testbed, tmp_path, program):
         testbed.server.run_command(program, "-batch", tmp_path / "batch")
         load_ruleset(testbed.server, f"table bridge rules {{ {make_chain('counter')} }}")
         assert all(run_clients(testbed.request_echo))
+
+
+@pytest.mark.parametrize("mode", ["always"])
+@pytest.mark.parametrize("is_hub", [False, True], ids=["learning", "hub"])
+def test_ingress_chain_of_a_bridge_port_hangs_no_cookie_client(testbed, is_hub):
+    move_server_to_bridge(testbed, calls_iptables=0)
+    if is_hub:
+        testbed.server.run_ip(f"link set {INTERFACE} type bridge ageing_time 0 fdb_flush")
+    with run_service(testbed):
+        testbed.request_echo(SERVICES[0])
+        load_ruleset(testbed.server, "table netdev rules { chain ingress { "
+                                     "type filter hook ingress device port0 priority 0; counter; }; }")
+        time.sleep(3)  # the server follows a change of the host within this time
+        check_echo(testbed.connect(SERVICES[0], timeout_s=3))
+
+
+def add_older_bridge_port(testbed, is_hub):
+    """After move_server_to_bridge(). No client is behind the new port, guest0."""
+    testbed.server.run_ip(f"link add guest0 up master {INTERFACE} type veth peer name guest1",
+                          "link set guest1 up", "link set port0 nomaster",
+                          f"link set port0 master {INTERFACE}")
+    if is_hub:
+        testbed.server.run_ip(f"link set {INTERFACE} type bridge ageing_time 0 fdb_flush")
+
+
+@pytest.mark.parametrize("mode", ["always"])
+def test_ban_of_another_port_of_a_hub_hangs_no_cookie_client(testbed):
+    move_server_to_bridge(testbed)
+    add_older_bridge_port(testbed, is_hub=True)
+    rule = "-A INPUT -p tcp --syn -m physdev --physdev-in guest0 -j DROP"
+    testbed.server.run_command("iptables-nft", *rule.split())
+    testbed.start_application()
+    testbed.start_syntick()
+    assert testbed.request_echo(SERVICES[0])
+
+
+@pytest.mark.parametrize("mode", [FILTER])
+@parametrize_trigger("is_hub", BrokenPromiseError, "the reconstructed SYN enters on a hub's oldest port")
+def test_ban_of_the_newer_bridge_port_holds(testbed, is_hub):
+    move_server_to_bridge(testbed, calls_iptables=0)
+    add_older_bridge_port(testbed, is_hub)
+    with run_service(testbed, PORT_BAN):
+        wait_until(lambda: testbed.request_echo(SERVICES[0]), "a cookie connection")
+        check_promise(try_request(testbed, SERVICES[0]) == "timeout", "the banned client is served")
+
+
+@pytest.mark.parametrize("mode", ["always"])
+@parametrize_trigger("is_on_port", BrokenPromiseError, "the completion loses the port's `notrack`")
+def test_untracked_service_on_a_bridge_serves_cookie_clients(testbed, is_on_port):
+    move_server_to_bridge(testbed, calls_iptables=0)
+    ruleset = (make_chain(f"tcp dport {SERVICE_PORT} notrack",
+                          "ingress device port0" if is_on_port else "prerouting", -300) +
+               make_chain(f"ct state untracked accept; ip saddr {CLIENT_ADDRESSES[0]} "
+                          "meta l4proto tcp reject with tcp reset"))
+    with run_service(testbed, ruleset):
+        result = try_request(testbed, SERVICES[0], CLIENT_ADDRESSES, TIMEOUT_S)
+        check_promise(result == "served", result)
 
 
 PORT_BAN = make_chain(make_ban(), "ingress device port0")
@@ -963,10 +1040,15 @@ def test_ban_by_bridge_port_holds(testbed):
     assert try_request(testbed, SERVICES[0]) == "timeout"
 
 
-@pytest.mark.parametrize("mode, device", [("always", "port0"), ("filter", "lo"), pytest.param(
-    "filter", "port0", marks=pytest.mark.xfail(strict=True, raises=BrokenPromiseError,
-                                               reason="the shaper delays the reconstructed SYN"))])
-def test_shaped_bridge_port_delays_no_cookie_client(testbed, device):
+SHAPER_DELAY = pytest.mark.xfail(strict=True, raises=BrokenPromiseError,
+                                 reason="the shaper delays the reconstructed SYN")
+
+
+@pytest.mark.parametrize("mode, device, physdev_chain", [
+    ("always", "port0", ""), ("filter", "lo", ""), ("always", "lo", "FORWARD"),
+    pytest.param("filter", "port0", "", marks=SHAPER_DELAY),
+    pytest.param("always", "lo", "INPUT", marks=SHAPER_DELAY)])
+def test_shaped_bridge_port_delays_no_cookie_client(testbed, device, physdev_chain):
     def read_greeting(service, _):
         assert receive_exactly(connect(testbed, service), len(GREETING)) == GREETING
 
@@ -976,6 +1058,10 @@ def test_shaped_bridge_port_delays_no_cookie_client(testbed, device):
     for command in ("qdisc add dev port0 ingress", redirect):
         testbed.server.run_command("tc", *command.split())
     with run_service(testbed, make_chain(make_ban(), f"ingress device {device}"), "greeting"):
+        if physdev_chain:
+            rule = f"-A {physdev_chain} -m physdev --physdev-in guest0 -j ACCEPT"
+            testbed.server.run_command("iptables-nft", *rule.split())
+            time.sleep(3)  # the server follows a change of the host within this time
         run_clients(read_greeting)
         counts = testbed.node.get_counters()["steering"]
         assert counts["syn_submitted"] > 0
