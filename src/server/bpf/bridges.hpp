@@ -134,11 +134,23 @@ SYNTICK_BPF_FUNCTION uint32_t search_bridge_block(__sk_buff* packet, uint64_t br
   return 0;
 }
 
+// For a `node` of a bridge's port list. Returns the port's index if it forwards and has no flag of
+// `learning_mask`, or 0. Inlined, it would be verified for each of the 1,024 ports.
+SYNTICK_BPF_FUNCTION uint32_t match_non_learning_port(uint64_t node, uint64_t learning_mask) {
+  constexpr uint8_t kForwardingState = 3;
+  const net_bridge_port* port = nullptr;
+  if (!__builtin_preserve_field_info(port->list, /* BPF_CORE_FIELD_EXISTS */ 2)) return 0;
+  port = reinterpret_cast<const net_bridge_port*>(
+      node - __builtin_preserve_field_info(port->list, /* BPF_CORE_FIELD_BYTE_OFFSET */ 0));
+  const bool is_match = (copy_from_kernel(SYNTICK_READ_KERNEL(port->flags)) & learning_mask) == 0 &&
+                        copy_from_kernel(SYNTICK_READ_KERNEL(port->state)) == kForwardingState;
+  return is_match ? get_port_index(port) | kNonLearningPortFlag : 0;
+}
+
 // Returns the index of the bridge's oldest forwarding port that learns no addresses, or 0.
 SYNTICK_BPF_FUNCTION uint32_t find_non_learning_port(uint64_t bridge_address) {
   constexpr uint32_t kMaxPortCount = 1024;
   constexpr uint64_t kLearningFlag = 1 << 5;
-  constexpr uint8_t kForwardingState = 3;
   const auto* bridge = reinterpret_cast<const net_bridge*>(bridge_address);
   const net_bridge_port* port = nullptr;
   if (!__builtin_preserve_field_info(port->list, /* BPF_CORE_FIELD_EXISTS */ 2)) return 0;
@@ -150,12 +162,7 @@ SYNTICK_BPF_FUNCTION uint32_t find_non_learning_port(uint64_t bridge_address) {
   for (uint32_t count = 0; count < kMaxPortCount; ++count) {
     node = copy_from_kernel(reinterpret_cast<const uint64_t*>(node)[1]);  // `prev`
     if (node == head) break;
-    port = reinterpret_cast<const net_bridge_port*>(
-        node - __builtin_preserve_field_info(port->list, /* BPF_CORE_FIELD_BYTE_OFFSET */ 0));
-    if ((copy_from_kernel(SYNTICK_READ_KERNEL(port->flags)) & learning_mask) == 0 &&
-        copy_from_kernel(SYNTICK_READ_KERNEL(port->state)) == kForwardingState) {
-      return get_port_index(port) | kNonLearningPortFlag;
-    }
+    if (const uint32_t port_index = match_non_learning_port(node, learning_mask)) return port_index;
   }
   return 0;
 }
