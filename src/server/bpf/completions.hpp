@@ -89,20 +89,10 @@ SYNTICK_BPF_FUNCTION int may_be_proxied(__sk_buff* packet) {
          (apply_to_entry(packet, kReadEntry) && (scratch->tracked.status & IPS_SEQ_ADJUST) != 0);
 }
 
-// True if the peer of `connection`, which may be null, could accept an RST that answers `segment`.
-SYNTICK_INLINE bool may_reset_peer(const tcp_sock* connection, const Segment& segment) {
-  if (connection == nullptr) return false;
-  const uint32_t first_unacknowledged = SYNTICK_READ_KERNEL(connection->snd_una);
-  return segment.acknowledgement - first_unacknowledged <=
-         get_window(connection).send_limit - first_unacknowledged;
-}
-
-// Waits for the process to record a revocation, because a held completion's key may merely have expired. A
-// late copy of a live session's own completion has a revoked cookie too.
-SYNTICK_BPF_FUNCTION int is_revoked_on_used_tuple(int may_be_live_session) {
+// Waits for the process to record a revocation, because a held completion's key may merely have expired.
+SYNTICK_BPF_FUNCTION int is_revoked_on_used_tuple() {
   const Scratch* scratch = find_value(scratch_map, 0);
-  return scratch != nullptr && may_be_live_session == 0 && scratch->epoch.keys.count != 0 &&
-         has_revoked_cookie(false);
+  return scratch != nullptr && scratch->epoch.keys.count != 0 && has_revoked_cookie(false);
 }
 
 // For the current packet, which is not a SYN and does not fit `socket`.
@@ -129,11 +119,12 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
     context.count_packet(Reason::kReplay);
     return kDrop;
   }
+  // Not for an open connection: a late copy of its own completion has a revoked cookie too, and a half-closed
+  // client or its NAT would accept the RST.
+  if (reason == Reason::kOutsideWindow && is_revoked_on_used_tuple()) return kMustRefuse;
   if (reason == Reason::kOutsideWindow ||
-      (reason == Reason::kExistingConnection && scratch.segment.is_completion_candidate())) {
-    if (is_revoked_on_used_tuple(may_reset_peer(full_socket, scratch.segment))) return kMustRefuse;
+      (reason == Reason::kExistingConnection && scratch.segment.is_completion_candidate()))
     sample_outside_segment(packet);
-  }
   switch (reason) {
     case Reason::kAccepted:
       return full_socket == nullptr ? kDrop : open_connection(packet, context, full_socket);

@@ -10,6 +10,7 @@ from scapy.layers.inet import IP
 from cookie_reference.packets import ACK
 from support.fleet import wait_for_generation
 from support.kernel_host import ETHER_TYPES, receive_exactly
+from support.known_issues import BrokenPromiseError, check_promise
 from support.waiting import TIMEOUT_S, wait_until
 from test_kernel_completion_faults import SO_RCVBUFFORCE, check_served_or_reset, create_connector
 from test_kernel_cookie_validity import wait_for_lease_renewal
@@ -28,7 +29,8 @@ def revoke_keys(node, keyring_path):
     wait_for_lease_renewal()
 
 
-@pytest.mark.parametrize("old_state", ["time_wait", "abandoned"])
+@pytest.mark.parametrize("old_state", ["time_wait", pytest.param("abandoned", marks=pytest.mark.xfail(
+    strict=True, raises=BrokenPromiseError, reason="the RST could end a live session"))])
 def test_revoked_cookie_on_a_used_tuple_is_reset(host, nodes, keyring_path, connect_tunnel, old_state):
     listener = host.create_listener()
     node, connector = host.start_server(), create_connector(host.open_link())
@@ -50,11 +52,13 @@ def test_revoked_cookie_on_a_used_tuple_is_reset(host, nodes, keyring_path, conn
     connector.server_link.send_packets(*completions)
     for completion in completions:
         reset = connector.server_link.receive_packet(completion.sport, 10)
-        assert reset is not None and reset["TCP"].flags == "R" and reset["TCP"].seq == completion["TCP"].ack
+        check_promise(reset is not None and reset["TCP"].flags == "R", f"port {completion.sport} got no RST")
+        assert reset["TCP"].seq == completion["TCP"].ack
 
 
-def test_late_copy_of_a_revoked_completion_does_not_reset_its_session(host, keyring_path):
-    """The server has sent nothing, so the client would accept an RST that answers the copy."""
+@pytest.mark.parametrize("is_half_closed", [False, True])
+def test_late_copy_of_a_revoked_completion_does_not_reset_its_session(host, keyring_path, is_half_closed):
+    """The server has sent no data, so the client would accept an RST that answers the copy."""
     listener = host.create_listener()
     node, link = host.start_server(), host.open_link()
     client = host.enter_context(host.connect())
@@ -65,6 +69,8 @@ def test_late_copy_of_a_revoked_completion_does_not_reset_its_session(host, keyr
                       and frame[12:14] == ETHER_TYPES[4] and frame[IPV4_TCP_OFFSET + 13] == ACK)
     completion = IP(completion[14:])
     del completion["TCP"].chksum  # it was offloaded
+    if is_half_closed:
+        server_socket.shutdown(socket.SHUT_WR)
     with ThreadPoolExecutor() as executor:
         executor.submit(client.sendall, bytes(UPLOAD_SIZE))
         assert len(receive_exactly(server_socket, UPLOAD_SIZE)) == UPLOAD_SIZE
@@ -72,8 +78,9 @@ def test_late_copy_of_a_revoked_completion_does_not_reset_its_session(host, keyr
     old_count = node.get_counters()["admission_decisions"]["existing_connection"]
     link.send_packets(completion)
     wait_until(lambda: node.get_counters()["admission_decisions"]["existing_connection"] > old_count)
-    server_socket.sendall(b"reply")
-    assert receive_exactly(client, 5) == b"reply"
+    sender, receiver = (client, server_socket) if is_half_closed else (server_socket, client)
+    sender.sendall(b"reply")
+    assert receive_exactly(receiver, 5) == b"reply"
 
 
 @pytest.mark.slow
