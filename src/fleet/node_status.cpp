@@ -102,6 +102,7 @@ void parse_status_body(std::string_view body, NodeStatus& status) try {
   if (json.contains("probes")) status.probes = json.at("probes").get<ProbeReport>();
   if (json.contains("address_packets")) json.at("address_packets").get_to(status.address_packets.emplace());
   status.service_connections = json.value("service_connections", std::map<std::string, uint64_t>{});
+  status.listening_ports = json.value("listening_ports", decltype(status.listening_ports){});
   status.counts = parse_counts(json.at("counters"));
   status.report.keyring = keyring;
 } catch (const std::exception&) {

@@ -51,6 +51,8 @@ struct NodeStatus {
   std::optional<std::vector<Flood>> floods{};  // empty for an older node, which detects none
   Traffic<uint64_t> counts{};
   std::map<std::string, uint64_t> service_connections{};  // that a server has opened; empty for an older one
+  // Of a server, by port range, best first. Empty for an older one.
+  std::map<std::string, std::vector<uint16_t>> listening_ports{};
   // Of a filter, by address: its SYNs, RSTs and completions. Empty for an older node.
   std::optional<std::map<std::string, uint64_t>> address_packets{};
   std::optional<ProbeReport> probes{};  // empty for an older node

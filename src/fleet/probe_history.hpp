@@ -76,13 +76,15 @@ struct ProbedService {
   double outage_sample_count = 0;
   int64_t traffic_ms = kNeverMs;  // a filter last counted a packet for its address, or none could tell
 
+  std::vector<uint16_t> listening_ports{};  // as the servers last reported any; otherwise each port is tried
   uint32_t refused_port_count = 0;
   uint32_t bypass_count = 0;  // samples that a server has answered since one crossed a filter
 
   // Whether the probes have yet to find the ports of its range on which the application listens.
   bool is_searched() const {
-    return !has_opened && refused_port_count > 0 &&
-           refused_port_count <= uint32_t{service.last_port} - service.first_port;
+    const size_t port_count =
+        listening_ports.empty() ? service.last_port - service.first_port + 1 : listening_ports.size();
+    return !has_opened && refused_port_count > 0 && refused_port_count < port_count;
   }
   bool is_destination_of(const Flow& flow) const {
     return service.address == flow.destination && port == flow.destination_port;

@@ -78,6 +78,38 @@ std::vector<std::string> select_probed_services(const FleetView& view) {
   return selected;
 }
 
+// The ports of a range on which half of the servers listen, or else as many as on any. The best comes first.
+std::vector<uint16_t> select_listening_ports(const FleetView& view, const Service& service) {
+  struct Votes {
+    size_t server_count = 0;
+    size_t first_position_count = 0;
+  };
+  const std::string name = format_service(service);
+  std::map<uint16_t, Votes> votes_by_port;
+  size_t server_count = 0;
+  size_t max_count = 0;
+  for (const NodeStatus& status : view.statuses) {
+    const auto entry = status.listening_ports.find(name);
+    if (!status.report.is_authenticated() || status.is_draining || entry == status.listening_ports.end() ||
+        entry->second.empty()) {
+      continue;
+    }
+    ++server_count;
+    ++votes_by_port[entry->second.front()].first_position_count;
+    for (const uint16_t port : entry->second)
+      max_count = std::max(max_count, ++votes_by_port[port].server_count);
+  }
+  std::vector<uint16_t> ports;
+  for (const auto& [port, votes] : votes_by_port) {
+    if (service.has_port(port) && votes.server_count >= std::min(max_count, (server_count + 1) / 2))
+      ports.push_back(port);
+  }
+  std::ranges::sort(ports, std::greater(), [&](uint16_t port) {
+    return std::tuple(votes_by_port[port].server_count, votes_by_port[port].first_position_count, -port);
+  });
+  return ports;
+}
+
 LossPattern classify_loss(const ProbeOutcome& sample, std::span<const ProbeOutcome> repeats) {
   const bool is_server_path = sample.exchange.request.kind == ProbeKind::kServerPath;
   bool is_first = true;
@@ -101,6 +133,7 @@ ProbePlan ProbeMonitor::update(const FleetView& view, const RouteStates& routes,
                                const ProbeProgress& progress, int64_t now_ms) {
   history_.now_ms = now_ms;
   update_services(view);
+  for (ProbedService& service : history_.services) update_port(view, service);
   update_nodes(view, routes);
   update_address_traffic(view);
   std::erase_if(history_.outcomes, [&](const ProbeOutcome& outcome) {
@@ -214,6 +247,45 @@ void ProbeMonitor::update_services(const FleetView& view) {
   }
 }
 
+// A refusal cannot tell an unused port from a fault, so the servers' listeners decide. A port that has opened
+// a connection is kept for as long as it has one, or its faults would go unseen.
+void ProbeMonitor::update_port(const FleetView& view, ProbedService& service) {
+  if (service.service.first_port == service.service.last_port) return;
+  std::vector<uint16_t> ports = select_listening_ports(view, service.service);
+  if (ports.empty()) return;
+  if (const auto first = std::ranges::find(ports, service.service.first_port); first != ports.end())
+    std::rotate(ports.begin(), first, first + 1);
+  if (std::exchange(service.listening_ports, ports) == ports) return;
+  if (service.has_opened && std::ranges::count(ports, service.port) != 0) return;
+  service.refused_port_count = 0;
+  change_port(service, ports.front());
+}
+
+// What the previous port's connections showed must not be compared with the new port's controls.
+void ProbeMonitor::change_port(ProbedService& service, uint16_t port) {
+  if (service.port == port) return;
+  std::erase_if(history_.outcomes, [&](const ProbeOutcome& outcome) {
+    return service.is_destination_of(outcome.exchange.request.flow);
+  });
+  for (ProbedNode& node : history_.nodes) {
+    std::erase_if(node.targets, [&](const ProbeTarget& target) { return target.service == service.service; });
+    if (node.failures.service == service.service) node.failures = {};
+  }
+  service.port = port;
+  service.has_opened = false;
+}
+
+// After a refusal. Once all listening ports have refused, the probes stay on the best, to count its failures.
+void ProbeMonitor::advance_port(ProbedService& service) {
+  const std::vector<uint16_t>& ports = service.listening_ports;
+  ++service.refused_port_count;
+  if (ports.empty()) {
+    service.port = service.port == service.service.last_port ? service.service.first_port : service.port + 1;
+  } else {
+    change_port(service, ports[service.is_searched() ? service.refused_port_count : 0]);
+  }
+}
+
 void ProbeMonitor::update_nodes(const FleetView& view, const RouteStates& routes) {
   history_.nodes.resize(view.statuses.size());
   for (size_t index = 0; index < view.statuses.size(); ++index) {
@@ -310,8 +382,9 @@ bool ProbeMonitor::record_service_outcome(const FleetView& view, const ProbeOutc
   service.has_opened |= outcome.exchange.reply == ProbeReply::kConfirmed;
   if (outcome.result == ProbeResult::kRefused && !service.has_opened && outcome.server_index &&
       !view.statuses[*outcome.server_index].is_draining) {
-    ++service.refused_port_count;
-    service.port = service.port == service.service.last_port ? service.service.first_port : service.port + 1;
+    advance_port(service);
+    if (!service.listening_ports.empty() && !service.is_destination_of(outcome.exchange.request.flow))
+      return false;
   }
   // This machine may have no route to the service, unless a filter that does not reply explains the silence.
   return service.has_reached_fleet ||

@@ -41,6 +41,9 @@ class ProbeMonitor {
   };
 
   void update_services(const FleetView& view);
+  void update_port(const FleetView& view, ProbedService& service);
+  void change_port(ProbedService& service, uint16_t port);
+  void advance_port(ProbedService& service);
   void update_nodes(const FleetView& view, const RouteStates& routes);
   void update_address_traffic(const FleetView& view);
   void update_players(const NodeStatus& status, bool has_any_player, ProbedNode& server) const;

@@ -30,6 +30,7 @@ struct ServiceReport {
   std::optional<MacAddress> mac_address;     // of the macvlan that has the address
   Policy policy = Policy::kIssueUnderFlood;  // the most that is safe, unless the operator asks for more
   Problems problems{};
+  std::set<uint16_t> listening_ports{};
 
   void add_problem(Policy max_policy, std::string problem);
 };

@@ -19,6 +19,8 @@ std::unique_ptr<ServiceSettings> read_attached_settings(const Interface& interfa
 
 class Supervisor {
  public:
+  using PortsByService = std::map<std::string, std::vector<uint16_t>>;
+
   Supervisor(const Interface& interface, Programs& programs, const Injector& injector, SelfTest& self_test,
              BypassMonitor& bypass_monitor, const KeyReader& key_reader);
 
@@ -34,6 +36,8 @@ class Supervisor {
   void follow_devices(WorkerContext& context);
   // For any thread.
   std::optional<std::string> get_problem() const;
+  // For any thread. Of each port range, as its clients address it.
+  PortsByService get_listening_ports() const;
 
  private:
   // The result of check_devices().
@@ -67,6 +71,7 @@ class Supervisor {
                        const LiveKeys& keys);
   void add_removed_services(const ServiceSet& present);
   void update_policies(const HostReport& report);
+  void publish_listening_ports(const HostReport& report);
   void publish_problems(const Problems& problems);
 
   Interface interface_;
@@ -92,6 +97,7 @@ class Supervisor {
   mutable std::mutex mutex_;
   std::shared_ptr<const ServiceConfig> config_;
   DeviceState device_state_;
+  PortsByService listening_ports_;
   std::shared_ptr<const ServiceConfig> published_config_;  // the one that problem_ describes
   std::optional<std::string> problem_ = "the BPF programs are attached once the keyring has been read";
 };

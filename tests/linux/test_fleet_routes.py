@@ -1,5 +1,6 @@
 """The fleet commands on the example routing, with Linux's servers and clients."""
 
+import select
 import shutil
 import socket
 import time
@@ -18,6 +19,7 @@ from support.waiting import wait_until
 pytestmark = [pytest.mark.root, pytest.mark.slow, pytest.mark.sanitized]
 
 CONNECTION_RATE = 200
+ETH_P_IP = 0x0800
 
 
 class Lab(FilterTier):
@@ -218,16 +220,58 @@ def test_an_address_that_is_not_routed_yet_blames_no_filter(lab, is_idle):
     assert "192.0.2.2" in status["unverified_reason"] and lab.run_json("insert")["inserted"]
 
 
-@parametrize_trigger("has_unused_ports", BrokenPromiseError, "the search for a listener hides each refusal")
-def test_status_fails_if_the_firewall_rejects_a_port_range(lab, has_unused_ports):
+def open_listeners(lab, port):
+    listeners = []
     for server in lab.fleet.servers:
         with server.host.namespace.enter():
-            lab.enter_context(socket.create_server(("", 2000)))
-    add_service(lab, f"{SERVICE_ADDRESSES[0]}:{1000 if has_unused_ports else 2000}-2000")
+            listeners.append(lab.enter_context(socket.create_server(("", port), backlog=4096)))
+    return listeners
+
+
+def add_input_rules(lab, rule):
     for server in lab.fleet.servers:
-        lab.enter_context(lab.add_rule(server.host.namespace, "filter hook input",
-                                       "tcp dport 1000-2000 reject with tcp reset"))
-    check_promise(not lab.run_json("status", expected_code=None)["healthy"], "status found no problem")
+        lab.enter_context(lab.add_rule(server.host.namespace, "filter hook input", rule))
+
+
+@pytest.mark.parametrize("first_port", [2000, 1000])
+def test_status_fails_if_the_firewall_rejects_a_port_range(lab, first_port):
+    open_listeners(lab, 2000)
+    add_service(lab, f"{SERVICE_ADDRESSES[0]}:{first_port}-2000")
+    add_input_rules(lab, "tcp dport 1000-2000 reject with tcp reset")
+    assert not lab.run_json("status", expected_code=None)["healthy"]
+
+
+def test_status_verifies_a_port_range_whose_lowest_listener_is_firewalled(lab):
+    for port in (1500, 2000):
+        open_listeners(lab, port)
+    add_input_rules(lab, "tcp dport 1500 drop")
+    add_service(lab, f"{SERVICE_ADDRESSES[0]}:1000-2000")
+    assert lab.run_json("status")["verified"]
+
+
+def test_watch_follows_the_listeners_of_a_port_range(lab):
+    service = f"{SERVICE_ADDRESSES[0]}:1000-2000"
+
+    def close_listeners(listeners, expected_ports):
+        for listener in listeners:
+            listener.close()
+        wait_until(lambda: all(server.fetch_status()["listening_ports"] == {service: expected_ports}
+                               for server in lab.fleet.servers), f"listening_ports is {expected_ports}")
+
+    first_listeners = open_listeners(lab, 1000)
+    open_listeners(lab, 2000)
+    add_service(lab, service)
+    assert lab.run_json("insert")["inserted"]
+    watch = lab.start_watch()
+    wait_until(lambda: select.select(first_listeners, [], [], 0)[0], "a probe's connection")
+    assert lab.run_json("status")["verified"]
+    close_listeners(first_listeners, [2000])
+    assert lab.run_json("status")["verified"] and not watch.get_events("ejected")
+    # A packet socket for this protocol makes Linux reset the cookie connections.
+    for server in lab.fleet.servers:
+        with server.host.namespace.enter():
+            lab.enter_context(socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(ETH_P_IP)))
+    watch.wait_for_event("ejected")
 
 
 def test_status_does_not_verify_a_port_that_it_has_not_probed(lab):

@@ -27,6 +27,9 @@ class SelfTest {
   bool is_refused(uint32_t service_index) const {
     return states_[service_index].listening_port.result == SelfTestResult::kRefused;
   }
+  // After add_problems(): the lowest ports of `service` that lead to a listener, directly or by NAT. The
+  // first is one that has opened the test's connection, if any has, because a firewall may close the others.
+  std::vector<uint16_t> list_listening_ports(const ServiceReport& service) const;
   // True if a DNAT or TPROXY rule may match `service`.
   bool may_divert(const Service& service) const;
 
