@@ -106,7 +106,7 @@ std::string describe_filters(const RouteStates& routes) {
 
 std::string describe_floods(const FleetView& view) {
   std::vector<std::string> parts;
-  for (const Flood& flood : sum_floods(view.statuses)) {
+  for (const Flood& flood : list_fleet_floods(view.statuses)) {
     parts.push_back(
         fmt::format("{}, {} packets/s (peak {})", describe_flood(flood), flood.rate, flood.peak_rate));
   }
@@ -166,7 +166,7 @@ nlohmann::json build_status_json(const StatusReport& report) {
       {"generation", view.master.generation},
       {"phase", get_name(view.master.get_phase())},
       {"share_at_risk", view.health.share_at_risk},
-      {"floods", sum_floods(view.statuses)},
+      {"floods", list_fleet_floods(view.statuses)},
       {"players", get_name(report.players.state)},
       {"connection_rate", report.players.connection_rate},
       {"nodes", nlohmann::json::array()},

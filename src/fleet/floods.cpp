@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "node/flood_detector.hpp"
+
 namespace syntick {
 namespace {
 
@@ -18,6 +20,32 @@ std::span<const Flood> get_floods(const NodeStatus& status) {
   return status.report.is_authenticated() && status.floods ? *status.floods : std::span<const Flood>();
 }
 
+std::map<FloodKey, uint64_t> get_excess_rates(const NodeStatus& status) {
+  std::map<FloodKey, uint64_t> rates;
+  if (!status.report.is_authenticated()) return rates;
+  for (const auto& [service, kinds] : status.excess_rates) {
+    for (uint32_t kind = 0; kind < kFloodKindCount; ++kind) {
+      if (const auto entry = kinds.find(kTrafficKindNames[kind]); entry != kinds.end())
+        rates[{static_cast<TrafficKind>(kind), service}] = entry->second;
+    }
+  }
+  return rates;
+}
+
+// Over the servers or over the filters, whichever is more. Each starts at the time of a node's report.
+std::map<FloodKey, Flood> sum_excess_rates(std::span<const NodeStatus> statuses) {
+  std::map<FloodKey, std::array<uint64_t, 2>> role_sums;
+  std::map<FloodKey, Flood> sums;
+  for (const NodeStatus& status : statuses) {
+    for (const auto& [key, rate] : get_excess_rates(status)) {
+      role_sums[key][status.is_filter ? 1 : 0] += rate;
+      const uint64_t sum = std::ranges::max(role_sums[key]);
+      sums[key] = {key.first, key.second, sum, sum, status.report.keyring.unix_time_ms};
+    }
+  }
+  return sums;
+}
+
 // Whether a node that reported a flood `report_age_ms` ago would still report it if it went on.
 bool can_confirm_flood_end(const NodeStatus& status, int64_t report_age_ms) {
   const bool has_restarted = status.uptime_ms < report_age_ms + kMinFirstReportUptimeMs;
@@ -27,7 +55,7 @@ bool can_confirm_flood_end(const NodeStatus& status, int64_t report_age_ms) {
 }  // namespace
 
 std::vector<Flood> sum_floods(std::span<const NodeStatus> statuses) {
-  std::map<std::pair<TrafficKind, std::string>, std::array<Flood, 2>> sums;  // of servers, of filters
+  std::map<FloodKey, std::array<Flood, 2>> sums;  // of servers, of filters
   for (const NodeStatus& status : statuses) {
     for (const Flood& flood : get_floods(status)) {
       auto& role_sums = sums[{flood.kind, flood.service}];
@@ -50,9 +78,35 @@ std::vector<Flood> sum_floods(std::span<const NodeStatus> statuses) {
   return floods;
 }
 
+std::vector<Flood> list_fleet_floods(std::span<const NodeStatus> statuses,
+                                     const std::set<FloodKey>& ongoing_keys) {
+  std::map<FloodKey, Flood> sums = sum_excess_rates(statuses);
+  std::map<TrafficKind, double> total_rates;
+  std::map<TrafficKind, double> max_rates;
+  for (const auto& [key, sum] : sums) {
+    total_rates[sum.kind] += static_cast<double>(sum.rate);
+    max_rates[sum.kind] = std::max(max_rates[sum.kind], static_cast<double>(sum.rate));
+  }
+  std::vector<Flood> floods = sum_floods(statuses);
+  for (Flood& flood : floods) {
+    // Some of the nodes may be below the threshold.
+    if (const auto sum = sums.extract({flood.kind, flood.service}); sum && flood.rate > 0)
+      flood.rate = std::max(flood.rate, sum.mapped().rate);
+    flood.peak_rate = std::max(flood.peak_rate, flood.rate);
+  }
+  for (const auto& [key, sum] : sums) {
+    if (FloodDetector::is_flood_rate(static_cast<double>(sum.rate), total_rates[sum.kind],
+                                     max_rates[sum.kind], ongoing_keys.contains(key)))
+      floods.push_back(sum);
+  }
+  return floods;
+}
+
 std::vector<Flood> FloodTracker::update(const FleetView& view) {
   std::vector<Flood> events;
-  for (const Flood& flood : sum_floods(view.statuses)) {
+  std::set<FloodKey> ongoing_keys;
+  for (const auto& [key, entry] : entries_) ongoing_keys.insert(key);
+  for (const Flood& flood : list_fleet_floods(view.statuses, ongoing_keys)) {
     const auto [iterator, is_new] =
         entries_.try_emplace({flood.kind, flood.service}, Entry{flood, view.monotonic_ms});
     Entry& entry = iterator->second;
@@ -64,6 +118,13 @@ std::vector<Flood> FloodTracker::update(const FleetView& view) {
   for (const NodeStatus& status : view.statuses) {
     for (const Flood& flood : get_floods(status)) {
       entries_.at({flood.kind, flood.service}).reporter_names.insert(status.node.name);
+    }
+  }
+  // A flood that no node names has the nodes with an excess as its reporters.
+  for (auto& [key, entry] : entries_) {
+    if (!entry.reporter_names.empty()) continue;
+    for (const NodeStatus& status : view.statuses) {
+      if (status.excess_rates.contains(key.second)) entry.reporter_names.insert(status.node.name);
     }
   }
   std::erase_if(entries_, [&](const auto& item) {

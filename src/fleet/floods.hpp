@@ -8,9 +8,16 @@
 
 namespace syntick {
 
+using FloodKey = std::pair<TrafficKind, std::string>;  // the kind and the service
+
 // One for each kind and service, over the authenticated nodes. A packet that crosses a filter and a server
 // counts once.
 std::vector<Flood> sum_floods(std::span<const NodeStatus> statuses);
+
+// Those of sum_floods(), and those that only the sum of the nodes' excess rates shows. These are only
+// reported, because they load no node. `ongoing_keys` have a lower threshold.
+std::vector<Flood> list_fleet_floods(std::span<const NodeStatus> statuses,
+                                     const std::set<FloodKey>& ongoing_keys = {});
 
 class FloodTracker {
  public:
@@ -25,7 +32,7 @@ class FloodTracker {
     std::set<std::string> reporter_names{};
   };
 
-  std::map<std::pair<TrafficKind, std::string>, Entry> entries_;  // by kind and service
+  std::map<FloodKey, Entry> entries_;
 };
 
 }  // namespace syntick

@@ -99,6 +99,7 @@ void parse_status_body(std::string_view body, NodeStatus& status) try {
       status.disabled_tcp_options |= option;
   }
   if (json.contains("floods")) status.floods = parse_floods(json.at("floods"));
+  status.excess_rates = json.value("excess_rates", ExcessRates{});
   if (json.contains("probes")) status.probes = json.at("probes").get<ProbeReport>();
   if (json.contains("address_packets")) json.at("address_packets").get_to(status.address_packets.emplace());
   status.service_connections = json.value("service_connections", std::map<std::string, uint64_t>{});

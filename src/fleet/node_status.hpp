@@ -49,6 +49,7 @@ struct NodeStatus {
   bool is_max_mss_unknown = false;             // an older server has a limit and does not report it
   uint8_t disabled_tcp_options = 0;            // by a server's sysctls; 0 for an older one
   std::optional<std::vector<Flood>> floods{};  // empty for an older node, which detects none
+  ExcessRates excess_rates{};                  // empty for an older node
   Traffic<uint64_t> counts{};
   std::map<std::string, uint64_t> service_connections{};  // that a server has opened; empty for an older one
   // Of a server, by port range, best first. Empty for an older one.

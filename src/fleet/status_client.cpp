@@ -14,7 +14,7 @@
 namespace syntick {
 namespace {
 
-constexpr size_t kMaxStatusSize = size_t{256} * 1024;
+constexpr size_t kMaxStatusSize = size_t{320} * 1024;
 constexpr size_t kStartGroupSize = 16;
 
 // Every node may need a socket at the same time.

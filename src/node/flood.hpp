@@ -1,6 +1,7 @@
 // A flood as nodes and `syntick watch` report it.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -18,6 +19,9 @@ struct Flood {
   int64_t start_unix_time_ms;
   std::optional<int64_t> duration_ms{};  // set once it has ended
 };
+
+// Packets per second that real connections do not explain, by Flood::service and the name of the kind.
+using ExcessRates = std::map<std::string, std::map<std::string, uint64_t>>;
 
 void to_json(nlohmann::json& json, const Flood& flood);
 // Empty for a kind that this version does not know.

@@ -21,6 +21,11 @@ constexpr double kPacketsPerHandshake[kFloodKindCount] = {1, 2, 1, 0, 0};
 
 bool is_ongoing(const FloodDetector::Series& series) { return series.flood && !series.flood->duration_ms; }
 
+void add_sample(FloodDetector::Series& series) {
+  series.samples.insert(series.samples.begin(), series.count);
+  series.samples.resize(kOldestAge + 1, series.count);
+}
+
 const Flood& end_flood(FloodDetector::Series& series) {
   series.flood->rate = 0;
   series.flood->duration_ms = series.last_seen_monotonic_ms - series.start_monotonic_ms;
@@ -85,6 +90,32 @@ double FloodDetector::get_excess_rate(const SeriesMap::mapped_type& service, uin
   return std::max(0.0, rate - kPacketsPerHandshake[kind] * handshake_rate);
 }
 
+ExcessRates FloodDetector::get_excess_rates() const {
+  ExcessRates rates;
+  if (sample_times_ms_.empty()) return rates;
+  const double probe_rate = get_rate(probes_, 0, kOldestAge) * kOldestAge / kWindowLength;
+  for (uint32_t kind = 0; kind < kFloodKindCount; ++kind) {
+    std::map<std::string, double> service_rates;
+    double total_rate = 0;
+    for (const auto& [name, kinds] : series_) {
+      if (kinds[kind] && !kinds[kind]->samples.empty())
+        total_rate += service_rates[name] = get_excess_rate(kinds, kind);
+    }
+    // Probes are not counted by service.
+    const double share = total_rate > probe_rate ? 1 - probe_rate / total_rate : 0;
+    for (const auto& [name, rate] : service_rates) {
+      if (share * rate >= 1) rates[name][kTrafficKindNames[kind]] = static_cast<uint64_t>(share * rate);
+    }
+  }
+  return rates;
+}
+
+// A flood that is spread thinly counts by its total, and is named on the services that get the most.
+bool FloodDetector::is_flood_rate(double rate, double total_rate, double max_rate, bool is_ongoing) {
+  const double hysteresis = is_ongoing ? 0.5 : 1;
+  return total_rate >= hysteresis * kStartRate && rate >= hysteresis * std::min(kStartRate, max_rate / 2);
+}
+
 std::optional<Flood> FloodDetector::update_flood(const std::string& service, uint32_t kind, Series& series,
                                                  bool is_flooded, int64_t unix_time_ms) const {
   const int64_t now_ms = sample_times_ms_[0];
@@ -111,11 +142,10 @@ std::vector<Flood> FloodDetector::take_sample(int64_t monotonic_ms, int64_t unix
   while (sample_times_ms_.size() <= kOldestAge)
     sample_times_ms_.push_back(sample_times_ms_.back() - kSampleIntervalMs);
   sample_times_ms_.resize(kOldestAge + 1);
+  add_sample(probes_);
   for (auto& [name, kinds] : series_) {
     for (std::optional<Series>& series : kinds) {
-      if (!series) continue;
-      series->samples.insert(series->samples.begin(), series->count);
-      series->samples.resize(kOldestAge + 1, series->count);
+      if (series) add_sample(*series);
     }
   }
 
@@ -130,10 +160,8 @@ std::vector<Flood> FloodDetector::take_sample(int64_t monotonic_ms, int64_t unix
     }
     for (auto& [name, kinds] : series_) {
       if (!kinds[kind]) continue;
-      // A flood that is spread thinly counts by its total, and is named on the services that get the most.
-      const double hysteresis = is_ongoing(*kinds[kind]) ? 0.5 : 1;
-      const bool is_flooded = total_rate >= hysteresis * kStartRate &&
-                              get_excess_rate(kinds, kind) >= hysteresis * std::min(kStartRate, max_rate / 2);
+      const bool is_flooded =
+          is_flood_rate(get_excess_rate(kinds, kind), total_rate, max_rate, is_ongoing(*kinds[kind]));
       if (auto change = update_flood(name, kind, *kinds[kind], is_flooded, unix_time_ms))
         changes.push_back(std::move(*change));
     }

@@ -39,6 +39,13 @@ class FloodDetector {
 
   const SeriesMap& get_series() const { return series_; }
 
+  // `total` is cumulative. Call before take_sample().
+  void update_probe_count(uint64_t total) { probes_.count = total; }
+  // As of the last sample, and without the probes, whose sum over a fleet may exceed kStartRate.
+  ExcessRates get_excess_rates() const;
+  // Whether one service's excess `rate` of a kind is a flood, given the sum and the maximum of all services'.
+  static bool is_flood_rate(double rate, double total_rate, double max_rate, bool is_ongoing);
+
  private:
   // Packets per second between two samples; age 0 is the newest.
   double get_rate(const Series& series, size_t newer_age, size_t older_age) const;
@@ -47,6 +54,7 @@ class FloodDetector {
                                     bool is_flooded, int64_t unix_time_ms) const;
 
   SeriesMap series_;
+  Series probes_;
   Series* series_by_index_[kMaxServices][kTrafficKindCount]{};
   TrafficCounts previous_totals_{};
   std::vector<int64_t> sample_times_ms_;  // newest first

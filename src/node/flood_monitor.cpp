@@ -32,6 +32,7 @@ void FloodMonitor::read_sources() {
   TrafficCounts totals{};
   for (const Source& add_counts : sources_) add_counts(totals);
   detector_.update_counts(totals);
+  if (count_probes_) detector_.update_probe_count(count_probes_());
 }
 
 int64_t FloodMonitor::poll_sources() {

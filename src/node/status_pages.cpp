@@ -91,8 +91,9 @@ void StatusPages::set_services(const ServiceSet& services) {
 
 void StatusPages::set_probe_log(ProbeLog& log) {
   probe_reporter_.emplace(log);
-  metrics_.add_counter("probe_packets", "SYNs and completions of the fleet commands' probes.",
-                       [&log] { return log.next_index.load(); });
+  const auto count_probes = [&log] { return log.next_index.load(); };
+  metrics_.add_counter("probe_packets", "SYNs and completions of the fleet commands' probes.", count_probes);
+  flood_monitor_.set_probe_counter(count_probes);
 }
 
 void StatusPages::update_probe_log(const KeyringSnapshot& keyring) {
@@ -175,6 +176,7 @@ nlohmann::json StatusPages::build_status(const KeyringReport& keyring) const {
       {"cpu_seconds", get_cpu_seconds()},
       {"resident_bytes", get_resident_bytes()},
       {"floods", flood_monitor_.to_json()},
+      {"excess_rates", flood_monitor_.get_excess_rates()},
       {"counters", metrics_.to_json()},
   };
   if (role_ == "filter") {

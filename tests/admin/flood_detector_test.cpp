@@ -59,6 +59,20 @@ class FloodDetectorTest : public testing::Test {
   int64_t now_ms_ = 0;
 };
 
+TEST_F(FloodDetectorTest, ReportsTheExcessRateBelowTheThresholdWithoutProbes) {
+  EXPECT_TRUE(detector_.get_excess_rates().empty());
+  add_connections(3000, 0, 10'000, 80);
+  streams_.push_back({TrafficKind::kSyn, 1, 1000, 0, 10'000});
+  run_until(5000);
+  EXPECT_EQ(detector_.get_excess_rates(), (ExcessRates{{"192.0.2.1:81", {{"syn", 1000}}}}));
+  while (now_ms_ < 10'000) {
+    detector_.update_probe_count(now_ms_ - 5000);
+    run_until(now_ms_ + 10);
+  }
+  EXPECT_TRUE(detector_.get_excess_rates().empty());
+  EXPECT_TRUE(events_.empty());
+}
+
 TEST_F(FloodDetectorTest, NamesEachKindWithinTwoSecondsBesideRealClients) {
   add_connections(30'000, 0, 1'000'000, 80);
   for (uint32_t kind_index = 0; kind_index < kFloodKindCount; ++kind_index) {

@@ -215,6 +215,24 @@ TEST(Watch, ReportsOneFloodAcrossARestartOfTheNodeThatDetectsIt) {
   }
 }
 
+TEST(Watch, ReportsOneFloodWhileItIsSpreadOverTheServers) {
+  WatchedFleet fleet(2);
+  const auto run_with_server_rate = [&](uint64_t rate) {
+    for (size_t index = 2; index < 6; ++index)
+      fleet.nodes[index].status.excess_rates = {{kSynFlood.service, {{"syn", rate}}}};
+    fleet.run_for(5000);
+    return fleet.flood_events.size();
+  };
+  EXPECT_EQ(run_with_server_rate(499), 0U);
+  EXPECT_EQ(run_with_server_rate(500), 1U);
+  fleet.nodes[0].status.floods = {kSynFlood};
+  EXPECT_EQ(run_with_server_rate(0), 1U);
+  fleet.nodes[0].status.floods->clear();
+  EXPECT_EQ(run_with_server_rate(1250), 1U);
+  EXPECT_EQ(run_with_server_rate(250), 1U);
+  EXPECT_EQ(run_with_server_rate(249), 2U);
+}
+
 TEST(Watch, ReportsOneFloodAcrossAReloadOfTheInventory) {
   WatchedFleet fleet;
   for (ModelNode& node : fleet.nodes) node.status.floods = {kSynFlood};

@@ -13,7 +13,6 @@ import time
 import pytest
 
 from support.background import repeat_in_background
-from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.lab_programs import SynFlood
 from support.processes import SYNTICK, NodeLauncher, run_syntick
 from support.tunnel import make_syn
@@ -117,7 +116,7 @@ def test_status_names_each_kind_of_flood(fleet, connect_tunnel, flags, service, 
 
 
 @pytest.mark.slow
-@parametrize_trigger("is_spread", BrokenPromiseError, "the flood threshold applies to each node")
+@pytest.mark.parametrize("is_spread", [False, True])
 def test_status_names_a_flood_on_the_servers(fleet, tmp_path, is_spread):
     def has_flood():
         return fleet.run_json("status", expected_code=None)[0]["floods"]
@@ -130,7 +129,7 @@ def test_status_names_a_flood_on_the_servers(fleet, tmp_path, is_spread):
             stack.enter_context(SynFlood(directory, server.tunnel, rate_pps, 600))
         if is_spread:
             time.sleep(3)  # a node names a flood within 2 s
-            check_promise(has_flood(), "status named no flood")
+            assert has_flood()
         wait_until(has_flood, "the flood")
 
 
