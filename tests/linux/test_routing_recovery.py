@@ -469,6 +469,62 @@ def test_a_server_that_fails_just_after_its_group_is_created_is_not_taken_for_an
     assert f"{gateway} has no BGP session" in capsys.readouterr().err
 
 
+@pytest.mark.parametrize("origin", ["created", "removal", "restored", "previous_version", "deleted_nexthop"])
+def test_a_second_server_gets_no_used_ipv4_bucket(network, origin):
+    prefix = f"{SERVICE_ADDRESSES[0]}/32"
+    first_path, second_path = [(host.addresses[0], "servers") for host in network.servers[:2]]
+    routes = {first_path: first_path[0]}
+    script = runpy.run_path(SYNC_SERVER_GROUPS)
+    read_kernel = script["Kernel"]
+    bird = types.SimpleNamespace(read_routes=lambda: {prefix: routes}, read_sessions=dict)
+    service = script["Service"](bird, prefix, [first_path] * script["BUCKET_COUNT"])
+    network.router.run_command(EXAMPLE_DIRECTORY / "configure-router")
+    with network.router.enter():
+        if origin == "created":
+            service.bucket_paths = []
+            network.router.run_ip(f"route add {prefix} via {first_path[0]}")
+        elif origin != "restored":
+            group_id = read_kernel().write_group(None, [], [(first_path, 1), (second_path, 1)])
+            script["route_to_group"](prefix, group_id, "test")
+            members = read_kernel().get_members(group_id)
+            if origin == "deleted_nexthop":
+                service.update_group(read_kernel(), routes | {second_path: second_path[0]})
+            if origin == "removal":
+                read_kernel().write_group(group_id, members[first_path], [])
+            else:
+                network.router.run_ip(f"nexthop delete id {members[second_path][0][0]}")
+        service.update_group(read_kernel(), routes)
+        with socket.socket(type=socket.SOCK_DGRAM) as udp_socket:
+            for port in range(1, 65536):  # a route lookup counts as a packet
+                udp_socket.connect((SERVICE_ADDRESSES[0], port))
+        routes[second_path] = second_path[0]
+        service.update_group(read_kernel(), routes)
+        kernel = read_kernel()
+        group_id = kernel.find_group(prefix)
+        assert kernel.get_members(group_id).keys() == {first_path, second_path}
+        assert set(kernel.read_bucket_paths(group_id)) == {first_path}
+
+
+def test_a_rebalance_is_complete_when_it_releases_the_lock(network):
+    @contextlib.contextmanager
+    def hold_lock():
+        yield
+        bucket_counts.update(read_kernel().read_bucket_paths(group_id))
+
+    prefix, bucket_counts = f"{SERVICE_ADDRESSES[0]}/32", collections.Counter()
+    paths = [(host.addresses[0], "servers") for host in network.servers]
+    script = runpy.run_path(SYNC_SERVER_GROUPS)
+    read_kernel = script["Kernel"]
+    network.router.run_command(EXAMPLE_DIRECTORY / "configure-router")
+    with network.router.enter():
+        group_id = read_kernel().write_group(None, [], [(path, 1) for path in paths[:2]])
+        script["route_to_group"](prefix, group_id, "test")
+        script["mark_buckets_busy"](group_id, is_ipv6=False)
+        script["rebalance_group"](prefix, {path: path[0] for path in paths}, hold_lock())
+    assert sorted(bucket_counts.values()) == [1365, 1365, 1366]
+    assert "unbalanced_timer 0 " in network.router.run_ip(f"nexthop show id {group_id}")
+
+
 def test_the_id_of_a_group_that_no_poll_has_seen_is_not_reused(network):
     read_kernel = runpy.run_path(SYNC_SERVER_GROUPS)["Kernel"]
     group_ids = set()
