@@ -359,17 +359,14 @@ bool is_lost_since_insertion(const ProbeHistory& history, const ProbedService& s
 // Whether the filters receive nothing at all for the service's address, while probes to others arrive.
 bool is_address_silent(const ProbeHistory& history, const ProbedService& service) {
   const int64_t start_ms = std::max(service.outage_start_ms, service.traffic_ms);
-  // The servers get a new address first, and the router last. While players connect, a routed one has had a
-  // connection too, unless the servers count none by service.
-  const bool are_others_used = history.player_connection_ms != kNeverMs &&
-                               std::ranges::any_of(history.services, &ProbedService::has_had_connections);
-  const bool is_unused = !service.has_had_connections && (service.is_unknown_to_filters || are_others_used);
+  // The servers get a new address first, and the router last.
   const bool may_be_unrouted =
-      service.is_new || is_unused || (service.is_unknown_to_filters && history.direct_arrival_ms != kNeverMs);
+      service.is_new || (service.is_unknown_to_filters &&
+                         (history.direct_arrival_ms != kNeverMs || !service.has_had_connections));
   if (service.outage_start_ms <= history.direct_arrival_ms || history.now_ms - start_ms < kMinSilenceMs ||
       service.traffic_ms - kMaxTrafficLagMs >
           std::max(service.outage_start_ms, history.now_ms - kProbeHistoryMs) ||
-      (may_be_unrouted && service.arrival_ms == kNeverMs)) {
+      (may_be_unrouted && !service.has_reached_fleet)) {
     return false;
   }
   double lost_count = 0;

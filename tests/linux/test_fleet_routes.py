@@ -206,7 +206,8 @@ def add_service(lab, service):
     lab.router.wait_for_group_size(len(lab.fleet.servers))
 
 
-@parametrize_trigger("is_idle", BrokenPromiseError, "without players, a lost address looks the same")
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="a lost address looks the same")
+@pytest.mark.parametrize("is_idle", [False, True])
 def test_an_address_that_is_not_routed_yet_blames_no_filter(lab, is_idle):
     lab.network.router.run_ip("route add 192.0.2.0/24 dev clients")  # as a default route would
     for server in lab.fleet.servers:

@@ -478,15 +478,15 @@ TEST_P(ProbeTest, WatchAndStatusFindAnAddressThatIsLostAtAllFilters) {
   }
 }
 
-TEST_P(ProbeTest, AnAddressThatIsNotRoutedYetBlamesNoFilter) {
+TEST_P(ProbeTest, WatchAndStatusFindALostAddressThatHasHadNoConnection) {
   ProbeScenario scenario = make_scenario(2);
-  scenario.drop_packets(Hop::kToRouter, nullptr, is_ipv6);
+  scenario.drop_packets(Hop::kToFilter, nullptr, is_ipv6);
   scenario.start_players(100);
   scenario.run_for(3000);
-  EXPECT_THAT(describe_status(scenario), testing::StartsWith("unverified: no probe to [2001:db8::1]:8443"));
+  EXPECT_THAT(describe_status(scenario), testing::StartsWith("filter 0: no probe or player's packet"));
   scenario.start_watch();
-  scenario.run_for(15'000);
-  EXPECT_EQ(describe_ejections(scenario), "");
+  scenario.run_for(4000);
+  EXPECT_EQ(scenario.fleet.router.count_filters_in_path(), 0U);
 }
 
 TEST_P(ProbeTest, OneFilterThatLosesOneAddressIsFoundAmongManyServices) {
