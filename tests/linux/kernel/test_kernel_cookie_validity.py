@@ -135,6 +135,46 @@ def test_install_keyring_revokes_a_key_that_the_source_no_longer_has(host, keyri
     check_verdict(sender, sender.make_completions(old_key, get_unix_time_ms()), new_path, is_accepted=False)
 
 
+@pytest.mark.parametrize("has_source", [True, False])
+def test_install_keyring_revokes_a_key_after_a_key_mismatch_repair(host, keyring_path, has_source):
+    sender, old_key, old_text = CompletionSender(host), read_key(keyring_path), keyring_path.read_text()
+    for step in ("stage", "activate"):
+        deliver_step(host, keyring_path, step)
+    keyring_path.unlink()
+    run_install_keyring(host.server, keyring_path, old_text)
+    host.start_server().stop(signal.SIGKILL)
+    new_path = create_next_keyring(keyring_path)
+    if not has_source:
+        keyring_path.unlink()
+    run_install_keyring(host.server, keyring_path, new_path.read_text())
+    check_verdict(sender, sender.make_completions(old_key, get_unix_time_ms()), new_path, is_accepted=False)
+
+
+@parametrize_trigger("has_later_key", BrokenPromiseError, "the emergency keyring looks like a late delivery")
+def test_install_keyring_updates_a_dead_server_during_a_repair(host, keyring_path, has_later_key):
+    CompletionSender(host)  # its listener makes the server ready
+    old_text = keyring_path.read_text()
+    for step in ("stage", "activate", "retire") if has_later_key else ("stage",):
+        deliver_step(host, keyring_path, step)
+    host.start_server().stop(signal.SIGKILL)
+    keyring_path.unlink()
+    run_install_keyring(host.server, keyring_path, old_text)
+    log = deliver_step(host, keyring_path, "rotate", "--emergency")
+    check_promise("updated the key lease" in log, log)
+
+
+def test_late_deliveries_do_not_restore_a_revoked_key_of_a_dead_server(host, keyring_path):
+    sender, old_key, old_text = CompletionSender(host), read_key(keyring_path), keyring_path.read_text()
+    host.start_server().stop(signal.SIGKILL)
+    deliver_step(host, keyring_path, "stage")
+    staged_text = keyring_path.read_text()
+    deliver_step(host, keyring_path, "rotate", "--emergency")
+    new_path = keyring_path.rename(keyring_path.with_suffix(".emergency"))
+    for text in (old_text, staged_text, staged_text):
+        run_install_keyring(host.server, keyring_path, text)
+    check_verdict(sender, sender.make_completions(old_key, get_unix_time_ms()), new_path, is_accepted=False)
+
+
 def test_install_keyring_revokes_the_key_of_a_dead_server_in_a_container(host, keyring_path, tmp_path):
     sender, old_key = CompletionSender(host), read_key(keyring_path)
     host.start_server().stop(signal.SIGKILL)
