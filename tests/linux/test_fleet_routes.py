@@ -13,7 +13,7 @@ from linux.sessions import Sessions
 from support.echo_fleet import read_log
 from support.filter_tier import FILTER_SYN_ACKS, FORWARDED_SEGMENTS, FilterTier
 from support.fleet import parse_events
-from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
+from support.known_issues import BrokenPromiseError, check_promise
 from support.waiting import wait_until
 
 pytestmark = [pytest.mark.root, pytest.mark.slow, pytest.mark.sanitized]
