@@ -36,6 +36,32 @@ and runs no sanitizer beside them. No limit or load changed, and neither did the
 All 36 cases passed with six to nine guests on eight cores.
 
 To reproduce the failure, `test_server_accepts_connections_with_and_without_a_filter[6.12-igb]` ran on two cores beside four busy loops. Before, its
-first start timed out. Now that takes 34 s, but **the restart under busy sessions still timed out**.
+first start timed out. With the fix above that took 34 s, but the restart under busy sessions still timed out; the next section fixes that.
 On four cores beside eight busy loops, the first start took 38 s with two emulated CPUs and 47 s with three, so the drivers' guests keep two.
 Both runs failed after the first starts, the one with two CPUs again at the restart. The gain of the kernel tests' third CPU was not measured.
+
+## The restart under busy sessions
+
+A node binds its admin port before it loads its programs, and answers only afterwards. So a slow start shows as one `/ready` request that
+exceeds the agent's 60 s. The polling costs 2 to 3 s of CPU time, and starts no process.
+
+| Cause | Fix | Cost |
+|---|---|---|
+| The echo server's eight threads took 21 to 45 s of the guest's CPU time during one restart, and competed with the verifier on both CPUs. | It has one thread, with epoll. | None. The clients are unchanged, and send faster. |
+| Linux 6.12 verified the loop body of `find_non_learning_port` for each of 1,024 ports: 158k of 369k instructions. | The body is a global function, which leaves 223k. The gain in time was within the noise. | A call per port, for a source that the bridge has not learned. |
+
+A server's restart in a 6.12 guest on igb, on two cores beside four busy loops, with the smaller verifier count in both columns:
+
+| | Threads | One thread |
+|---|---|---|
+| Until ready | 38.2, 26.9 and 42.6 s | 17.6 s |
+| Packets/s from the clients | not measured, 485 and 462 | 556 |
+
+In that setting the server's `[6.12-igb]` case and the filter's `[newest-igb]` and `[newest-bond]` cases pass.
+The filter's timeouts in CI were not reproduced. Its restart takes 7 s on Linux 7.3, or about 20 s beside the busy loops, nearly all in the kernel;
+without load, `BPF_PROG_LOAD` is 3.5 of 3.9 s. That is unchanged.
+
+## Open: a boot that hangs silently
+
+One 7.3 guest printed nothing after its `mtrr` lines at 0.75 s, and missed the 180 s to boot. `boot_guest` restarts a guest only after an RCU
+stall message, and none came. The cause is unknown. Two more runs of that case passed.
