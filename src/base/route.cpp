@@ -104,7 +104,13 @@ Route parse_route(const nlmsghdr& reply) {
 
 Route look_up_route(NetlinkSocket& socket, const RouteQuery& query) {
   // All next hops, instead of one that a hash selects. With nexthop_compat_mode=0, Linux lists none.
-  Route route = request_route(socket, query, RTM_F_FIB_MATCH);
+  Route route{RTN_UNICAST};
+  try {
+    route = request_route(socket, query, RTM_F_FIB_MATCH);
+  } catch (const std::system_error& error) {
+    // Linux's reply has room for about 200 next hops.
+    if (error.code() != std::errc::message_size) throw;
+  }
   if (route.type == RTN_UNICAST && route.paths.empty()) route.paths = request_route(socket, query, 0).paths;
   return route;
 }

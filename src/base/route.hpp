@@ -34,7 +34,7 @@ struct Route {
   uint8_t type;  // an RTN_ constant
   // Only the live ones that do not encapsulate.
   std::vector<Path> paths{};
-  uint8_t prefix_length = 0;
+  uint8_t prefix_length = 0;  // also 0 if the route is too large for a lookup's reply
   bool is_connected = false;  // the prefix of one of the interface's addresses
 };
 

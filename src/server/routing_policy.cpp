@@ -87,6 +87,44 @@ bool requires_inbound_tunnel(const xfrm_userpolicy_info& policy, const NetlinkAt
   });
 }
 
+struct IpsecPolicy {
+  xfrm_selector selector;
+  Prefix clients;
+  Prefix servers;
+  uint32_t priority;
+  bool is_outgoing;
+  bool is_main;  // Linux consults the sub-policies first, whatever their priority
+
+  bool matches_service(const Service& service) const {
+    return servers.contains(service.address) &&
+           ((is_outgoing ? selector.sport_mask : selector.dport_mask) != UINT16_MAX ||
+            service.has_port(ntohs(is_outgoing ? selector.sport : selector.dport)));
+  }
+
+  // For an inbound bypass: true if it wins for every packet to `service` that `other` selects.
+  bool overrides_policy(const IpsecPolicy& other, const Service& service) const {
+    const bool has_every_port = selector.dport_mask == 0 || (selector.dport_mask == UINT16_MAX &&
+                                                             service.first_port == service.last_port);
+    return is_main && other.is_main && priority < other.priority && clients.length <= other.clients.length &&
+           clients.contains(other.clients.address) && matches_service(service) && has_every_port &&
+           selector.sport_mask == 0 && selector.ifindex == 0;
+  }
+};
+
+IpsecPolicy parse_ipsec_policy(const xfrm_userpolicy_info& policy, const NetlinkAttributes& attributes) {
+  const xfrm_selector& selector = policy.sel;
+  const Prefix source = load_prefix(selector.family, selector.saddr.a6, selector.prefixlen_s);
+  const Prefix destination = load_prefix(selector.family, selector.daddr.a6, selector.prefixlen_d);
+  const bool is_outgoing = policy.dir == XFRM_POLICY_OUT;
+  return {selector,
+          is_outgoing ? destination : source,
+          is_outgoing ? source : destination,
+          policy.priority,
+          is_outgoing,
+          !attributes.contains(XFRMA_POLICY_TYPE) ||
+              mnl_attr_get_u8(attributes.at(XFRMA_POLICY_TYPE)) == XFRM_POLICY_TYPE_MAIN};
+}
+
 }  // namespace
 
 RoutingRules read_routing_rules(std::span<const Service> services) {
@@ -119,7 +157,8 @@ std::optional<NetlinkSocket> subscribe_to_ipsec_policies() try {
 }
 
 std::vector<Prefix> list_ipsec_clients(std::span<const Service> services, IpsecPolicyKind kind) {
-  std::vector<Prefix> clients;
+  std::vector<IpsecPolicy> policies;
+  std::vector<IpsecPolicy> bypasses;
   const auto add_policy = [&](const nlmsghdr& reply) {
     xfrm_userpolicy_info policy;  // netlink aligns only to 4 bytes
     std::memcpy(&policy, mnl_nlmsg_get_payload(&reply), sizeof(policy));
@@ -127,24 +166,31 @@ std::vector<Prefix> list_ipsec_clients(std::span<const Service> services, IpsecP
     const NetlinkAttributes attributes = parse_attributes(reply, sizeof(policy));
     // An xfrm interface applies its own policies to what is routed to it.
     if (policy.dir > XFRM_POLICY_OUT || attributes.contains(XFRMA_IF_ID) ||
-        (policy.action == XFRM_POLICY_ALLOW && !attributes.contains(XFRMA_TMPL)) ||
         selector.family != get_family(services.front().address) ||
         (selector.proto != 0 && selector.proto != IPPROTO_TCP)) {
       return;
     }
-    if (kind == IpsecPolicyKind::kInboundTunnel && !requires_inbound_tunnel(policy, attributes)) return;
-    const Prefix source = load_prefix(selector.family, selector.saddr.a6, selector.prefixlen_s);
-    const Prefix destination = load_prefix(selector.family, selector.daddr.a6, selector.prefixlen_d);
-    const bool is_outgoing = policy.dir == XFRM_POLICY_OUT;
-    const auto matches_service = [&](const Service& service) {
-      return (is_outgoing ? source : destination).contains(service.address) &&
-             ((is_outgoing ? selector.sport_mask : selector.dport_mask) != UINT16_MAX ||
-              service.has_port(ntohs(is_outgoing ? selector.sport : selector.dport)));
-    };
-    if (std::ranges::any_of(services, matches_service)) clients.push_back(is_outgoing ? destination : source);
+    if (policy.action == XFRM_POLICY_ALLOW && !attributes.contains(XFRMA_TMPL)) {
+      if (kind == IpsecPolicyKind::kInboundTunnel && policy.dir == XFRM_POLICY_IN &&
+          !attributes.contains(XFRMA_MARK) && !attributes.contains(XFRMA_SEC_CTX)) {
+        bypasses.push_back(parse_ipsec_policy(policy, attributes));
+      }
+    } else if (kind == IpsecPolicyKind::kAny || requires_inbound_tunnel(policy, attributes)) {
+      policies.push_back(parse_ipsec_policy(policy, attributes));
+    }
   };
   NetlinkSocket(NETLINK_XFRM)
       .request_dump(XFRM_MSG_GETPOLICY, xfrm_userpolicy_id{}, "list the IPsec policies", add_policy);
+  std::vector<Prefix> clients;
+  for (const IpsecPolicy& policy : policies) {
+    const auto applies_to_service = [&](const Service& service) {
+      return policy.matches_service(service) &&
+             std::ranges::none_of(bypasses, [&](const IpsecPolicy& bypass) {
+               return bypass.overrides_policy(policy, service);
+             });
+    };
+    if (std::ranges::any_of(services, applies_to_service)) clients.push_back(policy.clients);
+  }
   return clients;
 }
 

@@ -311,18 +311,21 @@ def check_readiness(testbed):
 
 
 @pytest.mark.parametrize("mode", [pytest.param("always", marks=ONLY_IN_GUEST)])
-@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="the check ignores policies' priorities")
 def test_server_is_ready_if_a_bypass_policy_overrides_an_ipsec_tunnel(testbed):
     selector = "xfrm policy add src 244.2.0.0/24 dst {} dir in priority {}"
     testbed.server.run_ip(
         selector.format("192.0.2.0/24", 100) + " tmpl src 244.0.0.1 dst 198.18.1.1 proto esp mode tunnel",
         selector.format(SERVICE_ADDRESSES[0], 1))
     check_readiness(testbed)
+    testbed.server.run_ip(selector.format(SERVICE_ADDRESSES[0], 1).replace("/24", "/25"),
+                          selector.format(f"{SERVICE_ADDRESSES[0]} proto udp", 1),
+                          selector.format(SERVICE_ADDRESSES[0], 2) + " mark 7",
+                          selector.format(SERVICE_ADDRESSES[0], 101).replace("add", "update"))
+    wait_until(lambda: "IPsec" in testbed.get_problems(), "the tunnel that no bypass covers")
 
 
 @pytest.mark.parametrize("mode", ["always"])
-@pytest.mark.parametrize("next_hop_count", [64, pytest.param(250, marks=pytest.mark.xfail(
-    strict=True, raises=BrokenPromiseError, reason="the reply to the route lookup is too long"))])
+@pytest.mark.parametrize("next_hop_count", [64, 250])
 def test_server_is_ready_beside_a_route_with_many_next_hops(testbed, next_hop_count):
     testbed.server.add_addresses(INTERFACE, "198.18.99.254/24")
     next_hops = " ".join(f"nexthop via 198.18.99.{index + 1}" for index in range(next_hop_count))
