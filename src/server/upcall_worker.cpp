@@ -185,11 +185,12 @@ void UpcallWorker::apply_decision(const Deferral& deferral, Reason reason) {
   // The timestamp of a later copy would inflate the first RTT sample.
   if (reason == Reason::kReplacedAbandoned)
     inject_segment(deferral_handler_.get_held_completion(deferral.segment.flow), Stage::kReplace);
+  if (reason != Reason::kDeadSession) return;
+  programs_.record_reset(deferral.segment);
   // Both stages repeat the lookup, so neither resets a live connection. Linux also applies the firewall,
   // which may drop the completion of a handshake that it has not seen.
-  if (reason == Reason::kDeadSession)
-    inject_segment(
-        deferral, former_keys_.is_revoked(deferral.make_public_segment()) ? Stage::kRefuse : Stage::kDeliver);
+  inject_segment(deferral,
+                 former_keys_.is_revoked(deferral.make_public_segment()) ? Stage::kRefuse : Stage::kDeliver);
 }
 
 // In an ACK flood, a completion whose key is about to arrive may not be held.

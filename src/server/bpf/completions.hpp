@@ -113,6 +113,11 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
     context.count_packet(Steering::kLinuxHandshake);
     return kPass;
   }
+  // Its client was reset before the key arrived.
+  if ((reason == Reason::kAccepted || reason == Reason::kReplacedTimeWait || reason == Reason::kServerFull) &&
+      test_reset_record(false)) {
+    return kMustRefuse;
+  }
   // A late copy from an aborted attempt would take the hold of its client's next one.
   if ((reason == Reason::kServerFull || reason == Reason::kTupleInUse) &&
       test_handshake_mark(kAbortMark, false)) {

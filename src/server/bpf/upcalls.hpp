@@ -168,7 +168,9 @@ SYNTICK_BPF_FUNCTION int sample_unknown_segment(__sk_buff* packet) {
       !is_translated_flow(packet))
     return kMustRefuse;
   context.count_packet(retransmission.is_stream_head ? Reason::kDeadSession : Reason::kSearchBudgetExhausted);
-  return retransmission.is_stream_head ? request_reset(scratch) : kDrop;
+  if (!retransmission.is_stream_head || request_reset(scratch) == kDrop) return kDrop;
+  test_reset_record(true);
+  return kPass;
 }
 
 }  // namespace syntick::server

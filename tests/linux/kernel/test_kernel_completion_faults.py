@@ -216,7 +216,7 @@ def test_connection_that_outruns_its_confirming_copy_is_accepted_once(host):
     assert len(application.peers) == 1
 
 
-@parametrize_trigger("is_reset_first", BrokenPromiseError, "the reset of a dead session leaves no record")
+@pytest.mark.parametrize("is_reset_first", [False, True])
 def test_request_that_was_reset_for_a_late_key_is_not_served(host, nodes, keyring_path, connect_tunnel,
                                                              is_reset_first):
     next_path = create_next_keyring(keyring_path)
