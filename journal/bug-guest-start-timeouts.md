@@ -61,7 +61,8 @@ In that setting the server's `[6.12-igb]` case and the filter's `[newest-igb]` a
 The filter's timeouts in CI were not reproduced. Its restart takes 7 s on Linux 7.3, or about 20 s beside the busy loops, nearly all in the kernel;
 without load, `BPF_PROG_LOAD` is 3.5 of 3.9 s. That is unchanged.
 
-## Open: a boot that hangs silently
+## A boot that hangs silently
 
-One 7.3 guest printed nothing after its `mtrr` lines at 0.75 s, and missed the 180 s to boot. `boot_guest` restarts a guest only after an RCU
-stall message, and none came. The cause is unknown. Two more runs of that case passed.
+One 7.3 guest printed nothing after its `mtrr` lines at 0.75 s, and missed the 180 s to boot. The kernel alone, without a file system or any of this project's
+code, did so in 1 of 164 boots, eight at a time on six cores. Both emulated CPUs were then running with interrupts disabled, so no RCU stall could be reported.
+The cause, in QEMU or Linux, was not found. `boot_guest` already [repeats a boot that stalls](emulated-guests.md) before its command starts, and now counts a silent one too.

@@ -2,10 +2,12 @@
 
 import contextlib
 import dataclasses
+import math
 import os
 import shlex
 import signal
 import socket
+import time
 
 from drivers import images
 from harness.errors import LabError
@@ -20,7 +22,8 @@ KERNEL_ARGUMENTS = "console=ttyS0 loglevel=5 panic=-1 mitigations=off cryptomgr.
 CPU_MODEL = "max,-la57,-erms,-fsrm,-fzrm,-fsrs,-fsrc"
 MEMORY_MIB_PER_CPU = 1024
 BOOT_TIMEOUT_S = 180
-# On a busy host, an emulated CPU occasionally gets no timer interrupt from the boot onwards.
+# On a busy host, emulated CPUs occasionally take no interrupt from the boot onwards. If none does, Linux
+# cannot report the stall.
 MAX_BOOT_COUNT = 3
 STALL_MESSAGE = "detected stalls on CPUs"
 
@@ -72,12 +75,13 @@ def _make_card_arguments(cards):
 def _wait_for_boot(process, shared_directory):
     """Return False if the guest stalled before it started the command."""
     console_path, marker_path = shared_directory / "console.log", shared_directory / "booted"
+    deadline = time.monotonic() + BOOT_TIMEOUT_S
 
     def has_stalled():
-        return STALL_MESSAGE in console_path.read_text(errors="replace")
+        return time.monotonic() > deadline or STALL_MESSAGE in console_path.read_text(errors="replace")
 
     wait_until(lambda: process.poll() is not None or marker_path.exists() or has_stalled(),
-               f"the boot in {console_path}", BOOT_TIMEOUT_S)
+               f"the boot in {console_path}", math.inf)
     if process.poll() is not None and not marker_path.exists():
         raise LabError(f"QEMU exited with status {process.returncode}; {console_path} ends with: "
                        + console_path.read_text(errors="replace")[-200:])
