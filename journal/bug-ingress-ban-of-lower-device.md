@@ -12,3 +12,6 @@ A model tester of host setups found it. Behind a filter, a banned client of a ma
 - **Still open:** a filter that is in the path regardless has its cookies accepted. Refusing them would reset every other client too. Sending the SYN through the lower device was not
   built: it needs the VLAN's tags and the bond's active member without the process, and a wrong guess or a shaper there hangs every client, as it did [on bridges](bug-bridge-with-ingress-chain.md).
 - **Tests:** `test_server_is_not_ready_while_a_lower_device_has_a_rule_for_syns`, and the expected failure `test_ingress_ban_of_a_lower_device_holds`.
+- **Second regression:** a model tester found that a dormant table or an `ip ttl` rule made the server unready. Dormant tables are now skipped, at the cost of one dump of the tables
+  after each change of a ruleset with an ingress chain. The TTL was taken for an IPv6 source, which has the same offset. The first test covers both.
+  `test_ban_by_mss_on_a_lower_device_is_reported` is an expected failure for the unreported ban by `tcp option maxseg`.

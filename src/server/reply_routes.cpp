@@ -168,6 +168,7 @@ std::vector<NextHop> find_next_hops(NetlinkSocket& socket, const Address& client
     }
   }
   if (selected_paths.empty()) return {};
+  const size_t route_count = selected_paths.size();
   // The selected leg's gateway may be dead. Any live leg reaches the client, so the list may omit some.
   for (const Route::Path& leg : multipath_legs) {
     if (selected_paths.size() <= kMaxAlternativeCount && std::ranges::count(selected_paths, leg) == 0)
@@ -178,6 +179,7 @@ std::vector<NextHop> find_next_hops(NetlinkSocket& socket, const Address& client
   for (size_t index = 0; index < next_hops.size(); ++index) {
     const auto& [interface_index, gateway] = selected_paths[index];
     next_hops[index].interface_index = interface_index;
+    next_hops[index].is_additional_leg = index >= route_count;
     if (gateway) next_hops[index].gateway = make_neighbour(*gateway);
   }
   NextHop& first = next_hops.front();
@@ -295,13 +297,24 @@ uint16_t ReplyRoutes::store_next_hop(const Value& next_hop) {
 void ReplyRoutes::store_routes(const Routes& routes) {
   std::map<Key, uint16_t> indexes;
   std::set<uint16_t> used_indexes;
-  for (const auto& [key, next_hops] : routes) {
-    uint16_t& index = indexes[key];
+  const auto store_list = [&](const std::vector<NextHop>& next_hops, bool includes_additional_legs) {
+    uint16_t index = 0;
     for (NextHop next_hop : next_hops | std::views::reverse) {
+      if (next_hop.is_additional_leg && !includes_additional_legs) continue;
       next_hop.alternative_index = index;
       used_indexes.insert(index = store_next_hop(std::bit_cast<Value>(next_hop)));
       if (index == 0) break;
     }
+    return index;
+  };
+  for (const auto& [key, next_hops] : routes) indexes[key] = store_list(next_hops, false);
+  // Additional legs leave half of the table free, because the next update stores before it frees.
+  for (const auto& [key, next_hops] : routes) {
+    if (next_hops.empty() || !next_hops.back().is_additional_leg ||
+        used_indexes.size() + next_hops.size() >= kMaxNextHopCount / 2) {
+      continue;
+    }
+    if (const uint16_t index = store_list(next_hops, true)) indexes[key] = index;
   }
   // New routes come first, so that a replaced route leaves no gap, and again last, if the map was full.
   const auto write_routes = [&] {

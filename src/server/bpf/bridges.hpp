@@ -135,8 +135,10 @@ SYNTICK_BPF_FUNCTION uint32_t search_bridge_block(__sk_buff* packet, uint64_t br
 }
 
 // For a `node` of a bridge's port list. Returns the port's index if it forwards and has no flag of
-// `learning_mask`, or 0. Inlined, it would be verified for each of the 1,024 ports.
-SYNTICK_BPF_FUNCTION uint32_t match_non_learning_port(uint64_t node, uint64_t learning_mask) {
+// `learning_mask`, or 0, as also for `skipped_index`. Inlined, it would be verified for each of the 1,024
+// ports.
+SYNTICK_BPF_FUNCTION uint32_t match_non_learning_port(uint64_t node, uint64_t learning_mask,
+                                                      uint32_t skipped_index) {
   constexpr uint8_t kForwardingState = 3;
   const net_bridge_port* port = nullptr;
   if (!__builtin_preserve_field_info(port->list, /* BPF_CORE_FIELD_EXISTS */ 2)) return 0;
@@ -144,11 +146,13 @@ SYNTICK_BPF_FUNCTION uint32_t match_non_learning_port(uint64_t node, uint64_t le
       node - __builtin_preserve_field_info(port->list, /* BPF_CORE_FIELD_BYTE_OFFSET */ 0));
   const bool is_match = (copy_from_kernel(SYNTICK_READ_KERNEL(port->flags)) & learning_mask) == 0 &&
                         copy_from_kernel(SYNTICK_READ_KERNEL(port->state)) == kForwardingState;
-  return is_match ? get_port_index(port) | kNonLearningPortFlag : 0;
+  const uint32_t port_index = is_match ? get_port_index(port) : 0;
+  return port_index == skipped_index ? 0 : port_index;
 }
 
-// Returns the index of the bridge's oldest forwarding port that learns no addresses, or 0.
-SYNTICK_BPF_FUNCTION uint32_t find_non_learning_port(uint64_t bridge_address) {
+// Returns the index of the bridge's oldest forwarding port that learns no addresses, except `skipped_index`,
+// or 0.
+SYNTICK_BPF_FUNCTION uint32_t find_non_learning_port(uint64_t bridge_address, uint32_t skipped_index) {
   constexpr uint32_t kMaxPortCount = 1024;
   constexpr uint64_t kLearningFlag = 1 << 5;
   const auto* bridge = reinterpret_cast<const net_bridge*>(bridge_address);
@@ -162,7 +166,8 @@ SYNTICK_BPF_FUNCTION uint32_t find_non_learning_port(uint64_t bridge_address) {
   for (uint32_t count = 0; count < kMaxPortCount; ++count) {
     node = copy_from_kernel(reinterpret_cast<const uint64_t*>(node)[1]);  // `prev`
     if (node == head) break;
-    if (const uint32_t port_index = match_non_learning_port(node, learning_mask)) return port_index;
+    if (const uint32_t port_index = match_non_learning_port(node, learning_mask, skipped_index))
+      return port_index;
   }
   return 0;
 }
@@ -184,7 +189,9 @@ SYNTICK_BPF_FUNCTION uint32_t find_bridge_port(__sk_buff* packet) {
     if (const uint32_t port_index = search_bridge_block(packet, bridge_address, &node, source))
       return port_index;
   }
-  return find_non_learning_port(bridge_address);
+  const uint32_t port_index = find_non_learning_port(bridge_address, 0);
+  return find_non_learning_port(bridge_address, port_index) == 0 ? port_index
+                                                                 : port_index | kNonLearningPortFlag;
 }
 
 // True if a rule of the IP layer may ask for the port, which only a packet that has come through it can tell.

@@ -217,7 +217,13 @@ SYNTICK_BPF_FUNCTION int send_reply_copy(__sk_buff* packet) {
        call_helper<BPF_FUNC_skb_change_head>(packet, kEthernetHeaderSize, uint64_t{0}) != 0)) {
     return kDrop;
   }
-  const NextHop& next_hop = table->entries[make_opaque<uint64_t>(packet->mark) % kMaxNextHopCount].next_hop;
+  const RouteEntry& route = table->entries[make_opaque<uint64_t>(packet->mark) % kMaxNextHopCount];
+  const NextHop& next_hop = route.next_hop;
+  // A copy would make the neighbour NUD_INCOMPLETE, and IPv6 would select that leg for other clients again.
+  if (next_hop.is_additional_leg && route.has_failed_gateway &&
+      packet->protocol != __builtin_bswap16(kEtherTypeIpv4)) {
+    return kDrop;
+  }
   packet->tc_index = 0;
   packet->mark = 0;
   // Linux's own lookup would lack the mark, so the neighbour is always named.

@@ -39,11 +39,13 @@ struct NextHop {
   uint32_t is_service_interface : 1;
   uint32_t suits_bound_listener : 1;     // also the route of a listener with SO_BINDTODEVICE
   uint32_t has_unknown_alternative : 1;  // a connection may take a path that is not in the list below
-  uint32_t alternative_index : 26;       // the entry of the next path that a connection may take, or 0
+  uint32_t alternative_index : 25;       // the entry of the next path that a connection may take, or 0
+  uint32_t is_additional_leg : 1;        // of a multipath route, of which the list has another leg
 };
 
 struct RouteEntry {
   NextHop next_hop;
+  uint32_t has_failed_gateway;     // its neighbour entry is NUD_FAILED
   MacAddress gateway_mac_address;  // zero unless Linux has resolved it
 };
 

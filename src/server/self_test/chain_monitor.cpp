@@ -138,6 +138,20 @@ void dump_nftables(uint16_t message_type, const NetlinkSocket::ReplyHandler& han
   }
 }
 
+// The chains of a dormant table are on no hook.
+void remove_dormant_chains(IngressChains& ingress_chains) {
+  if (ingress_chains.empty()) return;
+  dump_nftables(NFT_MSG_GETTABLE, [&](const nlmsghdr& reply) {
+    NetlinkAttributes attributes = parse_attributes(reply, sizeof(nfgenmsg));
+    if ((ntohl(mnl_attr_get_u32(attributes[NFTA_TABLE_FLAGS])) & NFT_TABLE_F_DORMANT) == 0) return;
+    const uint8_t family = static_cast<const nfgenmsg*>(mnl_nlmsg_get_payload(&reply))->nfgen_family;
+    const std::string_view table = mnl_attr_get_str(attributes[NFTA_TABLE_NAME]);
+    std::erase_if(ingress_chains, [&](const auto& entry) {
+      return std::get<0>(entry.first) == family && std::get<1>(entry.first) == table;
+    });
+  });
+}
+
 // For the set `name` in the table of `rule`. One that is gone has no elements.
 void dump_set(const Diversion& rule, const std::string& name,
               const std::function<void(const nlattr*)>& handle_element) try {
@@ -270,6 +284,7 @@ Chains ChainMonitor::read_chains(const SelfTestSettings& settings) {
     dump_nftables(NFT_MSG_GETCHAIN, [&](const nlmsghdr& reply) {
       add_chain(reply, nftables_chains_, base_chains_, ingress_chains_);
     });
+    remove_dormant_chains(ingress_chains_);
     is_outdated_ = false;
     ++version_;
   }

@@ -14,7 +14,7 @@
 namespace syntick::server {
 namespace {
 
-Field identify_field(std::string_view expression_name, NetlinkAttributes& data) {
+Field identify_field(std::string_view expression_name, NetlinkAttributes& data, uint8_t family) {
   const auto get_number = [&](uint16_t type) { return ntohl(mnl_attr_get_u32(data[type])); };
   if (expression_name == "meta") {
     if (!data.contains(NFTA_META_DREG)) return Field::kNone;
@@ -40,7 +40,7 @@ Field identify_field(std::string_view expression_name, NetlinkAttributes& data) 
   if (base != NFT_PAYLOAD_NETWORK_HEADER) return Field::kOther;
   // IPv4's, and then IPv6's.
   if (position == std::pair(16U, 4U) || position == std::pair(24U, 16U)) return Field::kAddress;
-  return offset == 12 || offset == 8 ? Field::kSource : Field::kOther;
+  return offset == 12 || (offset == 8 && family != NFPROTO_IPV4) ? Field::kSource : Field::kOther;
 }
 
 // False if `diversion` cannot represent the condition.
@@ -259,7 +259,7 @@ Diversion parse_diversion(uint8_t family, std::span<const nlattr* const> express
         mnl_attr_get_u32(data[NFTA_LOOKUP_SREG]) != field_register)
       field = Field::kOther;
     if (name == "meta" || name == "payload") {
-      field = identify_field(name, data);
+      field = identify_field(name, data, diversion.family);
       const nlattr* destination =
           data[name == "meta" ? uint16_t{NFTA_META_DREG} : uint16_t{NFTA_PAYLOAD_DREG}];
       field_register = destination == nullptr ? 0 : mnl_attr_get_u32(destination);

@@ -898,28 +898,46 @@ def move_server_to_macvlan(testbed):
 
 @pytest.mark.parametrize("mode", ["always"])
 def test_server_is_not_ready_while_a_lower_device_has_a_rule_for_syns(testbed):
-    def load_rules(rules, devices="port0"):
+    def load_rules(rules, devices="port0", flags=""):
         ingress = make_chain(rules, f"ingress devices = {{ {devices} }}")
         load_ruleset(testbed.server,
-                     f"flush ruleset; table netdev host {{ chain bans {{ {ban}; }}\n{ingress} }}")
+                     f"flush ruleset; table netdev host {{ {flags} chain bans {{ {ban}; }}\n{ingress} }}")
 
     ban = f"ip saddr {BANNED_ADDRESSES[0]} {SYN} drop"
     harmless_rules = (f"ip saddr {BANNED_ADDRESSES[0]} drop; tcp flags & (fin|syn) == fin|syn drop; "
                       "tcp flags syn counter; tcp dport 22 tcp flags syn drop; "
                       f"tcp option maxseg size 1-535 drop; tcp dport != {SERVICE_PORT} tcp flags syn drop; "
-                      "ip daddr 240.1.0.0/24 tcp flags syn drop; tcp dport 22 jump bans")
+                      "ip daddr 240.1.0.0/24 tcp flags syn drop; ip ttl 1 tcp flags syn drop; "
+                      "tcp dport 22 jump bans")
     move_server_to_bridge(testbed, calls_iptables=0)
     move_server_to_macvlan(testbed)
     testbed.start_application()
     testbed.start_syntick()
     for rules, repair in ((ban, (ban, f"port0, {INTERFACE}")), ("jump bans", (harmless_rules,)),
-                          (ban, (f"tcp dport {SERVICE_PORT} accept; {ban}",)), (ban, (ban, "lo"))):
+                          (ban, (f"tcp dport {SERVICE_PORT} accept; {ban}",)), (ban, (ban, "lo")),
+                          (ban, (ban, "port0", "flags dormant;"))):
         load_rules(rules)
         wait_until(lambda: "move that chain" in testbed.get_problems())
         assert not testbed.node.is_ready()
         assert testbed.request_echo(SERVICES[0])
         load_rules(*repair)
         testbed.node.wait_until_ready()
+
+
+@pytest.mark.parametrize("mode", ["always"])
+@parametrize_trigger("is_by_option", BrokenPromiseError, "the host check reads no rule on a TCP option")
+def test_ban_by_mss_on_a_lower_device_is_reported(testbed, is_by_option):
+    condition = "tcp option maxseg size 1-900" if is_by_option else SYN
+    move_server_to_bridge(testbed, calls_iptables=0)
+    move_server_to_macvlan(testbed)
+    replace_ruleset(testbed, make_chain(f"{condition} drop", "ingress device port0"))
+    testbed.start_application()
+    testbed.start_syntick(may_be_unready=True)
+    if is_by_option:
+        time.sleep(3)  # the server follows a change of the host within this time
+    else:
+        wait_until(testbed.get_problems)
+    check_promise("move that chain" in testbed.get_problems(), "the ban is not reported")
 
 
 @pytest.mark.parametrize("mode", [FILTER])
@@ -988,6 +1006,32 @@ def test_ban_of_another_port_of_a_hub_hangs_no_cookie_client(testbed):
     testbed.start_application()
     testbed.start_syntick()
     assert testbed.request_echo(SERVICES[0])
+
+
+PORT_LOSS = pytest.mark.xfail(strict=True, raises=BrokenPromiseError,
+                              reason="the reconstructed SYN or the completion has no bridge port")
+
+
+@pytest.mark.parametrize("mode", ["always"])
+@pytest.mark.parametrize("layout, is_stateful", [
+    ("learning", True), ("no_learning", True),
+    pytest.param("hub", True, marks=PORT_LOSS), pytest.param("learning", False, marks=PORT_LOSS)])
+def test_allow_list_by_bridge_port_serves_cookie_clients(testbed, layout, is_stateful):
+    move_server_to_bridge(testbed)
+    add_older_bridge_port(testbed, is_hub=layout == "hub")
+    if layout == "no_learning":
+        testbed.server.run_ip(*BRIDGE_PORT_BATCHES["ip"].splitlines())
+    rules = ["-m conntrack --ctstate ESTABLISHED -j ACCEPT"] * is_stateful + [
+        "-m physdev --physdev-in port0 -j ACCEPT", f"-s {CLIENT_ADDRESSES[0]} -p tcp -j DROP"]
+    for rule in rules:
+        testbed.server.run_command("iptables-nft", "-A", "INPUT", *rule.split())
+    testbed.start_application("greeting")
+    testbed.start_syntick()
+    timeout_s = TIMEOUT_S if is_stateful and layout != "hub" else 2  # an expected failure need not wait
+    try:
+        assert receive_exactly(testbed.connect(SERVICES[0], timeout_s=timeout_s), len(GREETING)) == GREETING
+    except TimeoutError as error:
+        raise BrokenPromiseError("the allowed client hangs") from error
 
 
 @pytest.mark.parametrize("mode", [FILTER])

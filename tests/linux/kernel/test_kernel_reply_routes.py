@@ -152,6 +152,37 @@ def test_stale_completions_spare_a_session_beside_a_dead_multipath_gateway(relay
     check_echo(client)
 
 
+def reuse_abandoned_port(testbed, service):
+    testbed.start_application()
+    testbed.start_syntick()
+    wait_until(lambda: testbed.request_echo(service), "the filter's cookies")
+    check_echo(client := testbed.connect(service, FIRST_CLIENT_PORT))
+    close_silently(client)
+    assert testbed.request_echo(service, FIRST_CLIENT_PORT)
+
+
+@pytest.mark.parametrize("mode", ["filter"])
+def test_keepalive_does_not_revive_a_failed_ipv6_gateway(testbed):
+    gateway = "2001:db8::fd"
+    testbed.server.run_ip(f"neighbour add {gateway} dev {INTERFACE} nud failed extern_learn",
+                          f"route replace ::/0 nexthop via {GATEWAY_IPV6} nexthop via {gateway}")
+    reuse_abandoned_port(testbed, SERVICES[1])
+    assert "FAILED" in testbed.server.run_command("ip", "neighbour", "show", gateway, "nud", "all")
+
+
+@pytest.mark.parametrize("mode", ["filter"])
+def test_many_multipath_routes_leave_room_for_other_routes(testbed):
+    """The routes' legs exceed the table of next hops. The client's route is the last to be stored."""
+    for first_host in range(100, 128):
+        testbed.server.run_ip(*(
+            f"route add 241.{first_host}.{last_host}.0/24 " +
+            " ".join(f"nexthop via 192.0.2.{host}" for host in (*range(50, 56), first_host, last_host))
+            for last_host in range(130, 155)))
+    testbed.gateway.add_addresses(INTERFACE, "192.0.2.253")
+    testbed.server.run_ip(f"route add {CLIENT_ADDRESSES[0]}/32 via 192.0.2.253")
+    reuse_abandoned_port(testbed, SERVICES[0])
+
+
 def abandon_connection_with_many_rules(testbed, obstacle):
     """Return the application. `obstacle` keeps the server from listing every path to the client."""
     for mark in range(5, 75):
