@@ -18,3 +18,5 @@ the backlog until its socket had a larger send buffer: queued frames count again
 **Cost.** Such a completion waits at least 300 ms, or for its client's retransmission. With conntrack, each connection takes one more clone.
 
 **Test.** `test_every_valid_completion_is_opened_and_recorded`.
+It failed in 5 of 24 runs with 8,193 connections and 8,194 valid cookies: its last client closed at once, and a FIN that arrives before the socket exists
+is validated too. That client now stays open, and the three counts must still be equal.

@@ -80,7 +80,8 @@ def test_every_valid_completion_is_opened_and_recorded(capacity, host, ruleset, 
     for frame in [filler] * (capacity // 4) + completions + [filler] * (2 * capacity * stays_full):
         with contextlib.suppress(OSError):  # ENOBUFS
             link.socket.send(frame)
-    host.connect().close()  # its handshake is behind those frames
+    # Its handshake is behind those frames. A FIN could overtake its opening, and be validated too.
+    host.enter_context(host.connect())
 
     def has_recorded_all():
         counters = node.get_counters()
