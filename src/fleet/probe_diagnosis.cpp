@@ -64,8 +64,12 @@ void check_each_service(const ProbeHistory& history, ProbeDiagnosis& diagnosis) 
                       format_service(service.service), kProbePathAdvice));
     } else if (!service.has_opened || service.bypass_count > 0) {
       diagnosis.unverified_services.push_back(format_service(service.service));
+      // A search among the listening ports is short, and a firewall may drop the first one's SYNs.
+      const bool has_untried_port =
+          service.has_reached_fleet && service.refused_port_count + 1 < service.listening_ports.size();
       const bool is_pending =
-          service.has_reply ? !service.is_searched() : service.sample_count < kMinServiceSampleCount;
+          has_untried_port || (service.has_reply ? !service.is_whole_range_searched()
+                                                 : service.sample_count < kMinServiceSampleCount);
       if (is_pending && diagnosis.is_path_usable) ++diagnosis.awaited_node_count;
     }
   }

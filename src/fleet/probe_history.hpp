@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "fleet/probe_tracker.hpp"
 #include "fleet/view.hpp"
@@ -77,6 +78,10 @@ struct ProbedService {
   int64_t traffic_ms = kNeverMs;  // a filter last counted a packet for its address, or none could tell
 
   std::vector<uint16_t> listening_ports{};  // as the servers last reported any; otherwise each port is tried
+  std::set<uint16_t> opened_ports{};
+  // The probes have left a port that replied, and no server has seen one on `port`, which a router may block.
+  bool is_port_unconfirmed = false;
+  uint32_t unconfirmed_sample_count = 0;
   uint32_t refused_port_count = 0;
   uint32_t bypass_count = 0;  // samples that a server has answered since one crossed a filter
 
@@ -86,6 +91,7 @@ struct ProbedService {
         listening_ports.empty() ? service.last_port - service.first_port + 1 : listening_ports.size();
     return !has_opened && refused_port_count > 0 && refused_port_count < port_count;
   }
+  bool is_whole_range_searched() const { return listening_ports.empty() && is_searched(); }
   bool is_destination_of(const Flow& flow) const {
     return service.address == flow.destination && port == flow.destination_port;
   }

@@ -24,6 +24,7 @@ constexpr double kMinBaselineSampleCount = 30;
 // The connections that a poll newly shows may be this old.
 constexpr int64_t kMaxCountLagMs = 750;
 constexpr size_t kMinBypassSampleCount = 10;
+constexpr uint32_t kMaxUnconfirmedSampleCount = 10;  // before the next port of a range is tried
 // In a single poll, a probe whose record came with another poll looks like a player's SYN.
 constexpr uint32_t kMinSynPollCount = 4;
 constexpr uint64_t kMinOverloadShedCount = 25;  // in one poll
@@ -107,6 +108,10 @@ std::vector<uint16_t> select_listening_ports(const FleetView& view, const Servic
   std::ranges::sort(ports, std::greater(), [&](uint16_t port) {
     return std::tuple(votes_by_port[port].server_count, votes_by_port[port].first_position_count, -port);
   });
+  // A self-test covers an arbitrary listener and no router's ACL, so its port comes after the lowest.
+  const auto lowest = std::ranges::max_element(
+      ports, {}, [&](uint16_t port) { return std::pair(votes_by_port[port].server_count, -port); });
+  if (lowest != ports.end()) std::rotate(ports.begin(), lowest, lowest + 1);
   return ports;
 }
 
@@ -248,15 +253,20 @@ void ProbeMonitor::update_services(const FleetView& view) {
 }
 
 // A refusal cannot tell an unused port from a fault, so the servers' listeners decide. A port that has opened
-// a connection is kept for as long as it has one, or its faults would go unseen.
+// a connection is kept while it has one, or its faults would go unseen, until a lower port gets a listener.
 void ProbeMonitor::update_port(const FleetView& view, ProbedService& service) {
   if (service.service.first_port == service.service.last_port) return;
   std::vector<uint16_t> ports = select_listening_ports(view, service.service);
-  if (ports.empty()) return;
-  if (const auto first = std::ranges::find(ports, service.service.first_port); first != ports.end())
-    std::rotate(ports.begin(), first, first + 1);
-  if (std::exchange(service.listening_ports, ports) == ports) return;
-  if (service.has_opened && std::ranges::count(ports, service.port) != 0) return;
+  if (ports.empty() || std::ranges::is_permutation(ports, service.listening_ports)) return;
+  const auto move_to_front = [&](uint16_t port) {
+    if (const auto entry = std::ranges::find(ports, port); entry != ports.end())
+      std::rotate(ports.begin(), entry, entry + 1);
+  };
+  move_to_front(service.service.first_port);
+  const uint16_t lowest_port = ports.front();
+  for (const uint16_t port : std::views::reverse(service.opened_ports)) move_to_front(port);
+  if (std::ranges::count(service.listening_ports, lowest_port) == 0) move_to_front(lowest_port);
+  service.listening_ports = ports;
   service.refused_port_count = 0;
   change_port(service, ports.front());
 }
@@ -273,9 +283,11 @@ void ProbeMonitor::change_port(ProbedService& service, uint16_t port) {
   }
   service.port = port;
   service.has_opened = false;
+  service.is_port_unconfirmed = service.has_reply && !service.opened_ports.contains(port);
+  service.unconfirmed_sample_count = 0;
 }
 
-// After a refusal. Once all listening ports have refused, the probes stay on the best, to count its failures.
+// After a failure. Once all listening ports have failed, the probes stay on the best, to count its failures.
 void ProbeMonitor::advance_port(ProbedService& service) {
   const std::vector<uint16_t>& ports = service.listening_ports;
   ++service.refused_port_count;
@@ -358,6 +370,12 @@ void ProbeMonitor::update_address_traffic(const FleetView& view) {
 // Returns false if the outcome says nothing about the fleet.
 bool ProbeMonitor::record_service_outcome(const FleetView& view, const ProbeOutcome& outcome,
                                           ProbedService& service) {
+  if (service.is_port_unconfirmed && !outcome.server_index) {
+    if (outcome.is_sample() && ++service.unconfirmed_sample_count == kMaxUnconfirmedSampleCount)
+      advance_port(service);
+    return false;
+  }
+  service.is_port_unconfirmed = false;
   if (outcome.is_sample()) ++service.sample_count;
   service.has_reached_fleet |= outcome.filter_index || outcome.server_index;
   service.has_reply |= service.has_reached_fleet && outcome.exchange.reply != ProbeReply::kNone;
@@ -380,7 +398,12 @@ bool ProbeMonitor::record_service_outcome(const FleetView& view, const ProbeOutc
     if (outcome.is_sample()) ++service.outage_sample_count;
   }
   service.has_opened |= outcome.exchange.reply == ProbeReply::kConfirmed;
-  if (outcome.result == ProbeResult::kRefused && !service.has_opened && outcome.server_index &&
+  if (service.has_opened) service.opened_ports.insert(service.port);
+  // A server's firewall may drop the connections of one listener.
+  const bool has_failed = outcome.result == ProbeResult::kRefused ||
+                          (!service.listening_ports.empty() && outcome.result != ProbeResult::kSucceeded &&
+                           opens_connection(outcome.exchange.request.kind));
+  if (has_failed && !service.has_opened && outcome.server_index &&
       !view.statuses[*outcome.server_index].is_draining) {
     advance_port(service);
     if (!service.listening_ports.empty() && !service.is_destination_of(outcome.exchange.request.flow))

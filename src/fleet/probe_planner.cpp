@@ -49,7 +49,7 @@ std::vector<Flow> list_untested_flows(const ProbeHistory& history, const ProbedN
     if (target.has_opened || flows.size() == kMaxUntestedFlowCount) continue;
     const ProbedService& service =
         *std::ranges::find(history.services, target.service, &ProbedService::service);
-    if (!service.is_searched() && (is_each_target_probed || !service.has_opened))
+    if (!service.is_whole_range_searched() && (is_each_target_probed || !service.has_opened))
       flows.push_back(target.flow);
   }
   return flows;

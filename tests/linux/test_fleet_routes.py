@@ -275,6 +275,27 @@ def test_watch_follows_the_listeners_of_a_port_range(lab):
     watch.wait_for_event("ejected")
 
 
+@pytest.mark.parametrize("is_blocked", [False, True])
+def test_watch_returns_to_the_port_of_a_restarted_listener(lab, is_blocked):
+    first_listeners = open_listeners(lab, 1500)
+    for port in range(1990, 2000):
+        open_listeners(lab, port)
+    if is_blocked:
+        lab.enter_context(lab.drop_packets("tcp dport 1990-1999"))
+    add_service(lab, f"{SERVICE_ADDRESSES[0]}:1000-2000")
+    lab.fleet.insert_filter()
+    watch = lab.start_watch()
+    assert lab.run_json("status")["verified"]
+    for listener in first_listeners:
+        listener.close()
+    time.sleep(5)  # long enough for an ejection
+    assert not watch.get_events("ejected")
+    if not is_blocked:
+        open_listeners(lab, 1500)
+        with lab.drop_packets(f"{FORWARDED_SEGMENTS} tcp dport 1500"):
+            watch.wait_for_event("ejected")
+
+
 def test_status_does_not_verify_a_port_that_it_has_not_probed(lab):
     service = f"{SERVICE_ADDRESSES[0]}:81"
     for server in lab.fleet.servers:
