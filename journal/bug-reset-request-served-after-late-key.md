@@ -10,4 +10,6 @@
   at its retransmission after the key, where it was served before.
 - **Open:** the set has 258,048 entries and is not shared between interfaces. Forged segments that draw resets can flush it within a cookie's validity. Any
   bounded set has that limit, because nothing tells them from the client's until the key arrives. The only other choice is to stop resetting lost sessions when it is full.
+- **Also open,** from a model tester of the fix, each 10 of 10 and without a test. Behind local DNAT, Linux resets the segment unrecorded, even if the key is only
+  2 s late; from reading, `is_translated_flow` passes it. And if the second segment draws the reset, the delayed first one has another fingerprint.
 - **Test:** `test_request_that_was_reset_for_a_late_key_is_not_served`.

@@ -46,21 +46,6 @@ uint64_t hash_destination(const Deferral& deferral) {
   return hash_flow({}, {{}, flow.destination, 0, flow.destination_port}, 0);
 }
 
-void record_data_transmission(HeldSegment& held, int64_t time_ms) {
-  constexpr int64_t kMinIntervalMs = 100;  // excludes copies that the network made
-  const int64_t interval_ms = time_ms - held.get_last_data_ms();
-  if (interval_ms < kMinIntervalMs) return;
-  if (held.get_last_data_ms() != 0) held.get_data_interval_ms() = std::min<int64_t>(interval_ms, UINT16_MAX);
-  held.get_last_data_ms() = time_ms;
-}
-
-// A client doubles its retransmission timeout each time.
-bool is_retransmission_imminent(HeldSegment& held, int64_t now_ms) {
-  constexpr int64_t kLeadTimeMs = 2000;
-  const int64_t expected_ms = held.get_last_data_ms() + 2 * int64_t{held.get_data_interval_ms()};
-  return now_ms < expected_ms && expected_ms - now_ms <= kLeadTimeMs;
-}
-
 // Forged ACKs and banned clients cannot take the room of those that wait for the application.
 uint32_t get_max_stored_count(Reason reason) {
   if (reason == Reason::kUnknownSegment) return HeldSegments::kCapacity / 4;
@@ -148,16 +133,11 @@ std::optional<Deferral> DeferralHandler::pop_due_segment(const LiveKeys& keys, i
     }
     held_segments_.schedule_segment(*held, compute_due_ms(*held, now_ms));
     const int64_t age_ms = now_ms - held->start_ms;
-    if (held->has_data && held->deferral.reason == Reason::kFirewallDropped) {
+    // Opened without its data, the connection would occupy the application until the client retransmits.
+    if (held->has_data && (age_ms < kMaxHoldMs || held->deferral.reason == Reason::kFirewallDropped)) {
       held->is_finished = age_ms >= kMaxHoldMs;
       continue;
     }
-    // Opened without its data, the connection occupies the application until the client retransmits. But the
-    // clients of one stall retransmit together, and would overflow the accept queue of an idle application.
-    const bool is_overloaded = held->has_data && now_ms < overload_end_ms_[hash_destination(held->deferral)];
-    if (held->has_data && age_ms < kMaxHoldMs &&
-        (is_overloaded || !is_retransmission_imminent(*held, now_ms)))
-      continue;
     if (held->deferral.reason == Reason::kUnknownSegment) {
       if (Handshake handshake; validate_completion(keys, held->deferral.make_public_segment(), handshake)) {
         held->deferral.reason = Reason::kServerFull;  // now a valid completion, which must not be lost
@@ -167,7 +147,7 @@ std::optional<Deferral> DeferralHandler::pop_due_segment(const LiveKeys& keys, i
     }
     if (held->unanswered_count < kMaxUnansweredCount) ++held->unanswered_count;
     Deferral due = held->deferral;
-    if (is_overloaded) due.reason = Reason::kRefused;
+    if (held->has_data && now_ms < overload_end_ms_[hash_destination(due)]) due.reason = Reason::kRefused;
     return due;
   }
   return std::nullopt;
@@ -231,7 +211,7 @@ int64_t DeferralHandler::compute_due_ms(const HeldSegment& held, int64_t now_ms)
       held.deferral.reason == Reason::kServerFull
           ? kRetryIntervalMs
           : std::max(kFirewallRetryIntervalMs, now_ms - held.start_ms - 3 * kFirewallRetryIntervalMs);
-  // Before its deadline, an entry with data is due mostly to free its storage.
+  // Before its deadline, an entry with data is due only to free its storage.
   const uint32_t count = held.has_data ? held_segments_.get_stored_count() : held_segments_.get_size();
   const int64_t due_ms = now_ms + std::max(interval_ms, count / kMaxSubmissionsPerMs);
   return std::max(now_ms + kRetryIntervalMs, std::min(due_ms, held.start_ms + kMaxHoldMs));
@@ -243,10 +223,7 @@ Reason DeferralHandler::hold_completion(const Deferral& deferral, int64_t now_ms
   const Reason final_reason = deferral.reason == Reason::kServerFull ? Reason::kRefused : deferral.reason;
   HeldSegment* held = hold_segment(deferral, now_ms);
   if (held == nullptr) return is_bare_ack(deferral.segment) ? final_reason : deferral.reason;
-  if (!is_bare_ack(deferral.segment)) {
-    held->has_data = true;
-    record_data_transmission(*held, deferral.time_ms);
-  }
+  held->has_data |= !is_bare_ack(deferral.segment);
   const bool is_overdue = deferral.time_ms - held->start_ms >= kMaxHoldMs;
   const bool is_from_client = deferral.time_ms == held->start_ms || !is_bare_ack(deferral.segment);
   if (is_from_client && deferral.reason == Reason::kServerFull)

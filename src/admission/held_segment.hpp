@@ -19,9 +19,6 @@ struct HeldSegment {
   // For kTupleInUse. A new member would change the layout, and an upgrade would lose the replay set.
   SYNTICK_INLINE uint8_t& get_answer_count() { return deferral.retransmission.count; }
   SYNTICK_INLINE bool& is_client_confirmed() { return deferral.retransmission.began_bare; }
-  // For a completion with data: when its client last sent that, and how long after the transmission before.
-  SYNTICK_INLINE int64_t& get_last_data_ms() { return last_probe_ms; }
-  SYNTICK_INLINE uint16_t& get_data_interval_ms() { return probe_count; }
 };
 
 // Zero-filled at first.

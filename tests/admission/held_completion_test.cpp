@@ -110,27 +110,6 @@ TEST_F(HeldCompletionTest, IsRetriedOnlyAtTheDeadlineOnceItsClientHasSentData) {
   EXPECT_EQ(submission_count, 1) << "the accept queue may have room by now";
 }
 
-TEST_F(HeldCompletionTest, WithDataIsSubmittedJustBeforeItsNextRetransmissionUnlessItsServiceIsOverloaded) {
-  const Segment completion = draw_completion();
-  const Segment segment = add_data(completion);
-  defer_segment(completion);
-  defer_segment(segment);
-  advance_time(6000);
-  for (int copy_count = 0; copy_count < 2; ++copy_count) defer_segment(segment);
-  restart_process();
-  advance_time(9999);
-  EXPECT_EQ(submission_count, 0);
-  advance_time(2001);
-  EXPECT_GE(std::exchange(submission_count, 0), 6);
-  defer_segment(segment);
-  advance_time(21'999);
-  Segment other_segment = segment;
-  ++other_segment.flow.source_port;
-  defer_segment(other_segment);
-  advance_time(10'000);
-  EXPECT_EQ(submission_count + refusal_count, 0);
-}
-
 TEST_F(HeldCompletionTest, WithDataIsRefusedWithoutAnAttemptWhileItsServiceIsOverloaded) {
   const Segment segment = add_data(draw_completion());
   defer_segment(segment);
