@@ -125,12 +125,12 @@ class Application:
 class FrameLink:
     """Exchanges scripted IP packets with the server, like a TunnelClient."""
 
-    def __init__(self, host):
+    def __init__(self, host, interface=INTERFACE):
         # Without offloads every frame is one segment with a finished checksum.
-        host.server.run_command("ethtool", "--offload", INTERFACE, "tx", "off")
+        host.server.run_command("ethtool", "--offload", interface, "tx", "off")
         self.socket = host.gateway.create_socket(socket.AF_PACKET, socket.SOCK_RAW)
-        self.socket.bind((INTERFACE, ETH_P_ALL))
-        addresses = host.server.get_mac_address(INTERFACE) + host.gateway.get_mac_address(INTERFACE)
+        self.socket.bind((interface, ETH_P_ALL))
+        addresses = host.server.get_mac_address(interface) + host.gateway.get_mac_address(interface)
         self._addresses = bytes.fromhex(addresses.replace(":", ""))
 
     def make_frame(self, packet):
@@ -220,8 +220,8 @@ class KernelHost(Testbed):
         command = self.get_server_command(*arguments, **options)
         return self._nodes.start_command(*command, wait_for_ready=wait_for_ready, environment=environment)
 
-    def open_link(self):
-        link = FrameLink(self)
+    def open_link(self, interface=INTERFACE):
+        link = FrameLink(self, interface)
         self.enter_context(link.socket)
         return link
 

@@ -10,6 +10,7 @@ import time
 import pytest
 
 from cookie_reference.packets import Segment, encode_packet
+from harness.namespace import add_veth
 from support.fleet import wait_for_generation
 from support.foreign_programs import TCX_DROP, attach_tcx_program
 from support.kernel_host import GATEWAY_IPV4, INTERFACE, SERVICE_IPV4, SERVICE_PORT, Application, KernelHost
@@ -216,19 +217,30 @@ def test_connection_that_outruns_its_confirming_copy_is_accepted_once(host):
     assert len(application.peers) == 1
 
 
-@pytest.mark.parametrize("is_reset_first", [False, True])
+@pytest.mark.parametrize("is_reset_first, copy_interface", [
+    (False, INTERFACE), (True, INTERFACE), (False, "eth1"),
+    pytest.param(True, "eth1", marks=pytest.mark.xfail(
+        strict=True, raises=BrokenPromiseError, reason="each interface has its own reset_set"))])
 def test_request_that_was_reset_for_a_late_key_is_not_served(host, nodes, keyring_path, connect_tunnel,
-                                                             is_reset_first):
+                                                             is_reset_first, copy_interface):
     next_path = create_next_keyring(keyring_path)
     host.start_application()
     node, link = host.start_server(), host.open_link()
+    copy_node, copy_link = node, link
+    if copy_interface != INTERFACE:
+        add_veth(host.server, copy_interface, host.gateway, copy_interface)
+        for interface in ("all", copy_interface):
+            host.server.set_sysctl(f"net.ipv4.conf.{interface}.rp_filter", 0)
+        copy_node, copy_link = host.start_server(interface=copy_interface), host.open_link(copy_interface)
     connection = create_connector(connect_tunnel(nodes.start_filter(keyring=next_path))).request_cookie()
     request = connection.make_segment(REQUEST)
     if is_reset_first:
         assert link.exchange_packet(request)["TCP"].flags.R
     install_keyring(next_path, keyring_path)
     wait_for_generation(node, 2)
+    wait_for_generation(copy_node, 2)
     wait_for_lease_renewal()
+    link.send_packets = copy_link.send_packets  # replies still take the default route
     check_promise(is_request_served(link, request) != is_reset_first, "a reset request was served")
 
 

@@ -96,7 +96,12 @@ def add_unrelated_rule(testbed, kind):
     if kind == "legacy":
         testbed.server.run_command("iptables-legacy", *"--wait -t mangle -A INPUT -p tcp --dport 22".split())
         return
+    if kind == "ct_target":
+        rule = "-t raw -A PREROUTING -p tcp --dport 22 -j CT --notrack"
+        testbed.server.run_command("iptables-nft", *rule.split())
+        return
     statement, *chain = {"zone": ("ct zone set 9", -300), "tproxy": (f"tproxy to :{PROXY_PORT}", -150),
+                         "notrack": ("notrack", -300),
                          "dnat": (f"dnat ip to {CONTAINER_SERVICES[0]}", -100, "nat")}[kind]
     add_chain(testbed, "unrelated", "prerouting", f"tcp dport 22 {statement}", *chain)
 
@@ -731,9 +736,9 @@ IS_RESET = pytest.mark.xfail(strict=True, raises=ConnectionError,
 
 @pytest.mark.parametrize("mode", [FILTER])
 @pytest.mark.parametrize("is_redirected, trigger", [
-    (True, "dnat"), (True, "tproxy"),
+    (True, "dnat"), (True, "tproxy"), (False, "notrack"),
     *(pytest.param(True, trigger, marks=IS_RESET) for trigger in ("zone", "legacy", "no_process")),
-    *(pytest.param(False, trigger, marks=IS_RESET) for trigger in ("zone", "no_process"))])
+    *(pytest.param(False, trigger, marks=IS_RESET) for trigger in ("zone", "ct_target", "no_process"))])
 def test_early_segment_draws_no_reset_with_other_rules_or_no_process(relayed_testbed, is_redirected, trigger):
     testbed = relayed_testbed
     testbed.relay.rule = make_early_loss_rule()

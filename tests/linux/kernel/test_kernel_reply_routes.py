@@ -130,10 +130,17 @@ def test_stale_completion_spares_a_session_that_is_routed_by_mark(relayed_testbe
 
 @pytest.mark.slow
 @pytest.mark.parametrize("mode", ["filter"])
-def test_stale_completions_spare_a_session_beside_a_dead_multipath_gateway(relayed_testbed):
+@parametrize_trigger("has_nine_dead_legs", BrokenPromiseError, "keepalives take only the first nine paths")
+def test_stale_completions_spare_a_session_beside_a_dead_multipath_gateway(relayed_testbed,
+                                                                           has_nine_dead_legs):
     testbed, completions = relayed_testbed, []
     testbed.clients.set_sysctl("net.ipv4.tcp_timestamps", 0)  # so that a duplicate confirms the new client
     add_silent_multipath_gateway(testbed)
+    if has_nine_dead_legs:
+        gateways = [f"192.0.2.{host}" for host in range(100, 109)]
+        testbed.server.run_ip(
+            *(f"neighbour add {gateway} dev {INTERFACE} nud failed extern_learn" for gateway in gateways),
+            "route replace default" + "".join(f" nexthop via {leg}" for leg in (*gateways, GATEWAY_IPV4)))
     testbed.start_application()
     testbed.start_syntick()
     wait_until(lambda: testbed.request_echo(SERVICES[0]), "the filter's cookies")
@@ -148,26 +155,47 @@ def test_stale_completions_spare_a_session_beside_a_dead_multipath_gateway(relay
         testbed.relay.deliver_segment(completion)
         time.sleep(2)
     decisions = testbed.node.get_counters()["admission_decisions"]
-    assert decisions["probe_started"] and not decisions["replaced_abandoned"]
+    assert decisions["probe_started"]
+    check_promise(not decisions["replaced_abandoned"], "a live session was replaced")
     check_echo(client)
 
 
-def reuse_abandoned_port(testbed, service):
+def reuse_abandoned_port(testbed, service, after_start=lambda: None):
     testbed.start_application()
     testbed.start_syntick()
+    after_start()
     wait_until(lambda: testbed.request_echo(service), "the filter's cookies")
     check_echo(client := testbed.connect(service, FIRST_CLIENT_PORT))
     close_silently(client)
     assert testbed.request_echo(service, FIRST_CLIENT_PORT)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("mode", ["filter"])
-def test_keepalive_does_not_revive_a_failed_ipv6_gateway(testbed):
-    gateway = "2001:db8::fd"
-    testbed.server.run_ip(f"neighbour add {gateway} dev {INTERFACE} nud failed extern_learn",
-                          f"route replace ::/0 nexthop via {GATEWAY_IPV6} nexthop via {gateway}")
-    reuse_abandoned_port(testbed, SERVICES[1])
-    assert "FAILED" in testbed.server.run_command("ip", "neighbour", "show", gateway, "nud", "all")
+@parametrize_trigger("fails_after_start", BrokenPromiseError, "the server misses an unannounced NUD_FAILED")
+def test_keepalive_does_not_revive_a_failed_ipv6_gateway(testbed, fails_after_start):
+    def fail_gateways():
+        testbed.server.run_ip(*(f"neighbour add {gateway} dev {INTERFACE} nud failed extern_learn"
+                                for gateway in gateways))
+
+    def fail_gateways_later():
+        time.sleep(2)  # until the setup's last notification, which makes the server read its neighbours
+        fail_gateways()
+        time.sleep(1.1)  # longer than the lifetime of the server's neighbour table
+
+    gateways = ("2001:db8::fc", "2001:db8::fd")  # one is an additional leg with any multipath hash
+    testbed.server.run_ip("route replace ::/0" +
+                          "".join(f" nexthop via {leg}" for leg in (GATEWAY_IPV6, *gateways)))
+    if fails_after_start:
+        # They answer solicitations, so a revived entry does not return to FAILED before the check.
+        testbed.gateway.add_addresses(INTERFACE, *gateways)
+        reuse_abandoned_port(testbed, SERVICES[1], fail_gateways_later)
+    else:
+        fail_gateways()
+        reuse_abandoned_port(testbed, SERVICES[1])
+    for gateway in gateways:
+        entry = testbed.server.run_command("ip", "neighbour", "show", gateway, "nud", "all")
+        check_promise("FAILED" in entry, f"a keepalive revived a gateway: {entry}")
 
 
 @pytest.mark.parametrize("mode", ["filter"])
