@@ -525,6 +525,24 @@ def test_a_rebalance_is_complete_when_it_releases_the_lock(network):
     assert "unbalanced_timer 0 " in network.router.run_ip(f"nexthop show id {group_id}")
 
 
+@pytest.mark.parametrize("is_ipv6", [False, True])
+def test_a_join_gets_no_bucket_that_a_rebalance_moved_within_a_server(network, is_ipv6):
+    prefix = f"{SERVICE_ADDRESSES[is_ipv6]}/{128 if is_ipv6 else 32}"
+    first_path, second_path = [(host.addresses[is_ipv6], "servers") for host in network.servers[:2]]
+    script = runpy.run_path(SYNC_SERVER_GROUPS)
+    read_kernel = script["Kernel"]
+    network.router.run_command(EXAMPLE_DIRECTORY / "configure-router")
+    with network.router.enter():
+        group_id = read_kernel().write_group(None, [], [(first_path, 3), (first_path, 1)])
+        script["route_to_group"](prefix, group_id, "test")
+        script["mark_buckets_busy"](group_id, is_ipv6)
+        members = [(key, 1) for key, _ in read_kernel().get_members(group_id)[first_path]]
+        read_kernel().write_group(group_id, members, [])
+        script["rebalance_group"](prefix, {first_path: first_path[0]})
+        read_kernel().write_group(group_id, members, [(second_path, 2)])
+        assert set(read_kernel().read_bucket_paths(group_id)) == {first_path}
+
+
 def test_the_id_of_a_group_that_no_poll_has_seen_is_not_reused(network):
     read_kernel = runpy.run_path(SYNC_SERVER_GROUPS)["Kernel"]
     group_ids = set()
