@@ -5,7 +5,7 @@
 - **Cause.** `install-keyring` took every delivery below the history's highest generation for a late one.
 - **Fix.** It skips the update only if a later keyring in the history shares a key with the delivery, and the delivery does not advance a valid source. An emergency
   keyring shares none. It never passes the fingerprints of later keyrings, so a late delivery cannot replace an emergency key.
-- **Cost.** After a deletion of the source, two late deliveries in a row can return a dead server to an earlier step of a planned rotation.
+- **Cost.** Two late deliveries in a row passed this check, until [a further fix](bug-late-deliveries-revive-purged-key.md).
 - **Still open.** A stopped server that issues with a key that only the later generation has keeps its lease until the repair restarts it. For that lease, the
   emergency keyring looks like a late delivery of an earlier emergency rotation, which must not replace it.
 - **Tests.** `test_install_keyring_revokes_a_key_after_a_key_mismatch_repair` and `test_late_deliveries_do_not_restore_a_revoked_key_of_a_dead_server`.

@@ -175,6 +175,33 @@ def test_late_deliveries_do_not_restore_a_revoked_key_of_a_dead_server(host, key
     check_verdict(sender, sender.make_completions(old_key, get_unix_time_ms()), new_path, is_accepted=False)
 
 
+def test_late_deliveries_do_not_restore_a_retired_key_of_a_dead_server(host, keyring_path):
+    sender, old_key, texts = CompletionSender(host), read_key(keyring_path), []
+    host.start_server().stop(signal.SIGKILL)
+    for step in ("stage", "activate"):
+        deliver_step(host, keyring_path, step)
+        texts.append(keyring_path.read_text())
+    deliver_step(host, keyring_path, "retire", "--rotation-time-ms", get_unix_time_ms(-old_key.validity_s))
+    new_path = keyring_path.rename(keyring_path.with_suffix(".retired"))
+    for text in texts:
+        run_install_keyring(host.server, keyring_path, text)
+    check_verdict(sender, sender.make_completions(old_key, get_unix_time_ms()), new_path, is_accepted=False)
+
+
+def test_install_keyring_rotates_a_dead_server_after_a_key_mismatch_repair(host, keyring_path):
+    sender, old_key, old_text = CompletionSender(host), read_key(keyring_path), keyring_path.read_text()
+    for step in ("stage", "activate", "retire"):
+        deliver_step(host, keyring_path, step)
+    keyring_path.unlink()
+    run_install_keyring(host.server, keyring_path, old_text)
+    host.start_server().stop(signal.SIGKILL)
+    for step in ("stage", "activate"):
+        assert "updated the key lease" in deliver_step(host, keyring_path, step)
+    deliver_step(host, keyring_path, "retire", "--rotation-time-ms", get_unix_time_ms(-old_key.validity_s))
+    check_verdict(sender, sender.make_completions(old_key, get_unix_time_ms()), keyring_path,
+                  is_accepted=False)
+
+
 def test_install_keyring_revokes_the_key_of_a_dead_server_in_a_container(host, keyring_path, tmp_path):
     sender, old_key = CompletionSender(host), read_key(keyring_path)
     host.start_server().stop(signal.SIGKILL)
