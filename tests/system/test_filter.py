@@ -2,7 +2,9 @@
 
 import collections
 import os
+import pathlib
 import random
+import re
 import signal
 import time
 
@@ -267,10 +269,12 @@ def test_memory_is_the_same_after_a_billion_syns_as_after_a_million(nodes, tmp_p
     def measure_memory_after(syn_count):
         wait_until(lambda: count_outcomes(node).get("syn_answered", 0) >= syn_count or time.sleep(1),
                    f"{syn_count} answered SYNs", timeout_s=1800)
-        return node.get_status()["resident_bytes"]
+        # Without the pages of code, which are read from the binary when a flood is first named.
+        status = pathlib.Path(f"/proc/{node.process.pid}/status").read_text()
+        return 1024 * sum(int(size) for size in re.findall(r"Rss(?:Anon|Shmem):\s+(\d+) kB", status))
 
     with SynFlood(tmp_path, node.tunnel, 10_000_000, 1800, "--packets-per-datagram", 24):
         initial_size = measure_memory_after(10**6)
         final_size = measure_memory_after(10**9)
     # Status requests and keyring reads move the heaps by a few pages, with or without traffic.
-    assert final_size - initial_size <= 64 * 1024
+    assert 0 < initial_size and final_size - initial_size <= 64 * 1024
