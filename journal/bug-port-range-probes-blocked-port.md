@@ -9,3 +9,6 @@
 - **Cost.** While only blocked ports listen, the range reveals no fault. A new lowest listener discards the range's outcomes.
   A command that starts while the lowest listener is blocked between the filters and the servers can still blame a filter.
 - **Test.** `test_watch_returns_to_the_port_of_a_restarted_listener`.
+
+**Leads,** from a model reviewer's reading, not reproduced. One failed connection before a port's first success moves the probes to a higher port, where they
+miss the lower one's faults. And `is_port_unconfirmed` never ends if no port that has opened still listens, so a filter that breaks just as the listener moves is not blamed.

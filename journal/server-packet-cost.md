@@ -97,3 +97,6 @@ because the generator was the limit, so each cell has the other two. Stock Linux
 | The same with `--xdp` | 11.70, 6.57 | 3.90, 7.42 |
 | Forged ACK/s | 1.61, 1.22 | 2.21, 1.02 |
 | The same with `--xdp` | 3.39, 1.45 | 3.29, 1.46 |
+
+The same command for 0003599, which adds the set of late keys' resets and the checks at closed ports, gave no figure: all three runs of it and of a031130
+were cut off by a limit of 240 s that I had set too low. Those fixes' costs are unmeasured.
