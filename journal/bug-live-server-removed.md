@@ -19,4 +19,4 @@ cannot tell a longer pause from death, so that still moves the buckets.
 all new connections, and sending only those elsewhere needs state for each connection on the router, which a flood would fill.
 
 **Why no timeout fixes it.** Until a paused server returns, the router has seen exactly what it sees of a dead one, so it treats both alike. If it keeps the buckets,
-one dead server of 60 fails 1.7% of the handshakes for good, against the brief's 99%. If it moves them, each bucket soon has sessions on two servers, and can go to only one.
+one dead server of 60 fails 1.7% of the handshakes for good, against the 99% of P4. If it moves them, each bucket soon has sessions on two servers, and can go to only one.

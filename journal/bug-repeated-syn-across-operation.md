@@ -44,7 +44,7 @@ A model tester of this fix found the first two, and the audit the third.
 - A repeat across a change of the slot (`test_change_of_the_slot`, an expected failure). A node without state for each SYN computes the
   cookie from the SYN and the time. The cookie must expire, so for any SYN there is an instant at which it changes, and a repeat does not say when
   the first SYN was sent. Staggering that instant by flow only moves it. Conntrack would accept both numbers if they were within
-  one window, at most 2^16. But then whoever has an expired cookie guesses the current one once in 2^16 attempts, where the brief allows 2^-24.
+  one window, at most 2^16. But then whoever has an expired cookie guesses the current one once in 2^16 attempts, where P3 allows 2^-24.
 
 ## An unannounced insertion
 
