@@ -6,6 +6,7 @@ A model tester of the filter found that a flood from proven addresses got 99.6% 
 budget. A second model, which wrote neither, confirmed that no promise is at stake. At ten times the cap it measured 9.1% of new clients' SYNs answered,
 against 17.4% without priority.
 
-**Fix.** The sentence in docs/transports.md.
+**Open.** At first only the sentence in docs/transports.md was changed. A later model review restored it and listed the known issue, because a weaker
+promise is no fix. No change of the shares was tried, and there is no expected failure yet.
 
 **Test.** `FloodFromPlayersAddressesLeavesMostOfRandomSheddingsSuccess` in tests/filter/reply_shares_test.cpp has the behaviour.

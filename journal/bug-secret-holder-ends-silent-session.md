@@ -1,0 +1,6 @@
+# Open: whoever has the secret can end a session whose client is silent
+
+- **Found by** a model review of the promises, from reading `DeferralHandler::probe_connection`. It was not reproduced.
+- **Cause:** a connection is replaced if its peer answers no keepalive for 1 s and [the new client sends another segment](bug-outage-ends-probed-session.md). A holder of the secret can
+  forge both the completion and that segment, because a keepalive carries no nonce.
+- **No fix was tried.** Replacing no connection would hang every client that reuses an abandoned connection's port. There is no expected failure yet.
