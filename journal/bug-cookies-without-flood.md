@@ -4,4 +4,5 @@
 - **Symptom:** cookies, and so their limits, last for up to 70 s after a flood, a filter, `insert` or `remove`. A large burst of real clients also gets them sooner than on stock Linux.
 - **Cause:** both are costs of other fixes. A return to Linux's numbers within a slot [broke repeated SYNs behind a NAT](bug-repeated-syn-across-operation.md), and a later
   start [lost handshakes at a flood's onset](flood-onset.md). Those bugs were worse.
-- **No further fix was tried,** and there is no expected failure yet.
+- **No further fix was tried.**
+- **Expected failure:** `test_linux_answers_without_a_flood_or_a_filter`. None covers the burst.

@@ -16,6 +16,7 @@
 - **Left:** a session that opened through another filter or none, or whose completion an overloaded filter did not validate. If it has been idle since the filter
   entered the path, the late SYN is all that the filter knows of it, and looks like a new client's. Only a filter that answers no SYN avoids that.
 - **Tests:** `test_end_of_standby` and `test_late_copy_of_a_sessions_syn_gets_no_syn_ack`, and `PassesTheRepeatsOfKnownSyns` for each transport.
+  `test_late_copy_of_an_older_sessions_syn_gets_no_syn_ack` is an expected failure.
   Two unit tests had sent the same SYN for a new connection, and now change its sequence number.
 
 `bench/run veth --seconds 1` and `bench/run tunnel`, three runs each, alternating with a031130 on an idle 32-vCPU EPYC guest. The figures are million SYN/s on one

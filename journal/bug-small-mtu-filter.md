@@ -14,3 +14,4 @@ and for a full ring, which is why the rule does not apply at 1,500 and above.
 negotiated before the insertion, so only a larger MTU or leaving the path helps.
 
 **Test.** `test_frames_above_a_small_mtu_are_reported` in tests/linux/test_xdp_interface.py.
+`test_ready_filter_returns_a_full_sized_frame` is an expected failure.

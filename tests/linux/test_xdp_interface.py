@@ -13,7 +13,7 @@ from scapy.layers.inet import TCP
 from harness.frames import accept_xdp_frames
 from support.foreign_programs import XDP_DROP, XDP_FLAGS, attach_xdp_program
 from support.frames import FILTER_INTERFACE, ROUTER_INTERFACE, FilterLink
-from support.known_issues import BrokenPromiseError, check_promise
+from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.processes import NodeLauncher, run_command, run_syntick
 from support.tunnel import make_syn
 from support.waiting import TIMEOUT_S, wait_until
@@ -216,6 +216,21 @@ def test_frames_above_a_small_mtu_are_reported(link, tmp_path):
     wait_until(lambda: "its MTU of 1450 is too small" in get_problems(node), "the drop to be reported")
     link.host.run_ip(f"link set {FILTER_INTERFACE} mtu 1500")
     wait_for_recovery(link, node)
+
+
+@pytest.mark.slow
+@parametrize_trigger("has_small_mtu", BrokenPromiseError, "the frame is dropped before the program")
+def test_ready_filter_returns_a_full_sized_frame(link, tmp_path, has_small_mtu):
+    run_syntick("keys", "init", "--keyring", tmp_path / "small-mss", "--mss", "1410")
+    link.host.run_ip(f"link set {FILTER_INTERFACE} mtu {1450 if has_small_mtu else 1500}")
+    node = link.start_filter(keyring=tmp_path / "small-mss")
+    assert link.exchange_packet(make_segment()) == make_segment() and node.is_ready()
+    with contextlib.suppress(OSError):  # a veth reports the drop to the sender
+        link.send_frame(link.make_frame(make_segment().ljust(1500, b"\0")))
+    link.send_frame(link.make_frame(make_segment()))  # of the same flow, so it returns last
+    frame = link.receive_frame()
+    assert frame is not None
+    check_promise(len(frame) > 1500, "the full-sized frame was lost")
 
 
 def test_added_queues_are_served(link):

@@ -92,6 +92,17 @@ def test_revoked_key_opens_no_connection(host, keyring_path, is_killed):
     check_promise(not is_request_served(link, segment), "a cookie of the revoked key was accepted")
 
 
+@parametrize_trigger("has_earlier_process", BrokenPromiseError, "a restart keeps the lease")
+def test_server_that_has_not_read_its_source_issues_no_cookie(host, keyring_path, has_earlier_process):
+    host.start_application()
+    if has_earlier_process:
+        host.start_server().stop(signal.SIGKILL)
+    keyring_path.unlink()
+    assert not host.start_server(wait_for_ready=False).is_ready()
+    wait_for_lease_renewal()
+    check_promise(not has_cookie(host.connect()), "the server issued a cookie")
+
+
 def run_install_keyring(namespace, source_path, text):
     with namespace.enter():
         return run_command(REPOSITORY_ROOT / "packaging/examples/routing/install-keyring", source_path,

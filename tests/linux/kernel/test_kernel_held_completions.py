@@ -19,7 +19,7 @@ from support.background import repeat_in_background
 from support.cookie_modes import beside_stock, force_cookies
 from support.kernel_host import (GATEWAY_IPV4, GATEWAY_IPV6, INTERFACE, SERVICES, Application, check_echo,
                                  receive_exactly)
-from support.known_issues import BrokenPromiseError, check_promise
+from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.linux_clients import FIRST_CLIENT_PORT, RESET_ON_CLOSE, close_silently
 from support.packet_relay import DROP
 from support.processes import run_syntick
@@ -214,6 +214,14 @@ def test_session_survives_a_stale_completion_before_an_outage(relayed_testbed, h
 @pytest.mark.parametrize("mode", ["filter"])
 def test_session_survives_a_stale_completion_with_a_later_timestamp(relayed_testbed):
     check_session_survives(relayed_testbed, has_outage=True, clock_skew_ms=1500)
+
+
+@pytest.mark.slow
+@parametrize_trigger("has_outage", BrokenPromiseError, "it looks like a new client's retransmission")
+@pytest.mark.parametrize("mode", ["filter"])
+def test_session_survives_two_segments_that_the_secret_can_forge(relayed_testbed, has_outage):
+    """They have a valid cookie, and later timestamps than the session's."""
+    check_session_survives(relayed_testbed, has_outage, b"request", clock_skew_ms=600_000)
 
 
 @pytest.mark.slow

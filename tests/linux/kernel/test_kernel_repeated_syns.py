@@ -11,7 +11,7 @@ import pytest
 from harness.admin import parse_endpoint
 from harness.clock import FakeClock
 from support.kernel_host import SERVICE_PORT, SERVICES, check_echo
-from support.known_issues import parametrize_trigger
+from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.packet_relay import DROP
 from support.processes import run_syntick
 from support.routed_host import CLIENT_ADDRESSES, FLOODED_BACKLOG, LIGHT_FLOOD_RATE
@@ -178,6 +178,44 @@ def test_late_copy_of_a_sessions_syn_gets_no_syn_ack(relayed_testbed, service):
         testbed.relay.deliver_segment(syn)
         check_echo(client)
     assert syn.is_syn and not any(segment.is_syn for segment in segments[earlier_count:])
+
+
+@pytest.mark.slow
+@parametrize_trigger("precedes_insertion", BrokenPromiseError, "the filter has not seen the handshake")
+@pytest.mark.parametrize("mode", ["auto"])
+def test_late_copy_of_an_older_sessions_syn_gets_no_syn_ack(relayed_testbed, precedes_insertion):
+    testbed, segments = relayed_testbed, []
+    testbed.relay.rule = lambda segment: segments.append(segment) or 0
+    testbed.start_application()
+    testbed.start_syntick()
+    testbed.start_filter()
+    if not precedes_insertion:
+        testbed.insert_filter()
+    with testbed.connect(SERVICES[0]) as client:
+        check_echo(client)
+        if precedes_insertion:
+            testbed.insert_filter()
+        syn, earlier_count = segments[0], len(segments)
+        assert syn.is_syn
+        testbed.relay.deliver_segment(syn)
+        check_echo(client)
+        check_echo(client)  # the first reply may overtake the SYN-ACK
+    check_promise(not any(segment.is_syn for segment in segments[earlier_count:]), "the copy got a SYN-ACK")
+
+
+@pytest.mark.slow
+@parametrize_trigger("had_filter", BrokenPromiseError, "cookies last until the end of the slot")
+@pytest.mark.parametrize("mode", ["auto"])
+def test_linux_answers_without_a_flood_or_a_filter(testbed, had_filter):
+    testbed.start_application()
+    testbed.start_syntick()
+    if had_filter:
+        testbed.start_filter()
+        testbed.insert_filter()
+        assert testbed.request_echo(SERVICES[0])
+        testbed.remove_filter()
+        time.sleep(FLOOD_HOLD_S)
+    check_promise(not testbed.request_echo(SERVICES[0]), "the server issued a cookie")
 
 
 @pytest.mark.slow
