@@ -94,13 +94,15 @@ void add_detach_command(CLI::App& server) {
 void add_update_lease_command(CLI::App& server) {
   const auto keyring_path = std::make_shared<std::string>();
   const auto fingerprints = std::make_shared<std::vector<std::string>>();
+  const auto may_be_late = std::make_shared<bool>();
   CLI::App& command = *server.add_subcommand("update-lease", "Apply a new keyring while the process is down");
   command.add_option("--keyring", *keyring_path, "The new keyring")->type_name("FILE")->required();
   command.add_option("--replaces", *fingerprints, "Keys of the keyring that it replaces")
       ->type_name("FINGERPRINT");
-  command.callback([keyring_path, fingerprints] {
+  command.add_flag("--if-behind", *may_be_late, "Only where the lease is at an earlier step of its rotation");
+  command.callback([keyring_path, fingerprints, may_be_late] {
     for (const std::string& name :
-         server::update_unattended_leases(read_keyring_file(*keyring_path), *fingerprints))
+         server::update_unattended_leases(read_keyring_file(*keyring_path), *fingerprints, *may_be_late))
       fmt::print("{}: updated the key lease\n", name);
   });
 }

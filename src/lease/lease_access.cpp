@@ -177,6 +177,21 @@ bool replace_leased_keys(const Keyring& keyring, ClockReading now, KeyLeases& le
   return std::atomic_ref(leases.version).compare_exchange_strong(version, version + 1);
 }
 
+bool is_rotation_behind(const LiveKeys& keys, const Keyring& keyring) {
+  const auto count_derived_keys = [&](const BaseKey& base_key, uint32_t key_count) -> uint32_t {
+    return std::ranges::count_if(std::span(keys.keys, key_count), [&](const SlotKey& key) {
+      return key.hash_key == derive_slot_key(base_key, key.slot);
+    });
+  };
+  if (keyring.get_phase() == RotationPhase::kStable) return false;
+  const uint32_t old_count = count_derived_keys(keyring.keys.front(), keys.count);
+  const uint32_t new_count = count_derived_keys(keyring.keys.back(), keys.count);
+  if (old_count == 0 || old_count + new_count != keys.count) return false;
+  if (keyring.get_phase() == RotationPhase::kStaged) return new_count == 0;
+  const bool is_old_key_issuing = count_derived_keys(keyring.keys.front(), 1) == 1;
+  return is_old_key_issuing || keyring.get_phase() == RotationPhase::kRetired;
+}
+
 void drop_ended_key(const KeyLeases& leases, int64_t boot_time_ms, KeyringState& state) {
   const KeyLease& lease = leases.leases[leases.version % 2];
   const KeySchedule& schedule = state.get_schedule();

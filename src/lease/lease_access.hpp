@@ -16,6 +16,10 @@ void write_lease(const KeyringState& state, ClockReading now, int64_t duration_m
 // Gives a lease that no process renews the keys of `keyring`, without extending it. False if it has ended.
 bool replace_leased_keys(const Keyring& keyring, ClockReading now, KeyLeases& leases);
 
+// Whether `keys` belong to an earlier step of the rotation that `keyring` is in, or to the same `activate` or
+// `retire`. If so, `keyring` restores no key that they have lost, and removes none of a later rotation.
+bool is_rotation_behind(const LiveKeys& keys, const Keyring& keyring);
+
 // Drops the retired key from `state` if an earlier process's lease has ended it, in case the clock has
 // stepped back since.
 void drop_ended_key(const KeyLeases& leases, int64_t boot_time_ms, KeyringState& state);

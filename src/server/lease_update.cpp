@@ -38,8 +38,8 @@ bool is_process_running(uint32_t interface_index, SharedState* state) {
 }
 
 // Takes no lock, which would fail a start. A starting process loads its programs before it writes a lease.
-bool update_lease(uint32_t interface_index, const Keyring& keyring,
-                  std::span<const std::string> fingerprints) {
+bool update_lease(uint32_t interface_index, const Keyring& keyring, std::span<const std::string> fingerprints,
+                  bool may_be_late) {
   const std::vector<FileDescriptor> programs = try_open_programs(interface_index);
   if (programs.empty()) return false;
   const std::shared_ptr<SharedState> state = map_program_state(programs[0].get());
@@ -47,6 +47,8 @@ bool update_lease(uint32_t interface_index, const Keyring& keyring,
   if (state == nullptr)
     throw std::runtime_error(
         "the attached programs are from another version, and keep their keys; start `syntick server`");
+  if (may_be_late && !is_rotation_behind(read_leased_keys(state->leases, get_boot_time_ms()), keyring))
+    return false;
   const KeyLease& lease = state->leases.leases[state->leases.version % 2];
   return std::ranges::count(fingerprints, format_fingerprint(Fingerprint{lease.issuer_fingerprint})) != 0 &&
          !is_process_running(interface_index, state.get()) &&
@@ -54,20 +56,21 @@ bool update_lease(uint32_t interface_index, const Keyring& keyring,
 }
 
 // Of the calling thread's network namespace. Appends the names of the updated interfaces to `names`.
-void update_interfaces(const Keyring& keyring, std::span<const std::string> fingerprints,
+void update_interfaces(const Keyring& keyring, std::span<const std::string> fingerprints, bool may_be_late,
                        std::vector<std::string>& names) {
   const std::unique_ptr<struct if_nameindex, void (*)(struct if_nameindex*)> interfaces(if_nameindex(),
                                                                                         if_freenameindex);
   check_system_call(interfaces ? 0 : -1, "cannot list the network interfaces");
   for (const auto* entry = interfaces.get(); entry->if_index != 0; ++entry) {
-    if (update_lease(entry->if_index, keyring, fingerprints)) names.emplace_back(entry->if_name);
+    if (update_lease(entry->if_index, keyring, fingerprints, may_be_late)) names.emplace_back(entry->if_name);
   }
 }
 
 }  // namespace
 
 std::vector<std::string> update_unattended_leases(const Keyring& keyring,
-                                                  std::vector<std::string> replaced_fingerprints) {
+                                                  std::vector<std::string> replaced_fingerprints,
+                                                  bool may_be_late) {
   for (const BaseKey& key : keyring.keys)
     replaced_fingerprints.push_back(format_fingerprint(derive_fingerprint(key)));
   std::vector<std::string> names;
@@ -76,7 +79,7 @@ std::vector<std::string> update_unattended_leases(const Keyring& keyring,
     try {
       if (peer != nullptr)
         check_system_call(setns(peer->get(), CLONE_NEWNET), "cannot enter a container's network namespace");
-      update_interfaces(keyring, replaced_fingerprints, names);
+      update_interfaces(keyring, replaced_fingerprints, may_be_late, names);
     } catch (const std::exception&) {
       error = std::current_exception();
     }

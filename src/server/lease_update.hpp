@@ -6,8 +6,10 @@
 namespace syntick::server {
 
 // Updates each such lease in this network namespace and its peers that issues with a key of `keyring` or of
-// `replaced_fingerprints`, so none of another fleet. Returns the interfaces' names.
+// `replaced_fingerprints`, so none of another fleet. If `may_be_late`, it updates only those that are behind
+// `keyring` in its rotation. Returns the interfaces' names.
 std::vector<std::string> update_unattended_leases(const Keyring& keyring,
-                                                  std::vector<std::string> replaced_fingerprints);
+                                                  std::vector<std::string> replaced_fingerprints,
+                                                  bool may_be_late);
 
 }  // namespace syntick::server

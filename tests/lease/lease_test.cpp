@@ -165,6 +165,27 @@ TEST(LeaseTest, ReplacedKeysNeitherExtendTheLeaseNorIssueWithUntestedParameters)
   EXPECT_EQ(node.leases->leases[0].issue_end_ms, node.now_ms);
 }
 
+TEST(LeaseTest, IsBehindOnlyTheLaterStepsOfItsRotation) {
+  std::vector<Keyring> keyrings{make_keyring()};
+  for (int step = 0; step < 8; ++step) {  // two rotations
+    keyrings.push_back(apply_next_step(
+        keyrings.back(), {.new_key = make_key(2 + step / 4), .rotation_time_ms = kSlotStartMs}));
+  }
+  keyrings.push_back(replace_all_keys(keyrings.back(), make_key(4)));
+  for (size_t leased = 0; leased < keyrings.size(); ++leased) {
+    LeasingNode node;
+    node.renew_lease(keyrings[leased], 0);
+    for (size_t delivered = 0; delivered < keyrings.size(); ++delivered) {
+      if (delivered == leased) continue;
+      const bool is_expected =
+          leased < delivered && leased / 4 == delivered / 4 && keyrings[delivered].keys.size() == 2;
+      EXPECT_EQ(is_rotation_behind(node.get_keys(), keyrings[delivered]), is_expected)
+          << "leased=" << leased << " delivered=" << delivered;
+      EXPECT_FALSE(is_rotation_behind(node.get_keys(kLeaseMs), keyrings[delivered]));
+    }
+  }
+}
+
 TEST(LeaseTest, EmergencyRotationRetainsNothing) {
   LeasingNode node;
   node.renew_lease(make_keyring(), 300'000);

@@ -213,6 +213,21 @@ def test_install_keyring_rotates_a_dead_server_after_a_key_mismatch_repair(host,
                   is_accepted=False)
 
 
+def test_install_keyring_repeats_the_steps_of_a_rotation_after_a_reset(host, keyring_path):
+    sender, old_key, texts = CompletionSender(host), read_key(keyring_path), [keyring_path.read_text()]
+    retire = ["retire", "--rotation-time-ms", get_unix_time_ms(-2 * old_key.validity_s)]
+    for arguments in (["stage"], ["activate"], retire, ["purge"]):
+        deliver_step(host, keyring_path, *arguments)
+        texts.append(keyring_path.read_text())
+    keyring_path.unlink()
+    run_install_keyring(host.server, keyring_path, texts[0])
+    host.start_server().stop(signal.SIGKILL)
+    logs = [run_install_keyring(host.server, keyring_path, text) for text in texts[1:4]]
+    check_verdict(sender, sender.make_completions(old_key, get_unix_time_ms()), keyring_path,
+                  is_accepted=False)
+    assert all("updated the key lease" in log for log in logs)
+
+
 def test_install_keyring_revokes_the_key_of_a_dead_server_in_a_container(host, keyring_path, tmp_path):
     sender, old_key = CompletionSender(host), read_key(keyring_path)
     host.start_server().stop(signal.SIGKILL)
