@@ -161,12 +161,15 @@ def test_install_keyring_revokes_a_key_after_a_key_mismatch_repair(host, keyring
     check_verdict(sender, sender.make_completions(old_key, get_unix_time_ms()), new_path, is_accepted=False)
 
 
-@parametrize_trigger("has_later_key", BrokenPromiseError, "the emergency keyring looks like a late delivery")
-def test_install_keyring_updates_a_dead_server_during_a_repair(host, keyring_path, has_later_key):
+@pytest.mark.parametrize("steps", [
+    "stage", "stage,activate,retire", "rotate --emergency",
+    pytest.param("stage,rotate --emergency", marks=pytest.mark.xfail(
+        strict=True, raises=BrokenPromiseError, reason="the emergency keyring looks like a late delivery"))])
+def test_install_keyring_updates_a_dead_server_during_a_repair(host, keyring_path, steps):
     CompletionSender(host)  # its listener makes the server ready
     old_text = keyring_path.read_text()
-    for step in ("stage", "activate", "retire") if has_later_key else ("stage",):
-        deliver_step(host, keyring_path, step)
+    for step in steps.split(","):
+        deliver_step(host, keyring_path, *step.split())
     host.start_server().stop(signal.SIGKILL)
     keyring_path.unlink()
     run_install_keyring(host.server, keyring_path, old_text)
@@ -184,6 +187,24 @@ def test_late_deliveries_do_not_restore_a_revoked_key_of_a_dead_server(host, key
     for text in (old_text, staged_text, staged_text):
         run_install_keyring(host.server, keyring_path, text)
     check_verdict(sender, sender.make_completions(old_key, get_unix_time_ms()), new_path, is_accepted=False)
+
+
+@pytest.mark.parametrize("is_missed", [False, True])
+def test_late_deliveries_do_not_restore_a_revoked_key_after_a_repair(host, keyring_path, is_missed):
+    sender, old_text = CompletionSender(host), keyring_path.read_text()
+    host.start_server().stop(signal.SIGKILL)
+    revoked_path = create_next_keyring(keyring_path)
+    revoked_key, revoked_text = read_key(revoked_path), revoked_path.read_text()
+    run_syntick("keys", "rotate", "--emergency", "--no-inventory", "--keyring", revoked_path)
+    deliver_step(host, keyring_path, "stage")
+    keyring_path.unlink()
+    for text in (old_text, *(() if is_missed else (revoked_text,)), revoked_path.read_text()):
+        run_install_keyring(host.server, keyring_path, text)
+    new_path = keyring_path.rename(keyring_path.with_suffix(".emergency"))
+    for text in (old_text, revoked_text):
+        run_install_keyring(host.server, keyring_path, text)
+    check_verdict(sender, sender.make_completions(revoked_key, get_unix_time_ms()), new_path,
+                  is_accepted=False)
 
 
 def test_late_deliveries_do_not_restore_a_retired_key_of_a_dead_server(host, keyring_path):
