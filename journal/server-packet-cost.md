@@ -99,4 +99,20 @@ because the generator was the limit, so each cell has the other two. Stock Linux
 | The same with `--xdp` | 3.39, 1.45 | 3.29, 1.46 |
 
 The same command for 0003599, which adds the set of late keys' resets and the checks at closed ports, gave no figure: all three runs of it and of a031130
-were cut off by a limit of 240 s that I had set too low. Those fixes' costs are unmeasured.
+were cut off by a limit of 240 s that I had set too low.
+
+So c5804c8, with the same packet paths, was measured with `--figure` for only these rows, which takes 90 s a run. The second run of a031130 was invalid,
+because the generator was the limit. The cells list every valid run.
+
+| Ratio | a031130 | c5804c8 |
+|---|---|---|
+| Connections/s | 1.00, 1.03 | 0.96, 0.89, 0.98 |
+| CPU per packet of an upload | 1.02, 1.14 | 1.11, 1.00, 1.01 |
+| With NAT: CPU per cookie connection | 1.19, 1.25 | 1.26, 1.21, 1.20 |
+| SYN/s on one core | 1.99, 2.50 | 1.97, 1.65, 1.98 |
+| The same with `--xdp` | 9.45, 9.95 | 9.28, 9.93, 4.61 |
+| Forged ACK/s | 2.14, 2.03 | 1.80, 1.92, 1.47 |
+| The same with `--xdp` | 2.85, 3.15 | 3.47, 3.90, 3.85 |
+
+Every run with the fixes is slower than every run without them in connections/s (by about 5%) and, without `--xdp`, in SYN/s and forged ACK/s (by about 13%).
+The one 4.61 is unexplained.
