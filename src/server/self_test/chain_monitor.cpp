@@ -101,6 +101,24 @@ void add_expression(const nlattr* expression, const nlattr* next_expression, Div
                              (name == "target" && get_text(NFTA_TARGET_NAME) == "DNAT");
 }
 
+// Conntrack is on in a family while it has such an expression. A NAT chain alone does not turn it on.
+void add_conntrack_use(uint8_t family, const nlattr* expression, RuleFeatures& features) {
+  // The last two lines have iptables' matches and targets.
+  static const std::set<std::string_view> kNames = {
+      "ct",        "nat",   "masq",       "redir",     "connlimit", "synproxy", "flow_offload",  //
+      "conntrack", "state", "connmark",   "connbytes", "connlabel", "helper",   "cluster",       //
+      "DNAT",      "SNAT",  "MASQUERADE", "REDIRECT",  "NETMAP",    "CONNMARK", "CONNSECMARK",  "SYNPROXY"};
+  NetlinkAttributes attributes = parse_nested_attributes(expression);
+  NetlinkAttributes data = parse_nested_attributes(attributes[NFTA_EXPR_DATA]);
+  std::string_view name = mnl_attr_get_str(attributes[NFTA_EXPR_NAME]);
+  if (name == "nat") family = ntohl(mnl_attr_get_u32(data[NFTA_NAT_FAMILY]));  // as in `dnat ip to`
+  if (name == "match") name = mnl_attr_get_str(data[NFTA_MATCH_NAME]);
+  if (name == "target") name = mnl_attr_get_str(data[NFTA_TARGET_NAME]);
+  if (!kNames.contains(name)) return;
+  features.uses_conntrack[true] |= family != NFPROTO_IPV6;
+  features.uses_conntrack[false] |= family != NFPROTO_IPV4;
+}
+
 void add_rule(const nlmsghdr& reply, bool has_ingress, RuleFeatures& features,
               std::vector<Diversion>& rules) {
   NetlinkAttributes attributes = parse_attributes(reply, sizeof(nfgenmsg));
@@ -110,6 +128,7 @@ void add_rule(const nlmsghdr& reply, bool has_ingress, RuleFeatures& features,
     return;
   }
   const std::vector<const nlattr*> expressions = list_nested_attributes(attributes[NFTA_RULE_EXPRESSIONS]);
+  for (const nlattr* expression : expressions) add_conntrack_use(family, expression, features);
   Diversion& rule = rules.emplace_back(parse_diversion(family, expressions));
   rule.chain = {family, mnl_attr_get_str(attributes[NFTA_RULE_TABLE]),
                 mnl_attr_get_str(attributes[NFTA_RULE_CHAIN])};
@@ -263,6 +282,18 @@ bool has_legacy_table(std::string_view table, bool is_ipv4, bool has_hook) {
   return std::count(std::istream_iterator<std::string>(names), {}, table) != 0;
 }
 
+// False only if no rule of iptables-legacy keeps conntrack on. Built-in extensions have no use counts.
+bool may_use_legacy_conntrack(bool is_ipv4) {
+  constexpr std::string_view kTables[] = {"nat", "filter", "mangle", "raw"};
+  constexpr const char* kModules[] = {"xt_conntrack",   "xt_state",      "xt_connmark",  "xt_connbytes",
+                                      "xt_connlabel",   "xt_connlimit",  "xt_helper",    "xt_cluster",
+                                      "xt_nat",         "xt_MASQUERADE", "xt_REDIRECT",  "xt_NETMAP",
+                                      "xt_CONNSECMARK", "xt_CT",         "ipt_SYNPROXY", "ip6t_SYNPROXY"};
+  return std::ranges::any_of(kTables, [&](auto table) { return has_legacy_table(table, is_ipv4, true); }) &&
+         (!std::ifstream("/sys/module/x_tables/refcnt") ||
+          std::ranges::any_of(kModules, [](const char* name) { return is_extension_used(name); }));
+}
+
 }  // namespace
 
 ChainMonitor::ChainMonitor() : notifications_(NETLINK_NETFILTER, 1U << (NFNLGRP_NFTABLES - 1)) {}
@@ -328,6 +359,8 @@ RuleFeatures ChainMonitor::read_rule_features() {
   }
   RuleFeatures features = *nftables_features_;
   features.sets_connection_mark |= is_extension_used("xt_connmark");
+  for (const bool is_ipv4 : {true, false})
+    features.may_use_legacy_conntrack[is_ipv4] = may_use_legacy_conntrack(is_ipv4);
   features.matches_socket |= is_extension_used("xt_socket");
   features.matches_bridge_port |=
       is_extension_used("xt_physdev") &&

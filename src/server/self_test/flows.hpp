@@ -28,7 +28,8 @@ SYNTICK_INLINE int get_input_priority(uint16_t source_port) {
 
 // See RuleFeatures and Chains.
 enum RuleKind : uint8_t { kSocketRule = 1, kZoneRule = 2, kDivertRule = 4, kIngressRule = 8, kPortRule = 16 };
-enum TableHook : uint8_t { kNatTableHook = 1, kMangleTableHook = 2 };
+// The program sets kUnreadNatHook with kNatTableHook, which implies conntrack, and the process clears it.
+enum TableHook : uint8_t { kNatTableHook = 1, kMangleTableHook = 2, kUnreadNatHook = 4 };
 
 // Its size is fixed, because a process reads the Settings of the previous release's program.
 struct SelfTestSettings {

@@ -31,6 +31,8 @@ constexpr uint32_t kMaxLostAttemptCount = 3;
 // PREROUTING rules may count the SYN that shows a translation, so it is sent only after a change, or rarely.
 constexpr int64_t kMinTranslationAgeMs = 1500;
 constexpr int64_t kMaxTranslationAgeMs = 30'000;
+// Linux frees a deleted rule in the background, and conntrack's hooks with it.
+constexpr int64_t kConntrackReleaseTimeMs = 2000;
 // NAT may publish a range's port that has no listener. Of a long range, only the first ones are tested,
 // and those that a rule names.
 constexpr size_t kMaxUnusedPortCount = 64;
@@ -122,17 +124,34 @@ void SelfTest::read_ruleset() {
                       &chains_.generation, BPF_ANY);
 }
 
-// A firewall's reload may delete the table. Without NAT, it would only keep conntrack on. Returns whether the
-// ruleset has changed.
+// A firewall's reload may delete the table. Its rules turn conntrack on, so it exists only beside NAT and
+// another user of conntrack. One that cannot be listed shows by conntrack's hook, but only while the table is
+// absent. Returns whether the ruleset has changed.
 bool SelfTest::update_opening_table() {
-  if (programs_.get_self_test_settings().ignores_clients) return false;
+  SelfTestSettings& settings = programs_.get_self_test_settings();
+  if (settings.ignores_clients) return false;
   bool has_changed = false;
   for (const bool is_ipv4 : {true, false}) {
-    const bool is_needed =
-        chains_.has_nat[is_ipv4] && std::atomic_ref(programs_.get_state().is_detached).load() == 0;
-    const bool was_needed = std::exchange(needs_opening_table_[is_ipv4], is_needed);
-    if (is_needed != rule_features_.has_opening_table[is_ipv4])
-      has_changed |= is_needed ? add_opening_table(is_ipv4) : was_needed && delete_opening_table(is_ipv4);
+    OpeningTableState& state = opening_tables_[is_ipv4];
+    const bool has_table = rule_features_.has_opening_table[is_ipv4];
+    const bool has_rule = rule_features_.uses_conntrack[is_ipv4];
+    const bool has_legacy_rule = rule_features_.may_use_legacy_conntrack[is_ipv4];
+    const bool has_lost_user = !has_rule && (state.had_rule || (state.had_legacy_rule && !has_legacy_rule));
+    const uint8_t hooks =
+        std::atomic_ref(settings.table_hooks[is_ipv4]).fetch_and(UINT8_MAX ^ kUnreadNatHook);
+    const bool has_unlisted_user =
+        !has_lost_user && (has_table || (state.trusts_hooks && (hooks & kUnreadNatHook) != 0));
+    const bool is_needed = chains_.has_nat[is_ipv4] && (has_rule || has_unlisted_user) &&
+                           std::atomic_ref(programs_.get_state().is_detached).load() == 0;
+    if (is_needed && !has_table) has_changed |= add_opening_table(is_ipv4);
+    if (!is_needed && has_table && (state.is_needed || has_lost_user))
+      has_changed |= delete_opening_table(is_ipv4);
+
+    const int64_t now_ms = get_boot_time_ms();
+    const bool has_known_user = has_table || has_rule;
+    const int64_t release_end_ms =
+        has_known_user || state.had_known_user ? now_ms + kConntrackReleaseTimeMs : state.release_end_ms;
+    state = {is_needed, has_rule, has_legacy_rule, has_known_user, now_ms >= release_end_ms, release_end_ms};
   }
   return has_changed;
 }

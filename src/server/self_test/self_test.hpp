@@ -63,6 +63,15 @@ class SelfTest {
     PortState listening_port{};                   // that of the ServiceReport
     std::map<uint16_t, PortState> other_ports{};  // of a range, which PREROUTING may treat differently
   };
+  // One family at the last update_opening_table().
+  struct OpeningTableState {
+    bool is_needed = false;
+    bool had_rule = false;
+    bool had_legacy_rule = true;  // as it may have before this process
+    bool had_known_user = false;  // of conntrack: the table, or a rule of nftables
+    bool trusts_hooks = false;    // which no known user of conntrack explains
+    int64_t release_end_ms = 0;
+  };
   // One service in one round.
   struct Target {
     Endpoint endpoint;
@@ -98,8 +107,8 @@ class SelfTest {
   ChainMonitor chain_monitor_;
   Chains chains_;
   RuleFeatures rule_features_;
-  std::array<bool, 2> needs_opening_table_{};  // by is_ipv4
-  std::map<uint32_t, Endpoint> redirects_;     // a copy of the BPF map
+  std::array<OpeningTableState, 2> opening_tables_{};  // by is_ipv4
+  std::map<uint32_t, Endpoint> redirects_;             // a copy of the BPF map
   std::array<ServiceState, kMaxServices> states_{};
 };
 

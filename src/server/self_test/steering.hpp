@@ -46,7 +46,8 @@ SYNTICK_BPF_FUNCTION int report_hooks(__sk_buff* packet) {
   const nf_hook_entries* prerouting = get_ip_hooks<kPrerouting>(packet);
   const bool has_mangle_hook = prerouting != nullptr && has_hook_with_priority(prerouting, kManglePriority);
   configuration->self_test.table_hooks[is_ipv4] =
-      ((find_hooks(packet) & kNatHook) != 0 ? kNatTableHook : 0) | (has_mangle_hook ? kMangleTableHook : 0);
+      ((find_hooks(packet) & kNatHook) != 0 ? kNatTableHook | kUnreadNatHook : 0) |
+      (has_mangle_hook ? kMangleTableHook : 0);
   return 0;
 }
 
