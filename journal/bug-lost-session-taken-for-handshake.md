@@ -10,3 +10,6 @@ A model tester of the server found it: 20 of 20 clients without timestamps had n
 had lost its first segment twice before a later one overtook it.
 
 **Test.** `LostConnectionThatHasReceivedNoDataIsResetOnceItHasBackedOff`.
+
+**Still open.** A new client that retransmits its whole window is reset if only its later segments arrive for that long.
+`test_client_that_retransmits_its_whole_window_is_not_reset` in tests/linux/kernel/test_kernel_admission.py is an expected failure.

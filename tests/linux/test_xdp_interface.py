@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import pathlib
+import platform
 import signal
 import subprocess
 import time
@@ -15,6 +16,7 @@ from support.foreign_programs import XDP_DROP, XDP_FLAGS, attach_xdp_program
 from support.frames import FILTER_INTERFACE, ROUTER_INTERFACE, FilterLink
 from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.processes import NodeLauncher, run_command, run_syntick
+from support.threads import pause_thread
 from support.tunnel import make_syn
 from support.waiting import TIMEOUT_S, wait_until
 
@@ -24,6 +26,7 @@ SERVICE = NodeLauncher.SERVICES[0]
 LOSS_REPORT_TIMEOUT_S = 2
 TOO_MANY_TAGS = bytes.fromhex("81000007") * 3
 CAP_SYS_ADMIN = 21
+PPOLL_NUMBER = {"x86_64": "271", "aarch64": "73"}[platform.machine()]
 LACP_DISTRIBUTING = "ad_partner_oper_port_state 63"
 TCP_FLAGS_OFFSET, SYN_ACK_FLAGS = 33, 0x12
 
@@ -150,6 +153,22 @@ def test_frames_that_reach_the_hosts_kernel_are_reported(link, destination, tags
     frame = destination + link.make_frame(make_segment(), tags)[len(destination):]
     assert "went to this host's kernel" in wait_for_loss_report(link, node, frame)
     wait_for_recovery(link, node)
+
+
+@parametrize_trigger("is_blocked", BrokenPromiseError, "the sampling thread waits for the RTNL lock")
+def test_loss_is_reported_while_another_process_holds_the_rtnl_lock(link, is_blocked):
+    """A paused thread stands in for the lock, which is global."""
+    def pause_in_ppoll(stack):
+        """Elsewhere, the thread may hold the mutex that /status needs."""
+        stack.close()
+        thread_id = stack.enter_context(pause_thread(node.process.pid, "link-monitor"))
+        return pathlib.Path(f"/proc/{thread_id}/syscall").read_text().split()[0] == PPOLL_NUMBER
+
+    node = link.start_filter()
+    with contextlib.ExitStack() as stack:
+        if is_blocked:
+            wait_until(lambda: pause_in_ppoll(stack))
+        wait_for_loss_report(link, node, link.make_frame(make_segment(), TOO_MANY_TAGS))
 
 
 def test_frames_that_a_switch_floods_for_another_filter_are_no_loss(link):

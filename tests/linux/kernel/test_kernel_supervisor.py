@@ -1,8 +1,6 @@
 """The process starts, and follows its host, without disturbing that host or waiting for it."""
 
 import contextlib
-import ctypes
-import os
 import pathlib
 import re
 
@@ -12,28 +10,10 @@ from support.foreign_programs import TCX_NEXT, attach_marking_program, list_tcx_
 from support.host_features import OBSTACLES, SKIP_STATIC_CHECKS, open_packet_sockets, publish_container_port
 from support.kernel_host import INTERFACE
 from support.linux_clients import ClientStream
+from support.threads import pause_thread
 from support.waiting import wait_until
 
 pytestmark = [pytest.mark.root, pytest.mark.parametrize("mode", ["always"])]
-
-PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
-WAIT_FOR_THREADS = 0x4000_0000  # __WALL
-
-
-@contextlib.contextmanager
-def pause_thread(process_id, name):
-    def call_ptrace(request):
-        assert ctypes.CDLL(None).ptrace(request, thread_id, None, None) == 0
-
-    [thread_id] = [int(path.parent.name) for path in pathlib.Path(f"/proc/{process_id}/task").glob("*/comm")
-                   if path.read_text() == f"{name}\n"]
-    call_ptrace(PTRACE_SEIZE)
-    call_ptrace(PTRACE_INTERRUPT)
-    os.waitpid(thread_id, WAIT_FOR_THREADS)
-    try:
-        yield
-    finally:
-        call_ptrace(PTRACE_DETACH)
 
 
 def test_no_map_is_large_enough_to_stall_a_cpu(testbed):
