@@ -18,6 +18,15 @@ struct net___bridges {
     nf_hook_entries* hooks_bridge[5];  // depends on the kernel's configuration
   } nf;
 };
+struct skb_ext {
+  uint8_t offset[1];  // of each extension, in units of 8 bytes; br_netfilter's is the first
+};
+struct sk_buff___bridges {
+  skb_ext* extensions;
+};
+struct nf_bridge_info {
+  int physinif;
+};
 struct net_bridge_vlan_group {
   uint16_t pvid;
 };
@@ -26,6 +35,7 @@ struct net_bridge {
   } port_list;
   hlist_head fdb_list;
   unsigned long ageing_time;
+  unsigned long options;
   net_bridge_vlan_group* vlgrp;  // depends on the kernel's configuration
   uint16_t vlan_proto;           // the same
 };
@@ -82,9 +92,23 @@ SYNTICK_BPF_FUNCTION int has_bridge_rules(__sk_buff* packet) {
   return copy_from_kernel(*reinterpret_cast<const uint32_t*>(kind)) == kBridgeKindPrefix;
 }
 
+// Returns the index of the port on which `packet` has arrived, or 0 unless br_netfilter has noted it.
+SYNTICK_BPF_FUNCTION uint32_t read_arrival_port(__sk_buff* packet) {
+  const nf_bridge_info* information = nullptr;
+  if (!__builtin_preserve_field_info(information->physinif, /* BPF_CORE_FIELD_EXISTS */ 2) ||
+      !has_passed_bridge_netfilter(packet))
+    return 0;
+  const auto* buffer = static_cast<sk_buff___bridges*>(bpf_cast_to_kern_ctx(packet));
+  const skb_ext* extensions = copy_from_kernel(SYNTICK_READ_KERNEL(buffer->extensions));
+  const uint64_t offset = copy_from_kernel(SYNTICK_READ_KERNEL(extensions->offset[0]));
+  information = reinterpret_cast<const nf_bridge_info*>(reinterpret_cast<uint64_t>(extensions) + 8 * offset);
+  return copy_from_kernel(SYNTICK_READ_KERNEL(information->physinif));
+}
+
 // Added to a port's index.
 inline constexpr uint32_t kIngressChainFlag = 1U << 31;
 inline constexpr uint32_t kNonLearningPortFlag = 1U << 30;  // the packet may have come through another one
+inline constexpr uint32_t kPortIndexMask = kNonLearningPortFlag - 1;
 
 SYNTICK_INLINE uint32_t get_port_index(const net_bridge_port* port) {
   const net_device___bridges* device = copy_from_kernel(SYNTICK_READ_KERNEL(port->dev));
@@ -135,10 +159,10 @@ SYNTICK_BPF_FUNCTION uint32_t search_bridge_block(__sk_buff* packet, uint64_t br
 }
 
 // For a `node` of a bridge's port list. Returns the port's index if it forwards and has no flag of
-// `learning_mask`, or 0, as also for `skipped_index`. Inlined, it would be verified for each of the 1,024
-// ports.
+// `learning_mask`, or 0, as also for `skipped_index`, and for any other than a nonzero `required_index`.
+// Inlined, it would be verified for each of the 1,024 ports.
 SYNTICK_BPF_FUNCTION uint32_t match_non_learning_port(uint64_t node, uint64_t learning_mask,
-                                                      uint32_t skipped_index) {
+                                                      uint32_t skipped_index, uint32_t required_index) {
   constexpr uint8_t kForwardingState = 3;
   const net_bridge_port* port = nullptr;
   if (!__builtin_preserve_field_info(port->list, /* BPF_CORE_FIELD_EXISTS */ 2)) return 0;
@@ -147,12 +171,13 @@ SYNTICK_BPF_FUNCTION uint32_t match_non_learning_port(uint64_t node, uint64_t le
   const bool is_match = (copy_from_kernel(SYNTICK_READ_KERNEL(port->flags)) & learning_mask) == 0 &&
                         copy_from_kernel(SYNTICK_READ_KERNEL(port->state)) == kForwardingState;
   const uint32_t port_index = is_match ? get_port_index(port) : 0;
+  if (required_index != 0 && (port_index & kPortIndexMask) != required_index) return 0;
   return port_index == skipped_index ? 0 : port_index;
 }
 
-// Returns the index of the bridge's oldest forwarding port that learns no addresses, except `skipped_index`,
-// or 0.
-SYNTICK_BPF_FUNCTION uint32_t find_non_learning_port(uint64_t bridge_address, uint32_t skipped_index) {
+// Returns the index of the bridge's oldest port that match_non_learning_port() accepts, or 0.
+SYNTICK_BPF_FUNCTION uint32_t find_non_learning_port(uint64_t bridge_address, uint32_t skipped_index,
+                                                     uint32_t required_index) {
   constexpr uint32_t kMaxPortCount = 1024;
   constexpr uint64_t kLearningFlag = 1 << 5;
   const auto* bridge = reinterpret_cast<const net_bridge*>(bridge_address);
@@ -166,15 +191,17 @@ SYNTICK_BPF_FUNCTION uint32_t find_non_learning_port(uint64_t bridge_address, ui
   for (uint32_t count = 0; count < kMaxPortCount; ++count) {
     node = copy_from_kernel(reinterpret_cast<const uint64_t*>(node)[1]);  // `prev`
     if (node == head) break;
-    if (const uint32_t port_index = match_non_learning_port(node, learning_mask, skipped_index))
+    if (const uint32_t port_index =
+            match_non_learning_port(node, learning_mask, skipped_index, required_index))
       return port_index;
   }
   return 0;
 }
 
 // For a packet on a bridge. Prepares it for the port on which the bridge has learned its source, or else for
-// one that learns none. Returns that port's index, or 0.
-SYNTICK_BPF_FUNCTION uint32_t find_bridge_port(__sk_buff* packet) {
+// one that learns none, preferably `arrival_index`. Returns that port's index, or 0.
+SYNTICK_BPF_FUNCTION uint32_t find_bridge_port(__sk_buff* packet, uint32_t arrival_index) {
+  constexpr uint64_t kVlanFilteringOption = 1;
   uint64_t source = 0;
   call_helper<BPF_FUNC_skb_load_bytes>(packet, kMacAddressSize, &source, kMacAddressSize);
   // A device's private data follows it.
@@ -189,9 +216,15 @@ SYNTICK_BPF_FUNCTION uint32_t find_bridge_port(__sk_buff* packet) {
     if (const uint32_t port_index = search_bridge_block(packet, bridge_address, &node, source))
       return port_index;
   }
-  const uint32_t port_index = find_non_learning_port(bridge_address, 0);
-  return find_non_learning_port(bridge_address, port_index) == 0 ? port_index
-                                                                 : port_index | kNonLearningPortFlag;
+  // With VLAN filtering, that port may need a tag, which only an address's entry tells.
+  if (arrival_index != 0 &&
+      (copy_from_kernel(SYNTICK_READ_KERNEL(bridge->options)) & kVlanFilteringOption) == 0) {
+    if (const uint32_t port_index = find_non_learning_port(bridge_address, 0, arrival_index))
+      return port_index;
+  }
+  const uint32_t port_index = find_non_learning_port(bridge_address, 0, 0);
+  return find_non_learning_port(bridge_address, port_index, 0) == 0 ? port_index
+                                                                    : port_index | kNonLearningPortFlag;
 }
 
 // True if a rule of the IP layer may ask for the port, which only a packet that has come through it can tell.
@@ -204,12 +237,12 @@ inline constexpr uint32_t kPortWithoutRules = UINT32_MAX;
 
 // As find_bridge_port(), but returns kPortWithoutRules if the way through the port leads past no rule. Its
 // traffic shaper would only delay a SYN.
-SYNTICK_BPF_FUNCTION uint32_t select_bridge_port(__sk_buff* packet) {
-  const uint32_t port_index = find_bridge_port(packet);
+SYNTICK_BPF_FUNCTION uint32_t select_bridge_port(__sk_buff* packet, uint32_t arrival_index) {
+  const uint32_t port_index = find_bridge_port(packet, arrival_index);
   // `physdev` would apply another port's bans to a client whose port is a guess.
   if (port_index == 0 || (port_index & kIngressChainFlag) != 0 ||
       ((port_index & kNonLearningPortFlag) == 0 && has_port_rule()) || has_bridge_family_rules(packet))
-    return port_index & ~(kIngressChainFlag | kNonLearningPortFlag);
+    return port_index & kPortIndexMask;
   if (packet->vlan_present) call_helper<BPF_FUNC_skb_vlan_pop>(packet);
   return kPortWithoutRules;
 }

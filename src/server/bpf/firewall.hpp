@@ -39,6 +39,33 @@ SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, BridgedSyns, 1> bridged_syns{}
 // The clients' own SYNs that have passed a bridge's rules, as SynVerdict::kAccepted.
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, SynVerdictTable, 1> passed_syns{};
 
+// The bridge ports of recent completions, which the backlog and the process do not keep. Indexed like the
+// SynVerdictTable. An entry has the upper half of the handshake's hash, and the port's index.
+struct ArrivalPorts {
+  uint64_t entries[1 << 16];
+};
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, ArrivalPorts, 1> arrival_ports{};
+
+// For a segment from the wire that may be a completion.
+SYNTICK_BPF_FUNCTION int record_arrival_port(__sk_buff* packet) {
+  const uint32_t port_index = read_arrival_port(packet);
+  if (port_index == 0 || !has_bridge_rules(packet)) return 0;
+  const Scratch* scratch = find_value(scratch_map, 0);
+  ArrivalPorts* ports = find_value(arrival_ports, 0);
+  if (scratch == nullptr || ports == nullptr) return 0;
+  const uint64_t hash = hash_handshake(bpf::get_words(scratch->segment.flow), scratch->segment.sequence);
+  ports->entries[make_opaque(hash) & UINT16_MAX] = hash >> 32 << 32 | port_index;
+  return 0;
+}
+
+// Returns the recorded port's index for the handshake with `hash`, or 0.
+SYNTICK_BPF_FUNCTION uint32_t find_arrival_port(uint64_t hash) {
+  const ArrivalPorts* ports = find_value(arrival_ports, 0);
+  if (ports == nullptr) return 0;
+  const uint64_t entry = ports->entries[make_opaque(hash) & UINT16_MAX];
+  return (entry ^ hash) >> 32 == 0 ? static_cast<uint32_t>(entry) : 0;
+}
+
 SYNTICK_BPF_FUNCTION int has_input_observer(__sk_buff* packet) { return detect_input_observer(packet); }
 
 // True unless the process has read the nftables ruleset, or is about to.
@@ -127,7 +154,7 @@ SYNTICK_BPF_FUNCTION int take_passed_syn() {
 }
 
 // Queues the completion again, and turns the original into its SYN. Returns the verdict.
-SYNTICK_BPF_FUNCTION int submit_syn(__sk_buff* packet, uint32_t hash) {
+SYNTICK_BPF_FUNCTION int submit_syn(__sk_buff* packet, uint64_t hash) {
   const Context context;
   if (!context) return kDrop;
   const bool is_bridged = !context.scratch->is_self_test && has_bridge_rules(packet) && !take_passed_syn();
@@ -136,12 +163,13 @@ SYNTICK_BPF_FUNCTION int submit_syn(__sk_buff* packet, uint32_t hash) {
   context.count_packet(Steering::kSynSubmitted);
   if (!substitute_syn(packet, *context.scratch)) return kDrop;
   const uint32_t target = select_syn_target(packet);
-  const uint32_t port_index = is_bridged ? select_bridge_port(packet) : kPortWithoutRules;
+  const uint32_t port_index =
+      is_bridged ? select_bridge_port(packet, find_arrival_port(hash)) : kPortWithoutRules;
   if (port_index == kPortWithoutRules) return deliver_syn(packet, target, hash);
   BridgedSyns* syns = find_value(bridged_syns, 0);
   if (port_index == 0 || syns == nullptr) return kDrop;
   set_syn_in_flight(true);
-  syns->targets[make_opaque<uint64_t>(hash) & UINT16_MAX] = target;
+  syns->targets[make_opaque(hash) & UINT16_MAX] = target;
   return call_helper<BPF_FUNC_redirect, int>(port_index, uint64_t{BPF_F_INGRESS});
 }
 

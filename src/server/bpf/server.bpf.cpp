@@ -50,6 +50,7 @@ SYNTICK_INLINE int steer_segment(__sk_buff* packet, const Context& context, bpf_
     return steer_without_listener(packet, context);
   if (scratch.stage == Stage::kTupleFreed && tuple.state != TupleState::kUnused) report_stale_socket(packet);
   if (is_first_admission(scratch.stage)) context.count_packet(Outcome::kSegment);
+  record_arrival_port(packet);
   return admit_segment(packet, context, socket, tuple);
 }
 

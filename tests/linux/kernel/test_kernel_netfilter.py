@@ -1014,13 +1014,12 @@ def test_ban_of_another_port_of_a_hub_hangs_no_cookie_client(testbed):
 
 
 PORT_LOSS = pytest.mark.xfail(strict=True, raises=BrokenPromiseError,
-                              reason="the reconstructed SYN or the completion has no bridge port")
+                              reason="the completion has no bridge port")
 
 
 @pytest.mark.parametrize("mode", ["always"])
 @pytest.mark.parametrize("layout, is_stateful", [
-    ("learning", True), ("no_learning", True),
-    pytest.param("hub", True, marks=PORT_LOSS), pytest.param("learning", False, marks=PORT_LOSS)])
+    ("learning", True), ("no_learning", True), ("hub", True), pytest.param("learning", False, marks=PORT_LOSS)])
 def test_allow_list_by_bridge_port_serves_cookie_clients(testbed, layout, is_stateful):
     move_server_to_bridge(testbed)
     add_older_bridge_port(testbed, is_hub=layout == "hub")
@@ -1032,7 +1031,7 @@ def test_allow_list_by_bridge_port_serves_cookie_clients(testbed, layout, is_sta
         testbed.server.run_command("iptables-nft", "-A", "INPUT", *rule.split())
     testbed.start_application("greeting")
     testbed.start_syntick()
-    timeout_s = TIMEOUT_S if is_stateful and layout != "hub" else 2  # an expected failure need not wait
+    timeout_s = TIMEOUT_S if is_stateful else 2  # an expected failure need not wait
     try:
         assert receive_exactly(testbed.connect(SERVICES[0], timeout_s=timeout_s), len(GREETING)) == GREETING
     except TimeoutError as error:
@@ -1040,9 +1039,11 @@ def test_allow_list_by_bridge_port_serves_cookie_clients(testbed, layout, is_sta
 
 
 @pytest.mark.parametrize("mode", [FILTER])
-@parametrize_trigger("is_hub", BrokenPromiseError, "the reconstructed SYN enters on a hub's oldest port")
-def test_ban_of_the_newer_bridge_port_holds(testbed, is_hub):
-    move_server_to_bridge(testbed, calls_iptables=0)
+@pytest.mark.parametrize("is_hub, calls_iptables", [
+    (False, 0), (True, 1), pytest.param(True, 0, marks=pytest.mark.xfail(
+        strict=True, raises=BrokenPromiseError, reason="only br_netfilter tells a completion's port"))])
+def test_ban_of_the_newer_bridge_port_holds(testbed, is_hub, calls_iptables):
+    move_server_to_bridge(testbed, calls_iptables)
     add_older_bridge_port(testbed, is_hub)
     with run_service(testbed, PORT_BAN):
         wait_until(lambda: testbed.request_echo(SERVICES[0]), "a cookie connection")
@@ -1078,8 +1079,11 @@ def test_ingress_chain_of_a_bridge_port_sees_each_connection_once(testbed, is_hu
 
 
 @pytest.mark.parametrize("mode", [STOCK, "always", FILTER])
-def test_ban_by_bridge_port_holds(testbed):
+@pytest.mark.parametrize("is_hub", [False, True], ids=["learning", "hub"])
+def test_ban_by_bridge_port_holds(testbed, is_hub):
     move_server_to_bridge(testbed)
+    if is_hub:
+        add_older_bridge_port(testbed, is_hub)
     testbed.clients.add_addresses("clients", *BANNED_ADDRESSES)
     rule = f"-A INPUT -s {BANNED_ADDRESSES[0]} -p tcp --syn -m physdev --physdev-in port0 -j DROP"
     testbed.server.run_command("iptables-nft", *rule.split())
