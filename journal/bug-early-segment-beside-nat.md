@@ -13,8 +13,9 @@ zone.
 **Still open.** Such a client is reset with a zone rule, with iptables-legacy's `raw` table, or without the process. On a redirected port, it also is beside
 a DNAT or TPROXY rule that may match the service, or iptables-legacy's `nat` or `mangle` table. Those rows of `test_early_segment_draws_no_reset_with_other_rules_or_no_process` are expected to fail.
 
-iptables' `CT` target counts as a zone rule, even with `--notrack`, so the tester's own SYNPROXY ruleset still resets 20 of 20. Its flags can be read
-from iptables-nft, but the unit cannot read iptables-legacy's tables, and the module's use count does not tell the two apart.
+**`-j CT --notrack`** counted as a zone rule, so the tester's own SYNPROXY ruleset still reset 20 of 20; now it resets none. The process reads the target's flags
+from iptables-nft. The unit cannot read iptables-legacy's tables, so a use count of the module above the number of iptables-nft's `CT` targets still counts as a zone rule,
+even if it is another namespace's. That costs nothing. Test: the row `ct_notrack` of that test.
 
 **Cost.** After `conntrack -F`, a redirected session waits for one retransmission. Beside SYNPROXY, a client whose ACK to SYNPROXY is lost waits for a retransmission.
 

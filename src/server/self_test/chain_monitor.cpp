@@ -7,6 +7,7 @@
 #include <linux/netfilter/nf_tables.h>
 #include <linux/netfilter/nf_tables_compat.h>
 #include <linux/netfilter/nfnetlink.h>
+#include <linux/netfilter/xt_CT.h>
 #include <linux/netfilter/xt_conntrack.h>
 
 #include <algorithm>
@@ -58,6 +59,13 @@ void add_conntrack_match(const nlattr* information, RuleFeatures& features) {
   features.matches_translation |= (match.state_mask & XT_CONNTRACK_STATE_DNAT) != 0;
 }
 
+// For iptables' `CT` target, whose every revision begins with its flags. With this one, it ignores a zone.
+bool has_notrack_flag(const nlattr* information) {
+  return information != nullptr && mnl_attr_get_payload_len(information) >= sizeof(uint16_t) &&
+         (load_raw<uint16_t>(static_cast<const uint8_t*>(mnl_attr_get_payload(information))) &
+          XT_CT_NOTRACK) != 0;
+}
+
 // For the expression after a load of `ct status`, which may be null.
 bool selects_translation_bit(const nlattr* expression) {
   NetlinkAttributes attributes = parse_nested_attributes(expression);
@@ -93,9 +101,11 @@ void add_expression(const nlattr* expression, const nlattr* next_expression, Div
     features.matches_connection_mark |= get_text(NFTA_MATCH_NAME) == "connmark";
   }
   features.matches_connection_mark |= name == "target" && get_text(NFTA_TARGET_NAME) == "CONNMARK";
+  const bool is_ct_target = name == "target" && get_text(NFTA_TARGET_NAME) == "CT";
+  features.ct_target_count += is_ct_target;
   features.may_set_zone |=
       (name == "ct" && data.contains(NFTA_CT_SREG) && get_number(NFTA_CT_KEY) == NFT_CT_ZONE) ||
-      (name == "target" && get_text(NFTA_TARGET_NAME) == "CT");
+      (is_ct_target && !has_notrack_flag(data[NFTA_TARGET_INFO]));
   rule.is_proxy |= name == "tproxy" || (name == "target" && get_text(NFTA_TARGET_NAME) == "TPROXY");
   rule.is_destination_nat |= (name == "nat" && get_number(NFTA_NAT_TYPE) == NFT_NAT_DNAT) ||
                              (name == "target" && get_text(NFTA_TARGET_NAME) == "DNAT");
@@ -138,11 +148,12 @@ void add_rule(const nlmsghdr& reply, bool has_ingress, RuleFeatures& features,
                    rule, features);
 }
 
-// True if a rule of either variant of iptables, in any namespace, uses the extension in `module_name`.
-bool is_extension_used(const std::string& module_name) {
+// True if a rule of either variant of iptables, in any namespace, uses the extension in `module_name`,
+// besides `known_rule_count` rules.
+bool is_extension_used(const std::string& module_name, int known_rule_count = 0) {
   int rule_count = 0;
   std::ifstream("/sys/module/" + module_name + "/refcnt") >> rule_count;
-  return rule_count > 0;
+  return rule_count > known_rule_count;
 }
 
 void dump_nftables(uint16_t message_type, const NetlinkSocket::ReplyHandler& handle_reply,
@@ -365,8 +376,8 @@ RuleFeatures ChainMonitor::read_rule_features() {
   features.matches_bridge_port |=
       is_extension_used("xt_physdev") &&
       (has_legacy_table("filter", true, false) || has_legacy_table("filter", false, false));
-  features.may_set_zone |= is_extension_used("xt_CT") || has_legacy_table("raw", true, false) ||
-                           has_legacy_table("raw", false, false);
+  features.may_set_zone |= is_extension_used("xt_CT", features.ct_target_count) ||
+                           has_legacy_table("raw", true, false) || has_legacy_table("raw", false, false);
   return features;
 }
 

@@ -33,6 +33,7 @@ struct RuleFeatures {
   bool matches_translation = false;  // only whether destination NAT applies
   bool matches_connection_mark = false;
   bool may_set_zone = false;
+  int ct_target_count = 0;                         // of iptables-nft
   std::array<bool, 2> has_opening_table{};         // by is_ipv4; its rules count for nothing else
   bool may_divert = false;                         // by DNAT or TPROXY, perhaps for some sources only
   std::array<bool, 2> uses_conntrack{};            // by is_ipv4: a rule of nftables that keeps conntrack on

@@ -96,8 +96,9 @@ def add_unrelated_rule(testbed, kind):
     if kind == "legacy":
         testbed.server.run_command("iptables-legacy", *"--wait -t mangle -A INPUT -p tcp --dport 22".split())
         return
-    if kind == "ct_target":
-        rule = "-t raw -A PREROUTING -p tcp --dport 22 -j CT --notrack"
+    if kind in ("ct_notrack", "ct_zone"):
+        option = "--zone 9" if kind == "ct_zone" else "--notrack"
+        rule = f"-t raw -A PREROUTING -p tcp --dport 22 -j CT {option}"
         testbed.server.run_command("iptables-nft", *rule.split())
         return
     statement, *chain = {"zone": ("ct zone set 9", -300), "tproxy": (f"tproxy to :{PROXY_PORT}", -150),
@@ -736,9 +737,9 @@ IS_RESET = pytest.mark.xfail(strict=True, raises=ConnectionError,
 
 @pytest.mark.parametrize("mode", [FILTER])
 @pytest.mark.parametrize("is_redirected, trigger", [
-    (True, "dnat"), (True, "tproxy"), (False, "notrack"),
+    (True, "dnat"), (True, "tproxy"), (False, "notrack"), (False, "ct_notrack"),
     *(pytest.param(True, trigger, marks=IS_RESET) for trigger in ("zone", "legacy", "no_process")),
-    *(pytest.param(False, trigger, marks=IS_RESET) for trigger in ("zone", "ct_target", "no_process"))])
+    *(pytest.param(False, trigger, marks=IS_RESET) for trigger in ("zone", "ct_zone", "no_process"))])
 def test_early_segment_draws_no_reset_with_other_rules_or_no_process(relayed_testbed, is_redirected, trigger):
     testbed = relayed_testbed
     testbed.relay.rule = make_early_loss_rule()
