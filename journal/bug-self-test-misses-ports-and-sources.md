@@ -19,6 +19,7 @@ a rule names is tested. A TPROXY rule that names the service, for some sources o
 Linux answers. A filter's cookie cannot work there, because TPROXY replaces the request socket. It also reads a rule's own list of ports. iptables-legacy and rules with further conditions are still missed.
 Tests: `test_published_port_at_the_end_of_a_long_range_is_found`, `test_allow_list_hides_no_transparent_proxy` and
 `test_transparent_proxy_for_a_set_of_sources_serves_its_clients`.
+The expected failure `test_transparent_proxy_with_a_further_condition_is_reported` shows the gap.
 
 **Third fix.** It also reads intervals of ports and named sets, and tests the first port of each interval that the service has. A named set never excludes a service from a rule, because
 packets may fill it without a notification. That costs one netlink dump for each such rule after a change of the ruleset. Test: `test_transparent_proxy_is_found_by_a_set_or_interval_of_ports`.

@@ -12,6 +12,7 @@ struct net_device___bridges {
   int ifindex;
   const struct rtnl_link_ops* rtnl_link_ops;
   nf_hook_entries* nf_hooks_ingress;  // depends on the kernel's configuration
+  const struct bpf_mprog_entry* tcx_ingress;
 };
 struct net___bridges {
   struct {
@@ -108,14 +109,17 @@ SYNTICK_BPF_FUNCTION uint32_t read_arrival_port(__sk_buff* packet) {
 // Added to a port's index.
 inline constexpr uint32_t kIngressChainFlag = 1U << 31;
 inline constexpr uint32_t kNonLearningPortFlag = 1U << 30;  // the packet may have come through another one
-inline constexpr uint32_t kPortIndexMask = kNonLearningPortFlag - 1;
+inline constexpr uint32_t kClassifierFlag = 1U << 29;  // tc runs at its ingress, and may redirect to a shaper
+inline constexpr uint32_t kPortIndexMask = kClassifierFlag - 1;
 
 SYNTICK_INLINE uint32_t get_port_index(const net_bridge_port* port) {
   const net_device___bridges* device = copy_from_kernel(SYNTICK_READ_KERNEL(port->dev));
   const bool has_chain =
       __builtin_preserve_field_info(device->nf_hooks_ingress, /* BPF_CORE_FIELD_EXISTS */ 2) &&
       copy_from_kernel(SYNTICK_READ_KERNEL(device->nf_hooks_ingress)) != nullptr;
-  return copy_from_kernel(SYNTICK_READ_KERNEL(device->ifindex)) | (has_chain ? kIngressChainFlag : 0);
+  const bool has_classifier = copy_from_kernel(SYNTICK_READ_KERNEL(device->tcx_ingress)) != nullptr;
+  return copy_from_kernel(SYNTICK_READ_KERNEL(device->ifindex)) | (has_chain ? kIngressChainFlag : 0) |
+         (has_classifier ? kClassifierFlag : 0);
 }
 
 // Returns the index of the entry's port if it is for `source` in the bridge's own VLAN, and tags `packet` for
@@ -242,7 +246,7 @@ SYNTICK_BPF_FUNCTION uint32_t select_bridge_port(__sk_buff* packet, uint32_t arr
   // `physdev` would apply another port's bans to a client whose port is a guess.
   if (port_index == 0 || (port_index & kIngressChainFlag) != 0 ||
       ((port_index & kNonLearningPortFlag) == 0 && has_port_rule()) || has_bridge_family_rules(packet))
-    return port_index & kPortIndexMask;
+    return port_index;
   if (packet->vlan_present) call_helper<BPF_FUNC_skb_vlan_pop>(packet);
   return kPortWithoutRules;
 }

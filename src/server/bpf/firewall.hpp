@@ -26,6 +26,8 @@ SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, uint32_t, 1> nft_generation{};
 
 // The handshake's SYN has not reached its sentinel.
 inline constexpr uint32_t kSentinelMissedMark = 0x8000'0011;
+// A copy of its completion has followed the SYN through a bridge's port.
+inline constexpr uint32_t kSynFollowedMark = 0x8000'0030;
 
 // Where a reconstructed SYN goes after the rules.
 enum SynTarget : uint32_t { kObserver, kListener };
@@ -170,7 +172,20 @@ SYNTICK_BPF_FUNCTION int submit_syn(__sk_buff* packet, uint64_t hash) {
   if (port_index == 0 || syns == nullptr) return kDrop;
   set_syn_in_flight(true);
   syns->targets[make_opaque(hash) & UINT16_MAX] = target;
-  return call_helper<BPF_FUNC_redirect, int>(port_index, uint64_t{BPF_F_INGRESS});
+  return call_helper<BPF_FUNC_redirect, int>(port_index & kPortIndexMask, uint64_t{BPF_F_INGRESS});
+}
+
+// For a completion whose SYN has no verdict, perhaps because it waits in the shaper of a bridge's port. Sends
+// a copy behind it, which arrives like a retransmission. Only once, because two handshakes that evict each
+// other's verdicts would repeat this without end.
+SYNTICK_BPF_FUNCTION int follow_shaped_syn(__sk_buff* packet, uint64_t hash) {
+  if (!has_bridge_rules(packet)) return 0;
+  const uint32_t port_index = select_bridge_port(packet, find_arrival_port(hash));
+  if (port_index == kPortWithoutRules) return 0;
+  if ((port_index & kClassifierFlag) != 0 && !test_handshake_mark(kSynFollowedMark, true))
+    call_helper<BPF_FUNC_clone_redirect>(packet, port_index & kPortIndexMask, uint64_t{BPF_F_INGRESS});
+  if (packet->vlan_present) call_helper<BPF_FUNC_skb_vlan_pop>(packet);
+  return 0;
 }
 
 // For a SYN that a bridge's rules have passed. Returns the verdict if it is from submit_syn(), or else
@@ -347,6 +362,7 @@ SYNTICK_BPF_FUNCTION int apply_syn_verdict(__sk_buff* packet, uint32_t hooks) {
         return requeue_completion(packet, scratch);
       if (!record.set_verdict(SynVerdict::kDropped)) break;
       context.count_packet(Steering::kFirewallDropped);
+      follow_shaped_syn(packet, record.get_hash());
       // The client would retransmit a SYN, but never retransmits a bare ACK.
       return defer_segment(packet, static_cast<uint32_t>(Reason::kFirewallDropped));
     case SynVerdict::kRejected:

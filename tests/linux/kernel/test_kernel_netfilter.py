@@ -539,6 +539,17 @@ def test_transparent_proxy_for_a_set_of_sources_serves_its_clients(testbed):
 
 
 @pytest.mark.parametrize("mode", ["always"])
+@parametrize_trigger("has_condition", BrokenPromiseError, "the host check reads no other condition")
+def test_transparent_proxy_with_a_further_condition_is_reported(testbed, has_condition):
+    rule = f"ip saddr {CLIENT_ADDRESSES[0]} tcp dport {SERVICE_PORT} {'ip ttl > 1' * has_condition}"
+    replace_ruleset(testbed, make_chain(f"{rule} tproxy ip to :{PROXY_PORT}", "prerouting", -150))
+    testbed.start_application()
+    testbed.start_syntick(may_be_unready=True)
+    wait_until(lambda: testbed.node.is_ready() or "TPROXY" in testbed.get_problems())
+    check_promise(not testbed.node.is_ready(), "the rule is not reported")
+
+
+@pytest.mark.parametrize("mode", ["always"])
 @pytest.mark.parametrize("rules, is_proxied", [
     ("fib daddr type local accept; jump proxy", False), ("iifname unused0 jump proxy", False),
     ("counter", False), ("iif lo accept; socket transparent 1 accept; jump proxy", True),
@@ -1020,7 +1031,8 @@ PORT_LOSS = pytest.mark.xfail(strict=True, raises=BrokenPromiseError,
 
 @pytest.mark.parametrize("mode", ["always"])
 @pytest.mark.parametrize("layout, is_stateful", [
-    ("learning", True), ("no_learning", True), ("hub", True), pytest.param("learning", False, marks=PORT_LOSS)])
+    ("learning", True), ("no_learning", True), ("hub", True),
+    pytest.param("learning", False, marks=PORT_LOSS)])
 def test_allow_list_by_bridge_port_serves_cookie_clients(testbed, layout, is_stateful):
     move_server_to_bridge(testbed)
     add_older_bridge_port(testbed, is_hub=layout == "hub")
@@ -1094,6 +1106,60 @@ def test_ban_by_bridge_port_holds(testbed, is_hub):
     assert try_request(testbed, SERVICES[0]) == "timeout"
 
 
+@pytest.mark.parametrize("mode", ["always"])
+@parametrize_trigger("is_by_physdev", BrokenPromiseError, "the rule's RST leaves on the port unobserved")
+def test_rule_resets_a_cookie_client_behind_bridge_netfilter(testbed, is_by_physdev):
+    move_server_to_bridge(testbed)
+    testbed.server.set_sysctl("net.ipv6.conf.port0.disable_ipv6", 1)  # the server observes a route's device
+    testbed.clients.add_addresses("clients", *BANNED_ADDRESSES)
+    match = "-m physdev --physdev-in port0" * is_by_physdev
+    rule = f"-A INPUT -s {BANNED_ADDRESSES[0]} -p tcp --syn {match} -j REJECT --reject-with tcp-reset"
+    testbed.server.run_command("iptables-nft", *rule.split())
+    testbed.start_application()
+    testbed.start_syntick()
+    result = try_request(testbed, SERVICES[0], timeout_s=2 if is_by_physdev else TIMEOUT_S)
+    assert result != "served"
+    check_promise(result == "refused", result)
+
+
+def shape_bridge_port(testbed):
+    """After move_server_to_bridge()."""
+    testbed.server.run_ip("link add shaper0 up type ifb")
+    redirect = "filter add dev port0 ingress u32 match u32 0 0 action mirred egress redirect dev shaper0"
+    for command in ("qdisc add dev port0 ingress", redirect):
+        testbed.server.run_command("tc", *command.split())
+
+
+@pytest.mark.parametrize("mode, is_by_physdev, has_new_rules", [
+    ("always", True, False), ("filter", True, False), ("filter", False, False),
+    pytest.param("always", True, True, marks=pytest.mark.xfail(
+        strict=True, raises=TimeoutError, reason="the listener answers the delayed SYN unobserved"))])
+def test_shaped_bridge_port_hangs_no_client_without_the_process(testbed, is_by_physdev, has_new_rules):
+    def read_greeting(service, _):
+        assert receive_exactly(connect(testbed, service), len(GREETING)) == GREETING
+
+    move_server_to_bridge(testbed, calls_iptables=int(is_by_physdev))
+    shape_bridge_port(testbed)
+    testbed.clients.add_addresses("clients", *BANNED_ADDRESSES)
+    if is_by_physdev:
+        rule = f"-A INPUT -s {BANNED_ADDRESSES[0]} -p tcp --syn -m physdev --physdev-in port0 -j DROP"
+        testbed.server.run_command("iptables-nft", *rule.split())
+    else:
+        load_ruleset(testbed.server,
+                     f"table bridge bans {{ counter connections {{}}; {make_chain(make_ban())} }}")
+    application = testbed.start_application("greeting")
+    testbed.start_syntick()
+    testbed.node.stop(signal.SIGKILL)
+    if has_new_rules:
+        load_ruleset(testbed.server, "add table inet other")
+        with connect(testbed, SERVICES[0], timeout_s=2) as client:  # an expected failure need not wait
+            client.recv(1)
+        return
+    client_count = len(run_clients(read_greeting))
+    assert try_request(testbed, SERVICES[0]) == "timeout"
+    assert len(application.peers) == client_count
+
+
 SHAPER_DELAY = pytest.mark.xfail(strict=True, raises=BrokenPromiseError,
                                  reason="the shaper delays the reconstructed SYN")
 
@@ -1107,10 +1173,7 @@ def test_shaped_bridge_port_delays_no_cookie_client(testbed, device, physdev_cha
         assert receive_exactly(connect(testbed, service), len(GREETING)) == GREETING
 
     move_server_to_bridge(testbed, calls_iptables=0)
-    testbed.server.run_ip("link add shaper0 up type ifb")
-    redirect = "filter add dev port0 ingress u32 match u32 0 0 action mirred egress redirect dev shaper0"
-    for command in ("qdisc add dev port0 ingress", redirect):
-        testbed.server.run_command("tc", *command.split())
+    shape_bridge_port(testbed)
     with run_service(testbed, make_chain(make_ban(), f"ingress device {device}"), "greeting"):
         if physdev_chain:
             rule = f"-A {physdev_chain} -m physdev --physdev-in guest0 -j ACCEPT"

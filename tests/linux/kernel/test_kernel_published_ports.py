@@ -26,7 +26,7 @@ from support.processes import run_syntick
 from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, CONTAINER_SERVICES, CONTAINER_SUBNET,
                                  PUBLISHED_PORT, get_subnet_addresses, load_ruleset)
 from support.waiting import TIMEOUT_S, wait_until
-from test_kernel_netfilter import queue_client_packets
+from test_kernel_netfilter import move_server_to_bridge, queue_client_packets
 
 pytestmark = [pytest.mark.root, pytest.mark.slow]
 
@@ -126,6 +126,18 @@ def test_rules_of_a_host_without_a_server_reject_a_syn(testbed):
     deadline = time.monotonic() + TIMEOUT_S  # the filter passes SYNs while its heartbeat is late
     while time.monotonic() < deadline:
         run_clients(lambda service, _: check_refusal(testbed, service, 0))
+
+
+@parametrize_trigger("calls_iptables", pytest.fail.Exception, "br_netfilter translates the completion first")
+def test_rules_of_a_host_on_a_bridge_reject_a_syn(create_testbed, calls_iptables):
+    testbed = create_testbed()
+    move_server_to_bridge(testbed, int(calls_iptables))
+    publish_port(testbed)
+    testbed.insert_filter()
+    wait_until(lambda: testbed.request_echo(SERVICES[0]), "a cookie connection")
+    add_forward_rules(testbed, f"{SYN} drop")
+    with pytest.raises(TimeoutError):
+        check_echo(testbed.connect(SERVICES[0], timeout_s=2))
 
 
 def test_withdrawn_host_accepts_no_session(testbed):
