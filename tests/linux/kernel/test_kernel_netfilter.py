@@ -107,6 +107,13 @@ def add_unrelated_rule(testbed, kind):
     add_chain(testbed, "unrelated", "prerouting", f"tcp dport 22 {statement}", *chain)
 
 
+def wait_for_bridge(testbed):
+    """Linux may apply a carrier change 1 s late. Rules would count the retransmission of a lost SYN."""
+    run_command = testbed.server.run_command
+    wait_until(lambda: "state forwarding" in run_command("bridge", "link", "show", "dev", "port0") and
+               "state UP" in run_command("ip", "link", "show", "dev", INTERFACE), "a forwarding bridge")
+
+
 def move_server_to_bridge(testbed, calls_iptables=1):
     """INTERFACE becomes a bridge, whose br_netfilter runs PREROUTING before the steering program."""
     testbed.server.run_ip(f"address flush dev {INTERFACE}", f"link set {INTERFACE} down",
@@ -115,6 +122,7 @@ def move_server_to_bridge(testbed, calls_iptables=1):
                           f"link set port0 master {INTERFACE} up")
     testbed.gateway.run_ip(f"address flush dev {INTERFACE}")
     testbed.configure_addresses(INTERFACE)
+    wait_for_bridge(testbed)
     for variant in ("iptables", "ip6tables"):
         with contextlib.nullcontext() if calls_iptables else contextlib.suppress(FileNotFoundError):
             testbed.server.set_sysctl(f"net.bridge.bridge-nf-call-{variant}", calls_iptables)
@@ -1010,6 +1018,7 @@ def add_older_bridge_port(testbed, is_hub):
     testbed.server.run_ip(f"link add guest0 up master {INTERFACE} type veth peer name guest1",
                           "link set guest1 up", "link set port0 nomaster",
                           f"link set port0 master {INTERFACE}")
+    wait_for_bridge(testbed)
     if is_hub:
         testbed.server.run_ip(f"link set {INTERFACE} type bridge ageing_time 0 fdb_flush")
 
