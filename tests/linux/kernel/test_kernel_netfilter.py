@@ -1131,6 +1131,21 @@ def test_rule_resets_a_cookie_client_behind_bridge_netfilter(testbed, is_by_phys
     check_promise(result == "refused", result)
 
 
+@pytest.mark.parametrize("mode", ["always"])
+@parametrize_trigger("is_first", BrokenPromiseError, "only the process finds a port's first rule")
+def test_ban_by_bridge_port_holds_if_added_without_the_process(testbed, is_first):
+    move_server_to_bridge(testbed)
+    testbed.clients.add_addresses("clients", *BANNED_ADDRESSES)
+    if not is_first:
+        testbed.server.run_command("iptables-nft", *"-A INPUT -m physdev --physdev-in guest0".split())
+    testbed.start_application()
+    testbed.start_syntick()
+    testbed.node.stop(signal.SIGKILL)
+    rule = f"-A INPUT -s {BANNED_ADDRESSES[0]} -p tcp --syn -m physdev --physdev-in port0 -j DROP"
+    testbed.server.run_command("iptables-nft", *rule.split())
+    check_promise(try_request(testbed, SERVICES[0]) == "timeout", "the banned client is served")
+
+
 def shape_bridge_port(testbed):
     """After move_server_to_bridge()."""
     testbed.server.run_ip("link add shaper0 up type ifb")
