@@ -24,7 +24,8 @@ SynPath::SynPath(Node& node, const Interface& interface, const Programs& program
 
 void SynPath::run(WorkerContext& context) {
   while (context.continue_running()) {
-    neighbour_monitor_.update_gateways();
+    // A lookup may wait for the kernel's routing lock.
+    context.run_blocking([&] { neighbour_monitor_.update_gateways(); });
     overload_monitor_.update_limit();
     context.wait_for_input(std::span<const int>(), kMinPollIntervalNs);
     context.wait_for_input(neighbour_monitor_.get_descriptor(), kMaxPollIntervalNs);

@@ -172,7 +172,7 @@ def reuse_abandoned_port(testbed, service, after_start=lambda: None):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("mode", ["filter"])
-@parametrize_trigger("fails_after_start", BrokenPromiseError, "the server misses an unannounced NUD_FAILED")
+@pytest.mark.parametrize("fails_after_start", [False, True])
 def test_keepalive_does_not_revive_a_failed_ipv6_gateway(testbed, fails_after_start):
     def fail_gateways():
         testbed.server.run_ip(*(f"neighbour add {gateway} dev {INTERFACE} nud failed extern_learn"
