@@ -9,4 +9,4 @@
   tester of the fix ran an application with 8 blocking workers, 300 clients/s and a stall of 15 s. The connections without data occupied every worker, so the
   queue overflowed at each backoff: of 21,000 clients, 229 and 53 were reset, against none before. A read timeout of 1 s closed 25 of 30, against 3.
 - **Not built:** holding the payload. It would change a persistent map, and could serve a request twice after a route change.
-- **Expected failure:** `test_held_request_is_served_or_reset_without_a_retransmission`.
+- **Expected failures:** `test_held_request_is_served_or_reset_without_a_retransmission` and `test_held_request_is_not_reset_beside_an_idle_application`.

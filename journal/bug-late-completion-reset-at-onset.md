@@ -25,3 +25,5 @@
   Fast Open was listed by mistake: its handshake has a full socket, which Linux keeps (`test_fast_open_handshake_is_not_discarded`).
 - **Tests:** `test_kernel_discarded_handshakes.py`. `test_late_completions_survive_the_onset_of_a_flood` has lost its long qdisc, and has rows for a
   backlog of 511, `pfifo_fast` and `fq_codel`. The lab's Linux nodes have the default queue length again.
+- **At the end of `detach`,** a model tester saw late completions reset. Linux answers every SYN in the drain, and nothing restores its handshakes afterwards. With a backlog of 128
+  and completions 9 s late, 62 of the 180 across the end were reset, against 56 on stock Linux; under a SYN flood, 2 against 2.

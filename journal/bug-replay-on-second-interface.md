@@ -19,3 +19,5 @@
 - **Cost:** a restart reads the name of every BPF map twice. A start links to one other set at most, so after forced detaches of two upgraded interfaces,
   the connections that the first one opened before its upgrade are forgotten.
 - **Test:** `test_interfaces_share_replays_after_a_forced_detach_of_an_upgraded_one`.
+- **Open:** that loss needs three upgraded interfaces, since with two the only other set is linked. A description does not name its interface, so a start cannot
+  choose its own former set; no fix was tried. `test_replay_from_before_an_upgrade_is_refused_after_forced_detaches` is an expected failure.

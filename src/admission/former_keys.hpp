@@ -20,6 +20,8 @@ class FormerKeys {
   const SlotKey* find_expired_key(const Segment& completion) const;
   // True if an emergency rotation has removed the completion's key.
   bool is_revoked(const Segment& completion) const;
+  // True if the completion's key has expired or is revoked.
+  bool has_key(const Segment& completion) const { return find_key(completion) != nullptr; }
 
  private:
   const KeyHistory& get_history() const { return storage_.histories[storage_.version % 2]; }

@@ -9,8 +9,12 @@ namespace syntick::server {
 
 class FilterEvidence {
  public:
+  // The counts of a previous process are lost, so after a restart a filter is assumed at first.
+  explicit FilterEvidence(bool is_restart) : is_filter_assumed_(is_restart) {}
+
   // Both counts are totals. Returns whether a filter has answered lately.
   bool update_counts(uint64_t cookie_count, uint64_t connection_count, int64_t now_ms) {
+    if (std::exchange(is_filter_assumed_, false)) end_ms_ = now_ms + kLifetimeMs;
     // An own cookie explains a connection for one to two intervals.
     if (now_ms - interval_start_ms_ >= kIntervalMs) {
       interval_start_ms_ = now_ms;
@@ -28,6 +32,7 @@ class FilterEvidence {
   static constexpr int64_t kIntervalMs = 1000;
   static constexpr int64_t kLifetimeMs = 10'000;  // outlasts a completion's wait for its key
 
+  bool is_filter_assumed_;
   uint64_t connection_count_ = 0;
   uint64_t used_cookie_count_ = 0;
   uint64_t interval_cookie_count_ = 0;

@@ -34,7 +34,8 @@ UpcallWorker::UpcallWorker(const Programs& programs, const Injector& injector, c
                return ++batch_size_ < kMaxUpcallBatchSize;
              }),
       former_keys_(programs.get_key_histories()),
-      dropped_acks_(kMaxDroppedAckCount) {
+      dropped_acks_(kMaxDroppedAckCount),
+      filter_evidence_(std::atomic_ref(programs.get_state().heartbeat_ms).load() != 0) {
   update_keys(get_boot_time_ms());  // before this process replaces its predecessor's lease
 }
 
@@ -115,9 +116,9 @@ void UpcallWorker::handle_upcall(const Deferral& deferral) {
       detect_full_conntrack_table(get_boot_time_ms())) {
     return apply_decision(deferral, Reason::kRefused);
   }
-  // A revoked completion needs no search, and a client that waits for a greeting never repeats it.
+  // A revoked or expired completion needs no search, and a client that waits for a greeting never repeats it.
   if ((result.reason == Reason::kUnknownSegment || result.reason == Reason::kSearchBudgetExhausted) &&
-      is_bare_ack(deferral.segment) && former_keys_.is_revoked(deferral.make_public_segment())) {
+      is_bare_ack(deferral.segment) && former_keys_.has_key(deferral.make_public_segment())) {
     return apply_decision(deferral, Reason::kDeadSession);
   }
   if (result.reason != Reason::kUnknownSegment) return apply_decision(deferral, result.reason);

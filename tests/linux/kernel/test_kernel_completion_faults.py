@@ -89,7 +89,7 @@ def test_client_with_a_revoked_cookie_is_reset_in_an_ack_flood(host, keyring_pat
 
 
 def check_completion_before_its_key(host, nodes, keyring_path, has_health_checks, has_filter_client=False,
-                                    forged_ack_count=0):
+                                    forged_ack_count=0, is_restarted=False):
     def send_health_check():
         if has_health_checks:
             connector.request_cookie()
@@ -115,6 +115,9 @@ def check_completion_before_its_key(host, nodes, keyring_path, has_health_checks
     node, connector = host.start_server(), create_connector(host.open_link())
     if has_filter_client:
         connector.server_link.send_packets(*old_completions)
+    if is_restarted:
+        node.stop(signal.SIGKILL)
+        node = host.start_server()
     for _ in range(20):
         send_health_check()
     forged_acks = [completion.copy() for _ in range(forged_ack_count)]
@@ -133,8 +136,31 @@ def test_completion_before_its_key_is_answered_behind_a_stateful_firewall(
     check_completion_before_its_key(host, nodes, keyring_path, has_health_checks)
 
 
-def test_health_checks_behind_a_filter_do_not_end_the_wait_for_a_key(host, nodes, keyring_path):
-    check_completion_before_its_key(host, nodes, keyring_path, has_health_checks=True, has_filter_client=True)
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_health_checks_behind_a_filter_do_not_end_the_wait_for_a_key(host, nodes, keyring_path, is_restarted):
+    check_completion_before_its_key(host, nodes, keyring_path, has_health_checks=True, has_filter_client=True,
+                                    is_restarted=is_restarted)
+
+
+def test_client_with_an_expired_cookie_is_reset_without_a_search_budget(host, keyring_path):
+    run_syntick("keys", "init", "--keyring", path := keyring_path.with_name("short.toml"), "--window", 65535,
+                "--validity-s", 2, "--max-clock-skew-s", 1)
+    application = host.start_application("greeting")
+    node, link = host.start_server(keyring=path), host.open_link()
+    connector = create_connector(link)
+    completions = [connector.request_cookie().make_segment() for _ in range(10)]
+    forged_ack, frames = completions[0].copy(), []
+    for port in range(30_000, 36_000):  # twice the burst of the search budget
+        forged_ack["TCP"].sport = port
+        frames.append(link.make_frame(forged_ack))
+    frames += map(link.make_frame, completions)
+    time.sleep(10)  # three slots and a lease renewal
+    link.socket.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 25)  # the forged ACKs get resets too
+    for frame in frames:
+        link.socket.send(frame)
+    for completion in completions:
+        check_served_or_reset(connector.server_link, completion.sport)
+    assert node.get_counters()["admission_decisions"]["search_budget_exhausted"] and not application.peers
 
 
 def test_completion_before_its_key_is_answered_without_a_search_budget(host, nodes, keyring_path):
@@ -244,17 +270,83 @@ def test_request_that_was_reset_for_a_late_key_is_not_served(host, nodes, keyrin
     check_promise(is_request_served(link, request) != is_reset_first, "a reset request was served")
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="a held completion has no payload")
-def test_held_request_is_served_or_reset_without_a_retransmission(host, nodes, connect_tunnel):
-    """A Linux client whose retransmission at 54 s met a full accept queue sends the next one at 107 s."""
+@pytest.mark.parametrize("obstacle", [None, "later_segment", pytest.param("dnat", marks=pytest.mark.xfail(
+    strict=True, raises=BrokenPromiseError, reason="Linux resets it without a record"))])
+def test_request_is_not_served_after_any_reset_for_a_late_key(host, nodes, keyring_path, connect_tunnel,
+                                                              obstacle):
+    next_path, port = create_next_keyring(keyring_path), SERVICE_PORT + 1000 * (obstacle == "dnat")
+    if obstacle == "dnat":
+        load_ruleset(host.server, "table ip nat { chain prerouting { type nat hook prerouting priority -100; "
+                                  f"ip daddr {SERVICE_ADDRESSES[0]} tcp dport {SERVICE_PORT} "
+                                  f"dnat to {SERVICE_ADDRESSES[0]}:{port}; }}; }}")
+    host.start_application(port=port)
+    node, link = host.start_server(services=[SERVICE_IPV4]), host.open_link()
+    connection = create_connector(connect_tunnel(nodes.start_filter(keyring=next_path))).request_cookie()
+    request = connection.make_segment(REQUEST)
+    early_segment = request.copy()
+    if obstacle == "later_segment":
+        early_segment["TCP"].seq = (request["TCP"].seq + len(REQUEST)) % 2**32
+    assert link.exchange_packet(early_segment)["TCP"].flags.R
+    install_keyring(next_path, keyring_path)
+    wait_for_generation(node, 2)
+    wait_for_lease_renewal()
+    check_promise(not is_request_served(link, request), "a reset request was served")
+
+
+@parametrize_trigger("exceeds_grace", BrokenPromiseError, "the reset is recorded although it is never sent")
+def test_request_that_a_stateful_firewall_dropped_is_served_after_its_key(
+        host, nodes, keyring_path, connect_tunnel, exceeds_grace):
+    next_path = create_next_keyring(keyring_path)
+    load_ruleset(host.server, STATEFUL_FIREWALL)
+    host.server.set_sysctl(*STRICT_TRACKING)
+    host.start_application()
+    node, link = host.start_server(), host.open_link()
+    connection = create_connector(connect_tunnel(nodes.start_filter(keyring=next_path))).request_cookie()
+    if exceeds_grace:
+        link.send_packets(connection.make_segment())
+        wait_until(lambda: node.get_counters()["admission_decisions"]["dead_session"], "the end of the hold")
+    install_keyring(next_path, keyring_path)
+    wait_for_generation(node, 2)
+    wait_for_lease_renewal()
+    assert link.receive_packet(0.1) is None
+    check_promise(is_request_served(link, connection.make_segment(REQUEST)), "the client was reset")
+
+
+def hold_request(host, nodes, connect_tunnel):
+    """Return the stalled listener, the server, its link and the request."""
     listener = host.create_listener(backlog=0)
     node, link = host.start_server(), PortDemultiplexer(host.open_link())
     connection = create_connector(connect_tunnel(nodes.start_filter())).request_cookie()
     host.enter_context(host.connect())
     wait_until(host.get_socket_details, "a full accept queue")
-    link.send_packets(connection.make_segment(REQUEST))
+    link.send_packets(request := connection.make_segment(REQUEST))
     wait_until(lambda: node.get_counters()["admission_decisions"]["server_full"], "the hold")
+    return listener, node, link, request
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="a held completion has no payload")
+def test_held_request_is_served_or_reset_without_a_retransmission(host, nodes, connect_tunnel):
+    """A Linux client whose retransmission at 54 s met a full accept queue sends the next one at 107 s."""
+    listener, _, link, request = hold_request(host, nodes, connect_tunnel)
     Application(listener, "echo")
-    replies = iter(lambda: link.receive_packet(connection.port, max(deadline_s - time.monotonic(), 0)), None)
+    replies = iter(lambda: link.receive_packet(request.sport, max(deadline_s - time.monotonic(), 0)), None)
     deadline_s = time.monotonic() + 61
     check_promise(any(get_payload(reply) or reply["TCP"].flags.R for reply in replies), "no reply in 61 s")
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="the service counts as overloaded for 2 s")
+def test_held_request_is_not_reset_beside_an_idle_application(host, nodes, connect_tunnel):
+    """A retransmission meets the full accept queue just before the deadline, and the stall then ends."""
+    def count_decisions():
+        decisions = node.get_counters()["admission_decisions"]
+        return decisions["server_full"] + decisions["refused"] + decisions["replay"]
+
+    listener, node, link, request = hold_request(host, nodes, connect_tunnel)
+    time.sleep(59)
+    old_count = count_decisions()
+    link.send_packets(request)
+    wait_until(lambda: count_decisions() > old_count, "a decision on the retransmission")
+    Application(listener, "echo")
+    replies = iter(lambda: link.receive_packet(request.sport, 3), None)
+    reply = next((reply for reply in replies if get_payload(reply) or reply["TCP"].flags.R), None)
+    check_promise(reply is not None and get_payload(reply) == REQUEST, f"the request got {reply!r}")

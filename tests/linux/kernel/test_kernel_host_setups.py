@@ -13,7 +13,7 @@ from harness.namespace import add_veth
 from support.client_rate import select_client_rate
 from support.daemons import reload_node, write_config
 from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, check_echo, get_family
-from support.known_issues import BrokenPromiseError, check_promise
+from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.linux_clients import ClientStream, has_cookie
 from support.packet_relay import DROP
 from support.processes import run_syntick
@@ -362,6 +362,13 @@ def test_server_with_two_interfaces_serves_a_duplicate_once(
     check_promise(len(application.peers) == 1, "the duplicate opened a second connection")
 
 
+def add_two_uplinks(testbed):
+    for interface, subnet in [("eth1", UPLINK_SUBNET), ("eth2", UPLINK_SUBNET + 1)]:
+        add_veth(testbed.server, interface, testbed.gateway, interface)
+        configure_subnet(subnet, testbed.server, interface, testbed.gateway, interface,
+                         has_default_route=False)
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("mode", ["always"])
 def test_interfaces_share_replays_after_a_forced_detach_of_an_upgraded_one(relayed_testbed):
@@ -371,10 +378,7 @@ def test_interfaces_share_replays_after_a_forced_detach_of_an_upgraded_one(relay
         return 0
 
     testbed, requests = relayed_testbed, []
-    for interface, subnet in [("eth1", UPLINK_SUBNET), ("eth2", UPLINK_SUBNET + 1)]:
-        add_veth(testbed.server, interface, testbed.gateway, interface)
-        configure_subnet(subnet, testbed.server, interface, testbed.gateway, interface,
-                         has_default_route=False)
+    add_two_uplinks(testbed)
     application = testbed.start_application()
     for interface in (INTERFACE, "eth1", "eth2"):
         testbed.start_server(interface=interface, program=get_released_syntick(LAST_RELEASE_COMMIT)).stop()
@@ -391,6 +395,35 @@ def test_interfaces_share_replays_after_a_forced_detach_of_an_upgraded_one(relay
     wait_until(lambda: len(application.peers) > 1 or node.get_counters()["admission_decisions"]["replay"],
                "a decision")
     assert len(application.peers) == 1
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mode", ["always"])
+@parametrize_trigger("detaches_both", BrokenPromiseError, "a start links to one retained replay set at most")
+def test_replay_from_before_an_upgrade_is_refused_after_forced_detaches(relayed_testbed, detaches_both):
+    def record_request(segment):
+        if segment.is_to_server and segment.payload_size:
+            requests.append(segment)
+        return 0
+
+    testbed, requests = relayed_testbed, []
+    add_two_uplinks(testbed)
+    application = testbed.start_application()
+    for interface in (INTERFACE, "eth1", "eth2"):
+        testbed.start_server(interface=interface, program=get_released_syntick(LAST_RELEASE_COMMIT)).stop()
+    testbed.relay.rule = record_request
+    assert testbed.request_echo(SERVICES[0])
+    wait_until(lambda: not testbed.get_socket_details("connected"), "the end of the connection")
+    testbed.relay.rule = lambda segment: DROP
+    for interface in ("eth2", "eth1", INTERFACE):  # the first one's replay set becomes the common one
+        testbed.start_server(interface=interface).stop()
+    for interface in (INTERFACE, "eth1")[:1 + detaches_both]:
+        run_syntick("server", "detach", "--force", "--interface", interface)
+    node = testbed.start_server()
+    testbed.relay.deliver_segment(requests[0])
+    wait_until(lambda: len(application.peers) > 1 or node.get_counters()["admission_decisions"]["replay"],
+               "a decision")
+    check_promise(len(application.peers) == 1, "the duplicate opened a second connection")
 
 
 @pytest.mark.parametrize("mode", [AUTO])
