@@ -10,5 +10,11 @@
   A command that starts while the lowest listener is blocked between the filters and the servers can still blame a filter.
 - **Test.** `test_watch_returns_to_the_port_of_a_restarted_listener`.
 
-**Leads,** from a model reviewer's reading, not reproduced. One failed connection before a port's first success moves the probes to a higher port, where they
-miss the lower one's faults. And `is_port_unconfirmed` never ends if no port that has opened still listens, so a filter that breaks just as the listener moves is not blamed.
+**Open.** A model reviewer found two missed faults by reading, and a model developer reproduced both. Each has an expected failure.
+
+- A failed connection before a port's first success moves the probes to a higher port, where they miss the lower one's faults:
+  `test_watch_returns_to_the_lowest_listener_of_a_port_range_after_its_failure`. No fix was tried. It needs outcomes for each port, where there is one port for each service.
+- `is_port_unconfirmed` never ends if no port that has opened still listens, so a filter that breaks just as the listener moves is not blamed:
+  `test_watch_finds_a_fault_that_starts_as_the_listener_of_a_port_range_moves`.
+- **Attempt for the second, undone.** A filter's record of a probe also confirmed the port. That test then passed, but with the ACL of
+  `test_watch_returns_to_the_port_of_a_restarted_listener` on the servers' link, `watch` ejected a healthy filter. The probes of both cases have the same results.

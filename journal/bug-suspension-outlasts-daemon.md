@@ -7,5 +7,9 @@
   Without a running `watch`, `announce` deletes it at once, because nothing else would. The boot's suspension comes with `watch`.
 - **Cost.** While the empty table exists, the daemon holds no completion that a rate limit drops, so such a client hangs if it waits for a greeting. That lasts 0.5 s after
   `watch` announces, up to 3.5 s after `announce`, and 16 minutes if `watch` has a wrong admin address.
-- **Not covered.** A daemon that is down for longer than those 16 minutes, and a firewall reload that deletes the table meanwhile. Neither was run.
-- **Test.** `test_a_daemon_that_was_down_across_the_announcement_opens_no_earlier_completion`.
+- **Second fix.** A firewall reload deleted the table too. `watch` now restores it, empty, at its next poll, and the announcement creates it if it is missing.
+  That costs one `nft` process for each poll while the table should exist.
+- **Open.** A daemon that returns between a reload and that poll, after `announce` without `watch`, or after the 16 minutes (not run). Keeping the table for good
+  would hang every client that waits for a greeting behind a rate limit. A fix for all three needs the time of the announcement in the daemon, to compare with each completion's.
+- **Test.** `test_a_daemon_that_was_down_across_the_announcement_opens_no_earlier_completion`, and the expected failure
+  `test_a_daemon_that_was_paused_across_a_manual_announcement_opens_no_earlier_completion`.

@@ -1,5 +1,6 @@
 """The fleet commands on the example routing, with Linux's servers and clients."""
 
+import contextlib
 import select
 import shutil
 import socket
@@ -294,6 +295,54 @@ def test_watch_returns_to_the_port_of_a_restarted_listener(lab, is_blocked):
         open_listeners(lab, 1500)
         with lab.drop_packets(f"{FORWARDED_SEGMENTS} tcp dport 1500"):
             watch.wait_for_event("ejected")
+
+
+def wait_for_probes(lab, port):
+    """A listener's queue is no evidence, because it also has the self-test's connections."""
+    def count_packets():
+        table = lab.router.namespace.run_command("nft", "list table inet fault")
+        return int(table.partition("packets ")[2].split()[0])
+
+    with lab.add_rule(lab.router.namespace, "filter hook forward",
+                      f"{FORWARDED_SEGMENTS} tcp dport {port} counter"):
+        wait_until(lambda: count_packets() >= 40, f"probes on port {port}")
+
+
+def check_ejection(watch):
+    deadline = time.monotonic() + 10
+    while not watch.get_events("ejected"):
+        check_promise(time.monotonic() < deadline, "the faulty filter stays in the path")
+        time.sleep(0.1)
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="the probes stay on a port that has opened")
+def test_watch_returns_to_the_lowest_listener_of_a_port_range_after_its_failure(lab):
+    for port in (1500, 2000):
+        open_listeners(lab, port)
+    add_service(lab, f"{SERVICE_ADDRESSES[0]}:1000-2000")
+    lab.fleet.insert_filter()
+    with contextlib.ExitStack() as stack:
+        for server in lab.fleet.servers:
+            stack.enter_context(lab.add_rule(server.host.namespace, "filter hook input",
+                                             "tcp dport 1500 drop"))
+        watch = lab.start_watch()
+        wait_for_probes(lab, 2000)
+    with lab.drop_packets(f"{FORWARDED_SEGMENTS} tcp dport 1500"):
+        check_ejection(watch)
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="an ACL on the new port looks the same")
+def test_watch_finds_a_fault_that_starts_as_the_listener_of_a_port_range_moves(lab):
+    first_listeners = open_listeners(lab, 1500)
+    add_service(lab, f"{SERVICE_ADDRESSES[0]}:1000-2000")
+    lab.fleet.insert_filter()
+    watch = lab.start_watch()
+    wait_for_probes(lab, 1500)
+    with lab.drop_packets(f"{FORWARDED_SEGMENTS} tcp dport 2000"):
+        open_listeners(lab, 2000)
+        for listener in first_listeners:
+            listener.close()
+        check_ejection(watch)
 
 
 def test_status_does_not_verify_a_port_that_it_has_not_probed(lab):

@@ -79,7 +79,8 @@ def test_removal_of_a_filter_that_has_served_no_client(tier):
 
 
 @parametrize_trigger("is_between_syns", BrokenPromiseError, "a reload starts no cookies on the servers")
-def test_reload_adds_a_service_to_an_inserted_filter(tier, is_between_syns):
+@pytest.mark.parametrize("is_added", [True, False], ids=["add", "remove"])
+def test_reload_changes_the_services_of_an_inserted_filter(tier, is_added, is_between_syns):
     def open_capture():
         with workstation.enter():
             capture = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(ETH_P_ALL))
@@ -90,14 +91,14 @@ def test_reload_adds_a_service_to_an_inserted_filter(tier, is_between_syns):
         frames = (Ether(capture.recv(2048)) for _ in itertools.count())
         return next(frame[IP] for frame in frames if TCP in frame and frame[TCP].flags == flags)
 
-    def add_service():
-        write_config(config_path, service=[other_service, SERVICES[0]])
+    def change_services():
+        write_config(config_path, service=[other_service, SERVICES[0]] if is_added else [other_service])
         node.daemon.send_signal(signal.SIGHUP)
-        wait_until(lambda: SERVICES[0] in node.fetch_status()["services"], "the reload")
+        wait_until(lambda: (SERVICES[0] in node.fetch_status()["services"]) == is_added, "the reload")
 
     workstation, node = tier.network.workstation.namespace, tier.fleet.filter
     config_path, other_service = tier.directory / "filter.toml", f"{SERVICE_ADDRESSES[0]}:81"
-    write_config(config_path, service=[other_service])
+    write_config(config_path, service=[other_service] if is_added else [other_service, SERVICES[0]])
     tier.launcher.stop_process(node.daemon)
     node.daemon = node.start_process("syntick", *make_daemon_command(
         SYNTICK, node.role, NODE_INTERFACE, node.keyring_path, (), "--config", config_path,
@@ -107,14 +108,14 @@ def test_reload_adds_a_service_to_an_inserted_filter(tier, is_between_syns):
     tier.router.namespace.run_command(*tier.router.filter_route, "insert", node.host.addresses[0])
     tier.router.wait_for_filter_route(is_expected=True)
     if not is_between_syns:
-        add_service()
+        change_services()
     with concurrent.futures.ThreadPoolExecutor(1) as executor:
         with tier.add_rule(workstation, "filter hook input", f'iifname "{NODE_INTERFACE}" {SYN_ACKS} drop'):
             with open_capture() as capture:
                 future = executor.submit(request_page, tier, SERVICES[0])
                 syn_ack = receive_segment(capture, "SA")
             if is_between_syns:
-                add_service()
+                change_services()
             with open_capture() as capture:
                 for _ in range(2):  # the reply to the first of them crosses the NAT before the second
                     receive_segment(capture, "S")

@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import os
 import runpy
 import select
 import signal
@@ -297,10 +298,12 @@ def test_a_completion_from_before_the_announcement_opens_no_connection(network, 
         assert not select.select([unannounced_listener], [], [], 3)[0]
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL])
+@pytest.mark.parametrize("signal_number, reload_time", [
+    (signal.SIGSTOP, None), (signal.SIGKILL, None),
+    (signal.SIGKILL, "suspended"), (signal.SIGSTOP, "announced")])
 def test_a_daemon_that_was_down_across_the_announcement_opens_no_earlier_completion(
         network, launcher, server, keyring_path, tmp_path, unannounced_daemon, unannounced_listener,
-        signal_number):
+        signal_number, reload_time):
     def read_ruleset():
         return server.run_command("nft", "list ruleset")
 
@@ -314,15 +317,34 @@ def test_a_daemon_that_was_down_across_the_announcement_opens_no_earlier_complet
             stack.enter_context(open_connection(network.workstation.namespace, (address, SERVICE_PORT)))
         wait_until(lambda: "elements = { tcp" in read_ruleset(), "a dropped completion")
         network.router.run_ip(*(f"route replace blackhole {address}" for address in SERVICE_ADDRESSES))
+        if reload_time == "suspended":
+            server.run_command("nft", "flush ruleset")
         launcher.start_process("route", server, SERVICE_ROUTE, "watch", "127.0.0.1", DEFAULT_ADMIN_PORT,
                                "--keyring-timeout", 0, "--config", config_path)
         wait_until(lambda: "recent_drops" not in read_ruleset(), "the end of the suspension")
+        if reload_time == "announced":
+            server.run_command("nft", "flush ruleset")
+        if reload_time:
+            wait_until(lambda: "syntick_unannounced" in read_ruleset(), "the restoration of the table")
         if signal_number == signal.SIGSTOP:
             unannounced_daemon.send_signal(signal.SIGCONT)
         else:
             start_server_daemon(launcher, server, keyring_path)
         wait_until(lambda: "syntick_unannounced" not in read_ruleset(), "the deletion of the table")
         assert not select.select([unannounced_listener], [], [], 3)[0]
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="only `watch` waits for the daemon")
+def test_a_daemon_that_was_paused_across_a_manual_announcement_opens_no_earlier_completion(
+        network, server, unannounced_daemon, unannounced_listener):
+    unannounced_daemon.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, unannounced_daemon.pid, os.WSTOPPED | os.WNOWAIT)  # until every thread has stopped
+    with open_connection(network.workstation.namespace, (SERVICE_ADDRESSES[0], SERVICE_PORT)):
+        wait_until(lambda: "elements = { tcp" in server.run_command("nft", "list ruleset"), "a dropped ACK")
+        network.router.run_ip(f"route replace blackhole {SERVICE_ADDRESSES[0]}")
+        server.run_command(SERVICE_ROUTE, "announce")
+        unannounced_daemon.send_signal(signal.SIGCONT)
+        check_promise(not select.select([unannounced_listener], [], [], 10)[0], "the completion was opened")
 
 
 @parametrize_trigger("is_announced_late", BrokenPromiseError, "an unannounced server holds no completion")
