@@ -1,5 +1,6 @@
 """The server is unready on a host on which it would fail handshakes, and names what to change."""
 
+import contextlib
 import socket
 import struct
 import time
@@ -114,6 +115,10 @@ def check_second_device(host, node, problem):
 
 
 def test_bridge_port_is_named(host):
+    if IS_SECOND_DEVICE_SUPPORTED:  # only without br_netfilter, which an earlier test may have loaded
+        for variant in ("iptables", "ip6tables"):
+            with contextlib.suppress(FileNotFoundError):
+                host.server.set_sysctl(f"net.bridge.bridge-nf-call-{variant}", 0)
     host.start_application()
     node = host.start_server()
     host.server.run_ip("link add bridge0 up type bridge", f"link set {INTERFACE} master bridge0")

@@ -11,6 +11,7 @@ import time
 
 import pytest
 
+from drivers.guest import is_in_guest
 from firewalls import BANNED_ADDRESSES
 from support.admission_suite import GREETING
 from support.background import repeat_in_background
@@ -24,7 +25,7 @@ from support.known_issues import BrokenPromiseError, check_promise, parametrize_
 from support.linux_clients import (FIRST_CLIENT_PORT, RESET_ON_CLOSE, ClientStream, close_silently,
                                    has_cookie, run_clients)
 from support.packet_relay import DROP
-from support.processes import run_syntick
+from support.processes import run_command, run_syntick
 from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, CONTAINER_SERVICES, FILTER,
                                  FLOODED_BACKLOG, PUBLISHED_PORT, SERVICE_ADDRESSES, STOCK, load_ruleset,
                                  without_cookies)
@@ -116,6 +117,8 @@ def wait_for_bridge(testbed):
 
 def move_server_to_bridge(testbed, calls_iptables=1):
     """INTERFACE becomes a bridge, whose br_netfilter runs PREROUTING before the steering program."""
+    if calls_iptables and is_in_guest():
+        run_command("/sbin/modprobe", "br_netfilter")  # Debian's kernels do not load it on demand
     testbed.server.run_ip(f"address flush dev {INTERFACE}", f"link set {INTERFACE} down",
                           f"link set {INTERFACE} name port0",
                           f"link add {INTERFACE} address 02:00:00:00:00:99 up type bridge",
