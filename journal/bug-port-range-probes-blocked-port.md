@@ -12,7 +12,7 @@
 
 **Open.** A model reviewer found two missed faults by reading, and a model developer reproduced both. Each has an expected failure.
 
-- A failed connection before a port's first success moves the probes to a higher port, where they miss the lower one's faults:
+- A failed control before a port's first success moves the probes to a higher port, where they miss the lower one's faults:
   `test_watch_returns_to_the_lowest_listener_of_a_port_range_after_its_failure`. No fix was tried. It needs outcomes for each port, where there is one port for each service.
 - `is_port_unconfirmed` never ends if no port that has opened still listens, so a filter that breaks just as the listener moves is not blamed:
   `test_watch_finds_a_fault_that_starts_as_the_listener_of_a_port_range_moves`.

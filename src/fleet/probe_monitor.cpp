@@ -115,6 +115,16 @@ std::vector<uint16_t> select_listening_ports(const FleetView& view, const Servic
   return ports;
 }
 
+// Whether the outcome shows that a port of a range is not in use, and not that it has a fault.
+bool should_advance_port(const ProbedService& service, const ProbeOutcome& outcome) {
+  if (service.opened_ports.contains(service.port)) return false;
+  if (outcome.result == ProbeResult::kRefused) return true;
+  // A server's firewall may drop the connections of an internal listener, but the configuration names the
+  // first port. Only a control tells a firewall from a refused cookie.
+  return !service.listening_ports.empty() && service.port != service.service.first_port &&
+         outcome.exchange.request.kind == ProbeKind::kControl && outcome.result != ProbeResult::kSucceeded;
+}
+
 LossPattern classify_loss(const ProbeOutcome& sample, std::span<const ProbeOutcome> repeats) {
   const bool is_server_path = sample.exchange.request.kind == ProbeKind::kServerPath;
   bool is_first = true;
@@ -399,11 +409,7 @@ bool ProbeMonitor::record_service_outcome(const FleetView& view, const ProbeOutc
   }
   service.has_opened |= outcome.exchange.reply == ProbeReply::kConfirmed;
   if (service.has_opened) service.opened_ports.insert(service.port);
-  // A server's firewall may drop the connections of one listener.
-  const bool has_failed = outcome.result == ProbeResult::kRefused ||
-                          (!service.listening_ports.empty() && outcome.result != ProbeResult::kSucceeded &&
-                           opens_connection(outcome.exchange.request.kind));
-  if (has_failed && !service.has_opened && outcome.server_index &&
+  if (should_advance_port(service, outcome) && outcome.server_index &&
       !view.statuses[*outcome.server_index].is_draining) {
     advance_port(service);
     if (!service.listening_ports.empty() && !service.is_destination_of(outcome.exchange.request.flow))
@@ -461,7 +467,7 @@ void ProbeMonitor::record_node_outcome(const ProbeOutcome& outcome, const Probed
   OpenFailures& failures = server.failures;
   // One service that works must not hide another that does not.
   if (!opens_connection(kind) || (failures.cookie_count > 0 && failures.service != service.service)) return;
-  if (service.is_searched() || (kind == ProbeKind::kConnection && has_succeeded)) {
+  if (service.is_whole_range_searched() || (kind == ProbeKind::kConnection && has_succeeded)) {
     failures = {};
   } else if (kind == ProbeKind::kControl) {
     failures.opened_control_count = has_succeeded ? failures.opened_control_count + 1 : 0;

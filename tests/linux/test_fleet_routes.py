@@ -4,6 +4,7 @@ import contextlib
 import select
 import shutil
 import socket
+import struct
 import time
 
 import pytest
@@ -21,6 +22,7 @@ pytestmark = [pytest.mark.root, pytest.mark.slow, pytest.mark.sanitized]
 
 CONNECTION_RATE = 200
 ETH_P_IP = 0x0800
+TCP_MD5SIG = 14
 
 
 class Lab(FilterTier):
@@ -243,6 +245,44 @@ def test_status_fails_if_the_firewall_rejects_a_port_range(lab, first_port):
     assert not lab.run_json("status", expected_code=None)["healthy"]
 
 
+def test_status_fails_if_the_firewall_drops_the_first_port_of_a_range(lab):
+    for port in (1000, 2000):
+        open_listeners(lab, port)
+    add_service(lab, f"{SERVICE_ADDRESSES[0]}:1000-2000")
+    add_input_rules(lab, "tcp dport 1000 drop")
+    assert not lab.run_json("status", expected_code=None)["healthy"]
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="an internal listener looks the same")
+def test_status_fails_if_one_server_lacks_a_listener_of_a_port_range(lab):
+    open_listeners(lab, 2000)
+    open_listeners(lab, 1000)[0].close()
+    add_service(lab, f"{SERVICE_ADDRESSES[0]}:1000-2000")
+    check_promise(not lab.run_json("status", expected_code=None)["healthy"], "the refused port is missed")
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_watch_stays_on_a_listener_that_refuses_only_cookies(lab, is_restarted):
+    open_listeners(lab, 2000)
+    first_listeners = open_listeners(lab, 1500)
+    add_service(lab, f"{SERVICE_ADDRESSES[0]}:1000-2000")
+    lab.fleet.insert_filter()
+    if is_restarted:
+        watch = lab.start_watch()
+        wait_for_probes(lab, 1500)
+        for listener in first_listeners:
+            listener.shutdown(socket.SHUT_RD)
+        wait_for_probes(lab, 2000)
+    # A TCP-MD5 key for any peer makes a listener refuse cookies.
+    peer = struct.pack("H2x4s120x", socket.AF_INET, socket.inet_aton("198.18.200.1"))
+    for listener in first_listeners:
+        listener.setsockopt(socket.IPPROTO_TCP, TCP_MD5SIG, peer + struct.pack("2xH4x80s", 4, b"test"))
+        listener.listen(4096)
+    if not is_restarted:
+        watch = lab.start_watch()
+    assert "no connection for its cookies" in watch.wait_for_event("ejected")["reason"]
+
+
 def test_status_verifies_a_port_range_whose_lowest_listener_is_firewalled(lab):
     for port in (1500, 2000):
         open_listeners(lab, port)
@@ -343,6 +383,16 @@ def test_watch_finds_a_fault_that_starts_as_the_listener_of_a_port_range_moves(l
         for listener in first_listeners:
             listener.close()
         check_ejection(watch)
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="a missing route looks the same")
+def test_status_fails_if_no_packet_reaches_the_sole_filter(lab):
+    lab.start_clients()
+    lab.fleet.insert_filter()
+    with lab.drop_packets('oifname "filters"'):
+        status = lab.run_json("status", expected_code=None)
+    assert not status["verified"]
+    check_promise(not status["healthy"], status["unverified_reason"])
 
 
 def test_status_does_not_verify_a_port_that_it_has_not_probed(lab):
