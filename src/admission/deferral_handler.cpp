@@ -125,6 +125,19 @@ Reason DeferralHandler::search_segment(const Deferral& deferral, const LiveKeys&
   return replay_set_.contains(completion) ? Reason::kDeadSession : Reason::kEarlySegment;
 }
 
+std::optional<Deferral> DeferralHandler::find_lost_completion(const Deferral& deferral,
+                                                              const LiveKeys& keys) {
+  // Some stacks send one byte in a keepalive.
+  if (deferral.reason != Reason::kUnknownSegment || deferral.segment.payload_size > 1) return std::nullopt;
+  Deferral completion = deferral;
+  ++completion.segment.sequence;
+  if (Handshake handshake; !validate_completion(keys, completion.make_public_segment(), handshake) ||
+                           is_held_as_valid(completion.segment) || replay_set_.contains(completion.segment)) {
+    return std::nullopt;
+  }
+  return completion;
+}
+
 std::optional<Deferral> DeferralHandler::pop_due_segment(const LiveKeys& keys, int64_t now_ms) {
   while (HeldSegment* held = held_segments_.pop_due_segment(now_ms)) {
     if (is_obsolete(*held, now_ms)) {

@@ -60,6 +60,15 @@ SYNTICK_BPF_FUNCTION int refuse_completion(__sk_buff* packet) {
   return verdict == kDrop ? kPass : verdict;
 }
 
+// The process has derived the current packet from a keepalive. It must not open a connection, or a forged ACK
+// would have two chances. The client answers with the real completion. Returns the verdict.
+SYNTICK_BPF_FUNCTION int request_completion(__sk_buff* packet) {
+  const Context context;
+  if (!context || AdmissionChecks{packet, context, nullptr}.validate_cookie() != CookieState::kValid)
+    return kDrop;
+  return send_client_keepalive(packet);
+}
+
 // For an RST whose tuple has no socket. Returns the verdict. Its SYN may be just ahead of it, on the way to
 // TCP, so only a flood's RSTs are dropped.
 SYNTICK_BPF_FUNCTION int handle_unmatched_reset(__sk_buff* packet) {
@@ -188,6 +197,11 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
       if ((scratch.segment.flags & kRst) == 0) return is_translated_flow(packet) ? kPass : kDrop;
       return handle_unmatched_reset(packet);
     default:
+      // SYNPROXY shifts a live session's acknowledgements.
+      if (follows_waiting_completion(scratch.segment, full_socket) && !may_be_proxied(packet)) {
+        context.count_packet(Reason::kOutsideWindow);
+        return kDrop;
+      }
       context.count_packet(Reason::kExistingConnection);
       return kPass;
   }

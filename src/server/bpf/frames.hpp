@@ -81,6 +81,13 @@ SYNTICK_BPF_FUNCTION int verify_checksums(__sk_buff* packet) {
          load_raw<uint16_t>(get_tcp_header(scratch) + kTcpChecksumOffset) == partial_checksum;
 }
 
+// A bit error may have set the RST flag of a segment that its client will retransmit.
+SYNTICK_BPF_FUNCTION int verify_reset(__sk_buff* packet) {
+  const Context context;
+  return context && copy_packet(packet, context, context.scratch->segment.payload_offset) &&
+         verify_checksums(packet);
+}
+
 // For a copied segment without IP options or payload; false for any other. True if its sender has finished
 // correct checksums, so that Linux has not marked the packet for a device to finish them. Calls no helper.
 SYNTICK_INLINE bool has_finished_checksums(Scratch& scratch) {

@@ -56,11 +56,11 @@ SYNTICK_INLINE int steer_segment(__sk_buff* packet, const Context& context, bpf_
 
 // In a flood, an RST needs no mark unless its tuple has had a valid completion. Forged ones would cost a hash
 // and a cache miss each, and evict the others.
-SYNTICK_INLINE void record_reset(const Segment& reset) {
+SYNTICK_INLINE void record_reset(__sk_buff* packet, const Segment& reset) {
   const FloodState* floods = find_value(flood_state, 0);
   if (floods == nullptr || call_helper<BPF_FUNC_jiffies64, uint64_t>() >= floods->segment_flood_end ||
       may_have_socket(*floods, reset.flow)) {
-    test_handshake_mark(kAbortMark, true);
+    if (verify_reset(packet)) test_handshake_mark(kAbortMark, true);
   }
 }
 
@@ -103,7 +103,7 @@ SYNTICK_INLINE int steer_by_socket(__sk_buff* packet, const Context& context) {
     }
   }
   if ((segment.flags & kRst) != 0) [[unlikely]]
-    record_reset(segment);
+    record_reset(packet, segment);
   if (detect_forwarding(packet, context)) [[unlikely]]
     return segment.is_syn() ? kPass : forward_segment(packet, context);
   bpf_sock* socket = find_socket(packet, predict_local_flow(packet, scratch));
@@ -165,6 +165,8 @@ SYNTICK_INLINE int run_stage(__sk_buff* packet, const Context& context) {
       return scratch.is_self_test ? finish_self_test(packet) : check_opening(packet);
     case Stage::kDeliver:
       return kPass;
+    case Stage::kRequestCompletion:
+      return request_completion(packet);
     case Stage::kBacklogFull:
       update_keys(context);
       load_options(packet, context);
@@ -226,8 +228,9 @@ SYNTICK_INLINE int steer_ip_packet(__sk_buff* packet) {
   scratch.is_restored = false;
   const int verdict = run_stage(packet, context);
   scratch.is_self_test = false;
-  if ((scratch.segment.flags & kRst) != 0 ||
-      (verdict == kPass && !scratch.segment.is_syn() && !scratch.is_restored)) {
+  if ((scratch.segment.flags & kRst) != 0
+          ? find_linux_handshake(flow) != nullptr && verify_reset(packet)
+          : verdict == kPass && !scratch.segment.is_syn() && !scratch.is_restored) {
     erase_linux_handshake(LinuxHandshakes::get_tag(flow));
   }
   if (verdict == kMustRefuse) [[unlikely]]

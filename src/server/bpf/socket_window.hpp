@@ -15,10 +15,14 @@ struct SocketWindow {
   // The end of the queued data. On a fast path an ACK can arrive before Linux has advanced SND.NXT.
   uint32_t send_limit;
 
+  SYNTICK_INLINE bool contains_acknowledgement(const Segment& segment) const {
+    return segment.acknowledgement - oldest_acknowledgement <= send_limit - oldest_acknowledgement;
+  }
+
   // False if `segment` may belong to a newer connection on the tuple, whose cookie is uniformly random.
   SYNTICK_INLINE bool contains(const Segment& segment, uint32_t backward_slack = kSequenceSlack,
                                uint32_t forward_slack = kSequenceSlack) const {
-    return segment.acknowledgement - oldest_acknowledgement <= send_limit - oldest_acknowledgement &&
+    return contains_acknowledgement(segment) &&
            segment.sequence - (receive_next - backward_slack) <= backward_slack + forward_slack;
   }
 };

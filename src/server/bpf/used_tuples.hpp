@@ -19,6 +19,18 @@ struct sock_common___paths {
 
 namespace syntick::server {
 
+// The handshake's completion has met an open connection on its tuple.
+inline constexpr uint32_t kTupleClaimedMark = 0xe000'0000;
+
+// For a segment without a valid cookie. True if it follows a completion that waits for the tuple of `socket`.
+// Conntrack would call it invalid, and a rule's RST would fit the new client. TCP itself discards a segment
+// with such an acknowledgement, so the open connection loses nothing.
+SYNTICK_INLINE bool follows_waiting_completion(const Segment& segment, const tcp_sock* socket) {
+  return socket != nullptr && segment.is_completion_candidate() &&
+         !get_window(socket).contains_acknowledgement(segment) &&
+         test_handshake_mark(kTupleClaimedMark, false);
+}
+
 SYNTICK_INLINE int send_keepalive(__sk_buff* packet, const Context& context, const tcp_sock* socket) {
   make_keepalive(socket, context.scratch->segment.flow, context.scratch->output);
   return send_reply(packet);
@@ -101,6 +113,7 @@ SYNTICK_INLINE int probe_used_tuple(__sk_buff* packet, const Context& context, u
 
 SYNTICK_INLINE int steer_used_tuple(__sk_buff* packet, const Context& context, const tcp_sock* socket,
                                     uint32_t reset_sequence) {
+  test_handshake_mark(kTupleClaimedMark, true);
   const int coverage = get_path_coverage(packet, get_bound_interface_index(socket));
   // The silence of a peer that gets no keepalive proves nothing.
   const uint64_t idle_ms =

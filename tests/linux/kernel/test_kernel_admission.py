@@ -29,6 +29,8 @@ class KernelServer:
 
 
 class TestKernel(AdmissionSuite):
+    answers_keepalives = True
+
     @pytest.fixture
     def start_server(self, host):
         return functools.partial(KernelServer, host)

@@ -1,0 +1,147 @@
+"""A client is served if its first completion is corrupted, lost or held."""
+
+import dataclasses
+import socket
+import time
+
+import pytest
+
+from cookie_reference.packets import RST
+from support.admission_suite import GREETING
+from support.kernel_host import SERVICE_PORT, SERVICES, check_echo, receive_exactly
+from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
+from support.linux_clients import close_silently, run_clients
+from support.packet_relay import DROP, drop_first_match
+from support.routed_host import STATEFUL_FIREWALL, load_ruleset
+from support.waiting import wait_until
+from test_kernel_discarded_handshakes import discard_handshakes, is_served
+
+pytestmark = pytest.mark.root
+
+KEEPALIVE_OPTIONS = [(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
+                     (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1),
+                     (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)]
+RESETTING_FIREWALL = f"""table inet firewall {{ chain input {{
+  type filter hook input priority 0
+  iif lo accept; ct state established,related accept; ct state new tcp dport {SERVICE_PORT} accept
+  meta l4proto tcp reject with tcp reset
+}}; }}"""
+
+
+def is_client_ack(segment):
+    return segment.is_to_server and segment.is_bare_ack
+
+
+def flip_reset_flag(segment):
+    """Leaves the checksum unchanged."""
+    packet = bytearray(segment.packet)
+    packet[(20 if packet[0] >> 4 == 4 else 40) + 13] ^= RST
+    return dataclasses.replace(segment, packet=bytes(packet))
+
+
+def connect_with_corrupted_completion(testbed, service):
+    def hold_completion(segment):
+        if not is_client_ack(segment):
+            return 0
+        completions.append(segment)
+        return DROP
+
+    completions = []
+    testbed.relay.rule = hold_completion
+    client = testbed.connect(service)
+    wait_until(lambda: completions, "the completion")
+    testbed.relay.deliver_segment(flip_reset_flag(completions[0]))
+    return client
+
+
+@pytest.mark.parametrize("mode", ["always"])
+def test_reset_with_a_bad_checksum_aborts_no_handshake(relayed_testbed):
+    testbed = relayed_testbed
+    testbed.start_application()
+    testbed.start_syntick()
+    for service in SERVICES:
+        check_echo(connect_with_corrupted_completion(testbed, service))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mode", ["auto"])
+def test_reset_with_a_bad_checksum_erases_no_linux_handshake(relayed_testbed):
+    testbed = relayed_testbed
+    testbed.start_application()
+    testbed.start_syntick()
+    clients = [connect_with_corrupted_completion(testbed, service) for service in SERVICES]
+    discard_handshakes(testbed)
+    for client in clients:
+        check_echo(client)
+
+
+@pytest.mark.parametrize("mode, ruleset, has_timestamps",
+                         [("always", "", 0), ("filter", STATEFUL_FIREWALL, 1)], ids=["always", "filter"])
+def test_keepalive_after_a_lost_completion_draws_the_greeting(relayed_testbed, ruleset, has_timestamps):
+    testbed = relayed_testbed
+    load_ruleset(testbed.server, ruleset)
+    testbed.clients.set_sysctl("net.ipv4.tcp_timestamps", has_timestamps)
+    application = testbed.start_application("greeting")
+    testbed.start_syntick()
+    testbed.relay.rule = drop_first_match(is_client_ack)
+    clients = [testbed.connect(service, options=KEEPALIVE_OPTIONS) for service in SERVICES]
+    for client in clients:
+        assert receive_exactly(client, len(GREETING)) == GREETING
+        check_echo(client)
+    assert testbed.relay.rule.dropped_ports and len(application.peers) == len(clients)
+
+
+@pytest.mark.parametrize("mode", ["always"])
+def test_keepalive_alone_opens_no_connection(relayed_testbed):
+    """Otherwise a forged ACK would have two chances to validate."""
+    def drop_completions(segment):
+        if segment.is_to_server and segment.is_syn:
+            syn_sequences.add(segment.sequence)
+        if not is_client_ack(segment) or segment.sequence in syn_sequences:
+            return 0
+        completions.append(segment)
+        return DROP
+
+    testbed, syn_sequences, completions = relayed_testbed, set(), []
+    application = testbed.start_application()
+    testbed.start_syntick()
+    testbed.relay.rule = drop_completions
+    testbed.connect(SERVICES[0], options=KEEPALIVE_OPTIONS)
+    wait_until(lambda: len(completions) > 1, "the client to repeat its completion")
+    testbed.request_echo(SERVICES[0])
+    assert len(application.peers) == 1
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mode", ["filter"])
+@parametrize_trigger("is_start_lost", BrokenPromiseError, "nothing shows that the segment is a new client's")
+def test_rule_resets_no_client_on_the_tuple_of_an_abandoned_connection(relayed_testbed, is_start_lost):
+    """With the trigger, the final ACK and the first data are lost, and a later segment arrives."""
+    def open_session(service, port):
+        client = testbed.connect(service, port)
+        check_echo(client)
+        return client
+
+    def send_two_segments(service, port):
+        client = testbed.connect(service, port, options=[(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)])
+        try:
+            client.sendall(b"first")
+            client.sendall(b"second")
+            return receive_exactly(client, 11) == b"firstsecond" and is_served(client)
+        except (ConnectionResetError, BrokenPipeError):
+            return False
+
+    testbed = relayed_testbed
+    load_ruleset(testbed.server, RESETTING_FIREWALL)
+    testbed.start_application()
+    testbed.start_syntick()
+    clients = run_clients(open_session, 4)
+    time.sleep(0.5)  # for the delayed ACKs
+    for client in clients:
+        close_silently(client)
+    if is_start_lost:
+        drop_ack = drop_first_match(is_client_ack)
+        drop_data = drop_first_match(lambda segment: segment.is_to_server and segment.payload_size != 0)
+        testbed.relay.rule = lambda segment: (drop_ack if segment.is_bare_ack else drop_data)(segment)
+    results = run_clients(send_two_segments, 4)
+    check_promise(all(results), f"clients were reset: {results=}")
