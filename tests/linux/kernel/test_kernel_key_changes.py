@@ -12,7 +12,7 @@ import pytest
 
 from support.admission_suite import GREETING
 from support.fleet import wait_for_generation
-from support.kernel_host import SERVICES, Application, receive_exactly
+from support.kernel_host import SERVICE_IPV4, SERVICES, Application, receive_exactly
 from support.known_issues import parametrize_trigger
 from support.linux_clients import FIRST_CLIENT_PORT, close_silently, run_clients
 from support.packet_relay import DROP
@@ -97,6 +97,29 @@ def test_client_with_a_revoked_cookie_is_reset_behind_a_stateful_firewall(testbe
         with pytest.raises(ConnectionResetError):
             client.recv(1)
     assert not application.peers
+
+
+@pytest.mark.slow
+@parametrize_trigger("has_strict_tracking", TimeoutError, "its request looks like a stray ACK")
+def test_revoked_cookie_is_reset_by_a_server_that_never_had_its_key(testbed, keyring_path,
+                                                                    has_strict_tracking):
+    """As after a boot that follows an emergency rotation."""
+    old_path = shutil.copy(keyring_path, keyring_path.with_name("old.toml"))
+    install_keyring(create_next_keyring(keyring_path), keyring_path)
+    load_ruleset(testbed.server, STATEFUL_FIREWALL)
+    if has_strict_tracking:
+        testbed.server.set_sysctl(*STRICT_TRACKING)
+    testbed.create_listener()
+    testbed.start_syntick()
+    testbed.start_filter(keyring=old_path)
+    testbed.insert_filter()
+    client = testbed.connect(SERVICE_IPV4)
+    with contextlib.suppress(ConnectionResetError):
+        client.sendall(b"request")
+        wait_until(lambda: testbed.node.get_counters()["admission_decisions"]["dead_session"], "the decision")
+        if has_strict_tracking:
+            client.settimeout(1)
+        pytest.fail(f"expected a reset, got {client.recv(1)!r}")
 
 
 @pytest.mark.slow
