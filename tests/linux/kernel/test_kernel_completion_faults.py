@@ -112,7 +112,10 @@ def check_completion_before_its_key(host, nodes, keyring_path, has_health_checks
     load_ruleset(host.server, STATEFUL_FIREWALL)
     host.server.set_sysctl(*STRICT_TRACKING)
     host.start_application("greeting")
-    node, connector = host.start_server(), create_connector(host.open_link())
+    node, link = host.start_server(), host.open_link()
+    # During a slow restart, retransmitted greetings would fill the default buffer and displace a SYN-ACK.
+    link.socket.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 22)
+    connector = create_connector(link)
     if has_filter_client:
         connector.server_link.send_packets(*old_completions)
     if is_restarted:
