@@ -19,3 +19,6 @@ in tests/linux/kernel/test_kernel_netfilter.py.
 that the bridge's forwarding database has for the sender, which the program reads itself, so that it needs no process. Without an entry, the
 client is not admitted. This costs a walk of that database and one more pass for each cookie connection, and those rules count a connection twice if
 the server issued its cookie. Tests: `test_ban_in_the_bridge_family_holds`, `test_bridge_family_counts_each_connection_once`.
+
+**A limit in PREROUTING** sees both the real SYN and the reconstructed one if the server issued the cookie. The expected failure is
+`test_prerouting_counts_each_connection_once_on_a_bridge`.

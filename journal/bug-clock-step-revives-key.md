@@ -13,3 +13,4 @@
 - **Test.** `test_clock_step_does_not_revive_a_key_that_expired_without_the_process`,
   `KeyringState.ExpiryDuringAPauseSurvivesAClockStepBack`, `test_reboot_with_a_backward_clock_step_does_not_revive_an_expired_key`,
   `test_restarted_node_refuses_a_source_that_went_back`.
+- **Expected failure.** `test_expired_key_stays_invalid_after_a_reboot`, without the record, for a clock and for a source that has gone back.

@@ -13,3 +13,4 @@
 - **Wrong guess:** that the new client's other segments could pass meanwhile. Conntrack called them invalid, and the host reset 10 of 10. They are dropped.
 - **Its cost:** a client that reuses a forgotten connection's port waits for two rounds of probes, and each forwarded segment costs a hash lookup.
   The keepalives have no timestamps. A client that ignores those is treated as before.
+- **Expected failure,** for that wait: `test_client_on_a_reused_port_waits_for_no_probe`.

@@ -8,3 +8,4 @@ A model reviewer of the promises found it in the manual.
 another source could tell a closed port from a bogon list, but not from an allow list, and it would use up the rules' limits.
 
 **Test.** `test_host_check_does_not_vouch_for_a_closed_port` in tests/linux/kernel/test_kernel_netfilter.py.
+The expected failure `test_allow_list_hides_no_rule_that_rewrites_the_port` shows a ready server that fails its cookie clients.

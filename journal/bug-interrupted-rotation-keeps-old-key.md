@@ -18,3 +18,6 @@
 A node can compare the expiry only with its own clock, and does not know that clock's offset. Two nodes whose clocks are 5 s apart therefore end the key
 5 s apart. The earlier one must still accept the last old cookie for 120 s, so the later one accepts it for 125 s. Counting on each node from the arrival of `retire`
 would replace the skew with the delivery's delay, which has no bound.
+
+The expected failures are `test_old_key_expires_exactly_one_window_after_the_activation` and, for a clock that moves after `retire`,
+`test_old_key_survives_a_lasting_clock_step`. No test covers a restart before the activation.

@@ -14,3 +14,4 @@
   The lookups take 0.16 s for an IPv4 group, once after each restoration or start of the script. A bucket without any packet for 49 days still moves.
 - **Tests.** `test_silent_sessions_survive_the_return_of_a_server`, `test_silent_sessions_survive_a_join_of_a_restored_group_behind_a_filter` and
   `test_an_upgrade_replaces_the_idle_timer_and_moves_no_bucket`.
+- **Expected failure,** for the cost: `test_a_server_that_joins_a_quiet_address_gets_buckets`.

@@ -11,3 +11,5 @@ program loads without this step.
 **Cost.** Five helper calls for each broadcast, multicast or flooded frame, and one comparison for each session frame.
 
 **Test.** `test_a_new_mac_address_is_followed_without_the_process` in tests/linux/test_xdp_interface.py.
+The expected failure `test_a_new_mac_address_is_followed_under_confidentiality_lockdown` simulates the kernel's refusal of the helper.
+No test runs under a real lockdown.

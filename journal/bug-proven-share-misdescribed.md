@@ -7,6 +7,6 @@ budget. A second model, which wrote neither, confirmed that no promise is at sta
 against 17.4% without priority.
 
 **Open.** At first only the sentence in docs/transports.md was changed. A later model review restored it and listed the known issue, because a weaker
-promise is no fix. No change of the shares was tried, and there is no expected failure yet.
+promise is no fix. No change of the shares was tried. The expected failure is `test_proven_sources_get_at_most_half_of_the_replies`.
 
 **Test.** `FloodFromPlayersAddressesLeavesMostOfRandomSheddingsSuccess` in tests/filter/reply_shares_test.cpp has the behaviour.

@@ -9,3 +9,4 @@
 - **Cost:** a rate limit counts such a client twice. On stock Linux it would be reset, and counted again when it reconnects.
 - **Tests:** `test_ban_after_the_syn_refuses_a_late_completion`. `test_late_completion_is_not_taken_for_a_cookie` had required that a later ban of SYNs be
   skipped, and has lost that rule.
+- **Expected failure,** for the cost: `test_rules_count_a_late_completion_once`.

@@ -22,6 +22,7 @@ from linux.router import EXAMPLE_DIRECTORY, SYNC_SERVER_GROUPS, Router
 from linux.sessions import Sessions
 from support.echo_fleet import (EchoFleet, EchoServer, flap_carrier, get_bucket_gateways, get_moved_gateways,
                                 read_log, run_in_namespace)
+from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 
 pytestmark = [pytest.mark.root, pytest.mark.slow]
 
@@ -408,3 +409,23 @@ def test_a_fragmented_group_of_600_servers_is_restored_updated_and_rebalanced(ru
         counts = collections.Counter(read_kernel().read_bucket_paths(group_id))
         # Linux rounds the share of a server's two member ranges, so 6.8 becomes 5 to 7, or 6 to 8.
         assert counts.keys() == members.keys() and max(counts.values()) - min(counts.values()) <= 2
+
+
+@parametrize_trigger("had_traffic", BrokenPromiseError, "a used bucket may have a silent session")
+def test_a_server_that_joins_a_quiet_address_gets_buckets(had_traffic):
+    read_kernel = runpy.run_path(SYNC_SERVER_GROUPS)["Kernel"]
+    old_path, new_path = ("198.18.0.2", "servers"), ("198.18.0.3", "servers")
+    with Namespace() as router, Namespace() as hosts, router.enter():
+        add_veth(router, "servers", hosts, NODE_INTERFACE)
+        router.add_addresses("servers", "198.18.0.1/24")
+        wait_until(lambda: "state UP" in router.run_ip("link show servers"), "the carrier")
+        router.set_sysctl("net.ipv4.fib_multipath_hash_policy", 1)
+        group_id = read_kernel().write_group(None, [], [(old_path, 1)])
+        router.run_ip(f"route add {SERVICE_ADDRESSES[0]} nhid {group_id}")
+        if had_traffic:
+            with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as udp_socket:
+                for port in range(1, 65536):
+                    udp_socket.connect((SERVICE_ADDRESSES[0], port))  # a route lookup counts as a packet
+        read_kernel().write_group(group_id, read_kernel().get_members(group_id)[old_path], [(new_path, 1)])
+        bucket_count = read_kernel().read_bucket_paths(group_id).count(new_path)
+    check_promise(bucket_count > BUCKET_COUNT / 4, f"the server has {bucket_count} buckets")

@@ -347,6 +347,25 @@ def test_a_daemon_that_was_paused_across_a_manual_announcement_opens_no_earlier_
         check_promise(not select.select([unannounced_listener], [], [], 10)[0], "the completion was opened")
 
 
+@parametrize_trigger("waits_for_keyring", BrokenPromiseError, "`watch` does not poll during that wait")
+def test_watch_restores_the_table_of_a_suspension_after_a_firewall_reload(launcher, server, tmp_path,
+                                                                          waits_for_keyring):
+    """Without the table, a daemon that returns opens the completions that the suspension has dropped."""
+    run_boot_units(server)
+    (config_path := tmp_path / "server.toml").write_text(f'service = "{SERVICES[0]}"\n')
+    with server.enter(), socket.create_server(("", SERVICE_PORT)):
+        launcher.start_process("route", server, SERVICE_ROUTE, "watch", "127.0.0.1", DEFAULT_ADMIN_PORT,
+                               "--keyring-timeout", 600 * waits_for_keyring, "--config", config_path)
+        message = "waiting up to" if waits_for_keyring else "announced"
+        wait_until(lambda: message in read_log(launcher, "route"), "the first poll")
+        server.run_command("nft", "flush ruleset")
+        try:
+            wait_until(lambda: "syntick_unannounced" in server.run_command("nft", "list tables"), "the table",
+                       4 if waits_for_keyring else TIMEOUT_S)
+        except LabError as error:
+            raise BrokenPromiseError("the table is still missing") from error
+
+
 @parametrize_trigger("is_announced_late", BrokenPromiseError, "an unannounced server holds no completion")
 def test_a_booted_server_accepts_a_client_that_waits_for_a_greeting(network, launcher, server,
                                                                     unannounced_listener, is_announced_late):

@@ -2,10 +2,12 @@
 
 import contextlib
 import functools
+import os
 import pathlib
 import platform
 import signal
 import subprocess
+import tempfile
 import time
 
 import pytest
@@ -15,7 +17,7 @@ from harness.frames import accept_xdp_frames
 from support.foreign_programs import XDP_DROP, XDP_FLAGS, attach_xdp_program
 from support.frames import FILTER_INTERFACE, ROUTER_INTERFACE, FilterLink
 from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
-from support.processes import NodeLauncher, run_command, run_syntick
+from support.processes import SYNTICK, NodeLauncher, run_command, run_syntick
 from support.threads import pause_thread
 from support.tunnel import make_syn
 from support.waiting import TIMEOUT_S, wait_until
@@ -223,6 +225,28 @@ def test_a_new_mac_address_is_followed_without_the_process(link, signal_number):
         link.read_mac_addresses()
         assert link.exchange_packet(make_segment()) == make_segment()
         require_cookies_on_every_queue(link)
+
+
+@pytest.mark.slow
+@parametrize_trigger("has_lockdown", BrokenPromiseError, "the program cannot read the device's address")
+def test_a_new_mac_address_is_followed_under_confidentiality_lockdown(link, tmp_path, has_lockdown):
+    """A lockdown lasts until a reboot, so a preloaded library gives libbpf's probe its result instead."""
+    (source_path := tmp_path / "lockdown.cpp").write_text(
+        f'extern "C" int libbpf_probe_bpf_helper(int, int, void*) {{ return {int(not has_lockdown)}; }}')
+    with tempfile.TemporaryDirectory(dir=SYNTICK.parent) as directory:  # tmp_path may be mounted noexec
+        library_path = pathlib.Path(directory, "lockdown.so")
+        run_command("g++", "-shared", "-fPIC", "-nostdlib", "-o", library_path, source_path)
+        node = link.start_filter(environment={
+            "LD_PRELOAD": library_path,
+            "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"})
+    assert library_path.name in pathlib.Path(f"/proc/{node.process.pid}/maps").read_text()
+    node.stop(signal.SIGKILL)
+    assert link.exchange_packet(make_segment()) == make_segment()
+    link.host.run_ip(f"link set {FILTER_INTERFACE} address 02:00:00:00:00:42")
+    link.read_mac_addresses()
+    link.send_frame(link.make_frame(make_segment()))
+    frame = link.receive_frame(2 if has_lockdown else TIMEOUT_S)
+    check_promise(frame and make_segment() in frame, "the session's frame was dropped")
 
 
 def test_frames_above_a_small_mtu_are_reported(link, tmp_path):

@@ -1,6 +1,7 @@
 """`syntick filter` on a UDP tunnel, as its router sees it."""
 
 import collections
+import ipaddress
 import os
 import pathlib
 import random
@@ -11,10 +12,12 @@ import time
 import pytest
 from scapy.layers.inet import ICMP, IP, TCP, UDP
 
+from cookie_reference.packets import encode_packet
 from harness.admin import parse_endpoint
 from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.lab_programs import SynFlood
 from support.processes import NodeLauncher, run_syntick
+from support.routed_host import make_forged_syn
 from support.tunnel import CLIENT_IPV4, make_reply, make_syn, split_datagram
 from support.waiting import wait_until
 
@@ -229,6 +232,20 @@ def test_standby_answers_only_during_a_flood_and_its_hold_time(nodes, connect_tu
         assert time.monotonic() - end_s >= 2
 
 
+@parametrize_trigger("was_passed", BrokenPromiseError, "a filter records the SYNs that it passes on standby")
+def test_uncompleted_handshake_leaves_no_state(nodes, connect_tunnel, was_passed):
+    def exchange_syn(source_port):
+        tunnel, syn = connect_tunnel(node), make_syn(IPV4_SERVICE, source_port=source_port)
+        return wait_until(lambda: tunnel.send_packets(syn) or tunnel.receive_packet(1))[TCP].flags
+
+    node = nodes.start_filter("--standby-rate", 1000, "--standby-hold-s", 600, "--workers", 1)
+    assert exchange_syn(2000 if was_passed else 2001) == "S"
+    flood = connect_tunnel(node)
+    syns = b"".join(bytes(make_syn(IPV4_SERVICE, source_port=port)) for port in range(3000, 3400))
+    wait_until(lambda: flood.send_packets(syns) or "syn_answered" in count_outcomes(node), "a cookie")
+    check_promise(exchange_syn(2000) == "SA", "the filter remembers the SYN")
+
+
 def test_listed_and_completed_sources_are_answered_beyond_the_cap(nodes, connect_tunnel, tmp_path):
     path = tmp_path / "sources"
     path.write_text("198.18.7.1\r\n198.18.8.0/24\r\n", encoding="utf-8-sig")
@@ -245,6 +262,31 @@ def test_listed_and_completed_sources_are_answered_beyond_the_cap(nodes, connect
         for syn in syns * (round_index >= 3):  # the shares follow the load after two updates
             assert client.exchange_packet(syn)[TCP].flags == "SA"
     assert count_outcomes(node)["shed"] >= 1000 - 5 - (time.monotonic() - start_s)
+
+
+@pytest.mark.slow
+@parametrize_trigger("has_proven_flood", BrokenPromiseError, "other sources keep half of an equal share")
+def test_proven_sources_get_at_most_half_of_the_replies(nodes, connect_tunnel, tmp_path, has_proven_flood):
+    """Either way, the other sources send enough SYNs for half of the replies."""
+    def make_syns(network, count):
+        return [encode_packet(make_forged_syn(network, SERVICE_ADDRESS)) for _ in range(count)]
+
+    proven_network, other_network = map(ipaddress.ip_network, ("198.18.0.0/16", "240.0.0.0/8"))
+    (path := tmp_path / "sources").write_text(f"{proven_network}\n")
+    node = nodes.start_filter("--max-reply-rate", 500, "--proven-sources", path, "--workers", 1)
+    tunnel, segment = connect_tunnel(node), edit_syn(TCP, flags="A")
+    proven_count = 180 if has_proven_flood else 1
+    bundles = [make_syns(proven_network, proven_count) + make_syns(other_network, 200 - proven_count)
+               for _ in range(100)]
+    generator, are_replies_proven = random.Random(1), []
+    for syns in bundles:
+        time.sleep(0.02)
+        generator.shuffle(syns)
+        tunnel.send_packets(*syns, segment)
+        while (reply := tunnel.receive_packet())[TCP].flags == "SA":
+            are_replies_proven.append(ipaddress.ip_address(reply[IP].dst) in proven_network)
+    proven_share = sum(are_replies_proven) / len(are_replies_proven)
+    check_promise(proven_share < 0.6, f"{proven_share=}")
 
 
 def test_bad_lines_of_proven_sources_are_named(keyring_path, tmp_path):

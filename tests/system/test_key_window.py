@@ -25,6 +25,19 @@ def test_old_key_ends_one_window_after_the_activation(fleet, is_interrupted):
     check_promise(not fleet.is_cookie_accepted(old_filter, server), "the old key outlasted validity_s")
 
 
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="the expiry includes max_clock_skew_s")
+def test_old_key_expires_exactly_one_window_after_the_activation(fleet):
+    for step in ("stage", "activate"):
+        fleet.run_keys(step)
+    # The clock is read first, so a slow reply can only lengthen the measured window.
+    activation_s = max(time.time() - node.get_status()["keyring"]["activation_age_ms"] / 1000
+                       for node in fleet.nodes.values())
+    fleet.run_keys("retire")
+    key = fleet.read_master()["key"][0]
+    window_s = key["expiry_unix_time_ms"] / 1000 - activation_s
+    check_promise(window_s < key["validity_s"] + key["max_clock_skew_s"] / 2, f"{window_s=}")
+
+
 def test_watch_retires_the_old_key_of_a_stopped_rotation(tmp_path, nodes):
     fleet = Fleet(tmp_path, nodes, ("--validity-s", 8, "--max-clock-skew-s", 1))
     fleet.commands = {"insert_command": "true", "remove_command": "true",
@@ -96,6 +109,21 @@ def test_old_key_survives_a_brief_clock_step(tmp_path, nodes, passes_expiry):
     check_promise(fleet.is_cookie_accepted(old_filter, server), "the old key ended before its expiry")
 
 
+@parametrize_trigger("passes_expiry", BrokenPromiseError, "the expiry is a time on the wall clock")
+def test_old_key_survives_a_lasting_clock_step(tmp_path, nodes, passes_expiry):
+    fleet, clock = Fleet(tmp_path, nodes, ("--validity-s", 3600)), FakeClock(tmp_path / "clock")
+    offset_s = 4000 if passes_expiry else 1000
+    old_filter = nodes.start_filter(keyring=shutil.copy(fleet.master_path, tmp_path / "old.toml"),
+                                    environment=FakeClock(tmp_path / "filter-clock", offset_s).environment)
+    for arguments in (["stage"], ["activate"], ["retire", "--rotation-time-ms", round(1000 * time.time())]):
+        run_syntick("keys", *arguments, "--keyring", fleet.master_path)
+    server = fleet.start_node("server1", environment=clock.environment)
+    clock.set_offset(offset_s)
+    wait_until(lambda: server.get_status()["clock"]["step_count"], "the clock step")
+    wait_until(lambda: fleet.is_cookie_accepted(server, server), "slot keys for the new time")
+    check_promise(fleet.is_cookie_accepted(old_filter, server), "the old key ended before validity_s")
+
+
 @parametrize_trigger("starts_behind", BrokenPromiseError, "a brief step forward gives the same readings")
 def test_expired_key_stays_invalid_when_the_clock_falls_behind(tmp_path, nodes, starts_behind):
     def step_clock(offset_s):
@@ -117,3 +145,28 @@ def test_expired_key_stays_invalid_when_the_clock_falls_behind(tmp_path, nodes, 
     assert not fleet.is_cookie_accepted(old_filter, server)
     step_clock(-1000)
     check_promise(not fleet.is_cookie_accepted(old_filter, server), "the expired key is valid again")
+
+
+@parametrize_trigger("is_record_lost", BrokenPromiseError, "only the record outlasts a reboot")
+@pytest.mark.parametrize("fault", ["clock", "source"])
+def test_expired_key_stays_invalid_after_a_reboot(tmp_path, nodes, fault, is_record_lost):
+    """A simulated server has no lease, so its restart loses as much as a reboot."""
+    fleet = Fleet(tmp_path, nodes, ("--validity-s", 3600))
+    clock = FakeClock(tmp_path / "clock", -1000 if fault == "clock" else 0)
+    old_path = shutil.copy(fleet.master_path, tmp_path / "old.toml")
+    old_filter = nodes.start_filter(keyring=old_path, environment=clock.environment)
+    rotation_time_ms = round(1000 * (time.time() - 3700))  # the old key expired 100 s ago
+    for arguments in (["stage"], ["activate"], ["retire", "--rotation-time-ms", rotation_time_ms]):
+        run_syntick("keys", *arguments, "--keyring", fleet.master_path)
+    environment = {"STATE_DIRECTORY": tmp_path}
+    server = nodes.start_server(keyring=fleet.master_path, environment=environment)
+    assert not fleet.is_cookie_accepted(old_filter, server)
+    server.stop()
+    (record_path,) = tmp_path.glob("*-keys.json")
+    if is_record_lost:
+        record_path.unlink()
+    server = nodes.start_server(keyring=fleet.master_path if fault == "clock" else old_path,
+                                environment=environment | clock.environment, wait_for_ready=False)
+    wait_until(lambda: server.is_ready() or server.get_status()["keyring"]["read_error"], "the first read")
+    check_promise(not (server.is_ready() and fleet.is_cookie_accepted(old_filter, server)),
+                  "the expired key is valid again")

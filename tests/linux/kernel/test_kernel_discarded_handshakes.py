@@ -11,7 +11,7 @@ from cookie_reference.packets import ACK, CWR, ECE
 from harness.namespace import add_veth
 from support.host_features import REDIRECT_PORT
 from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, check_echo
-from support.known_issues import BrokenPromiseError, check_promise
+from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.linux_clients import (FAST_OPEN_CONNECT, FIRST_CLIENT_PORT, RESET_ON_CLOSE, get_tcp_info,
                                    has_cookie, make_mss_option, make_scale_option)
 from support.packet_relay import DROP, drop_first_match
@@ -19,6 +19,7 @@ from support.routed_host import (SERVICE_ADDRESSES, STATEFUL_FIREWALL, configure
                                  get_subnet_addresses, load_ruleset)
 from support.tunnel import parse_packet
 from support.waiting import TIMEOUT_S, wait_until
+from test_kernel_firewall import RULESETS, get_rule_counts, replace_ruleset
 
 pytestmark = pytest.mark.root
 
@@ -210,6 +211,24 @@ def test_ban_after_the_syn_refuses_a_late_completion(relayed_testbed, has_nat, i
     discard_handshakes(testbed)
     testbed.server.run_command("conntrack", "-F")
     assert list(map(is_served, clients)) == [False, False, True, True]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mode", ["auto"])
+@parametrize_trigger("is_discarded", BrokenPromiseError, "a ban may have been added since the real SYN")
+def test_rules_count_a_late_completion_once(relayed_testbed, is_discarded):
+    testbed = relayed_testbed
+    replace_ruleset(testbed, RULESETS["drop"])
+    testbed.start_application()
+    testbed.start_syntick()
+    testbed.relay.rule = drop_completions
+    client = testbed.connect(SERVICES[0])
+    if is_discarded:
+        discard_handshakes(testbed)
+    syn_count = get_rule_counts(testbed)["connections"]
+    check_echo(client)
+    assert syn_count > 0
+    check_promise(get_rule_counts(testbed)["connections"] == syn_count, "the rules saw another SYN")
 
 
 @pytest.mark.parametrize("mode", ["auto"])

@@ -18,7 +18,8 @@ from support.background import repeat_in_background
 from support.daemons import write_config
 from support.foreign_programs import list_tcx_programs
 from support.host_features import (IP_TRANSPARENT, PROXY_PORT, add_chain, add_masquerading,
-                                   add_transparent_proxy, publish_container_port)
+                                   add_transparent_proxy, publish_container_port,
+                                   rewrite_port_without_conntrack)
 from support.kernel_host import (GATEWAY_IPV4, GATEWAY_IPV6, INTERFACE, SELF_TEST_ADDRESSES, SELF_TEST_PORT,
                                  SERVICE_PORT, SERVICES, check_echo, receive_exactly)
 from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
@@ -722,6 +723,17 @@ def test_bridge_family_counts_each_connection_once(testbed, calls_iptables):
 
 
 @pytest.mark.parametrize("mode", ["always"])
+@parametrize_trigger("calls_iptables", BrokenPromiseError, "br_netfilter shows PREROUTING the real SYN too")
+def test_prerouting_counts_each_connection_once_on_a_bridge(testbed, calls_iptables):
+    move_server_to_bridge(testbed, int(calls_iptables))
+    with run_service(testbed, RULESETS["raw"]):
+        cookie_flags = serve_clients(testbed, size=100)
+        count = get_rule_counts(testbed)["connections"]
+    assert all(cookie_flags) and count >= len(cookie_flags)
+    check_promise(count < 2 * len(cookie_flags), f"{count=} for {len(cookie_flags)} connections")
+
+
+@pytest.mark.parametrize("mode", ["always"])
 @pytest.mark.parametrize("nat", ["", pytest.param(MASQUERADE, marks=pytest.mark.guest)], ids=["plain", "nat"])
 @parametrize_trigger("uses_linux_cookies", BrokenPromiseError, "a SYN-ACK does not prove an acceptance")
 def test_rules_count_each_connection_once_without_the_process(testbed, nat, uses_linux_cookies):
@@ -822,6 +834,24 @@ def test_allow_list_hides_no_transparent_proxy(testbed):
     add_chain(testbed, "allow", "prerouting", match_sources(other_sources, f"tcp dport {SERVICE_PORT} drop"),
               -150)
     check_readiness_promise(testbed)
+
+
+@pytest.mark.parametrize("mode", ["always"])
+@parametrize_trigger("refuses_self_test", BrokenPromiseError, "a refused self-test counts as a pass")
+def test_allow_list_hides_no_rule_that_rewrites_the_port(testbed, refuses_self_test):
+    testbed.start_application()
+    rewrite_port_without_conntrack(testbed)
+    if refuses_self_test:
+        other_sources = [f"!= {address}" for address in CLIENT_ADDRESSES]
+        add_chain(testbed, "allow", "prerouting",
+                  match_sources(other_sources, f"tcp dport {SERVICE_PORT} drop"), -320)
+    testbed.node = testbed.start_server(wait_for_ready=False)
+    wait_until(lambda: testbed.node.is_ready() or "rewrites the destination" in testbed.get_problems())
+    if testbed.node.is_ready():
+        try:
+            wait_until(lambda: testbed.request_echo(SERVICES[0], timeout_s=2), "a cookie connection")
+        except (ConnectionError, TimeoutError) as error:
+            raise BrokenPromiseError("the ready server did not serve a client") from error
 
 
 @pytest.mark.parametrize("mode", [FILTER])

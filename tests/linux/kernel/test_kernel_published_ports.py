@@ -221,6 +221,28 @@ def test_port_of_a_forgotten_session_can_be_reused(testbed):
     testbed.check_issuer(run_clients(testbed.request_echo))
 
 
+@parametrize_trigger("is_forgotten", BrokenPromiseError, "both servers first probe the old connection")
+def test_client_on_a_reused_port_waits_for_no_probe(testbed, is_forgotten):
+    def reuse_port(service):
+        port = next(ports)
+        testbed.remove_filter()
+        if is_forgotten:
+            close_silently(open_session(testbed, service, port))
+        else:
+            abort_session(testbed, service, port)
+        testbed.insert_filter()
+        try:
+            # The probes' timer sets the delay, which a slow machine can only lengthen.
+            return testbed.request_echo(service, port, timeout_s=0.5)
+        except TimeoutError:
+            if is_forgotten:
+                raise BrokenPromiseError("the client waits") from None
+
+    ports = itertools.count(FIRST_CLIENT_PORT)
+    for service in SERVICES:
+        wait_until(functools.partial(reuse_port, service), "a cookie connection without a delay")
+
+
 @parametrize_trigger("is_strict", AssertionError, "the rules refuse the completion's pickup")
 def test_port_of_a_forgotten_session_gets_a_greeting_without_the_process(create_testbed, is_strict):
     def read_greeting(service, port):
