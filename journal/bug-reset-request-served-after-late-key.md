@@ -10,12 +10,14 @@
   at its retransmission after the key, where it was served before.
 - **Open:** the set has 258,048 entries and is not shared between interfaces. Forged segments that draw resets can flush it within a cookie's validity. Any
   bounded set has that limit, because nothing tells them from the client's until the key arrives. The only other choice is to stop resetting lost sessions when it is full.
-- **Second fix:** a model tester let the second segment draw the reset, and 10 of 10 delayed first segments were served. The fingerprint now omits the sequence
-  number, which the RST does not depend on either. The cost above thus extends to a client whose first segments and RST are all lost.
+- **Open for a later segment:** a model tester let the second segment draw the reset, and 10 of 10 delayed first segments were served.
+- **Failed attempt, undone** (in 3656b89): a fingerprint without the sequence number. A stateful firewall drops the later segment, so no RST is sent, but the record
+  refused the completion. A model tester of that fix saw 40 of 40 clients reset by 30 ms of reordering with a key 1.5 s late, and 60 of 60 by a lost first segment
+  with a valid key while the process was down. Those faults are more ordinary than the bug's.
 - **Open behind local DNAT,** 10 of 10: Linux resets the segment unrecorded, even if the key is only 2 s late. Beside a DNAT rule the self-test stores no redirect,
   so `steer_without_listener` passes it. Holding those segments [hung sessions](bug-early-segment-beside-nat.md) before, and was not tried again.
 - **Open regression:** a stateful firewall drops the segment before Linux can reset it, but the record remains. With a key 6 or 8 s late, 10 of 10 clients are
-  reset that were served before the fix. The fix stays, because a reset is better than the execution of a request that its client saw fail.
+  reset that were served before the fix. With a lost last ACK, a key 1.5 s late does the same (40 of 40). The fix stays, because a reset is better than the execution of a request that its client saw fail.
 - **Not tried:** recording the RST on egress instead. That would cover both, but adds work to every socket's RST, and an RST has no timestamp echo.
-- **Tests:** `test_request_that_was_reset_for_a_late_key_is_not_served` and `test_request_is_not_served_after_any_reset_for_a_late_key`, whose case `dnat` is an
-  expected failure, as is `test_request_that_a_stateful_firewall_dropped_is_served_after_its_key`.
+- **Tests:** `test_request_that_was_reset_for_a_late_key_is_not_served` and `test_request_is_not_served_after_any_reset_for_a_late_key`, whose obstacles are
+  expected failures, as are two cases of `test_request_that_a_stateful_firewall_dropped_is_served_after_its_key`.

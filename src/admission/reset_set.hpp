@@ -9,11 +9,10 @@ namespace syntick {
 
 inline constexpr uint32_t kResetBucketCount = 4096;
 
-// Covers all of the cookie, so that a copy with an altered cookie does not block the original. Omits the
-// sequence number, because the RST for a later segment of the handshake resets its client too.
+// Covers all of the cookie, so that an altered copy of a completion does not block the original.
 SYNTICK_INLINE uint64_t compute_reset_fingerprint(const SipKey& hash_key, const Segment& segment) {
   const uint64_t echo = segment.options.has_timestamps ? segment.options.timestamp_echo : 0;
-  return hash_flow(hash_key, segment.flow, segment.acknowledgement) ^ echo << 32;
+  return hash_flow(hash_key, segment.flow, segment.sequence) ^ (echo << 32 | segment.acknowledgement);
 }
 
 }  // namespace syntick

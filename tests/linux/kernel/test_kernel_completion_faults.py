@@ -273,8 +273,9 @@ def test_request_that_was_reset_for_a_late_key_is_not_served(host, nodes, keyrin
     check_promise(is_request_served(link, request) != is_reset_first, "a reset request was served")
 
 
-@pytest.mark.parametrize("obstacle", [None, "later_segment", pytest.param("dnat", marks=pytest.mark.xfail(
-    strict=True, raises=BrokenPromiseError, reason="Linux resets it without a record"))])
+@pytest.mark.parametrize("obstacle", [None, *(pytest.param(obstacle, marks=pytest.mark.xfail(
+    strict=True, raises=BrokenPromiseError, reason="the request's own segment is not recorded"))
+    for obstacle in ("later_segment", "dnat"))])
 def test_request_is_not_served_after_any_reset_for_a_late_key(host, nodes, keyring_path, connect_tunnel,
                                                               obstacle):
     next_path, port = create_next_keyring(keyring_path), SERVICE_PORT + 1000 * (obstacle == "dnat")
@@ -296,18 +297,22 @@ def test_request_is_not_served_after_any_reset_for_a_late_key(host, nodes, keyri
     check_promise(not is_request_served(link, request), "a reset request was served")
 
 
-@parametrize_trigger("exceeds_grace", BrokenPromiseError, "the reset is recorded although it is never sent")
+@pytest.mark.parametrize("dropped_segment", [None, "later_segment", *(pytest.param(
+    dropped_segment, marks=pytest.mark.xfail(
+        strict=True, raises=BrokenPromiseError, reason="the reset is recorded although it is never sent"))
+    for dropped_segment in ("ack", "request"))])
 def test_request_that_a_stateful_firewall_dropped_is_served_after_its_key(
-        host, nodes, keyring_path, connect_tunnel, exceeds_grace):
+        host, nodes, keyring_path, connect_tunnel, dropped_segment):
     next_path = create_next_keyring(keyring_path)
     load_ruleset(host.server, STATEFUL_FIREWALL)
     host.server.set_sysctl(*STRICT_TRACKING)
     host.start_application()
     node, link = host.start_server(), host.open_link()
     connection = create_connector(connect_tunnel(nodes.start_filter(keyring=next_path))).request_cookie()
-    if exceeds_grace:
-        link.send_packets(connection.make_segment())
-        wait_until(lambda: node.get_counters()["admission_decisions"]["dead_session"], "the end of the hold")
+    if dropped_segment:
+        offset = len(REQUEST) if dropped_segment == "later_segment" else 0
+        link.send_packets(connection.make_segment(b"" if dropped_segment == "ack" else REQUEST, offset))
+        wait_until(lambda: node.get_counters()["admission_decisions"]["dead_session"], "a dead_session count")
     install_keyring(next_path, keyring_path)
     wait_for_generation(node, 2)
     wait_for_lease_renewal()
