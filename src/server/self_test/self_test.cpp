@@ -33,6 +33,8 @@ constexpr int64_t kMinTranslationAgeMs = 1500;
 constexpr int64_t kMaxTranslationAgeMs = 30'000;
 // Linux frees a deleted rule in the background, and conntrack's hooks with it.
 constexpr int64_t kConntrackReleaseTimeMs = 2000;
+// A firewall's reload deletes its rules before it adds them again.
+constexpr int64_t kMaxReloadTimeMs = 5000;
 // NAT may publish a range's port that has no listener. Of a long range, only the first ones are tested,
 // and those that a rule names.
 constexpr size_t kMaxUnusedPortCount = 64;
@@ -136,7 +138,15 @@ bool SelfTest::update_opening_table() {
     const bool has_table = rule_features_.has_opening_table[is_ipv4];
     const bool has_rule = rule_features_.uses_conntrack[is_ipv4];
     const bool has_legacy_rule = rule_features_.may_use_legacy_conntrack[is_ipv4];
-    const bool has_lost_user = !has_rule && (state.had_rule || (state.had_legacy_rule && !has_legacy_rule));
+    const int64_t now_ms = get_boot_time_ms();
+    int64_t deletion_ms = state.deletion_ms;
+    if (has_rule || (has_legacy_rule && !state.had_legacy_rule)) {
+      deletion_ms = 0;
+    } else if (state.had_rule || (state.had_legacy_rule && !has_legacy_rule)) {
+      deletion_ms = has_table ? now_ms + kMaxReloadTimeMs : 0;
+    }
+    const bool has_lost_user = deletion_ms != 0 && now_ms >= deletion_ms;
+    if (has_lost_user) deletion_ms = 0;
     const uint8_t hooks =
         std::atomic_ref(settings.table_hooks[is_ipv4]).fetch_and(UINT8_MAX ^ kUnreadNatHook);
     const bool has_unlisted_user =
@@ -147,11 +157,11 @@ bool SelfTest::update_opening_table() {
     if (!is_needed && has_table && (state.is_needed || has_lost_user))
       has_changed |= delete_opening_table(is_ipv4);
 
-    const int64_t now_ms = get_boot_time_ms();
     const bool has_known_user = has_table || has_rule;
     const int64_t release_end_ms =
         has_known_user || state.had_known_user ? now_ms + kConntrackReleaseTimeMs : state.release_end_ms;
-    state = {is_needed, has_rule, has_legacy_rule, has_known_user, now_ms >= release_end_ms, release_end_ms};
+    state = {is_needed,      has_rule,   has_legacy_rule, has_known_user, now_ms >= release_end_ms,
+             release_end_ms, deletion_ms};
   }
   return has_changed;
 }

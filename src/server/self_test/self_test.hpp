@@ -71,6 +71,7 @@ class SelfTest {
     bool had_known_user = false;  // of conntrack: the table, or a rule of nftables
     bool trusts_hooks = false;    // which no known user of conntrack explains
     int64_t release_end_ms = 0;
+    int64_t deletion_ms = 0;  // 0 unless conntrack's last user has gone
   };
   // One service in one round.
   struct Target {

@@ -122,3 +122,39 @@ def test_conntrack_ends_with_the_last_legacy_rule(testbed, nodes, tmp_path, has_
         wait_until(lambda: not list_opening_families(testbed))
     time.sleep(SETTLING_TIME_S)
     check_promise(not list_opening_families(testbed), "the table keeps conntrack on")
+
+
+def test_table_outlasts_a_reload_that_deletes_the_rules_first(testbed):
+    replace_ruleset(testbed, MASQUERADE)
+    start_service(testbed)
+    list_command = ("nft", "--handle", "list", "table", "ip", "syntick_opening")
+    first_line = testbed.server.run_command(*list_command).splitlines()[0]  # a new table has a new handle
+    load_ruleset(testbed.server, "flush table inet host")
+    time.sleep(1)
+    load_ruleset(testbed.server, f"table inet stateful {{ {make_chain('ct state invalid drop')} }}")
+    time.sleep(SETTLING_TIME_S + 2)
+    assert testbed.server.run_command(*list_command).splitlines()[0] == first_line
+
+
+@parametrize_trigger("is_down", BrokenPromiseError, "only the process adds its table")
+def test_first_conntrack_rule_gets_the_table_without_the_process(testbed, is_down):
+    replace_ruleset(testbed, EMPTY_NAT)
+    start_service(testbed)
+    if is_down:
+        testbed.node.stop()
+    load_ruleset(testbed.server, f"table inet stateful {{ {make_chain('ct state invalid drop')} }}")
+    if not is_down:
+        wait_until(lambda: list_opening_families(testbed))
+    check_promise(bool(list_opening_families(testbed)), "new cookie connections get reversed entries")
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="conntrack's hooks are ignored for 2 s")
+def test_flushed_table_returns_at_once_beside_a_legacy_rule(testbed):
+    run_iptables(testbed, "iptables-legacy", NAT_RULE)
+    start_service(testbed)
+    wait_until(lambda: list_opening_families(testbed))
+    time.sleep(SETTLING_TIME_S)  # until the server has read its own table
+    flush_time = time.monotonic()
+    load_ruleset(testbed.server, "flush ruleset")
+    wait_until(lambda: list_opening_families(testbed))
+    check_promise(time.monotonic() - flush_time < 1.5, "new cookie connections get reversed entries")
