@@ -13,6 +13,6 @@
   would hang every client that waits for a greeting behind a rate limit. A fix for all three needs the time of the announcement in the daemon, to compare with each completion's.
 - **Test.** `test_a_daemon_that_was_down_across_the_announcement_opens_no_earlier_completion`, and the expected failure
   `test_a_daemon_that_was_paused_across_a_manual_announcement_opens_no_earlier_completion`.
-- **Also open.** A model tester of the second fix found that `watch` does not poll while it waits for the keyring, for up to 30 s after a boot. A daemon that returned
-  5 s after a reload in that wait opened the completion. No fix was tried; the wait could restore the table too. The expected failure is
+- **Third fix.** A model tester of the second fix found that `watch` did not poll while it waited for the keyring, for up to 30 s after a boot. A daemon that returned
+  5 s after a reload in that wait opened the completion. The wait now restores the table too, at the cost of one `nft` process for each of its polls. The test is
   `test_watch_restores_the_table_of_a_suspension_after_a_firewall_reload`.
