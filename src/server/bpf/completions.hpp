@@ -143,6 +143,7 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
     case Reason::kAccepted:
       return full_socket == nullptr ? kDrop : open_connection(packet, context, full_socket);
     case Reason::kReplacedTimeWait:
+      if (const int verdict = wait_for_flow_lock(packet); verdict != kMayOpen) return verdict;
       context.count_packet(Reason::kReplacedTimeWait);
       if (socket->state == BPF_TCP_TIME_WAIT) {
         if (is_removed_by_own_syn(packet, get_socket_address(socket), tuple.reset_sequence)) {

@@ -68,8 +68,9 @@ struct Scratch : CachedEpoch {
   int64_t now_ms;
   uint8_t service_index;
   bool is_fragment;
-  bool is_self_test;  // false outside the steering program
-  bool is_restored;   // it completes a handshake that Linux has discarded
+  bool is_self_test;   // false outside the steering program
+  bool is_restored;    // it completes a handshake that Linux has discarded
+  bool has_flow_lock;  // or has tried to take it
   Stage stage;
   SynOffer<uint32_t> offer;
   Handshake handshake;

@@ -8,6 +8,7 @@
 
 #include "server/bpf/bridges.hpp"
 #include "server/bpf/floods.hpp"
+#include "server/bpf/flow_locks.hpp"
 #include "server/bpf/syn_verdicts.hpp"
 #include "server/bpf/tracking.hpp"
 #include "server/bpf/upcalls.hpp"
@@ -236,6 +237,19 @@ SYNTICK_INLINE int requeue_completion(__sk_buff* packet, Scratch& scratch) {
   return defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));
 }
 
+// For a valid completion that is about to change its tuple's socket or conntrack entry. Returns kMayOpen or
+// the verdict.
+SYNTICK_BPF_FUNCTION int wait_for_flow_lock(__sk_buff* packet) {
+  const Context context;
+  if (!context) return kDrop;
+  if ((find_hooks(packet) == 0 && !has_bridge_rules(packet)) || try_lock_flow()) return kMayOpen;
+  if (context.scratch->stage != Stage::kWaiting && !verify_checksums(packet)) {
+    context.count_packet(Outcome::kBadChecksum);
+    return kDrop;
+  }
+  return requeue_completion(packet, *context.scratch);
+}
+
 // Queues the completion again, and turns the original into the ACK for SYNPROXY's cookie. SYNPROXY then sends
 // the second SYN, which the later rules judge. Returns the verdict.
 SYNTICK_BPF_FUNCTION int answer_syn_proxy(__sk_buff* packet, uint64_t hash) {
@@ -402,7 +416,8 @@ SYNTICK_BPF_FUNCTION int check_firewall(__sk_buff* packet) {
   mark_tuple_used();
   const uint32_t hooks = find_hooks(packet);
   if (hooks == 0 && !has_bridge_rules(packet)) return kMayOpen;
-  int verdict = kMayOpen;
+  int verdict = wait_for_flow_lock(packet);
+  if (verdict != kMayOpen) return verdict;
   switch (scratch->stage) {
     case Stage::kSynSent:
     case Stage::kProxiedSynSent:

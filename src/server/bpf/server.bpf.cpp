@@ -227,6 +227,7 @@ SYNTICK_INLINE int steer_ip_packet(__sk_buff* packet) {
   }
   scratch.is_restored = false;
   const int verdict = run_stage(packet, context);
+  if (scratch.stage != Stage::kArrived || scratch.has_flow_lock) unlock_flow();
   scratch.is_self_test = false;
   if ((scratch.segment.flags & kRst) != 0
           ? find_linux_handshake(flow) != nullptr && verify_reset(packet)

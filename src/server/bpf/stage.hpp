@@ -12,7 +12,7 @@
 //      ├─ Linux's own cookie ──► kConfirmLinuxCookie                              │
 //      ▼ accepted                                                                 │
 //   the firewall, if there is one (firewall.hpp)                                  │
-//      ├─ another packet has claimed the handshake ──► kWaiting ──────────────────┘
+//      ├─ another CPU has the flow, or another packet the handshake ──► kWaiting ─┘
 //      ▼ netfilter gets the reconstructed SYN
 //   kSynSent ──(SYNPROXY answered)──► kProxiedSynSent
 //      │◄───────────────────────────────────┘
