@@ -8,4 +8,7 @@ A reboot, the upgrade from 0.2.0 or an eviction from the replay memory has the s
 **No fix is possible.** Every server must accept any genuine cookie, and servers exchange no messages. To the second one, the copy equals the
 completion of a handshake that the router moved.
 
-**Test.** `test_replayed_request_is_served_once` is an expected failure.
+**Mixed streams.** A model tester moved 10 silent sessions before their first request. The second server opened each with the same initial sequence number,
+both servers sent a message, and every client read a mixture of the two without an error. The cause is the same.
+
+**Tests.** `test_replayed_request_is_served_once` and `test_moved_session_is_opened_once` are expected failures.

@@ -114,6 +114,8 @@ Reason DeferralHandler::search_segment(const Deferral& deferral, const LiveKeys&
       first_offset = middle_offset + 1;
     }
   }
+  // A keepalive. Its client has lost its last ACK or has a session elsewhere, and may never send data.
+  if (first_offset < 0) return Reason::kDeadSession;
   // Its earlier bytes were acknowledged, so it had a connection, perhaps on another server. A new client may
   // retransmit its whole window, but hardly loses the first segment until its timer has backed off this far.
   constexpr uint32_t kMinBackoffMs = 3500;
@@ -123,19 +125,6 @@ Reason DeferralHandler::search_segment(const Deferral& deferral, const LiveKeys&
   Segment completion = deferral.segment;
   completion.sequence -= first_offset;
   return replay_set_.contains(completion) ? Reason::kDeadSession : Reason::kEarlySegment;
-}
-
-std::optional<Deferral> DeferralHandler::find_lost_completion(const Deferral& deferral,
-                                                              const LiveKeys& keys) {
-  // Some stacks send one byte in a keepalive.
-  if (deferral.reason != Reason::kUnknownSegment || deferral.segment.payload_size > 1) return std::nullopt;
-  Deferral completion = deferral;
-  ++completion.segment.sequence;
-  if (Handshake handshake; !validate_completion(keys, completion.make_public_segment(), handshake) ||
-                           is_held_as_valid(completion.segment) || replay_set_.contains(completion.segment)) {
-    return std::nullopt;
-  }
-  return completion;
 }
 
 std::optional<Deferral> DeferralHandler::pop_due_segment(const LiveKeys& keys, int64_t now_ms) {

@@ -46,10 +46,6 @@ class DeferralHandler {
   // Returns kEarlySegment or kDeadSession.
   Reason search_segment(const Deferral& deferral, const LiveKeys& keys);
 
-  // If `deferral` is the keepalive of a client whose completion never arrived, returns that completion. Only
-  // the client's own copy may open the connection.
-  std::optional<Deferral> find_lost_completion(const Deferral& deferral, const LiveKeys& keys);
-
   // After kReplacedAbandoned or `is_submission_due`.
   const Deferral& get_held_completion(const Flow& flow) {
     return held_segments_.find_segment(flow)->deferral;

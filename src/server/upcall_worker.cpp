@@ -104,10 +104,6 @@ void UpcallWorker::handle_upcall(const Deferral& deferral) {
   // The program saw it before update_keys() had recorded the revocation, and will now refuse it.
   if (deferral.reason == Reason::kOutsideWindow && former_keys_.is_revoked(deferral.make_public_segment()))
     return inject_segment(deferral, Stage::kResubmit);
-  if (const std::optional<Deferral> completion = deferral_handler_.find_lost_completion(deferral, keys_)) {
-    inject_segment(*completion, Stage::kRequestCompletion);
-    return apply_decision(deferral, Reason::kEarlySegment);
-  }
   const DeferralHandler::Result result =
       deferral_handler_.handle_segment(deferral, keys_, get_boot_time_ms());
   if (result.is_probe_due) inject_segment(deferral, Stage::kProbe);

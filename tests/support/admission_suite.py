@@ -77,9 +77,6 @@ def retransmit_until_echoed(connection, data):
 
 
 class AdmissionSuite:
-    # Whether a keepalive that precedes its completion draws a keepalive, or no reply.
-    answers_keepalives = False
-
     @pytest.fixture(params=["filter", "server"])
     def issuer(self, request):
         return request.param
@@ -126,10 +123,6 @@ class AdmissionSuite:
         data = make_data(310)
         for offset in [-1, *range(1, 301)]:
             connection.send_segment(data[offset:] if offset > 0 else b"", offset)
-        if self.answers_keepalives:
-            reply = connection.receive_segment()
-            assert reply is not None and reply[TCP].flags == "A" and not get_payload(reply)
-            assert connection.get_server_offset(reply) == -1 and reply[TCP].ack == connection.syn_ack[TCP].ack
         assert connection.receive_until_silence() == []
         assert server.count_accepts() == 0
         connection.expect_echo(data)

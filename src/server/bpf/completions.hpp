@@ -60,15 +60,6 @@ SYNTICK_BPF_FUNCTION int refuse_completion(__sk_buff* packet) {
   return verdict == kDrop ? kPass : verdict;
 }
 
-// The process has derived the current packet from a keepalive. It must not open a connection, or a forged ACK
-// would have two chances. The client answers with the real completion. Returns the verdict.
-SYNTICK_BPF_FUNCTION int request_completion(__sk_buff* packet) {
-  const Context context;
-  if (!context || AdmissionChecks{packet, context, nullptr}.validate_cookie() != CookieState::kValid)
-    return kDrop;
-  return send_client_keepalive(packet);
-}
-
 // For an RST whose tuple has no socket. Returns the verdict. Its SYN may be just ahead of it, on the way to
 // TCP, so only a flood's RSTs are dropped.
 SYNTICK_BPF_FUNCTION int handle_unmatched_reset(__sk_buff* packet) {

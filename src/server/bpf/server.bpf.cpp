@@ -165,8 +165,6 @@ SYNTICK_INLINE int run_stage(__sk_buff* packet, const Context& context) {
       return scratch.is_self_test ? finish_self_test(packet) : check_opening(packet);
     case Stage::kDeliver:
       return kPass;
-    case Stage::kRequestCompletion:
-      return request_completion(packet);
     case Stage::kBacklogFull:
       update_keys(context);
       load_options(packet, context);

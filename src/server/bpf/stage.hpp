@@ -53,7 +53,6 @@ enum class Stage : uint8_t {
   kBacklogFull = 17,         // the backlog has refused its second pass, so the process must hold it
   kTrackedWithoutSyn = 24,   // like kTracked, after a SYN that the rules exempt from conntrack
   kProbeClient = 25,         // like kProbe, with the completion's sequence numbers
-  kRequestCompletion = 26,   // the same on an unused tuple, whose client has sent a keepalive instead
 };
 
 // A packet's tc_index is kStageBase plus its Stage. Otherwise that field is 0, or a lower device's class.
@@ -79,7 +78,6 @@ SYNTICK_INLINE StageSource get_stage_source(Stage stage) {
     case Stage::kDeliver:
     case Stage::kProbe:
     case Stage::kProbeClient:
-    case Stage::kRequestCompletion:
     case Stage::kReplace:
     case Stage::kRefuse:
       return StageSource::kProcess;

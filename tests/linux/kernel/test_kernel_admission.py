@@ -29,8 +29,6 @@ class KernelServer:
 
 
 class TestKernel(AdmissionSuite):
-    answers_keepalives = True
-
     @pytest.fixture
     def start_server(self, host):
         return functools.partial(KernelServer, host)

@@ -331,6 +331,23 @@ def test_replayed_request_is_served_once(host, nodes, keyring_path, is_other_ser
     check_promise(not is_request_served(host.open_link(), segment), "the request was served twice")
 
 
+@parametrize_trigger("has_first_session", BrokenPromiseError, "a moved session looks like a lost last ACK")
+def test_moved_session_is_opened_once(host, nodes, keyring_path, has_first_session):
+    """Two servers that both have the session send different bytes with the same sequence numbers."""
+    first_application = host.start_application()
+    host.start_server()
+    link = host.open_link()
+    syn_ack = link.exchange_packet(make_syn(SERVICE_IPV4))
+    if has_first_session:
+        link.send_packets(make_reply(syn_ack))
+        wait_until(lambda: first_application.peers, "the first server's session")
+    second_host = host.enter_context(KernelHost(nodes, keyring_path))
+    second_host.start_application()
+    second_host.start_server()
+    is_served = is_request_served(second_host.open_link(), make_reply(syn_ack, REQUEST))
+    check_promise(is_served != has_first_session, "the session must be open on exactly one server")
+
+
 def test_zero_echo_draws_an_ack_that_advances_the_paws_reference(host):
     host.start_application()
     host.start_server()

@@ -1,4 +1,4 @@
-"""A client is served if its first completion is corrupted, lost or held."""
+"""A client is served or reset if its first completion is corrupted, lost or held."""
 
 import dataclasses
 import socket
@@ -12,7 +12,7 @@ from support.kernel_host import SERVICE_PORT, SERVICES, check_echo, receive_exac
 from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.linux_clients import close_silently, run_clients
 from support.packet_relay import DROP, drop_first_match
-from support.routed_host import STATEFUL_FIREWALL, load_ruleset
+from support.routed_host import load_ruleset
 from support.waiting import wait_until
 from test_kernel_discarded_handshakes import discard_handshakes, is_served
 
@@ -20,7 +20,8 @@ pytestmark = pytest.mark.root
 
 KEEPALIVE_OPTIONS = [(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
                      (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1),
-                     (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)]
+                     (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1),
+                     (socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 60)]
 RESETTING_FIREWALL = f"""table inet firewall {{ chain input {{
   type filter hook input priority 0
   iif lo accept; ct state established,related accept; ct state new tcp dport {SERVICE_PORT} accept
@@ -75,41 +76,32 @@ def test_reset_with_a_bad_checksum_erases_no_linux_handshake(relayed_testbed):
         check_echo(client)
 
 
-@pytest.mark.parametrize("mode, ruleset, has_timestamps",
-                         [("always", "", 0), ("filter", STATEFUL_FIREWALL, 1)], ids=["always", "filter"])
-def test_keepalive_after_a_lost_completion_draws_the_greeting(relayed_testbed, ruleset, has_timestamps):
+@pytest.mark.slow
+@pytest.mark.parametrize("mode, has_timestamps", [("always", 0), ("filter", 1)])
+def test_keepalives_after_a_lost_completion_draw_a_reset(relayed_testbed, has_timestamps):
+    """They must open no connection, because another server may have the session."""
     testbed = relayed_testbed
-    load_ruleset(testbed.server, ruleset)
     testbed.clients.set_sysctl("net.ipv4.tcp_timestamps", has_timestamps)
     application = testbed.start_application("greeting")
     testbed.start_syntick()
     testbed.relay.rule = drop_first_match(is_client_ack)
-    clients = [testbed.connect(service, options=KEEPALIVE_OPTIONS) for service in SERVICES]
+    for client in [testbed.connect(service, options=KEEPALIVE_OPTIONS) for service in SERVICES]:
+        with pytest.raises(ConnectionResetError):
+            client.recv(1)
+    assert not application.peers
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mode", ["filter"])
+def test_keepalives_do_not_reset_a_held_client(testbed):
+    listener = testbed.create_listener(backlog=0)
+    testbed.start_syntick()
+    clients = [testbed.connect(SERVICES[0], options=KEEPALIVE_OPTIONS) for _ in range(3)]
+    time.sleep(8)
+    for _ in clients:
+        testbed.enter_context(listener.accept()[0]).sendall(GREETING)
     for client in clients:
         assert receive_exactly(client, len(GREETING)) == GREETING
-        check_echo(client)
-    assert testbed.relay.rule.dropped_ports and len(application.peers) == len(clients)
-
-
-@pytest.mark.parametrize("mode", ["always"])
-def test_keepalive_alone_opens_no_connection(relayed_testbed):
-    """Otherwise a forged ACK would have two chances to validate."""
-    def drop_completions(segment):
-        if segment.is_to_server and segment.is_syn:
-            syn_sequences.add(segment.sequence)
-        if not is_client_ack(segment) or segment.sequence in syn_sequences:
-            return 0
-        completions.append(segment)
-        return DROP
-
-    testbed, syn_sequences, completions = relayed_testbed, set(), []
-    application = testbed.start_application()
-    testbed.start_syntick()
-    testbed.relay.rule = drop_completions
-    testbed.connect(SERVICES[0], options=KEEPALIVE_OPTIONS)
-    wait_until(lambda: len(completions) > 1, "the client to repeat its completion")
-    testbed.request_echo(SERVICES[0])
-    assert len(application.peers) == 1
 
 
 @pytest.mark.slow
