@@ -5,7 +5,7 @@
   A `watch` that started during a cookie fault took 17.8 s with 16 listeners, and over 40 s if they kept changing. `status` printed OK while the firewalls dropped 443.
 - **Cause.** Any failed connection advanced the port and erased its outcomes, before a control could show that only cookies fail.
 - **Fix.** Only a reset SYN or a failed control advances the port, and failures now count during that search, so that controls are sent. A port that has opened
-  is kept while it has a listener. A failed control does not leave the range's first port. The ejection takes 1.8 to 1.9 s with 16 listeners, changing or not.
+  is kept while it has a listener. A failed control does not leave the range's first port (`bug-watch-stays-on-dropped-port.md` revises both rules). The ejection takes 1.8 to 1.9 s with 16 listeners, changing or not.
 - **Cost.** Ranges whose lowest listener is firewalled are searched one after another: `status` took 2.3 s for one (before, 1.8 s), and 4.3 to 4.8 s for six (1.8 s).
   An internal listener puts the fleet at risk if it is on a range's first port and dropped, and ejects the filters if it is the lowest and refuses only cookies.
 - **Tests.** `test_watch_stays_on_a_listener_that_refuses_only_cookies`, `test_status_fails_if_the_firewall_drops_the_first_port_of_a_range`.

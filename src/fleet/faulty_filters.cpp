@@ -531,10 +531,11 @@ bool is_evidence_about_cookies(const FleetView& view, const ProbeHistory& histor
   if (outcome.is_lost() || !opens_connection(kind)) return false;
   if (outcome.is_rerouted && kind != ProbeKind::kControl) return false;  // another node issued its cookie
   if (!outcome.server_index) return true;
-  // A server that fails its controls would fail without the filter too.
+  // A server that fails a service's controls would fail that service without the filter too.
+  const OpenFailures& failures = history.nodes[*outcome.server_index].failures;
   return !view.statuses[*outcome.server_index].is_draining &&
          (kind == ProbeKind::kControl || outcome.result == ProbeResult::kSucceeded ||
-          history.nodes[*outcome.server_index].failures.failed_control_count == 0);
+          failures.failed_control_count == 0 || failures.is_for_other_service(outcome.exchange.request.flow));
 }
 
 // Judges all services together, and then each, because one that works would hide one that does not.

@@ -36,6 +36,10 @@ struct OpenFailures {
   bool are_controls_opened() const { return opened_control_count >= 3; }
   // One failure may be a lost packet.
   bool have_controls_failed() const { return failed_control_count >= 2; }
+  bool is_for_other_service(const Flow& flow) const {
+    return cookie_count > 0 &&
+           !(service.address == flow.destination && service.has_port(flow.destination_port));
+  }
 };
 
 // Times are those at which a probe started.

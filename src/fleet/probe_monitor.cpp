@@ -116,12 +116,13 @@ std::vector<uint16_t> select_listening_ports(const FleetView& view, const Servic
 }
 
 // Whether the outcome shows that a port of a range is not in use, and not that it has a fault.
-bool should_advance_port(const ProbedService& service, const ProbeOutcome& outcome) {
-  if (service.opened_ports.contains(service.port)) return false;
-  if (outcome.result == ProbeResult::kRefused) return true;
-  // A server's firewall may drop the connections of an internal listener, but the configuration names the
-  // first port. Only a control tells a firewall from a refused cookie.
-  return !service.listening_ports.empty() && service.port != service.service.first_port &&
+bool should_advance_port(const ProbedService& service, const ProbeOutcome& outcome, bool keeps_first_port) {
+  if (service.has_opened) return false;
+  if (outcome.result == ProbeResult::kRefused) return !service.opened_ports.contains(service.port);
+  // A server's firewall may drop the connections of an internal listener. Only a control tells that from a
+  // refused cookie. A brief command reports the configured first port; `watch` must find a port that opens.
+  return !service.listening_ports.empty() &&
+         !(keeps_first_port && service.port == service.service.first_port) &&
          outcome.exchange.request.kind == ProbeKind::kControl && outcome.result != ProbeResult::kSucceeded;
 }
 
@@ -409,7 +410,7 @@ bool ProbeMonitor::record_service_outcome(const FleetView& view, const ProbeOutc
   }
   service.has_opened |= outcome.exchange.reply == ProbeReply::kConfirmed;
   if (service.has_opened) service.opened_ports.insert(service.port);
-  if (should_advance_port(service, outcome) && outcome.server_index &&
+  if (should_advance_port(service, outcome, rate_ == ProbeRate::kBrief) && outcome.server_index &&
       !view.statuses[*outcome.server_index].is_draining) {
     advance_port(service);
     if (!service.listening_ports.empty() && !service.is_destination_of(outcome.exchange.request.flow))

@@ -55,6 +55,13 @@ std::vector<Flow> list_untested_flows(const ProbeHistory& history, const ProbedN
   return flows;
 }
 
+// A burst on such a failure's service would show nothing, and displace that on another service.
+bool is_explained_by_controls(const ProbeHistory& history, const ProbeOutcome& outcome) {
+  if (!outcome.server_index) return false;
+  const OpenFailures& failures = history.nodes[*outcome.server_index].failures;
+  return failures.have_controls_failed() && !failures.is_for_other_service(outcome.exchange.request.flow);
+}
+
 }  // namespace
 
 std::vector<ProbeRequest> ConnectionProbePlanner::plan_probes(const FleetView& view,
@@ -68,7 +75,7 @@ std::vector<ProbeRequest> ConnectionProbePlanner::plan_probes(const FleetView& v
         (outcome.server_index && view.statuses[*outcome.server_index].is_draining)) {
       continue;
     }
-    if (outcome.crossed_filter_index)
+    if (outcome.crossed_filter_index && !is_explained_by_controls(history, outcome))
       refused_flows.emplace(*outcome.crossed_filter_index, outcome.exchange.request.flow);
     if (outcome.server_index &&
         history.nodes[*outcome.server_index].failures.cookie_count <= kMaxImmediateRetryCount)

@@ -15,7 +15,7 @@ from linux.sessions import Sessions
 from support.echo_fleet import read_log
 from support.filter_tier import FILTER_SYN_ACKS, FORWARDED_SEGMENTS, FilterTier
 from support.fleet import parse_events
-from support.known_issues import BrokenPromiseError, check_promise
+from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.waiting import wait_until
 
 pytestmark = [pytest.mark.root, pytest.mark.slow, pytest.mark.sanitized]
@@ -200,10 +200,10 @@ def test_an_address_that_only_the_servers_have_yet_blames_no_filter(lab):
     assert lab.run_json("status", "--service", service)["healthy"] and lab.run_json("status")["healthy"]
 
 
-def add_service(lab, service):
+def add_service(lab, *services):
     for node in lab.fleet.nodes:
         lab.launcher.stop_process(node.daemon)
-        node.arguments = (f"--service={service}",)
+        node.arguments = tuple(f"--service={service}" for service in services)
         node.start_daemon()
         node.wait_until_ready()
     lab.router.wait_for_group_size(len(lab.fleet.servers))
@@ -230,6 +230,12 @@ def open_listeners(lab, port):
         with server.host.namespace.enter():
             listeners.append(lab.enter_context(socket.create_server(("", port), backlog=4096)))
     return listeners
+
+
+def add_md5_key(listener):
+    """A TCP-MD5 key for any peer makes a listener refuse cookies."""
+    peer = struct.pack("H2x4s120x", socket.AF_INET, socket.inet_aton("198.18.200.1"))
+    listener.setsockopt(socket.IPPROTO_TCP, TCP_MD5SIG, peer + struct.pack("2xH4x80s", 4, b"test"))
 
 
 def add_input_rules(lab, rule):
@@ -273,10 +279,8 @@ def test_watch_stays_on_a_listener_that_refuses_only_cookies(lab, is_restarted):
         for listener in first_listeners:
             listener.shutdown(socket.SHUT_RD)
         wait_for_probes(lab, 2000)
-    # A TCP-MD5 key for any peer makes a listener refuse cookies.
-    peer = struct.pack("H2x4s120x", socket.AF_INET, socket.inet_aton("198.18.200.1"))
     for listener in first_listeners:
-        listener.setsockopt(socket.IPPROTO_TCP, TCP_MD5SIG, peer + struct.pack("2xH4x80s", 4, b"test"))
+        add_md5_key(listener)
         listener.listen(4096)
     if not is_restarted:
         watch = lab.start_watch()
@@ -337,7 +341,8 @@ def test_watch_returns_to_the_port_of_a_restarted_listener(lab, is_blocked):
             watch.wait_for_event("ejected")
 
 
-def wait_for_probes(lab, port):
+@contextlib.contextmanager
+def expect_probes(lab, port, packet_count):
     """A listener's queue is no evidence, because it also has the self-test's connections."""
     def count_packets():
         table = lab.router.namespace.run_command("nft", "list table inet fault")
@@ -345,13 +350,100 @@ def wait_for_probes(lab, port):
 
     with lab.add_rule(lab.router.namespace, "filter hook forward",
                       f"{FORWARDED_SEGMENTS} tcp dport {port} counter"):
-        wait_until(lambda: count_packets() >= 40, f"probes on port {port}")
+        yield
+        wait_until(lambda: count_packets() >= packet_count, f"probes on port {port}")
+
+
+def wait_for_probes(lab, port):
+    with expect_probes(lab, port, packet_count=40):
+        pass
 
 
 def check_ejection(watch):
     deadline = time.monotonic() + 10
     while not watch.get_events("ejected"):
         check_promise(time.monotonic() < deadline, "the faulty filter stays in the path")
+        time.sleep(0.1)
+
+
+@pytest.mark.parametrize("has_opened", [False, True])
+def test_watch_leaves_a_dropped_listener_of_a_port_range(lab, has_opened):
+    dropped_port = 1500 if has_opened else 1000
+    dropped_listeners, listeners = open_listeners(lab, dropped_port), open_listeners(lab, 2000)
+    add_service(lab, f"{SERVICE_ADDRESSES[0]}:1000-2000")
+    lab.fleet.insert_filter()
+    if has_opened:
+        watch = lab.start_watch()
+        wait_for_probes(lab, dropped_port)
+        for listener in dropped_listeners:
+            listener.close()
+        wait_for_probes(lab, 2000)
+    add_input_rules(lab, f"tcp dport {dropped_port} drop")
+    with expect_probes(lab, dropped_port, packet_count=1):
+        if has_opened:
+            open_listeners(lab, dropped_port)
+        else:
+            watch = lab.start_watch()
+    wait_for_probes(lab, 2000)
+    assert not watch.get_events("ejected")
+    for listener in listeners:
+        add_md5_key(listener)
+    assert "no connection for its cookies" in watch.wait_for_event("ejected")["reason"]
+
+
+def test_watch_finds_refused_cookies_while_another_service_is_dropped(lab):
+    open_listeners(lab, 1000)
+    listeners = open_listeners(lab, 2000)
+    add_service(lab, f"{SERVICE_ADDRESSES[0]}:1000", f"{SERVICE_ADDRESSES[0]}:2000")
+    lab.fleet.insert_filter()
+    add_input_rules(lab, "tcp dport 1000 drop")
+    watch = lab.start_watch()
+    watch.wait_for_event("probes_failing", len(lab.fleet.servers))
+    assert not watch.get_events("ejected")
+    for listener in listeners:
+        add_md5_key(listener)
+    check_ejection(watch)
+
+
+@parametrize_trigger("is_dropped", BrokenPromiseError, "status stays on a range's first port")
+def test_status_reports_connecting_players_beside_an_internal_first_port(lab, is_dropped):
+    for port in (1000, 2000):
+        open_listeners(lab, port)
+    add_service(lab, f"{SERVICE_ADDRESSES[0]}:1000-2000")
+    lab.start_clients()
+    if is_dropped:
+        add_input_rules(lab, "tcp dport 1000 drop")
+    output = lab.run_text("status", expected_code=None)
+    assert "getting in" in output
+    check_promise("Players: getting in" in output, output)
+
+
+@parametrize_trigger("is_rejected", BrokenPromiseError, "status stays on a range's first port")
+def test_status_verifies_a_port_range_with_an_internal_first_port(lab, is_rejected):
+    for port in (1000, 2000):
+        open_listeners(lab, port)
+    add_service(lab, f"{SERVICE_ADDRESSES[0]}:1000-2000")
+    lab.fleet.insert_filter()
+    if is_rejected:
+        # A SYN that reached this rule would be reset, and advance the probes' port.
+        add_input_rules(lab, "tcp dport 1000 tcp flags & syn == 0 reject with tcp reset")
+    status = lab.run_json("status", expected_code=None)
+    check_promise(status["verified"] and status["healthy"], status["problems"])
+
+
+@parametrize_trigger("has_md5_key", BrokenPromiseError, "a listener that players use looks the same")
+def test_watch_blames_no_filter_for_an_internal_listener_of_a_port_range(lab, has_md5_key):
+    listeners = open_listeners(lab, 1500)
+    open_listeners(lab, 2000)
+    add_service(lab, f"{SERVICE_ADDRESSES[0]}:1000-2000")
+    lab.fleet.insert_filter()
+    if has_md5_key:
+        for listener in listeners:
+            add_md5_key(listener)
+    watch = lab.start_watch()
+    deadline = time.monotonic() + 8  # the documented maximum for an ejection
+    while time.monotonic() < deadline:
+        check_promise(not watch.get_events("ejected"), "the filter is ejected")
         time.sleep(0.1)
 
 
