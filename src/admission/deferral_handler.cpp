@@ -114,8 +114,6 @@ Reason DeferralHandler::search_segment(const Deferral& deferral, const LiveKeys&
       first_offset = middle_offset + 1;
     }
   }
-  // A keepalive. Its client has lost its last ACK or has a session elsewhere, and may never send data.
-  if (first_offset < 0) return Reason::kDeadSession;
   // Its earlier bytes were acknowledged, so it had a connection, perhaps on another server. A new client may
   // retransmit its whole window, but hardly loses the first segment until its timer has backed off this far.
   constexpr uint32_t kMinBackoffMs = 3500;

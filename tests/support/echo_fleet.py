@@ -41,6 +41,9 @@ def get_moved_gateways(old_gateways, router):
 
 def flap_carrier(network, router):
     """A bridge has no carrier while none of its ports has."""
+    # A busy RTNL lock prolongs the flap. After three ARP requests, stock Linux drops its half-open sockets.
+    for server in network.servers:
+        server.namespace.set_sysctl(f"net.ipv4.neigh.{server.interface}.mcast_solicit", 30)
     ports = [f"port{number}" for number in range(1, len(network.servers) + 1)]
     network.router.run_ip(*(f"link set {port} down" for port in ports))
     wait_until(lambda: not router.get_group_sizes(), "Linux has deleted the groups")

@@ -266,12 +266,16 @@ def test_crash_that_no_event_caused_fails_the_run(tmp_path, start_lab):
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
 @pytest.mark.sampled
 def test_no_process_outlives_the_runner(tmp_path, start_lab, signal_number):
+    def list_faketime_files():
+        return {path.name for path in pathlib.Path("/dev/shm").glob("faketime_shm_*")}
+
+    old_files = list_faketime_files()  # of killed processes, whose ids a child may get
     process, children = start_lab(write_scenario(tmp_path, make_event(0, "pause", "filter")))
     assert len(list_live_processes(children)) == 6
     process.send_signal(signal_number)
     assert process.wait(TIMEOUT_S) != 0
     wait_until(lambda: not list_live_processes(children), "the children's exit")
-    assert not any(pathlib.Path(f"/dev/shm/faketime_shm_{pid}").exists() for pid in children)
+    assert not {f"faketime_shm_{pid}" for pid in children} & (list_faketime_files() - old_files)
 
 
 def test_stock_servers_need_linux_nodes(tmp_path):
