@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+import signal
 import struct
 
 import pytest
@@ -65,7 +66,11 @@ def create_connection(host, nodes, connect_tunnel):
         host.frames = host.open_link()
         connector = Connector(PortDemultiplexer(connect_tunnel(nodes.start_filter())),
                               PortDemultiplexer(host.frames), service)
-        if not is_process_running:
+        if is_process_running:  # it would move its program ahead of the StageGate
+            node.process.send_signal(signal.SIGSTOP)
+            host.callback(node.process.send_signal, signal.SIGCONT)
+            os.waitpid(node.process.pid, os.WUNTRACED)
+        else:
             node.process.kill()
             node.process.wait()
             load_ruleset(host.server, "table inet other { chain unused { }; }")
