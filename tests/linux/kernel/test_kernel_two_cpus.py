@@ -28,10 +28,10 @@ table inet ports {{ chain prerouting {{ type nat hook prerouting priority dstnat
 class StageGate:
     """Keeps a frame's copy with SYN_SENT_INDEX in its CPU's backlog, as on a busy CPU, until `open_gate`."""
 
-    def __init__(self, host, frame_size):
+    def __init__(self, host, frame_size, interface=INTERFACE):
         self.state_map = host.enter_context(open(
             libbpf.bpf_map_create(MAP_TYPE_ARRAY, b"gate", 4, STATE_FORMAT.size, 1, None), "rb"))
-        attach_tcx_program(host.server, INTERFACE, [
+        attach_tcx_program(host.server, interface, [
             (0x18, 0x23, 0, self.state_map.fileno()), (0, 0, 0, 0),  # r3 = the state
             (0x61, 0x12, 44, 0),  # r2 = skb->tc_index
             (0x15, 0x02, 12, 0),  # if r2 == 0: next program
