@@ -16,7 +16,7 @@ a031130 had 23 timeouts and one reset in 10,669. Linux's own cookies, and a rout
 3. Its `kSynSent` copy finds the open connection, so `steer_segment` passes it and conntrack never gets a SYN-ACK. The client's segments are INVALID.
 
 Five captured failures had five passes of the ACK on one interface, two of the data on the other, and then unanswered retransmissions.
-In all 42 timeouts whose entry was read, that was in SYN_SENT.
+In all 65 timeouts whose entry was read, 23 of them with a031130, that was in SYN_SENT.
 
 **Test.** NFQUEUE holds the ACK between conntrack and TCP, and a tcx program holds the data's `kSynSent` copy until the connection exists.
 The test ends when the firewall has counted the request and its retransmission as INVALID. In the control, the request arrives after the connection opens.
