@@ -116,3 +116,20 @@ because the generator was the limit. The cells list every valid run.
 
 Every run with the fixes is slower than every run without them in connections/s (by about 5%) and, without `--xdp`, in SYN/s and forged ACK/s (by about 13%).
 The one 4.61 is unexplained.
+
+8b9fd0c adds the lock of a flow, the checksum of an RST and the mark for a claimed tuple. Its second run ended with an error, which my filter of the output
+discarded, so its cause is unknown.
+
+| Ratio | a031130 | 8b9fd0c |
+|---|---|---|
+| Connections/s | 0.98, 0.91, 0.90 | 0.70, 0.90 |
+| CPU per packet of an upload | 1.11, 1.30, 1.22 | 1.15, 1.13 |
+| With NAT: CPU per cookie connection | 1.17, 1.17, 1.21 | 1.34, 1.31 |
+| SYN/s on one core | 1.96, 2.94, 2.73 | 2.63, 2.37 |
+| The same with `--xdp` | 8.89, 8.98, 13.92 | 9.40, 9.54 |
+| Forged ACK/s | 2.03, 1.75, 2.24 | 1.72, 1.71 |
+| The same with `--xdp` | 3.32, 2.89, 3.77 | 2.78, 2.01 |
+| Forged RST/s | 1.38, 1.49, 0.97 | 0.87, 0.96 |
+
+A cookie connection behind NAT now costs about 13% more CPU than in a031130, and a core takes about a third fewer forged RSTs. The manual's rows marked ‡
+combine the five runs of c5804c8 and 8b9fd0c, except for those two.
