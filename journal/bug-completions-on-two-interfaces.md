@@ -1,7 +1,5 @@
 # A client's ACK and first data on two interfaces hang it behind a stateful firewall
 
-**Open.** `test_request_on_a_second_interface_keeps_conntrack_entry` is an expected failure.
-
 **Found by** a model tester of the flow lock (`bug-completions-on-two-cpus.md`), with nginx behind a filter, 24 unpaced clients, and a router that
 sent each packet to one of the server's two interfaces at random. Each interface had its own process, and the firewall dropped INVALID packets.
 
@@ -18,15 +16,15 @@ a031130 had 23 timeouts and one reset in 10,669. Linux's own cookies, and a rout
 Five captured failures had five passes of the ACK on one interface, two of the data on the other, and then unanswered retransmissions.
 In all 65 timeouts whose entry was read, 23 of them with a031130, that was in SYN_SENT.
 
-**Test.** NFQUEUE holds the ACK between conntrack and TCP, and a tcx program holds the data's `kSynSent` copy until the connection exists.
+**Test.** In `test_request_on_a_second_interface_keeps_conntrack_entry`, NFQUEUE holds the ACK between conntrack and TCP, and a tcx program holds the data's `kSynSent` copy until the connection exists.
 The test ends when the firewall has counted the request and its retransmission as INVALID. In the control, the request arrives after the connection opens.
 
-**A candidate fix worked, but is not applied,** because it came too late for a tester and the full CI. In the `kMatching` branch of `steer_segment`,
+**Fix.** In the `kMatching` branch of `steer_segment`,
 a client's `kSynSent` copy reads the conntrack entry. If that is in `TCP_CONNTRACK_SYN_SENT` and `AdmissionChecks::validate_cookie` accepts the
 segment, it returns `send_missed_segments(packet, kTracked)`.
 
 - The test passed, and the tester's load had no failure in four runs of 42,264 connections in all. Three runs without the change had 10, 6 and 23.
 - `test_kernel_two_cpus.py` and `test_kernel_reversed_entries.py` kept their results.
-- Not checked: Linux 6.12, the verification time, DNAT, zones, SYNPROXY and a dead process on two interfaces, and the cost.
+- Cost: one conntrack lookup for each such copy. Not measured.
 - It repairs only this order. The rules still count such a client twice, and the races that the flow lock prevents on one interface remain possible
   on two. Sharing `flow_locks` and `syn_verdicts` in the namespace, like the replay set, should remove those too; that was not tried.

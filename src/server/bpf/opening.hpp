@@ -288,6 +288,7 @@ SYNTICK_BPF_FUNCTION int discard_socket(__sk_buff* packet, uint32_t reset_sequen
   // last.
   // The handshake's own half-open socket may follow an old one within that period.
   const uint32_t own_socket_offset = reset_sequence == scratch->segment.sequence ? 1 << 16 : 0;
+  if (own_socket_offset != 0) test_handshake_mark(kHalfOpenRemovedMark, true);
   const uint32_t swap_mark =
       kAbortMark + 2 + own_socket_offset + (static_cast<uint64_t>(scratch->now_ms) >> 7 & 0x3fff'ffff);
   if (test_handshake_mark(swap_mark, true) || test_handshake_mark(swap_mark - 1, false) ||

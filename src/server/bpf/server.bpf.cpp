@@ -33,6 +33,13 @@ SYNTICK_INLINE int steer_segment(__sk_buff* packet, const Context& context, bpf_
       release_completion(scratch);
       return kDrop;
     }
+    // Another interface has opened the connection, and this packet's SYN has replaced its conntrack entry.
+    if (scratch.stage == Stage::kSynSent && !scratch.is_self_test &&
+        (find_hooks(packet) & kConntrackHook) != 0 && apply_to_entry(packet, kReadEntry) &&
+        scratch.tracked.tcp_state == TCP_CONNTRACK_SYN_SENT &&
+        AdmissionChecks{packet, context, nullptr}.validate_cookie() == CookieState::kValid) {
+      return send_missed_segments(packet, static_cast<uint32_t>(Stage::kTracked));
+    }
     const Segment& segment = scratch.segment;
     const bool is_completion = socket->state == BPF_TCP_NEW_SYN_RECV && segment.is_completion_candidate();
     if (is_completion || socket->state == BPF_TCP_ESTABLISHED) record_recent_segment(segment);

@@ -21,8 +21,11 @@ inline constexpr uint32_t kClientZoneIndex = kStageBase - 18;
 
 // The application's listener has got the handshake's SYN.
 inline constexpr uint32_t kListenerAnsweredMark = 0x8000'0010;
+// The completion has removed a half-open socket of its own SYN. Another CPU may still be sending that
+// socket's SYN-ACK, which conntrack then takes for the answer to the reconstructed SYN.
+inline constexpr uint32_t kHalfOpenRemovedMark = 0x8000'0040;
 
-// True if the scratch's `tracked` has followed that listener's SYN-ACK, or the RST for its half-open socket.
+// True if the scratch's `tracked` has followed a listener's SYN-ACK, or the RST for its half-open socket.
 SYNTICK_BPF_FUNCTION int needs_resynchronization() {
   const Scratch* scratch = find_value(scratch_map, 0);
   if (scratch == nullptr || scratch->tracked.is_reply) return false;
@@ -30,7 +33,8 @@ SYNTICK_BPF_FUNCTION int needs_resynchronization() {
   return (tracked.tcp_state == TCP_CONNTRACK_CLOSE ||
           (tracked.tcp_state == TCP_CONNTRACK_SYN_RECV &&
            tracked.server_end != scratch->segment.acknowledgement)) &&
-         test_handshake_mark(kListenerAnsweredMark, false);
+         (test_handshake_mark(kListenerAnsweredMark, false) ||
+          ((tracked.status & IPS_SEQ_ADJUST) == 0 && test_handshake_mark(kHalfOpenRemovedMark, false)));
 }
 
 // For a completion that cannot take its next step now. Its client may never repeat it, so the process does.

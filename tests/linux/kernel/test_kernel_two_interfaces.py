@@ -8,7 +8,6 @@ import pytest
 
 from harness.namespace import add_veth
 from support.kernel_host import INTERFACE, SERVICES
-from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.routed_host import STATEFUL_FIREWALL, configure_subnet, load_ruleset
 from support.scripted_tcp import Connector, PortDemultiplexer
 from support.waiting import wait_until
@@ -30,7 +29,7 @@ def count_invalid_requests(host):
     return int(words[words.index("packets") + 1])
 
 
-@parametrize_trigger("is_simultaneous", BrokenPromiseError, "each interface has its own verdicts and locks")
+@pytest.mark.parametrize("is_simultaneous", [False, True])
 def test_request_on_a_second_interface_keeps_conntrack_entry(host, nodes, connect_tunnel, is_simultaneous):
     """NFQUEUE holds the ACK between conntrack and TCP. In the control, the request arrives after that."""
     def hold_ack():
@@ -80,4 +79,4 @@ def test_request_on_a_second_interface_keeps_conntrack_entry(host, nodes, connec
 
     second_link.send_packets(connection.make_segment(REQUEST, flags="PA"))
     wait_until(has_outcome, "the echo, or the firewall's drop of both transmissions")
-    check_promise(connection.received_bytes == REQUEST, "the firewall drops the open connection as INVALID")
+    assert connection.received_bytes == REQUEST, "the firewall drops the open connection as INVALID"

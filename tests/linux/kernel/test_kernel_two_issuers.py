@@ -16,7 +16,7 @@ from support.kernel_host import SERVICES, Application, receive_exactly
 from support.linux_clients import FAST_OPEN_CONNECT, FIRST_CLIENT_PORT, run_clients
 from support.packet_relay import DROP
 from support.routed_host import STATEFUL_FIREWALL, get_network_statistics, load_ruleset
-from support.scripted_tcp import Connector, PortDemultiplexer
+from support.scripted_tcp import Connector, PortDemultiplexer, subtract_sequences
 from support.slots import get_remaining_slot_s
 from support.waiting import TIMEOUT_S, wait_until
 
@@ -274,3 +274,47 @@ def test_completions_on_two_cpus_replace_a_half_open_connection_once(host, nodes
             list(executor.map(send_frame, [next(cpus), next(cpus)], segments, [0, 0.0005]))
         connection.expect_echo(b"request")
     assert len(application.peers) == connection_count
+
+
+def delay_syn_acks(namespace):
+    """Delay Linux's SYN-ACKs before conntrack, and the reconstructed ones on `lo` four times as long."""
+    load_ruleset(namespace, f"""table inet delay {{
+        chain inner {{ {"counter; " * 100} }}
+        chain middle {{ {"jump inner; " * 100} }}
+        chain outer {{ {"jump middle; " * 100} }}
+        chain longest {{ {"jump outer; " * 4} }}
+        chain output {{ type filter hook output priority raw; tcp flags == syn | ack jump outer; }}
+        chain prerouting {{ type filter hook prerouting priority raw; tcp flags == syn | ack jump longest; }}
+    }}""")
+
+
+@pytest.mark.parametrize("service", SERVICES)
+def test_late_syn_ack_of_a_replaced_half_open_connection_blocks_no_client(host, nodes, connect_tunnel,
+                                                                          service):
+    """Linux's SYN-ACK reaches conntrack between the reconstructed SYN and the reconstructed SYN-ACK."""
+    def send_frame(cpu, frame, delay_s):
+        os.sched_setaffinity(0, [cpu])  # a veth receives on the sender's CPU
+        barrier.wait()
+        time.sleep(delay_s)
+        frames.socket.send(frame)
+
+    load_ruleset(host.server, STATEFUL_FIREWALL)
+    application = host.start_application()
+    host.mode = "auto"
+    host.start_server()
+    delay_syn_acks(host.server)
+    frames = host.open_link()
+    link = PortDemultiplexer(frames)
+    connector = Connector(PortDemultiplexer(connect_tunnel(nodes.start_filter())), link, service)
+    while True:  # conntrack rejects an acknowledgement only if it is ahead of the SYN-ACK that it knows
+        syn = connector.make_syn()
+        half_open = Connector(link, link, service).request_cookie(syn)
+        connection = connector.request_cookie(syn)
+        if subtract_sequences(connection.syn_ack["TCP"].seq, half_open.syn_ack["TCP"].seq) > 0:
+            break
+    cpus, barrier = itertools.cycle(os.sched_getaffinity(0)), threading.Barrier(2)
+    segments = [frames.make_frame(segment) for segment in (syn, connection.make_segment(b"request"))]
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(send_frame, [next(cpus), next(cpus)], segments, [0, 0.002]))
+    connection.expect_echo(b"request")
+    assert len(application.peers) == 1
