@@ -16,7 +16,7 @@ from support.echo_fleet import read_log
 from support.filter_tier import FILTER_SYN_ACKS, FORWARDED_SEGMENTS, FilterTier
 from support.fleet import parse_events
 from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
-from support.waiting import wait_until
+from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = [pytest.mark.root, pytest.mark.slow, pytest.mark.sanitized]
 
@@ -342,7 +342,7 @@ def test_watch_returns_to_the_port_of_a_restarted_listener(lab, is_blocked):
 
 
 @contextlib.contextmanager
-def expect_probes(lab, port, packet_count):
+def count_probes(lab, port):
     """A listener's queue is no evidence, because it also has the self-test's connections."""
     def count_packets():
         table = lab.router.namespace.run_command("nft", "list table inet fault")
@@ -350,6 +350,12 @@ def expect_probes(lab, port, packet_count):
 
     with lab.add_rule(lab.router.namespace, "filter hook forward",
                       f"{FORWARDED_SEGMENTS} tcp dport {port} counter"):
+        yield count_packets
+
+
+@contextlib.contextmanager
+def expect_probes(lab, port, packet_count):
+    with count_probes(lab, port) as count_packets:
         yield
         wait_until(lambda: count_packets() >= packet_count, f"probes on port {port}")
 
@@ -405,6 +411,27 @@ def test_watch_finds_refused_cookies_while_another_service_is_dropped(lab):
     check_ejection(watch)
 
 
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="bursts go to the dropped services")
+def test_watch_finds_refused_cookies_while_several_services_fail(tmp_path_factory):
+    """The previous test is the control.
+
+    Two dropped services suffice for the bug, but a burst may select port 2000 by chance. With 16, one of the
+    5 bursts before the timeout does so in a quarter of the fleets, so each of 16 must eject its filter.
+    """
+    for _ in range(16):
+        with Lab() as lab:
+            lab.start_fleet(tmp_path_factory.mktemp("logs"), tmp_path_factory.mktemp("f"))
+            listeners = {port: open_listeners(lab, port) for port in [*range(1000, 1016), 2000]}
+            add_service(lab, *(f"{SERVICE_ADDRESSES[0]}:{port}" for port in listeners))
+            lab.fleet.insert_filter()
+            add_input_rules(lab, "tcp dport 1000-1015 drop")
+            watch = lab.start_watch()
+            watch.wait_for_event("probes_failing", len(lab.fleet.servers))
+            for listener in listeners[2000]:
+                add_md5_key(listener)
+            check_ejection(watch)
+
+
 @parametrize_trigger("is_dropped", BrokenPromiseError, "status stays on a range's first port")
 def test_status_reports_connecting_players_beside_an_internal_first_port(lab, is_dropped):
     for port in (1000, 2000):
@@ -427,7 +454,9 @@ def test_status_verifies_a_port_range_with_an_internal_first_port(lab, is_reject
     if is_rejected:
         # A SYN that reached this rule would be reset, and advance the probes' port.
         add_input_rules(lab, "tcp dport 1000 tcp flags & syn == 0 reject with tcp reset")
-    status = lab.run_json("status", expected_code=None)
+    with count_probes(lab, 2000) as count_packets:
+        status = lab.run_json("status", expected_code=None)
+        assert status["verified"] or count_packets() == 0, "status fails although it probes port 2000"
     check_promise(status["verified"] and status["healthy"], status["problems"])
 
 
@@ -441,7 +470,8 @@ def test_watch_blames_no_filter_for_an_internal_listener_of_a_port_range(lab, ha
         for listener in listeners:
             add_md5_key(listener)
     watch = lab.start_watch()
-    deadline = time.monotonic() + 8  # the documented maximum for an ejection
+    # 8 s is the documented maximum for an ejection. A slow start must not hide the expected one.
+    deadline = time.monotonic() + (TIMEOUT_S if has_md5_key else 8)
     while time.monotonic() < deadline:
         check_promise(not watch.get_events("ejected"), "the filter is ejected")
         time.sleep(0.1)
