@@ -7,3 +7,6 @@ A model tester of the fix for one dropped service found these. The build before 
   `list_untested_flows` sends up to 64 connections at once without controls. They exhaust the limit, and later controls open.
   Pacing them, or leaving their failures out of the evidence, may fix it.
 - **A cookie fault is missed** for the whole 12 s of a run, in five layouts with two or more failing services. A server's record tracks one failing service.
+
+**Tests.** `test_watch_finds_refused_cookies_while_several_services_fail` is an expected failure. The ejection of a healthy filter has none, because no setting of
+the limit made it deterministic.
