@@ -28,3 +28,6 @@ segment, it returns `send_missed_segments(packet, kTracked)`.
 - Cost: one conntrack lookup for each such copy. Not measured.
 - It repairs only this order. The rules still count such a client twice, and the races that the flow lock prevents on one interface remain possible
   on two. Sharing `flow_locks` and `syn_verdicts` in the namespace, like the replay set, should remove those too; that was not tried.
+
+**Still open, without a test.** A model tester of the fix spread packets behind other rules. REDIRECT had 27 resets and 2 timeouts in 31,100 connections, `reject with tcp reset`
+16 resets in 33,200, and SYNPROXY 8 timeouts in 1,560. The build before the fix failed too. In two forced races with REDIRECT, the application accepted one client twice, also with a031130.

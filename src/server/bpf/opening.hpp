@@ -287,7 +287,9 @@ SYNTICK_BPF_FUNCTION int discard_socket(__sk_buff* packet, uint32_t reset_sequen
   // The claim names a period of 128 ms, so that it lapses, and the other CPU's clock may be in the next or
   // last.
   // The handshake's own half-open socket may follow an old one within that period.
-  const uint32_t own_socket_offset = reset_sequence == scratch->segment.sequence ? 1 << 16 : 0;
+  // So may the one that its reconstructed SYN has left at the listener.
+  const uint32_t own_socket_offset =
+      reset_sequence != scratch->segment.sequence ? 0 : (scratch->stage == Stage::kSynSent ? 2 : 1) << 16;
   if (own_socket_offset != 0) test_handshake_mark(kHalfOpenRemovedMark, true);
   const uint32_t swap_mark =
       kAbortMark + 2 + own_socket_offset + (static_cast<uint64_t>(scratch->now_ms) >> 7 & 0x3fff'ffff);

@@ -4,6 +4,7 @@ import collections
 import contextlib
 import itertools
 import os
+import signal
 import socket
 import threading
 import time
@@ -316,5 +317,23 @@ def test_late_syn_ack_of_a_replaced_half_open_connection_blocks_no_client(host, 
     segments = [frames.make_frame(segment) for segment in (syn, connection.make_segment(b"request"))]
     with ThreadPoolExecutor() as executor:
         list(executor.map(send_frame, [next(cpus), next(cpus)], segments, [0, 0.002]))
+    connection.expect_echo(b"request")
+    assert len(application.peers) == 1
+
+
+@pytest.mark.parametrize("service", SERVICES)
+def test_cookie_replaces_a_half_open_connection_after_a_ruleset_change_without_the_process(
+        host, nodes, connect_tunnel, service):
+    """The reconstructed SYN then reaches the listener, and leaves a second half-open socket."""
+    load_ruleset(host.server, STATEFUL_FIREWALL)
+    application = host.start_application()
+    host.mode = "auto"
+    host.start_server().stop(signal.SIGKILL)
+    load_ruleset(host.server, "table inet other { chain unused { }; }")
+    link = PortDemultiplexer(host.open_link())
+    connector = Connector(PortDemultiplexer(connect_tunnel(nodes.start_filter())), link, service)
+    syn = connector.make_syn()
+    Connector(link, link, service).request_cookie(syn)
+    connection = connector.request_cookie(syn)
     connection.expect_echo(b"request")
     assert len(application.peers) == 1
