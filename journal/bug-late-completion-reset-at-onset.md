@@ -21,7 +21,8 @@
   - A host with [a second interface](bug-restored-handshake-served-twice.md).
   - Accurate ECN, for which `bpf_sk_assign_tcp_reqsk` has no attribute.
   - A completion that Linux ignored before the discard. The failed attempt tried to tell it from one that opened a connection.
-- **Also not restored,** and untested: microsecond timestamps, an MSS below the minimum, and a redirected port after its conntrack entry has expired.
+  - An MSS below the minimum, with which Linux assigns no socket. A model tester saw 20 of 20 clients reset at 535 and none at 536; stock Linux resets them too.
+- **Also not restored,** and untested: microsecond timestamps, and a redirected port after its conntrack entry has expired.
   Fast Open was listed by mistake: its handshake has a full socket, which Linux keeps (`test_fast_open_handshake_is_not_discarded`).
 - **Tests:** `test_kernel_discarded_handshakes.py`. `test_late_completions_survive_the_onset_of_a_flood` has lost its long qdisc, and has rows for a
   backlog of 511, `pfifo_fast` and `fq_codel`. The lab's Linux nodes have the default queue length again.

@@ -320,7 +320,7 @@ NOT_RESTORED = pytest.mark.xfail(strict=True, raises=BrokenPromiseError,
 @pytest.mark.parametrize("obstacle", [
     "none", "interface_that_is_down", "bridge_ports",
     *(pytest.param(name, marks=NOT_RESTORED)
-      for name in ("second_interface", "accurate_ecn", "ignored_ack"))])
+      for name in ("second_interface", "accurate_ecn", "small_mss", "ignored_ack"))])
 def test_late_completion_is_served_despite_an_obstacle(relayed_testbed, obstacle):
     testbed = relayed_testbed
     testbed.relay.rule = drop_completions
@@ -342,7 +342,8 @@ def test_late_completion_is_served_despite_an_obstacle(relayed_testbed, obstacle
         }}; }}""")
     testbed.start_application()
     testbed.start_syntick()
-    client = testbed.connect(SERVICES[0], FIRST_CLIENT_PORT)
+    options = [(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 500)] if obstacle == "small_mss" else []
+    client = testbed.connect(SERVICES[0], FIRST_CLIENT_PORT, options=options)
     discard_handshakes(testbed)
     load_ruleset(testbed.server, "flush ruleset")
     check_promise(is_served(client), "the client was reset")
