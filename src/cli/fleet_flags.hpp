@@ -3,8 +3,8 @@
 
 #include <CLI/CLI.hpp>
 
-#include "fleet/inventory.hpp"
-#include "fleet/node_report.hpp"
+#include "fleet/nodes/inventory.hpp"
+#include "fleet/nodes/node_report.hpp"
 
 namespace syntick {
 

@@ -9,12 +9,12 @@
 #include "base/log.hpp"
 #include "cli/commands.hpp"
 #include "cli/route_flags.hpp"
-#include "fleet/cookie_request.hpp"
-#include "fleet/insertion.hpp"
-#include "fleet/poller.hpp"
-#include "fleet/prober.hpp"
-#include "fleet/routes.hpp"
-#include "fleet/watch.hpp"
+#include "fleet/probes/cookie_request.hpp"
+#include "fleet/probes/insertion.hpp"
+#include "fleet/probes/prober.hpp"
+#include "fleet/routes/routes.hpp"
+#include "fleet/status/poller.hpp"
+#include "fleet/watch/watch.hpp"
 #include "keyring/file.hpp"
 
 namespace syntick {

@@ -1,7 +1,7 @@
 // The output of `syntick keys`, as text or JSON lines. Shows fingerprints, never secrets.
 #pragma once
 
-#include "fleet/rotator.hpp"
+#include "fleet/rotation/rotator.hpp"
 
 namespace syntick {
 

@@ -1,5 +1,5 @@
 #include "cli/commands.hpp"
-#include "fleet/inventory.hpp"
+#include "fleet/nodes/inventory.hpp"
 #include "keyring/file.hpp"
 #include "keyring/wipe.hpp"
 #include "node/daemon_command.hpp"

@@ -9,9 +9,9 @@
 #include "base/log.hpp"
 #include "cli/commands.hpp"
 #include "cli/route_flags.hpp"
-#include "fleet/cookie_request.hpp"
-#include "fleet/poller.hpp"
-#include "fleet/routes.hpp"
+#include "fleet/probes/cookie_request.hpp"
+#include "fleet/routes/routes.hpp"
+#include "fleet/status/poller.hpp"
 
 namespace syntick {
 namespace {

@@ -9,9 +9,9 @@
 #include "cli/commands.hpp"
 #include "cli/fleet_flags.hpp"
 #include "cli/status_output.hpp"
-#include "fleet/poller.hpp"
-#include "fleet/prober.hpp"
-#include "fleet/routes.hpp"
+#include "fleet/probes/prober.hpp"
+#include "fleet/routes/routes.hpp"
+#include "fleet/status/poller.hpp"
 #include "keyring/file.hpp"
 
 namespace syntick {

@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/fleet_flags.hpp"
-#include "fleet/floods.hpp"
+#include "fleet/status/floods.hpp"
 
 namespace syntick {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-#include "fleet/summary.hpp"
+#include "fleet/probes/summary.hpp"
 
 namespace syntick {
 

@@ -1,4 +1,4 @@
-// `syntick watch`: the polls, signals and output around fleet/watch.hpp.
+// `syntick watch`: the polls, signals and output around fleet/watch/watch.hpp.
 #include <csignal>
 #include <set>
 
@@ -13,12 +13,12 @@
 #include "base/log.hpp"
 #include "cli/commands.hpp"
 #include "cli/fleet_flags.hpp"
-#include "fleet/cookie_request.hpp"
-#include "fleet/poller.hpp"
-#include "fleet/prober.hpp"
-#include "fleet/republisher.hpp"
-#include "fleet/slot_wait.hpp"
-#include "fleet/watch_metrics.hpp"
+#include "fleet/probes/cookie_request.hpp"
+#include "fleet/probes/prober.hpp"
+#include "fleet/rotation/republisher.hpp"
+#include "fleet/status/poller.hpp"
+#include "fleet/status/slot_wait.hpp"
+#include "fleet/watch/watch_metrics.hpp"
 #include "keyring/file.hpp"
 #include "node/http_server.hpp"
 #include "node/reload_request.hpp"

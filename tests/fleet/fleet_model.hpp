@@ -3,7 +3,7 @@
 
 #include <random>
 
-#include "fleet/view.hpp"
+#include "fleet/status/view.hpp"
 #include "support/keyrings.hpp"
 
 namespace syntick::test {

@@ -1,4 +1,4 @@
-#include "fleet/health.hpp"
+#include "fleet/status/health.hpp"
 
 #include <gmock/gmock.h>
 #include <nlohmann/json.hpp>

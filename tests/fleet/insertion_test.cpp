@@ -1,4 +1,4 @@
-#include "fleet/insertion.hpp"
+#include "fleet/probes/insertion.hpp"
 
 #include <functional>
 

@@ -1,4 +1,4 @@
-#include "fleet/slot_wait.hpp"
+#include "fleet/status/slot_wait.hpp"
 
 #include <gtest/gtest.h>
 

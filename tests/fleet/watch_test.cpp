@@ -1,4 +1,4 @@
-#include "fleet/watch.hpp"
+#include "fleet/watch/watch.hpp"
 
 #include <functional>
 

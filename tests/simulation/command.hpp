@@ -1,7 +1,7 @@
 // What `status`, `insert` and `watch` share: the polls of the nodes, and the production probes.
 #pragma once
 
-#include "fleet/probe_monitor.hpp"
+#include "fleet/probes/probe_monitor.hpp"
 #include "simulation/fleet.hpp"
 
 namespace syntick::simulation {

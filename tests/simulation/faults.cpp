@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "fleet/health.hpp"
+#include "fleet/status/health.hpp"
 
 namespace syntick::simulation {
 namespace {

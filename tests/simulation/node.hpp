@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "filter/filter.hpp"
-#include "fleet/node_status.hpp"
+#include "fleet/nodes/node_status.hpp"
 #include "keyring/state.hpp"
 #include "server/simulated_server.hpp"
 #include "simulation/context.hpp"

@@ -1,7 +1,7 @@
 // Rotates the keyring again and again with the production steps, as `syntick keys rotate` does.
 #pragma once
 
-#include "fleet/rotation.hpp"
+#include "fleet/rotation/rotation.hpp"
 #include "simulation/fleet.hpp"
 
 namespace syntick::simulation {

@@ -1,8 +1,8 @@
 // A fleet with one fault at a time, for the tests of what the commands conclude from probes.
 #pragma once
 
-#include "fleet/insertion.hpp"
-#include "fleet/watch.hpp"
+#include "fleet/probes/insertion.hpp"
+#include "fleet/watch/watch.hpp"
 #include "simulation/command.hpp"
 
 namespace syntick::simulation {

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "fleet/route_state.hpp"
+#include "fleet/routes/route_state.hpp"
 #include "simulation/node.hpp"
 
 namespace syntick::simulation {

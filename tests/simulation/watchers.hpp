@@ -1,7 +1,7 @@
 // Two processes of `syntick watch`, with the production decisions, and the checker of what they promise.
 #pragma once
 
-#include "fleet/watch.hpp"
+#include "fleet/watch/watch.hpp"
 #include "simulation/command.hpp"
 #include "simulation/faults.hpp"
 

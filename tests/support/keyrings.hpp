@@ -1,7 +1,7 @@
 // Deterministic keyrings and node reports.
 #pragma once
 
-#include "fleet/rotation.hpp"
+#include "fleet/rotation/rotation.hpp"
 #include "keyring/derive.hpp"
 #include "keyring/state.hpp"
 

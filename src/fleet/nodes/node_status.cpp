@@ -1,0 +1,139 @@
+#include "fleet/nodes/node_status.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include <nlohmann/json.hpp>
+
+#include "responder/outcome.hpp"
+
+namespace syntick {
+namespace {
+
+constexpr int kMaxJsonDepth = 16;
+constexpr int64_t kMaxTimeMs = int64_t{1} << 53;  // keeps sums of times far from overflow
+
+// Bounds the depth, and keeps a reply that is not yet authenticated from controlling the terminal.
+bool screen_json(int depth, nlohmann::json::parse_event_t /*event*/, nlohmann::json& value) {
+  if (depth > kMaxJsonDepth) throw std::runtime_error("nested too deeply");
+  if (value.is_string()) {
+    const auto is_control = [](unsigned char character) { return character < ' ' || character == 0x7f; };
+    std::ranges::replace_if(value.get_ref<std::string&>(), is_control, ' ');
+  }
+  return true;
+}
+
+Traffic<uint64_t> parse_counts(const nlohmann::json& counters) {
+  Traffic<uint64_t> counts;
+  const nlohmann::json packets = counters.value("packets", nlohmann::json::object());
+  for (uint32_t index = 0; index < kOutcomeCount; ++index) {
+    const auto outcome = static_cast<Outcome>(index);
+    const uint64_t count = packets.value(kOutcomeNames[index], uint64_t{0});
+    if (is_syn_outcome(outcome)) counts.syns += count;
+    if (outcome == Outcome::kShed) counts.shed_syns = count;
+    if (get_verdict(outcome) == Verdict::kDrop) counts.drops += count;
+    if (outcome != Outcome::kOtherTraffic) counts.service_packets += count;
+  }
+  // A kernel server counts here what its BPF program leaves to Linux.
+  const nlohmann::json steering = counters.value("steering", nlohmann::json::object());
+  for (const char* name : {"linux_handshake", "syn_accept_queue_full"})
+    counts.syns += steering.value(name, uint64_t{0});
+  for (const char* name :
+       {"linux_handshake", "syn_accept_queue_full", "existing_socket", "no_listener", "unprotected"}) {
+    counts.service_packets += steering.value(name, uint64_t{0});
+  }
+  const nlohmann::json completions = counters.value("completions", nlohmann::json::object());
+  counts.completions = completions.value("valid", uint64_t{0});
+  // An older server opens every connection by a cookie.
+  counts.connections_opened =
+      counters.value("connections_opened", counters.value("connections_accepted", uint64_t{0}));
+  return counts;
+}
+
+std::vector<Flood> parse_floods(const nlohmann::json& array) {
+  std::vector<Flood> floods;
+  for (const nlohmann::json& element : array) {
+    if (std::optional<Flood> flood = parse_flood(element)) floods.push_back(std::move(*flood));
+  }
+  return floods;
+}
+
+Traffic<uint64_t> subtract_probes(const Traffic<uint64_t>& counts, const NodeStatus& status) {
+  if (!status.probes) return counts;
+  Traffic<uint64_t> probe_counts;
+  for (const ProbeRecord record : status.probes->records) {
+    const bool is_connection = record.is_completion() && opens_connection(record.get_kind());
+    if (!record.is_completion()) ++probe_counts.syns;
+    if (is_connection || (record.is_completion() && status.is_filter)) ++probe_counts.completions;
+    if (is_connection) ++probe_counts.connections_opened;
+  }
+  // A filter sheds the probes that the network duplicates.
+  probe_counts.shed_syns = (probe_counts.syns + 19) / 20;
+  return combine_traffic<uint64_t>(
+      counts, probe_counts, [](uint64_t count, uint64_t part) { return count - std::min(count, part); });
+}
+
+}  // namespace
+
+void parse_status_body(std::string_view body, NodeStatus& status) try {
+  const nlohmann::json json = nlohmann::json::parse(body, screen_json);
+  const KeyringReport keyring = json.at("keyring");
+  for (const int64_t time_ms : {keyring.unix_time_ms, keyring.activation_age_ms}) {
+    if (time_ms < 0 || time_ms > kMaxTimeMs) throw std::out_of_range("time");
+  }
+  status.is_filter = json.at("role") == "filter";
+  status.is_ready = json.at("ready");
+  status.is_draining = json.value("draining", false);
+  status.is_on_standby = json.value("on_standby", false);
+  status.readiness_problems = json.value("problems", std::vector<std::string>{});
+  json.at("services").get_to(status.services);
+  std::ranges::sort(status.services);
+  status.uptime_ms = std::llround(json.value("uptime_seconds", 0.0) * 1000);
+  status.cookie_revision = json.value("cookie_revision", int64_t{1});
+  if (const auto max_mss = json.find("max_mss"); max_mss != json.end() && !max_mss->is_null()) {
+    status.max_mss = max_mss->get<int64_t>();
+  }
+  status.is_max_mss_unknown = !status.max_mss && json.contains("kernel");
+  for (const auto& [name, option] : kOptionParameters) {
+    if (json.contains("tcp_options") && !json.at("tcp_options").value(name, true))
+      status.disabled_tcp_options |= option;
+  }
+  if (json.contains("floods")) status.floods = parse_floods(json.at("floods"));
+  status.excess_rates = json.value("excess_rates", ExcessRates{});
+  if (json.contains("probes")) status.probes = json.at("probes").get<ProbeReport>();
+  if (json.contains("address_packets")) json.at("address_packets").get_to(status.address_packets.emplace());
+  status.service_connections = json.value("service_connections", std::map<std::string, uint64_t>{});
+  status.listening_ports = json.value("listening_ports", decltype(status.listening_ports){});
+  status.counts = parse_counts(json.at("counters"));
+  status.report.keyring = keyring;
+} catch (const std::exception&) {
+  throw std::runtime_error("the response is not a syntick status; check the admin address");
+}
+
+std::optional<Traffic<uint64_t>> subtract_counts(const NodeStatus& earlier, const NodeStatus& later) {
+  if (!earlier.has_reply() || !later.has_reply()) return std::nullopt;
+  bool has_restarted = later.uptime_ms < earlier.uptime_ms;
+  const auto counts =
+      combine_traffic<uint64_t>(earlier.counts, later.counts, [&](uint64_t start, uint64_t end) {
+        has_restarted |= end < start;
+        return end - start;
+      });
+  return has_restarted ? std::nullopt : std::optional(subtract_probes(counts, later));
+}
+
+std::optional<Traffic<double>> compute_rates(const NodeStatus& earlier, const NodeStatus& later) {
+  const int64_t interval_ms = later.report.reply_time_ms - earlier.report.reply_time_ms;
+  const std::optional<Traffic<uint64_t>> counts = subtract_counts(earlier, later);
+  if (!counts || interval_ms <= 0) return std::nullopt;
+  return combine_traffic<double>(*counts, {}, [&](uint64_t count, uint64_t) {
+    return static_cast<double>(count) * 1000 / static_cast<double>(interval_ms);
+  });
+}
+
+std::vector<NodeReport> get_reports(std::span<const NodeStatus> statuses) {
+  std::vector<NodeReport> reports;
+  for (const NodeStatus& status : statuses) reports.push_back(status.report);
+  return reports;
+}
+
+}  // namespace syntick

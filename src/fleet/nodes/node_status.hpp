@@ -1,0 +1,78 @@
+// The parts of a node's /status that the operator's commands use. Fields that an older node lacks get the
+// value that describes that node.
+#pragma once
+
+#include <map>
+
+#include "fleet/nodes/inventory.hpp"
+#include "fleet/nodes/node_report.hpp"
+#include "node/flood.hpp"
+#include "node/probe_reporter.hpp"
+
+namespace syntick {
+
+template <class Value>
+struct Traffic {
+  Value syns{};                // for a protected service, answered or not
+  Value shed_syns{};           // refused under overload
+  Value completions{};         // with a valid cookie
+  Value connections_opened{};  // by Linux's handshake or by a cookie
+  Value drops{};               // shed or malformed
+  Value service_packets{};     // all but those for other addresses and ports, such as the router's probes
+};
+
+// Applies `combine` to each pair of like fields.
+template <class Result, class Combine>
+Traffic<Result> combine_traffic(const Traffic<uint64_t>& left, const Traffic<uint64_t>& right,
+                                Combine combine) {
+  return {combine(left.syns, right.syns),
+          combine(left.shed_syns, right.shed_syns),
+          combine(left.completions, right.completions),
+          combine(left.connections_opened, right.connections_opened),
+          combine(left.drops, right.drops),
+          combine(left.service_packets, right.service_packets)};
+}
+
+struct NodeStatus {
+  InventoryNode node;
+  NodeReport report;
+  bool is_connection_refused = false;  // the host is up and the daemon is not, so overload is not the cause
+  bool is_filter = false;
+  bool is_ready = false;
+  bool is_draining = false;    // a server that refuses new connections on purpose
+  bool is_on_standby = false;  // a filter that passes SYNs at present
+  std::vector<std::string> readiness_problems{};
+  std::vector<std::string> services{};  // sorted
+  int64_t uptime_ms = 0;
+  int64_t cookie_revision = 1;
+  std::optional<int64_t> max_mss{};            // the largest keyring MSS that its interface carries
+  bool is_max_mss_unknown = false;             // an older server has a limit and does not report it
+  uint8_t disabled_tcp_options = 0;            // by a server's sysctls; 0 for an older one
+  std::optional<std::vector<Flood>> floods{};  // empty for an older node, which detects none
+  ExcessRates excess_rates{};                  // empty for an older node
+  Traffic<uint64_t> counts{};
+  std::map<std::string, uint64_t> service_connections{};  // that a server has opened; empty for an older one
+  // Of a server, by port range, best first. Empty for an older one.
+  std::map<std::string, std::vector<uint16_t>> listening_ports{};
+  // Of a filter, by address: its SYNs, RSTs and completions. Empty for an older node.
+  std::optional<std::map<std::string, uint64_t>> address_packets{};
+  std::optional<ProbeReport> probes{};  // empty for an older node
+
+  bool has_reply() const { return report.error.empty(); }
+  std::optional<uint64_t> get_next_probe_index() const {
+    return probes ? std::optional(probes->get_end_index()) : std::nullopt;
+  }
+};
+
+// Fills `status` from the body of a reply. Throws if it is not a node's status.
+void parse_status_body(std::string_view body, NodeStatus& status);
+
+// What the node counted between two replies, apart from the handshakes of the probes that `later` reports.
+// Empty if a reply is missing or the node restarted in between.
+std::optional<Traffic<uint64_t>> subtract_counts(const NodeStatus& earlier, const NodeStatus& later);
+// The same per second.
+std::optional<Traffic<double>> compute_rates(const NodeStatus& earlier, const NodeStatus& later);
+
+std::vector<NodeReport> get_reports(std::span<const NodeStatus> statuses);
+
+}  // namespace syntick

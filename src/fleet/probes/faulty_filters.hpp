@@ -1,0 +1,11 @@
+// Finds the filters without which players would fare better, from the recent probes. Pure. journal/probes.md
+// gives the reasons for each rule.
+#pragma once
+
+#include "fleet/probes/probe_history.hpp"
+
+namespace syntick {
+
+std::vector<NodeProblem> select_faulty_filters(const FleetView& view, const ProbeHistory& history);
+
+}  // namespace syntick

@@ -1,0 +1,75 @@
+// Keeps the history of a command's probes, and plans the next ones. Has no clock or socket, so that a
+// simulation can drive it.
+#pragma once
+
+#include "fleet/probes/probe_diagnosis.hpp"
+#include "fleet/probes/probe_planner.hpp"
+
+namespace syntick {
+
+inline constexpr int64_t kProbePollIntervalMs = 250;
+inline constexpr long kProbePollTimeoutMs = 500;
+// In which a command that ends covers 600 servers.
+inline constexpr int64_t kProbeCoverageTimeoutMs = 5000;
+
+// Samples per second for each filter in the path.
+enum class ProbeRate : uint16_t { kContinuous = 60, kAfterLosses = 120, kBrief = 300 };
+
+class ProbeMonitor {
+ public:
+  explicit ProbeMonitor(ProbeRate rate, size_t excluded_server_count = 0) : rate_(rate) {
+    history_.excluded_server_count = excluded_server_count;
+  }
+
+  // Call at `now_ms`, after each poll, with the same nodes. Returns what the ProbeClient is to send next.
+  ProbePlan update(const FleetView& view, const RouteStates& routes, const ProbeProgress& progress,
+                   int64_t now_ms);
+  // Forgets which nodes the earlier probes covered, but not what they showed about this machine's path.
+  void restart_coverage(int64_t now_ms);
+  void set_rate(ProbeRate rate) { rate_ = rate; }
+  // The operator is adding `services`, so an address of theirs that no filter has may not be routed yet.
+  void set_new_services(std::vector<std::string> services) { new_services_ = std::move(services); }
+
+  const ProbeDiagnosis& get_diagnosis() const { return diagnosis_; }
+  uint64_t get_success_count() const { return success_count_; }
+  uint64_t get_failure_count() const { return failure_count_; }
+
+ private:
+  struct RepeatedFlow {
+    int64_t start_ms = 0;
+    std::vector<ProbeOutcome> outcomes{};
+  };
+
+  void update_services(const FleetView& view);
+  void update_port(const FleetView& view, ProbedService& service);
+  void change_port(ProbedService& service, uint16_t port);
+  void advance_port(ProbedService& service);
+  void update_nodes(const FleetView& view, const RouteStates& routes);
+  void update_address_traffic(const FleetView& view);
+  void update_players(const NodeStatus& status, bool has_any_player, ProbedNode& server) const;
+  bool record_service_outcome(const FleetView& view, const ProbeOutcome& outcome, ProbedService& service);
+  void record_crossing(const ProbeOutcome& outcome, bool have_filters_reported, ProbedService& service) const;
+  void reset_crossings();
+  void record_node_outcome(const ProbeOutcome& outcome, const ProbedService& service,
+                           bool may_have_invalid_cookie);
+  void record_repeat(const ProbeOutcome& outcome);
+  void update_baseline();
+  void update_next_hops(const FleetView& view);
+  void plan_repeats(std::span<const ProbeOutcome> outcomes, std::vector<ProbeRequest>& requests);
+  std::optional<Endpoint> select_suspect_service() const;
+  double compute_sample_rate(const FleetView& view) const;
+
+  ProbeRate rate_;
+  ProbeHistory history_;
+  ConnectionProbePlanner planner_;
+  std::map<uint64_t, RepeatedFlow> repeated_flows_;  // by the id of the lost sample
+  std::vector<std::string> new_services_;
+  int64_t coverage_start_ms_ = kNeverMs;
+  int64_t first_delivery_ms_ = INT64_MAX;  // to any server
+  std::vector<Address> next_hops_;
+  ProbeDiagnosis diagnosis_;
+  uint64_t success_count_ = 0;
+  uint64_t failure_count_ = 0;
+};
+
+}  // namespace syntick

@@ -1,0 +1,46 @@
+// Reads and changes the filters' routes with the inventory's commands. The router keeps each filter's state.
+// For an inventory that has only insert_command and remove_command, the file INVENTORY.routes keeps it.
+#pragma once
+
+#include "base/file_descriptor.hpp"
+#include "fleet/nodes/inventory.hpp"
+#include "fleet/nodes/shell_command.hpp"
+#include "fleet/routes/route_state.hpp"
+
+namespace syntick {
+
+// Every operation throws if its command fails, and is safe to repeat.
+class Routes {
+ public:
+  using Filters = std::span<const InventoryNode>;
+
+  // An unattended caller's commands have a shorter timeout and no terminal.
+  explicit Routes(Inventory inventory, bool is_unattended = false)
+      : inventory_(std::move(inventory)), is_unattended_(is_unattended) {}
+
+  bool has_router_state() const { return !inventory_.route_status_command.empty(); }
+  bool can_eject() const { return has_router_state() || !inventory_.remove_command.empty(); }
+
+  RouteStates read_states(Filters filters) const;
+  void insert_filters(Filters filters) const;
+  // Returns false if INVENTORY.routes keeps an earlier state, from which `watch` could restore a filter.
+  bool remove_filters(Filters filters) const;
+  // Neither changes a removed filter's state, whichever command runs first.
+  void eject_filters(Filters filters) const;
+  void restore_filters(Filters filters) const;
+
+ private:
+  ShellCommand make_command(std::string description, const std::string& text, Filters filters) const;
+  std::string get_record_path() const { return inventory_.path + ".routes"; }
+  std::string get_volatile_record_path() const;
+  FileDescriptor lock_record() const;
+  RouteStates read_record() const;
+  void write_record(const RouteStates& states) const;
+  bool update_record(Filters filters, RouteState state) const;
+  void require_modifiable_record() const;
+
+  Inventory inventory_;
+  bool is_unattended_;
+};
+
+}  // namespace syntick

@@ -1,0 +1,36 @@
+// Polls a list of nodes, and keeps the latest view of them.
+#pragma once
+
+#include <future>
+
+#include "fleet/nodes/status_client.hpp"
+#include "fleet/routes/routes.hpp"
+#include "fleet/status/view.hpp"
+
+namespace syntick {
+
+class FleetPoller {
+ public:
+  explicit FleetPoller(std::vector<InventoryNode> nodes) : nodes_(std::move(nodes)) {}
+
+  // Polls once `interval_ms` have passed since the start of the previous poll.
+  const FleetView& poll_nodes(const Keyring& master, int64_t interval_ms = 0,
+                              long timeout_ms = kStatusTimeoutMs);
+  // Asks the router about the latest poll's unready servers, and returns whether it has withdrawn any. Those
+  // count as draining in later polls, because a closed listener drains a server too.
+  bool find_withdrawn_servers(const Routes& routes);
+  // The same without blocking. Call after each poll. Unless `is_needed`, no server counts as withdrawn.
+  void track_withdrawn_servers(const Routes& routes, bool is_needed);
+
+ private:
+  std::vector<InventoryNode> list_unready_servers() const;
+
+  std::future<RouteStates> route_query_;
+  int64_t next_route_query_ms_ = 0;
+  RouteStates withdrawn_servers_;
+  std::vector<InventoryNode> nodes_;
+  std::optional<FleetView> view_;
+  std::vector<std::optional<uint64_t>> probe_indexes_;
+};
+
+}  // namespace syntick

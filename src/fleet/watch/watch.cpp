@@ -1,0 +1,114 @@
+#include "fleet/watch/watch.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace syntick {
+namespace {
+
+constexpr int64_t kRestorationDelayMs = 2000;
+constexpr int64_t kMinBackoffMs = 10'000;
+constexpr int64_t kMaxBackoffMs = 320'000;
+constexpr int64_t kBackoffResetMs = 60'000;
+// By then, the probes of a new `watch` have shown whether the servers open cookies.
+constexpr int64_t kCookieVerdictMs = 6500;
+
+bool do_most_servers_refuse_cookies(const FleetView& view, const ProbeDiagnosis& probes) {
+  int64_t balance = 0;
+  for (const NodeStatus& status : view.statuses) {
+    if (status.node.is_filter || !status.report.is_authenticated() || status.is_draining) continue;
+    const bool refuses_probes =
+        std::ranges::count(probes.cookie_refusing_servers, status.node.name, &NodeProblem::name) != 0;
+    balance += !status.is_ready || refuses_probes ? 1 : -1;
+  }
+  return balance > 0;
+}
+
+}  // namespace
+
+WatchDecisions Watch::update(const FleetView& view, const RouteStates& routes, const ProbeDiagnosis& probes) {
+  records_.resize(view.statuses.size());
+  WatchDecisions decisions{.ejections = {},
+                           .restorations = {},
+                           .flood_events = flood_tracker_.update(view),
+                           .is_cut_off = is_cut_off(view.statuses)};
+  const bool are_cookies_refused = do_most_servers_refuse_cookies(view, probes);
+  if (are_cookies_refused) cookie_refusal_ms_ = view.monotonic_ms;
+  for (size_t index = 0; index < records_.size(); ++index) {
+    if (!view.statuses[index].node.is_filter) continue;
+    update_record(view, index, routes);
+    FilterRecord& record = records_[index];
+    const std::string& name = view.statuses[index].node.name;
+    const int64_t compatibility_duration_ms = view.monotonic_ms - record.compatibility_start_ms;
+    const auto probe_fault = std::ranges::find(probes.faulty_filters, name, &NodeProblem::name);
+    if (record.compatibility == Compatibility::kIncompatible) {
+      // In a crash loop, every poll may find another process that is starting while its program answers.
+      const NodeStatus& status = view.statuses[index];
+      const bool is_starting = !status.is_ready && status.uptime_ms < kKeyringPropagationMs;
+      const bool is_in_path = record.is_in_path || probe_fault != probes.faulty_filters.end();
+      if (is_in_path && !is_starting && compatibility_duration_ms >= kKeyringPropagationMs)
+        decisions.ejections.push_back({name, view.health.filter_verdicts[index].reason});
+    } else if (probe_fault != probes.faulty_filters.end()) {
+      if (!decisions.is_cut_off) decisions.ejections.push_back(*probe_fault);
+    } else if (are_cookies_refused) {
+      // The cause is visible, and so is its repair.
+      record.compatibility_start_ms = view.monotonic_ms;
+      record.is_backing_off = false;
+    } else if (record.state == RouteState::kEjected && record.compatibility == Compatibility::kCompatible &&
+               compatibility_duration_ms >= kRestorationDelayMs &&
+               (!record.is_backing_off || view.monotonic_ms - record.route_change_ms >= record.backoff_ms)) {
+      decisions.restorations.push_back(name);
+    }
+    // Cookies last for a slot, so not if they may have caused the ejection.
+    const bool is_on_trial =
+        record.is_backing_off &&
+        (record.was_in_path || view.monotonic_ms - record.route_change_ms < kCookieVerdictMs ||
+         !probes.has_opened_connection);
+    decisions.is_restoration_near |= record.state == RouteState::kEjected &&
+                                     record.compatibility == Compatibility::kCompatible &&
+                                     !view.statuses[index].is_on_standby && !is_on_trial &&
+                                     view.monotonic_ms - cookie_refusal_ms_ >= kBackoffResetMs;
+  }
+  return decisions;
+}
+
+void Watch::update_record(const FleetView& view, size_t index, const RouteStates& routes) {
+  FilterRecord& record = records_[index];
+  const Compatibility compatibility = view.health.filter_verdicts[index].compatibility;
+  if (std::exchange(record.compatibility, compatibility) != compatibility)
+    record.compatibility_start_ms = view.monotonic_ms;
+  if (compatibility == Compatibility::kIncompatible) record.incompatible_ms = view.monotonic_ms;
+
+  const RouteState state = get_route_state(routes, view.statuses[index].node.name);
+  const bool may_be_in_path = view.is_in_path(index, routes, record.is_in_path);
+  // A route that someone withdrew by hand must not be ejected, because its restoration would insert it.
+  // A filter that drops everything counts no packet either, so the router's state takes precedence.
+  if (const auto& rates = view.rates[index]; rates && (!has_router_state_ || state != RouteState::kInPath)) {
+    record.bypass_flow_count =
+        rates->service_packets > 0 ? 0 : record.bypass_flow_count + view.traffic.count_flows();
+  }
+  const bool has_state_changed = std::exchange(record.state, state) != state;
+  record.was_in_path |= state == RouteState::kInPath;
+  if (has_state_changed) record.bypass_flow_count = 0;
+  const bool is_in_path = may_be_in_path && !view.is_enough_for_each_filter(record.bypass_flow_count);
+  if (!std::exchange(record.is_in_path, is_in_path) && is_in_path) record.route_change_ms = view.monotonic_ms;
+  if (is_in_path && view.monotonic_ms - record.route_change_ms >= kBackoffResetMs) record.backoff_ms = 0;
+
+  // This also times an ejection by another watch, or by one that has ended.
+  if (state == RouteState::kEjected && has_state_changed) {
+    record.route_change_ms = view.monotonic_ms;
+    // The repair may have come while the route command ran.
+    record.is_backing_off = view.monotonic_ms - record.incompatible_ms > kRestorationDelayMs;
+    if (record.is_backing_off)
+      record.backoff_ms = std::clamp(2 * record.backoff_ms, kMinBackoffMs, kMaxBackoffMs);
+  }
+  const int64_t uptime_ms = view.statuses[index].uptime_ms;
+  const bool has_restarted = uptime_ms < std::exchange(record.uptime_ms, uptime_ms);
+  const bool is_silent = !view.statuses[index].has_reply() && !is_cut_off(view.statuses);
+  if (compatibility == Compatibility::kIncompatible || is_silent ||
+      (has_restarted && view.statuses[index].has_reply())) {
+    record.is_backing_off = false;  // the cause is visible, and so is its repair
+  }
+}
+
+}  // namespace syntick

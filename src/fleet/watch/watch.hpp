@@ -1,0 +1,54 @@
+// The decisions of `syntick watch`. Has no clock, socket or process, so that a simulation can drive it.
+#pragma once
+
+#include "fleet/probes/probe_diagnosis.hpp"
+#include "fleet/status/floods.hpp"
+
+namespace syntick {
+
+// Nodes reread their sources once a second, so they disagree for that long in any emergency rotation.
+inline constexpr int64_t kKeyringPropagationMs = 1200;
+
+// Concerns filters only. A request repeats at each update until `routes` shows its effect.
+struct WatchDecisions {
+  std::vector<NodeProblem> ejections;
+  std::vector<std::string> restorations;
+  std::vector<Flood> flood_events;
+  bool is_cut_off = false;
+  bool is_restoration_near = false;  // of a filter that answers SYNs, so the servers should issue cookies too
+};
+
+class Watch {
+ public:
+  // Call after each poll, with the same nodes in the same order and the latest known `routes`.
+  WatchDecisions update(const FleetView& view, const RouteStates& routes, const ProbeDiagnosis& probes);
+  // Call when the list of nodes may have changed. The current floods are kept.
+  void reset_nodes() { records_.clear(); }
+  // Whether `routes` come from the router, and not from a record of the commands that were run.
+  void set_has_router_state(bool has_router_state) { has_router_state_ = has_router_state; }
+
+ private:
+  struct FilterRecord {
+    Compatibility compatibility = Compatibility::kUnknown;
+    int64_t compatibility_start_ms = 0;
+    int64_t incompatible_ms = kNeverMs;  // the last poll at which it was
+    bool is_in_path = false;
+    bool was_in_path = false;  // otherwise its ejection predates this record
+    RouteState state = RouteState::kUnknown;
+    uint64_t bypass_flow_count = 0;  // of the other nodes, since the filter's last packet
+    int64_t route_change_ms = 0;
+    // No probe reaches a filter outside the path, so one that seems sound returns after a backoff.
+    int64_t backoff_ms = 0;
+    bool is_backing_off = false;
+    int64_t uptime_ms = 0;
+  };
+
+  void update_record(const FleetView& view, size_t index, const RouteStates& routes);
+
+  std::vector<FilterRecord> records_;  // indexed like the statuses
+  FloodTracker flood_tracker_;
+  int64_t cookie_refusal_ms_ = kNeverMs;  // the last poll at which most servers refused cookies
+  bool has_router_state_ = true;
+};
+
+}  // namespace syntick
