@@ -26,5 +26,5 @@ at least 60 s ago, so its cookies date from when this server's clock was outside
 The dead-session search had its own view of the keys, from the wall clock. It would have reset the second segment of a client whose first
 the program accepts. It now reads the lease.
 
-[A later fix](bug-clock-step-ends-cookies-early.md) doubled the retention outside a rotation, and lets a key survive a brief step past its expiry. The simulated server
+[A later fix](bugs/clock-step-ends-cookies-early.md) doubled the retention outside a rotation, and lets a key survive a brief step past its expiry. The simulated server
 has no lease and retains nothing.

@@ -13,7 +13,7 @@ a connection mark or a port, a flood of 1,000 SYN/s left nobody able to connect,
 
 A rule on the service's own port or on the protocol therefore keeps its cookies, on the right route. More than 64 combinations, or a selector
 that we do not know, leaves the family to Linux. Writing the test matrix showed a case without any rule: a listener with `SO_BINDTODEVICE`
-takes a default route of a higher metric. Keepalives and RSTs [take every route](bug-keepalive-takes-wrong-route.md).
+takes a default route of a higher metric. Keepalives and RSTs [take every route](bugs/keepalive-takes-wrong-route.md).
 
 ## A leak in the kernel
 

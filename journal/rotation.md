@@ -77,4 +77,4 @@ A filter that was cut off cost 237 and 250 attempts, over 5 s instead of the doc
 that filter before each check of the guard, whose timer started only at its first poll. The guard now uses the servers' own activation
 ages, and polls time out after 300 ms while a filter is pending. That leaves 89 to 109 attempts, over 2 s. The audit had exempted that whole interval; it now bounds it.
 
-The lease's limit on a previous key later came back: [bug-dead-server-accepts-purged-key.md](bug-dead-server-accepts-purged-key.md).
+The lease's limit on a previous key later came back: [bugs/dead-server-accepts-purged-key.md](bugs/dead-server-accepts-purged-key.md).

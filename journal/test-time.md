@@ -101,5 +101,5 @@ one run in three. No machine with 35 cores was available to confirm that it pass
 
 `test-linux` took 16.5 minutes, while the other steps of its phase ended after 10 to 13, so it has 12 workers instead of 8. The sanitizers' unit
 tests took 10 minutes beside the guests. Most of that was `simulation_test`, one process on a virtual clock, which now runs in five shards in the
-build phase. The guests' cases sum to 3,900 s with [the new CPU model](bug-guest-start-timeouts.md), or about 6 minutes on 12 workers. By the steps'
+build phase. The guests' cases sum to 3,900 s with [the new CPU model](bugs/guest-start-timeouts.md), or about 6 minutes on 12 workers. By the steps'
 separate times that gives about 35 minutes; the whole run was not timed.

@@ -8,8 +8,8 @@
 #include "keyring/file.hpp"
 #include "node/daemon_command.hpp"
 #include "server/detach.hpp"
-#include "server/host_checks.hpp"
-#include "server/lease_update.hpp"
+#include "server/host/requirements.hpp"
+#include "server/loader/lease_update.hpp"
 #include "server/server.hpp"
 
 namespace syntick {

@@ -18,9 +18,9 @@
 #include "bpf/inspection.hpp"
 #include "lease/lease_access.hpp"
 #include "lease/lease_writer.hpp"
-#include "server/opening_zone.hpp"
-#include "server/programs.hpp"
-#include "server/xdp_front.hpp"
+#include "server/loader/opening_zone.hpp"
+#include "server/loader/programs.hpp"
+#include "server/syn/xdp_front.hpp"
 
 namespace syntick::server {
 namespace {

@@ -7,12 +7,12 @@
 #include "base/errors.hpp"
 #include "lease/lease_writer.hpp"
 #include "node/node.hpp"
-#include "server/admission_metrics.hpp"
-#include "server/drain.hpp"
-#include "server/stale_sockets.hpp"
+#include "server/completion/admission_metrics.hpp"
+#include "server/completion/stale_sockets.hpp"
+#include "server/completion/upcall_worker.hpp"
+#include "server/host/drain.hpp"
 #include "server/supervisor.hpp"
-#include "server/syn_path.hpp"
-#include "server/upcall_worker.hpp"
+#include "server/syn/syn_path.hpp"
 
 namespace syntick::server {
 namespace {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "node/host_check.hpp"
-#include "server/host_checks.hpp"
+#include "server/host/requirements.hpp"
 
 namespace syntick::server {
 

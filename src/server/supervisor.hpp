@@ -6,11 +6,11 @@
 
 #include "keyring/reader.hpp"
 #include "node/worker_context.hpp"
-#include "server/bypass_monitor.hpp"
-#include "server/injector.hpp"
-#include "server/programs.hpp"
-#include "server/reply_routes.hpp"
+#include "server/loader/injector.hpp"
+#include "server/loader/programs.hpp"
+#include "server/self_test/bypass_monitor.hpp"
 #include "server/self_test/self_test.hpp"
+#include "server/syn/reply_routes.hpp"
 
 namespace syntick::server {
 

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "admission/initial_timestamp.hpp"
-#include "server/bpf/abi.hpp"
+#include "server/abi/settings.hpp"
 #include "support/random_syns.hpp"
 
 namespace syntick::test {

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 CLIENT_NICENESS = -10
 # Without kernel preemption, no priority helps on a CPU that dumps the conntrack table or creates a large BPF
-# map (journal/bug-audit-clients-stall.md). The load, the applications and BIRD therefore have CPUs on which
+# map (journal/bugs/audit-clients-stall.md). The load, the applications and BIRD therefore have CPUs on which
 # no fleet runs a daemon of syntick or a command.
 ALL_CPUS = sorted(os.sched_getaffinity(0))
 TRAFFIC_CPUS = ALL_CPUS[len(ALL_CPUS) // 2:]

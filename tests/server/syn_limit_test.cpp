@@ -1,5 +1,5 @@
 // The SYN limit against a model of one CPU.
-#include "server/syn_limit.hpp"
+#include "server/syn/syn_limit.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "server/tuple_bitmap.hpp"
+#include "server/syn/tuple_bitmap.hpp"
 
 #include <gtest/gtest.h>
 #include <linux/filter.h>

@@ -7,7 +7,7 @@
 #include "keyring/watcher.hpp"
 #include "node/daemon_command.hpp"
 #include "node/published.hpp"
-#include "server/admission_metrics.hpp"
+#include "server/completion/admission_metrics.hpp"
 #include "server/simulated_server.hpp"
 #include "tunnel/tunnel_listener.hpp"
 

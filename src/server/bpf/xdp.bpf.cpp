@@ -1,8 +1,8 @@
-// The XDP program of `syntick server --xdp` (docs/server-xdp.md). It shares the tc program's maps, and during
-// a flood takes that program's decisions on forged packets. Every other frame passes unchanged.
-#include "server/bpf/scratch_lock.hpp"
-#include "server/bpf/xdp_segments.hpp"
-#include "server/bpf/xdp_syns.hpp"
+// The XDP program of `syntick server --xdp` (docs/server-floods.md). It shares the tc program's maps, and
+// during a flood takes that program's decisions on forged packets. Every other frame passes unchanged.
+#include "server/bpf/packet/scratch_lock.hpp"
+#include "server/bpf/xdp/segments.hpp"
+#include "server/bpf/xdp/syns.hpp"
 
 namespace syntick::server {
 

@@ -18,7 +18,7 @@
 #include <set>
 #include <utility>
 
-#include "server/opening_zone.hpp"
+#include "server/loader/opening_zone.hpp"
 
 namespace syntick::server {
 namespace {

@@ -6,8 +6,8 @@
 #include <optional>
 
 #include "base/netlink.hpp"
+#include "server/abi/self_test_flow.hpp"
 #include "server/self_test/diversions.hpp"
-#include "server/self_test/flows.hpp"
 #include "server/self_test/ingress_rules.hpp"
 
 namespace syntick::server {

@@ -7,7 +7,7 @@
 
 #include "base/netlink.hpp"
 #include "packet/service_set.hpp"
-#include "server/devices.hpp"
+#include "server/host/devices.hpp"
 
 namespace syntick::server {
 

@@ -6,7 +6,7 @@
 
 #include "base/endpoint.hpp"
 #include "base/services.hpp"
-#include "server/self_test/causes.hpp"
+#include "server/host/causes.hpp"
 
 namespace syntick::server {
 namespace {

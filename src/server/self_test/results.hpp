@@ -1,7 +1,7 @@
 // The results of the self-test, and what each means for a service.
 #pragma once
 
-#include "server/host_checks.hpp"
+#include "server/host/requirements.hpp"
 
 namespace syntick::server {
 

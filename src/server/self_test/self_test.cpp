@@ -7,11 +7,11 @@
 #include <algorithm>
 
 #include "base/clock.hpp"
-#include "server/netfilter_modules.hpp"
-#include "server/opening_zone.hpp"
-#include "server/routes.hpp"
-#include "server/self_test/causes.hpp"
-#include "server/tcp_sockets.hpp"
+#include "server/host/addresses.hpp"
+#include "server/host/causes.hpp"
+#include "server/host/listeners.hpp"
+#include "server/loader/netfilter_modules.hpp"
+#include "server/loader/opening_zone.hpp"
 
 namespace syntick::server {
 namespace {

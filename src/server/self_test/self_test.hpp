@@ -1,11 +1,11 @@
 // Proves that a cookie opens a connection on this host, by opening one for each service
-// (docs/kernel-backend.md).
+// (docs/server.md).
 #pragma once
 
 #include <map>
 #include <optional>
 
-#include "server/programs.hpp"
+#include "server/loader/programs.hpp"
 #include "server/self_test/chain_monitor.hpp"
 #include "server/self_test/results.hpp"
 #include "server/self_test/tracer.hpp"

@@ -13,7 +13,7 @@
 #include "admission/random_key.hpp"
 #include "base/clock.hpp"
 #include "base/endpoint.hpp"
-#include "server/links.hpp"
+#include "bpf/links.hpp"
 
 namespace syntick {
 

@@ -5,9 +5,9 @@
 #include <functional>
 
 #include "bpf/object.hpp"
-#include "server/injector.hpp"
-#include "server/observers/abi.hpp"
-#include "server/programs.hpp"
+#include "server/abi/observers.hpp"
+#include "server/loader/injector.hpp"
+#include "server/loader/programs.hpp"
 
 namespace syntick::server {
 
@@ -38,8 +38,8 @@ class Tracer {
   bool has_hook(Hook hook, bool is_ipv4) const;
   void finish_round();
 
-  // Attaches the programs for clients' reconstructed handshakes (server/observers/handshakes.hpp) for good.
-  // Returns the port of their listener.
+  // Attaches the programs for clients' reconstructed handshakes (server/bpf/observers/handshakes.hpp) for
+  // good. Returns the port of their listener.
   uint16_t observe_handshakes(bool is_ipv4);
 
  private:

@@ -1,0 +1,89 @@
+// The memory that the server's BPF programs share with its process. Freestanding. Times are CLOCK_BOOTTIME in
+// milliseconds, which no clock step moves.
+#pragma once
+
+#include "packet/ethernet.hpp"
+#include "packet/traffic.hpp"
+#include "responder/token_bucket.hpp"
+#include "server/abi/routes.hpp"
+#include "server/abi/self_test_flow.hpp"
+#include "server/abi/stage.hpp"
+#include "server/abi/state.hpp"
+
+namespace syntick::server {
+
+// What the host's checks allow for a service.
+enum class Policy : int8_t {
+  kForward = -1,  // NAT sends the service's packets to another server (forwarding.hpp)
+  kStock,         // the service's packets may not be for a socket of this host
+  kAcceptOnly,    // a cookie might not open a connection, so none is issued
+  kIssueUnderFlood,
+  kIssueAlways,
+};
+
+// By service index.
+struct ServiceSettings {
+  ServiceSet services;
+  Endpoint public_endpoints[kMaxServices];  // of the first port: what clients connect to, and cookies cover
+  Policy policies[kMaxServices];
+  MacAddress mac_addresses[kMaxServices];  // of the macvlan that has the service's address, or 0
+};
+
+struct Settings {
+  uint32_t interface_index;
+  uint32_t link_header_size;
+  uint32_t jiffy_us;
+  uint32_t cpu_count;
+  // If this interface has inherited a replay set of its own, it also uses the one that the others share.
+  bool has_linked_replay_set;
+  SipKey linked_hash_key;
+  SelfTestSettings self_test;
+  uint32_t service_version;  // its lowest bit selects the current ServiceSettings
+  ServiceSettings service_settings[2];
+};
+
+// What the steering program did with a service's packet, apart from the decisions of admission.
+enum class Steering : uint8_t {
+  kExistingSocket,
+  kNoListener,
+  kUnprotected,     // the service has Policy::kStock or kForward, or the lease has ended
+  kLinuxHandshake,  // a SYN that Linux answers, or the completion of Linux's own cookie
+  kSynAcceptQueueFull,
+  kRequeued,
+  kSegmentQueued,
+  kSegmentQueueFull,
+  kNotCompletion,
+  kSynSubmitted,
+  kFirewallDropped,
+  kFirewallRejected,
+  kOpenFailed,
+};
+inline constexpr uint32_t kSteeringCount = static_cast<uint32_t>(Steering::kOpenFailed) + 1;
+
+// The metric label of each Steering.
+inline constexpr const char* kSteeringNames[kSteeringCount] = {
+    "existing_socket",  "no_listener",       "unprotected",        "linux_handshake", "syn_accept_queue_full",
+    "requeued",         "segment_queued",    "segment_queue_full", "not_completion",  "syn_submitted",
+    "firewall_dropped", "firewall_rejected", "open_failed"};
+
+struct ServiceCounts {
+  uint64_t packets;
+  uint64_t assigned;  // completions that were given to a listener
+  uint64_t accepted;  // and became connections
+};
+
+// One for each CPU, written only by it, and then one for the self-test.
+struct alignas(64) CpuCounts {
+  uint64_t steering[kSteeringCount];
+  uint64_t outcomes[kOutcomeCount];
+  uint64_t decisions[kReasonCount];
+  uint64_t valid_completions;
+  uint64_t invalid_completions;
+  uint64_t cookie_connections;
+  uint64_t linux_connections;
+  uint64_t send_failures;
+  ServiceCounts services[kMaxServices];
+  TrafficCounts traffic;
+};
+
+}  // namespace syntick::server

@@ -1,0 +1,94 @@
+// The state machine of a completion. Freestanding.
+//
+// A tc program cannot wait for Linux to handle a packet. Instead it queues a copy behind that packet in the
+// CPU's backlog (backlog.hpp), and continues when the copy comes back with its next Stage.
+//
+//   kArrived ──(the flow has packets in the backlog)──► kRequeued ────────────────┐
+//      ▼                                                                          │
+//   admission (completion/admission.hpp) ◄─────────────────────────────────────────────────┤
+//      ├─ the tuple has an old socket: an RST removes it ──► kTupleFreed ─────────┤
+//      ├─ undecided: the process holds it ─┬─► kResubmit, kProbe or kReplace ─────┤
+//      │                                   └─► kDeliver or kRefuse ──► reset      │
+//      ├─ Linux's own cookie ──► kConfirmLinuxCookie                              │
+//      ▼ accepted                                                                 │
+//   the firewall, if there is one (firewall/submission.hpp)                                  │
+//      ├─ another CPU has the flow, or another packet the handshake ──► kWaiting ─┘
+//      ▼ netfilter gets the reconstructed SYN
+//   kSynSent ──(SYNPROXY answered)──► kProxiedSynSent
+//      │◄───────────────────────────────────┘
+//      ├─ dropped: the process holds the completion
+//      ├─ rejected ──► reset
+//      ▼ accepted: conntrack, if it has an entry, gets the SYN-ACK (tracking.hpp)
+//   kTracked ──(conntrack missed it)──► kTrackedOnInterface ──(again)──► kPickedUp
+//      │◄──────────────────────────────────────┴────────────────────────────┘
+//      ▼ a bare ACK opens the connection (opening.hpp)
+//   kConfirm or kConfirmAndDeliver
+//
+// The stages from kSynSent to kPickedUp repeat admission first, because the sockets may have changed.
+#pragma once
+
+#include "packet/bytes.hpp"
+
+namespace syntick::server {
+
+// The values are fixed, because packets are in flight while one release's program replaces another's.
+enum class Stage : uint8_t {
+  kArrived = 0,
+  kRequeued = 1,
+  kTupleFreed = 2,
+  kConfirm = 3,             // finds out whether the completion opened a connection
+  kConfirmAndDeliver = 4,   // the same, and the completion was reduced to a bare ACK
+  kConfirmLinuxCookie = 5,  // the same for Linux's own cookie
+  kResubmit = 6,
+  kDeliver = 7,  // to Linux, which resets it unless it has a connection after all
+  kProbe = 8,    // send a keepalive on the tuple's connection
+  kReplace = 9,  // discard that connection
+  kRefuse = 10,  // reset the client of a completion that cannot be held any longer
+  kWaiting = 11,
+  kSynSent = 12,
+  kProxiedSynSent = 13,      // by SYNPROXY, through the loopback device
+  kTracked = 14,             // the SYN-ACK went through the loopback device
+  kTrackedOnInterface = 15,  // it went through the service interface
+  kPickedUp = 16,            // conntrack got an ACK instead, as in the middle of a connection
+  kBacklogFull = 17,         // the backlog has refused its second pass, so the process must hold it
+  kTrackedWithoutSyn = 24,   // like kTracked, after a SYN that the rules exempt from conntrack
+  kProbeClient = 25,         // like kProbe, with the completion's sequence numbers
+};
+
+// A packet's tc_index is kStageBase plus its Stage. Otherwise that field is 0, or a lower device's class.
+inline constexpr uint32_t kStageBase = 0xf900;
+inline constexpr uint32_t kMaxStageCount = 32;
+// Added to the Stage, it sends a packet through the backlog twice, and so behind those that are queued next.
+inline constexpr uint32_t kSecondPassFlag = kMaxStageCount;
+// The tc_index of a reconstructed segment that no rule after conntrack needs to see.
+inline constexpr uint32_t kConntrackOnlyIndex = kStageBase - 1;
+// The tc_index of a reconstructed SYN that NAT forwards. It must not reach the listener.
+inline constexpr uint32_t kForwardedSynIndex = kStageBase - 2;
+// The tc_index of a reply's copy that is to take the route whose index is its mark.
+inline constexpr uint32_t kReplyCopyIndex = kStageBase - 16;
+
+// How a packet reaches the steering program.
+enum class StageSource : uint8_t { kWire, kBacklog, kProcess };
+
+SYNTICK_INLINE StageSource get_stage_source(Stage stage) {
+  switch (stage) {
+    case Stage::kArrived:
+      return StageSource::kWire;
+    case Stage::kResubmit:
+    case Stage::kDeliver:
+    case Stage::kProbe:
+    case Stage::kProbeClient:
+    case Stage::kReplace:
+    case Stage::kRefuse:
+      return StageSource::kProcess;
+    default:
+      return StageSource::kBacklog;
+  }
+}
+
+// False if admission has seen the packet before, and must not count it again.
+SYNTICK_INLINE bool is_first_admission(Stage stage) {
+  return stage == Stage::kArrived || stage == Stage::kRequeued;
+}
+
+}  // namespace syntick::server

@@ -1,0 +1,62 @@
+// Records the interfaces on which the services' handshakes arrive. Linux runs the program only when it looks
+// for a listener, so established connections cost nothing.
+#include "packet/parse.hpp"
+#include "server/abi/observers.hpp"
+#include "server/abi/self_test_flow.hpp"
+#include "server/bpf/observers/lookups.hpp"
+#include "server/bpf/observers/netfilter.hpp"
+
+namespace syntick::server {
+
+SYNTICK_BPF_LICENSE;
+SYNTICK_BPF_MAP bpf::Map<BPF_MAP_TYPE_ARRAY, uint32_t, BypassState, 1, BPF_F_MMAPABLE> bypass_state{};
+SYNTICK_BPF_MAP bpf::Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, AckSample, 1> latest_ack{};
+
+// On another interface that has had a handshake. A lookup shows no TCP header, so this saves it first.
+SYNTICK_BPF_SECTION("tc") int syntick_ack(__sk_buff* packet) {
+  constexpr int kNextProgram = -1;  // TCX_NEXT
+  constexpr uint32_t kAcknowledgementOffset = 8;
+  uint32_t offset = 0;
+  const auto load_bytes = [&](uint8_t* output, uint32_t size) __attribute__((always_inline)) {
+    return call_helper<BPF_FUNC_skb_load_bytes_relative>(packet, offset, output, size, BPF_HDR_START_NET);
+  };
+  AckSample* sample = bpf::find_value(latest_ack, 0);
+  Headers headers;
+  if (sample == nullptr || !load_headers(load_bytes, headers) || !headers.is_tcp) return kNextProgram;
+  offset = (headers.flow.is_ipv4() ? kIpv4HeaderSize : kIpv6HeaderSize) + kAcknowledgementOffset;
+  alignas(4) uint8_t fields[6];  // up to the flags
+  const bool is_ack = load_bytes(fields, sizeof(fields)) == 0 && (fields[5] & (kSyn | kAck | kRst)) == kAck;
+  *sample = is_ack ? AckSample{headers.flow, headers.sequence, load_be32(fields)} : AckSample{};
+  return kNextProgram;
+}
+
+SYNTICK_BPF_SECTION("sk_lookup") int syntick_arrival(bpf_sk_lookup* lookup) {
+  BypassState* state = bpf::find_value(bypass_state, 0);
+  if (state == nullptr || lookup->protocol != kProtocolTcp) return SK_PASS;
+  const Flow flow = get_lookup_flow(lookup);
+  const ServiceMatch match = state->services.find_service(flow.destination, flow.destination_port);
+  if (!match.is_service || flow.source == flow.destination ||
+      flow.source == get_self_test_address(flow.is_ipv4()))
+    return SK_PASS;
+  // Only the first arrival writes, so that the CPUs share the cache line under a flood.
+  Arrivals& arrivals = state->arrivals[match.index];
+  const uint32_t interface_index = lookup->ingress_ifindex;
+  if (interface_index == state->interface_index) {
+    if (arrivals.has_own_arrival == 0) arrivals.has_own_arrival = 1;
+  } else if (arrivals.other_interface_index == 0) {
+    arrivals.other_source = flow.source;
+    bpf::discard_loaded_values();
+    arrivals.other_interface_index = interface_index;
+  }
+  if (interface_index == state->interface_index || arrivals.ack_interface_index != 0) return SK_PASS;
+  const AckSample* sample = bpf::find_value(latest_ack, 0);
+  if (sample != nullptr && sample->flow.source == flow.source &&
+      sample->flow.source_port == flow.source_port) {
+    arrivals.ack = *sample;
+    bpf::discard_loaded_values();
+    arrivals.ack_interface_index = interface_index;
+  }
+  return SK_PASS;
+}
+
+}  // namespace syntick::server

@@ -1,0 +1,202 @@
+// Carries out admission's decisions on Linux sockets.
+#pragma once
+
+#include "server/bpf/completion/cookies.hpp"
+#include "server/bpf/completion/opening.hpp"
+#include "server/bpf/completion/records.hpp"
+#include "server/bpf/completion/used_tuples.hpp"
+
+namespace syntick::server {
+
+// What decide_admission() asks about the current packet.
+struct AdmissionChecks {
+  __sk_buff* packet;
+  const Context& context;
+  const tcp_sock* listener;  // null if the tuple is in use
+  bool is_half_open = false;
+
+  SYNTICK_INLINE CookieState validate_cookie() const {
+    Scratch& scratch = *context.scratch;
+    if (!update_keys(context)) return CookieState::kNoKeys;
+    set_public_flow(context);
+    load_options(packet, context);
+    const bool is_valid =
+        has_valid_cookie() || (!is_first_admission(scratch.stage) && had_valid_cookie()) ||
+        ((listener != nullptr || is_half_open) && find_linux_handshake(scratch.segment.flow) != nullptr &&
+         restore_linux_handshake(packet, bpf::get_words(find_local_flow(packet, scratch))));
+    if (is_first_admission(scratch.stage)) {
+      ++(is_valid ? context.cpu_counts->valid_completions : context.cpu_counts->invalid_completions);
+    }
+    return is_valid ? CookieState::kValid : CookieState::kInvalid;
+  }
+  // After an attempt, TCP retransmits data, which the application has never had. Only the process repeats a
+  // bare ACK.
+  SYNTICK_INLINE bool is_replay() const {
+    const Scratch& scratch = *context.scratch;
+    if (is_recorded_completion(kOpened)) return true;
+    if (is_first_admission(scratch.stage))
+      return is_bare_ack(scratch.segment) && is_recorded_completion(kAttempted);
+    return scratch.stage == Stage::kResubmit && is_aborted(scratch.segment) && record_completion(kOpened);
+  }
+  SYNTICK_INLINE bool is_full() const { return listener != nullptr && are_accept_queues_full(listener); }
+};
+
+// Linux checks its own cookies only for two minutes after it last issued one.
+SYNTICK_INLINE bool has_linux_cookie(Scratch& scratch, bpf_sock* listener) {
+  return call_helper<BPF_FUNC_tcp_check_syncookie>(listener, scratch.bytes, kIpv6HeaderSize,
+                                                   get_tcp_header(scratch), kTcpHeaderSize) == 0;
+}
+
+// Resets the client. The record keeps a retransmission from opening the connection after all. Linux's own RST
+// is the second choice, because a stateful firewall may drop an ACK whose SYN it has not seen.
+SYNTICK_BPF_FUNCTION int refuse_completion(__sk_buff* packet) {
+  const Context context;
+  if (!context) return kDrop;
+  if (record_completion(kOpened)) context.count_packet(Reason::kRefused);
+  Scratch& scratch = *context.scratch;
+  scratch.output = {
+      .flow = scratch.segment.flow.get_reverse(), .sequence = scratch.segment.acknowledgement, .flags = kRst};
+  const int verdict = send_reply(packet);
+  return verdict == kDrop ? kPass : verdict;
+}
+
+// For an RST whose tuple has no socket. Returns the verdict. Its SYN may be just ahead of it, on the way to
+// TCP, so only a flood's RSTs are dropped.
+SYNTICK_BPF_FUNCTION int handle_unmatched_reset(__sk_buff* packet) {
+  constexpr RateLimit kReceivedResetLimit{1000, 1000};
+  Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr ||
+      scratch->received_reset_bucket.take_tokens(kReceivedResetLimit, scratch->now_ms) ||
+      ((find_hooks(packet) & kNatHook) != 0 && is_translated_flow(packet))) {
+    return kPass;
+  }
+  note_segment_flood();
+  return kDrop;
+}
+
+// False if a live session may have its conntrack entry in a zone that the program does not know.
+SYNTICK_INLINE bool can_find_every_entry(const Context& context) {
+  return (context.configuration->self_test.rule_kinds & kZoneRule) == 0 && is_process_running(context);
+}
+
+// True if the current packet may complete a handshake of SYNPROXY, or belongs to one of its connections. The
+// rule may be for another port, and Linux would then reset data or a FIN that has overtaken its completion.
+SYNTICK_BPF_FUNCTION int may_be_proxied(__sk_buff* packet) {
+  const Context context;
+  if (!context || !has_syn_proxy(packet)) return false;
+  const Scratch* scratch = context.scratch;
+  return is_bare_ack(scratch->segment) || !can_find_every_entry(context) ||
+         (apply_to_entry(packet, kReadEntry) && (scratch->tracked.status & IPS_SEQ_ADJUST) != 0);
+}
+
+// Waits for the process to record a revocation, because a held completion's key may merely have expired.
+SYNTICK_BPF_FUNCTION int is_revoked_on_used_tuple() {
+  const Scratch* scratch = find_value(scratch_map, 0);
+  return scratch != nullptr && scratch->epoch.keys.count != 0 && has_revoked_cookie(false);
+}
+
+// For the current packet, which is not a SYN and does not fit `socket`.
+SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_sock* socket, Tuple tuple) {
+  Scratch& scratch = *context.scratch;
+  const bool is_unused = tuple.state == TupleState::kUnused;
+  tcp_sock* full_socket = get_full_socket(socket);
+  if (is_unused && (full_socket == nullptr || !can_take_cookies(full_socket))) {
+    release_completion(scratch);
+    context.count_packet(Steering::kUnprotected);
+    return kPass;
+  }
+  if (scratch.stage == Stage::kRefuse) return refuse_completion(packet);
+  AdmissionChecks checks{packet, context, is_unused ? full_socket : nullptr,
+                         socket->state == BPF_TCP_NEW_SYN_RECV};
+  const Reason reason = decide_admission(scratch.segment, tuple.state, checks);
+  if ((reason == Reason::kUnknownSegment || reason == Reason::kOutsideWindow) && may_be_proxied(packet)) {
+    context.count_packet(Steering::kLinuxHandshake);
+    return kPass;
+  }
+  // Its client was reset before the key arrived.
+  if ((reason == Reason::kAccepted || reason == Reason::kReplacedTimeWait || reason == Reason::kServerFull) &&
+      test_reset_record(false)) {
+    return kMustRefuse;
+  }
+  // A late copy from an aborted attempt would take the hold of its client's next one.
+  if ((reason == Reason::kServerFull || reason == Reason::kTupleInUse) &&
+      test_handshake_mark(kAbortMark, false)) {
+    context.count_packet(Reason::kReplay);
+    return kDrop;
+  }
+  // Not for an open connection: a late copy of its own completion has a revoked cookie too, and a half-closed
+  // client or its NAT would accept the RST.
+  if (reason == Reason::kOutsideWindow && is_revoked_on_used_tuple()) return kMustRefuse;
+  if (reason == Reason::kOutsideWindow ||
+      (reason == Reason::kExistingConnection && scratch.segment.is_completion_candidate()))
+    sample_outside_segment(packet);
+  switch (reason) {
+    case Reason::kAccepted:
+      return full_socket == nullptr ? kDrop : open_connection(packet, context, full_socket);
+    case Reason::kReplacedTimeWait:
+      if (const int verdict = wait_for_flow_lock(packet); verdict != kMayOpen) return verdict;
+      context.count_packet(Reason::kReplacedTimeWait);
+      if (socket->state == BPF_TCP_TIME_WAIT) {
+        if (is_removed_by_own_syn(packet, get_socket_address(socket), tuple.reset_sequence)) {
+          const int verdict = check_firewall(packet);
+          return verdict == kMayOpen ? kDrop : verdict;
+        }
+        if (try_removing_syn_first(packet, tuple.reset_sequence)) return kPass;
+      }
+      return discard_socket(packet, tuple.reset_sequence, true);
+    case Reason::kUnknownSegment:
+      if (find_linux_handshake(scratch.segment.flow) != nullptr &&
+          precedes_linux_completion(packet, bpf::get_words(find_local_flow(packet, scratch)))) {
+        context.count_packet(Reason::kEarlySegment);
+        return kDrop;
+      }
+      if (!has_linux_cookie(scratch, socket)) return sample_unknown_segment(packet);
+      requeue_copy(packet, scratch, Stage::kConfirmLinuxCookie);
+      context.count_packet(Steering::kLinuxHandshake);
+      return kPass;
+    case Reason::kTupleInUse:
+      return full_socket == nullptr ? kDrop
+                                    : steer_used_tuple(packet, context, full_socket, tuple.reset_sequence);
+    case Reason::kServerFull:
+      context.count_packet(Reason::kServerFull);
+      // `detach` must know that cookies arrive, and ignores this one's later opening.
+      if (is_first_admission(scratch.stage) && !scratch.is_restored && !test_deferral_record(false))
+        __sync_fetch_and_add(&context.state->accepted_count, 1);
+      return defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));
+    case Reason::kFastOpenConflict:  // Linux resets the client, and no retransmission may open a connection
+      record_completion(kOpened);
+      context.count_packet(Reason::kFastOpenConflict);
+      return kPass;
+    case Reason::kReplay:  // its connection is gone, so Linux resets it
+      context.count_packet(Reason::kReplay);
+      // The first RST may be lost, and a stateful firewall would drop the retransmission.
+      if (tuple.state != TupleState::kOpen && is_recorded_completion(kRejected)) return kMustRefuse;
+      return is_unused && is_recorded_completion(kOpened) ? request_reset(scratch) : kDrop;
+    case Reason::kOutsideWindow:
+      context.count_packet(Reason::kOutsideWindow);
+      return kDrop;
+    case Reason::kNoKeyring:
+      release_completion(scratch);
+      context.count_packet(Reason::kNoKeyring);
+      context.count_packet(Steering::kUnprotected);
+      return kPass;
+    case Reason::kNotCompletion:
+      context.count_packet(get_traffic_kind(scratch.segment.flags));
+      context.count_packet(Reason::kNotCompletion);
+      context.count_packet(Steering::kNotCompletion);
+      if (!update_keys_per_tick(context)) return kPass;
+      // Masquerading may give another host's outgoing connection a service's port.
+      if ((scratch.segment.flags & kRst) == 0) return is_translated_flow(packet) ? kPass : kDrop;
+      return handle_unmatched_reset(packet);
+    default:
+      // SYNPROXY shifts a live session's acknowledgements.
+      if (follows_waiting_completion(scratch.segment, full_socket) && !may_be_proxied(packet)) {
+        context.count_packet(Reason::kOutsideWindow);
+        return kDrop;
+      }
+      context.count_packet(Reason::kExistingConnection);
+      return kPass;
+  }
+}
+
+}  // namespace syntick::server

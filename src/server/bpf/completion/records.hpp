@@ -1,0 +1,107 @@
+// What all CPUs remember about completions and unknown segments.
+#pragma once
+
+#include "admission/reset_set.hpp"
+#include "bpf/sharded_map.hpp"
+#include "server/bpf/packet/context.hpp"
+
+namespace syntick::server {
+
+SYNTICK_BPF_MAP bpf::ShardedMap<AdmissionTables> table_shards{};
+SYNTICK_BPF_PERSISTENT(table_shards);
+SYNTICK_BPF_MAP bpf::ShardedMap<ReplayBucket[kReplayBucketCount]> linked_shards{};
+
+SYNTICK_INLINE ReplayBucket* find_replay_bucket(uint64_t fingerprint) {
+  return bpf::find_element<ReplayBucket, __builtin_offsetof(AdmissionTables, replay_buckets)>(
+      table_shards, get_replay_bucket_index(fingerprint, kReplayBucketCount));
+}
+
+// Returns whether the linked replay set had `record` for the current packet, and inserts it if
+// `should_insert`.
+SYNTICK_BPF_FUNCTION int test_linked_record(uint32_t record, int should_insert) {
+  const Settings* configuration = find_value(settings, 0);
+  const Scratch* scratch = find_value(scratch_map, 0);
+  if (configuration == nullptr || scratch == nullptr) return false;
+  const uint64_t fingerprint =
+      compute_record_fingerprint(configuration->linked_hash_key, scratch->segment, record);
+  auto* bucket = bpf::find_element<ReplayBucket>(linked_shards,
+                                                 get_replay_bucket_index(fingerprint, kReplayBucketCount));
+  return bucket != nullptr && (should_insert ? !bucket->insert(fingerprint) : bucket->contains(fingerprint));
+}
+
+// False if it was recorded already.
+SYNTICK_BPF_FUNCTION int record_completion(uint32_t record) {
+  const Context context;
+  if (!context) return false;
+  const bool is_known = context.configuration->has_linked_replay_set && test_linked_record(record, true);
+  const uint64_t fingerprint =
+      compute_record_fingerprint(context.state->hash_key, context.scratch->segment, record);
+  ReplayBucket* bucket = find_replay_bucket(fingerprint);
+  return bucket != nullptr && bucket->insert(fingerprint) && !is_known;
+}
+
+SYNTICK_BPF_FUNCTION int is_recorded_completion(uint32_t record) {
+  const Context context;
+  if (!context) return false;
+  const uint64_t fingerprint =
+      compute_record_fingerprint(context.state->hash_key, context.scratch->segment, record);
+  const ReplayBucket* bucket = find_replay_bucket(fingerprint);
+  if (bucket != nullptr && bucket->contains(fingerprint)) return true;
+  if (!context.configuration->has_linked_replay_set || !test_linked_record(record, false)) return false;
+  record_completion(record);  // the process reads only this interface's set
+  return true;
+}
+
+// Keeps a late copy from opening the connection once the rule is gone or the listener is back.
+SYNTICK_INLINE void record_rejection() {
+  record_completion(kRejected);
+  record_completion(kOpened);
+}
+
+// The process inserts too.
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, ReplayBucket, kResetBucketCount, BPF_F_MMAPABLE>
+    reset_set{};
+SYNTICK_BPF_PERSISTENT(reset_set);
+
+// Returns whether the current packet, whose options are loaded, was in that set, and inserts it if
+// `should_insert`.
+SYNTICK_BPF_FUNCTION int test_reset_record(int should_insert) {
+  const Context context;
+  if (!context || context.scratch->is_self_test) return false;
+  const uint64_t fingerprint = compute_reset_fingerprint(context.state->hash_key, context.scratch->segment);
+  ReplayBucket* bucket = find_value(reset_set, get_replay_bucket_index(fingerprint, kResetBucketCount));
+  return bucket != nullptr && (should_insert ? !bucket->insert(fingerprint) : bucket->contains(fingerprint));
+}
+
+// For a completion that is settled without a record of kOpened. The process would submit it again.
+SYNTICK_INLINE void release_completion(const Scratch& scratch) {
+  if (!is_first_admission(scratch.stage) && !scratch.is_self_test) record_completion(kReleased);
+}
+
+// record_transmission() for the current packet.
+SYNTICK_INLINE RetransmissionRecord update_history(const Context& context, bool records_repeat) {
+  const Scratch& scratch = *context.scratch;
+  const uint64_t hash = hash_transmission(context.state->hash_key, scratch.segment);
+  auto* entry = bpf::find_element<HistoryEntry, __builtin_offsetof(AdmissionTables, history)>(
+      table_shards, hash % kHistorySize);
+  if (entry == nullptr) return {};
+  return update_history_entry(*entry, hash, scratch.segment, scratch.now_ms, records_repeat);
+}
+
+// Tells other CPUs about the current packet's handshake. Returns whether it had `mark` already, and sets that
+// if `should_set`, with a full memory barrier.
+SYNTICK_BPF_FUNCTION int test_handshake_mark(uint32_t mark, int should_set) {
+  const Context context;
+  if (!context) return false;
+  const Segment& segment = context.scratch->segment;
+  const uint64_t hash = hash_flow(context.state->hash_key, segment.flow, segment.acknowledgement + mark);
+  uint32_t& entry = context.state->handshake_marks[static_cast<uint16_t>(hash)];
+  const auto fingerprint = static_cast<uint32_t>(hash >> 32);
+  return (should_set ? __sync_lock_test_and_set(&entry, fingerprint) : entry) == fingerprint;
+}
+
+// A client's RST finds no connection if its completion is on another CPU, or is held by the process. It sets
+// this mark before its lookup, so either that finds the socket, or the confirming copy finds the mark.
+inline constexpr uint32_t kAbortMark = 0;
+
+}  // namespace syntick::server

@@ -1,0 +1,200 @@
+// The programs that observe the firewall's verdicts on reconstructed SYNs, also without the process.
+#pragma once
+
+#include "bpf/map_layout.hpp"
+#include "packet/ethernet.hpp"
+#include "server/abi/firewall.hpp"
+#include "server/bpf/completion/aborts.hpp"
+#include "server/bpf/firewall/detached_sockets.hpp"
+#include "server/bpf/firewall/verdicts.hpp"
+#include "server/bpf/kernel/conntrack.hpp"
+#include "server/bpf/kernel/hooks.hpp"
+#include "server/bpf/kernel/sockets.hpp"
+#include "server/bpf/syn/linux_handshakes.hpp"
+
+namespace syntick::server {
+
+SYNTICK_BPF_PERSISTENT(syn_verdicts);
+// Tells the egress programs of one service interface from another's.
+SYNTICK_BPF_SECTION(SYNTICK_OWNER_SECTION) const volatile uint32_t kServiceInterfaceIndex = 0;
+// Nonzero while one of this CPU's reconstructed SYNs may be in netfilter.
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, uint32_t, 1> syn_in_flight{};
+
+// SYNPROXY's answers to recent reconstructed SYNs.
+struct ProxyCookie {
+  uint32_t packet_hash;
+  uint32_t sequence;
+};
+struct ProxyCookies {
+  static constexpr uint32_t kCount = 1 << 14;
+
+  uint64_t is_used;
+  ProxyCookie entries[kCount];
+};
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, ProxyCookies, 1> proxy_cookies{};
+
+// By the half of a handshake's `hash` that destination NAT leaves alone.
+SYNTICK_INLINE ProxyCookie* find_proxy_cookie(uint64_t hash) {
+  ProxyCookies* cookies = find_value(proxy_cookies, 0);
+  return cookies == nullptr ? nullptr : &cookies->entries[(hash >> 32) % ProxyCookies::kCount];
+}
+
+SYNTICK_INLINE void set_syn_in_flight(bool is_in_flight) {
+  if (uint32_t* flag = find_value(syn_in_flight, 0)) *flag = is_in_flight;
+}
+
+SYNTICK_BPF_FUNCTION uint64_t hash_handshake(const bpf::Words<Flow>* flow, uint32_t sequence) {
+  const Context context;
+  return !context || flow == nullptr ? 0 : hash_syn(context.state->hash_key, bpf::get_value(flow), sequence);
+}
+
+SYNTICK_INLINE SynRecord read_syn_record(SynVerdictTable& table, const Segment& completion) {
+  return {table, hash_handshake(bpf::get_words(completion.flow), completion.sequence)};
+}
+
+// Lets a later completion open the current packet's connection, if its SYN was accepted.
+SYNTICK_BPF_FUNCTION int release_handshake() {
+  const Scratch* scratch = find_value(scratch_map, 0);
+  SynVerdictTable* table = find_value(syn_verdicts, 0);
+  if (scratch == nullptr || table == nullptr) return 0;
+  const SynRecord record = read_syn_record(*table, scratch->segment);
+  return record.get_verdict() == SynVerdict::kAccepted && record.set_verdict(SynVerdict::kAcceptedEarlier);
+}
+
+// Of a TCP segment without IP options, or of the one that an ICMP error quotes.
+struct HandshakeHeaders {
+  Flow flow;
+  uint32_t sequence;
+  uint32_t acknowledgement;
+  uint8_t flags;
+  bool is_quoted;
+};
+
+SYNTICK_INLINE bool load_handshake_headers(__sk_buff* packet, HandshakeHeaders& headers) {
+  constexpr uint8_t kProtocolIcmp = 1;
+  constexpr uint8_t kProtocolIcmpv6 = 58;
+  constexpr uint32_t kIcmpHeaderSize = 8;
+  const auto load_bytes = [packet](uint32_t offset, auto& bytes) __attribute__((always_inline)) {
+    return call_helper<BPF_FUNC_skb_load_bytes_relative>(packet, offset, +bytes, sizeof(bytes),
+                                                         BPF_HDR_START_NET) == 0;
+  };
+  const bool is_ipv4 = packet->protocol == __builtin_bswap16(kEtherTypeIpv4);
+  const uint32_t ip_size = is_ipv4 ? kIpv4HeaderSize : kIpv6HeaderSize;
+  alignas(8) uint8_t ip[kIpv6HeaderSize];
+  alignas(8) uint8_t tcp[kTcpHeaderSize];
+  if (!load_bytes(0, ip)) return false;
+  const uint8_t protocol = is_ipv4 ? make_opaque(ip[9]) : make_opaque(ip[6]);
+  const bool is_icmp = protocol == (is_ipv4 ? kProtocolIcmp : kProtocolIcmpv6);
+  if (!is_icmp && protocol != kProtocolTcp) return false;
+  const uint32_t offset = is_icmp ? ip_size + kIcmpHeaderSize : 0;
+  if (!load_bytes(offset, ip) || !load_bytes(offset + ip_size, tcp)) return false;
+  headers = {{Address::load_ipv6(ip + 8), Address::load_ipv6(ip + 24), load_be16(tcp), load_be16(tcp + 2)},
+             make_opaque(load_be32(tcp + 4)),
+             make_opaque(load_be32(tcp + 8)),
+             tcp[13],
+             is_icmp};
+  if (is_ipv4) {
+    headers.flow.source = Address::load_ipv4(ip + 12);
+    headers.flow.destination = Address::load_ipv4(ip + 16);
+  }
+  return true;
+}
+
+// For an outgoing packet. Returns true if it is netfilter's answer to a reconstructed SYN.
+SYNTICK_BPF_FUNCTION int record_answered_syn(__sk_buff* packet) {
+  SynVerdictTable* table = find_value(syn_verdicts, 0);
+  ProxyCookies* cookies = find_value(proxy_cookies, 0);
+  HandshakeHeaders headers;
+  if (table == nullptr || cookies == nullptr || !load_handshake_headers(packet, headers) ||
+      (!headers.is_quoted && (headers.flags & (kSyn | kRst)) == 0)) {
+    return false;
+  }
+  const Flow flow = headers.is_quoted ? headers.flow : headers.flow.get_reverse();
+  const uint64_t hash = hash_handshake(bpf::get_words(flow),
+                                       headers.is_quoted ? headers.sequence + 1 : headers.acknowledgement);
+  const SynRecord record(*table, hash);
+  if (record.get_verdict() != SynVerdict::kPending) return false;
+  if (headers.is_quoted || (headers.flags & kRst) != 0) return record.set_verdict(SynVerdict::kRejected);
+  if (ProxyCookie* cookie = find_proxy_cookie(hash))
+    *cookie = {static_cast<uint32_t>(hash), headers.sequence};
+  if (!cookies->is_used) cookies->is_used = true;
+  return record.set_verdict(SynVerdict::kProxied);
+}
+
+// Returns the packet hash of the handshake for which SYNPROXY has sent `packet` as its second SYN, or 0.
+SYNTICK_BPF_FUNCTION uint32_t find_proxied_syn(__sk_buff* packet) {
+  HandshakeHeaders headers;
+  if (!load_handshake_headers(packet, headers) || headers.is_quoted ||
+      (headers.flags & (kSyn | kAck)) != kSyn) {
+    return 0;
+  }
+  const uint64_t hash = hash_handshake(bpf::get_words(headers.flow), headers.sequence + 1);
+  const ProxyCookie* cookie = find_proxy_cookie(hash);
+  // That SYN carries the cookie in its unused acknowledgement number.
+  return cookie != nullptr && cookie->sequence == headers.acknowledgement ? cookie->packet_hash : 0;
+}
+
+// The sentinels' socket filter. It runs after every netfilter hook, and keeps no byte of any packet.
+SYNTICK_BPF_SECTION("socket") int syntick_accept(__sk_buff* packet) {
+  if (SynVerdictTable* table = find_value(syn_verdicts, 0))
+    SynRecord(*table, packet->hash).record_acceptance(SynRecord::kPacketHashBitCount);
+  return 0;
+}
+
+// For an outgoing packet of a half-open socket.
+SYNTICK_BPF_FUNCTION int record_syn_ack(__sk_buff* packet) {
+  HandshakeHeaders headers;
+  if (!load_handshake_headers(packet, headers) || headers.is_quoted || (headers.flags & kSyn) == 0) return 0;
+  bpf_sock* socket = packet->sk;
+  ConntrackState* state = find_value(conntrack_state, 0);
+  if (socket == nullptr || state == nullptr) return 0;
+  const Flow flow = get_socket_flow(socket, headers.flow.get_reverse());
+  if (find_linux_handshake(flow) == nullptr) return 0;
+  const bool is_translated =
+      flow.destination_port != headers.flow.source_port || flow.destination != headers.flow.source;
+  if (is_translated && !state->has_translated_flows) state->has_translated_flows = true;
+  record_linux_handshake(packet, socket, flow, headers.acknowledgement, headers.sequence + 1);
+  return 0;
+}
+
+// For an outgoing packet. All that a closed TCP socket sends is its RST.
+SYNTICK_INLINE void record_socket_state(__sk_buff* packet) {
+  constexpr uint32_t kIpv4Family = 2;
+  bpf_sock* socket = packet->sk;
+  if (socket == nullptr) return;
+  if (socket->state == BPF_TCP_NEW_SYN_RECV) {
+    record_syn_ack(packet);
+    return;
+  }
+  Flow flow{};
+  flow.source.words[3] =
+      socket->family == kIpv4Family ? make_opaque(socket->dst_ip4) : make_opaque(socket->dst_ip6[3]);
+  flow.source_port = __builtin_bswap16(socket->dst_port);
+  erase_linux_handshake(LinuxHandshakes::get_tag(flow));
+  if (socket->state != BPF_TCP_CLOSE) [[likely]]
+    return;
+  if (const tcp_sock* connection = get_full_socket(socket)) store_abort(flow, connection);
+}
+
+// For an outgoing packet. True for Linux's RST in answer to a completion that is opening its connection.
+SYNTICK_BPF_FUNCTION int is_reset_of_opening(__sk_buff* packet) {
+  HandshakeHeaders headers;
+  return load_handshake_headers(packet, headers) && !headers.is_quoted && headers.flags == kRst &&
+         (find_hooks(packet) & kNatHook) != 0 &&
+         take_opening_reset(headers.flow.destination_port, headers.sequence);
+}
+
+// Runs wherever replies leave the host. The client is past its handshake, so it gets no answer to the SYN.
+SYNTICK_BPF_SECTION("tc") int syntick_egress(__sk_buff* packet) {
+  if (packet->tc_index == kForwardedSynIndex) return kDrop;
+  record_socket_state(packet);
+  // The steering program's own RSTs have arrived on an interface.
+  if (packet->len <= kEthernetHeaderSize + kIpv6HeaderSize + kTcpHeaderSize && packet->ingress_ifindex == 0 &&
+      is_reset_of_opening(packet)) {
+    return kDrop;
+  }
+  const uint32_t* is_in_flight = find_value(syn_in_flight, 0);
+  return is_in_flight != nullptr && *is_in_flight && record_answered_syn(packet) ? kDrop : kPass;
+}
+
+}  // namespace syntick::server

@@ -1,0 +1,69 @@
+// The steering program's part in the self-test.
+#pragma once
+
+#include "server/bpf/kernel/conntrack.hpp"
+#include "server/bpf/kernel/hooks.hpp"
+
+namespace syntick::server {
+
+// The self-test's flow finds a private listener, so this looks up the one that a client would find. Counts
+// the reason if the result is false.
+SYNTICK_BPF_FUNCTION int has_usable_listener(__sk_buff* packet) {
+  const Context context;
+  if (!context) return false;
+  const Endpoint& endpoint = context.configuration->self_test.listener;
+  bpf_sock* socket = find_socket(packet, {context.scratch->segment.flow.source, endpoint.address,
+                                          kFirstSelfTestPort + kSelfTestPortCount, endpoint.port});
+  if (socket == nullptr) {
+    context.count_packet(Steering::kNoListener);
+    return false;
+  }
+  const tcp_sock* listener = get_full_socket(socket);
+  const bool is_usable = listener != nullptr && can_take_cookies(listener);
+  release_socket(socket);
+  if (!is_usable) context.count_packet(Steering::kLinuxHandshake);
+  return is_usable;
+}
+
+// A refused self-test leaves no entry by which the program could find the service's zone.
+SYNTICK_BPF_FUNCTION int adopt_self_test_zone() {
+  const Settings* configuration = find_value(settings, 0);
+  ConntrackState* state = find_value(conntrack_state, 0);
+  if (configuration == nullptr || state == nullptr) return 0;
+  for (uint16_t& zone : state->zones) {
+    if (zone == 0) zone = configuration->self_test.conntrack_zone;
+    if (zone == configuration->self_test.conntrack_zone) break;
+  }
+  return 0;
+}
+
+// Only root can list the tables of iptables-legacy, so the process learns about them here.
+SYNTICK_BPF_FUNCTION int report_hooks(__sk_buff* packet) {
+  constexpr int kManglePriority = -150;
+  Settings* configuration = find_value(settings, 0);
+  if (configuration == nullptr) return 0;
+  const uint64_t is_ipv4 = make_opaque<uint64_t>(packet->protocol == __builtin_bswap16(kEtherTypeIpv4)) & 1;
+  const nf_hook_entries* prerouting = get_ip_hooks<kPrerouting>(packet);
+  const bool has_mangle_hook = prerouting != nullptr && has_hook_with_priority(prerouting, kManglePriority);
+  configuration->self_test.table_hooks[is_ipv4] =
+      ((find_hooks(packet) & kNatHook) != 0 ? kNatTableHook | kUnreadNatHook : 0) |
+      (has_mangle_hook ? kMangleTableHook : 0);
+  return 0;
+}
+
+// True for a completion that waited in a queue until the process sent the next one, with which it shares a
+// conntrack entry.
+SYNTICK_BPF_FUNCTION int is_stale_self_test() {
+  const Context context;
+  return !context || context.scratch->segment.sequence !=
+                         context.configuration->self_test.sequences[context.scratch->service_index];
+}
+
+// Instead of confirming the connection, which the process closes without a segment. Returns the verdict.
+SYNTICK_INLINE int finish_self_test(__sk_buff* packet) {
+  if (is_stale_self_test()) return kDrop;
+  if (apply_to_entry(packet, kExpireEntry)) apply_to_entry(packet, kExpireEntry);  // the lookup deletes it
+  return kDrop;
+}
+
+}  // namespace syntick::server

@@ -1,0 +1,346 @@
+// Reads and adjusts netfilter's connection-tracking entries.
+#pragma once
+
+#include <linux/netfilter/nf_conntrack_common.h>
+#include <linux/netfilter/nf_conntrack_tcp.h>
+
+#include "bpf/map_layout.hpp"
+#include "server/abi/firewall.hpp"
+#include "server/bpf/kernel/hooks.hpp"
+
+union nf_inet_addr {
+  uint32_t all[4];
+};
+union nf_conntrack_man_proto {
+  uint16_t all;
+};
+struct nf_conntrack_man {
+  nf_inet_addr u3;
+  nf_conntrack_man_proto u;
+};
+struct nf_conntrack_tuple_hash {
+  struct {
+    nf_conntrack_man src;
+    struct {
+      nf_inet_addr u3;
+      union {
+        uint16_t all;
+      } u;
+    } dst;
+  } tuple;
+};
+struct nf_conn {
+  nf_conntrack_tuple_hash tuplehash[2];
+  unsigned long status;
+  uint32_t mark;
+  union {
+    struct {
+      struct {
+        uint32_t td_end;
+      } seen[2];
+      uint8_t state;
+    } tcp;
+  } proto;
+};
+enum nf_nat_manip_type { NF_NAT_MANIP_SRC, NF_NAT_MANIP_DST };
+struct bpf_ct_opts {
+  int32_t netns_id;
+  int32_t error;
+  uint8_t l4proto;
+  uint8_t dir;
+  uint16_t ct_zone_id;
+  uint32_t reserved;
+};
+
+extern "C" {
+__attribute__((section(".ksyms"))) nf_conn* bpf_skb_ct_lookup(__sk_buff* packet, bpf_sock_tuple* tuple,
+                                                              uint32_t tuple_size, bpf_ct_opts* options,
+                                                              uint32_t options_size);
+__attribute__((section(".ksyms"))) nf_conn* bpf_skb_ct_alloc(__sk_buff* packet, bpf_sock_tuple* tuple,
+                                                             uint32_t tuple_size, bpf_ct_opts* options,
+                                                             uint32_t options_size);
+__attribute__((section(".ksyms"))) void bpf_ct_set_timeout(nf_conn* entry, uint32_t timeout_ms);
+__attribute__((section(".ksyms"))) int bpf_ct_set_status(const nf_conn* entry, uint32_t status);
+__attribute__((section(".ksyms"))) int bpf_ct_set_nat_info(nf_conn* entry, nf_inet_addr* address, int port,
+                                                           nf_nat_manip_type manipulation);
+__attribute__((section(".ksyms"))) nf_conn* bpf_ct_insert_entry(nf_conn* entry);
+__attribute__((section(".ksyms"))) int bpf_ct_change_timeout(nf_conn* entry, uint32_t timeout_ms);
+__attribute__((section(".ksyms"))) int bpf_ct_change_status(nf_conn* entry, uint32_t status);
+__attribute__((section(".ksyms"))) void bpf_ct_release(nf_conn* entry);
+}
+
+namespace syntick::server {
+
+// What the program has learned about the host's use of conntrack.
+struct ConntrackState {
+  static constexpr uint32_t kZoneCount = 8;
+
+  bool has_translated_flows;  // destination NAT has rewritten a reconstructed SYN
+  bool has_reversed_entries;
+  bool has_failed_open;         // since the last search of the zones
+  uint16_t last_zone;           // of the latest handshake
+  uint16_t zones[kZoneCount];   // other than 0, the most recently found first
+  int64_t failed_search_ms[2];  // for clients, and for the self-test, which must not delay them
+};
+
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, ConntrackState, 1> conntrack_state{};
+SYNTICK_BPF_PERSISTENT(conntrack_state);
+// Nonzero once a reversed entry has translated a client's port.
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, uint32_t, 1> has_port_clash{};
+SYNTICK_BPF_PERSISTENT(has_port_clash);
+
+// See can_edit_conntrack_entries() in server/loader/netfilter_modules.hpp.
+SYNTICK_BPF_SECTION(".rodata.conntrack") const volatile bool kCanEditEntries = true;
+
+// Calls bpf_skb_ct_lookup() or bpf_skb_ct_alloc().
+template <auto kFunction>
+SYNTICK_INLINE nf_conn* acquire_entry(__sk_buff* packet, const Flow& flow, uint16_t zone,
+                                      bpf_ct_opts& options) {
+  constexpr uint32_t kSizeWithoutZone = 12;  // the only one before Linux 6.11
+  options = {BPF_F_CURRENT_NETNS, 0, kProtocolTcp, 0, zone, 0};
+  return with_tuple(flow, [&](bpf_sock_tuple* tuple, uint32_t tuple_size) __attribute__((always_inline)) {
+    return kFunction(packet, tuple, tuple_size, &options, zone == 0 ? kSizeWithoutZone : sizeof(options));
+  });
+}
+
+SYNTICK_INLINE Address load_address(const volatile nf_inet_addr& source, bool is_ipv4) {
+  const Address address{{source.all[0], source.all[1], source.all[2], source.all[3]}};
+  return is_ipv4 ? Address{{0, 0, Address::kIpv4Marker, address.words[0]}} : address;
+}
+
+SYNTICK_INLINE void set_translation(nf_conn* entry, const Address& address, uint16_t port,
+                                    nf_nat_manip_type manipulation) {
+  nf_inet_addr target;
+  __builtin_memcpy(target.all, address.words, sizeof(target));
+  if (address.is_ipv4()) target.all[0] = address.words[3];
+  bpf_ct_set_nat_info(entry, &target, port, manipulation);
+}
+
+enum EntryAction : uint32_t {
+  kReadEntry,         // into the scratch's `tracked`
+  kExpireEntry,       // the next lookup deletes it
+  kShortenEntry,      // to kReversedEntryTimeoutMs
+  kMarkEntryReplied,  // its packets are no longer NEW
+  kFindEntry,
+  kFindEstablishedEntry,
+};
+
+inline constexpr uint32_t kReversedEntryTimeoutMs = 10'000;  // until its next packet
+
+// Returns false if the current packet has no entry in `zone`.
+SYNTICK_BPF_FUNCTION int apply_in_zone(__sk_buff* packet, uint32_t zone, uint32_t action) {
+  Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr) return false;
+  bpf_ct_opts options;
+  nf_conn* entry = acquire_entry<bpf_skb_ct_lookup>(packet, scratch->segment.flow, zone, options);
+  if (entry == nullptr) return false;
+  TrackedFlow& tracked = scratch->tracked;
+  bool is_found = true;
+  if (action >= kFindEntry) {
+    is_found =
+        action == kFindEntry || SYNTICK_READ_KERNEL(entry->proto.tcp.state) == TCP_CONNTRACK_ESTABLISHED;
+  } else if (action == kExpireEntry || action == kShortenEntry) {
+    bpf_ct_change_timeout(entry, action == kExpireEntry ? 0 : kReversedEntryTimeoutMs);
+  } else if (action == kMarkEntryReplied) {
+    bpf_ct_change_status(entry, SYNTICK_READ_KERNEL(entry->status) | IPS_SEEN_REPLY);
+  } else {
+    const uint32_t original_end = SYNTICK_READ_KERNEL(entry->proto.tcp.seen[0].td_end);
+    const uint32_t reply_end = SYNTICK_READ_KERNEL(entry->proto.tcp.seen[1].td_end);
+    tracked = {.local_flow = scratch->segment.flow,
+               .status = static_cast<uint32_t>(SYNTICK_READ_KERNEL(entry->status)),
+               .mark = SYNTICK_READ_KERNEL(entry->mark),
+               .client_end = options.dir == 0 ? original_end : reply_end,
+               .server_end = options.dir == 0 ? reply_end : original_end,
+               .zone = static_cast<uint16_t>(zone),
+               .tcp_state = SYNTICK_READ_KERNEL(entry->proto.tcp.state),
+               .is_reply = options.dir != 0};
+    // NAT also rewrites the source port, if two flows would otherwise share a socket.
+    const auto set_local_flow = [&](const nf_conntrack_tuple_hash& replies) __attribute__((always_inline)) {
+      const bool is_ipv4 = tracked.local_flow.is_ipv4();
+      tracked.local_flow = {load_address(SYNTICK_READ_KERNEL(replies.tuple.dst.u3), is_ipv4),
+                            load_address(SYNTICK_READ_KERNEL(replies.tuple.src.u3), is_ipv4),
+                            __builtin_bswap16(SYNTICK_READ_KERNEL(replies.tuple.dst.u.all)),
+                            __builtin_bswap16(SYNTICK_READ_KERNEL(replies.tuple.src.u.all))};
+    };
+    set_local_flow(const_cast<const nf_conntrack_tuple_hash&>(
+        options.dir == 0 ? SYNTICK_READ_KERNEL(entry->tuplehash[1])
+                         : SYNTICK_READ_KERNEL(entry->tuplehash[0])));
+  }
+  bpf_ct_release(entry);
+  return is_found;
+}
+
+SYNTICK_INLINE void delete_entry(__sk_buff* packet, uint16_t zone) {
+  if (apply_in_zone(packet, zone, kExpireEntry)) apply_in_zone(packet, zone, kExpireEntry);
+}
+
+// Each packet in kOpeningZone renews its entry for days, and only a confirmed opening deletes it. With
+// IPS_FIXED_TIMEOUT, nothing could.
+SYNTICK_INLINE void shorten_opening_entry(__sk_buff* packet) {
+  if ((find_hooks(packet) & kNatHook) != 0) apply_in_zone(packet, kOpeningZone, kShortenEntry);
+}
+
+// Returns false if the current packet has no entry in a known zone.
+SYNTICK_BPF_FUNCTION int apply_to_entry(__sk_buff* packet, uint32_t action) {
+  const ConntrackState* state = find_value(conntrack_state, 0);
+  if (state == nullptr) return false;
+  for (const uint16_t zone : state->zones) {
+    if (zone == 0) break;
+    if (apply_in_zone(packet, zone, action)) return true;
+  }
+  return apply_in_zone(packet, 0, action);
+}
+
+inline constexpr uint32_t kZoneBlockSize = 256;  // keeps the loops short for the verifier
+
+SYNTICK_BPF_FUNCTION int search_zone_block(__sk_buff* packet, uint32_t first_zone) {
+  for (uint32_t offset = 0; offset < kZoneBlockSize; ++offset) {
+    const uint32_t zone = first_zone + offset;
+    if (apply_in_zone(packet, zone, kReadEntry)) return zone != kOpeningZone;
+  }
+  return false;
+}
+
+// Reads the current packet's entry from whichever zone has it, and remembers that zone. Nothing tells a tc
+// program which zone the rules select. A search in vain takes milliseconds.
+SYNTICK_BPF_FUNCTION int find_zone(__sk_buff* packet) {
+  const Scratch* scratch = find_value(scratch_map, 0);
+  ConntrackState* state = find_value(conntrack_state, 0);
+  if (scratch == nullptr || state == nullptr) return false;
+  for (uint32_t first_zone = 0; first_zone <= UINT16_MAX; first_zone += kZoneBlockSize) {
+    if (!search_zone_block(packet, first_zone)) continue;
+    if (state->zones[0] == scratch->tracked.zone || scratch->tracked.zone == 0)
+      return true;  // a race with another CPU
+    for (uint32_t index = ConntrackState::kZoneCount - 1; index != 0; --index)
+      state->zones[index] = state->zones[index - 1];
+    state->zones[0] = scratch->tracked.zone;
+    return true;
+  }
+  return false;
+}
+
+// find_zone() for a handshake. Every NOTRACK flow would cause a search in vain, so that is repeated early
+// only if a connection has failed to open.
+SYNTICK_BPF_FUNCTION int search_zones(__sk_buff* packet) {
+  const Scratch* scratch = find_value(scratch_map, 0);
+  ConntrackState* state = find_value(conntrack_state, 0);
+  if (scratch == nullptr || state == nullptr) return false;
+  int64_t& failed_search_ms = state->failed_search_ms[make_opaque<uint64_t>(scratch->is_self_test) & 1];
+  const int64_t interval_ms = state->has_failed_open ? 1000 : 60'000;
+  if (failed_search_ms != 0 && scratch->now_ms - failed_search_ms < interval_ms) return false;
+  if (find_zone(packet)) return true;
+  failed_search_ms = scratch->now_ms;
+  state->has_failed_open = false;
+  return false;
+}
+
+// Replaces the current packet's entry in `zone` by one for the scratch's `tracked` in which the server is the
+// originator.
+SYNTICK_BPF_FUNCTION int insert_reversed_entry(__sk_buff* packet, uint32_t zone) {
+  const bool is_temporary = zone == kOpeningZone;
+  Scratch* scratch = find_value(scratch_map, 0);
+  ConntrackState* state = find_value(conntrack_state, 0);
+  if (scratch == nullptr || state == nullptr) return false;
+  TrackedFlow& tracked = scratch->tracked;
+  if (!kCanEditEntries && ((tracked.status & IPS_DST_NAT) != 0 || tracked.mark != 0)) return false;
+  if (!state->has_reversed_entries && !scratch->is_self_test && !is_temporary)
+    state->has_reversed_entries = true;
+  delete_entry(packet, zone);
+  const Flow& flow = scratch->segment.flow;
+  // NAT would detach the request socket of a completion whose source address it rewrites.
+  if (!kCanEditEntries || (tracked.local_flow.source != flow.source && (tracked.status & IPS_DST_NAT) == 0))
+    tracked.local_flow.source_port = flow.source_port;
+  tracked.local_flow.source = flow.source;
+  bpf_ct_opts options;
+  nf_conn* entry = acquire_entry<bpf_skb_ct_alloc>(packet, tracked.local_flow.get_reverse(), zone, options);
+  if (entry == nullptr) return false;
+  bpf_ct_set_timeout(entry, kReversedEntryTimeoutMs);
+  const bool has_other_port = tracked.local_flow.source_port != flow.source_port;
+  if (uint32_t* flag = find_value(has_port_clash, 0); flag != nullptr && has_other_port && !is_temporary)
+    *flag = true;
+  const uint32_t lasting_status = has_other_port && !is_temporary ? IPS_HELPER : 0;  // see is_reversed()
+  bpf_ct_set_status(entry, IPS_SEEN_REPLY | lasting_status);
+  if ((tracked.status & IPS_DST_NAT) != 0 && kCanEditEntries)
+    set_translation(entry, flow.destination, flow.destination_port, NF_NAT_MANIP_SRC);
+  if (has_other_port && kCanEditEntries)
+    set_translation(entry, flow.source, flow.source_port, NF_NAT_MANIP_DST);
+  entry = bpf_ct_insert_entry(entry);
+  if (entry == nullptr) return false;
+  if (kCanEditEntries) SYNTICK_READ_KERNEL(entry->mark) = tracked.mark;
+  bpf_ct_release(entry);
+  tracked.is_reply = !is_temporary;
+  return true;
+}
+
+// True for an entry from insert_reversed_entry(). Unlike a reply's, it has never been through a NAT chain.
+// Translating the client's port hides that, so such an entry has kPortClashStatus.
+SYNTICK_INLINE bool is_reversed(const TrackedFlow& tracked) {
+  return tracked.is_reply && ((tracked.status & IPS_DST_NAT_DONE) == 0 ||
+                              (tracked.status & kPortClashStatus) == kPortClashStatus);
+}
+
+SYNTICK_INLINE bool has_connection(__sk_buff* packet, const TrackedFlow& tracked) {
+  bpf_sock* socket = find_socket(packet, tracked.local_flow);
+  if (socket == nullptr) return false;
+  const bool is_listener = socket->state == BPF_TCP_LISTEN;
+  release_socket(socket);
+  return !is_listener;
+}
+
+// For a reversed entry with NAT. Returns whether it leads to a connection. Such entries outlive the maps at a
+// detach or with the interface, so this restores what the program had learned from their handshakes.
+SYNTICK_BPF_FUNCTION int adopt_reversed_entry(__sk_buff* packet) {
+  const Scratch* scratch = find_value(scratch_map, 0);
+  ConntrackState* state = find_value(conntrack_state, 0);
+  uint32_t* port_clash_flag = find_value(has_port_clash, 0);
+  if (scratch == nullptr || state == nullptr || port_clash_flag == nullptr || scratch->is_self_test)
+    return false;
+  if (!has_connection(packet, scratch->tracked)) return false;
+  state->has_translated_flows = state->has_reversed_entries = true;
+  if ((scratch->tracked.status & kPortClashStatus) == kPortClashStatus) *port_clash_flag = true;
+  return true;
+}
+
+// When search_session_zone() has last failed.
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, int64_t, 1> zone_search_ms{};
+
+// find_zone() for a segment without a socket. Its session may be redirected in a zone that no cookie has
+// revealed.
+SYNTICK_BPF_FUNCTION int search_session_zone(__sk_buff* packet) {
+  constexpr int64_t kIntervalMs = 1000;
+  const Context context;
+  int64_t* failed_search_ms = find_value(zone_search_ms, 0);
+  if (!context || failed_search_ms == nullptr ||
+      (context.configuration->self_test.rule_kinds & kZoneRule) == 0 ||
+      context.scratch->now_ms - *failed_search_ms < kIntervalMs || (find_hooks(packet) & kNatHook) == 0) {
+    return false;
+  }
+  *failed_search_ms = context.scratch->now_ms;  // in advance, so that a flood occupies only one CPU
+  if (!find_zone(packet)) return false;
+  *failed_search_ms = 0;
+  return true;
+}
+
+// True if netfilter sends the flow to a socket that the program has not looked up. False for the entry of a
+// reconstructed handshake, whose early segments Linux would reset.
+SYNTICK_BPF_FUNCTION int is_translated_flow(__sk_buff* packet) {
+  const Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr || (!apply_to_entry(packet, kReadEntry) && !search_session_zone(packet)))
+    return false;
+  const TrackedFlow& tracked = scratch->tracked;
+  if ((tracked.status & IPS_NAT_MASK) == 0) return false;
+  if (tracked.is_reply) return !is_reversed(tracked) || adopt_reversed_entry(packet);
+  if (apply_in_zone(packet, kOpeningZone, kFindEntry)) return has_connection(packet, tracked);
+  // Conntrack may have picked a connection up again, after it lost the first entry.
+  return (tracked.status & IPS_SEEN_REPLY) != 0 || tracked.tcp_state == TCP_CONNTRACK_ESTABLISHED;
+}
+
+// The current packet's flow after this host's destination NAT.
+SYNTICK_INLINE const Flow& find_local_flow(__sk_buff* packet, const Scratch& scratch) {
+  const ConntrackState* state = find_value(conntrack_state, 0);
+  if (state == nullptr || !state->has_translated_flows) [[likely]]
+    return scratch.segment.flow;
+  return apply_to_entry(packet, kReadEntry) ? scratch.tracked.local_flow : scratch.segment.flow;
+}
+
+}  // namespace syntick::server

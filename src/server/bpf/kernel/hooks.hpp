@@ -1,0 +1,132 @@
+// Finds out which parts of netfilter an incoming packet will meet.
+#pragma once
+
+#include "packet/ethernet.hpp"
+#include "server/abi/firewall.hpp"
+#include "server/bpf/kernel/sockets.hpp"
+
+struct hlist_node {};
+struct hlist_head {
+  hlist_node* first;
+};
+struct nf_hook_ops {
+  int priority;
+};
+struct nf_hook_entries {
+  uint16_t num_hook_entries;
+};
+struct net_device {
+  struct {
+    struct net* net;
+  } nd_net;
+  nf_hook_entries* nf_hooks_ingress;
+};
+struct net {
+  struct {
+    uint8_t sysctl_tcp_sack;
+  } ipv4;
+  struct {
+    nf_hook_entries* hooks_ipv4[5];
+    nf_hook_entries* hooks_ipv6[5];
+  } nf;
+};
+struct sk_buff {
+  net_device* dev;
+  uint8_t active_extensions;
+};
+struct xdp_rxq_info {
+  net_device* dev;
+};
+struct xdp_buff {
+  xdp_rxq_info* rxq;
+};
+
+namespace syntick::server {
+
+enum HookMask : uint32_t { kAnyHook = 1, kConntrackHook = 2, kNatHook = 4 };
+
+// The verifier reads memory only as a structure, and this one is a single pointer.
+SYNTICK_INLINE const void* read_kernel_pointer(const void* address) {
+  return SYNTICK_READ_KERNEL(SYNTICK_CAST_KERNEL(hlist_head, address)->first);
+}
+
+// After its count, a list has a function and an argument for each hook, and then their nf_hook_ops.
+SYNTICK_INLINE bool has_hook_with_priority(const nf_hook_entries* list, int priority) {
+  constexpr uint64_t kMaxHookCount = 32;
+  const uint64_t count = SYNTICK_READ_KERNEL(list->num_hook_entries);
+  const auto* pointers = reinterpret_cast<const void* const*>(list) + 1 + 2 * count;
+  for (uint64_t index = 0; index < count && index < kMaxHookCount; ++index) {
+    const void* hook = read_kernel_pointer(pointers + index);
+    if (SYNTICK_READ_KERNEL(SYNTICK_CAST_KERNEL(nf_hook_ops, hook)->priority) == priority) return true;
+  }
+  return false;
+}
+
+SYNTICK_INLINE const net_device* get_device(__sk_buff* packet) {
+  return SYNTICK_READ_KERNEL(static_cast<sk_buff*>(bpf_cast_to_kern_ctx(packet))->dev);
+}
+
+SYNTICK_INLINE const net_device* get_device(xdp_md* frame) {
+  const xdp_rxq_info* queue = SYNTICK_READ_KERNEL(static_cast<xdp_buff*>(bpf_cast_to_kern_ctx(frame))->rxq);
+  return SYNTICK_READ_KERNEL(queue->dev);
+}
+
+SYNTICK_INLINE bool is_ipv4_packet(const __sk_buff* packet) {
+  return packet->protocol == __builtin_bswap16(kEtherTypeIpv4);
+}
+
+// For the frame that has the scratch's flow.
+SYNTICK_INLINE bool is_ipv4_packet(const xdp_md*) {
+  const Scratch* scratch = find_value(scratch_map, 0);
+  return scratch != nullptr && scratch->segment.flow.is_ipv4();
+}
+
+SYNTICK_INLINE const net* get_namespace(auto* packet) {
+  return SYNTICK_READ_KERNEL(get_device(packet)->nd_net.net);
+}
+
+enum IpHook : uint32_t { kPrerouting = 0, kInput = 1, kPostrouting = 4 };
+
+template <IpHook kHook>
+SYNTICK_INLINE const nf_hook_entries* get_ip_hooks(auto* packet) {
+  const net* host = get_namespace(packet);
+  // The verifier needs a constant offset for each load.
+  const nf_hook_entries* ipv4_hooks = make_opaque(SYNTICK_READ_KERNEL(host->nf.hooks_ipv4[kHook]));
+  const nf_hook_entries* ipv6_hooks = make_opaque(SYNTICK_READ_KERNEL(host->nf.hooks_ipv6[kHook]));
+  return is_ipv4_packet(packet) ? ipv4_hooks : ipv6_hooks;
+}
+
+SYNTICK_INLINE uint32_t inspect_ip_hooks(const nf_hook_entries* prerouting, const nf_hook_entries* input) {
+  constexpr int kConntrackPriority = -200;
+  constexpr int kSourceNatPriority = 100;
+  if (prerouting == nullptr) return input == nullptr ? 0 : kAnyHook;
+  if (!has_hook_with_priority(prerouting, kConntrackPriority)) return kAnyHook;
+  const bool has_nat = input != nullptr && has_hook_with_priority(input, kSourceNatPriority);
+  return kAnyHook | kConntrackHook | (has_nat ? kNatHook : 0);
+}
+
+// Returns a HookMask, which is 0 if netfilter cannot drop `packet` on its way to TCP.
+SYNTICK_INLINE uint32_t inspect_hooks(auto* packet) {
+  const net_device* device = get_device(packet);
+  const uint32_t device_hooks = SYNTICK_IS_KERNEL_MEMBER_SET(device->nf_hooks_ingress) ? kAnyHook : 0;
+  return device_hooks | inspect_ip_hooks(get_ip_hooks<kPrerouting>(packet), get_ip_hooks<kInput>(packet));
+}
+
+SYNTICK_BPF_FUNCTION uint32_t find_hooks(__sk_buff* packet) { return inspect_hooks(packet); }
+
+// True if br_netfilter has already taken `packet` through PREROUTING, which IP then skips.
+SYNTICK_BPF_FUNCTION int has_passed_bridge_netfilter(__sk_buff* packet) {
+  constexpr uint8_t kBridgeExtensionMask = 1;  // SKB_EXT_BRIDGE_NF is the first extension
+  const auto* buffer = static_cast<sk_buff*>(bpf_cast_to_kern_ctx(packet));
+  return (SYNTICK_READ_KERNEL(buffer->active_extensions) & kBridgeExtensionMask) != 0;
+}
+
+// True if a SYNPROXY rule may answer SYNs. Its cookies and sequence numbers fit no socket.
+SYNTICK_BPF_FUNCTION int has_syn_proxy(__sk_buff* packet) {
+  constexpr int kSynProxyPriority = INT32_MAX - 1;
+  // In IPv6's INPUT, conntrack has the same priority.
+  const nf_hook_entries* hooks = get_ip_hooks<kPostrouting>(packet);
+  return hooks != nullptr && has_hook_with_priority(hooks, kSynProxyPriority);
+}
+
+}  // namespace syntick::server

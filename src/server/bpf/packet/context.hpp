@@ -1,0 +1,131 @@
+// The maps of the server's BPF programs, and the state of the packet that a CPU is handling.
+#pragma once
+
+#include <linux/pkt_cls.h>
+
+#include "bpf/helpers.hpp"
+#include "bpf/map_layout.hpp"
+#include "server/abi/settings.hpp"
+
+namespace syntick::server {
+
+using bpf::call_helper;
+using bpf::find_value;
+using bpf::make_opaque;
+using bpf::Map;
+
+inline constexpr int kPass = TC_ACT_UNSPEC;  // the interface's other programs and filters still run
+inline constexpr int kDrop = TC_ACT_SHOT;
+
+// A flow's packets that wait in this CPU's backlog.
+struct PendingFlow {
+  uint32_t flow_hash;
+  uint16_t packet_count;
+  uint16_t completion_count;  // those that are not Stage::kRequeued, and that no other may overtake
+  uint16_t wait_count;        // how often the others have been requeued since the last of those
+  uint16_t jiffies;           // of the last one
+};
+
+// The SYNs for one port that were due a cookie, in a row and in one tick.
+struct ListenerSample {
+  uint64_t key;            // the jiffies, service index and port
+  uint64_t exception_end;  // in jiffies; shortly after a SYN was last due no cookie
+  uint32_t answer_count;
+  bool is_bound_to_device;
+};
+
+// A copy of a conntrack entry.
+struct TrackedFlow {
+  Flow local_flow{};  // from the client, after this host's destination NAT
+  uint32_t status = 0;
+  uint32_t mark = 0;
+  uint32_t client_end = 0;  // the sequence number after the last that conntrack has seen
+  uint32_t server_end = 0;
+  uint16_t zone = 0;
+  uint8_t tcp_state = 0;
+  bool is_reply = false;  // the direction of the client's packets
+};
+
+// Functions that the verifier checks by themselves take no pointers, so they exchange data here.
+struct Scratch : CachedEpoch {
+  static constexpr uint32_t kMaxPacketSize = 2560;  // above any client's segment at the largest fleet MSS
+
+  PendingFlow pending_flows[1024];
+  ListenerSample listener_samples[256];
+  uint32_t counted_handshakes[256];  // acknowledgement numbers
+  uint64_t sentinel_jiffies[2];      // when can_check_firewall() last succeeded, for IPv6 and IPv4
+  uint64_t clock_jiffies;            // when update_keys_per_tick() last read the clock
+  TokenBucket first_sample_bucket;
+  TokenBucket repeat_sample_bucket;
+  TokenBucket completion_bucket;
+  TokenBucket received_reset_bucket;
+  TokenBucket sent_reset_bucket;
+  uint32_t pending_flow_count;  // of the `pending_flows` that have packets
+
+  // Of the current packet.
+  Segment segment;
+  Flow public_flow;
+  int64_t now_ms;
+  uint8_t service_index;
+  bool is_fragment;
+  bool is_self_test;   // false outside the steering program
+  bool is_restored;    // it completes a handshake that Linux has discarded
+  bool has_flow_lock;  // or has tried to take it
+  Stage stage;
+  SynOffer<uint32_t> offer;
+  Handshake handshake;
+  TrackedFlow tracked;
+  Deferral deferral;
+  alignas(8) uint8_t bytes[kMaxPacketSize + 8];  // a copy that starts at the IP header
+  Segment output;
+  alignas(8) uint8_t output_bytes[128];
+};
+
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, SharedState, 1, BPF_F_MMAPABLE> admission_state{};
+SYNTICK_BPF_PERSISTENT(admission_state);
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, Settings, 1, BPF_F_MMAPABLE> settings{};
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, CpuCounts, 1, BPF_F_MMAPABLE>
+    counts{};  // resized on loading
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, Scratch, 1> scratch_map{};
+
+struct Context {
+  SharedState* state = find_value(admission_state, 0);
+  Settings* configuration = find_value(settings, 0);
+  Scratch* scratch = find_value(scratch_map, 0);
+  CpuCounts* cpu_counts = find_value(counts, get_counts_index());
+
+  SYNTICK_INLINE Context() = default;
+
+  // Always true, but the verifier must see it checked.
+  SYNTICK_INLINE explicit operator bool() const { return state && configuration && scratch && cpu_counts; }
+
+  SYNTICK_INLINE uint32_t get_counts_index() const {
+    if (scratch != nullptr && configuration != nullptr && scratch->is_self_test) [[unlikely]]
+      return configuration->cpu_count;
+    return call_helper<BPF_FUNC_get_smp_processor_id, uint32_t>();
+  }
+
+  SYNTICK_INLINE const ServiceSettings& get_service_settings() const {
+    return configuration->service_settings[configuration->service_version & 1];
+  }
+
+  SYNTICK_INLINE bool is_forwarded() const {
+    return get_service_settings().policies[scratch->service_index] == Policy::kForward &&
+           !scratch->is_self_test;
+  }
+
+  SYNTICK_INLINE void count_packet(Steering steering) const {
+    ++cpu_counts->steering[static_cast<uint32_t>(steering)];
+  }
+  SYNTICK_INLINE void count_packet(Outcome outcome) const {
+    ++cpu_counts->outcomes[static_cast<uint32_t>(outcome)];
+  }
+  SYNTICK_INLINE void count_packet(Reason reason) const {
+    ++cpu_counts->decisions[static_cast<uint32_t>(reason)];
+  }
+  SYNTICK_INLINE void count_packet(TrafficKind kind) const {
+    ++cpu_counts->traffic.get_count(scratch->service_index, kind);
+  }
+};
+
+}  // namespace syntick::server

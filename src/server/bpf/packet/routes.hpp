@@ -1,0 +1,57 @@
+// Finds the route of a reply, and sends the reply by it.
+#pragma once
+
+#include "server/bpf/packet/context.hpp"
+
+// libbpf ignores the suffix, which lets each header declare the members that it reads.
+struct sk_buff___routes {
+  unsigned long _skb_refdst;
+};
+
+extern "C" __attribute__((section(".ksyms"))) void* bpf_cast_to_kern_ctx(void* context);
+
+namespace syntick::server {
+
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_LPM_TRIE, RouteKey, uint16_t, kMaxRouteCount, BPF_F_NO_PREALLOC> routes{};
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, RouteTable, 1, BPF_F_MMAPABLE> route_table{};
+
+SYNTICK_INLINE const RouteEntry& find_route(const RouteTable& table, const Address& client, bool is_ipv4) {
+  uint64_t index =
+      table.blocks[is_ipv4][make_opaque<uint64_t>(get_route_block(client, is_ipv4)) % kRouteBlockCount];
+  if (index == 0) [[unlikely]] {
+    const uint16_t* value = find_value(routes, {8 * (sizeof(RouteKey) - sizeof(uint32_t)), is_ipv4, client});
+    if (value != nullptr) index = *value;
+  }
+  return table.entries[make_opaque(index) % kMaxNextHopCount];
+}
+
+// The arguments of bpf_redirect_neigh().
+struct ReplyPath {
+  uint32_t interface_index;  // 0 if no reply can be sent
+  Neighbour neighbour;       // without a family, Linux looks it up in its routes
+};
+
+// Naming the neighbour saves a sixth of a SYN's cost, but only Linux's own lookup outlives the process and
+// tells a tunnel its remote address.
+SYNTICK_INLINE ReplyPath select_reply_path(__sk_buff* packet, const Scratch& scratch, const RouteTable& table,
+                                           const RouteEntry& route) {
+  const NextHop& next_hop = route.next_hop;
+  if (route.gateway_mac_address != MacAddress{} && scratch.now_ms < table.expiry_ms) [[likely]]
+    return {next_hop.interface_index, next_hop.gateway};
+  const auto* buffer = static_cast<const sk_buff___routes*>(bpf_cast_to_kern_ctx(packet));
+  if (*__builtin_preserve_access_index(&buffer->_skb_refdst) == 0) return {next_hop.interface_index, {}};
+  // Before Linux 6.12.54, that lookup leaks the metadata that a tunnel or a switch port has attached.
+  if (!next_hop.is_ethernet) return {};
+  return {next_hop.interface_index,
+          next_hop.gateway.family != 0 ? next_hop.gateway : make_neighbour(scratch.segment.flow.source)};
+}
+
+// Returns the verdict.
+SYNTICK_INLINE int redirect_packet(const ReplyPath& path) {
+  if (path.neighbour.family == 0)
+    return call_helper<BPF_FUNC_redirect_neigh, int>(path.interface_index, nullptr, 0, uint64_t{0});
+  return call_helper<BPF_FUNC_redirect_neigh, int>(path.interface_index, &path.neighbour, sizeof(Neighbour),
+                                                   uint64_t{0});
+}
+
+}  // namespace syntick::server

@@ -1,0 +1,278 @@
+// The tc ingress programs of `syntick server` (docs/server.md). `syntick_steer` runs on the service
+// interface, and `syntick_inject` on the TAP device through which the process submits segments.
+#include <linux/if_packet.h>
+
+#include "server/bpf/completion/admission.hpp"
+#include "server/bpf/completion/forwarding.hpp"
+#include "server/bpf/completion/nat.hpp"
+#include "server/bpf/completion/recent_segments.hpp"
+#include "server/bpf/firewall/self_test.hpp"
+#include "server/bpf/packet/relay.hpp"
+#include "server/bpf/packet/scratch_lock.hpp"
+#include "server/bpf/syn/reply.hpp"
+
+namespace syntick::server {
+
+SYNTICK_BPF_LICENSE;
+
+namespace {
+
+SYNTICK_INLINE bool is_untagged_unicast_ip(const __sk_buff* packet) {
+  constexpr uint32_t kVlanIdMask = 0x0fff;
+  return (packet->pkt_type == PACKET_HOST || packet->pkt_type == PACKET_OTHERHOST) &&
+         (!packet->vlan_present || (packet->vlan_tci & kVlanIdMask) == 0) &&
+         (packet->protocol == __builtin_bswap16(kEtherTypeIpv4) ||
+          packet->protocol == __builtin_bswap16(kEtherTypeIpv6));
+}
+
+SYNTICK_INLINE int steer_segment(__sk_buff* packet, const Context& context, bpf_sock* socket, Policy policy) {
+  Scratch& scratch = *context.scratch;
+  const Tuple tuple = inspect_tuple(socket, scratch.segment);
+  if (tuple.state == TupleState::kMatching) [[likely]] {
+    if (get_stage_source(scratch.stage) == StageSource::kProcess) {
+      release_completion(scratch);
+      return kDrop;
+    }
+    // Another interface has opened the connection, and this packet's SYN has replaced its conntrack entry.
+    if (scratch.stage == Stage::kSynSent && !scratch.is_self_test &&
+        (find_hooks(packet) & kConntrackHook) != 0 && apply_to_entry(packet, kReadEntry) &&
+        scratch.tracked.tcp_state == TCP_CONNTRACK_SYN_SENT &&
+        AdmissionChecks{packet, context, nullptr}.validate_cookie() == CookieState::kValid) {
+      return send_missed_segments(packet, static_cast<uint32_t>(Stage::kTracked));
+    }
+    const Segment& segment = scratch.segment;
+    const bool is_completion = socket->state == BPF_TCP_NEW_SYN_RECV && segment.is_completion_candidate();
+    if (is_completion || socket->state == BPF_TCP_ESTABLISHED) record_recent_segment(segment);
+    if (is_completion && is_new_handshake(scratch)) count_linux_connection(context);
+    confirm_late_connection(socket);
+    context.count_packet(Steering::kExistingSocket);
+    return kPass;
+  }
+  if (policy == Policy::kStock) {
+    release_completion(scratch);
+    context.count_packet(Steering::kUnprotected);
+    return kPass;
+  }
+  if (tuple.state != TupleState::kUnused && has_found_redirected_socket(packet))
+    return steer_without_listener(packet, context);
+  if (scratch.stage == Stage::kTupleFreed && tuple.state != TupleState::kUnused) report_stale_socket(packet);
+  if (is_first_admission(scratch.stage)) context.count_packet(Outcome::kSegment);
+  record_arrival_port(packet);
+  return admit_segment(packet, context, socket, tuple);
+}
+
+// In a flood, an RST needs no mark unless its tuple has had a valid completion. Forged ones would cost a hash
+// and a cache miss each, and evict the others.
+SYNTICK_INLINE void record_reset(__sk_buff* packet, const Segment& reset) {
+  const FloodState* floods = find_value(flood_state, 0);
+  if (floods == nullptr || call_helper<BPF_FUNC_jiffies64, uint64_t>() >= floods->segment_flood_end ||
+      may_have_socket(*floods, reset.flow)) {
+    if (verify_reset(packet)) test_handshake_mark(kAbortMark, true);
+  }
+}
+
+}  // namespace
+
+// Sets the scratch's segment, except for its options. Returns a ParseStatus.
+SYNTICK_BPF_FUNCTION uint32_t parse_linear_headers(__sk_buff* packet, uint32_t link_header_size) {
+  Scratch* scratch = find_value(scratch_map, 0);
+  const uint8_t* data = bpf::get_packet_pointer(packet->data) + (link_header_size & 15);
+  const uint8_t* end = bpf::get_packet_pointer(packet->data_end);
+  IpHeader header;
+  ParseStatus status = parse_ip_header(data, end, header);
+  if (status != ParseStatus::kOk) return static_cast<uint32_t>(status);
+  if (header.protocol != kProtocolTcp || header.fragment_offset != 0 || scratch == nullptr) {
+    return static_cast<uint32_t>(ParseStatus::kNotTcp);
+  }
+  scratch->is_fragment = header.is_fragment;
+  return static_cast<uint32_t>(parse_tcp_header(data + header.header_size, end, header, scratch->segment));
+}
+
+// Linearizing copies data, so it is done only if the headers are not already contiguous.
+SYNTICK_INLINE bool parse_headers(__sk_buff* packet, uint32_t link_header_size) {
+  constexpr uint32_t kMaxSize = kEthernetHeaderSize + kMaxIpHeaderSize + kTcpHeaderSize;
+  const auto status = static_cast<ParseStatus>(parse_linear_headers(packet, link_header_size));
+  if (status != ParseStatus::kTruncated) return status == ParseStatus::kOk;
+  call_helper<BPF_FUNC_skb_pull_data>(packet, packet->len < kMaxSize ? packet->len : kMaxSize);
+  return static_cast<ParseStatus>(parse_linear_headers(packet, link_header_size)) == ParseStatus::kOk;
+}
+
+SYNTICK_INLINE int steer_by_socket(__sk_buff* packet, const Context& context) {
+  Scratch& scratch = *context.scratch;
+  const Segment& segment = scratch.segment;
+  if (segment.is_syn()) {
+    context.count_packet(TrafficKind::kSyn);
+    const FloodState* floods = find_value(flood_state, 0);
+    if (floods != nullptr && scratch.stage == Stage::kArrived && try_skip_lookup(scratch, *floods)) {
+      if (const int verdict = answer_syn(packet); verdict != kPass) return verdict;
+      mark_tuple_used();
+      return pass_syn(packet);
+    }
+  }
+  if ((segment.flags & kRst) != 0) [[unlikely]]
+    record_reset(packet, segment);
+  if (detect_forwarding(packet, context)) [[unlikely]]
+    return segment.is_syn() ? kPass : forward_segment(packet, context);
+  bpf_sock* socket = find_socket(packet, predict_local_flow(packet, scratch));
+  if (socket == nullptr) {
+    // NAT may lead it to a listener.
+    if (segment.is_syn()) reserve_linux_handshake(LinuxHandshakes::get_tag(segment.flow));
+    return steer_without_listener(packet, context);
+  }
+  const Policy policy = scratch.is_self_test || (segment.is_syn() && !can_check_firewall(packet))
+                            ? Policy::kAcceptOnly
+                            : context.get_service_settings().policies[scratch.service_index];
+  const int verdict = segment.is_syn() ? steer_syn(packet, context, socket, policy)
+                                       : steer_segment(packet, context, socket, policy);
+  release_socket(socket);
+  return verdict == kPass && segment.is_syn() ? pass_syn(packet) : verdict;
+}
+
+// Runs one step of the state machine (stage.hpp) for the scratch's segment, which is a service's.
+SYNTICK_INLINE int run_stage(__sk_buff* packet, const Context& context) {
+  Scratch& scratch = *context.scratch;
+  const Flow& flow = scratch.segment.flow;
+  if (get_stage_source(scratch.stage) == StageSource::kBacklog && !remove_pending_packet(scratch))
+    return redirect_to_backlog(packet, scratch.stage);
+  if (!is_first_admission(scratch.stage)) shorten_opening_entry(packet);
+  switch (scratch.stage) {
+    [[likely]] case Stage::kArrived:
+      // The listener's server must see a forwarded probe.
+      if (screen_arrival(packet, context)) return context.is_forwarded() ? kPass : kDrop;
+      if (is_flow_pending(scratch, flow)) [[unlikely]] {
+        context.count_packet(Steering::kRequeued);
+        return requeue_packet(packet, scratch, Stage::kRequeued);
+      }
+      if (!follows_recent_segment(scratch.segment)) break;
+      context.count_packet(Steering::kExistingSocket);
+      return kPass;
+    case Stage::kResubmit:
+      if (!scratch.is_self_test) break;
+      adopt_self_test_zone();
+      report_hooks(packet);
+      if (!has_usable_listener(packet)) return kDrop;
+      break;
+    case Stage::kRequeued:
+    case Stage::kTupleFreed:
+    case Stage::kProbe:
+    case Stage::kProbeClient:
+    case Stage::kReplace:
+    case Stage::kRefuse:
+    case Stage::kWaiting:
+    case Stage::kSynSent:
+    case Stage::kProxiedSynSent:
+    case Stage::kTracked:
+    case Stage::kTrackedOnInterface:
+    case Stage::kPickedUp:
+    case Stage::kTrackedWithoutSyn:
+      break;
+    case Stage::kConfirm:
+    case Stage::kConfirmAndDeliver:
+    case Stage::kConfirmLinuxCookie:
+      return scratch.is_self_test ? finish_self_test(packet) : check_opening(packet);
+    case Stage::kDeliver:
+      return kPass;
+    case Stage::kBacklogFull:
+      update_keys(context);
+      load_options(packet, context);
+      return postpone_completion(packet);
+  }
+  return steer_by_socket(packet, context);
+}
+
+// For a frame of the scratch's service with another destination than the interface's MAC address. Returns
+// whether it is for this host all the same, and then marks it so.
+SYNTICK_BPF_FUNCTION int claim_frame(__sk_buff* packet) {
+  const Context context;
+  if (!context) return false;
+  MacAddress destination{};
+  call_helper<BPF_FUNC_skb_load_bytes>(packet, 0, &destination, kMacAddressSize);
+  // A bridge or bond also receives for its members' addresses, but a redirect compares only its own.
+  return (has_stage(packet) ||
+          (destination != MacAddress{} &&
+           destination == context.get_service_settings().mac_addresses[context.scratch->service_index])) &&
+         call_helper<BPF_FUNC_skb_change_type>(packet, PACKET_HOST) == 0;
+}
+
+// Malformed packets and all other traffic go to Linux.
+SYNTICK_INLINE int steer_ip_packet(__sk_buff* packet) {
+  Context context;
+  if (!context) return kPass;
+  if (!parse_headers(packet, context.configuration->link_header_size)) return kPass;
+  Scratch& scratch = *context.scratch;
+  const Flow& flow = scratch.segment.flow;
+  const bool is_self_test = is_self_test_flow(flow);
+  const SelfTestSettings& self_test = context.configuration->self_test;
+  if (is_self_test ? flow.source_port != self_test.source_port : self_test.ignores_clients) return kPass;
+  // From the host, which has no egress program on a device without a subnet.
+  if (packet->tc_index == kForwardedSynIndex) return kDrop;
+  const ServiceMatch match =
+      context.get_service_settings().services.find_service(flow.destination, flow.destination_port);
+  scratch.service_index = match.index;
+  if (!match.is_service) {
+    if (match.has_address && scratch.segment.is_syn() && packet->pkt_type == PACKET_HOST)
+      context.count_packet(TrafficKind::kOtherPort);
+    return kPass;
+  }
+  if (packet->pkt_type != PACKET_HOST && !claim_frame(packet)) return kPass;
+  if (scratch.segment.is_syn() && has_bridge_rules(packet)) [[unlikely]] {
+    if (const int verdict = deliver_bridged_syn(packet); verdict != kMayOpen) return verdict;
+  }
+  scratch.stage = Stage::kArrived;
+  if (has_stage(packet)) {
+    scratch.stage = static_cast<Stage>(packet->tc_index - kStageBase);
+    packet->tc_index = 0;
+  }
+  // Only the process may use its flow, which neither the policy nor the firewall's SYN rules apply to.
+  if (is_self_test && scratch.stage == Stage::kArrived) return kDrop;
+  scratch.is_self_test = is_self_test;
+  if (is_self_test) [[unlikely]] {
+    if (CpuCounts* own_counts = find_value(counts, context.get_counts_index()))
+      context.cpu_counts = own_counts;
+  }
+  scratch.is_restored = false;
+  const int verdict = run_stage(packet, context);
+  if (scratch.stage != Stage::kArrived || scratch.has_flow_lock) unlock_flow();
+  scratch.is_self_test = false;
+  if ((scratch.segment.flags & kRst) != 0
+          ? find_linux_handshake(flow) != nullptr && verify_reset(packet)
+          : verdict == kPass && !scratch.segment.is_syn() && !scratch.is_restored) {
+    erase_linux_handshake(LinuxHandshakes::get_tag(flow));
+  }
+  if (verdict == kMustRefuse) [[unlikely]]
+    return verify_checksums(packet) ? refuse_completion(packet) : kDrop;
+  if (verdict == kPass) resolve_port_clash(packet);
+  return verdict;
+}
+
+SYNTICK_INLINE int steer_packet(__sk_buff* packet) {
+  if (const uint32_t stage = packet->tc_index - kStageBase - kSecondPassFlag; stage < kMaxStageCount)
+      [[unlikely]] {
+    if (clone_to_backlog(packet, stage)) return kDrop;
+    packet->tc_index = kStageBase + static_cast<uint32_t>(Stage::kBacklogFull);
+  }
+  if (packet->tc_index == kReplyCopyIndex) [[unlikely]]
+    return send_reply_copy(packet);
+  if (!is_untagged_unicast_ip(packet)) return kPass;
+  return with_scratch_lock([packet]() __attribute__((always_inline)) { return steer_ip_packet(packet); },
+                           [packet]() __attribute__((always_inline)) { return wait_for_scratch(packet); });
+}
+
+SYNTICK_BPF_SECTION("tc") int syntick_steer(__sk_buff* packet) { return steer_packet(packet); }
+
+// Moves the frame to the service interface, so that reverse-path filters, netfilter rules and listeners that
+// are bound to a device see it there.
+SYNTICK_BPF_SECTION("tc") int syntick_inject(__sk_buff* packet) {
+  const Settings* configuration = find_value(settings, 0);
+  Stage stage = Stage::kArrived;
+  if (configuration == nullptr ||
+      call_helper<BPF_FUNC_skb_load_bytes>(packet, packet->len - 1, &stage, 1) != 0) {
+    return kDrop;
+  }
+  packet->tc_index = kStageBase + static_cast<uint32_t>(stage);
+  // Only the redirect to an Ethernet device reads the frame's destination address again.
+  call_helper<BPF_FUNC_skb_change_type>(packet, PACKET_HOST);
+  return call_helper<BPF_FUNC_redirect, int>(configuration->interface_index, uint64_t{BPF_F_INGRESS});
+}
+
+}  // namespace syntick::server

@@ -1,0 +1,23 @@
+// What a server does for an authenticated probe, in the tc and in the XDP program.
+#pragma once
+
+#include "probe/bpf.hpp"
+#include "server/bpf/syn/flood_holds.hpp"
+
+namespace syntick::server {
+
+// For the current packet, if it has_probe_window(). `Packet` is __sk_buff or xdp_md.
+template <class Packet>
+SYNTICK_INLINE ProbeAction record_server_probe(Packet* packet, const Scratch& scratch, uint32_t ip_offset) {
+  const ProbeAction action = bpf::record_probe(ProbeRole::kServer, packet, ip_offset);
+  if (action != ProbeAction::kAnswer) return action;
+  count_probe_syn(scratch.service_index);
+  const uint32_t tcp_offset =
+      ip_offset + (scratch.segment.flow.is_ipv4() ? kIpv4HeaderSize : kIpv6HeaderSize);
+  uint8_t scale = 0;
+  bpf::load_bytes(packet, tcp_offset + kProbeScaleOffset, &scale, sizeof(scale));
+  if (scale == kCookieRequestScale) hold_all_services();
+  return action;
+}
+
+}  // namespace syntick::server

@@ -1,0 +1,187 @@
+// Decides who answers a SYN, and answers it with a cookie.
+#pragma once
+
+#include "cookie/common_layouts.hpp"
+#include "cookie/syn_ack.hpp"
+#include "server/bpf/completion/nat.hpp"
+#include "server/bpf/completion/upcalls.hpp"
+#include "server/bpf/packet/frames.hpp"
+#include "server/bpf/syn/linux_handshakes.hpp"
+#include "server/bpf/syn/listener_samples.hpp"
+#include "server/bpf/syn/overload.hpp"
+#include "server/bpf/syn/probes.hpp"
+
+namespace syntick::server {
+
+template <bool kIsIpv4>
+SYNTICK_INLINE uint32_t write_syn_ack(Scratch& scratch) {
+  const SlotKey& key = scratch.epoch.keys.keys[0];
+  const Segment& syn = scratch.segment;
+  const uint64_t hash = hash_identity(key.hash_key, get_identity<kIsIpv4>(scratch.public_flow, syn.sequence));
+  auto& reply = *reinterpret_cast<SynAck<uint32_t, kIsIpv4>*>(scratch.output_bytes);
+  build_syn_ack<ScalarLanes, uint32_t>(key.server, get_identity<kIsIpv4>(syn.flow, syn.sequence),
+                                       scratch.offer, hash, hash >> 32, reply);
+  return reply.size;
+}
+
+// Sets the scratch's output bytes for its offer, and returns their size.
+SYNTICK_BPF_FUNCTION uint32_t write_cookie_reply() {
+  Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr) return 0;
+  return scratch->segment.flow.is_ipv4() ? write_syn_ack<true>(*scratch) : write_syn_ack<false>(*scratch);
+}
+
+// Sets the scratch's offer from its copy of the SYN. False if the options are malformed.
+SYNTICK_BPF_FUNCTION int parse_offer() {
+  Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr) return false;
+  const Segment& syn = scratch->segment;
+  const auto* options = reinterpret_cast<const uint32_t*>(get_tcp_header(*scratch) + kTcpHeaderSize);
+  const uint32_t word_count = (syn.payload_offset - syn.tcp_offset - kTcpHeaderSize) / 4;
+  scratch->offer.tcp_flags = syn.flags;
+  if (match_syn_layout<ScalarLanes, uint32_t>(options, word_count, scratch->offer) == 0) return true;
+  if (!parse_options(*scratch)) return false;
+  scratch->offer = get_offer(syn);
+  return true;
+}
+
+// Linux may have noted where a device must put the checksum, so the TCP header cannot move. This moves the
+// Ethernet and IP headers up to it instead.
+SYNTICK_BPF_FUNCTION int remove_ip_options(__sk_buff* packet) {
+  const Context context;
+  if (!context || context.configuration->link_header_size == 0) return false;
+  Segment& syn = context.scratch->segment;
+  const uint16_t header_size = syn.flow.is_ipv4() ? kIpv4HeaderSize : kIpv6HeaderSize;
+  const int size_change = header_size - syn.tcp_offset;
+  syn.tcp_offset = header_size;
+  return call_helper<BPF_FUNC_skb_adjust_room>(packet, size_change, BPF_ADJ_ROOM_NET, uint64_t{0}) == 0;
+}
+
+// Returns the verdict. Whatever gets no cookie goes to Linux, and so fares as on a stock host.
+SYNTICK_BPF_FUNCTION int answer_syn(__sk_buff* packet) {
+  const Context context;
+  const RouteTable* table = find_value(route_table, 0);
+  if (!context || table == nullptr) return kPass;
+  Scratch& scratch = *context.scratch;
+  const Segment& syn = scratch.segment;
+  if (!update_keys_per_tick(context)) {
+    context.count_packet(Outcome::kNoKeyring);
+    context.count_packet(Steering::kUnprotected);
+    return kPass;
+  }
+  const bool has_plain_header = syn.tcp_offset == (syn.flow.is_ipv4() ? kIpv4HeaderSize : kIpv6HeaderSize);
+  if (is_draining(context) || scratch.is_fragment) {
+    context.count_packet(Steering::kLinuxHandshake);
+    return kPass;
+  }
+  if (!is_unicast_source(syn.flow.source) ||
+      context.get_service_settings().services.contains_address(syn.flow.source)) {
+    context.count_packet(Outcome::kBadSource);
+    return kPass;
+  }
+  if (!copy_packet(packet, context, syn.payload_offset)) {
+    context.count_packet(Outcome::kTruncated);
+    return kDrop;
+  }
+  const bool is_checksum_finished = has_finished_checksums(scratch);
+  if (!is_checksum_finished && !verify_checksums(packet)) {
+    context.count_packet(Outcome::kBadChecksum);
+    return has_plain_header ? kDrop : kPass;  // a routing header may name another destination
+  }
+  if (!parse_offer()) {
+    context.count_packet(Outcome::kBadOptions);
+    return kPass;
+  }
+  if (scratch.offer.mss < get_min_mss(syn.flow.is_ipv4())) {
+    context.count_packet(Outcome::kMssTooSmall);
+    return kPass;
+  }
+  const RouteEntry& route = find_route(*table, syn.flow.source, syn.flow.is_ipv4());
+  const ReplyPath path = select_reply_path(packet, scratch, *table, route);
+  if (path.interface_index == 0 ||
+      !can_carry_syn_ack(route, get_listener_sample(scratch).is_bound_to_device) ||
+      (!has_plain_header && !remove_ip_options(packet))) {
+    context.count_packet(Steering::kLinuxHandshake);
+    return kPass;
+  }
+  note_syn_flood();
+  set_public_flow(context);
+  context.count_packet(Outcome::kSynAnswered);
+  const uint32_t size = write_cookie_reply();
+  return is_checksum_finished ? send_finished_output(packet, context, size, path)
+                              : send_output(packet, context, size, path);
+}
+
+// Call once for each packet from the wire, before its socket lookup. Returns true if it is to be dropped: a
+// shed SYN, or a probe's completion that must open no connection.
+SYNTICK_INLINE bool screen_arrival(__sk_buff* packet, const Context& context) {
+  const Segment& segment = context.scratch->segment;
+  if (has_probe_window(segment.window)) [[unlikely]] {
+    const ProbeAction action =
+        record_server_probe(packet, *context.scratch, context.configuration->link_header_size);
+    if (CpuSynState* state = find_value(cpu_syn_state, 0))
+      state->is_probe_syn = action == ProbeAction::kAnswer;
+    if (action != ProbeAction::kNone) return action == ProbeAction::kDrop;
+  }
+  if (!segment.is_syn()) return false;
+  FloodState* floods = find_value(flood_state, 0);
+  return floods != nullptr && try_shed_syn(context, *floods);
+}
+
+SYNTICK_INLINE bool is_probe_syn(const Scratch& scratch) {
+  if (!has_probe_window(scratch.segment.window) || scratch.stage != Stage::kArrived) [[likely]]
+    return false;
+  const CpuSynState* state = find_value(cpu_syn_state, 0);
+  return state != nullptr && state->is_probe_syn;
+}
+
+// For a SYN whose tuple is in TIME_WAIT. True if its listener would give it a cookie on an unused tuple, as a
+// filter does on any (journal/bugs/repeated-syn-in-time-wait.md).
+SYNTICK_BPF_FUNCTION int is_listener_on_cookies(__sk_buff* packet) {
+  const Context context;
+  if (!context || !has_flood_hold(*context.scratch)) return false;
+  // If a rule drops the SYN of time_wait_removal.hpp, only the process removes a socket that ignores RSTs.
+  if (has_rfc1337(packet) && !is_process_running(context)) return false;
+  Scratch* scratch = context.scratch;
+  Flow flow = predict_local_flow(packet, *scratch);
+  flow.source_port = 0;
+  bpf_sock* listener = find_socket(packet, flow);
+  if (listener == nullptr) return false;
+  const bool is_on_cookies = decide_syn(*scratch, listener, Policy::kIssueUnderFlood) == SynAction::kAnswer;
+  release_socket(listener);
+  return is_on_cookies;
+}
+
+SYNTICK_INLINE int steer_syn(__sk_buff* packet, const Context& context, bpf_sock* socket, Policy policy) {
+  Scratch& scratch = *context.scratch;
+  const bool is_probe = policy == Policy::kIssueUnderFlood && is_probe_syn(scratch);
+  // Linux then answers the probes too, and their half-open connections must not start a hold.
+  const bool can_issue = update_keys_per_tick(context) && !is_draining(context);
+  if (!can_issue && policy == Policy::kIssueUnderFlood) policy = Policy::kAcceptOnly;
+  if (policy == Policy::kIssueUnderFlood && socket->state == BPF_TCP_TIME_WAIT &&
+      is_listener_on_cookies(packet))
+    policy = Policy::kIssueAlways;
+  const SynAction action = sample_listener(scratch, socket, is_probe ? Policy::kIssueAlways : policy);
+  if (is_probe) get_listener_sample(scratch).answer_count = 0;
+  switch (action) {
+    case SynAction::kAnswer:
+      if (const int verdict = answer_syn(packet); verdict != kPass) return verdict;
+      break;
+    case SynAction::kLeaveToSocket:
+      context.count_packet(Steering::kExistingSocket);
+      break;
+    case SynAction::kLeaveToListener:
+      context.count_packet(Steering::kLinuxHandshake);
+      break;
+    case SynAction::kRefuse:
+      note_syn_flood();
+      record_refusal(context);
+      return kDrop;
+  }
+  mark_tuple_used();
+  if (socket->state == BPF_TCP_LISTEN || socket->state == BPF_TCP_TIME_WAIT)
+    reserve_linux_handshake(LinuxHandshakes::get_tag(scratch.segment.flow));
+  return kPass;
+}
+
+}  // namespace syntick::server

@@ -1,0 +1,152 @@
+// Follows the self-test's segment from the IP layer to TCP, gives it a private listener, and drops whatever
+// the host sends in reply.
+#include "server/abi/self_test_flow.hpp"
+#include "server/bpf/completion/aborts.hpp"
+#include "server/bpf/observers/handshakes.hpp"
+#include "server/bpf/observers/lookups.hpp"
+
+namespace syntick::server {
+
+SYNTICK_BPF_LICENSE;
+SYNTICK_BPF_MAP bpf::Map<BPF_MAP_TYPE_SOCKMAP, uint32_t, uint32_t, 2> listeners{};  // by is_ipv4
+
+namespace {
+
+SYNTICK_INLINE bool is_own_flow(const TracerState& state, const Flow& flow) {
+  return flow.source_port == state.source_port && is_self_test_flow(flow);
+}
+
+// For an outgoing packet. Spares other connections the helper calls that read the headers.
+SYNTICK_INLINE bool has_other_peer(const TracerState& state, const sk_buff* packet) {
+  const sock* socket = SYNTICK_READ_KERNEL(packet->sk);
+  if (socket == nullptr) return false;
+  const uint16_t port = __builtin_bswap16(SYNTICK_READ_KERNEL(socket->__sk_common.skc_dport));
+  return port != 0 && port != state.source_port && port != state.source.port;
+}
+
+// For an outgoing packet, before the rules. They may drop the RST by which the egress program knows of an
+// abort, and the process would then submit that connection's completion again.
+SYNTICK_INLINE void record_abort(sk_buff* packet) {
+  constexpr uint16_t kStreamType = 1;  // SOCK_STREAM
+  const sock* socket = SYNTICK_READ_KERNEL(packet->sk);
+  if (socket == nullptr || SYNTICK_READ_KERNEL(socket->__sk_common.skc_state) != BPF_TCP_CLOSE ||
+      SYNTICK_READ_KERNEL(socket->sk_type) != kStreamType) [[likely]]
+    return;
+  if (Headers headers; load_netfilter_headers(packet, headers) && headers.is_tcp)
+    store_abort(headers.flow.get_reverse(), SYNTICK_CAST_KERNEL(tcp_sock, socket));
+}
+
+// The sequence number is random, so neither a forged segment nor a delayed one matches.
+SYNTICK_INLINE bool is_traced_segment(const TracerState& state, const Headers& headers) {
+  return headers.is_tcp && headers.sequence == state.sequence && headers.flow.source == state.source.address;
+}
+
+// A SYN that was in a queue until after its timeout. The application's listener would answer it.
+SYNTICK_INLINE bool is_late_syn(const TracerState& state, const Flow& flow) {
+  return flow.source_port == state.source_port + kSelfTestPortCount &&
+         flow.source == get_self_test_address(flow.is_ipv4());
+}
+
+// On Linux 6.12, a packet that a tc filter redirects to a container keeps its request socket.
+SYNTICK_INLINE bool is_in_other_namespace(__sk_buff* context) {
+  const auto* packet = static_cast<const sk_buff*>(bpf_cast_to_kern_ctx(context));
+  const sock* listener = SYNTICK_READ_KERNEL(packet->sk);
+  return listener == nullptr || SYNTICK_READ_KERNEL(packet->dev->nd_net.net) !=
+                                    SYNTICK_READ_KERNEL(listener->__sk_common.skc_net.net);
+}
+
+SYNTICK_INLINE void record_arrival(const Headers& headers, Checkpoint& checkpoint) {
+  checkpoint.destination = {headers.flow.destination, headers.flow.destination_port};
+  bpf::discard_loaded_values();
+  checkpoint.is_reached = true;
+}
+
+SYNTICK_INLINE void record_tracking(const sk_buff* packet, Checkpoint& checkpoint) {
+  const nf_conn* entry = get_conntrack_entry(packet);
+  checkpoint.is_translated = has_status(entry, IPS_DST_NAT);
+  if (__builtin_preserve_field_info(entry->zone, /* BPF_CORE_FIELD_EXISTS */ 2)) {
+    call_helper<BPF_FUNC_probe_read_kernel>(&checkpoint.conntrack_zone, sizeof(uint16_t),
+                                            &SYNTICK_READ_KERNEL(entry->zone.id));
+  }
+}
+
+template <Checkpoint Trace::* kCheckpoint>
+SYNTICK_INLINE int observe_packet(bpf_nf_ctx* context) {
+  TracerState* state = bpf::find_value(tracer_state, 0);
+  sk_buff* packet = SYNTICK_READ_KERNEL(context->skb);
+  Headers headers;
+  if (state == nullptr || (state->sequence == 0 && !state->has_lost_syn) ||
+      !load_netfilter_headers(packet, headers))
+    return kNetfilterAccept;
+  if (!is_traced_segment(*state, headers))
+    return is_late_syn(*state, headers.flow) ? kNetfilterDrop : kNetfilterAccept;
+  Checkpoint& checkpoint = state->trace.*kCheckpoint;
+  const sock* socket = SYNTICK_READ_KERNEL(packet->sk);
+  checkpoint.socket_state = socket == nullptr ? 0 : SYNTICK_READ_KERNEL(socket->__sk_common.skc_state);
+  checkpoint.mark = SYNTICK_READ_KERNEL(packet->mark);
+  record_tracking(packet, checkpoint);
+  const int verdict = bpf::make_opaque<uint32_t>(checkpoint.is_last) != 0 ? kNetfilterDrop : kNetfilterAccept;
+  record_arrival(headers, checkpoint);
+  return verdict;
+}
+
+}  // namespace
+
+SYNTICK_BPF_SECTION("netfilter") int syntick_first(bpf_nf_ctx* context) {
+  return observe_packet<&Trace::before_prerouting>(context);
+}
+
+SYNTICK_BPF_SECTION("netfilter") int syntick_last(bpf_nf_ctx* context) {
+  return observe_packet<&Trace::after_prerouting>(context);
+}
+
+SYNTICK_BPF_SECTION("netfilter") int syntick_output(bpf_nf_ctx* context) {
+  Headers headers;
+  TracerState* state = bpf::find_value(tracer_state, 0);
+  sk_buff* packet = SYNTICK_READ_KERNEL(context->skb);
+  record_abort(packet);
+  if (state == nullptr || has_other_peer(*state, packet) || !load_netfilter_headers(packet, headers))
+    return kNetfilterAccept;
+  const Flow flow = headers.flow.get_reverse();
+  if (!headers.is_tcp)
+    return flow.source == get_self_test_address(flow.is_ipv4()) ? kNetfilterDrop : kNetfilterAccept;
+  if (!is_own_flow(*state, flow) &&
+      (flow.source_port != state->source.port || flow.source != state->source.address))
+    return kNetfilterAccept;
+  if (headers.sequence == state->acknowledgement) state->trace.is_reset = true;
+  return kNetfilterDrop;
+}
+
+// Whatever the destination, so that no rule can lead the flow to an application.
+SYNTICK_BPF_SECTION("sk_lookup") int syntick_lookup(bpf_sk_lookup* lookup) {
+  const TracerState* state = bpf::find_value(tracer_state, 0);
+  const uint16_t source_port = __builtin_bswap16(lookup->remote_port);
+  if (state == nullptr || lookup->protocol != kProtocolTcp) return SK_PASS;
+  const bool is_accepted_syn = take_accepted_syn(source_port);
+  if (!is_accepted_syn && source_port != state->source_port) [[likely]]
+    return SK_PASS;
+  const Flow flow = get_lookup_flow(lookup);
+  if (!is_accepted_syn && !is_own_flow(*state, flow)) return SK_PASS;
+  void* listener = bpf::find_value(listeners, flow.is_ipv4());
+  if (listener == nullptr) return SK_DROP;
+  const long error = call_helper<BPF_FUNC_sk_assign>(lookup, listener, uint64_t{BPF_SK_LOOKUP_F_REPLACE});
+  call_helper<BPF_FUNC_sk_release>(listener);
+  return error == 0 ? SK_PASS : SK_DROP;
+}
+
+// The private listeners' filter.
+SYNTICK_BPF_SECTION("socket") int syntick_listen(__sk_buff* packet) {
+  TracerState* state = bpf::find_value(tracer_state, 0);
+  Headers headers;
+  const auto load_bytes = [&](uint8_t* output, uint32_t size) __attribute__((always_inline)) {
+    return call_helper<BPF_FUNC_skb_load_bytes_relative>(packet, 0, output, size, BPF_HDR_START_NET);
+  };
+  if (state == nullptr || !load_headers(load_bytes, headers) || !is_traced_segment(*state, headers) ||
+      is_in_other_namespace(packet))
+    return 0;
+  const uint32_t size = bpf::make_opaque<uint32_t>(state->trace.listener.is_last) != 0 ? 0 : packet->len;
+  record_arrival(headers, state->trace.listener);
+  return static_cast<int>(size);
+}
+
+}  // namespace syntick::server

@@ -1,0 +1,31 @@
+// What the parts of the server's XDP program share.
+#pragma once
+
+#include "server/bpf/packet/floods.hpp"
+#include "server/bpf/packet/leased_keys.hpp"
+#include "server/bpf/syn/probes.hpp"
+#include "xdp/bpf/frame.hpp"
+
+namespace syntick::server {
+
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, uint64_t, kXdpResultCount> xdp_counts{};
+
+struct XdpContext : Context {
+  FloodState* floods = find_value(flood_state, 0);
+  CpuSynState* cpu_state = find_value(cpu_syn_state, 0);
+
+  SYNTICK_INLINE XdpContext() = default;
+  SYNTICK_INLINE explicit operator bool() const { return Context::operator bool() && floods && cpu_state; }
+};
+
+SYNTICK_INLINE void count_frame(XdpResult result) {
+  if (uint64_t* count = find_value(xdp_counts, static_cast<uint32_t>(result))) ++*count;
+}
+
+// For a frame that the tc program will not see.
+SYNTICK_INLINE void record_if_probe(xdp_md* frame, const Scratch& scratch) {
+  if (has_probe_window(scratch.segment.window)) [[unlikely]]
+    record_server_probe(frame, scratch, kEthernetHeaderSize);
+}
+
+}  // namespace syntick::server

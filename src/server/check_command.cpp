@@ -1,0 +1,98 @@
+// `syntick check --host` for a server's configuration.
+#include <fmt/core.h>
+
+#include "base/clock.hpp"
+#include "base/endpoint.hpp"
+#include "base/services.hpp"
+#include "bpf/inspection.hpp"
+#include "bpf/links.hpp"
+#include "lease/lease_access.hpp"
+#include "server/self_test/self_test.hpp"
+#include "server/server.hpp"
+#include "server/syn/syn_path.hpp"
+
+namespace syntick::server {
+namespace {
+
+// Such a program would take the self-test's segments for a client's, and might answer them.
+bool has_program_without_self_test(const Interface& interface) {
+  return std::ranges::any_of(open_steering_programs(interface.index), [](const FileDescriptor& program) {
+    return open_program_maps(program.get()).contains("state_v4");
+  });
+}
+
+// With programs and a secret of its own, so that it needs no running server, and disturbs none. Returns
+// whether the host has a firewall.
+bool run_self_test(const Interface& interface, const ServiceConfig& config, ServerOptions options,
+                   HostReport& report, HostCheck& check) {
+  constexpr int64_t kLeaseMs = 600'000;
+  const Injector injector;
+  Programs programs(interface, Purpose::kHostCheck);
+  injector.attach_program(programs.get_injection_program());
+  injector.set_device_up();
+
+  FleetParameters parameters;
+  parameters.server = options;
+  const ClockReading now{get_unix_time_ms(), get_boot_time_ms()};
+  KeyringState keyring;
+  keyring.accept_keyring(generate_keyring(parameters), now);
+  write_lease(keyring, now, kLeaseMs, programs.get_state().leases);
+
+  const auto settings = std::make_unique<ServiceSettings>();
+  config.copy_services(*settings);
+  programs.set_services(*settings);
+  SelfTest self_test(interface, programs, injector);
+  const FileDescriptor link = link_to_ingress(programs.get_steering_program(), interface.index);
+  self_test.add_problems(report, select_live_keys(keyring.get_schedule(), now.unix_time_ms).keys);
+  for (size_t position = 0; position < report.services.size(); ++position) {
+    const ServiceReport& service = report.services[position];
+    if (!self_test.is_refused(service.index)) continue;
+    check.services[position].is_verified = false;
+    check.omissions.push_back(fmt::format(
+        "whether a cookie opens a connection to {}: the firewall or the routes refuse the test's client {}; "
+        "open the port, and accept that address",
+        format_service(service.service),
+        format_address(get_self_test_address(service.service.address.is_ipv4()))));
+  }
+  return programs.get_self_test_counts().steering[static_cast<size_t>(Steering::kSynSubmitted)] != 0;
+}
+
+}  // namespace
+
+HostCheck check_server_host(const ServerConfig& config) {
+  HostCheck check(config.node.services);
+  check.add_problems(check_loading_requirements());
+  const bool can_load = check.problems.empty();
+  Interface interface;
+  if (!check.run_step([&] { interface = find_server_interface(config.interface_name); })) return check;
+  check_xdp(interface, config.uses_xdp, check);
+
+  const std::optional<ServerOptions> options = check.read_keyring_options(config.node.keyring);
+  LiveKeys keys{};
+  if (options) keys.keys[keys.count++].server = *options;
+  const std::shared_ptr<const ServiceConfig> services = make_service_config(config);
+  HostReport report;
+  check.run_step([&] {
+    report = inspect_host(interface, *services,
+                          DeviceInspector(interface).inspect_devices(services->services, true), keys);
+    if (!can_load) return;
+    if (has_program_without_self_test(interface)) {
+      check.omissions.emplace_back(
+          "whether a cookie opens a connection: an earlier release's program is attached; restart the server "
+          "first");
+      return;
+    }
+    constexpr ServerOptions kFewestOptions{kMinFleetMss, UINT16_MAX, 0,
+                                           kTimestampsOption | kEcnOption | kWindowScalingOption};
+    if (run_self_test(interface, *services, options.value_or(kFewestOptions), report, check)) {
+      check.omissions.emplace_back(
+          "which clients the firewall admits: its rules will decide that, as they do now");
+    }
+  });
+  check.add_problems(report.problems);
+  for (size_t position = 0; position < report.services.size(); ++position)
+    check.services[position].problems = report.services[position].problems;
+  return check;
+}
+
+}  // namespace syntick::server

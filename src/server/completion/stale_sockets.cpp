@@ -1,0 +1,28 @@
+#include "server/completion/stale_sockets.hpp"
+
+#include "base/clock.hpp"
+#include "bpf/ring_reader.hpp"
+#include "server/abi/firewall.hpp"
+#include "server/host/socket_removal.hpp"
+
+namespace syntick::server {
+
+void destroy_stale_sockets(const Programs& programs, const Interface& interface, WorkerContext& context) {
+  constexpr int64_t kMaxReportAgeMs = 1000;
+  RingReader queue(
+      programs.get_object().get_map_descriptor("stale_sockets"), [&](std::span<const uint8_t> record) {
+        const auto& report = *reinterpret_cast<const StaleSocket*>(record.data());
+        destroy_socket_if(report.flow, interface.index, [&](const SocketState& socket) {
+          // A connection that has replaced the reported one, or that has answered since, is less idle.
+          const int64_t age_ms = get_boot_time_ms() - report.time_ms;
+          return age_ms < kMaxReportAgeMs && (!socket.idle_ms || *socket.idle_ms >= age_ms + kMinSilenceMs);
+        });
+        return context.continue_running();
+      });
+  while (context.continue_running()) {
+    queue.read_records();
+    context.wait_for_input(queue.get_descriptor(), kMaxReportAgeMs * kNanosecondsPerMillisecond / 4);
+  }
+}
+
+}  // namespace syntick::server

@@ -1,0 +1,90 @@
+// What `syntick server` requires of its host and the self-test cannot show. Each problem is one sentence that
+// names the fix.
+#pragma once
+
+#include <array>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "server/abi/settings.hpp"
+#include "server/host/devices.hpp"
+
+namespace syntick::server {
+
+using Problems = std::vector<std::string>;
+
+struct ServiceConfig {
+  ServiceSet services;
+  std::array<Endpoint, kMaxServices> public_endpoints;  // as in ServiceSettings
+  bool is_always_issuing;
+
+  void copy_services(ServiceSettings& settings) const;
+};
+
+struct ServiceReport {
+  uint32_t index;
+  Service service;
+  Endpoint public_endpoint;
+  uint16_t listening_port;                   // a port that has a listener, or else the first
+  std::optional<MacAddress> mac_address;     // of the macvlan that has the address
+  Policy policy = Policy::kIssueUnderFlood;  // the most that is safe, unless the operator asks for more
+  Problems problems{};
+  std::set<uint16_t> listening_ports{};
+
+  void add_problem(Policy max_policy, std::string problem);
+};
+
+// What can be read only under the kernel's RTNL lock, which other processes may hold for seconds.
+struct DeviceReport {
+  MacAddress mac_address{};                                                 // the interface's
+  std::array<std::optional<MacAddress>, kMaxServices> macvlan_addresses{};  // by service index
+  Problems obstacles{};  // the devices that would explain a failed self-test
+  Problems ipsec_problems{};
+
+  bool operator==(const DeviceReport&) const = default;
+};
+
+struct HostReport {
+  DeviceReport devices;
+  Problems problems;  // of every service; the policies already reflect them
+  std::vector<ServiceReport> services;
+  std::set<uint32_t> virtual_service_marks;  // the firewall marks that select an IPVS service
+
+  Problems list_all_problems() const;
+};
+
+class DeviceInspector {
+ public:
+  explicit DeviceInspector(Interface interface);
+
+  // Throws std::system_error. The search for obstacles lists every tc filter, so it runs only on request.
+  DeviceReport inspect_devices(const ServiceSet& services, bool needs_obstacles);
+
+ private:
+  Interface interface_;
+  MacvlanMonitor macvlans_;
+  std::optional<NetlinkSocket> ipsec_notifications_;
+  std::vector<Service> ipsec_services_;  // for which ipsec_problems_ is current
+  Problems ipsec_problems_;
+};
+
+// Checks the sysctls, the MTU, the listeners and IPVS, all of which can change while the server runs. Throws
+// std::system_error if it cannot.
+HostReport inspect_host(const Interface& interface, const ServiceConfig& config, const DeviceReport& devices,
+                        const LiveKeys& keys);
+
+// The kernel and the capabilities, without which the server cannot start.
+Problems check_loading_requirements();
+Problems check_capabilities();
+// The bits of ServerOptions::disabled_options whose sysctls are 0.
+uint8_t get_disabled_tcp_options();
+bool is_conntrack_table_full();
+uint32_t get_max_mss(const Interface& interface);
+std::string describe_virtual_service(const Service& service);
+
+void append_problems(Problems& problems, const Problems& more);
+// Throws std::runtime_error with all of `problems`, if there are any.
+void require_no_problems(const Problems& problems);
+
+}  // namespace syntick::server

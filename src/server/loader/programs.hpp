@@ -1,0 +1,94 @@
+// Loads the server's BPF programs for one interface, and shares memory with them.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <span>
+
+#include "base/interface.hpp"
+#include "bpf/object.hpp"
+#include "server/abi/settings.hpp"
+#include "server/loader/attachment.hpp"
+#include "server/loader/replay_memory.hpp"
+#include "server/loader/syn_observers.hpp"
+
+namespace syntick::server {
+
+enum class Purpose : uint8_t {
+  kServing,
+  kHostCheck,  // the programs share no state with attached ones, and handle only the self-test's packets
+};
+
+class Programs {
+ public:
+  // Takes over the lease, the replay memory and the queue of the attached program, which runs on until
+  // attach_steering(). Nothing after the constructor needs more than CAP_NET_ADMIN.
+  explicit Programs(const Interface& interface, Purpose purpose = Purpose::kServing);
+
+  // Takes effect atomically. One thread at a time may call it.
+  void set_services(const ServiceSettings& services);
+  // Before attach_steering(): for how long the programs must work without this process.
+  void set_key_lease(uint32_t key_lease_s) { observers_.set_key_lease(key_lease_s); }
+  // Before attach_steering(), and after a change of the routes.
+  void observe_replies(const std::set<uint32_t>& interface_indexes) {
+    observers_.observe_replies(interface_indexes);
+  }
+  void attach_steering();
+  // Another program that runs first could hide packets. Returns false if the steering program was removed.
+  bool keep_steering_first();
+
+  SharedState& get_state() const { return *state_; }
+  ReplaySet get_replay_set() const {
+    return {tables_[0].replay_buckets, kReplayBucketCount, state_->hash_key};
+  }
+  // Keeps a copy of `segment` from opening a connection if its key arrives later.
+  void record_reset(const Segment& segment) const;
+  HeldSegments& get_held_segments() const { return tables_[0].held_segments; }
+  HeldSegments& get_overflow_segments() const { return overflow_segments_[0]; }
+  KeyHistories& get_key_histories() const { return *key_histories_; }
+  // Gives any map or program by its name: get_map_descriptor(), map_value() and get_program_descriptor().
+  const BpfObject& get_object() const { return object_; }
+  SelfTestSettings& get_self_test_settings() const { return settings_->self_test; }
+  CpuCounts& get_self_test_counts() const { return counts_.get()[cpu_count_]; }
+  int get_steering_program() const { return object_.get_program_descriptor("syntick_steer"); }
+  int get_injection_program() const { return object_.get_program_descriptor("syntick_inject"); }
+  int get_upcall_queue() const { return object_.get_map_descriptor("upcalls"); }
+
+  std::span<CpuCounts> get_cpu_counts() const { return {counts_.get(), cpu_count_}; }
+  // The sum over all CPUs of the counter that `select_count(CpuCounts&)` returns.
+  uint64_t sum_counts(const auto& select_count) const {
+    uint64_t sum = 0;
+    for (CpuCounts& counts : get_cpu_counts()) {
+      sum += std::atomic_ref(std::invoke(select_count, counts)).load(std::memory_order_relaxed);
+    }
+    return sum;
+  }
+
+ private:
+  void map_tables(const std::set<std::string>& reused_maps, Purpose purpose);
+  void move_steering_first() const;
+
+  Interface interface_;
+  uint32_t cpu_count_;
+  BpfObject object_;
+  std::vector<FileDescriptor> old_programs_;
+  SynObservers observers_{object_};
+  AttachedSynObservers old_observers_{interface_.index, old_programs_};
+  std::shared_ptr<SharedState> state_;
+  std::shared_ptr<AdmissionTables[]> tables_;
+  std::shared_ptr<HeldSegments[]> overflow_segments_;
+  std::shared_ptr<KeyHistories> key_histories_;
+  std::shared_ptr<ReplayBucket> reset_buckets_;
+  std::shared_ptr<Settings> settings_;
+  std::shared_ptr<CpuCounts> counts_;
+};
+
+// Throws InputError unless the interface exists, and is of a kind whose packets the programs can read.
+Interface find_server_interface(const std::string& name);
+
+// Null if `program` is of a version with another layout.
+std::shared_ptr<SharedState> map_program_state(int program);
+// Likewise.
+std::optional<ReplayMemory> open_program_replay_memory(int program);
+
+}  // namespace syntick::server
