@@ -9,7 +9,6 @@
 #include "base/log.hpp"
 #include "cli/commands.hpp"
 #include "cli/route_flags.hpp"
-#include "fleet/probes/cookie_request.hpp"
 #include "fleet/probes/insertion.hpp"
 #include "fleet/probes/prober.hpp"
 #include "fleet/routes/routes.hpp"
@@ -72,8 +71,6 @@ class Insertion {
     prober.update(first_view, {});
     auto earlier_routes =
         std::async(std::launch::async, [this] { return try_read_routes(Routes(inventory_, true)); });
-    if (has_answering_filter(first_view))
-      request_cookies(prober, poller_, master_, kLinuxHandshakeWaitMs, true);
     const FleetView& baseline = poller_.poll_nodes(master_, kBaselineIntervalMs);
     prober.update(baseline, {});
     // A slow router must not delay the protection.
@@ -89,7 +86,6 @@ class Insertion {
     try {
       const TrafficSample traffic = baseline.traffic;
       routes_.insert_filters(filters_);
-      prober.stop_cookie_requests();
       return verify_insertion(prober, traffic);
     } catch (const std::runtime_error& error) {
       log_warning("{}", error.what());

@@ -1,5 +1,4 @@
 // `syntick remove`: withdraws the route, then reports only what the router or a filter confirms.
-#include <future>
 
 #include <fmt/format.h>
 
@@ -9,14 +8,12 @@
 #include "base/log.hpp"
 #include "cli/commands.hpp"
 #include "cli/route_flags.hpp"
-#include "fleet/probes/cookie_request.hpp"
 #include "fleet/routes/routes.hpp"
 #include "fleet/status/poller.hpp"
 
 namespace syntick {
 namespace {
 
-constexpr std::chrono::milliseconds kMasterCopyTimeout{500};
 constexpr int64_t kDrainIntervalMs = 500;
 constexpr int64_t kDefaultDrainTimeoutSeconds = 30;
 
@@ -33,11 +30,8 @@ class Removal {
 
   // Returns false if a filter is still in use at the timeout.
   bool run(int64_t timeout_s) {
-    // The master copy's file system may have stalled.
-    auto reading = std::async(std::launch::async, [this] { read_master_copy(); });
-    const bool is_recorded =
-        withdraw_routes(reading.wait_for(kMasterCopyTimeout) == std::future_status::ready);
-    reading.get();
+    const bool is_recorded = routes_.remove_filters(filters_);
+    read_master_copy();  // second, because its file system may have stalled
     const int64_t deadline_ms = get_monotonic_ms() + timeout_s * 1000;
     poller_.poll_nodes(master_);
     DrainState state;
@@ -62,20 +56,6 @@ class Removal {
     } catch (const InputError& error) {
       keyring_error_ = error.what();
     }
-  }
-
-  // The servers of a quiet service may not have noticed the filters. A dead filter causes no wait for them.
-  bool withdraw_routes(bool has_master_copy) const {
-    Prober prober(inventory_, ProbeRate::kContinuous);
-    try {
-      FleetPoller filter_poller(filters_);
-      FleetPoller poller(inventory_.nodes);
-      if (has_master_copy && has_answering_filter(filter_poller.poll_nodes(master_, 0, kProbePollTimeoutMs)))
-        request_cookies(prober, poller, master_, 0, false);
-    } catch (const std::runtime_error& error) {
-      log_warning("cannot announce the removal to the servers: {}", error.what());
-    }
-    return routes_.remove_filters(filters_);
   }
 
   DrainState check_filters(const FleetView& view) const {

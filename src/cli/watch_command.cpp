@@ -13,11 +13,9 @@
 #include "base/log.hpp"
 #include "cli/commands.hpp"
 #include "cli/fleet_flags.hpp"
-#include "fleet/probes/cookie_request.hpp"
 #include "fleet/probes/prober.hpp"
 #include "fleet/rotation/republisher.hpp"
 #include "fleet/status/poller.hpp"
-#include "fleet/status/slot_wait.hpp"
 #include "fleet/watch/watch_metrics.hpp"
 #include "keyring/file.hpp"
 #include "node/http_server.hpp"
@@ -142,19 +140,6 @@ class WatchService {
     }
   }
 
-  // As `insert` does, has the servers issue cookies first, and waits until all nodes are in one slot.
-  void prepare_restorations(const FleetView& view, WatchDecisions& decisions) {
-    if (get_slot_wait_ms(view) > 0 && !has_syn_flood(view)) decisions.restorations.clear();
-    if (!decisions.is_restoration_near || !prober_->start_cookie_requests()) {
-      prober_->stop_cookie_requests();
-      cookie_wait_end_ms_.reset();
-      return;
-    }
-    constexpr int64_t kDeliveryMs = 750;
-    if (!cookie_wait_end_ms_) cookie_wait_end_ms_ = view.monotonic_ms + kDeliveryMs + kLinuxHandshakeWaitMs;
-    if (view.monotonic_ms < *cookie_wait_end_ms_ && !has_syn_flood(view)) decisions.restorations.clear();
-  }
-
   void poll_fleet() {
     reload_master_copy();
     const FleetView& view = poller_->poll_nodes(master_, 0, kProbePollTimeoutMs);
@@ -166,7 +151,6 @@ class WatchService {
     const std::vector<RouteEvent> events = worker_->exchange_decisions([&](const RouteStates& states) {
       routes = states;
       decisions = watch_.update(view, routes, prober_->update(view, routes));
-      prepare_restorations(view, decisions);
       return decisions;
     });
     // Unready servers delay a restoration, unless they get no traffic.
@@ -246,7 +230,6 @@ class WatchService {
   WatchMetrics metrics_;
   std::optional<HttpServer> http_server_;
   Watch watch_;
-  std::optional<int64_t> cookie_wait_end_ms_;
   bool is_cut_off_ = false;
   std::optional<RouteWorker> worker_;
 };

@@ -5,7 +5,6 @@
 //   TSval            the stamp: Unix time in units of 2^-20 s, plus a small nonce; after the SYN, plus a
 //                    keyed offset
 //   sequence number  a constant of the key (8 bits), a MAC (21 bits), the kind (2 bits), the offset (1 bit)
-//   window scale     kCookieRequestScale in a SYN that has the server issue cookies, as a flood would
 //
 // The MAC covers no address or port, so a probe may cross a NAT.
 #pragma once
@@ -25,9 +24,7 @@ enum class ProbeKind : uint8_t {
 inline constexpr uint16_t kProbeWindow = 0xfa4d;
 // Of TSval in the TCP header. It is where Linux has it in a SYN, and where no stack has it in an ACK.
 inline constexpr uint32_t kProbeStampOffset = 28;
-inline constexpr uint32_t kProbeScaleOffset = kProbeStampOffset + 11;
 inline constexpr uint8_t kProbeScale = 7;
-inline constexpr uint8_t kCookieRequestScale = 8;
 inline constexpr uint32_t kProbeMarkerMask = 0xff000000;
 
 // The only test that other packets pay for. `window` is in host order.

@@ -84,7 +84,6 @@ void parse_status_body(std::string_view body, NodeStatus& status) try {
   status.is_filter = json.at("role") == "filter";
   status.is_ready = json.at("ready");
   status.is_draining = json.value("draining", false);
-  status.is_on_standby = json.value("on_standby", false);
   status.readiness_problems = json.value("problems", std::vector<std::string>{});
   json.at("services").get_to(status.services);
   std::ranges::sort(status.services);

@@ -39,8 +39,7 @@ struct NodeStatus {
   bool is_connection_refused = false;  // the host is up and the daemon is not, so overload is not the cause
   bool is_filter = false;
   bool is_ready = false;
-  bool is_draining = false;    // a server that refuses new connections on purpose
-  bool is_on_standby = false;  // a filter that passes SYNs at present
+  bool is_draining = false;  // a server that refuses new connections on purpose
   std::vector<std::string> readiness_problems{};
   std::vector<std::string> services{};  // sorted
   int64_t uptime_ms = 0;

@@ -118,11 +118,6 @@ void ProbeClient::start_samples(int64_t now_ms) {
     start_handshake({.kind = is_server_path ? ProbeKind::kServerPath : ProbeKind::kPath, .flow = flow},
                     now_ms);
   }
-  due_cookie_request_count_ += plan_.cookie_request_rate * static_cast<double>(elapsed_ms) / 1000;
-  while (due_cookie_request_count_ >= 1) {
-    --due_cookie_request_count_;
-    send_cookie_request(now_ms);
-  }
 }
 
 Flow ProbeClient::draw_flow(uint64_t index) {
@@ -131,17 +126,6 @@ Flow ProbeClient::draw_flow(uint64_t index) {
           service.address,
           static_cast<uint16_t>(kFirstProbePort + random_() % kProbePortCount),
           service.port};
-}
-
-// It measures nothing, so it awaits no reply.
-void ProbeClient::send_cookie_request(int64_t now_ms) {
-  ProbeRequest request{.kind = ProbeKind::kServerPath, .flow = draw_flow(random_())};
-  if (handshakes_.contains(request.flow.source_port) || !network_.open_flow(request.flow)) return;
-  Handshake handshake = make_handshake(request, now_ms);
-  handshake.segment.options.window_scale = kCookieRequestScale;
-  send_segment(handshake, kSyn, 0);
-  send_segment(handshake, kRst, 1);
-  network_.close_flow(request.flow);
 }
 
 void ProbeClient::start_handshake(ProbeRequest request, int64_t now_ms) {

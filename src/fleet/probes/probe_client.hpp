@@ -33,7 +33,6 @@ struct ProbePlan {
   int64_t clock_offset_ms = 0;  // the fleet's Unix time minus the client's monotonic time
   std::vector<Endpoint> services{};
   double sample_rate = 0;  // per second
-  double cookie_request_rate = 0;
   std::vector<ProbeRequest> requests{};
   // The filters, if the router diverts players to them but not probes. Only the router itself can use these.
   std::vector<Address> next_hops{};
@@ -97,7 +96,6 @@ class ProbeClient {
 
   void start_samples(int64_t now_ms);
   Flow draw_flow(uint64_t index);
-  void send_cookie_request(int64_t now_ms);
   Handshake make_handshake(const ProbeRequest& request, int64_t now_ms);
   void start_handshake(ProbeRequest request, int64_t now_ms);
   void advance_handshake(Handshake& handshake, int64_t now_ms);
@@ -113,7 +111,6 @@ class ProbeClient {
   int64_t sampled_until_ms_ = 0;
   double due_sample_count_ = 0;
   uint64_t sample_count_ = 0;
-  double due_cookie_request_count_ = 0;
   uint32_t last_stamp_ = 0;
   double peak_rtt_ms_ = 0;
   std::multimap<int64_t, ProbeRequest> queued_requests_;  // by start time

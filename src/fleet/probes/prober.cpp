@@ -14,10 +14,6 @@ namespace {
 constexpr int kClientTickMs = 5;
 constexpr int64_t kRouteCheckIntervalMs = 1000;
 constexpr int64_t kClientRetryIntervalMs = 100;
-// Per second. Random flows at this rate miss a server for half a second once in 20,000 times.
-constexpr double kCookieRequestsPerNode = 20;
-constexpr double kMinCookieRequestRate = 200;
-constexpr double kMaxCookieRequestRate = 6000;
 
 std::string find_reason_not_to_probe(const Inventory& inventory) {
   if (!inventory.allows_probes) return "the inventory sets probes = false";
@@ -52,10 +48,6 @@ const ProbeDiagnosis& Prober::update(const FleetView& view, const RouteStates& r
   const ProbeProgress progress{std::exchange(progress_.exchanges, {}), progress_.error};
   lock.unlock();
   ProbePlan plan = monitor_.update(view, routes, progress, get_monotonic_ms());
-  if (is_requesting_cookies_) {
-    plan.cookie_request_rate = std::clamp(kCookieRequestsPerNode * static_cast<double>(view.statuses.size()),
-                                          kMinCookieRequestRate, kMaxCookieRequestRate);
-  }
   lock.lock();
   if (thread_.joinable()) plans_.push_back(std::move(plan));
   return monitor_.get_diagnosis();

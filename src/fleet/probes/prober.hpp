@@ -16,17 +16,12 @@ class Prober {
   const ProbeDiagnosis& update(const FleetView& view, const RouteStates& routes);
   ProbeMonitor& get_monitor() { return monitor_; }
 
-  // Both take effect with the next update(). False if the inventory allows no probes.
-  bool start_cookie_requests() { return is_requesting_cookies_ = thread_.joinable(); }
-  void stop_cookie_requests() { is_requesting_cookies_ = false; }
-
  private:
   void run_thread(const std::stop_token& stop_token);
   void run_client(const std::stop_token& stop_token);
 
   const Inventory inventory_;
   ProbeMonitor monitor_;
-  bool is_requesting_cookies_ = false;
   std::mutex mutex_;
   std::vector<ProbePlan> plans_;
   ProbeProgress progress_;

@@ -10,8 +10,6 @@ constexpr int64_t kRestorationDelayMs = 2000;
 constexpr int64_t kMinBackoffMs = 10'000;
 constexpr int64_t kMaxBackoffMs = 320'000;
 constexpr int64_t kBackoffResetMs = 60'000;
-// By then, the probes of a new `watch` have shown whether the servers open cookies.
-constexpr int64_t kCookieVerdictMs = 6500;
 
 bool do_most_servers_refuse_cookies(const FleetView& view, const ProbeDiagnosis& probes) {
   int64_t balance = 0;
@@ -33,7 +31,6 @@ WatchDecisions Watch::update(const FleetView& view, const RouteStates& routes, c
                            .flood_events = flood_tracker_.update(view),
                            .is_cut_off = is_cut_off(view.statuses)};
   const bool are_cookies_refused = do_most_servers_refuse_cookies(view, probes);
-  if (are_cookies_refused) cookie_refusal_ms_ = view.monotonic_ms;
   for (size_t index = 0; index < records_.size(); ++index) {
     if (!view.statuses[index].node.is_filter) continue;
     update_record(view, index, routes);
@@ -59,15 +56,6 @@ WatchDecisions Watch::update(const FleetView& view, const RouteStates& routes, c
                (!record.is_backing_off || view.monotonic_ms - record.route_change_ms >= record.backoff_ms)) {
       decisions.restorations.push_back(name);
     }
-    // Cookies last for a slot, so not if they may have caused the ejection.
-    const bool is_on_trial =
-        record.is_backing_off &&
-        (record.was_in_path || view.monotonic_ms - record.route_change_ms < kCookieVerdictMs ||
-         !probes.has_opened_connection);
-    decisions.is_restoration_near |= record.state == RouteState::kEjected &&
-                                     record.compatibility == Compatibility::kCompatible &&
-                                     !view.statuses[index].is_on_standby && !is_on_trial &&
-                                     view.monotonic_ms - cookie_refusal_ms_ >= kBackoffResetMs;
   }
   return decisions;
 }
@@ -88,7 +76,6 @@ void Watch::update_record(const FleetView& view, size_t index, const RouteStates
         rates->service_packets > 0 ? 0 : record.bypass_flow_count + view.traffic.count_flows();
   }
   const bool has_state_changed = std::exchange(record.state, state) != state;
-  record.was_in_path |= state == RouteState::kInPath;
   if (has_state_changed) record.bypass_flow_count = 0;
   const bool is_in_path = may_be_in_path && !view.is_enough_for_each_filter(record.bypass_flow_count);
   if (!std::exchange(record.is_in_path, is_in_path) && is_in_path) record.route_change_ms = view.monotonic_ms;

@@ -15,7 +15,6 @@ struct WatchDecisions {
   std::vector<std::string> restorations;
   std::vector<Flood> flood_events;
   bool is_cut_off = false;
-  bool is_restoration_near = false;  // of a filter that answers SYNs, so the servers should issue cookies too
 };
 
 class Watch {
@@ -33,7 +32,6 @@ class Watch {
     int64_t compatibility_start_ms = 0;
     int64_t incompatible_ms = kNeverMs;  // the last poll at which it was
     bool is_in_path = false;
-    bool was_in_path = false;  // otherwise its ejection predates this record
     RouteState state = RouteState::kUnknown;
     uint64_t bypass_flow_count = 0;  // of the other nodes, since the filter's last packet
     int64_t route_change_ms = 0;
@@ -47,7 +45,6 @@ class Watch {
 
   std::vector<FilterRecord> records_;  // indexed like the statuses
   FloodTracker flood_tracker_;
-  int64_t cookie_refusal_ms_ = kNeverMs;  // the last poll at which most servers refused cookies
   bool has_router_state_ = true;
 };
 

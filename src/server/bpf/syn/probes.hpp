@@ -10,13 +10,7 @@ namespace syntick::server {
 template <class Packet>
 SYNTICK_INLINE ProbeAction record_server_probe(Packet* packet, const Scratch& scratch, uint32_t ip_offset) {
   const ProbeAction action = bpf::record_probe(ProbeRole::kServer, packet, ip_offset);
-  if (action != ProbeAction::kAnswer) return action;
-  count_probe_syn(scratch.service_index);
-  const uint32_t tcp_offset =
-      ip_offset + (scratch.segment.flow.is_ipv4() ? kIpv4HeaderSize : kIpv6HeaderSize);
-  uint8_t scale = 0;
-  bpf::load_bytes(packet, tcp_offset + kProbeScaleOffset, &scale, sizeof(scale));
-  if (scale == kCookieRequestScale) hold_all_services();
+  if (action == ProbeAction::kAnswer) count_probe_syn(scratch.service_index);
   return action;
 }
 
