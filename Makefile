@@ -64,10 +64,10 @@ build-tests:
 	@$(CONFIGURE) -DBUILD_TESTING=ON
 	$(COMPILE) --target $(TEST_BUILD_TARGET)
 
-# The upgrade tests would otherwise compile them beside tests that run in real time.
+# The upgrade tests would otherwise compile it beside tests that run in real time.
 build-previous:
 	@$(INSTALL_PACKAGES) build test
-	PYTHONPATH=lab:tests $(PYTHON) -c 'from support import release; release.build_releases()'
+	PYTHONPATH=lab:tests $(PYTHON) -c 'from support import release; release.get_released_syntick()'
 
 test: TEST_BUILD_TARGET := test-programs
 test: test-unit test-processes

@@ -21,7 +21,6 @@ from support.fleet import STEPS
 from support.kernel_host import DROP_REPLAY_MEMORY
 
 DETACH_TIME_S = 3
-TAKEOVER_TIME_S = 5
 # Longer than `watch` needs to eject a faulty filter, and shorter than the filter's key lease.
 FILTER_OUTAGE_S = VALIDITY_S / 4
 
@@ -56,7 +55,7 @@ class Procedures(Operator):
                 self._apply_operation(self.upgrade_node, server)
             self._apply_operation(self.upgrade_operator)
             self._apply_operation(time.sleep, FILTER_OUTAGE_S)
-            self._apply_operation(self.upgrade_filter, fleet.filter)
+            self._apply_operation(self.upgrade_node, fleet.filter)
             self._apply_operation(self.read_status)
 
             self._apply_operation(self.remove_filter)
@@ -149,15 +148,6 @@ class Procedures(Operator):
     def upgrade_node(self, node):
         self._fleet.install_package(node.name, CURRENT_VERSION)
         self.restart_daemon(node)
-
-    def upgrade_filter(self, node):
-        fleet = self._fleet
-        fleet.launcher.stop_process(self._watch)
-        fleet.install_package(node.name, CURRENT_VERSION)
-        fleet.run_on_node(node, "timeout", "--preserve-status", TAKEOVER_TIME_S, "syntick", "filter",
-                          "--config", node.directory / "filter.toml", "--admin-listen", "127.0.0.1:0")
-        self.restart_daemon(node)
-        self.start_watch()
 
     def upgrade_operator(self):
         self._fleet.install_operator_files(CURRENT_VERSION)

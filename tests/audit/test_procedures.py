@@ -71,8 +71,8 @@ def check_emergency_rotations(record):
 
 
 def check_filter_upgrade(record):
-    """The new program replaces the release's before the release's process stops."""
-    [upgrade] = select_operations(record, "upgrade_filter")
+    """The release's program answers until the new one replaces it."""
+    [upgrade] = [entry for entry in select_operations(record, "upgrade_node") if entry.node == FILTER]
     assert upgrade.unfiltered_syn_count == 0
     return "no forged SYN reached a server"
 

@@ -270,8 +270,7 @@ def test_paused_and_released_nodes_are_not_ejected(tier):
         node.wait_until_ready()
 
     start_release(tier.fleet.filters[0])
-    assert "Not verified: filter1 does not report probes" in tier.run_text("status")
-    # Paused first, because its cookie revision is too new for a released server.
+    assert "OK: " in tier.run_text("status")
     tier.fleet.filters[1].daemon.send_signal(signal.SIGSTOP)
     start_release(tier.fleet.servers[0])
     with tier.start_watch() as watch:

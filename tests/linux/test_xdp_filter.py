@@ -321,9 +321,6 @@ def test_a_second_filter_fails_and_leaves_the_first_in_place(link):
 @pytest.mark.slow
 def test_a_running_filter_of_the_previous_release_is_left_in_place(link, nodes):
     nodes.start_command(get_released_syntick(), *link.make_filter_command()[1:])
-    # The lock of the releases between that one and this.
-    lock = link.enter_context(socket.socket(socket.AF_UNIX))
-    lock.bind(f"\0syntick-filter-{socket.if_nametoindex(FILTER_INTERFACE)}")
     assert "another filter is running" in run_command(*link.make_filter_command(), expected_code=1).stderr
     assert "is running" in run_syntick("filter", "detach", "--interface", FILTER_INTERFACE,
                                        expected_code=1).stderr

@@ -13,7 +13,7 @@ from harness.plans import make_flood_plan
 from support.forged_packets import forge_syns
 from support.frames import FilterLink
 from support.processes import SYNTICK, NodeLauncher, run_syntick
-from support.release import LAST_RELEASE_COMMIT, get_released_syntick
+from support.release import get_released_syntick
 from support.tunnel import make_reply, make_syn, parse_packet
 from support.waiting import wait_until
 
@@ -177,22 +177,11 @@ def test_the_release_can_be_upgraded_and_restored(link, nodes):
 
 
 @pytest.mark.slow
-def test_no_syn_passes_during_an_upgrade_from_the_last_release_or_a_rollback(link, nodes, keyring_path):
-    released_syntick = get_released_syntick(LAST_RELEASE_COMMIT)
+def test_no_syn_passes_during_an_upgrade_from_the_release_or_a_rollback(link, nodes, keyring_path):
+    released_syntick = get_released_syntick()
     node = nodes.start_command(released_syntick, *link.make_filter_command()[1:])
     with check_flood_is_answered(link, keyring_path):
         for binary in (SYNTICK, released_syntick):
             node.stop()
             node = nodes.start_command(binary, *link.make_filter_command()[1:])
             wait_until(lambda: node.get_counters()["packets"]["syn_answered"], "the new program to answer")
-
-
-@pytest.mark.slow
-def test_no_syn_passes_during_an_upgrade_from_the_release(link, nodes, keyring_path):
-    """The release's program stops answering with its process, so the new program must replace it first."""
-    released_node = nodes.start_command(get_released_syntick(), *link.make_filter_command()[1:])
-    with check_flood_is_answered(link, keyring_path):
-        link.start_filter().stop()
-        released_node.stop()
-        node = link.start_filter()
-        wait_until(lambda: node.get_counters()["packets"]["syn_answered"], "the new program to answer")

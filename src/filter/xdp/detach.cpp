@@ -55,7 +55,7 @@ bool detach_filter_program(const Interface& interface, bool is_forced) {
   FileDescriptor lock;  // so that no filter starts before the program is detached
   if (!is_forced) {
     lock = try_lock_interface(interface);
-    if (!lock.is_open() || is_older_filter_running(interface, program.get())) {
+    if (!lock.is_open()) {
       throw std::runtime_error(
           fmt::format("a filter is running on {}; stop it first, or pass --force", interface.name));
     }

@@ -4,10 +4,8 @@
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
 #include <sys/socket.h>
-#include <sys/un.h>
 
 #include "base/system_call.hpp"
-#include "bpf/inspection.hpp"
 
 namespace syntick {
 
@@ -26,19 +24,6 @@ FileDescriptor try_lock_interface(const Interface& interface) {
   check_system_call(result, "cannot lock interface {} with the packet fanout group {}", interface.name,
                     group.id);
   return lock;
-}
-
-// Its lock is an abstract socket name. Any user can take that, so it counts only beside such a filter's
-// program.
-bool is_older_filter_running(const Interface& interface, int program) {
-  if (program < 0 || open_program_maps(program).contains("known_syns")) return false;
-  const FileDescriptor probe(
-      check_system_call(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), "cannot create a Unix socket"));
-  sockaddr_un address{.sun_family = AF_UNIX, .sun_path = {}};
-  const char* end = fmt::format_to(address.sun_path + 1, "syntick-filter-{}", interface.index);
-  return bind(probe.get(), reinterpret_cast<sockaddr*>(&address),
-              static_cast<socklen_t>(end - reinterpret_cast<char*>(&address))) < 0 &&
-         errno == EADDRINUSE;
 }
 
 }  // namespace syntick

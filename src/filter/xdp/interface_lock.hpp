@@ -10,8 +10,4 @@ namespace syntick {
 // holds the lock.
 FileDescriptor try_lock_interface(const Interface& interface);
 
-// Whether a filter from before that lock still runs, as after a package upgrade. `program` is the attached
-// one, or -1.
-bool is_older_filter_running(const Interface& interface, int program);
-
 }  // namespace syntick

@@ -47,7 +47,7 @@ class XdpTransport final : public FilterTransport {
     require_no_problems(find_interface_problems(initial_topology_));
     interface_lock_ = try_lock_interface(interface_);
     previous_program_ = open_attached_program(initial_topology_.interface, kFilterProgramName);
-    if (!interface_lock_.is_open() || is_older_filter_running(interface_, previous_program_.get())) {
+    if (!interface_lock_.is_open()) {
       throw std::runtime_error(
           fmt::format("another filter is running on {}; stop the process first", interface_.name));
     }

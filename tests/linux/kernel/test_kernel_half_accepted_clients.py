@@ -18,7 +18,7 @@ from support.kernel_host import (INTERFACE, SERVICE_IPV4, SERVICE_PORT, Applicat
 from support.known_issues import check_promise, parametrize_trigger
 from support.linux_clients import FAST_OPEN_CONNECT, FIRST_CLIENT_PORT, has_cookie
 from support.packet_relay import DROP
-from support.processes import SYNTICK, run_syntick
+from support.processes import run_syntick
 from support.release import get_released_syntick
 from support.routed_host import CLIENT_ADDRESSES, STATEFUL_FIREWALL, load_ruleset
 from support.waiting import TIMEOUT_S, wait_until
@@ -197,10 +197,10 @@ def test_filter_client_is_served_whatever_the_clock(testbed, tmp_path, has_wrong
     testbed.request_echo(SERVICE_IPV4)
 
 
-@parametrize_trigger("has_older_server", ConnectionResetError, "0.2.0 does not know cookie revision 3")
-def test_filter_client_is_served_in_any_order_of_upgrades(testbed, has_older_server):
+@pytest.mark.slow
+def test_filter_client_is_served_in_any_order_of_upgrades(testbed):
     testbed.start_application()
-    testbed.start_syntick(program=get_released_syntick() if has_older_server else SYNTICK)
+    testbed.start_syntick(program=get_released_syntick())
     testbed.request_echo(SERVICE_IPV4)
 
 

@@ -17,7 +17,7 @@ from support.known_issues import BrokenPromiseError, check_promise, parametrize_
 from support.linux_clients import ClientStream, has_cookie
 from support.packet_relay import DROP
 from support.processes import run_syntick
-from support.release import LAST_RELEASE_COMMIT, get_released_syntick
+from support.release import get_released_syntick
 from support.routed_host import (ALWAYS, AUTO, CLIENT_ADDRESSES, CONTAINER_SUBNET,
                                  SERVICE_ADDRESSES, STOCK, also_in_guest, configure_subnet,
                                  get_network_statistics, get_subnet_addresses, load_ruleset, without_cookies)
@@ -343,7 +343,7 @@ def test_server_with_two_interfaces_serves_a_duplicate_once(
     configure_subnet(UPLINK_SUBNET, testbed.server, "eth1", testbed.gateway, "eth1", has_default_route=False)
     application = testbed.start_application()
     for interface in set(upgrade_order):
-        testbed.start_server(interface=interface, program=get_released_syntick(LAST_RELEASE_COMMIT)).stop()
+        testbed.start_server(interface=interface, program=get_released_syntick()).stop()
     for interface in upgrade_order[:-2]:
         testbed.start_server(interface=interface).stop()
     nodes = [testbed.start_server(interface=interface, wait_for_ready=is_sequential)
@@ -381,7 +381,7 @@ def test_interfaces_share_replays_after_a_forced_detach_of_an_upgraded_one(relay
     add_two_uplinks(testbed)
     application = testbed.start_application()
     for interface in (INTERFACE, "eth1", "eth2"):
-        testbed.start_server(interface=interface, program=get_released_syntick(LAST_RELEASE_COMMIT)).stop()
+        testbed.start_server(interface=interface, program=get_released_syntick()).stop()
     testbed.start_server()
     testbed.start_server(interface="eth2").stop()
     run_syntick("server", "detach", "--force", "--interface", "eth2")
@@ -410,7 +410,7 @@ def test_replay_from_before_an_upgrade_is_refused_after_forced_detaches(relayed_
     add_two_uplinks(testbed)
     application = testbed.start_application()
     for interface in (INTERFACE, "eth1", "eth2"):
-        testbed.start_server(interface=interface, program=get_released_syntick(LAST_RELEASE_COMMIT)).stop()
+        testbed.start_server(interface=interface, program=get_released_syntick()).stop()
     testbed.relay.rule = record_request
     assert testbed.request_echo(SERVICES[0])
     wait_until(lambda: not testbed.get_socket_details("connected"), "the end of the connection")

@@ -25,7 +25,7 @@ from support.fleet import STEPS, wait_for_generation
 from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES
 from support.linux_clients import ClientStream, close_silently
 from support.processes import SYNTICK, run_syntick
-from support.release import LAST_RELEASE_COMMIT, get_released_syntick
+from support.release import get_released_syntick
 from support.routed_host import SERVICE_ADDRESSES
 from support.tunnel import CLIENT_IPV4, CLIENT_IPV6, make_reply, make_syn
 from support.waiting import TIMEOUT_S, wait_until
@@ -347,7 +347,7 @@ def test_replay_is_refused_after_a_forced_detach_or_an_upgrade(host, keyring_pat
         return sender.make_completions(key, get_unix_time_ms())
 
     key, sender = read_key(keyring_path), CompletionSender(host)
-    node = host.start_server(program=get_released_syntick(LAST_RELEASE_COMMIT) if is_upgrade else SYNTICK)
+    node = host.start_server(program=get_released_syntick() if is_upgrade else SYNTICK)
     completions = make_completions()
     assert sender.find_accepted(completions, make_completions) == completions
     if is_upgrade:

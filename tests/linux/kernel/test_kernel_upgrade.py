@@ -8,7 +8,7 @@ from harness.namespace import add_veth
 from support.kernel_host import INTERFACE, SERVICES, check_echo
 from support.linux_clients import ClientStream, get_tcp_info, make_mss_option, make_scale_option, run_clients
 from support.processes import run_command
-from support.release import RELEASE_COMMITS, get_released_syntick
+from support.release import get_released_syntick
 from support.routed_host import SERVICE_ADDRESSES, configure_subnet, get_subnet_addresses
 
 pytestmark = [pytest.mark.root, pytest.mark.slow]
@@ -16,9 +16,9 @@ pytestmark = [pytest.mark.root, pytest.mark.slow]
 SECOND_SERVER_SUBNET = 5
 
 
-@pytest.fixture(params=RELEASE_COMMITS)
-def released_syntick(request):
-    return get_released_syntick(request.param)
+@pytest.fixture
+def released_syntick():
+    return get_released_syntick()
 
 
 @pytest.fixture
