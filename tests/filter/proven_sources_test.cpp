@@ -92,6 +92,14 @@ TEST_F(ProvenSourcesTest, FileHasAddressesAndPrefixesOfBothFamilies) {
   EXPECT_EQ(classify_syn("2001:db8:2::"), kKnown);
 }
 
+void expect_two_sources(std::string_view text) {
+  std::vector<std::string> prefixes;
+  for (SourceRowReader reader(text); reader.has_rows();) {
+    if (const std::optional<Prefix> prefix = reader.read_row()) prefixes.push_back(format_prefix(*prefix));
+  }
+  EXPECT_THAT(prefixes, testing::ElementsAre("198.19.0.7/32", "2001:db8:3::1/128")) << text;
+}
+
 TEST_F(ProvenSourcesTest, ExportsReadLikeThePlainList) {
   for (const std::string_view text :
        {"client_ip\n198.19.0.7\n2001:db8:3::1\n", "\"client ip\"\r\n\"198.19.0.7\"\r\n'2001:db8:3::1',\r\n",
@@ -101,11 +109,49 @@ TEST_F(ProvenSourcesTest, ExportsReadLikeThePlainList) {
         "note;ip\n\"a \"\"b\"\";\n192.0.2.9\";198.19.0.7\n;2001:db8:3::1",
         " id | ip\n----+----\n  1 | 198.19.0.7/32\n  2 | 2001:db8:3::1/128\n(2 rows)\n",
         "     12 198.19.0.7\n      3\t2001:db8:3::1\u00a0\n"}) {
-    std::vector<std::string> prefixes;
-    for (SourceRowReader reader(text); reader.has_rows();) {
-      if (const std::optional<Prefix> prefix = reader.read_row()) prefixes.push_back(format_prefix(*prefix));
-    }
-    EXPECT_THAT(prefixes, testing::ElementsAre("198.19.0.7/32", "2001:db8:3::1/128")) << text;
+    expect_two_sources(text);
+  }
+}
+
+TEST_F(ProvenSourcesTest, QuotesInNamesHideNoRow) {
+  expect_two_sources("ip\tname\n198.19.0.7\t\"Ace\n2001:db8:3::1\tTall6ft2\"\n");
+  expect_two_sources("\"Ace\t198.19.0.7\n6ft2\"\t2001:db8:3::1\n");
+  expect_two_sources("\"Ace\t198.19.0.7\t6ft2\"\nBo\t2001:db8:3::1\t\n");
+  expect_two_sources("| \"Ace | 198.19.0.7 |\n| 6ft2\" | 2001:db8:3::1 |\n");
+  expect_two_sources("198.19.0.7,\"Ace\n2001:db8:3::1,Bo\n");
+  expect_two_sources("\"198.19.0.7\"\t\"was\nat 192.0.2.9 once\"\n\"2001:db8:3::1\"\t\"\"\n");
+}
+
+TEST_F(ProvenSourcesTest, NullAddressesAreSkipped) {
+  for (const char* null : {"NULL", "\\N", "", "\"\""}) {
+    std::string null_rows;
+    for (int index = 0; index < 20; ++index) null_rows += fmt::format("12:30:{},{},Bo\n", index, null);
+    expect_two_sources(
+        fmt::format("time,ip,name\n{0}12:31:00,198.19.0.7,Al\n{0}12:32:00,2001:db8:3::1,\n", null_rows));
+    expect_two_sources(fmt::format("{0}\n198.19.0.7\n{0}\n2001:db8:3::1\n", null));
+  }
+  expect_two_sources("ipv4,ipv6\n198.19.0.7,NULL\nNULL,NULL\nNULL,2001:db8:3::1\n");
+}
+
+TEST_F(ProvenSourcesTest, VersionNumbersAreNoSources) {
+  expect_two_sources("ClientVersion,ip\n1.4.0.1,NULL\n1.4.0.2,198.19.0.7\n1.4.0.3,\n1.4.0.4,2001:db8:3::1\n");
+  expect_two_sources("10.0.19045.1\t198.19.0.7\n10.0.19045.1\t\\N\n10.0.22631.2\t2001:db8:3::1\n");
+  expect_two_sources("Release 7, logins\nip,os\n198.19.0.7,10.0.19045.1\n2001:db8:3::1,...\n");
+}
+
+TEST_F(ProvenSourcesTest, NumberSignStartsACommentButAlsoAName) {
+  expect_two_sources("name,ip\n#1fan,198.19.0.7\nAce #2,2001:db8:3::1\n");
+  expect_two_sources("ip\tname\n#192.0.2.9\tAl\n# was\t192.0.2.9\n198.19.0.7\t#1\n2001:db8:3::1\tBo\n");
+  expect_two_sources("#old, 192.0.2.9\n198.19.0.7 # was 192.0.2.9, once\nAce #2 2001:db8:3::1\n");
+}
+
+TEST_F(ProvenSourcesTest, DatabaseClientsFootersAreSkipped) {
+  for (const char* footer : {"3 rows in set (0.00 sec)", "3 rows in set, 1 warning (0.01 sec)",
+                             "(3 rows affected)", "3 rows selected."}) {
+    expect_two_sources(fmt::format(
+        "+---+---+\n| id | ip |\n+---+---+\n| 1 | 198.19.0.7 |\n| 2 | NULL |\n| 3 | 2001:db8:3::1 |\n"
+        "+---+---+\n{}\n",
+        footer));
   }
 }
 
@@ -116,6 +162,12 @@ TEST_F(ProvenSourcesTest, MistypedAndAmbiguousRowsAreNotSkipped) {
            {"ip\n198.19.0.7\nlocalhost", ":3: expected an IP address"},
            {"198.19.0.7:http", ":1: expected an IP address"},
            {"client,server\n198.19.0.7,192.0.2.1", ":2: has the addresses 198.19.0.7 and 192.0.2.1"},
+           {"198.19.0.7,1.4.0.2", ":1: has the addresses 198.19.0.7 and 1.4.0.2"},
+           {"ip,name\n198.19.0.7,\"Ace\n198.19.0.8,Bo\n198.19.0.9,6ft2\"",
+            ":2: a quote on this line ends on line 4"},
+           {"198.19.0.7 \"Ace\n198.19.0.8 6ft2\"", ":1: a quote on this line ends on line 2"},
+           {"198.19.0.7,Al\n198.19.0,NULL", ":2: expected an IP address"},
+           {"198.19.0.7,Al\n198.19.0.256,NULL", ":2: expected an IP address"},
            {"user\nname", "no IP address"}}) {
     EXPECT_THAT(get_input_error([&, &contents = text] { load_text(contents); }), testing::HasSubstr(message));
   }
