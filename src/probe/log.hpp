@@ -1,9 +1,9 @@
 // Recognizes and records probes on a node. Freestanding: also compiled to BPF.
 #pragma once
 
+#include "bpf/shared_word.hpp"
 #include "cookie/keys.hpp"
 #include "probe/format.hpp"
-#include "responder/shared_word.hpp"
 
 namespace syntick {
 

@@ -2,9 +2,9 @@
 // Freestanding: also compiled to BPF.
 #pragma once
 
+#include "bpf/shared_word.hpp"
 #include "cookie/cookie.hpp"
 #include "responder/keyed_hash.hpp"
-#include "responder/shared_word.hpp"
 
 namespace syntick {
 

@@ -1,8 +1,8 @@
 // A token bucket that several CPUs may share. Freestanding: also compiled to BPF.
 #pragma once
 
+#include "bpf/shared_word.hpp"
 #include "packet/lanes.hpp"
-#include "responder/shared_word.hpp"
 
 namespace syntick {
 

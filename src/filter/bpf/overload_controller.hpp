@@ -2,8 +2,8 @@
 // drops sessions' packets along with SYNs (journal/xdp-overload.md). Freestanding: also compiled to BPF.
 #pragma once
 
+#include "bpf/shared_word.hpp"
 #include "filter/bpf/backlog_estimator.hpp"
-#include "responder/shared_word.hpp"
 #include "responder/shedder.hpp"
 
 namespace syntick {
