@@ -32,11 +32,11 @@ std::optional<std::string> find_member_problem(const Topology& topology, const M
         "off` here and `ethtool -K PEER tx off txvlan off gro on` on its peer",
         member.name);
   }
-  if (topology.vlan && has_fixed_vlan_stripping(member)) {
+  if (!topology.vlans.empty() && has_fixed_vlan_stripping(member)) {
     return fmt::format(
         "{} always removes VLAN tags before XDP sees them, so frames of {} would return untagged; use an "
         "interface without VLANs",
-        member.name, topology.vlan->name);
+        member.name, topology.vlans[0].name);
   }
   if (member.index != topology.interface.index && (member.program_id | member.generic_program_id) != 0) {
     return fmt::format(

@@ -28,7 +28,7 @@ Topology build_topology(const Interface& interface, const std::vector<Link>& lin
       topology.members.push_back({link, get_driver_name(link), get_receive_queue_count(link)});
     if (link.index == own_link->master_index) topology.master = link;
     if (link.index == own_link->parent_index) topology.parent = link;
-    if (link.kind == "vlan" && link.parent_index == interface.index) topology.vlan = link;
+    if (link.kind == "vlan" && link.parent_index == interface.index) topology.vlans.push_back(link);
   }
   for (Member& member : topology.members)
     member.overflow_count += count_unlisted_overflows(member, member.driver);

@@ -22,7 +22,7 @@ struct Topology {
   std::vector<Member> members;  // the interface alone, unless is_aggregate
   std::optional<Link> master;
   std::optional<Link> parent;  // of a VLAN or macvlan device
-  std::optional<Link> vlan;    // one of the VLAN devices on the interface
+  std::vector<Link> vlans;     // the VLAN devices on the interface
 
   uint32_t count_queues() const;
   // The largest keyring MSS whose segments fit the interface and every member.

@@ -72,7 +72,7 @@ class FilterTier(Testbed):
         self.router = self.fleet.router
         # Only the command under test may change a route, and BFD would after a stall of 150 ms.
         configuration = self.router.configuration
-        configuration.write_text(configuration.read_text().replace("interval 50 ms", "interval 1000 ms"))
+        configuration.write_text(configuration.read_text().replace("rx interval 50 ms", "rx interval 1 s"))
         self.router.namespace.run_command("birdc", "-s", self.router.control_socket, "configure")
         wait_until(lambda: self.router.count_bgp_sessions() == len(self.fleet.nodes), "every BGP session")
         self.router.wait_for_group_size(server_count)

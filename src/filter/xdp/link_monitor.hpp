@@ -41,6 +41,7 @@ class LinkMonitor {
   Interface interface_;
   FilterProgram& program_;
   MacAddress mac_address_{};
+  std::vector<uint32_t> neighbour_link_indexes_;  // for which extend_neighbour_probing() was called
   KeyReader key_reader_;
   NetlinkSocket notifications_;
   HostTap host_tap_;

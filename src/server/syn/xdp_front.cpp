@@ -37,9 +37,9 @@ std::optional<std::string> find_xdp_problem(const Topology& topology) {
   const Link& interface = topology.interface;
   if (get_link_type(interface) != ARPHRD_ETHER)
     return fmt::format("{} is no Ethernet device", interface.name);
-  if (topology.vlan) {
+  if (!topology.vlans.empty()) {
     return fmt::format("{} carries the VLAN device {}, whose tags the card may hide from XDP", interface.name,
-                       topology.vlan->name);
+                       topology.vlans[0].name);
   }
   const std::vector<std::string> problems = find_interface_problems(topology);
   return problems.empty() ? std::nullopt : std::optional(problems.front());
