@@ -21,6 +21,7 @@ tell them from the flood, and nothing may be stored about an uncompleted handsha
 
 Strict priority lets a flood from players' addresses lock everybody else out, and it also wastes replies: a share of 1 for some
 admits fewer clients than a share of 0.5 for twice as many. The lower classes therefore keep 3/4 and 1/2 of an equal share.
+The table predates [the half that unproven sources keep](bugs/proven-share-misdescribed.md) under a flood from proven addresses.
 
 | Flood at 10 times the cap | Players within 3 s | Of random shedding's 21.4% |
 |---|---|---|

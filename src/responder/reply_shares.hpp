@@ -19,16 +19,25 @@ struct ClassAmounts {
   SYNTICK_INLINE uint64_t get_total() const { return amounts[0] + amounts[1] + amounts[2]; }
 };
 
-// Each class's share of its demand, if `budget` replies are divided by strict priority. Unless `is_equal`,
-// the lower classes keep only 3/4 and 1/2 of an equal share: a flood that forges proven addresses must not
-// lock everybody else out.
+// Above this share, a retransmission is enough for most clients, so priority for SYNs that are mostly forged
+// would do more harm than good.
+inline constexpr uint64_t kMinShareForEquality = kFullShare * 45 / 100;
+
+// Each class's share of its demand, if `budget` replies are divided by priority (journal/proven-sources.md).
+// The lower classes keep 3/4 and 1/2 of an equal share. If `is_forged`, the two upper classes complete few
+// handshakes, and must not lock everybody else out: all are equal, or unproven sources keep half of `budget`.
 SYNTICK_INLINE ClassAmounts divide_budget(const ClassAmounts& demands, uint64_t budget, uint64_t unproven_cap,
-                                          bool is_equal) {
+                                          bool is_forged) {
   const auto [proven_demand, known_demand, unproven_demand] = demands.amounts;
   const uint64_t equal_share = divide_share(budget, demands.get_total());
-  const uint64_t known_reserve = known_demand / 4 * (is_equal ? 4 : 3) * equal_share / kFullShare;
+  const bool is_equal = is_forged && equal_share >= kMinShareForEquality;
+  const uint64_t unproven_half = is_forged && !is_equal ? get_min(unproven_demand, budget / 2) : 0;
   const uint64_t unproven_reserve =
-      get_min(unproven_demand / 2 * (is_equal ? 2 : 1) * equal_share / kFullShare, unproven_cap);
+      get_min(get_max(unproven_demand / 2 * (is_equal ? 2 : 1) * equal_share / kFullShare, unproven_half),
+              unproven_cap);
+  const uint64_t remaining_share = divide_share(budget - unproven_reserve, proven_demand + known_demand);
+  const uint64_t known_reserve =
+      known_demand / 4 * (is_equal ? 4 : 3) * get_min(equal_share, remaining_share) / kFullShare;
   const uint64_t proven_budget = get_min(proven_demand, budget - known_reserve - unproven_reserve);
   const uint64_t known_budget = get_min(known_demand, budget - proven_budget - unproven_reserve);
   const uint64_t unproven_budget = get_min(budget - proven_budget - known_budget, unproven_cap);
@@ -73,6 +82,7 @@ struct QueueShedState {
   ClassAmounts demands;     // the offered counts of the last 8 or so flushes
   ClassAmounts max_shares;  // for which the CPU has time; valid while `shedder` is overloaded
   SynCharge last_charge;
+  bool has_forged_sources;  // ReplyShares::has_forged_sources(), as of the last flush
 
   SYNTICK_INLINE void update_load(uint64_t now_ns, const QueueState& queue) {
     shedder.update_load(static_cast<int64_t>(now_ns), queue);
@@ -89,7 +99,8 @@ struct QueueShedState {
     ClassAmounts offered = demands;
     offered.amounts[kSourceClassCount - 1] += kFullShare;  // nothing is counted before an overload
     const uint64_t budget = offered.get_total() * shedder.get_reply_share() / kFullShare;
-    max_shares = budget == 0 ? ClassAmounts{} : divide_budget(offered, budget, budget, false);
+    const bool is_forged = has_forged_sources && shedder.get_reply_share() < kMinShareForEquality;
+    max_shares = budget == 0 ? ClassAmounts{} : divide_budget(offered, budget, budget, is_forged);
   }
 };
 
@@ -103,9 +114,6 @@ struct ReplyShares {
   static constexpr uint64_t kWindowTicks = 1 << 13;
   // Above this share, a retransmission is enough for every client, and lookups would only help an attacker.
   static constexpr uint64_t kMinShareWithoutLookups = kFullShare * 7 / 10;
-  // Above this share it is enough for most, so priority for SYNs that are mostly forged would do more harm
-  // than good.
-  static constexpr uint64_t kMinShareForEquality = kFullShare * 45 / 100;
   static constexpr uint64_t kMaxSynsPerCompletion = 3;
   // The most debt of each ReplyPriority. The shares fall by 1/64 on the way from the first to kHighDebtNs,
   // which keeps room for bursts, and then by half on the way to the second.
@@ -145,6 +153,7 @@ struct ReplyShares {
       counts[index].selected.add(queue.counts[index].selected);
       queue.counts[index] = {};
     }
+    queue.has_forged_sources = has_forged_sources();
     const uint64_t previous_ns = update_ns.load();
     if (now_ns >= previous_ns + kUpdateIntervalNs && update_ns.compare_and_swap(previous_ns, now_ns))
       update_shares(get_min((now_ns - previous_ns) >> kTickShift, 16 * kWindowTicks), now_ns);
@@ -243,6 +252,11 @@ struct ReplyShares {
 
   // The rest is internal.
 
+  // Whether most SYNs of proven and known sources complete no handshake.
+  SYNTICK_INLINE bool has_forged_sources() const {
+    return counts[0].offered.load() + counts[1].offered.load() > kMaxSynsPerCompletion * completions.load();
+  }
+
   static SYNTICK_INLINE uint32_t get_class_index(SourceClass source_class) {
     return get_min(static_cast<uint32_t>(source_class), kSourceClassCount - 1);
   }
@@ -323,6 +337,8 @@ struct ReplyShares {
   }
 
   SYNTICK_INLINE void update_shares(uint64_t elapsed_ticks, uint64_t now_ns) {
+    const bool is_forged = has_forged_sources();
+    decay_count(completions, elapsed_ticks);
     const ClassAmounts demands{advance_class(0, elapsed_ticks, now_ns),
                                advance_class(1, elapsed_ticks, now_ns),
                                advance_class(2, elapsed_ticks, now_ns)};
@@ -332,10 +348,7 @@ struct ReplyShares {
     const uint64_t unproven_cap = get_budget(max_unproven_reply_rate.load(), window_ticks);
 
     const uint64_t equal_share = divide_share(budget, demand);
-    const bool is_forged = demands.amounts[0] + demands.amounts[1] >
-                           kMaxSynsPerCompletion * decay_count(completions, elapsed_ticks);
-    const ClassAmounts shares =
-        divide_budget(demands, budget, unproven_cap, is_forged && equal_share >= kMinShareForEquality);
+    const ClassAmounts shares = divide_budget(demands, budget, unproven_cap, is_forged);
 
     const uint64_t debt_ns = get_max(replies.get_debt_ns(now_ns), unproven_replies.get_debt_ns(now_ns));
     const uint64_t correction = kFullShare - Ramp{kUnselectedDebtNs, kHighDebtNs}.get_share(debt_ns) / 64 -

@@ -136,6 +136,32 @@ TEST(ReplyShares, FloodFromPlayersAddressesLeavesMostOfRandomSheddingsSuccess) {
   }
 }
 
+TEST(ReplyShares, FloodFromProvenAddressesLeavesOthersHalfOfTheReplies) {
+  constexpr uint32_t kLoad = 10;
+  for (const bool has_cap : {true, false}) {
+    SheddingModel model({.max_reply_rate = has_cap ? kBudget : 0});
+    model.prove_players();
+    if (!has_cap) model.queue_share = kFullShare / kLoad;
+    uint32_t reply_counts[2] = {};  // indexed by is_proven
+    for (uint32_t index = 0; index < 3 * kLoad * kBudget; ++index) {
+      model.now_ns += kSecondNs / (kLoad * kBudget);
+      const bool is_proven = index % 11 != 0;
+      reply_counts[is_proven] += model.admit_syn(
+          is_proven ? model.draw_syn(SheddingModel::get_player_address(index % SheddingModel::kPlayerCount))
+                    : model.draw_random_syn());
+    }
+    for (const uint32_t count : reply_counts) EXPECT_NEAR(count, 1.5 * kBudget, 0.15 * kBudget) << has_cap;
+  }
+}
+
+TEST(ReplyShares, ProvenPlayersWhoCompleteTheirHandshakesMayTakeMoreThanHalf) {
+  constexpr auto kCap = static_cast<uint64_t>(2.5 * kPlayerRate);
+  SheddingModel model({.max_reply_rate = kCap});
+  model.prove_players();
+  model.run_flood(0, kPlayerRate, 1);
+  EXPECT_GE(model.run_flood(10 * kCap, 0.55 * kCap, 5).success, 0.95);
+}
+
 TEST(ReplyShares, ReplayedCompletionsGainNothing) {
   SheddingModel model({.max_reply_rate = kBudget});
   model.prove_players();
