@@ -55,6 +55,6 @@ None had a BFD failure, and the server got 0% of the flood.
 |---|---|---|
 | 84,000 SYN/s, slowed by 250 nftables rules | 10 times | 0.88 (0.86 to 0.96) |
 | 348,000 SYN/s | 3.8 times, all that the senders reached | 0.58 (0.51 to 0.63) |
-| 446,000 SYN/s, with `overload_shedding = false`; two pulses | 3.0 times | 0.86 and 0.92 |
+| 449,000 SYN/s, with `overload_shedding = false`; two pulses | 3.0 times | 0.86 and 0.92 |
 
 The missing replies are the price of shedding, which keeps reading the sessions' frames: in the first row the filter read about six times its capacity.

@@ -1,13 +1,13 @@
 # An overloaded filter loses session packets
 
-Open. The benchmarks in [xdp-overload.md](../xdp-overload.md) and the `forged-completions` runs in [admission.md](../admission.md) found it.
+A limit beyond the capacity (F6): TCP retransmits. The benchmarks in [xdp-overload.md](../xdp-overload.md) and the `forged-completions` runs in [admission.md](../admission.md) found it.
 
 **Cause.** Sessions share a receive queue with the flood, and a full queue drops packets before the filter can classify them.
 
-| Transport | Expected failure | How it limits the capacity | Session packets returned | Without the flood |
+| Transport | Test | How it limits the capacity | Session packets returned | Without the flood |
 |---|---|---|---|---|
-| XDP | `test_overload_of_syns_loses_no_session_packet` | The veth's ring is polled every 0.25 s. | 2 of 64 | 64 |
-| Tunnel | `test_overload_of_forged_acks_loses_no_session_packet` | The process is paused during the flood. | 0 of 1 | 1 |
+| XDP | `test_overload_of_syns_costs_sessions_a_retransmission` | The veth's ring is polled every 0.25 s. | 2 of 64 | 64 |
+| Tunnel | `test_overload_of_forged_acks_costs_a_session_a_retransmission` | The process is paused during the flood. | 0 of 1 | 1 |
 
 Both tests overflow the queue on any machine. They do not saturate a CPU, so they do not measure the shedding controllers.
 

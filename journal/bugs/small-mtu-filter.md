@@ -5,13 +5,11 @@ A model tester of the filter found it. With an MTU of 1,450 and a keyring MSS of
 **Cause.** Readiness compared the MTU only with the keyring's MSS, which does not bind the sessions that Linux negotiated. The card drops their
 frames before the program runs.
 
-**Fix.** Below an MTU of 1,500, a receive length error makes the filter unready for 10 s, so `watch` ejects it. A veth has one counter for those
-and for a full ring, which is why the rule does not apply at 1,500 and above.
+**First fix, deleted.** Below an MTU of 1,500, a receive length error made the filter unready for 10 s. Frames were lost until `watch` ejected it, and an overloaded
+veth, which has one counter for those and for a full ring, was unready too.
 
-**Cost.** An overloaded veth with a small MTU is unready too.
+**Refusal (F4).** The filter does not start below an MTU of 1,500, and is unready while a later change keeps it there. It cannot know the servers' MTU, since nodes send it nothing,
+so a site whose servers all have less says so with `server_mtu`. `insert` still compares the MTUs that the nodes report. Refusing without that key would have locked out every
+overlay network, and the keyring's MSS cannot stand in for it, which was the fault.
 
-**Left.** The frames are lost until the ejection. The card or the router drops them before any program of the filter runs, and a session keeps the MSS that it
-negotiated before the insertion, so only a larger MTU or leaving the path helps.
-
-**Test.** `test_frames_above_a_small_mtu_are_reported` in tests/linux/test_xdp_interface.py.
-`test_ready_filter_returns_a_full_sized_frame` is an expected failure.
+**Tests.** `test_an_mtu_below_the_servers_is_refused` and `test_filter_is_unready_while_its_mtu_is_below_the_servers` in tests/linux/test_xdp_interface.py.

@@ -1,6 +1,6 @@
 # Tunnel workers that share a queue reorder a flow
 
-Open. A model reader of the manual found that one paragraph promised the order of passed packets and another denied it. After a pause of a filter
+A limit beyond a worker's capacity (F15). A model reader of the manual found that one paragraph promised the order of passed packets and another denied it. After a pause of a filter
 with four workers, packet 33 of a session returned before packet 0.
 
 **Cause.** An idle worker serves the socket of one whose queue delay exceeds 1 ms, and each sent what it had received as soon as it was done.
@@ -19,4 +19,4 @@ one packet per datagram in segmented sends. Three runs each, alternating with a0
 
 Without the mutex, nothing tells in which order two concurrent `recvmmsg()` calls took their datagrams.
 
-**Test.** `test_flow_keeps_its_order_in_a_long_queue` is an expected failure.
+**Test.** `test_long_queue_loses_no_packet_and_only_idle_workers_reorder_it`.

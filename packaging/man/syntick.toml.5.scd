@@ -59,6 +59,9 @@ underscores or dashes. A flag overrides its key. An unknown key is an error. *sy
 *overload_shedding*
 	A filter on an interface sheds SYNs while a CPU cannot keep up. The default is true.
 
+*server_mtu*
+	The servers' largest MTU (default 1500). A filter does not start on an interface whose MTU is below both this and 1500.
+
 *offload*
 	Has no effect, and must not be false.
 

@@ -55,9 +55,7 @@ Link parse_link(const nlmsghdr& message) {
   // Drivers choose between these counters, and some repeat one in another.
   link.overflow_count =
       std::max({statistics.rx_missed_errors, statistics.rx_fifo_errors, statistics.rx_over_errors});
-  link.length_error_count = statistics.rx_length_errors;
-  // A veth has one counter for both.
-  if (link.kind == "veth") link.overflow_count = link.length_error_count = statistics.rx_dropped;
+  if (link.kind == "veth") link.overflow_count = statistics.rx_dropped;
   return link;
 }
 

@@ -25,9 +25,8 @@ struct Link : Interface {
   uint32_t generic_program_id = 0;  // of the generic one
   uint64_t transmitted_count = 0;
   uint64_t transmit_failure_count = 0;
-  uint64_t dropped_count = 0;       // of received packets
-  uint64_t length_error_count = 0;  // of received frames, such as those above the MTU
-  uint64_t overflow_count = 0;      // frames that found the receive ring or the card's buffer full
+  uint64_t dropped_count = 0;   // of received packets
+  uint64_t overflow_count = 0;  // frames that found the receive ring or the card's buffer full
 };
 
 // Both throw std::system_error.

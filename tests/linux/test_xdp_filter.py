@@ -390,9 +390,8 @@ def test_max_reply_rate_sheds_syns_but_not_segments(link):
     assert counts["segment"] == 2000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a full ring drops frames before the program")
-def test_overload_of_syns_loses_no_session_packet(nodes, keyring_path):
-    """Deferred polls limit the filter, on any machine, to one ring of 256 frames every 0.25 s."""
+def test_overload_of_syns_costs_sessions_a_retransmission(nodes, keyring_path):
+    """A limit. Deferred polls allow the filter, on any machine, one ring of 256 frames every 0.25 s."""
     def send_packet(packet):
         try:
             sender.sendto(link.make_frame(packet), (ROUTER_INTERFACE, 0))
@@ -421,7 +420,13 @@ def test_overload_of_syns_loses_no_session_packet(nodes, keyring_path):
             for packet in [forged_syn] * 100 + [segment]:
                 send_packet(packet)
         wait_until(has_marker_returned, "an empty receive ring")
-    assert len(returned_packets.intersection(segments)) == len(segments)
+        lost_segments = set(segments) - returned_packets
+        assert lost_segments
+        for segment in lost_segments:
+            send_packet(segment)
+        marker = bytes(make_segment(IPV4_SERVICE, len(segments) + 1))
+        wait_until(has_marker_returned, "the retransmissions")
+        assert returned_packets.issuperset(segments)
 
 
 def test_a_reload_changes_the_services_and_the_standby_rate(link, nodes, tmp_path):

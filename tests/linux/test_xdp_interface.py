@@ -16,7 +16,6 @@ from scapy.layers.inet import TCP
 from harness.frames import accept_xdp_frames
 from support.foreign_programs import XDP_DROP, XDP_FLAGS, attach_xdp_program
 from support.frames import FILTER_INTERFACE, ROUTER_INTERFACE, FilterLink
-from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.processes import SYNTICK, NodeLauncher, run_command, run_syntick
 from support.threads import pause_thread
 from support.tunnel import make_syn
@@ -45,8 +44,8 @@ def make_syn_bytes(source_port):
 
 
 @functools.cache
-def make_segment(source_port=2000):
-    segment = make_syn(SERVICE, source_port=source_port, options=()) / b"data"
+def make_segment(source_port=2000, size=44):
+    segment = make_syn(SERVICE, source_port=source_port, options=()) / b"data".ljust(size - 40)
     segment[TCP].flags = "PA"
     return bytes(segment)
 
@@ -75,10 +74,19 @@ def wait_for_loss_report(link, node, frame):
     link.send_frame(frame)
     deadline_s = node.get_status()["uptime_seconds"] + LOSS_REPORT_TIMEOUT_S
     while (status := node.get_status())["ready"]:
-        check_promise(status["uptime_seconds"] < deadline_s, "the filter still reports ready")
+        assert status["uptime_seconds"] < deadline_s, "the filter still reports ready"
         link.send_frame(frame)
         time.sleep(0.02)
     return "; ".join(status["problems"])
+
+
+def require_readiness(link, node, frame):
+    """Send `frame` for as long as wait_for_loss_report() would."""
+    deadline_s = node.get_status()["uptime_seconds"] + LOSS_REPORT_TIMEOUT_S
+    while (status := node.get_status())["uptime_seconds"] < deadline_s:
+        assert status["problems"] == []
+        link.send_frame(frame)
+        time.sleep(0.02)
 
 
 def wait_for_returned_segments(link):
@@ -141,11 +149,12 @@ def test_frames_that_the_driver_drops_are_reported(link):
     wait_for_recovery(link, node)
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="the driver counts the frames as sent")
-def test_frames_that_are_lost_without_a_count_are_reported(link):
+def test_frames_that_are_lost_without_a_count_leave_the_filter_ready(link):
+    """A limit: the host's counters are those of a delivery."""
     node = link.start_filter()
     attach_xdp_program(link.router, ROUTER_INTERFACE, verdict=XDP_DROP)
-    wait_for_loss_report(link, node, link.make_frame(make_segment()))
+    require_readiness(link, node, link.make_frame(make_segment()))
+    assert node.get_counters()["packets"]["segment"] > 0 and link.receive_frame(0.1) is None
 
 
 @pytest.mark.parametrize("destination, tags", [(bytes.fromhex("020000000099"), b""), (b"", TOO_MANY_TAGS)],
@@ -157,9 +166,8 @@ def test_frames_that_reach_the_hosts_kernel_are_reported(link, destination, tags
     wait_for_recovery(link, node)
 
 
-@parametrize_trigger("is_blocked", BrokenPromiseError, "the sampling thread waits for the RTNL lock")
-def test_loss_is_reported_while_another_process_holds_the_rtnl_lock(link, is_blocked):
-    """A paused thread stands in for the lock, which is global."""
+def test_loss_is_reported_once_another_process_releases_the_rtnl_lock(link):
+    """A limit. A paused thread stands in for the lock, which is global."""
     def pause_in_ppoll(stack):
         """Elsewhere, the thread may hold the mutex that /status needs."""
         stack.close()
@@ -167,10 +175,12 @@ def test_loss_is_reported_while_another_process_holds_the_rtnl_lock(link, is_blo
         return pathlib.Path(f"/proc/{thread_id}/syscall").read_text().split()[0] == PPOLL_NUMBER
 
     node = link.start_filter()
+    frame = link.make_frame(make_segment(), TOO_MANY_TAGS)
     with contextlib.ExitStack() as stack:
-        if is_blocked:
-            wait_until(lambda: pause_in_ppoll(stack))
-        wait_for_loss_report(link, node, link.make_frame(make_segment(), TOO_MANY_TAGS))
+        wait_until(lambda: pause_in_ppoll(stack))
+        require_readiness(link, node, frame)
+        assert link.exchange_packet(make_segment()) == make_segment()
+    assert "went to this host's kernel" in wait_for_loss_report(link, node, frame)
 
 
 def test_frames_that_a_switch_floods_for_another_filter_are_no_loss(link):
@@ -227,53 +237,49 @@ def test_a_new_mac_address_is_followed_without_the_process(link, signal_number):
         require_cookies_on_every_queue(link)
 
 
-@pytest.mark.slow
-@parametrize_trigger("has_lockdown", BrokenPromiseError, "the program cannot read the device's address")
-def test_a_new_mac_address_is_followed_under_confidentiality_lockdown(link, tmp_path, has_lockdown):
+def check_host(link, tmp_path, expected_code, prefix=()):
+    path = tmp_path / "filter.toml"
+    path.write_text(f'interface = "{FILTER_INTERFACE}"\nservice = "{SERVICE}"\n')
+    with link.host.enter():
+        result = run_command(*prefix, SYNTICK, "check", path, "--host", expected_code=expected_code)
+    return result.stdout + result.stderr
+
+
+def test_confidentiality_lockdown_is_refused(link, tmp_path):
     """A lockdown lasts until a reboot, so a preloaded library gives libbpf's probe its result instead."""
-    (source_path := tmp_path / "lockdown.cpp").write_text(
-        f'extern "C" int libbpf_probe_bpf_helper(int, int, void*) {{ return {int(not has_lockdown)}; }}')
+    (source_path := tmp_path / "lockdown.cpp").write_text("""#include <linux/bpf.h>
+        extern "C" int libbpf_probe_bpf_helper(int, int helper, void*) {
+          return helper != BPF_FUNC_probe_read_kernel;
+        }""")
     with tempfile.TemporaryDirectory(dir=SYNTICK.parent) as directory:  # tmp_path may be mounted noexec
         library_path = pathlib.Path(directory, "lockdown.so")
         run_command("g++", "-shared", "-fPIC", "-nostdlib", "-o", library_path, source_path)
-        node = link.start_filter(environment={
-            "LD_PRELOAD": library_path,
-            "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"})
-    assert library_path.name in pathlib.Path(f"/proc/{node.process.pid}/maps").read_text()
-    node.stop(signal.SIGKILL)
-    assert link.exchange_packet(make_segment()) == make_segment()
-    link.host.run_ip(f"link set {FILTER_INTERFACE} address 02:00:00:00:00:42")
-    link.read_mac_addresses()
-    link.send_frame(link.make_frame(make_segment()))
-    frame = link.receive_frame(2 if has_lockdown else TIMEOUT_S)
-    check_promise(frame and make_segment() in frame, "the session's frame was dropped")
+        prefix = ("env", f"LD_PRELOAD={library_path}",
+                  f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0")
+        assert "boot with lockdown=integrity" in get_refusal(link, prefix=prefix)
+        assert "boot with lockdown=integrity" in check_host(link, tmp_path, 1, prefix)
+    check_host(link, tmp_path, 0)
 
 
-def test_frames_above_a_small_mtu_are_reported(link, tmp_path):
+def test_an_mtu_below_the_servers_is_refused(link, tmp_path):
+    """Even if it carries the keyring's MSS, which does not bind the sessions that Linux has negotiated."""
+    fix = f"`ip link set {FILTER_INTERFACE} mtu 1500`, or set server_mtu = 1450"
     run_syntick("keys", "init", "--keyring", tmp_path / "small-mss", "--mss", "1410")
     link.host.run_ip(f"link set {FILTER_INTERFACE} mtu 1450")
-    node = link.start_filter(keyring=tmp_path / "small-mss")
-    assert link.exchange_packet(make_segment()) == make_segment() and node.is_ready()
-    with contextlib.suppress(OSError):  # a veth reports the drop to the sender
-        link.send_frame(link.make_frame(make_segment().ljust(1500, b"\0")))
-    wait_until(lambda: "its MTU of 1450 is too small" in get_problems(node), "the drop to be reported")
+    assert fix in get_refusal(link) and fix in check_host(link, tmp_path, 1)
+    assert "mtu 1451`" in get_refusal(link, "--server-mtu", 1451)
+    link.start_filter("--server-mtu", 1450, keyring=tmp_path / "small-mss")
+    assert link.exchange_packet(make_segment(size=1450)) == make_segment(size=1450)
+
+
+def test_filter_is_unready_while_its_mtu_is_below_the_servers(link, tmp_path):
+    run_syntick("keys", "init", "--keyring", tmp_path / "small-mss", "--mss", "1410")
+    node = link.start_filter("--server-mtu", 9000, keyring=tmp_path / "small-mss")
+    link.host.run_ip(f"link set {FILTER_INTERFACE} mtu 1450")
+    wait_until(lambda: "has an MTU of 1450" in get_problems(node), "the MTU to be reported")
     link.host.run_ip(f"link set {FILTER_INTERFACE} mtu 1500")
     wait_for_recovery(link, node)
-
-
-@pytest.mark.slow
-@parametrize_trigger("has_small_mtu", BrokenPromiseError, "the frame is dropped before the program")
-def test_ready_filter_returns_a_full_sized_frame(link, tmp_path, has_small_mtu):
-    run_syntick("keys", "init", "--keyring", tmp_path / "small-mss", "--mss", "1410")
-    link.host.run_ip(f"link set {FILTER_INTERFACE} mtu {1450 if has_small_mtu else 1500}")
-    node = link.start_filter(keyring=tmp_path / "small-mss")
-    assert link.exchange_packet(make_segment()) == make_segment() and node.is_ready()
-    with contextlib.suppress(OSError):  # a veth reports the drop to the sender
-        link.send_frame(link.make_frame(make_segment().ljust(1500, b"\0")))
-    link.send_frame(link.make_frame(make_segment()))  # of the same flow, so it returns last
-    frame = link.receive_frame()
-    assert frame is not None
-    check_promise(len(frame) > 1500, "the full-sized frame was lost")
+    assert link.exchange_packet(make_segment(size=1500)) == make_segment(size=1500)
 
 
 def test_added_queues_are_served(link):

@@ -147,13 +147,15 @@ def test_every_worker_answers(nodes, connect_tunnel, listen):
 
 
 @pytest.mark.slow
-@parametrize_trigger("has_idle_workers", BrokenPromiseError, "idle workers serve a long queue in parallel")
-def test_flow_keeps_its_order_in_a_long_queue(nodes, connect_tunnel, has_idle_workers):
+@pytest.mark.parametrize("has_idle_workers", [False, True], ids=["one_worker", "idle_workers"])
+def test_long_queue_loses_no_packet_and_only_idle_workers_reorder_it(nodes, connect_tunnel, has_idle_workers):
+    """The reordering is a limit."""
     node = nodes.start_filter("--workers", 4 if has_idle_workers else 1)
     syn_ack = connect_tunnel(node).exchange_packet(make_syn(IPV4_SERVICE))
     *segments, last_segment = (bytes(make_reply(syn_ack, b"%04d" % index)) for index in range(401))
     dropped_packets = edit_syn(TCP, flags="SF") * 1000
 
+    is_reordered = False
     for _ in range(10):  # the scheduler may keep the order in one round
         tunnel = connect_tunnel(node)
         node.process.send_signal(signal.SIGSTOP)
@@ -169,7 +171,12 @@ def test_flow_keeps_its_order_in_a_long_queue(nodes, connect_tunnel, has_idle_wo
             else:
                 tunnel.send_packets(last_segment)
         assert len(indexes) > 1
-        check_promise(indexes == list(range(len(indexes))), f"the segments returned in the order {indexes}")
+        while len(indexes) <= max(indexes):  # `last_segment` has overtaken some
+            if (packet := bytes(tunnel.receive_packet())) != last_segment:
+                indexes.append(segments.index(packet))
+        assert sorted(indexes) == list(range(len(indexes)))
+        is_reordered |= indexes != sorted(indexes)
+    assert is_reordered == has_idle_workers
 
 
 def test_unlisted_peer_gets_no_answer(nodes, connect_tunnel):
@@ -193,9 +200,8 @@ def test_max_reply_rate_sheds_syns_but_no_segment(nodes, connect_tunnel):
     assert 5 <= outcomes["syn_answered"] <= 5 + 100 * (time.monotonic() - start_s)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="forged ACKs share the sessions' receive queue")
-def test_overload_of_forged_acks_loses_no_session_packet(nodes, connect_tunnel):
-    """Pausing the filter makes the flood exceed its capacity on any machine."""
+def test_overload_of_forged_acks_costs_a_session_a_retransmission(nodes, connect_tunnel):
+    """A limit. Pausing the filter makes the flood exceed its capacity on any machine."""
     node = nodes.start_filter("--workers", 1)
     flood, session = connect_tunnel(node), connect_tunnel(node)
     syn_ack = session.exchange_packet(make_syn(IPV4_SERVICE))
@@ -214,7 +220,10 @@ def test_overload_of_forged_acks_loses_no_session_packet(nodes, connect_tunnel):
     # The filter keeps a session's order, so a later packet returns first only if `request` is lost.
     first_packet = wait_until(lambda: session.send_packets(completion) or session.receive_packet(0.1),
                               "a packet of the session")
-    assert bytes(first_packet) == bytes(request)
+    assert bytes(first_packet) == bytes(completion)
+    session.send_packets(request)
+    wait_until(lambda: bytes(session.receive_packet()) == bytes(request), "the retransmission")
+    assert node.get_counters()["queue_overflows"] > 0
 
 
 def test_standby_answers_only_during_a_flood_and_its_hold_time(nodes, connect_tunnel):
@@ -265,7 +274,7 @@ def test_listed_and_completed_sources_are_answered_beyond_the_cap(nodes, connect
 
 
 @pytest.mark.slow
-@parametrize_trigger("has_proven_flood", BrokenPromiseError, "other sources keep half of an equal share")
+@pytest.mark.parametrize("has_proven_flood", [False, True], ids=["control", "has_proven_flood"])
 def test_proven_sources_get_at_most_half_of_the_replies(nodes, connect_tunnel, tmp_path, has_proven_flood):
     """Either way, the other sources send enough SYNs for half of the replies."""
     def make_syns(network, count):
@@ -286,7 +295,7 @@ def test_proven_sources_get_at_most_half_of_the_replies(nodes, connect_tunnel, t
         while (reply := tunnel.receive_packet())[TCP].flags == "SA":
             are_replies_proven.append(ipaddress.ip_address(reply[IP].dst) in proven_network)
     proven_share = sum(are_replies_proven) / len(are_replies_proven)
-    check_promise(proven_share < 0.6, f"{proven_share=}")
+    assert proven_share < 0.6
 
 
 def test_bad_lines_of_proven_sources_are_named(keyring_path, tmp_path):

@@ -16,14 +16,11 @@ struct xdp_buff___address {
 
 namespace syntick::bpf {
 
-// A kernel in confidentiality lockdown rejects a program that reads its memory.
-SYNTICK_BPF_SECTION(".rodata.kernel") const volatile bool kCanReadKernel = true;
-
 // Adopts the frame's destination if that is the address of the device that received it.
 SYNTICK_BPF_FUNCTION int update_mac_address(xdp_md* context) {
   XdpCpuState* cpu = find_cpu_state();
   alignas(4) uint8_t destination[kMacAddressSize];
-  if (!kCanReadKernel || cpu == nullptr ||
+  if (cpu == nullptr ||
       call_helper<BPF_FUNC_xdp_load_bytes>(context, 0, destination, sizeof(destination)) != 0 ||
       load_mac_address(destination) == cpu->mac_address)
     return 0;

@@ -14,8 +14,6 @@
 namespace syntick {
 namespace {
 
-constexpr uint32_t kEthernetMss = 1460;
-
 // These drivers add an XDP frame to tx_packets as soon as it has left. Others never do (mlx5), or only when
 // they need its descriptor (ice, virtio_net), or once a second (bnxt_en).
 bool counts_xdp_frames(const Member& member) {
@@ -23,12 +21,12 @@ bool counts_xdp_frames(const Member& member) {
   return std::ranges::count(kDrivers, member.driver) != 0;
 }
 
-uint64_t count_new_drops(const Topology& previous, const Topology& current, uint64_t Link::* counter) {
+uint64_t count_new_overflows(const Topology& previous, const Topology& current) {
   uint64_t count = 0;
   for (const Member& member : current.members) {
     const auto earlier = std::ranges::find(previous.members, member.index, &Member::index);
-    if (earlier != previous.members.end() && member.*counter > (*earlier).*counter)
-      count += member.*counter - (*earlier).*counter;
+    if (earlier != previous.members.end() && member.overflow_count > earlier->overflow_count)
+      count += member.overflow_count - earlier->overflow_count;
   }
   return count;
 }
@@ -54,8 +52,9 @@ std::string describe_loss(const FrameLoss& loss, const Topology& topology) {
 }  // namespace
 
 LinkMonitor::LinkMonitor(const Topology& topology, const ServiceSet& services, FilterProgram& program,
-                         KeyReader key_reader)
+                         KeyReader key_reader, uint32_t server_mtu)
     : interface_(topology.interface),
+      server_mtu_(server_mtu),
       program_(program),
       key_reader_(key_reader),
       notifications_(NETLINK_ROUTE, RTMGRP_LINK),
@@ -95,11 +94,7 @@ void LinkMonitor::update_report() {
   try {
     const uint64_t returned_before = program_.read_counters().get_returned_count();
     const Topology previous = std::exchange(report.topology, read_topology(interface_));
-    report.overflow_count += count_new_drops(previous, report.topology, &Link::overflow_count);
-    // No client on the Internet exceeds Ethernet's MTU, so at that MTU the drops have another cause.
-    if (report.topology.get_max_mss() < kEthernetMss &&
-        count_new_drops(previous, report.topology, &Link::length_error_count) != 0)
-      oversize_report_end_ms_ = get_monotonic_ms() + kLossHoldTimeMs;
+    report.overflow_count += count_new_overflows(previous, report.topology);
     apply_topology(report.topology);
     if (is_sample_due) {
       sample_frame_counts(report.topology, returned_before);
@@ -130,7 +125,7 @@ void LinkMonitor::apply_topology(const Topology& topology) {
 
 std::vector<std::string> LinkMonitor::find_problems(const Topology& topology) {
   const Link& interface = topology.interface;
-  std::vector<std::string> problems = find_interface_problems(topology);
+  std::vector<std::string> problems = find_setup_problems(topology, server_mtu_);
   const LiveKeys& keys = key_reader_.get_live_keys(get_unix_time_ms());
   std::ranges::move(find_link_problems(topology, keys.count == 0 ? 0 : keys.keys[0].server.mss),
                     std::back_inserter(problems));
@@ -138,12 +133,6 @@ std::vector<std::string> LinkMonitor::find_problems(const Topology& topology) {
     problems.push_back(
         fmt::format("the XDP program was detached from {}; restart the filter", interface.name));
   if (loss_detector_.get_loss()) problems.push_back(describe_loss(*loss_detector_.get_loss(), topology));
-  if (topology.get_max_mss() < kEthernetMss && get_monotonic_ms() < oversize_report_end_ms_) {
-    problems.push_back(fmt::format(
-        "{} drops received frames, and its MTU of {} is too small for sessions that Linux negotiated; give "
-        "it the MTU of the router's port",
-        interface.name, interface.mtu));
-  }
   return problems;
 }
 

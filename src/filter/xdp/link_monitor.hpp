@@ -23,7 +23,7 @@ class LinkMonitor {
 
   // Prepares `program`, which must outlive the monitor, and the devices for the attachment.
   LinkMonitor(const Topology& topology, const ServiceSet& services, FilterProgram& program,
-              KeyReader key_reader);
+              KeyReader key_reader, uint32_t server_mtu);
 
   // Call once the program is attached.
   void run_loop(WorkerContext& context);
@@ -39,6 +39,7 @@ class LinkMonitor {
   void sample_frame_counts(const Topology& topology, uint64_t returned_before);
 
   Interface interface_;
+  uint32_t server_mtu_;
   FilterProgram& program_;
   MacAddress mac_address_{};
   std::vector<uint32_t> neighbour_link_indexes_;  // for which extend_neighbour_probing() was called
@@ -49,7 +50,6 @@ class LinkMonitor {
   std::vector<std::pair<uint32_t, uint32_t>> sampled_members_;  // each one's index and carrier changes
   bool has_link_changed_ = false;                               // at the last sample
   int64_t next_sample_ms_ = 0;
-  int64_t oversize_report_end_ms_ = 0;
 
   mutable std::mutex mutex_;  // for the following members
   std::shared_ptr<const ServiceSet> services_;

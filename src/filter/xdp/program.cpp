@@ -34,8 +34,6 @@ FilterProgram::FilterProgram(int previous_program)
   check_bpf_result(bpf_map__set_max_entries(object_.get_map(kCpuStatesMapName), cpu_count_),
                    "size the map of the CPUs' states");
   const FileDescriptor shard_template = bpf::define_shards(object_, "source_shards");
-  object_.set_constant(".rodata.kernel",
-                       libbpf_probe_bpf_helper(BPF_PROG_TYPE_XDP, BPF_FUNC_probe_read_kernel, nullptr) == 1);
   object_.load();
 
   is_lease_reused_ = reused_maps.contains("key_lease");

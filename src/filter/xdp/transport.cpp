@@ -31,6 +31,8 @@ class XdpTransport final : public FilterTransport {
     options.add_flag("overload-shedding",
                      "With --interface: shed SYNs while a CPU cannot keep up, which is the default",
                      is_overload_shedding_);
+    options.add_integer("server-mtu", "With --interface: the servers' largest MTU, if it is below 1500",
+                        server_mtu_, 576, 65'535);
     options.add_flag("offload", "Has no effect: the XDP program always answers the SYNs", is_offload_);
     options.add_validator([this] {
       if (!is_offload_)
@@ -44,7 +46,7 @@ class XdpTransport final : public FilterTransport {
     interface_ = find_interface(interface_.name);
     initial_topology_ = read_topology(interface_);
     require_no_problems(find_process_problems());
-    require_no_problems(find_interface_problems(initial_topology_));
+    require_no_problems(find_setup_problems(initial_topology_, server_mtu_));
     interface_lock_ = try_lock_interface(interface_);
     previous_program_ = open_attached_program(initial_topology_.interface, kFilterProgramName);
     if (!interface_lock_.is_open()) {
@@ -63,7 +65,7 @@ class XdpTransport final : public FilterTransport {
 
   void add_workers(Node& node, const NodeConfig& config, std::deque<Filter>& /*filters*/) override {
     KeyringWatcher& watcher = node.get_keyring_watcher();
-    monitor_.emplace(initial_topology_, config.services, *program_, watcher.make_reader());
+    monitor_.emplace(initial_topology_, config.services, *program_, watcher.make_reader(), server_mtu_);
     // A program whose lease has another layout keeps answering until this one has keys.
     const bool is_attachment_deferred = previous_program_.is_open() && !program_->is_lease_reused();
     if (!is_attachment_deferred) attach_program();
@@ -90,7 +92,7 @@ class XdpTransport final : public FilterTransport {
     const bool can_load = check.problems.empty();
     Topology topology;
     if (!check.run_step([&] { topology = read_topology(find_interface(interface_.name)); })) return;
-    check.add_problems(find_interface_problems(topology));
+    check.add_problems(find_setup_problems(topology, server_mtu_));
     check.add_problems(find_link_problems(topology, check.read_keyring_mss(config.keyring).value_or(0)));
     if (!find_stacking_problem(topology)) check.run_step([&] { check_driver_features(topology, check); });
     check.run_step([&] { open_attached_program(topology.interface, kFilterProgramName); });
@@ -168,6 +170,7 @@ class XdpTransport final : public FilterTransport {
   }
 
   Interface interface_;
+  uint32_t server_mtu_ = kInternetMtu;
   bool is_offload_ = true;
   bool is_overload_shedding_ = true;
   Topology initial_topology_;
