@@ -47,6 +47,11 @@ Link parse_link(const nlmsghdr& message) {
     link.bond_mode = read_attribute<uint8_t>(options[IFLA_BOND_MODE]);
     link.bond_hash_policy = read_attribute<uint8_t>(options[IFLA_BOND_XMIT_HASH_POLICY]);
   }
+  if (link.kind == "bridge") {
+    NetlinkAttributes options = parse_nested_attributes(details[IFLA_INFO_DATA]);
+    link.calls_netfilter[false] = read_attribute<uint8_t>(options[IFLA_BR_NF_CALL_IP6TABLES]) != 0;
+    link.calls_netfilter[true] = read_attribute<uint8_t>(options[IFLA_BR_NF_CALL_IPTABLES]) != 0;
+  }
   link.program_id = read_attribute<uint32_t>(programs[IFLA_XDP_DRV_PROG_ID]);
   link.generic_program_id = read_attribute<uint32_t>(programs[IFLA_XDP_SKB_PROG_ID]);
   link.transmitted_count = statistics.tx_packets;

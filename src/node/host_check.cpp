@@ -43,17 +43,16 @@ std::optional<uint16_t> HostCheck::read_keyring_mss(const KeyringSourceOptions& 
 }
 
 bool HostCheck::are_all_protectable() const {
-  return std::ranges::all_of(
-      services, [this](const ServiceResult& result) { return is_protectable(result) && result.is_verified; });
+  return std::ranges::all_of(services,
+                             [this](const ServiceResult& result) { return is_protectable(result); });
 }
 
 std::string HostCheck::format_text() const {
   std::string text;
   for (const std::string& problem : problems) text += fmt::format("host: {}\n", problem);
   for (const ServiceResult& result : services) {
-    const char* verdict = result.is_verified ? "can be protected" : "not verified";
     text += fmt::format("{}: {}{}\n", format_service(result.service),
-                        is_protectable(result) ? verdict : "cannot be protected",
+                        is_protectable(result) ? "can be protected" : "cannot be protected",
                         problems.empty() ? "" : " on this host");
     for (const std::string& problem : result.problems) text += fmt::format("  {}\n", problem);
   }

@@ -18,7 +18,6 @@ struct HostCheck {
   struct ServiceResult {
     Service service;
     std::vector<std::string> problems{};
-    bool is_verified = true;  // otherwise an omission says why a problem may have stayed hidden
   };
 
   explicit HostCheck(const ServiceSet& service_set);

@@ -1,10 +1,5 @@
 // `syntick check --host` for a server's configuration.
-#include <fmt/core.h>
-
 #include "base/clock.hpp"
-#include "base/endpoint.hpp"
-#include "base/services.hpp"
-#include "bpf/inspection.hpp"
 #include "bpf/links.hpp"
 #include "lease/lease_access.hpp"
 #include "server/self_test/self_test.hpp"
@@ -14,17 +9,10 @@
 namespace syntick::server {
 namespace {
 
-// Such a program would take the self-test's segments for a client's, and might answer them.
-bool has_program_without_self_test(const Interface& interface) {
-  return std::ranges::any_of(open_steering_programs(interface.index), [](const FileDescriptor& program) {
-    return open_program_maps(program.get()).contains("state_v4");
-  });
-}
-
 // With programs and a secret of its own, so that it needs no running server, and disturbs none. Returns
 // whether the host has a firewall.
 bool run_self_test(const Interface& interface, const ServiceConfig& config, ServerOptions options,
-                   HostReport& report, HostCheck& check) {
+                   HostReport& report) {
   constexpr int64_t kLeaseMs = 600'000;
   const Injector injector;
   Programs programs(interface, Purpose::kHostCheck);
@@ -44,16 +32,6 @@ bool run_self_test(const Interface& interface, const ServiceConfig& config, Serv
   SelfTest self_test(interface, programs, injector);
   const FileDescriptor link = link_to_ingress(programs.get_steering_program(), interface.index);
   self_test.add_problems(report, select_live_keys(keyring.get_schedule(), now.unix_time_ms).keys);
-  for (size_t position = 0; position < report.services.size(); ++position) {
-    const ServiceReport& service = report.services[position];
-    if (!self_test.is_refused(service.index)) continue;
-    check.services[position].is_verified = false;
-    check.omissions.push_back(fmt::format(
-        "whether a cookie opens a connection to {}: the firewall or the routes refuse the test's client {}; "
-        "open the port, and accept that address",
-        format_service(service.service),
-        format_address(get_self_test_address(service.service.address.is_ipv4()))));
-  }
   return programs.get_self_test_counts().steering[static_cast<size_t>(Steering::kSynSubmitted)] != 0;
 }
 
@@ -76,15 +54,9 @@ HostCheck check_server_host(const ServerConfig& config) {
     report = inspect_host(interface, *services,
                           DeviceInspector(interface).inspect_devices(services->services, true), keys);
     if (!can_load) return;
-    if (has_program_without_self_test(interface)) {
-      check.omissions.emplace_back(
-          "whether a cookie opens a connection: an earlier release's program is attached; restart the server "
-          "first");
-      return;
-    }
     constexpr ServerOptions kFewestOptions{kMinFleetMss, UINT16_MAX, 0,
                                            kTimestampsOption | kEcnOption | kWindowScalingOption};
-    if (run_self_test(interface, *services, options.value_or(kFewestOptions), report, check)) {
+    if (run_self_test(interface, *services, options.value_or(kFewestOptions), report)) {
       check.omissions.emplace_back(
           "which clients the firewall admits: its rules will decide that, as they do now");
     }

@@ -150,7 +150,11 @@ Problems Supervisor::check_host(const LiveKeys& keys) try {
 
 // A removed service is tested too, because the host may begin to forward it. Its problems are not reported.
 void Supervisor::test_services(HostReport& report, const LiveKeys& keys) {
-  if (removed_services_.empty()) return self_test_.add_problems(report, keys);
+  const auto run_self_test = [&] {
+    self_test_.add_problems(report, keys);
+    redirect_map_.store_redirects(report.services);
+  };
+  if (removed_services_.empty()) return run_self_test();
   const auto config = std::make_unique<ServiceConfig>();
   config->services = settings_->services;
   std::ranges::copy(settings_->public_endpoints, config->public_endpoints.begin());
@@ -164,7 +168,7 @@ void Supervisor::test_services(HostReport& report, const LiveKeys& keys) {
     if (removed->mac_address != MacAddress{}) service.mac_address = removed->mac_address;
     report.services.push_back(service);
   }
-  self_test_.add_problems(report, keys);
+  run_self_test();
   removed_report.services.assign(report.services.begin() + present_count, report.services.end());
   report.services.erase(report.services.begin() + present_count, report.services.end());
   update_policies(removed_report);

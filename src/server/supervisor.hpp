@@ -8,6 +8,7 @@
 #include "node/worker_context.hpp"
 #include "server/loader/injector.hpp"
 #include "server/loader/programs.hpp"
+#include "server/loader/redirect_map.hpp"
 #include "server/self_test/bypass_monitor.hpp"
 #include "server/self_test/self_test.hpp"
 #include "server/syn/reply_routes.hpp"
@@ -89,6 +90,7 @@ class Supervisor {
   // Of run().
   KeyReader key_reader_;
   SelfTest& self_test_;
+  RedirectMap redirect_map_{programs_.get_object()};
   BypassMonitor& bypass_monitor_;
   std::unique_ptr<ServiceSettings> settings_ = std::make_unique<ServiceSettings>();
   std::shared_ptr<const ServiceConfig> applied_config_;

@@ -7,10 +7,13 @@ import contextlib
 import os
 import socket
 
+from drivers.guest import is_in_guest
 from support.foreign_programs import TCX_NEXT, attach_marking_program
 from support.kernel_host import ETH_P_ALL, INTERFACE, SELF_TEST_ADDRESSES, SERVICE_PORT
+from support.processes import run_command
 from support.routed_host import (CONTAINER_PORT, FLOODED_BACKLOG, PUBLISHED_PORT, SERVICE_ADDRESSES,
                                  load_ruleset)
+from support.waiting import wait_until
 
 IP_PROTOCOLS = (0x0800, 0x86dd)
 REDIRECT_PORT, PROXY_PORT, REWRITTEN_PORT = 8001, 8002, 8003
@@ -91,9 +94,9 @@ def add_default_deny_firewall(testbed):
 
 def ban_self_test_addresses(testbed, hook="input", priority=-10, verdict="reject"):
     ipv4_address, ipv6_address = SELF_TEST_ADDRESSES
-    add_chain(testbed, "bogons", hook,
-              f"meta l4proto tcp ip saddr {ipv4_address} {verdict}; "
-              f"meta l4proto tcp ip6 saddr {ipv6_address} {verdict}", priority)
+    return add_chain(testbed, "bogons", hook,
+                     f"meta l4proto tcp ip saddr {ipv4_address} {verdict}; "
+                     f"meta l4proto tcp ip6 saddr {ipv6_address} {verdict}", priority)
 
 
 def reset_self_test_addresses(testbed):
@@ -101,12 +104,13 @@ def reset_self_test_addresses(testbed):
 
 
 def drop_bogons_before_nat(testbed):
-    ban_self_test_addresses(testbed, "prerouting", -300, "drop")
+    return ban_self_test_addresses(testbed, "prerouting", -300, "drop")
 
 
 def add_conntrack_zone(testbed):
     for hook in ("prerouting", "output"):
-        add_chain(testbed, "zones", hook, "ct zone set 5", -290)
+        delete_table = add_chain(testbed, "zones", hook, "ct zone set 5", -290)
+    return delete_table
 
 
 def enable_strict_reverse_path_filter(testbed):
@@ -136,6 +140,31 @@ def move_addresses_to_macvlan(testbed):
         testbed.gateway.run_ip(f"neighbour replace {address} lladdr {mac_address} dev {INTERFACE}")
 
 
+def set_bridge_netfilter(testbed, value):
+    if value and is_in_guest():
+        run_command("/sbin/modprobe", "br_netfilter")  # Debian's kernels do not load it on demand
+    for variant in ("iptables", "ip6tables"):
+        with contextlib.nullcontext() if value else contextlib.suppress(FileNotFoundError):
+            testbed.server.set_sysctl(f"net.bridge.bridge-nf-call-{variant}", value)
+
+
+def stack_interface(testbed, *commands):
+    """INTERFACE becomes port0, and the `ip` commands create a new INTERFACE above it."""
+    testbed.server.run_ip(f"address flush dev {INTERFACE}", f"link set {INTERFACE} down",
+                          f"link set {INTERFACE} name port0", *commands, "link set port0 up")
+    testbed.gateway.run_ip(f"address flush dev {INTERFACE}")
+    testbed.configure_addresses(INTERFACE)
+    # Linux may apply a carrier change 1 s late.
+    wait_until(lambda: "state UP" in testbed.server.run_command("ip", "link", "show", "dev", INTERFACE) and
+               "state disabled" not in testbed.server.run_command("bridge", "link", "show"), "a carrier")
+
+
+def move_server_to_bridge(testbed, calls_iptables=0):
+    stack_interface(testbed, f"link add {INTERFACE} address 02:00:00:00:00:99 up type bridge",
+                    f"link set port0 master {INTERFACE}")
+    set_bridge_netfilter(testbed, calls_iptables)
+
+
 # No cookie can open a connection after these. The values are part of the server's explanation.
 OBSTACLES = {
     open_packet_sockets: "a packet socket for ETH_P_IP",
@@ -143,10 +172,12 @@ OBSTACLES = {
     add_transparent_proxy: "TPROXY",
     publish_container_port: "--public-address",
     rewrite_port_without_conntrack: "rewrites the destination",
+    add_conntrack_zone: "conntrack zone",
+    ban_self_test_addresses: "accept that address",
+    drop_bogons_before_nat: "accept that address",
 }
 SUPPORTED_FEATURES = [
-    start_capture, redirect_port, add_masquerading, add_default_deny_firewall, ban_self_test_addresses,
-    drop_bogons_before_nat, add_conntrack_zone, enable_strict_reverse_path_filter, harden_sysctls,
-    add_marking_program, move_addresses_to_macvlan]
+    start_capture, redirect_port, add_masquerading, add_default_deny_firewall,
+    enable_strict_reverse_path_filter, harden_sysctls, add_marking_program, move_addresses_to_macvlan]
 if IS_SECOND_DEVICE_SUPPORTED:
     del OBSTACLES[add_ingress_shaper]

@@ -34,7 +34,7 @@ inline constexpr char kGenerationMapName[] = "nft_generation";
 inline constexpr uint16_t kOpeningZone = 63'993;
 inline constexpr uint32_t kOpeningPriority = 0xf9f9'f9f9;
 inline constexpr int kOpeningHookPriority = -63'993;
-// The priority of a reconstructed segment whose urgent pointer has its zone, in host byte order.
+// The priority of a reconstructed segment that needs zone 0 despite NOTRACK. Its urgent pointer is that zone.
 inline constexpr uint32_t kClientZonePriority = 0xf9f9'f9f8;
 
 // Has the index of the service interface. libbpf binds it to every program.

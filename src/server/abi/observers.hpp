@@ -33,7 +33,6 @@ struct BypassState {
 struct Checkpoint {
   Endpoint destination;
   uint32_t mark;
-  uint16_t conntrack_zone;
   bool is_translated;    // by conntrack's destination NAT
   uint8_t socket_state;  // of the socket that is assigned to the packet, or 0
   bool is_last;          // set by the process: the segment is dropped here

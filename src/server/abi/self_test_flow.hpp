@@ -27,15 +27,21 @@ SYNTICK_INLINE int get_input_priority(uint16_t source_port) {
 }
 
 // See RuleFeatures and Chains.
-enum RuleKind : uint8_t { kSocketRule = 1, kZoneRule = 2, kDivertRule = 4, kIngressRule = 8, kPortRule = 16 };
+enum RuleKind : uint8_t { kSocketRule = 1 };
 // The program sets kUnreadNatHook with kNatTableHook, which implies conntrack, and the process clears it.
-enum TableHook : uint8_t { kNatTableHook = 1, kMangleTableHook = 2, kUnreadNatHook = 4 };
+enum TableHook : uint8_t {
+  kNatTableHook = 1,
+  kMangleTableHook = 2,
+  kUnreadNatHook = 4,
+  kRawTableHook = 8,
+  kSynProxyHook = 16
+};
 
-// Its size is fixed, because a process reads the Settings of the previous release's program.
 struct SelfTestSettings {
   uint32_t sequences[kMaxServices];  // of each service's latest completion
   Endpoint listener;                 // where the application must listen for the current test's service
-  uint16_t conntrack_zone;           // that the rules select for that service, if it is known
+  bool sends_syn;             // the current test's completion is treated as a client's, so limits count it
+  bool has_bridge_netfilter;  // on the interface, for that service's address family
   uint16_t source_port;
   uint16_t listener_ports[2];  // by is_ipv4: of the private listener, once it takes reconstructed SYNs
   bool ignores_clients;        // for `check --host`: every other packet passes untouched

@@ -5,6 +5,7 @@
 #include "packet/ethernet.hpp"
 #include "packet/traffic.hpp"
 #include "responder/token_bucket.hpp"
+#include "server/abi/obstacles.hpp"
 #include "server/abi/routes.hpp"
 #include "server/abi/self_test_flow.hpp"
 #include "server/abi/stage.hpp"
@@ -38,6 +39,7 @@ struct Settings {
   bool has_linked_replay_set;
   SipKey linked_hash_key;
   SelfTestSettings self_test;
+  ServiceObservations observations[kMaxServices];
   uint32_t service_version;  // its lowest bit selects the current ServiceSettings
   ServiceSettings service_settings[2];
 };

@@ -14,8 +14,7 @@
 //   the firewall, if there is one (firewall/submission.hpp)                                  │
 //      ├─ another CPU has the flow, or another packet the handshake ──► kWaiting ─┘
 //      ▼ netfilter gets the reconstructed SYN
-//   kSynSent ──(SYNPROXY answered)──► kProxiedSynSent
-//      │◄───────────────────────────────────┘
+//   kSynSent
 //      ├─ dropped: the process holds the completion
 //      ├─ rejected ──► reset
 //      ▼ accepted: conntrack, if it has an entry, gets the SYN-ACK (tracking.hpp)
@@ -46,7 +45,6 @@ enum class Stage : uint8_t {
   kRefuse = 10,  // reset the client of a completion that cannot be held any longer
   kWaiting = 11,
   kSynSent = 12,
-  kProxiedSynSent = 13,      // by SYNPROXY, through the loopback device
   kTracked = 14,             // the SYN-ACK went through the loopback device
   kTrackedOnInterface = 15,  // it went through the service interface
   kPickedUp = 16,            // conntrack got an ACK instead, as in the middle of a connection

@@ -57,7 +57,6 @@ SYNTICK_INLINE int steer_segment(__sk_buff* packet, const Context& context, bpf_
     return steer_without_listener(packet, context);
   if (scratch.stage == Stage::kTupleFreed && tuple.state != TupleState::kUnused) report_stale_socket(packet);
   if (is_first_admission(scratch.stage)) context.count_packet(Outcome::kSegment);
-  record_arrival_port(packet);
   return admit_segment(packet, context, socket, tuple);
 }
 
@@ -109,6 +108,7 @@ SYNTICK_INLINE int steer_by_socket(__sk_buff* packet, const Context& context) {
       return pass_syn(packet);
     }
   }
+  if (segment.is_syn()) sample_host_obstacles(packet);
   if ((segment.flags & kRst) != 0) [[unlikely]]
     record_reset(packet, segment);
   if (detect_forwarding(packet, context)) [[unlikely]]
@@ -119,9 +119,8 @@ SYNTICK_INLINE int steer_by_socket(__sk_buff* packet, const Context& context) {
     if (segment.is_syn()) reserve_linux_handshake(LinuxHandshakes::get_tag(segment.flow));
     return steer_without_listener(packet, context);
   }
-  const Policy policy = scratch.is_self_test || (segment.is_syn() && !can_check_firewall(packet))
-                            ? Policy::kAcceptOnly
-                            : context.get_service_settings().policies[scratch.service_index];
+  const Policy policy =
+      segment.is_syn() && !can_check_firewall(packet) ? Policy::kAcceptOnly : context.select_policy();
   const int verdict = segment.is_syn() ? steer_syn(packet, context, socket, policy)
                                        : steer_segment(packet, context, socket, policy);
   release_socket(socket);
@@ -148,8 +147,8 @@ SYNTICK_INLINE int run_stage(__sk_buff* packet, const Context& context) {
       return kPass;
     case Stage::kResubmit:
       if (!scratch.is_self_test) break;
-      adopt_self_test_zone();
       report_hooks(packet);
+      find_host_obstacles(packet);
       if (!has_usable_listener(packet)) return kDrop;
       break;
     case Stage::kRequeued:
@@ -160,7 +159,6 @@ SYNTICK_INLINE int run_stage(__sk_buff* packet, const Context& context) {
     case Stage::kRefuse:
     case Stage::kWaiting:
     case Stage::kSynSent:
-    case Stage::kProxiedSynSent:
     case Stage::kTracked:
     case Stage::kTrackedOnInterface:
     case Stage::kPickedUp:
@@ -215,9 +213,6 @@ SYNTICK_INLINE int steer_ip_packet(__sk_buff* packet) {
     return kPass;
   }
   if (packet->pkt_type != PACKET_HOST && !claim_frame(packet)) return kPass;
-  if (scratch.segment.is_syn() && has_bridge_rules(packet)) [[unlikely]] {
-    if (const int verdict = deliver_bridged_syn(packet); verdict != kMayOpen) return verdict;
-  }
   scratch.stage = Stage::kArrived;
   if (has_stage(packet)) {
     scratch.stage = static_cast<Stage>(packet->tc_index - kStageBase);

@@ -4,6 +4,7 @@
 #include "server/bpf/completion/aborts.hpp"
 #include "server/bpf/observers/handshakes.hpp"
 #include "server/bpf/observers/lookups.hpp"
+#include "server/bpf/observers/obstacles.hpp"
 
 namespace syntick::server {
 
@@ -61,15 +62,6 @@ SYNTICK_INLINE void record_arrival(const Headers& headers, Checkpoint& checkpoin
   checkpoint.is_reached = true;
 }
 
-SYNTICK_INLINE void record_tracking(const sk_buff* packet, Checkpoint& checkpoint) {
-  const nf_conn* entry = get_conntrack_entry(packet);
-  checkpoint.is_translated = has_status(entry, IPS_DST_NAT);
-  if (__builtin_preserve_field_info(entry->zone, /* BPF_CORE_FIELD_EXISTS */ 2)) {
-    call_helper<BPF_FUNC_probe_read_kernel>(&checkpoint.conntrack_zone, sizeof(uint16_t),
-                                            &SYNTICK_READ_KERNEL(entry->zone.id));
-  }
-}
-
 template <Checkpoint Trace::* kCheckpoint>
 SYNTICK_INLINE int observe_packet(bpf_nf_ctx* context) {
   TracerState* state = bpf::find_value(tracer_state, 0);
@@ -84,7 +76,7 @@ SYNTICK_INLINE int observe_packet(bpf_nf_ctx* context) {
   const sock* socket = SYNTICK_READ_KERNEL(packet->sk);
   checkpoint.socket_state = socket == nullptr ? 0 : SYNTICK_READ_KERNEL(socket->__sk_common.skc_state);
   checkpoint.mark = SYNTICK_READ_KERNEL(packet->mark);
-  record_tracking(packet, checkpoint);
+  checkpoint.is_translated = has_status(get_conntrack_entry(packet), IPS_DST_NAT);
   const int verdict = bpf::make_opaque<uint32_t>(checkpoint.is_last) != 0 ? kNetfilterDrop : kNetfilterAccept;
   record_arrival(headers, checkpoint);
   return verdict;
@@ -97,6 +89,7 @@ SYNTICK_BPF_SECTION("netfilter") int syntick_first(bpf_nf_ctx* context) {
 }
 
 SYNTICK_BPF_SECTION("netfilter") int syntick_last(bpf_nf_ctx* context) {
+  judge_prerouting(SYNTICK_READ_KERNEL(context->skb));
   return observe_packet<&Trace::after_prerouting>(context);
 }
 
@@ -110,6 +103,7 @@ SYNTICK_BPF_SECTION("netfilter") int syntick_output(bpf_nf_ctx* context) {
   const Flow flow = headers.flow.get_reverse();
   if (!headers.is_tcp)
     return flow.source == get_self_test_address(flow.is_ipv4()) ? kNetfilterDrop : kNetfilterAccept;
+  if (SYNTICK_READ_KERNEL(packet->sk) == nullptr) judge_reply(headers);
   if (!is_own_flow(*state, flow) &&
       (flow.source_port != state->source.port || flow.source != state->source.address))
     return kNetfilterAccept;

@@ -5,6 +5,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "base/services.hpp"
 #include "server/host/devices.hpp"
 
 namespace syntick::server {
@@ -54,10 +55,36 @@ const char* get_bridge_sysctl_name(bool is_ipv4) {
   return is_ipv4 ? "bridge-nf-call-iptables" : "bridge-nf-call-ip6tables";
 }
 
-bool has_bridge_netfilter(bool is_ipv4) {
-  int value = 0;
-  std::ifstream(fmt::format("/proc/sys/net/bridge/{}", get_bridge_sysctl_name(is_ipv4))) >> value;
-  return value != 0;
+Problems describe_obstacles(uint32_t obstacles, const Interface& interface, const Service& service) {
+  constexpr std::pair<Obstacle, const char*> kDescriptions[] = {
+      {kBridgeChain,
+       "the cookies of {0} would skip the PREROUTING and INPUT chains of the `bridge` family, below "
+       "interface "
+       "{1}; move their rules to an IP family, and delete those chains"},
+      {kBridgeNetfilter,
+       "br_netfilter applies the rules to {0} ahead of interface {1}, where no cookie is known; run `sysctl "
+       "-w "
+       "net.bridge.{2}=0`, and set `nf_call_{3}` only on the other bridges, such as Docker's"},
+      {kLowerIngressChain,
+       "the cookies of {0} would skip the ingress chain of a device below interface {1}; move that chain to "
+       "{1}"},
+      {kTransparentProxy,
+       "a TPROXY rule or a tc program assigns the packets of {0} to a listener, where no cookie opens a "
+       "connection; exempt the service, or use REDIRECT"},
+      {kConntrackZone,
+       "a rule puts the packets of {0} in a conntrack zone, where no cookie opens a connection; exempt the "
+       "service from `ct zone set` and `-j CT --zone`"},
+      {kSynProxy,
+       "SYNPROXY answers the SYNs of {0}, which syntick does instead; exempt the service from that rule and "
+       "from its `notrack`"}};
+  const bool is_ipv4 = service.address.is_ipv4();
+  Problems problems;
+  for (const auto& [obstacle, description] : kDescriptions) {
+    if ((obstacles & obstacle) == 0) continue;
+    problems.push_back(fmt::format(fmt::runtime(description), format_service(service), interface.name,
+                                   get_bridge_sysctl_name(is_ipv4), is_ipv4 ? "iptables" : "ip6tables"));
+  }
+  return problems;
 }
 
 }  // namespace syntick::server

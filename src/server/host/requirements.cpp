@@ -127,22 +127,20 @@ void check_virtual_services(const VirtualServices& virtual_services, ServiceRepo
   }
 }
 
-// A requeued or submitted completion has no security path, so the inbound policy drops it. A single address
-// is usually the tunnel's own peer, whose SYNs are encrypted when they cross a filter.
-Problems check_ipsec_tunnels(const std::vector<Service>& all_services) {
-  for (const bool is_ipv4 : {true, false}) {
-    std::vector<Service> services = all_services;
-    std::erase_if(services, [&](const Service& service) { return service.address.is_ipv4() != is_ipv4; });
-    if (services.empty()) continue;
-    for (const Prefix& clients : list_ipsec_clients(services, IpsecPolicyKind::kInboundTunnel)) {
-      if (clients.length == 128) continue;
-      return {
-          fmt::format("the IPsec tunnel policy for clients in {} drops a filter's cookies; end the tunnel on "
-                      "another host, or exclude the services from the policy's selector",
-                      format_prefix(clients))};
-    }
-  }
-  return {};
+// A requeued or submitted completion has no security path, so the inbound policy drops it.
+void check_ipsec_policies(const DeviceReport& devices, ServiceReport& report) {
+  if (std::ranges::count(devices.ipsec_services, report.service) == 0) return;
+  report.add_problem(
+      Policy::kStock,
+      fmt::format("an inbound IPsec policy covers {}, and drops its cookies; end IPsec on another "
+                  "host, or exclude the service by a bypass policy of higher priority",
+                  format_service(report.service)));
+}
+
+// Unless both settings are 0, a bridge runs PREROUTING before its tc hook.
+bool has_bridge_netfilter(const Link& link, bool is_ipv4) {
+  const int64_t value = read_sysctl(fmt::format("net.bridge.{}", get_bridge_sysctl_name(is_ipv4)));
+  return link.kind == "bridge" && (value > 0 || (value == 0 && link.calls_netfilter[is_ipv4]));
 }
 
 }  // namespace
@@ -169,18 +167,24 @@ DeviceInspector::DeviceInspector(Interface interface)
       ipsec_notifications_(subscribe_to_ipsec_policies()) {}
 
 DeviceReport DeviceInspector::inspect_devices(const ServiceSet& services, bool needs_obstacles) {
-  DeviceReport report{.mac_address = read_link(interface_.index).mac_address};
+  const Link link = read_link(interface_.index);
+  DeviceReport report{
+      .mac_address = link.mac_address,
+      .has_bridge_netfilter = {has_bridge_netfilter(link, false), has_bridge_netfilter(link, true)}};
   for (const Service& service : list_services(services)) {
     report.macvlan_addresses[services.find_service(service.address, service.first_port).index] =
         macvlans_.find_mac_address(service.address);
   }
   if (ipsec_notifications_ &&
-      (ipsec_notifications_->discard_notifications() || ipsec_services_ != list_services(services))) {
-    ipsec_services_.clear();  // so that a failure is retried
-    ipsec_problems_ = check_ipsec_tunnels(list_services(services));
+      (ipsec_notifications_->discard_notifications() || checked_services_ != list_services(services))) {
+    checked_services_.clear();  // so that a failure is retried
     ipsec_services_ = list_services(services);
+    std::erase_if(ipsec_services_, [](const Service& service) {
+      return list_ipsec_clients({&service, 1}, IpsecPolicyKind::kInbound).empty();
+    });
+    checked_services_ = list_services(services);
   }
-  report.ipsec_problems = ipsec_problems_;
+  report.ipsec_services = ipsec_services_;
   if (needs_obstacles) report.obstacles = check_later_devices(interface_);
   return report;
 }
@@ -209,8 +213,8 @@ HostReport inspect_host(const Interface& interface, const ServiceConfig& config,
     if (!report.problems.empty()) entry.policy = Policy::kAcceptOnly;
     check_listeners(listeners, interface, entry);
     check_virtual_services(virtual_services, entry);
+    check_ipsec_policies(devices, entry);
   }
-  append_problems(report.problems, devices.ipsec_problems);  // Linux answers those clients under any Policy
   return report;
 }
 

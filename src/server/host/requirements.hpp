@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -31,6 +32,7 @@ struct ServiceReport {
   Policy policy = Policy::kIssueUnderFlood;  // the most that is safe, unless the operator asks for more
   Problems problems{};
   std::set<uint16_t> listening_ports{};
+  std::map<uint16_t, Endpoint> redirects{};  // by port: the local listener to which NAT sends it
 
   void add_problem(Policy max_policy, std::string problem);
 };
@@ -39,8 +41,9 @@ struct ServiceReport {
 struct DeviceReport {
   MacAddress mac_address{};                                                 // the interface's
   std::array<std::optional<MacAddress>, kMaxServices> macvlan_addresses{};  // by service index
-  Problems obstacles{};  // the devices that would explain a failed self-test
-  Problems ipsec_problems{};
+  Problems obstacles{};                        // the devices that would explain a failed self-test
+  std::vector<Service> ipsec_services{};       // those that an inbound policy covers
+  std::array<bool, 2> has_bridge_netfilter{};  // by is_ipv4
 
   bool operator==(const DeviceReport&) const = default;
 };
@@ -65,8 +68,8 @@ class DeviceInspector {
   Interface interface_;
   MacvlanMonitor macvlans_;
   std::optional<NetlinkSocket> ipsec_notifications_;
-  std::vector<Service> ipsec_services_;  // for which ipsec_problems_ is current
-  Problems ipsec_problems_;
+  std::vector<Service> checked_services_;  // for which ipsec_services_ is current
+  std::vector<Service> ipsec_services_;
 };
 
 // Checks the sysctls, the MTU, the listeners and IPVS, all of which can change while the server runs. Throws

@@ -76,15 +76,13 @@ std::vector<RouteQuery> list_queries(std::span<const Service> services, const Se
   return queries;
 }
 
-bool requires_inbound_tunnel(const xfrm_userpolicy_info& policy, const NetlinkAttributes& attributes) {
+bool requires_inbound_transform(const xfrm_userpolicy_info& policy, const NetlinkAttributes& attributes) {
   if (policy.dir != XFRM_POLICY_IN || policy.action != XFRM_POLICY_ALLOW || !attributes.contains(XFRMA_TMPL))
     return false;
   const nlattr* attribute = attributes.at(XFRMA_TMPL);
   const std::span templates(static_cast<const xfrm_user_tmpl*>(mnl_attr_get_payload(attribute)),
                             mnl_attr_get_payload_len(attribute) / sizeof(xfrm_user_tmpl));
-  return std::ranges::any_of(templates, [](const xfrm_user_tmpl& entry) {
-    return entry.mode == XFRM_MODE_TUNNEL && entry.optional == 0;
-  });
+  return std::ranges::any_of(templates, [](const xfrm_user_tmpl& entry) { return entry.optional == 0; });
 }
 
 struct IpsecPolicy {
@@ -171,11 +169,11 @@ std::vector<Prefix> list_ipsec_clients(std::span<const Service> services, IpsecP
       return;
     }
     if (policy.action == XFRM_POLICY_ALLOW && !attributes.contains(XFRMA_TMPL)) {
-      if (kind == IpsecPolicyKind::kInboundTunnel && policy.dir == XFRM_POLICY_IN &&
+      if (kind == IpsecPolicyKind::kInbound && policy.dir == XFRM_POLICY_IN &&
           !attributes.contains(XFRMA_MARK) && !attributes.contains(XFRMA_SEC_CTX)) {
         bypasses.push_back(parse_ipsec_policy(policy, attributes));
       }
-    } else if (kind == IpsecPolicyKind::kAny || requires_inbound_tunnel(policy, attributes)) {
+    } else if (kind == IpsecPolicyKind::kAny || requires_inbound_transform(policy, attributes)) {
       policies.push_back(parse_ipsec_policy(policy, attributes));
     }
   };

@@ -25,7 +25,7 @@ RoutingRules read_routing_rules(std::span<const Service> services);
 // Absent if the kernel has no IPsec.
 std::optional<NetlinkSocket> subscribe_to_ipsec_policies();
 
-enum class IpsecPolicyKind : uint8_t { kAny, kInboundTunnel };
+enum class IpsecPolicyKind : uint8_t { kAny, kInbound };
 
 // The clients whose packets to or from one of `services` an IPsec policy of `kind` may transform or block.
 std::vector<Prefix> list_ipsec_clients(std::span<const Service> services,

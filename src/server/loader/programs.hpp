@@ -49,6 +49,9 @@ class Programs {
   // Gives any map or program by its name: get_map_descriptor(), map_value() and get_program_descriptor().
   const BpfObject& get_object() const { return object_; }
   SelfTestSettings& get_self_test_settings() const { return settings_->self_test; }
+  ServiceObservations& get_observations(uint32_t service_index) const {
+    return settings_->observations[service_index];
+  }
   CpuCounts& get_self_test_counts() const { return counts_.get()[cpu_count_]; }
   int get_steering_program() const { return object_.get_program_descriptor("syntick_steer"); }
   int get_injection_program() const { return object_.get_program_descriptor("syntick_inject"); }

@@ -18,7 +18,7 @@ Policy get_max_policy(SelfTestResult failure) {
   using enum SelfTestResult;
   if (failure == kForwarded) return Policy::kForward;
   constexpr SelfTestResult kForeignResults[] = {kForeignAddress, kVirtualService, kIntercepted, kRewritten,
-                                                kHandoffLost,    kSynNotObserved, kNotTracked};
+                                                kHandoffLost,    kSynNotObserved, kNotTracked,  kRefused};
   return std::ranges::count(kForeignResults, failure) != 0 ? Policy::kStock : Policy::kAcceptOnly;
 }
 
@@ -47,10 +47,6 @@ std::string describe_failure(SelfTestResult failure, const Endpoint& listener, c
           "this host itself redirects {0}, the --public-address of {1}; use --service {0} instead of both "
           "options",
           format_endpoint(report.public_endpoint), name);
-    case kSomeProxied:
-      return fmt::format(
-          "a TPROXY rule takes some clients of {}, whose cookies open no connection; use REDIRECT instead",
-          name);
     case kVirtualService:
       return describe_virtual_service(report.service);
     case kEntryNotEditable:
@@ -64,17 +60,6 @@ std::string describe_failure(SelfTestResult failure, const Endpoint& listener, c
           "that "
           "change a packet's hash",
           name);
-    case kSynRuleBypassed:
-      return fmt::format(
-          "the ingress chain of a device below interface {0} has a rule that drops "
-          "SYNs for {1}, which a filter's cookies bypass; move that chain to {0}, or add {0} to its devices",
-          interface.name, name);
-    case kBridged:
-      return fmt::format(
-          "br_netfilter runs PREROUTING ahead of interface {}, where the rules drop or redirect a cookie's "
-          "ACK "
-          "for {}; run `sysctl -w net.bridge.{}=0`",
-          interface.name, name, get_bridge_sysctl_name(report.service.address.is_ipv4()));
     case kNoListener:
       if (!obstacles.empty()) return obstacles.front();
       return fmt::format("no socket listens on {}; start the application, or correct --service",
@@ -110,7 +95,13 @@ std::string describe_failure(SelfTestResult failure, const Endpoint& listener, c
       return describe_cause(
           "the ACK lost its listener on the way to TCP; exempt the service from TPROXY rules, and from tc "
           "programs that redirect packets or assign sockets");
-    case kReplyRefused:
+    case kRefused:
+      return fmt::format(
+          "the firewall or the routes refuse the self-test's client {}, so {} is untested; open the port, "
+          "and "
+          "accept that address",
+          format_address(get_self_test_address(listener.address.is_ipv4())), name);
+    case kAckRefused:
       return describe_cause(
           "the rules refuse its ACK, which conntrack calls a reply on a host with NAT; exempt the service "
           "from rules on `ct direction`, `ct original`, `ct status` and `ct label` that match more than "

@@ -8,18 +8,14 @@ namespace syntick::server {
 enum class SelfTestResult : uint8_t {
   kUnknown,  // the segments were lost on their way to the steering program, as under overload
   kOpened,
-  kRefused,     // the handoff held until the firewall or the routes turned the test's source away
-  kUnroutable,  // it held up to TCP, which has no route to that source
+  kUnroutable,  // the handoff held up to TCP, which has no route to the test's source
   // What happens to a SYN.
   kForeignAddress,
   kForwarded,         // by destination NAT
   kTranslatedHere,    // from the public endpoint, after the steering program
-  kSomeProxied,       // a TPROXY rule names the service, for other sources than the test's
   kVirtualService,    // of IPVS
   kEntryNotEditable,  // the rules may give it what can_edit_conntrack_entries() rules out
   kSynNotObserved,    // the completion passes netfilter, but the substitute for its SYN leaves no verdict
-  kSynRuleBypassed,   // it meets a rule on a lower device, and a reconstructed one does not
-  kBridged,  // br_netfilter shows PREROUTING a completion before its SYN, and the rules drop or redirect it
   // Where the completion ends, in the order of the receive path.
   kNoListener,
   kUnusableListener,
@@ -29,13 +25,13 @@ enum class SelfTestResult : uint8_t {
   kIntercepted,        // the same, and so is a SYN
   kRewritten,          // to another destination, without conntrack
   kHandoffLost,        // it lost its request socket
-  kReplyRefused,       // unlike a SYN, and a rule may notice that NAT needs its entry to be reversed
+  kRefused,            // by the firewall or the routes, which also refuse a SYN from its source
+  kAckRefused,         // by the firewall, which has accepted its SYN
   kNotOpened,
 };
 
 inline bool is_success(SelfTestResult result) {
-  return result == SelfTestResult::kOpened || result == SelfTestResult::kRefused ||
-         result == SelfTestResult::kUnroutable;
+  return result == SelfTestResult::kOpened || result == SelfTestResult::kUnroutable;
 }
 
 // Limits the policy of `report` for a failure, and describes that unless `report` or `host` has a problem

@@ -36,8 +36,11 @@ constexpr int64_t kConntrackReleaseTimeMs = 2000;
 // A firewall's reload deletes its rules before it adds them again.
 constexpr int64_t kMaxReloadTimeMs = 5000;
 // NAT may publish a range's port that has no listener. Of a long range, only the first ones are tested,
-// and those that a rule names.
+// and those on which clients have met NAT.
 constexpr size_t kMaxUnusedPortCount = 64;
+constexpr size_t kMaxTranslatedPortCount = 1024;
+// An obstacle that only clients meet lasts until the ruleset changes, or this long if no change is announced.
+constexpr int64_t kUnconfirmedObstacleTimeMs = 10'000;
 // For the other ports of one range, in one round.
 constexpr int64_t kMaxNewPortsTimeMs = 2000;
 constexpr int64_t kMaxKnownPortsTimeMs = 10;
@@ -46,8 +49,8 @@ constexpr size_t kMaxListedPortCount = 16;
 
 bool is_silent_failure(SelfTestResult result) {
   return result == kNotAssigned || result == kCompletionDropped || result == kIntercepted ||
-         result == kNotOpened || result == kSynNotObserved || result == kNotTracked ||
-         result == kReplyRefused;
+         result == kNotOpened || result == kSynNotObserved || result == kNotTracked || result == kRefused ||
+         result == kAckRefused;
 }
 
 // What the steering program has done with the self-test's completions.
@@ -97,7 +100,6 @@ uint16_t find_excluded_port(const Interface& interface, const Programs& programs
 
 SelfTest::SelfTest(Interface interface, const Programs& programs, const Injector& injector)
     : interface_(std::move(interface)),
-      is_bridge_(read_link(interface_.index).kind == "bridge"),
       programs_(programs),
       tracer_(programs, injector, find_excluded_port(interface_, programs)) {
   programs.get_self_test_settings().source_port = tracer_.get_source_port();
@@ -107,20 +109,11 @@ SelfTest::SelfTest(Interface interface, const Programs& programs, const Injector
 void SelfTest::read_ruleset() {
   SelfTestSettings& settings = programs_.get_self_test_settings();
   chains_ = chain_monitor_.read_chains(settings);
-  const RuleFeatures old_features = std::exchange(rule_features_, chain_monitor_.read_rule_features());
-  // Such a rule may break cookies, so its test is due at once.
-  for (ServiceState& state : states_) {
-    if (std::ranges::any_of(rule_features_.diversions, [&](const Diversion& rule) {
-          return state.service != Service{} && rule.may_match(state.service, interface_) &&
-                 std::ranges::find(old_features.diversions, rule) == old_features.diversions.end();
-        })) {
-      state.listening_port.test_time_ms = state.listening_port.translation.time_ms = 0;
-    }
+  rule_features_ = chain_monitor_.read_rule_features();
+  settings.rule_kinds = rule_features_.matches_socket ? kSocketRule : 0;
+  for (const bool is_ipv4 : {true, false}) {
+    if (chains_.may_redirect[is_ipv4]) tracer_.attach_hook(Hook::kAfterPrerouting, is_ipv4);  // for clients
   }
-  settings.rule_kinds =
-      (rule_features_.matches_socket ? kSocketRule : 0) | (rule_features_.may_set_zone ? kZoneRule : 0) |
-      (rule_features_.may_divert || chains_.has_legacy_rules ? kDivertRule : 0) |
-      (chains_.has_ingress ? kIngressRule : 0) | (rule_features_.matches_bridge_port ? kPortRule : 0);
   const uint32_t key = 0;
   bpf_map_update_elem(programs_.get_object().get_map_descriptor(kGenerationMapName), &key,
                       &chains_.generation, BPF_ANY);
@@ -166,12 +159,6 @@ bool SelfTest::update_opening_table() {
   return has_changed;
 }
 
-bool SelfTest::may_divert(const Service& service) const {
-  return chains_.has_legacy_rules ||
-         std::ranges::any_of(rule_features_.diversions,
-                             [&](const Diversion& rule) { return rule.may_match(service, interface_); });
-}
-
 // False if they were attached already.
 bool SelfTest::attach_observers(bool is_ipv4) {
   uint16_t& port = programs_.get_self_test_settings().listener_ports[is_ipv4];
@@ -181,42 +168,98 @@ bool SelfTest::attach_observers(bool is_ipv4) {
 }
 
 void SelfTest::add_problems(HostReport& report, const LiveKeys& keys) {
+  if (keys.count != 0) inspect_hooks(report, keys.keys[0]);
   read_ruleset();
   if (update_opening_table()) read_ruleset();
-  const std::vector<Diversion> bypassed_rules =
-      find_bypassed_rules(rule_features_.ingress_syn_rules, interface_);
   for (ServiceReport& service : report.services) {
     if (rule_features_.matches_socket) attach_observers(service.service.address.is_ipv4());
     ServiceState& state = states_[service.index];
     if (state.service != service.service) state = {.service = service.service};
-    if (keys.count != 0 && get_boot_time_ms() - state.listening_port.test_time_ms >= kMinRoundIntervalMs) {
-      test_port(service, service.listening_port, report, keys.keys[0], state.listening_port);
+    uint32_t obstacles = device_obstacles_[service.service.address.is_ipv4()];
+    if (keys.count != 0 && obstacles == 0 &&
+        get_boot_time_ms() - state.listening_port.test_time_ms >= kMinRoundIntervalMs) {
+      test_port(make_target(service, service.listening_port, report, keys.keys[0]), report,
+                state.listening_port);
       test_other_ports(service, report, keys.keys[0]);
     }
     const PortState* worst = &state.listening_port;
-    for (const auto& [port, other] : state.other_ports) {
-      if (!is_success(worst->result)) break;
-      if (other.result != kUnknown && other.result != kNoListener && !is_success(other.result))
-        worst = &other;
-    }
+    const auto add_port = [&](const PortState& port) {
+      obstacles |= port.translation.obstacles;
+      if (is_success(port.result) &&
+          port.listener != Endpoint{service.service.address, port.translation.port})
+        service.redirects[port.translation.port] = port.listener;
+      // A range's unused ports may be closed.
+      if (is_success(worst->result) && port.result != kUnknown && port.result != kNoListener &&
+          port.result != kRefused && !is_success(port.result))
+        worst = &port;
+    };
+    add_port(state.listening_port);
+    for (const auto& [port, other] : state.other_ports) add_port(other);
+    add_obstacles(service, obstacles);
     const Policy policy = service.policy;
     add_self_test_problem(worst->result, worst->listener, interface_, report, service);
     // A filter's cookies still open the connections of the ports that work.
     if (worst != &state.listening_port) service.policy = std::min(policy, Policy::kAcceptOnly);
-    if (std::ranges::any_of(bypassed_rules, [&](const Diversion& rule) {
-          return rule.may_match(service.service, interface_) &&
-                 (rule.port_ranges.empty() || !rule.list_sample_ports(service.service).empty());
-        })) {
-      // The server's own cookies answer SYNs that have passed the rule, so they stay on.
-      const Policy tested_policy = service.policy;
-      add_self_test_problem(kSynRuleBypassed, worst->listener, interface_, report, service);
-      service.policy = tested_policy;
-    }
   }
   tracer_.finish_round();
   // The test may have revealed iptables-legacy's NAT, and `detach` may have run meanwhile.
   if (update_opening_table()) read_ruleset();
-  store_redirects(report);
+}
+
+SelfTest::Target SelfTest::make_target(const ServiceReport& service, uint16_t port, const HostReport& report,
+                                       const SlotKey& key) const {
+  const Endpoint endpoint{service.service.address, port};
+  Endpoint public_endpoint = service.public_endpoint;
+  public_endpoint.port += port - service.service.first_port;
+  return {endpoint, public_endpoint, endpoint, service.mac_address.value_or(report.devices.mac_address),
+          key,      service.index};
+}
+
+// Only a BPF program can list the hooks. It does so for a completion that has no listener, and drops it.
+void SelfTest::inspect_hooks(const HostReport& report, const SlotKey& key) {
+  if (get_boot_time_ms() - inspection_time_ms_ < kMinRoundIntervalMs) return;
+  inspection_time_ms_ = get_boot_time_ms();
+  for (const bool is_ipv4 : {true, false}) {
+    const auto service = std::ranges::find(
+        report.services, is_ipv4, [](const ServiceReport& entry) { return entry.service.address.is_ipv4(); });
+    if (service == report.services.end()) continue;
+    programs_.get_self_test_settings().has_bridge_netfilter = report.devices.has_bridge_netfilter[is_ipv4];
+    Target target = make_target(*service, service->listening_port, report, key);
+    target.listener.port = 0;
+    take_test_obstacles(target);
+    if (repeat_completion(target, kUnknown) != kUnknown)
+      device_obstacles_[is_ipv4] = take_test_obstacles(target);
+  }
+  programs_.get_self_test_settings().has_bridge_netfilter = false;
+}
+
+uint32_t SelfTest::take_test_obstacles(const Target& target) const {
+  return std::atomic_ref(programs_.get_observations(target.service_index).self_test_obstacles).exchange(0);
+}
+
+// A rule may apply only to some clients, whose next packet shows whether it is still there.
+void SelfTest::add_obstacles(ServiceReport& service, uint32_t tested_obstacles) {
+  ServiceState& state = states_[service.index];
+  const std::atomic_ref mask(programs_.get_observations(service.index).client_obstacles);
+  const int64_t now_ms = get_boot_time_ms();
+  // The mask stands in for the policy until that has followed.
+  if (const uint32_t obstacles = state.client_obstacles == 0 ? mask.load() : mask.exchange(0)) {
+    state.client_obstacles |= obstacles;
+    state.client_generation = chains_.generation;
+    state.client_time_ms = now_ms;
+  }
+  const bool is_change_announced =
+      !chains_.has_legacy_rules && (state.client_obstacles & kDeviceObstacles) == 0;
+  const bool is_repaired =
+      std::exchange(state.tested_obstacles, tested_obstacles) != 0 && tested_obstacles == 0;
+  const int64_t age_ms = now_ms - state.client_time_ms;
+  if (is_repaired || (state.client_generation != chains_.generation && age_ms >= kMinTranslationAgeMs) ||
+      (!is_change_announced && age_ms >= kUnconfirmedObstacleTimeMs)) {
+    if (std::exchange(state.client_obstacles, 0) != 0) mask.store(0);
+  }
+  for (std::string& problem :
+       describe_obstacles(tested_obstacles | state.client_obstacles, interface_, service.service))
+    service.add_problem(Policy::kStock, std::move(problem));
 }
 
 std::vector<uint16_t> SelfTest::list_listening_ports(const ServiceReport& service) const {
@@ -252,10 +295,11 @@ void SelfTest::test_other_ports(const ServiceReport& service, const HostReport& 
     for (const Listener& listener : list_listeners()) {
       if (listener.can_accept(range)) ports.insert(listener.endpoint.port);
     }
-    for (const Diversion& rule : rule_features_.diversions) {
-      if (!rule.may_match(range, interface_)) continue;
-      for (const uint16_t port : rule.list_sample_ports(range)) ports.insert(port);
-    }
+    std::set<uint16_t>& translated_ports = states_[service.index].translated_ports;
+    const uint16_t port = std::atomic_ref(programs_.get_observations(service.index).translated_port).load();
+    if (range.has_port(port) && translated_ports.size() < kMaxTranslatedPortCount)
+      translated_ports.insert(port);
+    ports.insert(translated_ports.begin(), translated_ports.end());
     ports.erase(service.listening_port);
   }
   std::map<uint16_t, PortState>& states = states_[service.index].other_ports;
@@ -266,201 +310,105 @@ void SelfTest::test_other_ports(const ServiceReport& service, const HostReport& 
   for (const auto& [test_time_ms, port] : ports_by_age) {
     if (get_boot_time_ms() - start_ms >= (test_time_ms == 0 ? kMaxNewPortsTimeMs : kMaxKnownPortsTimeMs))
       break;
-    test_port(service, port, report, key, states[port]);
+    test_port(make_target(service, port, report, key), report, states[port]);
   }
 }
 
-void SelfTest::store_redirects(const HostReport& report) {
-  std::map<uint32_t, Endpoint> redirects;
-  // Otherwise a TPROXY rule that has missed the test's SYN misses every client's.
-  const bool has_branch = std::ranges::any_of(chain_monitor_.get_proxy_ruleset(), [](const Diversion& rule) {
-    return rule.matches_source || rule.leaves_chain || !rule.target_chain.empty();
-  });
-  for (const ServiceReport& service : report.services) {
-    // Other sources than the test's may go where no cookie works.
-    const auto may_divert_others = [&](const Diversion& rule) {
-      return rule.may_match(service.service, interface_) &&
-             (!rule.is_proxy || rule.has_other_condition || has_branch);
-    };
-    if (chains_.has_legacy_rules || std::ranges::any_of(rule_features_.diversions, may_divert_others))
-      continue;
-    const auto add_redirect = [&](const PortState& state) {
-      const Endpoint endpoint{service.service.address, state.translation.port};
-      // A later TPROXY rule sees the listener's port.
-      const auto is_proxied = [&](const Diversion& rule) {
-        return rule.is_proxy && rule.port.value_or(state.listener.port) == state.listener.port;
-      };
-      if (is_success(state.result) && state.listener != endpoint &&
-          std::ranges::none_of(rule_features_.diversions, is_proxied))
-        redirects[make_redirect_key(service.index, endpoint.port)] = state.listener;
-    };
-    add_redirect(states_[service.index].listening_port);
-    for (const auto& [port, state] : states_[service.index].other_ports) add_redirect(state);
-  }
-  if (redirects == redirects_) return;
-  const int map = programs_.get_object().get_map_descriptor(kRedirectMapName);
-  for (const auto& [key, listener] : std::exchange(redirects_, redirects)) {
-    if (!redirects.contains(key)) bpf_map_delete_elem(map, &key);
-  }
-  // Linux answers the SYNs of a port that does not fit.
-  for (const auto& [key, listener] : redirects) bpf_map_update_elem(map, &key, &listener, BPF_ANY);
-}
-
-void SelfTest::test_port(const ServiceReport& service, uint16_t port, const HostReport& report,
-                         const SlotKey& key, PortState& state) {
-  const Endpoint endpoint{service.service.address, port};
-  Target target{endpoint,
-                service.public_endpoint,
-                endpoint,
-                service.mac_address.value_or(report.devices.mac_address),
-                key,
-                service.index,
-                port == service.listening_port};
-  target.public_endpoint.port += endpoint.port - service.service.first_port;
-
-  const bool is_ipv4 = endpoint.address.is_ipv4();
-  const bool could_redirect = chains_.may_redirect[is_ipv4];
-  SelfTestResult result = test_service(target, report, state);
-  if (!could_redirect) {
-    read_ruleset();  // the completion may have revealed a table of iptables-legacy
-    if (chains_.may_redirect[is_ipv4]) result = test_service(target, report, state);
-  }
+void SelfTest::test_port(Target target, const HostReport& report, PortState& state) {
+  const SelfTestResult result = test_service(target, report, state);
   state.test_time_ms = get_boot_time_ms();
   if (result == kUnknown) return;
   state.silent_round_count = is_silent_failure(result) ? state.silent_round_count + 1 : 0;
   if (is_silent_failure(result) && is_success(state.result) &&
       state.silent_round_count < kMinSilentRoundCount)
     return;
-  if (is_success(result)) state.is_source_refused = result != kOpened;
   state.result = result;
   state.listener = target.listener;
 }
 
 SelfTestResult SelfTest::test_service(Target& target, const HostReport& report, PortState& state) {
-  update_translation(target, state.is_source_refused || !report.virtual_service_marks.empty(),
-                     state.translation);
+  update_translation(target, !report.virtual_service_marks.empty(), state.translation);
+  if (state.translation.obstacles != 0) return kUnknown;
   if (const auto& syn = state.translation.public_syn) {
     if (syn->destination != target.public_endpoint || syn->socket_state != 0) return kTranslatedHere;
   }
   if (const auto& syn = state.translation.service_syn) {
     target.listener = syn->destination;
     if (report.virtual_service_marks.contains(syn->mark)) return kVirtualService;
-    if (syn->socket_state != 0) return kHandoffLost;
     if (syn->destination != target.endpoint && !syn->is_translated) return kRewritten;
   }
-  if (has_proxied_clients(chain_monitor_.get_proxy_ruleset(),
-                          {target.endpoint.address, target.endpoint.port, target.endpoint.port}, interface_,
-                          state.translation.service_syn.has_value())) {
-    return kSomeProxied;
-  }
-  programs_.get_self_test_settings().conntrack_zone =
-      state.translation.service_syn.value_or(Checkpoint{}).conntrack_zone;
   // The steering program would find a wildcard listener even for packets that the host forwards or discards.
   if (!is_local_address(target.listener.address)) {
     return target.listener.address == target.endpoint.address ? kForeignAddress : kForwarded;
-  }
-  if (is_bridge_ && (target.listener != target.endpoint || state.translation.drops_early_ack) &&
-      has_bridge_netfilter(target.endpoint.address.is_ipv4())) {
-    return kBridged;
   }
   if (!can_edit_conntrack_entries() && chains_.has_nat[target.endpoint.address.is_ipv4()] &&
       (target.listener != target.endpoint || rule_features_.sets_connection_mark)) {
     return kEntryNotEditable;
   }
-  const SelfTestResult result = repeat_completion(target, state.result);
-  // Unlike a client's completion, the test's has no mark from a SYN.
-  const bool matches_entry = rule_features_.matches_entry ||
-                             (rule_features_.matches_translation && target.listener != target.endpoint);
-  const bool may_need_own_entry =
-      rule_features_.matches_direction || (matches_entry && !rule_features_.matches_connection_mark);
-  if (result != kRefused || !may_need_own_entry || !chains_.has_nat[target.endpoint.address.is_ipv4()] ||
-      !is_syn_accepted(target, state.syn_control)) {
-    return result;
-  }
-  return repeat_completion(target, state.result, kReplyRefused);
+  SynControl& control = state.syn_control;
+  const SelfTestResult result = repeat_completion(target, control.time_ms == 0 ? state.result : kRefused);
+  if (result == kRefused) return test_with_syn(target, state);
+  if (result != kUnknown) control = {};
+  return result;
 }
 
-// Limits count this SYN, so only a few follow each change of the ruleset.
-bool SelfTest::is_syn_accepted(const Target& target, SynControl& control) {
-  if (control.generation != chains_.generation) control = {.generation = chains_.generation};
-  if (!control.is_accepted && control.attempt_count < kMaxLostAttemptCount) {
-    ++control.attempt_count;
-    control.is_accepted =
-        tracer_.trace_syn(tracer_.make_syn(target.endpoint), target.mac_address, &Trace::listener).is_reached;
-  }
-  return control.is_accepted;
+bool SelfTest::is_syn_due(uint64_t chains_version, int64_t time_ms) const {
+  return time_ms == 0 ||
+         get_boot_time_ms() - time_ms >=
+             (chains_version == chains_.version ? kMaxTranslationAgeMs : kMinTranslationAgeMs);
+}
+
+// The rules may admit a completion only after its SYN, for example by a connection mark.
+SelfTestResult SelfTest::test_with_syn(Target target, PortState& state) {
+  SynControl& control = state.syn_control;
+  const bool is_failure_unconfirmed = is_success(state.result) && !is_success(control.result);
+  if (!is_failure_unconfirmed && !is_syn_due(control.chains_version, control.time_ms)) return control.result;
+  target.sends_syn = true;
+  control = {.time_ms = get_boot_time_ms()};
+  for (uint32_t count = 0; count < kMaxLostAttemptCount && !is_success(control.result); ++count)
+    control.result = try_completion(target);
+  if (is_success(control.result)) control.chains_version = chains_.version;
+  return control.result;
 }
 
 void SelfTest::update_translation(const Target& target, bool needs_syn, Translation& translation) {
-  const int64_t now_ms = get_boot_time_ms();
-  const int64_t max_age_ms =
-      translation.chains_version == chains_.version ? kMaxTranslationAgeMs : kMinTranslationAgeMs;
-  if (translation.port != target.endpoint.port) translation = {.port = target.endpoint.port};
-  const bool is_due = translation.time_ms == 0 || now_ms - translation.time_ms >= max_age_ms;
-  bool is_sent = false;
-  bool is_lost = false;
-  const auto update_syn = [&](bool is_needed, const Endpoint& destination, std::optional<Checkpoint>& syn) {
-    if (!is_needed) syn.reset();
-    if (!is_needed || !is_due) return;
-    const Checkpoint checkpoint = trace_prerouting(destination, target);
-    if (checkpoint.is_reached) syn = checkpoint;
-    is_sent = true;
-    is_lost |= !checkpoint.is_reached;
+  const bool is_ipv4 = target.endpoint.address.is_ipv4();
+  const bool has_syn_proxy = (programs_.get_self_test_settings().table_hooks[is_ipv4] & kSynProxyHook) != 0;
+  const bool needs_public_syn =
+      target.public_endpoint != target.endpoint && is_local_address(target.public_endpoint.address);
+  needs_syn |= needs_public_syn || has_syn_proxy || chains_.may_redirect[is_ipv4];
+  if (translation.port != target.endpoint.port || !needs_syn) translation = {.port = target.endpoint.port};
+  if (!needs_syn || !is_syn_due(translation.chains_version, translation.time_ms)) return;
+  translation.time_ms = get_boot_time_ms();
+  translation.chains_version = chains_.version;
+  const auto trace_prerouting = [&](const Endpoint& destination, std::optional<Checkpoint>& result) {
+    Segment syn = tracer_.make_syn(destination);
+    // NAT rules do not see a packet of the completions' flow, which has a conntrack entry.
+    syn.flow.source_port += kSelfTestPortCount;
+    const Checkpoint checkpoint = tracer_.trace_syn(syn, target.mac_address, Hook::kAfterPrerouting);
+    if (checkpoint.is_reached) result = checkpoint;
+    if (!checkpoint.is_reached) translation.chains_version = 0;
   };
-  update_syn(needs_syn || chains_.may_redirect[target.endpoint.address.is_ipv4()], target.endpoint,
-             translation.service_syn);
-  update_syn(target.public_endpoint != target.endpoint && is_local_address(target.public_endpoint.address),
-             target.public_endpoint, translation.public_syn);
-  if (is_due || !translation.service_syn)
-    translation.drops_early_ack = is_bridge_ && translation.service_syn && detect_dropped_ack(target);
-  if (is_sent) translation.time_ms = now_ms;
-  if (is_sent && !is_lost) translation.chains_version = chains_.version;
+  if (!needs_public_syn) translation.public_syn.reset();
+  if (needs_public_syn) trace_prerouting(target.public_endpoint, translation.public_syn);
+  take_test_obstacles(target);
+  trace_prerouting(target.endpoint, translation.service_syn);
+  // Its rule may be for another port, which only a SYN in INPUT shows.
+  if (has_syn_proxy)
+    tracer_.trace_syn(tracer_.make_syn(target.endpoint), target.mac_address, &Trace::listener);
+  translation.obstacles = take_test_obstacles(target);
 }
 
-Checkpoint SelfTest::trace_prerouting(const Endpoint& destination, const Target& target) {
-  Segment syn = tracer_.make_syn(destination);
-  // NAT rules do not see a packet of the completions' flow, which has a conntrack entry.
-  syn.flow.source_port += kSelfTestPortCount;
-  const Checkpoint checkpoint = tracer_.trace_syn(syn, target.mac_address, Hook::kAfterPrerouting);
-  // The SYNs for a range's ports could get a real neighbour banned.
-  if (checkpoint.is_reached || !target.is_listening_port) return checkpoint;
-  // A list of reserved ranges does not contain a neighbour of the service's address.
-  syn.flow.source = destination.address;
-  syn.flow.source.words[3] ^= htonl(8);
-  return tracer_.trace_syn(syn, target.mac_address, Hook::kAfterPrerouting);
-}
-
-// True if PREROUTING passes a SYN, but no ACK without one. Each ACK is followed by a SYN as its control,
-// because an overloaded host loses both.
-bool SelfTest::detect_dropped_ack(const Target& target) {
-  const auto passes_prerouting = [&](uint8_t flags) {
-    Segment segment = tracer_.make_syn(target.endpoint);
-    segment.flow.source_port += kSelfTestPortCount;
-    segment.flags = flags;
-    return tracer_.trace_syn(segment, target.mac_address, Hook::kAfterPrerouting).is_reached;
-  };
-  for (uint32_t count = 0; count < kMaxLostAttemptCount; ++count) {
-    if (passes_prerouting(kAck) || !passes_prerouting(kSyn)) return false;
-  }
-  return true;
-}
-
-// `refusal_result` replaces kRefused.
-SelfTestResult SelfTest::repeat_completion(const Target& target, SelfTestResult last_result,
-                                           SelfTestResult refusal_result) {
-  const auto run_attempt = [&] {
-    const SelfTestResult result = try_completion(target);
-    return result == kRefused ? refusal_result : result;
-  };
+SelfTestResult SelfTest::repeat_completion(const Target& target, SelfTestResult last_result) {
   const int64_t deadline_ms = get_boot_time_ms() + kMaxRepetitionTimeMs;
-  SelfTestResult result = run_attempt();
+  SelfTestResult result = try_completion(target);
   for (uint32_t count = 1; count < kMaxAttemptCount; ++count) {
     if (result == kUnknown
             ? count >= kMaxLostAttemptCount
             : !is_silent_failure(result) || result == last_result || get_boot_time_ms() >= deadline_ms)
       break;
     sleep_ms(1);
-    result = run_attempt();
+    result = try_completion(target);
   }
   if (result != kCompletionDropped) return result;
   // The control: where a SYN fares no better, stock Linux would not serve this client either.
@@ -481,6 +429,7 @@ SelfTestResult SelfTest::try_completion(const Target& target) {
 
   SelfTestSettings& settings = programs_.get_self_test_settings();
   settings.listener = target.listener;
+  settings.sends_syn = target.sends_syn;
   settings.sequences[target.service_index] = completion.sequence;
   const SteeringCounts start_counts(programs_.get_self_test_counts());
   std::optional<SelfTestResult> steering_result = kUnknown;
@@ -495,7 +444,7 @@ SelfTestResult SelfTest::try_completion(const Target& target) {
   const SteeringCounts counts(programs_.get_self_test_counts());
   // A host without a firewall submits no SYN, and is spared the observers' cost per packet. Nor does one
   // without a listener, but NAT may forward its clients' SYNs, which must then have no sentinel.
-  if ((counts.syn_submitted != start_counts.syn_submitted || (settings.rule_kinds & kDivertRule) != 0) &&
+  if ((counts.syn_submitted != start_counts.syn_submitted || chains_.has_nat[completion.flow.is_ipv4()]) &&
       attach_observers(completion.flow.is_ipv4())) {
     return try_completion(target);
   }
@@ -504,7 +453,8 @@ SelfTestResult SelfTest::try_completion(const Target& target) {
     const Endpoint& destination = trace.listener.destination;
     return destination == target.endpoint || destination == target.listener ? kOpened : kRewritten;
   }
-  return steering_result ? *steering_result : classify_trace(target, trace);
+  if (!steering_result) return classify_trace(target, trace);
+  return target.sends_syn && counts.syn_lost != start_counts.syn_lost ? kRefused : *steering_result;
 }
 
 // For a completion that left the steering program with its request socket, and opened no connection.
@@ -521,7 +471,10 @@ SelfTestResult SelfTest::classify_trace(const Target& target, const Trace& trace
       return kRewritten;
     if (checkpoint.is_reached && checkpoint.socket_state != BPF_TCP_NEW_SYN_RECV) return kHandoffLost;
   }
-  if (!trace.listener.is_reached) return trace.before_prerouting.is_reached ? kRefused : kCompletionDropped;
+  if (!trace.listener.is_reached) {
+    if (!trace.before_prerouting.is_reached) return kCompletionDropped;
+    return target.sends_syn ? kAckRefused : kRefused;
+  }
   // TCP opens no connection for a client to which the host has no route.
   NetlinkSocket socket(NETLINK_ROUTE);
   const Route route = look_up_route(socket, {get_self_test_address(is_ipv4), target.listener.address});

@@ -23,38 +23,33 @@ class SelfTest {
   // The steering program must be attached, and have the services of `report` and a lease of `keys`.
   // Throws std::system_error.
   void add_problems(HostReport& report, const LiveKeys& keys);
-  // After add_problems(): true if the firewall or the routes have stopped the test before TCP.
-  bool is_refused(uint32_t service_index) const {
-    return states_[service_index].listening_port.result == SelfTestResult::kRefused;
-  }
   // After add_problems(): the lowest ports of `service` that lead to a listener, directly or by NAT. The
   // first is one that has opened the test's connection, if any has, because a firewall may close the others.
   std::vector<uint16_t> list_listening_ports(const ServiceReport& service) const;
-  // True if a DNAT or TPROXY rule may match `service`.
-  bool may_divert(const Service& service) const;
+  // True if NAT may treat the ports of `service` differently.
+  bool may_divert(const Service& service) const { return chains_.has_nat[service.address.is_ipv4()]; }
 
  private:
   // What PREROUTING does to a service's SYN.
   struct Translation {
     std::optional<Checkpoint> service_syn{};
     std::optional<Checkpoint> public_syn{};
-    bool drops_early_ack = false;  // which precedes its SYN; known only on a bridge
+    uint32_t obstacles = 0;
     uint16_t port = 0;
     uint64_t chains_version = 0;
     int64_t time_ms = 0;
   };
-  // Whether the rules of one generation pass the SYN of a refused completion.
+  // The last test with a SYN, for a completion that the rules refuse without one.
   struct SynControl {
-    uint32_t generation = 0;
-    uint32_t attempt_count = 0;
-    bool is_accepted = false;
+    SelfTestResult result = SelfTestResult::kUnknown;
+    uint64_t chains_version = 0;
+    int64_t time_ms = 0;
   };
   struct PortState {
     Translation translation{};
     Endpoint listener{};
     int64_t test_time_ms = 0;
     SelfTestResult result = SelfTestResult::kUnknown;
-    bool is_source_refused = false;  // so the completion may not show what later rules do
     uint32_t silent_round_count = 0;
     SynControl syn_control{};
   };
@@ -62,6 +57,11 @@ class SelfTest {
     Service service{};
     PortState listening_port{};                   // that of the ServiceReport
     std::map<uint16_t, PortState> other_ports{};  // of a range, which PREROUTING may treat differently
+    std::set<uint16_t> translated_ports{};        // on which clients have met destination NAT
+    uint32_t tested_obstacles = 0;
+    uint32_t client_obstacles = 0;
+    uint32_t client_generation = 0;  // of the ruleset, when a client last met one
+    int64_t client_time_ms = 0;
   };
   // One family at the last update_opening_table().
   struct OpeningTableState {
@@ -81,35 +81,36 @@ class SelfTest {
     MacAddress mac_address;
     SlotKey key;
     uint32_t service_index;
-    bool is_listening_port;  // that of the ServiceReport
+    bool sends_syn = false;
   };
 
   void read_ruleset();
   bool update_opening_table();
   bool attach_observers(bool is_ipv4);
+  Target make_target(const ServiceReport& service, uint16_t port, const HostReport& report,
+                     const SlotKey& key) const;
+  void inspect_hooks(const HostReport& report, const SlotKey& key);
+  uint32_t take_test_obstacles(const Target& target) const;
+  void add_obstacles(ServiceReport& service, uint32_t tested_obstacles);
   void test_other_ports(const ServiceReport& service, const HostReport& report, const SlotKey& key);
-  void test_port(const ServiceReport& service, uint16_t port, const HostReport& report, const SlotKey& key,
-                 PortState& state);
-  void store_redirects(const HostReport& report);
+  void test_port(Target target, const HostReport& report, PortState& state);
   SelfTestResult test_service(Target& target, const HostReport& report, PortState& state);
+  bool is_syn_due(uint64_t chains_version, int64_t time_ms) const;
   void update_translation(const Target& target, bool needs_syn, Translation& translation);
-  Checkpoint trace_prerouting(const Endpoint& destination, const Target& target);
-  bool is_syn_accepted(const Target& target, SynControl& control);
-  bool detect_dropped_ack(const Target& target);
-  SelfTestResult repeat_completion(const Target& target, SelfTestResult last_result,
-                                   SelfTestResult refusal_result = SelfTestResult::kRefused);
+  SelfTestResult test_with_syn(Target target, PortState& state);
+  SelfTestResult repeat_completion(const Target& target, SelfTestResult last_result);
   SelfTestResult try_completion(const Target& target);
   SelfTestResult classify_trace(const Target& target, const Trace& trace);
 
   Interface interface_;
-  bool is_bridge_;
   const Programs& programs_;
   Tracer tracer_;
   ChainMonitor chain_monitor_;
   Chains chains_;
   RuleFeatures rule_features_;
   std::array<OpeningTableState, 2> opening_tables_{};  // by is_ipv4
-  std::map<uint32_t, Endpoint> redirects_;             // a copy of the BPF map
+  std::array<uint32_t, 2> device_obstacles_{};         // by is_ipv4
+  int64_t inspection_time_ms_ = 0;
   std::array<ServiceState, kMaxServices> states_{};
 };
 

@@ -55,7 +55,7 @@ void try_priority_offsets(const std::function<void(int)>& attach_programs) {
 
 Tracer::Tracer(const Programs& programs, const Injector& injector, uint16_t excluded_port)
     : injector_(injector), object_(get_tracer_bpf_object()) {
-  for (const char* name : {"syn_verdicts", "recent_aborts"})
+  for (const char* name : {"syn_verdicts", "recent_aborts", "settings"})
     object_.reuse_map(name, programs.get_object().get_map_descriptor(name));
   declare_netfilter_programs(object_);
   object_.load();

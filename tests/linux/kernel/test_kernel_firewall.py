@@ -20,9 +20,9 @@ from support.linux_clients import (FIRST_CLIENT_PORT, RESET_ON_CLOSE, ClientStre
                                    has_cookie, run_clients)
 from support.packet_relay import DROP, drop_first_match
 from support.processes import run_syntick
-from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, COOKIE_MODES, FILTER, HOST_CHECK_TIMEOUT_S,
-                                 PUBLISHED_PORT, SERVICE_ADDRESSES, STATEFUL_FIREWALL, STOCK, also_in_guest,
-                                 configure_subnet, load_ruleset, without_cookies)
+from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, COOKIE_MODES, FILTER, PUBLISHED_PORT,
+                                 SERVICE_ADDRESSES, STATEFUL_FIREWALL, STOCK, also_in_guest, configure_subnet,
+                                 load_ruleset, without_cookies)
 from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.root
@@ -57,12 +57,6 @@ def make_zone(incoming_match, outgoing_match, statement):
             make_chain(f"{outgoing_match} {statement}", "output", -300))
 
 
-def make_syn_proxy(interface_match):
-    return (make_chain(f"{interface_match} {SYN} notrack", "prerouting", -300) + make_chain(
-        f"tcp dport {SERVICE_PORT} ct state invalid,untracked synproxy mss 1440 wscale 7 timestamp sack-perm;"
-        "ct state invalid drop"))
-
-
 STATEFUL = make_chain(f"""iif lo accept; meta l4proto icmpv6 accept
     {match_sources(CLIENT_ADDRESSES, f"ct state invalid,new {NOT_SYN} counter name strays")}
     ct state established,related accept; {make_ban()}; ct state new {SYN} accept; drop""")
@@ -85,8 +79,6 @@ RULESETS = {
     "connection_mark": (make_chain(f"{make_ban('ct mark set 1 accept')}; {SYN} ct mark set 7", "prerouting") +
                         make_chain(f"tcp dport {SERVICE_PORT} ct mark != 7 drop") +
                         make_chain(f"tcp sport {SERVICE_PORT} ct mark != 7 drop", "output")),
-    "zone": STATEFUL + make_zone("", "", "ct zone set 5"),
-    "zone_of_interface": STATEFUL + make_zone(f"iif {INTERFACE}", f"oif {INTERFACE}", "ct zone set 64000"),
     "notrack": make_chain(f"{make_ban()}; ct state invalid drop") + make_zone(
         f"tcp dport {SERVICE_PORT}", f"tcp sport {SERVICE_PORT}", "notrack"),
     "socket_match": make_chain(f"socket transparent 1 accept; socket wildcard 0 accept; {make_ban()}"),
@@ -95,8 +87,6 @@ RULESETS = {
                  make_chain("ct state invalid drop")),
 }
 RULESETS_WITHOUT_NAT = {
-    "zone_of_port": STATEFUL + make_zone(f"tcp dport {SERVICE_PORT}", f"tcp sport {SERVICE_PORT}",
-                                         "ct zone set 9"),
     "direction": STATEFUL + make_chain(f"tcp dport {SERVICE_PORT} ct direction reply drop", "prerouting"),
 }
 with_and_without_nat = pytest.mark.parametrize("nat", ["", MASQUERADE], ids=["plain", "nat"])
@@ -215,18 +205,12 @@ def test_iptables_rule_is_enforced(testbed, variant):
 
 
 @pytest.mark.slow
-def test_strict_tracking_and_syn_proxy_serve_everyone_but_the_banned(testbed):
-    early_ban = make_chain(make_ban(), priority=-10)
-    late_ban = make_chain(make_ban(match="ct state new"), priority=10)
+def test_strict_tracking_serves_everyone_but_the_banned(testbed):
     testbed.server.set_sysctl("net.netfilter.nf_conntrack_tcp_loose", 0)
     with run_service(testbed) as application:
-        for name, ruleset in {"stateful": STATEFUL, "nat": STATEFUL + MASQUERADE,
-                              "ban_after_proxy": make_syn_proxy(f"iif {INTERFACE}") + late_ban,
-                              "proxy_without_interface": early_ban + make_syn_proxy(""),
-                              "rp_filter": early_ban + make_syn_proxy(f"iif {INTERFACE}")}.items():
+        for name, ruleset in {"stateful": STATEFUL, "nat": STATEFUL + MASQUERADE}.items():
             with name_failure(name):
                 replace_ruleset(testbed, ruleset)
-                testbed.server.set_sysctl("net.ipv4.conf.all.rp_filter", int(name == "rp_filter"))
                 serve_clients(testbed, size=3000)
                 check_ban(testbed, application)
 
@@ -235,7 +219,7 @@ def test_strict_tracking_and_syn_proxy_serve_everyone_but_the_banned(testbed):
                          ids=["ethernet", "tunnel"])
 def test_answers_of_the_rules_are_observed_on_another_interface(testbed, has_link_header):
     def check_rules():
-        replace_ruleset(testbed, make_chain(make_ban(), priority=-10) + make_syn_proxy(f"iif {INTERFACE}"))
+        replace_ruleset(testbed, STATEFUL)
         assert any(serve_clients(testbed, size=3000)) or testbed.mode not in COOKIE_MODES
         replace_ruleset(testbed, RULESETS["reject_with_reset"])
         check_ban(testbed, application, "refused")
@@ -260,16 +244,6 @@ def test_answers_of_the_rules_are_observed_on_another_interface(testbed, has_lin
 
 @pytest.mark.slow
 @pytest.mark.parametrize("mode", ["always"])
-def test_server_stays_ready_when_a_zone_is_removed(testbed):
-    with run_service(testbed, RULESETS["zone"] + MASQUERADE):
-        assert all(serve_clients(testbed))
-        replace_ruleset(testbed, STATEFUL + MASQUERADE)
-        time.sleep(HOST_CHECK_TIMEOUT_S)
-        assert testbed.node.is_ready() and all(serve_clients(testbed))
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize("mode", ["always"])
 def test_edited_entries_are_served_or_make_the_server_unready(testbed):
     """Some kernels let no BPF program set an entry's mark or translation."""
     mark_clients = make_chain(match_sources(CLIENT_ADDRESSES, "ct mark set 7"))
@@ -284,15 +258,6 @@ def test_edited_entries_are_served_or_make_the_server_unready(testbed):
             replace_ruleset(testbed, STATEFUL + MASQUERADE)
             testbed.node.wait_until_ready()
             assert all(serve_clients(testbed))
-
-
-@without_cookies
-def test_syn_proxy_serves_its_own_clients(testbed):
-    testbed.server.set_sysctl("net.netfilter.nf_conntrack_tcp_loose", 0)
-    replace_ruleset(testbed, make_syn_proxy(f"iif {INTERFACE}"))
-    testbed.start_application()
-    testbed.start_syntick()
-    assert not any(serve_clients(testbed, size=3000))
 
 
 @with_and_without_nat
@@ -484,7 +449,7 @@ def test_port_that_the_firewall_hides_does_not_look_open(testbed):
 
     replace_ruleset(testbed, make_chain("iif != lo drop"))
     testbed.start_application()
-    testbed.start_syntick()
+    testbed.start_syntick(may_be_unready=True)
     run_clients(expect_timeout)
 
 

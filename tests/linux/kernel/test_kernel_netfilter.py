@@ -1,4 +1,4 @@
-"""Address translation, SYNPROXY and socket matches treat clients as they do without syntick."""
+"""Address translation, queues and socket matches treat clients as they do without syntick."""
 
 import collections
 import contextlib
@@ -11,37 +11,29 @@ import time
 
 import pytest
 
-from drivers.guest import is_in_guest
 from firewalls import BANNED_ADDRESSES
 from support.admission_suite import GREETING
 from support.background import repeat_in_background
-from support.daemons import write_config
-from support.foreign_programs import list_tcx_programs
-from support.host_features import (IP_TRANSPARENT, PROXY_PORT, add_chain, add_masquerading,
-                                   add_transparent_proxy, publish_container_port,
-                                   rewrite_port_without_conntrack)
+from support.host_features import PROXY_PORT, add_chain, add_masquerading, publish_container_port
 from support.kernel_host import (GATEWAY_IPV4, GATEWAY_IPV6, INTERFACE, SELF_TEST_ADDRESSES, SELF_TEST_PORT,
                                  SERVICE_PORT, SERVICES, check_echo, receive_exactly)
 from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.linux_clients import (FIRST_CLIENT_PORT, RESET_ON_CLOSE, ClientStream, close_silently,
                                    has_cookie, run_clients)
 from support.packet_relay import DROP
-from support.processes import run_command, run_syntick
+from support.processes import run_syntick
 from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, CONTAINER_SERVICES, FILTER,
-                                 FLOODED_BACKLOG, PUBLISHED_PORT, SERVICE_ADDRESSES, STOCK, load_ruleset,
-                                 without_cookies)
+                                 FLOODED_BACKLOG, PUBLISHED_PORT, STOCK, load_ruleset, without_cookies)
 from support.waiting import TIMEOUT_S, wait_until
 from test_kernel_firewall import (MASQUERADE, NOT_SYN, REDIRECT, REDIRECT_PORT, REFUSAL_TIMEOUT_S, RULESETS,
                                   SYN, check_ban, connect, get_rule_counts, make_ban, make_chain,
-                                  make_syn_proxy, make_zone, match_sources, replace_ruleset, run_service,
-                                  serve_clients, try_request)
+                                  match_sources, replace_ruleset, run_service, serve_clients, try_request)
 
 pytestmark = [pytest.mark.root, pytest.mark.slow]
 
 SECOND_PORT = 80
 DROP_INVALID = make_chain("ct state invalid drop", priority=10)
 OTHER_SYN_PROXY = make_chain("tcp dport 22 ct state invalid,untracked synproxy mss 1440")
-LATE_BAN = make_chain(make_ban(match="ct state new"), priority=10)
 
 
 def has_unacknowledged_data(testbed, port):
@@ -107,29 +99,6 @@ def add_unrelated_rule(testbed, kind):
                          "notrack": ("notrack", -300),
                          "dnat": (f"dnat ip to {CONTAINER_SERVICES[0]}", -100, "nat")}[kind]
     add_chain(testbed, "unrelated", "prerouting", f"tcp dport 22 {statement}", *chain)
-
-
-def wait_for_bridge(testbed):
-    """Linux may apply a carrier change 1 s late. Rules would count the retransmission of a lost SYN."""
-    run_command = testbed.server.run_command
-    wait_until(lambda: "state forwarding" in run_command("bridge", "link", "show", "dev", "port0") and
-               "state UP" in run_command("ip", "link", "show", "dev", INTERFACE), "a forwarding bridge")
-
-
-def move_server_to_bridge(testbed, calls_iptables=1):
-    """INTERFACE becomes a bridge, whose br_netfilter runs PREROUTING before the steering program."""
-    if calls_iptables and is_in_guest():
-        run_command("/sbin/modprobe", "br_netfilter")  # Debian's kernels do not load it on demand
-    testbed.server.run_ip(f"address flush dev {INTERFACE}", f"link set {INTERFACE} down",
-                          f"link set {INTERFACE} name port0",
-                          f"link add {INTERFACE} address 02:00:00:00:00:99 up type bridge",
-                          f"link set port0 master {INTERFACE} up")
-    testbed.gateway.run_ip(f"address flush dev {INTERFACE}")
-    testbed.configure_addresses(INTERFACE)
-    wait_for_bridge(testbed)
-    for variant in ("iptables", "ip6tables"):
-        with contextlib.nullcontext() if calls_iptables else contextlib.suppress(FileNotFoundError):
-            testbed.server.set_sysctl(f"net.bridge.bridge-nf-call-{variant}", calls_iptables)
 
 
 def start_two_redirected_services(testbed, second_port=SECOND_PORT):
@@ -199,29 +168,6 @@ def test_early_segment_draws_no_reset(relayed_testbed, ruleset, port):
     testbed.check_issuer(run_clients(lambda service, source: testbed.request_echo(service, source, 3000)))
 
 
-@pytest.mark.parametrize("mode", [STOCK, pytest.param("always", marks=pytest.mark.guest), FILTER])
-@pytest.mark.parametrize("ruleset, rp_filter", [
-    (make_syn_proxy(f"iif {INTERFACE}"), 1),
-    (make_syn_proxy(""), 0),
-    (make_chain("iif lo accept") + make_syn_proxy("").replace("ct state invalid drop", "accept"), 0),
-    (make_chain("iif lo accept") + make_syn_proxy("") + make_chain("accept", "postrouting", 100, "nat"), 0),
-], ids=["rp_filter", "all_interfaces", "accepted_loopback", "accepted_loopback_and_nat"])
-def test_ban_after_syn_proxy_holds(testbed, ruleset, rp_filter):
-    def check_rules():
-        testbed.check_issuer(serve_clients(testbed, size=200_000))
-        check_ban(testbed, application)
-
-    testbed.server.set_sysctl("net.ipv4.conf.all.rp_filter", rp_filter)
-    with run_service(testbed, ruleset + LATE_BAN) as application:
-        testbed.server.set_sysctl("net.netfilter.nf_conntrack_tcp_loose", 0)
-        check_rules()
-        if testbed.mode != "stock":
-            testbed.node.stop(signal.SIGKILL)
-            check_rules()
-            run_syntick("server", "detach", "--force", "--interface", INTERFACE)
-            assert list_tcx_programs(testbed.server, "lo") == []
-
-
 @pytest.mark.parametrize("mode", ["always", FILTER])
 def test_ban_after_socket_match_holds_without_the_process(testbed):
     with run_service(testbed, RULESETS["socket_match"]):
@@ -273,14 +219,6 @@ def test_legacy_nat_is_found_without_root(testbed, nodes):
     testbed.node = nodes.start_command("setpriv", "--bounding-set=-dac_override,-dac_read_search",
                                        *testbed.get_server_command(), wait_for_ready=False)
     wait_until(lambda: testbed.get_problems().count("NAT forwards") == len(SERVICES))
-
-
-@pytest.mark.parametrize("mode", [STOCK, FILTER])
-def test_prerouting_ban_holds_behind_bridge_netfilter(testbed):
-    move_server_to_bridge(testbed)
-    with run_service(testbed, RULESETS["raw"]) as application:
-        testbed.check_issuer(serve_clients(testbed, size=100))
-        check_ban(testbed, application)
 
 
 @pytest.mark.parametrize("mode", [FILTER])
@@ -411,52 +349,6 @@ def test_source_that_a_rule_forwards_is_neither_forged_nor_given_a_cookie(testbe
     assert not testbed.request_echo(SERVICES[0]) and len(application.peers) == 1
 
 
-BRIDGED_RULESETS = pytest.mark.parametrize("ruleset, port", [
-    (make_chain(f"ct state new {NOT_SYN} drop", "prerouting", -150), SERVICE_PORT),
-    (REDIRECT, REDIRECT_PORT),
-], ids=["new_needs_syn", "redirect"])
-
-
-@pytest.mark.parametrize("mode", ["always"])
-@BRIDGED_RULESETS
-def test_linux_answers_where_bridge_netfilter_would_break_cookies(testbed, ruleset, port):
-    move_server_to_bridge(testbed)
-    replace_ruleset(testbed, ruleset)
-    testbed.start_application(port=port)
-    testbed.start_syntick(may_be_unready=True)
-    wait_until(lambda: testbed.get_problems().count("br_netfilter") == len(SERVICES))
-    assert not any(run_clients(testbed.request_echo))
-    for variant in ("iptables", "ip6tables"):
-        testbed.server.set_sysctl(f"net.bridge.bridge-nf-call-{variant}", 0)
-    testbed.node.wait_until_ready()
-    assert all(run_clients(testbed.request_echo))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the bridge runs PREROUTING before the steering program")
-@pytest.mark.parametrize("mode", [FILTER])
-@BRIDGED_RULESETS
-def test_filter_cookie_opens_a_connection_behind_bridge_netfilter(testbed, ruleset, port):
-    move_server_to_bridge(testbed)
-    replace_ruleset(testbed, ruleset)
-    testbed.start_application(port=port)
-    testbed.start_syntick(may_be_unready=True)
-    assert any(run_clients(lambda service, _: testbed.request_echo(service, timeout_s=3)))
-
-
-@pytest.mark.parametrize("mode", [STOCK])
-def test_host_check_does_not_vouch_for_a_closed_port(testbed, tmp_path):
-    path = tmp_path / "server.toml"
-    write_config(path, interface=INTERFACE, service=SERVICES, keyring=str(testbed.keyring_path))
-    testbed.start_application()
-    replace_ruleset(testbed, make_chain(f"tcp dport {SERVICE_PORT} drop"))
-    output = run_syntick("check", "--host", path, expected_code=1).stdout
-    assert all(f"{service}: not verified" in output for service in SERVICES)
-    assert all(f"refuse the test's client {address}" in output for address in SELF_TEST_ADDRESSES)
-    replace_ruleset(testbed, RULESETS["stateful"])
-    assert run_syntick("check", "--host", path).stdout.count("can be protected") == len(SERVICES)
-
-
 def abandon_and_reuse_ports(testbed, stop_cookies):
     """The clients of cookie connections vanish, and connect again from the same ports."""
     def open_session(service, port):
@@ -525,86 +417,12 @@ def test_blackhole_routes_for_bogons_leave_cookies_on(testbed):
 
 
 @pytest.mark.parametrize("mode", ["always"])
-@pytest.mark.parametrize("proxy", ["", pytest.param(OTHER_SYN_PROXY, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the process reads the rules"))], ids=["plain", "proxy"])
+@pytest.mark.parametrize("proxy", ["", OTHER_SYN_PROXY], ids=["plain", "proxy"])
 def test_ban_after_socket_match_holds_if_added_without_the_process(testbed, proxy):
     with run_service(testbed, DROP_INVALID):
         testbed.node.stop(signal.SIGKILL)
         replace_ruleset(testbed, RULESETS["socket_match"] + DROP_INVALID + proxy)
         assert try_request(testbed, SERVICES[0], timeout_s=TIMEOUT_S) == "timeout"
-
-
-@pytest.mark.parametrize("mode", ["always", pytest.param("filter", marks=pytest.mark.xfail(
-    strict=True, raises=(ConnectionError, TimeoutError), reason="TPROXY replaces the request socket"))])
-def test_transparent_proxy_for_a_set_of_sources_serves_its_clients(testbed):
-    testbed.start_application()
-    testbed.start_application(port=PROXY_PORT, options=[IP_TRANSPARENT])
-    sources = f"{{ {CLIENT_ADDRESSES[0]}, {BANNED_ADDRESSES[0]} }}"
-    replace_ruleset(testbed, make_chain(
-        f"ip saddr {sources} tcp dport {SERVICE_PORT} tproxy ip to :{PROXY_PORT}", "prerouting", -150))
-    testbed.start_syntick(may_be_unready=True)
-    wait_until(lambda: testbed.get_problems().count("TPROXY") == 1)
-    if testbed.mode == "always":
-        assert try_request(testbed, SERVICES[0], CLIENT_ADDRESSES) == "served"
-    else:
-        wait_until(lambda: testbed.request_echo(SERVICES[0], timeout_s=REFUSAL_TIMEOUT_S))
-
-
-@pytest.mark.parametrize("mode", ["always"])
-@parametrize_trigger("has_condition", BrokenPromiseError, "the host check reads no other condition")
-def test_transparent_proxy_with_a_further_condition_is_reported(testbed, has_condition):
-    rule = f"ip saddr {CLIENT_ADDRESSES[0]} tcp dport {SERVICE_PORT} {'ip ttl > 1' * has_condition}"
-    replace_ruleset(testbed, make_chain(f"{rule} tproxy ip to :{PROXY_PORT}", "prerouting", -150))
-    testbed.start_application()
-    testbed.start_syntick(may_be_unready=True)
-    wait_until(lambda: testbed.node.is_ready() or "TPROXY" in testbed.get_problems())
-    check_promise(not testbed.node.is_ready(), "the rule is not reported")
-
-
-@pytest.mark.parametrize("mode", ["always"])
-@pytest.mark.parametrize("rules, is_proxied", [
-    ("fib daddr type local accept; jump proxy", False), ("iifname unused0 jump proxy", False),
-    ("counter", False), ("iif lo accept; socket transparent 1 accept; jump proxy", True),
-    (f"ip daddr vmap {{ {SERVICE_ADDRESSES[0]} : accept }}; jump proxy", False),
-    (f"tcp dport vmap {{ 22 : accept, {SERVICE_PORT} : jump proxy }}", True),
-    ("tcp dport vmap { 20-22 : accept, 25 : drop }; jump proxy", True),
-    (f"ip saddr {BANNED_ADDRESSES[0]}/27 drop; jump proxy", False),
-    ("ip saddr 240.1.0.0/16 drop; ip daddr vmap { 240.2.0.1 : accept }; jump proxy", True)])
-def test_transparent_proxy_counts_only_if_clients_reach_its_rule(testbed, rules, is_proxied):
-    ports = f"{{ 22, {SERVICE_PORT} }}" if is_proxied else SERVICE_PORT
-    proxy = f"ip saddr {BANNED_ADDRESSES[0]} tcp dport {ports} tproxy ip to :{PROXY_PORT}"
-    replace_ruleset(testbed, f"chain proxy {{ {proxy}; }}\n" + make_chain(rules, "prerouting", -150))
-    testbed.start_application()
-    testbed.start_syntick(may_be_unready=is_proxied)
-    wait_until(lambda: ("TPROXY" in testbed.get_problems()) == is_proxied)
-
-
-@pytest.mark.parametrize("mode", ["always"])
-@pytest.mark.parametrize("match, ports", [
-    (f"ip daddr {SERVICE_ADDRESSES[0]} accept", f"{{ 80, {SERVICE_PORT} }}"),
-    (f"ip daddr vmap {{ {SERVICE_ADDRESSES[0]} : accept }}", f"{{ 80, {SERVICE_PORT} }}"),
-    ("fib daddr type vmap { local : accept }", f"1-{SERVICE_PORT}"),
-    pytest.param("fib daddr type vmap { local : accept }", SERVICE_PORT, marks=pytest.mark.xfail(
-        strict=True, raises=BrokenPromiseError, reason="the host check cannot read this verdict map"))],
-    ids=["control", "verdict_map", "unread_map_and_interval", "unread_map_and_port"])
-def test_server_is_ready_if_no_client_reaches_a_tproxy_rule(testbed, match, ports):
-    rule = f"ip saddr 240.1.0.0/16 tcp dport {ports} tproxy ip to :3129"
-    with run_service(testbed):
-        replace_ruleset(testbed, make_chain(f"{match}; {rule}", "prerouting"))
-        time.sleep(3)  # the server follows a change of the host within this time
-        check_promise(not testbed.get_problems(), testbed.get_problems())
-
-
-@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="the host check follows one base chain")
-@pytest.mark.parametrize("mode", ["always"])
-def test_server_is_ready_if_another_chain_drops_the_proxied_sources(testbed):
-    match = f"ip saddr {BANNED_ADDRESSES[0]} tcp dport {SERVICE_PORT}"
-    replace_ruleset(testbed, make_chain(f"{match} drop", "prerouting", -300) +
-                    make_chain(f"{match} tproxy ip to :{PROXY_PORT}", "prerouting", -150))
-    testbed.start_application()
-    testbed.start_syntick(may_be_unready=True)
-    wait_until(lambda: testbed.node.is_ready() or "TPROXY" in testbed.get_problems())
-    check_promise(testbed.node.is_ready(), testbed.get_problems())
 
 
 def delete_opening_table(testbed):
@@ -671,17 +489,6 @@ def test_redirected_session_outlives_a_start_after_detach(testbed, ports):
 
 
 @without_cookies
-def test_redirected_port_serves_clients_in_their_own_zone(testbed):
-    ipv4_address, ipv6_address = CLIENT_ADDRESSES
-    replies = f"ip daddr {ipv4_address} ct zone set 9; ip6 daddr {ipv6_address} ct zone set 9"
-    replace_ruleset(testbed, REDIRECT + make_chain(replies, "output", -300) +
-                    make_chain(match_sources(CLIENT_ADDRESSES, "ct zone set 9"), "prerouting", -300))
-    testbed.start_application(port=REDIRECT_PORT)
-    testbed.start_syntick()
-    serve_clients(testbed)
-
-
-@without_cookies
 def test_forwarded_session_beside_a_redirect_outlives_its_conntrack_entry(testbed):
     container = testbed.create_container()
     testbed.start_application(port=CONTAINER_PORT, namespace=container)
@@ -695,42 +502,6 @@ def test_forwarded_session_beside_a_redirect_outlives_its_conntrack_entry(testbe
     wait_until(lambda: container.run_command("ss", "-Htn").split()[2] == "0")
     flush_conntrack(testbed.server)
     check_echo(client)
-
-
-@pytest.mark.parametrize("mode", [STOCK, FILTER])
-def test_ban_in_the_bridge_family_holds(testbed):
-    move_server_to_bridge(testbed)
-    with run_service(testbed):
-        ban = make_chain(match_sources(BANNED_ADDRESSES, f"{SYN} drop"))
-        load_ruleset(testbed.server, f"table bridge bans {{ {ban} }}")
-        timeout_s = TIMEOUT_S if testbed.mode == "filter" else REFUSAL_TIMEOUT_S
-        assert set(run_clients(lambda service, _: try_request(testbed, service, timeout_s=timeout_s))) == {
-            "timeout"}
-
-
-@pytest.mark.parametrize("mode", [FILTER])
-@pytest.mark.parametrize("calls_iptables", [pytest.param(0, marks=pytest.mark.guest), 1])
-def test_bridge_family_counts_each_connection_once(testbed, calls_iptables):
-    move_server_to_bridge(testbed, calls_iptables)
-    with run_service(testbed) as application:
-        load_ruleset(testbed.server,
-                     f"table bridge bans {{ counter connections {{}}; {make_chain(make_ban())} }}")
-        cookie_flags = serve_clients(testbed)
-        assert any(cookie_flags) and get_rule_counts(testbed)["connections"] == len(cookie_flags)
-        testbed.node.stop(signal.SIGKILL)
-        assert any(serve_clients(testbed))
-        check_ban(testbed, application)
-
-
-@pytest.mark.parametrize("mode", ["always"])
-@parametrize_trigger("calls_iptables", BrokenPromiseError, "br_netfilter shows PREROUTING the real SYN too")
-def test_prerouting_counts_each_connection_once_on_a_bridge(testbed, calls_iptables):
-    move_server_to_bridge(testbed, int(calls_iptables))
-    with run_service(testbed, RULESETS["raw"]):
-        cookie_flags = serve_clients(testbed, size=100)
-        count = get_rule_counts(testbed)["connections"]
-    assert all(cookie_flags) and count >= len(cookie_flags)
-    check_promise(count < 2 * len(cookie_flags), f"{count=} for {len(cookie_flags)} connections")
 
 
 @pytest.mark.parametrize("mode", ["always"])
@@ -754,7 +525,7 @@ def test_rules_count_each_connection_once_without_the_process(testbed, nat, uses
 
 @pytest.mark.parametrize("mode", ["always"])
 @pytest.mark.parametrize("nat", ["", MASQUERADE], ids=["plain", "nat"])
-@pytest.mark.parametrize("name", ["new_state", "stateful", "zone", "zone_of_interface"])
+@pytest.mark.parametrize("name", ["new_state", "stateful"])
 def test_changed_rules_hold_without_the_process(testbed, name, nat):
     with run_service(testbed, DROP_INVALID + nat) as application:
         testbed.node.stop(signal.SIGKILL)
@@ -765,15 +536,11 @@ def test_changed_rules_hold_without_the_process(testbed, name, nat):
         check_ban(testbed, application)
 
 
-IS_RESET = pytest.mark.xfail(strict=True, raises=ConnectionError,
-                             reason="it may be a session with an unknown entry")
-
-
 @pytest.mark.parametrize("mode", [FILTER])
 @pytest.mark.parametrize("is_redirected, trigger", [
     (True, "dnat"), (True, "tproxy"), (False, "notrack"), (False, "ct_notrack"),
-    *(pytest.param(True, trigger, marks=IS_RESET) for trigger in ("zone", "legacy", "no_process")),
-    *(pytest.param(False, trigger, marks=IS_RESET) for trigger in ("zone", "ct_zone", "no_process"))])
+    *((True, trigger) for trigger in ("zone", "legacy", "no_process")),
+    *((False, trigger) for trigger in ("zone", "ct_zone", "no_process"))])
 def test_early_segment_draws_no_reset_with_other_rules_or_no_process(relayed_testbed, is_redirected, trigger):
     testbed = relayed_testbed
     testbed.relay.rule = make_early_loss_rule()
@@ -789,8 +556,7 @@ def test_early_segment_draws_no_reset_with_other_rules_or_no_process(relayed_tes
 
 
 @pytest.mark.parametrize("mode", ["always"])
-@pytest.mark.parametrize("kind", ["dnat", "tproxy", pytest.param("legacy", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="such a rule may divert some sources"))])
+@pytest.mark.parametrize("kind", ["dnat", "tproxy", "legacy"])
 def test_redirected_port_gets_cookies_beside_an_unrelated_rule(testbed, kind):
     replace_ruleset(testbed, REDIRECT)
     add_unrelated_rule(testbed, kind)
@@ -818,94 +584,15 @@ def test_first_nat_chain_resets_no_completion_in_netfilter(testbed):
         testbed.request_echo(SERVICES[0])
 
 
-def check_readiness_promise(testbed, **options):
-    """Start the server and the filter. Unless the server reports a problem, it must serve a cookie client."""
-    testbed.start_syntick(may_be_unready=True, **options)
-    wait_until(lambda: testbed.node.is_ready() or SERVICE_ADDRESSES[0] in testbed.get_problems())
-    if testbed.node.is_ready():
-        wait_until(lambda: testbed.request_echo(SERVICES[0], timeout_s=3), "a cookie connection")
-
-
-@pytest.mark.parametrize("mode", [FILTER])
-def test_allow_list_hides_no_transparent_proxy(testbed):
-    testbed.start_application()
-    add_transparent_proxy(testbed)
-    other_sources = [f"!= {address}" for address in CLIENT_ADDRESSES]
-    add_chain(testbed, "allow", "prerouting", match_sources(other_sources, f"tcp dport {SERVICE_PORT} drop"),
-              -150)
-    check_readiness_promise(testbed)
-
-
-@pytest.mark.parametrize("mode", ["always"])
-@parametrize_trigger("refuses_self_test", BrokenPromiseError, "a refused self-test counts as a pass")
-def test_allow_list_hides_no_rule_that_rewrites_the_port(testbed, refuses_self_test):
-    testbed.start_application()
-    rewrite_port_without_conntrack(testbed)
-    if refuses_self_test:
-        other_sources = [f"!= {address}" for address in CLIENT_ADDRESSES]
-        add_chain(testbed, "allow", "prerouting",
-                  match_sources(other_sources, f"tcp dport {SERVICE_PORT} drop"), -320)
-    testbed.node = testbed.start_server(wait_for_ready=False)
-    wait_until(lambda: testbed.node.is_ready() or "rewrites the destination" in testbed.get_problems())
-    if testbed.node.is_ready():
-        try:
-            wait_until(lambda: testbed.request_echo(SERVICES[0], timeout_s=2), "a cookie connection")
-        except (ConnectionError, TimeoutError) as error:
-            raise BrokenPromiseError("the ready server did not serve a client") from error
-
-
-@pytest.mark.parametrize("mode", [FILTER])
-@pytest.mark.parametrize("other_ports", ["", "22", "22-25"])
-def test_published_port_at_the_end_of_a_long_range_is_found(testbed, other_ports):
+@pytest.mark.parametrize("mode", ["auto"])
+def test_published_port_at_the_end_of_a_long_range_is_found_by_its_first_client(testbed):
     first_port = SERVICE_PORT - 64
     testbed.start_application(port=first_port)
-    flush_rules = publish_container_port(testbed)
-    if other_ports:
-        flush_rules()
-        match = f"dport {{ {other_ports}, {SERVICE_PORT} }}"
-        load_ruleset(testbed.server, PUBLISHED_PORT.replace(f"dport {SERVICE_PORT}", match))
+    publish_container_port(testbed)
     ranges = [f"{service.rpartition(':')[0]}:{first_port}-{SERVICE_PORT}" for service in SERVICES]
-    check_readiness_promise(testbed, services=ranges)
-
-
-@pytest.mark.parametrize("mode", ["always"])
-@pytest.mark.parametrize("ports, is_proxied", [
-    ("@single", True), ("@intervals", True), (f"22-{SERVICE_PORT}", True), (f"22-{SERVICE_PORT - 1}", False),
-    (f"{{ 22-{SERVICE_PORT - 1}, {SERVICE_PORT + 1}-65535 }}", False)])
-def test_transparent_proxy_is_found_by_a_set_or_interval_of_ports(testbed, ports, is_proxied):
-    sets = (f"set single {{ type inet_service; elements = {{ 22, {SERVICE_PORT} }}; }}\n"
-            "set intervals { type inet_service; flags interval; "
-            f"elements = {{ 22, {SERVICE_PORT - 1}-65535 }}; }}\n")
-    proxy = f"ip saddr {BANNED_ADDRESSES[0]} tcp dport {ports} tproxy ip to :{PROXY_PORT}"
-    replace_ruleset(testbed, sets + make_chain(proxy, "prerouting", -150))
-    testbed.start_application()
-    testbed.start_syntick(may_be_unready=is_proxied)
-    wait_until(lambda: ("TPROXY" in testbed.get_problems()) == is_proxied)
-
-
-CLIENT_ZONE = make_zone("ip saddr %s ct zone set 9; ip6 saddr %s" % CLIENT_ADDRESSES,
-                        "ip daddr %s ct zone set 9; ip6 daddr %s" % CLIENT_ADDRESSES, "ct zone set 9")
-
-
-@pytest.mark.parametrize("mode", ["auto"])
-def test_redirected_session_in_its_own_zone_outlives_a_start(testbed):
-    replace_ruleset(testbed, REDIRECT + CLIENT_ZONE)
-    for port in (SERVICE_PORT, REDIRECT_PORT):
-        testbed.start_application(port=port)
-    clients = [testbed.connect(service, timeout_s=30) for service in SERVICES]
-    for client in clients:
-        check_echo(client)
-    testbed.start_syntick()
-    for client in clients:
-        check_echo(client)
-
-
-@pytest.mark.parametrize("mode", ["always"])
-@pytest.mark.parametrize("nat", [MASQUERADE, REDIRECT, REDIRECT + RULESETS["stateful"]],
-                         ids=["masquerade", "redirect", "strict_redirect"])
-def test_cookie_client_in_its_own_zone_is_served_beside_nat(testbed, nat):
-    with run_service(testbed, nat + CLIENT_ZONE, port=REDIRECT_PORT):
-        assert all(serve_clients(testbed, 5))
+    testbed.start_syntick(services=ranges)
+    run_clients(testbed.request_echo, 1)
+    wait_until(lambda: testbed.get_problems().count("NAT forwards") == len(ranges))
 
 
 @pytest.mark.parametrize("mode", ["always"])
@@ -944,302 +631,6 @@ def test_time_wait_tuple_is_reused_at_once_with_new_rules_and_no_process(testbed
         replace_ruleset(testbed, RULESETS["stateful"])
         for port, service in list(enumerate(SERVICES, 20000)) * 2:
             request_until_close(service, port)
-
-
-def move_server_to_macvlan(testbed):
-    """After move_server_to_bridge()."""
-    testbed.server.run_ip(f"link delete {INTERFACE}",
-                          f"link add {INTERFACE} link port0 address 02:00:00:00:00:99 up type macvlan")
-    testbed.gateway.run_ip(f"address flush dev {INTERFACE}")
-    testbed.configure_addresses(INTERFACE)
-
-
-@pytest.mark.parametrize("mode", ["always"])
-def test_server_is_not_ready_while_a_lower_device_has_a_rule_for_syns(testbed):
-    def load_rules(rules, devices="port0", flags=""):
-        ingress = make_chain(rules, f"ingress devices = {{ {devices} }}")
-        load_ruleset(testbed.server,
-                     f"flush ruleset; table netdev host {{ {flags} chain bans {{ {ban}; }}\n{ingress} }}")
-
-    ban = f"ip saddr {BANNED_ADDRESSES[0]} {SYN} drop"
-    harmless_rules = (f"ip saddr {BANNED_ADDRESSES[0]} drop; tcp flags & (fin|syn) == fin|syn drop; "
-                      "tcp flags syn counter; tcp dport 22 tcp flags syn drop; "
-                      f"tcp option maxseg size 1-535 drop; tcp dport != {SERVICE_PORT} tcp flags syn drop; "
-                      "ip daddr 240.1.0.0/24 tcp flags syn drop; ip ttl 1 tcp flags syn drop; "
-                      "tcp dport 22 jump bans")
-    move_server_to_bridge(testbed, calls_iptables=0)
-    move_server_to_macvlan(testbed)
-    testbed.start_application()
-    testbed.start_syntick()
-    for rules, repair in ((ban, (ban, f"port0, {INTERFACE}")), ("jump bans", (harmless_rules,)),
-                          (ban, (f"tcp dport {SERVICE_PORT} accept; {ban}",)), (ban, (ban, "lo")),
-                          (ban, (ban, "port0", "flags dormant;"))):
-        load_rules(rules)
-        wait_until(lambda: "move that chain" in testbed.get_problems())
-        assert not testbed.node.is_ready()
-        assert testbed.request_echo(SERVICES[0])
-        load_rules(*repair)
-        testbed.node.wait_until_ready()
-
-
-@pytest.mark.parametrize("mode", ["always"])
-@parametrize_trigger("is_by_option", BrokenPromiseError, "the host check reads no rule on a TCP option")
-def test_ban_by_mss_on_a_lower_device_is_reported(testbed, is_by_option):
-    condition = "tcp option maxseg size 1-900" if is_by_option else SYN
-    move_server_to_bridge(testbed, calls_iptables=0)
-    move_server_to_macvlan(testbed)
-    replace_ruleset(testbed, make_chain(f"{condition} drop", "ingress device port0"))
-    testbed.start_application()
-    testbed.start_syntick(may_be_unready=True)
-    if is_by_option:
-        time.sleep(3)  # the server follows a change of the host within this time
-    else:
-        wait_until(testbed.get_problems)
-    check_promise("move that chain" in testbed.get_problems(), "the ban is not reported")
-
-
-@pytest.mark.parametrize("mode", [FILTER])
-@parametrize_trigger("is_macvlan", AssertionError, "the reconstructed SYN starts above the lower device")
-def test_ingress_ban_of_a_lower_device_holds(testbed, is_macvlan):
-    move_server_to_bridge(testbed)
-    if is_macvlan:
-        move_server_to_macvlan(testbed)
-    testbed.clients.add_addresses("clients", *BANNED_ADDRESSES)
-    replace_ruleset(testbed, make_chain(make_ban(), "ingress device port0"))
-    testbed.start_application()
-    testbed.start_syntick(may_be_unready=is_macvlan)
-    wait_until(lambda: testbed.request_echo(SERVICES[0]), "a cookie connection")
-    assert try_request(testbed, SERVICES[0], timeout_s=TIMEOUT_S) == "timeout"
-
-
-BRIDGE_PORT_BATCHES = {
-    "ip": "link set port0 type bridge_slave learning off\nlink set port0 type bridge_slave fdb_flush\n",
-    "tc": "qdisc add dev port0 clsact\nfilter add dev port0 ingress u32 match u32 0 0 flowid :1\n",
-    "bridge": "".join(f"fdb add 02:aa:00:00:{index >> 8:02x}:{index & 255:02x} dev port0 master dynamic\n"
-                      for index in range(2100)),
-}
-
-
-@pytest.mark.parametrize("mode", ["always", FILTER])
-@pytest.mark.parametrize("program", BRIDGE_PORT_BATCHES, ids=["no_learning", "classifier", "many_addresses"])
-def test_bridge_rules_hang_no_cookie_client(testbed, tmp_path, program):
-    move_server_to_bridge(testbed, calls_iptables=0)
-    (tmp_path / "batch").write_text(BRIDGE_PORT_BATCHES[program])
-    with run_service(testbed):
-        testbed.request_echo(SERVICES[0])
-        testbed.server.run_command(program, "-batch", tmp_path / "batch")
-        load_ruleset(testbed.server, f"table bridge rules {{ {make_chain('counter')} }}")
-        assert all(run_clients(testbed.request_echo))
-
-
-@pytest.mark.parametrize("mode", ["always"])
-@pytest.mark.parametrize("is_hub", [False, True], ids=["learning", "hub"])
-def test_ingress_chain_of_a_bridge_port_hangs_no_cookie_client(testbed, is_hub):
-    move_server_to_bridge(testbed, calls_iptables=0)
-    if is_hub:
-        testbed.server.run_ip(f"link set {INTERFACE} type bridge ageing_time 0 fdb_flush")
-    with run_service(testbed):
-        testbed.request_echo(SERVICES[0])
-        load_ruleset(testbed.server, "table netdev rules { chain ingress { "
-                                     "type filter hook ingress device port0 priority 0; counter; }; }")
-        time.sleep(3)  # the server follows a change of the host within this time
-        check_echo(testbed.connect(SERVICES[0], timeout_s=3))
-
-
-def add_older_bridge_port(testbed, is_hub):
-    """After move_server_to_bridge(). No client is behind the new port, guest0."""
-    testbed.server.run_ip(f"link add guest0 up master {INTERFACE} type veth peer name guest1",
-                          "link set guest1 up", "link set port0 nomaster",
-                          f"link set port0 master {INTERFACE}")
-    wait_for_bridge(testbed)
-    if is_hub:
-        testbed.server.run_ip(f"link set {INTERFACE} type bridge ageing_time 0 fdb_flush")
-
-
-@pytest.mark.parametrize("mode", ["always"])
-def test_ban_of_another_port_of_a_hub_hangs_no_cookie_client(testbed):
-    move_server_to_bridge(testbed)
-    add_older_bridge_port(testbed, is_hub=True)
-    rule = "-A INPUT -p tcp --syn -m physdev --physdev-in guest0 -j DROP"
-    testbed.server.run_command("iptables-nft", *rule.split())
-    testbed.start_application()
-    testbed.start_syntick()
-    assert testbed.request_echo(SERVICES[0])
-
-
-PORT_LOSS = pytest.mark.xfail(strict=True, raises=BrokenPromiseError,
-                              reason="the completion has no bridge port")
-
-
-@pytest.mark.parametrize("mode", ["always"])
-@pytest.mark.parametrize("layout, is_stateful", [
-    ("learning", True), ("no_learning", True), ("hub", True),
-    pytest.param("learning", False, marks=PORT_LOSS)])
-def test_allow_list_by_bridge_port_serves_cookie_clients(testbed, layout, is_stateful):
-    move_server_to_bridge(testbed)
-    add_older_bridge_port(testbed, is_hub=layout == "hub")
-    if layout == "no_learning":
-        testbed.server.run_ip(*BRIDGE_PORT_BATCHES["ip"].splitlines())
-    rules = ["-m conntrack --ctstate ESTABLISHED -j ACCEPT"] * is_stateful + [
-        "-m physdev --physdev-in port0 -j ACCEPT", f"-s {CLIENT_ADDRESSES[0]} -p tcp -j DROP"]
-    for rule in rules:
-        testbed.server.run_command("iptables-nft", "-A", "INPUT", *rule.split())
-    testbed.start_application("greeting")
-    testbed.start_syntick()
-    timeout_s = TIMEOUT_S if is_stateful else 2  # an expected failure need not wait
-    try:
-        assert receive_exactly(testbed.connect(SERVICES[0], timeout_s=timeout_s), len(GREETING)) == GREETING
-    except TimeoutError as error:
-        raise BrokenPromiseError("the allowed client hangs") from error
-
-
-@pytest.mark.parametrize("mode", [FILTER])
-@pytest.mark.parametrize("is_hub, calls_iptables", [
-    (False, 0), (True, 1), pytest.param(True, 0, marks=pytest.mark.xfail(
-        strict=True, raises=BrokenPromiseError, reason="only br_netfilter tells a completion's port"))])
-def test_ban_of_the_newer_bridge_port_holds(testbed, is_hub, calls_iptables):
-    move_server_to_bridge(testbed, calls_iptables)
-    add_older_bridge_port(testbed, is_hub)
-    with run_service(testbed, PORT_BAN):
-        wait_until(lambda: testbed.request_echo(SERVICES[0]), "a cookie connection")
-        check_promise(try_request(testbed, SERVICES[0]) == "timeout", "the banned client is served")
-
-
-@pytest.mark.parametrize("mode", ["always"])
-@parametrize_trigger("is_on_port", BrokenPromiseError, "the completion loses the port's `notrack`")
-def test_untracked_service_on_a_bridge_serves_cookie_clients(testbed, is_on_port):
-    move_server_to_bridge(testbed, calls_iptables=0)
-    ruleset = (make_chain(f"tcp dport {SERVICE_PORT} notrack",
-                          "ingress device port0" if is_on_port else "prerouting", -300) +
-               make_chain(f"ct state untracked accept; ip saddr {CLIENT_ADDRESSES[0]} "
-                          "meta l4proto tcp reject with tcp reset"))
-    with run_service(testbed, ruleset):
-        result = try_request(testbed, SERVICES[0], CLIENT_ADDRESSES, TIMEOUT_S)
-        check_promise(result == "served", result)
-
-
-PORT_BAN = make_chain(make_ban(), "ingress device port0")
-
-
-@pytest.mark.parametrize("mode", ["always", FILTER])
-@pytest.mark.parametrize("is_hub", [False, True], ids=["learning", "hub"])
-def test_ingress_chain_of_a_bridge_port_sees_each_connection_once(testbed, is_hub):
-    move_server_to_bridge(testbed, calls_iptables=0)
-    if is_hub:
-        testbed.server.run_ip(f"link set {INTERFACE} type bridge ageing_time 0 fdb_flush")
-    with run_service(testbed, PORT_BAN) as application:
-        cookie_flags = serve_clients(testbed)
-        assert any(cookie_flags) and get_rule_counts(testbed)["connections"] == len(cookie_flags)
-        check_ban(testbed, application)
-
-
-@pytest.mark.parametrize("mode", [STOCK, "always", FILTER])
-@pytest.mark.parametrize("is_hub", [False, True], ids=["learning", "hub"])
-def test_ban_by_bridge_port_holds(testbed, is_hub):
-    move_server_to_bridge(testbed)
-    if is_hub:
-        add_older_bridge_port(testbed, is_hub)
-    testbed.clients.add_addresses("clients", *BANNED_ADDRESSES)
-    rule = f"-A INPUT -s {BANNED_ADDRESSES[0]} -p tcp --syn -m physdev --physdev-in port0 -j DROP"
-    testbed.server.run_command("iptables-nft", *rule.split())
-    testbed.start_application()
-    testbed.start_syntick()
-    assert any(serve_clients(testbed)) == (testbed.mode != "stock")
-    assert try_request(testbed, SERVICES[0]) == "timeout"
-
-
-@pytest.mark.parametrize("mode", ["always"])
-@parametrize_trigger("is_by_physdev", BrokenPromiseError, "the rule's RST leaves on the port unobserved")
-def test_rule_resets_a_cookie_client_behind_bridge_netfilter(testbed, is_by_physdev):
-    move_server_to_bridge(testbed)
-    testbed.server.set_sysctl("net.ipv6.conf.port0.disable_ipv6", 1)  # the server observes a route's device
-    testbed.clients.add_addresses("clients", *BANNED_ADDRESSES)
-    match = "-m physdev --physdev-in port0" * is_by_physdev
-    rule = f"-A INPUT -s {BANNED_ADDRESSES[0]} -p tcp --syn {match} -j REJECT --reject-with tcp-reset"
-    testbed.server.run_command("iptables-nft", *rule.split())
-    testbed.start_application()
-    testbed.start_syntick()
-    result = try_request(testbed, SERVICES[0], timeout_s=2 if is_by_physdev else TIMEOUT_S)
-    assert result != "served"
-    check_promise(result == "refused", result)
-
-
-@pytest.mark.parametrize("mode", ["always"])
-@parametrize_trigger("is_first", BrokenPromiseError, "only the process finds a port's first rule")
-def test_ban_by_bridge_port_holds_if_added_without_the_process(testbed, is_first):
-    move_server_to_bridge(testbed)
-    testbed.clients.add_addresses("clients", *BANNED_ADDRESSES)
-    if not is_first:
-        testbed.server.run_command("iptables-nft", *"-A INPUT -m physdev --physdev-in guest0".split())
-    testbed.start_application()
-    testbed.start_syntick()
-    testbed.node.stop(signal.SIGKILL)
-    rule = f"-A INPUT -s {BANNED_ADDRESSES[0]} -p tcp --syn -m physdev --physdev-in port0 -j DROP"
-    testbed.server.run_command("iptables-nft", *rule.split())
-    check_promise(try_request(testbed, SERVICES[0]) == "timeout", "the banned client is served")
-
-
-def shape_bridge_port(testbed):
-    """After move_server_to_bridge()."""
-    testbed.server.run_ip("link add shaper0 up type ifb")
-    redirect = "filter add dev port0 ingress u32 match u32 0 0 action mirred egress redirect dev shaper0"
-    for command in ("qdisc add dev port0 ingress", redirect):
-        testbed.server.run_command("tc", *command.split())
-
-
-@pytest.mark.parametrize("mode, is_by_physdev, has_new_rules", [
-    ("always", True, False), ("filter", True, False), ("filter", False, False),
-    pytest.param("always", True, True, marks=pytest.mark.xfail(
-        strict=True, raises=TimeoutError, reason="the listener answers the delayed SYN unobserved"))])
-def test_shaped_bridge_port_hangs_no_client_without_the_process(testbed, is_by_physdev, has_new_rules):
-    def read_greeting(service, _):
-        assert receive_exactly(connect(testbed, service), len(GREETING)) == GREETING
-
-    move_server_to_bridge(testbed, calls_iptables=int(is_by_physdev))
-    shape_bridge_port(testbed)
-    testbed.clients.add_addresses("clients", *BANNED_ADDRESSES)
-    if is_by_physdev:
-        rule = f"-A INPUT -s {BANNED_ADDRESSES[0]} -p tcp --syn -m physdev --physdev-in port0 -j DROP"
-        testbed.server.run_command("iptables-nft", *rule.split())
-    else:
-        load_ruleset(testbed.server,
-                     f"table bridge bans {{ counter connections {{}}; {make_chain(make_ban())} }}")
-    application = testbed.start_application("greeting")
-    testbed.start_syntick()
-    testbed.node.stop(signal.SIGKILL)
-    if has_new_rules:
-        load_ruleset(testbed.server, "add table inet other")
-        with connect(testbed, SERVICES[0], timeout_s=2) as client:  # an expected failure need not wait
-            client.recv(1)
-        return
-    client_count = len(run_clients(read_greeting))
-    assert try_request(testbed, SERVICES[0]) == "timeout"
-    assert len(application.peers) == client_count
-
-
-SHAPER_DELAY = pytest.mark.xfail(strict=True, raises=BrokenPromiseError,
-                                 reason="the shaper delays the reconstructed SYN")
-
-
-@pytest.mark.parametrize("mode, device, physdev_chain", [
-    ("always", "port0", ""), ("filter", "lo", ""), ("always", "lo", "FORWARD"),
-    pytest.param("filter", "port0", "", marks=SHAPER_DELAY),
-    pytest.param("always", "lo", "INPUT", marks=SHAPER_DELAY)])
-def test_shaped_bridge_port_delays_no_cookie_client(testbed, device, physdev_chain):
-    def read_greeting(service, _):
-        assert receive_exactly(connect(testbed, service), len(GREETING)) == GREETING
-
-    move_server_to_bridge(testbed, calls_iptables=0)
-    shape_bridge_port(testbed)
-    with run_service(testbed, make_chain(make_ban(), f"ingress device {device}"), "greeting"):
-        if physdev_chain:
-            rule = f"-A {physdev_chain} -m physdev --physdev-in guest0 -j ACCEPT"
-            testbed.server.run_command("iptables-nft", *rule.split())
-            time.sleep(3)  # the server follows a change of the host within this time
-        run_clients(read_greeting)
-        counts = testbed.node.get_counters()["steering"]
-        assert counts["syn_submitted"] > 0
-        check_promise(counts["firewall_dropped"] == 0, f"a SYN came late: {counts=}")
 
 
 @pytest.mark.parametrize("mode", [FILTER])

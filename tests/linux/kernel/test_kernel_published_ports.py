@@ -18,6 +18,7 @@ from linux.network import NODE_INTERFACE, SERVICE_ADDRESSES
 from support.echo_fleet import run_in_namespace
 from support.filter_tier import FilterTier
 from support.foreign_programs import TCX_EGRESS, list_tcx_programs
+from support.host_features import move_server_to_bridge
 from support.kernel_host import INTERFACE, SELF_TEST_ADDRESSES, SERVICES, check_echo
 from support.known_issues import BrokenPromiseError, parametrize_trigger
 from support.linux_clients import FIRST_CLIENT_PORT, RESET_ON_CLOSE, close_silently, run_clients
@@ -26,7 +27,7 @@ from support.processes import run_syntick
 from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, CONTAINER_SERVICES, CONTAINER_SUBNET,
                                  PUBLISHED_PORT, get_subnet_addresses, load_ruleset)
 from support.waiting import TIMEOUT_S, wait_until
-from test_kernel_netfilter import move_server_to_bridge, queue_client_packets
+from test_kernel_netfilter import queue_client_packets
 
 pytestmark = [pytest.mark.root, pytest.mark.slow]
 
@@ -128,10 +129,9 @@ def test_rules_of_a_host_without_a_server_reject_a_syn(testbed):
         run_clients(lambda service, _: check_refusal(testbed, service, 0))
 
 
-@parametrize_trigger("calls_iptables", pytest.fail.Exception, "br_netfilter translates the completion first")
-def test_rules_of_a_host_on_a_bridge_reject_a_syn(create_testbed, calls_iptables):
+def test_rules_of_a_host_on_a_bridge_reject_a_syn(create_testbed):
     testbed = create_testbed()
-    move_server_to_bridge(testbed, int(calls_iptables))
+    move_server_to_bridge(testbed, calls_iptables=0)
     publish_port(testbed)
     testbed.insert_filter()
     wait_until(lambda: testbed.request_echo(SERVICES[0]), "a cookie connection")
@@ -185,11 +185,8 @@ def test_rule_that_rejects_syns_ends_no_session(testbed):
 
 
 @pytest.mark.parametrize("mode", ["filter", "always"])
-@pytest.mark.parametrize("zone", [0, 7])
-def test_stateful_rules_of_the_host_see_one_syn_and_no_other_new_packet(create_testbed, mode, zone):
+def test_stateful_rules_of_the_host_see_one_syn_and_no_other_new_packet(create_testbed, mode):
     testbed = create_testbed()
-    load_ruleset(testbed.server, "table inet zones { chain early { type filter hook prerouting priority raw; "
-                                 f"ct zone set {zone}; }}; }}")
     publish_port(testbed)
     testbed.server.set_sysctl("net.netfilter.nf_conntrack_tcp_loose", 0)
     add_forward_rules(testbed, "ct state established accept",

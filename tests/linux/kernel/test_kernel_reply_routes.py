@@ -1,9 +1,7 @@
 """A cookie's SYN-ACK takes the path of Linux's own, or Linux answers the SYN."""
 
-import ipaddress
 import pathlib
 import re
-import select
 import socket
 import subprocess
 import time
@@ -15,8 +13,8 @@ from support.background import repeat_in_background
 from support.kernel_host import GATEWAY_IPV4, GATEWAY_IPV6, INTERFACE, SERVICE_PORT, SERVICES, check_echo
 from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.linux_clients import FIRST_CLIENT_PORT, close_silently, run_clients
-from support.routed_host import (CLIENT_ADDRESSES, ONLY_IN_GUEST, SERVICE_ADDRESSES, STATEFUL_FIREWALL, STOCK,
-                                 configure_subnet, get_subnet_addresses, load_ruleset)
+from support.routed_host import (CLIENT_ADDRESSES, ONLY_IN_GUEST, SERVICE_ADDRESSES, STOCK, configure_subnet,
+                                 get_subnet_addresses, load_ruleset)
 from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.root
@@ -331,34 +329,8 @@ def add_ipsec_tunnels(testbed, clients):
 def test_ipsec_clients_are_served(testbed):
     add_ipsec_tunnels(testbed, CLIENT_ADDRESSES)
     testbed.start_application()
-    testbed.start_syntick()
+    testbed.start_syntick(may_be_unready=True)
     check_clients(testbed, has_cookies=False)
-
-
-@pytest.mark.parametrize("mode", [pytest.param("always", marks=ONLY_IN_GUEST)])
-def test_ipsec_tunnel_for_a_network_makes_the_server_unready(testbed):
-    testbed.start_application()
-    testbed.start_syntick()
-    add_ipsec_tunnels(testbed, [ipaddress.ip_network(address).supernet(4) for address in CLIENT_ADDRESSES])
-    wait_until(lambda: "IPsec tunnel" in testbed.get_problems(), "the problem")
-    assert not testbed.node.is_ready()
-    check_clients(testbed, has_cookies=False)
-    testbed.server.run_ip("xfrm policy flush")
-    testbed.node.wait_until_ready()
-
-
-@pytest.mark.parametrize("mode", [pytest.param("always", marks=ONLY_IN_GUEST)])
-@parametrize_trigger("has_firewall", BrokenPromiseError, "a requeued completion has no security path")
-def test_ready_server_opens_a_cookie_from_an_ipsec_tunnel_for_one_address(relayed_testbed, has_firewall):
-    testbed, completions = relayed_testbed, []
-    load_ruleset(testbed.server, STATEFUL_FIREWALL * has_firewall)
-    listener = testbed.create_listener()
-    testbed.start_syntick()
-    testbed.relay.rule = lambda segment: 0 if segment.is_syn else completions.append(segment)
-    testbed.connect(SERVICES[0])
-    add_ipsec_tunnels(testbed, CLIENT_ADDRESSES)
-    testbed.relay.deliver_segment(wait_until(lambda: completions, "the completion")[0])
-    check_promise(select.select([listener], [], [], 5)[0] or not testbed.node.is_ready(), "the client hangs")
 
 
 def check_readiness(testbed):

@@ -163,21 +163,6 @@ def test_self_test_is_invisible(testbed, tmp_path, change_host):
     assert len(list_tcx_programs(testbed.server, INTERFACE)) == 1
 
 
-@with_own_cookies
-@pytest.mark.parametrize("add_ban", [host_features.ban_self_test_addresses,
-                                     host_features.drop_bogons_before_nat])
-@pytest.mark.exclusive
-def test_ban_of_the_self_test_hides_no_obstacle(testbed, add_ban):
-    add_ban(testbed)
-    testbed.start_application()
-    testbed.start_syntick(environment=SKIP_STATIC_CHECKS)
-    for add_obstacle, explanation in OBSTACLES.items():
-        remove_obstacle = add_obstacle(testbed)
-        wait_for_problem(testbed, explanation)
-        remove_obstacle()
-        wait_for_state(testbed)
-
-
 @pytest.mark.parametrize("mode", [AUTO, FILTER])
 def test_banned_clients_leave_the_server_ready(testbed):
     def send_request(service, _):

@@ -74,21 +74,6 @@ SYNTICK_BPF_FUNCTION int handle_unmatched_reset(__sk_buff* packet) {
   return kDrop;
 }
 
-// False if a live session may have its conntrack entry in a zone that the program does not know.
-SYNTICK_INLINE bool can_find_every_entry(const Context& context) {
-  return (context.configuration->self_test.rule_kinds & kZoneRule) == 0 && is_process_running(context);
-}
-
-// True if the current packet may complete a handshake of SYNPROXY, or belongs to one of its connections. The
-// rule may be for another port, and Linux would then reset data or a FIN that has overtaken its completion.
-SYNTICK_BPF_FUNCTION int may_be_proxied(__sk_buff* packet) {
-  const Context context;
-  if (!context || !has_syn_proxy(packet)) return false;
-  const Scratch* scratch = context.scratch;
-  return is_bare_ack(scratch->segment) || !can_find_every_entry(context) ||
-         (apply_to_entry(packet, kReadEntry) && (scratch->tracked.status & IPS_SEQ_ADJUST) != 0);
-}
-
 // Waits for the process to record a revocation, because a held completion's key may merely have expired.
 SYNTICK_BPF_FUNCTION int is_revoked_on_used_tuple() {
   const Scratch* scratch = find_value(scratch_map, 0);
@@ -109,7 +94,7 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
   AdmissionChecks checks{packet, context, is_unused ? full_socket : nullptr,
                          socket->state == BPF_TCP_NEW_SYN_RECV};
   const Reason reason = decide_admission(scratch.segment, tuple.state, checks);
-  if ((reason == Reason::kUnknownSegment || reason == Reason::kOutsideWindow) && may_be_proxied(packet)) {
+  if (reason == Reason::kOutsideWindow && is_shifted_flow(packet)) {
     context.count_packet(Steering::kLinuxHandshake);
     return kPass;
   }
@@ -189,8 +174,7 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
       if ((scratch.segment.flags & kRst) == 0) return is_translated_flow(packet) ? kPass : kDrop;
       return handle_unmatched_reset(packet);
     default:
-      // SYNPROXY shifts a live session's acknowledgements.
-      if (follows_waiting_completion(scratch.segment, full_socket) && !may_be_proxied(packet)) {
+      if (follows_waiting_completion(scratch.segment, full_socket) && !is_shifted_flow(packet)) {
         context.count_packet(Reason::kOutsideWindow);
         return kDrop;
       }

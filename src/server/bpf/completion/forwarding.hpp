@@ -53,9 +53,9 @@ SYNTICK_BPF_FUNCTION int has_forwarded_entry(__sk_buff* packet) {
   if (!context) return false;
   const Scratch& scratch = *context.scratch;
   return !scratch.is_self_test && scratch.segment.is_completion_candidate() &&
-         context.get_service_settings().policies[scratch.service_index] != Policy::kStock &&
-         apply_to_entry(packet, kReadEntry) && !scratch.tracked.is_reply &&
-         (scratch.tracked.status & IPS_DST_NAT) != 0 && has_forwarding_route(packet);
+         context.select_policy() != Policy::kStock && apply_to_entry(packet, kReadEntry) &&
+         !scratch.tracked.is_reply && (scratch.tracked.status & IPS_DST_NAT) != 0 &&
+         has_forwarding_route(packet);
 }
 
 // True if NAT forwards the current packet. The rules may treat its source unlike the self-test's, so the
@@ -63,7 +63,7 @@ SYNTICK_BPF_FUNCTION int has_forwarded_entry(__sk_buff* packet) {
 SYNTICK_INLINE bool detect_forwarding(__sk_buff* packet, const Context& context) {
   if (context.is_forwarded()) return true;
   uint32_t* flag = find_value(has_forwarding, 0);
-  if (flag == nullptr || (!*flag && (context.scratch->stage != Stage::kSynSent || !may_be_diverted(context))))
+  if (flag == nullptr || (!*flag && (context.scratch->stage != Stage::kSynSent || !may_be_diverted(packet))))
       [[likely]]
     return false;
   if (!has_forwarded_entry(packet)) return false;
@@ -163,9 +163,7 @@ SYNTICK_INLINE int forward_segment(__sk_buff* packet, const Context& context) {
   const Stage stage = scratch.stage;
   if (stage == Stage::kSynSent) set_syn_in_flight(false);
   if (!scratch.segment.is_completion_candidate()) return kPass;
-  if (context.configuration->self_test.conntrack_zone != 0) adopt_self_test_zone();
-  const bool has_entry =
-      apply_to_entry(packet, kReadEntry) || (stage == Stage::kSynSent && search_zones(packet));
+  const bool has_entry = apply_to_entry(packet, kReadEntry);
   if (has_entry && fits_entry(tracked, scratch.segment)) [[likely]] {
     if (tracked.tcp_state == TCP_CONNTRACK_SYN_RECV) record_completion(kAttempted);
     if (uint64_t* last_time = find_value(probed_clients, hash_client(scratch.segment.flow))) [[unlikely]]
@@ -186,7 +184,7 @@ SYNTICK_INLINE int forward_segment(__sk_buff* packet, const Context& context) {
   }
   if (fits_local_socket(packet)) return pass_to_listener(context);
   if (stage == Stage::kRefuse) return refuse_completion(packet);
-  if (is_recorded_completion(kOpened)) return reset_client(packet);
+  if (is_recorded_completion(kOpened) || find_host_obstacles(packet) != 0) return reset_client(packet);
   // Conntrack keeps a SYN's entry only after the last rule has accepted it.
   const bool is_syn_accepted = has_only_syn && tracked.client_end == scratch.segment.sequence;
   // The delayed ACK of an aborted handshake must not replace the entry of a later connection either.

@@ -93,15 +93,11 @@ SYNTICK_INLINE int steer_without_listener(__sk_buff* packet, const Context& cont
   const Scratch& scratch = *context.scratch;
   AdmissionChecks checks{packet, context, nullptr};
   if (scratch.stage == Stage::kRefuse) return refuse_completion(packet);
-  const bool is_protected =
-      context.get_service_settings().policies[scratch.service_index] != Policy::kStock &&
-      !scratch.is_self_test;
-  if (is_protected) {
+  if (context.select_policy() != Policy::kStock && !scratch.is_self_test) {
     const Reason reason = decide_admission(scratch.segment, TupleState::kUnused, checks);
     // The listener behind NAT would reset a segment that has overtaken its completion.
     if (reason == Reason::kUnknownSegment && find_redirect(scratch) != nullptr &&
-        (find_hooks(packet) & kConntrackHook) != 0 && can_find_every_entry(context) &&
-        !is_translated_flow(packet) && !may_be_proxied(packet)) {
+        (find_hooks(packet) & kConntrackHook) != 0 && !is_translated_flow(packet)) {
       return sample_unknown_segment(packet);
     }
     // The first RST may be lost.

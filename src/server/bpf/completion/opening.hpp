@@ -224,7 +224,6 @@ SYNTICK_INLINE int handle_failed_open(__sk_buff* packet, const Context& context,
         packet,
         static_cast<uint32_t>(find_hooks(packet) == 0 ? Reason::kServerFull : Reason::kFirewallDropped));
   }
-  if (ConntrackState* state = find_value(conntrack_state, 0)) state->has_failed_open = true;
   release_handshake();
   context.count_packet(Steering::kOpenFailed);
   return verdict;

@@ -13,13 +13,12 @@ namespace syntick::server {
 SYNTICK_BPF_FUNCTION int insert_missing_entry(__sk_buff* packet) {
   constexpr uint32_t kTimeoutMs = 100;  // until its first packet
   const Scratch* scratch = find_value(scratch_map, 0);
-  const ConntrackState* state = find_value(conntrack_state, 0);
-  if (scratch == nullptr || state == nullptr || (find_hooks(packet) & kConntrackHook) == 0 ||
+  if (scratch == nullptr || (find_hooks(packet) & kConntrackHook) == 0 ||
       apply_to_entry(packet, kReadEntry)) {
     return false;
   }
   bpf_ct_opts options;
-  nf_conn* entry = acquire_entry<bpf_skb_ct_alloc>(packet, scratch->segment.flow, state->last_zone, options);
+  nf_conn* entry = acquire_entry<bpf_skb_ct_alloc>(packet, scratch->segment.flow, 0, options);
   if (entry == nullptr) return false;
   bpf_ct_set_timeout(entry, kTimeoutMs);
   bpf_ct_set_status(entry, IPS_SEEN_REPLY);

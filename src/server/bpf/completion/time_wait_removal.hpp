@@ -77,7 +77,7 @@ SYNTICK_BPF_FUNCTION int is_removed_by_own_syn(__sk_buff* packet, uint64_t socke
   const Scratch* scratch = find_value(scratch_map, 0);
   SynVerdictTable* table = find_value(syn_verdicts, 0);
   if (scratch == nullptr || table == nullptr || scratch->is_self_test || !has_rfc1337(packet) ||
-      !has_input_observer(packet) || has_syn_proxy(packet)) {
+      !has_input_observer(packet)) {
     return false;
   }
   // In the other stages and after the other verdicts, the socket has survived an attempt to remove it.

@@ -20,25 +20,6 @@ SYNTICK_BPF_SECTION(SYNTICK_OWNER_SECTION) const volatile uint32_t kServiceInter
 // Nonzero while one of this CPU's reconstructed SYNs may be in netfilter.
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, uint32_t, 1> syn_in_flight{};
 
-// SYNPROXY's answers to recent reconstructed SYNs.
-struct ProxyCookie {
-  uint32_t packet_hash;
-  uint32_t sequence;
-};
-struct ProxyCookies {
-  static constexpr uint32_t kCount = 1 << 14;
-
-  uint64_t is_used;
-  ProxyCookie entries[kCount];
-};
-SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, ProxyCookies, 1> proxy_cookies{};
-
-// By the half of a handshake's `hash` that destination NAT leaves alone.
-SYNTICK_INLINE ProxyCookie* find_proxy_cookie(uint64_t hash) {
-  ProxyCookies* cookies = find_value(proxy_cookies, 0);
-  return cookies == nullptr ? nullptr : &cookies->entries[(hash >> 32) % ProxyCookies::kCount];
-}
-
 SYNTICK_INLINE void set_syn_in_flight(bool is_in_flight) {
   if (uint32_t* flag = find_value(syn_in_flight, 0)) *flag = is_in_flight;
 }
@@ -103,9 +84,8 @@ SYNTICK_INLINE bool load_handshake_headers(__sk_buff* packet, HandshakeHeaders& 
 // For an outgoing packet. Returns true if it is netfilter's answer to a reconstructed SYN.
 SYNTICK_BPF_FUNCTION int record_answered_syn(__sk_buff* packet) {
   SynVerdictTable* table = find_value(syn_verdicts, 0);
-  ProxyCookies* cookies = find_value(proxy_cookies, 0);
   HandshakeHeaders headers;
-  if (table == nullptr || cookies == nullptr || !load_handshake_headers(packet, headers) ||
+  if (table == nullptr || !load_handshake_headers(packet, headers) ||
       (!headers.is_quoted && (headers.flags & (kSyn | kRst)) == 0)) {
     return false;
   }
@@ -114,24 +94,8 @@ SYNTICK_BPF_FUNCTION int record_answered_syn(__sk_buff* packet) {
                                        headers.is_quoted ? headers.sequence + 1 : headers.acknowledgement);
   const SynRecord record(*table, hash);
   if (record.get_verdict() != SynVerdict::kPending) return false;
-  if (headers.is_quoted || (headers.flags & kRst) != 0) return record.set_verdict(SynVerdict::kRejected);
-  if (ProxyCookie* cookie = find_proxy_cookie(hash))
-    *cookie = {static_cast<uint32_t>(hash), headers.sequence};
-  if (!cookies->is_used) cookies->is_used = true;
-  return record.set_verdict(SynVerdict::kProxied);
-}
-
-// Returns the packet hash of the handshake for which SYNPROXY has sent `packet` as its second SYN, or 0.
-SYNTICK_BPF_FUNCTION uint32_t find_proxied_syn(__sk_buff* packet) {
-  HandshakeHeaders headers;
-  if (!load_handshake_headers(packet, headers) || headers.is_quoted ||
-      (headers.flags & (kSyn | kAck)) != kSyn) {
-    return 0;
-  }
-  const uint64_t hash = hash_handshake(bpf::get_words(headers.flow), headers.sequence + 1);
-  const ProxyCookie* cookie = find_proxy_cookie(hash);
-  // That SYN carries the cookie in its unused acknowledgement number.
-  return cookie != nullptr && cookie->sequence == headers.acknowledgement ? cookie->packet_hash : 0;
+  const bool is_rejected = headers.is_quoted || (headers.flags & kRst) != 0;
+  return record.set_verdict(is_rejected ? SynVerdict::kRejected : SynVerdict::kAnswered);
 }
 
 // The sentinels' socket filter. It runs after every netfilter hook, and keeps no byte of any packet.

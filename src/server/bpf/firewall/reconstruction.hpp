@@ -73,10 +73,10 @@ SYNTICK_BPF_FUNCTION uint32_t serialize_handshake_segment() {
   return size;
 }
 
-// Replaces the packet with its handshake's SYN. The self-test's would use up the rules' limits, so it sends a
-// keepalive instead.
-SYNTICK_INLINE bool substitute_syn(__sk_buff* packet, Scratch& scratch) {
-  if (scratch.is_self_test) {
+// Replaces the packet with its handshake's SYN. A self-test without one sends a keepalive instead.
+SYNTICK_INLINE bool substitute_syn(__sk_buff* packet, const Context& context) {
+  Scratch& scratch = *context.scratch;
+  if (context.skips_syn()) {
     scratch.output = scratch.segment;
     --scratch.output.sequence;
     return substitute_output(packet);
@@ -104,20 +104,11 @@ SYNTICK_BPF_FUNCTION int make_broadcast(__sk_buff* packet) {
          call_helper<BPF_FUNC_skb_change_type>(packet, PACKET_BROADCAST) == 0;
 }
 
-// `urgent_pointer` is stored without a byte swap.
-SYNTICK_BPF_FUNCTION int store_broadcast_segment(__sk_buff* packet, uint32_t sender, uint32_t flags,
-                                                 uint32_t urgent_pointer = 0) {
+SYNTICK_BPF_FUNCTION int store_broadcast_segment(__sk_buff* packet, uint32_t sender, uint32_t flags) {
   Scratch* scratch = find_value(scratch_map, 0);
   if (scratch == nullptr) return false;
   reconstruct_segment(sender, flags);
   const uint64_t size = bpf::clamp_size<1, sizeof(Scratch::output_bytes)>(serialize_handshake_segment());
-  if (urgent_pointer != 0) {
-    uint8_t* checksum =
-        scratch->output_bytes + (scratch->segment.flow.is_ipv4() ? kIpv4HeaderSize : kIpv6HeaderSize) + 16;
-    store_raw(checksum, static_cast<uint16_t>(~load_raw<uint16_t>(checksum)));
-    store_raw(checksum + 2, static_cast<uint16_t>(urgent_pointer));
-    store_raw(checksum, finish_checksum(sum_bytes(checksum, 4)));
-  }
   return call_helper<BPF_FUNC_skb_store_bytes>(packet, kEthernetHeaderSize, scratch->output_bytes, size,
                                                uint64_t{BPF_F_RECOMPUTE_CSUM}) == 0;
 }

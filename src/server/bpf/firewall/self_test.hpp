@@ -25,29 +25,20 @@ SYNTICK_BPF_FUNCTION int has_usable_listener(__sk_buff* packet) {
   return is_usable;
 }
 
-// A refused self-test leaves no entry by which the program could find the service's zone.
-SYNTICK_BPF_FUNCTION int adopt_self_test_zone() {
-  const Settings* configuration = find_value(settings, 0);
-  ConntrackState* state = find_value(conntrack_state, 0);
-  if (configuration == nullptr || state == nullptr) return 0;
-  for (uint16_t& zone : state->zones) {
-    if (zone == 0) zone = configuration->self_test.conntrack_zone;
-    if (zone == configuration->self_test.conntrack_zone) break;
-  }
-  return 0;
-}
-
-// Only root can list the tables of iptables-legacy, so the process learns about them here.
+// Only root can list the tables of iptables-legacy, and SYNPROXY has no chain of its own.
 SYNTICK_BPF_FUNCTION int report_hooks(__sk_buff* packet) {
+  constexpr int kRawPriority = -300;
   constexpr int kManglePriority = -150;
+  constexpr int kSynProxyPriority = INT32_MAX - 1;  // in IPv6's INPUT, conntrack has it too
   Settings* configuration = find_value(settings, 0);
   if (configuration == nullptr) return 0;
   const uint64_t is_ipv4 = make_opaque<uint64_t>(packet->protocol == __builtin_bswap16(kEtherTypeIpv4)) & 1;
   const nf_hook_entries* prerouting = get_ip_hooks<kPrerouting>(packet);
-  const bool has_mangle_hook = prerouting != nullptr && has_hook_with_priority(prerouting, kManglePriority);
   configuration->self_test.table_hooks[is_ipv4] =
       ((find_hooks(packet) & kNatHook) != 0 ? kNatTableHook | kUnreadNatHook : 0) |
-      (has_mangle_hook ? kMangleTableHook : 0);
+      (has_module_hook(prerouting, kManglePriority) ? kMangleTableHook : 0) |
+      (has_module_hook(prerouting, kRawPriority) ? kRawTableHook : 0) |
+      (has_module_hook(get_ip_hooks<kPostrouting>(packet), kSynProxyPriority) ? kSynProxyHook : 0);
   return 0;
 }
 
@@ -62,7 +53,8 @@ SYNTICK_BPF_FUNCTION int is_stale_self_test() {
 // Instead of confirming the connection, which the process closes without a segment. Returns the verdict.
 SYNTICK_INLINE int finish_self_test(__sk_buff* packet) {
   if (is_stale_self_test()) return kDrop;
-  if (apply_to_entry(packet, kExpireEntry)) apply_to_entry(packet, kExpireEntry);  // the lookup deletes it
+  delete_entry(packet, 0);
+  delete_entry(packet, kOpeningZone);
   return kDrop;
 }
 

@@ -8,8 +8,8 @@
 
 #include "server/bpf/completion/flow_locks.hpp"
 #include "server/bpf/completion/upcalls.hpp"
-#include "server/bpf/firewall/bridges.hpp"
 #include "server/bpf/firewall/egress.hpp"
+#include "server/bpf/firewall/lower_devices.hpp"
 #include "server/bpf/firewall/self_test.hpp"
 #include "server/bpf/firewall/tracking.hpp"
 #include "server/bpf/firewall/verdict_observers.hpp"
@@ -27,47 +27,9 @@ SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, uint32_t, 1> nft_generation{};
 
 // The handshake's SYN has not reached its sentinel.
 inline constexpr uint32_t kSentinelMissedMark = 0x8000'0011;
-// A copy of its completion has followed the SYN through a bridge's port.
-inline constexpr uint32_t kSynFollowedMark = 0x8000'0030;
 
 // Where a reconstructed SYN goes after the rules.
 enum SynTarget : uint32_t { kObserver, kListener };
-
-// The SynTarget of each reconstructed SYN on its way through a bridge, indexed like the SynVerdictTable. The
-// packet cannot carry it, because a classifier on the bridge's port overwrites its tc_index.
-struct BridgedSyns {
-  uint8_t targets[1 << 16];
-};
-SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, BridgedSyns, 1> bridged_syns{};
-// The clients' own SYNs that have passed a bridge's rules, as SynVerdict::kAccepted.
-SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, SynVerdictTable, 1> passed_syns{};
-
-// The bridge ports of recent completions, which the backlog and the process do not keep. Indexed like the
-// SynVerdictTable. An entry has the upper half of the handshake's hash, and the port's index.
-struct ArrivalPorts {
-  uint64_t entries[1 << 16];
-};
-SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, ArrivalPorts, 1> arrival_ports{};
-
-// For a segment from the wire that may be a completion.
-SYNTICK_BPF_FUNCTION int record_arrival_port(__sk_buff* packet) {
-  const uint32_t port_index = read_arrival_port(packet);
-  if (port_index == 0 || !has_bridge_rules(packet)) return 0;
-  const Scratch* scratch = find_value(scratch_map, 0);
-  ArrivalPorts* ports = find_value(arrival_ports, 0);
-  if (scratch == nullptr || ports == nullptr) return 0;
-  const uint64_t hash = hash_handshake(bpf::get_words(scratch->segment.flow), scratch->segment.sequence);
-  ports->entries[make_opaque(hash) & UINT16_MAX] = hash >> 32 << 32 | port_index;
-  return 0;
-}
-
-// Returns the recorded port's index for the handshake with `hash`, or 0.
-SYNTICK_BPF_FUNCTION uint32_t find_arrival_port(uint64_t hash) {
-  const ArrivalPorts* ports = find_value(arrival_ports, 0);
-  if (ports == nullptr) return 0;
-  const uint64_t entry = ports->entries[make_opaque(hash) & UINT16_MAX];
-  return (entry ^ hash) >> 32 == 0 ? static_cast<uint32_t>(entry) : 0;
-}
 
 SYNTICK_BPF_FUNCTION int has_input_observer(__sk_buff* packet) { return detect_input_observer(packet); }
 
@@ -86,17 +48,12 @@ SYNTICK_BPF_FUNCTION int may_have_new_rules(__sk_buff* packet) {
          SYNTICK_READ_KERNEL(host->nft.base_seq) != *generation;
 }
 
-// True if a rule may forward the current packet's client, although it has not forwarded the self-test's.
-SYNTICK_INLINE bool may_be_diverted(const Context& context) {
-  return (context.configuration->self_test.rule_kinds & kDivertRule) != 0 && !context.scratch->is_self_test;
-}
+// True if NAT may forward the current packet's client, although it has not forwarded the self-test's.
+SYNTICK_INLINE bool may_be_diverted(__sk_buff* packet) { return (find_hooks(packet) & kNatHook) != 0; }
 
 SYNTICK_BPF_FUNCTION int can_check_firewall(__sk_buff* packet) {
   return can_observe_verdicts(
-      packet,
-      [packet]() __attribute__((always_inline)) {
-        return find_hooks(packet) | (has_bridge_rules(packet) ? kAnyHook : 0);
-      },
+      packet, [packet]() __attribute__((always_inline)) { return find_hooks(packet); },
       [packet]() __attribute__((always_inline)) { return has_input_observer(packet); });
 }
 
@@ -112,10 +69,7 @@ SYNTICK_BPF_FUNCTION int assign_to_sentinel(__sk_buff* packet, uint32_t hooks) {
 // verdict.
 SYNTICK_BPF_FUNCTION int observe_syn(__sk_buff* packet, uint32_t hooks, uint32_t hash) {
   // Like a dropped SYN, it is tried again.
-  // The listener's answer to SYNPROXY's SYN would open a connection, so that verdict cannot be observed.
-  if (!has_input_observer(packet) &&
-      ((has_socket_rule() && has_syn_proxy(packet)) || !assign_to_sentinel(packet, hooks)))
-    return kDrop;
+  if (!has_input_observer(packet) && !assign_to_sentinel(packet, hooks)) return kDrop;
   call_helper<BPF_FUNC_set_hash>(packet, hash);
   set_syn_in_flight(true);
   return kPass;
@@ -126,9 +80,7 @@ SYNTICK_BPF_FUNCTION uint32_t select_syn_target(__sk_buff* packet) {
   const Context context;
   if (!context || context.scratch->is_self_test) return kObserver;
   if (context.is_forwarded()) return kListener;
-  if (has_input_observer(packet) || has_syn_proxy(packet) ||
-      test_handshake_mark(kListenerAnsweredMark, false))
-    return kObserver;
+  if (has_input_observer(packet) || test_handshake_mark(kListenerAnsweredMark, false)) return kObserver;
   return has_socket_rule() || may_have_new_rules(packet) || test_handshake_mark(kSentinelMissedMark, false)
              ? kListener
              : kObserver;
@@ -138,75 +90,19 @@ SYNTICK_BPF_FUNCTION uint32_t select_syn_target(__sk_buff* packet) {
 SYNTICK_BPF_FUNCTION int deliver_syn(__sk_buff* packet, uint32_t target, uint32_t hash) {
   const Context context;
   if (!context) return kDrop;
-  packet->tc_index = context.is_forwarded() || may_be_diverted(context) ? kForwardedSynIndex : 0;
+  packet->tc_index = context.is_forwarded() || may_be_diverted(packet) ? kForwardedSynIndex : 0;
   if (target == kObserver) return observe_syn(packet, find_hooks(packet), hash);
   set_syn_in_flight(true);
   return kPass;
-}
-
-// True, once, if the bridge's rules have just passed the real SYN of the current packet's handshake. They
-// would count a reconstructed one as another connection.
-SYNTICK_BPF_FUNCTION int take_passed_syn() {
-  constexpr uint64_t kMaxAgeMs = 4000;  // a ban that is added meanwhile misses this handshake
-  const Scratch* scratch = find_value(scratch_map, 0);
-  SynVerdictTable* table = find_value(passed_syns, 0);
-  if (scratch == nullptr || table == nullptr || has_port_rule()) return false;
-  const SynRecord record = read_syn_record(*table, scratch->segment);
-  return record.get_verdict() == SynVerdict::kAccepted && record.get_age_ms(scratch->now_ms) < kMaxAgeMs &&
-         record.set_verdict(SynVerdict::kUnknown);
 }
 
 // Queues the completion again, and turns the original into its SYN. Returns the verdict.
 SYNTICK_BPF_FUNCTION int submit_syn(__sk_buff* packet, uint64_t hash) {
   const Context context;
   if (!context) return kDrop;
-  const bool is_bridged = !context.scratch->is_self_test && has_bridge_rules(packet) && !take_passed_syn();
-  if (!requeue_copy(packet, *context.scratch, Stage::kSynSent, is_bridged ? kSecondPassFlag : 0))
-    return postpone_completion(packet);
+  if (!requeue_copy(packet, *context.scratch, Stage::kSynSent)) return postpone_completion(packet);
   context.count_packet(Steering::kSynSubmitted);
-  if (!substitute_syn(packet, *context.scratch)) return kDrop;
-  const uint32_t target = select_syn_target(packet);
-  const uint32_t port_index =
-      is_bridged ? select_bridge_port(packet, find_arrival_port(hash)) : kPortWithoutRules;
-  if (port_index == kPortWithoutRules) return deliver_syn(packet, target, hash);
-  BridgedSyns* syns = find_value(bridged_syns, 0);
-  if (port_index == 0 || syns == nullptr) return kDrop;
-  set_syn_in_flight(true);
-  syns->targets[make_opaque(hash) & UINT16_MAX] = target;
-  return call_helper<BPF_FUNC_redirect, int>(port_index & kPortIndexMask, uint64_t{BPF_F_INGRESS});
-}
-
-// For a completion whose SYN has no verdict, perhaps because it waits in the shaper of a bridge's port. Sends
-// a copy behind it, which arrives like a retransmission. Only once, because two handshakes that evict each
-// other's verdicts would repeat this without end.
-SYNTICK_BPF_FUNCTION int follow_shaped_syn(__sk_buff* packet, uint64_t hash) {
-  if (!has_bridge_rules(packet)) return 0;
-  const uint32_t port_index = select_bridge_port(packet, find_arrival_port(hash));
-  if (port_index == kPortWithoutRules) return 0;
-  if ((port_index & kClassifierFlag) != 0 && !test_handshake_mark(kSynFollowedMark, true))
-    call_helper<BPF_FUNC_clone_redirect>(packet, port_index & kPortIndexMask, uint64_t{BPF_F_INGRESS});
-  if (packet->vlan_present) call_helper<BPF_FUNC_skb_vlan_pop>(packet);
-  return 0;
-}
-
-// For a SYN that a bridge's rules have passed. Returns the verdict if it is from submit_syn(), or else
-// kMayOpen.
-SYNTICK_BPF_FUNCTION int deliver_bridged_syn(__sk_buff* packet) {
-  const Scratch* scratch = find_value(scratch_map, 0);
-  SynVerdictTable* table = find_value(syn_verdicts, 0);
-  const BridgedSyns* syns = find_value(bridged_syns, 0);
-  if (scratch == nullptr || table == nullptr || syns == nullptr) return kDrop;
-  const uint64_t hash = hash_handshake(bpf::get_words(scratch->segment.flow), scratch->segment.sequence + 1);
-  // NFQUEUE may have delayed it until it counts as dropped.
-  const SynVerdict verdict = SynRecord(*table, hash).get_verdict();
-  if (verdict == SynVerdict::kPending || verdict == SynVerdict::kDropped)
-    return deliver_syn(packet, syns->targets[make_opaque(hash) & UINT16_MAX], hash);
-  // Later rules may need a mark, which only the bridge's rules can set again.
-  if (SynVerdictTable* passed = find_value(passed_syns, 0); passed != nullptr && packet->mark == 0) {
-    SynRecord(*passed, hash)
-        .claim_entry(SynVerdict::kAccepted, call_helper<BPF_FUNC_ktime_get_boot_ns, uint64_t>() / 1'000'000);
-  }
-  return kMayOpen;
+  return substitute_syn(packet, context) ? deliver_syn(packet, select_syn_target(packet), hash) : kDrop;
 }
 
 // Sets `mark`, and lets the current packet's handshake submit another SYN at once. False, without the latter,
@@ -224,8 +120,6 @@ SYNTICK_BPF_FUNCTION int record_half_open_socket(__sk_buff* packet) {
   const Scratch* scratch = find_value(scratch_map, 0);
   SynVerdictTable* table = find_value(syn_verdicts, 0);
   if (scratch == nullptr || table == nullptr) return false;
-  // discard_socket() would give a SYN in an unknown zone a second entry.
-  if ((find_hooks(packet) & kConntrackHook) != 0 && !apply_to_entry(packet, kFindEntry)) search_zones(packet);
   if (select_syn_target(packet) == kObserver) return restart_handshake(kListenerAnsweredMark);
   test_handshake_mark(kListenerAnsweredMark, true);
   return read_syn_record(*table, scratch->segment).claim_entry(SynVerdict::kAcceptedEarlier, scratch->now_ms);
@@ -242,7 +136,7 @@ SYNTICK_INLINE int requeue_completion(__sk_buff* packet, Scratch& scratch) {
 SYNTICK_BPF_FUNCTION int wait_for_flow_lock(__sk_buff* packet) {
   const Context context;
   if (!context) return kDrop;
-  if ((find_hooks(packet) == 0 && !has_bridge_rules(packet)) || try_lock_flow()) return kMayOpen;
+  if (find_hooks(packet) == 0 || try_lock_flow()) return kMayOpen;
   if (context.scratch->stage != Stage::kWaiting && !verify_checksums(packet)) {
     context.count_packet(Outcome::kBadChecksum);
     return kDrop;
@@ -250,40 +144,13 @@ SYNTICK_BPF_FUNCTION int wait_for_flow_lock(__sk_buff* packet) {
   return requeue_completion(packet, *context.scratch);
 }
 
-// Queues the completion again, and turns the original into the ACK for SYNPROXY's cookie. SYNPROXY then sends
-// the second SYN, which the later rules judge. Returns the verdict.
-SYNTICK_BPF_FUNCTION int answer_syn_proxy(__sk_buff* packet, uint64_t hash) {
-  Scratch* scratch = find_value(scratch_map, 0);
-  const ProxyCookie* cookie = find_proxy_cookie(hash);
-  if (scratch == nullptr || cookie == nullptr) return kDrop;
-  if (!requeue_copy(packet, *scratch, Stage::kProxiedSynSent, kSecondPassFlag))
-    return postpone_completion(packet);
-  // Otherwise Linux has answered, with a cookie that would open a connection.
-  if (!has_syn_proxy(packet) || cookie->packet_hash != static_cast<uint32_t>(hash)) return kDrop;
-  const Handshake& handshake = scratch->handshake;
-  Segment& output = scratch->output;
-  output = scratch->segment;
-  output.flags = kAck;
-  output.acknowledgement = cookie->sequence + 1;
-  // SYNPROXY takes the second SYN's options from the echo, and conntrack takes its window scale from those.
-  output.options.has_timestamps = true;
-  output.options.timestamp_echo =
-      handshake.client_window_scale | handshake.sack_permitted << 4 | handshake.has_ecn << 5;
-  return substitute_output(packet) ? kPass : kDrop;
-}
-
-// Runs at the ingress of the loopback device, where it finds the second SYN of answer_syn_proxy(), and a
-// segment of send_missed_segments().
+// Runs at the ingress of the loopback device, where it finds a segment of send_missed_segments().
 SYNTICK_BPF_SECTION("tc") int syntick_proxied(__sk_buff* packet) {
   if (packet->tc_index == kOpeningZoneIndex || packet->tc_index == kClientZoneIndex) [[unlikely]] {
     packet->priority = packet->tc_index == kOpeningZoneIndex ? kOpeningPriority : kClientZonePriority;
     packet->tc_index = kConntrackOnlyIndex;
   }
-  const ProxyCookies* cookies = find_value(proxy_cookies, 0);
-  if (cookies == nullptr || !cookies->is_used) [[likely]]
-    return kPass;
-  const uint32_t hash = find_proxied_syn(packet);
-  return hash == 0 ? kPass : observe_syn(packet, find_hooks(packet), hash);
+  return kPass;
 }
 
 // Returns the verdict.
@@ -291,6 +158,7 @@ SYNTICK_BPF_FUNCTION int reset_client(__sk_buff* packet) {
   const Context context;
   if (!context) return kDrop;
   Scratch& scratch = *context.scratch;
+  if (scratch.is_self_test) return kDrop;
   record_rejection();
   scratch.output = {
       .flow = scratch.segment.flow.get_reverse(), .sequence = scratch.segment.acknowledgement, .flags = kRst};
@@ -316,15 +184,13 @@ SYNTICK_BPF_FUNCTION int claim_handshake(__sk_buff* packet, uint32_t hooks) {
   const auto wait_for_claimant = [&]() __attribute__((always_inline)) {
     return requeue_completion(packet, scratch);
   };
-  // A SYN in this buffer would skip PREROUTING. The backlog clears the bridge's state.
-  if (scratch.stage == Stage::kArrived && has_passed_bridge_netfilter(packet)) return wait_for_claimant();
   switch (record.get_verdict()) {
     case SynVerdict::kUnknown:
       if (record.is_reserved(scratch.now_ms))
         return defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));
       break;
     case SynVerdict::kPending:
-    case SynVerdict::kProxied:
+    case SynVerdict::kAnswered:
       if (age_ms < kClaimTimeoutMs) return wait_for_claimant();
       break;
     case SynVerdict::kAccepted:
@@ -361,22 +227,16 @@ SYNTICK_BPF_FUNCTION int apply_syn_verdict(__sk_buff* packet, uint32_t hooks) {
   switch (record.get_verdict()) {
     case SynVerdict::kAccepted:
       return track_handshake(packet, hooks);
-    case SynVerdict::kProxied:
-      if (!has_syn_proxy(packet) && restart_handshake(kListenerAnsweredMark))
-        return requeue_completion(packet, scratch);
-      if (scratch.stage == Stage::kSynSent) {
-        record.set_verdict(SynVerdict::kPending);
-        return answer_syn_proxy(packet, record.get_hash());
-      }
+    case SynVerdict::kAnswered:
+      if (restart_handshake(kListenerAnsweredMark)) return requeue_completion(packet, scratch);
       [[fallthrough]];
     case SynVerdict::kPending:
       // Linux forwards no SYN that has a sentinel.
-      if (may_be_diverted(context) && !has_input_observer(packet) && select_syn_target(packet) == kObserver &&
+      if (may_be_diverted(packet) && !has_input_observer(packet) && select_syn_target(packet) == kObserver &&
           restart_handshake(kSentinelMissedMark))
         return requeue_completion(packet, scratch);
       if (!record.set_verdict(SynVerdict::kDropped)) break;
       context.count_packet(Steering::kFirewallDropped);
-      follow_shaped_syn(packet, record.get_hash());
       // The client would retransmit a SYN, but never retransmits a bare ACK.
       return defer_segment(packet, static_cast<uint32_t>(Reason::kFirewallDropped));
     case SynVerdict::kRejected:
@@ -411,17 +271,17 @@ SYNTICK_BPF_FUNCTION int test_syn_path(__sk_buff* packet, uint32_t hooks) {
 
 // For a completion that admission has accepted. Returns kMayOpen or the verdict.
 SYNTICK_BPF_FUNCTION int check_firewall(__sk_buff* packet) {
-  const Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr || (scratch->is_self_test && is_stale_self_test())) return kDrop;
+  const Context context;
+  if (!context || (context.scratch->is_self_test && is_stale_self_test())) return kDrop;
+  if (find_host_obstacles(packet) != 0) return reset_client(packet);
   mark_tuple_used();
   const uint32_t hooks = find_hooks(packet);
-  if (hooks == 0 && !has_bridge_rules(packet)) return kMayOpen;
+  if (hooks == 0) return kMayOpen;
   int verdict = wait_for_flow_lock(packet);
   if (verdict != kMayOpen) return verdict;
-  switch (scratch->stage) {
+  switch (context.scratch->stage) {
     case Stage::kSynSent:
-    case Stage::kProxiedSynSent:
-      if (!scratch->is_self_test) return apply_syn_verdict(packet, hooks);
+      if (!context.skips_syn()) return apply_syn_verdict(packet, hooks);
       break;
     case Stage::kTracked:
     case Stage::kTrackedOnInterface:
@@ -430,10 +290,10 @@ SYNTICK_BPF_FUNCTION int check_firewall(__sk_buff* packet) {
       verdict = verify_tracking(packet, hooks);
       break;
     default:
-      if (!scratch->is_self_test) return claim_handshake(packet, hooks);
+      if (!context.skips_syn()) return claim_handshake(packet, hooks);
       if ((hooks & kConntrackHook) != 0) return track_handshake_without_syn(packet, Stage::kTracked);
   }
-  return verdict == kMayOpen && scratch->is_self_test ? test_syn_path(packet, hooks) : verdict;
+  return verdict == kMayOpen && context.skips_syn() ? test_syn_path(packet, hooks) : verdict;
 }
 
 }  // namespace syntick::server

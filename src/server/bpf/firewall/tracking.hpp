@@ -14,10 +14,9 @@ namespace syntick::server {
 // Instead of a verdict: the current packet may open its connection.
 inline constexpr int kMayOpen = 100;
 
-// The tc_index of a reconstructed segment that needs kOpeningPriority or kClientZonePriority, which a
-// redirect would clear.
+// The tc_index of a reconstructed segment that needs kOpeningPriority, which a redirect would clear.
 inline constexpr uint32_t kOpeningZoneIndex = kStageBase - 17;
-inline constexpr uint32_t kClientZoneIndex = kStageBase - 18;
+inline constexpr uint32_t kClientZoneIndex = kStageBase - 18;  // the same for kClientZonePriority
 
 // The application's listener has got the handshake's SYN.
 inline constexpr uint32_t kListenerAnsweredMark = 0x8000'0010;
@@ -34,7 +33,7 @@ SYNTICK_BPF_FUNCTION int needs_resynchronization() {
           (tracked.tcp_state == TCP_CONNTRACK_SYN_RECV &&
            tracked.server_end != scratch->segment.acknowledgement)) &&
          (test_handshake_mark(kListenerAnsweredMark, false) ||
-          ((tracked.status & IPS_SEQ_ADJUST) == 0 && test_handshake_mark(kHalfOpenRemovedMark, false)));
+          test_handshake_mark(kHalfOpenRemovedMark, false));
 }
 
 // For a completion that cannot take its next step now. Its client may never repeat it, so the process does.
@@ -59,34 +58,29 @@ SYNTICK_BPF_FUNCTION int send_missed_segments(__sk_buff* packet, uint32_t next_s
     interface_index = kLoopbackIndex;
     bypass_loopback_rps(packet);
   }
-  const auto send_copy = [&](Sender sender, uint8_t flags, uint16_t zone = 0) __attribute__((always_inline)) {
-    return store_broadcast_segment(packet, sender, flags, zone) &&
+  const auto send_copy = [&](Sender sender, uint8_t flags) __attribute__((always_inline)) {
+    return store_broadcast_segment(packet, sender, flags) &&
            call_helper<BPF_FUNC_clone_redirect>(packet, interface_index, uint64_t{BPF_F_INGRESS}) == 0;
   };
   // Conntrack adopts the numbers of a SYN-ACK that answers a SYN that it has ignored. A SYN directly after an
   // RST would instead start a new connection, which limits would count.
-  const auto resynchronize_entry = [&](uint16_t zone) __attribute__((always_inline)) {
-    return !needs_resynchronization() ||
-           (send_copy(kServer, kSyn | kAck, zone) && send_copy(kClient, kSyn, zone));
+  const auto resynchronize_entry = [&]() __attribute__((always_inline)) {
+    return !needs_resynchronization() || (send_copy(kServer, kSyn | kAck) && send_copy(kClient, kSyn));
   };
   const bool creates_entry = stage == Stage::kPickedUp;
   if (!creates_entry) packet->tc_index = kConntrackOnlyIndex;
-  // A zone rule on the client's address misses the SYN-ACK on either device. The server's own zone rule also
-  // overrides NOTRACK on the loopback device, so zone 0 has it as the second choice.
-  if (const uint16_t zone = scratch->tracked.zone;
-      stage == (zone != 0 ? Stage::kTracked : Stage::kTrackedOnInterface) && !scratch->tracked.is_reply) {
+  // The server's own zone rule overrides NOTRACK on the loopback device.
+  if (stage == Stage::kTrackedOnInterface && !scratch->tracked.is_reply) {
     const uint32_t next_interface_index = interface_index;
     const uint32_t queue_mapping = packet->queue_mapping;
     interface_index = kLoopbackIndex;
     bypass_loopback_rps(packet);
     packet->tc_index = kClientZoneIndex;
-    if (!resynchronize_entry(zone) || !send_copy(kServer, kSyn | kAck, zone) ||
-        !send_copy(kClient, kAck, zone))
-      return kDrop;
+    if (!resynchronize_entry() || !send_copy(kServer, kSyn | kAck) || !send_copy(kClient, kAck)) return kDrop;
     interface_index = next_interface_index;
     packet->queue_mapping = queue_mapping;
     packet->tc_index = kConntrackOnlyIndex;
-  } else if (!creates_entry && !resynchronize_entry(0)) {
+  } else if (!creates_entry && !resynchronize_entry()) {
     return kDrop;
   }
   bool is_stored = false;
@@ -122,27 +116,22 @@ SYNTICK_INLINE bool needs_reversal(const TrackedFlow& tracked, uint32_t hooks) {
 SYNTICK_INLINE uint16_t select_reversal_zone(__sk_buff* packet, const Scratch& scratch) {
   const TrackedFlow& tracked = scratch.tracked;
   const nf_hook_entries* hooks = get_ip_hooks<kPrerouting>(packet);
-  // A rule that admits only the client's zone may have dropped that ACK, or a rule's RST has closed its
-  // entry.
-  const bool was_refused =
-      is_recorded_completion(kAttempted) &&
-      (tracked.zone != 0 || (apply_in_zone(packet, kOpeningZone, kFindEntry) &&
-                             !apply_in_zone(packet, kOpeningZone, kFindEstablishedEntry)));
+  // A rule's RST may have closed the entry of that ACK.
+  const bool was_refused = is_recorded_completion(kAttempted) &&
+                           apply_in_zone(packet, kOpeningZone, kFindEntry) &&
+                           !apply_in_zone(packet, kOpeningZone, kFindEstablishedEntry);
   const bool can_keep_entry = !tracked.is_reply &&
                               (tracked.tcp_state <= TCP_CONNTRACK_ESTABLISHED || needs_resynchronization()) &&
                               tracked.local_flow.source == scratch.segment.flow.source && !was_refused;
   return can_keep_entry && hooks != nullptr && has_hook_with_priority(hooks, kOpeningHookPriority)
              ? kOpeningZone
-             : tracked.zone;
+             : 0;
 }
 
 // Returns the verdict.
 SYNTICK_BPF_FUNCTION int track_reversed_handshake(__sk_buff* packet, uint32_t zone) {
-  const Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr) return kDrop;
   // Before Linux 6.11, a program can insert no entry into a zone.
-  if (!insert_reversed_entry(packet, zone) &&
-      (zone != kOpeningZone || !insert_reversed_entry(packet, scratch->tracked.zone)))
+  if (!insert_reversed_entry(packet, zone) && (zone != kOpeningZone || !insert_reversed_entry(packet, 0)))
     return postpone_completion(packet);
   return send_missed_segments(packet, static_cast<uint32_t>(Stage::kTracked));
 }
@@ -151,9 +140,8 @@ SYNTICK_BPF_FUNCTION int track_reversed_handshake(__sk_buff* packet, uint32_t zo
 // verdict.
 SYNTICK_INLINE int track_handshake_without_syn(__sk_buff* packet, Stage next_stage) {
   Scratch* scratch = find_value(scratch_map, 0);
-  const ConntrackState* state = find_value(conntrack_state, 0);
-  if (scratch == nullptr || state == nullptr) return kDrop;
-  scratch->tracked = {.local_flow = scratch->segment.flow, .zone = state->last_zone};
+  if (scratch == nullptr) return kDrop;
+  scratch->tracked = {.local_flow = scratch->segment.flow};
   // The rules in INPUT must see the self-test's completion where NAT sends a client's.
   if (const Settings* configuration = find_value(settings, 0);
       configuration != nullptr && scratch->is_self_test) {
@@ -164,7 +152,7 @@ SYNTICK_INLINE int track_handshake_without_syn(__sk_buff* packet, Stage next_sta
         flow.destination_port != scratch->segment.flow.destination_port)
       scratch->tracked.status = IPS_DST_NAT;
   }
-  if (insert_reversed_entry(packet, state->last_zone))
+  if (insert_reversed_entry(packet, 0))
     return send_missed_segments(packet, static_cast<uint32_t>(next_stage));
   return next_stage == Stage::kTrackedWithoutSyn ? kMayOpen : kDrop;  // a full table stops no untracked flow
 }
@@ -175,10 +163,9 @@ SYNTICK_BPF_FUNCTION int track_handshake(__sk_buff* packet, uint32_t hooks) {
   ConntrackState* state = find_value(conntrack_state, 0);
   if (scratch == nullptr || state == nullptr) return kDrop;
   if ((hooks & kConntrackHook) == 0) return kMayOpen;
-  if (!apply_to_entry(packet, kReadEntry) && !search_zones(packet))
+  if (!apply_to_entry(packet, kReadEntry))
     return (hooks & kNatHook) == 0 ? kMayOpen
                                    : track_handshake_without_syn(packet, Stage::kTrackedWithoutSyn);
-  if (state->last_zone != scratch->tracked.zone) state->last_zone = scratch->tracked.zone;
   const uint32_t status = scratch->tracked.status;
   if ((status & IPS_DST_NAT) != 0 && !state->has_translated_flows) state->has_translated_flows = true;
   if (needs_reversal(scratch->tracked, hooks))
@@ -192,21 +179,15 @@ SYNTICK_BPF_FUNCTION int track_handshake(__sk_buff* packet, uint32_t hooks) {
   return send_missed_segments(packet, static_cast<uint32_t>(Stage::kTracked));
 }
 
-// For the stages of send_missed_segments(). The rules may have dropped those segments, or put them in another
-// zone, so each path is followed by a less exact one. Returns kMayOpen or the verdict.
+// For the stages of send_missed_segments(). The rules may have dropped those segments, so
+// each path is followed by a less exact one. Returns kMayOpen or the verdict.
 SYNTICK_BPF_FUNCTION int verify_tracking(__sk_buff* packet, uint32_t hooks) {
-  const Scratch* scratch = find_value(scratch_map, 0);
-  ConntrackState* state = find_value(conntrack_state, 0);
-  if (scratch == nullptr || state == nullptr) return kDrop;
+  const Context context;
+  if (!context) return kDrop;
+  const Scratch* scratch = context.scratch;
   if (scratch->stage == Stage::kPickedUp) {
-    // Without a SYN, this ACK is the first packet to reveal the self-test's zone.
-    if (scratch->is_self_test && (apply_to_entry(packet, kReadEntry) || search_zones(packet)) &&
-        scratch->tracked.zone != state->last_zone) {
-      state->last_zone = scratch->tracked.zone;
-      return track_handshake_without_syn(packet, Stage::kTracked);
-    }
     apply_to_entry(packet, kMarkEntryReplied);
-    if (scratch->is_self_test || !apply_in_zone(packet, kOpeningZone, kReadEntry)) return kMayOpen;
+    if (context.skips_syn() || !apply_in_zone(packet, kOpeningZone, kReadEntry)) return kMayOpen;
     const Flow syn_flow = scratch->tracked.local_flow;
     if (!apply_to_entry(packet, kReadEntry) || scratch->tracked.local_flow != syn_flow) {
       apply_to_entry(packet, kExpireEntry);  // the next attempt begins with a SYN
@@ -229,18 +210,18 @@ SYNTICK_BPF_FUNCTION int verify_tracking(__sk_buff* packet, uint32_t hooks) {
   const bool has_seen_segments = tracked.is_reply
                                      ? tracked.tcp_state == TCP_CONNTRACK_ESTABLISHED
                                      : (tracked.status & IPS_SEEN_REPLY) != 0 && !needs_resynchronization();
-  if (has_seen_segments && (scratch->is_self_test || !needs_reversal(tracked, hooks))) [[likely]]
+  if (has_seen_segments && (context.skips_syn() || !needs_reversal(tracked, hooks))) [[likely]]
     return kMayOpen;
   if (has_seen_segments && !tracked.is_reply) {
     if (!apply_in_zone(packet, kOpeningZone, kFindEstablishedEntry))
-      return track_reversed_handshake(packet, tracked.zone);  // the rules have changed meanwhile
+      return track_reversed_handshake(packet, 0);  // the rules have changed meanwhile
     packet->priority = kOpeningPriority;
     return kMayOpen;
   }
   if (scratch->stage == Stage::kTracked)
     return send_missed_segments(packet, static_cast<uint32_t>(Stage::kTrackedOnInterface));
   // With NAT, an entry in the client's direction would get it reset, so it waits for another attempt.
-  if (!scratch->is_self_test && (hooks & kNatHook) != 0 &&
+  if (!context.skips_syn() && (hooks & kNatHook) != 0 &&
       !apply_in_zone(packet, kOpeningZone, kFindEstablishedEntry))
     return postpone_completion(packet);
   apply_to_entry(packet, kExpireEntry);

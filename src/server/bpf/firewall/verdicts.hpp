@@ -11,7 +11,7 @@ enum class SynVerdict : uint8_t {
   // One packet is taking the handshake through the state machine, and other completions wait for it.
   kPending,
   kAccepted,
-  kProxied,  // SYNPROXY answered with a SYN-ACK
+  kAnswered,  // by a SYN-ACK
   // No packet is.
   kAcceptedEarlier,
   kAcceptedLate,  // by NFQUEUE, and the completion has not been submitted since

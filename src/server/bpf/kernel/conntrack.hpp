@@ -73,14 +73,13 @@ namespace syntick::server {
 
 // What the program has learned about the host's use of conntrack.
 struct ConntrackState {
-  static constexpr uint32_t kZoneCount = 8;
-
   bool has_translated_flows;  // destination NAT has rewritten a reconstructed SYN
   bool has_reversed_entries;
-  bool has_failed_open;         // since the last search of the zones
-  uint16_t last_zone;           // of the latest handshake
-  uint16_t zones[kZoneCount];   // other than 0, the most recently found first
-  int64_t failed_search_ms[2];  // for clients, and for the self-test, which must not delay them
+  // Unused. An upgrade inherits the map only with the same members.
+  bool has_failed_open;
+  uint16_t last_zone;
+  uint16_t zones[8];
+  int64_t failed_search_ms[2];
 };
 
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, ConntrackState, 1> conntrack_state{};
@@ -151,7 +150,6 @@ SYNTICK_BPF_FUNCTION int apply_in_zone(__sk_buff* packet, uint32_t zone, uint32_
                .mark = SYNTICK_READ_KERNEL(entry->mark),
                .client_end = options.dir == 0 ? original_end : reply_end,
                .server_end = options.dir == 0 ? reply_end : original_end,
-               .zone = static_cast<uint16_t>(zone),
                .tcp_state = SYNTICK_READ_KERNEL(entry->proto.tcp.state),
                .is_reply = options.dir != 0};
     // NAT also rewrites the source port, if two flows would otherwise share a socket.
@@ -180,58 +178,15 @@ SYNTICK_INLINE void shorten_opening_entry(__sk_buff* packet) {
   if ((find_hooks(packet) & kNatHook) != 0) apply_in_zone(packet, kOpeningZone, kShortenEntry);
 }
 
-// Returns false if the current packet has no entry in a known zone.
-SYNTICK_BPF_FUNCTION int apply_to_entry(__sk_buff* packet, uint32_t action) {
-  const ConntrackState* state = find_value(conntrack_state, 0);
-  if (state == nullptr) return false;
-  for (const uint16_t zone : state->zones) {
-    if (zone == 0) break;
-    if (apply_in_zone(packet, zone, action)) return true;
-  }
+SYNTICK_INLINE bool apply_to_entry(__sk_buff* packet, uint32_t action) {
   return apply_in_zone(packet, 0, action);
 }
 
-inline constexpr uint32_t kZoneBlockSize = 256;  // keeps the loops short for the verifier
-
-SYNTICK_BPF_FUNCTION int search_zone_block(__sk_buff* packet, uint32_t first_zone) {
-  for (uint32_t offset = 0; offset < kZoneBlockSize; ++offset) {
-    const uint32_t zone = first_zone + offset;
-    if (apply_in_zone(packet, zone, kReadEntry)) return zone != kOpeningZone;
-  }
-  return false;
-}
-
-// Reads the current packet's entry from whichever zone has it, and remembers that zone. Nothing tells a tc
-// program which zone the rules select. A search in vain takes milliseconds.
-SYNTICK_BPF_FUNCTION int find_zone(__sk_buff* packet) {
+// True for a session that SYNPROXY opened before its rule was removed. Its acknowledgements fit no socket.
+SYNTICK_BPF_FUNCTION int is_shifted_flow(__sk_buff* packet) {
   const Scratch* scratch = find_value(scratch_map, 0);
-  ConntrackState* state = find_value(conntrack_state, 0);
-  if (scratch == nullptr || state == nullptr) return false;
-  for (uint32_t first_zone = 0; first_zone <= UINT16_MAX; first_zone += kZoneBlockSize) {
-    if (!search_zone_block(packet, first_zone)) continue;
-    if (state->zones[0] == scratch->tracked.zone || scratch->tracked.zone == 0)
-      return true;  // a race with another CPU
-    for (uint32_t index = ConntrackState::kZoneCount - 1; index != 0; --index)
-      state->zones[index] = state->zones[index - 1];
-    state->zones[0] = scratch->tracked.zone;
-    return true;
-  }
-  return false;
-}
-
-// find_zone() for a handshake. Every NOTRACK flow would cause a search in vain, so that is repeated early
-// only if a connection has failed to open.
-SYNTICK_BPF_FUNCTION int search_zones(__sk_buff* packet) {
-  const Scratch* scratch = find_value(scratch_map, 0);
-  ConntrackState* state = find_value(conntrack_state, 0);
-  if (scratch == nullptr || state == nullptr) return false;
-  int64_t& failed_search_ms = state->failed_search_ms[make_opaque<uint64_t>(scratch->is_self_test) & 1];
-  const int64_t interval_ms = state->has_failed_open ? 1000 : 60'000;
-  if (failed_search_ms != 0 && scratch->now_ms - failed_search_ms < interval_ms) return false;
-  if (find_zone(packet)) return true;
-  failed_search_ms = scratch->now_ms;
-  state->has_failed_open = false;
-  return false;
+  return scratch != nullptr && (find_hooks(packet) & kConntrackHook) != 0 &&
+         apply_to_entry(packet, kReadEntry) && (scratch->tracked.status & IPS_SEQ_ADJUST) != 0;
 }
 
 // Replaces the current packet's entry in `zone` by one for the scratch's `tracked` in which the server is the
@@ -301,32 +256,11 @@ SYNTICK_BPF_FUNCTION int adopt_reversed_entry(__sk_buff* packet) {
   return true;
 }
 
-// When search_session_zone() has last failed.
-SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, int64_t, 1> zone_search_ms{};
-
-// find_zone() for a segment without a socket. Its session may be redirected in a zone that no cookie has
-// revealed.
-SYNTICK_BPF_FUNCTION int search_session_zone(__sk_buff* packet) {
-  constexpr int64_t kIntervalMs = 1000;
-  const Context context;
-  int64_t* failed_search_ms = find_value(zone_search_ms, 0);
-  if (!context || failed_search_ms == nullptr ||
-      (context.configuration->self_test.rule_kinds & kZoneRule) == 0 ||
-      context.scratch->now_ms - *failed_search_ms < kIntervalMs || (find_hooks(packet) & kNatHook) == 0) {
-    return false;
-  }
-  *failed_search_ms = context.scratch->now_ms;  // in advance, so that a flood occupies only one CPU
-  if (!find_zone(packet)) return false;
-  *failed_search_ms = 0;
-  return true;
-}
-
 // True if netfilter sends the flow to a socket that the program has not looked up. False for the entry of a
 // reconstructed handshake, whose early segments Linux would reset.
 SYNTICK_BPF_FUNCTION int is_translated_flow(__sk_buff* packet) {
   const Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr || (!apply_to_entry(packet, kReadEntry) && !search_session_zone(packet)))
-    return false;
+  if (scratch == nullptr || !apply_to_entry(packet, kReadEntry)) return false;
   const TrackedFlow& tracked = scratch->tracked;
   if ((tracked.status & IPS_NAT_MASK) == 0) return false;
   if (tracked.is_reply) return !is_reversed(tracked) || adopt_reversed_entry(packet);

@@ -10,6 +10,8 @@ struct hlist_head {
   hlist_node* first;
 };
 struct nf_hook_ops {
+  void* priv;
+  uint8_t pf;  // a bit field with the HookType follows it
   int priority;
 };
 struct nf_hook_entries {
@@ -50,16 +52,38 @@ SYNTICK_INLINE const void* read_kernel_pointer(const void* address) {
   return SYNTICK_READ_KERNEL(SYNTICK_CAST_KERNEL(hlist_head, address)->first);
 }
 
+// The kernel's nf_hook_ops_type.
+enum class HookType : uint8_t { kChain = 1, kProgram = 2 };
+
+SYNTICK_INLINE HookType get_hook_type(const nf_hook_ops* hook) {
+  return static_cast<HookType>(copy_from_kernel((&SYNTICK_READ_KERNEL(hook->pf))[1]));
+}
+
 // After its count, a list has a function and an argument for each hook, and then their nf_hook_ops.
-SYNTICK_INLINE bool has_hook_with_priority(const nf_hook_entries* list, int priority) {
+SYNTICK_INLINE bool has_hook(const nf_hook_entries* list, auto is_match) {
   constexpr uint64_t kMaxHookCount = 32;
+  if (list == nullptr) return false;
   const uint64_t count = SYNTICK_READ_KERNEL(list->num_hook_entries);
   const auto* pointers = reinterpret_cast<const void* const*>(list) + 1 + 2 * count;
   for (uint64_t index = 0; index < count && index < kMaxHookCount; ++index) {
-    const void* hook = read_kernel_pointer(pointers + index);
-    if (SYNTICK_READ_KERNEL(SYNTICK_CAST_KERNEL(nf_hook_ops, hook)->priority) == priority) return true;
+    if (is_match(SYNTICK_CAST_KERNEL(nf_hook_ops, read_kernel_pointer(pointers + index)))) return true;
   }
   return false;
+}
+
+SYNTICK_INLINE bool has_hook_with_priority(const nf_hook_entries* list, int priority) {
+  return has_hook(list, [priority](const nf_hook_ops* hook) __attribute__((always_inline)) {
+    return SYNTICK_READ_KERNEL(hook->priority) == priority;
+  });
+}
+
+// For conntrack, NAT, SYNPROXY or a table of iptables-legacy. A chain or a program may have their priority.
+SYNTICK_INLINE bool has_module_hook(const nf_hook_entries* list, int priority) {
+  return has_hook(list, [priority](const nf_hook_ops* hook) __attribute__((always_inline)) {
+    if (SYNTICK_READ_KERNEL(hook->priority) != priority) return false;
+    const HookType type = get_hook_type(hook);
+    return type != HookType::kChain && type != HookType::kProgram;
+  });
 }
 
 SYNTICK_INLINE const net_device* get_device(__sk_buff* packet) {
@@ -100,9 +124,8 @@ SYNTICK_INLINE uint32_t inspect_ip_hooks(const nf_hook_entries* prerouting, cons
   constexpr int kConntrackPriority = -200;
   constexpr int kSourceNatPriority = 100;
   if (prerouting == nullptr) return input == nullptr ? 0 : kAnyHook;
-  if (!has_hook_with_priority(prerouting, kConntrackPriority)) return kAnyHook;
-  const bool has_nat = input != nullptr && has_hook_with_priority(input, kSourceNatPriority);
-  return kAnyHook | kConntrackHook | (has_nat ? kNatHook : 0);
+  if (!has_module_hook(prerouting, kConntrackPriority)) return kAnyHook;
+  return kAnyHook | kConntrackHook | (has_module_hook(input, kSourceNatPriority) ? kNatHook : 0);
 }
 
 // Returns a HookMask, which is 0 if netfilter cannot drop `packet` on its way to TCP.
@@ -113,20 +136,5 @@ SYNTICK_INLINE uint32_t inspect_hooks(auto* packet) {
 }
 
 SYNTICK_BPF_FUNCTION uint32_t find_hooks(__sk_buff* packet) { return inspect_hooks(packet); }
-
-// True if br_netfilter has already taken `packet` through PREROUTING, which IP then skips.
-SYNTICK_BPF_FUNCTION int has_passed_bridge_netfilter(__sk_buff* packet) {
-  constexpr uint8_t kBridgeExtensionMask = 1;  // SKB_EXT_BRIDGE_NF is the first extension
-  const auto* buffer = static_cast<sk_buff*>(bpf_cast_to_kern_ctx(packet));
-  return (SYNTICK_READ_KERNEL(buffer->active_extensions) & kBridgeExtensionMask) != 0;
-}
-
-// True if a SYNPROXY rule may answer SYNs. Its cookies and sequence numbers fit no socket.
-SYNTICK_BPF_FUNCTION int has_syn_proxy(__sk_buff* packet) {
-  constexpr int kSynProxyPriority = INT32_MAX - 1;
-  // In IPv6's INPUT, conntrack has the same priority.
-  const nf_hook_entries* hooks = get_ip_hooks<kPostrouting>(packet);
-  return hooks != nullptr && has_hook_with_priority(hooks, kSynProxyPriority);
-}
 
 }  // namespace syntick::server

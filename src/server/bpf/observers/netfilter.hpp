@@ -35,7 +35,27 @@ struct tcp_sock {
 struct nf_conntrack_zone {
   uint16_t id;
 };
+union nf_inet_addr {
+  uint32_t all[4];
+};
+struct nf_conntrack_tuple {
+  struct {
+    nf_inet_addr u3;
+    uint16_t l3num;
+  } src;
+  struct {
+    nf_inet_addr u3;
+    union {
+      uint16_t all;
+    } u;
+    uint8_t protonum;
+  } dst;
+};
+struct nf_conntrack_tuple_hash {
+  nf_conntrack_tuple tuple;
+};
 struct nf_conn {
+  nf_conntrack_tuple_hash tuplehash[2];
   nf_conntrack_zone zone;  // depends on the kernel's configuration
   unsigned long status;
 };
@@ -43,6 +63,7 @@ struct sk_buff {
   unsigned long _nfct;
   net_device* dev;
   sock* sk;
+  uint32_t skb_iif;
   uint32_t len;
   uint32_t mark;
   uint32_t hash;
@@ -67,17 +88,21 @@ inline constexpr uint32_t kMaxPacketSize = 128;
 struct Headers {
   Flow flow;
   uint32_t sequence;
+  uint16_t window;
+  uint8_t flags;
   bool is_tcp;  // otherwise only the addresses are valid
 };
 
 // The self-test's packets have no IP options. `load_bytes(output, size)` copies from the IP header on.
 SYNTICK_INLINE bool load_headers(auto load_bytes, Headers& headers) {
-  constexpr uint32_t kTransportSize = 8;
+  constexpr uint32_t kTransportSize = 16;
   alignas(8) uint8_t bytes[kIpv6HeaderSize + kTransportSize];
   const auto parse_headers = [&](const Address& source, const Address& destination, uint8_t protocol,
                                  const uint8_t* tcp) __attribute__((always_inline)) {
     headers = {{source, destination, load_be16(tcp), load_be16(tcp + 2)},
                load_be32(tcp + 4),
+               load_be16(tcp + 14),
+               tcp[13],
                protocol == kProtocolTcp};
     return true;
   };
@@ -102,10 +127,21 @@ SYNTICK_INLINE bool load_netfilter_headers(sk_buff* packet, Headers& headers) {
              headers);
 }
 
+inline constexpr uint64_t kConntrackStateMask = 7;
+
 // Null for an untracked packet.
 SYNTICK_INLINE const nf_conn* get_conntrack_entry(const sk_buff* packet) {
-  constexpr uint64_t kStateMask = 7;
-  return reinterpret_cast<const nf_conn*>(SYNTICK_READ_KERNEL(packet->_nfct) & ~kStateMask);
+  return reinterpret_cast<const nf_conn*>(SYNTICK_READ_KERNEL(packet->_nfct) & ~kConntrackStateMask);
+}
+
+SYNTICK_INLINE bool is_new_connection(const sk_buff* packet) {
+  return (SYNTICK_READ_KERNEL(packet->_nfct) & kConntrackStateMask) == IP_CT_NEW;
+}
+
+SYNTICK_INLINE uint16_t get_zone(const nf_conn* entry) {
+  if (entry == nullptr || !__builtin_preserve_field_info(entry->zone, /* BPF_CORE_FIELD_EXISTS */ 2))
+    return 0;
+  return SYNTICK_READ_KERNEL(SYNTICK_CAST_KERNEL(nf_conn, entry)->zone.id);
 }
 
 SYNTICK_INLINE bool has_status(const nf_conn* entry, unsigned long flag) {

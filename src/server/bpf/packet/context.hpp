@@ -41,7 +41,6 @@ struct TrackedFlow {
   uint32_t mark = 0;
   uint32_t client_end = 0;  // the sequence number after the last that conntrack has seen
   uint32_t server_end = 0;
-  uint16_t zone = 0;
   uint8_t tcp_state = 0;
   bool is_reply = false;  // the direction of the client's packets
 };
@@ -109,9 +108,22 @@ struct Context {
     return configuration->service_settings[configuration->service_version & 1];
   }
 
-  SYNTICK_INLINE bool is_forwarded() const {
-    return get_service_settings().policies[scratch->service_index] == Policy::kForward &&
-           !scratch->is_self_test;
+  SYNTICK_INLINE ServiceObservations& get_observations() const {
+    return configuration->observations[scratch->service_index];
+  }
+
+  // Of the current packet's service.
+  SYNTICK_INLINE Policy select_policy() const {
+    if (scratch->is_self_test) return Policy::kAcceptOnly;
+    return get_observations().client_obstacles != 0 ? Policy::kStock
+                                                    : get_service_settings().policies[scratch->service_index];
+  }
+
+  SYNTICK_INLINE bool is_forwarded() const { return select_policy() == Policy::kForward; }
+
+  // The self-test's SYN would use up the rules' limits, so it has one only on request.
+  SYNTICK_INLINE bool skips_syn() const {
+    return scratch->is_self_test && !configuration->self_test.sends_syn;
   }
 
   SYNTICK_INLINE void count_packet(Steering steering) const {

@@ -34,8 +34,7 @@ SYNTICK_BPF_FUNCTION int look_up_syn(xdp_md* frame) {
   Scratch& scratch = *context.scratch;
   bpf_sock* socket = find_socket(frame, scratch.segment.flow);
   if (socket == nullptr) return XDP_PASS;
-  const SynAction action =
-      sample_listener(scratch, socket, context.get_service_settings().policies[scratch.service_index]);
+  const SynAction action = sample_listener(scratch, socket, context.select_policy());
   release_socket(socket);
   if (action == SynAction::kRefuse) {
     context.count_packet(TrafficKind::kSyn);
