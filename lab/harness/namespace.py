@@ -69,6 +69,15 @@ class Namespace:
             _call_libc("setns", self._descriptor, _CLONE_NEWNET)
             yield
 
+    def list_thread_ids(self) -> list[int]:
+        """Return the threads of every process that runs here."""
+        namespace_id, thread_ids = os.readlink(self.path), []
+        for directory in pathlib.Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):  # the process has ended
+                if int(directory.name) != os.getpid() and os.readlink(directory / "ns/net") == namespace_id:
+                    thread_ids += map(int, os.listdir(directory / "task"))
+        return thread_ids
+
     def wrap_command(self, *command: object) -> list[str]:
         """Return a command line that executes `command` here, in the same process."""
         affinity = ["taskset", "--cpu-list", ",".join(map(str, self.cpus))] if self.cpus else []

@@ -27,11 +27,10 @@ def get_unlimited_rate(testbed: Testbed) -> float:
     return UNLIMITED_RATE_PER_CPU * len(testbed.settings.placement.router_cpus)
 
 
-def measure_server_idle_share(testbed: Testbed, duration_s: float) -> float:
-    server_cpus = testbed.settings.placement.server_cpus
-    old_idle_s = read_idle_seconds(server_cpus)
+def measure_idle_share(cpus: list[int], duration_s: float) -> float:
+    old_idle_s = read_idle_seconds(cpus)
     time.sleep(duration_s)
-    return (read_idle_seconds(server_cpus) - old_idle_s) / duration_s
+    return (read_idle_seconds(cpus) - old_idle_s) / duration_s
 
 
 def _lower_rate(rate: float) -> float:
@@ -47,7 +46,7 @@ def _find_sustained_rates(testbed: Testbed, path_name: str, rates: Rates, is_fil
     for trial_index in range(MAX_TRIAL_COUNT):
         old_drop_count = testbed.network.count_server_drops()
         with testbed.apply_load(rates, is_filtered) as load:
-            idle_share = measure_server_idle_share(testbed, TRIAL_DURATION_S)
+            idle_share = measure_idle_share(testbed.settings.placement.server_cpus, TRIAL_DURATION_S)
         # Linux's retransmitted SYN-ACKs would hide these.
         drop_rate = (testbed.network.count_server_drops() - old_drop_count) / TRIAL_DURATION_S
         answered_rate = min(load.flood.syn_ack_rate, load.flood.sent_rate - drop_rate)

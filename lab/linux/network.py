@@ -48,9 +48,12 @@ class Host:
     gateways: tuple[str, str]
 
     def set_cpus(self, cpus: list[int]) -> None:
-        """Run the receive path, and the processes that start from now on, on `cpus`."""
+        """Run the receive path and every process on `cpus`."""
         self.namespace.cpus = cpus
         set_receive_cpus(self.namespace, self.interface, cpus)
+        for thread_id in self.namespace.list_thread_ids():
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(thread_id, cpus)
 
 
 def configure_host(namespace: Namespace, interface: str, link: int, host_number: int = 1) -> Host:

@@ -3,7 +3,7 @@
 import time
 
 from linux.attempts import MIN_GENERATED_SHARE
-from linux.calibration import MIN_SERVER_IDLE_SHARE, measure_server_idle_share
+from linux.calibration import MIN_SERVER_IDLE_SHARE, measure_idle_share
 from linux.checks import keep_sessions
 from linux.testbed import FloodSummary, Rates, Testbed
 
@@ -55,17 +55,28 @@ def run_overload(testbed: Testbed) -> None:
 
 def run_starvation(testbed: Testbed) -> None:
     """sessions on servers to which the flood leaves no idle time"""
-    settings = testbed.settings
+    settings, servers = testbed.settings, testbed.network.servers
     rates, max_rate = settings.direct_rates, settings.filtered_rates.flood_rate
+    cpus, original_cpus = settings.placement.server_cpus, [server.namespace.cpus for server in servers]
 
-    def measure_idle_share(duration_s: float) -> float:
+    def measure_under_load(duration_s: float) -> float:
         with testbed.apply_load(rates, is_filtered=False):
-            return measure_server_idle_share(testbed, duration_s)
+            return measure_idle_share(cpus, duration_s)
 
     with keep_sessions(testbed, "starvation"):
-        while rates.flood_rate < max_rate and measure_idle_share(TRIAL_DURATION_S) > MAX_STARVED_IDLE_SHARE:
-            rates = Rates(min(max_rate, rates.flood_rate * RATE_FACTOR), rates.connection_rate)
-        idle_share = measure_idle_share(STARVATION_DURATION_MULTIPLE * settings.duration_s)
+        while (idle_share := measure_under_load(TRIAL_DURATION_S)) > MAX_STARVED_IDLE_SHARE:
+            if rates.flood_rate < max_rate:
+                rates = Rates(min(max_rate, rates.flood_rate * RATE_FACTOR), rates.connection_rate)
+            elif len(cpus) > 1:
+                # The senders are at their limit, so the servers share the CPUs that they keep busy.
+                cpus = cpus[:max(1, int(len(cpus) * (1 - idle_share)))]
+                for server in servers:
+                    server.set_cpus(cpus)
+            else:
+                break
+        idle_share = measure_under_load(STARVATION_DURATION_MULTIPLE * settings.duration_s)
+        for server, server_cpus in zip(servers, original_cpus):
+            server.set_cpus(server_cpus)
     testbed.results.add_check("saturation", idle_share < MIN_SERVER_IDLE_SHARE,
-                              f"the servers were {idle_share:.0%} idle at {rates.flood_rate:,.0f} SYN/s",
-                              is_speed=True, failure_verdict="invalid")
+                              f"the servers' {len(cpus)} CPUs were {idle_share:.0%} idle at "
+                              f"{rates.flood_rate:,.0f} SYN/s", is_speed=True, failure_verdict="invalid")

@@ -178,7 +178,7 @@ def run_one_server(testbed: Testbed) -> None:
         server.host.namespace.run_command(SERVICE_ROUTE, "withdraw", "--force")
     fleet.router.wait_for_group_size(1)
     fleet.servers[0].host.set_cpus(settings.placement.server_cpus)
-    restart_daemons(testbed, fleet.servers[0])  # moves it to those CPUs
+    restart_daemons(testbed, fleet.servers[0])  # as if it had started with those CPUs
     connection_rate = settings.filtered_rates.connection_rate
     rates = Rates(SERVER_FLOOD_RATE * min(1, connection_rate / FULL_CONNECTION_RATE),
                   min(SERVER_CONNECTION_RATE, connection_rate))
