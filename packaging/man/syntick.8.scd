@@ -26,9 +26,6 @@ front of the servers during a flood, and removed afterwards, without disturbing 
 *filter detach*, *server detach* *--interface* _name_
 	Return an interface to stock Linux.
 
-*server update-lease* *--keyring* _file_ [*--replaces* _fingerprint_...] [*--if-behind*]
-	Give a new keyring to a server whose process is down, on this host or in its containers. The example *install-keyring* runs it.
-
 *reload* _pid_
 	Send SIGHUP to a node or to *watch*, and exit with 1 and the reason if it refuses its file. *systemctl reload* runs this.
 

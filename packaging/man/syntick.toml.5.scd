@@ -38,9 +38,6 @@ underscores or dashes. A flag overrides its key. An unknown key is an error. *sy
 *public_address*
 	For a server behind destination NAT: the address and port that clients connect to, one for each service.
 
-*key_lease_s*
-	The seconds for which a server's cookies keep working without its process. The default is 960.
-
 *tunnel_listen*, *tunnel_peer*
 	A filter's UDP address, and the prefixes of the routers that it serves. The default peer is loopback.
 

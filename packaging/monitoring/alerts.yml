@@ -61,6 +61,16 @@ groups:
           summary: "Key {{ $labels.fingerprint }} issues cookies that only {{ $value }} nodes accept"
           runbook_url: file:///usr/share/doc/syntick/runbook.md#key-mismatch
 
+      - alert: SyntickRotationUnfinished
+        expr: |
+          count by (job, fingerprint) (syntick_key_info{state="previous"})
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The previous key {{ $labels.fingerprint }} is still valid on {{ $value }} nodes"
+          runbook_url: file:///usr/share/doc/syntick/runbook.md#rotation-unfinished
+
       - alert: SyntickReloadFailed
         expr: |
           syntick_reload_failed == 1

@@ -14,6 +14,7 @@ bool contains_key(const LiveKeys& keys, const SlotKey& key) {
 }  // namespace
 
 void FormerKeys::update_keys(const LiveKeys& keys, int64_t now_ms) {
+  if (keys.count == 0) return;  // the end of a lease revokes nothing
   const LiveKeys& old_keys = get_history().live_keys;
   const auto is_outdated = [&](const FormerKey& former) {
     return now_ms - former.end_ms > KeyHistory::kRetentionMs;
@@ -21,7 +22,7 @@ void FormerKeys::update_keys(const LiveKeys& keys, int64_t now_ms) {
   if (keys == old_keys && (get_former_keys().empty() || !is_outdated(get_former_keys().front()))) return;
 
   std::vector former_keys(get_former_keys().begin(), get_former_keys().end());
-  // The end of a lease looks like a revocation, but the next lease may have the same keys.
+  // A clock step can bring a slot back.
   std::erase_if(former_keys, [&](const FormerKey& former) {
     return is_outdated(former) || contains_key(keys, former.key);
   });

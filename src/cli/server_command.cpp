@@ -5,11 +5,9 @@
 
 #include "base/endpoint.hpp"
 #include "base/errors.hpp"
-#include "keyring/file.hpp"
 #include "node/daemon_command.hpp"
 #include "server/detach.hpp"
 #include "server/host/requirements.hpp"
-#include "server/loader/lease_update.hpp"
 #include "server/server.hpp"
 
 namespace syntick {
@@ -40,8 +38,7 @@ class ServerDaemon : public Daemon {
             [this](const std::string& text) { config_.public_endpoints.push_back(parse_endpoint(text)); })
         .set_repeatable();
     options.add_flag("xdp", "Answer floods in the driver; attaching may reset the link", config_.uses_xdp);
-    options.add_integer("key-lease-s", "Seconds for which cookies keep working without this process",
-                        config_.key_lease_s, 3, 86'400);
+    options.add_obsolete_option("key-lease-s", "the key lease is 60 s");
     options.add_validator([this] { server::validate_public_endpoints(config_); });
   }
 
@@ -91,22 +88,6 @@ void add_detach_command(CLI::App& server) {
   detach.callback([arguments] { run_detach(*arguments); });
 }
 
-void add_update_lease_command(CLI::App& server) {
-  const auto keyring_path = std::make_shared<std::string>();
-  const auto fingerprints = std::make_shared<std::vector<std::string>>();
-  const auto may_be_late = std::make_shared<bool>();
-  CLI::App& command = *server.add_subcommand("update-lease", "Apply a new keyring while the process is down");
-  command.add_option("--keyring", *keyring_path, "The new keyring")->type_name("FILE")->required();
-  command.add_option("--replaces", *fingerprints, "Keys of the keyring that it replaces")
-      ->type_name("FINGERPRINT");
-  command.add_flag("--if-behind", *may_be_late, "Only where the lease is at an earlier step of its rotation");
-  command.callback([keyring_path, fingerprints, may_be_late] {
-    for (const std::string& name :
-         server::update_unattended_leases(read_keyring_file(*keyring_path), *fingerprints, *may_be_late))
-      fmt::print("{}: updated the key lease\n", name);
-  });
-}
-
 }  // namespace
 
 void add_server_command(CLI::App& app) {
@@ -114,7 +95,6 @@ void add_server_command(CLI::App& app) {
       add_daemon_command(app, "server", "Accept cookies on behalf of this host's TCP listeners",
                          std::make_shared<ServerDaemon>());
   add_detach_command(server);
-  add_update_lease_command(server);
 }
 
 }  // namespace syntick

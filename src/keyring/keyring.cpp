@@ -37,6 +37,13 @@ int64_t Keyring::get_max_clock_skew_ms() const {
                   keys.back().parameters.get_max_clock_skew_ms());
 }
 
+int64_t Keyring::get_lease_duration_ms() const {
+  if (get_phase() == RotationPhase::kStable || get_phase() == RotationPhase::kRetired)
+    return kMaxLeaseDurationMs;
+  constexpr int64_t kMinDurationMs = 2000;  // a shorter lease could end between two renewals on a busy host
+  return std::clamp(keys.front().parameters.get_validity_ms(), kMinDurationMs, kMaxLeaseDurationMs);
+}
+
 Secret generate_secret() {
   Secret secret;
   if (RAND_priv_bytes(secret.data(), static_cast<int>(secret.size())) != 1) {

@@ -17,6 +17,7 @@ inline constexpr int64_t kMaxValiditySeconds = 3600;
 inline constexpr int64_t kMaxClockSkewSeconds = 300;
 inline constexpr int64_t kMinFleetWindow = 2048;
 inline constexpr int64_t kMaxFleetWindowScale = 14;
+inline constexpr int64_t kMaxLeaseDurationMs = 60'000;
 
 // The settings on which all nodes must agree. They are stored with each key and change by rotation.
 struct FleetParameters {
@@ -80,6 +81,9 @@ struct Keyring {
   RotationPhase get_phase() const;
   // The stricter limit, if the two keys differ.
   int64_t get_max_clock_skew_ms() const;
+  // For how long a BPF program keeps these keys without its process. While a key awaits `retire`, no longer
+  // than its validity, so that the lease ends before that key's expiry (journal/key-lease.md).
+  int64_t get_lease_duration_ms() const;
   bool operator==(const Keyring&) const = default;
 };
 

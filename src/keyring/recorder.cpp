@@ -3,6 +3,8 @@
 #include <thread>
 #include <tuple>
 
+#include <fmt/core.h>
+
 #include "base/clock.hpp"
 
 namespace syntick {
@@ -21,7 +23,15 @@ auto get_recorded_fields(const KeyringReport& report) {
 void KeyringRecorder::update_record(const KeyringReport& report) {
   if (write_result_.valid()) {
     if (write_result_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return;
-    if (write_result_.get()) retry_monotonic_ms_.reset();
+    if (write_result_.get()) {
+      retry_monotonic_ms_.reset();
+      stored_ = submitted_;
+    }
+    problem_.reset();
+    if (stored_.generation != submitted_.generation || stored_.keys != submitted_.keys) {
+      problem_ = fmt::format(
+          "cannot write {}, so a reboot could revive an old key; make it writable, or free space", path_);
+    }
   }
   const int64_t now_ms = get_monotonic_ms();
   if (!report.is_loaded() || (get_recorded_fields(report) == get_recorded_fields(submitted_) &&

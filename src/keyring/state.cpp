@@ -12,19 +12,11 @@ namespace syntick {
 namespace {
 
 constexpr int64_t kMinClockStepMs = 500;
-// Unless the keyring names the slot, a lease defers an activation no longer, so that the previous key's last
-// cookies precede its end by a window.
-constexpr int64_t kMaxUnattendedDeferralMs = 5000;
+// Longer than the interval between two reads plus the time after which a blocked read counts as failed.
+constexpr int64_t kMaxReadAgeMs = 10'000;
 
 int64_t get_first_window_slot(const FleetParameters& parameters, int64_t unix_time_ms) {
   return get_first_live_slot(parameters, unix_time_ms) - SlotWindow::kMarginSlotCount;
-}
-
-// When the last node activates, if this one reads `activate` at `unix_time_ms`: each waits for the end of its
-// slot.
-int64_t get_latest_activation_ms(const FleetParameters& parameters, int64_t unix_time_ms) {
-  return (get_delivery_slot(parameters, unix_time_ms + parameters.get_max_clock_skew_ms()) + 1) *
-         parameters.get_slot_length_ms();
 }
 
 void center_window(SlotWindow& window, const BaseKey& key, int64_t unix_time_ms) {
@@ -99,25 +91,13 @@ void KeyringState::advance_clock(ClockReading now) {
   last_reading_ = now;
   update_activation(now);
   for (const KeyReport& key : key_reports_) {
-    if (key.expiry_unix_time_ms) update_expiry(key, now, max_unix_time_ms);
+    if (max_unix_time_ms >= key.expiry_unix_time_ms.value_or(kNoExpiry)) drop_key(key.fingerprint);
   }
   if (!is_schedule_current(now.unix_time_ms)) derive_schedule(now.unix_time_ms);
 }
 
-void KeyringState::update_expiry(const KeyReport& key, ClockReading now, int64_t max_unix_time_ms) {
-  const int64_t skew_ms = key.parameters.get_max_clock_skew_ms();
-  const int64_t offset_ms = max_unix_time_ms - now.monotonic_ms;
-  const int64_t expiry_ms = *key.expiry_unix_time_ms - offset_ms;
-  if (expiry_ms <= expiry_monotonic_ms_) {
-    if (!max_trusted_offset_ms_) max_trusted_offset_ms_ = offset_ms + skew_ms;
-    if (offset_ms <= *max_trusted_offset_ms_) expiry_monotonic_ms_ = expiry_ms;
-  }
-  if (now.monotonic_ms >= expiry_ms) latch_expiry(key.fingerprint, now.monotonic_ms);
-  if (!has_clock_passed_expiry_) return;
-  // Only a step back to a trusted offset is a correction.
-  const bool is_revived = now.unix_time_ms < *key.expiry_unix_time_ms &&
-                          now.unix_time_ms - now.monotonic_ms > max_trusted_offset_ms_;
-  if (is_revived || now.monotonic_ms >= expiry_monotonic_ms_) drop_key(key.fingerprint);
+bool KeyringState::is_read_overdue(ClockReading now) const {
+  return read_error_.empty() && now.monotonic_ms - last_read_monotonic_ms_ > kMaxReadAgeMs;
 }
 
 void KeyringState::update_activation(ClockReading now) {
@@ -131,17 +111,6 @@ void KeyringState::update_activation(ClockReading now) {
   if (first_previous_slot_ <= slot && slot <= *last_previous_slot_) return;
   last_previous_slot_.reset();
   is_schedule_stale_ = true;
-}
-
-bool KeyringState::latch_expiry(Fingerprint fingerprint, int64_t monotonic_ms) {
-  if (!key_reports_.empty() && key_reports_.front().fingerprint == fingerprint &&
-      !dropped_keys_.contains(fingerprint) &&
-      monotonic_ms < expiry_monotonic_ms_ - 2 * key_reports_.front().parameters.get_max_clock_skew_ms()) {
-    has_clock_passed_expiry_ = true;
-    return false;
-  }
-  drop_key(fingerprint);
-  return true;
 }
 
 void KeyringState::drop_key(Fingerprint fingerprint) {
@@ -167,10 +136,7 @@ KeyringReport KeyringState::get_report(ClockReading now) {
                        .read_error_count = read_error_count_,
                        .clock_step_count = clock_step_count_,
                        .recorded = record_};
-  for (KeyReport& key : report.keys) {
-    key.is_expired = dropped_keys_.contains(key.fingerprint) ||
-                     now.unix_time_ms >= key.expiry_unix_time_ms.value_or(kNoExpiry);
-  }
+  for (KeyReport& key : report.keys) key.is_expired = dropped_keys_.contains(key.fingerprint);
   return report;
 }
 
@@ -179,33 +145,15 @@ std::vector<KeySelection> KeyringState::list_future_keys(int64_t unix_time_ms, i
   if (!keyring_) return selections;
   KeySchedule schedule = schedule_;
   const std::span windows(schedule.windows, schedule.window_count);
-  for (SlotWindow& window : windows) {
-    if (keyring_->keys[window.base_key_index].role == KeyRole::kPrevious &&
-        window.expiry_unix_time_ms == kNoExpiry) {
-      // The upper bound applies after a backward clock step.
-      int64_t activation_ms = std::clamp(fleet_activation_unix_time_ms_, unix_time_ms,
-                                         get_latest_activation_ms(window.parameters, unix_time_ms));
-      if (last_previous_slot_) {
-        activation_ms =
-            std::max(activation_ms, (*last_previous_slot_ + 1) * window.parameters.get_slot_length_ms());
-      }
-      window.expiry_unix_time_ms =
-          activation_ms + window.parameters.get_max_clock_skew_ms() + window.parameters.get_validity_ms();
-    }
-  }
   const int64_t end_ms = unix_time_ms + duration_ms;
-  const int64_t deferral_end_ms =
-      keyring_->last_previous_slot ? end_ms : unix_time_ms + kMaxUnattendedDeferralMs;
   for (int64_t time_ms = unix_time_ms; time_ms < end_ms; time_ms = selections.back().end_unix_time_ms) {
-    schedule.is_activation_pending &= time_ms < deferral_end_ms;
     KeySelection selection = select_live_keys(schedule, time_ms);
     if (selection.keys.count == 0) {
       for (SlotWindow& window : windows)
         center_window(window, keyring_->keys[window.base_key_index], time_ms);
       selection = select_live_keys(schedule, time_ms);
     }
-    selection.end_unix_time_ms = std::min(
-        {selection.end_unix_time_ms, end_ms, schedule.is_activation_pending ? deferral_end_ms : end_ms});
+    selection.end_unix_time_ms = std::min(selection.end_unix_time_ms, end_ms);
     selections.push_back(selection);
   }
   return selections;
@@ -242,11 +190,8 @@ std::optional<std::string> KeyringState::find_record_conflict(const Keyring& key
 }
 
 void KeyringState::replace_keyring(const Keyring& keyring, ClockReading now) {
-  if (!keyring_ || keyring_->get_active_key() != keyring.get_active_key()) {
+  if (!keyring_ || keyring_->get_active_key() != keyring.get_active_key())
     activation_monotonic_ms_ = now.monotonic_ms;
-    fleet_activation_unix_time_ms_ =
-        get_latest_activation_ms(keyring.keys.front().parameters, now.unix_time_ms);
-  }
   const BaseKey& oldest = keyring.keys.front();
   if (record_) {
     activation_monotonic_ms_ -=
@@ -270,11 +215,6 @@ void KeyringState::replace_keyring(const Keyring& keyring, ClockReading now) {
                  get_delivery_slot(parameters, now.unix_time_ms + 2 * parameters.get_max_clock_skew_ms()));
     if (slot >= first_previous_slot_) last_previous_slot_ = slot;
   }
-  // A longer time until the expiry means that this clock is behind.
-  expiry_monotonic_ms_ =
-      now.monotonic_ms + parameters.get_validity_ms() + 2 * parameters.get_max_clock_skew_ms();
-  max_trusted_offset_ms_.reset();
-  has_clock_passed_expiry_ = false;
   std::vector<KeyReport> reports;
   std::ranges::transform(keyring.keys, std::back_inserter(reports), make_key_report);
   for (const KeyReport& key : key_reports_) {

@@ -21,12 +21,11 @@ class KeyringState {
   // `keyring` has another fleet id, has a lower or conflicting generation, or reactivates a dropped key.
   bool accept_keyring(const Keyring& keyring, ClockReading now);
   void record_read_error(std::string message);
+  // True if no read has ended lately, either way, so the process must have been paused.
+  bool is_read_overdue(ClockReading now) const;
 
   // Latches an expiry, counts clock steps and derives slot keys.
   void advance_clock(ClockReading now);
-  // For a key whose expiry the wall clock has passed. Drops it and returns true, unless the clock has stepped
-  // so far ahead that it may be wrong. The key is then invalid only until the clock returns.
-  bool latch_expiry(Fingerprint fingerprint, int64_t monotonic_ms);
   // The key never validates again, whatever the clock or a later keyring says.
   void drop_key(Fingerprint fingerprint);
 
@@ -34,9 +33,7 @@ class KeyringState {
   const LiveKeys& get_live_keys(ClockReading now);
   KeyringReport get_report(ClockReading now);
 
-  // The live keys of the next `duration_ms`, in order, for a node that may learn of no further change. A
-  // previous key without an expiry ends as if it were retired as soon as all nodes have activated, because
-  // the rotation may go on without the node.
+  // The live keys of the next `duration_ms`, in order, if the keyring does not change.
   std::vector<KeySelection> list_future_keys(int64_t unix_time_ms, int64_t duration_ms) const;
 
   const std::optional<Keyring>& get_keyring() const { return keyring_; }
@@ -48,7 +45,6 @@ class KeyringState {
   std::optional<std::string> find_refusal_reason(const Keyring& keyring) const;
   std::optional<std::string> find_record_conflict(const Keyring& keyring) const;
   void replace_keyring(const Keyring& keyring, ClockReading now);
-  void update_expiry(const KeyReport& key, ClockReading now, int64_t max_unix_time_ms);
   void update_activation(ClockReading now);
   bool is_schedule_current(int64_t unix_time_ms) const;
   void derive_schedule(int64_t unix_time_ms);
@@ -64,13 +60,8 @@ class KeyringState {
   KeySelection selection_{};
   std::optional<ClockReading> last_reading_;
   int64_t activation_monotonic_ms_ = 0;
-  int64_t fleet_activation_unix_time_ms_ = 0;  // until then other nodes may issue with the previous key
   int64_t first_previous_slot_ = 0;            // a clock that steps back before it ends the deferral
   std::optional<int64_t> last_previous_slot_;  // while the previous key still issues
-  int64_t expiry_monotonic_ms_ = 0;            // the earliest that a trusted wall clock reading implies
-  // Unix time minus monotonic time, of the first plausible reading with this keyring, plus the skew.
-  std::optional<int64_t> max_trusted_offset_ms_;
-  bool has_clock_passed_expiry_ = false;
   int64_t last_read_monotonic_ms_ = 0;
   std::string read_error_;
   uint64_t read_error_count_ = 0;

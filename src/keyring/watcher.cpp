@@ -45,9 +45,8 @@ void log_changes(const KeyringReport& before, const KeyringReport& after) {
 template <class Update>
 void KeyringWatcher::update_state(Update update) {
   const std::scoped_lock lock(mutex_);
-  const Fingerprint expired_key = shared_schedule_.get_expired_key();
+  state_.drop_key(shared_schedule_.get_expired_key());
   const ClockReading now{.unix_time_ms = get_unix_time_ms(), .monotonic_ms = get_monotonic_ms()};
-  if (!state_.latch_expiry(expired_key, now.monotonic_ms)) shared_schedule_.set_expired_key({});
   update(now);
   if (listener_) listener_(state_, now);
   if (stored_version_ == state_.get_schedule_version()) return;
@@ -91,6 +90,11 @@ bool KeyringWatcher::is_ready() const {
   return state_.get_keyring().has_value();
 }
 
+std::optional<std::string> KeyringWatcher::get_record_problem() const {
+  const std::scoped_lock lock(mutex_);
+  return record_problem_;
+}
+
 KeyringSnapshot KeyringWatcher::get_snapshot() {
   KeyringSnapshot snapshot;
   update_state([&](ClockReading now) { snapshot = {state_.get_report(now), status_keys_}; });
@@ -124,7 +128,10 @@ void KeyringWatcher::run_clock_loop(const std::stop_token& stop_token) {
     if (std::exchange(logged_step_count, report.clock_step_count) != report.clock_step_count) {
       log_warning("the wall clock stepped to Unix time {} ms; check the time service", report.unix_time_ms);
     }
-    if (recorder_) recorder_->update_record(report);
+    if (!recorder_) continue;
+    recorder_->update_record(report);
+    const std::scoped_lock lock(mutex_);
+    record_problem_ = recorder_->get_problem();
   }
   if (recorder_) recorder_->flush_record(get_snapshot().report);
 }

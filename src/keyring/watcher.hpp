@@ -45,6 +45,8 @@ class KeyringWatcher {
   void request_read() const;
   // True once the source has been read.
   bool is_ready() const;
+  // Why the record lacks the present keys, if a write has failed.
+  std::optional<std::string> get_record_problem() const;
   KeyringSnapshot get_snapshot();
 
  private:
@@ -73,6 +75,7 @@ class KeyringWatcher {
   Listener listener_;
   std::vector<StatusKey> status_keys_;
   uint64_t stored_version_ = 0;
+  std::optional<std::string> record_problem_;
   std::mutex log_mutex_;
   KeyringReport logged_report_;
   std::optional<KeyringRecorder> recorder_;  // of the clock thread

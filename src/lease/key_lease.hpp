@@ -21,11 +21,11 @@ struct IssuedSlot {
 
 // After the last epoch the program has no keys.
 struct KeyLease {
-  static constexpr uint32_t kMaxEpochCount = 4096;  // 16 minutes of the shortest slots
+  static constexpr uint32_t kMaxEpochCount = 4096;  // part of the released layout; a lease needs few
   static constexpr uint32_t kMaxIssuedSlotCount = 4;
 
   uint64_t epoch_count;
-  int64_t issue_end_ms;  // for a server, which must still accept the cookies that it has issued
+  int64_t issue_end_ms;  // for a server: a round trip before the end
   KeyEpoch epochs[kMaxEpochCount];
 
   // Only for the writer of the next lease, which may be another process.

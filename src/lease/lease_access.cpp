@@ -9,8 +9,8 @@
 namespace syntick {
 namespace {
 
-// Longer than the interval between two renewals.
-constexpr int64_t kMinIssueTimeMs = 2000;
+// Lets the handshakes that a server has answered complete within its lease.
+constexpr int64_t kCompletionMarginMs = 1000;
 
 struct RetainedKey {
   SlotKey key;
@@ -113,8 +113,8 @@ void add_retained_keys(const KeySchedule& schedule, std::span<const RetainedKey>
 }
 
 // Writes the successor of `previous` to `lease`.
-void fill_lease(const KeyringState& state, const Keyring& keyring, ClockReading now, int64_t duration_ms,
-                const KeyLease& previous, KeyLease& lease) {
+void fill_lease(const KeyringState& state, const Keyring& keyring, ClockReading now, const KeyLease& previous,
+                KeyLease& lease) {
   const SlotWindow& issuer =
       state.get_schedule().windows[state.get_schedule().get_issuer_index(now.unix_time_ms)];
   const int64_t validity_ms = issuer.parameters.get_validity_ms();
@@ -127,9 +127,8 @@ void fill_lease(const KeyringState& state, const Keyring& keyring, ClockReading 
 
   uint64_t epoch_count = 0;
   int64_t end_ms = now.monotonic_ms;
-  const int64_t max_duration_ms = issuer.parameters.get_slot_length_ms() * KeyLease::kMaxEpochCount / 2;
-  for (const KeySelection& selection :
-       state.list_future_keys(now.unix_time_ms, std::min(duration_ms, max_duration_ms))) {
+  const int64_t duration_ms = keyring.get_lease_duration_ms();
+  for (const KeySelection& selection : state.list_future_keys(now.unix_time_ms, duration_ms)) {
     const int64_t selection_end_ms = selection.end_unix_time_ms - now.unix_time_ms + now.monotonic_ms;
     while (end_ms < selection_end_ms && epoch_count < KeyLease::kMaxEpochCount) {
       KeyEpoch epoch{selection_end_ms, selection.keys};
@@ -140,10 +139,7 @@ void fill_lease(const KeyringState& state, const Keyring& keyring, ClockReading 
     }
   }
   std::atomic_ref(lease.epoch_count).store(epoch_count);
-  // The last cookie stays valid for its whole window, unless the lease is too short for that.
-  lease.issue_end_ms = end_ms - validity_ms;
-  if (lease.issue_end_ms < now.monotonic_ms + kMinIssueTimeMs)
-    lease.issue_end_ms = now.monotonic_ms + std::max(kMinIssueTimeMs, (end_ms - now.monotonic_ms) / 8);
+  lease.issue_end_ms = end_ms - std::min(kCompletionMarginMs, duration_ms / 4);
   lease.issuer_fingerprint = static_cast<uint64_t>(issuer.fingerprint);
   issued_slots.resize(KeyLease::kMaxIssuedSlotCount);
   std::ranges::copy(issued_slots, lease.issued_slots);
@@ -151,45 +147,12 @@ void fill_lease(const KeyringState& state, const Keyring& keyring, ClockReading 
 
 }  // namespace
 
-void write_lease(const KeyringState& state, ClockReading now, int64_t duration_ms, KeyLeases& leases) {
+void write_lease(const KeyringState& state, ClockReading now, KeyLeases& leases) {
   const std::optional<Keyring>& keyring = state.get_keyring();
   if (!keyring) return;
   const uint64_t version = leases.version;
-  fill_lease(state, *keyring, now, duration_ms, leases.leases[version % 2], leases.leases[(version + 1) % 2]);
+  fill_lease(state, *keyring, now, leases.leases[version % 2], leases.leases[(version + 1) % 2]);
   std::atomic_ref(leases.version).store(version + 1);
-}
-
-bool replace_leased_keys(const Keyring& keyring, ClockReading now, KeyLeases& leases) {
-  uint64_t version = std::atomic_ref(leases.version).load();
-  const KeyLease& previous = leases.leases[version % 2];
-  const LiveKeys previous_keys = read_leased_keys(leases, now.monotonic_ms);
-  if (previous_keys.count == 0) return false;
-  KeyringState state;
-  state.accept_keyring(keyring, now);
-  drop_ended_key(leases, now.monotonic_ms, state);
-  state.advance_clock(now);
-  KeyLease& lease = leases.leases[(version + 1) % 2];
-  fill_lease(state, keyring, now, previous.epochs[previous.epoch_count - 1].end_ms - now.monotonic_ms,
-             previous, lease);
-  // Only the process can test that the host works with other parameters.
-  const bool is_tested = keyring.get_active_key().parameters.server == previous_keys.keys[0].server;
-  lease.issue_end_ms = is_tested ? std::min(lease.issue_end_ms, previous.issue_end_ms) : now.monotonic_ms;
-  return std::atomic_ref(leases.version).compare_exchange_strong(version, version + 1);
-}
-
-bool is_rotation_behind(const LiveKeys& keys, const Keyring& keyring) {
-  const auto count_derived_keys = [&](const BaseKey& base_key, uint32_t key_count) -> uint32_t {
-    return std::ranges::count_if(std::span(keys.keys, key_count), [&](const SlotKey& key) {
-      return key.hash_key == derive_slot_key(base_key, key.slot);
-    });
-  };
-  if (keyring.get_phase() == RotationPhase::kStable) return false;
-  const uint32_t old_count = count_derived_keys(keyring.keys.front(), keys.count);
-  const uint32_t new_count = count_derived_keys(keyring.keys.back(), keys.count);
-  if (old_count == 0 || old_count + new_count != keys.count) return false;
-  if (keyring.get_phase() == RotationPhase::kStaged) return new_count == 0;
-  const bool is_old_key_issuing = count_derived_keys(keyring.keys.front(), 1) == 1;
-  return is_old_key_issuing || keyring.get_phase() == RotationPhase::kRetired;
 }
 
 void drop_ended_key(const KeyLeases& leases, int64_t boot_time_ms, KeyringState& state) {

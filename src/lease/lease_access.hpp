@@ -11,14 +11,7 @@ namespace syntick {
 // A slot key that has issued cookies stays in the lease for a validity window, or half of one in a
 // rotation, even if the wall clock has stepped out of its slot. It never outlasts its base key
 // (journal/clock-steps.md).
-void write_lease(const KeyringState& state, ClockReading now, int64_t duration_ms, KeyLeases& leases);
-
-// Gives a lease that no process renews the keys of `keyring`, without extending it. False if it has ended.
-bool replace_leased_keys(const Keyring& keyring, ClockReading now, KeyLeases& leases);
-
-// Whether `keys` belong to an earlier step of the rotation that `keyring` is in, or to the same `activate` or
-// `retire`. If so, `keyring` restores no key that they have lost, and removes none of a later rotation.
-bool is_rotation_behind(const LiveKeys& keys, const Keyring& keyring);
+void write_lease(const KeyringState& state, ClockReading now, KeyLeases& leases);
 
 // Drops the retired key from `state` if an earlier process's lease has ended it, in case the clock has
 // stepped back since.

@@ -10,9 +10,7 @@ namespace syntick {
 // only once the lease holds it.
 class LeaseWriter {
  public:
-  using DurationFunction = std::function<int64_t(const Keyring&)>;
-
-  LeaseWriter(KeyringWatcher& watcher, KeyLeases& leases, DurationFunction get_duration_ms);
+  LeaseWriter(KeyringWatcher& watcher, KeyLeases& leases);
   LeaseWriter(const LeaseWriter&) = delete;
   LeaseWriter& operator=(const LeaseWriter&) = delete;
   ~LeaseWriter();
@@ -22,22 +20,13 @@ class LeaseWriter {
 
   KeyringWatcher& watcher_;
   KeyLeases& leases_;
-  DurationFunction get_duration_ms_;
   // Of the last renewal.
   uint64_t schedule_version_ = 0;
   int64_t boot_time_ms_ = 0;
   int64_t clock_offset_ms_ = 0;
 };
 
-// The wall clock and the boot clock at one instant.
-ClockReading read_lease_clocks();
-
 // The time until the last epoch ends, or 0.
 int64_t get_remaining_lease_ms(KeyLeases& leases);
-
-// How long a filter's XDP program issues cookies after its process has stopped: half a validity window.
-inline int64_t get_filter_lease_ms(const Keyring& keyring) {
-  return keyring.get_active_key().parameters.get_validity_ms() / 2;
-}
 
 }  // namespace syntick

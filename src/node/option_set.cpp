@@ -8,6 +8,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/endpoint.hpp"
+#include "base/log.hpp"
 #include "base/toml.hpp"
 
 namespace syntick {
@@ -102,6 +103,14 @@ Option& OptionSet::add_flag(std::string name, std::string help, bool& target) {
   return option;
 }
 
+void OptionSet::add_obsolete_option(const std::string& name, std::string reason) {
+  Option& option = add_option(name, "VALUE", "", [name, reason = std::move(reason)](const std::string&) {
+    log_warning("ignoring {}: {}; remove it", to_key(name), reason);
+  });
+  option.is_hidden = true;
+  option.reset_target = [] { return [] {}; };
+}
+
 void OptionSet::add_validator(std::function<void()> validate) { validators_.push_back(std::move(validate)); }
 
 void OptionSet::add_flags(CLI::App& command) {
@@ -119,6 +128,7 @@ void OptionSet::add_flags(CLI::App& command) {
                              : command.add_option(flag)->description(help)->type_name(option.value_name);
     added->multi_option_policy(option.is_repeatable ? CLI::MultiOptionPolicy::TakeAll
                                                     : CLI::MultiOptionPolicy::Throw);
+    if (option.is_hidden) added->group("");
     added->each([&entry](const std::string& text) { entry.flag_values.push_back(text); });
   }
 }

@@ -31,6 +31,7 @@ struct Option {
   std::string default_text{};  // for --help
   bool is_required = false;
   bool is_repeatable = false;  // the flag may repeat and the key may be an array
+  bool is_hidden = false;      // from --help
 
   // Only for a reloadable option: resets its target to the default, and returns a function that undoes that.
   std::function<std::function<void()>()> reset_target{};
@@ -61,6 +62,9 @@ class OptionSet {
   Option& add_endpoint(std::string name, std::string help, Endpoint& target);
   Option& add_endpoint(std::string name, std::string help, std::optional<Endpoint>& target);
   Option& add_flag(std::string name, std::string help, bool& target);
+
+  // An option of an earlier release. It only causes a warning, so that an upgraded daemon starts.
+  void add_obsolete_option(const std::string& name, std::string reason);
 
   template <class Integer>
   Option& add_integer(std::string name, std::string help, Integer& target, int64_t minimum, int64_t maximum) {

@@ -106,6 +106,7 @@ std::vector<std::string> StatusPages::find_readiness_problems() const {
     const std::string error = keyring_watcher_.get_snapshot().report.read_error;
     problems.push_back(error.empty() ? "no keyring yet" : "no keyring: " + error);
   }
+  if (auto problem = keyring_watcher_.get_record_problem()) problems.push_back(std::move(*problem));
   for (const ReadinessCheck& check : readiness_checks_) {
     if (auto problem = check()) problems.push_back(std::move(*problem));
   }

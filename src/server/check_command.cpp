@@ -13,7 +13,6 @@ namespace {
 // whether the host has a firewall.
 bool run_self_test(const Interface& interface, const ServiceConfig& config, ServerOptions options,
                    HostReport& report) {
-  constexpr int64_t kLeaseMs = 600'000;
   const Injector injector;
   Programs programs(interface, Purpose::kHostCheck);
   injector.attach_program(programs.get_injection_program());
@@ -24,7 +23,7 @@ bool run_self_test(const Interface& interface, const ServiceConfig& config, Serv
   const ClockReading now{get_unix_time_ms(), get_boot_time_ms()};
   KeyringState keyring;
   keyring.accept_keyring(generate_keyring(parameters), now);
-  write_lease(keyring, now, kLeaseMs, programs.get_state().leases);
+  write_lease(keyring, now, programs.get_state().leases);
 
   const auto settings = std::make_unique<ServiceSettings>();
   config.copy_services(*settings);

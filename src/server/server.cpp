@@ -159,7 +159,6 @@ void run_server(ServerConfig& config) {
   Node node("server", config.node);
   const Injector injector(interface);  // first, because it excludes other processes from the attached maps
   Programs programs(interface);
-  programs.set_key_lease(config.key_lease_s);
   injector.attach_program(programs.get_injection_program());
   SelfTest self_test(interface, programs, injector);
   BypassMonitor bypass_monitor(interface);
@@ -168,8 +167,7 @@ void run_server(ServerConfig& config) {
   Node::drop_capabilities({CAP_NET_ADMIN});
 
   KeyringWatcher& watcher = node.get_keyring_watcher();
-  const LeaseWriter lease_writer(watcher, programs.get_state().leases,
-                                 [&](const Keyring&) { return int64_t{config.key_lease_s} * 1000; });
+  const LeaseWriter lease_writer(watcher, programs.get_state().leases);
   Supervisor supervisor(interface, programs, injector, self_test, bypass_monitor, watcher.make_reader());
   if (old_settings) supervisor.inherit_settings(*old_settings);
   supervisor.set_config(make_service_config(config));

@@ -18,7 +18,6 @@ struct ServerConfig {
   // Multiplies a core's flood capacity, but attaching resets most drivers' queues. Turn it on where a server
   // must withstand a flood without a filter (journal/server-xdp.md).
   bool uses_xdp = false;
-  uint32_t key_lease_s = 960;
 };
 
 // Throws InputError unless `config.public_endpoints` fits the services.

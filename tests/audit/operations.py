@@ -8,6 +8,7 @@ import time
 from linux.network import SERVICE_ADDRESSES, SERVICES
 
 from audit.application import PORTS
+from audit.bgp_fleet import VALIDITY_S
 from audit.fleet_operator import FAULT_DURATION_S, SETTLE_TIME_S, Operator
 from audit.players import BANNED_ADDRESSES
 
@@ -16,7 +17,6 @@ MAX_CRASH_INTERVAL_S = 0.8
 # At a server's share of the attempts, this fills the listener's backlog twice.
 STALL_DURATION_S = 4
 BAN_DURATION_S = 4
-KEY_LEASE_S = 3
 CLOCK_ERROR_S = 60
 EMERGENCY_TIMEOUT_S = 2
 ADDED_SERVICES = (f"{SERVICE_ADDRESSES[0]}:{PORTS[1]}", f"[{SERVICE_ADDRESSES[1]}]:{PORTS[1]}")
@@ -103,11 +103,10 @@ class Operations(Operator):
         node.wait_until_ready()
 
     def end_lease(self, server):
-        self._fleet.write_config(server, key_lease_s=KEY_LEASE_S)
-        self.restart_daemon(server)
-        self._fleet.write_config(server)
+        """A staged key limits the lease to the validity. The next rotation resumes from that step."""
+        self._fleet.launcher.wait_for_exit(self._fleet.start_command("stage", "keys", "stage"))
         self._fleet.launcher.kill_process(server.daemon)
-        time.sleep(KEY_LEASE_S + 0.5)
+        time.sleep(VALIDITY_S + 0.5)
         with self._record.add_entry("expired_lease", node=server.name):
             time.sleep(FAULT_DURATION_S)
         self.start_daemon(server)

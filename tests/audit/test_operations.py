@@ -241,7 +241,7 @@ def check_emergency_rotations(record):
 
 
 def check_lease(record):
-    """After its lease a server is stock Linux. check_attempts covers the transition."""
+    """After its lease Linux answers a server's SYNs. check_attempts covers the transition."""
     [lease] = record.select_entries("expired_lease")
     attempts = [attempt for attempt in record.select_entries("attempt", server=lease.node)
                 if lease.start_s <= attempt.start_s and attempt.end_s <= lease.end_s]

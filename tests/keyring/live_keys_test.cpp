@@ -149,15 +149,20 @@ TEST(KeyringState, ExpiryDuringAPauseSurvivesAClockStepBack) {
   EXPECT_FALSE(is_valid(state.get_live_keys(read_clock(kExpiryMs + 5000, -8000)), completion));
 }
 
-TEST(KeyringState, ClockThatRunsPastTheExpiryAfterAStepOnlySuspendsTheKey) {
+TEST(KeyringState, ClockThatRunsPastTheExpiryAfterAStepEndsTheKey) {
   KeyringState state = make_state(make_keyring(3));
   const Segment completion = issue_old_cookie(kSlotStartMs);
   EXPECT_TRUE(is_valid(state.get_live_keys(read_clock(kSlotStartMs, 118'000)), completion));
   EXPECT_FALSE(is_valid(state.get_live_keys(read_clock(kSlotStartMs + 4000, 118'000)), completion));
-  KeyringState uncorrected = state;
-  EXPECT_FALSE(is_valid(uncorrected.get_live_keys(read_clock(kSlotStartMs + 4000, 113'000)), completion));
-  EXPECT_TRUE(is_valid(state, kSlotStartMs + 4000, completion));
-  EXPECT_FALSE(is_valid(state.get_live_keys(read_clock(kExpiryMs, -60'000)), completion));
+  EXPECT_FALSE(is_valid(state, kSlotStartMs + 4000, completion));
+}
+
+TEST(KeyringState, ReadIsOverdueOnlyAfterAPause) {
+  KeyringState state = make_state(make_keyring(), kSlotStartMs);
+  EXPECT_FALSE(state.is_read_overdue(read_clock(kSlotStartMs + 7000)));
+  EXPECT_TRUE(state.is_read_overdue(read_clock(kSlotStartMs + 60'000)));
+  state.record_read_error("source is down");
+  EXPECT_FALSE(state.is_read_overdue(read_clock(kSlotStartMs + 60'000)));
 }
 
 TEST(KeyringState, ActivatesWhenTheNamedSlotEndsOrElseThePresentOne) {
@@ -282,7 +287,6 @@ TEST(FutureKeysTest, AcceptTheLastCookieOfANodeThatActivatesAtTheEndOfItsSlot) {
       ASSERT_TRUE(
           is_valid(find_leased_keys(lease, issue_ms - offset_ms + 120'000), issue_old_cookie(issue_ms)));
     }
-    ASSERT_EQ(find_leased_keys(lease, time_ms + 202'000).count, kMaxLiveSlots);
   }
 }
 
@@ -293,13 +297,6 @@ TEST(FutureKeysTest, EqualThoseOfARunningNode) {
     for (const int step_count : {0, 1, 2, 3}) {
       KeyringState state = make_state(make_keyring(step_count, kSlotStartMs, parameters), kStartMs);
       const std::vector<KeySelection> lease = state.list_future_keys(kStartMs, kDurationMs);
-      if (step_count == 2) {  // the rotation goes on when the slot ends
-        const int64_t slot_end_ms =
-            (get_slot(parameters, kStartMs + parameters.get_max_clock_skew_ms() + 2000) + 1) *
-            parameters.get_slot_length_ms();
-        const Keyring retired = make_keyring(3, slot_end_ms + parameters.get_max_clock_skew_ms(), parameters);
-        ASSERT_TRUE(state.accept_keyring(retired, read_clock(kStartMs)));
-      }
       ASSERT_EQ(lease.back().end_unix_time_ms, kStartMs + kDurationMs);
       for (int64_t time_ms = kStartMs; time_ms < kStartMs + kDurationMs; time_ms += 233) {
         ASSERT_EQ(find_leased_keys(lease, time_ms), state.get_live_keys(read_clock(time_ms))) << time_ms;

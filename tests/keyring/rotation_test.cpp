@@ -96,12 +96,8 @@ TEST(Rotation, ActivationWaitsForTheEndOfTheSlotUnlessThePreviousKeyExpires) {
   KeyringState state;
   for (const int step_count : {1, 2})
     state.accept_keyring(make_keyring(step_count), read_clock(kSlotStartMs + 1000));
-  // A lease is renewed every second, and activates early only if its process has stopped.
-  for (const auto& [start_ms, activation_ms] : {std::pair{1000, 6000}, {68'000, 70'000}}) {
-    for (const KeySelection& selection : state.list_future_keys(kSlotStartMs + start_ms, 200'000))
-      EXPECT_EQ(get_issuer(selection.keys),
-                selection.end_unix_time_ms <= kSlotStartMs + activation_ms ? 0 : 1);
-  }
+  for (const KeySelection& selection : state.list_future_keys(kSlotStartMs + 30'000, kMaxLeaseDurationMs))
+    EXPECT_EQ(get_issuer(selection.keys), selection.end_unix_time_ms <= kSlotStartMs + 70'000 ? 0 : 1);
   KeyringState retired = state;
   retired.accept_keyring(make_keyring(3), read_clock(kSlotStartMs + 2000));
   EXPECT_EQ(get_issuer(retired.get_live_keys(read_clock(kSlotStartMs + 2000))), 1);

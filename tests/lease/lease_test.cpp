@@ -10,7 +10,7 @@
 namespace syntick::test {
 namespace {
 
-constexpr int64_t kLeaseMs = 960'000;
+constexpr int64_t kLeaseMs = 60'000;
 constexpr int64_t kRetentionMs = 60'000;
 constexpr int kStaged = 1;
 constexpr int kActivated = 2;
@@ -22,7 +22,7 @@ struct LeasingNode {
   void renew_lease(const Keyring& keyring, int64_t clock_error_ms) const {
     KeyringState state;
     state.accept_keyring(keyring, read_clock(now_ms, clock_error_ms));
-    write_lease(state, read_clock(now_ms, clock_error_ms), kLeaseMs, *leases);
+    write_lease(state, read_clock(now_ms, clock_error_ms), *leases);
   }
 
   LiveKeys get_keys(int64_t delay_ms = 0) const { return read_leased_keys(*leases, now_ms + delay_ms); }
@@ -48,7 +48,7 @@ TEST(LeaseTest, HoldsExactlyTheLiveKeysWithoutAClockStep) {
     const Keyring keyring = make_keyring(step_count);
     for (int count = 0; count < 30; ++count, node.now_ms += 7001) {
       node.renew_lease(keyring, 0);
-      for (const int64_t delay_ms : {0, 30'000, 119'000})
+      for (const int64_t delay_ms : {0, 30'000, 59'999})
         ASSERT_EQ(node.get_keys(delay_ms), get_expected_keys(keyring, node.now_ms + delay_ms));
       ASSERT_EQ(node.get_keys(kLeaseMs).count, 0U);
     }
@@ -72,10 +72,12 @@ TEST(LeaseTest, KeysThatIssuedBeforeAClockStepAreRetainedForAWindowOrHalfInARota
         node.renew_lease(keyring, 0);
         EXPECT_EQ(node.get_keys().keys[0], get_expected_keys(keyring, node.now_ms).keys[0]);
         EXPECT_TRUE(node.has_key(get_expected_keys(keyring, node.now_ms - 55'000).keys[0].hash_key));
-        EXPECT_TRUE(node.has_key(earlier_key, remaining_ms - 1001));
+        EXPECT_TRUE(node.has_key(earlier_key, std::min(remaining_ms - 1001, kLeaseMs - 1)));
         EXPECT_FALSE(node.has_key(earlier_key, remaining_ms - 1000));
-        EXPECT_TRUE(node.has_key(later_key, remaining_ms - 1));
-        EXPECT_EQ(node.get_keys(remaining_ms), get_expected_keys(keyring, node.now_ms + remaining_ms));
+        EXPECT_TRUE(node.has_key(later_key, std::min(remaining_ms, kLeaseMs) - 1));
+        if (remaining_ms < kLeaseMs) {
+          EXPECT_EQ(node.get_keys(remaining_ms), get_expected_keys(keyring, node.now_ms + remaining_ms));
+        }
         node.now_ms += 20'000;
       }
     }
@@ -128,62 +130,22 @@ TEST(LeaseTest, BriefClockStepInARotationKeepsEveryGenuineCookieValid) {
   }
 }
 
-TEST(LeaseTest, LastIssuedCookieHasItsWholeValidity) {
-  const std::pair<FleetParameters, int64_t> cases[] = {
-      {{}, kLeaseMs}, {{.validity_s = 1, .max_clock_skew_s = 1}, 86'400'000}};
-  for (const auto& [parameters, duration_ms] : cases) {
+TEST(LeaseTest, LastsAMinuteAndIssuesUntilItsLastSecond) {
+  for (const uint32_t validity_s : {10, 120, 3600}) {
     const LeasingNode node;
-    write_lease(make_state(make_keyring(0, 0, parameters)), read_clock(node.now_ms), duration_ms,
-                *node.leases);
-    const int64_t issue_time_ms = node.leases->leases[1].issue_end_ms - node.now_ms;
-    ASSERT_GE(issue_time_ms, kLeaseMs - parameters.get_validity_ms());
-    EXPECT_TRUE(node.has_key(node.get_keys(issue_time_ms - 1).keys[0].hash_key,
-                             issue_time_ms - 1 + parameters.get_validity_ms()));
+    node.renew_lease(make_keyring(0, 0, {.validity_s = validity_s}), 0);
+    EXPECT_NE(node.get_keys(kLeaseMs - 1).count, 0U);
+    EXPECT_EQ(node.get_keys(kLeaseMs).count, 0U);
+    EXPECT_EQ(node.leases->leases[1].issue_end_ms, node.now_ms + kLeaseMs - 1000);
   }
 }
 
-TEST(LeaseTest, LeaseJustAboveTheValidityCoversItsLastCookie) {
+TEST(LeaseTest, EndsWithinTheValidityOfThePreviousKey) {
+  Keyring keyring = make_keyring(kActivated);
+  keyring.keys.front().parameters.validity_s = 10;
   const LeasingNode node;
-  write_lease(make_state(make_keyring()), read_clock(node.now_ms), 125'000, *node.leases);
-  EXPECT_EQ(node.leases->leases[1].issue_end_ms, node.now_ms + 5000);
-}
-
-TEST(LeaseTest, ReplacedKeysNeitherExtendTheLeaseNorIssueWithUntestedParameters) {
-  LeasingNode node;
-  node.renew_lease(make_keyring(), 0);
-  const int64_t issue_end_ms = node.leases->leases[1].issue_end_ms;
-  node.now_ms += kLeaseMs - 1000;
-  Keyring keyring{.fleet_id = "test-fleet", .generation = 2, .keys = {make_key(3)}};
-  ASSERT_TRUE(replace_leased_keys(keyring, read_clock(node.now_ms), *node.leases));
-  EXPECT_EQ(node.get_keys(), get_expected_keys(keyring, node.now_ms));
-  EXPECT_EQ(node.leases->leases[0].issue_end_ms, issue_end_ms);
-  EXPECT_FALSE(replace_leased_keys(keyring, read_clock(node.now_ms + 1000), *node.leases));
-
   node.renew_lease(keyring, 0);
-  keyring.keys[0].parameters.server.mss = 2000;
-  ASSERT_TRUE(replace_leased_keys(keyring, read_clock(node.now_ms), *node.leases));
-  EXPECT_EQ(node.leases->leases[0].issue_end_ms, node.now_ms);
-}
-
-TEST(LeaseTest, IsBehindOnlyTheLaterStepsOfItsRotation) {
-  std::vector<Keyring> keyrings{make_keyring()};
-  for (int step = 0; step < 8; ++step) {  // two rotations
-    keyrings.push_back(apply_next_step(
-        keyrings.back(), {.new_key = make_key(2 + step / 4), .rotation_time_ms = kSlotStartMs}));
-  }
-  keyrings.push_back(replace_all_keys(keyrings.back(), make_key(4)));
-  for (size_t leased = 0; leased < keyrings.size(); ++leased) {
-    LeasingNode node;
-    node.renew_lease(keyrings[leased], 0);
-    for (size_t delivered = 0; delivered < keyrings.size(); ++delivered) {
-      if (delivered == leased) continue;
-      const bool is_expected =
-          leased < delivered && leased / 4 == delivered / 4 && keyrings[delivered].keys.size() == 2;
-      EXPECT_EQ(is_rotation_behind(node.get_keys(), keyrings[delivered]), is_expected)
-          << "leased=" << leased << " delivered=" << delivered;
-      EXPECT_FALSE(is_rotation_behind(node.get_keys(kLeaseMs), keyrings[delivered]));
-    }
-  }
+  EXPECT_EQ(node.get_keys(10'000).count, 0U);
 }
 
 TEST(LeaseTest, EmergencyRotationRetainsNothing) {

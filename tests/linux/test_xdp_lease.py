@@ -75,15 +75,16 @@ def write_binary_with_other_layout(path, map_name):
 
 @pytest.mark.parametrize("signal_number", STOP_SIGNALS)
 def test_syns_are_answered_until_the_lease_ends_and_then_pass(link, tmp_path, signal_number):
-    validity_s = 6
+    validity_s = 3
     keyring_path = tmp_path / "short.toml"
     run_syntick("keys", "init", "--keyring", keyring_path, "--validity-s", validity_s)
+    run_syntick("keys", "stage", "--keyring", keyring_path)  # which limits the lease to the validity
     node = link.start_filter(keyring=keyring_path)
     start_s = time.monotonic()
     remaining_s = node.get_status()["xdp"]["key_lease_remaining_ms"] / 1000
-    assert 0 < remaining_s <= validity_s / 2
+    assert 0 < remaining_s <= validity_s
     stop_process(node, signal_number)
-    latest_end_s = time.monotonic() + validity_s / 2 + 0.02
+    latest_end_s = time.monotonic() + validity_s + 0.02
 
     while (send_time_s := time.monotonic()) and is_answered(link):
         assert send_time_s < latest_end_s
@@ -102,7 +103,8 @@ def test_syns_are_answered_until_the_lease_ends_and_then_pass(link, tmp_path, si
 @pytest.mark.parametrize("offset_s", [-10, 100_000])
 def test_lease_has_its_length_in_a_time_namespace(link, nodes, tmp_path, offset_s):
     keyring_path = tmp_path / "short.toml"
-    run_syntick("keys", "init", "--keyring", keyring_path, "--validity-s", 6)
+    run_syntick("keys", "init", "--keyring", keyring_path, "--validity-s", 3)
+    run_syntick("keys", "stage", "--keyring", keyring_path)  # which limits the lease to the validity
     # Without --fork, so that the signal reaches the filter. It enters the namespace at its exec.
     node = nodes.start_command("unshare", "--time", f"--boottime={offset_s}", f"--monotonic={offset_s}",
                                *link.make_filter_command(keyring=keyring_path))

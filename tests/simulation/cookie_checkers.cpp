@@ -149,14 +149,10 @@ void ExpiryChecker::check_node(ReplacedKey& replaced, Node& node) {
   if (!is_accepted) return;
   const int64_t remaining_ms = replaced.expiry_unix_time_ms - unix_time_ms;
   const bool is_expired = remaining_ms <= 0 && node.get_generation() >= replaced.generation;
-  // An expiry that only a clock beyond the skew shows lasts until that clock is corrected.
-  if (is_expired && remaining_ms + node.get_clock_offset_ms() <= kMaxClockSkewMs)
-    replaced.expired_nodes.insert(&node);
+  if (is_expired) replaced.expired_nodes.insert(&node);
   const bool must_refuse = is_expired || replaced.expired_nodes.contains(&node);
-  // A reading past the expiry is final within twice the skew of it, by a clock that may be ahead by the skew.
-  const bool may_be_final =
-      node.get_max_unix_time_ms() >= replaced.expiry_unix_time_ms &&
-      (remaining_ms + node.get_clock_offset_ms() <= 3 * kMaxClockSkewMs || node.had_ambiguous_clock());
+  // The first reading past the expiry is final.
+  const bool may_be_final = node.get_max_unix_time_ms() >= replaced.expiry_unix_time_ms;
   const bool may_have_ended = node.get_clock_step_time_ms() >= replaced.publication_time_ms &&
                               (node.get_generation() > replaced.generation ||
                                (node.get_generation() == replaced.generation && may_be_final));

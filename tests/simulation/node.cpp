@@ -66,7 +66,6 @@ void Node::kill_process() {
     record_.generation = get_generation();
     record_.keys = get_keyring_report().keys;
     std::erase_if(record_.keys, [](const KeyReport& key) { return !key.is_expired; });
-    had_ambiguous_clock_ |= !has_correct_clock();
   }
   keyring_ = {};
   keyring_.restore_record(record_, name_);
@@ -88,11 +87,9 @@ void Node::read_source() {
   if (!held || held->get_active_key().secret != source_.get_active_key().secret) activation_time_ms_ = now_ms;
   if (std::exchange(last_generation_, source_.generation) != source_.generation) {
     max_unix_time_ms_ = 0;
-    had_ambiguous_clock_ = false;
   }
   if (has_unread_keyring()) {
     status_keys_ = derive_status_keys(source_);
-    had_ambiguous_clock_ |= !has_correct_clock();
   }
   if (!keyring_.accept_keyring(source_, read_clock())) {
     context_.record_violation(Promise::kP1, fmt::format("{} refused the published keyring: {}", name_,
@@ -124,7 +121,6 @@ void Node::set_clock_offset(int64_t offset_ms) {
   if (!is_within_skew(clock_offset_ms_)) clock_recovery_time_ms_ = clock_step_time_ms_ + kValidityMs;
   if (has_daemon()) follow_activation();
   max_unix_time_ms_ = get_max_unix_time_ms();
-  had_ambiguous_clock_ |= kMaxClockSkewMs < offset_ms && offset_ms < clock_offset_ms_;
   clock_offset_ms_ = offset_ms;
   if (has_daemon()) follow_activation();
   update_probe_log();

@@ -74,8 +74,6 @@ class Node final : private lab::PacketSink {
   int64_t get_clock_step_time_ms() const { return clock_step_time_ms_; }
   // Both cover the time since the node first read its present generation.
   int64_t get_max_unix_time_ms() const { return std::max(max_unix_time_ms_, read_clock().unix_time_ms); }
-  // The clock was wrong when the process loaded the keyring or stopped, or was corrected only in part.
-  bool had_ambiguous_clock() const { return had_ambiguous_clock_; }
   // True if the process has had a keyring, and a clock within the skew, ever since `time_ms`.
   bool is_healthy_since(int64_t time_ms) const;
 
@@ -117,7 +115,6 @@ class Node final : private lab::PacketSink {
   int64_t clock_recovery_time_ms_ = 0;
   int64_t last_generation_ = 0;
   int64_t max_unix_time_ms_ = 0;
-  bool had_ambiguous_clock_ = false;
 };
 
 }  // namespace syntick::simulation

@@ -7,7 +7,6 @@ import pytest
 
 from harness.clock import FakeClock
 from support.fleet import Fleet, wait_for_generation
-from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.processes import run_syntick
 from support.waiting import TIMEOUT_S, wait_until
 from test_outdated_master_copy import enable_publication, restart_nodes, start_watch, wait_for_polls
@@ -15,27 +14,28 @@ from test_outdated_master_copy import enable_publication, restart_nodes, start_w
 pytestmark = pytest.mark.slow
 
 
-@parametrize_trigger("is_interrupted", BrokenPromiseError, "only `retire` gives the old key an expiry")
-def test_old_key_ends_one_window_after_the_activation(fleet, is_interrupted):
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_old_key_ends_one_window_after_the_activation_only_if_it_is_retired(fleet, is_interrupted):
+    """Before `retire`, no node knows whether another still issues with the old key."""
     old_filter, server = fleet.start_outside_filter(), fleet.nodes["server1"]
     key = fleet.read_master()["key"][0]
     for step in ("stage", "activate") if is_interrupted else ("stage", "activate", "retire"):
         fleet.run_keys(step)
     time.sleep(key["validity_s"] + key["max_clock_skew_s"] + 1)
-    check_promise(not fleet.is_cookie_accepted(old_filter, server), "the old key outlasted validity_s")
+    assert fleet.is_cookie_accepted(old_filter, server) == is_interrupted
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="the expiry includes max_clock_skew_s")
-def test_old_key_expires_exactly_one_window_after_the_activation(fleet):
+def test_old_key_expires_one_window_and_at_most_the_skew_after_the_activation(fleet):
     for step in ("stage", "activate"):
         fleet.run_keys(step)
-    # The clock is read first, so a slow reply can only lengthen the measured window.
-    activation_s = max(time.time() - node.get_status()["keyring"]["activation_age_ms"] / 1000
-                       for node in fleet.nodes.values())
+    reports = [node.get_status()["keyring"] for node in fleet.nodes.values()]
+    activation_s = max(report["unix_time_ms"] - report["activation_age_ms"] for report in reports) / 1000
+    start_s = time.monotonic()
     fleet.run_keys("retire")
+    max_error_s = time.monotonic() - start_s  # above the round trip of its status requests
     key = fleet.read_master()["key"][0]
     window_s = key["expiry_unix_time_ms"] / 1000 - activation_s
-    check_promise(window_s < key["validity_s"] + key["max_clock_skew_s"] / 2, f"{window_s=}")
+    assert key["validity_s"] - 0.01 <= window_s <= key["validity_s"] + key["max_clock_skew_s"] + max_error_s
 
 
 def test_watch_retires_the_old_key_of_a_stopped_rotation(tmp_path, nodes):
@@ -95,7 +95,7 @@ def test_restart_after_the_activation_does_not_extend_the_window(fleet):
 
 
 @pytest.mark.parametrize("passes_expiry", [False, True])
-def test_old_key_survives_a_brief_clock_step(tmp_path, nodes, passes_expiry):
+def test_brief_clock_step_ends_the_old_key_only_if_it_passes_the_expiry(tmp_path, nodes, passes_expiry):
     fleet, clock = Fleet(tmp_path, nodes, ("--validity-s", 3600)), FakeClock(tmp_path / "clock")
     old_filter = fleet.start_outside_filter()
     for arguments in (["stage"], ["activate"], ["retire", "--rotation-time-ms", round(1000 * time.time())]):
@@ -106,11 +106,11 @@ def test_old_key_survives_a_brief_clock_step(tmp_path, nodes, passes_expiry):
         clock.set_offset(offset_s)
         wait_until(lambda: server.get_status()["clock"]["step_count"] >= step_count, "the clock step")
         wait_until(lambda: fleet.is_cookie_accepted(server, server), "slot keys for the new time")
-    check_promise(fleet.is_cookie_accepted(old_filter, server), "the old key ended before its expiry")
+    assert fleet.is_cookie_accepted(old_filter, server) != passes_expiry
 
 
-@parametrize_trigger("passes_expiry", BrokenPromiseError, "the expiry is a time on the wall clock")
-def test_old_key_survives_a_lasting_clock_step(tmp_path, nodes, passes_expiry):
+@pytest.mark.parametrize("passes_expiry", [False, True])
+def test_lasting_clock_step_ends_the_old_key_only_if_it_passes_the_expiry(tmp_path, nodes, passes_expiry):
     fleet, clock = Fleet(tmp_path, nodes, ("--validity-s", 3600)), FakeClock(tmp_path / "clock")
     offset_s = 4000 if passes_expiry else 1000
     old_filter = nodes.start_filter(keyring=shutil.copy(fleet.master_path, tmp_path / "old.toml"),
@@ -121,10 +121,10 @@ def test_old_key_survives_a_lasting_clock_step(tmp_path, nodes, passes_expiry):
     clock.set_offset(offset_s)
     wait_until(lambda: server.get_status()["clock"]["step_count"], "the clock step")
     wait_until(lambda: fleet.is_cookie_accepted(server, server), "slot keys for the new time")
-    check_promise(fleet.is_cookie_accepted(old_filter, server), "the old key ended before validity_s")
+    assert fleet.is_cookie_accepted(old_filter, server) != passes_expiry
 
 
-@parametrize_trigger("starts_behind", BrokenPromiseError, "a brief step forward gives the same readings")
+@pytest.mark.parametrize("starts_behind", [False, True])
 def test_expired_key_stays_invalid_when_the_clock_falls_behind(tmp_path, nodes, starts_behind):
     def step_clock(offset_s):
         step_count = server.get_status()["clock"]["step_count"]
@@ -144,12 +144,12 @@ def test_expired_key_stays_invalid_when_the_clock_falls_behind(tmp_path, nodes, 
         step_clock(0)
     assert not fleet.is_cookie_accepted(old_filter, server)
     step_clock(-1000)
-    check_promise(not fleet.is_cookie_accepted(old_filter, server), "the expired key is valid again")
+    assert not fleet.is_cookie_accepted(old_filter, server)
 
 
-@parametrize_trigger("is_record_lost", BrokenPromiseError, "only the record outlasts a reboot")
+@pytest.mark.parametrize("is_record_lost", [False, True])
 @pytest.mark.parametrize("fault", ["clock", "source"])
-def test_expired_key_stays_invalid_after_a_reboot(tmp_path, nodes, fault, is_record_lost):
+def test_only_the_record_keeps_a_key_expired_after_a_reboot(tmp_path, nodes, fault, is_record_lost):
     """A simulated server has no lease, so its restart loses as much as a reboot."""
     fleet = Fleet(tmp_path, nodes, ("--validity-s", 3600))
     clock = FakeClock(tmp_path / "clock", -1000 if fault == "clock" else 0)
@@ -168,5 +168,21 @@ def test_expired_key_stays_invalid_after_a_reboot(tmp_path, nodes, fault, is_rec
     server = nodes.start_server(keyring=fleet.master_path if fault == "clock" else old_path,
                                 environment=environment | clock.environment, wait_for_ready=False)
     wait_until(lambda: server.is_ready() or server.get_status()["keyring"]["read_error"], "the first read")
-    check_promise(not (server.is_ready() and fleet.is_cookie_accepted(old_filter, server)),
-                  "the expired key is valid again")
+    assert (server.is_ready() and fleet.is_cookie_accepted(old_filter, server)) == is_record_lost
+
+
+def test_node_is_unready_while_its_record_lacks_its_keys(tmp_path, nodes, keyring_path):
+    state_directory = tmp_path / "state"
+    state_directory.mkdir()
+    environment = {"STATE_DIRECTORY": state_directory}
+    server = nodes.start_server(keyring=keyring_path, environment=environment)
+    wait_until(lambda: list(state_directory.glob("*-keys.json")), "the record")
+    moved_directory = state_directory.rename(tmp_path / "moved")
+    assert server.is_ready()
+    run_syntick("keys", "rotate", "--emergency", "--keyring", keyring_path)
+    wait_until(lambda: not server.is_ready(), "the failed write")
+    status = server.get_status()
+    assert status["keyring"]["generation"] == 2
+    assert any(f"cannot write {state_directory}" in problem for problem in status["problems"])
+    moved_directory.rename(state_directory)
+    wait_until(server.is_ready, "the next write")

@@ -212,6 +212,16 @@ def test_each_fault_fires_its_own_alert(tmp_path, filter_changes, server_changes
                   promql_expr_test=[make_alert_check(expected_alert)])
 
 
+@pytest.mark.parametrize("duration_s, is_stopped", [(210, False), (900, True)])
+def test_stopped_rotation_fires_an_alert(tmp_path, duration_s, is_stopped):
+    previous_key = {"series": 'syntick_key_info{job="syntick",fingerprint="old",state="previous"}',
+                    "values": f"1x{duration_s // 15} stale"}
+    alert = 'ALERTS{alertname="SyntickRotationUnfinished",alertstate="firing"}'
+    check = {"expr": f"count(max_over_time({alert}[15m]))", "eval_time": "15m",
+             "exp_samples": [{"labels": "{}", "value": 1}] if is_stopped else []}
+    run_rule_test(tmp_path, {}, {}, input_series=[previous_key], promql_expr_test=[check])
+
+
 @pytest.mark.parametrize("interval_s", [15, 60])
 @pytest.mark.parametrize("watch_changes, expected_alert, expected_node", [
     ({"poll": []}, "SyntickWatchDown", ""),

@@ -87,7 +87,8 @@ def restart_nodes(fleet, source_text, has_state_directory=False):
         environment = {"STATE_DIRECTORY": state_directory} if has_state_directory else {}
         node = fleet.start_node(name, keyring=fleet.get_source_path(name), wait_for_ready=False,
                                 environment=environment)
-        wait_until(lambda: node.is_ready() or node.get_status()["keyring"]["read_error"], "the first read")
+        wait_until(lambda: any(map(node.get_status()["keyring"].get, ("generation", "read_error"))),
+                   "the first read")
 
 
 def test_watch_reports_its_outdated_master_copy_and_publishes_no_revoked_key(fleet, tmp_path):

@@ -110,8 +110,7 @@ def test_install_keyring_refuses_an_older_or_truncated_keyring(keyring_path, tmp
     for text, expected_code in [(fresh, 0), (fresh, 0), (leaked, 1), (fresh[:-10], 2), ("", 2)]:
         install_keyring(text, expected_code)
         assert source_path.read_text() == fresh
-    history_paths = [source_path.with_suffix(".toml.history")] if os.geteuid() == 0 else []
-    assert sorted(source_path.parent.iterdir()) == [source_path, *history_paths]
+    assert list(source_path.parent.iterdir()) == [source_path]
     assert source_path.stat().st_mode & 0o777 == 0o640
 
 

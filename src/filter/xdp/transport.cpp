@@ -72,13 +72,12 @@ class XdpTransport final : public FilterTransport {
     Node::drop_capabilities({CAP_NET_ADMIN});  // a new member needs its offload settings changed
 
     // The worker owns the writer, which must not outlive the node's watcher.
-    node.add_worker("link-monitor",
-                    [this, is_attachment_deferred,
-                     writer = std::make_shared<LeaseWriter>(watcher, program_->get_lease(),
-                                                            get_filter_lease_ms)](WorkerContext& context) {
-                      if (is_attachment_deferred && wait_for_lease(context)) attach_program();
-                      monitor_->run_loop(context);
-                    });
+    node.add_worker("link-monitor", [this, is_attachment_deferred,
+                                     writer = std::make_shared<LeaseWriter>(watcher, program_->get_lease())](
+                                        WorkerContext& context) {
+      if (is_attachment_deferred && wait_for_lease(context)) attach_program();
+      monitor_->run_loop(context);
+    });
     node.add_readiness_check([this] { return join_problems(monitor_->get_report().problems); });
     node.add_status_section("xdp", [this] { return describe_transport(); });
     node.add_status_section("max_mss", [this] { return monitor_->get_report().topology.get_max_mss(); });

@@ -37,6 +37,7 @@ struct NodeStatus {
   InventoryNode node;
   NodeReport report;
   bool is_connection_refused = false;  // the host is up and the daemon is not, so overload is not the cause
+  bool is_process_stopped = false;     // the host refuses the connection, or accepts it and nothing replies
   bool is_filter = false;
   bool is_ready = false;
   bool is_draining = false;  // a server that refuses new connections on purpose

@@ -78,6 +78,10 @@ class StatusRound {
         status.report.error = error.what();
         const auto* system_error = dynamic_cast<const std::system_error*>(&error);
         status.is_connection_refused = system_error && system_error->code() == std::errc::connection_refused;
+        curl_off_t connect_time_us = 0;
+        curl_easy_getinfo(query.transfer.get_handle(), CURLINFO_CONNECT_TIME_T, &connect_time_us);
+        status.is_process_stopped = status.is_connection_refused ||
+                                    (query.result == CURLE_OPERATION_TIMEDOUT && connect_time_us != 0);
       }
     }
     return statuses;

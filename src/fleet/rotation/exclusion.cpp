@@ -44,7 +44,7 @@ std::string describe_silent_node(const NodeStatus& status) {
       "it does not reply ({}), but {}", status.report.error,
       status.node.is_filter
           ? "issues cookies with the old key until its key lease ends; start it, or run `syntick remove`"
-          : "accepts the old key and resets clients of the new one until its key lease ends; start it, or "
+          : "accepts the old key until its key lease ends, and never the new one; start it, or "
             "withdraw its route. If route_status_command cannot confirm that, delete it from the inventory");
 }
 

@@ -12,6 +12,7 @@
 #include "fleet/rotation/exclusion.hpp"
 #include "fleet/rotation/publication.hpp"
 #include "fleet/rotation/retirement.hpp"
+#include "fleet/rotation/stopped_nodes.hpp"
 #include "keyring/schedule.hpp"
 
 namespace syntick {
@@ -257,7 +258,14 @@ void Rotator::confirm_keyring() {
   const std::vector<NodeReport> reports = wait_for_nodes(find_unfinished_nodes, options_.timeout_ms);
   if (options_.inventory.excluded_nodes.empty()) record_activation(master_.get_path(), keyring_, reports);
   master_.clear_unconfirmed_generation(keyring_.generation);
-  observer_.report_confirmation(keyring_, options_.inventory.nodes.size());
+  for (const InventoryNode& node : options_.inventory.nodes) {
+    if (std::ranges::count(reports, node.name, &NodeReport::name) != 0) continue;
+    log_warning(
+        "{} has been stopped for {} s, so it has no key; its source must have generation {} before it runs "
+        "again",
+        node.name, kMaxLeaseDurationMs / 1000, keyring_.generation);
+  }
+  observer_.report_confirmation(keyring_, reports.size());
 }
 
 // Polls all nodes each time: a node that confirmed earlier may since have restarted with another keyring.
@@ -267,11 +275,18 @@ std::vector<NodeReport> Rotator::wait_for_nodes(FindProblems& find_problems, int
   const FleetParameters parameters = keyring_.keys.front().parameters;
   const int64_t activation_timeout_ms = timeout_ms + kMaxDeliverySpreadMs + parameters.get_slot_length_ms() +
                                         parameters.get_max_clock_skew_ms() + kMaxPollIntervalMs;
+  StoppedNodes stopped_nodes;
   while (true) {
     // Waiting for a silent filter must not delay its ejection.
     const bool is_urgent = filter_guard_ && filter_guard_->has_pending_filter();
-    std::vector<NodeReport> reports = get_reports(fetch_statuses(
-        options_.inventory.nodes, keys, is_urgent ? kUrgentStatusTimeoutMs : kStatusTimeoutMs));
+    const int64_t poll_start_ms = get_monotonic_ms();
+    std::vector<NodeStatus> statuses =
+        fetch_statuses(options_.inventory.nodes, keys, is_urgent ? kUrgentStatusTimeoutMs : kStatusTimeoutMs);
+    // A planned step also needs every node to accept the new key. An emergency only ends the old ones.
+    if (filter_guard_) stopped_nodes.record_poll(statuses, poll_start_ms, get_monotonic_ms());
+    std::erase_if(statuses,
+                  [&](const NodeStatus& status) { return stopped_nodes.has_lease_ended(status.node.name); });
+    std::vector<NodeReport> reports = get_reports(statuses);
     master_.check_unchanged(keyring_);
     const std::vector<NodeProblem> problems = find_problems(keyring_, reports);
     const int64_t elapsed_ms = get_monotonic_ms() - start_ms;
@@ -283,11 +298,11 @@ std::vector<NodeReport> Rotator::wait_for_nodes(FindProblems& find_problems, int
     if (problems.empty()) return reports;
     if (elapsed_ms >= timeout_ms) {
       observer_.report_timeout(keyring_, problems);
-      throw std::runtime_error(
-          fmt::format("timed out at generation {} waiting for {} of {} nodes; repair them, or withdraw their "
-                      "routes and pass --exclude, then run the command again. Until then they use their "
-                      "present keys, even without a process",
-                      keyring_.generation, problems.size(), reports.size()));
+      throw std::runtime_error(fmt::format(
+          "timed out at generation {} waiting for {} of {} nodes; repair them, or withdraw their "
+          "routes and pass --exclude, then run the command again. Until then they use their "
+          "present keys, or for up to {} s after their process has stopped",
+          keyring_.generation, problems.size(), options_.inventory.nodes.size(), kMaxLeaseDurationMs / 1000));
     }
     observer_.report_waiting(keyring_, problems);
     if (next_publish_monotonic_ms_ && get_monotonic_ms() >= *next_publish_monotonic_ms_) publish_keyring();

@@ -48,7 +48,7 @@ struct Settings {
 enum class Steering : uint8_t {
   kExistingSocket,
   kNoListener,
-  kUnprotected,     // the service has Policy::kStock or kForward, or the lease has ended
+  kUnprotected,     // the service has Policy::kStock or kForward
   kLinuxHandshake,  // a SYN that Linux answers, or the completion of Linux's own cookie
   kSynAcceptQueueFull,
   kRequeued,

@@ -50,12 +50,13 @@ void UpcallWorker::run(WorkerContext& context) {
   while (context.continue_running()) {
     // A lease that an earlier process wrote may lack the key of a segment that would be reset.
     has_keyring = has_keyring || key_reader_.get_live_keys(get_unix_time_ms()).count != 0;
-    if (!has_keyring) {
-      update_keys(get_boot_time_ms());
+    const int64_t now_ms = get_boot_time_ms();
+    // After a long pause, this thread may resume before the lease is renewed.
+    if (!has_keyring || read_leased_keys(state.leases, now_ms).count == 0) {
+      update_keys(now_ms);
       context.wait_for_input(std::span<const int>(), kWorkerPollIntervalMs * kNanosecondsPerMillisecond);
       continue;
     }
-    const int64_t now_ms = get_boot_time_ms();
     if (std::atomic_ref(state.heartbeat_ms).exchange(now_ms, std::memory_order_relaxed) != now_ms)
       track_own_handshakes(now_ms);
     const LiveKeys previous_keys = keys_;

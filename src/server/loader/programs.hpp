@@ -27,8 +27,6 @@ class Programs {
 
   // Takes effect atomically. One thread at a time may call it.
   void set_services(const ServiceSettings& services);
-  // Before attach_steering(): for how long the programs must work without this process.
-  void set_key_lease(uint32_t key_lease_s) { observers_.set_key_lease(key_lease_s); }
   // Before attach_steering(), and after a change of the routes.
   void observe_replies(const std::set<uint32_t>& interface_indexes) {
     observers_.observe_replies(interface_indexes);

@@ -16,7 +16,7 @@ namespace {
 
 constexpr char kEgressProgramName[] = "syntick_egress";
 constexpr char kLoopbackProgramName[] = "syntick_proxied";
-constexpr uint32_t kLeaseMarginS = 120;  // a lease ends with a whole slot
+constexpr uint32_t kOrphanTimeoutS = 180;  // beyond the key lease
 
 // Calls `operation`, unless its interface has been deleted meanwhile.
 void ignore_missing_interface(const std::function<void()>& operation) try {
@@ -53,7 +53,7 @@ void SynObservers::restore_sentinels() {
     std::optional<Sentinel>& sentinel = sentinels_[kind];
     if (!sentinel || !sentinel->is_established()) {
       sentinel.emplace(object_.get_program_descriptor("syntick_accept"), kind == kTransparentSentinel,
-                       key_lease_s_ + kLeaseMarginS);
+                       kOrphanTimeoutS);
     }
     const uint32_t port = sentinel->get_port();
     check_bpf_result(bpf_map_update_elem(object_.get_map_descriptor(kSentinelMapName), &kind, &port, BPF_ANY),

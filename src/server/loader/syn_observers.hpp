@@ -19,8 +19,6 @@ class SynObservers {
  public:
   explicit SynObservers(const BpfObject& object) : object_(object) {}
 
-  // Before restore_sentinels().
-  void set_key_lease(uint32_t key_lease_s) { key_lease_s_ = key_lease_s; }
   // Attaches the egress program to those interfaces that lack it, and the loopback device's program.
   void observe_replies(const std::set<uint32_t>& interface_indexes);
   // Creates them, and replaces those that `ss --kill` has destroyed.
@@ -28,7 +26,6 @@ class SynObservers {
 
  private:
   const BpfObject& object_;
-  uint32_t key_lease_s_ = 0;
   std::set<uint32_t> egress_indexes_;
   bool has_loopback_program_ = false;
   std::array<std::optional<Sentinel>, kSentinelKindCount> sentinels_;

@@ -1,5 +1,6 @@
 """Known issues: a genuine completion is served twice, or neither served nor reset."""
 
+import contextlib
 import ipaddress
 import itertools
 import shutil
@@ -133,10 +134,13 @@ def check_completion_before_its_key(host, nodes, keyring_path, has_health_checks
     check_served_or_reset(connector.server_link, completion.sport)
 
 
-@parametrize_trigger("has_health_checks", BrokenPromiseError, "the firewall drops it as a dead session")
-def test_completion_before_its_key_is_answered_behind_a_stateful_firewall(
+@pytest.mark.parametrize("has_health_checks", [False, True])
+def test_completion_before_its_key_is_answered_unless_the_server_has_its_own_handshakes(
         host, nodes, keyring_path, has_health_checks):
-    check_completion_before_its_key(host, nodes, keyring_path, has_health_checks)
+    """Then it counts as a lost session, whose segments a stateful firewall drops."""
+    expected_silence = pytest.raises(BrokenPromiseError, match="neither served nor reset")
+    with expected_silence if has_health_checks else contextlib.nullcontext():
+        check_completion_before_its_key(host, nodes, keyring_path, has_health_checks)
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])

@@ -221,10 +221,9 @@ def test_client_is_served_between_a_change_of_the_host_and_the_next_self_test(te
         testbed.request_echo(SERVICE_IPV4, timeout_s=RESPONSE_TIMEOUT_S if is_paused else TIMEOUT_S)
 
 
-@parametrize_trigger("has_lease_ended", ConnectionResetError, "only the process derives keys")
-def test_filter_client_is_served_without_the_process(testbed, has_lease_ended):
+def test_filter_client_is_served_without_the_process(testbed):
     testbed.start_application()
-    testbed.start_syntick("--key-lease-s", 3 if has_lease_ended else 960)
+    testbed.start_syntick()
     testbed.node.stop(signal.SIGKILL)
     time.sleep(3.5)
     testbed.request_echo(SERVICE_IPV4)

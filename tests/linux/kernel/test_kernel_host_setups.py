@@ -229,11 +229,13 @@ def test_new_syn_rule_resets_no_handshake_in_flight(relayed_testbed):
 
 
 @pytest.mark.parametrize("mode", [ALWAYS])
-def test_end_of_the_key_lease_resets_no_handshake_in_flight(relayed_testbed):
-    testbed, lease_s = relayed_testbed, 3
+def test_end_of_the_key_lease_resets_no_handshake_in_flight(relayed_testbed, tmp_path):
+    testbed, lease_s, keyring_path = relayed_testbed, 3, tmp_path / "short.toml"
+    run_syntick("keys", "init", "--keyring", keyring_path, "--validity-s", lease_s)
+    run_syntick("keys", "stage", "--keyring", keyring_path)  # which limits the lease to the validity
     testbed.start_application()
     rate = select_client_rate(testbed, 300)
-    testbed.start_syntick("--key-lease-s", lease_s)
+    testbed.start_syntick(keyring=keyring_path)
     with ClientStream(testbed.request_echo, rate) as clients:
         clients.wait_for_new_clients()
         testbed.node.stop()

@@ -100,10 +100,10 @@ def test_client_with_a_revoked_cookie_is_reset_behind_a_stateful_firewall(testbe
 
 
 @pytest.mark.slow
-@parametrize_trigger("has_strict_tracking", TimeoutError, "its request looks like a stray ACK")
+@pytest.mark.parametrize("has_strict_tracking", [False, True])
 def test_revoked_cookie_is_reset_by_a_server_that_never_had_its_key(testbed, keyring_path,
                                                                     has_strict_tracking):
-    """As after a boot that follows an emergency rotation."""
+    """As after a boot that follows an emergency rotation. A strict firewall drops the request instead."""
     old_path = shutil.copy(keyring_path, keyring_path.with_name("old.toml"))
     install_keyring(create_next_keyring(keyring_path), keyring_path)
     load_ruleset(testbed.server, STATEFUL_FIREWALL)
@@ -114,7 +114,7 @@ def test_revoked_cookie_is_reset_by_a_server_that_never_had_its_key(testbed, key
     testbed.start_filter(keyring=old_path)
     testbed.insert_filter()
     client = testbed.connect(SERVICE_IPV4)
-    with contextlib.suppress(ConnectionResetError):
+    with pytest.raises(TimeoutError if has_strict_tracking else ConnectionResetError):
         client.sendall(b"request")
         wait_until(lambda: testbed.node.get_counters()["admission_decisions"]["dead_session"], "the decision")
         if has_strict_tracking:

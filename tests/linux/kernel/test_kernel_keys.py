@@ -21,13 +21,13 @@ from cookie_reference.generate import make_completion
 from cookie_reference.packets import ACK, Segment, encode_packet
 from harness.clock import FakeClock
 from support.client_rate import select_client_rate
-from support.fleet import STEPS, wait_for_generation
+from support.fleet import wait_for_generation
 from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES
 from support.linux_clients import ClientStream, close_silently
 from support.processes import SYNTICK, run_syntick
 from support.release import get_released_syntick
 from support.routed_host import SERVICE_ADDRESSES
-from support.tunnel import CLIENT_IPV4, CLIENT_IPV6, make_reply, make_syn
+from support.tunnel import CLIENT_IPV4, CLIENT_IPV6, make_syn
 from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.root
@@ -56,12 +56,6 @@ def get_offset_to_slot(key, position_s):
     return round(position_s - time.time() % (reference.get_slot_length_ms(key) / 1000), 3)
 
 
-def wait_for_fleet_activation(old_key):
-    """A node may read `activate` 2 s after another, with its clock ahead, and then awaits its slot's end."""
-    time.sleep(2 + old_key.max_clock_skew_s)
-    time.sleep(-time.time() % (reference.get_slot_length_ms(old_key) / 1000))
-
-
 class CompletionSender:
     """Finds out which completions open a connection. Each has its own port, and no timestamps."""
 
@@ -87,11 +81,11 @@ class CompletionSender:
             last_completions = make_valid_completions()
             batch = completions[start:start + self.BATCH_SIZE] + last_completions
             self.link.send_packets(*map(encode_packet, batch))
-            wait_until(lambda: self._accept_connections(accepted_ports) >=
+            wait_until(lambda: self.accept_connections(accepted_ports) >=
                        {completion.source_port for completion in last_completions}, "a valid cookie to open")
         return [completion for completion in completions if completion.source_port in accepted_ports]
 
-    def _accept_connections(self, ports):
+    def accept_connections(self, ports):
         while True:
             try:
                 connection, peer = self._listener.accept()
@@ -187,127 +181,6 @@ def test_accepted_acknowledgement_numbers_stay_within_the_forgery_bound(
 
     tag_masks = [1 << bit for bit in range(PROFILE_SHIFT)] + random.sample(range(1, 2**PROFILE_SHIFT), 100)
     assert sender.find_accepted(make_candidates(tag_masks), make_completions) == []
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize("last_step", ["stage", "activate", "retire", "purge"])
-def test_old_key_ends_with_its_window_when_the_process_is_killed_during_a_rotation(host, tmp_path, last_step):
-    def run_step(step):
-        run_syntick("keys", step, "--keyring", keyring_path)
-        if node.process.poll() is None:
-            wait_for_generation(node, 2 + STEPS.index(step))
-        if step == last_step:
-            time.sleep(0.5)  # the process renews the program's keys
-            node.stop(signal.SIGKILL)
-
-    def make_new_completions():
-        return sender.make_completions(new_key, get_unix_time_ms())
-
-    def is_old_key_accepted():
-        """Its cookies are fresh, as those of someone who has the secret are."""
-        completions = sender.make_completions(old_key, get_unix_time_ms())
-        accepted = sender.find_accepted(completions, make_new_completions)
-        assert accepted in ([], completions)
-        return bool(accepted)
-
-    keyring_path = tmp_path / "short.toml"
-    run_syntick("keys", "init", "--keyring", keyring_path, "--validity-s", 8, "--max-clock-skew-s", 1)
-    old_key, sender = read_key(keyring_path), CompletionSender(host)
-    node = host.start_server(keyring=keyring_path)
-    run_step("stage")
-    new_key = read_key(keyring_path, "staged")
-    assert is_old_key_accepted()
-    window_end_ms = get_unix_time_ms(old_key.validity_s)  # at the earliest
-    if last_step == "activate":
-        window_end_ms = get_unix_time_ms(2 + old_key.max_clock_skew_s)
-        window_end_ms += -window_end_ms % reference.get_slot_length_ms(old_key) + 1000 * old_key.validity_s
-    for step in ("activate", "retire"):
-        run_step(step)
-        assert is_old_key_accepted() or get_unix_time_ms() > window_end_ms
-        if step == last_step == "activate":
-            wait_for_fleet_activation(old_key)
-    time.sleep(max(window_end_ms - get_unix_time_ms(1), 0) / 1000)
-    assert is_old_key_accepted() or get_unix_time_ms() > window_end_ms
-
-    expiry_ms = read_key_tables(keyring_path)["previous"]["expiry_unix_time_ms"]
-    time.sleep(max(expiry_ms - get_unix_time_ms(-0.1), 0) / 1000)
-    # A process that died before the activation last knew the old key as the active one.
-    assert is_old_key_accepted() == (last_step == "stage")
-    time.sleep(old_key.max_clock_skew_s)  # which `purge` allows for
-    run_step("purge")
-    assert is_old_key_accepted() == (last_step == "stage")
-    host.start_server(keyring=keyring_path)
-    assert not is_old_key_accepted()
-
-
-@pytest.mark.slow
-def test_purged_key_is_refused_when_the_process_was_killed_after_activate(host, tmp_path):
-    keyring_path = tmp_path / "short.toml"
-    run_syntick("keys", "init", "--keyring", keyring_path, "--validity-s", 2, "--max-clock-skew-s", 1)
-    old_key, sender = read_key(keyring_path), CompletionSender(host)
-    node = host.start_server("--key-lease-s", 960, keyring=keyring_path)
-    for step in ("stage", "activate"):
-        run_syntick("keys", step, "--keyring", keyring_path)
-    wait_for_generation(node, 3)
-    node.stop(signal.SIGKILL)
-    wait_for_fleet_activation(old_key)
-    run_syntick("keys", "retire", "--keyring", keyring_path)
-    expiry_ms = read_key_tables(keyring_path)["previous"]["expiry_unix_time_ms"]
-    wait_until(lambda: get_unix_time_ms(-old_key.max_clock_skew_s) > expiry_ms, "the old key's expiry")
-    run_syntick("keys", "purge", "--keyring", keyring_path)
-
-    new_key = read_key(keyring_path)
-    assert sender.find_accepted(sender.make_completions(old_key, get_unix_time_ms()),
-                                lambda: sender.make_completions(new_key, get_unix_time_ms())) == []
-
-
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, reason="a server without its process cannot tell that a rotation stalled")
-def test_old_key_is_accepted_in_a_stalled_rotation_when_the_process_was_killed(host, tmp_path):
-    keyring_path = tmp_path / "short.toml"
-    run_syntick("keys", "init", "--keyring", keyring_path, "--validity-s", 2, "--max-clock-skew-s", 1)
-    old_key, sender = read_key(keyring_path), CompletionSender(host)
-    for step in ("stage", "activate"):
-        run_syntick("keys", step, "--keyring", keyring_path)
-    new_key = read_key(keyring_path)
-    host.start_server(keyring=keyring_path).stop(signal.SIGKILL)
-    wait_for_fleet_activation(old_key)
-    time.sleep(old_key.validity_s + old_key.max_clock_skew_s + 0.5)
-    completions = sender.make_completions(old_key, get_unix_time_ms())
-    assert completions == sender.find_accepted(completions,
-                                               lambda: sender.make_completions(new_key, get_unix_time_ms()))
-
-
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=WrongVerdict, reason="a server without its process misses `retire`")
-@pytest.mark.parametrize("last_step", ["stage", "activate"])
-def test_dead_server_refuses_the_old_key_after_a_quick_rotation_without_an_inventory(
-        host, tmp_path, last_step):
-    """The server's clock is the whole skew ahead, so the old key expires `validity_s` after `retire`."""
-    keyring_path, offset_s = tmp_path / "short.toml", 60
-    run_syntick("keys", "init", "--keyring", keyring_path, "--validity-s", 2, "--max-clock-skew-s", offset_s)
-    old_key, sender = read_key(keyring_path), CompletionSender(host)
-    clock = FakeClock(tmp_path / "clock", offset_s)
-    for step in ("stage", "activate"):
-        run_syntick("keys", step, "--keyring", keyring_path)
-        if step == last_step:
-            host.start_server(keyring=keyring_path, environment=clock.environment).stop(signal.SIGKILL)
-    run_syntick("keys", "retire", "--keyring", keyring_path)
-    time.sleep(old_key.validity_s + 0.5)
-    check_verdict(sender, sender.make_completions(old_key, get_unix_time_ms(offset_s)), keyring_path,
-                  is_accepted=False, offset_s=offset_s)
-
-
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=WrongVerdict, reason="a short lease ends before its last cookies")
-def test_cookie_of_a_dead_server_with_a_short_lease_is_accepted_for_its_validity(host):
-    host.start_application("greeting")
-    node, link = host.start_server("--key-lease-s", 3), host.open_link()
-    syn_ack = link.exchange_packet(make_syn(SERVICES[0]))
-    node.stop(signal.SIGKILL)
-    time.sleep(3.5)
-    if link.exchange_packet(make_reply(syn_ack))[TCP].flags.R:
-        raise WrongVerdict("the completion was reset")
 
 
 @pytest.mark.xfail(strict=True, raises=WrongVerdict, reason="a seventh live key exceeds the lease's capacity")

@@ -14,7 +14,6 @@ from scapy.layers.inet import TCP
 from harness.clock import FakeClock
 from support.fleet import wait_for_generation
 from support.kernel_host import INTERFACE, SERVICE_IPV4, SERVICES, check_echo
-from support.linux_clients import has_cookie
 from support.processes import SYNTICK, run_syntick
 from support.tunnel import make_reply, make_syn
 from support.waiting import TIMEOUT_S, wait_until
@@ -138,26 +137,6 @@ def test_handshakes_complete_while_the_process_is_down(host):
     link.send_packets(make_reply(syn_ack), make_syn(SERVICE_IPV4, source_port=40001))
     check_completion(link, link.receive_packet())
     wait_until(lambda: sorted(port for _, port in application.peers) == [40000, 40001])
-
-
-@pytest.mark.guest
-def test_host_is_stock_linux_once_the_key_lease_has_ended(host):
-    host.start_application()
-    node = host.start_server("--key-lease-s", 3)
-    link = host.open_link()
-    syn_ack = link.exchange_packet(make_syn(SERVICE_IPV4))
-    node.stop(signal.SIGKILL)
-
-    def is_answered_by_linux():
-        with host.connect() as client:
-            is_cookie = has_cookie(client)
-            check_echo(client)
-        return not is_cookie
-
-    wait_until(is_answered_by_linux, "the program to stop issuing cookies")
-    time.sleep(1.1)  # it accepts them for the lease's last second
-    link = host.open_link()
-    assert link.exchange_packet(make_reply(syn_ack))[TCP].flags.R
 
 
 def test_service_resumes_after_the_link_was_down(host):

@@ -219,15 +219,16 @@ def test_linux_answers_without_a_flood_or_a_filter(testbed, had_filter):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("mode", ["auto"])
+@pytest.mark.parametrize("mode, key_options", [("auto", ("--validity-s", 5, "--max-clock-skew-s", 300))])
 def test_server_that_cannot_issue_cookies_holds_no_slot(testbed):
-    """The last part of a lease only accepts cookies."""
+    run_syntick("keys", "stage", "--keyring", testbed.keyring_path)  # which limits the lease to the validity
+
     def count_half_open_connections():
         return len(testbed.server.run_command("ss", "-tnH", "state", "syn-recv").splitlines())
 
     testbed.server.set_sysctl("net.ipv4.tcp_synack_retries", 0)
     testbed.start_application(backlog=FLOODED_BACKLOG)
-    testbed.start_syntick("--key-lease-s", 40)  # it issues for an eighth of that
+    testbed.start_syntick()
     testbed.node.stop(signal.SIGKILL)
     time.sleep(6)
     testbed.send_forged_syns(FLOODED_BACKLOG)

@@ -17,7 +17,7 @@ struct AdmissionChecks {
 
   SYNTICK_INLINE CookieState validate_cookie() const {
     Scratch& scratch = *context.scratch;
-    if (!update_keys(context)) return CookieState::kNoKeys;
+    update_keys(context);  // without any, sample_unknown_segment() defers what Linux would reset
     set_public_flow(context);
     load_options(packet, context);
     const bool is_valid =
@@ -160,16 +160,11 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
     case Reason::kOutsideWindow:
       context.count_packet(Reason::kOutsideWindow);
       return kDrop;
-    case Reason::kNoKeyring:
-      release_completion(scratch);
-      context.count_packet(Reason::kNoKeyring);
-      context.count_packet(Steering::kUnprotected);
-      return kPass;
     case Reason::kNotCompletion:
       context.count_packet(get_traffic_kind(scratch.segment.flags));
       context.count_packet(Reason::kNotCompletion);
       context.count_packet(Steering::kNotCompletion);
-      if (!update_keys_per_tick(context)) return kPass;
+      update_keys_per_tick(context);
       // Masquerading may give another host's outgoing connection a service's port.
       if ((scratch.segment.flags & kRst) == 0) return is_translated_flow(packet) ? kPass : kDrop;
       return handle_unmatched_reset(packet);

@@ -153,10 +153,15 @@ SYNTICK_BPF_FUNCTION int sample_unknown_segment(__sk_buff* packet) {
   bucket = charged_bucket;  // a translated flow is no flood, however busy
   if (!is_sampled) note_segment_flood();
   if (scratch.stage != Stage::kResubmit) context.count_packet(TrafficKind::kAck);
-  if (is_sampled && take_token(scratch, context.state->unknown_segment_bucket, kUnknownSegmentLimit) &&
-      send_upcall(packet, context, Reason::kUnknownSegment) && is_process_running(context)) {
+  const bool is_queued = is_sampled &&
+                         take_token(scratch, context.state->unknown_segment_bucket, kUnknownSegmentLimit) &&
+                         send_upcall(packet, context, Reason::kUnknownSegment);
+  // After the lease, only the next process can tell a genuine cookie from a lost session.
+  if (scratch.epoch.keys.count == 0) {
+    context.count_packet(Reason::kNoKeyring);
     return kDrop;
   }
+  if (is_queued && is_process_running(context)) return kDrop;
   // Only the process has the key of a held completion that has expired.
   if (retransmission.is_stream_head && !is_process_running(context) && test_deferral_record(false) &&
       !is_recorded_completion(kOpened) && !is_recorded_completion(kReleased)) {
