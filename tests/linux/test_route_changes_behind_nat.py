@@ -14,9 +14,8 @@ from harness.daemons import make_daemon_command
 from linux.fleet import SERVICE_ROUTE
 from linux.network import NODE_INTERFACE, SERVICE_ADDRESSES, SERVICE_PORT, SERVICES
 from support.daemons import write_config
-from support.filter_tier import FORWARDED_SEGMENTS, FilterTier
+from support.filter_tier import FilterTier
 from support.kernel_host import ETH_P_ALL, open_connection
-from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.linux_clients import ClientStream, collect_results, has_cookie
 from support.processes import SYNTICK
 from support.slots import make_long_slot_options
@@ -25,6 +24,7 @@ from support.waiting import TIMEOUT_S, wait_until
 pytestmark = [pytest.mark.root, pytest.mark.slow]
 
 SYN_ACKS = f"tcp sport {SERVICE_PORT} tcp flags == syn|ack"
+FIRST_SYN_ACK_LOSS = f"{SYN_ACKS} ct mark 0 ct mark set 1 drop"
 CLIENT_COUNT = 40
 
 
@@ -50,8 +50,7 @@ def request_page(tier, service):
 
 def test_insertion_while_each_client_loses_its_first_syn_ack(tier):
     services = itertools.cycle(SERVICES)
-    with (tier.add_rule(tier.network.workstation.namespace, "filter hook input",
-                        f"{SYN_ACKS} ct mark 0 ct mark set 1 drop"),
+    with (tier.add_rule(tier.network.workstation.namespace, "filter hook input", FIRST_SYN_ACK_LOSS),
           ClientStream(lambda _: request_page(tier, next(services)), rate=50) as clients):
         clients.wait_for_new_clients()
         assert "\nVerified: " in tier.run_text("insert")
@@ -64,7 +63,6 @@ def test_removal_of_a_filter_that_has_served_no_client(tier):
         return len(workstation.run_command("ss", "-Htn", "state", "syn-sent").splitlines())
 
     workstation = tier.network.workstation.namespace
-    # Not by `insert`, which would leave the servers on cookies.
     host = tier.fleet.filter.host
     host.namespace.run_command(SERVICE_ROUTE, "announce")
     tier.router.namespace.run_command(*tier.router.filter_route, "insert", host.addresses[0])
@@ -78,7 +76,7 @@ def test_removal_of_a_filter_that_has_served_no_client(tier):
         assert all(collect_results(futures))
 
 
-@parametrize_trigger("is_between_syns", BrokenPromiseError, "a reload starts no cookies on the servers")
+@pytest.mark.parametrize("is_between_syns", [False, True])
 @pytest.mark.parametrize("is_added", [True, False], ids=["add", "remove"])
 def test_reload_changes_the_services_of_an_inserted_filter(tier, is_added, is_between_syns):
     def open_capture():
@@ -123,8 +121,7 @@ def test_reload_changes_the_services_of_an_inserted_filter(tier, is_added, is_be
             del syn_ack[TCP].chksum
             with workstation.enter(), socket.socket(type=socket.SOCK_RAW, proto=socket.IPPROTO_RAW) as sender:
                 sender.sendto(bytes(syn_ack), (syn_ack.dst, 0))
-        error = future.exception()
-    check_promise(error is None, repr(error))
+        future.result()
 
 
 @pytest.mark.parametrize("tier", [("--standby-rate=100000",)], indirect=True)
@@ -134,31 +131,16 @@ def test_filter_on_standby_leaves_the_handshakes_to_linux(tier):
         assert not any(request_page(tier, service) for service in SERVICES * 5)
 
 
-@pytest.mark.parametrize("ejection", ["for_mtu", "before_watch", pytest.param("unexplained", marks=(
-    pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="a trial starts no cookies")))])
-def test_watch_starts_cookies_for_a_restoration(tier, ejection):
-    def eject_filter():
-        tier.router.namespace.run_command(*tier.router.filter_route, "eject", host.addresses[0])
-
-    host = tier.fleet.filter.host
+def test_restoration_by_watch_while_each_client_loses_its_first_syn_ack(tier):
+    host, services = tier.fleet.filter.host, itertools.cycle(SERVICES)
     host.namespace.run_command(SERVICE_ROUTE, "announce")
-    tier.router.namespace.run_command(*tier.router.filter_route, "insert", host.addresses[0])
-    tier.router.wait_for_filter_route(is_expected=True)
-    if ejection == "before_watch":
-        eject_filter()
-        assert not any(request_page(tier, service) for service in SERVICES)
-    with tier.start_watch() as watch:
-        if ejection == "for_mtu":
-            host.namespace.run_ip(f"link set {NODE_INTERFACE} mtu 1400")
-            watch.wait_for_event("ejected")
-            tier.router.wait_for_filter_route(is_expected=False)
-            assert not any(request_page(tier, service) for service in SERVICES)
-            host.namespace.run_ip(f"link set {NODE_INTERFACE} mtu 1500")
-        elif ejection == "unexplained":
-            with tier.drop_packets(FORWARDED_SEGMENTS):
-                watch.wait_for_event("ejected")
-        watch.wait_for_event("restored")
-    # No client has crossed the filter, so only `watch` can have started the cookies.
-    eject_filter()
-    tier.router.wait_for_filter_route(is_expected=False)
-    check_promise(all(request_page(tier, service) for service in SERVICES * 5), "Linux answered a SYN")
+    for command in ("insert", "eject"):
+        tier.router.namespace.run_command(*tier.router.filter_route, command, host.addresses[0])
+        tier.router.wait_for_filter_route(is_expected=command == "insert")
+    with (tier.add_rule(tier.network.workstation.namespace, "filter hook input", FIRST_SYN_ACK_LOSS),
+          ClientStream(lambda _: request_page(tier, next(services)), rate=50) as clients):
+        clients.wait_for_new_clients()
+        with tier.start_watch() as watch:
+            watch.wait_for_event("restored")
+        clients.wait_for_new_clients()
+    assert set(clients.results) == {False, True}

@@ -13,6 +13,7 @@ from support.waiting import wait_until
 
 RESET_ON_CLOSE = (socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
 FAST_OPEN_CONNECT = (socket.IPPROTO_TCP, 30, 1)  # the first send() then sends the SYN
+SAVE_SYN = (socket.IPPROTO_TCP, 27, 1)  # such a listener's SYN-ACKs keep Linux's sequence numbers
 TCP_REPAIR = 19
 FIRST_CLIENT_PORT = 20000  # below the ephemeral range
 COOKIE_WINDOW = 16384  # the keyring's default, which Linux's own SYN-ACK does not announce
@@ -37,7 +38,7 @@ def get_tcp_info(connection):
 
 
 def has_cookie(client):
-    """Whether syntick sent the SYN-ACK. Valid until the server sends another segment."""
+    """Whether syntick answered the SYN instead of Linux. Valid until the server sends another segment."""
     return get_tcp_info(client).send_window == COOKIE_WINDOW
 
 

@@ -65,6 +65,9 @@ inline constexpr uint32_t kForwardedSynIndex = kStageBase - 2;
 // The tc_index of a reply's copy that is to take the route whose index is its mark.
 inline constexpr uint32_t kReplyCopyIndex = kStageBase - 16;
 
+// The tc_index of Linux's RST to a completion that has arrived on another interface.
+inline constexpr uint32_t kStrayResetIndex = kStageBase - 19;
+
 // How a packet reaches the steering program.
 enum class StageSource : uint8_t { kWire, kBacklog, kProcess };
 

@@ -66,7 +66,9 @@ SYNTICK_INLINE void record_reset(__sk_buff* packet, const Segment& reset) {
   const FloodState* floods = find_value(flood_state, 0);
   if (floods == nullptr || call_helper<BPF_FUNC_jiffies64, uint64_t>() >= floods->segment_flood_end ||
       may_have_socket(*floods, reset.flow)) {
-    if (verify_reset(packet)) test_handshake_mark(kAbortMark, true);
+    if (!verify_reset(packet)) return;
+    test_handshake_mark(kAbortMark, true);
+    abort_rewritten_handshake();
   }
 }
 
@@ -114,11 +116,7 @@ SYNTICK_INLINE int steer_by_socket(__sk_buff* packet, const Context& context) {
   if (detect_forwarding(packet, context)) [[unlikely]]
     return segment.is_syn() ? kPass : forward_segment(packet, context);
   bpf_sock* socket = find_socket(packet, predict_local_flow(packet, scratch));
-  if (socket == nullptr) {
-    // NAT may lead it to a listener.
-    if (segment.is_syn()) reserve_linux_handshake(LinuxHandshakes::get_tag(segment.flow));
-    return steer_without_listener(packet, context);
-  }
+  if (socket == nullptr) return steer_without_listener(packet, context);
   const Policy policy =
       segment.is_syn() && !can_check_firewall(packet) ? Policy::kAcceptOnly : context.select_policy();
   const int verdict = segment.is_syn() ? steer_syn(packet, context, socket, policy)
@@ -197,6 +195,8 @@ SYNTICK_INLINE int steer_ip_packet(__sk_buff* packet) {
   Context context;
   if (!context) return kPass;
   if (!parse_headers(packet, context.configuration->link_header_size)) return kPass;
+  if (packet->tc_index == kStrayResetIndex) [[unlikely]]
+    return rebuild_completion(packet);
   Scratch& scratch = *context.scratch;
   const Flow& flow = scratch.segment.flow;
   const bool is_self_test = is_self_test_flow(flow);
@@ -225,15 +225,11 @@ SYNTICK_INLINE int steer_ip_packet(__sk_buff* packet) {
     if (CpuCounts* own_counts = find_value(counts, context.get_counts_index()))
       context.cpu_counts = own_counts;
   }
-  scratch.is_restored = false;
+  scratch.is_rewritten = false;
+  scratch.measured_rtt_ms = scratch.socket_mark = 0;
   const int verdict = run_stage(packet, context);
   if (scratch.stage != Stage::kArrived || scratch.has_flow_lock) unlock_flow();
   scratch.is_self_test = false;
-  if ((scratch.segment.flags & kRst) != 0
-          ? find_linux_handshake(flow) != nullptr && verify_reset(packet)
-          : verdict == kPass && !scratch.segment.is_syn() && !scratch.is_restored) {
-    erase_linux_handshake(LinuxHandshakes::get_tag(flow));
-  }
   if (verdict == kMustRefuse) [[unlikely]]
     return verify_checksums(packet) ? refuse_completion(packet) : kDrop;
   if (verdict == kPass) resolve_port_clash(packet);

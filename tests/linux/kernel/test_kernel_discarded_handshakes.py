@@ -232,27 +232,26 @@ def test_rules_count_a_late_completion_once(relayed_testbed, is_discarded):
 
 
 @pytest.mark.parametrize("mode", ["auto"])
-def test_handshake_is_not_restored_without_a_flood(relayed_testbed):
+def test_late_completion_is_served_without_a_flood(relayed_testbed):
     testbed = relayed_testbed
     testbed.start_application()
     testbed.start_syntick()
     testbed.relay.rule = drop_completions
     clients = [testbed.connect(service) for service in SERVICES]
     discard_handshakes(testbed, has_flood=False)
-    assert not any(map(is_served, clients))
+    assert all(map(is_served, clients))
 
 
 @pytest.mark.parametrize("mode", ["auto"])
 @pytest.mark.parametrize("is_interface_deleted", [False, True])
 def test_request_that_arrived_on_another_interface_is_served_once(relayed_testbed, is_interface_deleted):
-    """The interface exists for the SYN or for the duplicate. The server acknowledges nothing."""
+    """The interface exists for the SYN or for the duplicate."""
     def add_interface():
         add_veth(testbed.server, "eth1", testbed.gateway, "eth1")
         configure_subnet(7, testbed.server, "eth1", testbed.gateway, "eth1", has_default_route=False)
 
     testbed, segments = relayed_testbed, []
     listener = testbed.create_listener()
-    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 0)
     listener.settimeout(TIMEOUT_S)
     testbed.start_syntick()
     crowd_syn_queue(testbed)
@@ -264,7 +263,7 @@ def test_request_that_arrived_on_another_interface_is_served_once(relayed_testbe
             add_interface()
         testbed.gateway.run_ip(f"route add {SERVICE_ADDRESSES[0]} via {get_subnet_addresses(7)[0]}")
         client.send(b"request")
-    assert testbed.enter_context(listener.accept()[0]).recv(100) == b"request"
+        assert testbed.enter_context(listener.accept()[0]).recv(100) == b"request"
     wait_until(lambda: count_sockets(testbed, "established") == 0, "the end of the connection")
     testbed.gateway.run_ip("link del eth1" if is_interface_deleted else f"route del {SERVICE_ADDRESSES[0]}")
     testbed.relay.rule = lambda segment: 0
@@ -311,25 +310,15 @@ def test_copy_of_a_syn_does_not_revive_an_aborted_handshake(relayed_testbed):
     assert len(application.peers) == 1
 
 
-NOT_RESTORED = pytest.mark.xfail(strict=True, raises=BrokenPromiseError,
-                                 reason="the server cannot restore this handshake safely")
-
-
 @pytest.mark.slow
 @pytest.mark.parametrize("mode", ["auto"])
-@pytest.mark.parametrize("obstacle", [
-    "none", "interface_that_is_down", "bridge_ports",
-    *(pytest.param(name, marks=NOT_RESTORED)
-      for name in ("second_interface", "accurate_ecn", "small_mss", "ignored_ack"))])
+@pytest.mark.parametrize("obstacle", ["none", "second_interface", "ignored_ack", "accurate_ecn", "small_mss"])
 def test_late_completion_is_served_despite_an_obstacle(relayed_testbed, obstacle):
+    """Unless the handshake has kept Linux's number. That client is reset, as on stock Linux."""
     testbed = relayed_testbed
     testbed.relay.rule = drop_completions
-    if "interface" in obstacle:
-        state = "up" if obstacle == "second_interface" else "down"
-        testbed.server.run_ip(f"link add br0 {state} type bridge")
-    elif obstacle == "bridge_ports":
-        testbed.server.run_ip("link add br0 type bridge", "link add port0 type veth peer port1",
-                              *(f"link set {name} master br0 up" for name in ("port0", "port1")))
+    if obstacle == "second_interface":
+        testbed.server.run_ip("link add br0 up type bridge")
     elif obstacle == "accurate_ecn":
         if "tcp_ecn_option" not in testbed.server.run_command("ls", "/proc/sys/net/ipv4"):
             pytest.skip("this kernel has no Accurate ECN")
@@ -346,7 +335,7 @@ def test_late_completion_is_served_despite_an_obstacle(relayed_testbed, obstacle
     client = testbed.connect(SERVICES[0], FIRST_CLIENT_PORT, options=options)
     discard_handshakes(testbed)
     load_ruleset(testbed.server, "flush ruleset")
-    check_promise(is_served(client), "the client was reset")
+    assert is_served(client) == (obstacle not in ("accurate_ecn", "small_mss"))
 
 
 @pytest.mark.slow

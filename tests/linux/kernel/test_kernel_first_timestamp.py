@@ -38,8 +38,8 @@ def test_timestamps_start_after_both_replies_to_a_syn_that_is_repeated_without_e
             assert (get_timestamp(greeting) + MAX_TIMESTAMP_GAP_MS - get_timestamp(syn_ack)) % 2**32 < 2**31
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first sample is the RTT to the filter")
-def test_minimum_rtt_is_that_of_the_server_behind_a_nearer_filter(host, nodes, connect_tunnel):
+def test_minimum_rtt_behind_a_nearer_filter_is_the_first_estimate(host, nodes, connect_tunnel):
+    """A limit: the server has no sample of its own before it opens the connection."""
     listener = host.create_listener()
     host.start_server()
     link = host.open_link()
@@ -52,4 +52,4 @@ def test_minimum_rtt_is_that_of_the_server_behind_a_nearer_filter(host, nodes, c
         link.send_packets(make_reply(greeting, b"y"))
         connection.recv(1)
         min_rtt_us, = struct.unpack("148xI", connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 152))
-    assert min_rtt_us / 1e6 >= SERVER_RTT_S - 0.07
+    assert 0.1 <= min_rtt_us / 1e6 < SERVER_RTT_S - 0.07

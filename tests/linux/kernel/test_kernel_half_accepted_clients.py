@@ -258,9 +258,10 @@ def test_handshake_in_flight_survives_a_forced_detach(relayed_testbed, is_detach
     check_echo(client)
 
 
-@parametrize_trigger("is_inserted", ConnectionResetError, "a filter cannot know that Linux has the data")
+@pytest.mark.parametrize("is_inserted", [False, True])
 @pytest.mark.parametrize("mode", ["auto"])
-def test_fast_open_client_that_repeats_its_syn_is_served(relayed_testbed, is_inserted):
+def test_fast_open_client_that_repeats_its_syn_to_a_filter_is_reset(relayed_testbed, is_inserted):
+    """A limit: the filter cannot know that Linux has the data, which must not be served twice."""
     testbed, request = relayed_testbed, b"request"
     testbed.server.set_sysctl("net.ipv4.tcp_fastopen", 3)
     testbed.clients.set_sysctl("net.ipv4.tcp_fastopen", 1)
@@ -276,4 +277,6 @@ def test_fast_open_client_that_repeats_its_syn_is_served(relayed_testbed, is_ins
         testbed.insert_filter()
         wait_until(lambda: has_cookie(client), "the answer to the repeated SYN")
     end_loss()
-    assert receive_exactly(client, len(request)) == request
+    with pytest.raises(ConnectionResetError) if is_inserted else contextlib.nullcontext():
+        assert receive_exactly(client, len(request)) == request
+    assert len(application.peers) == 2

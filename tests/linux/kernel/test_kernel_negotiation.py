@@ -41,9 +41,11 @@ def test_every_window_scale_is_kept(testbed):
             case = f"{service}, {scale=}, {has_timestamps=}, {has_sack=}"
             assert bool(server_info.options & TCPI_OPT_SACK) == has_sack, case
             assert client_info.send_scale == server_info.receive_scale, case
-            if has_timestamps or testbed.mode not in COOKIE_MODES:
+            if has_timestamps or testbed.mode == "stock":
                 assert server_info.options & TCPI_OPT_WSCALE, case
                 assert client_info.receive_scale == server_info.send_scale == scale, case
+            elif testbed.mode not in COOKIE_MODES and server_info.options & TCPI_OPT_WSCALE:
+                assert server_info.send_scale == scale, case
             assert server_info.send_scale <= client_info.receive_scale, case
 
 

@@ -11,7 +11,6 @@ import pytest
 from harness.admin import parse_endpoint
 from harness.clock import FakeClock
 from support.kernel_host import SERVICE_PORT, SERVICES, check_echo
-from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.packet_relay import DROP
 from support.processes import run_syntick
 from support.routed_host import CLIENT_ADDRESSES, FLOODED_BACKLOG, LIGHT_FLOOD_RATE
@@ -72,6 +71,11 @@ def wait_for_filter_generation(testbed, generation):
     with testbed.filter_host.enter():
         wait_until(lambda: testbed.filter_node.get_status()["keyring"]["generation"] == generation,
                    f"generation {generation} on the filter")
+
+
+def expect_two_numbers(is_expected=True):
+    """The limit for a repeat under another slot key. Each client is served all the same: it has no NAT."""
+    return pytest.raises(SequenceMismatchError) if is_expected else contextlib.nullcontext()
 
 
 @pytest.mark.parametrize("mode", ["filter"])
@@ -181,9 +185,10 @@ def test_late_copy_of_a_sessions_syn_gets_no_syn_ack(relayed_testbed, service):
 
 
 @pytest.mark.slow
-@parametrize_trigger("precedes_insertion", BrokenPromiseError, "the filter has not seen the handshake")
+@pytest.mark.parametrize("precedes_insertion", [False, True])
 @pytest.mark.parametrize("mode", ["auto"])
-def test_late_copy_of_an_older_sessions_syn_gets_no_syn_ack(relayed_testbed, precedes_insertion):
+def test_late_copy_of_a_syn_is_answered_only_for_an_older_session(relayed_testbed, precedes_insertion):
+    """A limit: the filter cannot know of that session."""
     testbed, segments = relayed_testbed, []
     testbed.relay.rule = lambda segment: segments.append(segment) or 0
     testbed.start_application()
@@ -200,11 +205,11 @@ def test_late_copy_of_an_older_sessions_syn_gets_no_syn_ack(relayed_testbed, pre
         testbed.relay.deliver_segment(syn)
         check_echo(client)
         check_echo(client)  # the first reply may overtake the SYN-ACK
-    check_promise(not any(segment.is_syn for segment in segments[earlier_count:]), "the copy got a SYN-ACK")
+    assert any(segment.is_syn for segment in segments[earlier_count:]) == precedes_insertion
 
 
 @pytest.mark.slow
-@parametrize_trigger("had_filter", BrokenPromiseError, "cookies last until the end of the slot")
+@pytest.mark.parametrize("had_filter", [False, True])
 @pytest.mark.parametrize("mode", ["auto"])
 def test_linux_answers_without_a_flood_or_a_filter(testbed, had_filter):
     testbed.start_application()
@@ -212,10 +217,9 @@ def test_linux_answers_without_a_flood_or_a_filter(testbed, had_filter):
     if had_filter:
         testbed.start_filter()
         testbed.insert_filter()
-        assert testbed.request_echo(SERVICES[0])
+        assert all(map(testbed.request_echo, SERVICES))
         testbed.remove_filter()
-        time.sleep(FLOOD_HOLD_S)
-    check_promise(not testbed.request_echo(SERVICES[0]), "the server issued a cookie")
+    assert not any(map(testbed.request_echo, SERVICES))
 
 
 @pytest.mark.slow
@@ -240,20 +244,21 @@ def test_server_that_cannot_issue_cookies_holds_no_slot(testbed):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, reason="a stateless node cannot tell that a SYN first came in another slot")
-@pytest.mark.parametrize("mode, key_options", [("always", ("--validity-s", 6, "--max-clock-skew-s", 1))])
-def test_change_of_the_slot(relayed_testbed):
+@pytest.mark.parametrize("mode", ["auto", "always"])
+@pytest.mark.parametrize("key_options", [("--validity-s", 6, "--max-clock-skew-s", 1)])
+def test_change_of_the_slot(relayed_testbed, mode):
+    """A stateless node cannot tell that a SYN first came in another slot."""
     relayed_testbed.start_application()
     relayed_testbed.start_syntick()
-    with check_repeated_syns(relayed_testbed):
+    with expect_two_numbers(mode == "always"), check_repeated_syns(relayed_testbed):
         time.sleep(5)  # one slot
 
 
 @pytest.mark.slow
-@parametrize_trigger("has_skew", SequenceMismatchError, "the filter is still in the previous slot")
+@pytest.mark.parametrize("has_skew", [False, True])
 @pytest.mark.parametrize("mode, key_options", [("always", ("--validity-s", 4, "--max-clock-skew-s", 5))])
 def test_removal_just_after_the_servers_slot_has_changed(relayed_testbed, tmp_path, has_skew):
-    """By hand, or by a failure. `remove` would wait."""
+    """With skew, the filter is still in the previous slot."""
     clock = FakeClock(tmp_path / "clock")
     clock.set_offset(-4.8 if has_skew else 0)
     relayed_testbed.start_application()
@@ -261,15 +266,12 @@ def test_removal_just_after_the_servers_slot_has_changed(relayed_testbed, tmp_pa
     relayed_testbed.start_filter(environment=clock.environment)
     relayed_testbed.insert_filter()
     time.sleep(get_remaining_slot_s(12) + 0.2)
-    with check_repeated_syns(relayed_testbed):
+    with expect_two_numbers(has_skew), check_repeated_syns(relayed_testbed):
         relayed_testbed.remove_filter()
 
 
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, reason="the filter cannot know that Linux has answered the SYN")
 @pytest.mark.parametrize("mode", ["auto"])
-def test_insertion_without_a_wait(relayed_testbed):
-    """By hand, or by `insert` while another service is flooded."""
+def test_unannounced_insertion(relayed_testbed):
     relayed_testbed.start_application()
     relayed_testbed.start_syntick()
     relayed_testbed.start_filter()
@@ -278,7 +280,6 @@ def test_insertion_without_a_wait(relayed_testbed):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, reason="a server learns of a filter only from a completion")
 @pytest.mark.parametrize("mode", ["auto"])
 def test_return_to_standby_before_any_completion(relayed_testbed):
     def is_on_standby():
@@ -299,8 +300,6 @@ def test_return_to_standby_before_any_completion(relayed_testbed):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=SequenceMismatchError,
-                   reason="the hold ends with the slot, and a router restores a filter unannounced")
 @pytest.mark.parametrize("mode, key_options", [("filter", SLOT_OPTIONS)])
 def test_return_of_a_filter_in_a_later_slot(relayed_testbed):
     testbed = relayed_testbed
@@ -345,10 +344,9 @@ def test_restart_of_a_filter_while_an_activation_is_pending(relayed_testbed, out
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=SequenceMismatchError,
-                   reason="a node that reads `activate` after the named slot keeps its key for that slot")
 @pytest.mark.parametrize("mode, key_options", [("always", SLOT_OPTIONS)])
 def test_loss_of_a_filter_that_reads_an_activation_one_slot_later(relayed_testbed, tmp_path):
+    """It keeps its key until the end of that slot."""
     def has_server_activated():
         keyring = testbed.node.get_status()["keyring"]
         return keyring["generation"] == 3 and not keyring.get("activation_pending")
@@ -367,11 +365,10 @@ def test_loss_of_a_filter_that_reads_an_activation_one_slot_later(relayed_testbe
     wait_until(has_server_activated, "the server's activation", timeout_s=SLOT_S + TIMEOUT_S)
     deliver_keyring_to_filter()
     wait_for_filter_generation(testbed, 3)
-    with check_repeated_syns(testbed):
+    with expect_two_numbers(), check_repeated_syns(testbed):
         testbed.remove_filter()
 
 
-@pytest.mark.xfail(strict=True, raises=SequenceMismatchError, reason="the nodes issue with different keys")
 @pytest.mark.parametrize("mode", ["always"])
 def test_loss_of_a_filter_that_has_missed_an_activation(relayed_testbed, tmp_path):
     testbed = relayed_testbed
@@ -383,5 +380,5 @@ def test_loss_of_a_filter_that_has_missed_an_activation(relayed_testbed, tmp_pat
     testbed.start_syntick()
     testbed.start_filter(filter_keyring_path)
     testbed.insert_filter()
-    with check_repeated_syns(testbed):
+    with expect_two_numbers(), check_repeated_syns(testbed):
         testbed.remove_filter()

@@ -14,18 +14,16 @@ import pytest
 
 from support.forged_packets import forge_syns, repeat_packets, send_packets
 from support.kernel_host import SERVICES, Application, receive_exactly
-from support.linux_clients import FAST_OPEN_CONNECT, FIRST_CLIENT_PORT, run_clients
+from support.linux_clients import FAST_OPEN_CONNECT, FIRST_CLIENT_PORT, SAVE_SYN, run_clients
 from support.packet_relay import DROP
 from support.routed_host import STATEFUL_FIREWALL, get_network_statistics, load_ruleset
 from support.scripted_tcp import Connector, PortDemultiplexer, subtract_sequences
-from support.slots import get_remaining_slot_s
 from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.root
 
 # The clients' timers back off while the test holds their packets.
 CLIENT_TIMEOUT_S = 8 * TIMEOUT_S
-SLOT_LENGTH_S = 70
 LATER_PACKETS = ("other_syn_ack", "ack", "data", "syn")
 # Which SYN-ACK arrives first, and the order of those later packets that are not lost.
 DELIVERY_ORDERS = [(index, order) for index in (0, 1) for count in range(len(LATER_PACKETS) + 1)
@@ -107,8 +105,6 @@ def start_flood(testbed):
 
 
 def end_flood(testbed):
-    # Cookies last until their slot ends, so let that be in 20 s.
-    time.sleep((get_remaining_slot_s(SLOT_LENGTH_S) - 20) % SLOT_LENGTH_S)
     with testbed.run_flood():
         wait_for_issuer(testbed, is_cookie=True)
         yield
@@ -156,12 +152,15 @@ def exchange_request(client, port):
 
 
 @pytest.mark.parametrize("ruleset", ["", STATEFUL_FIREWALL], ids=["no_firewall", "stateful_firewall"])
-@pytest.mark.parametrize("mode, change_issuer", [
-    *(pytest.param("auto", change, marks=pytest.mark.guest) for change in (insert_filter, start_flood)),
+@pytest.mark.parametrize("mode, change_issuer, has_two_numbers", [
+    *(pytest.param("auto", change, True, marks=pytest.mark.guest) for change in (insert_filter, start_flood)),
+    pytest.param("auto", insert_filter, False, marks=pytest.mark.guest),
     *(pytest.param(*case, marks=pytest.mark.slow) for case in [
-        ("stock", change_nothing), ("auto", remove_filter), ("auto", end_flood),
-        ("auto", start_cookies_always), ("always", insert_filter), ("always", remove_filter)])])
-def test_client_connects_once_for_every_order_and_loss(create_testbed, change_issuer, ruleset):
+        ("stock", change_nothing, False), ("auto", remove_filter, True), ("auto", remove_filter, False),
+        ("auto", start_flood, False), ("auto", end_flood, True), ("auto", start_cookies_always, True),
+        ("always", insert_filter, False), ("always", remove_filter, False)])])
+def test_client_connects_once_for_every_order_and_loss(create_testbed, change_issuer, has_two_numbers,
+                                                       ruleset):
     def run_case(service, port):
         try:
             exchange_request(testbed.connect(service, port, CLIENT_TIMEOUT_S), port)
@@ -170,7 +169,7 @@ def test_client_connects_once_for_every_order_and_loss(create_testbed, change_is
 
     testbed = create_testbed(round_trip_s=0)
     load_ruleset(testbed.server, ruleset)
-    application = testbed.start_application()
+    application = testbed.start_application(options=[SAVE_SYN] * has_two_numbers)
     testbed.start_syntick()
     ports = range(FIRST_CLIENT_PORT, FIRST_CLIENT_PORT + len(SERVICES) * len(DELIVERY_ORDERS))
     gate, failures = PacketGate(testbed.relay, ports), []
@@ -194,7 +193,7 @@ def test_client_connects_once_for_every_order_and_loss(create_testbed, change_is
     assert time.monotonic() - start_time < 20 + 10 * hold_time_s, f"{hold_time_s=}, {failures[:8]}"
     assert not failures, f"{len(failures)} of {len(ports)} failed: {failures[:8]}"
     assert sorted(port for _, port in application.peers if port in ports) == list(ports)
-    if testbed.mode == "auto" and change_issuer in (insert_filter, remove_filter, end_flood):
+    if has_two_numbers and change_issuer in (insert_filter, remove_filter, end_flood):
         # During the flood, a SYN may get the room that an expired one has left.
         changed_count = sum(syn_acks[0][port].sequence != syn_acks[1][port].sequence for port in ports)
         assert changed_count > len(ports) / 2
@@ -249,8 +248,10 @@ def delay_resets(namespace):
     }}""")
 
 
+@pytest.mark.parametrize("listener_options", [[SAVE_SYN], []], ids=["two_numbers", "one_number"])
 @pytest.mark.parametrize("service", SERVICES)
-def test_completions_on_two_cpus_replace_a_half_open_connection_once(host, nodes, connect_tunnel, service):
+def test_completions_on_two_cpus_replace_a_half_open_connection_once(host, nodes, connect_tunnel, service,
+                                                                     listener_options):
     """Each removes Linux's socket with an RST. The later RST must not reach the new connection."""
     def send_frame(cpu, frame, delay_s):
         os.sched_setaffinity(0, [cpu])  # a veth receives on the sender's CPU
@@ -259,7 +260,7 @@ def test_completions_on_two_cpus_replace_a_half_open_connection_once(host, nodes
         frames.socket.send(frame)
 
     delay_resets(host.server)
-    application = host.start_application()
+    application = host.start_application(options=listener_options)
     host.mode = "auto"
     host.start_server()
     frames = host.open_link()
@@ -300,7 +301,7 @@ def test_late_syn_ack_of_a_replaced_half_open_connection_blocks_no_client(host, 
         frames.socket.send(frame)
 
     load_ruleset(host.server, STATEFUL_FIREWALL)
-    application = host.start_application()
+    application = host.start_application(options=[SAVE_SYN])
     host.mode = "auto"
     host.start_server()
     delay_syn_acks(host.server)
@@ -326,7 +327,7 @@ def test_cookie_replaces_a_half_open_connection_after_a_ruleset_change_without_t
         host, nodes, connect_tunnel, service):
     """The reconstructed SYN then reaches the listener, and leaves a second half-open socket."""
     load_ruleset(host.server, STATEFUL_FIREWALL)
-    application = host.start_application()
+    application = host.start_application(options=[SAVE_SYN])
     host.mode = "auto"
     host.start_server().stop(signal.SIGKILL)
     load_ruleset(host.server, "table inet other { chain unused { }; }")

@@ -20,10 +20,8 @@ struct AdmissionChecks {
     update_keys(context);  // without any, sample_unknown_segment() defers what Linux would reset
     set_public_flow(context);
     load_options(packet, context);
-    const bool is_valid =
-        has_valid_cookie() || (!is_first_admission(scratch.stage) && had_valid_cookie()) ||
-        ((listener != nullptr || is_half_open) && find_linux_handshake(scratch.segment.flow) != nullptr &&
-         restore_linux_handshake(packet, bpf::get_words(find_local_flow(packet, scratch))));
+    if (load_rewritten_handshake(is_half_open)) return CookieState::kValid;
+    const bool is_valid = has_valid_cookie() || (!is_first_admission(scratch.stage) && had_valid_cookie());
     if (is_first_admission(scratch.stage)) {
       ++(is_valid ? context.cpu_counts->valid_completions : context.cpu_counts->invalid_completions);
     }
@@ -120,7 +118,11 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
       return full_socket == nullptr ? kDrop : open_connection(packet, context, full_socket);
     case Reason::kReplacedTimeWait:
       if (const int verdict = wait_for_flow_lock(packet); verdict != kMayOpen) return verdict;
-      context.count_packet(Reason::kReplacedTimeWait);
+      if (!scratch.is_rewritten || socket->state != BPF_TCP_NEW_SYN_RECV) {
+        context.count_packet(Reason::kReplacedTimeWait);
+      } else if (!prepare_half_open_removal(packet, get_socket_address(socket))) {
+        return kDrop;
+      }
       if (socket->state == BPF_TCP_TIME_WAIT) {
         if (is_removed_by_own_syn(packet, get_socket_address(socket), tuple.reset_sequence)) {
           const int verdict = check_firewall(packet);
@@ -130,11 +132,6 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
       }
       return discard_socket(packet, tuple.reset_sequence, true);
     case Reason::kUnknownSegment:
-      if (find_linux_handshake(scratch.segment.flow) != nullptr &&
-          precedes_linux_completion(packet, bpf::get_words(find_local_flow(packet, scratch)))) {
-        context.count_packet(Reason::kEarlySegment);
-        return kDrop;
-      }
       if (!has_linux_cookie(scratch, socket)) return sample_unknown_segment(packet);
       requeue_copy(packet, scratch, Stage::kConfirmLinuxCookie);
       context.count_packet(Steering::kLinuxHandshake);
@@ -145,7 +142,7 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
     case Reason::kServerFull:
       context.count_packet(Reason::kServerFull);
       // `detach` must know that cookies arrive, and ignores this one's later opening.
-      if (is_first_admission(scratch.stage) && !scratch.is_restored && !test_deferral_record(false))
+      if (is_first_admission(scratch.stage) && !scratch.is_rewritten && !test_deferral_record(false))
         __sync_fetch_and_add(&context.state->accepted_count, 1);
       return defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));
     case Reason::kFastOpenConflict:  // Linux resets the client, and no retransmission may open a connection
@@ -159,7 +156,7 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
       return is_unused && is_recorded_completion(kOpened) ? request_reset(scratch) : kDrop;
     case Reason::kOutsideWindow:
       context.count_packet(Reason::kOutsideWindow);
-      return kDrop;
+      return socket->state == BPF_TCP_NEW_SYN_RECV ? complete_before_segment(packet) : kDrop;
     case Reason::kNotCompletion:
       context.count_packet(get_traffic_kind(scratch.segment.flags));
       context.count_packet(Reason::kNotCompletion);

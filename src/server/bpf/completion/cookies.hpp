@@ -53,7 +53,7 @@ SYNTICK_BPF_FUNCTION int had_valid_cookie() {
 SYNTICK_INLINE bool advance_ecn_echo(Scratch& scratch) {
   constexpr uint32_t kEcnBit = 1U << kTimestampTagBits;
   uint32_t& echo = scratch.segment.options.timestamp_echo;
-  if (!scratch.handshake.has_ecn || scratch.is_restored || (echo & kEcnBit) != 0) return false;
+  if (!scratch.handshake.has_ecn || (echo & kEcnBit) != 0) return false;
   echo += 4 * kEcnBit;
   return true;
 }
@@ -65,6 +65,7 @@ SYNTICK_BPF_FUNCTION uint32_t find_initial_timestamp() {
   if (scratch == nullptr) return 0;
   const uint32_t echo = scratch->segment.options.timestamp_echo;
   const uint64_t key_index = make_opaque<uint64_t>(scratch->handshake.live_key_index);
+  if (scratch->measured_rtt_ms != 0) return echo + scratch->measured_rtt_ms;
   if (echo != 0 || !scratch->handshake.has_timestamps || key_index >= kMaxLiveKeys)
     return echo + estimate_rtt_ms(scratch->segment, scratch->handshake);
   return find_latest_timestamp(scratch->epoch.keys.keys[key_index], get_public_segment(*scratch),

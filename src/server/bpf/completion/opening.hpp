@@ -2,6 +2,7 @@
 #pragma once
 
 #include "server/bpf/completion/cookies.hpp"
+#include "server/bpf/completion/half_open.hpp"
 #include "server/bpf/completion/records.hpp"
 #include "server/bpf/completion/time_wait.hpp"
 #include "server/bpf/completion/time_wait_removal.hpp"
@@ -9,7 +10,6 @@
 #include "server/bpf/firewall/submission.hpp"
 #include "server/bpf/kernel/accept_queues.hpp"
 #include "server/bpf/packet/backlog.hpp"
-#include "server/bpf/syn/flood_holds.hpp"
 
 namespace syntick::server {
 
@@ -65,8 +65,6 @@ SYNTICK_INLINE bool is_new_handshake(Scratch& scratch) {
 
 // The process has submitted the completion, so `detach` must not take it for a cookie that has just arrived.
 inline constexpr uint32_t kResubmittedMark = 0x8000'0001;
-// The handshake was Linux's, so it shows no filter.
-inline constexpr uint32_t kRestoredMark = 0x8000'0100;
 
 // The acknowledgement numbers of the completions that were just given to TCP. Direct-mapped.
 struct RecentOpenings {
@@ -82,7 +80,6 @@ SYNTICK_INLINE uint32_t* find_recent_opening(const Flow& flow) {
 SYNTICK_INLINE int open_connection(__sk_buff* packet, const Context& context, tcp_sock* listener) {
   Scratch& scratch = *context.scratch;
   if (scratch.stage == Stage::kResubmit && !scratch.is_self_test) test_handshake_mark(kResubmittedMark, true);
-  if (scratch.is_restored) test_handshake_mark(kRestoredMark, true);
   if (const int verdict = check_firewall(packet); verdict != kMayOpen) return verdict;
   if (const int verdict = prepare_completion(packet); verdict != kMayOpen) return verdict;
   const Handshake& handshake = scratch.handshake;
@@ -104,12 +101,12 @@ SYNTICK_INLINE int open_connection(__sk_buff* packet, const Context& context, tc
     context.count_packet(Steering::kOpenFailed);
     return kDrop;
   }
+  if (scratch.socket_mark != 0) packet->mark = scratch.socket_mark;  // for tcp_fwmark_accept
   if (uint32_t* opening = find_recent_opening(scratch.segment.flow))
     *opening = scratch.segment.acknowledgement;
   // An RST closes the entry, so the next attempt has a reversed one, and a rule's RST then leaves the host.
   if ((find_hooks(packet) & kConntrackHook) != 0 && !scratch.tracked.is_reply) begin_opening(scratch.segment);
   context.count_packet(Reason::kAccepted);
-  hold_slot_of_cookie();
   return kPass;
 }
 
@@ -129,14 +126,14 @@ SYNTICK_INLINE void record_connection(const Context& context) {
   if (uint32_t* opening = find_recent_opening(completion.flow);
       opening && *opening == completion.acknowledgement)
     *opening = 0;
-  if (test_handshake_mark(kRestoredMark, false)) {
+  if (find_rewritten_handshake(completion) != nullptr) {
+    erase_rewritten_handshake(completion.flow);
     count_linux_connection(context);
     return;
   }
   if (!test_handshake_mark(kResubmittedMark, false)) __sync_fetch_and_add(&context.state->accepted_count, 1);
   ++context.cpu_counts->cookie_connections;
   context.count_packet(TrafficKind::kHandshake);
-  detect_filter(context);
 }
 
 // The numbers are the completion's. The current packet may also acknowledge a greeting.

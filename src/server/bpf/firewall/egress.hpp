@@ -6,11 +6,11 @@
 #include "server/abi/firewall.hpp"
 #include "server/bpf/completion/aborts.hpp"
 #include "server/bpf/firewall/detached_sockets.hpp"
+#include "server/bpf/firewall/syn_ack_rewrite.hpp"
 #include "server/bpf/firewall/verdicts.hpp"
 #include "server/bpf/kernel/conntrack.hpp"
 #include "server/bpf/kernel/hooks.hpp"
 #include "server/bpf/kernel/sockets.hpp"
-#include "server/bpf/syn/linux_handshakes.hpp"
 
 namespace syntick::server {
 
@@ -105,6 +105,17 @@ SYNTICK_BPF_SECTION("socket") int syntick_accept(__sk_buff* packet) {
   return 0;
 }
 
+// True if this host's NAT has led the client's `flow` to `socket`.
+SYNTICK_INLINE bool is_translated_socket(const bpf_sock* socket, const Flow& flow) {
+  if (make_opaque(socket->src_port) != flow.destination_port) return true;
+  if (flow.is_ipv4()) return make_opaque(socket->src_ip4) != flow.destination.words[3];
+  uint32_t difference = 0;
+  SYNTICK_UNROLL
+  for (uint32_t index = 0; index < 4; ++index)
+    difference |= make_opaque(socket->src_ip6[index]) ^ flow.destination.words[index];
+  return difference != 0;
+}
+
 // For an outgoing packet of a half-open socket.
 SYNTICK_BPF_FUNCTION int record_syn_ack(__sk_buff* packet) {
   HandshakeHeaders headers;
@@ -112,13 +123,12 @@ SYNTICK_BPF_FUNCTION int record_syn_ack(__sk_buff* packet) {
   bpf_sock* socket = packet->sk;
   ConntrackState* state = find_value(conntrack_state, 0);
   if (socket == nullptr || state == nullptr) return 0;
-  const Flow flow = get_socket_flow(socket, headers.flow.get_reverse());
-  if (find_linux_handshake(flow) == nullptr) return 0;
-  const bool is_translated =
-      flow.destination_port != headers.flow.source_port || flow.destination != headers.flow.source;
-  if (is_translated && !state->has_translated_flows) state->has_translated_flows = true;
-  record_linux_handshake(packet, socket, flow, headers.acknowledgement, headers.sequence + 1);
-  return 0;
+  const Flow flow = headers.flow.get_reverse();
+  if (!state->has_translated_flows && is_translated_socket(socket, flow) &&
+      find_value(rewritten_syns, flow) != nullptr) {
+    state->has_translated_flows = true;
+  }
+  return rewrite_syn_ack(packet, bpf::get_words(flow));
 }
 
 // For an outgoing packet. All that a closed TCP socket sends is its RST.
@@ -134,7 +144,6 @@ SYNTICK_INLINE void record_socket_state(__sk_buff* packet) {
   flow.source.words[3] =
       socket->family == kIpv4Family ? make_opaque(socket->dst_ip4) : make_opaque(socket->dst_ip6[3]);
   flow.source_port = __builtin_bswap16(socket->dst_port);
-  erase_linux_handshake(LinuxHandshakes::get_tag(flow));
   if (socket->state != BPF_TCP_CLOSE) [[likely]]
     return;
   if (const tcp_sock* connection = get_full_socket(socket)) store_abort(flow, connection);
@@ -148,14 +157,24 @@ SYNTICK_BPF_FUNCTION int is_reset_of_opening(__sk_buff* packet) {
          take_opening_reset(headers.flow.destination_port, headers.sequence);
 }
 
+// For an outgoing packet.
+SYNTICK_BPF_FUNCTION int is_reset_of_stray_completion(__sk_buff* packet) {
+  HandshakeHeaders headers;
+  return load_handshake_headers(packet, headers) && !headers.is_quoted && headers.flags == kRst &&
+         take_stray_completion(headers.flow.get_reverse(), headers.sequence);
+}
+
 // Runs wherever replies leave the host. The client is past its handshake, so it gets no answer to the SYN.
 SYNTICK_BPF_SECTION("tc") int syntick_egress(__sk_buff* packet) {
   if (packet->tc_index == kForwardedSynIndex) return kDrop;
   record_socket_state(packet);
   // The steering program's own RSTs have arrived on an interface.
-  if (packet->len <= kEthernetHeaderSize + kIpv6HeaderSize + kTcpHeaderSize && packet->ingress_ifindex == 0 &&
-      is_reset_of_opening(packet)) {
-    return kDrop;
+  if (packet->len <= kEthernetHeaderSize + kIpv6HeaderSize + kTcpHeaderSize && packet->ingress_ifindex == 0) {
+    if (is_reset_of_opening(packet)) return kDrop;
+    if (is_reset_of_stray_completion(packet)) {
+      packet->tc_index = kStrayResetIndex;
+      return call_helper<BPF_FUNC_redirect, int>(kServiceInterfaceIndex, uint64_t{BPF_F_INGRESS});
+    }
   }
   const uint32_t* is_in_flight = find_value(syn_in_flight, 0);
   return is_in_flight != nullptr && *is_in_flight && record_answered_syn(packet) ? kDrop : kPass;

@@ -136,7 +136,7 @@ SYNTICK_INLINE int requeue_completion(__sk_buff* packet, Scratch& scratch) {
 SYNTICK_BPF_FUNCTION int wait_for_flow_lock(__sk_buff* packet) {
   const Context context;
   if (!context) return kDrop;
-  if (find_hooks(packet) == 0 || try_lock_flow()) return kMayOpen;
+  if ((!context.scratch->is_rewritten && find_hooks(packet) == 0) || try_lock_flow()) return kMayOpen;
   if (context.scratch->stage != Stage::kWaiting && !verify_checksums(packet)) {
     context.count_packet(Outcome::kBadChecksum);
     return kDrop;

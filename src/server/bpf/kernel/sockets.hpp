@@ -11,6 +11,7 @@ struct sock_common {
   uint32_t skc_rcv_saddr;  // also for IPv6, 0 only with a wildcard address
   uint16_t skc_num;
   uint16_t skc_family;
+  struct sock* skc_listener;
   uint32_t skc_tw_rcv_nxt;
   uint32_t skc_tw_snd_nxt;
 };
@@ -103,6 +104,12 @@ SYNTICK_INLINE Value copy_from_kernel(const Value& source) {
   Value value{};
   call_helper<BPF_FUNC_probe_read_kernel>(&value, sizeof(Value[1]), &source);
   return value;
+}
+
+// Of a half-open socket. The verifier takes the result for a number.
+SYNTICK_INLINE uint64_t get_listener_address(const void* request) {
+  const auto* common = static_cast<const sock_common*>(request);
+  return reinterpret_cast<uint64_t>(copy_from_kernel(SYNTICK_READ_KERNEL(common->skc_listener)));
 }
 
 // Linux 6.12 selects from a reuseport group again after a request socket has been assigned, and crashes if it

@@ -68,11 +68,13 @@ struct Scratch : CachedEpoch {
   uint8_t service_index;
   bool is_fragment;
   bool is_self_test;   // false outside the steering program
-  bool is_restored;    // it completes a handshake that Linux has discarded
+  bool is_rewritten;   // it completes a handshake that Linux has answered (rewritten_handshakes.hpp)
   bool has_flow_lock;  // or has tried to take it
   Stage stage;
   SynOffer<uint32_t> offer;
   Handshake handshake;
+  uint32_t measured_rtt_ms;  // these two are 0 unless `is_rewritten`
+  uint32_t socket_mark;
   TrackedFlow tracked;
   Deferral deferral;
   alignas(8) uint8_t bytes[kMaxPacketSize + 8];  // a copy that starts at the IP header

@@ -6,7 +6,7 @@
 #include "server/bpf/completion/nat.hpp"
 #include "server/bpf/completion/upcalls.hpp"
 #include "server/bpf/packet/frames.hpp"
-#include "server/bpf/syn/linux_handshakes.hpp"
+#include "server/bpf/packet/rewritten_handshakes.hpp"
 #include "server/bpf/syn/listener_samples.hpp"
 #include "server/bpf/syn/overload.hpp"
 #include "server/bpf/syn/probes.hpp"
@@ -135,21 +135,54 @@ SYNTICK_INLINE bool is_probe_syn(const Scratch& scratch) {
   return state != nullptr && state->is_probe_syn;
 }
 
-// For a SYN whose tuple is in TIME_WAIT. True if its listener would give it a cookie on an unused tuple, as a
-// filter does on any (journal/bugs/repeated-syn-in-time-wait.md).
-SYNTICK_BPF_FUNCTION int is_listener_on_cookies(__sk_buff* packet) {
+// For a SYN that may create a half-open socket. Stores the cookie for its SYN-ACKs.
+SYNTICK_BPF_FUNCTION int prepare_rewrite(__sk_buff* packet) {
+  constexpr uint32_t kSecondOptionOffset = kTcpHeaderSize + 4;
   const Context context;
-  if (!context || !has_flood_hold(*context.scratch)) return false;
-  // If a rule drops the SYN of time_wait_removal.hpp, only the process removes a socket that ignores RSTs.
-  if (has_rfc1337(packet) && !is_process_running(context)) return false;
-  Scratch* scratch = context.scratch;
-  Flow flow = predict_local_flow(packet, *scratch);
-  flow.source_port = 0;
-  bpf_sock* listener = find_socket(packet, flow);
-  if (listener == nullptr) return false;
-  const bool is_on_cookies = decide_syn(*scratch, listener, Policy::kIssueUnderFlood) == SynAction::kAnswer;
-  release_socket(listener);
-  return is_on_cookies;
+  const int64_t* pause_end_ms = find_value(rewrite_pause_end_ms, 0);
+  RewrittenHandshake* new_entry = find_value(new_rewrite, 0);
+  if (!context || pause_end_ms == nullptr || new_entry == nullptr) return 0;
+  Scratch& scratch = *context.scratch;
+  Segment& syn = scratch.segment;
+  if (scratch.now_ms < *pause_end_ms || !copy_packet(packet, context, syn.payload_offset) || !parse_offer() ||
+      scratch.offer.mss < get_min_mss(syn.flow.is_ipv4())) {
+    return 0;
+  }
+  set_public_flow(context);
+  write_cookie_reply();
+  RewrittenHandshake& entry = *new_entry = {};
+  __builtin_memcpy(entry.header,
+                   scratch.output_bytes + (syn.flow.is_ipv4() ? kIpv4HeaderSize : kIpv6HeaderSize),
+                   sizeof(entry.header));
+  // A client that reuses its port and sequence number within the slot would be taken for a replay.
+  if (with_completion_numbers(
+          syn, entry, []() __attribute__((always_inline)) { return is_recorded_completion(kOpened); }))
+    return 0;
+  const SynOffer<uint32_t>& offer = scratch.offer;
+  const ServerOptions& server = scratch.epoch.keys.keys[0].server;
+  const bool is_scaled =
+      load_be32(entry.header + kSecondOptionOffset) == (kWindowScaleWord | server.window_scale);
+  const bool has_timestamps = offer.has_timestamps != 0 && server.offers(kTimestampsOption);
+  entry.syn_timestamp = __builtin_bswap32(offer.timestamp_value);
+  entry.timestamp = is_scaled ? make_opaque(load_be32(entry.header + kSecondOptionOffset + 8))
+                              : make_opaque(load_be32(entry.header + kSecondOptionOffset + 4));
+  entry.handshake = {
+      .server = server,
+      .client_mss = 0,
+      .syn_timestamp = static_cast<uint16_t>((entry.syn_timestamp & kSynTimestampMask) | kSynTimestampFlag),
+      .client_window_scale = static_cast<uint8_t>(is_scaled ? offer.window_scale : kNoWindowScale),
+      .sack_permitted = offer.sack_permitted != 0,
+      .has_timestamps = has_timestamps,
+      .has_ecn = (entry.header[13] & kEce) != 0,
+      .profile_index = 0,
+      .live_key_index = kMaxLiveKeys};
+  entry.syn_window = syn.window;
+  entry.time_ms = scratch.now_ms;
+  // Without timestamps, SACK is the cookie's last option, and the host may decline it.
+  entry.min_header_size = kSecondOptionOffset + 4 * is_scaled + 12 * has_timestamps;
+  entry.max_header_size = kSecondOptionOffset + 4 * (offer.window_scale != kNoWindowScale) +
+                          (offer.has_timestamps != 0 ? 12 : 4 * (offer.sack_permitted != 0));
+  return bpf::update_value(rewritten_syns, syn.flow, entry);
 }
 
 SYNTICK_INLINE int steer_syn(__sk_buff* packet, const Context& context, bpf_sock* socket, Policy policy) {
@@ -158,9 +191,6 @@ SYNTICK_INLINE int steer_syn(__sk_buff* packet, const Context& context, bpf_sock
   // Linux then answers the probes too, and their half-open connections must not start a hold.
   const bool can_issue = update_keys_per_tick(context) && !is_draining(context);
   if (!can_issue && policy == Policy::kIssueUnderFlood) policy = Policy::kAcceptOnly;
-  if (policy == Policy::kIssueUnderFlood && socket->state == BPF_TCP_TIME_WAIT &&
-      is_listener_on_cookies(packet))
-    policy = Policy::kIssueAlways;
   const SynAction action = sample_listener(scratch, socket, is_probe ? Policy::kIssueAlways : policy);
   if (is_probe) get_listener_sample(scratch).answer_count = 0;
   switch (action) {
@@ -179,8 +209,9 @@ SYNTICK_INLINE int steer_syn(__sk_buff* packet, const Context& context, bpf_sock
       return kDrop;
   }
   mark_tuple_used();
-  if (socket->state == BPF_TCP_LISTEN || socket->state == BPF_TCP_TIME_WAIT)
-    reserve_linux_handshake(LinuxHandshakes::get_tag(scratch.segment.flow));
+  if (can_issue && policy >= Policy::kIssueUnderFlood &&
+      (socket->state == BPF_TCP_LISTEN || socket->state == BPF_TCP_TIME_WAIT))
+    prepare_rewrite(packet);
   return kPass;
 }
 

@@ -12,7 +12,6 @@
 struct xfrm_policy {};
 struct sock_common___syns {
   int skc_bound_dev_if;
-  sock* skc_listener;
 };
 struct tcp_request_sock___syns {
   uint32_t rcv_isn;
@@ -44,9 +43,7 @@ SYNTICK_INLINE bool replaces_handshake(const Scratch& scratch, bpf_sock* socket,
       policy < Policy::kIssueUnderFlood || (policy == Policy::kIssueUnderFlood && !has_flood_hold(scratch))) {
     return false;
   }
-  const auto* common = reinterpret_cast<const sock_common___syns*>(request);
-  return can_replace_handshake(
-      reinterpret_cast<uint64_t>(copy_from_kernel(SYNTICK_READ_KERNEL(common->skc_listener))));
+  return can_replace_handshake(get_listener_address(request));
 }
 
 // `socket` is the result of find_socket(). Call after update_keys_per_tick().

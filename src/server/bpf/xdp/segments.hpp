@@ -5,7 +5,6 @@
 #include "server/bpf/completion/records.hpp"
 #include "server/bpf/completion/revoked_keys.hpp"
 #include "server/bpf/kernel/sockets.hpp"
-#include "server/bpf/syn/linux_handshakes.hpp"
 #include "server/bpf/xdp/context.hpp"
 
 namespace syntick::server {
@@ -68,7 +67,6 @@ SYNTICK_BPF_FUNCTION int handle_parsed_segment(xdp_md* frame) {
     return XDP_PASS;
   // The tc program resets this client, which may never repeat its ACK.
   if (is_bare_ack(segment) && has_revoked_cookie(is_process_running(context))) return XDP_PASS;
-  if (find_linux_handshake(segment.flow) != nullptr) return XDP_PASS;
   // In this order, the cache misses in the history and in the socket table can overlap.
   if ((!is_reset && !record_first_transmission()) ||
       !is_unknown_to_linux(frame, scratch, packet, options - kTcpHeaderSize))

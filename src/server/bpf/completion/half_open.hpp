@@ -1,0 +1,114 @@
+// Completes the handshakes whose SYN-ACK was rewritten. Their half-open socket has Linux's number, so an RST
+// removes it, and the cookie opens the connection with what that socket had negotiated.
+#pragma once
+
+#include "server/bpf/completion/records.hpp"
+#include "server/bpf/firewall/egress.hpp"
+#include "server/bpf/kernel/accept_queues.hpp"
+#include "server/bpf/packet/backlog.hpp"
+#include "server/bpf/packet/frames.hpp"
+#include "server/bpf/packet/rewritten_handshakes.hpp"
+
+namespace syntick::server {
+
+// For the current packet, whose time and options are loaded. Sets the scratch's `is_rewritten`. Returns true,
+// and sets its handshake, if the packet answers this server's own SYN-ACK. That needs no key, so the
+// handshake outlasts a lease or a revocation, as Linux's would.
+SYNTICK_BPF_FUNCTION int load_rewritten_handshake(int is_half_open) {
+  constexpr int64_t kFirstRetransmissionMs = 1000;
+  Scratch* scratch = find_value(scratch_map, 0);
+  RewrittenHandshake* entry = scratch == nullptr ? nullptr : find_rewritten_handshake(scratch->segment);
+  if (entry == nullptr) return false;
+  const int64_t age_ms = scratch->now_ms - entry->time_ms;
+  if (!is_half_open && age_ms > RewrittenHandshake::kLifetimeMs) return false;
+  if (entry->state == RewriteState::kSent && age_ms < kFirstRetransmissionMs) entry->rtt_ms = age_ms + 1;
+  if (is_half_open) entry->time_ms = scratch->now_ms;
+  entry->state = RewriteState::kAcknowledged;
+  scratch->is_rewritten = true;
+  const TcpOptions& options = scratch->segment.options;
+  if (entry->handshake.has_timestamps &&
+      (!options.has_timestamps || options.timestamp_echo != entry->timestamp))
+    return false;
+  scratch->handshake = entry->handshake;
+  scratch->measured_rtt_ms = entry->rtt_ms;
+  scratch->socket_mark = entry->mark;
+  return true;
+}
+
+// Call before the current packet removes the half-open socket of its rewritten handshake. False if the
+// listener has no room. The socket must then stay and repeat its SYN-ACK, as on stock Linux.
+SYNTICK_BPF_FUNCTION int prepare_half_open_removal(__sk_buff* packet, uint64_t socket_address) {
+  constexpr int64_t kPauseMs = 60'000;
+  const Context context;
+  SynVerdictTable* table = find_value(syn_verdicts, 0);
+  int64_t* pause_end_ms = find_value(rewrite_pause_end_ms, 0);
+  if (!context || table == nullptr || pause_end_ms == nullptr) return false;
+  const Scratch& scratch = *context.scratch;
+  const uint64_t listener_address = get_listener_address(reinterpret_cast<const void*>(socket_address));
+  if (are_accept_queues_full(
+          SYNTICK_CAST_KERNEL(tcp_sock, reinterpret_cast<const void*>(listener_address)))) {
+    context.count_packet(Reason::kServerFull);
+    return false;
+  }
+  if (find_hooks(packet) == 0) return true;
+  // The socket has outlasted an RST. If a rule drops them all, each connection would wait for the process.
+  if (scratch.stage == Stage::kTupleFreed) *pause_end_ms = scratch.now_ms + kPauseMs;
+  // The rules have accepted the real SYN, and would count a reconstructed one as another connection.
+  read_syn_record(*table, scratch.segment).claim_entry(SynVerdict::kAcceptedEarlier, scratch.now_ms);
+  return true;
+}
+
+// For a verified RST of a client. It ends the half-open socket, so a delayed completion must open nothing.
+SYNTICK_BPF_FUNCTION int abort_rewritten_handshake() {
+  Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr) return 0;
+  Segment& reset = scratch->segment;
+  const RewrittenHandshake* entry = find_value(rewritten_syns, reset.flow);
+  if (entry == nullptr || entry->state != RewriteState::kSent || !entry->is_in_window(reset.sequence)) {
+    return 0;
+  }
+  with_completion_numbers(reset, *entry,
+                          []() __attribute__((always_inline)) { return record_completion(kOpened); });
+  erase_rewritten_handshake(reset.flow);
+  return 0;
+}
+
+// For a segment that does not fit its half-open socket. Linux would open the connection for any segment in
+// the window, so the first that overtakes the completion is preceded by one. Returns the verdict.
+SYNTICK_BPF_FUNCTION int complete_before_segment(__sk_buff* packet) {
+  Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr) return kDrop;
+  const Segment& segment = scratch->segment;
+  RewrittenHandshake* entry = find_value(rewritten_syns, segment.flow);
+  if (entry == nullptr || entry->state != RewriteState::kSent ||
+      entry->get_acknowledgement() != segment.acknowledgement || !entry->is_in_window(segment.sequence) ||
+      !verify_checksums(packet)) {
+    return kDrop;
+  }
+  entry->state = RewriteState::kAcknowledged;
+  scratch->output = segment;
+  scratch->output.sequence = entry->get_sequence();
+  scratch->output.flags = kAck;
+  clone_to_backlog(packet, static_cast<uint32_t>(Stage::kArrived) + kSecondPassFlag);
+  return substitute_output(packet) ? redirect_to_backlog(packet, Stage::kArrived) : kDrop;
+}
+
+// Turns an RST with kStrayResetIndex into the completion that it answers. Returns the verdict.
+SYNTICK_BPF_FUNCTION int rebuild_completion(__sk_buff* packet) {
+  Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr) return kDrop;
+  Segment& output = scratch->output;
+  output = {.flow = scratch->segment.flow.get_reverse(), .flags = kAck};
+  const RewrittenHandshake* entry = find_value(rewritten_syns, output.flow);
+  if (entry == nullptr) return kDrop;
+  const uint8_t scale = entry->handshake.client_window_scale;
+  output.sequence = entry->get_sequence();
+  output.acknowledgement = entry->get_acknowledgement();
+  output.window = get_max(entry->syn_window >> (scale == kNoWindowScale ? 0 : scale), 1);
+  output.options.has_timestamps = entry->handshake.has_timestamps;
+  output.options.timestamp_value = entry->syn_timestamp;
+  output.options.timestamp_echo = entry->timestamp;
+  return substitute_output(packet) ? redirect_to_backlog(packet, Stage::kArrived) : kDrop;
+}
+
+}  // namespace syntick::server

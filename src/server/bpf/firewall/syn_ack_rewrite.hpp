@@ -1,0 +1,124 @@
+// Puts the cookie into Linux's SYN-ACKs. This runs in the egress program, which must not use the scratch.
+#pragma once
+
+#include "server/bpf/kernel/bit_fields.hpp"
+#include "server/bpf/kernel/sockets.hpp"
+#include "server/bpf/packet/frames.hpp"
+#include "server/bpf/packet/rewritten_handshakes.hpp"
+
+struct request_sock___rewrite {
+  uint16_t mss;
+};
+struct inet_request_sock___rewrite {
+  uint32_t ir_mark;
+};
+struct sock___rewrite {
+  uint32_t sk_mark;
+};
+struct inet_connection_sock___rewrite {
+  struct {
+    uint8_t rskq_defer_accept;
+  } icsk_accept_queue;
+};
+struct tcp_sock___rewrite {
+  uint8_t save_syn : 2;
+};
+
+namespace syntick::server {
+
+SYNTICK_INLINE int64_t read_boot_time_ms() {
+  return call_helper<BPF_FUNC_ktime_get_boot_ns, uint64_t>() / 1'000'000;
+}
+
+// A connection that a cookie opens would ignore TCP_DEFER_ACCEPT and TCP_SAVE_SYN.
+SYNTICK_BPF_FUNCTION int needs_linux_opening(uint64_t listener_address) {
+  const tcp_sock* listener = SYNTICK_CAST_KERNEL(tcp_sock, reinterpret_cast<const void*>(listener_address));
+  const auto* connection = reinterpret_cast<const inet_connection_sock___rewrite*>(listener);
+  const auto* options = reinterpret_cast<const tcp_sock___rewrite*>(listener);
+  return !can_take_cookies(listener) ||
+         SYNTICK_READ_KERNEL(connection->icsk_accept_queue.rskq_defer_accept) != 0 ||
+         SYNTICK_READ_BIT_FIELD(options, save_syn) != 0;
+}
+
+// For the first SYN-ACK of the half-open `socket`, whose TCP header is `header`. Completes `entry` with what
+// the rules and the listener have made of the SYN. False if the handshake must keep Linux's number.
+SYNTICK_INLINE bool adopt_half_open_socket(bpf_sock* socket, const uint8_t* header, uint32_t header_size,
+                                           bool is_ipv4, RewrittenHandshake& entry) {
+  constexpr uint16_t kAccurateEcnFlags = 0x100 | kCwr;
+  const auto* request = call_helper<BPF_FUNC_skc_to_tcp_request_sock, request_sock___rewrite*>(socket);
+  const int64_t now_ms = read_boot_time_ms();
+  if (request == nullptr || header_size < entry.min_header_size || header_size > entry.max_header_size ||
+      (load_be16(header + 12) & kAccurateEcnFlags) != 0 ||
+      now_ms - entry.time_ms > RewrittenHandshake::kLifetimeMs) {
+    return false;
+  }
+  const uint16_t mss = SYNTICK_READ_KERNEL(request->mss);
+  const uint64_t listener_address = get_listener_address(request);
+  // Linux assigns no socket with a smaller MSS.
+  if (mss < get_min_mss(is_ipv4) || needs_linux_opening(listener_address)) return false;
+  const uint32_t mark =
+      SYNTICK_READ_KERNEL(reinterpret_cast<const inet_request_sock___rewrite*>(request)->ir_mark);
+  const auto* listener = reinterpret_cast<const sock___rewrite*>(listener_address);
+  entry.mark = mark == 0 || mark == copy_from_kernel(SYNTICK_READ_KERNEL(listener->sk_mark)) ? 0 : mark;
+  entry.handshake.client_mss = mss;
+  entry.handshake.server.window = get_max(entry.handshake.server.window, load_be16(header + 14));
+  entry.linux_sequence = load_be32(header + 4);
+  entry.time_ms = now_ms;
+  entry.state = RewriteState::kSent;
+  return true;
+}
+
+// For a SYN-ACK without IP options, of a half-open socket whose client has `client_flow` on the wire.
+SYNTICK_BPF_FUNCTION int rewrite_syn_ack(__sk_buff* packet, const bpf::Words<Flow>* client_flow) {
+  constexpr uint32_t kWindowOffset = 14;
+  constexpr uint32_t kMssOffset = kTcpHeaderSize + 2;
+  constexpr uint32_t kMaxSize = RewrittenHandshake::kMaxHeaderSize;
+  if (client_flow == nullptr) return 0;
+  const Flow& flow = bpf::get_value(client_flow);
+  RewrittenHandshake* entry = find_value(rewritten_syns, flow);
+  bpf_sock* socket = packet->sk;
+  if (entry == nullptr || socket == nullptr) return 0;
+  const uint32_t tcp_offset = flow.is_ipv4() ? kIpv4HeaderSize : kIpv6HeaderSize;
+  alignas(8) uint8_t original[kMaxSize]{};
+  const auto load_header = [&](uint64_t size) __attribute__((always_inline)) {
+    return call_helper<BPF_FUNC_skb_load_bytes_relative>(packet, tcp_offset, original, size,
+                                                         BPF_HDR_START_NET) == 0;
+  };
+  if (!load_header(kTcpHeaderSize) || load_be32(original + 8) != entry->get_sequence()) return 0;
+  const uint32_t header_size = original[12] >> 4 << 2;
+  if (entry->state == RewriteState::kPrepared &&
+      !adopt_half_open_socket(socket, original, header_size, flow.is_ipv4(), *entry)) {
+    erase_rewritten_handshake(flow);  // a retransmission would lack the option of Fast Open
+    return 0;
+  }
+  // The egress program of an upper device may have rewritten it already.
+  const uint64_t size = bpf::clamp_size<kTcpHeaderSize + 4, kMaxSize>(header_size);
+  if (load_be32(original + 4) != entry->linux_sequence || size != header_size || !load_header(size)) return 0;
+
+  alignas(8) uint8_t header[kMaxSize];
+  __builtin_memcpy(header, entry->header, kMaxSize);
+  if (load_be32(header) != load_be32(original)) return 0;  // another CPU has reused the entry
+  header[12] = original[12];
+  // The cookie covers neither the window nor the server's MSS, so the listener and the rules set those.
+  __builtin_memcpy(header + kWindowOffset, original + kWindowOffset, 4);  // with the checksum
+  if (load_be16(original + kTcpHeaderSize) == kMssWord >> 16)
+    store_be16(header + kMssOffset,
+               get_min(load_be16(header + kMssOffset), load_be16(original + kMssOffset)));
+  const uint32_t difference = call_helper<BPF_FUNC_csum_diff>(original, size, header, size, 0);
+  const uint32_t offset = packet->len - size;
+  return call_helper<BPF_FUNC_skb_store_bytes>(packet, offset, header, size, uint64_t{0}) == 0 &&
+         call_helper<BPF_FUNC_l4_csum_replace>(packet, offset + kTcpChecksumOffset, uint64_t{0},
+                                               uint64_t{difference}, uint64_t{0}) == 0;
+}
+
+// For Linux's RST with `sequence`. True, once, if it answers a completion that the steering program has not
+// seen, which therefore arrived on another interface.
+SYNTICK_INLINE bool take_stray_completion(const Flow& client_flow, uint32_t sequence) {
+  RewrittenHandshake* entry = find_value(rewritten_syns, client_flow);
+  if (entry == nullptr || entry->state != RewriteState::kSent || entry->get_acknowledgement() != sequence)
+    return false;
+  entry->state = RewriteState::kAcknowledged;
+  return true;
+}
+
+}  // namespace syntick::server

@@ -1,0 +1,82 @@
+// The handshakes that Linux answers, and whose SYN-ACKs the egress program rewrites to carry the cookie. A
+// filter or another server thus agrees on their sequence number (journal/one-sequence-number.md).
+//
+// Losing an entry is harmless: Linux's own number fits its half-open socket, and the cookie validates alone.
+#pragma once
+
+#include "server/bpf/packet/context.hpp"
+
+namespace syntick::server {
+
+enum class RewriteState : uint8_t {
+  kPrepared,      // the SYN is on its way to Linux
+  kSent,          // the rules have accepted it, and a SYN-ACK with the cookie has left
+  kAcknowledged,  // a completion has arrived
+};
+
+struct RewrittenHandshake {
+  static constexpr uint32_t kMaxHeaderSize = kTcpHeaderSize + 20;
+  // Of an entry without a half-open socket. After that its cookie must validate like any other.
+  static constexpr uint32_t kLifetimeMs = 30'000;
+
+  alignas(8) uint8_t header[kMaxHeaderSize];  // the cookie's, for the first SYN's slot; padded with zeros
+  Handshake handshake;                        // exact, whereas the cookie rounds
+  uint32_t linux_sequence;
+  uint32_t timestamp;  // the cookie's TSval
+  uint32_t syn_timestamp;
+  uint32_t mark;    // of the half-open socket
+  int64_t time_ms;  // when the state began; for kSent, the first SYN-ACK's time
+  uint16_t rtt_ms;  // 0 if unknown
+  uint16_t syn_window;
+  // Of Linux's TCP header. A shorter one lacks an option of the cookie. A longer one has another option.
+  uint8_t min_header_size;
+  uint8_t max_header_size;
+  RewriteState state;
+
+  // The numbers of the completion.
+  SYNTICK_INLINE uint32_t get_sequence() const { return load_be32(header + 8); }
+  SYNTICK_INLINE uint32_t get_acknowledgement() const { return load_be32(header + 4) + 1; }
+
+  SYNTICK_INLINE bool is_in_window(uint32_t client_sequence) const {
+    return client_sequence - get_sequence() <= handshake.server.window;
+  }
+};
+
+// By the client's flow on the wire. Cookies begin at 16,384 half-open sockets of a listener.
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_LRU_HASH, Flow, RewrittenHandshake, 1 << 16> rewritten_syns{};
+SYNTICK_BPF_PERSISTENT(rewritten_syns);
+
+// An entry under construction, for which the stack has no room.
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, RewrittenHandshake, 1> new_rewrite{};
+
+// Until this time, Linux's SYN-ACKs keep their own numbers.
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, int64_t, 1> rewrite_pause_end_ms{};
+
+// The entry whose cookie `segment` completes, or null.
+SYNTICK_INLINE RewrittenHandshake* find_rewritten_handshake(const Segment& segment) {
+  RewrittenHandshake* entry = find_value(rewritten_syns, segment.flow);
+  return entry != nullptr && entry->state != RewriteState::kPrepared &&
+                 entry->get_sequence() == segment.sequence &&
+                 entry->get_acknowledgement() == segment.acknowledgement
+             ? entry
+             : nullptr;
+}
+
+SYNTICK_INLINE void erase_rewritten_handshake(const Flow& flow) {
+  call_helper<BPF_FUNC_map_delete_elem>(&rewritten_syns, &flow);
+}
+
+// Returns the result of `use_segment()`, for which `segment` has the numbers of the completion of `entry`.
+SYNTICK_INLINE auto with_completion_numbers(Segment& segment, const RewrittenHandshake& entry,
+                                            auto use_segment) {
+  const uint32_t sequence = segment.sequence;
+  const uint32_t acknowledgement = segment.acknowledgement;
+  segment.sequence = entry.get_sequence();
+  segment.acknowledgement = entry.get_acknowledgement();
+  const auto result = use_segment();
+  segment.sequence = sequence;
+  segment.acknowledgement = acknowledgement;
+  return result;
+}
+
+}  // namespace syntick::server

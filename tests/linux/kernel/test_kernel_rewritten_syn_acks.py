@@ -1,0 +1,245 @@
+"""Without a flood Linux answers the SYN, its SYN-ACK has the cookie, and clients fare as on stock Linux."""
+
+import signal
+import socket
+import struct
+import time
+
+import pytest
+from scapy.layers.inet import TCP
+
+from support.admission_suite import GREETING
+from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, check_echo, receive_exactly
+from support.linux_clients import COOKIE_WINDOW, SAVE_SYN, get_tcp_info, make_mss_option, make_scale_option
+from support.packet_relay import DROP
+from support.processes import run_syntick
+from support.release import get_released_syntick
+from support.routed_host import STATEFUL_FIREWALL, load_ruleset
+from support.scripted_tcp import WINDOWS_SYN_OPTIONS, Connector, PortDemultiplexer, get_option
+from support.slots import make_long_slot_options
+from support.tunnel import LINUX_SYN_OPTIONS
+from support.waiting import TIMEOUT_S, wait_until
+from test_kernel_discarded_handshakes import UNRELATED_NAT, count_sockets
+
+pytestmark = pytest.mark.root
+
+SHORT_LEASE_S = 6
+SHORT_LEASE_OPTIONS = ("--validity-s", SHORT_LEASE_S, "--max-clock-skew-s", 1)
+FIREWALLS = {"none": (), "stateful": (STATEFUL_FIREWALL,), "nat": (STATEFUL_FIREWALL, UNRELATED_NAT)}
+in_auto_mode = pytest.mark.parametrize("mode", ["auto"])
+
+
+@pytest.fixture
+def key_options():
+    return make_long_slot_options()
+
+
+@pytest.fixture
+def keyring_path(tmp_path, key_options):
+    path = tmp_path / "keyring.toml"
+    run_syntick("keys", "init", "--keyring", path, *key_options)
+    return path
+
+
+@pytest.fixture
+def connectors(host):
+    """One for each service, of a host with the default mode."""
+    host.mode = "auto"
+    link = PortDemultiplexer(host.open_link())
+    return [Connector(link, link, service) for service in SERVICES]
+
+
+def drop_all_but_syns(segment):
+    return DROP if segment.is_to_server and not segment.is_syn else 0
+
+
+@pytest.mark.parametrize("has_sack", [1, pytest.param(0, marks=pytest.mark.slow)])
+def test_syn_ack_has_the_filters_cookie(host, connectors, nodes, connect_tunnel, has_sack):
+    host.server.set_sysctl("net.ipv4.tcp_sack", has_sack)
+    host.start_application()
+    host.start_server()
+    tunnel = connect_tunnel(nodes.start_filter())
+    for connector in connectors:
+        for options, flags in [(LINUX_SYN_OPTIONS, "S"), (LINUX_SYN_OPTIONS, "SEC"), ((), "S"),
+                               (WINDOWS_SYN_OPTIONS, "SEC"), ((("MSS", 1300), ("WScale", 1)), "S")]:
+            syn = connector.make_syn(options=options, flags=flags)
+            expected, connection = tunnel.exchange_packet(syn), connector.request_cookie(syn)
+            actual = connection.syn_ack
+            assert (actual[TCP].seq, actual[TCP].flags) == (expected[TCP].seq, expected[TCP].flags)
+            for name in ("MSS", "WScale", "Timestamp"):
+                assert get_option(actual, name) == get_option(expected, name), name
+            assert actual[TCP].window != COOKIE_WINDOW
+            checksum = actual[TCP].chksum
+            del actual[TCP].chksum
+            assert type(actual)(bytes(actual))[TCP].chksum == checksum
+            connection.expect_echo(b"request")
+
+
+@pytest.mark.parametrize("feature", ["deferred_accept", "saved_syn", "fast_open", "small_mss"])
+def test_linux_keeps_its_number_where_it_needs_it(host, connectors, nodes, connect_tunnel, feature):
+    """Also in a retransmission, which has no option for Fast Open."""
+    host.server.set_sysctl("net.ipv4.tcp_fastopen", 3)
+    name, value = {"deferred_accept": (socket.TCP_DEFER_ACCEPT, 10), "saved_syn": SAVE_SYN[1:],
+                   "fast_open": (socket.TCP_FASTOPEN, 10), "small_mss": (socket.TCP_MAXSEG, 500)}[feature]
+    host.start_application(options=[(socket.IPPROTO_TCP, name, value)])
+    host.start_server()
+    tunnel = connect_tunnel(nodes.start_filter())
+    for connector in connectors:
+        syn = connector.make_syn(options=[*WINDOWS_SYN_OPTIONS, (34, b""), ("NOP", None), ("NOP", None)])
+        connection = connector.request_cookie(syn)
+        assert connection.syn_ack[TCP].seq != tunnel.exchange_packet(syn)[TCP].seq
+        assert connection.receive_segment()[TCP].seq == connection.syn_ack[TCP].seq
+        connection.expect_echo(b"request")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("key_options", [("--validity-s", 6, "--max-clock-skew-s", 1)])
+def test_retransmission_in_a_later_slot_has_the_first_cookie(host, connectors):
+    host.start_application()
+    host.start_server()
+    connections = [connector.request_cookie(port=port) for port, connector in enumerate(connectors, 2000)]
+    for connection in connections:
+        syn_acks = [connection.receive_segment() for _ in range(3)]  # for 7 s, and a slot has 5 s
+        first = connection.syn_ack[TCP]
+        assert [(syn_ack[TCP].seq, syn_ack[TCP].options) for syn_ack in syn_acks] == 3 * [
+            (first.seq, first.options)]
+    for connection in connections:
+        connection.expect_echo(b"request")
+
+
+def test_client_that_reuses_its_port_and_sequence_number_is_served(host, connectors):
+    """The second connection would have the same cookie, which is a replay."""
+    application = host.start_application()
+    host.start_server()
+    for connector in connectors:
+        syn = connector.make_syn()
+        for _ in range(2):
+            connection = connector.request_cookie(syn)
+            connection.expect_echo(b"request")
+            connection.send_segment(flags="R")
+    assert len(application.peers) == 4
+
+
+@in_auto_mode
+def test_connection_has_what_the_half_open_socket_negotiated(relayed_testbed):
+    """The cookie alone would round the MSS and the scale, and have neither the mark nor the exact RTT."""
+    testbed = relayed_testbed
+    testbed.server.set_sysctl("net.ipv4.tcp_fwmark_accept", 1)
+    load_ruleset(testbed.server, f"""table inet rules {{ chain prerouting {{
+      type filter hook prerouting priority mangle
+      tcp dport {SERVICE_PORT} tcp flags syn meta mark set 7 tcp option maxseg size set 1301
+    }}; }}""")
+    testbed.clients.set_sysctl("net.ipv4.tcp_rmem", f"4096 131072 {1 << 30}")
+    listener = testbed.create_listener()
+    listener.settimeout(TIMEOUT_S)
+    testbed.start_syntick()
+    for service in SERVICES:
+        for has_timestamps in (0, 1):
+            testbed.clients.set_sysctl("net.ipv4.tcp_timestamps", has_timestamps)
+            start_s = time.monotonic()
+            testbed.connect(service, options=[make_mss_option(1400), make_scale_option(11)])
+            connection = testbed.enter_context(listener.accept()[0])
+            elapsed_s, info = time.monotonic() - start_s, get_tcp_info(connection)
+            assert (info.send_mss, info.send_scale) == (1301 - 12 * has_timestamps, 11)
+            assert connection.getsockopt(socket.SOL_SOCKET, socket.SO_MARK) == 7
+        rtt_us, = struct.unpack("68xI", connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 72))
+        assert 0.029 <= rtt_us / 1e6 <= elapsed_s
+
+
+@in_auto_mode
+@pytest.mark.parametrize("firewall", [pytest.param("none", marks=pytest.mark.slow),
+                                      pytest.param("stateful", marks=pytest.mark.slow), "nat"])
+def test_client_that_loses_its_last_ack_is_greeted_without_the_process(relayed_testbed, firewall):
+    testbed = relayed_testbed
+    for ruleset in FIREWALLS[firewall]:
+        load_ruleset(testbed.server, ruleset)
+    testbed.start_application("greeting")
+    testbed.start_syntick()
+    testbed.node.stop(signal.SIGKILL)
+    testbed.relay.rule = drop_all_but_syns
+    clients = [testbed.connect(service) for service in SERVICES]
+    time.sleep(0.2)
+    testbed.relay.rule = lambda segment: 0
+    for client in clients:
+        assert receive_exactly(client, len(GREETING)) == GREETING
+        check_echo(client)
+
+
+@in_auto_mode
+def test_full_accept_queue_delays_a_greeting_without_the_process(relayed_testbed):
+    testbed = relayed_testbed
+    listener = testbed.create_listener()
+    listener.settimeout(2 * TIMEOUT_S)
+    testbed.start_syntick()
+    testbed.node.stop(signal.SIGKILL)
+    testbed.relay.rule = drop_all_but_syns
+    clients = [testbed.connect(service) for service in SERVICES]
+    listener.listen(0)
+    testbed.relay.rule = lambda segment: 0
+    wait_until(lambda: count_sockets(testbed, "established") == 1, "the first completion")
+    time.sleep(0.5)
+    assert count_sockets(testbed, "syn-recv") == 1
+    for _ in clients:
+        testbed.enter_context(listener.accept()[0]).sendall(GREETING)
+    for client in clients:
+        assert receive_exactly(client, len(GREETING)) == GREETING
+
+
+@in_auto_mode
+@pytest.mark.parametrize("event, key_options", [
+    ("revocation", ()),
+    *(pytest.param(event, (), marks=pytest.mark.slow)
+      for event in ("restart", "upgrade", "rollback", "detach")),
+    pytest.param("end_of_lease", SHORT_LEASE_OPTIONS, marks=pytest.mark.slow)])
+def test_handshake_in_flight_survives(relayed_testbed, event):
+    testbed = relayed_testbed
+    for ruleset in FIREWALLS["nat"]:
+        load_ruleset(testbed.server, ruleset)
+    application = testbed.start_application()
+    testbed.start_syntick(**{"program": get_released_syntick()} if event == "upgrade" else {})
+    if event in ("restart", "upgrade", "rollback"):
+        testbed.node.stop()
+    testbed.relay.rule = drop_all_but_syns
+    clients = [testbed.connect(service, timeout_s=2 * TIMEOUT_S) for service in SERVICES]
+    if event == "revocation":
+        run_syntick("keys", "rotate", "--emergency", "--keyring", testbed.keyring_path, "--no-inventory")
+        wait_until(lambda: testbed.node.get_status()["keyring"]["generation"] > 1, "the new keyring")
+    elif event == "end_of_lease":
+        testbed.node.stop(signal.SIGKILL)
+        time.sleep(SHORT_LEASE_S + 2)
+    elif event == "detach":
+        testbed.relay.rule = lambda segment: 1 if drop_all_but_syns(segment) is DROP else 0
+        run_syntick("server", "detach", "--interface", INTERFACE, "--drain-time-s", 5)
+    else:
+        testbed.start_syntick(**{"program": get_released_syntick()} if event == "rollback" else {})
+    testbed.relay.rule = lambda segment: 0
+    for client in clients:
+        check_echo(client)
+    assert len(application.peers) == len(clients)
+
+
+@in_auto_mode
+def test_rule_that_drops_resets_delays_only_the_first_client(testbed):
+    """Later ones get Linux's number, and so do not need the process."""
+    load_ruleset(testbed.server, f"""table inet rules {{ chain input {{
+      type filter hook input priority 0; tcp dport {SERVICE_PORT} tcp flags rst drop
+    }}; }}""")
+    testbed.start_application()
+    testbed.start_syntick()
+    testbed.request_echo(SERVICES[0])
+    testbed.node.stop(signal.SIGKILL)
+    assert not any(map(testbed.request_echo, SERVICES))
+
+
+@pytest.mark.parametrize("mode", ["always", pytest.param("filter", marks=pytest.mark.slow),
+                                  pytest.param("auto", marks=pytest.mark.slow)])
+def test_rule_against_a_small_mss_admits_a_client_without_timestamps(testbed):
+    load_ruleset(testbed.server, """table inet rules { chain prerouting {
+      type filter hook prerouting priority mangle; tcp flags syn tcp option maxseg size 1-536 drop
+    }; }""")
+    testbed.start_application()
+    testbed.start_syntick()
+    with pytest.raises(TimeoutError):  # with timestamps, the cookie has the exact MSS
+        testbed.request_echo(SERVICES[0], options=[make_mss_option(536)], timeout_s=0.5)
+    testbed.clients.set_sysctl("net.ipv4.tcp_timestamps", 0)
+    testbed.check_issuer([testbed.request_echo(SERVICES[0], options=[make_mss_option(1200)])])
