@@ -6,10 +6,6 @@
 
 namespace syntick {
 
-// An open connection yields its tuple to a new handshake only after its peer has ignored probes for this
-// long, and the new client has then been heard again.
-inline constexpr int64_t kMinSilenceMs = 1000;
-
 // A segment that decide_admission() could not settle, as a DeferralHandler gets it. It has no payload.
 struct Deferral {
   // Where the segment came from, in the server's own terms: a link-layer header or a tunnel peer.
@@ -24,14 +20,11 @@ struct Deferral {
   Reason reason;
   RetransmissionRecord retransmission;  // for kUnknownSegment
   int64_t time_ms;                      // when the segment was deferred
-  int64_t last_receive_ms;  // for kTupleInUse: when the connection last got a segment in its window
+  int64_t last_receive_ms;              // unused; an upgrade inherits only maps with the same layout
 
-  // For kTupleInUse: the server has repeated it, not the client. A new member would change a map's layout.
-  SYNTICK_INLINE bool is_submission() const { return retransmission.is_repeat; }
-  SYNTICK_INLINE void set_is_submission(bool value) { retransmission.is_repeat = value; }
-  // Likewise: by its timestamp, it was sent before the connection's last segment.
-  SYNTICK_INLINE bool precedes_connection() const { return retransmission.is_stream_head; }
-  SYNTICK_INLINE void set_precedes_connection(bool value) { retransmission.is_stream_head = value; }
+  // For kTupleInUse: how many challenges without a nonce the server is to send.
+  SYNTICK_INLINE uint8_t get_challenge_count() const { return retransmission.count; }
+  SYNTICK_INLINE void set_challenge_count(uint8_t count) { retransmission.count = count; }
 
   SYNTICK_INLINE Segment make_bare_ack() const {
     Segment bare = segment;
@@ -47,16 +40,5 @@ struct Deferral {
     return result;
   }
 };
-
-// The client answers it with a copy of `completion`. `timestamp` must not be before the SYN-ACK's.
-SYNTICK_INLINE void make_client_keepalive(const Segment& completion, uint32_t timestamp, Segment& keepalive) {
-  keepalive = {.flow = completion.flow.get_reverse(),
-               .sequence = completion.acknowledgement - 1,
-               .acknowledgement = completion.sequence,
-               .flags = kAck};
-  keepalive.options.has_timestamps = completion.options.has_timestamps;
-  keepalive.options.timestamp_value = timestamp;
-  keepalive.options.timestamp_echo = completion.options.timestamp_value;
-}
 
 }  // namespace syntick

@@ -9,16 +9,12 @@ namespace syntick {
 struct HeldSegment {
   Deferral deferral;
   int64_t start_ms;
-  int64_t last_probe_ms;
-  uint16_t probe_count;
+  int64_t last_probe_ms;     // for kTupleInUse: when its client last answered a challenge
+  uint16_t probe_count;      // unused; an upgrade inherits only maps with the same layout
   uint8_t unanswered_count;  // submissions since admission last deferred it
   bool has_data;             // the client has sent data, which it retransmits
   bool is_finished;
   bool is_used;
-
-  // For kTupleInUse. A new member would change the layout, and an upgrade would lose the replay set.
-  SYNTICK_INLINE uint8_t& get_answer_count() { return deferral.retransmission.count; }
-  SYNTICK_INLINE bool& is_client_confirmed() { return deferral.retransmission.began_bare; }
 };
 
 // Zero-filled at first.

@@ -46,8 +46,7 @@ SYNTICK_INLINE uint64_t compute_replay_fingerprint(const SipKey& hash_key, const
 enum Record : uint32_t {
   kOpened,     // or refused for good
   kAttempted,  // it was given to TCP, with an unknown result
-  kReleased,   // Linux has answered its client, so it need not be held
-  kRejected,   // in addition to kOpened: its client was reset for a rule or a closed port
+  kReleased,   // Linux or the firewall has answered its client, so it need not be held
 };
 
 SYNTICK_INLINE uint64_t compute_record_fingerprint(const SipKey& hash_key, const Segment& completion,

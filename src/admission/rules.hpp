@@ -37,7 +37,7 @@ enum class Reason : uint8_t {
   kSearchBudgetExhausted,
   kNotCompletion,  // an RST, a SYN-ACK, no ACK flag, or a source that cannot be answered
   kNoKeyring,
-  // An DeferralHandler turns these into one of the above.
+  // A DeferralHandler and a Challenge turn these into one of the above.
   kUnknownSegment,
   kTupleInUse,
 };

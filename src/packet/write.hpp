@@ -12,6 +12,7 @@ inline constexpr uint32_t kMaxHeadersSize = kIpv6HeaderSize + kTcpHeaderSize + k
 inline constexpr uint32_t kMssWord = 0x02040000;
 inline constexpr uint32_t kWindowScaleWord = 0x01030300;
 inline constexpr uint32_t kSackWord = 0x01010402;
+inline constexpr uint32_t kSackBlockWord = 0x0101050a;  // of an option with one block
 inline constexpr uint32_t kTimestampsWord = 0x0101080a;
 inline constexpr uint32_t kSackAndTimestampsWord = 0x0402080a;
 
@@ -22,6 +23,12 @@ struct EncodedOptions {
   SYNTICK_INLINE void append_word(uint32_t word) {
     store_be32(bytes + size, word);
     size += 4;
+  }
+
+  SYNTICK_INLINE void append_sack_block(uint32_t begin, uint32_t end) {
+    append_word(kSackBlockWord);
+    append_word(begin);
+    append_word(end);
   }
 };
 

@@ -40,17 +40,17 @@ class AdmissionTest : public testing::Test {
     return completion;
   }
 
-  static Segment repeat_segment(Segment segment) {
-    ++segment.options.timestamp_value;
-    return segment;
-  }
-
   Reason decide(const Segment& segment, const Tuple& tuple = {}, uint32_t connection_count = 0,
-                bool is_submission = false) {
+                bool is_submission = false, uint32_t sack_start = 0) {
     const Decision decision =
-        admission.decide(segment, tuple, connection_count, keys, now_ms, {}, is_submission);
-    probe_count += decision.action == Action::kProbe;
-    if (decision.is_client_probe_due && is_client_reachable) return decide(repeat_segment(segment), tuple);
+        admission.decide(segment, tuple, connection_count, keys, now_ms, {}, is_submission, sack_start);
+    if (decision.action == Action::kResubmit)
+      return decide(Segment(decision.challenge->get_completion()), tuple, connection_count, true);
+    if (decision.action == Action::kChallenge && is_client_reachable) {
+      Segment challenge;
+      decision.challenge->make_segment(true, challenge);
+      return decide(decision.challenge->get_completion(), tuple, connection_count, false, challenge.sequence);
+    }
     return decision.reason;
   }
 
@@ -59,8 +59,10 @@ class AdmissionTest : public testing::Test {
     std::optional<Reason> reason;
     for (const int64_t end_ms = now_ms + duration_ms; now_ms < end_ms;) {
       ++now_ms;
-      while (const auto due = deferral_handler.pop_due_segment(keys, now_ms))
+      while (const auto due = deferral_handler.get_held_completions().pop_due_segment(keys, now_ms)) {
         reason = decide(due->make_bare_ack(), tuple, 0, true);
+        if (reason == Reason::kReplacedAbandoned) admission.record_connection(due->segment);
+      }
     }
     return reason;
   }
@@ -74,9 +76,8 @@ class AdmissionTest : public testing::Test {
       {kMaxConnections, {{3, 4}, kSearchRate * 3 * (kWindow + 3)}}, responder, replay_set};
   DeferralHandler& deferral_handler = admission.get_deferral_handler();
   int64_t now_ms = 100'000;
-  uint32_t probe_count = 0;
-  bool is_client_reachable = true;  // a completion's sender answers keepalives
-  const Tuple silent_connection{TupleState::kOpen, now_ms - 1};
+  bool is_client_reachable = true;  // a completion's sender answers challenges
+  const Tuple silent_connection{TupleState::kOpen, {1, 2, 3}};
 };
 
 TEST_F(AdmissionTest, RetransmissionIsAcceptedUntilTheConnectionIsRecorded) {
@@ -274,29 +275,15 @@ TEST_F(AdmissionTest, TimeWaitYieldsOnlyToAValidCookieOutsideItsWindow) {
   EXPECT_EQ(decide(draw_forged_ack(), {TupleState::kReplaceable}), Reason::kOutsideWindow);
 }
 
-TEST_F(AdmissionTest, AbandonedConnectionIsReplacedAfterOneSecondOfProbes) {
-  const Segment completion = draw_completion();
-  EXPECT_EQ(decide(completion, silent_connection), Reason::kProbeStarted);
-  EXPECT_EQ(advance_time(999, silent_connection), Reason::kProbePending);
-  EXPECT_EQ(decide(repeat_segment(completion), silent_connection), Reason::kProbePending);
-  EXPECT_EQ(probe_count, 4U);
-  advance_time(1);
-  EXPECT_EQ(decide(repeat_segment(completion), silent_connection, kMaxConnections),
-            Reason::kReplacedAbandoned);
-  EXPECT_EQ(advance_time(1000), std::nullopt);
-}
-
-TEST_F(AdmissionTest, AbandonedConnectionIsReplacedForAClientThatSendsItsCompletionOnce) {
-  decide(draw_completion(), silent_connection);
-  EXPECT_EQ(advance_time(1500, silent_connection), Reason::kReplacedAbandoned);
+TEST_F(AdmissionTest, AbandonedConnectionIsReplacedWithoutATimerEvenOnAFullServer) {
+  EXPECT_EQ(decide(draw_completion(), silent_connection, kMaxConnections), Reason::kReplacedAbandoned);
 }
 
 TEST_F(AdmissionTest, DelayedSegmentOfAnAbandonedConnectionOnlyPostponesItsReplacement) {
-  decide(draw_completion(), silent_connection);
-  advance_time(500, silent_connection);
-  const Tuple connection{TupleState::kOpen, now_ms};
-  EXPECT_EQ(advance_time(1000, connection), Reason::kProbePending);
-  EXPECT_EQ(advance_time(1000, connection), Reason::kReplacedAbandoned);
+  is_client_reachable = false;
+  EXPECT_EQ(decide(draw_completion(), silent_connection), Reason::kProbeStarted);
+  is_client_reachable = true;
+  EXPECT_EQ(advance_time(300, {TupleState::kOpen, {2, 2, 3}}), Reason::kReplacedAbandoned);
 }
 
 TEST_F(AdmissionTest, SilenceOfBothPeersReplacesNothing) {
@@ -305,8 +292,9 @@ TEST_F(AdmissionTest, SilenceOfBothPeersReplacesNothing) {
   while (!completion.options.has_timestamps) completion = draw_completion();
   decide(completion, silent_connection);
   EXPECT_EQ(advance_time(2000, silent_connection), Reason::kProbePending);
-  EXPECT_EQ(decide(completion, silent_connection), Reason::kProbePending) << "a duplicate is no answer";
+  EXPECT_EQ(decide(completion, silent_connection), Reason::kProbePending) << "a duplicate is no proof";
   EXPECT_EQ(advance_time(240'000, silent_connection), Reason::kProbePending);
+  EXPECT_EQ(admission.get_counters().decisions[static_cast<size_t>(Reason::kReplacedAbandoned)].get(), 0U);
   EXPECT_FALSE(deferral_handler.get_next_due_ms());
 }
 
@@ -333,7 +321,7 @@ TEST_F(AdmissionTest, CompletionIsHeldUntilItsKeyArrives) {
   }
   EXPECT_EQ(decide(draw_forged_ack()), Reason::kAwaitingKey) << "its bare ACK may have been lost";
   keys = issuer_keys;
-  EXPECT_EQ(advance_time(DeferralHandler::kRetryIntervalMs), Reason::kAccepted);
+  EXPECT_EQ(advance_time(HeldCompletions::kRetryIntervalMs), Reason::kAccepted);
 }
 
 TEST_F(AdmissionTest, OneSessionThatLooksLikeAHandshakeDelaysOneOtherReset) {
@@ -381,53 +369,15 @@ TEST_F(AdmissionTest, FloodOfOneSegmentIsAStreamHeadTwiceASecond) {
   EXPECT_NEAR(head_count, 20, 1);
 }
 
-TEST_F(AdmissionTest, ElapsedTimeWithoutProbesReplacesNothing) {
-  const Segment completion = draw_completion();
-  decide(completion, silent_connection);
-  now_ms += 5000;  // as if the process was paused
-  EXPECT_EQ(decide(repeat_segment(completion), silent_connection), Reason::kProbePending);
-}
-
-TEST_F(AdmissionTest, DifferentCookiesDoNotAddUpToAReplacement) {
-  Segment syn = generator.draw_syn(true);
-  for (int count = 0; count < 10; ++count, ++syn.sequence) {
-    EXPECT_EQ(decide(complete_handshake(keys.keys[0], syn), silent_connection), Reason::kProbeStarted);
-    EXPECT_EQ(advance_time(500, silent_connection), Reason::kProbePending);
-  }
-}
-
-TEST_F(AdmissionTest, ConnectionThatAnswersProbesIsNeverReplaced) {
-  for (const int64_t rtt_ms : {1, 100, 950}) {
+TEST_F(AdmissionTest, StaleSegmentsReplaceNothingAtAnyRate) {
+  is_client_reachable = false;
+  for (const int64_t interval_ms : {1, 100, 950, 5000}) {
     const Segment completion = draw_completion();
-    Tuple tuple = silent_connection;
-    std::vector<int64_t> answer_times_ms;
     for (int step = 0; step < 20'000; ++step) {
-      ASSERT_NE(advance_time(1, tuple), Reason::kReplacedAbandoned);
-      if (std::erase(answer_times_ms, now_ms) != 0) tuple.last_receive_ms = now_ms;
-      ASSERT_NE(decide(repeat_segment(completion), tuple), Reason::kReplacedAbandoned);
-      if (std::exchange(probe_count, 0) != 0) answer_times_ms.push_back(now_ms + rtt_ms);
-    }
-  }
-}
-
-TEST_F(AdmissionTest, ConnectionThatHasAnsweredAProbeSurvivesTwoLostAnswers) {
-  constexpr int64_t kMinAnswerIntervalMs = 500;  // Linux's tcp_invalid_ratelimit
-  for (int64_t rtt_ms = 50; rtt_ms < 1000; rtt_ms += 50) {
-    for (const int first_lost_index : {1, 2}) {
-      Tuple tuple{TupleState::kOpen, now_ms - 1};
-      decide(draw_completion(), tuple);
-      std::vector<int64_t> answer_times_ms;
-      int64_t last_answer_ms = 0;
-      for (int step = 0, answer_index = 0; step < 6000; ++step) {
-        if (std::exchange(probe_count, 0) != 0 && now_ms - last_answer_ms >= kMinAnswerIntervalMs) {
-          last_answer_ms = now_ms;
-          if (answer_index < first_lost_index || answer_index > first_lost_index + 1)
-            answer_times_ms.push_back(now_ms + rtt_ms);
-          ++answer_index;
-        }
-        if (std::erase(answer_times_ms, now_ms) != 0) tuple.last_receive_ms = now_ms;
-        ASSERT_NE(advance_time(1, tuple), Reason::kReplacedAbandoned) << rtt_ms;
-      }
+      ASSERT_NE(advance_time(1, silent_connection), Reason::kReplacedAbandoned);
+      if (step % interval_ms != 0) continue;
+      ASSERT_NE(decide(completion, silent_connection), Reason::kReplacedAbandoned);
+      ASSERT_NE(decide(shift_segment(completion, 0), silent_connection), Reason::kReplacedAbandoned);
     }
   }
 }

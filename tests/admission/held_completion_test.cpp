@@ -8,7 +8,7 @@
 namespace syntick::test {
 namespace {
 
-constexpr int64_t kRetryIntervalMs = DeferralHandler::kRetryIntervalMs;
+constexpr int64_t kRetryIntervalMs = HeldCompletions::kRetryIntervalMs;
 constexpr int64_t kMaxHoldMs = 60'000;  // as docs/admission.md states
 
 class HeldCompletionTest : public testing::Test {
@@ -48,25 +48,23 @@ class HeldCompletionTest : public testing::Test {
   }
 
   Reason defer_segment(const Segment& segment, Reason reason = Reason::kServerFull) {
-    return handler->handle_segment(make_deferral(segment, reason), keys, now_ms).reason;
+    return handler->handle_segment(make_deferral(segment, reason), keys, now_ms);
   }
 
-  // As its client does.
-  Reason repeat_segment(Deferral& deferral) {
-    ++deferral.segment.options.timestamp_value;
-    return handler->handle_segment(deferral, keys, now_ms).reason;
+  bool is_held(const Segment& segment) {
+    return handler->get_held_completions().is_held_as_valid(translate_segment(segment));
   }
 
   // Each submission comes back with `reason`, or is lost without one.
   void advance_time(int64_t duration_ms, std::optional<Reason> reason = Reason::kServerFull) {
     for (const int64_t end_ms = now_ms + duration_ms; now_ms < end_ms;) {
       ++now_ms;
-      while (std::optional<Deferral> due = handler->pop_due_segment(keys, now_ms)) {
+      while (std::optional<Deferral> due = handler->get_held_completions().pop_due_segment(keys, now_ms)) {
         ++submission_count;
         if (!reason) continue;
         due->reason = *reason;
         due->time_ms = now_ms;
-        if (handler->handle_segment(*due, keys, now_ms).reason == Reason::kRefused) {
+        if (handler->handle_segment(*due, keys, now_ms) == Reason::kRefused) {
           ++refusal_count;
           replay_set.insert(due->segment);
         }
@@ -117,7 +115,10 @@ TEST_F(HeldCompletionTest, WithDataIsRefusedWithoutAnAttemptWhileItsServiceIsOve
   Segment other_segment = segment;
   ++other_segment.flow.source_port;
   defer_segment(other_segment);
-  EXPECT_EQ(handler->pop_due_segment(keys, now_ms + kRetryIntervalMs).value_or(Deferral{}).reason,
+  EXPECT_EQ(handler->get_held_completions()
+                .pop_due_segment(keys, now_ms + kRetryIntervalMs)
+                .value_or(Deferral{})
+                .reason,
             Reason::kRefused);
 }
 
@@ -130,48 +131,8 @@ TEST_F(HeldCompletionTest, WithDataGetsItsAttemptDespiteSubmissionsAndAnotherAdd
   advance_time(kMaxHoldMs / 2 - 101);
   ++segment.flow.destination.words[3];
   defer_segment(segment);
-  EXPECT_EQ(handler->pop_due_segment(keys, now_ms + 1).value_or(Deferral{}).reason, Reason::kServerFull);
-}
-
-TEST_F(HeldCompletionTest, QueuedCompletionReplacesAConnectionThatWasAbandonedJustBeforeIt) {
-  Deferral deferral = make_deferral(draw_completion(), Reason::kTupleInUse);
-  deferral.last_receive_ms = now_ms;
-  now_ms += 3000;  // without a process
-  for (int count = 0; count < 30; ++count, deferral.time_ms = now_ms += 400) {
-    if (repeat_segment(deferral) != Reason::kReplacedAbandoned) continue;
-    EXPECT_GE(count, 25) << "the segment may also have answered the program's keepalive";
-    return;
-  }
-  FAIL() << "the connection was not replaced";
-}
-
-TEST_F(HeldCompletionTest, ReplacesAnAbandonedConnectionAfterTwoDelayedSegments) {
-  Deferral deferral = make_deferral(draw_completion(), Reason::kTupleInUse);
-  for (int count = 0; count < 12; ++count, deferral.time_ms = now_ms += 300) {
-    if (count == 1 || count == 2) deferral.last_receive_ms = now_ms - 100;
-    if (repeat_segment(deferral) == Reason::kReplacedAbandoned) return;
-  }
-  FAIL() << "the connection was not replaced";
-}
-
-TEST_F(HeldCompletionTest, SparesAConnectionInAnOutageAfterThreeAnswers) {
-  Deferral deferral = make_deferral(draw_completion(), Reason::kTupleInUse);
-  for (int count = 0; count < 20; ++count, deferral.time_ms = now_ms += 300) {
-    if (count >= 1 && count <= 3) deferral.last_receive_ms = now_ms - 100;
-    ASSERT_NE(repeat_segment(deferral), Reason::kReplacedAbandoned);
-  }
-}
-
-TEST_F(HeldCompletionTest, SparesAConnectionThatHasOpenedDuringItsHold) {
-  Deferral deferral = make_deferral(draw_completion(), Reason::kServerFull);
-  handler->handle_segment(deferral, keys, now_ms);
-  deferral.reason = Reason::kTupleInUse;
-  deferral.last_receive_ms = now_ms + 500;
-  now_ms += kMaxHoldMs;
-  for (int count = 0; count < 10; ++count) {
-    deferral.time_ms = now_ms += 400;
-    EXPECT_EQ(repeat_segment(deferral), Reason::kProbePending);
-  }
+  EXPECT_EQ(handler->get_held_completions().pop_due_segment(keys, now_ms + 1).value_or(Deferral{}).reason,
+            Reason::kServerFull);
 }
 
 TEST_F(HeldCompletionTest, IsRefusedAgainIfItsRefusalWasLost) {
@@ -212,30 +173,16 @@ TEST_F(HeldCompletionTest, IsForgottenOnceItsClientHasBeenAnsweredWithoutAConnec
   EXPECT_EQ(submission_count, 1);
 }
 
-TEST_F(HeldCompletionTest, QueuedCompletionSparesAConnectionThatHasReceivedSegmentsSince) {
-  Deferral deferral = make_deferral(draw_completion(), Reason::kTupleInUse);
-  now_ms += 10'000;  // without a process
-  handler->handle_segment(deferral, keys, now_ms);
-  deferral.last_receive_ms = deferral.time_ms + 20;  // the answer to the program's keepalive
-  for (int count = 0; count < 10; ++count) {
-    deferral.time_ms = now_ms += 400;
-    EXPECT_EQ(repeat_segment(deferral), Reason::kProbePending);
-  }
-}
-
-TEST_F(HeldCompletionTest, FullTableStillProbesAUsedTuple) {
+TEST_F(HeldCompletionTest, FullTableStillHoldsForAUsedTuple) {
   Segment completion = draw_completion();
   for (uint32_t count = 0; count < HeldSegments::kCapacity; ++count, ++completion.flow.source.words[3])
     ASSERT_EQ(defer_segment(completion), Reason::kServerFull);
-  EXPECT_EQ(defer_segment(completion, Reason::kTupleInUse), Reason::kProbeStarted);
-  for (const Reason reason : {Reason::kProbePending, Reason::kProbePending, Reason::kReplacedAbandoned}) {
-    now_ms += 400;
-    ++completion.options.timestamp_value;
-    EXPECT_EQ(defer_segment(completion, Reason::kTupleInUse), reason);
-  }
+  defer_segment(completion, Reason::kTupleInUse);
+  EXPECT_TRUE(is_held(completion));
   advance_time(4000);
   EXPECT_GE(submission_count, HeldSegments::kCapacity);
-  EXPECT_EQ(defer_segment(draw_completion()), Reason::kRefused);
+  EXPECT_EQ(defer_segment(completion = draw_completion()), Reason::kServerFull);
+  EXPECT_FALSE(is_held(completion));
 }
 
 TEST_F(HeldCompletionTest, FullTableStillHoldsForAFirewallAndALateKey) {
@@ -244,11 +191,11 @@ TEST_F(HeldCompletionTest, FullTableStillHoldsForAFirewallAndALateKey) {
     ASSERT_EQ(defer_segment(completion), Reason::kServerFull);
   for (uint32_t count = 0; count <= HeldSegments::kCapacity / 4; ++count, ++completion.flow.source.words[3]) {
     defer_segment(completion, Reason::kFirewallDropped);
-    ASSERT_EQ(handler->is_held_as_valid(translate_segment(completion)), count < HeldSegments::kCapacity / 4);
+    ASSERT_EQ(is_held(completion), count < HeldSegments::kCapacity / 4);
   }
   Deferral deferral = make_deferral(completion, Reason::kUnknownSegment);
   deferral.retransmission.began_bare = true;
-  EXPECT_EQ(handler->handle_segment(deferral, keys, now_ms).reason, Reason::kAwaitingKey);
+  EXPECT_EQ(handler->handle_segment(deferral, keys, now_ms), Reason::kAwaitingKey);
 }
 
 TEST_F(HeldCompletionTest, GetsAnotherAttemptAfterAnOutageBeyondTheDeadline) {
@@ -271,7 +218,7 @@ TEST_F(HeldCompletionTest, FirewallSeesAsManyAttemptsAsALinuxClientSendsSynsAndI
   EXPECT_FALSE(handler->get_next_due_ms());
 }
 
-TEST_F(HeldCompletionTest, FullTableRefusesOnlyTheClientsThatWouldNotRetransmit) {
+TEST_F(HeldCompletionTest, FullTableRefusesNobodyAndReleasesTheClientsThatRetransmit) {
   Segment completion = draw_completion();
   const auto make_next_completion = [&] {
     ++completion.flow.source.words[3];
@@ -282,10 +229,12 @@ TEST_F(HeldCompletionTest, FullTableRefusesOnlyTheClientsThatWouldNotRetransmit)
   ASSERT_EQ(defer_segment(add_data(make_next_completion())), Reason::kServerFull);
   for (uint32_t count = 1; count < HeldSegments::kCapacity / 2; ++count)
     ASSERT_EQ(defer_segment(make_next_completion()), Reason::kServerFull);
-  EXPECT_EQ(defer_segment(make_next_completion()), Reason::kRefused);
+  EXPECT_EQ(defer_segment(make_next_completion()), Reason::kServerFull) << "its request may follow";
+  EXPECT_FALSE(is_held(completion));
   EXPECT_EQ(defer_segment(add_data(make_next_completion())), Reason::kServerFull);
   advance_time(2000);
-  EXPECT_EQ(defer_segment(make_next_completion()), Reason::kServerFull) << "the entry with data was released";
+  EXPECT_EQ(defer_segment(make_next_completion()), Reason::kServerFull);
+  EXPECT_TRUE(is_held(completion)) << "the entry with data was released";
   EXPECT_EQ(refusal_count, 0);
 }
 
@@ -310,7 +259,7 @@ TEST_F(HeldCompletionTest, LaterSegmentOfAnEndedConnectionIsADeadSession) {
 TEST_F(HeldCompletionTest, LateKeyIsRecognizedByThePublicTuple) {
   Deferral deferral = make_deferral(draw_completion(), Reason::kUnknownSegment);
   deferral.retransmission.began_bare = true;
-  EXPECT_EQ(handler->handle_segment(deferral, keys, now_ms).reason, Reason::kAwaitingKey);
+  EXPECT_EQ(handler->handle_segment(deferral, keys, now_ms), Reason::kAwaitingKey);
   advance_time(kRetryIntervalMs, std::nullopt);
   EXPECT_EQ(submission_count, 1);
 }

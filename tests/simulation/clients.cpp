@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "packet/write.hpp"
+
 namespace syntick::simulation {
 namespace {
 
@@ -9,7 +11,7 @@ constexpr int64_t kMeanArrivalIntervalMs = 20;
 constexpr int64_t kResponseDeadlineMs = 3000;
 constexpr double kTupleReuseProbability = 0.05;
 constexpr double kAbandonProbability = 0.01;
-constexpr lab::TcpConfig kTcpConfig{};
+constexpr lab::TcpConfig kTcpConfig{.duplicate_answer_interval_ms = 0};
 
 uint8_t get_stream_byte(const Segment& syn, uint32_t offset) {
   return static_cast<uint8_t>((syn.sequence + offset) * lab::kGoldenRatio >> 56);
@@ -44,6 +46,14 @@ class Clients::Host final : public lab::TcpHost {
 
   void send_segment(const Segment& segment, const uint8_t* payload) override {
     clients_.fleet_.send_to_service(Packet(segment, payload));
+  }
+  void send_selective_ack(const Segment& segment, lab::SequenceRange received_range) override {
+    EncodedOptions options = encode_options(segment.options);
+    if (session_.syn.options.sack_permitted)
+      options.append_sack_block(received_range.begin, received_range.end);
+    uint8_t bytes[kMaxHeadersSize];
+    clients_.fleet_.send_to_service(
+        Packet(PacketView{bytes, write_segment(segment, options, nullptr, bytes)}));
   }
   void deliver_bytes(std::span<const uint8_t> bytes) override { clients_.verify_bytes(session_, bytes); }
 
@@ -181,7 +191,7 @@ void Clients::verify_bytes(Session& session, std::span<const uint8_t> bytes) {
   }
 }
 
-// An overloaded node refuses SYNs, and replacing an abandoned connection takes over a second.
+// An overloaded node refuses SYNs, and replacing an abandoned connection takes over a second without SACK.
 void Clients::check_response_time(Session& session) {
   if (session.received_size != 0 || session.is_tuple_reused || !is_handshake_protected(session) ||
       faults_.has_overload_since(session.start_time_ms)) {

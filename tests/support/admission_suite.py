@@ -363,15 +363,14 @@ class AdmissionSuite:
         wait_for_accepts(server, 1)
 
     @both_families
-    def test_abandoned_tuple_is_reused_after_unanswered_probes(self, start_fleet, service):
+    def test_abandoned_tuple_is_reused_by_a_client_that_echoes_two_nonces(self, start_fleet, service):
         server, connector = start_fleet(service)
         old = connector.request_cookie()
         new = connector.request_cookie(port=old.port)
         old.expect_echo(b"old")
         old.receive_until_silence()
-        assert retransmit_until_echoed(new, b"new") >= 1
-        probes = [packet for packet in new.received_packets if old.get_server_offset(packet) in (2, 3)]
-        assert len(probes) >= 3
+        retransmit_until_echoed(new, b"new")
+        assert sum(-2**15 < new.get_server_offset(packet) < -2 for packet in new.received_packets) >= 2
         wait_for_accepts(server, 2)
 
     def test_valid_cookie_does_not_end_a_live_connection(self, start_fleet):

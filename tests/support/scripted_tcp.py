@@ -89,6 +89,16 @@ class ScriptedConnection:
                                  for start in range(0, len(data), SEGMENT_SIZE)))
         self.sent_size += len(data)
 
+    def answer_challenge(self, packet):
+        """Acknowledge `packet` like Linux if it repeats a byte from just before the server's stream."""
+        if len(get_payload(packet)) != 1 or not -2**15 < self.get_server_offset(packet) < 0:
+            return
+        answer = self.make_segment()
+        if get_option(self.syn_ack, "SAckOK") is not None:
+            block = (packet[TCP].seq, (packet[TCP].seq + 1) % 2**32)
+            answer[TCP].options = [*answer[TCP].options, ("NOP", None), ("NOP", None), ("SAck", block)]
+        self.link.send_packets(answer)
+
     def get_server_offset(self, packet):
         return subtract_sequences(packet[TCP].seq, self.syn_ack[TCP].seq + 1)
 
@@ -99,6 +109,7 @@ class ScriptedConnection:
             return None
         assert not packet[TCP].flags.R, f"unexpected reset: {packet!r}"
         self.received_packets.append(packet)
+        self.answer_challenge(packet)
         old_size = len(self.received_bytes) - self.get_server_offset(packet)
         if 0 <= old_size <= len(get_payload(packet)):
             self.received_bytes += get_payload(packet)[old_size:]

@@ -38,7 +38,7 @@ ClientHost::ClientHost(const Population& population, Shard shard, DelayQueue& de
       delay_queue_(delay_queue),
       sink_(sink),
       counters_(counters),
-      tcp_config_{.time_wait_ms = kTimeWaitMs},
+      tcp_config_{.time_wait_ms = kTimeWaitMs, .duplicate_answer_interval_ms = 0},
       random_(make_random(plan_, RandomStream::kClientHost, shard.index)),
       table_(expected_connection_count),
       timers_(now_ns / kNanosecondsPerMillisecond, expected_connection_count),

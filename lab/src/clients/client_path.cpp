@@ -11,8 +11,6 @@ namespace {
 constexpr int64_t kReorderDelayNs = 10 * kNanosecondsPerMillisecond;
 // One forged SYN-ACK is verified in this many batches.
 constexpr uint32_t kBatchesPerCheck = 4;
-// Two NOPs, then the kind and the length of a SACK option with one block.
-constexpr uint32_t kSackBlockWord = 0x0101050a;
 
 }  // namespace
 
@@ -107,10 +105,7 @@ void ClientHost::deliver_segment(PacketView packet, const Segment& segment) {
 void ClientHost::send_segment(Connection& connection, const Segment& segment, const uint8_t* payload,
                               std::optional<SequenceRange> sack_block) {
   EncodedOptions options = encode_options(segment.options);
-  if (sack_block) {
-    for (const uint32_t word : {kSackBlockWord, sack_block->begin, sack_block->end})
-      options.append_word(word);
-  }
+  if (sack_block) options.append_sack_block(sack_block->begin, sack_block->end);
   const PacketView packet{packet_buffer_.data(),
                           write_segment(segment, options, payload, packet_buffer_.data())};
   const bool is_first_data = segment.payload_size != 0 && segment.sequence == connection.initial_sequence + 1;

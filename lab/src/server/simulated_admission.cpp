@@ -8,6 +8,7 @@ namespace {
 
 // The share of max_connections that is reserved for cookies in flight.
 constexpr uint32_t kHeadroomDivisor = 8;
+constexpr size_t kMaxChallengeCount = 1 << 14;
 
 // Unlike a full accept queue, the connection limit may last, so its completions are refused.
 Action get_action(Reason reason, TupleState tuple) {
@@ -17,7 +18,6 @@ Action get_action(Reason reason, TupleState tuple) {
     case Reason::kAccepted:
       return Action::kAccept;
     case Reason::kReplacedTimeWait:
-    case Reason::kReplacedAbandoned:
       return Action::kReplace;
     case Reason::kServerFull:
     case Reason::kDeadSession:
@@ -27,6 +27,12 @@ Action get_action(Reason reason, TupleState tuple) {
     default:
       return Action::kDrop;
   }
+}
+
+uint32_t find_initial_timestamp(const Segment& completion, const Handshake& handshake, const LiveKeys& keys) {
+  return handshake.has_timestamps && completion.options.timestamp_echo == 0
+             ? find_latest_timestamp(keys.keys[handshake.live_key_index], completion, handshake)
+             : completion.options.timestamp_echo;
 }
 
 }  // namespace
@@ -71,41 +77,78 @@ bool SimulatedAdmission::should_answer_syns(uint32_t connection_count) const {
 
 Decision SimulatedAdmission::decide(const Segment& segment, const Tuple& tuple, uint32_t connection_count,
                                     const LiveKeys& keys, int64_t now_ms, const Deferral::Origin& origin,
-                                    bool is_submission) {
+                                    bool is_submission, uint32_t sack_start) {
   Decision decision{};
+  Challenge* challenge = tuple.state == TupleState::kOpen ? find_challenge(segment.flow) : nullptr;
+  if (challenge != nullptr && !is_submission && challenge->is_answered_by(segment)) {
+    const ChallengeAction action =
+        challenge->handle_answer(sack_start, tuple.connection, now_ms, draw_secret(segment.flow));
+    decision = {action == ChallengeAction::kSend ? Action::kChallenge : Action::kDrop,
+                Reason::kProbePending,
+                challenge,
+                {},
+                0};
+    if (action == ChallengeAction::kReplace) decision.action = Action::kResubmit;
+    counters_.decisions[static_cast<size_t>(decision.reason)].add();
+    return decision;
+  }
   AdmissionChecks checks{*this, segment, connection_count, keys, now_ms, decision.handshake};
-  DeferralHandler::Result result{decide_admission(segment, tuple.state, checks)};
-  if (result.reason >= Reason::kUnknownSegment) {
-    Deferral deferral{segment,
-                      origin,
-                      {segment.flow.destination, segment.flow.destination_port},
-                      result.reason,
-                      {},
-                      now_ms,
-                      tuple.last_receive_ms};
-    deferral.set_is_submission(is_submission);
-    if (result.reason == Reason::kUnknownSegment) {
+  const Reason reason = decision.reason = decide_admission(segment, tuple.state, checks);
+  if (reason == Reason::kAccepted || reason == Reason::kReplacedTimeWait || reason == Reason::kTupleInUse)
+    decision.initial_timestamp = find_initial_timestamp(segment, decision.handshake, keys);
+  decision.action = get_action(reason, tuple.state);
+  if (reason >= Reason::kUnknownSegment) {
+    Deferral deferral{segment, origin, {segment.flow.destination, segment.flow.destination_port}, reason, {},
+                      now_ms,  0};
+    if (reason == Reason::kTupleInUse) {
+      challenge_client(deferral, tuple.connection, is_submission, decision);
+    } else {
       deferral.retransmission =
           record_transmission(history_.get(), config_.deferral_handler.hash_key, segment, now_ms);
+      decision.reason = deferral_handler_.handle_segment(deferral, keys, now_ms);
+      if (decision.reason == Reason::kUnknownSegment)
+        decision.reason = deferral_handler_.search_segment(deferral, keys);
+      decision.action = get_action(decision.reason, tuple.state);
     }
-    result = deferral_handler_.handle_segment(deferral, keys, now_ms);
-    if (result.reason == Reason::kUnknownSegment)
-      result.reason = deferral_handler_.search_segment(deferral, keys);
   }
-  decision.reason = result.reason;
-  decision.is_client_probe_due = result.is_client_probe_due;
-  decision.action = result.is_probe_due ? Action::kProbe : get_action(result.reason, tuple.state);
-  if (result.reason == Reason::kServerFull) replay_set_.insert(segment, kReleased);
-  if (decision.action == Action::kAccept || decision.action == Action::kReplace ||
-      decision.action == Action::kProbe) {
-    const Handshake& handshake = decision.handshake;
-    decision.initial_timestamp =
-        handshake.has_timestamps && segment.options.timestamp_echo == 0
-            ? find_latest_timestamp(keys.keys[handshake.live_key_index], segment, handshake)
-            : segment.options.timestamp_echo;
-  }
+  if (reason == Reason::kServerFull) replay_set_.insert(segment, kReleased);
   counters_.decisions[static_cast<size_t>(decision.reason)].add();
   return decision;
+}
+
+Challenge* SimulatedAdmission::find_challenge(const Flow& flow) {
+  const auto entry = challenges_.find(hash_tuple(flow));
+  return entry == challenges_.end() ? nullptr : &entry->second;
+}
+
+void SimulatedAdmission::challenge_client(Deferral& deferral, const OldConnection& old, bool is_submission,
+                                          Decision& decision) {
+  const Segment& segment = deferral.segment;
+  const uint64_t key = hash_tuple(segment.flow);
+  if (challenges_.size() == kMaxChallengeCount && !challenges_.contains(key)) {
+    const auto next = challenges_.upper_bound(key);  // a random one
+    challenges_.erase(next == challenges_.end() ? challenges_.begin() : next);
+  }
+  Challenge& challenge = challenges_[key];
+  decision.reason = challenge.is_for(segment) ? Reason::kProbePending : Reason::kProbeStarted;
+  if (!challenge.is_for(segment)) challenge.start(segment, decision.initial_timestamp, deferral.time_ms);
+  const ChallengeAction action = challenge.handle_completion(!is_submission && !is_bare_ack(segment), old,
+                                                             deferral.time_ms, draw_secret(segment.flow));
+  if (action == ChallengeAction::kReplace) {
+    decision.action = Action::kReplace;
+    decision.reason = Reason::kReplacedAbandoned;
+    challenges_.erase(key);
+    return;
+  }
+  if (action == ChallengeAction::kSend) {
+    decision.action = Action::kChallenge;
+    decision.challenge = &challenge;
+    deferral.set_challenge_count(challenge.get_plain_count());
+  } else if (action == ChallengeAction::kReset) {
+    decision.action = Action::kReset;
+    decision.reason = Reason::kRefused;
+  }
+  deferral_handler_.get_held_completions().hold_challenged_completion(deferral, deferral.time_ms);
 }
 
 void SimulatedAdmission::record_connection(const Segment& completion) {

@@ -3,8 +3,10 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <memory>
 
+#include "admission/challenge.hpp"
 #include "admission/deferral_handler.hpp"
 #include "admission/replay_set.hpp"
 #include "server/recent_refusals.hpp"
@@ -13,23 +15,24 @@ namespace syntick::lab {
 
 struct Tuple {
   TupleState state = TupleState::kUnused;
-  int64_t last_receive_ms = 0;  // of the connection's last in-window segment; read for kOpen
+  OldConnection connection{};  // for kOpen
 };
 
 enum class Action : uint8_t {
-  kDeliver,  // give the segment to the existing connection
-  kAccept,   // open a connection, give it the segment, then call record_connection()
-  kReplace,  // discard the existing connection silently, then as kAccept
-  kProbe,    // drop the segment and send a keepalive on the existing connection
-  kReset,    // send make_reset(segment)
+  kDeliver,    // give the segment to the existing connection
+  kAccept,     // open a connection, give it the segment, then call record_connection()
+  kReplace,    // discard the existing connection silently, then as kAccept
+  kChallenge,  // drop the segment, and send those of Decision::challenge
+  kResubmit,   // drop the segment, and decide on the completion of Decision::challenge
+  kReset,      // send make_reset(segment)
   kDrop,
 };
 
 struct Decision {
   Action action;
   Reason reason;
-  bool is_client_probe_due;  // for kProbe: send make_client_keepalive() too
-  // For kAccept, kReplace and kProbe.
+  const Challenge* challenge;  // valid until the next decision
+  // For kAccept and kReplace.
   Handshake handshake;
   uint32_t initial_timestamp;  // from which the server's timestamps continue
 };
@@ -57,7 +60,8 @@ class SimulatedAdmission {
 
   // `segment` has Outcome::kSegment. `connection_count` excludes TIME_WAIT. `now_ms` is monotonic.
   Decision decide(const Segment& segment, const Tuple& tuple, uint32_t connection_count, const LiveKeys& keys,
-                  int64_t now_ms, const Deferral::Origin& origin = {}, bool is_submission = false);
+                  int64_t now_ms, const Deferral::Origin& origin = {}, bool is_submission = false,
+                  uint32_t sack_start = 0);
   void record_connection(const Segment& completion);
 
   // The server calls decide() again for each of its due segments, with `is_submission`.
@@ -68,11 +72,20 @@ class SimulatedAdmission {
  private:
   struct AdmissionChecks;
 
+  Challenge* find_challenge(const Flow& flow);
+  void challenge_client(Deferral& deferral, const OldConnection& old, bool is_submission, Decision& decision);
+  uint64_t hash_tuple(const Flow& flow, uint32_t salt = 0) const {
+    return hash_flow(config_.deferral_handler.hash_key, flow, salt);
+  }
+  uint64_t draw_secret(const Flow& flow) { return hash_tuple(flow, ++secret_count_); }
+
   AdmissionConfig config_;
   ReplaySet& replay_set_;
   std::shared_ptr<HistoryEntry[]> history_;
   std::shared_ptr<HeldSegments[]> held_segments_;
   DeferralHandler deferral_handler_;
+  std::map<uint64_t, Challenge> challenges_;  // by hash_tuple()
+  uint32_t secret_count_ = 0;
   RecentRefusals recent_refusals_;
   AdmissionCounters counters_;
 };

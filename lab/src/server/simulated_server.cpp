@@ -32,8 +32,9 @@ TcpParameters make_tcp_parameters(const Segment& completion, const Decision& dec
 
 Tuple inspect_tuple(const TcpConnection& connection, const Segment& segment) {
   if (connection.is_in_window(segment)) return {TupleState::kMatching};
+  const SequenceRange window = connection.get_send_window();
   return {connection.is_time_wait() ? TupleState::kReplaceable : TupleState::kOpen,
-          connection.get_last_receive_ms()};
+          {connection.get_receive_next(), window.begin - 1, window.end + (window.end - window.begin)}};
 }
 
 // True if the segment belongs to no connection and no cookie.
@@ -155,7 +156,8 @@ void SimulatedServer::run_timers(const LiveKeys& keys, int64_t now_ms) {
     SessionHost host(*this, index, now_ms);
     update_session(index, sessions_[index].connection.handle_timer(host));
   }
-  while (const auto due = admission_.get_deferral_handler().pop_due_segment(keys, now_ms)) {
+  while (const auto due =
+             admission_.get_deferral_handler().get_held_completions().pop_due_segment(keys, now_ms)) {
     const Deferral& held = *due;
     const uint32_t index = sessions_.find(held.segment.flow);
     if (index != kNoIndex && sessions_[index].connection.is_in_window(held.segment)) continue;
@@ -173,22 +175,25 @@ Reason SimulatedServer::process_segment(const Segment& segment, const uint8_t* p
                                         const LiveKeys& keys, int64_t now_ms, bool is_submission) {
   uint32_t index = sessions_.find(segment.flow);
   const Tuple tuple = index == kNoIndex ? Tuple{} : inspect_tuple(sessions_[index].connection, segment);
-  const Decision decision = admission_.decide(segment, tuple, get_open_count(), keys, now_ms,
-                                              std::bit_cast<Deferral::Origin>(peer), is_submission);
+  const uint32_t options_size = segment.payload_offset - segment.tcp_offset - kTcpHeaderSize;
+  const uint32_t sack_start = tuple.state == TupleState::kOpen && !is_submission
+                                  ? find_sack_start(payload - options_size, options_size)
+                                  : 0;
+  const Decision decision =
+      admission_.decide(segment, tuple, get_open_count(), keys, now_ms, std::bit_cast<Deferral::Origin>(peer),
+                        is_submission, sack_start);
   switch (decision.action) {
     case Action::kDrop:
       return decision.reason;
     case Action::kReset:
       send_segment(peer, make_reset(segment), nullptr);
       return decision.reason;
-    case Action::kProbe:
-      send_keepalive(index, now_ms);
-      if (decision.is_client_probe_due) {
-        Segment keepalive;
-        make_client_keepalive(segment, decision.initial_timestamp, keepalive);
-        send_segment(peer, keepalive, nullptr);
-      }
+    case Action::kChallenge:
+      send_challenges(peer, *decision.challenge);
       return decision.reason;
+    case Action::kResubmit:
+      return process_segment(Segment(decision.challenge->get_completion()), nullptr, peer, keys, now_ms,
+                             true);
     case Action::kReplace:
       count_close(sessions_[index], CloseReason::kReplaced);
       erase_session(index);
@@ -231,9 +236,13 @@ uint32_t SimulatedServer::open_session(const Segment& completion, const Decision
   return index;
 }
 
-void SimulatedServer::send_keepalive(uint32_t index, int64_t now_ms) {
-  SessionHost host(*this, index, now_ms);
-  sessions_[index].connection.send_keepalive(host);
+void SimulatedServer::send_challenges(const Endpoint& peer, const Challenge& challenge) {
+  constexpr uint8_t kPayload = 0;
+  for (uint32_t index = 0; index <= challenge.get_plain_count(); ++index) {
+    Segment segment;
+    challenge.make_segment(index == 0, segment);
+    send_segment(peer, segment, &kPayload);
+  }
 }
 
 void SimulatedServer::update_session(uint32_t index, TcpEvents events) {

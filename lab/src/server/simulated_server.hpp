@@ -99,7 +99,7 @@ class SimulatedServer {
   void process_other_traffic(PacketView packet, int64_t now_ms);
   uint32_t open_session(const Segment& completion, const Decision& decision, const Endpoint& peer,
                         int64_t now_ms);
-  void send_keepalive(uint32_t index, int64_t now_ms);
+  void send_challenges(const Endpoint& peer, const Challenge& challenge);
   // Call after every operation on a connection. May erase it.
   void update_session(uint32_t index, TcpEvents events);
   void count_close(Session& session, CloseReason reason);

@@ -4,6 +4,7 @@
 
 #include <limits>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "packet/segment.hpp"
@@ -26,6 +27,8 @@ struct TcpConfig {
   uint32_t first_keepalive_idle_ms = 10'000;  // until the peer acknowledges data or answers a keepalive
   uint32_t keepalive_interval_ms = 5'000;
   uint32_t keepalive_probe_count = 4;
+  // One captured segment can be replayed at any rate. Linux answers every duplicate that has data.
+  uint32_t duplicate_answer_interval_ms = 20;
 };
 
 // The result of the handshake.
@@ -55,7 +58,8 @@ class TcpHost {
 
   // `payload` has segment.payload_size bytes and is valid during the call.
   virtual void send_segment(const Segment& segment, const uint8_t* payload) = 0;
-  // For a segment without payload while there is a gap. A host that negotiated SACK adds `received_range`.
+  // For a segment without payload after a duplicate (RFC 2883), or while there is a gap. A host that
+  // negotiated SACK adds `received_range`.
   virtual void send_selective_ack(const Segment& segment, SequenceRange /*received_range*/) {
     send_segment(segment, nullptr);
   }
@@ -120,6 +124,9 @@ class TcpConnection {
   uint32_t get_send_queue_size() const { return send_queue_.get_size(); }
   // When the last acceptable segment arrived.
   int64_t get_last_receive_ms() const { return last_receive_ms_; }
+  uint32_t get_receive_next() const { return receive_next_; }
+  // From the oldest unacknowledged byte to the right edge of the peer's window.
+  SequenceRange get_send_window() const { return {send_unacknowledged_, send_limit_}; }
   // True if both the sequence and the acknowledgement number are plausible for this connection.
   bool is_in_window(const Segment& segment) const;
 
@@ -145,9 +152,10 @@ class TcpConnection {
   void consume_bytes(TcpHost& host, uint32_t sequence, std::span<const uint8_t> bytes, bool has_fin);
   void handle_retransmit_timeout(TcpHost& host, TcpEvents& events);
   void retransmit_first_segment(TcpHost& host, TcpEvents& events);
-  void answer_duplicate(TcpHost& host);
+  void answer_duplicate(TcpHost& host, const Segment& segment);
   void send_challenge_ack(TcpHost& host);
-  void send_segment(TcpHost& host, uint32_t sequence, uint8_t flags, uint32_t payload_size);
+  void send_segment(TcpHost& host, uint32_t sequence, uint8_t flags, uint32_t payload_size,
+                    std::optional<SequenceRange> duplicate_range = {});
   uint32_t send_from_queue(TcpHost& host, uint32_t sequence, uint32_t max_size);
   void reduce_congestion_window();
   void release(State state);

@@ -6,7 +6,6 @@ namespace syntick::lab {
 namespace {
 
 constexpr uint8_t kFastRetransmitThreshold = 3;
-constexpr uint32_t kDuplicateAnswerIntervalMs = 20;
 
 bool is_in_range(uint32_t value, uint32_t first, uint32_t last) { return value - first <= last - first; }
 
@@ -64,7 +63,8 @@ bool TcpConnection::check_segment(TcpHost& host, const Segment& segment, TcpEven
   const bool is_old = is_before(segment.sequence, receive_next_) && !is_before(receive_next_, segment_end);
   if (!is_old && !events.failed_paws) return state_ == State::kOpen;
   // A delayed pure ACK needs no answer, but a keepalive does.
-  if (segment_end != segment.sequence || segment.sequence == receive_next_ - 1) answer_duplicate(host);
+  if (segment_end != segment.sequence || segment.sequence == receive_next_ - 1)
+    answer_duplicate(host, segment);
   return false;
 }
 
@@ -170,12 +170,13 @@ void TcpConnection::consume_bytes(TcpHost& host, uint32_t sequence, std::span<co
   host.deliver_end_of_stream();
 }
 
-// Rate-limited, because one captured segment can be replayed at any rate.
-void TcpConnection::answer_duplicate(TcpHost& host) {
+void TcpConnection::answer_duplicate(TcpHost& host, const Segment& segment) {
   const auto now_ms = static_cast<uint32_t>(host.now_ms);
-  if (now_ms - last_unsolicited_ack_ms_ < kDuplicateAnswerIntervalMs) return;
+  if (now_ms - last_unsolicited_ack_ms_ < host.config.duplicate_answer_interval_ms) return;
   last_unsolicited_ack_ms_ = now_ms;
-  send_ack(host);
+  const SequenceRange range{segment.sequence, segment.sequence + segment.payload_size};
+  if (segment.payload_size == 0 || is_before(receive_next_, range.end)) return send_ack(host);
+  send_segment(host, send_max_, kAck, 0, range);
 }
 
 void TcpConnection::send_challenge_ack(TcpHost& host) {

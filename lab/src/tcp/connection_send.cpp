@@ -42,7 +42,8 @@ uint32_t TcpConnection::send_from_queue(TcpHost& host, uint32_t sequence, uint32
   return size + (has_fin ? 1 : 0);
 }
 
-void TcpConnection::send_segment(TcpHost& host, uint32_t sequence, uint8_t flags, uint32_t payload_size) {
+void TcpConnection::send_segment(TcpHost& host, uint32_t sequence, uint8_t flags, uint32_t payload_size,
+                                 std::optional<SequenceRange> duplicate_range) {
   Segment segment{.flow = host.flow.get_reverse(),
                   .sequence = sequence,
                   .acknowledgement = receive_next_,
@@ -62,6 +63,7 @@ void TcpConnection::send_segment(TcpHost& host, uint32_t sequence, uint8_t flags
     is_cwr_pending_ = false;
   }
   is_ack_pending_ = false;
+  if (duplicate_range) return host.send_selective_ack(segment, *duplicate_range);
   if (reassembly_queue_ && payload_size == 0)
     return host.send_selective_ack(segment, reassembly_queue_->find_last_range());
   host.send_segment(segment,

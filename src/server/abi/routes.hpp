@@ -14,7 +14,6 @@ struct RouteKey {
 };
 inline constexpr uint32_t kMaxRouteCount = 1 << 16;
 inline constexpr uint32_t kMaxNextHopCount = 1 << 12;
-inline constexpr uint32_t kMaxAlternativeCount = 8;
 
 // The kernel's struct bpf_redir_neigh.
 struct Neighbour {
@@ -37,15 +36,12 @@ struct NextHop {
   uint32_t is_multipath : 1;
   uint32_t is_ethernet : 1;
   uint32_t is_service_interface : 1;
-  uint32_t suits_bound_listener : 1;     // also the route of a listener with SO_BINDTODEVICE
-  uint32_t has_unknown_alternative : 1;  // a connection may take a path that is not in the list below
-  uint32_t alternative_index : 25;       // the entry of the next path that a connection may take, or 0
-  uint32_t is_additional_leg : 1;        // of a multipath route, of which the list has another leg
+  uint32_t suits_bound_listener : 1;  // also the route of a listener with SO_BINDTODEVICE
+  uint32_t reserved : 27;
 };
 
 struct RouteEntry {
   NextHop next_hop;
-  uint32_t has_failed_gateway;     // its neighbour entry is NUD_FAILED
   MacAddress gateway_mac_address;  // zero unless Linux has resolved it
 };
 

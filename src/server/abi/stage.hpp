@@ -7,7 +7,7 @@
 //      ▼                                                                          │
 //   admission (completion/admission.hpp) ◄─────────────────────────────────────────────────┤
 //      ├─ the tuple has an old socket: an RST removes it ──► kTupleFreed ─────────┤
-//      ├─ undecided: the process holds it ─┬─► kResubmit, kProbe or kReplace ─────┤
+//      ├─ undecided: the process holds it ─┬─► kResubmit or kChallenge ───────────┤
 //      │                                   └─► kDeliver or kRefuse ──► reset      │
 //      ├─ Linux's own cookie ──► kConfirmLinuxCookie                              │
 //      ▼ accepted                                                                 │
@@ -39,10 +39,9 @@ enum class Stage : uint8_t {
   kConfirmAndDeliver = 4,   // the same, and the completion was reduced to a bare ACK
   kConfirmLinuxCookie = 5,  // the same for Linux's own cookie
   kResubmit = 6,
-  kDeliver = 7,  // to Linux, which resets it unless it has a connection after all
-  kProbe = 8,    // send a keepalive on the tuple's connection
-  kReplace = 9,  // discard that connection
-  kRefuse = 10,  // reset the client of a completion that cannot be held any longer
+  kDeliver = 7,    // to Linux, which resets it unless it has a connection after all
+  kChallenge = 8,  // send the completion's client a challenge without a nonce
+  kRefuse = 10,    // reset the client of a completion that cannot be held any longer
   kWaiting = 11,
   kSynSent = 12,
   kTracked = 14,             // the SYN-ACK went through the loopback device
@@ -50,7 +49,6 @@ enum class Stage : uint8_t {
   kPickedUp = 16,            // conntrack got an ACK instead, as in the middle of a connection
   kBacklogFull = 17,         // the backlog has refused its second pass, so the process must hold it
   kTrackedWithoutSyn = 24,   // like kTracked, after a SYN that the rules exempt from conntrack
-  kProbeClient = 25,         // like kProbe, with the completion's sequence numbers
 };
 
 // A packet's tc_index is kStageBase plus its Stage. Otherwise that field is 0, or a lower device's class.
@@ -62,8 +60,6 @@ inline constexpr uint32_t kSecondPassFlag = kMaxStageCount;
 inline constexpr uint32_t kConntrackOnlyIndex = kStageBase - 1;
 // The tc_index of a reconstructed SYN that NAT forwards. It must not reach the listener.
 inline constexpr uint32_t kForwardedSynIndex = kStageBase - 2;
-// The tc_index of a reply's copy that is to take the route whose index is its mark.
-inline constexpr uint32_t kReplyCopyIndex = kStageBase - 16;
 
 // The tc_index of Linux's RST to a completion that has arrived on another interface.
 inline constexpr uint32_t kStrayResetIndex = kStageBase - 19;
@@ -77,9 +73,7 @@ SYNTICK_INLINE StageSource get_stage_source(Stage stage) {
       return StageSource::kWire;
     case Stage::kResubmit:
     case Stage::kDeliver:
-    case Stage::kProbe:
-    case Stage::kProbeClient:
-    case Stage::kReplace:
+    case Stage::kChallenge:
     case Stage::kRefuse:
       return StageSource::kProcess;
     default:

@@ -151,9 +151,7 @@ SYNTICK_INLINE int run_stage(__sk_buff* packet, const Context& context) {
       break;
     case Stage::kRequeued:
     case Stage::kTupleFreed:
-    case Stage::kProbe:
-    case Stage::kProbeClient:
-    case Stage::kReplace:
+    case Stage::kChallenge:
     case Stage::kRefuse:
     case Stage::kWaiting:
     case Stage::kSynSent:
@@ -242,8 +240,6 @@ SYNTICK_INLINE int steer_packet(__sk_buff* packet) {
     if (clone_to_backlog(packet, stage)) return kDrop;
     packet->tc_index = kStageBase + static_cast<uint32_t>(Stage::kBacklogFull);
   }
-  if (packet->tc_index == kReplyCopyIndex) [[unlikely]]
-    return send_reply_copy(packet);
   if (!is_untagged_unicast_ip(packet)) return kPass;
   return with_scratch_lock([packet]() __attribute__((always_inline)) { return steer_ip_packet(packet); },
                            [packet]() __attribute__((always_inline)) { return wait_for_scratch(packet); });

@@ -9,13 +9,14 @@ namespace syntick::server {
 
 void destroy_stale_sockets(const Programs& programs, const Interface& interface, WorkerContext& context) {
   constexpr int64_t kMaxReportAgeMs = 1000;
+  constexpr int64_t kMinIdleMs = 1000;  // before the report
   RingReader queue(
       programs.get_object().get_map_descriptor("stale_sockets"), [&](std::span<const uint8_t> record) {
         const auto& report = *reinterpret_cast<const StaleSocket*>(record.data());
         destroy_socket_if(report.flow, interface.index, [&](const SocketState& socket) {
-          // A connection that has replaced the reported one, or that has answered since, is less idle.
+          // A connection that has replaced the reported one is less idle.
           const int64_t age_ms = get_boot_time_ms() - report.time_ms;
-          return age_ms < kMaxReportAgeMs && (!socket.idle_ms || *socket.idle_ms >= age_ms + kMinSilenceMs);
+          return age_ms < kMaxReportAgeMs && (!socket.idle_ms || *socket.idle_ms >= age_ms + kMinIdleMs);
         });
         return context.continue_running();
       });

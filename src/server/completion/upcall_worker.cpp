@@ -97,32 +97,29 @@ bool UpcallWorker::may_flows_move(int64_t now_ms) {
 void UpcallWorker::handle_upcall(const Deferral& deferral) {
   // A later submission could duplicate a connection that another server has opened meanwhile.
   if (deferral.reason == Reason::kFirewallDropped && may_flows_move(get_boot_time_ms()))
-    return deferral_handler_.cancel_hold(deferral.segment.flow);
-  if (deferral.reason == Reason::kUnknownSegment && deferral_handler_.is_held_as_valid(deferral.segment) &&
+    return held_completions_.cancel_hold(deferral.segment.flow);
+  if (deferral.reason == Reason::kUnknownSegment && held_completions_.is_held_as_valid(deferral.segment) &&
       former_keys_.find_expired_key(deferral.make_public_segment()) != nullptr) {
-    return deferral_handler_.resume_submissions(deferral.segment);
+    return held_completions_.resume_submissions(deferral.segment);
   }
   // The program saw it before update_keys() had recorded the revocation, and will now refuse it.
   if (deferral.reason == Reason::kOutsideWindow && former_keys_.is_revoked(deferral.make_public_segment()))
     return inject_segment(deferral, Stage::kResubmit);
-  const DeferralHandler::Result result =
-      deferral_handler_.handle_segment(deferral, keys_, get_boot_time_ms());
-  if (result.is_probe_due) inject_segment(deferral, Stage::kProbe);
-  if (result.is_client_probe_due) inject_segment(deferral, Stage::kProbeClient);
-  if (result.is_submission_due)
-    submit_segment(deferral_handler_.get_held_completion(deferral.segment.flow), get_boot_time_ms());
+  const Reason reason = deferral_handler_.handle_segment(deferral, keys_, get_boot_time_ms());
+  for (uint32_t count = 0; reason == Reason::kTupleInUse && count < deferral.get_challenge_count(); ++count)
+    inject_segment(deferral, Stage::kChallenge);
   // A full conntrack table drops a SYN as a ban does, but its client must not be forgotten without a reply.
-  if (result.reason == Reason::kFirewallDropped && is_bare_ack(deferral.segment) &&
-      !deferral_handler_.is_held_as_valid(deferral.segment) &&
+  if (reason == Reason::kFirewallDropped && is_bare_ack(deferral.segment) &&
+      held_completions_.has_hold_ended(deferral.segment.flow) &&
       detect_full_conntrack_table(get_boot_time_ms())) {
     return apply_decision(deferral, Reason::kRefused);
   }
   // A revoked or expired completion needs no search, and a client that waits for a greeting never repeats it.
-  if ((result.reason == Reason::kUnknownSegment || result.reason == Reason::kSearchBudgetExhausted) &&
+  if ((reason == Reason::kUnknownSegment || reason == Reason::kSearchBudgetExhausted) &&
       is_bare_ack(deferral.segment) && former_keys_.has_key(deferral.make_public_segment())) {
     return apply_decision(deferral, Reason::kDeadSession);
   }
-  if (result.reason != Reason::kUnknownSegment) return apply_decision(deferral, result.reason);
+  if (reason != Reason::kUnknownSegment) return apply_decision(deferral, reason);
   if (searches_.push_segment(deferral)) return;
   apply_decision(deferral, deferral.retransmission.is_stream_head ? Reason::kDeadSession
                                                                   : Reason::kSearchBudgetExhausted);
@@ -136,7 +133,7 @@ void UpcallWorker::submit_segment(const Deferral& deferral, int64_t now_ms) {
 // Returns whether more may be due. Batches keep the results from overflowing the upcall queue.
 bool UpcallWorker::submit_due_segments(int64_t now_ms) {
   for (uint32_t count = 0; count < kMaxUpcallBatchSize; ++count) {
-    const std::optional<Deferral> due = deferral_handler_.pop_due_segment(keys_, now_ms);
+    const std::optional<Deferral> due = held_completions_.pop_due_segment(keys_, now_ms);
     if (!due) return false;
     submit_segment(*due, now_ms);
   }
@@ -184,11 +181,7 @@ void UpcallWorker::apply_decision(const Deferral& deferral, Reason reason) {
   if (reason == Reason::kRefused) return inject_segment(deferral, Stage::kRefuse);
 
   decision_counts_[static_cast<size_t>(reason)].add();
-  // The timestamp of a later copy would inflate the first RTT sample.
-  if (reason == Reason::kReplacedAbandoned)
-    inject_segment(deferral_handler_.get_held_completion(deferral.segment.flow), Stage::kReplace);
   if (reason != Reason::kDeadSession) return;
-  programs_.record_reset(deferral.segment);
   // Both stages repeat the lookup, so neither resets a live connection. Linux also applies the firewall,
   // which may drop the completion of a handshake that it has not seen.
   inject_segment(deferral,

@@ -47,6 +47,7 @@ class UpcallWorker {
   KeyReader key_reader_;
   Responder responder_;
   DeferralHandler deferral_handler_;
+  HeldCompletions& held_completions_ = deferral_handler_.get_held_completions();
   SearchQueue searches_;
   RingReader queue_;
   LiveKeys keys_{};  // the program's

@@ -137,7 +137,6 @@ RoutingRules read_routing_rules(std::span<const Service> services) {
         NetlinkAttributes attributes = parse_attributes(reply, sizeof(rule));
         add_selectors(rule, attributes, values);
         rules.destinations.push_back(load_prefix(rule.family, attributes[FRA_DST], rule.dst_len));
-        if (const nlattr* table = attributes[FRA_TABLE]) rules.tables.insert(mnl_attr_get_u32(table));
         rules.has_output_interface_rule |= attributes.contains(FRA_OIFNAME);
       });
   const size_t variant_count = values.marks.size() * values.user_ids.size() * values.traffic_classes.size() *

@@ -1,7 +1,6 @@
 // Finds what, besides its destination, may decide how Linux sends a service's SYN-ACK.
 #pragma once
 
-#include <set>
 #include <span>
 
 #include "base/endpoint.hpp"
@@ -12,7 +11,6 @@ namespace syntick::server {
 
 struct RoutingRules {
   std::vector<Prefix> destinations;
-  std::set<uint32_t> tables;
   // One for each class of SYN-ACK that the rules tell apart, without a destination.
   std::vector<RouteQuery> queries;
   bool are_queries_complete = false;  // false if there are too many, or if a rule has an unknown selector

@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "admission/random_key.hpp"
-#include "admission/reset_set.hpp"
 #include "base/errors.hpp"
 #include "base/link.hpp"
 #include "base/log.hpp"
@@ -54,8 +53,6 @@ Programs::Programs(const Interface& interface, Purpose purpose)
   }
   counts_ = std::static_pointer_cast<CpuCounts>(
       map_bpf_array(object_.get_map_descriptor("counts"), (cpu_count_ + 1) * sizeof(CpuCounts)));
-  reset_buckets_ = std::static_pointer_cast<ReplayBucket>(
-      map_bpf_array(object_.get_map_descriptor("reset_set"), kResetBucketCount * sizeof(ReplayBucket)));
   timespec jiffy{};
   clock_getres(CLOCK_MONOTONIC_COARSE, &jiffy);
   settings_->jiffy_us = jiffy.tv_nsec / 1000;
@@ -94,11 +91,6 @@ void Programs::map_tables(const std::set<std::string>& reused_maps, Purpose purp
   registration->publish_memory(
       linked && !is_common_memory ? std::move(*linked) : open_replay_memory(state_->hash_key, tables_map),
       get_steering_program());
-}
-
-void Programs::record_reset(const Segment& segment) const {
-  const uint64_t fingerprint = compute_reset_fingerprint(state_->hash_key, segment);
-  reset_buckets_.get()[get_replay_bucket_index(fingerprint, kResetBucketCount)].insert(fingerprint);
 }
 
 void Programs::set_services(const ServiceSettings& services) {

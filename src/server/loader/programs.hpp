@@ -39,8 +39,6 @@ class Programs {
   ReplaySet get_replay_set() const {
     return {tables_[0].replay_buckets, kReplayBucketCount, state_->hash_key};
   }
-  // Keeps a copy of `segment` from opening a connection if its key arrives later.
-  void record_reset(const Segment& segment) const;
   HeldSegments& get_held_segments() const { return tables_[0].held_segments; }
   HeldSegments& get_overflow_segments() const { return overflow_segments_[0]; }
   KeyHistories& get_key_histories() const { return *key_histories_; }
@@ -79,7 +77,6 @@ class Programs {
   std::shared_ptr<AdmissionTables[]> tables_;
   std::shared_ptr<HeldSegments[]> overflow_segments_;
   std::shared_ptr<KeyHistories> key_histories_;
-  std::shared_ptr<ReplayBucket> reset_buckets_;
   std::shared_ptr<Settings> settings_;
   std::shared_ptr<CpuCounts> counts_;
 };

@@ -20,7 +20,6 @@ class NeighbourMonitor {
   NetlinkSocket notifications_;
   NetlinkSocket socket_;
   uint64_t version_ = 0;
-  int64_t next_poll_ms_ = 0;
 };
 
 }  // namespace syntick::server

@@ -9,7 +9,6 @@
 #include <algorithm>
 #include <atomic>
 #include <bit>
-#include <ranges>
 #include <set>
 
 #include "base/endpoint.hpp"
@@ -32,8 +31,8 @@ constexpr uint32_t kFamilyBitCount = 32;
 struct Prefixes {
   std::set<ReplyRoutes::Key> keys;
   std::set<uint32_t> lengths;
-  // Only if the rules' queries are incomplete: the routes of every table that a rule names.
-  std::multimap<ReplyRoutes::Key, Route> routes;
+  // Those of `keys` that stand for longer prefixes, for which there is no room.
+  std::set<ReplyRoutes::Key> summaries;
 };
 
 // `host` with its leading bits replaced by those of `prefix`.
@@ -50,19 +49,25 @@ ReplyRoutes::Key make_key(uint32_t length, uint32_t is_ipv4, const Address& addr
   return std::bit_cast<ReplyRoutes::Key>(RouteKey{length, is_ipv4, replace_prefix({}, address, length)});
 }
 
-// Of larger tables, the shortest prefixes are kept.
-void add_prefix(const Prefix& prefix, bool is_ipv4, Prefixes& prefixes,
-                std::optional<Route> route = std::nullopt) {
-  const uint32_t length = kFamilyBitCount + prefix.length;
-  const ReplyRoutes::Key key = make_key(length, is_ipv4, prefix.address);
+void add_key(const ReplyRoutes::Key& key, Prefixes& prefixes) {
   prefixes.keys.insert(key);
-  prefixes.lengths.insert(length);
-  if (route) prefixes.routes.emplace(key, std::move(*route));
-  if (prefixes.keys.size() > kMaxRouteCount / 2)
-    prefixes.routes.erase(prefixes.keys.extract(std::prev(prefixes.keys.end())).value());
+  prefixes.lengths.insert(std::bit_cast<RouteKey>(key).prefix_length);
 }
 
-Prefixes list_route_prefixes(uint8_t family, const RoutingRules& rules) {
+// In a larger table, the longest prefixes are replaced by their blocks.
+void add_prefix(const Prefix& prefix, bool is_ipv4, Prefixes& prefixes) {
+  add_key(make_key(kFamilyBitCount + prefix.length, is_ipv4, prefix.address), prefixes);
+  while (prefixes.keys.size() > kMaxRouteCount / 2) {
+    const auto longest =
+        std::bit_cast<RouteKey>(prefixes.keys.extract(std::prev(prefixes.keys.end())).value());
+    const ReplyRoutes::Key block =
+        make_key(kFamilyBitCount + (is_ipv4 ? 96 : 0) + kRouteBlockBitCount, is_ipv4, longest.address);
+    add_key(block, prefixes);
+    prefixes.summaries.insert(block);
+  }
+}
+
+Prefixes list_route_prefixes(uint8_t family) {
   Prefixes prefixes;
   rtmsg request{};
   request.rtm_family = family;
@@ -72,12 +77,7 @@ Prefixes list_route_prefixes(uint8_t family, const RoutingRules& rules) {
     const auto& header = *static_cast<const rtmsg*>(mnl_nlmsg_get_payload(&reply));
     if (header.rtm_family != family) return;
     NetlinkAttributes attributes = parse_attributes(reply, sizeof(header));
-    const nlattr* table = attributes[RTA_TABLE];
-    const bool is_candidate =
-        !rules.are_queries_complete &&
-        rules.tables.contains(table != nullptr ? mnl_attr_get_u32(table) : header.rtm_table);
-    add_prefix(load_prefix(family, attributes[RTA_DST], header.rtm_dst_len), family == AF_INET, prefixes,
-               is_candidate ? std::optional(parse_route(reply)) : std::nullopt);
+    add_prefix(load_prefix(family, attributes[RTA_DST], header.rtm_dst_len), family == AF_INET, prefixes);
   });
   return prefixes;
 }
@@ -118,30 +118,11 @@ std::optional<Address> find_example_address(const RouteKey& key, const Prefixes&
   return std::nullopt;
 }
 
-const Route::Path& select_path(const std::vector<Route::Path>& paths, uint32_t service_interface_index) {
-  const auto path = std::ranges::find(paths, service_interface_index, &Route::Path::interface_index);
-  return path == paths.end() ? paths.front() : *path;
-}
-
-// One for each route that a connection may have. The first is that of the first of `rules.queries` that has a
-// path. Adds every path's interface to `interface_indexes`.
-std::vector<NextHop> find_next_hops(NetlinkSocket& socket, const Address& client, const RoutingRules& rules,
-                                    const Prefixes& prefixes, uint32_t service_interface_index,
-                                    std::set<uint32_t>& interface_indexes) {
+// That of the first of `rules.queries` that has a path. Adds every path's interface to `interface_indexes`.
+NextHop find_next_hop(NetlinkSocket& socket, const Address& client, const RoutingRules& rules,
+                      uint32_t service_interface_index, std::set<uint32_t>& interface_indexes) {
   bool is_ambiguous = !rules.are_queries_complete;
-  bool has_unknown_path = false;
   std::vector<Route::Path> paths;
-  std::vector<Route::Path> selected_paths;
-  std::vector<Route::Path> multipath_legs;
-  const auto add_route = [&](const Route& route) {
-    if (route.type != RTN_UNICAST) return;
-    has_unknown_path |= route.paths.empty();
-    if (route.paths.empty()) return;
-    const Route::Path& path = select_path(route.paths, service_interface_index);
-    if (std::ranges::count(selected_paths, path) == 0) selected_paths.push_back(path);
-    if (route.paths.size() > 1) std::ranges::copy(route.paths, std::back_inserter(multipath_legs));
-  };
-  std::vector<RouteQuery> bound_queries;
   for (RouteQuery query : rules.queries) {
     query.destination = client;
     const Route route = look_up_route(socket, query);
@@ -153,42 +134,18 @@ std::vector<NextHop> find_next_hops(NetlinkSocket& socket, const Address& client
     }
     if (paths.empty() && route.type == RTN_UNICAST) paths = route.paths;
     if (route.type != RTN_UNICAST || paths.empty() || paths != route.paths) is_ambiguous = true;
-    add_route(route);
-    if (rules.has_output_interface_rule || route.paths.empty() ||
-        select_path(route.paths, service_interface_index).interface_index != service_interface_index) {
-      bound_queries.emplace_back(query).bound_interface_index = service_interface_index;
-    }
   }
-  for (const RouteQuery& query : bound_queries) add_route(look_up_route(socket, query));
-  // Whatever the rules select, it is one of their tables' routes that cover the client.
-  if (!rules.are_queries_complete) {
-    for (const uint32_t length : prefixes.lengths) {
-      const auto [first, end] = prefixes.routes.equal_range(make_key(length, client.is_ipv4(), client));
-      for (const auto& [key, route] : std::ranges::subrange(first, end)) add_route(route);
-    }
-  }
-  if (selected_paths.empty()) return {};
-  const size_t route_count = selected_paths.size();
-  // The selected leg's gateway may be dead. Any live leg reaches the client, so the list may omit some.
-  for (const Route::Path& leg : multipath_legs) {
-    if (selected_paths.size() <= kMaxAlternativeCount && std::ranges::count(selected_paths, leg) == 0)
-      selected_paths.push_back(leg);
-  }
-
-  std::vector<NextHop> next_hops(std::min<size_t>(selected_paths.size(), 1 + kMaxAlternativeCount));
-  for (size_t index = 0; index < next_hops.size(); ++index) {
-    const auto& [interface_index, gateway] = selected_paths[index];
-    next_hops[index].interface_index = interface_index;
-    next_hops[index].is_additional_leg = index >= route_count;
-    if (gateway) next_hops[index].gateway = make_neighbour(*gateway);
-  }
-  NextHop& first = next_hops.front();
-  first.is_ambiguous = is_ambiguous || paths.empty();
-  first.has_unknown_alternative = has_unknown_path || next_hops.size() < selected_paths.size();
-  first.is_multipath = paths.size() > 1;
-  first.is_service_interface = first.interface_index == service_interface_index;
-  first.suits_bound_listener = first.is_service_interface && !rules.has_output_interface_rule;
-  return next_hops;
+  NextHop next_hop{};
+  if (paths.empty()) return next_hop;
+  const auto own_path = std::ranges::find(paths, service_interface_index, &Route::Path::interface_index);
+  const auto& [interface_index, gateway] = own_path == paths.end() ? paths.front() : *own_path;
+  next_hop.interface_index = interface_index;
+  if (gateway) next_hop.gateway = make_neighbour(*gateway);
+  next_hop.is_ambiguous = is_ambiguous;
+  next_hop.is_multipath = paths.size() > 1;
+  next_hop.is_service_interface = interface_index == service_interface_index;
+  next_hop.suits_bound_listener = next_hop.is_service_interface && !rules.has_output_interface_rule;
+  return next_hop;
 }
 
 std::set<uint32_t> list_ethernet_interfaces() {
@@ -208,22 +165,22 @@ void add_routes(std::span<const Service> services, const std::vector<Prefix>& ip
                 ReplyRoutes::Routes& routes) {
   const bool is_ipv4 = services.front().address.is_ipv4();
   const RoutingRules rules = read_routing_rules(services);
-  Prefixes prefixes = list_route_prefixes(get_family(services.front().address), rules);
-  Prefixes ipsec_prefixes;
+  Prefixes prefixes = list_route_prefixes(get_family(services.front().address));
+  Prefixes excluded;  // their clients get no route
   for (const Prefix& prefix : rules.destinations) add_prefix(prefix, is_ipv4, prefixes);
   for (const Prefix& prefix : ipsec_clients) {
     add_prefix(prefix, is_ipv4, prefixes);
-    add_prefix(prefix, is_ipv4, ipsec_prefixes);
+    add_prefix(prefix, is_ipv4, excluded);
   }
+  for (const ReplyRoutes::Key& block : prefixes.summaries) add_key(block, excluded);
   const std::set<uint32_t> ethernet_indexes = list_ethernet_interfaces();
   NetlinkSocket socket(NETLINK_ROUTE);
   for (const ReplyRoutes::Key& key : prefixes.keys) {
-    std::vector<NextHop>& next_hops = routes[key];
+    NextHop& next_hop = routes[key];
     const std::optional<Address> client = find_example_address(std::bit_cast<RouteKey>(key), prefixes);
-    if (!client || find_covering_length(ipsec_prefixes, 0, is_ipv4, *client)) continue;
-    next_hops = find_next_hops(socket, *client, rules, prefixes, interface_index, interface_indexes);
-    for (NextHop& next_hop : next_hops)
-      next_hop.is_ethernet = ethernet_indexes.contains(next_hop.interface_index);
+    if (!client || find_covering_length(excluded, 0, is_ipv4, *client)) continue;
+    next_hop = find_next_hop(socket, *client, rules, interface_index, interface_indexes);
+    next_hop.is_ethernet = ethernet_indexes.contains(next_hop.interface_index);
   }
 }
 
@@ -297,25 +254,8 @@ uint16_t ReplyRoutes::store_next_hop(const Value& next_hop) {
 void ReplyRoutes::store_routes(const Routes& routes) {
   std::map<Key, uint16_t> indexes;
   std::set<uint16_t> used_indexes;
-  const auto store_list = [&](const std::vector<NextHop>& next_hops, bool includes_additional_legs) {
-    uint16_t index = 0;
-    for (NextHop next_hop : next_hops | std::views::reverse) {
-      if (next_hop.is_additional_leg && !includes_additional_legs) continue;
-      next_hop.alternative_index = index;
-      used_indexes.insert(index = store_next_hop(std::bit_cast<Value>(next_hop)));
-      if (index == 0) break;
-    }
-    return index;
-  };
-  for (const auto& [key, next_hops] : routes) indexes[key] = store_list(next_hops, false);
-  // Additional legs leave half of the table free, because the next update stores before it frees.
-  for (const auto& [key, next_hops] : routes) {
-    if (next_hops.empty() || !next_hops.back().is_additional_leg ||
-        used_indexes.size() + next_hops.size() >= kMaxNextHopCount / 2) {
-      continue;
-    }
-    if (const uint16_t index = store_list(next_hops, true)) indexes[key] = index;
-  }
+  for (const auto& [key, next_hop] : routes)
+    used_indexes.insert(indexes[key] = store_next_hop(std::bit_cast<Value>(next_hop)));
   // New routes come first, so that a replaced route leaves no gap, and again last, if the map was full.
   const auto write_routes = [&] {
     for (const auto& [key, index] : indexes) bpf_map_update_elem(route_map_, &key, &index, BPF_ANY);

@@ -19,7 +19,7 @@ class ReplyRoutes {
  public:
   using Key = std::array<uint32_t, sizeof(RouteKey) / sizeof(uint32_t)>;  // sorts by prefix length
   using Value = std::array<uint32_t, sizeof(NextHop) / sizeof(uint32_t)>;
-  using Routes = std::map<Key, std::vector<NextHop>>;  // each next hop is followed by its alternatives
+  using Routes = std::map<Key, NextHop>;
 
   // Of several paths, replies prefer one by the service interface `interface_index`.
   ReplyRoutes(const BpfObject& object, uint32_t interface_index);

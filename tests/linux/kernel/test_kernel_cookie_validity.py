@@ -155,10 +155,10 @@ def test_zero_echo_draws_an_ack_that_advances_the_paws_reference(host):
     assert subtract_sequences(get_option(ack, "Timestamp")[0], syn_ack_timestamp) >= 0
 
 
-@parametrize_trigger("has_zero_echo", BrokenPromiseError, "the server can only bound the SYN-ACK's TSval")
-def test_timestamp_passes_paws_after_an_idle_day(host, has_zero_echo):
-    """Extrapolates from each first segment, as if it was lost. After a zero echo, about 4% fail."""
-    idle_time_ms = 86_400_000
+@pytest.mark.parametrize("has_zero_echo", [False, True])
+def test_timestamp_passes_paws_after_an_idle_day_or_34_minutes_after_a_zero_echo(host, has_zero_echo):
+    """Extrapolates from each first segment, as if it was lost."""
+    idle_time_ms = 34 * 60_000 if has_zero_echo else 86_400_000
     host.start_application("greeting")
     host.start_server()
     link = PortDemultiplexer(host.open_link())

@@ -1,6 +1,5 @@
 """A service whose stall fills the table of held completions does not affect another service's clients."""
 
-import contextlib
 import itertools
 import select
 import signal
@@ -20,6 +19,7 @@ pytestmark = [pytest.mark.root, pytest.mark.slow]
 STALLED_PORT = SERVICE_PORT + 1
 STALLED_SERVICES = [f"{service.rpartition(':')[0]}:{STALLED_PORT}" for service in SERVICES]
 ALL_SERVICES = [*SERVICES, *STALLED_SERVICES]
+STALL_TIMEOUT_S = 60
 CLIENT_PORTS = range(30_000, 64_000)  # for each address family; the table has 65,536 entries
 
 
@@ -29,18 +29,21 @@ def fill_held_table(testbed):
         for port, endpoint in itertools.product(CLIENT_PORTS, endpoints):
             with socket.socket(get_family(endpoint[0])) as client:
                 client.bind(("", port))
-                with contextlib.suppress(ConnectionResetError, PermissionError):  # a full table resets it
-                    client.connect(endpoint)
-                    close_silently(client)
+                client.connect(endpoint)
+                close_silently(client)
 
 
-def start_with_full_table(testbed):
-    testbed.create_listener(STALLED_PORT, backlog=16)
+def start_with_full_table(testbed, pauses_process=False):
+    """Return the stalled listener. With `pauses_process`, the process's queue is full instead."""
+    listener = testbed.create_listener(STALLED_PORT, backlog=16)
     testbed.node = testbed.start_server(services=ALL_SERVICES)
     testbed.start_filter(arguments=[f"--service={service}" for service in STALLED_SERVICES])
     testbed.insert_filter()
+    if pauses_process:
+        testbed.node.process.send_signal(signal.SIGSTOP)
+        testbed.callback(testbed.node.process.send_signal, signal.SIGCONT)
     fill_held_table(testbed)
-    wait_until(lambda: testbed.node.get_counters()["admission_decisions"]["refused"], "the table is full")
+    return listener
 
 
 @pytest.mark.parametrize("mode", ["filter"])
@@ -49,6 +52,7 @@ def test_tuple_of_an_abandoned_connection_is_reused_with_a_full_table(testbed, r
     def count_decisions(reason):
         return testbed.node.get_counters()["admission_decisions"][reason]
 
+    testbed.clients.set_sysctl("net.ipv4.tcp_sack", 0)  # so that the challenge needs the process's timer
     testbed.start_application("greeting")
     start_with_full_table(testbed)
     # On a busy machine, a probe may end before the kill, so there are three trials.
@@ -66,10 +70,23 @@ def test_tuple_of_an_abandoned_connection_is_reused_with_a_full_table(testbed, r
         assert receive_exactly(client, len(GREETING)) == GREETING
 
 
-@pytest.mark.xfail(strict=True, raises=ConnectionResetError, reason="the table has a fixed size")
 @pytest.mark.parametrize("mode", ["filter"])
-def test_client_beyond_a_full_table_is_not_reset_before_its_deadline(testbed):
+@pytest.mark.parametrize("pauses_process", [False, True], ids=["table", "queue"])
+def test_client_without_room_is_not_reset_and_is_served_at_a_retransmission(testbed, pauses_process):
+    """One that waits for a greeting hangs, as with Linux's own cookies."""
     testbed.start_application()
-    start_with_full_table(testbed)
-    with pytest.raises(TimeoutError):
-        testbed.connect(STALLED_SERVICES[0], FIRST_CLIENT_PORT).recv(1)
+    listener = start_with_full_table(testbed, pauses_process)
+    clients = [testbed.connect(service, FIRST_CLIENT_PORT) for service in STALLED_SERVICES]
+    silent_client = testbed.connect(STALLED_SERVICES[0], FIRST_CLIENT_PORT + 1)
+    for client in clients:
+        client.sendall(b"request")
+    assert not select.select([*clients, silent_client], [], [], 1)[0], "a client was reset"
+    testbed.node.process.send_signal(signal.SIGCONT)
+    listener.listen(4096)
+    listener.settimeout(STALL_TIMEOUT_S)
+    requests = []
+    while len(requests) < len(clients):
+        with listener.accept()[0] as connection:
+            if connection.getpeername()[1] == FIRST_CLIENT_PORT:
+                requests.append(receive_exactly(connection, 7))
+    assert requests == [b"request"] * len(clients)

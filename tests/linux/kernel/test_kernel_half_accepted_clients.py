@@ -13,10 +13,10 @@ from harness.clock import FakeClock
 from linux.fleet import SERVICE_ROUTE
 from support.admission_suite import GREETING
 from support.host_features import add_chain, open_packet_sockets
-from support.kernel_host import (INTERFACE, SERVICE_IPV4, SERVICE_PORT, Application, check_echo,
-                                 close_listener, receive_exactly)
-from support.known_issues import check_promise, parametrize_trigger
-from support.linux_clients import FAST_OPEN_CONNECT, FIRST_CLIENT_PORT, has_cookie
+from support.kernel_host import (INTERFACE, SERVICE_IPV4, SERVICE_PORT, SERVICES, Application,
+                                 check_echo, close_listener, receive_exactly)
+from support.known_issues import parametrize_trigger
+from support.linux_clients import FAST_OPEN_CONNECT, has_cookie
 from support.packet_relay import DROP
 from support.processes import run_syntick
 from support.release import get_released_syntick
@@ -74,7 +74,8 @@ def test_client_is_served_or_refused_outright(testbed, nodes, refuse_clients, ha
 
 
 @pytest.mark.parametrize("has_late_copy", [False, True], ids=["control", "has_late_copy"])
-def test_rejected_request_is_not_served_later(relayed_testbed, has_late_copy):
+def test_rejected_request_is_served_only_from_a_copy_after_the_ban(relayed_testbed, has_late_copy):
+    """The copy equals the retransmission of a client whose RST was lost."""
     def delay_request(segment):
         if not segment.is_to_server or segment.is_syn:
             return 0
@@ -93,46 +94,28 @@ def test_rejected_request_is_not_served_later(relayed_testbed, has_late_copy):
     testbed.relay.deliver_segment(request)
     with pytest.raises(ConnectionResetError):
         client.recv(1)
+    testbed.relay.deliver_segment(request)
+    assert not select.select([listener], [], [], 1)[0], "the application got a request during the ban"
     testbed.server.run_command("nft", "flush ruleset")
     time.sleep(RESPONSE_TIMEOUT_S)
     if has_late_copy:
         testbed.relay.deliver_segment(request)
-    check_promise(not select.select([listener], [], [], 1)[0], "the application got the rejected request")
+    assert bool(select.select([listener], [], [], TIMEOUT_S if has_late_copy else 1)[0]) == has_late_copy
 
 
+@pytest.mark.parametrize("service", SERVICES)
 @pytest.mark.parametrize("ruleset", ["", STATEFUL_FIREWALL], ids=["plain", "stateful"])
-def test_request_that_met_no_listener_is_not_served_later(relayed_testbed, ruleset):
-    testbed, segments = relayed_testbed, []
+def test_client_whose_reset_is_lost_during_a_restart_is_served(relayed_testbed, ruleset, service):
+    testbed, resets = relayed_testbed, []
     listener = testbed.create_listener()
     load_ruleset(testbed.server, ruleset)
     testbed.start_syntick()
-    testbed.relay.rule = lambda segment: 0 if segment.flags & (SYN | RST) else segments.append(segment)
-    client = testbed.connect(SERVICE_IPV4, FIRST_CLIENT_PORT)
-    client.sendall(b"request")
-    request = wait_until(lambda: next((item for item in segments if item.payload_size), None), "a request")
-    close_listener(listener)
-    testbed.relay.deliver_segment(request)
-    with pytest.raises(ConnectionResetError):
-        client.recv(1)
-    application = testbed.start_application()
-    testbed.relay.rule = lambda segment: 0
-    testbed.relay.deliver_segment(request)
-    testbed.request_echo(SERVICE_IPV4)
-    assert FIRST_CLIENT_PORT not in [port for _, port in application.peers]
-
-
-@parametrize_trigger("sends_during_restart", ConnectionResetError, "it looks like a late copy")
-def test_client_whose_reset_is_lost_during_a_restart_is_served(relayed_testbed, sends_during_restart):
-    testbed, resets = relayed_testbed, []
-    listener = testbed.create_listener()
-    testbed.start_syntick()
     testbed.relay.rule = lambda segment: 0 if segment.flags & SYN else DROP
-    client = testbed.connect(SERVICE_IPV4)
+    client = testbed.connect(service)
     close_listener(listener)
-    if sends_during_restart:
-        testbed.relay.rule = lambda segment: resets.append(segment) if segment.flags & RST else 0
+    testbed.relay.rule = lambda segment: resets.append(segment) if segment.flags & RST else 0
     client.sendall(b"request")
-    wait_until(lambda: resets or not sends_during_restart, "the first reset")
+    wait_until(lambda: resets, "the first reset")
     testbed.start_application()
     testbed.relay.rule = lambda segment: 0
     assert receive_exactly(client, 7) == b"request"
@@ -243,9 +226,9 @@ def test_held_client_is_greeted_after_a_stall(testbed, is_killed):
     assert receive_exactly(client, len(GREETING)) == GREETING
 
 
-@parametrize_trigger("is_detached", ConnectionResetError, "Linux cannot validate the cookie")
+@pytest.mark.parametrize("is_detached", [False, True])
 @pytest.mark.parametrize("mode", ["always"])
-def test_handshake_in_flight_survives_a_forced_detach(relayed_testbed, is_detached):
+def test_forced_detach_resets_a_handshake_in_flight(relayed_testbed, is_detached):
     testbed = relayed_testbed
     testbed.start_application()
     testbed.start_syntick()
@@ -255,7 +238,8 @@ def test_handshake_in_flight_survives_a_forced_detach(relayed_testbed, is_detach
     if is_detached:
         run_syntick("server", "detach", "--force", "--interface", INTERFACE)
     testbed.relay.rule = lambda segment: 0
-    check_echo(client)
+    with pytest.raises(ConnectionResetError) if is_detached else contextlib.nullcontext():
+        check_echo(client)
 
 
 @pytest.mark.parametrize("is_inserted", [False, True])

@@ -19,7 +19,7 @@ from support.background import repeat_in_background
 from support.cookie_modes import beside_stock, force_cookies
 from support.kernel_host import (GATEWAY_IPV4, GATEWAY_IPV6, INTERFACE, SERVICES, Application, check_echo,
                                  receive_exactly)
-from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
+from support.known_issues import check_promise
 from support.linux_clients import FIRST_CLIENT_PORT, RESET_ON_CLOSE, close_silently
 from support.packet_relay import DROP
 from support.processes import run_syntick
@@ -166,6 +166,33 @@ def test_detach_refuses_while_the_cookies_of_a_filter_are_held(testbed):
         run_syntick("server", "detach", "--interface", INTERFACE, "--drain-time-s=4", expected_code=1)
 
 
+@pytest.mark.parametrize("mode", ["filter"])
+@pytest.mark.parametrize("service", SERVICES)
+def test_retransmitted_requests_leave_room_for_a_new_client_in_a_stall(relayed_testbed, service):
+    """The copies exceed the rate limit, and the queue of the paused process."""
+    testbed, requests = relayed_testbed, []
+    listener = testbed.create_listener(backlog=0)
+    testbed.start_syntick()
+    testbed.connect(service)
+    wait_until(testbed.get_socket_details, "a full accept queue")
+    testbed.relay.rule = lambda segment: requests.append(segment) if segment.payload_size else 0
+    testbed.connect(service).sendall(b"request")
+    request = wait_until(lambda: requests, "the request")[0]
+    testbed.relay.rule = lambda segment: 0
+    testbed.node.process.send_signal(signal.SIGSTOP)
+    try:
+        for _ in range(50_000):
+            testbed.relay.deliver_segment(request)
+        client = testbed.connect(service)
+        assert not select.select([client], [], [], 0.5)[0], "the client was reset"
+    finally:
+        testbed.node.process.send_signal(signal.SIGCONT)
+    assert testbed.node.get_counters()["steering"]["segment_queue_full"]
+    listener.listen(BACKLOG)
+    Application(listener, "greeting")
+    assert receive_exactly(client, len(GREETING)) == GREETING
+
+
 def advance_timestamp(segment, tick_count):
     packet = parse_packet(segment.packet)
     value, echo = dict(packet[TCP].options)["Timestamp"]
@@ -217,7 +244,7 @@ def test_session_survives_a_stale_completion_with_a_later_timestamp(relayed_test
 
 
 @pytest.mark.slow
-@parametrize_trigger("has_outage", BrokenPromiseError, "it looks like a new client's retransmission")
+@pytest.mark.parametrize("has_outage", [False, True], ids=["control", "has_outage"])
 @pytest.mark.parametrize("mode", ["filter"])
 def test_session_survives_two_segments_that_the_secret_can_forge(relayed_testbed, has_outage):
     """They have a valid cookie, and later timestamps than the session's."""
@@ -226,18 +253,14 @@ def test_session_survives_two_segments_that_the_secret_can_forge(relayed_testbed
 
 @pytest.mark.slow
 @pytest.mark.parametrize("mode", ["filter"])
-@pytest.mark.parametrize("has_outage, has_timestamps", [
-    (False, False), (True, True), pytest.param(True, False, marks=pytest.mark.xfail(
-        strict=True, raises=BrokenPromiseError, reason="it looks like a new client's retransmission"))])
+@pytest.mark.parametrize("has_outage, has_timestamps", [(False, False), (True, True), (True, False)])
 def test_session_survives_a_second_stale_segment(relayed_testbed, has_outage, has_timestamps):
     relayed_testbed.clients.set_sysctl("net.ipv4.tcp_timestamps", int(has_timestamps))
     check_session_survives(relayed_testbed, has_outage, b"request")
 
 
 @pytest.mark.parametrize("mode", ["filter"])
-@pytest.mark.parametrize("ignores_keepalives", [False, pytest.param(True, marks=[
-    pytest.mark.slow, pytest.mark.xfail(strict=True, raises=TimeoutError, reason="its data looks stale")])])
-def test_abandoned_tuple_is_reused_by_a_client_whose_clock_has_restarted(relayed_testbed, ignores_keepalives):
+def test_abandoned_tuple_is_reused_by_a_client_whose_clock_has_restarted(relayed_testbed):
     def advance_clock(segment):
         if not segment.is_to_server or segment.payload_size == 0:
             return 0
@@ -254,10 +277,8 @@ def test_abandoned_tuple_is_reused_by_a_client_whose_clock_has_restarted(relayed
     check_echo(client)
     time.sleep(0.3)  # for its delayed ACK
     close_silently(client)
-    testbed.relay.rule = lambda segment: (
-        DROP if ignores_keepalives and segment.is_to_server and segment.is_bare_ack else 0)
+    testbed.relay.rule = lambda segment: 0
     client = testbed.connect(SERVICES[0], FIRST_CLIENT_PORT)
-    client.settimeout(8 if ignores_keepalives else TIMEOUT_S)  # a replacement takes under 2 s
     check_echo(client)
     assert testbed.node.get_counters()["admission_decisions"]["replaced_abandoned"] == 1
 

@@ -13,8 +13,7 @@ import pytest
 from support.admission_suite import GREETING
 from support.fleet import wait_for_generation
 from support.kernel_host import SERVICE_IPV4, SERVICES, Application, receive_exactly
-from support.known_issues import parametrize_trigger
-from support.linux_clients import FIRST_CLIENT_PORT, close_silently, run_clients
+from support.linux_clients import close_silently, run_clients
 from support.packet_relay import DROP
 from support.processes import run_syntick
 from support.routed_host import STATEFUL_FIREWALL, load_ruleset
@@ -68,7 +67,7 @@ def test_reused_tuple_waits_for_a_late_key(relayed_testbed, keyring_path, old_st
     clients = run_clients(testbed.connect)
     time.sleep(0.2)
     install_keyring(next_path, keyring_path)
-    if old_state == "abandoned":  # the clients must answer a keepalive once their held completions are valid
+    if old_state == "abandoned":  # the clients must answer a challenge once their held completions are valid
         wait_until(lambda: testbed.node.get_counters()["admission_decisions"]["probe_started"]
                    >= len(clients), "a probe for each client")
         testbed.relay.rule = lambda segment: 0
@@ -192,25 +191,3 @@ def test_held_client_with_an_expired_key_is_not_reset_while_the_process_is_down(
     client.sendall(b"request")
     with pytest.raises(TimeoutError):
         client.recv(1)
-
-
-@pytest.mark.slow
-@parametrize_trigger("ignores_keepalives", TimeoutError, "such a client looks like a stale completion")
-def test_abandoned_tuple_is_reused_by_a_client_that_waits_for_a_greeting(relayed_testbed, ignores_keepalives):
-    def pass_only_the_completion(segment):
-        if not segment.is_to_server or not segment.is_bare_ack:
-            return 0
-        acks.append(segment)
-        return DROP if ignores_keepalives and len(acks) > 1 else 0
-
-    testbed, acks = relayed_testbed, []
-    testbed.start_application("greeting")
-    testbed.start_syntick()
-    client = testbed.connect(SERVICES[0], FIRST_CLIENT_PORT)
-    receive_greetings([client])
-    time.sleep(0.3)  # for its delayed ACK
-    close_silently(client)
-    testbed.start_filter()
-    testbed.insert_filter()
-    testbed.relay.rule = pass_only_the_completion
-    assert testbed.connect(SERVICES[0], FIRST_CLIENT_PORT, timeout_s=8).recv(1)

@@ -1,7 +1,6 @@
 """A client is served, or at least reset, if its first completion is corrupted, lost or held."""
 
 import dataclasses
-import errno
 import socket
 import time
 
@@ -10,7 +9,7 @@ import pytest
 from cookie_reference.packets import RST
 from support.admission_suite import GREETING
 from support.kernel_host import SERVICE_PORT, SERVICES, check_echo, receive_exactly
-from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
+from support.known_issues import check_promise
 from support.linux_clients import close_silently, run_clients
 from support.packet_relay import DROP, drop_first_match
 from support.routed_host import load_ruleset
@@ -79,8 +78,8 @@ def test_reset_with_a_bad_checksum_erases_no_linux_handshake(relayed_testbed):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("mode", ["always", "filter"])
-@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="the completion may be held elsewhere")
-def test_keepalives_after_a_lost_completion_draw_a_reset(relayed_testbed):
+def test_keepalives_after_a_lost_completion_open_and_reset_nothing(relayed_testbed):
+    """Another server may hold the completion, or have its connection."""
     testbed = relayed_testbed
     application = testbed.start_application("greeting")
     testbed.start_syntick()
@@ -89,7 +88,10 @@ def test_keepalives_after_a_lost_completion_draw_a_reset(relayed_testbed):
     time.sleep(12)
     assert not application.peers, "a keepalive opened a session, which another server may have too"
     errors = [client.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) for client in clients]
-    check_promise(set(errors) == {errno.ECONNRESET}, f"the clients hang: {errors=}")
+    assert set(errors) == {0}
+    for client in clients:
+        client.sendall(b"request")
+        assert receive_exactly(client, len(GREETING)) == GREETING
 
 
 @pytest.mark.slow
@@ -107,9 +109,9 @@ def test_keepalives_do_not_reset_a_held_client(testbed):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("mode", ["filter"])
-@parametrize_trigger("is_start_lost", BrokenPromiseError, "nothing shows that the segment is a new client's")
+@pytest.mark.parametrize("is_start_lost", [False, True])
 def test_rule_resets_no_client_on_the_tuple_of_an_abandoned_connection(relayed_testbed, is_start_lost):
-    """With the trigger, the final ACK and the first data are lost, and a later segment arrives."""
+    """With `is_start_lost`, the final ACK and the first data are lost, and a later segment arrives."""
     def open_session(service, port):
         client = testbed.connect(service, port)
         check_echo(client)

@@ -20,8 +20,8 @@ from support.filter_tier import FilterTier
 from support.foreign_programs import TCX_EGRESS, list_tcx_programs
 from support.host_features import move_server_to_bridge
 from support.kernel_host import INTERFACE, SELF_TEST_ADDRESSES, SERVICES, check_echo
-from support.known_issues import BrokenPromiseError, parametrize_trigger
-from support.linux_clients import FIRST_CLIENT_PORT, RESET_ON_CLOSE, close_silently, run_clients
+from support.known_issues import BrokenPromiseError
+from support.linux_clients import FIRST_CLIENT_PORT, RESET_ON_CLOSE, close_silently, has_cookie, run_clients
 from support.packet_relay import DROP
 from support.processes import run_syntick
 from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, CONTAINER_SERVICES, CONTAINER_SUBNET,
@@ -49,8 +49,8 @@ def publish_port(testbed, has_subnet=True, problem="NAT forwards", kind="echo"):
     load_ruleset(testbed.server, PUBLISHED_PORT)
     testbed.application = testbed.start_application(kind, port=CONTAINER_PORT, namespace=testbed.container)
     with testbed.container.enter():
-        testbed.start_server(*(f"--public-address={service}" for service in SERVICES),
-                             services=CONTAINER_SERVICES)
+        testbed.container_node = testbed.start_server(
+            *(f"--public-address={service}" for service in SERVICES), services=CONTAINER_SERVICES)
     testbed.node = testbed.start_server(wait_for_ready=problem is None)
     if problem:
         wait_until(lambda: testbed.get_problems().count(problem) == len(SERVICES), "the host's self-test")
@@ -218,8 +218,9 @@ def test_port_of_a_forgotten_session_can_be_reused(testbed):
     testbed.check_issuer(run_clients(testbed.request_echo))
 
 
-@parametrize_trigger("is_forgotten", BrokenPromiseError, "both servers first probe the old connection")
-def test_client_on_a_reused_port_waits_for_no_probe(testbed, is_forgotten):
+@pytest.mark.parametrize("is_forgotten", [False, True])
+def test_client_on_a_reused_port_waits_for_no_timer(testbed, is_forgotten):
+    """Both servers are paused, and their timers with them."""
     def reuse_port(service):
         port = next(ports)
         testbed.remove_filter()
@@ -228,19 +229,22 @@ def test_client_on_a_reused_port_waits_for_no_probe(testbed, is_forgotten):
         else:
             abort_session(testbed, service, port)
         testbed.insert_filter()
-        try:
-            # The probes' timer sets the delay, which a slow machine can only lengthen.
-            return testbed.request_echo(service, port, timeout_s=0.5)
-        except TimeoutError:
-            if is_forgotten:
-                raise BrokenPromiseError("the client waits") from None
+        with contextlib.ExitStack() as stack:
+            for node in (testbed.node, testbed.container_node):
+                node.process.send_signal(signal.SIGSTOP)
+                stack.callback(node.process.send_signal, signal.SIGCONT)
+            client = testbed.connect(service, port)
+            is_cookie = has_cookie(client)
+            wait_until(lambda: testbed.application.peers.count(client.getsockname()[:2]) == 2, "its opening")
+        check_echo(client)
+        return is_cookie
 
     ports = itertools.count(FIRST_CLIENT_PORT)
     for service in SERVICES:
         wait_until(functools.partial(reuse_port, service), "a cookie connection without a delay")
 
 
-@parametrize_trigger("is_strict", AssertionError, "the rules refuse the completion's pickup")
+@pytest.mark.parametrize("is_strict", [False, True])
 def test_port_of_a_forgotten_session_gets_a_greeting_without_the_process(create_testbed, is_strict):
     def read_greeting(service, port):
         client = testbed.connect(service, port, timeout_s=10)
@@ -412,7 +416,7 @@ def test_delayed_completion_ends_no_later_session(create_testbed, ruleset, is_re
         time.sleep(0.3)  # until the sessions' delayed ACKs have passed
         for completion in completions:
             testbed.relay.deliver_segment(completion)
-        time.sleep(4)  # until the container's server has probed the sessions
+        time.sleep(4)  # until the container's server has challenged the clients
         try:
             for client in clients:
                 client.settimeout(5)
@@ -421,7 +425,7 @@ def test_delayed_completion_ends_no_later_session(create_testbed, ruleset, is_re
             pytest.fail(f"a session has ended: {error!r}")
 
 
-@parametrize_trigger("is_duplicated", BrokenPromiseError, "the second copy counts as the answer to a probe")
+@pytest.mark.parametrize("is_duplicated", [False, True])
 def test_delayed_completion_ends_no_later_session_without_the_process(create_testbed, is_duplicated):
     testbed = publish_port(create_testbed(round_trip_s=0))
     completions = abort_handshakes(testbed, is_reset_lost=True)

@@ -11,7 +11,7 @@ import pytest
 from harness.namespace import add_veth
 from support.background import repeat_in_background
 from support.kernel_host import GATEWAY_IPV4, GATEWAY_IPV6, INTERFACE, SERVICE_PORT, SERVICES, check_echo
-from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
+from support.known_issues import check_promise
 from support.linux_clients import FIRST_CLIENT_PORT, close_silently, run_clients
 from support.routed_host import (CLIENT_ADDRESSES, ONLY_IN_GUEST, SERVICE_ADDRESSES, STOCK, configure_subnet,
                                  get_subnet_addresses, load_ruleset)
@@ -93,13 +93,14 @@ def start_routed_service(testbed, routing):
 
 
 @pytest.mark.parametrize("mode", ["filter"])
-@pytest.mark.parametrize("routing", ["socket_mark", "device", "many_marks"])
+@pytest.mark.parametrize("routing", ["socket_mark", "connection_mark", "device", "many_marks"])
 def test_abandoned_connection_that_is_routed_by_mark_is_replaced(testbed, routing):
     start_routed_service(testbed, routing)
-    client = testbed.connect(SERVICES[0], FIRST_CLIENT_PORT)
-    check_echo(client)
-    close_silently(client)
-    testbed.request_echo(SERVICES[0], FIRST_CLIENT_PORT)
+    for service in SERVICES:
+        client = testbed.connect(service, FIRST_CLIENT_PORT)
+        check_echo(client)
+        close_silently(client)
+        testbed.request_echo(service, FIRST_CLIENT_PORT)
 
 
 @pytest.mark.slow
@@ -119,7 +120,7 @@ def test_stale_completion_spares_a_session_that_is_routed_by_mark(relayed_testbe
     client = testbed.connect(service, FIRST_CLIENT_PORT)
     check_echo(client)
     testbed.relay.deliver_segment(completion)
-    wait_until(lambda: testbed.node.get_counters()["admission_decisions"]["probe_started"], "a keepalive")
+    wait_until(lambda: testbed.node.get_counters()["admission_decisions"]["probe_started"], "a challenge")
     time.sleep(4)  # longer than any probe
     check_promise(testbed.node.get_counters()["admission_decisions"]["replaced_abandoned"] == 0,
                   "a live session was replaced")
@@ -128,11 +129,11 @@ def test_stale_completion_spares_a_session_that_is_routed_by_mark(relayed_testbe
 
 @pytest.mark.slow
 @pytest.mark.parametrize("mode", ["filter"])
-@parametrize_trigger("has_nine_dead_legs", BrokenPromiseError, "keepalives take only the first nine paths")
+@pytest.mark.parametrize("has_nine_dead_legs", [False, True])
 def test_stale_completions_spare_a_session_beside_a_dead_multipath_gateway(relayed_testbed,
                                                                            has_nine_dead_legs):
     testbed, completions = relayed_testbed, []
-    testbed.clients.set_sysctl("net.ipv4.tcp_timestamps", 0)  # so that a duplicate confirms the new client
+    testbed.clients.set_sysctl("net.ipv4.tcp_timestamps", 0)  # so that a duplicate equals an answer
     add_silent_multipath_gateway(testbed)
     if has_nine_dead_legs:
         gateways = [f"192.0.2.{host}" for host in range(100, 109)]
@@ -171,7 +172,7 @@ def reuse_abandoned_port(testbed, service, after_start=lambda: None):
 @pytest.mark.slow
 @pytest.mark.parametrize("mode", ["filter"])
 @pytest.mark.parametrize("fails_after_start", [False, True])
-def test_keepalive_does_not_revive_a_failed_ipv6_gateway(testbed, fails_after_start):
+def test_challenge_does_not_revive_a_failed_ipv6_gateway(testbed, fails_after_start):
     def fail_gateways():
         testbed.server.run_ip(*(f"neighbour add {gateway} dev {INTERFACE} nud failed extern_learn"
                                 for gateway in gateways))
@@ -181,7 +182,7 @@ def test_keepalive_does_not_revive_a_failed_ipv6_gateway(testbed, fails_after_st
         fail_gateways()
         time.sleep(1.1)  # longer than the lifetime of the server's neighbour table
 
-    gateways = ("2001:db8::fc", "2001:db8::fd")  # one is an additional leg with any multipath hash
+    gateways = ("2001:db8::fc", "2001:db8::fd")
     testbed.server.run_ip("route replace ::/0" +
                           "".join(f" nexthop via {leg}" for leg in (GATEWAY_IPV6, *gateways)))
     if fails_after_start:
@@ -193,7 +194,7 @@ def test_keepalive_does_not_revive_a_failed_ipv6_gateway(testbed, fails_after_st
         reuse_abandoned_port(testbed, SERVICES[1])
     for gateway in gateways:
         entry = testbed.server.run_command("ip", "neighbour", "show", gateway, "nud", "all")
-        check_promise("FAILED" in entry, f"a keepalive revived a gateway: {entry}")
+        check_promise("FAILED" in entry, f"a challenge revived a gateway: {entry}")
 
 
 @pytest.mark.parametrize("mode", ["filter"])
@@ -210,7 +211,7 @@ def test_many_multipath_routes_leave_room_for_other_routes(testbed):
 
 
 def abandon_connection_with_many_rules(testbed, obstacle):
-    """Return the application. `obstacle` keeps the server from listing every path to the client."""
+    """Return the application. With `obstacle`, nobody could list every path to the client."""
     for mark in range(5, 75):
         testbed.server.run_ip(f"rule add fwmark {mark} table {100 + mark}")
     if obstacle == "many_gateways":
@@ -230,24 +231,25 @@ def abandon_connection_with_many_rules(testbed, obstacle):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("mode", ["filter"])
-@pytest.mark.parametrize("obstacle", [None, *(pytest.param(name, marks=pytest.mark.xfail(
-    strict=True, raises=BrokenPromiseError, reason="the server cannot probe by unknown paths"))
-    for name in ("many_gateways", "nexthop_object"))])
+@pytest.mark.parametrize("obstacle", [None, "many_gateways", "nexthop_object"])
 def test_abandoned_connection_is_replaced_on_a_host_with_many_rules(testbed, obstacle):
-    abandon_connection_with_many_rules(testbed, obstacle)
-    try:
-        testbed.request_echo(SERVICES[0], FIRST_CLIENT_PORT)
-    except (ConnectionResetError, TimeoutError) as error:
-        raise BrokenPromiseError("the new client was not served") from error
+    application = abandon_connection_with_many_rules(testbed, obstacle)
+    testbed.request_echo(SERVICES[0], FIRST_CLIENT_PORT)
+    assert [port for _, port in application.peers].count(FIRST_CLIENT_PORT) == 2
 
 
-@pytest.mark.parametrize("mode", ["filter"])
-def test_connection_with_unknown_paths_is_kept_and_the_new_client_is_reset(testbed):
-    application = abandon_connection_with_many_rules(testbed, "many_gateways")
-    with pytest.raises(ConnectionResetError):
-        testbed.request_echo(SERVICES[0], FIRST_CLIENT_PORT)
-    assert [port for _, port in application.peers].count(FIRST_CLIENT_PORT) == 1
-    assert testbed.node.get_counters()["admission_decisions"]["refused"]
+@pytest.mark.slow
+@pytest.mark.parametrize("mode", ["always"])
+def test_client_beyond_the_capacity_for_routes_is_left_to_linux(testbed):
+    """Its own route is the longest of 33,000, and the default route is dead."""
+    add_dead_uplink(testbed)
+    for template, client, gateway in zip(("241.{}.{}.0/24", "2001:db8:ff{:02x}:{:x}::/64"), CLIENT_ADDRESSES,
+                                         GATEWAYS):
+        testbed.server.run_ip(f"route add {client} via {gateway}", *(
+            f"route add {template.format(*divmod(index, 256))} via {gateway}" for index in range(33_000)))
+    testbed.start_application()
+    testbed.start_syntick()
+    check_clients(testbed, has_cookies=False)
 
 
 @pytest.mark.parametrize("mode", ["always"])

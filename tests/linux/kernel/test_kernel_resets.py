@@ -104,21 +104,20 @@ def test_tuple_that_is_reused_while_the_process_is_down_is_served_by_the_next_on
     time.sleep(1.5)  # the program takes the process for dead after 1 s
     for client in clients:
         close_silently(client)
-    # Linux answers a keepalive with a copy of its completion, which would hide the loss of the queued one.
-    testbed.relay.rule = lambda segment: DROP if segment.is_bare_ack and not segment.is_to_server else 0
+    # Linux answers a challenge with a copy of its completion, which would hide the loss of the queued one.
+    testbed.relay.rule = lambda segment: DROP if not segment.is_syn and not segment.is_to_server else 0
     clients = run_clients(testbed.connect)
     time.sleep(0.5)
     node = testbed.start_server()
     wait_until(lambda: node.get_counters()["admission_decisions"]["probe_started"] >= len(clients),
-               "a probe for each client")
+               "a challenge for each client")
     testbed.relay.rule = lambda segment: 0
     receive_greetings()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="the first data of an idle connection is also a late completion")
 @pytest.mark.parametrize("mode", ["always"])
-def test_idle_connection_is_reset_after_its_server_has_lost_all_state(testbed):
+def test_idle_connection_is_accepted_again_after_its_server_has_lost_all_state(testbed):
+    """Its first data is also a late completion."""
     listener = testbed.create_listener()
     testbed.start_syntick()
     client = testbed.connect(SERVICES[0])
@@ -128,20 +127,19 @@ def test_idle_connection_is_reset_after_its_server_has_lost_all_state(testbed):
     testbed.server.run_command(*DROP_REPLAY_MEMORY)
     testbed.start_server()
     Application(listener, "echo")
-    client.sendall(b"request")
-    with pytest.raises(ConnectionResetError):
-        client.recv(1)
+    check_echo(client)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="nobody repeats a cookie's SYN-ACK")
 @pytest.mark.parametrize("mode", ["always"])
-def test_greeting_follows_a_completion_that_an_overloaded_queue_has_dropped(relayed_testbed):
+def test_greeting_waits_for_data_if_the_completion_is_lost(relayed_testbed):
+    """Nobody repeats a cookie's SYN-ACK."""
     testbed = relayed_testbed
     testbed.relay.rule = drop_first_match(lambda segment: segment.is_bare_ack)
     testbed.start_application("greeting")
     testbed.start_syntick()
     client = testbed.connect(SERVICES[0])
-    client.settimeout(3)
+    assert not select.select([client], [], [], 3)[0]
+    client.sendall(b"request")
     assert receive_exactly(client, len(GREETING)) == GREETING
 
 

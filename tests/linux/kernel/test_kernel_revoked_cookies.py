@@ -9,8 +9,8 @@ from scapy.layers.inet import IP
 
 from cookie_reference.packets import ACK
 from support.fleet import wait_for_generation
-from support.kernel_host import ETHER_TYPES, receive_exactly
-from support.known_issues import BrokenPromiseError, check_promise
+from support.kernel_host import ETHER_TYPES, SERVICES, receive_exactly
+from support.known_issues import check_promise
 from support.waiting import TIMEOUT_S, wait_until
 from test_kernel_completion_faults import SO_RCVBUFFORCE, check_served_or_reset, create_connector
 from test_kernel_cookie_validity import wait_for_lease_renewal
@@ -29,12 +29,13 @@ def revoke_keys(node, keyring_path):
     wait_for_lease_renewal()
 
 
-@pytest.mark.parametrize("old_state", ["time_wait", pytest.param("abandoned", marks=pytest.mark.xfail(
-    strict=True, raises=BrokenPromiseError, reason="the RST could end a live session"))])
-def test_revoked_cookie_on_a_used_tuple_is_reset(host, nodes, keyring_path, connect_tunnel, old_state):
+@pytest.mark.parametrize("service", SERVICES)
+@pytest.mark.parametrize("old_state", ["time_wait", "abandoned"])
+def test_revoked_cookie_on_a_used_tuple_is_reset(host, nodes, keyring_path, connect_tunnel, old_state,
+                                                 service):
     listener = host.create_listener()
-    node, connector = host.start_server(), create_connector(host.open_link())
-    issuer = create_connector(connect_tunnel(nodes.start_filter()))
+    node, connector = host.start_server(), create_connector(host.open_link(), service)
+    issuer = create_connector(connect_tunnel(nodes.start_filter()), service)
     completions = []
     for payload in (b"", b"request"):
         old_connection = connector.request_cookie()

@@ -1,10 +1,10 @@
 // Carries out admission's decisions on Linux sockets.
 #pragma once
 
+#include "server/bpf/completion/challenges.hpp"
 #include "server/bpf/completion/cookies.hpp"
 #include "server/bpf/completion/opening.hpp"
 #include "server/bpf/completion/records.hpp"
-#include "server/bpf/completion/used_tuples.hpp"
 
 namespace syntick::server {
 
@@ -51,10 +51,7 @@ SYNTICK_BPF_FUNCTION int refuse_completion(__sk_buff* packet) {
   const Context context;
   if (!context) return kDrop;
   if (record_completion(kOpened)) context.count_packet(Reason::kRefused);
-  Scratch& scratch = *context.scratch;
-  scratch.output = {
-      .flow = scratch.segment.flow.get_reverse(), .sequence = scratch.segment.acknowledgement, .flags = kRst};
-  const int verdict = send_reply(packet);
+  const int verdict = send_reset(packet);
   return verdict == kDrop ? kPass : verdict;
 }
 
@@ -73,9 +70,13 @@ SYNTICK_BPF_FUNCTION int handle_unmatched_reset(__sk_buff* packet) {
 }
 
 // Waits for the process to record a revocation, because a held completion's key may merely have expired.
-SYNTICK_BPF_FUNCTION int is_revoked_on_used_tuple() {
+// A late copy of an open connection's own completion has a revoked cookie too, and draws no RST.
+SYNTICK_BPF_FUNCTION int is_revoked_on_used_tuple(int is_open) {
   const Scratch* scratch = find_value(scratch_map, 0);
-  return scratch != nullptr && scratch->epoch.keys.count != 0 && has_revoked_cookie(false);
+  if (scratch == nullptr || scratch->epoch.keys.count == 0 || !has_revoked_cookie(false)) return false;
+  const uint32_t sequence = scratch->segment.acknowledgement;
+  return !is_open ||
+         (!scratch->old_connection.may_accept(sequence, sequence) && !is_recorded_completion(kOpened));
 }
 
 // For the current packet, which is not a SYN and does not fit `socket`.
@@ -89,6 +90,11 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
     return kPass;
   }
   if (scratch.stage == Stage::kRefuse) return refuse_completion(packet);
+  const bool is_open = tuple.state == TupleState::kOpen && full_socket != nullptr;
+  if (is_open) {
+    scratch.old_connection = describe_connection(full_socket);
+    if (const int verdict = handle_challenge_answer(packet); verdict != kNoAnswer) return verdict;
+  }
   AdmissionChecks checks{packet, context, is_unused ? full_socket : nullptr,
                          socket->state == BPF_TCP_NEW_SYN_RECV};
   const Reason reason = decide_admission(scratch.segment, tuple.state, checks);
@@ -96,23 +102,17 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
     context.count_packet(Steering::kLinuxHandshake);
     return kPass;
   }
-  // Its client was reset before the key arrived.
-  if ((reason == Reason::kAccepted || reason == Reason::kReplacedTimeWait || reason == Reason::kServerFull) &&
-      test_reset_record(false)) {
-    return kMustRefuse;
-  }
   // A late copy from an aborted attempt would take the hold of its client's next one.
   if ((reason == Reason::kServerFull || reason == Reason::kTupleInUse) &&
       test_handshake_mark(kAbortMark, false)) {
     context.count_packet(Reason::kReplay);
     return kDrop;
   }
-  // Not for an open connection: a late copy of its own completion has a revoked cookie too, and a half-closed
-  // client or its NAT would accept the RST.
-  if (reason == Reason::kOutsideWindow && is_revoked_on_used_tuple()) return kMustRefuse;
   if (reason == Reason::kOutsideWindow ||
-      (reason == Reason::kExistingConnection && scratch.segment.is_completion_candidate()))
+      (reason == Reason::kExistingConnection && scratch.segment.is_completion_candidate())) {
+    if (is_revoked_on_used_tuple(is_open)) return kMustRefuse;
     sample_outside_segment(packet);
+  }
   switch (reason) {
     case Reason::kAccepted:
       return full_socket == nullptr ? kDrop : open_connection(packet, context, full_socket);
@@ -137,8 +137,8 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
       context.count_packet(Steering::kLinuxHandshake);
       return kPass;
     case Reason::kTupleInUse:
-      return full_socket == nullptr ? kDrop
-                                    : steer_used_tuple(packet, context, full_socket, tuple.reset_sequence);
+      if (const int verdict = is_open ? challenge_client(packet) : kDrop; verdict != kMayOpen) return verdict;
+      return discard_socket(packet, tuple.reset_sequence, false);
     case Reason::kServerFull:
       context.count_packet(Reason::kServerFull);
       // `detach` must know that cookies arrive, and ignores this one's later opening.
@@ -151,8 +151,6 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
       return kPass;
     case Reason::kReplay:  // its connection is gone, so Linux resets it
       context.count_packet(Reason::kReplay);
-      // The first RST may be lost, and a stateful firewall would drop the retransmission.
-      if (tuple.state != TupleState::kOpen && is_recorded_completion(kRejected)) return kMustRefuse;
       return is_unused && is_recorded_completion(kOpened) ? request_reset(scratch) : kDrop;
     case Reason::kOutsideWindow:
       context.count_packet(Reason::kOutsideWindow);
@@ -166,7 +164,10 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
       if ((scratch.segment.flags & kRst) == 0) return is_translated_flow(packet) ? kPass : kDrop;
       return handle_unmatched_reset(packet);
     default:
-      if (follows_waiting_completion(scratch.segment, full_socket) && !is_shifted_flow(packet)) {
+      // TCP would discard it too, but first conntrack would call it invalid. A rule's RST would then fit the
+      // next client on the tuple.
+      if (is_open && scratch.segment.is_completion_candidate() &&
+          !get_window(full_socket).contains_acknowledgement(scratch.segment) && !is_shifted_flow(packet)) {
         context.count_packet(Reason::kOutsideWindow);
         return kDrop;
       }

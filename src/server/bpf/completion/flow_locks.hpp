@@ -49,8 +49,7 @@ SYNTICK_BPF_FUNCTION int try_lock_flow() {
     return false;
   }
   // The last owner may have opened the connection since this packet's socket lookup.
-  return __sync_bool_compare_and_swap(lock, entry, owner << 16 | ticks) &&
-         (!is_recorded_completion(kOpened) || is_recorded_completion(kRejected));
+  return __sync_bool_compare_and_swap(lock, entry, owner << 16 | ticks) && !is_recorded_completion(kOpened);
 }
 
 // After a stage. Releases this CPU's lock on the current packet's flow, unless another stage follows.

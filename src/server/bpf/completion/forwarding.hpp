@@ -6,20 +6,6 @@
 
 namespace syntick::server {
 
-// The current packet's completion has replaced the entry of a connection that may still exist.
-inline constexpr uint32_t kReplacedEntryMark = 0x8000'0000;
-// It waits for that connection's probes, has become one of them, and its own client has answered.
-inline constexpr uint32_t kProbingMark = 0x8000'0014;
-inline constexpr uint32_t kProbeSentMark = 0x8000'0012;
-inline constexpr uint32_t kProbeAnsweredMark = 0x8000'0013;
-// Its client has sent something that TCP retransmits, and it has replaced the entry before the probes' end.
-inline constexpr uint32_t kRetransmittingMark = 0x8000'0015;
-inline constexpr uint32_t kReplacedEarlyMark = 0x8000'0016;
-
-// By hash_client(), for a forwarded connection whose tuple a completion has claimed: the jiffies of its last
-// segment since then, or 0.
-SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_LRU_HASH, uint32_t, uint64_t, 1 << 14> probed_clients{};
-
 // Nonzero once NAT has forwarded a reconstructed SYN of a service without Policy::kForward.
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, uint32_t, 1> has_forwarding{};
 SYNTICK_BPF_PERSISTENT(has_forwarding);
@@ -104,58 +90,18 @@ SYNTICK_INLINE int forward_without_entry(__sk_buff* packet, const Context& conte
 // For a completion whose SYN has left the scratch's `tracked`. Returns the verdict.
 SYNTICK_INLINE int track_forwarded_handshake(__sk_buff* packet, const Context& context) {
   const Stage stage = context.scratch->stage;
-  // The probes may not have reached the client. Then both connections must pass, and the listener's server
-  // decides.
-  if ((test_handshake_mark(kReplacedEntryMark, false) && !test_handshake_mark(kProbeAnsweredMark, false)) ||
-      test_handshake_mark(kReplacedEarlyMark, false) || stage == Stage::kTrackedOnInterface)
-    return forward_without_entry(packet, context);
+  if (stage == Stage::kTrackedOnInterface) return forward_without_entry(packet, context);
   return send_missed_segments(
       packet, static_cast<uint32_t>(stage == Stage::kTracked ? Stage::kTrackedOnInterface : Stage::kTracked));
 }
 
-// For a completion that does not fit the connection of the scratch's `tracked`. Strict rules would end that
-// connection if it lost its entry. Returns kMayOpen once it is abandoned, or else kMustRefuse or the verdict.
-SYNTICK_BPF_FUNCTION int probe_forwarded_connection(__sk_buff* packet) {
-  constexpr uint64_t kSilentIdleMs = 3'600'000;
-  const Context context;
-  if (!context) return kDrop;
-  if (test_handshake_mark(kReplacedEntryMark, false) &&
-      get_stage_source(context.scratch->stage) == StageSource::kBacklog)
-    return kMayOpen;
-  Scratch& scratch = *context.scratch;
-  const uint32_t key = hash_client(scratch.segment.flow);
-  test_handshake_mark(kProbingMark, true);
-  const uint64_t no_time = 0;
-  call_helper<BPF_FUNC_map_update_elem>(&probed_clients, &key, &no_time, uint64_t{BPF_NOEXIST});
-  const uint64_t* last_time = find_value(probed_clients, key);
-  if (last_time == nullptr) return postpone_completion(packet);
-  const uint64_t receive_time = *static_cast<const volatile uint64_t*>(last_time);
-  const uint64_t idle_ms = receive_time == 0 ? kSilentIdleMs
-                                             : (call_helper<BPF_FUNC_jiffies64, uint64_t>() - receive_time) *
-                                                   context.configuration->jiffy_us / 1000;
-  // Without the process, only retransmissions time the probes. A client that waits for a greeting sends
-  // nothing after its answer to the first one.
-  if (!is_bare_ack(scratch.segment)) test_handshake_mark(kRetransmittingMark, true);
-  if (!is_process_running(context) && receive_time == 0 && test_handshake_mark(kProbeAnsweredMark, false) &&
-      !test_handshake_mark(kRetransmittingMark, false)) {
-    test_handshake_mark(kReplacedEarlyMark, true);
-    return kMayOpen;
-  }
-  const auto send_probe = [&]() __attribute__((always_inline)) {
-    test_handshake_mark(kProbeSentMark, true);
-    scratch.output = {.flow = scratch.segment.flow.get_reverse(),
-                      .sequence = scratch.tracked.server_end - 1,
-                      .acknowledgement = scratch.tracked.client_end,
-                      .flags = kAck};
-    return send_reply(packet);
-  };
-  return probe_used_tuple(packet, context, idle_ms, send_probe, []() __attribute__((always_inline)) {
-    test_handshake_mark(kReplacedEntryMark, true);
-    return kMayOpen;
-  });
+// Conntrack does not tell how much of the server's stream is acknowledged.
+SYNTICK_INLINE OldConnection describe_connection(const TrackedFlow& tracked) {
+  constexpr uint32_t kMaxWindow = 1 << 22;
+  return {tracked.client_end, tracked.server_end - kMaxWindow, tracked.server_end + kMaxWindow};
 }
 
-// For a segment other than a SYN. Returns kMustRefuse or the verdict. The replay set has a forwarded
+// For a segment other than a SYN. Returns the verdict. The replay set has a forwarded
 // completion under kAttempted, and a refused one under kOpened.
 SYNTICK_INLINE int forward_segment(__sk_buff* packet, const Context& context) {
   Scratch& scratch = *context.scratch;
@@ -166,21 +112,22 @@ SYNTICK_INLINE int forward_segment(__sk_buff* packet, const Context& context) {
   const bool has_entry = apply_to_entry(packet, kReadEntry);
   if (has_entry && fits_entry(tracked, scratch.segment)) [[likely]] {
     if (tracked.tcp_state == TCP_CONNTRACK_SYN_RECV) record_completion(kAttempted);
-    if (uint64_t* last_time = find_value(probed_clients, hash_client(scratch.segment.flow))) [[unlikely]]
-      *last_time = call_helper<BPF_FUNC_jiffies64, uint64_t>();
     return pass_to_listener(context);
   }
-  // The answer follows the client's unacknowledged data, so it need not have a valid cookie.
-  if (is_first_admission(stage) && is_bare_ack(scratch.segment) && test_handshake_mark(kProbeSentMark, false))
-    test_handshake_mark(kProbeAnsweredMark, true);
+  // Strict rules would end this connection if it lost its entry.
+  const bool is_open = has_entry && (tracked.status & IPS_SEEN_REPLY) != 0 &&
+                       tracked.tcp_state >= TCP_CONNTRACK_ESTABLISHED &&
+                       tracked.tcp_state <= TCP_CONNTRACK_CLOSE_WAIT;
+  if (is_open) {
+    scratch.old_connection = describe_connection(tracked);
+    if (const int verdict = handle_challenge_answer(packet); verdict != kNoAnswer) return verdict;
+  }
   const bool has_only_syn = has_entry && tracked.tcp_state == TCP_CONNTRACK_SYN_SENT;
   // A replay must not replace the entry of a later connection.
   if (AdmissionChecks{packet, context, nullptr}.validate_cookie() != CookieState::kValid ||
       is_recorded_completion(kAttempted)) {
     // Conntrack would call it invalid, and this host would reset it.
-    const bool is_probing =
-        test_handshake_mark(kProbingMark, false) && !test_handshake_mark(kReplacedEntryMark, false);
-    return has_only_syn || (has_entry && is_probing) ? kDrop : pass_to_listener(context);
+    return has_only_syn || (is_open && is_challenged()) ? kDrop : pass_to_listener(context);
   }
   if (fits_local_socket(packet)) return pass_to_listener(context);
   if (stage == Stage::kRefuse) return refuse_completion(packet);
@@ -193,12 +140,7 @@ SYNTICK_INLINE int forward_segment(__sk_buff* packet, const Context& context) {
     return kDrop;
   }
   if (is_syn_accepted) return track_forwarded_handshake(packet, context);
-  if (has_entry && (tracked.status & IPS_SEEN_REPLY) != 0 && tracked.tcp_state >= TCP_CONNTRACK_ESTABLISHED &&
-      tracked.tcp_state <= TCP_CONNTRACK_CLOSE_WAIT) {
-    if (const int verdict = probe_forwarded_connection(packet); verdict != kMayOpen) return verdict;
-  }
-  // The old connection may also have ended by itself.
-  if (test_handshake_mark(kProbingMark, false)) test_handshake_mark(kReplacedEntryMark, true);
+  if (const int verdict = is_open ? challenge_client(packet) : kMayOpen; verdict != kMayOpen) return verdict;
   const uint32_t hooks = find_hooks(packet);
   if ((hooks & kNatHook) == 0) return pass_to_listener(context);  // the rule is gone
   const int verdict =

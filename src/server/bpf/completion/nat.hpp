@@ -100,11 +100,9 @@ SYNTICK_INLINE int steer_without_listener(__sk_buff* packet, const Context& cont
         (find_hooks(packet) & kConntrackHook) != 0 && !is_translated_flow(packet)) {
       return sample_unknown_segment(packet);
     }
-    // The first RST may be lost.
-    if (reason == Reason::kAccepted || (reason == Reason::kReplay && is_recorded_completion(kRejected))) {
+    if (reason == Reason::kAccepted) {
       if (const int verdict = check_firewall(packet); verdict != kMayOpen) return verdict;
       release_handshake();
-      record_rejection();
     }
   }
   release_completion(scratch);

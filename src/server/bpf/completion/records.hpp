@@ -1,7 +1,6 @@
 // What all CPUs remember about completions and unknown segments.
 #pragma once
 
-#include "admission/reset_set.hpp"
 #include "bpf/sharded_map.hpp"
 #include "server/bpf/packet/context.hpp"
 
@@ -50,27 +49,6 @@ SYNTICK_BPF_FUNCTION int is_recorded_completion(uint32_t record) {
   if (!context.configuration->has_linked_replay_set || !test_linked_record(record, false)) return false;
   record_completion(record);  // the process reads only this interface's set
   return true;
-}
-
-// Keeps a late copy from opening the connection once the rule is gone or the listener is back.
-SYNTICK_INLINE void record_rejection() {
-  record_completion(kRejected);
-  record_completion(kOpened);
-}
-
-// The process inserts too.
-SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, ReplayBucket, kResetBucketCount, BPF_F_MMAPABLE>
-    reset_set{};
-SYNTICK_BPF_PERSISTENT(reset_set);
-
-// Returns whether the current packet, whose options are loaded, was in that set, and inserts it if
-// `should_insert`.
-SYNTICK_BPF_FUNCTION int test_reset_record(int should_insert) {
-  const Context context;
-  if (!context || context.scratch->is_self_test) return false;
-  const uint64_t fingerprint = compute_reset_fingerprint(context.state->hash_key, context.scratch->segment);
-  ReplayBucket* bucket = find_value(reset_set, get_replay_bucket_index(fingerprint, kResetBucketCount));
-  return bucket != nullptr && (should_insert ? !bucket->insert(fingerprint) : bucket->contains(fingerprint));
 }
 
 // For a completion that is settled without a record of kOpened. The process would submit it again.

@@ -28,7 +28,7 @@ SYNTICK_BPF_PERSISTENT(overflow_shards);
 // For each CPU. The bursts cover a server that has forgotten thousands of sessions.
 inline constexpr RateLimit kFirstSampleLimit{200, 8192};
 inline constexpr RateLimit kRepeatSampleLimit{4000, 8192};
-inline constexpr RateLimit kCompletionLimit{20'000, 32'768};
+inline constexpr RateLimit kRepeatedCompletionLimit{20'000, 32'768};
 inline constexpr RateLimit kSentResetLimit{10'000, 16'384};
 // For all CPUs together, so that a flood's cost to the process does not grow with their number.
 inline constexpr RateLimit kUnknownSegmentLimit{8000, 32'768};
@@ -46,15 +46,17 @@ SYNTICK_INLINE bool take_token(const Scratch& scratch, TokenBucket& bucket, Rate
   return scratch.stage == Stage::kResubmit || bucket.take_tokens(limit, scratch.now_ms);
 }
 
+// The other half is for completions that the process does not have yet.
+SYNTICK_INLINE bool is_queue_half_full() {
+  return call_helper<BPF_FUNC_ringbuf_query>(&upcalls, uint64_t{BPF_RB_AVAIL_DATA}) > kUpcallQueueSize / 2;
+}
+
 // The caller has copied the headers, and set the other members of the scratch's deferral.
 SYNTICK_INLINE bool send_upcall(__sk_buff* packet, const Context& context, Reason reason) {
   Scratch& scratch = *context.scratch;
   if (scratch.is_self_test) return false;  // the self-test repeats itself
-  // Half of the queue stays free for genuine completions.
-  if ((reason == Reason::kUnknownSegment || reason == Reason::kOutsideWindow) &&
-      call_helper<BPF_FUNC_ringbuf_query>(&upcalls, uint64_t{BPF_RB_AVAIL_DATA}) > kUpcallQueueSize / 2) {
+  if ((reason == Reason::kUnknownSegment || reason == Reason::kOutsideWindow) && is_queue_half_full())
     return false;
-  }
   // The process makes a new segment of it, which Linux could not tell was corrupted.
   if (!verify_checksums(packet)) {
     context.count_packet(Outcome::kBadChecksum);
@@ -92,21 +94,23 @@ SYNTICK_BPF_FUNCTION int test_deferral_record(int should_insert) {
 // Instead of a verdict: the current packet's client would hang unless it is reset.
 inline constexpr int kMustRefuse = 101;
 
-// For a segment with a valid cookie. Returns kMustRefuse or the verdict.
+// For a segment with a valid cookie. Returns kDrop: if the queue has no room, its client may still
+// retransmit.
 SYNTICK_BPF_FUNCTION int defer_segment(__sk_buff* packet, uint32_t reason) {
   const Context context;
   if (!context) return kDrop;
   mark_tuple_used();  // so that the client's RST is recorded
-  if (take_token(*context.scratch, context.scratch->completion_bucket, kCompletionLimit) &&
+  Scratch& scratch = *context.scratch;
+  // Retransmissions must not take the room of a completion that comes only once.
+  const bool is_repeat = scratch.stage != Stage::kResubmit && test_deferral_record(false);
+  if ((!is_repeat ||
+       (!is_queue_half_full() && take_token(scratch, scratch.completion_bucket, kRepeatedCompletionLimit))) &&
       send_upcall(packet, context, static_cast<Reason>(reason))) {
     test_deferral_record(true);
-    return kDrop;
+  } else {
+    context.count_packet(Steering::kSegmentQueueFull);
   }
-  context.count_packet(Steering::kSegmentQueueFull);
-  const Scratch& scratch = *context.scratch;
-  const bool is_repeated =
-      scratch.is_self_test || scratch.stage == Stage::kResubmit || !is_bare_ack(scratch.segment);
-  return is_repeated || static_cast<Reason>(reason) == Reason::kFirewallDropped ? kDrop : kMustRefuse;
+  return kDrop;
 }
 
 // Returns the verdict for a segment that Linux would reset. Without a limit, a flood of them would cost
@@ -173,9 +177,7 @@ SYNTICK_BPF_FUNCTION int sample_unknown_segment(__sk_buff* packet) {
       !is_translated_flow(packet))
     return kMustRefuse;
   context.count_packet(retransmission.is_stream_head ? Reason::kDeadSession : Reason::kSearchBudgetExhausted);
-  if (!retransmission.is_stream_head || request_reset(scratch) == kDrop) return kDrop;
-  test_reset_record(true);
-  return kPass;
+  return retransmission.is_stream_head ? request_reset(scratch) : kDrop;
 }
 
 }  // namespace syntick::server

@@ -157,12 +157,9 @@ SYNTICK_BPF_SECTION("tc") int syntick_proxied(__sk_buff* packet) {
 SYNTICK_BPF_FUNCTION int reset_client(__sk_buff* packet) {
   const Context context;
   if (!context) return kDrop;
-  Scratch& scratch = *context.scratch;
-  if (scratch.is_self_test) return kDrop;
-  record_rejection();
-  scratch.output = {
-      .flow = scratch.segment.flow.get_reverse(), .sequence = scratch.segment.acknowledgement, .flags = kRst};
-  return send_reply(packet);
+  if (context.scratch->is_self_test) return kDrop;
+  release_completion(*context.scratch);
+  return send_reset(packet);
 }
 
 // For a completion that has not submitted a SYN itself. Returns kMayOpen or the verdict.

@@ -30,27 +30,16 @@ struct inet_connection_sock {
       int counter;
     } qlen;
   } icsk_accept_queue;
-  struct {
-    uint32_t lrcvtime;
-  } icsk_ack;
 };
 struct request_sock {};
 struct tcp_md5sig_info {};
 struct tcp_ao_info {};
-struct tcp_options_received {
-  int ts_recent_stamp;
-  uint32_t ts_recent;
-};
 struct tcp_sock {
   inet_connection_sock inet_conn;
-  tcp_options_received rx_opt;
-  uint64_t tcp_mstamp;
-  uint32_t tsoffset;
   uint32_t rcv_nxt;
   uint32_t rcv_wnd;
   uint32_t snd_una;
   uint32_t write_seq;
-  uint32_t rcv_tstamp;
   uint32_t max_window;
   uint64_t bytes_received;
   uint64_t bytes_acked;
@@ -219,27 +208,6 @@ SYNTICK_INLINE Tuple inspect_tuple(bpf_sock* socket, const Segment& segment) {
     return match({SYNTICK_READ_KERNEL(request->rcv_nxt), send_limit, send_limit}, TupleState::kReplaceable);
   }
   return {TupleState::kMatching, 0};  // an MPTCP handshake, which is Linux's alone
-}
-
-// The jiffies since the connection's last in-window segment.
-SYNTICK_INLINE uint32_t get_idle_jiffies(const tcp_sock* socket) {
-  const uint32_t now = call_helper<BPF_FUNC_jiffies64, uint64_t>();
-  const uint32_t last_ack_time = SYNTICK_READ_KERNEL(socket->rcv_tstamp);
-  const uint32_t last_data_time = SYNTICK_READ_KERNEL(socket->inet_conn.icsk_ack.lrcvtime);
-  const uint32_t last_time = is_before(last_ack_time, last_data_time) ? last_data_time : last_ack_time;
-  return is_before(now, last_time) ? 0 : now - last_time;
-}
-
-// The peer takes no window update from a sequence number that it has already acknowledged.
-SYNTICK_INLINE void make_keepalive(const tcp_sock* socket, const Flow& flow, Segment& keepalive) {
-  keepalive = {.flow = flow.get_reverse(),
-               .sequence = SYNTICK_READ_KERNEL(socket->snd_una) - 1,
-               .acknowledgement = SYNTICK_READ_KERNEL(socket->rcv_nxt),
-               .flags = kAck};
-  keepalive.options.has_timestamps = SYNTICK_READ_KERNEL(socket->rx_opt.ts_recent_stamp) != 0;
-  keepalive.options.timestamp_value =
-      SYNTICK_READ_KERNEL(socket->tcp_mstamp) / 1000 + SYNTICK_READ_KERNEL(socket->tsoffset);
-  keepalive.options.timestamp_echo = SYNTICK_READ_KERNEL(socket->rx_opt.ts_recent);
 }
 
 }  // namespace syntick::server

@@ -3,6 +3,7 @@
 
 #include <linux/pkt_cls.h>
 
+#include "admission/challenge.hpp"
 #include "bpf/helpers.hpp"
 #include "bpf/map_layout.hpp"
 #include "server/abi/settings.hpp"
@@ -76,10 +77,11 @@ struct Scratch : CachedEpoch {
   uint32_t measured_rtt_ms;  // these two are 0 unless `is_rewritten`
   uint32_t socket_mark;
   TrackedFlow tracked;
+  OldConnection old_connection;
   Deferral deferral;
   alignas(8) uint8_t bytes[kMaxPacketSize + 8];  // a copy that starts at the IP header
   Segment output;
-  alignas(8) uint8_t output_bytes[128];
+  alignas(8) uint8_t output_bytes[144];
 };
 
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, SharedState, 1, BPF_F_MMAPABLE> admission_state{};

@@ -135,13 +135,14 @@ SYNTICK_BPF_FUNCTION int store_output(__sk_buff* packet, uint64_t size, int is_o
                                                uint64_t{0}) == 0;
 }
 
-// Writes the scratch's output segment, which has no payload and no option but timestamps, to its output
-// bytes. Returns their size.
-SYNTICK_BPF_FUNCTION uint32_t serialize_output() {
+// Writes the scratch's output segment, with no option but timestamps, to its output bytes. Its payload is
+// empty or one zero byte. Returns their size.
+SYNTICK_BPF_FUNCTION uint32_t serialize_output(uint32_t has_byte) {
   Scratch* scratch = find_value(scratch_map, 0);
   if (scratch == nullptr) return 0;
   Segment segment = scratch->output;
-  segment.payload_size = 0;
+  segment.payload_size = has_byte != 0;
+  __builtin_memset(scratch->output_bytes, 0, sizeof(scratch->output_bytes));
   if (!segment.options.has_timestamps) return write_segment(segment, {}, nullptr, scratch->output_bytes);
   segment.options = {.timestamp_value = segment.options.timestamp_value,
                      .timestamp_echo = segment.options.timestamp_echo,
@@ -156,7 +157,7 @@ SYNTICK_BPF_FUNCTION uint32_t serialize_output() {
 
 // Gives the scratch's output segment to this host's TCP instead of the packet.
 SYNTICK_INLINE bool substitute_output(__sk_buff* packet) {
-  return store_output(packet, serialize_output(), false);
+  return store_output(packet, serialize_output(false), false);
 }
 
 SYNTICK_INLINE bool prepare_output(__sk_buff* packet, const Context& context, uint32_t size) {
@@ -191,61 +192,42 @@ SYNTICK_INLINE int send_finished_output(__sk_buff* packet, const Context& contex
   return send_output(packet, context, size, path);
 }
 
-// Sends the scratch's output segment to the current packet's source, instead of that packet. Returns the
-// verdict. Only Linux knows the mark that a connection's packets will have, so each possible path gets a
-// copy.
-SYNTICK_BPF_FUNCTION int send_reply(__sk_buff* packet) {
+// Only Linux knows the mark or the device that will route a connection's packets. So where the client's route
+// is in doubt, a reply has a second path: back to the neighbour that has delivered the client's packet.
+enum ReplyPaths : uint32_t { kFirstPath, kSecondPath, kBothPaths };
+
+// Sends `size` output bytes to the current packet's source, instead of that packet. Returns the
+// verdict, which is kDrop if the client has no route.
+SYNTICK_BPF_FUNCTION int send_reply(__sk_buff* packet, uint32_t size, uint32_t paths) {
   const Context context;
   const RouteTable* table = find_value(route_table, 0);
   if (!context || table == nullptr) return kDrop;
   const Flow& flow = context.scratch->segment.flow;
   const RouteEntry& route = find_route(*table, flow.source, flow.is_ipv4());
   const ReplyPath path = select_reply_path(packet, *context.scratch, *table, route);
-  if (path.interface_index == 0 || !prepare_output(packet, context, serialize_output())) return kDrop;
-  const uint32_t mark = packet->mark;
-  uint64_t index = route.next_hop.alternative_index;
-  for (uint32_t count = 0; count < kMaxAlternativeCount && index != 0; ++count) {
-    packet->tc_index = kReplyCopyIndex;
-    packet->mark = index;
-    call_helper<BPF_FUNC_clone_redirect>(packet, packet->ifindex, uint64_t{BPF_F_INGRESS});
-    packet->tc_index = 0;
-    packet->mark = mark;
-    index = table->entries[make_opaque(index) % kMaxNextHopCount].next_hop.alternative_index;
+  if (path.interface_index == 0 && paths == kBothPaths) return kDrop;
+  if (!prepare_output(packet, context, size)) return kDrop;
+  const NextHop& next_hop = route.next_hop;
+  const bool is_in_doubt = next_hop.is_ambiguous || next_hop.is_multipath || !next_hop.is_service_interface;
+  if (path.interface_index == 0 || (is_in_doubt && paths != kFirstPath)) {
+    uint8_t addresses[3 * kMacAddressSize] = {};
+    call_helper<BPF_FUNC_skb_load_bytes>(packet, 0, addresses, 2 * kMacAddressSize);
+    __builtin_memcpy(addresses + 2 * kMacAddressSize, addresses, kMacAddressSize);
+    call_helper<BPF_FUNC_skb_store_bytes>(packet, 0, addresses + kMacAddressSize, 2 * kMacAddressSize,
+                                          uint64_t{0});
+    if (paths != kBothPaths) return call_helper<BPF_FUNC_redirect, int>(packet->ifindex, uint64_t{0});
+    call_helper<BPF_FUNC_clone_redirect>(packet, packet->ifindex, uint64_t{0});
   }
   return redirect_packet(path);
 }
 
-// For a packet with kReplyCopyIndex. Returns the verdict.
-SYNTICK_BPF_FUNCTION int send_reply_copy(__sk_buff* packet) {
-  const Settings* configuration = find_value(settings, 0);
-  const RouteTable* table = find_value(route_table, 0);
-  if (configuration == nullptr || table == nullptr ||
-      (configuration->link_header_size == 0 &&
-       call_helper<BPF_FUNC_skb_change_head>(packet, kEthernetHeaderSize, uint64_t{0}) != 0)) {
-    return kDrop;
-  }
-  const RouteEntry& route = table->entries[make_opaque<uint64_t>(packet->mark) % kMaxNextHopCount];
-  const NextHop& next_hop = route.next_hop;
-  // A copy would make the neighbour NUD_INCOMPLETE, and IPv6 would select that leg for other clients again.
-  if (next_hop.is_additional_leg && route.has_failed_gateway &&
-      packet->protocol != __builtin_bswap16(kEtherTypeIpv4)) {
-    return kDrop;
-  }
-  packet->tc_index = 0;
-  packet->mark = 0;
-  // Linux's own lookup would lack the mark, so the neighbour is always named.
-  ReplyPath path{next_hop.interface_index, next_hop.gateway};
-  if (path.neighbour.family == 0) {
-    Address client{{0, 0, Address::kIpv4Marker, 0}};
-    if (packet->protocol == __builtin_bswap16(kEtherTypeIpv4)) {
-      call_helper<BPF_FUNC_skb_load_bytes>(packet, kEthernetHeaderSize + kIpv4HeaderSize - 4,
-                                           &client.words[3], 4);
-    } else {
-      call_helper<BPF_FUNC_skb_load_bytes>(packet, kEthernetHeaderSize + kIpv6HeaderSize - 16, &client, 16);
-    }
-    path.neighbour = make_neighbour(client);
-  }
-  return redirect_packet(path);
+// Resets the client of the current packet. Returns the verdict of send_reply().
+SYNTICK_BPF_FUNCTION int send_reset(__sk_buff* packet) {
+  Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr) return kDrop;
+  const Segment& segment = scratch->segment;
+  scratch->output = {.flow = segment.flow.get_reverse(), .sequence = segment.acknowledgement, .flags = kRst};
+  return send_reply(packet, serialize_output(false), kBothPaths);
 }
 
 }  // namespace syntick::server
