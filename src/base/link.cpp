@@ -42,6 +42,8 @@ Link parse_link(const nlmsghdr& message) {
   link.master_index = read_attribute<uint32_t>(attributes[IFLA_MASTER]);
   if (link.kind != "veth" && attributes[IFLA_LINK_NETNSID] == nullptr)
     link.parent_index = read_attribute<uint32_t>(attributes[IFLA_LINK]);
+  if ((link.kind == "veth" || link.kind == "netkit") && attributes[IFLA_LINK_NETNSID] != nullptr)
+    link.peer_namespace_id = read_attribute<int32_t>(attributes[IFLA_LINK_NETNSID]);
   if (link.kind == "bond") {
     NetlinkAttributes options = parse_nested_attributes(details[IFLA_INFO_DATA]);
     link.bond_mode = read_attribute<uint8_t>(options[IFLA_BOND_MODE]);

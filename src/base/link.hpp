@@ -1,6 +1,7 @@
 // Reads the network devices of this namespace.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,7 +20,8 @@ struct Link : Interface {
   uint32_t carrier_change_count = 0;
   uint32_t master_index = 0;
   uint32_t parent_index = 0;
-  bool calls_netfilter[2] = {};  // by is_ipv4: a bridge's own option for br_netfilter
+  std::optional<int32_t> peer_namespace_id;  // of a veth or netkit device that ends in another namespace
+  bool calls_netfilter[2] = {};              // by is_ipv4: a bridge's own option for br_netfilter
   uint8_t bond_mode = 0;
   uint8_t bond_hash_policy = 0;
   uint32_t program_id = 0;          // of the native XDP program, or 0

@@ -28,6 +28,7 @@ bool run_self_test(const Interface& interface, const ServiceConfig& config, Serv
   const auto settings = std::make_unique<ServiceSettings>();
   config.copy_services(*settings);
   programs.set_services(*settings);
+  programs.set_host_namespace(report.devices.host_namespace_id);
   SelfTest self_test(interface, programs, injector);
   const FileDescriptor link = link_to_ingress(programs.get_steering_program(), interface.index);
   self_test.add_problems(report, select_live_keys(keyring.get_schedule(), now.unix_time_ms).keys);
@@ -50,8 +51,8 @@ HostCheck check_server_host(const ServerConfig& config) {
   const std::shared_ptr<const ServiceConfig> services = make_service_config(config);
   HostReport report;
   check.run_step([&] {
-    report = inspect_host(interface, *services,
-                          DeviceInspector(interface).inspect_devices(services->services, true), keys);
+    report =
+        inspect_host(interface, *services, DeviceInspector(interface).inspect_devices(*services, true), keys);
     if (!can_load) return;
     constexpr ServerOptions kFewestOptions{kMinFleetMss, UINT16_MAX, 0,
                                            kTimestampsOption | kEcnOption | kWindowScalingOption};

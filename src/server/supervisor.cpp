@@ -114,7 +114,7 @@ void Supervisor::check_devices() {
     injector_.set_device_up();
     has_new_routes = reply_routes_.update_routes(state.config->services);
     programs_.observe_replies(reply_routes_.get_interface_indexes());
-    state.report = inspector_.inspect_devices(state.config->services, get_problem().has_value());
+    state.report = inspector_.inspect_devices(*state.config, get_problem().has_value());
     if (is_attached_ && !programs_.keep_steering_first()) {
       state.problems = {
           fmt::format("the tcx program was removed from interface {}; restart the process", interface_.name)};
@@ -133,6 +133,7 @@ Problems Supervisor::check_host(const LiveKeys& keys) try {
   const auto [config, devices, device_problems] = load_shared(device_state_);
   if (!device_problems.empty()) return device_problems;
   HostReport report = inspect_host(interface_, *config, devices, keys);
+  programs_.set_host_namespace(devices.host_namespace_id);
   update_services(config, report, keys);
   if (!is_attached_) {
     programs_.attach_steering();
@@ -142,6 +143,7 @@ Problems Supervisor::check_host(const LiveKeys& keys) try {
   test_services(report, keys);
   bypass_monitor_.add_problems(config->services, keys, report);
   update_policies(report);
+  service_publisher_.publish_services(report.nat_services);
   publish_listening_ports(report);
   return report.list_all_problems();
 } catch (const std::system_error& error) {

@@ -6,6 +6,7 @@
 
 #include "keyring/reader.hpp"
 #include "node/worker_context.hpp"
+#include "server/host/container_host.hpp"
 #include "server/loader/injector.hpp"
 #include "server/loader/programs.hpp"
 #include "server/loader/redirect_map.hpp"
@@ -90,6 +91,7 @@ class Supervisor {
   // Of run().
   KeyReader key_reader_;
   SelfTest& self_test_;
+  ServicePublisher service_publisher_{injector_.get_name()};
   RedirectMap redirect_map_{programs_.get_object()};
   BypassMonitor& bypass_monitor_;
   std::unique_ptr<ServiceSettings> settings_ = std::make_unique<ServiceSettings>();

@@ -108,6 +108,14 @@ class RoutedHost(KernelHost):
         """A namespace behind the server. The ruleset PUBLISHED_PORT forwards the services to it."""
         return self.create_routed_namespace(self.server, "containers", INTERFACE, CONTAINER_SUBNET)
 
+    def start_container_syntick(self, container):
+        """Like `start_syntick` for PUBLISHED_PORT. `node` is the container's server."""
+        if self.mode != "stock":
+            self.start_server(wait_for_ready=False)
+        with container.enter():
+            self.start_syntick(*(f"--public-address={service}" for service in SERVICES),
+                               services=CONTAINER_SERVICES)
+
     def create_relay(self, *arguments):
         return self.enter_context(PacketRelay(*arguments))
 

@@ -34,7 +34,9 @@ enum TableHook : uint8_t {
   kMangleTableHook = 2,
   kUnreadNatHook = 4,
   kRawTableHook = 8,
-  kSynProxyHook = 16
+  kSynProxyHook = 16,
+  kHostNatHook = 32,  // in the namespace of a container's host
+
 };
 
 struct SelfTestSettings {

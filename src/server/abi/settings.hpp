@@ -38,6 +38,8 @@ struct Settings {
   // If this interface has inherited a replay set of its own, it also uses the one that the others share.
   bool has_linked_replay_set;
   SipKey linked_hash_key;
+  bool is_in_container;       // the interface is a veth or netkit device that ends in another namespace
+  int32_t host_namespace_id;  // of that namespace
   SelfTestSettings self_test;
   ServiceObservations observations[kMaxServices];
   uint32_t service_version;  // its lowest bit selects the current ServiceSettings

@@ -60,6 +60,10 @@ inline constexpr uint32_t kSecondPassFlag = kMaxStageCount;
 inline constexpr uint32_t kConntrackOnlyIndex = kStageBase - 1;
 // The tc_index of a reconstructed SYN that NAT forwards. It must not reach the listener.
 inline constexpr uint32_t kForwardedSynIndex = kStageBase - 2;
+// The tc_index of a forwarded completion whose SYN the rules have accepted, although conntrack has lost it.
+inline constexpr uint32_t kHostCheckedIndex = kStageBase - 8;
+// The tc_index of a probe's completion that is to go on only if NAT forwards it.
+inline constexpr uint32_t kProbeIndex = kStageBase - 9;
 
 // The tc_index of Linux's RST to a completion that has arrived on another interface.
 inline constexpr uint32_t kStrayResetIndex = kStageBase - 19;

@@ -134,8 +134,7 @@ SYNTICK_INLINE int run_stage(__sk_buff* packet, const Context& context) {
   if (!is_first_admission(scratch.stage)) shorten_opening_entry(packet);
   switch (scratch.stage) {
     [[likely]] case Stage::kArrived:
-      // The listener's server must see a forwarded probe.
-      if (screen_arrival(packet, context)) return context.is_forwarded() ? kPass : kDrop;
+      if (screen_arrival(packet, context)) return forward_probe(packet);
       if (is_flow_pending(scratch, flow)) [[unlikely]] {
         context.count_packet(Steering::kRequeued);
         return requeue_packet(packet, scratch, Stage::kRequeued);

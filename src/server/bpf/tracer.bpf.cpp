@@ -89,7 +89,11 @@ SYNTICK_BPF_SECTION("netfilter") int syntick_first(bpf_nf_ctx* context) {
 }
 
 SYNTICK_BPF_SECTION("netfilter") int syntick_last(bpf_nf_ctx* context) {
-  judge_prerouting(SYNTICK_READ_KERNEL(context->skb));
+  sk_buff* packet = SYNTICK_READ_KERNEL(context->skb);
+  if (SYNTICK_READ_KERNEL(packet->tc_index) == kProbeIndex &&
+      !has_status(get_conntrack_entry(packet), IPS_DST_NAT))
+    return kNetfilterDrop;
+  judge_prerouting(packet);
   return observe_packet<&Trace::after_prerouting>(context);
 }
 

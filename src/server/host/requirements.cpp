@@ -10,9 +10,11 @@
 #include <utility>
 
 #include "base/capabilities.hpp"
+#include "base/clock.hpp"
 #include "base/services.hpp"
 #include "packet/segment.hpp"
 #include "server/host/causes.hpp"
+#include "server/host/container_host.hpp"
 #include "server/host/listeners.hpp"
 #include "server/host/routing_policy.hpp"
 #include "server/host/virtual_services.hpp"
@@ -99,6 +101,7 @@ void check_listeners(const std::vector<Listener>& listeners, const Interface& in
       continue;
     report.listening_port = listener.endpoint.port;
     report.listening_ports.insert(listener.endpoint.port);
+    report.has_listener = true;
     has_mptcp_listener |= listener.is_mptcp;
     has_md5_listener |= listener.has_md5_keys;
   }
@@ -166,14 +169,25 @@ DeviceInspector::DeviceInspector(Interface interface)
       macvlans_(interface_.index),
       ipsec_notifications_(subscribe_to_ipsec_policies()) {}
 
-DeviceReport DeviceInspector::inspect_devices(const ServiceSet& services, bool needs_obstacles) {
+DeviceReport DeviceInspector::inspect_devices(const ServiceConfig& config, bool needs_obstacles) {
+  constexpr int64_t kHostRestartTimeMs = 2000;
+  const ServiceSet& services = config.services;
   const Link link = read_link(interface_.index);
   DeviceReport report{
       .mac_address = link.mac_address,
       .has_bridge_netfilter = {has_bridge_netfilter(link, false), has_bridge_netfilter(link, true)}};
   for (const Service& service : list_services(services)) {
-    report.macvlan_addresses[services.find_service(service.address, service.first_port).index] =
-        macvlans_.find_mac_address(service.address);
+    const uint8_t index = services.find_service(service.address, service.first_port).index;
+    report.macvlan_addresses[index] = macvlans_.find_mac_address(service.address);
+    if (config.public_endpoints[index] != Endpoint{service.address, service.first_port})
+      report.host_namespace_id = link.peer_namespace_id;
+  }
+  if (report.host_namespace_id) {
+    const std::vector<Service> host_services = read_host_services(*report.host_namespace_id);
+    if (!host_services.empty()) host_services_ms_ = get_boot_time_ms();
+    if (!host_services.empty() || get_boot_time_ms() - host_services_ms_ >= kHostRestartTimeMs)
+      host_services_ = host_services;
+    report.host_services = host_services_;
   }
   if (ipsec_notifications_ &&
       (ipsec_notifications_->discard_notifications() || checked_services_ != list_services(services))) {

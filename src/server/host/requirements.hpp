@@ -32,6 +32,7 @@ struct ServiceReport {
   Policy policy = Policy::kIssueUnderFlood;  // the most that is safe, unless the operator asks for more
   Problems problems{};
   std::set<uint16_t> listening_ports{};
+  bool has_listener = false;                 // also one behind NAT, or in a container
   std::map<uint16_t, Endpoint> redirects{};  // by port: the local listener to which NAT sends it
 
   void add_problem(Policy max_policy, std::string problem);
@@ -43,6 +44,8 @@ struct DeviceReport {
   std::array<std::optional<MacAddress>, kMaxServices> macvlan_addresses{};  // by service index
   Problems obstacles{};                        // the devices that would explain a failed self-test
   std::vector<Service> ipsec_services{};       // those that an inbound policy covers
+  std::optional<int32_t> host_namespace_id{};  // if the interface may be a container's
+  std::vector<Service> host_services{};        // of the server in that namespace
   std::array<bool, 2> has_bridge_netfilter{};  // by is_ipv4
 
   bool operator==(const DeviceReport&) const = default;
@@ -52,6 +55,8 @@ struct HostReport {
   DeviceReport devices;
   Problems problems;  // of every service; the policies already reflect them
   std::vector<ServiceReport> services;
+  std::vector<Service>
+      nat_services;  // whose handshakes the server shows to NAT rules, which may forward them
   std::set<uint32_t> virtual_service_marks;  // the firewall marks that select an IPVS service
 
   Problems list_all_problems() const;
@@ -62,7 +67,7 @@ class DeviceInspector {
   explicit DeviceInspector(Interface interface);
 
   // Throws std::system_error. The search for obstacles lists every tc filter, so it runs only on request.
-  DeviceReport inspect_devices(const ServiceSet& services, bool needs_obstacles);
+  DeviceReport inspect_devices(const ServiceConfig& config, bool needs_obstacles);
 
  private:
   Interface interface_;
@@ -70,6 +75,8 @@ class DeviceInspector {
   std::optional<NetlinkSocket> ipsec_notifications_;
   std::vector<Service> checked_services_;  // for which ipsec_services_ is current
   std::vector<Service> ipsec_services_;
+  std::vector<Service> host_services_;
+  int64_t host_services_ms_ = 0;  // when the host last had any
 };
 
 // Checks the sysctls, the MTU, the listeners and IPVS, all of which can change while the server runs. Throws

@@ -14,6 +14,7 @@ class Injector {
   // A device that locks nothing, for `check --host`.
   Injector();
 
+  const std::string& get_name() const { return name_; }
   void attach_program(int program) const;
   // Also undoes an `ip link set down`. If the device is gone, the exception is no std::system_error, so it
   // ends the process.

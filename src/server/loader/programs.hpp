@@ -31,6 +31,11 @@ class Programs {
   void observe_replies(const std::set<uint32_t>& interface_indexes) {
     observers_.observe_replies(interface_indexes);
   }
+  // Before attach_steering(), with DeviceReport::host_namespace_id.
+  void set_host_namespace(std::optional<int32_t> id) const {
+    settings_->host_namespace_id = id.value_or(0);
+    settings_->is_in_container = id.has_value();
+  }
   void attach_steering();
   // Another program that runs first could hide packets. Returns false if the steering program was removed.
   bool keep_steering_first();

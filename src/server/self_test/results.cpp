@@ -102,10 +102,11 @@ std::string describe_failure(SelfTestResult failure, const Endpoint& listener, c
           "accept that address",
           format_address(get_self_test_address(listener.address.is_ipv4())), name);
     case kAckRefused:
-      return describe_cause(
-          "the rules refuse its ACK, which conntrack calls a reply on a host with NAT; exempt the service "
-          "from rules on `ct direction`, `ct original`, `ct status` and `ct label` that match more than "
-          "SYNs");
+      return describe_cause(fmt::format(
+          "the rules accept its SYN but refuse its ACK; accept {}, and on a host with NAT exempt the "
+          "service from rules on `ct direction`, `ct original`, `ct status` and `ct label` that match more "
+          "than SYNs",
+          format_address(get_self_test_address(listener.address.is_ipv4()))));
     case kNotOpened:
       return describe_cause(
           "TCP discarded the ACK; look for the reason in `nstat` and in the security modules' logs");

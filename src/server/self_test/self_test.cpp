@@ -1,12 +1,14 @@
 #include "server/self_test/self_test.hpp"
 
 #include <bpf/bpf.h>
+#include <fmt/core.h>
 #include <linux/bpf.h>
 #include <linux/rtnetlink.h>
 
 #include <algorithm>
 
 #include "base/clock.hpp"
+#include "base/services.hpp"
 #include "server/host/addresses.hpp"
 #include "server/host/causes.hpp"
 #include "server/host/listeners.hpp"
@@ -185,6 +187,7 @@ void SelfTest::add_problems(HostReport& report, const LiveKeys& keys) {
     const PortState* worst = &state.listening_port;
     const auto add_port = [&](const PortState& port) {
       obstacles |= port.translation.obstacles;
+      service.has_listener |= is_success(port.result) || port.result == kForwarded;
       if (is_success(port.result) &&
           port.listener != Endpoint{service.service.address, port.translation.port})
         service.redirects[port.translation.port] = port.listener;
@@ -197,9 +200,13 @@ void SelfTest::add_problems(HostReport& report, const LiveKeys& keys) {
     for (const auto& [port, other] : state.other_ports) add_port(other);
     add_obstacles(service, obstacles);
     const Policy policy = service.policy;
-    add_self_test_problem(worst->result, worst->listener, interface_, report, service);
+    if (policy != Policy::kStock)
+      add_self_test_problem(worst->result, worst->listener, interface_, report, service);
     // A filter's cookies still open the connections of the ports that work.
     if (worst != &state.listening_port) service.policy = std::min(policy, Policy::kAcceptOnly);
+    check_container_host(report, service);
+    if (may_divert(service.service) && service.policy != Policy::kStock)
+      report.nat_services.push_back(service.service);
   }
   tracer_.finish_round();
   // The test may have revealed iptables-legacy's NAT, and `detach` may have run meanwhile.
@@ -233,6 +240,27 @@ void SelfTest::inspect_hooks(const HostReport& report, const SlotKey& key) {
   programs_.get_self_test_settings().has_bridge_netfilter = false;
 }
 
+void SelfTest::check_container_host(const HostReport& report, ServiceReport& service) const {
+  const auto& [address, first_port] = service.public_endpoint;
+  const Service published{
+      address, first_port,
+      static_cast<uint16_t>(first_port + service.service.last_port - service.service.first_port)};
+  const auto is_published = [&](const Service& other) {
+    return other.address == published.address && other.has_port(published.first_port) &&
+           other.has_port(published.last_port);
+  };
+  if (published == service.service ||
+      (programs_.get_self_test_settings().table_hooks[address.is_ipv4()] & kHostNatHook) == 0 ||
+      std::ranges::any_of(report.devices.host_services, is_published)) {
+    return;
+  }
+  service.add_problem(
+      Policy::kAcceptOnly,
+      fmt::format("no server shows the cookies of {0} to the firewall of this container's host; "
+                  "run `syntick server --service {0}` there, or fix the problem that it reports",
+                  format_service(published)));
+}
+
 uint32_t SelfTest::take_test_obstacles(const Target& target) const {
   return std::atomic_ref(programs_.get_observations(target.service_index).self_test_obstacles).exchange(0);
 }
@@ -245,9 +273,10 @@ void SelfTest::add_obstacles(ServiceReport& service, uint32_t tested_obstacles) 
   // The mask stands in for the policy until that has followed.
   if (const uint32_t obstacles = state.client_obstacles == 0 ? mask.load() : mask.exchange(0)) {
     state.client_obstacles |= obstacles;
-    state.client_generation = chains_.generation;
+    state.client_generation = state.generation;
     state.client_time_ms = now_ms;
   }
+  state.generation = chains_.generation;
   const bool is_change_announced =
       !chains_.has_legacy_rules && (state.client_obstacles & kDeviceObstacles) == 0;
   const bool is_repaired =

@@ -60,7 +60,8 @@ class SelfTest {
     std::set<uint16_t> translated_ports{};        // on which clients have met destination NAT
     uint32_t tested_obstacles = 0;
     uint32_t client_obstacles = 0;
-    uint32_t client_generation = 0;  // of the ruleset, when a client last met one
+    uint32_t generation = 0;         // of the ruleset, at the last check
+    uint32_t client_generation = 0;  // the same, before a client last met an obstacle
     int64_t client_time_ms = 0;
   };
   // One family at the last update_opening_table().
@@ -91,6 +92,7 @@ class SelfTest {
                      const SlotKey& key) const;
   void inspect_hooks(const HostReport& report, const SlotKey& key);
   uint32_t take_test_obstacles(const Target& target) const;
+  void check_container_host(const HostReport& report, ServiceReport& service) const;
   void add_obstacles(ServiceReport& service, uint32_t tested_obstacles);
   void test_other_ports(const ServiceReport& service, const HostReport& report, const SlotKey& key);
   void test_port(Target target, const HostReport& report, PortState& state);

@@ -23,8 +23,8 @@ from support.known_issues import check_promise
 from support.linux_clients import FIRST_CLIENT_PORT, RESET_ON_CLOSE, close_silently
 from support.packet_relay import DROP
 from support.processes import run_syntick
-from support.routed_host import (CONTAINER_PORT, CONTAINER_SERVICES, PUBLISHED_PORT, STATEFUL_FIREWALL,
-                                 get_network_statistics, load_ruleset)
+from support.routed_host import (CONTAINER_PORT, PUBLISHED_PORT, STATEFUL_FIREWALL, get_network_statistics,
+                                 load_ruleset)
 from support.tunnel import parse_packet
 from support.waiting import TIMEOUT_S, wait_until
 
@@ -389,9 +389,8 @@ def test_requests_of_several_segments_survive_a_stall_behind_dnat(relayed_testbe
     container = testbed.create_container()
     load_ruleset(testbed.server, PUBLISHED_PORT)
     listener = testbed.create_listener(CONTAINER_PORT, BACKLOG, namespace=container)
+    testbed.start_container_syntick(container)
     with container.enter():
-        testbed.start_syntick(*(f"--public-address={service}" for service in SERVICES),
-                              services=CONTAINER_SERVICES)
         clients = overflow_accept_queue(testbed)
     connected_clients = list(filter(is_connected, clients))
     for client in connected_clients:
@@ -413,9 +412,8 @@ def test_segment_that_overtakes_its_completion_is_not_reset_behind_dnat(relayed_
     testbed.server.set_sysctl("net.netfilter.nf_conntrack_tcp_be_liberal", 1)
     testbed.start_application(port=CONTAINER_PORT, namespace=container)
     testbed.relay.rule = lambda segment: 0.1 * (segment.is_to_server and not 0 < segment.payload_size < 1000)
+    testbed.start_container_syntick(container)
     with container.enter():
-        testbed.start_syntick(*(f"--public-address={service}" for service in SERVICES),
-                              services=CONTAINER_SERVICES)
         for service in SERVICES:
             testbed.request_echo(service, size=1800, options=[(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)])
         assert testbed.node.get_counters()["admission_decisions"]["early_segment"] >= len(SERVICES)

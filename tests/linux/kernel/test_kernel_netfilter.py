@@ -338,15 +338,16 @@ def test_local_port_of_a_range_accepts_cookies_beside_a_published_one(testbed):
 
 
 @pytest.mark.parametrize("mode", ["always"])
-def test_source_that_a_rule_forwards_is_neither_forged_nor_given_a_cookie(testbed):
-    application = testbed.start_application(port=CONTAINER_PORT, namespace=testbed.create_container())
+def test_source_that_a_rule_forwards_beside_a_redirect_is_never_forged_and_is_served(testbed):
+    container = testbed.create_container()
+    application = testbed.start_application(port=CONTAINER_PORT, namespace=container)
     testbed.start_application(port=REDIRECT_PORT)
     match = f"ip saddr {CLIENT_ADDRESSES[0]} {SYN}"
     replace_ruleset(testbed, REDIRECT + make_chain(f"{match} counter name connections", "prerouting", -300) +
                     make_chain(f"{match} dnat ip to {CONTAINER_SERVICES[0]}", "prerouting", -110, "nat"))
-    testbed.start_syntick()
+    testbed.start_container_syntick(container)
     assert get_rule_counts(testbed)["connections"] == 0
-    assert not testbed.request_echo(SERVICES[0]) and len(application.peers) == 1
+    assert testbed.request_echo(SERVICES[0]) and len(application.peers) == 1
 
 
 def abandon_and_reuse_ports(testbed, stop_cookies):

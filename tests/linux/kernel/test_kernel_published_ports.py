@@ -18,8 +18,8 @@ from linux.network import NODE_INTERFACE, SERVICE_ADDRESSES
 from support.echo_fleet import run_in_namespace
 from support.filter_tier import FilterTier
 from support.foreign_programs import TCX_EGRESS, list_tcx_programs
-from support.host_features import move_server_to_bridge
-from support.kernel_host import INTERFACE, SELF_TEST_ADDRESSES, SERVICES, check_echo
+from support.host_features import add_conntrack_zone, move_server_to_bridge, set_bridge_netfilter
+from support.kernel_host import INTERFACE, SELF_TEST_ADDRESSES, SERVICES, check_echo, get_family
 from support.known_issues import BrokenPromiseError
 from support.linux_clients import FIRST_CLIENT_PORT, RESET_ON_CLOSE, close_silently, has_cookie, run_clients
 from support.packet_relay import DROP
@@ -27,6 +27,7 @@ from support.processes import run_syntick
 from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, CONTAINER_SERVICES, CONTAINER_SUBNET,
                                  PUBLISHED_PORT, get_subnet_addresses, load_ruleset)
 from support.waiting import TIMEOUT_S, wait_until
+from test_kernel_firewall import try_request
 from test_kernel_netfilter import queue_client_packets
 
 pytestmark = [pytest.mark.root, pytest.mark.slow]
@@ -40,6 +41,12 @@ def mode():
     return "filter"
 
 
+def start_container_server(testbed, container, **options):
+    with container.enter():
+        return testbed.start_server(*(f"--public-address={service}" for service in SERVICES),
+                                    services=CONTAINER_SERVICES, **options)
+
+
 def publish_port(testbed, has_subnet=True, problem="NAT forwards", kind="echo"):
     """The filter is not yet inserted. The host's server reports `problem`, or is ready if that is None."""
     testbed.container = testbed.create_container()
@@ -48,10 +55,8 @@ def publish_port(testbed, has_subnet=True, problem="NAT forwards", kind="echo"):
             f"route add {address} dev containers" for address in get_subnet_addresses(CONTAINER_SUBNET)))
     load_ruleset(testbed.server, PUBLISHED_PORT)
     testbed.application = testbed.start_application(kind, port=CONTAINER_PORT, namespace=testbed.container)
-    with testbed.container.enter():
-        testbed.container_node = testbed.start_server(
-            *(f"--public-address={service}" for service in SERVICES), services=CONTAINER_SERVICES)
     testbed.node = testbed.start_server(wait_for_ready=problem is None)
+    testbed.container_node = start_container_server(testbed, testbed.container)
     if problem:
         wait_until(lambda: testbed.get_problems().count(problem) == len(SERVICES), "the host's self-test")
     testbed.start_filter()
@@ -119,14 +124,62 @@ def test_rules_of_the_host_reject_a_syn(testbed, is_process_running):
     assert not testbed.application.peers
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a server on the host can show it the SYN")
 def test_rules_of_a_host_without_a_server_reject_a_syn(testbed):
     run_syntick("server", "detach", "--interface", INTERFACE, "--force")
     testbed.insert_filter()
     add_forward_rules(testbed, f"{SYN} reject with tcp reset")
-    deadline = time.monotonic() + TIMEOUT_S  # the filter passes SYNs while its heartbeat is late
-    while time.monotonic() < deadline:
-        run_clients(lambda service, _: check_refusal(testbed, service, 0))
+    run_clients(lambda service, _: check_refusal(testbed, service, 0), 50)
+    assert not testbed.application.peers
+
+
+def wait_for_missing_host_server(testbed):
+    with testbed.container.enter():
+        wait_until(lambda: str(testbed.container_node.get_status()["problems"]).count(
+            "run `syntick server --service") == len(SERVICES), "the container's problems")
+        assert not testbed.container_node.is_ready()
+
+
+def test_container_is_ready_only_while_its_host_has_a_server(testbed):
+    run_syntick("server", "detach", "--interface", INTERFACE, "--force")
+    wait_for_missing_host_server(testbed)
+    assert not any(run_clients(testbed.request_echo))
+    testbed.start_server(wait_for_ready=False)
+    with testbed.container.enter():
+        testbed.container_node.wait_until_ready()
+    testbed.insert_filter()
+    testbed.check_issuer(run_clients(testbed.request_echo))
+
+
+@pytest.mark.parametrize("obstacle", ["br_netfilter", "zone"])
+def test_container_admits_no_cookie_behind_an_unsupported_host(create_testbed, obstacle):
+    testbed = create_testbed()
+    move_server_to_bridge(testbed)
+    publish_port(testbed)
+    testbed.insert_filter()
+    wait_until(lambda: testbed.request_echo(SERVICES[0]), "a cookie connection")
+    testbed.application.peers.clear()
+    add_forward_rules(testbed, f"{SYN} drop")
+    if obstacle == "zone":
+        add_conntrack_zone(testbed)
+    else:
+        set_bridge_netfilter(testbed, 1)
+    for _ in range(2):
+        assert "served" not in run_clients(lambda service, _: try_request(testbed, service, CLIENT_ADDRESSES))
+        wait_for_missing_host_server(testbed)
+    assert not testbed.application.peers
+
+
+@pytest.mark.parametrize("mode", ["always"])
+def test_neighbour_of_a_container_gets_in_by_its_cookie(testbed):
+    """The host has no conntrack entry for such a client."""
+    load_ruleset(testbed.server, "table inet local { chain output { type filter hook output priority raw; "
+                                 "notrack; }; }")
+    for endpoint in map(parse_endpoint, CONTAINER_SERVICES):
+        with testbed.server.create_socket(get_family(endpoint[0])) as client:
+            client.settimeout(TIMEOUT_S)
+            client.connect(endpoint)
+            assert has_cookie(client)
+            check_echo(client)
 
 
 def test_rules_of_a_host_on_a_bridge_reject_a_syn(create_testbed):
@@ -310,10 +363,8 @@ def test_port_that_is_published_to_some_sources_is_served(create_testbed):
                                  "ip saddr != 198.18.1.0/24 tcp dport 443 drop; }; }")
     load_ruleset(testbed.server, PUBLISHED_PORT)
     testbed.start_application(port=CONTAINER_PORT, namespace=container)
-    with container.enter():
-        testbed.start_server(*(f"--public-address={service}" for service in SERVICES),
-                             services=CONTAINER_SERVICES)
     testbed.node = testbed.start_server(wait_for_ready=False)
+    start_container_server(testbed, container)
     wait_until(lambda: SERVICES[1] in testbed.get_problems(), "the host's self-test")
     testbed.start_filter()
     testbed.insert_filter()
@@ -448,8 +499,7 @@ def test_delayed_completion_ends_no_later_session_without_the_process(create_tes
         raise BrokenPromiseError("a session has ended") from error
 
 
-@pytest.mark.parametrize("exempts_self_test", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="no SYN reveals the path of a probe's completion"))])
+@pytest.mark.parametrize("exempts_self_test", [False, True])
 def test_completion_of_a_probe_reaches_the_container(tmp_path, tmp_path_factory, exempts_self_test):
     """The counter matches the kinds of probe whose completion a server drops."""
     rules = "; ".join(f"{family} daddr {address} meta l4proto tcp dnat {family} to {target}"
@@ -470,7 +520,6 @@ def test_completion_of_a_probe_reaches_the_container(tmp_path, tmp_path_factory,
                 wait_until(lambda: str(server.fetch_status()["problems"]).count("NAT forwards") == 2,
                            "the host's self-test")
             with tier.start_watch(), contextlib.suppress(LabError):
-                wait_until(lambda: count_packets(container, "observer"), "a probe's completion",
-                           5 if exempts_self_test else TIMEOUT_S)
+                wait_until(lambda: count_packets(container, "observer"), "a probe's completion")
         if not count_packets(container, "observer"):
             pytest.fail("no probe's completion has reached the container")

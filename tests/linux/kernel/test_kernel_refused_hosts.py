@@ -16,7 +16,7 @@ from support.host_features import (IP_TRANSPARENT, PROXY_PORT, move_server_to_br
 from support.kernel_host import INTERFACE, SELF_TEST_ADDRESSES, SERVICE_PORT, SERVICES, check_echo
 from support.linux_clients import run_clients
 from support.processes import run_syntick
-from support.routed_host import CLIENT_ADDRESSES, ONLY_IN_GUEST, SERVICE_ADDRESSES, load_ruleset
+from support.routed_host import CLIENT_ADDRESSES, ONLY_IN_GUEST, SERVICE_ADDRESSES, STOCK, load_ruleset
 from support.waiting import wait_until
 from test_kernel_firewall import (MASQUERADE, REDIRECT, REDIRECT_PORT, STATEFUL, SYN, check_ban, connect,
                                   make_ban, make_chain, make_zone, match_sources, replace_ruleset,
@@ -235,6 +235,16 @@ def test_ban_holds_on_a_host_that_becomes_unsupported_without_the_process(testbe
         assert not has_served_banned_client(applications)
 
 
+@pytest.mark.parametrize("mode", ["auto"])
+@pytest.mark.parametrize("name", [name for name, refusal in REFUSALS.items() if refusal.is_conditional])
+def test_client_that_reveals_an_obstacle_without_a_flood_is_served(testbed, name):
+    start_applications(testbed, REFUSALS[name])
+    with REFUSALS[name].add_obstacle(testbed):
+        testbed.start_syntick()
+        assert not any(serve_clients(testbed, size=100))
+        wait_for_refusal(testbed, REFUSALS[name])
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("mode", ["auto"])
 @pytest.mark.parametrize("name", ["zone_for_some_clients", "synproxy", "tproxy"])
@@ -251,10 +261,11 @@ def test_start_on_an_unsupported_host_ends_no_session(testbed, name):
         wait_until(lambda: testbed.get_problems().count(REFUSALS[name].fix) == len(SERVICES), "the refusal")
 
 
-@pytest.mark.parametrize("mode", ["auto"])
+@pytest.mark.parametrize("mode", [STOCK, "auto"])
 def test_session_of_syn_proxy_outlives_its_rule(testbed):
+    """Linux goes on shifting its timestamps only while any rule of SYNPROXY remains."""
     start_applications(testbed, REFUSALS["synproxy"])
-    replace_ruleset(testbed, make_chain("ct state invalid drop", priority=20))
+    replace_ruleset(testbed, make_syn_proxy("tcp dport 22").replace("; ct state invalid drop", ""))
     with REFUSALS["synproxy"].add_obstacle(testbed):
         sessions = [connect(testbed, service) for service in SERVICES]
         for session in sessions:

@@ -75,21 +75,6 @@ def test_server_is_not_ready_if_a_rule_on_the_direction_refuses_its_clients(test
         wait_until(lambda: "ct direction" in testbed.get_problems())
 
 
-@pytest.mark.parametrize("mode", ["always"])
-def test_allow_list_beside_a_harmless_rule_on_the_direction_leaves_cookies_on(testbed):
-    allow_list = make_chain(f"ip saddr {CLIENT_ADDRESSES[0]} accept; tcp dport {SERVICE_PORT} drop")
-    with run_service(testbed, allow_list + make_chain("ct direction reply accept", "forward") + MASQUERADE):
-        assert testbed.request_echo(SERVICE_IPV4)
-
-
-@pytest.mark.parametrize("mode", ["always"])
-def test_allow_list_for_acks_beside_a_rule_on_translation_leaves_cookies_on(testbed):
-    rules = (f"ct status dnat accept; ip saddr {CLIENT_ADDRESSES[0]} accept; "
-             f"tcp dport {SERVICE_PORT} tcp flags & (syn|ack) == ack drop")
-    with run_service(testbed, make_chain(rules) + MASQUERADE):
-        assert testbed.request_echo(SERVICE_IPV4)
-
-
 @pytest.mark.guest
 @pytest.mark.parametrize("mode", ["always"])
 def test_open_connection_has_no_entry_in_the_opening_zone(testbed):

@@ -13,9 +13,9 @@ from support.kernel_host import INTERFACE, SERVICES, check_echo, get_family
 from support.linux_clients import run_clients
 from support.packet_relay import DROP
 from support.processes import run_command, run_syntick
-from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, CONTAINER_SERVICES, HOST_CHECK_TIMEOUT_S,
-                                 ONLY_IN_GUEST, PUBLISHED_PORT, SERVICE_ADDRESSES, also_in_guest,
-                                 configure_subnet, get_subnet_addresses, load_ruleset)
+from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, HOST_CHECK_TIMEOUT_S, ONLY_IN_GUEST,
+                                 PUBLISHED_PORT, SERVICE_ADDRESSES, also_in_guest, configure_subnet,
+                                 get_subnet_addresses, load_ruleset)
 from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.root
@@ -227,9 +227,7 @@ def test_server_runs_in_a_container_behind_dnat(testbed):
     container = testbed.create_container()
     load_ruleset(testbed.server, PUBLISHED_PORT)
     application = testbed.start_application(port=CONTAINER_PORT, namespace=container)
-    with container.enter():
-        testbed.start_syntick(*(f"--public-address={service}" for service in SERVICES),
-                              services=CONTAINER_SERVICES)
+    testbed.start_container_syntick(container)
     check_transfers(testbed)
     assert {address for address, _ in application.peers} == set(CLIENT_ADDRESSES)
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "server/bpf/completion/challenges.hpp"
+#include "server/bpf/completion/container.hpp"
 #include "server/bpf/completion/cookies.hpp"
 #include "server/bpf/completion/opening.hpp"
 #include "server/bpf/completion/records.hpp"
@@ -115,6 +116,8 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
   }
   switch (reason) {
     case Reason::kAccepted:
+      // Later stages have passed this check, and lost the host's tc_index.
+      if (scratch.stage <= Stage::kWaiting && has_skipped_host_rules(packet)) return reset_client(packet);
       return full_socket == nullptr ? kDrop : open_connection(packet, context, full_socket);
     case Reason::kReplacedTimeWait:
       if (const int verdict = wait_for_flow_lock(packet); verdict != kMayOpen) return verdict;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "server/bpf/completion/admission.hpp"
+#include "server/bpf/completion/nat.hpp"
 
 namespace syntick::server {
 
@@ -57,6 +58,20 @@ SYNTICK_INLINE bool detect_forwarding(__sk_buff* packet, const Context& context)
   return true;
 }
 
+// For a probe's completion, which opens no connection but must reach the listener's server. Where NAT has
+// treated clients unlike the self-test, only PREROUTING tells where that is. Returns the verdict.
+SYNTICK_BPF_FUNCTION int forward_probe(__sk_buff* packet) {
+  const Context context;
+  if (!context) return kDrop;
+  if (context.is_forwarded()) return kPass;
+  if (context.scratch->segment.is_syn() || context.get_observations().translated_port == 0 ||
+      find_redirect(*context.scratch) != nullptr || !may_be_diverted(packet)) {
+    return kDrop;
+  }
+  packet->tc_index = kProbeIndex;
+  return kPass;
+}
+
 // True if conntrack has seen both directions of the connection to which `segment` belongs.
 SYNTICK_INLINE bool fits_entry(const TrackedFlow& tracked, const Segment& segment) {
   const uint32_t max_lag = tracked.tcp_state == TCP_CONNTRACK_SYN_RECV ? 0 : 1 << 20;
@@ -84,6 +99,7 @@ SYNTICK_INLINE int pass_to_listener(const Context& context) {
 SYNTICK_INLINE int forward_without_entry(__sk_buff* packet, const Context& context) {
   if (apply_to_entry(packet, kExpireEntry)) apply_to_entry(packet, kExpireEntry);  // the lookup deletes it
   record_completion(kAttempted);
+  packet->tc_index = kHostCheckedIndex;
   return pass_to_listener(context);
 }
 

@@ -38,7 +38,8 @@ SYNTICK_BPF_FUNCTION int report_hooks(__sk_buff* packet) {
       ((find_hooks(packet) & kNatHook) != 0 ? kNatTableHook | kUnreadNatHook : 0) |
       (has_module_hook(prerouting, kManglePriority) ? kMangleTableHook : 0) |
       (has_module_hook(prerouting, kRawPriority) ? kRawTableHook : 0) |
-      (has_module_hook(get_ip_hooks<kPostrouting>(packet), kSynProxyPriority) ? kSynProxyHook : 0);
+      (has_module_hook(get_ip_hooks<kPostrouting>(packet), kSynProxyPriority) ? kSynProxyHook : 0) |
+      (configuration->is_in_container && has_translating_peer(packet) ? kHostNatHook : 0);
   return 0;
 }
 

@@ -68,6 +68,16 @@ SYNTICK_INLINE bool adopt_half_open_socket(bpf_sock* socket, const uint8_t* head
   return true;
 }
 
+// True if the rules have shown the host to be unsupported since the SYN arrived, perhaps by that very SYN.
+SYNTICK_BPF_FUNCTION int has_met_obstacle(const bpf::Words<Flow>* client_flow) {
+  const Context context;
+  if (!context || client_flow == nullptr) return false;
+  const Flow& flow = bpf::get_value(client_flow);
+  const ServiceMatch match =
+      context.get_service_settings().services.find_service(flow.destination, flow.destination_port);
+  return context.configuration->observations[match.index].client_obstacles != 0;
+}
+
 // For a SYN-ACK without IP options, of a half-open socket whose client has `client_flow` on the wire.
 SYNTICK_BPF_FUNCTION int rewrite_syn_ack(__sk_buff* packet, const bpf::Words<Flow>* client_flow) {
   constexpr uint32_t kWindowOffset = 14;
@@ -87,7 +97,8 @@ SYNTICK_BPF_FUNCTION int rewrite_syn_ack(__sk_buff* packet, const bpf::Words<Flo
   if (!load_header(kTcpHeaderSize) || load_be32(original + 8) != entry->get_sequence()) return 0;
   const uint32_t header_size = original[12] >> 4 << 2;
   if (entry->state == RewriteState::kPrepared &&
-      !adopt_half_open_socket(socket, original, header_size, flow.is_ipv4(), *entry)) {
+      (has_met_obstacle(client_flow) ||
+       !adopt_half_open_socket(socket, original, header_size, flow.is_ipv4(), *entry))) {
     erase_rewritten_handshake(flow);  // a retransmission would lack the option of Fast Open
     return 0;
   }

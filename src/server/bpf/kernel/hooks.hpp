@@ -112,12 +112,16 @@ SYNTICK_INLINE const net* get_namespace(auto* packet) {
 enum IpHook : uint32_t { kPrerouting = 0, kInput = 1, kPostrouting = 4 };
 
 template <IpHook kHook>
-SYNTICK_INLINE const nf_hook_entries* get_ip_hooks(auto* packet) {
-  const net* host = get_namespace(packet);
+SYNTICK_INLINE const nf_hook_entries* get_ip_hooks(auto* packet, const net* host) {
   // The verifier needs a constant offset for each load.
   const nf_hook_entries* ipv4_hooks = make_opaque(SYNTICK_READ_KERNEL(host->nf.hooks_ipv4[kHook]));
   const nf_hook_entries* ipv6_hooks = make_opaque(SYNTICK_READ_KERNEL(host->nf.hooks_ipv6[kHook]));
   return is_ipv4_packet(packet) ? ipv4_hooks : ipv6_hooks;
+}
+
+template <IpHook kHook>
+SYNTICK_INLINE const nf_hook_entries* get_ip_hooks(auto* packet) {
+  return get_ip_hooks<kHook>(packet, get_namespace(packet));
 }
 
 SYNTICK_INLINE uint32_t inspect_ip_hooks(const nf_hook_entries* prerouting, const nf_hook_entries* input) {
@@ -136,5 +140,19 @@ SYNTICK_INLINE uint32_t inspect_hooks(auto* packet) {
 }
 
 SYNTICK_BPF_FUNCTION uint32_t find_hooks(__sk_buff* packet) { return inspect_hooks(packet); }
+
+// For a packet on a veth or netkit device. True if the namespace at its other end has NAT.
+SYNTICK_BPF_FUNCTION int has_translating_peer(__sk_buff* packet) {
+  // A device's private data follows it, and that of both kinds begins with the peer.
+  const uint64_t data_address =
+      reinterpret_cast<uint64_t>(
+          copy_from_kernel(SYNTICK_READ_KERNEL(static_cast<sk_buff*>(bpf_cast_to_kern_ctx(packet))->dev))) +
+      __builtin_preserve_type_info(*static_cast<net_device*>(nullptr), /* BPF_TYPE_SIZE */ 1);
+  const auto* peer =
+      SYNTICK_CAST_KERNEL(net_device, copy_from_kernel(*reinterpret_cast<const void* const*>(data_address)));
+  const net* host = SYNTICK_READ_KERNEL(peer->nd_net.net);
+  return (inspect_ip_hooks(get_ip_hooks<kPrerouting>(packet, host), get_ip_hooks<kInput>(packet, host)) &
+          kNatHook) != 0;
+}
 
 }  // namespace syntick::server
