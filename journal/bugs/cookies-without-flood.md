@@ -1,4 +1,6 @@
-# Open: clients get cookies without a flood
+# Clients get cookies without a flood
+
+Superseded in 0.4.0 by [one sequence number](../one-sequence-number.md).
 
 - **Found by** a model review that compared the manual with its earlier promises. P7 had been reworded to allow it.
 - **Symptom:** cookies, and so their limits, last for up to 70 s after a flood, a filter, `insert` or `remove`. A large burst of real clients also gets them sooner than on stock Linux.

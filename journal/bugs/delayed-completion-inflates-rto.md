@@ -1,4 +1,6 @@
-# Open: a lost response to a delayed completion is repeated very late
+# A lost response to a delayed completion is repeated very late
+
+Superseded in 0.4.0 by [one sequence number](../one-sequence-number.md).
 
 A [full-size run](../customer-size.md) found it: one of 870,000 completions that were delayed by 15 s got no response in 30 s.
 

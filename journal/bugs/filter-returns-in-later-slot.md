@@ -1,4 +1,6 @@
-# Open: a filter that returns in a later slot gives a repeated SYN two sequence numbers
+# A filter that returns in a later slot gives a repeated SYN two sequence numbers
+
+Superseded in 0.4.0 by [one sequence number](../one-sequence-number.md).
 
 - **Found by** a model tester that checked a record of clients' requests.
 - **Symptom:** a filter was cut off for 4 s across a slot's end, and BFD restored its route. 33 clients behind a NAT that repeated their SYN hung.

@@ -1,5 +1,7 @@
 # A late completion was reset at a flood's onset
 
+Superseded in 0.4.0 by [one sequence number](../one-sequence-number.md).
+
 - **Found by** the lab's runs (`flood-onset.md`), and a model's review of eased tests.
 - **Symptom:** a client that Linux had answered was reset after `connect()`, if its completion came a few seconds late: with a backlog below
   1,024, in repeated pulses, or behind a qdisc of 1,000 packets (449 of 58,000). Stock Linux does the same.

@@ -1,5 +1,7 @@
 # A filter's reload broke the handshakes of clients behind a NAT
 
+Superseded in 0.4.0 by [one sequence number](../one-sequence-number.md).
+
 - **Found by** a model tester of the operator's tools.
 - **Symptom.** A service was added to or removed from an inserted filter between two SYNs. On a path of 1.3 s, 100 of 100 clients connected, and then were reset or hung.
 - **Cause.** For that service the reload is an insertion or a removal, without the cookie requests and the wait of `insert` and `remove`. The two SYNs get different

@@ -1,5 +1,7 @@
 # A repeated SYN got two sequence numbers across an insertion, a removal or an activation
 
+Superseded in 0.4.0 by [one sequence number](../one-sequence-number.md).
+
 - **Found by** a model tester of the filter.
 - **Symptom:** a client behind a Linux NAT repeated its SYN, and a filter entered or left the path, or a key was activated, in between. `connect()` returned, and
   then the client was reset or hung: about 60 of 100 after one lost SYN-ACK, and 100 of 100 over a path of 1.3 s.

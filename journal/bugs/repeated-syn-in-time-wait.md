@@ -1,5 +1,7 @@
 # A repeated SYN for a tuple in TIME_WAIT got two sequence numbers across a route change
 
+Superseded in 0.4.0 by [one sequence number](../one-sequence-number.md).
+
 - **Found by** a model tester that checked a record of clients' requests.
 - **Symptom:** clients behind a NAT reused a tuple that the server had in TIME_WAIT, and repeated their SYN over a path of 1.3 s. `insert` and `remove`
   hung 50 each. Clients with unused ports were served.

@@ -1,5 +1,7 @@
 # With clock skew, a route change gave a repeated SYN two cookies
 
+Superseded in 0.4.0 by [one sequence number](../one-sequence-number.md).
+
 - **Found by** a model tester that checked a record of clients' requests.
 - **Symptom:** with the filter's clock 4.8 s behind, `remove` hung 43 of 121 and 41 of 113 NAT clients that repeated their SYN. With equal clocks it hung none of 118.
 - **Cause:** for as long as the skew, filters and servers issue cookies of different slots. That widens [the slot's change](repeated-syn-across-operation.md#left).

@@ -30,7 +30,8 @@ underscores or dashes. A flag overrides its key. An unknown key is an error. *sy
 	The interface that receives the services' packets. A server needs it. A filter needs it or *tunnel_listen*.
 
 *syn_cookies*
-	When a server answers SYNs with cookies: *auto*, the default, under a flood only, or *always*.
+	When a server answers SYNs statelessly: *auto*, the default, under a flood only, or *always*. Otherwise Linux
+	answers, and its SYN-ACKs carry the cookie.
 
 *xdp*
 	A server answers floods in the driver. The default is false, because attaching may reset the link.

@@ -23,7 +23,7 @@ class ServerDaemon : public Daemon {
         .set_required();
     options
         .add_option("syn-cookies", "MODE",
-                    "When this host answers SYNs with cookies: auto (under a flood) or always",
+                    "When this host answers SYNs statelessly: auto (under a flood) or always",
                     [this](const std::string& mode) {
                       if (mode != "auto" && mode != "always") {
                         throw InputError(fmt::format("\"{}\" is not a mode; use auto or always", mode));

@@ -48,7 +48,8 @@ SYNTICK_INLINE int steer_segment(__sk_buff* packet, const Context& context, bpf_
     context.count_packet(Steering::kExistingSocket);
     return kPass;
   }
-  if (policy == Policy::kStock) {
+  // Linux would reset the completion of a SYN-ACK that was rewritten before the host changed.
+  if (policy == Policy::kStock && find_rewritten_handshake(scratch.segment) == nullptr) {
     release_completion(scratch);
     context.count_packet(Steering::kUnprotected);
     return kPass;

@@ -14,7 +14,7 @@ from support.linux_clients import COOKIE_WINDOW, SAVE_SYN, get_tcp_info, make_ms
 from support.packet_relay import DROP
 from support.processes import run_syntick
 from support.release import get_released_syntick
-from support.routed_host import STATEFUL_FIREWALL, load_ruleset
+from support.routed_host import CLIENT_ADDRESSES, STATEFUL_FIREWALL, get_network_statistics, load_ruleset
 from support.scripted_tcp import WINDOWS_SYN_OPTIONS, Connector, PortDemultiplexer, get_option
 from support.slots import make_long_slot_options
 from support.tunnel import LINUX_SYN_OPTIONS
@@ -219,16 +219,20 @@ def test_handshake_in_flight_survives(relayed_testbed, event):
 
 
 @in_auto_mode
-def test_rule_that_drops_resets_delays_only_the_first_client(testbed):
+@pytest.mark.parametrize("match", ["tcp flags rst", "tcp flags == ack limit rate 1/hour burst 1 packets"],
+                         ids=["resets", "first_ack"])
+def test_rule_that_obstructs_the_opening_delays_only_the_first_client(testbed, match):
     """Later ones get Linux's number, and so do not need the process."""
     load_ruleset(testbed.server, f"""table inet rules {{ chain input {{
-      type filter hook input priority 0; tcp dport {SERVICE_PORT} tcp flags rst drop
+      type filter hook input priority 0; ip saddr {CLIENT_ADDRESSES[0]} {match} drop
     }}; }}""")
     testbed.start_application()
     testbed.start_syntick()
     testbed.request_echo(SERVICES[0])
     testbed.node.stop(signal.SIGKILL)
+    reset_count = get_network_statistics(testbed.server)["TcpExtEmbryonicRsts"]
     assert not any(map(testbed.request_echo, SERVICES))
+    assert get_network_statistics(testbed.server)["TcpExtEmbryonicRsts"] == reset_count
 
 
 @pytest.mark.parametrize("mode", ["always", pytest.param("filter", marks=pytest.mark.slow),

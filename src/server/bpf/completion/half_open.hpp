@@ -35,14 +35,23 @@ SYNTICK_BPF_FUNCTION int load_rewritten_handshake(int is_half_open) {
   return true;
 }
 
+// For a completion that the rules have obstructed. They may do so for every rewritten handshake, and each
+// would then wait for the process.
+SYNTICK_BPF_FUNCTION int pause_rewriting() {
+  constexpr int64_t kPauseMs = 60'000;
+  const Scratch* scratch = find_value(scratch_map, 0);
+  int64_t* end_ms = find_value(rewrite_pause_end_ms, 0);
+  if (scratch != nullptr && end_ms != nullptr && find_rewritten_handshake(scratch->segment) != nullptr)
+    *end_ms = scratch->now_ms + kPauseMs;
+  return 0;
+}
+
 // Call before the current packet removes the half-open socket of its rewritten handshake. False if the
 // listener has no room. The socket must then stay and repeat its SYN-ACK, as on stock Linux.
 SYNTICK_BPF_FUNCTION int prepare_half_open_removal(__sk_buff* packet, uint64_t socket_address) {
-  constexpr int64_t kPauseMs = 60'000;
   const Context context;
   SynVerdictTable* table = find_value(syn_verdicts, 0);
-  int64_t* pause_end_ms = find_value(rewrite_pause_end_ms, 0);
-  if (!context || table == nullptr || pause_end_ms == nullptr) return false;
+  if (!context || table == nullptr) return false;
   const Scratch& scratch = *context.scratch;
   const uint64_t listener_address = get_listener_address(reinterpret_cast<const void*>(socket_address));
   if (are_accept_queues_full(
@@ -51,8 +60,7 @@ SYNTICK_BPF_FUNCTION int prepare_half_open_removal(__sk_buff* packet, uint64_t s
     return false;
   }
   if (find_hooks(packet) == 0) return true;
-  // The socket has outlasted an RST. If a rule drops them all, each connection would wait for the process.
-  if (scratch.stage == Stage::kTupleFreed) *pause_end_ms = scratch.now_ms + kPauseMs;
+  if (scratch.stage == Stage::kTupleFreed) pause_rewriting();  // the socket has outlasted an RST
   // The rules have accepted the real SYN, and would count a reconstructed one as another connection.
   read_syn_record(*table, scratch.segment).claim_entry(SynVerdict::kAcceptedEarlier, scratch.now_ms);
   return true;

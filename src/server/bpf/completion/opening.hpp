@@ -215,6 +215,7 @@ SYNTICK_INLINE int handle_failed_open(__sk_buff* packet, const Context& context,
     verdict = defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));
   } else if (verify_checksums(packet)) {
     if (uint32_t* flag = find_value(has_attempts, 0); flag != nullptr && *flag == 0) *flag = true;
+    if (find_hooks(packet) != 0) pause_rewriting();
     // It may still open, and never send data. `detach` must know that cookies arrive.
     if (record_completion(kAttempted)) __sync_fetch_and_add(&context.state->accepted_count, 1);
     verdict = defer_segment(

@@ -1,0 +1,87 @@
+# One sequence number: the cookie in Linux's SYN-ACKs
+
+## The problem
+
+In 0.3.0 Linux numbered its own SYN-ACKs without a flood, and a filter or a flooded server used the cookie. A client that repeats its SYN across a change of
+the issuer got two numbers, and a Linux NAT follows only one. With 1.3 s between the client and its NAT, 100 of 100 clients connected and then hung or were reset
+([the bug](bugs/repeated-syn-across-operation.md)).
+
+0.3.0 worked around it wherever it could foresee a change: slots that were held on cookies, probes that started them, waits in `insert`, `remove` and `watch`, and a
+table from which it restored the handshakes that Linux had discarded. Unannounced changes still failed (F1, F2, C3), and the workarounds had rows of their
+own (S13, S14). Session forwarding also needs any server to accept any completion.
+
+## Options
+
+The figures in this section are prototypes', from Linux 7.3 and IPv4, with 100 kernel clients behind a Linux NAT.
+
+**Ordered cookies**, so that the second number is always after the first. They fix nothing. Conntrack adopts any SYN-ACK that directly follows a repeated SYN,
+so a lost or overtaken SYN-ACK is harmless with any two numbers. If the first is still between the NAT and the client, offsets of 0, +1,000 and +60,000 succeed, and
++70,000, +2^24, -1,000 and random ones all fail. An offset within one window would let the holder of an expired cookie guess the next at 2^-16. Linux's own cookies fail
+there too, at each minute's change.
+
+**Setting Linux's number.** BPF cannot write a request socket's ISN, in 6.12 or 7.3. A TIME_WAIT socket made with `TCP_REPAIR` can (100 of 100), but every SYN would cross
+the process, and one number with two window scales is ambiguous.
+
+**`always` as the default**, or **rewriting Linux's SYN-ACK**:
+
+| Clients served, of 100, without a flood | 0.3.0's `auto` | `always` | Rewriting |
+|---|---|---|---|
+| Insertion, first SYN-ACK lost, NAT beside the server | 35 | 100 | 100 |
+| Insertion, 1.3 s to the NAT | 47 to 65 | 100 | 100 |
+| Removal before any completion, the same | 7 | 100 | 100 |
+| Change of the slot, the same | 100 | 0 | 100 |
+| End of a held slot, the same | 0 | 0 | 100 |
+| Insertion at a change of the slot, the same | 67 | 0 | 62 |
+| Lost last ACK with a greeting; SYN ban; `TCP_MAXSEG`; Fast Open; deferred accept (each) | 100 | 0 | 100 |
+| µs per connection, without / with a firewall (stock: 27 / 32) | 30 / 37 | 32 / 45 | 38 / 50 |
+
+The prototype's author advised offering it as a mode, because it exposes every client to a cookie's opening to protect a few. It is the default all the same:
+forwarding needs it, and only a default lets the workarounds go.
+
+## The design
+
+1. The ingress program computes the cookie for a SYN that it leaves to Linux, and stores its TCP header by flow. It cannot be computed at egress: the rules and
+   `TCP_MAXSEG` change the half-open socket's MSS, which selects the profile, and a retransmission may be in the next slot.
+2. The egress program decides at the first SYN-ACK, when the rules have passed the SYN and the listener is known, also behind REDIRECT. It replaces the header of that one and
+   of each retransmission. The cookie covers neither the window nor the server's MSS, so those stay Linux's.
+3. The completion removes the half-open socket with an RST, and opens the connection like any cookie. The RST cannot be avoided: `tcp_v4_syn_recv_sock` refuses a
+   tuple that is in the hash table, and only an iterator may call `bpf_sock_destroy`.
+
+The table is an LRU hash. A direct-mapped array would be cheaper, but at 1,000 handshakes in flight 1.5% would collide, and be counted twice by a limit.
+
+## What a cookie's opening loses, and what is kept
+
+| | Kept? |
+|---|---|
+| The client's MSS and scale | Yes, from the half-open socket and the SYN, so a clamp on the SYN applies. |
+| The first RTT sample | With timestamps: the entry has the first SYN-ACK's time. After 1 s a retransmission may be the one that was answered, so the cookie's estimate of 100 to 1,000 ms is used, which also fixes S25. Without timestamps there is no way: `bpf_sk_assign_tcp_reqsk` zeroes `snt_synack`, and Linux ignores an echo unless timestamps were negotiated. |
+| The mark of `tcp_fwmark_accept` | Yes, on the opening ACK. |
+| Independence from keys | Yes. The entry validates the completion while its socket exists, so a revocation or the lease's end resets nobody. The holder of a stolen key gains only handshakes that began before the revocation. |
+| A full accept queue | Yes: the completion is dropped and the socket stays. Holding it would need the process. |
+| A later segment that overtakes the completion | Yes: a bare ACK is sent ahead of it. |
+| The server's scale; scaling for an unusual client without timestamps; ECN without timestamps | No. A filter's SYN-ACK has the same number, so the completion does not tell which of two offers the client took. |
+
+Keeping Linux's number for those clients was the alternative. It would have kept their window above 64 KiB, but no peer could complete their handshakes.
+
+## The prototype's regressions, and others
+
+- **A delayed completion after the client's RST opened a connection** (two tests), because a cookie needs no half-open socket. That RST now records the completion as used.
+- **A completion on an interface without the program was reset.** Attaching to every interface is too late for one that has just appeared, and a rollback would leave those programs
+  behind. Instead the egress program turns Linux's RST, whose number is the cookie, back into the completion. The segment's data is lost and repeated. A rule that drops INVALID
+  leaves no RST, so that client hangs; the interface must be listed.
+- **A client that reuses its port and ISN within a slot** gets the same cookie, which the replay memory refuses. The SYN now checks that memory, and such a handshake keeps Linux's number.
+- **A rule that drops RSTs**, common in recipes against floods, would make every connection wait for the process to destroy the socket. After one such failure, or a dropped
+  opening ACK, Linux keeps its numbers for 60 s. Whoever can trip such a rule can thus bring back 0.3.0's exposure, but fails no client by that.
+- The prototype took any difference in the header's size for Fast Open. Its option is missing from a retransmission, which then got the cookie. The first SYN-ACK now decides for all.
+
+## What stays
+
+- **A repeat under another slot key** gets two numbers from stateless nodes: across a change of the slot, with skewed clocks, or while a node has missed an activation. It needs over 1 s between
+  the client and its NAT. Waiting for a common slot saved at most one such event for each command, where cookies have one every 70 s, so that wait went too.
+- **The activation at a slot's end** keeps a rotation from adding another such event.
+- **The filter's table of known SYNs.** A late copy of a session's SYN hung 100 of 100 sessions behind a NAT even with the same number (prototype), and handshakes that keep Linux's number still need it on standby.
+
+## A rule on the SYN's MSS (X8)
+
+Without timestamps, the cookie's lowest MSS stands for 536 to 1,219, and the reconstructed SYN had 536. The common rule `maxseg size 1-536 drop` thus hung a client with MSS 1,200.
+No node can know the true value, so that SYN now has the range's end. Behind a filter, the rule admits a client without timestamps whose MSS is exactly 536.
