@@ -71,7 +71,8 @@ class Namespace:
 
     def list_thread_ids(self) -> list[int]:
         """Return the threads of every process that runs here."""
-        namespace_id, thread_ids = os.readlink(self.path), []
+        namespace_id = os.readlink(self.path)
+        thread_ids: list[int] = []
         for directory in pathlib.Path("/proc").glob("[0-9]*"):
             with contextlib.suppress(OSError):  # the process has ended
                 if int(directory.name) != os.getpid() and os.readlink(directory / "ns/net") == namespace_id:

@@ -7,6 +7,29 @@
 #include "responder/syn_selection.hpp"
 
 namespace syntick {
+namespace {
+
+[[gnu::noinline]] uint64_t hash_general_syn(KeyedHash hash, PacketView packet, const ServiceSet& services) {
+  Segment syn{};
+  classify_headers(packet.data, packet.data + packet.size, services, syn);
+  return KnownSyns::hash_syn(hash, syn.flow, syn.sequence);
+}
+
+// For a SYN whose IP header and fixed TCP header are valid. Each family has its own copy of the hash, which
+// keeps the address out of memory.
+SYNTICK_INLINE uint64_t hash_syn(const KeyedHash& hash, PacketView packet, const ServiceSet& services) {
+  const auto hash_plain_syn = [&](const Address& source, const uint8_t* tcp) __attribute__((always_inline)) {
+    return KnownSyns::hash_syn(hash, {source, {}, load_be16(tcp), load_be16(tcp + 2)}, load_be32(tcp + 4));
+  };
+  const uint8_t* data = packet.data;
+  if (data[0] == 0x45) [[likely]]
+    return hash_plain_syn(Address::load_ipv4(data + 12), data + kIpv4HeaderSize);
+  if (data[0] >> 4 == 6 && data[6] == kProtocolTcp)
+    return hash_plain_syn(Address::load_ipv6(data + 8), data + kIpv6HeaderSize);
+  return hash_general_syn(hash, packet, services);
+}
+
+}  // namespace
 
 Filter::Filter(const ServiceSet& services, std::shared_ptr<FilterState> state, InstructionSet instruction_set)
     : responder_(services, instruction_set), state_(std::move(state)) {}
@@ -82,7 +105,7 @@ bool Filter::pass_syns_on_standby(std::span<const PacketView> packets) {
   for (uint32_t first = 0; first < packet_count; first += kMaxChunkSize) {
     visit_bits(syns[first / kMaxChunkSize], first, [&](uint32_t index) {
       result_.outcomes[index] = Outcome::kStandby;
-      state_->known_syns.insert_syn(hash_syn(packets[index]));
+      state_->insert_known_syn(hash_syn(state_->shares.hash, packets[index], responder_.get_services()));
     });
   }
   result_.count_outcomes(packet_count);
@@ -91,32 +114,24 @@ bool Filter::pass_syns_on_standby(std::span<const PacketView> packets) {
 
 void Filter::pass_known_syns(std::span<const PacketView> packets) {
   const auto packet_count = static_cast<uint32_t>(packets.size());
-  KnownSyns& known_syns = state_->known_syns;
+  KnownSynTags& tags = state_->known_syn_tags;
+  const KeyedHash hash = state_->shares.hash;  // in registers
   uint64_t hashes[kMaxBatchSize];
   // In a pass of its own, so that the cache misses overlap.
   visit_outcomes(result_.outcomes, packet_count, Outcome::kSynAnswered, [&](uint32_t index) {
-    hashes[index] = hash_syn(packets[index]);
-    __builtin_prefetch(&known_syns.get_bucket(hashes[index]));
+    hashes[index] = hash_syn(hash, packets[index], responder_.get_services());
+    __builtin_prefetch(&tags.get_word(hashes[index]));
   });
   bool has_known_syn = false;
   visit_outcomes(result_.outcomes, packet_count, Outcome::kSynAnswered, [&](uint32_t index) {
-    const Outcome outcome = known_syns.screen_syn(hashes[index], now_ns_);
+    if (!tags.may_contain_syn(hashes[index])) [[likely]]
+      return;
+    const Outcome outcome = tags.screen_syn(state_->known_syns, hashes[index], now_ns_);
     if (outcome == Outcome::kSynAnswered) return;
     result_.outcomes[index] = outcome;
     has_known_syn = true;
   });
   if (has_known_syn) result_.count_outcomes(packet_count);
-}
-
-// For a SYN whose IP header and fixed TCP header are valid.
-uint64_t Filter::hash_syn(PacketView packet) const {
-  if (packet.data[0] == 0x45 || (packet.data[0] >> 4 == 6 && packet.data[6] == kProtocolTcp)) [[likely]] {
-    const auto [flow, sequence] = load_plain_syn(packet.data);
-    return state_->hash_syn(flow, sequence);
-  }
-  Segment syn{};
-  classify_headers(packet.data, packet.data + packet.size, responder_.get_services(), syn);
-  return state_->hash_syn(syn.flow, syn.sequence);
 }
 
 // A probe's outcome overrides standby and shedding.

@@ -42,7 +42,6 @@ class Filter {
   void concentrate_shedding();
   bool pass_syns_on_standby(std::span<const PacketView> packets);
   void pass_known_syns(std::span<const PacketView> packets);
-  uint64_t hash_syn(PacketView packet) const;
   void handle_probes(std::span<const PacketView> packets, const LiveKeys& keys);
   uint32_t count_outcomes();
   void validate_segments(std::span<const PacketView> packets, const LiveKeys& keys, uint32_t segment_count);

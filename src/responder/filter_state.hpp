@@ -26,11 +26,13 @@ struct FilterState {
   SharedWord<uint32_t> recent_completions[kRecentCompletionCount];
   ProvenSources sources;
 #ifdef __bpf__
-  SYNTICK_INLINE KnownSyns* find_known_syns();  // a map of its own, which leaves this layout as it was
+  // Maps of their own, which leave this layout as it was.
+  static SYNTICK_INLINE void insert_known_syn(uint64_t syn_hash);
 #else
   KnownSyns known_syns;
+  KnownSynTags known_syn_tags;
 
-  KnownSyns* find_known_syns() { return &known_syns; }
+  void insert_known_syn(uint64_t syn_hash) { known_syn_tags.insert_syn(known_syns, syn_hash); }
 #endif
 
   SYNTICK_INLINE uint64_t hash_syn(const Flow& flow, uint32_t sequence) const {
@@ -54,8 +56,7 @@ struct FilterState {
     SharedWord<uint32_t>& entry = recent_completions[tag % kRecentCompletionCount];
     if (entry.load() == fingerprint) return Validation::kInvalid;
     entry.store(fingerprint);
-    if (KnownSyns* syns = find_known_syns())
-      syns->insert_syn(hash_syn(completion.flow, completion.sequence - 1));
+    insert_known_syn(hash_syn(completion.flow, completion.sequence - 1));
     const Address& source = completion.flow.source;
     if (sources.insert_source(sources.hash_source(source)) ||
         sources.has_network(ProvenSources::get_source_key(source)))

@@ -74,6 +74,29 @@ TEST_F(FilterTest, OverloadShedsSynsAndStillLearnsSources) {
   EXPECT_EQ(process_segment(syn_), Outcome::kSynAnswered);
 }
 
+TEST(KnownSynTagsTest, NewTagsMissNoInheritedEntryAndRuleOutMostOthers) {
+  constexpr uint32_t kCount = 1 << 20;
+  const auto state = make_filter_state({}, true);
+  KnownSynTags& tags = state->known_syn_tags;
+  std::mt19937_64 engine(1);
+  const auto draw_hash = [&] { return engine() | KnownSyns::kMaxRepeatCount; };
+  std::vector<uint64_t> hashes(kCount / 64);
+  for (uint64_t& hash : hashes) state->known_syns.insert_syn(hash = draw_hash());
+  for (const uint64_t hash : hashes) ASSERT_TRUE(tags.may_contain_syn(hash));
+
+  for (uint32_t index = 0; index < kCount; ++index) tags.screen_syn(state->known_syns, draw_hash(), 0);
+  for (const uint64_t hash : hashes) ASSERT_TRUE(tags.may_contain_syn(hash));
+
+  for (uint32_t index = 0; index < kCount; ++index) {
+    const uint64_t hash = draw_hash();
+    state->insert_known_syn(hash);
+    ASSERT_TRUE(tags.may_contain_syn(hash));
+  }
+  uint32_t match_count = 0;
+  for (uint32_t index = 0; index < kCount; ++index) match_count += tags.may_contain_syn(draw_hash());
+  EXPECT_LT(match_count, kCount / 30);
+}
+
 TEST_F(FilterTest, PassesTheRepeatsOfKnownSyns) {
   check_known_syns(generator_, keys_.keys[0], *state_,
                    [&](const Segment& segment) { return process_segment(segment); });

@@ -158,7 +158,7 @@ def run_scaled_down(output_directory, name, *extra_overrides, expected_code=0):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="shedding alone can saturate a worker")
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="F16: shedding can saturate a worker")
 def test_returning_players_get_in_from_twice_the_capacity(tmp_path):
     """The scenario's own flood fails only in some runs, so larger ones follow."""
     for multiple in (2, 4, 8):

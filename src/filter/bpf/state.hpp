@@ -25,6 +25,9 @@ SYNTICK_BPF_PERSISTENT(source_shards);
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, KnownSyns, 1, BPF_F_MMAPABLE> known_syns{};
 SYNTICK_BPF_PERSISTENT(known_syns);
 
+// Not inherited, because a previous program may have changed `known_syns` without it.
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, KnownSynTags, 1> known_syn_tags{};
+
 SYNTICK_INLINE const ServiceSet& get_services() {
   const auto& services = *reinterpret_cast<const XdpServices*>(make_opaque(service_words));
   return services.sets[services.set_index & 1];
@@ -54,6 +57,8 @@ SYNTICK_INLINE syntick::ProvenSources::Shard* syntick::ProvenSources::find_shard
   return bpf::find_element<Shard>(bpf::source_shards, index);
 }
 
-SYNTICK_INLINE syntick::KnownSyns* syntick::FilterState::find_known_syns() {
-  return bpf::find_value(bpf::known_syns, 0U);
+SYNTICK_INLINE void syntick::FilterState::insert_known_syn(uint64_t syn_hash) {
+  KnownSyns* syns = bpf::find_value(bpf::known_syns, 0U);
+  KnownSynTags* tags = bpf::find_value(bpf::known_syn_tags, 0U);
+  if (syns != nullptr && tags != nullptr) tags->insert_syn(*syns, syn_hash);
 }
