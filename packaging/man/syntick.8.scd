@@ -24,7 +24,7 @@ front of the servers during a flood, and removed afterwards, without disturbing 
 	Let this host's listeners accept connections whose SYN any node answered. Needs Linux 6.9.
 
 *filter detach*, *server detach* *--interface* _name_
-	Return an interface to stock Linux.
+	Return an interface to stock Linux. A server leaves all of its interfaces.
 
 *reload* _pid_
 	Send SIGHUP to a node or to *watch*, and exit with 1 and the reason if it refuses its file. *systemctl reload* runs this.

@@ -27,7 +27,7 @@ underscores or dashes. A flag overrides its key. An unknown key is an error. *sy
 	The number of threads that answer SYNs on a tunnel. The default is 1.
 
 *interface*
-	The interface that receives the services' packets. A server needs it. A filter needs it or *tunnel_listen*.
+	The interface that receives the services' packets. A server needs it, or a list of them. A filter needs it or *tunnel_listen*.
 
 *syn_cookies*
 	When a server answers SYNs statelessly: *auto*, the default, under a flood only, or *always*. Otherwise Linux

@@ -3,11 +3,23 @@
 #include <net/if_arp.h>
 #include <sys/ioctl.h>
 
+#include <memory>
+
 #include "base/errors.hpp"
 #include "base/file_descriptor.hpp"
 #include "base/system_call.hpp"
 
 namespace syntick {
+
+std::vector<Interface> list_interfaces() {
+  const std::unique_ptr<struct if_nameindex, decltype(&if_freenameindex)> entries(if_nameindex(),
+                                                                                  if_freenameindex);
+  check_system_call(entries ? 0 : -1, "cannot list the network interfaces");
+  std::vector<Interface> interfaces;
+  for (const auto* entry = entries.get(); entry->if_index != 0; ++entry)
+    interfaces.push_back({entry->if_name, entry->if_index});
+  return interfaces;
+}
 
 Interface find_any_interface(const std::string& name) {
   const uint32_t index = if_nametoindex(name.c_str());

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 namespace syntick {
 
@@ -17,6 +18,8 @@ struct Interface {
 Interface find_interface(const std::string& name);
 // The same for any link type.
 Interface find_any_interface(const std::string& name);
+// Those of this network namespace.
+std::vector<Interface> list_interfaces();
 
 // Throws if another device has taken the name of `interface`. A node's programs ended with the old device,
 // and loading them again needs a new process's capabilities.

@@ -8,7 +8,7 @@
 
 namespace syntick {
 
-std::map<std::string, FileDescriptor> open_program_maps(int program) {
+std::vector<FileDescriptor> list_program_maps(int program) {
   std::array<uint32_t, 64> map_ids{};  // the kernel's limit per program
   bpf_prog_info request;
   clear_request(request);
@@ -16,10 +16,16 @@ std::map<std::string, FileDescriptor> open_program_maps(int program) {
   request.map_ids = reinterpret_cast<uintptr_t>(map_ids.data());
   read_object_info(program, request);
 
-  std::map<std::string, FileDescriptor> maps;
-  for (const uint32_t map_id : std::span(map_ids).first(request.nr_map_ids)) {
-    FileDescriptor map(
+  std::vector<FileDescriptor> maps;
+  for (const uint32_t map_id : std::span(map_ids).first(request.nr_map_ids))
+    maps.emplace_back(
         check_bpf_result(bpf_map_get_fd_by_id(map_id), "open a map of the attached BPF program"));
+  return maps;
+}
+
+std::map<std::string, FileDescriptor> open_program_maps(int program) {
+  std::map<std::string, FileDescriptor> maps;
+  for (FileDescriptor& map : list_program_maps(program)) {
     const auto info = get_object_info<bpf_map_info>(map.get());
     maps.emplace(info.name, std::move(map));
   }

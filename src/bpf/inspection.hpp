@@ -5,6 +5,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "base/file_descriptor.hpp"
 #include "bpf/object.hpp"
@@ -26,7 +27,9 @@ Info get_object_info(int descriptor) {
   return info;
 }
 
-// The maps that `program` uses, by name. Requires CAP_SYS_ADMIN.
+// The maps that `program` uses, in the order of their binding. Requires CAP_SYS_ADMIN.
+std::vector<FileDescriptor> list_program_maps(int program);
+// The same, by name.
 std::map<std::string, FileDescriptor> open_program_maps(int program);
 
 // The sum over all CPUs of one uint64_t in a per-CPU array.

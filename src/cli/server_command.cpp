@@ -18,8 +18,15 @@ class ServerDaemon : public Daemon {
   void declare_options(OptionSet& options) override {
     declare_node_options(options, config_.node);
     options
-        .add_string("interface", "NAME", "Interface that receives the services' packets",
-                    config_.interface_name)
+        .add_option("interface", "NAME", "Interface that receives the services' packets",
+                    [this](const std::string& name) {
+                      if (name.empty()) throw InputError("expected NAME, got an empty string");
+                      if (config_.interface_names.size() == server::kMaxInterfaceCount)
+                        throw InputError(
+                            fmt::format("a server has at most {} interfaces", server::kMaxInterfaceCount));
+                      config_.interface_names.push_back(name);
+                    })
+        .set_repeatable()
         .set_required();
     options
         .add_option("syn-cookies", "MODE",
@@ -74,8 +81,8 @@ void run_detach(const DetachArguments& arguments) {
 
 void add_detach_command(CLI::App& server) {
   const auto arguments = std::make_shared<DetachArguments>();
-  CLI::App& detach = *server.add_subcommand("detach", "Return an interface to stock Linux");
-  detach.add_option("--interface", arguments->interface_name, "Interface of the running server")
+  CLI::App& detach = *server.add_subcommand("detach", "Return a server's interfaces to stock Linux");
+  detach.add_option("--interface", arguments->interface_name, "Any interface of the server")
       ->type_name("NAME")
       ->required();
   detach

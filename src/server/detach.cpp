@@ -20,6 +20,7 @@
 #include "lease/lease_writer.hpp"
 #include "server/loader/opening_zone.hpp"
 #include "server/loader/programs.hpp"
+#include "server/loader/replay_memory.hpp"
 #include "server/syn/xdp_front.hpp"
 
 namespace syntick::server {
@@ -67,8 +68,8 @@ class Drain {
     }
   }
 
-  bool is_recorded_key_live(int64_t delay_s = 0) const {
-    const LiveKeys keys = read_leased_keys(state_.leases, get_boot_time_ms() + 1000 * delay_s);
+  bool is_recorded_key_live() const {
+    const LiveKeys keys = read_leased_keys(state_.leases, get_boot_time_ms());
     return std::ranges::any_of(std::span(keys.keys, keys.count), [&](const SlotKey& key) {
       return std::ranges::count(recorded_keys_, key.hash_key) != 0;
     });
@@ -108,29 +109,49 @@ void require_no_port_clash(const FileDescriptor& program) {
 
 // The next start must find the replay memory of `program` for as long as it would accept those cookies.
 void retain_program_replay_memory(int program) try {
-  constexpr uint32_t kDefaultCookieLifetimeS = 210;  // the lease may end before its keys do
-  constexpr uint32_t kStepS = 10;
-  const std::optional<ReplayMemory> memory = open_program_replay_memory(program);
-  if (!memory) return;
   const std::shared_ptr<SharedState> state = map_program_state(program);
-  Drain drain(*state);
-  drain.record_live_keys();
-  uint32_t duration_s = kDefaultCookieLifetimeS;
-  while (drain.is_recorded_key_live(duration_s)) duration_s += kStepS;
-  retain_replay_memory(*memory, duration_s + kStepS);
+  if (state == nullptr) return;
+  // The lease has no fleet parameters, but a slot's number is the Unix time divided by its length.
+  constexpr int64_t kMarginS = 10;
+  const LiveKeys keys = read_leased_keys(state->leases, 0);  // of its first epoch
+  int64_t slot_length_s = 0;
+  for (const SlotKey& key : std::span(keys.keys, keys.count))
+    slot_length_s = std::max(slot_length_s, get_unix_time_ms() / 1000 / std::max<int64_t>(key.slot, 1));
+  retain_replay_memory(program, state->hash_key, kMaxLiveSlots * slot_length_s + kMarginS);
 } catch (const std::system_error& error) {
   log_warning("the replay memory is lost: {}", error.what());
 }
 
-void detach_programs(const Interface& interface) {
-  detach_xdp_front(interface);  // first, because only the tc program accepts its cookies
-  const std::vector<FileDescriptor> programs = open_steering_programs(interface.index);
-  for (const FileDescriptor& program : programs) {
-    detach_program(interface.index, program.get());
-    if (const auto state = map_program_state(program.get())) std::atomic_ref(state->is_detached).store(1);
+// `interface` and the others of its server, which share their state. Those of release 0.3 have one each.
+std::vector<Interface> list_server_interfaces(const Interface& interface) {
+  const auto get_state_id = [](const Interface& steered) -> uint32_t {
+    for (const FileDescriptor& program : open_steering_programs(steered.index)) {
+      const auto maps = open_program_maps(program.get());
+      if (const auto map = maps.find(kStateMapName); map != maps.end())
+        return get_object_info<bpf_map_info>(map->second.get()).id;
+    }
+    return 0;
+  };
+  const uint32_t state_id = get_state_id(interface);
+  std::vector<Interface> interfaces{interface};
+  for (const Interface& other : list_steered_interfaces()) {
+    if (other.index != interface.index && get_state_id(other) == state_id) interfaces.push_back(other);
   }
-  AttachedSynObservers(interface.index, programs).remove();
-  // Another interface's server adds them again.
+  return interfaces;
+}
+
+void detach_programs(const Interface& named_interface) {
+  std::vector<AttachedSynObservers> observers;
+  for (const Interface& interface : list_server_interfaces(named_interface)) {
+    detach_xdp_front(interface);  // first, because only the tc program accepts its cookies
+    const std::vector<FileDescriptor> programs = open_steering_programs(interface.index);
+    for (const FileDescriptor& program : programs) {
+      detach_program(interface.index, program.get());
+      if (const auto state = map_program_state(program.get())) std::atomic_ref(state->is_detached).store(1);
+    }
+    observers.emplace_back(interface.index, programs);
+  }
+  for (AttachedSynObservers& entry : observers) entry.remove();
   for (const bool is_ipv4 : {true, false}) delete_opening_table(is_ipv4);
 }
 
@@ -162,7 +183,9 @@ void drain_and_detach(const Interface& interface, std::optional<std::chrono::dur
   drain.record_live_keys();
   while (get_elapsed_time() < drain_time.value_or(kMinDrainTime) ||
          (!drain_time && drain.is_recorded_key_live())) {
-    const bool is_late = get_elapsed_time() >= (drain_time ? *drain_time / 2 : kMaxCompletionDelay);
+    // Without its process, the program can reveal a filter only until its lease ends.
+    const bool is_late = get_elapsed_time() >= (drain_time ? *drain_time / 2 : kMaxCompletionDelay) ||
+                         get_remaining_lease_ms(state->leases) < kDrainStepMs;
     drain.extend_deadline();
     const uint64_t count = drain.get_accepted_count();
     if (std::exchange(accepted_count, count) == count) continue;

@@ -83,16 +83,19 @@ void add_traffic_counts(const Programs& programs, TrafficCounts& totals) {
   }
 }
 
-void add_status_sections(Node& node, const ServerConfig& config, const Interface& interface,
+void add_status_sections(Node& node, const ServerConfig& config, const std::vector<Interface>& interfaces,
                          SharedState& state) {
   node.add_status_section("kernel", [&] {
-    return nlohmann::json{{"interface", interface.name},
+    return nlohmann::json{{"interface", interfaces.front().name},
+                          {"interfaces", config.interface_names},
                           {"syn_cookies", config.is_always_issuing ? "always" : "auto"},
                           {"draining", get_boot_time_ms() < std::atomic_ref(state.drain_deadline_ms).load()}};
   });
   node.add_status_section("max_mss", [&]() -> nlohmann::json {
     try {
-      return get_max_mss(interface);
+      uint32_t max_mss = UINT32_MAX;
+      for (const Interface& interface : interfaces) max_mss = std::min(max_mss, get_max_mss(interface));
+      return max_mss;
     } catch (const std::system_error&) {
       return 0;  // the interface is gone, as /ready says
     }
@@ -151,25 +154,22 @@ std::shared_ptr<ServiceConfig> make_service_config(const ServerConfig& config) {
 }
 
 void run_server(ServerConfig& config) {
-  const Interface interface = find_server_interface(config.interface_name);
+  const std::vector<Interface> interfaces = find_server_interfaces(config.interface_names);
   require_no_problems(check_loading_requirements());
-  if (const auto settings = read_attached_settings(interface))
+  if (const auto settings = read_attached_services(interfaces))
     inherit_service_indexes(config, settings->services);
 
   Node node("server", config.node);
-  const Injector injector(interface);  // first, because it excludes other processes from the attached maps
-  Programs programs(interface);
+  const Injector injector(interfaces.front());  // first, because it excludes other processes from the maps
+  require_no_other_steering(interfaces);
+  Programs programs(interfaces);
   injector.attach_program(programs.get_injection_program());
-  SelfTest self_test(interface, programs, injector);
-  BypassMonitor bypass_monitor(interface);
-  SynPath syn_path(node, interface, programs, config.uses_xdp);
-  const std::unique_ptr<ServiceSettings> old_settings = read_attached_settings(interface);
+  KeyringWatcher& watcher = node.get_keyring_watcher();
+  Supervisor supervisor(interfaces, programs, injector, watcher.make_reader());
+  SynPath syn_path(node, interfaces, programs, config.uses_xdp);
   Node::drop_capabilities({CAP_NET_ADMIN});
 
-  KeyringWatcher& watcher = node.get_keyring_watcher();
   const LeaseWriter lease_writer(watcher, programs.get_state().leases);
-  Supervisor supervisor(interface, programs, injector, self_test, bypass_monitor, watcher.make_reader());
-  if (old_settings) supervisor.inherit_settings(*old_settings);
   supervisor.set_config(make_service_config(config));
   UpcallWorker worker(programs, injector, watcher.make_reader());
   injector.set_device_up();
@@ -177,7 +177,7 @@ void run_server(ServerConfig& config) {
   node.add_worker("devices", [&](WorkerContext& context) { supervisor.follow_devices(context); });
   node.add_worker("admission", [&](WorkerContext& context) { worker.run(context); });
   node.add_worker("stale-sockets",
-                  [&](WorkerContext& context) { destroy_stale_sockets(programs, interface, context); });
+                  [&](WorkerContext& context) { destroy_stale_sockets(programs, interfaces, context); });
   node.set_reload_handler([&](const ServiceSet&) {
     // The two lists pair by position, which a reload does not keep.
     if (!config.public_endpoints.empty()) {
@@ -187,7 +187,7 @@ void run_server(ServerConfig& config) {
   });
   node.add_readiness_check([&] { return supervisor.get_problem(); });
   node.add_traffic_source([&](TrafficCounts& totals) { add_traffic_counts(programs, totals); });
-  add_status_sections(node, config, interface, programs.get_state());
+  add_status_sections(node, config, interfaces, programs.get_state());
   node.add_status_section("listening_ports",
                           [&] { return nlohmann::json(supervisor.get_listening_ports()); });
   add_metrics(node.get_metrics(), programs, worker);

@@ -1,4 +1,4 @@
-// `syntick server`: the BPF programs of one interface, and the process that supplies them.
+// `syntick server`: the BPF programs of one network namespace, and the process that supplies them.
 #pragma once
 
 #include <string>
@@ -11,7 +11,7 @@ namespace syntick::server {
 
 struct ServerConfig {
   NodeConfig node;
-  std::string interface_name;
+  std::vector<std::string> interface_names;
   // Empty, or one for each service in order: its first port as clients address it, ahead of destination NAT.
   std::vector<Endpoint> public_endpoints;
   bool is_always_issuing = false;

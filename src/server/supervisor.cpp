@@ -27,24 +27,28 @@ void clear_event(const FileDescriptor& event) {
 
 }  // namespace
 
-std::unique_ptr<ServiceSettings> read_attached_settings(const Interface& interface) {
-  const std::shared_ptr<const Settings> settings = map_attached_settings(interface.index);
-  if (!settings) return nullptr;
-  return std::make_unique<ServiceSettings>(settings->service_settings[settings->service_version % 2]);
-}
-
-Supervisor::Supervisor(const Interface& interface, Programs& programs, const Injector& injector,
-                       SelfTest& self_test, BypassMonitor& bypass_monitor, const KeyReader& key_reader)
-    : interface_(interface),
+Supervisor::Supervisor(const std::vector<Interface>& interfaces, Programs& programs, const Injector& injector,
+                       const KeyReader& key_reader)
+    : interfaces_(interfaces),
       programs_(programs),
       device_check_event_(create_event()),
       host_check_event_(create_event()),
       injector_(injector),
-      inspector_(interface),
-      reply_routes_(programs.get_object(), interface.index),
+      reply_routes_(programs.get_object(), interfaces.front().index),
       key_reader_(key_reader),
-      self_test_(self_test),
-      bypass_monitor_(bypass_monitor) {}
+      bypass_monitor_(interfaces.front(), programs.get_interface_table()),
+      service_table_(programs, read_attached_services(interfaces)) {
+  for (const Interface& interface : interfaces) {
+    inspectors_.emplace_back(interface);
+    self_tests_.emplace_back(interface, programs, injector);
+  }
+}
+
+std::string Supervisor::format_interface_names() const {
+  std::vector<std::string> names;
+  for (const Interface& interface : interfaces_) names.push_back(interface.name);
+  return fmt::to_string(fmt::join(names, ", "));
+}
 
 void Supervisor::set_config(std::shared_ptr<const ServiceConfig> config) {
   std::unique_lock lock(mutex_);
@@ -69,13 +73,13 @@ void Supervisor::run(WorkerContext& context) {
     if (key_reader_.get_live_keys(get_unix_time_ms()).count != 0) has_keys_ = true;
     context.wait_for_input(std::span<const int>(), kPollIntervalNs);
   }
-  repeat_check(context, std::array{host_check_event_.get(), self_test_.get_descriptor()}, [&] {
+  repeat_check(context, std::array{host_check_event_.get(), self_tests_.front().get_descriptor()}, [&] {
     if (is_detached()) return false;
-    require_same_interface(interface_);
+    for (const Interface& interface : interfaces_) require_same_interface(interface);
     publish_problems(check_host(key_reader_.get_live_keys(get_unix_time_ms())));
     return true;
   });
-  if (is_detached()) log_info("detached from interface {}", interface_.name);
+  if (is_detached()) log_info("detached from interface {}", format_interface_names());
 }
 
 void Supervisor::follow_devices(WorkerContext& context) {
@@ -114,10 +118,14 @@ void Supervisor::check_devices() {
     injector_.set_device_up();
     has_new_routes = reply_routes_.update_routes(state.config->services);
     programs_.observe_replies(reply_routes_.get_interface_indexes());
-    state.report = inspector_.inspect_devices(*state.config, get_problem().has_value());
-    if (is_attached_ && !programs_.keep_steering_first()) {
-      state.problems = {
-          fmt::format("the tcx program was removed from interface {}; restart the process", interface_.name)};
+    for (size_t position = 0; position < interfaces_.size(); ++position) {
+      const Interface& interface = interfaces_[position];
+      state.reports.push_back(
+          inspectors_[position].inspect_devices(*state.config, get_problem().has_value()));
+      if (is_attached_ && !programs_.keep_steering_first(interface)) {
+        state.problems.push_back(fmt::format(
+            "the tcx program was removed from interface {}; restart the process", interface.name));
+      }
     }
   } catch (const std::system_error& error) {
     state.problems = {error.what()};
@@ -132,130 +140,34 @@ Problems Supervisor::check_host(const LiveKeys& keys) try {
   clear_event(host_check_event_);
   const auto [config, devices, device_problems] = load_shared(device_state_);
   if (!device_problems.empty()) return device_problems;
-  HostReport report = inspect_host(interface_, *config, devices, keys);
-  programs_.set_host_namespace(devices.host_namespace_id);
-  update_services(config, report, keys);
+  std::vector<HostReport> reports;
+  for (size_t position = 0; position < interfaces_.size(); ++position)
+    reports.push_back(inspect_host(interfaces_[position], *config, devices[position], keys));
+  programs_.set_host_namespace(
+      std::ranges::max(devices, {}, &DeviceReport::host_namespace_id).host_namespace_id);
+  const size_t present_count = reports.front().services.size();
+  service_table_.update_services(
+      config, merge_reports(interfaces_, reports), keys,
+      [&](const Service& service) { return self_tests_.front().may_divert(service); });
   if (!is_attached_) {
     programs_.attach_steering();
     is_attached_ = true;
-    log_info("attached to interface {}", interface_.name);
+    log_info("attached to interface {}", format_interface_names());
   }
-  test_services(report, keys);
+  for (size_t position = 0; position < interfaces_.size(); ++position) {
+    service_table_.report_removed_services(interfaces_[position], keys, reports[position]);
+    self_tests_[position].add_problems(reports[position], keys);
+  }
+  HostReport report = merge_reports(interfaces_, reports);
+  redirect_map_.store_redirects(report.services);
+  service_table_.update_policies(report);
+  report.services.resize(present_count);  // a removed service's problems are not reported
   bypass_monitor_.add_problems(config->services, keys, report);
-  update_policies(report);
   service_publisher_.publish_services(report.nat_services);
   publish_listening_ports(report);
   return report.list_all_problems();
 } catch (const std::system_error& error) {
   return {error.what()};
-}
-
-// A removed service is tested too, because the host may begin to forward it. Its problems are not reported.
-void Supervisor::test_services(HostReport& report, const LiveKeys& keys) {
-  const auto run_self_test = [&] {
-    self_test_.add_problems(report, keys);
-    redirect_map_.store_redirects(report.services);
-  };
-  if (removed_services_.empty()) return run_self_test();
-  const auto config = std::make_unique<ServiceConfig>();
-  config->services = settings_->services;
-  std::ranges::copy(settings_->public_endpoints, config->public_endpoints.begin());
-  const auto present_count = std::ssize(report.services);
-  HostReport removed_report = inspect_host(interface_, *config, report.devices, keys);
-  for (ServiceReport& service : removed_report.services) {
-    const auto removed = std::ranges::find(removed_services_, service.service, &RemovedService::service);
-    if (removed == removed_services_.end()) continue;
-    service.policy = std::min(service.policy, removed->policy);
-    service.mac_address.reset();
-    if (removed->mac_address != MacAddress{}) service.mac_address = removed->mac_address;
-    report.services.push_back(service);
-  }
-  run_self_test();
-  removed_report.services.assign(report.services.begin() + present_count, report.services.end());
-  report.services.erase(report.services.begin() + present_count, report.services.end());
-  update_policies(removed_report);
-}
-
-// A new service accepts cookies at once, since a filter may be answering for it, and issues them only after
-// its self-test. A removed one issues none, and accepts those in flight until their slot has expired.
-void Supervisor::update_services(const std::shared_ptr<const ServiceConfig>& config, const HostReport& report,
-                                 const LiveKeys& keys) {
-  const bool has_expired_service =
-      std::erase_if(removed_services_, [&](const RemovedService& removed) {
-        return keys.count != 0 &&
-               std::ranges::count(keys.keys, keys.keys + keys.count, removed.slot, &SlotKey::slot) == 0;
-      }) != 0;
-  const std::shared_ptr<const ServiceConfig> old_config = std::exchange(applied_config_, config);
-  if (old_config == config && !has_expired_service) return;
-  if (old_config != config) {
-    // At a start, these are the attached program's, including those that it had removed.
-    const ServiceSet& old_services = old_config ? old_config->services : settings_->services;
-    for (const Service& service : list_services(old_services)) {
-      const uint8_t index = old_services.find_service(service.address, service.first_port).index;
-      removed_services_.push_back(
-          {service, settings_->public_endpoints[index], settings_->mac_addresses[index],
-           std::min(settings_->policies[index], Policy::kAcceptOnly), keys.keys[0].slot});
-    }
-  }
-  for (const ServiceReport& service : report.services) {
-    const Service& old_service = settings_->services.services[service.index];
-    if (old_service == service.service) continue;
-    // A changed range stays protected, unless the rules may treat its new ports differently.
-    const bool is_tested = old_service.overlaps(service.service) && !self_test_.may_divert(service.service);
-    Policy& policy = settings_->policies[service.index];
-    policy =
-        std::min(service.policy, is_tested ? std::max(policy, Policy::kAcceptOnly) : Policy::kAcceptOnly);
-    settings_->mac_addresses[service.index] = service.mac_address.value_or(MacAddress{});
-  }
-  config->copy_services(*settings_);
-  add_removed_services(config->services);
-  programs_.set_services(*settings_);
-}
-
-// Forgets the ports that a present service has, which includes those that were not removed.
-void Supervisor::add_removed_services(const ServiceSet& present) {
-  std::vector<Service> services = list_services(present);
-  std::vector<RemovedService> pending = std::exchange(removed_services_, {});
-  while (!pending.empty() && services.size() < kMaxServices) {
-    RemovedService removed = pending.back();
-    pending.pop_back();
-    Service& range = removed.service;
-    const auto other =
-        std::ranges::find_if(services, [&](const Service& service) { return service.overlaps(range); });
-    if (other == services.end()) {
-      services.push_back(range);
-      removed_services_.push_back(removed);
-      continue;
-    }
-    if (range.first_port < other->first_port)
-      pending.emplace_back(removed).service.last_port = other->first_port - 1;
-    if (range.last_port > other->last_port) {
-      removed.public_endpoint.port += other->last_port + 1 - range.first_port;
-      range.first_port = other->last_port + 1;
-      pending.push_back(removed);
-    }
-  }
-  if (removed_services_.empty()) return;
-  settings_->services = make_service_set(services, &present);
-  for (const RemovedService& removed : removed_services_) {
-    const uint8_t index =
-        settings_->services.find_service(removed.service.address, removed.service.first_port).index;
-    settings_->public_endpoints[index] = removed.public_endpoint;
-    settings_->mac_addresses[index] = removed.mac_address;
-    settings_->policies[index] = removed.policy;
-  }
-}
-
-void Supervisor::update_policies(const HostReport& report) {
-  bool has_changed = false;
-  for (const ServiceReport& service : report.services) {
-    const bool is_raised = service.policy == Policy::kIssueUnderFlood && applied_config_->is_always_issuing;
-    const Policy policy = is_raised ? Policy::kIssueAlways : service.policy;
-    const MacAddress mac_address = service.mac_address.value_or(MacAddress{});
-    has_changed |= std::exchange(settings_->policies[service.index], policy) != policy;
-    has_changed |= std::exchange(settings_->mac_addresses[service.index], mac_address) != mac_address;
-  }
-  if (has_changed) programs_.set_services(*settings_);
 }
 
 void Supervisor::publish_listening_ports(const HostReport& report) {
@@ -267,7 +179,7 @@ void Supervisor::publish_listening_ports(const HostReport& report) {
     };
     const std::string name = format_service({service.public_endpoint.address, service.public_endpoint.port,
                                              to_public_port(service.service.last_port)});
-    std::ranges::transform(self_test_.list_listening_ports(service),
+    std::ranges::transform(self_tests_.front().list_listening_ports(service),
                            std::back_inserter(ports_by_service[name]), to_public_port);
   }
   const std::scoped_lock lock(mutex_);
@@ -278,7 +190,7 @@ Supervisor::PortsByService Supervisor::get_listening_ports() const { return load
 
 void Supervisor::publish_problems(const Problems& problems) {
   const std::scoped_lock lock(mutex_);
-  published_config_ = applied_config_;
+  published_config_ = service_table_.get_config();
   if (!problem_ && !problems.empty()) eventfd_write(device_check_event_.get(), 1);  // to find the obstacles
   problem_ = problems.empty() ? std::nullopt : std::optional(fmt::to_string(fmt::join(problems, "; ")));
 }

@@ -1,6 +1,7 @@
 // Attaches the steering program, and keeps its policies and routes in step with the host.
 #pragma once
 
+#include <deque>
 #include <mutex>
 #include <optional>
 
@@ -12,23 +13,19 @@
 #include "server/loader/redirect_map.hpp"
 #include "server/self_test/bypass_monitor.hpp"
 #include "server/self_test/self_test.hpp"
+#include "server/service_table.hpp"
 #include "server/syn/reply_routes.hpp"
 
 namespace syntick::server {
-
-// The settings of an earlier process's program, or null. Requires CAP_SYS_ADMIN.
-std::unique_ptr<ServiceSettings> read_attached_settings(const Interface& interface);
 
 class Supervisor {
  public:
   using PortsByService = std::map<std::string, std::vector<uint16_t>>;
 
-  Supervisor(const Interface& interface, Programs& programs, const Injector& injector, SelfTest& self_test,
-             BypassMonitor& bypass_monitor, const KeyReader& key_reader);
+  // Requires CAP_SYS_ADMIN.
+  Supervisor(const std::vector<Interface>& interfaces, Programs& programs, const Injector& injector,
+             const KeyReader& key_reader);
 
-  // Before run(): unchanged services keep these policies until their first self-test, so that a restart
-  // leaves no flood to Linux.
-  void inherit_settings(const ServiceSettings& settings) { *settings_ = settings; }
   // For any thread. If run() is at work, returns once `config` is in effect, or after 2 s.
   void set_config(std::shared_ptr<const ServiceConfig> config);
   // Returns after `syntick server detach`.
@@ -45,20 +42,13 @@ class Supervisor {
   // The result of check_devices().
   struct DeviceState {
     std::shared_ptr<const ServiceConfig> config{};  // whose routes are in place
-    DeviceReport report{};
-    Problems problems{};  // if there are any, `report` is incomplete
+    std::vector<DeviceReport> reports{};            // by interface
+    Problems problems{};                            // if there are any, `reports` is incomplete
 
     bool operator==(const DeviceState&) const = default;
   };
 
-  struct RemovedService {
-    Service service;
-    Endpoint public_endpoint;
-    MacAddress mac_address;
-    Policy policy;
-    int64_t slot;  // of its last cookies
-  };
-
+  std::string format_interface_names() const;
   void repeat_check(WorkerContext& context, std::span<const int> descriptors,
                     const std::function<bool()>& run_check);
   // Copies one of the members that the mutex guards.
@@ -68,15 +58,10 @@ class Supervisor {
   }
   void check_devices();
   Problems check_host(const LiveKeys& keys);
-  void test_services(HostReport& report, const LiveKeys& keys);
-  void update_services(const std::shared_ptr<const ServiceConfig>& config, const HostReport& report,
-                       const LiveKeys& keys);
-  void add_removed_services(const ServiceSet& present);
-  void update_policies(const HostReport& report);
   void publish_listening_ports(const HostReport& report);
   void publish_problems(const Problems& problems);
 
-  Interface interface_;
+  std::vector<Interface> interfaces_;
   Programs& programs_;
   FileDescriptor device_check_event_;
   FileDescriptor host_check_event_;
@@ -85,18 +70,16 @@ class Supervisor {
 
   // Of follow_devices().
   const Injector& injector_;
-  DeviceInspector inspector_;
+  std::deque<DeviceInspector> inspectors_;
   ReplyRoutes reply_routes_;
 
   // Of run().
   KeyReader key_reader_;
-  SelfTest& self_test_;
+  std::deque<SelfTest> self_tests_;
   ServicePublisher service_publisher_{injector_.get_name()};
   RedirectMap redirect_map_{programs_.get_object()};
-  BypassMonitor& bypass_monitor_;
-  std::unique_ptr<ServiceSettings> settings_ = std::make_unique<ServiceSettings>();
-  std::shared_ptr<const ServiceConfig> applied_config_;
-  std::vector<RemovedService> removed_services_;
+  BypassMonitor bypass_monitor_;
+  ServiceTable service_table_;
 
   mutable std::mutex mutex_;
   std::shared_ptr<const ServiceConfig> config_;

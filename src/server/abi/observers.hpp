@@ -4,6 +4,7 @@
 
 #include "cookie/cookie.hpp"
 #include "packet/service_set.hpp"
+#include "server/abi/interfaces.hpp"
 
 namespace syntick::server {
 
@@ -15,7 +16,7 @@ struct AckSample {
 
 // Where a service's handshakes have arrived since the process last cleared this.
 struct Arrivals {
-  uint32_t has_own_arrival;  // on the server's interface
+  uint32_t has_own_arrival;  // on one of the server's interfaces
   uint32_t other_interface_index;
   Address other_source;  // of the first handshake on that interface
   // An ACK without a connection on another interface. The index is written last.
@@ -24,7 +25,7 @@ struct Arrivals {
 };
 
 struct BypassState {
-  uint32_t interface_index;
+  InterfaceTable interfaces;
   ServiceSet services;
   Arrivals arrivals[kMaxServices];
 };

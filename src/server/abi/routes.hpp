@@ -35,9 +35,8 @@ struct NextHop {
   uint32_t is_ambiguous : 1;  // some rule may route Linux's own SYN-ACK elsewhere
   uint32_t is_multipath : 1;
   uint32_t is_ethernet : 1;
-  uint32_t is_service_interface : 1;
-  uint32_t suits_bound_listener : 1;  // also the route of a listener with SO_BINDTODEVICE
-  uint32_t reserved : 27;
+  uint32_t suits_bound_listener : 1;  // also the route of a listener that is bound to its interface
+  uint32_t reserved : 28;
 };
 
 struct RouteEntry {

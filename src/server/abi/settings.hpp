@@ -5,6 +5,7 @@
 #include "packet/ethernet.hpp"
 #include "packet/traffic.hpp"
 #include "responder/token_bucket.hpp"
+#include "server/abi/interfaces.hpp"
 #include "server/abi/obstacles.hpp"
 #include "server/abi/routes.hpp"
 #include "server/abi/self_test_flow.hpp"
@@ -30,20 +31,23 @@ struct ServiceSettings {
   MacAddress mac_addresses[kMaxServices];  // of the macvlan that has the service's address, or 0
 };
 
+// The end of every release's Settings, where the next process reads it.
+struct ServiceVersions {
+  uint32_t version;  // its lowest bit selects the current ServiceSettings
+  ServiceSettings settings[2];
+
+  SYNTICK_INLINE const ServiceSettings& get_current() const { return settings[version & 1]; }
+};
+
 struct Settings {
-  uint32_t interface_index;
-  uint32_t link_header_size;
+  InterfaceTable interfaces;
   uint32_t jiffy_us;
   uint32_t cpu_count;
-  // If this interface has inherited a replay set of its own, it also uses the one that the others share.
-  bool has_linked_replay_set;
-  SipKey linked_hash_key;
-  bool is_in_container;       // the interface is a veth or netkit device that ends in another namespace
+  bool is_in_container;       // an interface is a veth or netkit device that ends in another namespace
   int32_t host_namespace_id;  // of that namespace
   SelfTestSettings self_test;
   ServiceObservations observations[kMaxServices];
-  uint32_t service_version;  // its lowest bit selects the current ServiceSettings
-  ServiceSettings service_settings[2];
+  ServiceVersions service_versions;
 };
 
 // What the steering program did with a service's packet, apart from the decisions of admission.

@@ -11,7 +11,6 @@ namespace syntick::server {
 
 inline constexpr char kStateMapName[] = "admission_state";
 inline constexpr char kTablesMapName[] = "table_shards";
-inline constexpr char kLinkedReplayMapName[] = "linked_shards";
 inline constexpr char kOverflowMapName[] = "overflow_shards";
 inline constexpr char kKeyHistoriesMapName[] = "key_histories";
 

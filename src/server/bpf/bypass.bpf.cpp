@@ -41,14 +41,15 @@ SYNTICK_BPF_SECTION("sk_lookup") int syntick_arrival(bpf_sk_lookup* lookup) {
   // Only the first arrival writes, so that the CPUs share the cache line under a flood.
   Arrivals& arrivals = state->arrivals[match.index];
   const uint32_t interface_index = lookup->ingress_ifindex;
-  if (interface_index == state->interface_index) {
+  const bool is_own_interface = state->interfaces.contains(interface_index);
+  if (is_own_interface) {
     if (arrivals.has_own_arrival == 0) arrivals.has_own_arrival = 1;
   } else if (arrivals.other_interface_index == 0) {
     arrivals.other_source = flow.source;
     bpf::discard_loaded_values();
     arrivals.other_interface_index = interface_index;
   }
-  if (interface_index == state->interface_index || arrivals.ack_interface_index != 0) return SK_PASS;
+  if (is_own_interface || arrivals.ack_interface_index != 0) return SK_PASS;
   const AckSample* sample = bpf::find_value(latest_ack, 0);
   if (sample != nullptr && sample->flow.source == flow.source &&
       sample->flow.source_port == flow.source_port) {

@@ -1,5 +1,5 @@
 // The tc ingress programs of `syntick server` (docs/server.md). `syntick_steer` runs on the service
-// interface, and `syntick_inject` on the TAP device through which the process submits segments.
+// interfaces, and `syntick_inject` on the TAP device through which the process submits segments.
 #include <linux/if_packet.h>
 
 #include "server/bpf/completion/admission.hpp"
@@ -9,6 +9,7 @@
 #include "server/bpf/firewall/self_test.hpp"
 #include "server/bpf/packet/relay.hpp"
 #include "server/bpf/packet/scratch_lock.hpp"
+#include "server/bpf/released_layouts.hpp"
 #include "server/bpf/syn/reply.hpp"
 
 namespace syntick::server {
@@ -192,7 +193,8 @@ SYNTICK_BPF_FUNCTION int claim_frame(__sk_buff* packet) {
 SYNTICK_INLINE int steer_ip_packet(__sk_buff* packet) {
   Context context;
   if (!context) return kPass;
-  if (!parse_headers(packet, context.configuration->link_header_size)) return kPass;
+  context.scratch->link_header_size = find_link_header_size(packet->ifindex);
+  if (!parse_headers(packet, context.scratch->link_header_size)) return kPass;
   if (packet->tc_index == kStrayResetIndex) [[unlikely]]
     return rebuild_completion(packet);
   Scratch& scratch = *context.scratch;
@@ -250,16 +252,14 @@ SYNTICK_BPF_SECTION("tc") int syntick_steer(__sk_buff* packet) { return steer_pa
 // Moves the frame to the service interface, so that reverse-path filters, netfilter rules and listeners that
 // are bound to a device see it there.
 SYNTICK_BPF_SECTION("tc") int syntick_inject(__sk_buff* packet) {
-  const Settings* configuration = find_value(settings, 0);
-  Stage stage = Stage::kArrived;
-  if (configuration == nullptr ||
-      call_helper<BPF_FUNC_skb_load_bytes>(packet, packet->len - 1, &stage, 1) != 0) {
+  InjectionTrailer trailer{};
+  if (call_helper<BPF_FUNC_skb_load_bytes>(packet, packet->len - sizeof(trailer), &trailer,
+                                           sizeof(trailer)) != 0)
     return kDrop;
-  }
-  packet->tc_index = kStageBase + static_cast<uint32_t>(stage);
+  packet->tc_index = kStageBase + trailer.stage;
   // Only the redirect to an Ethernet device reads the frame's destination address again.
   call_helper<BPF_FUNC_skb_change_type>(packet, PACKET_HOST);
-  return call_helper<BPF_FUNC_redirect, int>(configuration->interface_index, uint64_t{BPF_F_INGRESS});
+  return call_helper<BPF_FUNC_redirect, int>(trailer.interface_index, uint64_t{BPF_F_INGRESS});
 }
 
 }  // namespace syntick::server

@@ -48,8 +48,9 @@ SYNTICK_INLINE int handle_frame(xdp_md* frame) {
   const uint8_t* packet = data + kEthernetHeaderSize;
   // Overlaps the cache miss on the frame's second line with that on its first.
   if (const volatile uint8_t* line = data + 64; line + 1 <= end) static_cast<void>(*line);
-  if (packet + kIpv4HeaderSize + kTcpHeaderSize > end || floods->mac_address == MacAddress{} ||
-      load_mac_address(data) != floods->mac_address)
+  const MacAddress own_address = floods->mac_addresses[get_interface_position()];
+  if (packet + kIpv4HeaderSize + kTcpHeaderSize > end || own_address == MacAddress{} ||
+      load_mac_address(data) != own_address)
     return XDP_PASS;
   const bool is_ipv4 = load_be16(packet - 2) == kEtherTypeIpv4;
   if (is_ipv4) {

@@ -7,17 +7,20 @@
 
 namespace syntick::server {
 
-void destroy_stale_sockets(const Programs& programs, const Interface& interface, WorkerContext& context) {
+void destroy_stale_sockets(const Programs& programs, std::span<const Interface> interfaces,
+                           WorkerContext& context) {
   constexpr int64_t kMaxReportAgeMs = 1000;
   constexpr int64_t kMinIdleMs = 1000;  // before the report
   RingReader queue(
       programs.get_object().get_map_descriptor("stale_sockets"), [&](std::span<const uint8_t> record) {
         const auto& report = *reinterpret_cast<const StaleSocket*>(record.data());
-        destroy_socket_if(report.flow, interface.index, [&](const SocketState& socket) {
+        const auto is_stale = [&](const SocketState& socket) {
           // A connection that has replaced the reported one is less idle.
           const int64_t age_ms = get_boot_time_ms() - report.time_ms;
           return age_ms < kMaxReportAgeMs && (!socket.idle_ms || *socket.idle_ms >= age_ms + kMinIdleMs);
-        });
+        };
+        for (const Interface& interface : interfaces)
+          destroy_socket_if(report.flow, interface.index, is_stale);
         return context.continue_running();
       });
   while (context.continue_running()) {

@@ -8,6 +8,7 @@
 namespace syntick::server {
 
 // The body of a worker thread.
-void destroy_stale_sockets(const Programs& programs, const Interface& interface, WorkerContext& context);
+void destroy_stale_sockets(const Programs& programs, std::span<const Interface> interfaces,
+                           WorkerContext& context);
 
 }  // namespace syntick::server

@@ -232,6 +232,37 @@ HostReport inspect_host(const Interface& interface, const ServiceConfig& config,
   return report;
 }
 
+HostReport merge_reports(std::span<const Interface> interfaces, std::span<const HostReport> reports) {
+  const auto merge_problems = [&](const auto& get_problems) {
+    Problems problems;
+    for (size_t position = 0; position < reports.size(); ++position) {
+      for (const std::string& problem : get_problems(reports[position])) {
+        const bool is_common = std::ranges::all_of(reports, [&](const HostReport& report) {
+          return std::ranges::count(get_problems(report), problem) != 0;
+        });
+        if (!is_common) problems.push_back(fmt::format("on {}, {}", interfaces[position].name, problem));
+        if (is_common && position == 0) problems.push_back(problem);
+      }
+    }
+    return problems;
+  };
+  HostReport merged = reports.front();
+  merged.problems = merge_problems(std::mem_fn(&HostReport::problems));
+  for (size_t position = 0; position < merged.services.size(); ++position) {
+    ServiceReport& service = merged.services[position];
+    service.problems =
+        merge_problems([&](const HostReport& report) { return report.services[position].problems; });
+    for (const HostReport& report : reports.subspan(1)) {
+      const ServiceReport& other = report.services[position];
+      service.policy = std::min(service.policy, other.policy);
+      service.has_listener |= other.has_listener;
+      if (!service.mac_address) service.mac_address = other.mac_address;
+      service.redirects.insert(other.redirects.begin(), other.redirects.end());
+    }
+  }
+  return merged;
+}
+
 Problems check_loading_requirements() {
   utsname system{};
   uname(&system);

@@ -5,6 +5,7 @@
 #include <array>
 #include <map>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -83,6 +84,10 @@ class DeviceInspector {
 // std::system_error if it cannot.
 HostReport inspect_host(const Interface& interface, const ServiceConfig& config, const DeviceReport& devices,
                         const LiveKeys& keys);
+
+// The report of the whole host, from one with the same services for each of `interfaces`. A service gets its
+// lowest policy, and a problem that only some interfaces have names them.
+HostReport merge_reports(std::span<const Interface> interfaces, std::span<const HostReport> reports);
 
 // The kernel and the capabilities, without which the server cannot start.
 Problems check_loading_requirements();

@@ -4,10 +4,12 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string_view>
 #include <vector>
 
 #include "base/file_descriptor.hpp"
+#include "base/interface.hpp"
 #include "server/abi/settings.hpp"
 
 namespace syntick::server {
@@ -23,8 +25,12 @@ std::vector<FileDescriptor> open_programs(uint32_t interface_index, TcxHook hook
 // One, or two if a process died while it was moving one. Omits those of `check --host`, which have the same
 // name but none of the server's state.
 std::vector<FileDescriptor> open_steering_programs(uint32_t interface_index);
-// Null if no steering program is attached, or its Settings have another layout.
+// Of this network namespace: each interface that has such a program.
+std::vector<Interface> list_steered_interfaces();
+// Null if no steering program is attached, or it is of another release.
 std::shared_ptr<const Settings> map_attached_settings(uint32_t interface_index);
+// Of the first of `interfaces` that has a steering program, of any release; or null.
+std::unique_ptr<ServiceSettings> read_attached_services(std::span<const Interface> interfaces);
 
 void attach_first(uint32_t interface_index, int program, TcxHook hook = TcxHook::kIngress);
 // Atomic.

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "base/link.hpp"
 #include "base/system_call.hpp"
 #include "base/tun_device.hpp"
 #include "packet/ethernet.hpp"
@@ -15,15 +16,31 @@
 namespace syntick::server {
 namespace {
 
-std::string get_device_name(uint32_t interface_index) { return fmt::format("syntick{}", interface_index); }
+constexpr std::string_view kDevicePrefix = "syntick";
+
+[[noreturn]] void throw_second_server() {
+  throw std::runtime_error(
+      "another `syntick server` process runs in this network namespace; stop it, and give one process all "
+      "the "
+      "interfaces, as in interface = [\"eth0\", \"eth1\"]");
+}
 
 }  // namespace
 
-Injector::Injector(const Interface& interface) try : Injector(get_device_name(interface.index)) {
+// Release 0.3 names its devices in the same way, so either excludes the other.
+Injector::Injector(const Interface& first_interface) try
+    : Injector(fmt::format("{}{}", kDevicePrefix, first_interface.index)) {
+  first_interface_index_ = first_interface.index;
+  for (const Interface& device : list_interfaces()) {
+    if (device.name != name_ && device.name.starts_with(kDevicePrefix) &&
+        device.name.find_first_not_of("0123456789", kDevicePrefix.size()) == std::string::npos &&
+        read_link(device.index).kind == "tun") {
+      throw_second_server();
+    }
+  }
 } catch (const std::system_error& error) {
   if (error.code() != std::errc::device_or_resource_busy) throw;
-  throw std::runtime_error(
-      fmt::format("another `syntick server` process serves interface {}; stop it first", interface.name));
+  throw_second_server();
 }
 
 Injector::Injector() : Injector(std::string("syntickcheck%d")) {}
@@ -48,20 +65,19 @@ void Injector::set_device_up() const try {
 }
 
 bool Injector::inject_bare_ack(const Deferral& deferral, Stage stage) const {
-  return inject_segment(deferral.make_bare_ack(), deferral.origin.bytes, stage);
+  const auto index = load_raw<uint32_t>(deferral.origin.bytes + kOriginInterfaceOffset);
+  return inject_segment(deferral.make_bare_ack(), index != 0 ? index : first_interface_index_,
+                        deferral.origin.bytes, stage);
 }
 
-bool Injector::inject_segment(const Segment& segment, const uint8_t* mac_addresses, Stage stage) const {
-  uint8_t frame[kEthernetHeaderSize + kMaxHeadersSize + sizeof(stage)];
+bool Injector::inject_segment(const Segment& segment, uint32_t interface_index, const uint8_t* mac_addresses,
+                              Stage stage) const {
+  uint8_t frame[kEthernetHeaderSize + kMaxHeadersSize + sizeof(InjectionTrailer)];
   std::copy_n(mac_addresses, 2 * kMacAddressSize, frame);
   store_be16(frame + 2 * kMacAddressSize, segment.flow.is_ipv4() ? kEtherTypeIpv4 : kEtherTypeIpv6);
   const uint32_t size = kEthernetHeaderSize + write_segment(segment, nullptr, frame + kEthernetHeaderSize);
-  frame[size] = static_cast<uint8_t>(stage);  // the IP layer discards it as padding
-  return write(device_.get(), frame, size + sizeof(stage)) >= 0;
-}
-
-bool has_server_process(uint32_t interface_index) {
-  return if_nametoindex(get_device_name(interface_index).c_str()) != 0;
+  store_raw(frame + size, InjectionTrailer{interface_index, static_cast<uint32_t>(stage)});
+  return write(device_.get(), frame, size + sizeof(InjectionTrailer)) >= 0;
 }
 
 }  // namespace syntick::server

@@ -9,8 +9,8 @@ namespace syntick::server {
 
 class Injector {
  public:
-  // The device is also the lock of `interface`: throws if another process serves it.
-  explicit Injector(const Interface& interface);
+  // The device is also the lock of the network namespace: throws if another process serves it.
+  explicit Injector(const Interface& first_interface);
   // A device that locks nothing, for `check --host`.
   Injector();
 
@@ -22,7 +22,8 @@ class Injector {
 
   // Linux normally processes the segment, which has no payload, before this returns. False if the device
   // refused it. `mac_addresses` is the frame's destination, then its source.
-  bool inject_segment(const Segment& segment, const uint8_t* mac_addresses, Stage stage) const;
+  bool inject_segment(const Segment& segment, uint32_t interface_index, const uint8_t* mac_addresses,
+                      Stage stage) const;
   // The same for the deferral's segment without its payload.
   bool inject_bare_ack(const Deferral& deferral, Stage stage) const;
 
@@ -31,9 +32,7 @@ class Injector {
 
   std::string name_;
   FileDescriptor device_;
+  uint32_t first_interface_index_ = 0;
 };
-
-// True if some `syntick server` process has an Injector for the interface.
-bool has_server_process(uint32_t interface_index);
 
 }  // namespace syntick::server

@@ -1,4 +1,4 @@
-// Loads the server's BPF programs for one interface, and shares memory with them.
+// Loads the server's BPF programs for its interfaces, and shares memory with them.
 #pragma once
 
 #include <atomic>
@@ -9,7 +9,6 @@
 #include "bpf/object.hpp"
 #include "server/abi/settings.hpp"
 #include "server/loader/attachment.hpp"
-#include "server/loader/replay_memory.hpp"
 #include "server/loader/syn_observers.hpp"
 
 namespace syntick::server {
@@ -23,14 +22,12 @@ class Programs {
  public:
   // Takes over the lease, the replay memory and the queue of the attached program, which runs on until
   // attach_steering(). Nothing after the constructor needs more than CAP_NET_ADMIN.
-  explicit Programs(const Interface& interface, Purpose purpose = Purpose::kServing);
+  explicit Programs(const std::vector<Interface>& interfaces, Purpose purpose = Purpose::kServing);
 
   // Takes effect atomically. One thread at a time may call it.
   void set_services(const ServiceSettings& services);
   // Before attach_steering(), and after a change of the routes.
-  void observe_replies(const std::set<uint32_t>& interface_indexes) {
-    observers_.observe_replies(interface_indexes);
-  }
+  void observe_replies(std::set<uint32_t> interface_indexes);
   // Before attach_steering(), with DeviceReport::host_namespace_id.
   void set_host_namespace(std::optional<int32_t> id) const {
     settings_->host_namespace_id = id.value_or(0);
@@ -38,8 +35,9 @@ class Programs {
   }
   void attach_steering();
   // Another program that runs first could hide packets. Returns false if the steering program was removed.
-  bool keep_steering_first();
+  bool keep_steering_first(const Interface& interface);
 
+  const InterfaceTable& get_interface_table() const { return settings_->interfaces; }
   SharedState& get_state() const { return *state_; }
   ReplaySet get_replay_set() const {
     return {tables_[0].replay_buckets, kReplayBucketCount, state_->hash_key};
@@ -69,15 +67,21 @@ class Programs {
   }
 
  private:
-  void map_tables(const std::set<std::string>& reused_maps, Purpose purpose);
-  void move_steering_first() const;
+  // An interface, and what an earlier process has attached for it.
+  struct Attachment {
+    Interface interface;
+    std::vector<FileDescriptor> old_programs;
+    AttachedSynObservers old_observers{interface.index, old_programs};
+  };
 
-  Interface interface_;
+  void map_tables(const std::set<std::string>& reused_maps, Purpose purpose);
+  void replace_steering(Attachment& attachment) const;
+  void move_steering_first(uint32_t interface_index) const;
+
+  std::vector<Attachment> attachments_;
   uint32_t cpu_count_;
   BpfObject object_;
-  std::vector<FileDescriptor> old_programs_;
   SynObservers observers_{object_};
-  AttachedSynObservers old_observers_{interface_.index, old_programs_};
   std::shared_ptr<SharedState> state_;
   std::shared_ptr<AdmissionTables[]> tables_;
   std::shared_ptr<HeldSegments[]> overflow_segments_;
@@ -86,12 +90,12 @@ class Programs {
   std::shared_ptr<CpuCounts> counts_;
 };
 
-// Throws InputError unless the interface exists, and is of a kind whose packets the programs can read.
-Interface find_server_interface(const std::string& name);
+// Throws InputError unless each exists, and is of a kind whose packets the programs can read.
+std::vector<Interface> find_server_interfaces(const std::vector<std::string>& names);
+// Throws if another interface has a steering program, which no process would supply. Requires CAP_SYS_ADMIN.
+void require_no_other_steering(const std::vector<Interface>& interfaces);
 
 // Null if `program` is of a version with another layout.
 std::shared_ptr<SharedState> map_program_state(int program);
-// Likewise.
-std::optional<ReplayMemory> open_program_replay_memory(int program);
 
 }  // namespace syntick::server

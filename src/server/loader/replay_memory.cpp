@@ -1,145 +1,106 @@
 #include "server/loader/replay_memory.hpp"
 
-#include <sys/socket.h>
+#include <linux/inet_diag.h>
+#include <linux/sock_diag.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 
-#include <map>
-#include <ranges>
-#include <string_view>
+#include <set>
 
-#include "base/clock.hpp"
+#include "base/netlink.hpp"
 #include "base/system_call.hpp"
 #include "bpf/inspection.hpp"
 #include "bpf/sharded_map.hpp"
-#include "server/loader/sentinel.hpp"
 
 namespace syntick::server {
 namespace {
 
-// The number changes with Description, ReplayBucket or the fingerprints.
-constexpr char kDescriptionMapName[] = "syntick_replay1";
+// The socket's filter, which drops every segment. Its first map has the hash key, and the others are the
+// shards.
+constexpr std::string_view kRetainerName = "syntick_replays";
 constexpr uint32_t kReplayShardCount = kReplayBucketCount * sizeof(ReplayBucket) / sizeof(bpf::Shard);
 static_assert(offsetof(AdmissionTables, replay_buckets) == 0);
 
-struct Description {
-  uint64_t namespace_cookie = 0;
-  SipKey hash_key{};
-  uint32_t shard_ids[kReplayShardCount]{};  // zeros until it is published
-};
-
-uint64_t get_namespace_cookie() {
-  const FileDescriptor any_socket(
-      check_system_call(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot create a socket"));
-  uint64_t cookie = 0;
-  socklen_t size = sizeof(cookie);
-  check_system_call(getsockopt(any_socket.get(), SOL_SOCKET, SO_NETNS_COOKIE, &cookie, &size),
-                    "cannot identify the network namespace");
-  return cookie;
+// The socket is connected to itself, so its FIN is never acknowledged. Its mark is its filter's program id.
+void create_orphan(int filter_program, uint32_t lifetime_s) {
+  const FileDescriptor orphan(
+      check_system_call(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "cannot create a socket"));
+  const auto set_option = [&](int level, int name, const auto& value) {
+    check_system_call(setsockopt(orphan.get(), level, name, &value, sizeof(value)),
+                      "cannot set socket option {} at level {}", name, level);
+  };
+  set_option(SOL_SOCKET, SO_ATTACH_BPF, filter_program);
+  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, lifetime_s * 1000);
+  sockaddr_in endpoint{AF_INET, 0, {htonl(INADDR_LOOPBACK)}, {}};
+  auto* address = reinterpret_cast<sockaddr*>(&endpoint);
+  socklen_t size = sizeof(endpoint);
+  check_system_call(bind(orphan.get(), address, size), "cannot bind a socket to 127.0.0.1");
+  check_system_call(getsockname(orphan.get(), address, &size), "cannot read a socket's port");
+  set_option(IPPROTO_TCP, TCP_REPAIR, TCP_REPAIR_ON);  // a firewall could drop a handshake
+  check_system_call(connect(orphan.get(), address, size), "cannot connect a socket to 127.0.0.1");
+  // With a zero send window the FIN is never sent, and Linux aborts the orphan after 5 minutes.
+  set_option(IPPROTO_TCP, TCP_REPAIR_WINDOW, tcp_repair_window{0, 1024, 1024, 1024, 0});
+  set_option(IPPROTO_TCP, TCP_REPAIR, TCP_REPAIR_OFF_NO_WP);
+  set_option(SOL_SOCKET, SO_MARK, get_object_info<bpf_prog_info>(filter_program).id);
 }
 
-void store_description(int map, const Description& description) {
-  check_bpf_result(bpf_map_update_elem(map, nullptr, &description, BPF_EXIST), "describe the replay memory");
-}
-
-// By map ID, which follows the order of their creation. A map that is still empty may be of any namespace.
-std::map<uint32_t, Description> list_descriptions(uint64_t namespace_cookie) {
-  std::map<uint32_t, Description> descriptions;
-  for (uint32_t id = 0; bpf_map_get_next_id(id, &id) == 0;) {
-    const int descriptor = bpf_map_get_fd_by_id(id);
-    if (descriptor < 0) continue;
-    const FileDescriptor map(descriptor);
-    const auto info = get_object_info<bpf_map_info>(map.get());
-    Description description;
-    if (info.type == BPF_MAP_TYPE_STACK && std::string_view(info.name) == kDescriptionMapName &&
-        info.value_size == sizeof(description) &&
-        (bpf_map_lookup_elem(map.get(), nullptr, &description) == -ENOENT ||
-         description.namespace_cookie == namespace_cookie)) {
-      descriptions[id] = description;
-    }
-  }
-  return descriptions;
-}
-
-// Nothing if it is not published yet, or has just been freed.
-std::optional<ReplayMemory> open_described_memory(const Description& description) {
-  ReplayMemory memory{description.hash_key};
-  for (const uint32_t id : description.shard_ids) {
-    const int shard = bpf_map_get_fd_by_id(id);
-    if (shard == -ENOENT) return std::nullopt;
-    memory.shards.emplace_back(check_bpf_result(shard, "open a shard of the replay memory"));
-  }
-  return memory;
-}
-
-// A socket filter that drops every packet.
-FileDescriptor load_retaining_program() {
-  constexpr bpf_insn kInstructions[] = {{BPF_ALU64 | BPF_MOV, BPF_REG_0, 0, 0, 0},
-                                        {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}};
-  return FileDescriptor(check_bpf_result(bpf_prog_load(BPF_PROG_TYPE_SOCKET_FILTER, "syntick_retain", "MIT",
-                                                       kInstructions, std::size(kInstructions), nullptr),
-                                         "load a socket filter"));
+// Highest first. Only CAP_NET_ADMIN or CAP_NET_RAW can set a mark.
+std::set<uint32_t, std::greater<>> list_orphan_marks() {
+  std::set<uint32_t, std::greater<>> marks;
+  inet_diag_req_v2 request{};
+  request.sdiag_family = AF_INET;
+  request.sdiag_protocol = IPPROTO_TCP;
+  request.idiag_states = 1U << TCP_FIN_WAIT1;
+  NetlinkSocket(NETLINK_SOCK_DIAG)
+      .request_dump(
+          SOCK_DIAG_BY_FAMILY, request, "list the TCP sockets (load the tcp_diag module)",
+          [&](const nlmsghdr& reply) {
+            const auto& id = static_cast<const inet_diag_msg*>(mnl_nlmsg_get_payload(&reply))->id;
+            const nlattr* mark = parse_attributes(reply, sizeof(inet_diag_msg))[INET_DIAG_MARK];
+            if (mark != nullptr && id.idiag_sport == id.idiag_dport && id.idiag_src[0] == id.idiag_dst[0])
+              marks.insert(mnl_attr_get_u32(mark));
+          });
+  return marks;
 }
 
 }  // namespace
 
-ReplayMemory open_replay_memory(const SipKey& hash_key, int tables_map) {
-  ReplayMemory memory{hash_key};
-  for (uint32_t index = 0; index < kReplayShardCount; ++index)
-    memory.shards.push_back(bpf::open_shard(tables_map, index));
-  return memory;
-}
-
-// Unlike an array, a stack is updated atomically, and no unprivileged user can create one.
-ReplayRegistration::ReplayRegistration()
-    : map_(check_bpf_result(
-          bpf_map_create(BPF_MAP_TYPE_STACK, kDescriptionMapName, 0, sizeof(Description), 1, nullptr),
-          "register the replay memory")),
-      namespace_cookie_(get_namespace_cookie()) {
-  store_description(map_.get(), {namespace_cookie_});
-}
-
-std::optional<ReplayMemory> ReplayRegistration::find_memory(const std::optional<SipKey>& excluded_key) const {
-  constexpr int64_t kTimeoutMs = 20'000;
-  constexpr int64_t kRetryIntervalMs = 20;
-  const uint32_t own_id = get_object_info<bpf_map_info>(map_.get()).id;
-  for (const int64_t end_ms = get_boot_time_ms() + kTimeoutMs;; sleep_ms(kRetryIntervalMs)) {
-    bool must_wait = false;
-    for (const auto& [id, description] : list_descriptions(namespace_cookie_) | std::views::reverse) {
-      if (description.hash_key == excluded_key) continue;
-      if (std::optional<ReplayMemory> memory = open_described_memory(description)) return memory;
-      must_wait |= id < own_id && description.shard_ids[0] == 0;
-    }
-    if (!must_wait) return std::nullopt;
-    if (get_boot_time_ms() >= end_ms)
-      throw std::runtime_error("another `syntick server` process is stuck in its start; resume or stop it");
-  }
-}
-
-void ReplayRegistration::publish_memory(const ReplayMemory& memory, int program) const {
-  Description description{namespace_cookie_, memory.hash_key};
-  for (uint32_t index = 0; index < kReplayShardCount; ++index)
-    description.shard_ids[index] = get_object_info<bpf_map_info>(memory.shards[index].get()).id;
-  store_description(map_.get(), description);
-  check_bpf_result(bpf_prog_bind_map(program, map_.get(), nullptr), "publish the replay memory");
-}
-
-void retain_replay_memory(const ReplayMemory& memory, uint32_t duration_s) {
-  const FileDescriptor program = load_retaining_program();
-  const auto retain_memory = [&](const ReplayMemory& retained, const ReplayRegistration& registration) {
-    for (const FileDescriptor& shard : retained.shards)
-      check_bpf_result(bpf_prog_bind_map(program.get(), shard.get(), nullptr), "retain the replay memory");
-    registration.publish_memory(retained, program.get());
+void retain_replay_memory(int steering_program, const SipKey& hash_key, uint32_t duration_s) {
+  constexpr bpf_insn kInstructions[] = {{BPF_ALU64 | BPF_MOV, BPF_REG_0, 0, 0, 0},
+                                        {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}};
+  const FileDescriptor retainer(
+      check_bpf_result(bpf_prog_load(BPF_PROG_TYPE_SOCKET_FILTER, kRetainerName.data(), "MIT", kInstructions,
+                                     std::size(kInstructions), nullptr),
+                       "load a socket filter"));
+  const auto bind_map = [&](const FileDescriptor& map) {
+    check_bpf_result(bpf_prog_bind_map(retainer.get(), map.get(), nullptr), "retain the replay memory");
   };
-  // The newest description must remain that of the set that all interfaces share.
-  const ReplayRegistration own_registration;
-  const ReplayRegistration common_registration;
-  for (const auto& [id, description] : list_descriptions(get_namespace_cookie()) | std::views::reverse) {
-    const std::optional<ReplayMemory> common = open_described_memory(description);
-    if (!common) continue;
-    if (common->hash_key != memory.hash_key) retain_memory(*common, common_registration);
-    break;
+  const uint32_t key = 0;
+  const FileDescriptor key_map(check_bpf_result(
+      bpf_map_create(BPF_MAP_TYPE_ARRAY, "hash_key", sizeof(key), sizeof(hash_key), 1, nullptr),
+      "create a BPF map"));
+  check_bpf_result(bpf_map_update_elem(key_map.get(), &key, &hash_key, BPF_ANY), "store the hash key");
+  bind_map(key_map);
+  const auto maps = open_program_maps(steering_program);
+  for (uint32_t index = 0; index < kReplayShardCount; ++index)
+    bind_map(bpf::open_shard(maps.at(kTablesMapName).get(), index));
+  create_orphan(retainer.get(), duration_s);
+}
+
+std::optional<ReplayMemory> find_retained_replay_memory() {
+  for (const uint32_t id : list_orphan_marks()) {
+    const int descriptor = bpf_prog_get_fd_by_id(id);
+    if (descriptor < 0) continue;
+    const FileDescriptor retainer(descriptor);
+    if (get_object_info<bpf_prog_info>(descriptor).name != kRetainerName) continue;
+    ReplayMemory memory{.shards = list_program_maps(descriptor)};
+    const uint32_t key = 0;
+    check_bpf_result(bpf_map_lookup_elem(memory.shards.at(0).get(), &key, &memory.hash_key),
+                     "read the hash key");
+    memory.shards.erase(memory.shards.begin());
+    return memory;
   }
-  retain_memory(memory, own_registration);
-  const Sentinel orphan(program.get(), false, duration_s);
+  return std::nullopt;
 }
 
 }  // namespace syntick::server

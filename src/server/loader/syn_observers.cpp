@@ -1,13 +1,9 @@
 #include "server/loader/syn_observers.hpp"
 
-#include <net/if.h>
-
 #include <functional>
-#include <memory>
 #include <system_error>
 #include <utility>
 
-#include "base/system_call.hpp"
 #include "bpf/inspection.hpp"
 #include "server/loader/attachment.hpp"
 
@@ -63,14 +59,11 @@ void SynObservers::restore_sentinels() {
 
 AttachedSynObservers::AttachedSynObservers(uint32_t interface_index,
                                            const std::vector<FileDescriptor>& steering_programs) {
-  const std::unique_ptr<struct if_nameindex, decltype(&if_freenameindex)> links(if_nameindex(),
-                                                                                if_freenameindex);
-  check_system_call(links ? 0 : -1, "cannot list the network interfaces");
-  for (const auto* link = links.get(); link->if_index != 0; ++link) {
+  for (const Interface& link : list_interfaces()) {
     ignore_missing_interface([&] {
-      for (FileDescriptor& program : open_programs(link->if_index, TcxHook::kEgress, kEgressProgramName)) {
+      for (FileDescriptor& program : open_programs(link.index, TcxHook::kEgress, kEgressProgramName)) {
         if (is_program_of(program, interface_index))
-          egress_programs_.emplace_back(link->if_index, std::move(program));
+          egress_programs_.emplace_back(link.index, std::move(program));
       }
     });
   }

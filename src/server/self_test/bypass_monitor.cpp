@@ -10,7 +10,6 @@
 #include "bpf/links.hpp"
 #include "server/host/addresses.hpp"
 #include "server/loader/attachment.hpp"
-#include "server/loader/injector.hpp"
 
 namespace syntick {
 
@@ -27,11 +26,11 @@ constexpr size_t kMaxSampledInterfaceCount = 64;
 
 }  // namespace
 
-BypassMonitor::BypassMonitor(Interface interface)
-    : interface_(std::move(interface)), object_(get_bypass_bpf_object()) {
+BypassMonitor::BypassMonitor(Interface first_interface, const InterfaceTable& interfaces)
+    : interface_(std::move(first_interface)), object_(get_bypass_bpf_object()) {
   object_.load();
   shared_state_ = object_.map_value<BypassState>("bypass_state");
-  shared_state_->interface_index = interface_.index;
+  shared_state_->interfaces = interfaces;
   link_ = link_to_socket_lookup(object_.get_program_descriptor("syntick_arrival"));
 }
 
@@ -42,25 +41,25 @@ void BypassMonitor::add_problems(const ServiceSet& services, const LiveKeys& key
   }
   const int64_t now_ms = get_boot_time_ms();
   char name[IF_NAMESIZE];
-  const auto is_unprotected = [&](uint32_t index) {  // sets `name`
-    return if_indextoname(index, name) != nullptr && !has_server_process(index);
+  const auto read_name = [&](uint32_t index) {  // sets `name`
+    return if_indextoname(index, name) != nullptr;
   };
-  std::erase_if(sampler_links_, [&](const auto& entry) { return !is_unprotected(entry.first); });
+  std::erase_if(sampler_links_, [&](const auto& entry) { return !read_name(entry.first); });
   for (ServiceReport& service : report.services) {
     ServiceState& state = states_[service.index];
     if (state.service != service.service) state = {.service = service.service};
     read_arrivals(service.index, now_ms);
     read_ack(service, keys, now_ms);
     if (state.other_arrival_ms - state.own_arrival_ms > kMinSilenceMs &&
-        now_ms - state.other_arrival_ms < kProblemLifetimeMs && is_unprotected(state.other_interface_index)) {
+        now_ms - state.other_arrival_ms < kProblemLifetimeMs && read_name(state.other_interface_index)) {
       service.problems.push_back(
           fmt::format("the connections of {0} arrive on interface {1} instead of {2}; set --interface to {1}",
                       format_service(service.service), name, interface_.name));
     } else if (now_ms - state.completion_ms < kProblemLifetimeMs &&
-               is_unprotected(state.completion_interface_index)) {
+               read_name(state.completion_interface_index)) {
       service.problems.push_back(
-          fmt::format("some cookies of {0} arrive on interface {1}, where Linux resets them; run a server "
-                      "process with --interface {1} too",
+          fmt::format("some cookies of {0} arrive on interface {1}, where Linux resets them; add "
+                      "--interface {1}",
                       format_service(service.service), name));
     }
   }
@@ -74,7 +73,7 @@ void BypassMonitor::read_ack(const ServiceReport& service, const LiveKeys& keys,
   std::atomic_ref(arrivals.ack_interface_index).store(0);
   segment.flow.destination = service.public_endpoint.address;
   segment.flow.destination_port += service.public_endpoint.port - service.service.first_port;
-  if (Handshake handshake; validate_completion(keys, segment, handshake) && !has_server_process(index)) {
+  if (Handshake handshake; validate_completion(keys, segment, handshake)) {
     states_[service.index].completion_ms = now_ms;
     states_[service.index].completion_interface_index = index;
   }
@@ -92,7 +91,7 @@ void BypassMonitor::read_arrivals(uint32_t service_index, int64_t now_ms) {
   ServiceState& state = states_[service_index];
   Arrivals& arrivals = shared_state_->arrivals[service_index];
   if (const uint32_t index = std::atomic_ref(arrivals.other_interface_index).load(); index != 0) {
-    if (!has_server_process(index) && !is_local_address(arrivals.other_source)) {
+    if (!is_local_address(arrivals.other_source)) {
       state.other_arrival_ms = now_ms;
       state.other_interface_index = index;
       sample_acks(index);

@@ -16,7 +16,7 @@ namespace syntick::server {
 class BypassMonitor {
  public:
   // Needs the capabilities that load a BPF program.
-  explicit BypassMonitor(Interface interface);
+  BypassMonitor(Interface first_interface, const InterfaceTable& interfaces);
 
   // Call about twice a second.
   void add_problems(const ServiceSet& services, const LiveKeys& keys, HostReport& report);

@@ -103,7 +103,7 @@ uint16_t find_excluded_port(const Interface& interface, const Programs& programs
 SelfTest::SelfTest(Interface interface, const Programs& programs, const Injector& injector)
     : interface_(std::move(interface)),
       programs_(programs),
-      tracer_(programs, injector, find_excluded_port(interface_, programs)) {
+      tracer_(programs, injector, interface_.index, find_excluded_port(interface_, programs)) {
   programs.get_self_test_settings().source_port = tracer_.get_source_port();
   read_ruleset();  // the steering program is attached before the first round
 }
@@ -170,6 +170,7 @@ bool SelfTest::attach_observers(bool is_ipv4) {
 }
 
 void SelfTest::add_problems(HostReport& report, const LiveKeys& keys) {
+  programs_.get_self_test_settings().source_port = tracer_.get_source_port();  // each interface has its own
   if (keys.count != 0) inspect_hooks(report, keys.keys[0]);
   read_ruleset();
   if (update_opening_table()) read_ruleset();

@@ -53,8 +53,9 @@ void try_priority_offsets(const std::function<void(int)>& attach_programs) {
 
 }  // namespace
 
-Tracer::Tracer(const Programs& programs, const Injector& injector, uint16_t excluded_port)
-    : injector_(injector), object_(get_tracer_bpf_object()) {
+Tracer::Tracer(const Programs& programs, const Injector& injector, uint32_t interface_index,
+               uint16_t excluded_port)
+    : injector_(injector), interface_index_(interface_index), object_(get_tracer_bpf_object()) {
   for (const char* name : {"syn_verdicts", "recent_aborts", "settings"})
     object_.reuse_map(name, programs.get_object().get_map_descriptor(name));
   declare_netfilter_programs(object_);
@@ -175,8 +176,9 @@ void Tracer::inject_segment(Segment segment, MacAddress mac_address, Stage stage
   state_->trace = initial_trace;
   uint8_t mac_addresses[2 * kMacAddressSize] = {};
   store_mac_address(mac_addresses, mac_address);
-  mac_addresses[kMacAddressSize] = 0x02;                                       // locally administered
-  static_cast<void>(injector_.inject_segment(segment, mac_addresses, stage));  // a failure shows as a loss
+  mac_addresses[kMacAddressSize] = 0x02;  // locally administered
+  // A failure shows as a loss.
+  static_cast<void>(injector_.inject_segment(segment, interface_index_, mac_addresses, stage));
 }
 
 // The listener is bound to an address that the host does not have, so only the lookup program leads to it.

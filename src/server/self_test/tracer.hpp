@@ -17,7 +17,8 @@ enum class Hook : uint8_t { kBeforePrerouting, kAfterPrerouting };
 class Tracer {
  public:
   // Needs the capabilities that load a BPF program. Its source port is never `excluded_port`.
-  Tracer(const Programs& programs, const Injector& injector, uint16_t excluded_port);
+  Tracer(const Programs& programs, const Injector& injector, uint32_t interface_index,
+         uint16_t excluded_port);
 
   uint16_t get_source_port() const { return state_->source_port; }
   // A SYN from the self-test's source, with a random sequence number.
@@ -52,6 +53,7 @@ class Tracer {
   int get_listener(bool is_ipv4);
 
   const Injector& injector_;
+  uint32_t interface_index_;
   BpfObject object_;
   std::shared_ptr<TracerState> state_;
   FileDescriptor lookup_link_;

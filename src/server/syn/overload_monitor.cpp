@@ -30,8 +30,9 @@ std::map<size_t, CpuTicks> read_cpu_ticks() {
 
 }  // namespace
 
-OverloadMonitor::OverloadMonitor(Interface interface, const Programs& programs, FloodState& floods)
-    : interface_(std::move(interface)),
+OverloadMonitor::OverloadMonitor(std::vector<Interface> interfaces, const Programs& programs,
+                                 FloodState& floods)
+    : interfaces_(std::move(interfaces)),
       programs_(programs),
       floods_(floods),
       time_ns_(get_monotonic_ns()),
@@ -54,9 +55,13 @@ std::vector<OverloadMonitor::SynCounts> OverloadMonitor::read_syn_counts() const
 }
 
 std::optional<OverloadMonitor::HostCounts> OverloadMonitor::read_host_counts() const try {
-  const Link link = read_topology(interface_).interface;
-  // With RPS, a saturated CPU loses packets in its backlog, and Linux counts them as dropped.
-  return HostCounts{read_cpu_ticks(), link.overflow_count + (link.kind == "veth" ? 0 : link.dropped_count)};
+  HostCounts counts{read_cpu_ticks(), 0};
+  for (const Interface& interface : interfaces_) {
+    const Link link = read_topology(interface).interface;
+    // With RPS, a saturated CPU loses packets in its backlog, and Linux counts them as dropped.
+    counts.lost_packets += link.overflow_count + (link.kind == "veth" ? 0 : link.dropped_count);
+  }
+  return counts;
 } catch (const std::system_error&) {
   return std::nullopt;  // the interface is gone, as /ready says
 }

@@ -1,4 +1,4 @@
-// Limits the SYNs of each CPU while a flood saturates one and the interface loses packets.
+// Limits the SYNs of each CPU while a flood saturates one and an interface loses packets.
 #pragma once
 
 #include <map>
@@ -17,7 +17,7 @@ struct CpuTicks {
 
 class OverloadMonitor {
  public:
-  OverloadMonitor(Interface interface, const Programs& programs, FloodState& floods);
+  OverloadMonitor(std::vector<Interface> interfaces, const Programs& programs, FloodState& floods);
 
   // The limit ends unless this is called several times a second.
   void update_limit();
@@ -35,7 +35,7 @@ class OverloadMonitor {
   std::vector<SynCounts> read_syn_counts() const;
   std::optional<HostCounts> read_host_counts() const;
 
-  Interface interface_;
+  std::vector<Interface> interfaces_;
   const Programs& programs_;
   FloodState& floods_;
   int64_t time_ns_;

@@ -143,8 +143,7 @@ NextHop find_next_hop(NetlinkSocket& socket, const Address& client, const Routin
   if (gateway) next_hop.gateway = make_neighbour(*gateway);
   next_hop.is_ambiguous = is_ambiguous;
   next_hop.is_multipath = paths.size() > 1;
-  next_hop.is_service_interface = interface_index == service_interface_index;
-  next_hop.suits_bound_listener = next_hop.is_service_interface && !rules.has_output_interface_rule;
+  next_hop.suits_bound_listener = !rules.has_output_interface_rule;
   return next_hop;
 }
 

@@ -10,12 +10,20 @@ constexpr int64_t kMaxPollIntervalNs = 50 * kNanosecondsPerMillisecond;
 
 }  // namespace
 
-SynPath::SynPath(Node& node, const Interface& interface, const Programs& programs, bool uses_xdp)
+SynPath::SynPath(Node& node, const std::vector<Interface>& interfaces, const Programs& programs,
+                 bool uses_xdp)
     : probe_log_(programs.get_object().map_value<ProbeLog>("probe_log")),
       floods_(programs.get_object().map_value<FloodState>("flood_state")),
       neighbour_monitor_(programs.get_object().map_value<RouteTable>("route_table")),
-      overload_monitor_(interface, programs, *floods_),
-      xdp_front_(node, interface, programs, *floods_, uses_xdp) {
+      overload_monitor_(interfaces, programs, *floods_) {
+  for (const Interface& interface : interfaces) {
+    if (uses_xdp) {
+      xdp_fronts_.emplace_back(node, interface, programs, *floods_);
+    } else {
+      detach_xdp_front(interface);
+    }
+  }
+  report_xdp_fronts(node, xdp_fronts_);
   mark_all_tuples(*floods_);
   node.set_probe_log(*probe_log_);
   node.add_worker("replies", [this](WorkerContext& context) { run(context); });

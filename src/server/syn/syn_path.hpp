@@ -13,7 +13,7 @@ namespace syntick::server {
 class SynPath {
  public:
   // Adds workers to `node`. Requires CAP_SYS_ADMIN.
-  SynPath(Node& node, const Interface& interface, const Programs& programs, bool uses_xdp);
+  SynPath(Node& node, const std::vector<Interface>& interfaces, const Programs& programs, bool uses_xdp);
   SynPath(const SynPath&) = delete;
   SynPath& operator=(const SynPath&) = delete;
 
@@ -24,7 +24,7 @@ class SynPath {
   std::shared_ptr<FloodState> floods_;
   NeighbourMonitor neighbour_monitor_;
   OverloadMonitor overload_monitor_;
-  XdpFront xdp_front_;
+  std::deque<XdpFront> xdp_fronts_;
 };
 
 }  // namespace syntick::server

@@ -63,37 +63,47 @@ std::string_view describe_attachment(const std::string& driver) {
 
 }  // namespace
 
-XdpFront::XdpFront(Node& node, Interface interface, const Programs& programs, FloodState& floods,
-                   bool is_enabled)
-    : interface_(std::move(interface)), programs_(programs), floods_(floods) {
-  node.add_status_section("xdp", [this, is_enabled] {
-    const std::optional<std::string> problem = get_problem();
-    return nlohmann::json{{"enabled", is_enabled},
-                          {"active", has_started_ && !problem},
-                          {"problem", problem ? nlohmann::json(*problem) : nlohmann::json()}};
-  });
-  if (!is_enabled) {
-    detach_xdp_front(interface_);
-    return;
-  }
+XdpFront::XdpFront(Node& node, Interface interface, const Programs& programs, FloodState& floods)
+    : interface_(std::move(interface)),
+      programs_(programs),
+      floods_(floods),
+      position_(programs.get_interface_table().find_position(interface_.index)) {
   load_program();
   try {
     old_program_ = open_attached_program(read_link(interface_.index), kXdpProgramName);
   } catch (const InputError& error) {
     attachment_error_ = error.what();
   }
-  node.add_worker("xdp", [this](WorkerContext& context) { run(context); });
+  node.add_worker(position_ == 0 ? "xdp" : fmt::format("xdp{}", position_),
+                  [this](WorkerContext& context) { run(context); });
   node.add_readiness_check([this]() -> std::optional<std::string> {
     if (has_started_ || !is_steering_attached()) return std::nullopt;
     return "the XDP program is being attached";
   });
+}
+
+uint64_t XdpFront::count_frames(size_t result_index) const {
+  return sum_per_cpu_counter(count_map_, result_index);
+}
+
+void report_xdp_fronts(Node& node, const std::deque<XdpFront>& fronts) {
+  const auto is_active = [&] { return !fronts.empty() && std::ranges::all_of(fronts, &XdpFront::is_active); };
+  node.add_status_section("xdp", [&fronts, is_active] {
+    nlohmann::json status{{"enabled", !fronts.empty()}, {"active", is_active()}, {"problem", nullptr}};
+    for (const XdpFront& front : fronts) {
+      if (const std::optional<std::string> problem = front.get_problem()) status["problem"] = *problem;
+    }
+    return status;
+  });
+  if (fronts.empty()) return;
   MetricRegistry& metrics = node.get_metrics();
   metrics.add_gauge("xdp_active", "Whether the XDP program handles floods.",
-                    [this] { return has_started_ && !get_problem() ? 1 : 0; });
+                    [=] { return is_active() ? 1 : 0; });
   metrics.add_labeled_counter("xdp_frames", "Frames that the XDP program did not pass.", "result",
-                              kXdpResultNames,
-                              [map = object_->get_map_descriptor("xdp_counts")](size_t index) {
-                                return sum_per_cpu_counter(map, index);
+                              kXdpResultNames, [&fronts](size_t index) {
+                                uint64_t count = 0;
+                                for (const XdpFront& front : fronts) count += front.count_frames(index);
+                                return count;
                               });
 }
 
@@ -105,7 +115,9 @@ void XdpFront::load_program() {
     const int descriptor = bpf_object__find_map_fd_by_name(programs_.get_object().get_handle(), name.c_str());
     if (descriptor >= 0 && !bpf_map__is_internal(map)) object.reuse_map(name.c_str(), descriptor);
   }
+  object.set_constant(SYNTICK_XDP_POSITION_SECTION, position_);
   object.load();
+  count_map_ = object.get_map_descriptor("xdp_counts");
   program_ = object.get_program_descriptor(kXdpProgramName);
 }
 
@@ -144,7 +156,8 @@ void XdpFront::follow_interface() {
     }
   }
   if (!attachment_error_.empty()) problem = attachment_error_;
-  std::atomic_ref(floods_.mac_address).store(problem ? MacAddress{} : topology.interface.mac_address);
+  std::atomic_ref(floods_.mac_addresses[position_])
+      .store(problem ? MacAddress{} : topology.interface.mac_address);
   set_problem(problem);
 }
 

@@ -13,11 +13,10 @@ from harness.namespace import add_veth
 from support.client_rate import select_client_rate
 from support.daemons import reload_node, write_config
 from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, check_echo, get_family
-from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
+from support.known_issues import BrokenPromiseError
 from support.linux_clients import ClientStream, has_cookie
 from support.packet_relay import DROP
 from support.processes import run_syntick
-from support.release import get_released_syntick
 from support.routed_host import (ALWAYS, AUTO, CLIENT_ADDRESSES, CONTAINER_SUBNET,
                                  SERVICE_ADDRESSES, STOCK, also_in_guest, configure_subnet,
                                  get_network_statistics, get_subnet_addresses, load_ruleset, without_cookies)
@@ -323,109 +322,6 @@ def test_removed_service_is_forwarded_once_its_address_has_moved(testbed, tmp_pa
     testbed.server.run_ip(f"address delete {address}/32 dev lo")
     wait_until(is_served, "the container's echo")
     assert testbed.node.is_ready()
-
-
-@pytest.mark.parametrize("mode", ["always"])
-@pytest.mark.parametrize("changes_interface, is_sequential, upgrade_order", [
-    (False, True, ()), (True, True, ()), (True, False, ()),
-    *(pytest.param(True, True, order, marks=pytest.mark.slow)
-      for order in [(INTERFACE, "eth1"), ("eth1", INTERFACE), ("eth1", INTERFACE, "eth1")])])
-def test_server_with_two_interfaces_serves_a_duplicate_once(
-        relayed_testbed, changes_interface, is_sequential, upgrade_order):
-    def record_request(segment):
-        if segment.is_to_server and segment.payload_size:
-            requests.append(segment)
-        return 0
-
-    def count_replays():
-        return sum(node.get_counters()["admission_decisions"]["replay"] for node in nodes)
-
-    testbed, requests = relayed_testbed, []
-    add_veth(testbed.server, "eth1", testbed.gateway, "eth1")
-    configure_subnet(UPLINK_SUBNET, testbed.server, "eth1", testbed.gateway, "eth1", has_default_route=False)
-    application = testbed.start_application()
-    for interface in set(upgrade_order):
-        testbed.start_server(interface=interface, program=get_released_syntick()).stop()
-    for interface in upgrade_order[:-2]:
-        testbed.start_server(interface=interface).stop()
-    nodes = [testbed.start_server(interface=interface, wait_for_ready=is_sequential)
-             for interface in upgrade_order[-2:] or (INTERFACE, "eth1")]
-    wait_until(lambda: all(node.is_ready() for node in nodes), "both processes")
-    testbed.relay.rule = record_request
-    assert testbed.request_echo(SERVICES[0])
-    wait_until(lambda: not testbed.get_socket_details("connected"), "the end of the connection")
-    testbed.relay.rule = lambda segment: DROP
-    if changes_interface:
-        next_hop = get_subnet_addresses(UPLINK_SUBNET)[0]
-        testbed.gateway.run_ip(f"route add {SERVICE_ADDRESSES[0]} via {next_hop}")
-    replay_count = count_replays()
-    testbed.relay.deliver_segment(requests[0])
-    wait_until(lambda: len(application.peers) > 1 or count_replays() > replay_count, "a decision")
-    check_promise(len(application.peers) == 1, "the duplicate opened a second connection")
-
-
-def add_two_uplinks(testbed):
-    for interface, subnet in [("eth1", UPLINK_SUBNET), ("eth2", UPLINK_SUBNET + 1)]:
-        add_veth(testbed.server, interface, testbed.gateway, interface)
-        configure_subnet(subnet, testbed.server, interface, testbed.gateway, interface,
-                         has_default_route=False)
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize("mode", ["always"])
-def test_interfaces_share_replays_after_a_forced_detach_of_an_upgraded_one(relayed_testbed):
-    def record_request(segment):
-        if segment.is_to_server and segment.payload_size:
-            requests.append(segment)
-        return 0
-
-    testbed, requests = relayed_testbed, []
-    add_two_uplinks(testbed)
-    application = testbed.start_application()
-    for interface in (INTERFACE, "eth1", "eth2"):
-        testbed.start_server(interface=interface, program=get_released_syntick()).stop()
-    testbed.start_server()
-    testbed.start_server(interface="eth2").stop()
-    run_syntick("server", "detach", "--force", "--interface", "eth2")
-    node = testbed.start_server(interface="eth1")
-    testbed.relay.rule = record_request
-    assert testbed.request_echo(SERVICES[0])
-    wait_until(lambda: not testbed.get_socket_details("connected"), "the end of the connection")
-    testbed.relay.rule = lambda segment: DROP
-    testbed.gateway.run_ip(f"route add {SERVICE_ADDRESSES[0]} via {get_subnet_addresses(UPLINK_SUBNET)[0]}")
-    testbed.relay.deliver_segment(requests[0])
-    wait_until(lambda: len(application.peers) > 1 or node.get_counters()["admission_decisions"]["replay"],
-               "a decision")
-    assert len(application.peers) == 1
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize("mode", ["always"])
-@parametrize_trigger("detaches_both", BrokenPromiseError, "a start links to one retained replay set at most")
-def test_replay_from_before_an_upgrade_is_refused_after_forced_detaches(relayed_testbed, detaches_both):
-    def record_request(segment):
-        if segment.is_to_server and segment.payload_size:
-            requests.append(segment)
-        return 0
-
-    testbed, requests = relayed_testbed, []
-    add_two_uplinks(testbed)
-    application = testbed.start_application()
-    for interface in (INTERFACE, "eth1", "eth2"):
-        testbed.start_server(interface=interface, program=get_released_syntick()).stop()
-    testbed.relay.rule = record_request
-    assert testbed.request_echo(SERVICES[0])
-    wait_until(lambda: not testbed.get_socket_details("connected"), "the end of the connection")
-    testbed.relay.rule = lambda segment: DROP
-    for interface in ("eth2", "eth1", INTERFACE):  # the first one's replay set becomes the common one
-        testbed.start_server(interface=interface).stop()
-    for interface in (INTERFACE, "eth1")[:1 + detaches_both]:
-        run_syntick("server", "detach", "--force", "--interface", interface)
-    node = testbed.start_server()
-    testbed.relay.deliver_segment(requests[0])
-    wait_until(lambda: len(application.peers) > 1 or node.get_counters()["admission_decisions"]["replay"],
-               "a decision")
-    check_promise(len(application.peers) == 1, "the duplicate opened a second connection")
 
 
 @pytest.mark.parametrize("mode", [AUTO])

@@ -17,7 +17,6 @@ from support.linux_clients import has_cookie
 from support.processes import SYNTICK, run_command, run_syntick
 from support.routed_host import STATEFUL_FIREWALL, get_network_statistics, load_ruleset
 from support.waiting import wait_until
-from test_kernel_key_changes import create_next_keyring
 from test_kernel_keys import CompletionSender, check_verdict, get_unix_time_ms, read_key, read_key_tables
 
 pytestmark = pytest.mark.root
@@ -110,7 +109,8 @@ def test_linux_serves_clients_after_the_lease(host, has_linux_cookies):
                                    pytest.param("ahead_of_fleet", marks=slow)])
 def test_revoked_key_ends_with_the_lease(host, keyring_path, fault):
     sender, revoked_key = CompletionSender(host), read_key(keyring_path)
-    next_path = create_next_keyring(keyring_path)
+    next_path = shutil.copy(keyring_path, keyring_path.with_name("next.toml"))
+    run_syntick("keys", "rotate", "--emergency", "--keyring", next_path)
     if fault == "ahead_of_fleet":
         for arguments in (["rotate", "--emergency"], ["stage"]):
             run_syntick("keys", *arguments, "--keyring", keyring_path)

@@ -152,17 +152,6 @@ def test_service_resumes_after_the_link_was_down(host):
     wait_until(is_answered_with_cookie, "the server to learn the new routes")
 
 
-def test_each_interface_has_its_own_server(host):
-    host.start_application()
-    host.server.run_ip("link add eth1 up type veth peer name eth2")
-    node, other_node = host.start_server(), host.start_server(interface="eth1")
-    run_syntick("server", "detach", "--interface", "eth1", "--force")
-    assert other_node.process.wait(TIMEOUT_S) == 0
-    with host.connect() as client:
-        check_echo(client)
-    assert node.get_counters()["packets"]["syn_answered"] == 1
-
-
 def test_interface_stays_stock_until_the_keyring_is_read(host, keyring_path, tmp_path):
     host.start_application()
     node = host.start_server(keyring=tmp_path / "late.toml", wait_for_ready=False)

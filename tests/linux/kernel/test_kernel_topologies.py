@@ -165,13 +165,12 @@ def test_server_is_not_ready_while_some_cookies_bypass_its_interface(testbed):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("mode", ["filter"])
-def test_cookies_that_a_stopped_process_opens_on_another_interface_are_no_bypass(testbed):
+def test_cookies_on_a_second_listed_interface_are_no_bypass(testbed):
     other_ports = range(20_000, 20_060)
     add_veth(testbed.server, "eth1", testbed.gateway, "eth1")
     configure_subnet(UNDERLAY_SUBNET, testbed.server, "eth1", testbed.gateway, "eth1", False)
     testbed.start_application()
-    testbed.start_syntick()
-    testbed.start_server(interface="eth1").stop()
+    testbed.start_syntick("--interface", "eth1")
     testbed.gateway.run_ip(
         f"route add {SERVICE_ADDRESSES[0]} via {get_subnet_addresses(UNDERLAY_SUBNET)[0]} table 7",
         f"rule add iif filters sport {other_ports[0]}-{other_ports[-1]} table 7")

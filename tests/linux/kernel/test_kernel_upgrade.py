@@ -5,11 +5,12 @@ import itertools
 import pytest
 
 from harness.namespace import add_veth
-from support.kernel_host import INTERFACE, SERVICES, check_echo
+from support.kernel_host import GREETING, INTERFACE, SERVICES, Application, check_echo, receive_exactly
 from support.linux_clients import ClientStream, get_tcp_info, make_mss_option, make_scale_option, run_clients
-from support.processes import run_command
+from support.processes import SYNTICK, run_command
 from support.release import get_released_syntick
 from support.routed_host import SERVICE_ADDRESSES, configure_subnet, get_subnet_addresses
+from support.waiting import wait_until
 
 pytestmark = [pytest.mark.root, pytest.mark.slow]
 
@@ -98,3 +99,22 @@ def test_released_filter_cookie_keeps_its_options(testbed, released_syntick):
             understatement = client_info.receive_scale - server_info.send_scale
             assert 0 <= understatement <= (0 if has_timestamps else 2)
     assert testbed.node.get_counters()["connections_accepted"] > 200  # of 240
+
+
+@pytest.mark.parametrize("is_rollback", [False, True])
+@pytest.mark.parametrize("mode", ["filter"])
+def test_held_and_queued_completions_survive_a_change_of_release(testbed, is_rollback):
+    """Their clients wait for a greeting, so only the server's maps remember them."""
+    programs = [get_released_syntick(), SYNTICK][::-1 if is_rollback else 1]
+    listener = testbed.create_listener(backlog=0)
+    node = testbed.start_server(program=programs[0])
+    testbed.start_filter()
+    testbed.insert_filter()
+    clients = [testbed.connect(service) for service in (SERVICES[0], *SERVICES)]
+    wait_until(lambda: node.get_counters()["admission_decisions"]["server_full"] >= 4, "the held completions")
+    node.stop()
+    clients += map(testbed.connect, SERVICES)
+    testbed.start_server(program=programs[1])
+    application = Application(listener, "greeting")
+    assert [receive_exactly(client, len(GREETING)) for client in clients] == [GREETING] * len(clients)
+    assert len(application.peers) == len(clients)

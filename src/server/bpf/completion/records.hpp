@@ -8,35 +8,20 @@ namespace syntick::server {
 
 SYNTICK_BPF_MAP bpf::ShardedMap<AdmissionTables> table_shards{};
 SYNTICK_BPF_PERSISTENT(table_shards);
-SYNTICK_BPF_MAP bpf::ShardedMap<ReplayBucket[kReplayBucketCount]> linked_shards{};
 
 SYNTICK_INLINE ReplayBucket* find_replay_bucket(uint64_t fingerprint) {
   return bpf::find_element<ReplayBucket, __builtin_offsetof(AdmissionTables, replay_buckets)>(
       table_shards, get_replay_bucket_index(fingerprint, kReplayBucketCount));
 }
 
-// Returns whether the linked replay set had `record` for the current packet, and inserts it if
-// `should_insert`.
-SYNTICK_BPF_FUNCTION int test_linked_record(uint32_t record, int should_insert) {
-  const Settings* configuration = find_value(settings, 0);
-  const Scratch* scratch = find_value(scratch_map, 0);
-  if (configuration == nullptr || scratch == nullptr) return false;
-  const uint64_t fingerprint =
-      compute_record_fingerprint(configuration->linked_hash_key, scratch->segment, record);
-  auto* bucket = bpf::find_element<ReplayBucket>(linked_shards,
-                                                 get_replay_bucket_index(fingerprint, kReplayBucketCount));
-  return bucket != nullptr && (should_insert ? !bucket->insert(fingerprint) : bucket->contains(fingerprint));
-}
-
 // False if it was recorded already.
 SYNTICK_BPF_FUNCTION int record_completion(uint32_t record) {
   const Context context;
   if (!context) return false;
-  const bool is_known = context.configuration->has_linked_replay_set && test_linked_record(record, true);
   const uint64_t fingerprint =
       compute_record_fingerprint(context.state->hash_key, context.scratch->segment, record);
   ReplayBucket* bucket = find_replay_bucket(fingerprint);
-  return bucket != nullptr && bucket->insert(fingerprint) && !is_known;
+  return bucket != nullptr && bucket->insert(fingerprint);
 }
 
 SYNTICK_BPF_FUNCTION int is_recorded_completion(uint32_t record) {
@@ -45,10 +30,7 @@ SYNTICK_BPF_FUNCTION int is_recorded_completion(uint32_t record) {
   const uint64_t fingerprint =
       compute_record_fingerprint(context.state->hash_key, context.scratch->segment, record);
   const ReplayBucket* bucket = find_replay_bucket(fingerprint);
-  if (bucket != nullptr && bucket->contains(fingerprint)) return true;
-  if (!context.configuration->has_linked_replay_set || !test_linked_record(record, false)) return false;
-  record_completion(record);  // the process reads only this interface's set
-  return true;
+  return bucket != nullptr && bucket->contains(fingerprint);
 }
 
 // For a completion that is settled without a record of kOpened. The process would submit it again.

@@ -68,9 +68,10 @@ SYNTICK_INLINE bool send_upcall(__sk_buff* packet, const Context& context, Reaso
   deferral.public_endpoint = {scratch.public_flow.destination, scratch.public_flow.destination_port};
   deferral.reason = reason;
   deferral.time_ms = scratch.now_ms;
-  if (context.configuration->link_header_size != 0) {
+  if (context.scratch->link_header_size != 0) {
     call_helper<BPF_FUNC_skb_load_bytes>(packet, 0, deferral.origin.bytes, kEthernetHeaderSize);
   }
+  store_raw<uint32_t>(deferral.origin.bytes + kOriginInterfaceOffset, packet->ifindex);
   if (call_helper<BPF_FUNC_ringbuf_output>(&upcalls, &deferral, sizeof(deferral), uint64_t{0}) != 0)
     return false;
   context.count_packet(Steering::kSegmentQueued);

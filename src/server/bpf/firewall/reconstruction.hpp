@@ -101,7 +101,7 @@ SYNTICK_BPF_FUNCTION int make_broadcast(__sk_buff* packet) {
   // IP discards the padding. The packet cannot end before its old TCP header.
   const uint32_t size = kEthernetHeaderSize + context.scratch->segment.tcp_offset + kMaxTcpSize;
   const uint16_t header[] = {0xffff, 0xffff, 0xffff, 0, 0, 0, static_cast<uint16_t>(packet->protocol)};
-  return (context.configuration->link_header_size != 0 ||
+  return (context.scratch->link_header_size != 0 ||
           call_helper<BPF_FUNC_skb_change_head>(packet, sizeof(header), uint64_t{0}) == 0) &&
          call_helper<BPF_FUNC_skb_change_tail>(packet, size, uint64_t{0}) == 0 &&
          call_helper<BPF_FUNC_skb_store_bytes>(packet, 0, header, sizeof(header), uint64_t{0}) == 0 &&

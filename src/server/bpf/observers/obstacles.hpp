@@ -11,9 +11,8 @@ SYNTICK_BPF_MAP bpf::Map<BPF_MAP_TYPE_ARRAY, uint32_t, Settings, 1, BPF_F_MMAPAB
 
 // Null unless `flow` leads to a service.
 SYNTICK_INLINE ServiceObservations* find_observations(Settings& configuration, const Flow& flow) {
-  const ServiceMatch match =
-      configuration.service_settings[configuration.service_version & 1].services.find_service(
-          flow.destination, flow.destination_port);
+  const ServiceMatch match = configuration.service_versions.get_current().services.find_service(
+      flow.destination, flow.destination_port);
   return bpf::make_opaque(match.is_service ? &configuration.observations[match.index] : nullptr);
 }
 
@@ -44,7 +43,7 @@ SYNTICK_INLINE void judge_prerouting(sk_buff* packet) {
   if (!is_proxied && !has_zone && !is_translated) [[likely]]
     return;
   Settings* configuration = bpf::find_value(settings, 0);
-  if (configuration == nullptr || SYNTICK_READ_KERNEL(packet->skb_iif) != configuration->interface_index)
+  if (configuration == nullptr || !configuration->interfaces.contains(SYNTICK_READ_KERNEL(packet->skb_iif)))
     return;
   Headers headers;
   if (entry != nullptr) {

@@ -66,6 +66,7 @@ struct Scratch : CachedEpoch {
   Segment segment;
   Flow public_flow;
   int64_t now_ms;
+  uint8_t link_header_size;
   uint8_t service_index;
   bool is_fragment;
   bool is_self_test;   // false outside the steering program
@@ -109,7 +110,7 @@ struct Context {
   }
 
   SYNTICK_INLINE const ServiceSettings& get_service_settings() const {
-    return configuration->service_settings[configuration->service_version & 1];
+    return configuration->service_versions.get_current();
   }
 
   SYNTICK_INLINE ServiceObservations& get_observations() const {
@@ -143,5 +144,14 @@ struct Context {
     ++cpu_counts->traffic.get_count(scratch->service_index, kind);
   }
 };
+
+// Of a service interface.
+SYNTICK_BPF_FUNCTION uint32_t find_link_header_size(uint32_t interface_index) {
+  const Settings* configuration = find_value(settings, 0);
+  if (configuration == nullptr) return 0;
+  const InterfaceTable& interfaces = configuration->interfaces;
+  return interfaces
+      .link_header_sizes[make_opaque(interfaces.find_position(interface_index)) % kMaxInterfaceCount];
+}
 
 }  // namespace syntick::server

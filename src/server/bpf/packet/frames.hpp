@@ -15,7 +15,7 @@ SYNTICK_INLINE bool copy_packet(__sk_buff* packet, const Context& context, uint6
   size = make_opaque(size);
   if (size > Scratch::kMaxPacketSize) return false;
   size = make_opaque(size);  // Linux 6.12 cannot follow the two checks once the compiler merges them
-  return size != 0 && call_helper<BPF_FUNC_skb_load_bytes>(packet, context.configuration->link_header_size,
+  return size != 0 && call_helper<BPF_FUNC_skb_load_bytes>(packet, context.scratch->link_header_size,
                                                            context.scratch->bytes, size) == 0;
 }
 
@@ -114,7 +114,7 @@ SYNTICK_BPF_FUNCTION int store_output(__sk_buff* packet, uint64_t size, int is_o
   if (!context || size > sizeof(Scratch::output_bytes) || make_opaque(size) == 0) return false;
   Scratch& scratch = *context.scratch;
   uint8_t* bytes = scratch.output_bytes;
-  const uint32_t link_size = context.configuration->link_header_size;
+  const uint32_t link_size = context.scratch->link_header_size;
   const uint32_t tcp_offset = scratch.segment.flow.is_ipv4() ? kIpv4HeaderSize : kIpv6HeaderSize;
   const uint32_t checksum_offset = tcp_offset + kTcpChecksumOffset;
   const uint16_t checksum = load_raw<uint16_t>(bytes + checksum_offset);
@@ -163,7 +163,7 @@ SYNTICK_INLINE bool substitute_output(__sk_buff* packet) {
 SYNTICK_INLINE bool prepare_output(__sk_buff* packet, const Context& context, uint32_t size) {
   // The helper that routes the packet expects an Ethernet header, and replaces it.
   if (!store_output(packet, size, true) ||
-      (context.configuration->link_header_size == 0 &&
+      (context.scratch->link_header_size == 0 &&
        call_helper<BPF_FUNC_skb_change_head>(packet, kEthernetHeaderSize, uint64_t{0}) != 0)) {
     ++context.cpu_counts->send_failures;
     return false;
@@ -181,7 +181,7 @@ SYNTICK_INLINE int send_output(__sk_buff* packet, const Context& context, uint32
 SYNTICK_INLINE int send_finished_output(__sk_buff* packet, const Context& context, uint32_t size,
                                         const ReplyPath& path) {
   const uint32_t frame_size = kEthernetHeaderSize + size;
-  if (context.configuration->link_header_size != 0 &&
+  if (context.scratch->link_header_size != 0 &&
       (frame_size == packet->len ||
        call_helper<BPF_FUNC_skb_change_tail>(packet, frame_size, uint64_t{0}) == 0) &&
       call_helper<BPF_FUNC_skb_store_bytes>(packet, kEthernetHeaderSize, context.scratch->output_bytes,
@@ -208,7 +208,8 @@ SYNTICK_BPF_FUNCTION int send_reply(__sk_buff* packet, uint32_t size, uint32_t p
   if (path.interface_index == 0 && paths == kBothPaths) return kDrop;
   if (!prepare_output(packet, context, size)) return kDrop;
   const NextHop& next_hop = route.next_hop;
-  const bool is_in_doubt = next_hop.is_ambiguous || next_hop.is_multipath || !next_hop.is_service_interface;
+  const bool is_in_doubt =
+      next_hop.is_ambiguous || next_hop.is_multipath || next_hop.interface_index != packet->ifindex;
   if (path.interface_index == 0 || (is_in_doubt && paths != kFirstPath)) {
     uint8_t addresses[3 * kMacAddressSize] = {};
     call_helper<BPF_FUNC_skb_load_bytes>(packet, 0, addresses, 2 * kMacAddressSize);

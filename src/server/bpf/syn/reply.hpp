@@ -49,7 +49,7 @@ SYNTICK_BPF_FUNCTION int parse_offer() {
 // Ethernet and IP headers up to it instead.
 SYNTICK_BPF_FUNCTION int remove_ip_options(__sk_buff* packet) {
   const Context context;
-  if (!context || context.configuration->link_header_size == 0) return false;
+  if (!context || context.scratch->link_header_size == 0) return false;
   Segment& syn = context.scratch->segment;
   const uint16_t header_size = syn.flow.is_ipv4() ? kIpv4HeaderSize : kIpv6HeaderSize;
   const int size_change = header_size - syn.tcp_offset;
@@ -99,7 +99,7 @@ SYNTICK_BPF_FUNCTION int answer_syn(__sk_buff* packet) {
   const RouteEntry& route = find_route(*table, syn.flow.source, syn.flow.is_ipv4());
   const ReplyPath path = select_reply_path(packet, scratch, *table, route);
   if (path.interface_index == 0 ||
-      !can_carry_syn_ack(route, get_listener_sample(scratch).is_bound_to_device) ||
+      !can_carry_syn_ack(route, get_listener_sample(scratch).is_bound_to_device, packet->ifindex) ||
       (!has_plain_header && !remove_ip_options(packet))) {
     context.count_packet(Steering::kLinuxHandshake);
     return kPass;
@@ -118,7 +118,7 @@ SYNTICK_INLINE bool screen_arrival(__sk_buff* packet, const Context& context) {
   const Segment& segment = context.scratch->segment;
   if (has_probe_window(segment.window)) [[unlikely]] {
     const ProbeAction action =
-        record_server_probe(packet, *context.scratch, context.configuration->link_header_size);
+        record_server_probe(packet, *context.scratch, context.scratch->link_header_size);
     if (CpuSynState* state = find_value(cpu_syn_state, 0))
       state->is_probe_syn = action == ProbeAction::kAnswer;
     if (action != ProbeAction::kNone) return action == ProbeAction::kDrop;

@@ -79,9 +79,12 @@ SYNTICK_INLINE bool is_bound_to_device(bpf_sock* socket) {
 }
 
 // True if Linux would send its own SYN-ACK by `route`. Of several gateways, it may avoid a silent one.
-SYNTICK_INLINE bool can_carry_syn_ack(const RouteEntry& route, bool is_listener_bound) {
+SYNTICK_INLINE bool can_carry_syn_ack(const RouteEntry& route, bool is_listener_bound,
+                                      uint32_t arrival_index) {
   const NextHop& next_hop = route.next_hop;
-  return !next_hop.is_ambiguous && (!is_listener_bound || next_hop.suits_bound_listener) &&
+  return !next_hop.is_ambiguous &&
+         (!is_listener_bound ||
+          (next_hop.suits_bound_listener && next_hop.interface_index == arrival_index)) &&
          (route.gateway_mac_address != MacAddress{} || !next_hop.is_multipath || !next_hop.is_ethernet);
 }
 

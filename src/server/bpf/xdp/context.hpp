@@ -10,6 +10,10 @@ namespace syntick::server {
 
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, uint64_t, kXdpResultCount> xdp_counts{};
 
+SYNTICK_BPF_SECTION(SYNTICK_XDP_POSITION_SECTION) const volatile uint32_t kInterfacePosition = 0;
+
+SYNTICK_INLINE uint32_t get_interface_position() { return kInterfacePosition % kMaxInterfaceCount; }
+
 struct XdpContext : Context {
   FloodState* floods = find_value(flood_state, 0);
   CpuSynState* cpu_state = find_value(cpu_syn_state, 0);

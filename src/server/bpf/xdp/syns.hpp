@@ -58,7 +58,8 @@ SYNTICK_INLINE int admit_syn(xdp_md* frame, const XdpContext& context, bool is_i
   Scratch& scratch = *context.scratch;
   const RouteEntry& route = find_route(*table, scratch.segment.flow.source, is_ipv4);
   gateway = route.gateway_mac_address;
-  if (gateway == MacAddress{} || !route.next_hop.is_service_interface) return XDP_PASS;
+  const uint32_t interface_index = context.configuration->interfaces.indexes[get_interface_position()];
+  if (gateway == MacAddress{} || route.next_hop.interface_index != interface_index) return XDP_PASS;
   if (scratch.now_ms >= table->expiry_ms) [[unlikely]] {
     // Without the process, only a frame from the gateway shows that its address is still right.
     const uint8_t* source = bpf::Frame(frame).get_pointer(kMacAddressSize);
@@ -68,7 +69,8 @@ SYNTICK_INLINE int admit_syn(xdp_md* frame, const XdpContext& context, bool is_i
   int action = XDP_TX;
   if (!try_skip_lookup(scratch, *context.floods))
     action = can_check_frame_firewall(frame) ? look_up_syn(frame) : XDP_PASS;
-  if (action == XDP_PASS || !can_carry_syn_ack(route, get_listener_sample(scratch).is_bound_to_device))
+  if (action == XDP_PASS || !can_carry_syn_ack(route, get_listener_sample(scratch).is_bound_to_device,
+                                               route.next_hop.interface_index))
     return XDP_PASS;
   record_if_probe(frame, scratch);
   return action;
