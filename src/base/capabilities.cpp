@@ -1,6 +1,7 @@
 #include "base/capabilities.hpp"
 
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -38,6 +39,13 @@ void retain_capabilities(const std::vector<int>& capabilities) {
   check_system_call(syscall(SYS_capset, &header, sets.data()), "cannot drop capabilities");
   // Or root would regain them with execve.
   check_system_call(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "cannot set PR_SET_NO_NEW_PRIVS");
+}
+
+void raise_file_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 }  // namespace syntick

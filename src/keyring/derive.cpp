@@ -51,4 +51,6 @@ Fingerprint derive_fingerprint(const BaseKey& key) {
 
 Secret derive_status_key(const BaseKey& key) { return derive_bytes(key, "status"); }
 
+Secret derive_feed_key(const BaseKey& key) { return derive_bytes(key, "feed"); }
+
 }  // namespace syntick

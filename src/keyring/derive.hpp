@@ -8,5 +8,6 @@ namespace syntick {
 SipKey derive_slot_key(const BaseKey& key, int64_t slot);
 Fingerprint derive_fingerprint(const BaseKey& key);
 Secret derive_status_key(const BaseKey& key);
+Secret derive_feed_key(const BaseKey& key);
 
 }  // namespace syntick

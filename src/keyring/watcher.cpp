@@ -101,6 +101,19 @@ KeyringSnapshot KeyringWatcher::get_snapshot() {
   return snapshot;
 }
 
+std::vector<BaseKey> KeyringWatcher::list_valid_keys() {
+  std::vector<BaseKey> keys;
+  update_state([&](ClockReading now) {
+    const KeyringReport report = state_.get_report(now);
+    for (size_t index = 0; state_.get_keyring() && index < report.keys.size(); ++index) {
+      const BaseKey& key = state_.get_keyring()->keys[index];
+      if (!report.keys[index].is_expired)
+        keys.insert(key.role == KeyRole::kActive ? keys.begin() : keys.end(), key);
+    }
+  });
+  return keys;
+}
+
 void KeyringWatcher::run_source_loop(const std::stop_token& stop_token) {
   while (read_source(stop_token) && !stop_token.stop_requested()) {
     log_keyring_changes();

@@ -48,6 +48,8 @@ class KeyringWatcher {
   // Why the record lacks the present keys, if a write has failed.
   std::optional<std::string> get_record_problem() const;
   KeyringSnapshot get_snapshot();
+  // The base keys that have not expired, the active one first.
+  std::vector<BaseKey> list_valid_keys();
 
  private:
   // All that the source thread uses during a read, which may outlast the watcher.

@@ -152,6 +152,7 @@ void detach_programs(const Interface& named_interface) {
     observers.emplace_back(interface.index, programs);
   }
   for (AttachedSynObservers& entry : observers) entry.remove();
+  directory::remove_attached_program();
   for (const bool is_ipv4 : {true, false}) delete_opening_table(is_ipv4);
 }
 
@@ -171,6 +172,7 @@ void drain_and_detach(const Interface& interface, std::optional<std::chrono::dur
         "--force");
   }
   require_no_port_clash(programs[0]);
+  directory::require_no_moved_sessions();
   if (get_remaining_lease_ms(state->leases) == 0) return force_detach(interface);  // it accepts no cookie
 
   fmt::print(stderr, "{}: draining {}\n", interface.name,
@@ -199,6 +201,7 @@ void drain_and_detach(const Interface& interface, std::optional<std::chrono::dur
   }
   drain.extend_deadline(kFinalDrainStepMs);
   require_no_port_clash(programs[0]);
+  directory::require_no_moved_sessions();
   if (drain_time || get_remaining_lease_ms(state->leases) == 0) return force_detach(interface);
   detach_programs(interface);
 }

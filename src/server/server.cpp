@@ -5,6 +5,7 @@
 
 #include "base/endpoint.hpp"
 #include "base/errors.hpp"
+#include "directory/directory.hpp"
 #include "lease/lease_writer.hpp"
 #include "node/node.hpp"
 #include "server/completion/admission_metrics.hpp"
@@ -118,6 +119,10 @@ void add_status_sections(Node& node, const ServerConfig& config, const std::vect
 
 void validate_public_endpoints(const ServerConfig& config) {
   if (config.public_endpoints.empty()) return;
+  if (!config.directory.peers.empty()) {
+    throw InputError(
+        "--peer does not work with --public-address; set it on the host that has the public address");
+  }
   const std::vector<Service> services = list_services(config.node.services);
   if (config.public_endpoints.size() != services.size()) {
     throw InputError(fmt::format(
@@ -162,7 +167,11 @@ void run_server(ServerConfig& config) {
   Node node("server", config.node);
   const Injector injector(interfaces.front());  // first, because it excludes other processes from the maps
   require_no_other_steering(interfaces);
-  Programs programs(interfaces);
+  directory::Directory directory(node, config.directory, config.node.services);
+  if (!list_steered_interfaces().empty()) directory.skip_initial_wait();
+  Programs programs(interfaces, Purpose::kServing, directory.get_program());
+  for (const Interface& interface : interfaces)
+    directory.add_interface(interface, programs.get_steering_program());
   injector.attach_program(programs.get_injection_program());
   KeyringWatcher& watcher = node.get_keyring_watcher();
   Supervisor supervisor(interfaces, programs, injector, watcher.make_reader());
@@ -183,8 +192,10 @@ void run_server(ServerConfig& config) {
     if (!config.public_endpoints.empty()) {
       throw InputError("with public_address, changed services need a restart, which loses no connection");
     }
+    directory.set_config(config.directory, config.node.services);
     supervisor.set_config(make_service_config(config));
   });
+  directory.set_acceptance_check([&] { return !supervisor.get_problem(); });
   node.add_readiness_check([&] { return supervisor.get_problem(); });
   node.add_traffic_source([&](TrafficCounts& totals) { add_traffic_counts(programs, totals); });
   add_status_sections(node, config, interfaces, programs.get_state());

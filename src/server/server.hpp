@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "directory/config.hpp"
 #include "node/host_check.hpp"
 #include "server/host/requirements.hpp"
 
@@ -11,6 +12,7 @@ namespace syntick::server {
 
 struct ServerConfig {
   NodeConfig node;
+  directory::DirectoryConfig directory;
   std::vector<std::string> interface_names;
   // Empty, or one for each service in order: its first port as clients address it, ahead of destination NAT.
   std::vector<Endpoint> public_endpoints;

@@ -1,13 +1,12 @@
 #include "fleet/nodes/status_client.hpp"
 
-#include <sys/resource.h>
-
 #include <algorithm>
 #include <deque>
 #include <system_error>
 
 #include <fmt/core.h>
 
+#include "base/capabilities.hpp"
 #include "base/clock.hpp"
 #include "keyring/http_transfer.hpp"
 
@@ -16,14 +15,6 @@ namespace {
 
 constexpr size_t kMaxStatusSize = size_t{320} * 1024;
 constexpr size_t kStartGroupSize = 16;
-
-// Every node may need a socket at the same time.
-void raise_file_limit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 struct StatusQuery {
   StatusQuery(const InventoryNode& node, const std::string& nonce, std::optional<uint64_t> probe_index,
@@ -131,7 +122,7 @@ class StatusRound {
 std::vector<NodeStatus> fetch_statuses(std::span<const InventoryNode> nodes, std::span<const StatusKey> keys,
                                        long timeout_ms,
                                        std::span<const std::optional<uint64_t>> probe_indexes) {
-  raise_file_limit();
+  raise_file_limit();  // every node may need a socket at the same time
   StatusRound round(nodes, probe_indexes, timeout_ms);
   round.run_transfers();
   return round.take_statuses(keys);

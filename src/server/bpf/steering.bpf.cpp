@@ -45,18 +45,23 @@ SYNTICK_INLINE int steer_segment(__sk_buff* packet, const Context& context, bpf_
     const bool is_completion = socket->state == BPF_TCP_NEW_SYN_RECV && segment.is_completion_candidate();
     if (is_completion || socket->state == BPF_TCP_ESTABLISHED) record_recent_segment(segment);
     if (is_completion && is_new_handshake(scratch)) count_linux_connection(context);
+    if (is_completion || socket->state == BPF_TCP_SYN_RECV) claim_linux_handshake();
     confirm_late_connection(socket);
     context.count_packet(Steering::kExistingSocket);
     return kPass;
   }
   // Linux would reset the completion of a SYN-ACK that was rewritten before the host changed.
   if (policy == Policy::kStock && find_rewritten_handshake(scratch.segment) == nullptr) {
+    if (const int verdict = find_peer_session(packet, false); verdict != kLocal) return verdict;
+    if (const int verdict = hand_off_completion(packet); verdict != kLocal) return verdict;
     release_completion(scratch);
     context.count_packet(Steering::kUnprotected);
     return kPass;
   }
   if (tuple.state != TupleState::kUnused && has_found_redirected_socket(packet))
     return steer_without_listener(packet, context);
+  if (const int verdict = find_peer_session(packet, socket->state == BPF_TCP_NEW_SYN_RECV); verdict != kLocal)
+    return verdict;
   if (scratch.stage == Stage::kTupleFreed && tuple.state != TupleState::kUnused) report_stale_socket(packet);
   if (is_first_admission(scratch.stage)) context.count_packet(Outcome::kSegment);
   return admit_segment(packet, context, socket, tuple);
@@ -118,7 +123,10 @@ SYNTICK_INLINE int steer_by_socket(__sk_buff* packet, const Context& context) {
   if (detect_forwarding(packet, context)) [[unlikely]]
     return segment.is_syn() ? kPass : forward_segment(packet, context);
   bpf_sock* socket = find_socket(packet, predict_local_flow(packet, scratch));
-  if (socket == nullptr) return steer_without_listener(packet, context);
+  if (socket == nullptr) {
+    const int verdict = find_peer_session(packet, false);
+    return verdict == kLocal ? steer_without_listener(packet, context) : verdict;
+  }
   const Policy policy =
       segment.is_syn() && !can_check_firewall(packet) ? Policy::kAcceptOnly : context.select_policy();
   const int verdict = segment.is_syn() ? steer_syn(packet, context, socket, policy)
@@ -166,7 +174,7 @@ SYNTICK_INLINE int run_stage(__sk_buff* packet, const Context& context) {
     case Stage::kConfirmLinuxCookie:
       return scratch.is_self_test ? finish_self_test(packet) : check_opening(packet);
     case Stage::kDeliver:
-      return kPass;
+      return may_reset_segment() ? kPass : kDrop;
     case Stage::kBacklogFull:
       update_keys(context);
       load_options(packet, context);
@@ -232,7 +240,7 @@ SYNTICK_INLINE int steer_ip_packet(__sk_buff* packet) {
   scratch.is_self_test = false;
   if (verdict == kMustRefuse) [[unlikely]]
     return verify_checksums(packet) ? refuse_completion(packet) : kDrop;
-  if (verdict == kPass) resolve_port_clash(packet);
+  if (verdict == kPass && packet->pkt_type == PACKET_HOST) resolve_port_clash(packet);
   return verdict;
 }
 

@@ -45,7 +45,8 @@ Interface find_server_interface(const std::string& name) {
 
 }  // namespace
 
-Programs::Programs(const std::vector<Interface>& interfaces, Purpose purpose)
+Programs::Programs(const std::vector<Interface>& interfaces, Purpose purpose,
+                   const directory::ForwardingProgram* forwarding)
     : cpu_count_(check_bpf_result(libbpf_num_possible_cpus(), "count the CPUs")),
       object_(get_server_bpf_object()) {
   std::set<std::string> reused_maps;
@@ -63,6 +64,7 @@ Programs::Programs(const std::vector<Interface>& interfaces, Purpose purpose)
   object_.set_constant(SYNTICK_OWNER_SECTION, interfaces.front().index);
   const FileDescriptor shard_template = bpf::define_shards(object_, kTablesMapName);
   const FileDescriptor overflow_template = bpf::define_shards(object_, kOverflowMapName);
+  const FileDescriptor directory_template = directory::define_maps(object_, forwarding);
   object_.load();
 
   state_ = object_.map_value<SharedState>(kStateMapName);

@@ -7,6 +7,7 @@
 
 #include "base/interface.hpp"
 #include "bpf/object.hpp"
+#include "directory/program.hpp"
 #include "server/abi/settings.hpp"
 #include "server/loader/attachment.hpp"
 #include "server/loader/syn_observers.hpp"
@@ -22,7 +23,8 @@ class Programs {
  public:
   // Takes over the lease, the replay memory and the queue of the attached program, which runs on until
   // attach_steering(). Nothing after the constructor needs more than CAP_NET_ADMIN.
-  explicit Programs(const std::vector<Interface>& interfaces, Purpose purpose = Purpose::kServing);
+  explicit Programs(const std::vector<Interface>& interfaces, Purpose purpose = Purpose::kServing,
+                    const directory::ForwardingProgram* forwarding = nullptr);
 
   // Takes effect atomically. One thread at a time may call it.
   void set_services(const ServiceSettings& services);

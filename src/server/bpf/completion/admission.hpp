@@ -40,12 +40,6 @@ struct AdmissionChecks {
   SYNTICK_INLINE bool is_full() const { return listener != nullptr && are_accept_queues_full(listener); }
 };
 
-// Linux checks its own cookies only for two minutes after it last issued one.
-SYNTICK_INLINE bool has_linux_cookie(Scratch& scratch, bpf_sock* listener) {
-  return call_helper<BPF_FUNC_tcp_check_syncookie>(listener, scratch.bytes, kIpv6HeaderSize,
-                                                   get_tcp_header(scratch), kTcpHeaderSize) == 0;
-}
-
 // Resets the client. The record keeps a retransmission from opening the connection after all. Linux's own RST
 // is the second choice, because a stateful firewall may drop an ACK whose SYN it has not seen.
 SYNTICK_BPF_FUNCTION int refuse_completion(__sk_buff* packet) {
@@ -88,7 +82,7 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
   if (is_unused && (full_socket == nullptr || !can_take_cookies(full_socket))) {
     release_completion(scratch);
     context.count_packet(Steering::kUnprotected);
-    return kPass;
+    return pass_to_listener(packet);
   }
   if (scratch.stage == Stage::kRefuse) return refuse_completion(packet);
   const bool is_open = tuple.state == TupleState::kOpen && full_socket != nullptr;
@@ -114,6 +108,11 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
     if (is_revoked_on_used_tuple(is_open)) return kMustRefuse;
     sample_outside_segment(packet);
   }
+  if (reason == Reason::kAccepted || reason == Reason::kReplacedTimeWait || reason == Reason::kServerFull ||
+      reason == Reason::kTupleInUse) {
+    const Capacity capacity = reason == Reason::kServerFull ? Capacity::kLastResort : Capacity::kAvailable;
+    if (const int verdict = claim_completion(packet, capacity); verdict != kLocal) return verdict;
+  }
   switch (reason) {
     case Reason::kAccepted:
       // Later stages have passed this check, and lost the host's tc_index.
@@ -136,6 +135,7 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
       return discard_socket(packet, tuple.reset_sequence, true);
     case Reason::kUnknownSegment:
       if (!has_linux_cookie(scratch, socket)) return sample_unknown_segment(packet);
+      claim_linux_handshake();
       requeue_copy(packet, scratch, Stage::kConfirmLinuxCookie);
       context.count_packet(Steering::kLinuxHandshake);
       return kPass;

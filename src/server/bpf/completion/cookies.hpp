@@ -28,6 +28,12 @@ SYNTICK_BPF_FUNCTION int has_valid_cookie() {
          validate_completion(scratch->epoch.keys, get_public_segment(*scratch), scratch->handshake);
 }
 
+// For the copied headers. Linux checks its own cookies only for two minutes after it last issued one.
+SYNTICK_INLINE bool has_linux_cookie(Scratch& scratch, bpf_sock* listener) {
+  return call_helper<BPF_FUNC_tcp_check_syncookie>(listener, scratch.bytes, kIpv6HeaderSize,
+                                                   get_tcp_header(scratch), kTcpHeaderSize) == 0;
+}
+
 // By replay fingerprint. The process writes an entry just before it submits that completion.
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_LRU_HASH, uint64_t, ExpiredKey, 1 << 14> expired_keys{};
 

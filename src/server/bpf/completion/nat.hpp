@@ -101,8 +101,12 @@ SYNTICK_INLINE int steer_without_listener(__sk_buff* packet, const Context& cont
       return sample_unknown_segment(packet);
     }
     if (reason == Reason::kAccepted) {
+      const Capacity capacity = find_redirect(scratch) == nullptr ? Capacity::kNone : Capacity::kAvailable;
+      if (const int verdict = claim_completion(packet, capacity); verdict != kLocal) return verdict;
       if (const int verdict = check_firewall(packet); verdict != kMayOpen) return verdict;
       release_handshake();
+    } else if (reason != Reason::kReplay && !may_reset_segment() && !is_translated_flow(packet)) {
+      return kDrop;
     }
   }
   release_completion(scratch);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "server/bpf/completion/aborts.hpp"
+#include "server/bpf/completion/peers.hpp"
 #include "server/bpf/completion/records.hpp"
 #include "server/bpf/completion/revoked_keys.hpp"
 #include "server/bpf/kernel/conntrack.hpp"
@@ -178,7 +179,7 @@ SYNTICK_BPF_FUNCTION int sample_unknown_segment(__sk_buff* packet) {
       !is_translated_flow(packet))
     return kMustRefuse;
   context.count_packet(retransmission.is_stream_head ? Reason::kDeadSession : Reason::kSearchBudgetExhausted);
-  return retransmission.is_stream_head ? request_reset(scratch) : kDrop;
+  return retransmission.is_stream_head && may_reset_segment() ? request_reset(scratch) : kDrop;
 }
 
 }  // namespace syntick::server

@@ -1,6 +1,7 @@
 // Drops in XDP the forged ACKs and RSTs that the tc program would drop.
 #pragma once
 
+#include "directory/bpf/decisions.hpp"
 #include "server/bpf/completion/cookies.hpp"
 #include "server/bpf/completion/records.hpp"
 #include "server/bpf/completion/revoked_keys.hpp"
@@ -67,6 +68,7 @@ SYNTICK_BPF_FUNCTION int handle_parsed_segment(xdp_md* frame) {
     return XDP_PASS;
   // The tc program resets this client, which may never repeat its ACK.
   if (is_bare_ack(segment) && has_revoked_cookie(is_process_running(context))) return XDP_PASS;
+  if (directory::is_peer_session(segment.flow)) return XDP_PASS;
   // In this order, the cache misses in the history and in the socket table can overlap.
   if ((!is_reset && !record_first_transmission()) ||
       !is_unknown_to_linux(frame, scratch, packet, options - kTcpHeaderSize))

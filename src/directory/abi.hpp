@@ -1,0 +1,80 @@
+// The memory that the directory's BPF code shares with the process. Freestanding. Times are CLOCK_MONOTONIC.
+#pragma once
+
+#include "directory/table.hpp"
+#include "packet/ethernet.hpp"
+
+namespace syntick::directory {
+
+inline constexpr uint32_t kMaxTableSizeMib = 1024;
+inline constexpr uint32_t kMaxServiceInterfaceCount = 64;
+
+// What a forwarded packet has after its IP and UDP headers: a ForwardingKind in 4 bytes, and the tag.
+inline constexpr uint32_t kTunnelHeaderSize = 12;
+SYNTICK_INLINE uint32_t get_tunnel_overhead(bool is_ipv4) {
+  return (is_ipv4 ? 20 : 40) + 8 + kTunnelHeaderSize;
+}
+
+enum class ForwardingKind : uint8_t {
+  kMoved = 1,    // the receiver has claimed the session
+  kHandoff = 2,  // the receiver is to open it
+};
+
+struct PeerRoute {
+  Endpoint endpoint;  // port 0 if this Owner is unused
+  Address local_address;
+  SipKey tunnel_key;
+  uint32_t interface_index;  // 0 until its feed has been read
+  uint16_t mtu;
+  bool is_current;
+};
+
+struct DirectoryState {
+  uint32_t is_enabled;
+  uint32_t bucket_mask;
+  SipKey hash_key;
+  int64_t complete_until_ms;  // see FeedSubscriber
+  int64_t current_until_ms;
+
+  uint32_t port;
+  SipKey tunnel_keys[2];  // the present one, and the previous one or its copy
+  uint64_t
+      tunnel_key_origin;  // the Fingerprint of the base key that was active when the present one was made
+  uint32_t service_interface_indexes[kMaxServiceInterfaceCount];
+  MacAddress service_mac_address;  // of the first
+
+  uint32_t handoff_count;
+  uint16_t handoff_owners[kOwnerCount];
+  PeerRoute routes[kOwnerCount];
+
+  // BPF programs write these.
+  int64_t last_handoff_ms;
+  uint64_t lost_opening_count;
+};
+
+// A completion that this server has opened or holds.
+struct Opening {
+  Flow flow;
+  uint32_t reserved;
+  int64_t time_ms;
+};
+
+enum class PacketEvent : uint8_t {
+  kForwarded,
+  kHandedOff,
+  kReceived,
+  kSplit,
+  kAwaitingFeeds,
+  kNotOwner,
+  kBadTag,
+  kTooBig,
+  kFailed,
+};
+inline constexpr uint32_t kPacketEventCount = static_cast<uint32_t>(PacketEvent::kFailed) + 1;
+
+// The metric label of each PacketEvent.
+inline constexpr const char* kPacketEventNames[kPacketEventCount] = {
+    "forwarded", "handed_off", "received", "split", "awaiting_feeds",
+    "not_owner", "bad_tag",    "too_big",  "failed"};
+
+}  // namespace syntick::directory

@@ -1,0 +1,159 @@
+#include "directory/exchange.hpp"
+
+#include <atomic>
+#include <cstring>
+
+#include "admission/random_key.hpp"
+#include "directory/config.hpp"
+
+namespace syntick::directory {
+namespace {
+
+constexpr uint32_t kSweepPartCount = 300;  // one pass in 30 s
+// For the peers to reconnect and learn a new tunnel key.
+constexpr int64_t kTunnelKeyOverlapMs = 10'000;
+
+}  // namespace
+
+Exchange::Exchange(const ForwardingProgram& program, int64_t now_ms)
+    : state_(program.get_state()),
+      table_(program.get_buckets(), state_.hash_key),
+      sessions_(state_.hash_key),
+      openings_(program.get_map_descriptor("dir_openings"),
+                [this](std::span<const uint8_t> record) {
+                  const auto opening = load_raw<Opening>(record.data());
+                  sessions_.record_opening(opening.flow, opening.time_ms);
+                  return true;
+                }),
+      publisher_(tls_, [this] { return sessions_.list_claims(); }),
+      gap_time_ms_(now_ms),
+      rotation_time_ms_(now_ms),
+      lost_opening_count_(std::atomic_ref(state_.lost_opening_count).load()) {
+  for (Owner owner = kFirstPeer; owner < kOwnerCount; ++owner) {
+    if (state_.routes[owner].endpoint.port != 0)
+      subscriber_.restore_peer(owner, state_.routes[owner].endpoint);
+  }
+  table_.request_snapshot(kSelf);
+  table_.apply_requests(now_ms);
+}
+
+void Exchange::set_keys(std::span<const BaseKey> keys, int64_t now_ms) {
+  if (keys.empty() || std::ranges::equal(keys, keys_)) return;
+  keys_.assign(keys.begin(), keys.end());
+  tls_.set_keys(keys);
+  retention_ms_ = 0;
+  for (const BaseKey& key : keys)
+    retention_ms_ = std::max<int64_t>(retention_ms_, kMaxLiveSlots * key.parameters.get_slot_length_ms());
+  table_.set_retention_ms(retention_ms_);
+  update_tunnel_keys(now_ms);
+}
+
+void Exchange::set_peers(const PeerRoutes& routes, int64_t owner_timeout_ms, int64_t now_ms) {
+  subscriber_.set_owner_timeout_ms(owner_timeout_ms);
+  if (std::exchange(routes_, routes) == routes) return;
+  subscriber_.set_peers(routes.others, now_ms);
+  interface_indexes_.clear();
+  for (const auto& [owner, peer] : subscriber_.get_peers())
+    interface_indexes_[owner] = routes.find_interface_index(peer.endpoint);
+  for (Owner owner = kFirstPeer; owner < kOwnerCount; ++owner) {
+    if (!interface_indexes_.contains(owner)) state_.routes[owner] = {};
+  }
+  store_routes();
+}
+
+void Exchange::apply_listing(const Listing& listing) {
+  openings_.read_records();
+  sessions_.apply_listing(listing.connections, listing.start_ms, retention_ms_);
+  if (std::exchange(listing_time_ms_, listing.start_ms) == 0) is_own_snapshot_due_ = true;
+}
+
+bool Exchange::handle_sockets(int64_t now_ms) {
+  const bool has_served = !has_gap() && !keys_.empty() && publisher_.handle_sockets(now_ms);
+  if (!subscriber_.handle_sockets(now_ms)) return has_served;
+  store_completeness(now_ms);
+  return true;
+}
+
+void Exchange::publish_changes(bool is_accepting, int64_t now_ms) {
+  update_listener();
+  update_tunnel_keys(now_ms);
+  openings_.read_records();
+  const uint64_t lost_count = std::atomic_ref(state_.lost_opening_count).load();
+  if (std::exchange(lost_opening_count_, lost_count) != lost_count) gap_time_ms_ = now_ms;
+  if (!has_gap()) {
+    const std::vector<Claim> changes = sessions_.take_changes();
+    publisher_.publish_changes(changes, {now_ms, is_accepting});
+    table_.store_claims(kSelf, changes, now_ms);
+    if (std::exchange(is_own_snapshot_due_, false)) table_.finish_snapshot(kSelf);
+  }
+  subscriber_.maintain_peers(now_ms);
+  table_.sweep_part(kSweepPartCount, now_ms);
+  store_routes();
+  store_completeness(now_ms);
+}
+
+ExchangeReport Exchange::make_report(int64_t now_ms) const {
+  ExchangeReport report{.peers = subscriber_.get_peers(),
+                        .entry_counts = {{kSelf, table_.get_entry_count(kSelf)}},
+                        .error = listener_error_,
+                        .is_publishing = !has_gap(),
+                        .is_complete = now_ms - subscriber_.get_complete_until_ms(now_ms) < kMaxFeedLagMs,
+                        .subscriber_count = publisher_.get_subscriber_count(),
+                        .refusal_count = publisher_.get_refusal_count()};
+  for (const auto& [owner, peer] : report.peers) report.entry_counts[owner] = table_.get_entry_count(owner);
+  return report;
+}
+
+void Exchange::update_listener() try {
+  const Endpoint endpoint = routes_.own_endpoint.value_or(Endpoint{{}, kDefaultPort});
+  if (listener_endpoint_ == endpoint) return;
+  state_.port = endpoint.port;
+  listener_endpoint_.reset();
+  publisher_.set_listener({});
+  publisher_.set_listener(open_listener(endpoint));
+  listener_endpoint_ = endpoint;
+  listener_error_.clear();
+} catch (const std::system_error& error) {
+  listener_error_ = error.what();
+}
+
+// A tunnel key needs no schedule, so forwarding outlives every process. It changes once the base key that
+// could have read it is retired. The old one stays while a peer's process is down, and so cannot learn the
+// new one.
+void Exchange::update_tunnel_keys(int64_t now_ms) {
+  if (keys_.empty()) return;
+  SipKey(&keys)[2] = state_.tunnel_keys;
+  if (subscriber_.get_complete_until_ms(now_ms) > rotation_time_ms_ + kTunnelKeyOverlapMs) keys[1] = keys[0];
+  if (keys[0] == keys[1] && tls_.find_key(Fingerprint{state_.tunnel_key_origin}) == nullptr) {
+    if (state_.tunnel_key_origin != 0) keys[0] = generate_random_key();
+    state_.tunnel_key_origin = static_cast<uint64_t>(tls_.get_keys().front().fingerprint);
+    rotation_time_ms_ = now_ms;
+  }
+  publisher_.set_tunnel_key(keys[0]);
+}
+
+void Exchange::store_routes() {
+  uint32_t handoff_count = 0;
+  for (const auto& [owner, peer] : subscriber_.get_peers()) {
+    PeerRoute& route = state_.routes[owner];
+    if (route.endpoint != peer.endpoint) route = {peer.endpoint, {}, {}, 0, 0, false};
+    // Otherwise what an earlier process has learned stays.
+    if (peer.hello) {
+      route.local_address = peer.local_address;
+      route.tunnel_key = peer.hello->tunnel_key;
+      route.mtu = peer.path_mtu;
+    }
+    if (route.mtu != 0) route.interface_index = interface_indexes_.at(owner);
+    route.is_current = peer.state == PeerState::kCurrent;
+    if (route.is_current && peer.is_accepting && route.interface_index != 0)
+      state_.handoff_owners[handoff_count++] = owner;
+  }
+  std::atomic_ref(state_.handoff_count).store(handoff_count);
+}
+
+void Exchange::store_completeness(int64_t now_ms) {
+  std::atomic_ref(state_.complete_until_ms).store(subscriber_.get_complete_until_ms(now_ms));
+  std::atomic_ref(state_.current_until_ms).store(subscriber_.get_current_until_ms(now_ms));
+}
+
+}  // namespace syntick::directory

@@ -1,0 +1,42 @@
+// The claims of this server. Has no clock, socket or thread.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <span>
+#include <vector>
+
+#include "directory/claim.hpp"
+#include "directory/table.hpp"
+
+namespace syntick::directory {
+
+class LocalSessions {
+ public:
+  explicit LocalSessions(const SipKey& hash_key) : sessions_(0, FlowHasher{hash_key}) {}
+
+  // For a completion that this server has opened or holds.
+  void record_opening(const Flow& flow, int64_t time_ms);
+  // `connections` are those that a listing found which began at `start_ms`. Adds the ones that had no
+  // completion here, closes the missing ones, and forgets the closed ones that are `retention_ms` old.
+  void apply_listing(std::span<const Claim> connections, int64_t start_ms, int64_t retention_ms);
+
+  std::vector<Claim> list_claims() const;
+  // Since the last call.
+  std::vector<Claim> take_changes() { return std::exchange(changes_, {}); }
+
+ private:
+  struct FlowHasher {
+    SipKey key;
+    size_t operator()(const Flow& flow) const { return compute_fingerprint(key, flow); }
+  };
+  struct Session {
+    int64_t open_time_ms;
+    uint8_t miss_count;  // of the listings in a row that lacked it
+  };
+
+  absl::flat_hash_map<Flow, Session, FlowHasher> sessions_;
+  std::vector<Claim> changes_;
+};
+
+}  // namespace syntick::directory

@@ -1,0 +1,174 @@
+#include "directory/messages.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace syntick::directory {
+namespace {
+
+enum MessageType : uint8_t { kHelloType = 1, kClaimsType, kCheckpointType };
+enum ClaimFlag : uint8_t { kClosedClaim = 1, kIpv6Claim = 2 };
+
+constexpr size_t kHeaderSize = 3;
+// Above a forwarded packet of a client with the usual MTU, so that sending it discovers the path's MTU.
+constexpr size_t kHelloSize = 1600;
+constexpr size_t kMaxClaimSize = 41;
+constexpr uint64_t kMaxTimeMs = uint64_t{1} << 48;
+
+void append_integer(Bytes& output, uint64_t value, int size) {
+  while (--size >= 0) output.push_back(value >> 8 * size);
+}
+
+void append_address(Bytes& output, const Address& address, size_t size) {
+  const auto* end = reinterpret_cast<const uint8_t*>(std::end(address.words));
+  output.insert(output.end(), end - size, end);
+}
+
+void append_message(Bytes& output, MessageType type, const auto& append_body) {
+  const size_t start = output.size();
+  output.insert(output.end(), {type, 0, 0});
+  append_body(start + kHeaderSize);
+  store_be16(&output[start + 1], output.size() - start - kHeaderSize);
+}
+
+class BodyReader {
+ public:
+  BodyReader(std::span<const uint8_t> body, const char* name)
+      : rest_(body), name_(name), size_(body.size()) {}
+
+  bool is_done() const { return rest_.empty(); }
+
+  const uint8_t* take_bytes(size_t size) {
+    if (size > rest_.size())
+      throw FeedError(fmt::format("a {} message of {} bytes is truncated", name_, size_));
+    return std::exchange(rest_, rest_.subspan(size)).data();
+  }
+  uint64_t take_integer(size_t size) {
+    uint64_t value = 0;
+    for (const uint8_t byte : std::span(take_bytes(size), size)) value = value << 8 | byte;
+    return value;
+  }
+  uint64_t take_bounded(size_t size, const char* field, uint64_t maximum) {
+    const uint64_t value = take_integer(size);
+    if (value <= maximum) return value;
+    throw FeedError(
+        fmt::format("a {} message has {} {}, above the maximum of {}", name_, field, value, maximum));
+  }
+  int64_t take_time_ms() { return take_bounded(8, "time_ms", kMaxTimeMs); }
+  uint16_t take_word() { return take_integer(2); }
+  Address take_address(bool is_ipv6) {
+    return is_ipv6 ? Address::load_ipv6(take_bytes(16)) : Address::load_ipv4(take_bytes(4));
+  }
+
+ private:
+  std::span<const uint8_t> rest_;
+  const char* name_;
+  size_t size_;
+};
+
+Hello parse_hello(BodyReader reader) {
+  if (const uint64_t version = reader.take_integer(1); version != kFeedVersion) {
+    throw FeedError(
+        fmt::format("the feed has version {}, and this program reads version {}; upgrade the older node",
+                    version, kFeedVersion));
+  }
+  return {reader.take_time_ms(),
+          {reader.take_address(true), reader.take_word()},
+          reader.take_word(),
+          {reader.take_integer(8), reader.take_integer(8)}};
+}
+
+std::vector<Claim> parse_claims(BodyReader reader) {
+  const int64_t time_ms = reader.take_time_ms();
+  std::vector<Claim> claims;
+  while (!reader.is_done()) {
+    const uint64_t flags = reader.take_bounded(1, "flags", kClosedClaim | kIpv6Claim);
+    const bool is_ipv6 = (flags & kIpv6Claim) != 0;
+    const Flow flow{reader.take_address(is_ipv6), reader.take_address(is_ipv6), reader.take_word(),
+                    reader.take_word()};
+    if (is_ipv6 && (flow.source.is_ipv4() || flow.destination.is_ipv4()))
+      throw FeedError("a claims message has an IPv4-mapped address in an IPv6 flow");
+    claims.push_back(
+        {flow, (flags & kClosedClaim) != 0, time_ms - static_cast<int64_t>(reader.take_integer(4))});
+  }
+  return claims;
+}
+
+Checkpoint parse_checkpoint(BodyReader reader) {
+  const Checkpoint checkpoint{reader.take_time_ms(), reader.take_bounded(1, "is_accepting", 1) != 0};
+  if (!reader.is_done()) throw FeedError("a checkpoint message has more than 9 bytes");
+  return checkpoint;
+}
+
+}  // namespace
+
+void append_hello(Bytes& output, const Hello& hello) {
+  append_message(output, kHelloType, [&](size_t start) {
+    output.push_back(kFeedVersion);
+    append_integer(output, hello.time_ms, 8);
+    append_address(output, hello.endpoint.address, 16);
+    append_integer(output, hello.endpoint.port, 2);
+    append_integer(output, hello.mtu, 2);
+    append_integer(output, hello.tunnel_key.low, 8);
+    append_integer(output, hello.tunnel_key.high, 8);
+    output.resize(start + kHelloSize);
+  });
+}
+
+void append_claims(Bytes& output, std::span<const Claim> claims, int64_t now_ms) {
+  for (auto claim = claims.begin(); claim != claims.end();) {
+    append_message(output, kClaimsType, [&](size_t start) {
+      append_integer(output, now_ms, 8);
+      for (; claim != claims.end() && output.size() - start + kMaxClaimSize <= kMaxBodySize; ++claim) {
+        const Flow& flow = claim->flow;
+        output.push_back((claim->is_closed ? kClosedClaim : 0) | (flow.is_ipv4() ? 0 : kIpv6Claim));
+        append_address(output, flow.source, flow.is_ipv4() ? 4 : 16);
+        append_address(output, flow.destination, flow.is_ipv4() ? 4 : 16);
+        append_integer(output, flow.source_port, 2);
+        append_integer(output, flow.destination_port, 2);
+        append_integer(output, std::clamp<int64_t>(now_ms - claim->open_time_ms, 0, UINT32_MAX), 4);
+      }
+    });
+  }
+}
+
+void append_checkpoint(Bytes& output, const Checkpoint& checkpoint) {
+  append_message(output, kCheckpointType, [&](size_t) {
+    append_integer(output, checkpoint.time_ms, 8);
+    output.push_back(checkpoint.is_accepting);
+  });
+}
+
+void FeedParser::add_input(std::span<const uint8_t> input) {
+  buffer_.erase(buffer_.begin(), buffer_.begin() + std::exchange(offset_, 0));
+  buffer_.insert(buffer_.end(), input.begin(), input.end());
+}
+
+std::optional<Message> FeedParser::take_message() {
+  const std::span<const uint8_t> input = std::span(buffer_).subspan(offset_);
+  if (input.empty()) {
+    buffer_ = Bytes();  // hundreds of idle feeds must not keep their snapshots' buffers
+    offset_ = 0;
+  }
+  if (input.size() < kHeaderSize) return std::nullopt;
+  const uint8_t type = input[0];
+  const size_t size = load_be16(&input[1]);
+  if (type < kHelloType || type > kCheckpointType)
+    throw FeedError(fmt::format("a message has the unknown type {}", type));
+  if (size > kMaxBodySize)
+    throw FeedError(fmt::format("a message has {} bytes, above the maximum of {}", size, kMaxBodySize));
+  if (has_hello_ == (type == kHelloType))
+    throw FeedError(has_hello_ ? "the feed has a second hello message"
+                               : "the feed starts without a hello message");
+  if (input.size() < kHeaderSize + size) return std::nullopt;
+  const std::span<const uint8_t> body = input.subspan(kHeaderSize, size);
+  offset_ += kHeaderSize + size;
+  has_hello_ = true;
+  if (type == kHelloType) return parse_hello({body, "hello"});
+  if (type == kClaimsType) return parse_claims({body, "claims"});
+  return parse_checkpoint({body, "checkpoint"});
+}
+
+}  // namespace syntick::directory

@@ -1,0 +1,64 @@
+// The messages of a feed, as docs/forwarding.md defines them. Times are on the publisher's monotonic clock.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <stdexcept>
+#include <variant>
+#include <vector>
+
+#include "cookie/siphash.hpp"
+#include "directory/claim.hpp"
+
+namespace syntick::directory {
+
+inline constexpr uint8_t kFeedVersion = 1;
+inline constexpr size_t kMaxBodySize = 16'000;  // a message fits one TLS record
+
+// A feed is unusable. The message names the cause.
+class FeedError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// The first message, and only that.
+struct Hello {
+  int64_t time_ms;
+  Endpoint endpoint;  // of the publisher's socket, so that no other server's feed passes for this one
+  uint16_t mtu;       // of the publisher's route to the subscriber
+  SipKey tunnel_key;  // for the tags of packets that are forwarded to the publisher
+
+  bool operator==(const Hello&) const = default;
+};
+
+// All claims up to `time_ms` have been sent. The first one ends the snapshot.
+struct Checkpoint {
+  int64_t time_ms;
+  bool is_accepting;  // the publisher takes completions that others hand off
+
+  bool operator==(const Checkpoint&) const = default;
+};
+
+using Message = std::variant<Hello, std::vector<Claim>, Checkpoint>;
+using Bytes = std::vector<uint8_t>;
+
+void append_hello(Bytes& output, const Hello& hello);
+// As many messages as the claims need. An age beyond 49 days is cut to that.
+void append_claims(Bytes& output, std::span<const Claim> claims, int64_t now_ms);
+void append_checkpoint(Bytes& output, const Checkpoint& checkpoint);
+
+// Splits one connection's stream into messages.
+class FeedParser {
+ public:
+  // Call take_message() until it returns nothing first, which leaves less than one message in the buffer.
+  void add_input(std::span<const uint8_t> input);
+  // Nothing if more input is needed. Throws FeedError, and then returns no part of the malformed message.
+  std::optional<Message> take_message();
+
+ private:
+  Bytes buffer_;
+  size_t offset_ = 0;
+  bool has_hello_ = false;
+};
+
+}  // namespace syntick::directory

@@ -1,0 +1,60 @@
+// Serves this server's feed to every node that has the keyring. One thread uses it, and nothing blocks.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "directory/messages.hpp"
+#include "directory/sockets.hpp"
+#include "directory/tls_stream.hpp"
+
+namespace syntick::directory {
+
+class FeedPublisher {
+ public:
+  // `list_claims` returns the snapshot. `tls` must outlive the publisher.
+  FeedPublisher(const TlsContext& tls, std::function<std::vector<Claim>()> list_claims);
+
+  void set_listener(FileDescriptor listener);
+  // Subscribers learn a new key by reconnecting.
+  void set_tunnel_key(const SipKey& key);
+
+  // Returns false if no socket was ready.
+  bool handle_sockets(int64_t now_ms);
+  // Sends `changes` and then `checkpoint` to every subscriber.
+  void publish_changes(std::span<const Claim> changes, const Checkpoint& checkpoint);
+
+  size_t get_subscriber_count() const { return subscribers_.size() - handshake_ids_.size(); }
+  uint64_t get_refusal_count() const { return refusal_count_; }
+
+ private:
+  using Chunk = std::shared_ptr<const Bytes>;  // shared by all subscribers
+
+  struct Subscriber {
+    Subscriber(const TlsContext& tls, FileDescriptor socket) : stream(tls, std::move(socket), std::nullopt) {}
+
+    TlsStream stream;
+    std::deque<Chunk> output;
+    size_t sent_size = 0;  // of the first chunk
+    bool is_blocked = false;
+  };
+
+  void accept_subscribers(int64_t now_ms);
+  void serve_subscriber(uint64_t id, int64_t now_ms);
+  void queue_snapshot(Subscriber& subscriber, int64_t now_ms);
+  void remove_subscriber(uint64_t id);
+
+  const TlsContext& tls_;
+  std::function<std::vector<Claim>()> list_claims_;
+  Poller poller_;
+  FileDescriptor listener_;
+  SipKey tunnel_key_{};
+  std::map<uint64_t, Subscriber> subscribers_;
+  std::map<uint64_t, int64_t> handshake_ids_;  // with the start time; the oldest has the lowest id
+  uint64_t last_id_ = 0;
+  std::vector<Chunk> history_;  // a recent snapshot and the changes since, for subscribers that come together
+  uint64_t refusal_count_ = 0;
+};
+
+}  // namespace syntick::directory

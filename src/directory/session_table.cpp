@@ -1,0 +1,175 @@
+#include "directory/session_table.hpp"
+
+#include <algorithm>
+
+namespace syntick::directory {
+namespace {
+
+constexpr uint64_t kTimeMask = (uint64_t{1} << (kTagShift - kTimeShift)) - 1;
+// Older claims count as this old, 36 hours, so that their times never wrap around.
+constexpr int64_t kMaxAgeS = kTimeMask / 2;
+
+Entry load_entry(const Entry& slot) { return __atomic_load_n(&slot, __ATOMIC_RELAXED); }
+
+int64_t get_age_s(Entry entry, int64_t now_ms) { return (now_ms / 1000 - (entry >> kTimeShift)) & kTimeMask; }
+
+Entry replace_age(Entry entry, int64_t age_s, int64_t now_ms) {
+  const uint64_t time_s = now_ms / 1000 - std::clamp<int64_t>(age_s, 0, kMaxAgeS);
+  return (entry & ~(kTimeMask << kTimeShift)) | (time_s & kTimeMask) << kTimeShift;
+}
+
+bool is_empty(const Entry& slot) { return get_owner(load_entry(slot)) == kNoOwner; }
+
+Entry* find_empty_slot(Bucket& bucket) {
+  Entry* slot = std::ranges::find_if(bucket.entries, is_empty);
+  return slot == std::end(bucket.entries) ? nullptr : slot;
+}
+
+}  // namespace
+
+SessionTable::SessionTable(std::span<Bucket> buckets, const SipKey& key) : buckets_(buckets), key_(key) {
+  for (const Bucket& bucket : buckets_) {
+    for (const Entry& slot : bucket.entries) {
+      if (!is_empty(slot)) count_entry(load_entry(slot), 1);
+    }
+  }
+}
+
+bool SessionTable::store_claims(Owner owner, std::span<const Claim> claims, int64_t now_ms) {
+  constexpr size_t kBatchSize = 16;  // whose cache misses overlap
+  bool has_stored_all = true;
+  for (size_t start = 0; start < claims.size(); start += kBatchSize) {
+    const size_t count = std::min(kBatchSize, claims.size() - start);
+    uint64_t fingerprints[kBatchSize];
+    for (size_t index = 0; index < count; ++index) {
+      const uint64_t fingerprint = fingerprints[index] =
+          compute_fingerprint(key_, claims[start + index].flow);
+      __builtin_prefetch(&buckets_[fingerprint & get_mask()]);
+      __builtin_prefetch(&buckets_[get_other_bucket_index(fingerprint, fingerprint, get_mask())]);
+    }
+    for (size_t index = 0; index < count; ++index)
+      has_stored_all &= store_claim(owner, claims[start + index], fingerprints[index], now_ms);
+  }
+  return has_stored_all;
+}
+
+Owner SessionTable::find_owner(const Flow& flow) const {
+  const Entry* slot = find_slot(compute_fingerprint(key_, flow));
+  return slot == nullptr ? kNoOwner : get_owner(load_entry(*slot));
+}
+
+void SessionTable::request_snapshot(Owner owner) {
+  to_mark_[owner] = counts_[owner].total != counts_[owner].unconfirmed;
+}
+
+void SessionTable::finish_snapshot(Owner owner) { to_close_[owner] = counts_[owner].unconfirmed != 0; }
+
+void SessionTable::request_removal(Owner owner) { to_remove_[owner] = counts_[owner].total != 0; }
+
+void SessionTable::apply_requests(int64_t now_ms) {
+  const std::bitset<kOwnerCount> owners = to_mark_ | to_close_ | to_remove_;
+  if (owners.none()) return;
+  for (Bucket& bucket : buckets_) {
+    for (Entry& slot : bucket.entries) {
+      Entry entry = load_entry(slot);
+      const Owner owner = get_owner(entry);
+      if (!owners[owner]) continue;
+      // A restarted process has forgotten its closed sessions, but its BPF maps still know their replays.
+      if (to_close_[owner] && (entry & kUnconfirmedFlag) != 0)
+        entry = (entry & ~(kUnconfirmedFlag | kMovedFlag)) | kClosedFlag;
+      if (to_mark_[owner]) entry |= kUnconfirmedFlag;
+      write_entry(slot, to_remove_[owner] || is_expired(entry, now_ms) ? 0 : entry);
+    }
+  }
+  to_mark_ = to_close_ = to_remove_ = {};
+}
+
+void SessionTable::sweep_part(uint32_t part_count, int64_t now_ms) {
+  for (size_t count = buckets_.size() / part_count + 1; count != 0; --count) {
+    for (Entry& slot : buckets_[sweep_index_++ & get_mask()].entries) {
+      const Entry entry = load_entry(slot);
+      if (get_owner(entry) == kNoOwner) continue;
+      if (is_expired(entry, now_ms)) {
+        write_entry(slot, 0);
+      } else if (get_age_s(entry, now_ms) > kMaxAgeS + kMaxAgeS / 16) {
+        write_entry(slot, replace_age(entry, kMaxAgeS, now_ms));
+      }
+    }
+  }
+}
+
+Entry* SessionTable::find_slot(uint64_t fingerprint) const {
+  if (Entry* slot = find_entry(buckets_[fingerprint & get_mask()], fingerprint)) return slot;
+  return find_entry(buckets_[get_other_bucket_index(fingerprint, fingerprint, get_mask())], fingerprint);
+}
+
+// Takes the emptier bucket. If both are full, one of their entries moves to its other bucket.
+Entry* SessionTable::allocate_slot(uint64_t fingerprint) {
+  const uint32_t indexes[] = {static_cast<uint32_t>(fingerprint & get_mask()),
+                              get_other_bucket_index(fingerprint, fingerprint, get_mask())};
+  const auto count_empty_slots = [&](uint32_t index) {
+    return std::ranges::count_if(buckets_[index].entries, is_empty);
+  };
+  if (Entry* slot = find_empty_slot(buckets_[std::ranges::max(indexes, {}, count_empty_slots)])) return slot;
+  for (const uint32_t index : indexes) {
+    for (Entry& slot : buckets_[index].entries) {
+      const Entry entry = load_entry(slot);
+      if (Entry* target = find_empty_slot(buckets_[get_other_bucket_index(index, entry, get_mask())])) {
+        write_entry(*target, entry);
+        return &slot;
+      }
+    }
+  }
+  return nullptr;
+}
+
+bool SessionTable::store_claim(Owner owner, const Claim& claim, uint64_t fingerprint, int64_t now_ms) {
+  Entry entry =
+      replace_age(fingerprint >> kTagShift << kTagShift | (claim.is_closed ? kClosedFlag : 0) | owner,
+                  now_ms / 1000 - claim.open_time_ms / 1000, now_ms);
+  Entry* slot = find_slot(fingerprint);
+  if (slot == nullptr) {
+    if (is_expired(entry, now_ms)) return true;
+    slot = allocate_slot(fingerprint);
+    if (slot == nullptr) return false;
+  } else if (const Entry old_entry = load_entry(*slot); get_owner(old_entry) == owner) {
+    if (!claim.is_closed) entry |= old_entry & kMovedFlag;
+  } else {
+    const int64_t excess_age_s = get_age_s(entry, now_ms) - get_age_s(old_entry, now_ms);
+    if (excess_age_s > 0 || (claim.is_closed && (excess_age_s == 0 || is_expired(entry, now_ms))))
+      return true;
+  }
+  write_entry(*slot, is_expired(entry, now_ms) ? 0 : entry);
+  return true;
+}
+
+void SessionTable::write_entry(Entry& slot, Entry entry) {
+  count_entry(load_entry(slot), -1);
+  count_entry(entry, 1);
+  __atomic_store_n(&slot, entry, __ATOMIC_RELEASE);
+}
+
+void SessionTable::count_entry(Entry entry, int change) {
+  if (get_owner(entry) == kNoOwner) return;
+  Counts& counts = counts_[get_owner(entry)];
+  counts.total += change;
+  if ((entry & kUnconfirmedFlag) != 0) counts.unconfirmed += change;
+}
+
+bool SessionTable::is_expired(Entry entry, int64_t now_ms) const {
+  return (entry & kClosedFlag) != 0 && get_age_s(entry, now_ms) > retention_s_;
+}
+
+std::array<uint32_t, kOwnerCount> count_moved_sessions(std::span<const Bucket> buckets) {
+  std::array<uint32_t, kOwnerCount> counts{};
+  for (const Bucket& bucket : buckets) {
+    for (const Entry& slot : bucket.entries) {
+      const Entry entry = load_entry(slot);
+      if ((entry & (kMovedFlag | kClosedFlag)) == kMovedFlag) ++counts[get_owner(entry)];
+    }
+  }
+  counts[kNoOwner] = 0;
+  return counts;
+}
+
+}  // namespace syntick::directory

@@ -1,0 +1,66 @@
+// Writes the table. One thread may use it, while others and BPF programs read its memory. Has no clock.
+#pragma once
+
+#include <array>
+#include <bitset>
+#include <span>
+
+#include "directory/claim.hpp"
+#include "directory/table.hpp"
+
+namespace syntick::directory {
+
+class SessionTable {
+ public:
+  // The size of `buckets` is a power of two. They may hold an earlier process's entries.
+  SessionTable(std::span<Bucket> buckets, const SipKey& key);
+
+  // For how long after its opening a closed session stays, so that a replay reaches the server that knows it.
+  void set_retention_ms(int64_t retention_ms) { retention_s_ = retention_ms / 1000 + 1; }
+
+  // Of two owners' claims on a flow, the newer stays. Returns false if the table had no room for one.
+  bool store_claims(Owner owner, std::span<const Claim> claims, int64_t now_ms);
+  Owner find_owner(const Flow& flow) const;
+
+  // A snapshot replaces an owner's entries in three steps: request_snapshot(), store_claims() once
+  // has_pending_request() is false, and finish_snapshot().
+  void request_snapshot(Owner owner);
+  void finish_snapshot(Owner owner);
+  void request_removal(Owner owner);
+  bool has_pending_request(Owner owner) const {
+    return to_mark_[owner] || to_close_[owner] || to_remove_[owner];
+  }
+  // Carries out all owners' requests in one pass over the table.
+  void apply_requests(int64_t now_ms);
+  // Removes the expired entries from the next 1/`part_count` of the table.
+  void sweep_part(uint32_t part_count, int64_t now_ms);
+
+  uint64_t get_entry_count(Owner owner) const { return counts_[owner].total; }
+  uint64_t get_capacity() const { return buckets_.size() * std::size(Bucket{}.entries); }
+
+ private:
+  struct Counts {
+    uint64_t total = 0;
+    uint64_t unconfirmed = 0;
+  };
+
+  uint32_t get_mask() const { return buckets_.size() - 1; }
+  Entry* find_slot(uint64_t fingerprint) const;
+  Entry* allocate_slot(uint64_t fingerprint);
+  bool store_claim(Owner owner, const Claim& claim, uint64_t fingerprint, int64_t now_ms);
+  void write_entry(Entry& slot, Entry entry);
+  void count_entry(Entry entry, int change);
+  bool is_expired(Entry entry, int64_t now_ms) const;
+
+  std::span<Bucket> buckets_;
+  SipKey key_;
+  int64_t retention_s_ = INT32_MAX;
+  Counts counts_[kOwnerCount];
+  std::bitset<kOwnerCount> to_mark_, to_close_, to_remove_;
+  size_t sweep_index_ = 0;
+};
+
+// The open sessions that depend on forwarding, by owner. Any thread or process may call it.
+std::array<uint32_t, kOwnerCount> count_moved_sessions(std::span<const Bucket> buckets);
+
+}  // namespace syntick::directory

@@ -1,0 +1,205 @@
+#include "directory/subscriber.hpp"
+
+#include <fmt/core.h>
+#include <netinet/tcp.h>
+#include <sys/epoll.h>
+
+#include <algorithm>
+#include <system_error>
+
+namespace syntick::directory {
+namespace {
+
+constexpr int64_t kMaxAnswerAgeMs = 2500;  // above the interval of keepalives and of attempts
+constexpr int64_t kConnectTimeoutMs = 2000;
+constexpr int64_t kOverflowRetryMs = 60'000;
+constexpr int64_t kRequestIntervalMs = 250;  // between passes over the table
+// The smallest delay of a message so far converts the publisher's clock. This is the assumed bound on it.
+constexpr int64_t kMinDelayBoundMs = 20;
+
+}  // namespace
+
+void FeedSubscriber::restore_peer(Owner owner, const Endpoint& endpoint) {
+  peers_[owner] = {endpoint};
+  links_[owner] = {};
+  table_.request_snapshot(owner);
+}
+
+void FeedSubscriber::set_peers(std::span<const Endpoint> endpoints, int64_t now_ms) {
+  std::erase_if(peers_,
+                [&](const auto& item) { return std::ranges::count(endpoints, item.second.endpoint) == 0; });
+  std::erase_if(links_, [&](const auto& item) { return !peers_.contains(item.first); });
+  for (Owner owner = kFirstPeer; owner < kOwnerCount; ++owner) {
+    if (!peers_.contains(owner)) table_.request_removal(owner);
+  }
+  table_.apply_requests(now_ms);
+  Owner owner = kFirstPeer;
+  for (const Endpoint& endpoint : endpoints) {
+    if (std::ranges::any_of(peers_, [&](const auto& item) { return item.second.endpoint == endpoint; }))
+      continue;
+    while (peers_.contains(owner)) ++owner;
+    restore_peer(owner, endpoint);
+  }
+}
+
+bool FeedSubscriber::handle_sockets(int64_t now_ms) {
+  const std::vector<uint64_t> owners = poller_.list_ready_ids();
+  for (const Owner owner : owners) {
+    try {
+      read_feed(owner, now_ms);
+    } catch (const std::runtime_error& error) {
+      close_connection(owner, error.what());
+    }
+  }
+  return !owners.empty();
+}
+
+// A peer is alive while its kernel answers, with keepalive replies or a refusal, because its sessions need no
+// process. Its silence counts only while this node runs and hears a majority, so that neither a pause nor a
+// partition of this node expires anybody.
+void FeedSubscriber::maintain_peers(int64_t now_ms) {
+  if (now_ms - request_time_ms_ >= kRequestIntervalMs) {
+    table_.apply_requests(now_ms);
+    request_time_ms_ = now_ms;
+  }
+  const auto is_alive = [&](const Link& link) {
+    return link.answer_time_ms && now_ms - *link.answer_time_ms < kMaxAnswerAgeMs;
+  };
+  size_t alive_count = 1;
+  for (const auto& [owner, link] : links_) {
+    try {
+      maintain_connection(owner, now_ms);
+    } catch (const std::runtime_error& error) {
+      close_connection(owner, error.what());
+    }
+    alive_count += is_alive(link);
+  }
+  const int64_t interval_ms = std::min(now_ms - maintenance_time_ms_.value_or(now_ms), kMaxFeedLagMs);
+  maintenance_time_ms_ = now_ms;
+  for (auto& [owner, peer] : peers_) {
+    Link& link = links_.at(owner);
+    if (is_alive(link)) {
+      link.silence_ms = 0;
+      peer.state = now_ms - peer.complete_until_ms < kMaxFeedLagMs ? PeerState::kCurrent : PeerState::kStale;
+    } else if (peer.state != PeerState::kExpired) {
+      if (2 * alive_count > peers_.size() + 1) link.silence_ms += interval_ms;
+      peer.state = link.silence_ms < owner_timeout_ms_ ? PeerState::kSilent : PeerState::kExpired;
+      if (peer.state == PeerState::kExpired) table_.request_removal(owner);
+    }
+  }
+}
+
+int64_t FeedSubscriber::get_complete_until_ms(int64_t now_ms) const {
+  for (const auto& [owner, peer] : peers_) {
+    if (peer.state != PeerState::kExpired) now_ms = std::min(now_ms, peer.complete_until_ms);
+  }
+  return now_ms;
+}
+
+int64_t FeedSubscriber::get_current_until_ms(int64_t now_ms) const {
+  for (const auto& [owner, peer] : peers_) {
+    if (peer.state == PeerState::kCurrent) now_ms = std::min(now_ms, peer.complete_until_ms);
+  }
+  return now_ms;
+}
+
+void FeedSubscriber::maintain_connection(Owner owner, int64_t now_ms) {
+  Link& link = links_.at(owner);
+  const int64_t attempt_age_ms = link.attempt_time_ms ? now_ms - *link.attempt_time_ms : INT64_MAX;
+  if (const Connection* connection = link.connection.get()) {
+    if (connection->stream.has_retired_key()) throw FeedError("the feed's key was retired");
+    if (connection->has_overflowed && attempt_age_ms > kOverflowRetryMs)
+      throw FeedError(peers_.at(owner).error);
+    if (!connection->is_connected) {
+      if (attempt_age_ms > kConnectTimeoutMs) throw FeedError("no answer to a TCP connection");
+    } else if (now_ms - *link.answer_time_ms >= 1000 &&
+               get_tcp_state(connection->stream.get_socket()) == TCP_ESTABLISHED) {
+      link.answer_time_ms = now_ms;
+    }
+    return;
+  }
+  const std::vector<FeedKey>& keys = tls_.get_keys();
+  const int64_t delay_ms = std::min<int64_t>(100 * int64_t{link.failure_count}, 1000);
+  if (keys.empty() || attempt_age_ms < delay_ms || table_.has_pending_request(owner)) return;
+  link.attempt_time_ms = now_ms;
+  // A peer that is a step of a rotation away has only one of the keys.
+  link.connection = std::make_unique<Connection>(tls_, start_connection(peers_.at(owner).endpoint),
+                                                 keys[link.failure_count / 2 % keys.size()].fingerprint);
+  poller_.watch_socket(link.connection->stream.get_socket(), EPOLLOUT, owner);
+}
+
+void FeedSubscriber::read_feed(Owner owner, int64_t now_ms) {
+  Link& link = links_.at(owner);
+  Connection& connection = *link.connection;
+  if (!connection.is_connected) {
+    const int error = take_socket_error(connection.stream.get_socket());
+    peers_.at(owner).has_refused = error == ECONNREFUSED;
+    if (error == 0 || error == ECONNREFUSED) link.answer_time_ms = now_ms;
+    if (error != 0) throw FeedError(std::generic_category().message(error));
+    connection.is_connected = true;
+    poller_.watch_socket(connection.stream.get_socket(), EPOLLIN, owner);
+  }
+  if (!connection.stream.continue_handshake()) return;
+  // Bounded, so that a snapshot delays no other feed. The next checkpoint makes the socket readable again.
+  for (int count = 0; count < 16; ++count) {
+    uint8_t buffer[16384];
+    const size_t size = connection.stream.read_bytes(buffer);
+    if (size == 0) return;
+    link.answer_time_ms = now_ms;
+    connection.parser.add_input({buffer, size});
+    while (std::optional<Message> message = connection.parser.take_message())
+      std::visit([&](auto& body) { apply_message(owner, body, now_ms); }, *message);
+  }
+}
+
+void FeedSubscriber::apply_message(Owner owner, const Hello& hello, int64_t now_ms) {
+  Peer& peer = peers_.at(owner);
+  Connection& connection = *links_.at(owner).connection;
+  if (hello.endpoint != peer.endpoint) {
+    throw FeedError(fmt::format("the feed is that of {}; name each peer by its own address, without NAT",
+                                format_endpoint(hello.endpoint)));
+  }
+  const int socket = connection.stream.get_socket();
+  peer.local_address = get_local_endpoint(socket).address;
+  peer.path_mtu = std::min(hello.mtu, get_path_mtu(socket));
+  peer.hello = hello;
+  connection.clock_offset_ms = now_ms - hello.time_ms;
+  connection.offset_time_ms = now_ms;
+}
+
+void FeedSubscriber::apply_message(Owner owner, std::vector<Claim>& claims, int64_t now_ms) {
+  Connection& connection = *links_.at(owner).connection;
+  for (Claim& claim : claims) claim.open_time_ms += *connection.clock_offset_ms;
+  if (table_.store_claims(owner, claims, now_ms)) return;
+  connection.has_overflowed = true;
+  peers_.at(owner).error = "the table has no room for its sessions; raise directory_size_mib";
+}
+
+void FeedSubscriber::apply_message(Owner owner, const Checkpoint& checkpoint, int64_t now_ms) {
+  Peer& peer = peers_.at(owner);
+  Link& link = links_.at(owner);
+  Connection& connection = *link.connection;
+  // The offset may rise by 1 ms each second, which is more than two clocks drift apart.
+  const int64_t elapsed_s = (now_ms - connection.offset_time_ms) / 1000;
+  connection.offset_time_ms += elapsed_s * 1000;
+  connection.clock_offset_ms = std::min(*connection.clock_offset_ms + elapsed_s, now_ms - checkpoint.time_ms);
+  if (!std::exchange(connection.has_snapshot, true)) {
+    table_.finish_snapshot(owner);
+    link.failure_count = 0;
+  }
+  peer.is_accepting = checkpoint.is_accepting;
+  if (connection.has_overflowed) return;
+  peer.complete_until_ms = checkpoint.time_ms + *connection.clock_offset_ms - kMinDelayBoundMs;
+  peer.error.clear();
+}
+
+void FeedSubscriber::close_connection(Owner owner, std::string error) {
+  Link& link = links_.at(owner);
+  link.connection.reset();
+  ++link.failure_count;
+  peers_.at(owner).error = std::move(error);
+  peers_.at(owner).is_accepting = false;
+  table_.request_snapshot(owner);
+}
+
+}  // namespace syntick::directory

@@ -1,0 +1,98 @@
+// Reads the peers' feeds into a table, and judges which peers are alive. It sends them only its part of the
+// TLS handshake and uses no BPF. One thread uses it, and nothing blocks.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "directory/messages.hpp"
+#include "directory/session_table.hpp"
+#include "directory/sockets.hpp"
+#include "directory/tls_stream.hpp"
+
+namespace syntick::directory {
+
+inline constexpr uint32_t kMaxPeerCount = kOwnerCount - kFirstPeer;
+
+enum class PeerState : uint8_t {
+  kCurrent,  // its feed is complete up to kMaxFeedLagMs ago
+  kStale,    // its kernel answers, but its feed is not current
+  kSilent,
+  kExpired,  // silent for the owner timeout, so its sessions count as ended
+};
+inline constexpr const char* kPeerStateNames[] = {"current", "stale", "silent", "expired"};
+
+struct Peer {
+  Endpoint endpoint{};
+  PeerState state = PeerState::kSilent;
+  std::string error{};            // why its last connection ended; empty once its feed is current
+  bool has_refused = false;       // its kernel has no listener
+  int64_t complete_until_ms = 0;  // the table has all its sessions that were opened before this time
+  bool is_accepting = false;
+  // From its last connection, if there was one.
+  std::optional<Hello> hello{};
+  Address local_address{};
+  uint16_t path_mtu = 0;
+};
+
+class FeedSubscriber {
+ public:
+  // `tls` and `table` must outlive the subscriber.
+  FeedSubscriber(const TlsContext& tls, SessionTable& table) : tls_(tls), table_(table) {}
+
+  // For a peer whose entries an earlier process has left in the table. Call before set_peers().
+  void restore_peer(Owner owner, const Endpoint& endpoint);
+  // At most kMaxPeerCount. A peer that stays keeps its index, and the others' entries are removed.
+  void set_peers(std::span<const Endpoint> endpoints, int64_t now_ms);
+  void set_owner_timeout_ms(int64_t timeout_ms) { owner_timeout_ms_ = timeout_ms; }
+
+  // Returns false if no socket was ready.
+  bool handle_sockets(int64_t now_ms);
+  // Connects, updates the states and applies the table's requests. Call it ten times a second.
+  void maintain_peers(int64_t now_ms);
+
+  const std::map<Owner, Peer>& get_peers() const { return peers_; }
+  // The table has every session that an unexpired peer opened before this time.
+  int64_t get_complete_until_ms(int64_t now_ms) const;
+  // The same for the current peers alone.
+  int64_t get_current_until_ms(int64_t now_ms) const;
+
+ private:
+  struct Connection {
+    Connection(const TlsContext& tls, FileDescriptor socket, Fingerprint key)
+        : stream(tls, std::move(socket), key) {}
+
+    TlsStream stream;
+    FeedParser parser;
+    bool is_connected = false;
+    bool has_snapshot = false;
+    bool has_overflowed = false;
+    std::optional<int64_t> clock_offset_ms;  // from the publisher's clock to this one; set by the hello
+    int64_t offset_time_ms = 0;              // when that last rose
+  };
+  struct Link {
+    std::unique_ptr<Connection> connection;
+    std::optional<int64_t> attempt_time_ms;
+    uint32_t failure_count = 0;  // since the last snapshot
+    std::optional<int64_t> answer_time_ms;
+    int64_t silence_ms = 0;
+  };
+
+  void maintain_connection(Owner owner, int64_t now_ms);
+  void read_feed(Owner owner, int64_t now_ms);
+  void apply_message(Owner owner, const Hello& hello, int64_t now_ms);
+  void apply_message(Owner owner, std::vector<Claim>& claims, int64_t now_ms);
+  void apply_message(Owner owner, const Checkpoint& checkpoint, int64_t now_ms);
+  void close_connection(Owner owner, std::string error);
+
+  const TlsContext& tls_;
+  SessionTable& table_;
+  Poller poller_;
+  int64_t owner_timeout_ms_ = INT64_MAX;
+  std::map<Owner, Peer> peers_;
+  std::map<Owner, Link> links_;
+  std::optional<int64_t> maintenance_time_ms_;
+  int64_t request_time_ms_ = 0;
+};
+
+}  // namespace syntick::directory

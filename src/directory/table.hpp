@@ -1,0 +1,62 @@
+// The table that maps a session to the server that has it. Freestanding: also compiled to BPF.
+#pragma once
+
+#include "cookie/siphash.hpp"
+#include "packet/address.hpp"
+
+namespace syntick::directory {
+
+// A server's index in this node's table. Another node numbers the same servers differently.
+using Owner = uint32_t;
+inline constexpr Owner kNoOwner = 0;
+inline constexpr Owner kSelf = 1;
+inline constexpr Owner kFirstPeer = 2;
+inline constexpr uint32_t kOwnerCount = 1024;
+// A feed that is further behind is stale.
+inline constexpr int64_t kMaxFeedLagMs = 1000;
+
+// One word, so that a reader never sees half of an update. From the lowest bit: the owner, three flags, the
+// second of the claim, and the upper bits of the flow's fingerprint.
+using Entry = uint64_t;
+inline constexpr Entry kOwnerMask = kOwnerCount - 1;
+inline constexpr Entry kMovedFlag = 1 << 10;        // this node has forwarded or received one of its segments
+inline constexpr Entry kClosedFlag = 1 << 11;       // kept until its cookie has expired
+inline constexpr Entry kUnconfirmedFlag = 1 << 12;  // the owner's current snapshot has not listed it
+inline constexpr uint32_t kTimeShift = 13;
+inline constexpr uint32_t kTagShift = 31;
+
+SYNTICK_INLINE Owner get_owner(Entry entry) { return entry & kOwnerMask; }
+
+struct Bucket {
+  Entry entries[8];
+};
+
+// `flow` is from the client. The key is secret, so that no client can aim at a bucket or at another's entry.
+SYNTICK_INLINE uint64_t compute_fingerprint(const SipKey& key, const Flow& flow) {
+  const auto join_words = [](uint64_t low, uint64_t high)
+                              __attribute__((always_inline)) { return low | high << 32; };
+  SipHasher<uint64_t> hasher(key);
+  hasher.add_word(join_words(flow.source.words[3], flow.destination.words[3]));
+  hasher.add_word(join_words(flow.source_port, flow.destination_port));
+  if (flow.is_ipv4()) return hasher.finish_hash(16);
+  SYNTICK_UNROLL
+  for (int index = 0; index < 3; ++index)
+    hasher.add_word(join_words(flow.source.words[index], flow.destination.words[index]));
+  return hasher.finish_hash(40);
+}
+
+// An entry is in the bucket of its fingerprint's lowest bits, or in this one. `word` is either of the two.
+SYNTICK_INLINE uint32_t get_other_bucket_index(uint32_t index, uint64_t word, uint32_t bucket_mask) {
+  return (index ^ (word >> kTagShift | 1)) & bucket_mask;
+}
+
+SYNTICK_INLINE Entry* find_entry(Bucket& bucket, uint64_t fingerprint) {
+  SYNTICK_UNROLL
+  for (Entry& slot : bucket.entries) {
+    const Entry entry = *static_cast<const volatile Entry*>(&slot);
+    if ((entry ^ fingerprint) >> kTagShift == 0 && get_owner(entry) != kNoOwner) return &slot;
+  }
+  return nullptr;
+}
+
+}  // namespace syntick::directory

@@ -1,0 +1,83 @@
+// Consults the session directory (docs/forwarding.md) about the current packet, which fits no local
+// connection. Each function is called, not inlined, because the steering program's own stack frame has no
+// room.
+#pragma once
+
+#include "directory/bpf/decisions.hpp"
+#include "server/bpf/completion/cookies.hpp"
+#include "server/bpf/completion/records.hpp"
+#include "server/bpf/kernel/sockets.hpp"
+
+namespace syntick::server {
+
+using directory::Capacity;
+using directory::kLocal;
+
+// Null without `peer`, and for the self-test.
+SYNTICK_INLINE Scratch* find_scratch_for_peers() {
+  Scratch* scratch = directory::find_enabled_state() == nullptr ? nullptr : find_value(scratch_map, 0);
+  return scratch == nullptr || scratch->is_self_test ? nullptr : scratch;
+}
+
+// `is_half_open`: Linux has answered a SYN on the tuple. Returns kLocal, or the verdict for a segment of a
+// peer's session.
+SYNTICK_BPF_FUNCTION int find_peer_session(__sk_buff* packet, int is_half_open) {
+  const Scratch* scratch = find_scratch_for_peers();
+  if (scratch == nullptr || scratch->stage != Stage::kArrived || (scratch->segment.flags & kSyn) != 0)
+    return kLocal;
+  return directory::route_segment(packet, scratch->segment.flow, is_half_open);
+}
+
+// For a handshake that only this server can complete, because it has Linux's own sequence number.
+SYNTICK_BPF_FUNCTION int claim_linux_handshake() {
+  if (const Scratch* scratch = find_scratch_for_peers()) directory::claim_session(scratch->segment.flow);
+  return 0;
+}
+
+// For a valid completion that is no replay. Returns the verdict if it must wait or a peer takes it. Otherwise
+// it claims the session, and returns kLocal.
+SYNTICK_BPF_FUNCTION int claim_completion(__sk_buff* packet, Capacity capacity) {
+  const Scratch* scratch = find_scratch_for_peers();
+  if (scratch == nullptr) return kLocal;
+  if (scratch->stage == Stage::kArrived)
+    return directory::route_completion(packet, scratch->segment, capacity);
+  if (scratch->stage == Stage::kRequeued || scratch->stage == Stage::kResubmit)
+    directory::claim_session(scratch->segment.flow);
+  return kLocal;
+}
+
+// For a segment that Linux would reset. False while a peer may have its session.
+SYNTICK_BPF_FUNCTION int may_reset_segment() {
+  const Scratch* scratch = find_scratch_for_peers();
+  return scratch == nullptr || directory::is_absence_proven(scratch->segment);
+}
+
+// For a service that admits no cookie here. Returns kLocal, or the verdict if a peer takes the current
+// packet.
+SYNTICK_BPF_FUNCTION int hand_off_completion(__sk_buff* packet) {
+  const Context context;
+  if (!context || find_scratch_for_peers() == nullptr ||
+      !context.scratch->segment.is_completion_candidate() || !update_keys(context)) {
+    return kLocal;
+  }
+  set_public_flow(context);
+  load_options(packet, context);
+  return has_valid_cookie() && !is_recorded_completion(kOpened) ? claim_completion(packet, Capacity::kNone)
+                                                                : kLocal;
+}
+
+// The verdict for a segment that is left to a listener at which no cookie can open a connection.
+SYNTICK_BPF_FUNCTION int pass_to_listener(__sk_buff* packet) {
+  const Context context;
+  if (!context || find_scratch_for_peers() == nullptr) return kPass;
+  Scratch& scratch = *context.scratch;
+  load_options(packet, context);
+  bpf_sock* listener = find_socket(packet, scratch.segment.flow);
+  if (listener == nullptr) return kPass;
+  const bool is_completion = has_linux_cookie(scratch, listener);
+  release_socket(listener);
+  if (is_completion) claim_linux_handshake();
+  return is_completion || may_reset_segment() ? kPass : kDrop;
+}
+
+}  // namespace syntick::server

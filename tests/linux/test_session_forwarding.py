@@ -1,0 +1,460 @@
+"""With `peer`, no change of the router's choice of a server ends a session (docs/forwarding.md)."""
+
+import contextlib
+import os
+import select
+import signal
+import socket
+import struct
+import time
+
+import pytest
+from scapy.layers.inet import IP, TCP
+from scapy.layers.inet6 import IPv6
+
+from support.foreign_programs import TCX_PASS, attach_tcx_program, list_tcx_programs
+from support.kernel_host import (INTERFACE, SERVICE_PORT, SERVICES, Application, close_listener,
+                                 receive_exactly)
+from support.peer_fleet import (CLIENT_ADDRESSES, PEER_PORT, SERVICE_ADDRESSES, STATEFUL_FIREWALL, PeerFleet,
+                                check_sessions)
+from support.processes import run_syntick
+from support.waiting import wait_until
+
+pytestmark = pytest.mark.root
+
+
+@pytest.fixture
+def create_fleet(nodes, keyring_path):
+    with contextlib.ExitStack() as stack:
+        yield lambda **options: stack.enter_context(PeerFleet(nodes, keyring_path, **options))
+        nodes.stop_nodes()
+
+
+@pytest.fixture
+def pair(create_fleet):
+    """Two servers that are not started, of which the router uses only the first."""
+    fleet = create_fleet(server_count=2)
+    fleet.set_next_hops(fleet.servers[0])
+    return fleet
+
+
+def open_moved_sessions(fleet, count=20):
+    """Sessions of the first server, which the router now sends to the second."""
+    owner, forwarder = fleet.servers[:2]
+    fleet.set_next_hops(owner)
+    sessions = fleet.open_sessions(count)
+    fleet.wait_for_entries(forwarder, owner, count)
+    fleet.set_next_hops(forwarder)
+    check_sessions(sessions)
+    return sessions
+
+
+def send_requests(sessions):
+    for session in sessions:
+        session.sendall(b"x")
+
+
+def check_replies(sessions):
+    assert [session.recv(1) for session in sessions] == [b"x"] * len(sessions)
+
+
+def check_resets(sessions):
+    for session in sessions:
+        with pytest.raises(ConnectionResetError):
+            session.recv(1)
+
+
+def check_silence(sessions, duration_s):
+    assert select.select(sessions, [], [], duration_s)[0] == []
+
+
+def abort_session(session):
+    session.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    session.close()
+
+
+@contextlib.contextmanager
+def drop_client_segments(fleet, match):
+    fleet.router.run_command("nft", "-f", "-", standard_input=f"""table inet loss {{ chain forward {{
+        type filter hook forward priority 0; iif clients tcp dport {SERVICE_PORT} {match} drop; }}; }}""")
+    yield
+    fleet.router.run_command("nft", "delete", "table", "inet", "loss")
+
+
+def make_segment(source_port, flags):
+    header = IP(src=CLIENT_ADDRESSES[0], dst=SERVICE_ADDRESSES[0])
+    return header / TCP(sport=source_port, dport=SERVICE_PORT, flags=flags)
+
+
+def send_raw_packets(namespace, packets):
+    for family, layer in ((socket.AF_INET, IP), (socket.AF_INET6, IPv6)):
+        with namespace.create_socket(family, socket.SOCK_RAW, socket.IPPROTO_RAW) as sender:
+            for packet in packets:
+                if isinstance(packet, layer):
+                    sender.sendto(bytes(packet), (packet.dst, 0))
+
+
+@pytest.mark.parametrize("syn_cookies", ["auto", "always"])
+def test_sessions_survive_a_rehash_a_withdrawal_and_a_join(create_fleet, syn_cookies):
+    fleet = create_fleet()
+    for server in fleet.servers:
+        server.namespace.run_command("nft", "-f", "-", standard_input=STATEFUL_FIREWALL)
+    fleet.start_daemons(syn_cookies=syn_cookies)
+    first, second, third = fleet.servers
+    fleet.set_next_hops(first, second)
+    sessions = fleet.open_sessions(40)
+    assert fleet.count_packets("forwarded") == 0
+    for next_hops in ([second, first], [second], [third, first, second], [third]):
+        fleet.set_next_hops(*next_hops)
+        check_sessions(sessions)
+        sessions += fleet.open_sessions(10)
+    assert fleet.count_connections() == len(sessions)
+    assert all(server.count_packets("forwarded") > 0 for server in fleet.servers)
+
+
+def test_without_peer_a_moved_session_is_reset_and_nothing_listens(pair):
+    for server in pair.servers:
+        server.start_daemon(peer=[])
+        wait_until(server.is_ready)
+        assert (server.get_status()["peer"], server.get_directory()) == ([], None)
+        assert server.namespace.run_command("ss", "-Hltn", f"sport = :{PEER_PORT}") == ""
+    sessions = pair.open_sessions(2)
+    pair.set_next_hops(pair.servers[1])
+    send_requests(sessions)
+    check_resets(sessions)
+
+
+@pytest.mark.parametrize("offloads", [(), ("tso", "off", "gso", "off"), ("tx", "off")],
+                         ids=["aggregates", "unfinished_checksums", "finished_checksums"])
+@pytest.mark.parametrize("peer_family", [4, 6])
+def test_full_segments_cross_an_mtu_of_1500(create_fleet, peer_family, offloads):
+    fleet = create_fleet(server_count=2, peer_family=peer_family)
+    owner, forwarder = fleet.servers
+    if offloads:
+        fleet.clients.run_command("ethtool", "-K", INTERFACE, *offloads)
+    # As a wire does, this link segments and finishes checksums, so the owner verifies each one.
+    fleet.router.run_command("ethtool", "-K", owner.router_interface, "tx", "off")
+    fleet.start_daemons()
+    sessions = open_moved_sessions(fleet, 4)
+    for size in (1369, 1409, 1427, 1428, 1448, 50_001):
+        check_sessions(sessions, size)
+    assert forwarder.count_packets("split") > 0
+    assert forwarder.count_packets("too_big") == forwarder.count_packets("failed") == 0
+    assert "TcpInCsumErrors" not in owner.namespace.run_command("nstat", "-as", "TcpInCsumErrors")
+    assert "path MTU" in forwarder.get_directory()["notes"][0]
+
+
+def test_packet_too_big_reaches_the_owner(pair):
+    pair.start_daemons()
+    sessions = open_moved_sessions(pair, 2)
+    pair.router.run_ip(*(f"route add {address} dev clients mtu lock 1300" for address in CLIENT_ADDRESSES))
+    check_sessions(sessions, 3000)
+
+
+def test_dead_daemons_keep_forwarding_and_reset_nothing(pair):
+    pair.start_daemons()
+    owner, forwarder = pair.servers
+    sessions = open_moved_sessions(pair)
+    for server in pair.servers:
+        server.kill_daemon()
+    check_sessions(sessions)
+    pair.set_next_hops(owner)
+    unpublished_sessions = pair.open_sessions(4)
+    pair.set_next_hops(forwarder)
+    send_requests(unpublished_sessions)
+    forwarder.start_daemon()
+    wait_until(forwarder.is_ready, "a restarted server to be ready without its peer")
+    check_sessions(sessions)
+    check_silence(unpublished_sessions, 1)
+    assert "is missing" in forwarder.get_directory()["problems"][0]
+    owner.start_daemon(directory_size_mib=4)
+    check_replies(unpublished_sessions)
+    check_sessions(sessions)
+
+
+@pytest.mark.slow
+def test_forwarding_outlasts_the_key_lease(pair):
+    pair.keyring_path.unlink()
+    run_syntick("keys", "init", "--keyring", pair.keyring_path, "--validity-s", 3, "--max-clock-skew-s", 1)
+    pair.start_daemons()
+    sessions = open_moved_sessions(pair)
+    for server in pair.servers:
+        server.kill_daemon()
+    time.sleep(5)
+    check_sessions(sessions)
+
+
+def test_a_paused_owner_gets_its_sessions_back(create_fleet):
+    fleet = create_fleet()
+    fleet.start_daemons()
+    owner, forwarder, _ = fleet.servers
+    sessions = open_moved_sessions(fleet)
+    owner.set_isolation(True)
+    send_requests(sessions)
+    wait_until(lambda: forwarder.get_peer(owner)["state"] == "silent", "a silent peer")
+    check_silence(sessions, 0)
+    owner.set_isolation(False)
+    check_replies(sessions)
+    fleet.wait_until_complete()
+
+
+def test_a_stopped_process_does_not_expire_its_server(create_fleet):
+    fleet = create_fleet()
+    fleet.start_daemons(owner_timeout_s=1)
+    owner, forwarder, _ = fleet.servers
+    sessions = open_moved_sessions(fleet)
+    owner.node.process.send_signal(signal.SIGSTOP)
+    try:
+        time.sleep(6)
+        assert "is stale" in forwarder.get_directory()["problems"][0]
+        check_sessions(sessions)
+    finally:
+        owner.node.process.send_signal(signal.SIGCONT)
+
+
+def test_only_a_dead_owners_clients_are_reset(create_fleet):
+    fleet = create_fleet()
+    fleet.start_daemons(owner_timeout_s=1)
+    owner, forwarder, survivor = fleet.servers
+    fleet.set_next_hops(survivor)
+    surviving_sessions = fleet.open_sessions()
+    lost_sessions = open_moved_sessions(fleet)
+    owner.set_isolation(True)
+    wait_until(lambda: forwarder.get_peer(owner)["state"] == "expired", "an expired peer")
+    send_requests(lost_sessions)
+    check_resets(lost_sessions)
+    check_sessions(surviving_sessions)
+    wait_until(lambda: owner.get_peer(forwarder)["state"] == "silent", "a silent peer")
+    time.sleep(2)
+    # Hearing no majority, the isolated server must not conclude that the others have died.
+    assert {peer["state"] for peer in owner.get_directory()["peers"].values()} == {"silent"}
+
+
+def test_an_owner_that_has_lost_its_sessions_resets_their_clients(pair):
+    pair.start_daemons()
+    sessions = open_moved_sessions(pair)
+    pair.servers[0].set_isolation(True)
+    pair.servers[0].destroy_connections()
+    pair.servers[0].set_isolation(False)
+    send_requests(sessions)
+    check_resets(sessions)
+
+
+def test_a_new_server_waits_for_the_feeds_for_at_most_the_owner_timeout(pair):
+    owner, new_server = pair.servers
+    owner.start_daemon()
+    wait_until(owner.is_ready)
+    sessions = pair.open_sessions()
+    owner.set_isolation(True)
+    start_time = time.monotonic()
+    new_server.start_daemon(owner_timeout_s=5)
+    wait_until(new_server.is_ready)
+    assert time.monotonic() - start_time >= 5
+    pair.set_next_hops(new_server)
+    send_requests(sessions)
+    check_silence(sessions, 1)
+    owner.set_isolation(False)
+    check_replies(sessions)
+
+
+def test_setting_peer_on_a_live_fleet_covers_its_open_sessions(pair):
+    for server in pair.servers:
+        server.start_daemon(peer=[])
+        wait_until(server.is_ready)
+    sessions = pair.open_sessions()
+    assert "needs a restart" in pair.servers[0].reload_options()
+    for server in pair.servers:
+        server.node.stop()
+        server.start_daemon()
+        wait_until(server.is_ready)
+    pair.set_next_hops(pair.servers[1])
+    check_sessions(sessions)
+
+
+@pytest.mark.parametrize("syn_cookies", ["auto", "always"])
+def test_handshakes_in_flight_open_once(pair, syn_cookies):
+    pair.start_daemons(syn_cookies=syn_cookies)
+    with drop_client_segments(pair, "tcp flags & syn == 0"):
+        sessions = [pair.connect(service) for service in SERVICES * 5]
+        pair.set_next_hops(pair.servers[1])
+    for server in (pair.servers[1], pair.servers[0]):
+        pair.set_next_hops(server)
+        check_sessions(sessions)
+    assert pair.count_connections() == len(sessions)
+
+
+def test_a_session_that_moves_before_its_first_request_opens_once(pair):
+    pair.start_daemons(syn_cookies="always")
+    for index, service in enumerate(SERVICES * 4):
+        pair.set_next_hops(pair.servers[0])
+        session = pair.connect(service)
+        wait_until(lambda: pair.count_connections() > index)
+        pair.set_next_hops(pair.servers[1])
+        check_sessions([session])
+    assert [len(server.application.peers) for server in pair.servers] == [8, 0]
+
+
+@pytest.mark.parametrize("family", [0, 1], ids=["ipv4", "ipv6"])
+def test_a_replayed_request_is_served_by_no_other_server(pair, family):
+    owner, other = pair.servers
+    pair.clients.run_command("ethtool", "-K", INTERFACE, "tx", "off")
+    owner.start_daemon(syn_cookies="always")
+    wait_until(owner.is_ready)
+    with pair.clients.create_socket(socket.AF_PACKET, socket.SOCK_DGRAM) as capture:
+        capture.bind((INTERFACE, 3))
+        session = pair.connect(SERVICES[family])
+        session.sendall(b"request")
+        assert receive_exactly(session, 7) == b"request"
+        request = next(data for data in iter(lambda: capture.recv(2048), b"") if data.endswith(b"request"))
+    abort_session(session)
+    other.start_daemon()  # so it learns of the session from a snapshot
+    pair.wait_until_complete()
+    pair.set_next_hops(other)
+    for count in (1, 2, 3):
+        send_raw_packets(pair.clients, [(IP, IPv6)[family](request)])
+        wait_until(lambda: owner.count_packets("received") >= count, "the replay")
+        time.sleep(0.3)
+    assert pair.count_connections() == 1
+
+
+@pytest.mark.parametrize("service", SERVICES)
+def test_a_reused_port_leads_to_its_newest_session(create_fleet, service):
+    fleet = create_fleet()
+    first, second, third = fleet.servers
+    for server in (first, second):
+        server.start_daemon(peer=[])
+        wait_until(server.is_ready)
+    fleet.set_next_hops(first)
+    abandoned_session = fleet.connect(service, 20_000)
+    check_sessions([abandoned_session])
+    with drop_client_segments(fleet, ""):
+        abort_session(abandoned_session)
+    time.sleep(2)
+    fleet.set_next_hops(second)
+    session = fleet.connect(service, 20_000)
+    check_sessions([session])
+    # The older claim arrives last.
+    for server in (third, second, first):
+        if server.node:
+            server.node.stop()
+        server.start_daemon()
+        wait_until(server.is_ready)
+    fleet.wait_until_complete()
+    for server in (third, first, second):
+        fleet.set_next_hops(server)
+        check_sessions([session])
+
+
+def test_xdp_passes_moved_sessions_in_a_flood_and_nothing_forged_is_forwarded(pair):
+    for server in pair.servers:
+        server.enable_xdp()
+    pair.start_daemons(xdp=True)
+    forwarder = pair.servers[1]
+    pair.set_next_hops(forwarder)
+    template = bytes(make_segment(0, "A"))
+    sender = pair.clients.create_socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW)
+    pair.enter_context(sender)
+
+    def send_forged_segments():
+        """Return how many XDP has dropped so far."""
+        for port in range(1024, 11_024):
+            fields = struct.pack("!HH", port, SERVICE_PORT) + os.urandom(8)
+            sender.sendto(template[:20] + fields + template[32:], (SERVICE_ADDRESSES[0], 0))
+        return forwarder.get_status()["counters"]["xdp_frames"]["dropped"]
+
+    wait_until(send_forged_segments, "XDP to drop forged segments")
+    assert forwarder.count_packets("forwarded") == 0
+    sessions = open_moved_sessions(pair, 200)
+    drop_count = send_forged_segments()
+    wait_until(lambda: send_forged_segments() > drop_count, "XDP to drop forged segments")
+    forwarded_count = forwarder.count_packets("forwarded")
+    for session in sessions * 5:
+        session.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        session.sendall(b"x")
+    assert all(receive_exactly(session, 5) == b"xxxxx" for session in sessions)
+    assert forwarder.count_packets("forwarded") > forwarded_count
+
+
+def test_a_node_with_another_keyring_reads_no_feed_and_delivers_no_packet(pair, tmp_path):
+    owner, stranger = pair.servers
+    run_syntick("keys", "init", "--keyring", tmp_path / "other.toml")
+    owner.start_daemon(owner_timeout_s=1)
+    stranger.start_daemon(keyring=str(tmp_path / "other.toml"))
+    wait_until(owner.is_ready)
+    session = pair.open_sessions(1)[0]
+    for server in pair.servers:
+        wait_until(lambda: "same keyring" in "".join(server.get_directory()["problems"]), "a refused feed")
+    assert stranger.get_peer(owner)["entries"] == owner.get_directory()["subscribers"] == 0
+    segment = bytes(make_segment(session.getsockname()[1], "R"))
+    with stranger.namespace.create_socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
+        for datagram in [b"", b"\0\0\0\1", *(b"\0\0\0\1" + os.urandom(8) + segment for _ in range(98))]:
+            sender.sendto(datagram, (owner.addresses[0], PEER_PORT))
+    wait_until(lambda: owner.count_packets("bad_tag") == 100, "the refusals")
+    assert owner.count_packets("received") == 0
+
+
+def test_moved_sessions_depend_on_no_foreign_program_and_no_service_interface(pair):
+    """The peers have a link of their own, and a program that ends the list precedes the server's start."""
+    owner, forwarder = pair.servers
+    owner.namespace.run_ip(f"link add peers type veth peer name peers netns {forwarder.namespace.path}")
+    for index, server in enumerate(pair.servers):
+        server.namespace.run_ip("link set peers up")
+        server.namespace.add_addresses("peers", f"198.19.0.{index + 1}/24")
+        server.addresses += (f"198.19.0.{index + 1}",)
+        attach_tcx_program(server.namespace, INTERFACE, [], TCX_PASS)
+    pair.start_daemons(peer=["198.19.0.1:7000", "198.19.0.2:7001"])
+    sessions = open_moved_sessions(pair)
+    attach_tcx_program(forwarder.namespace, INTERFACE, [], is_first=True)
+    foreign_id = list_tcx_programs(forwarder.namespace, INTERFACE)[0]
+    wait_until(lambda: list_tcx_programs(forwarder.namespace, INTERFACE)[2:3] == [foreign_id])
+    check_sessions(sessions)
+
+
+@pytest.mark.parametrize("condition", ["full", "no_listener"])
+def test_a_peer_serves_a_completion_that_this_server_cannot_take(pair, condition):
+    pair.start_daemons(syn_cookies="always")
+    server, peer = pair.servers
+    wait_until(lambda: server.get_peer(peer)["is_accepting"], "an accepting peer")
+    server.replace_listener(backlog=1)
+    with drop_client_segments(pair, "tcp flags & syn == 0"):
+        sessions = [pair.connect(service) for service in SERVICES * 5]
+        if condition == "no_listener":
+            close_listener(server.listener)
+    send_requests(sessions)
+    queued_count = 2 if condition == "full" else 0
+    wait_until(lambda: len(peer.application.peers) == len(sessions) - queued_count, "the handoffs")
+    if condition == "full":
+        server.application = Application(server.listener, "echo")
+    check_replies(sessions)
+    check_sessions(sessions)
+    assert pair.count_connections() == len(sessions)
+
+
+def test_detach_and_reload_refuse_while_sessions_are_moved(pair):
+    pair.start_daemons()
+    sessions = open_moved_sessions(pair, 4)
+    detach_arguments = ("server", "detach", "--interface", INTERFACE, "--drain-time-s", 0.1)
+    for server in pair.servers:
+        assert "4 moved sessions" in server.run_syntick(*detach_arguments, expected_code=1).stderr
+        assert "4 moved sessions" in server.reload_options(peer=[])
+    check_sessions(sessions)
+    for session in sessions:
+        abort_session(session)
+    owner, forwarder = pair.servers
+    wait_until(lambda: forwarder.reload_options(peer=[]) == "", "the end of the moved sessions")
+    wait_until(lambda: len(list_tcx_programs(forwarder.namespace, INTERFACE)) == 1, "the program's removal")
+    assert forwarder.reload_options() == ""
+    pair.wait_until_complete()
+    owner.run_syntick(*detach_arguments)
+    assert list_tcx_programs(owner.namespace, INTERFACE) == []
+
+
+def test_a_reload_adds_a_peer(pair):
+    owner, forwarder = pair.servers
+    owner.start_daemon()
+    forwarder.start_daemon(peer=[forwarder.addresses[0]])
+    pair.wait_until_complete(forwarder)
+    wait_until(owner.is_ready)
+    assert "listed twice" in forwarder.reload_options(peer=[owner.addresses[0]] * 2)
+    assert forwarder.reload_options() == ""
+    open_moved_sessions(pair)
