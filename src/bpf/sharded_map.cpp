@@ -22,7 +22,8 @@ FileDescriptor create_shard() {
       "create a shard of a BPF map"));
 }
 
-// Fills `sharded_map` with `shards`, to which it first adds zeroed ones up to `shard_count`.
+}  // namespace
+
 void store_shards(int sharded_map, uint32_t shard_count, std::vector<FileDescriptor>& shards) {
   std::vector<uint32_t> indexes;
   std::vector<int> descriptors;
@@ -36,8 +37,6 @@ void store_shards(int sharded_map, uint32_t shard_count, std::vector<FileDescrip
       bpf_map_update_batch(sharded_map, indexes.data(), descriptors.data(), &shard_count, nullptr),
       "store the shards of a BPF map");
 }
-
-}  // namespace
 
 FileDescriptor open_shard(int sharded_map, uint32_t index) {
   uint32_t map_id = 0;

@@ -50,6 +50,9 @@ SYNTICK_INLINE Element* find_element(ShardedMap<Value>& map, uint32_t index) {
 // Before `object` is loaded: defines the entries of its ShardedMap `name`. Keep the result open until then.
 [[nodiscard]] FileDescriptor define_shards(const BpfObject& object, const char* name);
 
+// Fills `sharded_map` with `shards`, to which it first adds zeroed ones up to `shard_count`.
+void store_shards(int sharded_map, uint32_t shard_count, std::vector<FileDescriptor>& shards);
+
 // Maps the value of `sharded_map`, of `size` bytes, over the memory at `address`. With `should_create`, it
 // first fills the map with `shards` and then zeroed ones; without, it requires CAP_SYS_ADMIN.
 void map_shards(int sharded_map, void* address, size_t size, bool should_create,
