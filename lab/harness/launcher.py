@@ -6,6 +6,7 @@ import subprocess
 from typing import Any
 
 from harness.admin import fetch_status
+from harness.descriptor_store import DescriptorStore
 from harness.errors import LabError
 from harness.namespace import Namespace
 from harness.processes import Process as Process
@@ -18,6 +19,7 @@ class Launcher:
     def __init__(self, log_directory: pathlib.Path) -> None:
         self._log_directory = log_directory
         self._processes: list[Process] = []
+        self._descriptor_stores: dict[str, DescriptorStore] = {}
 
     def __enter__(self) -> "Launcher":
         return self
@@ -27,6 +29,16 @@ class Launcher:
             process.kill()
         for process in self._processes:
             process.wait()
+        self.close_descriptor_stores()
+
+    def close_descriptor_stores(self) -> None:
+        while self._descriptor_stores:
+            self._descriptor_stores.popitem()[1].close()
+
+    def get_descriptor_store(self, unit_name: str) -> DescriptorStore:
+        if unit_name not in self._descriptor_stores:
+            self._descriptor_stores[unit_name] = DescriptorStore()
+        return self._descriptor_stores[unit_name]
 
     def get_log_path(self, name: str) -> pathlib.Path:
         return self._log_directory / f"{name}.log"

@@ -49,7 +49,8 @@ class Node:
                                self.directory / "node-bird.conf")
 
     def start_daemon(self) -> None:
-        self.daemon = self.start_process("syntick", *make_daemon_command(
+        variable = f"NOTIFY_SOCKET={self._launcher.get_descriptor_store(self.name).path}"
+        self.daemon = self.start_process("syntick", "env", variable, *make_daemon_command(
             get_binary("syntick"), self.role, NODE_INTERFACE, self.keyring_path, SERVICES, *self.arguments,
             admin_endpoint=self.admin_endpoint))
 

@@ -61,6 +61,16 @@ bool NetlinkSocket::discard_notifications() const {
   return has_any;
 }
 
+bool NetlinkSocket::read_notifications(ReplyHandler handle_message) const {
+  std::vector<char> buffer(kNetlinkBufferSize);
+  for (bool is_complete = true;;) {
+    const ssize_t size = recv(get_descriptor(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+    if (size < 0 && errno != ENOBUFS) return is_complete;
+    is_complete &=
+        size >= 0 && mnl_cb_run(buffer.data(), size, 0, 0, call_reply_handler, &handle_message) >= 0;
+  }
+}
+
 NetlinkAttributes parse_attributes(const nlmsghdr& message, size_t header_size) {
   NetlinkAttributes attributes;
   mnl_attr_parse(&message, header_size, store_attribute, &attributes);

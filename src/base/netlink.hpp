@@ -35,6 +35,8 @@ class NetlinkSocket {
 
   // Empties the queue of notifications, without blocking. Returns false if there were none.
   bool discard_notifications() const;
+  // The same, calling `handle_message` for each. Returns false if some were lost.
+  bool read_notifications(ReplyHandler handle_message) const;
 
  private:
   void request_dump(uint16_t type, const void* request, size_t size, std::string_view operation,

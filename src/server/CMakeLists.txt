@@ -3,6 +3,7 @@ file(GLOB part_sources CONFIGURE_DEPENDS completion/*.cpp host/*.cpp loader/*.cp
 target_sources(syntick_server PRIVATE ${part_sources})
 syntick_embed_bpf_object(syntick_server server bpf/steering.bpf.cpp)
 syntick_embed_bpf_object(syntick_server bypass bpf/bypass.bpf.cpp)
+syntick_embed_bpf_object(syntick_server netfilter bpf/netfilter.bpf.cpp)
 syntick_embed_bpf_object(syntick_server tracer bpf/tracer.bpf.cpp)
 syntick_embed_bpf_object(syntick_server server_xdp bpf/xdp.bpf.cpp)
 syntick_mark_control_plane(syntick_server)

@@ -1,11 +1,6 @@
 #include "server/detach.hpp"
 
-#include <bpf/bpf.h>
 #include <fmt/core.h>
-#include <linux/netfilter/nf_conntrack_tcp.h>
-#include <linux/netfilter/nfnetlink.h>
-#include <linux/netfilter/nfnetlink_conntrack.h>
-#include <netinet/in.h>
 
 #include <algorithm>
 #include <atomic>
@@ -14,11 +9,10 @@
 
 #include "base/clock.hpp"
 #include "base/log.hpp"
-#include "base/netlink.hpp"
 #include "bpf/inspection.hpp"
 #include "lease/lease_access.hpp"
 #include "lease/lease_writer.hpp"
-#include "server/loader/opening_zone.hpp"
+#include "server/loader/opening_tables.hpp"
 #include "server/loader/programs.hpp"
 #include "server/loader/replay_memory.hpp"
 #include "server/syn/xdp_front.hpp"
@@ -81,32 +75,6 @@ class Drain {
   bool has_started_ = false;
 };
 
-// Throws if `program` assigns the sockets of established connections, which would stall without it.
-void require_no_port_clash(const FileDescriptor& program) {
-  const auto maps = open_program_maps(program.get());
-  const auto map = maps.find(kPortClashMapName);
-  const uint32_t key = 0;
-  uint32_t has_clash = 0;
-  if (map == maps.end() || bpf_map_lookup_elem(map->second.get(), &key, &has_clash) != 0 || has_clash == 0)
-    return;
-  uint32_t connection_count = 0;
-  const auto count_entry = [&](const nlmsghdr& reply) {
-    NetlinkAttributes entry = parse_attributes(reply, sizeof(nfgenmsg));
-    const nlattr* tcp = parse_nested_attributes(entry[CTA_PROTOINFO])[CTA_PROTOINFO_TCP];
-    const nlattr* state = parse_nested_attributes(tcp)[CTA_PROTOINFO_TCP_STATE];
-    connection_count += state != nullptr && mnl_attr_get_u8(state) == TCP_CONNTRACK_ESTABLISHED &&
-                        (ntohl(mnl_attr_get_u32(entry[CTA_STATUS])) & kPortClashStatus) == kPortClashStatus;
-  };
-  NetlinkSocket(NETLINK_NETFILTER)
-      .request_dump(NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_GET, nfgenmsg{}, "list the conntrack entries",
-                    count_entry);
-  if (connection_count == 0) return;
-  throw std::runtime_error(fmt::format(
-      "not detached: {} redirected connections share a source port with another, and would stall; wait until "
-      "they end, or pass --force",
-      connection_count));
-}
-
 // The next start must find the replay memory of `program` for as long as it would accept those cookies.
 void retain_program_replay_memory(int program) try {
   const std::shared_ptr<SharedState> state = map_program_state(program);
@@ -141,7 +109,7 @@ std::vector<Interface> list_server_interfaces(const Interface& interface) {
 }
 
 void detach_programs(const Interface& named_interface) {
-  std::vector<AttachedSynObservers> observers;
+  std::vector<AttachedEgressPrograms> egress_programs;
   for (const Interface& interface : list_server_interfaces(named_interface)) {
     detach_xdp_front(interface);  // first, because only the tc program accepts its cookies
     const std::vector<FileDescriptor> programs = open_steering_programs(interface.index);
@@ -149,11 +117,11 @@ void detach_programs(const Interface& named_interface) {
       detach_program(interface.index, program.get());
       if (const auto state = map_program_state(program.get())) std::atomic_ref(state->is_detached).store(1);
     }
-    observers.emplace_back(interface.index, programs);
+    egress_programs.emplace_back(interface.index);
   }
-  for (AttachedSynObservers& entry : observers) entry.remove();
+  for (AttachedEgressPrograms& entry : egress_programs) entry.detach_programs();
   directory::remove_attached_program();
-  for (const bool is_ipv4 : {true, false}) delete_opening_table(is_ipv4);
+  OpeningTables().delete_all_tables();
 }
 
 }  // namespace
@@ -171,7 +139,6 @@ void drain_and_detach(const Interface& interface, std::optional<std::chrono::dur
         "not detached: the attached programs are from another version; restart `syntick server`, or pass "
         "--force");
   }
-  require_no_port_clash(programs[0]);
   directory::require_no_moved_sessions();
   if (get_remaining_lease_ms(state->leases) == 0) return force_detach(interface);  // it accepts no cookie
 
@@ -200,7 +167,6 @@ void drain_and_detach(const Interface& interface, std::optional<std::chrono::dur
     }
   }
   drain.extend_deadline(kFinalDrainStepMs);
-  require_no_port_clash(programs[0]);
   directory::require_no_moved_sessions();
   if (drain_time || get_remaining_lease_ms(state->leases) == 0) return force_detach(interface);
   detach_programs(interface);

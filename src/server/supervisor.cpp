@@ -149,6 +149,7 @@ Problems Supervisor::check_host(const LiveKeys& keys) try {
   service_table_.update_services(
       config, merge_reports(interfaces_, reports), keys,
       [&](const Service& service) { return self_tests_.front().may_divert(service); });
+  programs_.get_netfilter().begin_check();
   if (!is_attached_) {
     programs_.attach_steering();
     is_attached_ = true;
@@ -161,6 +162,7 @@ Problems Supervisor::check_host(const LiveKeys& keys) try {
   HostReport report = merge_reports(interfaces_, reports);
   redirect_map_.store_redirects(report.services);
   service_table_.update_policies(report);
+  programs_.get_netfilter().finish_check();
   report.services.resize(present_count);  // a removed service's problems are not reported
   bypass_monitor_.add_problems(config->services, keys, report);
   service_publisher_.publish_services(report.nat_services);

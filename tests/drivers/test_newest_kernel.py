@@ -9,11 +9,10 @@ from support.processes import run_command
 
 pytestmark = [pytest.mark.root, pytest.mark.drivers]
 
-TEST_ID = ("tests/linux/kernel/test_kernel_firewall.py::"
-           "test_edited_entries_are_served_or_make_the_server_unready")
+TEST_ID = "tests/linux/kernel/test_kernel_firewall.py::test_marked_and_translated_entries_are_served"
 
 
-def test_host_with_nat_serves_cookies_or_is_unready():
+def test_host_with_nat_serves_cookies():
     result = run_command(REPOSITORY_ROOT / "tests/drivers/run-in-guest", "--kernel", "newest", sys.executable,
                          "-m", "pytest", "--tb=short", TEST_ID, cwd=REPOSITORY_ROOT, expected_code=None,
                          timeout_s=900)

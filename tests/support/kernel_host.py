@@ -165,6 +165,7 @@ class KernelHost(Testbed):
 
     mode = "always"  # the server's --syn-cookies; any other value leaves the default
     uses_xdp = False
+    has_descriptor_store = True  # as under the packaged unit
 
     def __init__(self, nodes, keyring_path):
         super().__init__()
@@ -218,7 +219,13 @@ class KernelHost(Testbed):
 
     def start_server(self, *arguments, wait_for_ready=True, environment=None, **options):
         command = self.get_server_command(*arguments, **options)
+        if self.has_descriptor_store:
+            environment = {"NOTIFY_SOCKET": self.get_descriptor_store().path} | (environment or {})
         return self._nodes.start_command(*command, wait_for_ready=wait_for_ready, environment=environment)
+
+    def get_descriptor_store(self):
+        """That of the calling thread's network namespace."""
+        return self._nodes.get_descriptor_store(os.readlink("/proc/thread-self/ns/net"))
 
     def open_link(self, interface=INTERFACE):
         link = FrameLink(self, interface)

@@ -102,6 +102,7 @@ class NodeLauncher(Launcher):
     def stop_nodes(self):
         """Fail if a node crashed, or if a sanitizer reported an error at its exit."""
         exit_codes = [node.stop() for node in self._nodes]
+        self.close_descriptor_stores()
         for node, exit_code in zip(self._nodes, exit_codes):
             assert exit_code in (0, -signal.SIGKILL), f"exit code {exit_code}: {node.read_log()}"
 

@@ -48,7 +48,6 @@ struct Trace {
 };
 
 struct TracerState {
-  SipKey hash_key;  // of the steering program's SynVerdictTable
   uint16_t source_port;
   bool has_lost_syn;  // which may still arrive
   // Of the traced segment.

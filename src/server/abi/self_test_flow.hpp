@@ -21,22 +21,12 @@ SYNTICK_INLINE bool is_self_test_flow(const Flow& flow) {
          flow.source == get_self_test_address(flow.is_ipv4());
 }
 
-// Of the process's program in INPUT. Only SYNPROXY and conntrack's confirmation come later.
-SYNTICK_INLINE int get_input_priority(uint16_t source_port) {
-  return INT32_MAX - 2 - (source_port - kFirstSelfTestPort);
-}
-
-// See RuleFeatures and Chains.
-enum RuleKind : uint8_t { kSocketRule = 1 };
-// The program sets kUnreadNatHook with kNatTableHook, which implies conntrack, and the process clears it.
 enum TableHook : uint8_t {
   kNatTableHook = 1,
   kMangleTableHook = 2,
-  kUnreadNatHook = 4,
   kRawTableHook = 8,
   kSynProxyHook = 16,
   kHostNatHook = 32,  // in the namespace of a container's host
-
 };
 
 struct SelfTestSettings {
@@ -45,9 +35,7 @@ struct SelfTestSettings {
   bool sends_syn;             // the current test's completion is treated as a client's, so limits count it
   bool has_bridge_netfilter;  // on the interface, for that service's address family
   uint16_t source_port;
-  uint16_t listener_ports[2];  // by is_ipv4: of the private listener, once it takes reconstructed SYNs
-  bool ignores_clients;        // for `check --host`: every other packet passes untouched
-  uint8_t rule_kinds;          // a mask of RuleKind
+  bool ignores_clients;    // for `check --host`: every other packet passes untouched
   uint8_t table_hooks[2];  // by is_ipv4: the TableHook of those that the program has seen on the test's path
 };
 

@@ -48,7 +48,7 @@ enum class Stage : uint8_t {
   kTrackedOnInterface = 15,  // it went through the service interface
   kPickedUp = 16,            // conntrack got an ACK instead, as in the middle of a connection
   kBacklogFull = 17,         // the backlog has refused its second pass, so the process must hold it
-  kTrackedWithoutSyn = 24,   // like kTracked, after a SYN that the rules exempt from conntrack
+  kReversed = 24,            // conntrack has got the server's ACK for a reversed entry
 };
 
 // A packet's tc_index is kStageBase plus its Stage. Otherwise that field is 0, or a lower device's class.

@@ -39,7 +39,7 @@ SYNTICK_INLINE int steer_segment(__sk_buff* packet, const Context& context, bpf_
         (find_hooks(packet) & kConntrackHook) != 0 && apply_to_entry(packet, kReadEntry) &&
         scratch.tracked.tcp_state == TCP_CONNTRACK_SYN_SENT &&
         AdmissionChecks{packet, context, nullptr}.validate_cookie() == CookieState::kValid) {
-      return send_missed_segments(packet, static_cast<uint32_t>(Stage::kTracked));
+      return send_missed_segments(packet, Stage::kTracked);
     }
     const Segment& segment = scratch.segment;
     const bool is_completion = socket->state == BPF_TCP_NEW_SYN_RECV && segment.is_completion_candidate();
@@ -114,7 +114,7 @@ SYNTICK_INLINE int steer_by_socket(__sk_buff* packet, const Context& context) {
     if (floods != nullptr && scratch.stage == Stage::kArrived && try_skip_lookup(scratch, *floods)) {
       if (const int verdict = answer_syn(packet); verdict != kPass) return verdict;
       mark_tuple_used();
-      return pass_syn(packet);
+      return kPass;
     }
   }
   if (segment.is_syn()) sample_host_obstacles(packet);
@@ -132,7 +132,7 @@ SYNTICK_INLINE int steer_by_socket(__sk_buff* packet, const Context& context) {
   const int verdict = segment.is_syn() ? steer_syn(packet, context, socket, policy)
                                        : steer_segment(packet, context, socket, policy);
   release_socket(socket);
-  return verdict == kPass && segment.is_syn() ? pass_syn(packet) : verdict;
+  return verdict;
 }
 
 // Runs one step of the state machine (stage.hpp) for the scratch's segment, which is a service's.
@@ -167,7 +167,7 @@ SYNTICK_INLINE int run_stage(__sk_buff* packet, const Context& context) {
     case Stage::kTracked:
     case Stage::kTrackedOnInterface:
     case Stage::kPickedUp:
-    case Stage::kTrackedWithoutSyn:
+    case Stage::kReversed:
       break;
     case Stage::kConfirm:
     case Stage::kConfirmAndDeliver:
@@ -240,7 +240,6 @@ SYNTICK_INLINE int steer_ip_packet(__sk_buff* packet) {
   scratch.is_self_test = false;
   if (verdict == kMustRefuse) [[unlikely]]
     return verify_checksums(packet) ? refuse_completion(packet) : kDrop;
-  if (verdict == kPass && packet->pkt_type == PACKET_HOST) resolve_port_clash(packet);
   return verdict;
 }
 

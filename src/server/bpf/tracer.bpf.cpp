@@ -1,14 +1,15 @@
 // Follows the self-test's segment from the IP layer to TCP, gives it a private listener, and drops whatever
 // the host sends in reply.
+#include "server/abi/observers.hpp"
 #include "server/abi/self_test_flow.hpp"
 #include "server/bpf/completion/aborts.hpp"
-#include "server/bpf/observers/handshakes.hpp"
 #include "server/bpf/observers/lookups.hpp"
 #include "server/bpf/observers/obstacles.hpp"
 
 namespace syntick::server {
 
 SYNTICK_BPF_LICENSE;
+SYNTICK_BPF_MAP bpf::Map<BPF_MAP_TYPE_ARRAY, uint32_t, TracerState, 1, BPF_F_MMAPABLE> tracer_state{};
 SYNTICK_BPF_MAP bpf::Map<BPF_MAP_TYPE_SOCKMAP, uint32_t, uint32_t, 2> listeners{};  // by is_ipv4
 
 namespace {
@@ -120,11 +121,10 @@ SYNTICK_BPF_SECTION("sk_lookup") int syntick_lookup(bpf_sk_lookup* lookup) {
   const TracerState* state = bpf::find_value(tracer_state, 0);
   const uint16_t source_port = __builtin_bswap16(lookup->remote_port);
   if (state == nullptr || lookup->protocol != kProtocolTcp) return SK_PASS;
-  const bool is_accepted_syn = take_accepted_syn(source_port);
-  if (!is_accepted_syn && source_port != state->source_port) [[likely]]
+  if (source_port != state->source_port) [[likely]]
     return SK_PASS;
   const Flow flow = get_lookup_flow(lookup);
-  if (!is_accepted_syn && !is_own_flow(*state, flow)) return SK_PASS;
+  if (!is_own_flow(*state, flow)) return SK_PASS;
   void* listener = bpf::find_value(listeners, flow.is_ipv4());
   if (listener == nullptr) return SK_DROP;
   const long error = call_helper<BPF_FUNC_sk_assign>(lookup, listener, uint64_t{BPF_SK_LOOKUP_F_REPLACE});

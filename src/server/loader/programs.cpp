@@ -70,6 +70,7 @@ Programs::Programs(const std::vector<Interface>& interfaces, Purpose purpose,
   state_ = object_.map_value<SharedState>(kStateMapName);
   settings_ = object_.map_value<Settings>("settings");
   map_tables(reused_maps, purpose);
+  netfilter_ = std::make_unique<NetfilterSetup>(object_, *state_, purpose == Purpose::kHostCheck);
   key_histories_ = object_.map_value<KeyHistories>(kKeyHistoriesMapName);
   overflow_segments_ = map_zeroed_array<HeldSegments>(1);
   bpf::map_shards(object_.get_map_descriptor(kOverflowMapName), overflow_segments_.get(),
@@ -113,13 +114,12 @@ void Programs::set_services(const ServiceSettings& services) {
 
 void Programs::observe_replies(std::set<uint32_t> interface_indexes) {
   for (const Attachment& attachment : attachments_) interface_indexes.insert(attachment.interface.index);
-  observers_.observe_replies(interface_indexes);
+  egress_programs_.attach_programs(interface_indexes);
 }
 
 void Programs::attach_steering() {
-  observers_.restore_sentinels();
   for (Attachment& attachment : attachments_) replace_steering(attachment);
-  for (Attachment& attachment : attachments_) attachment.old_observers.remove();
+  for (Attachment& attachment : attachments_) attachment.old_egress_programs.detach_programs();
 }
 
 void Programs::replace_steering(Attachment& attachment) const {
@@ -146,7 +146,6 @@ bool Programs::keep_steering_first(const Interface& interface) {
   const std::vector<uint32_t> ids = list_program_ids(interface.index);
   const auto position = std::ranges::find(ids, get_object_info<bpf_prog_info>(program).id);
   if (position == ids.end()) return false;
-  observers_.restore_sentinels();
   if (position != ids.begin()) {
     move_steering_first(interface.index);
     log_info("moved ahead of tcx program {} on interface {}", ids.front(), interface.name);

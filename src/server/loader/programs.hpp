@@ -10,7 +10,8 @@
 #include "directory/program.hpp"
 #include "server/abi/settings.hpp"
 #include "server/loader/attachment.hpp"
-#include "server/loader/syn_observers.hpp"
+#include "server/loader/egress_programs.hpp"
+#include "server/loader/netfilter_setup.hpp"
 
 namespace syntick::server {
 
@@ -49,6 +50,7 @@ class Programs {
   KeyHistories& get_key_histories() const { return *key_histories_; }
   // Gives any map or program by its name: get_map_descriptor(), map_value() and get_program_descriptor().
   const BpfObject& get_object() const { return object_; }
+  NetfilterSetup& get_netfilter() const { return *netfilter_; }
   SelfTestSettings& get_self_test_settings() const { return settings_->self_test; }
   ServiceObservations& get_observations(uint32_t service_index) const {
     return settings_->observations[service_index];
@@ -73,7 +75,7 @@ class Programs {
   struct Attachment {
     Interface interface;
     std::vector<FileDescriptor> old_programs;
-    AttachedSynObservers old_observers{interface.index, old_programs};
+    AttachedEgressPrograms old_egress_programs{interface.index};
   };
 
   void map_tables(const std::set<std::string>& reused_maps, Purpose purpose);
@@ -83,13 +85,14 @@ class Programs {
   std::vector<Attachment> attachments_;
   uint32_t cpu_count_;
   BpfObject object_;
-  SynObservers observers_{object_};
+  EgressPrograms egress_programs_{object_};
   std::shared_ptr<SharedState> state_;
   std::shared_ptr<AdmissionTables[]> tables_;
   std::shared_ptr<HeldSegments[]> overflow_segments_;
   std::shared_ptr<KeyHistories> key_histories_;
   std::shared_ptr<Settings> settings_;
   std::shared_ptr<CpuCounts> counts_;
+  std::unique_ptr<NetfilterSetup> netfilter_;
 };
 
 // Throws InputError unless each exists, and is of a kind whose packets the programs can read.

@@ -1,8 +1,7 @@
-// Knows which kinds of netfilter chains and rules the host has. It evaluates no rule.
+// Knows which kinds of netfilter chains the host has. It reads no rule.
 #pragma once
 
 #include <array>
-#include <optional>
 
 #include "base/netlink.hpp"
 #include "server/abi/self_test_flow.hpp"
@@ -18,15 +17,6 @@ struct Chains {
   uint64_t version = 0;                // changes whenever a rule may have
 };
 
-// What at least one rule does.
-struct RuleFeatures {
-  bool sets_connection_mark = false;
-  bool matches_socket = false;
-  std::array<bool, 2> has_opening_table{};         // by is_ipv4; its rules count for nothing else
-  std::array<bool, 2> uses_conntrack{};            // by is_ipv4: a rule of nftables that keeps conntrack on
-  std::array<bool, 2> may_use_legacy_conntrack{};  // by is_ipv4: the same for iptables-legacy
-};
-
 class ChainMonitor {
  public:
   ChainMonitor();
@@ -36,13 +26,10 @@ class ChainMonitor {
 
   // The hooks in `settings` stand in for the list of iptables-legacy's tables, if that is unreadable.
   Chains read_chains(const SelfTestSettings& settings);
-  // After read_chains(). Lists every rule after a change.
-  RuleFeatures read_rule_features();
 
  private:
   NetlinkSocket notifications_;
   Chains nftables_chains_;
-  std::optional<RuleFeatures> nftables_features_;
   bool is_outdated_ = true;
   uint64_t version_ = 0;
 };

@@ -49,11 +49,6 @@ std::string describe_failure(SelfTestResult failure, const Endpoint& listener, c
           format_endpoint(report.public_endpoint), name);
     case kVirtualService:
       return describe_virtual_service(report.service);
-    case kEntryNotEditable:
-      return fmt::format(
-          "the rules redirect {} or set connection marks beside NAT, which this kernel lets no BPF program "
-          "repeat, because its BTF has duplicate conntrack types; remove those rules, or boot another kernel",
-          name);
     case kSynNotObserved:
       return fmt::format(
           "the firewall's verdict on a SYN for {} cannot be observed; exempt the service from tc programs "
@@ -73,8 +68,9 @@ std::string describe_failure(SelfTestResult failure, const Endpoint& listener, c
           name);
     case kNotTracked:
       return describe_cause(
-          "conntrack missed its handshake; on a host with NAT, select no conntrack zone by port, and let the "
-          "packets on lo reach conntrack");
+          "conntrack missed its handshake; let the link-layer broadcasts on lo reach conntrack, keep its "
+          "table "
+          "from filling, and on a host with NAT load the modules nf_tables and nft_ct");
     case kNotAssigned:
       return describe_cause(
           "Linux refused its handshake; compare the keyring's TCP options with the sysctls");
@@ -103,9 +99,8 @@ std::string describe_failure(SelfTestResult failure, const Endpoint& listener, c
           format_address(get_self_test_address(listener.address.is_ipv4())), name);
     case kAckRefused:
       return describe_cause(fmt::format(
-          "the rules accept its SYN but refuse its ACK; accept {}, and on a host with NAT exempt the "
-          "service from rules on `ct direction`, `ct original`, `ct status` and `ct label` that match more "
-          "than SYNs",
+          "the rules accept its SYN but refuse its ACK; accept {}, and on a host with NAT accept either "
+          "`ct state untracked` or `ct direction reply`",
           format_address(get_self_test_address(listener.address.is_ipv4()))));
     case kNotOpened:
       return describe_cause(

@@ -11,15 +11,14 @@ enum class SelfTestResult : uint8_t {
   kUnroutable,  // the handoff held up to TCP, which has no route to the test's source
   // What happens to a SYN.
   kForeignAddress,
-  kForwarded,         // by destination NAT
-  kTranslatedHere,    // from the public endpoint, after the steering program
-  kVirtualService,    // of IPVS
-  kEntryNotEditable,  // the rules may give it what can_edit_conntrack_entries() rules out
-  kSynNotObserved,    // the completion passes netfilter, but the substitute for its SYN leaves no verdict
+  kForwarded,       // by destination NAT
+  kTranslatedHere,  // from the public endpoint, after the steering program
+  kVirtualService,  // of IPVS
+  kSynNotObserved,  // the completion passes netfilter, but the substitute for its SYN leaves no verdict
   // Where the completion ends, in the order of the receive path.
   kNoListener,
   kUnusableListener,
-  kNotTracked,         // NAT would detach its request socket, because conntrack missed its handshake
+  kNotTracked,         // it lacks a Prerequisite, or its conntrack entry
   kNotAssigned,        // the steering program gave it no request socket
   kCompletionDropped,  // before the IP layer, which a SYN reaches
   kIntercepted,        // the same, and so is a SYN

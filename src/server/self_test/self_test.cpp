@@ -1,6 +1,5 @@
 #include "server/self_test/self_test.hpp"
 
-#include <bpf/bpf.h>
 #include <fmt/core.h>
 #include <linux/bpf.h>
 #include <linux/rtnetlink.h>
@@ -12,8 +11,6 @@
 #include "server/host/addresses.hpp"
 #include "server/host/causes.hpp"
 #include "server/host/listeners.hpp"
-#include "server/loader/netfilter_modules.hpp"
-#include "server/loader/opening_zone.hpp"
 
 namespace syntick::server {
 namespace {
@@ -33,10 +30,6 @@ constexpr uint32_t kMaxLostAttemptCount = 3;
 // PREROUTING rules may count the SYN that shows a translation, so it is sent only after a change, or rarely.
 constexpr int64_t kMinTranslationAgeMs = 1500;
 constexpr int64_t kMaxTranslationAgeMs = 30'000;
-// Linux frees a deleted rule in the background, and conntrack's hooks with it.
-constexpr int64_t kConntrackReleaseTimeMs = 2000;
-// A firewall's reload deletes its rules before it adds them again.
-constexpr int64_t kMaxReloadTimeMs = 5000;
 // NAT may publish a range's port that has no listener. Of a long range, only the first ones are tested,
 // and those on which clients have met NAT.
 constexpr size_t kMaxUnusedPortCount = 64;
@@ -109,73 +102,17 @@ SelfTest::SelfTest(Interface interface, const Programs& programs, const Injector
 }
 
 void SelfTest::read_ruleset() {
-  SelfTestSettings& settings = programs_.get_self_test_settings();
-  chains_ = chain_monitor_.read_chains(settings);
-  rule_features_ = chain_monitor_.read_rule_features();
-  settings.rule_kinds = rule_features_.matches_socket ? kSocketRule : 0;
+  chains_ = chain_monitor_.read_chains(programs_.get_self_test_settings());
   for (const bool is_ipv4 : {true, false}) {
     if (chains_.may_redirect[is_ipv4]) tracer_.attach_hook(Hook::kAfterPrerouting, is_ipv4);  // for clients
   }
-  const uint32_t key = 0;
-  bpf_map_update_elem(programs_.get_object().get_map_descriptor(kGenerationMapName), &key,
-                      &chains_.generation, BPF_ANY);
-}
-
-// A firewall's reload may delete the table. Its rules turn conntrack on, so it exists only beside NAT and
-// another user of conntrack. One that cannot be listed shows by conntrack's hook, but only while the table is
-// absent. Returns whether the ruleset has changed.
-bool SelfTest::update_opening_table() {
-  SelfTestSettings& settings = programs_.get_self_test_settings();
-  if (settings.ignores_clients) return false;
-  bool has_changed = false;
-  for (const bool is_ipv4 : {true, false}) {
-    OpeningTableState& state = opening_tables_[is_ipv4];
-    const bool has_table = rule_features_.has_opening_table[is_ipv4];
-    const bool has_rule = rule_features_.uses_conntrack[is_ipv4];
-    const bool has_legacy_rule = rule_features_.may_use_legacy_conntrack[is_ipv4];
-    const int64_t now_ms = get_boot_time_ms();
-    int64_t deletion_ms = state.deletion_ms;
-    if (has_rule || (has_legacy_rule && !state.had_legacy_rule)) {
-      deletion_ms = 0;
-    } else if (state.had_rule || (state.had_legacy_rule && !has_legacy_rule)) {
-      deletion_ms = has_table ? now_ms + kMaxReloadTimeMs : 0;
-    }
-    const bool has_lost_user = deletion_ms != 0 && now_ms >= deletion_ms;
-    if (has_lost_user) deletion_ms = 0;
-    const uint8_t hooks =
-        std::atomic_ref(settings.table_hooks[is_ipv4]).fetch_and(UINT8_MAX ^ kUnreadNatHook);
-    const bool has_unlisted_user =
-        !has_lost_user && (has_table || (state.trusts_hooks && (hooks & kUnreadNatHook) != 0));
-    const bool is_needed = chains_.has_nat[is_ipv4] && (has_rule || has_unlisted_user) &&
-                           std::atomic_ref(programs_.get_state().is_detached).load() == 0;
-    if (is_needed && !has_table) has_changed |= add_opening_table(is_ipv4);
-    if (!is_needed && has_table && (state.is_needed || has_lost_user))
-      has_changed |= delete_opening_table(is_ipv4);
-
-    const bool has_known_user = has_table || has_rule;
-    const int64_t release_end_ms =
-        has_known_user || state.had_known_user ? now_ms + kConntrackReleaseTimeMs : state.release_end_ms;
-    state = {is_needed,      has_rule,   has_legacy_rule, has_known_user, now_ms >= release_end_ms,
-             release_end_ms, deletion_ms};
-  }
-  return has_changed;
-}
-
-// False if they were attached already.
-bool SelfTest::attach_observers(bool is_ipv4) {
-  uint16_t& port = programs_.get_self_test_settings().listener_ports[is_ipv4];
-  if (port != 0) return false;
-  port = tracer_.observe_handshakes(is_ipv4);
-  return true;
 }
 
 void SelfTest::add_problems(HostReport& report, const LiveKeys& keys) {
   programs_.get_self_test_settings().source_port = tracer_.get_source_port();  // each interface has its own
   if (keys.count != 0) inspect_hooks(report, keys.keys[0]);
   read_ruleset();
-  if (update_opening_table()) read_ruleset();
   for (ServiceReport& service : report.services) {
-    if (rule_features_.matches_socket) attach_observers(service.service.address.is_ipv4());
     ServiceState& state = states_[service.index];
     if (state.service != service.service) state = {.service = service.service};
     uint32_t obstacles = device_obstacles_[service.service.address.is_ipv4()];
@@ -210,8 +147,6 @@ void SelfTest::add_problems(HostReport& report, const LiveKeys& keys) {
       report.nat_services.push_back(service.service);
   }
   tracer_.finish_round();
-  // The test may have revealed iptables-legacy's NAT, and `detach` may have run meanwhile.
-  if (update_opening_table()) read_ruleset();
 }
 
 SelfTest::Target SelfTest::make_target(const ServiceReport& service, uint16_t port, const HostReport& report,
@@ -371,13 +306,11 @@ SelfTestResult SelfTest::test_service(Target& target, const HostReport& report, 
   if (!is_local_address(target.listener.address)) {
     return target.listener.address == target.endpoint.address ? kForeignAddress : kForwarded;
   }
-  if (!can_edit_conntrack_entries() && chains_.has_nat[target.endpoint.address.is_ipv4()] &&
-      (target.listener != target.endpoint || rule_features_.sets_connection_mark)) {
-    return kEntryNotEditable;
-  }
   SynControl& control = state.syn_control;
-  const SelfTestResult result = repeat_completion(target, control.time_ms == 0 ? state.result : kRefused);
-  if (result == kRefused) return test_with_syn(target, state);
+  const SelfTestResult result =
+      repeat_completion(target, control.time_ms == 0 ? state.result : state.synless_result);
+  state.synless_result = result;
+  if (result == kRefused || result == kNotTracked) return test_with_syn(target, state);
   if (result != kUnknown) control = {};
   return result;
 }
@@ -450,6 +383,13 @@ SelfTestResult SelfTest::repeat_completion(const Target& target, SelfTestResult 
 }
 
 SelfTestResult SelfTest::try_completion(const Target& target) {
+  SelfTestResult result = kUnknown;
+  programs_.get_netfilter().test_opening(target.service_index,
+                                         [&] { return is_success(result = send_completion(target)); });
+  return result;
+}
+
+SelfTestResult SelfTest::send_completion(const Target& target) {
   Segment syn_ack;
   make_syn_ack(target.key, tracer_.make_syn(target.public_endpoint), syn_ack);
   Segment completion = make_completion(syn_ack);
@@ -472,12 +412,6 @@ SelfTestResult SelfTest::try_completion(const Target& target) {
   const bool is_opened = tracer_.trace_completion(completion, target.mac_address, is_finished);
   const Trace trace = tracer_.get_trace();
   const SteeringCounts counts(programs_.get_self_test_counts());
-  // A host without a firewall submits no SYN, and is spared the observers' cost per packet. Nor does one
-  // without a listener, but NAT may forward its clients' SYNs, which must then have no sentinel.
-  if ((counts.syn_submitted != start_counts.syn_submitted || chains_.has_nat[completion.flow.is_ipv4()]) &&
-      attach_observers(completion.flow.is_ipv4())) {
-    return try_completion(target);
-  }
   if (is_opened) {
     if (counts.syn_lost != start_counts.syn_lost) return kSynNotObserved;
     const Endpoint& destination = trace.listener.destination;

@@ -50,6 +50,7 @@ class SelfTest {
     Endpoint listener{};
     int64_t test_time_ms = 0;
     SelfTestResult result = SelfTestResult::kUnknown;
+    SelfTestResult synless_result = SelfTestResult::kUnknown;  // of the last test without a SYN
     uint32_t silent_round_count = 0;
     SynControl syn_control{};
   };
@@ -64,16 +65,6 @@ class SelfTest {
     uint32_t client_generation = 0;  // the same, before a client last met an obstacle
     int64_t client_time_ms = 0;
   };
-  // One family at the last update_opening_table().
-  struct OpeningTableState {
-    bool is_needed = false;
-    bool had_rule = false;
-    bool had_legacy_rule = true;  // as it may have before this process
-    bool had_known_user = false;  // of conntrack: the table, or a rule of nftables
-    bool trusts_hooks = false;    // which no known user of conntrack explains
-    int64_t release_end_ms = 0;
-    int64_t deletion_ms = 0;  // 0 unless conntrack's last user has gone
-  };
   // One service in one round.
   struct Target {
     Endpoint endpoint;
@@ -86,8 +77,6 @@ class SelfTest {
   };
 
   void read_ruleset();
-  bool update_opening_table();
-  bool attach_observers(bool is_ipv4);
   Target make_target(const ServiceReport& service, uint16_t port, const HostReport& report,
                      const SlotKey& key) const;
   void inspect_hooks(const HostReport& report, const SlotKey& key);
@@ -102,6 +91,7 @@ class SelfTest {
   SelfTestResult test_with_syn(Target target, PortState& state);
   SelfTestResult repeat_completion(const Target& target, SelfTestResult last_result);
   SelfTestResult try_completion(const Target& target);
+  SelfTestResult send_completion(const Target& target);
   SelfTestResult classify_trace(const Target& target, const Trace& trace);
 
   Interface interface_;
@@ -109,9 +99,7 @@ class SelfTest {
   Tracer tracer_;
   ChainMonitor chain_monitor_;
   Chains chains_;
-  RuleFeatures rule_features_;
-  std::array<OpeningTableState, 2> opening_tables_{};  // by is_ipv4
-  std::array<uint32_t, 2> device_obstacles_{};         // by is_ipv4
+  std::array<uint32_t, 2> device_obstacles_{};  // by is_ipv4
   int64_t inspection_time_ms_ = 0;
   std::array<ServiceState, kMaxServices> states_{};
 };

@@ -56,12 +56,11 @@ void try_priority_offsets(const std::function<void(int)>& attach_programs) {
 Tracer::Tracer(const Programs& programs, const Injector& injector, uint32_t interface_index,
                uint16_t excluded_port)
     : injector_(injector), interface_index_(interface_index), object_(get_tracer_bpf_object()) {
-  for (const char* name : {"syn_verdicts", "recent_aborts", "settings"})
+  for (const char* name : {"recent_aborts", "settings"})
     object_.reuse_map(name, programs.get_object().get_map_descriptor(name));
   declare_netfilter_programs(object_);
   object_.load();
   state_ = object_.map_value<TracerState>("tracer_state");
-  state_->hash_key = programs.get_state().hash_key;
   lookup_link_ = link_to_socket_lookup(object_.get_program_descriptor("syntick_lookup"));
   // Linux gives a hook's priority to only one BPF program, which makes the source port this process's own.
   try_priority_offsets([&](int offset) {
@@ -145,17 +144,6 @@ void Tracer::attach_hook(Hook hook, bool is_ipv4) {
 
 bool Tracer::has_hook(Hook hook, bool is_ipv4) const {
   return hook_links_[is_ipv4][static_cast<size_t>(hook)].link.is_open();
-}
-
-uint16_t Tracer::observe_handshakes(bool is_ipv4) {
-  std::array<FileDescriptor, 2>& links = handshake_links_[is_ipv4] = {};
-  links[0] = link_to_netfilter(object_.get_program_descriptor("syntick_input"), is_ipv4, NF_INET_LOCAL_IN,
-                               get_input_priority(state_->source_port));
-  try_priority_offsets([&](int offset) {
-    links[1] = link_to_netfilter(object_.get_program_descriptor("syntick_tracked"), is_ipv4,
-                                 NF_INET_PRE_ROUTING, NF_IP_PRI_CONNTRACK + 1 + offset);
-  });
-  return get_local_endpoint(get_listener(is_ipv4)).port;
 }
 
 void Tracer::finish_round() {

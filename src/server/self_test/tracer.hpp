@@ -39,10 +39,6 @@ class Tracer {
   bool has_hook(Hook hook, bool is_ipv4) const;
   void finish_round();
 
-  // Attaches the programs for clients' reconstructed handshakes (server/bpf/observers/handshakes.hpp) for
-  // good. Returns the port of their listener.
-  uint16_t observe_handshakes(bool is_ipv4);
-
  private:
   struct HookLink {
     FileDescriptor link;
@@ -60,7 +56,6 @@ class Tracer {
   // By is_ipv4. The listeners close first, so that no RST of theirs leaves the host.
   std::array<FileDescriptor, 2> output_links_;
   std::array<std::array<HookLink, 2>, 2> hook_links_;
-  std::array<std::array<FileDescriptor, 2>, 2> handshake_links_;
   std::array<FileDescriptor, 2> listeners_;
 };
 

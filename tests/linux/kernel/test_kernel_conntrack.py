@@ -14,9 +14,6 @@ from support.waiting import wait_until
 pytestmark = pytest.mark.root
 
 ENTRY_TIMEOUT_S = 1
-BAN = f"""table inet ban {{ chain input {{ type filter hook input priority -10;
-  ct state established accept; tcp dport {SERVICE_PORT} tcp flags syn reject with tcp reset
-}}; }}"""
 # Loses the segments that only conntrack gets, as a full backlog may. Linux's own handshake has none.
 LOSS = f"""table inet loss {{ chain early {{ type filter hook prerouting priority raw;
   meta pkttype host accept
@@ -49,7 +46,9 @@ def test_time_wait_tuple_is_reused_without_the_process_unless_its_client_is_bann
         client_count = len(run_clients(request_until_close))
         wait_until(lambda: count_time_wait_sockets() == client_count)
         time.sleep(ENTRY_TIMEOUT_S + 0.1)
-    load_ruleset(testbed.server, BAN)
+    for program in ("iptables-legacy", "ip6tables-legacy"):  # a change of nftables would defer the clients
+        rule = f"--wait -A INPUT -p tcp --syn --dport {SERVICE_PORT} -j REJECT --reject-with tcp-reset"
+        testbed.server.run_command(program, *rule.split())
     run_clients(expect_refusal)
     if testbed.node:
         testbed.node.process.send_signal(signal.SIGCONT)

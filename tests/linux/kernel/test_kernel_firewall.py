@@ -15,7 +15,6 @@ from harness.namespace import add_veth
 from support.admission_suite import GREETING
 from support.foreign_programs import TCX_EGRESS, list_tcx_programs
 from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, check_echo, receive_exactly
-from support.known_issues import BrokenPromiseError
 from support.linux_clients import (FIRST_CLIENT_PORT, RESET_ON_CLOSE, ClientStream, close_silently,
                                    has_cookie, run_clients)
 from support.packet_relay import DROP, drop_first_match
@@ -83,6 +82,8 @@ RULESETS = {
         f"tcp dport {SERVICE_PORT}", f"tcp sport {SERVICE_PORT}", "notrack"),
     "socket_match": make_chain(f"socket transparent 1 accept; socket wildcard 0 accept; {make_ban()}"),
     "listener_match": STATEFUL + make_chain(f"{SYN} socket wildcard 1 accept; {SYN} drop", "prerouting"),
+    "after_established": make_chain(
+        f"ct state established accept; {make_ban(match=f'tcp dport {SERVICE_PORT}')}"),
     "syn_flag": (make_chain(make_ban(match="tcp flags syn"), "prerouting", -150) +
                  make_chain("ct state invalid drop")),
 }
@@ -244,7 +245,7 @@ def test_answers_of_the_rules_are_observed_on_another_interface(testbed, has_lin
 
 @pytest.mark.slow
 @pytest.mark.parametrize("mode", ["always"])
-def test_edited_entries_are_served_or_make_the_server_unready(testbed):
+def test_marked_and_translated_entries_are_served(testbed):
     """Some kernels let no BPF program set an entry's mark or translation."""
     mark_clients = make_chain(match_sources(CLIENT_ADDRESSES, "ct mark set 7"))
     with run_service(testbed, port=REDIRECT_PORT):
@@ -253,11 +254,7 @@ def test_edited_entries_are_served_or_make_the_server_unready(testbed):
             if has_iptables_mark:
                 testbed.server.run_command("iptables-nft", *"-A INPUT -j CONNMARK --set-mark 7".split())
             testbed.follow_readiness()
-            assert testbed.node.is_ready() or "duplicate conntrack types" in testbed.get_problems()
-            assert set(serve_clients(testbed, size=100)) == {testbed.node.is_ready()}
-            replace_ruleset(testbed, STATEFUL + MASQUERADE)
-            testbed.node.wait_until_ready()
-            assert all(serve_clients(testbed))
+            assert testbed.node.is_ready() and all(serve_clients(testbed, size=100))
 
 
 @with_and_without_nat
@@ -277,18 +274,6 @@ def test_ban_under_load_serves_no_banned_client_and_harms_no_other(testbed, nat)
         clients.wait_for_new_clients(50)
     assert {result for start_time, result in banned_clients.results if start_time > ban_time} == {"timeout"}
     assert "served" in {result for _, result in banned_clients.results}
-
-
-@with_and_without_nat
-@pytest.mark.parametrize("mode", [pytest.param("always", marks=pytest.mark.guest), FILTER])
-def test_rules_apply_without_the_process(testbed, nat):
-    with run_service(testbed) as application:
-        testbed.node.stop(signal.SIGKILL)
-        replace_ruleset(testbed, STATEFUL + nat)
-        assert any(serve_clients(testbed))
-        check_ban(testbed, application)
-        replace_ruleset(testbed, RULESETS["reject_with_icmp"] + nat)
-        check_ban(testbed, application, "refused")
 
 
 @pytest.mark.slow
@@ -372,10 +357,9 @@ def test_time_wait_tuple_is_reused_without_a_process(testbed, has_rfc1337, has_f
                                                   f"dport = :{FIRST_CLIENT_PORT}"))
     testbed.node.stop(signal.SIGKILL)
     client = testbed.connect(service, FIRST_CLIENT_PORT)
-    try:
-        check_echo(client)
-    except TimeoutError as error:
-        raise BrokenPromiseError("the client was neither served nor reset") from error
+    if has_rfc1337:  # only the process removes such a socket
+        testbed.start_server()
+    check_echo(client)
 
 
 @with_and_without_nat
@@ -405,39 +389,6 @@ def test_packet_steering_on_loopback_reorders_no_handshake(testbed, nat):
     with run_service(testbed, RULESETS["anti_spoofing"] + nat):
         client_count = len(serve_clients(testbed, 30, size=100))
     assert get_rule_counts(testbed) == {"connections": client_count, "strays": 0}
-
-
-@pytest.mark.parametrize("mode", ["always"])
-def test_sentinels_are_restored_and_never_left_behind(testbed):
-    def list_sentinels():
-        sockets = (line.split() for line in testbed.server.run_command("ss", "-Htn").splitlines())
-        return {fields[3]: fields[0] for fields in sockets if fields[3] == fields[4]}
-
-    def count_sentinels():
-        return collections.Counter(list_sentinels().values())
-
-    with run_service(testbed, STATEFUL):
-        testbed.server.run_command("ss", "--kill", "--tcp")
-        wait_until(lambda: count_sentinels() == {"ESTAB": 2} and all(serve_clients(testbed, size=100)))
-        testbed.node.stop(signal.SIGKILL)
-        assert count_sentinels() == {"FIN-WAIT-1": 2}
-        testbed.start_syntick()
-        assert count_sentinels() == {"ESTAB": 2}
-        sentinels = list_sentinels()
-        testbed.node.stop()
-        run_syntick("server", "detach", "--force", "--interface", INTERFACE)
-        assert not sentinels.keys() & list_sentinels().keys()
-        assert count_sentinels() == {"FIN-WAIT-1": 1}  # a new one, which expires with the replay memory
-
-
-@pytest.mark.parametrize("mode", ["always"])
-def test_linux_answers_if_the_sentinels_die_after_the_process(testbed):
-    with run_service(testbed, STATEFUL) as application:
-        testbed.node.stop(signal.SIGKILL)
-        testbed.server.run_command("ss", "--kill", "--tcp")
-        time.sleep(SETTLING_TIME_S)
-        assert not any(serve_clients(testbed, size=100))
-        check_ban(testbed, application)
 
 
 @pytest.mark.slow

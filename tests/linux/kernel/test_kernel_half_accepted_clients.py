@@ -212,7 +212,7 @@ def test_filter_client_is_served_without_the_process(testbed):
     testbed.request_echo(SERVICE_IPV4)
 
 
-@parametrize_trigger("is_killed", TimeoutError, "only the process submits a held completion")
+@pytest.mark.parametrize("is_killed", [False, True], ids=["running", "restarted"])
 def test_held_client_is_greeted_after_a_stall(testbed, is_killed):
     listener = testbed.create_listener()
     testbed.start_syntick()
@@ -221,8 +221,9 @@ def test_held_client_is_greeted_after_a_stall(testbed, is_killed):
     wait_until(lambda: testbed.node.get_counters()["admission_decisions"]["server_full"], "a held completion")
     if is_killed:
         testbed.node.stop(signal.SIGKILL)
-        client.settimeout(RESPONSE_TIMEOUT_S)
     Application(listener, "greeting")
+    if is_killed:
+        testbed.start_server()
     assert receive_exactly(client, len(GREETING)) == GREETING
 
 

@@ -17,9 +17,7 @@ from support.background import repeat_in_background
 from support.host_features import PROXY_PORT, add_chain, add_masquerading, publish_container_port
 from support.kernel_host import (GATEWAY_IPV4, GATEWAY_IPV6, INTERFACE, SELF_TEST_ADDRESSES, SELF_TEST_PORT,
                                  SERVICE_PORT, SERVICES, check_echo, receive_exactly)
-from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
-from support.linux_clients import (FIRST_CLIENT_PORT, RESET_ON_CLOSE, ClientStream, close_silently,
-                                   has_cookie, run_clients)
+from support.linux_clients import RESET_ON_CLOSE, ClientStream, close_silently, has_cookie, run_clients
 from support.packet_relay import DROP
 from support.processes import run_syntick
 from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, CONTAINER_SERVICES, FILTER,
@@ -417,26 +415,24 @@ def test_blackhole_routes_for_bogons_leave_cookies_on(testbed):
     assert all(run_clients(testbed.request_echo))
 
 
-@pytest.mark.parametrize("mode", ["always"])
-@pytest.mark.parametrize("proxy", ["", OTHER_SYN_PROXY], ids=["plain", "proxy"])
-def test_ban_after_socket_match_holds_if_added_without_the_process(testbed, proxy):
-    with run_service(testbed, DROP_INVALID):
+@pytest.mark.parametrize("mode", ["always", FILTER])
+@pytest.mark.parametrize("variant", ["nftables", "beside_syn_proxy", "legacy"])
+def test_ban_after_socket_match_holds_if_added_without_the_process(testbed, variant):
+    with run_service(testbed, DROP_INVALID) as application:
         testbed.node.stop(signal.SIGKILL)
-        replace_ruleset(testbed, RULESETS["socket_match"] + DROP_INVALID + proxy)
-        assert try_request(testbed, SERVICES[0], timeout_s=TIMEOUT_S) == "timeout"
+        if variant == "legacy":
+            for program, address in zip(("iptables-legacy", "ip6tables-legacy"), BANNED_ADDRESSES):
+                for rule in ("-m socket -j ACCEPT", f"-p tcp --syn -s {address} -j DROP"):
+                    testbed.server.run_command(program, "--wait", "-A", "INPUT", *rule.split())
+        else:
+            proxy = OTHER_SYN_PROXY * (variant == "beside_syn_proxy")
+            replace_ruleset(testbed, RULESETS["socket_match"] + DROP_INVALID + proxy)
+        check_ban(testbed, application)
 
 
-def delete_opening_table(testbed):
-    """As a firewall's reload while the process is down. Later cookie connections have reversed entries."""
-    testbed.node.stop(signal.SIGKILL)
-    load_ruleset(testbed.server, "delete table ip syntick_opening; delete table ip6 syntick_opening")
-
-
-def connect_with_clashing_port(testbed, is_reversed=False):
+def connect_with_clashing_port(testbed):
     """Return a cookie connection whose source port NAT has changed."""
     second_services = start_two_redirected_services(testbed)
-    if is_reversed:
-        delete_opening_table(testbed)
     for port in itertools.count(20000):  # the filter passes SYNs while a busy machine delays its heartbeat
         check_echo(testbed.connect(SERVICES[0], port))
         client = testbed.connect(second_services[SERVICES[0]], port)
@@ -444,18 +440,6 @@ def connect_with_clashing_port(testbed, is_reversed=False):
         check_echo(client)
         if is_cookie:
             return client
-
-
-@pytest.mark.parametrize("mode", [FILTER])
-def test_detach_waits_for_a_connection_with_a_translated_port(testbed):
-    arguments = ("server", "detach", "--interface", INTERFACE, "--drain-time-s=1")
-    client = connect_with_clashing_port(testbed, is_reversed=True)
-    testbed.remove_filter()
-    assert "would stall" in run_syntick(*arguments, expected_code=1).stderr
-    check_echo(client)
-    client.shutdown(socket.SHUT_WR)
-    assert client.recv(1) == b""
-    run_syntick(*arguments)
 
 
 @pytest.mark.parametrize("mode", [FILTER])
@@ -503,38 +487,6 @@ def test_forwarded_session_beside_a_redirect_outlives_its_conntrack_entry(testbe
     wait_until(lambda: container.run_command("ss", "-Htn").split()[2] == "0")
     flush_conntrack(testbed.server)
     check_echo(client)
-
-
-@pytest.mark.parametrize("mode", ["always"])
-@pytest.mark.parametrize("nat", ["", pytest.param(MASQUERADE, marks=pytest.mark.guest)], ids=["plain", "nat"])
-@parametrize_trigger("uses_linux_cookies", BrokenPromiseError, "a SYN-ACK does not prove an acceptance")
-def test_rules_count_each_connection_once_without_the_process(testbed, nat, uses_linux_cookies):
-    def read_greeting(service, _):
-        assert receive_exactly(connect(testbed, service), len(GREETING)) == GREETING
-
-    testbed.server.set_sysctl("net.ipv4.tcp_syncookies", 2 if uses_linux_cookies else 1)
-    with run_service(testbed, RULESETS["stateful"] + nat, "greeting"):
-        testbed.node.stop(signal.SIGKILL)
-        client_count = len(run_clients(read_greeting))
-        assert get_rule_counts(testbed) == {"connections": client_count, "strays": 0}
-        load_ruleset(testbed.server, "add table inet other")
-        run_clients(read_greeting)
-        counts = get_rule_counts(testbed)
-        assert counts["strays"] == 0 and counts["connections"] <= 3 * client_count
-        check_promise(counts["connections"] == 2 * client_count, f"{counts=}, {client_count=}")
-
-
-@pytest.mark.parametrize("mode", ["always"])
-@pytest.mark.parametrize("nat", ["", MASQUERADE], ids=["plain", "nat"])
-@pytest.mark.parametrize("name", ["new_state", "stateful"])
-def test_changed_rules_hold_without_the_process(testbed, name, nat):
-    with run_service(testbed, DROP_INVALID + nat) as application:
-        testbed.node.stop(signal.SIGKILL)
-        load_ruleset(testbed.server, f"table inet host {{ {RULESETS[name]} }}")
-        cookie_flags = serve_clients(testbed)
-        assert all(cookie_flags)
-        assert get_rule_counts(testbed) == {"connections": len(cookie_flags), "strays": 0}
-        check_ban(testbed, application)
 
 
 @pytest.mark.parametrize("mode", [FILTER])
@@ -605,62 +557,13 @@ def test_cookie_client_is_served_with_untracked_loopback_and_strict_rules(testbe
         assert all(serve_clients(testbed))
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="conntrack misses the self-test")
 @pytest.mark.parametrize("mode", ["always"])
 def test_server_is_ready_with_untracked_loopback_beside_nat(testbed):
     raw = make_chain(f"iif lo notrack; iif {INTERFACE} fib saddr type local drop", "prerouting", -300)
     replace_ruleset(testbed, MASQUERADE + raw)
     testbed.start_application()
-    testbed.start_syntick(may_be_unready=True)
-    wait_until(lambda: testbed.node.is_ready() or "conntrack missed" in testbed.get_problems())
-    check_promise(testbed.node.is_ready(), testbed.get_problems())
-
-
-@pytest.mark.parametrize("mode", ["always"])
-def test_time_wait_tuple_is_reused_at_once_with_new_rules_and_no_process(testbed):
-    def request_until_close(service, port):
-        peer_count = len(application.peers)
-        with connect(testbed, service, port) as client:
-            wait_until(lambda: len(application.peers) > peer_count, "a connection without a retransmission")
-            check_echo(client)
-            assert client.recv(1) == b""
-        wait_until(lambda: testbed.server.run_command("ss", "-Htn", "state", "time-wait", f"dport = :{port}"))
-
-    testbed.server.set_sysctl("net.ipv4.tcp_synack_retries", 0)
-    with run_service(testbed, kind="echo-once") as application:
-        testbed.node.stop(signal.SIGKILL)
-        replace_ruleset(testbed, RULESETS["stateful"])
-        for port, service in list(enumerate(SERVICES, 20000)) * 2:
-            request_until_close(service, port)
-
-
-@pytest.mark.parametrize("mode", [FILTER])
-@pytest.mark.parametrize("has_rfc1337, nat, process_signal", [
-    (False, "", signal.SIGCONT), (True, "", signal.SIGCONT), (True, MASQUERADE, signal.SIGSTOP),
-    pytest.param(True, "", signal.SIGKILL, marks=pytest.mark.xfail(
-        strict=True, raises=BrokenPromiseError, reason="the rules see the SYN that removes the socket"))],
-    ids=["control", "rfc1337", "paused_with_nat", "no_process"])
-def test_rules_count_a_connection_on_a_time_wait_tuple_once(testbed, has_rfc1337, nat, process_signal):
-    def request_until_close(service):
-        with connect(testbed, service, FIRST_CLIENT_PORT) as client:
-            check_echo(client)
-            assert client.recv(1) == b""
-        wait_until(lambda: testbed.server.run_command(
-            "ss", "-Htn", "state", "time-wait", "src", service, f"dport = :{FIRST_CLIENT_PORT}"))
-
-    testbed.server.set_sysctl("net.ipv4.tcp_rfc1337", int(has_rfc1337))
-    with run_service(testbed, RULESETS["stateful"] + nat, "echo-once"):
-        if process_signal == signal.SIGKILL:
-            testbed.node.stop(signal.SIGKILL)
-        else:
-            testbed.node.process.send_signal(process_signal)
-        try:
-            for service in list(SERVICES) * 2:
-                request_until_close(service)
-        finally:
-            testbed.node.process.send_signal(signal.SIGCONT)
-        counts = get_rule_counts(testbed)
-        check_promise(counts == {"connections": 2 * len(SERVICES), "strays": 0}, f"{counts=}")
+    testbed.start_syntick()
+    assert all(run_clients(testbed.request_echo))
 
 
 @pytest.mark.parametrize("mode", ["always"])

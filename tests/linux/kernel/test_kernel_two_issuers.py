@@ -325,7 +325,6 @@ def test_late_syn_ack_of_a_replaced_half_open_connection_blocks_no_client(host, 
 @pytest.mark.parametrize("service", SERVICES)
 def test_cookie_replaces_a_half_open_connection_after_a_ruleset_change_without_the_process(
         host, nodes, connect_tunnel, service):
-    """The reconstructed SYN then reaches the listener, and leaves a second half-open socket."""
     load_ruleset(host.server, STATEFUL_FIREWALL)
     application = host.start_application(options=[SAVE_SYN])
     host.mode = "auto"
@@ -336,5 +335,7 @@ def test_cookie_replaces_a_half_open_connection_after_a_ruleset_change_without_t
     syn = connector.make_syn()
     Connector(link, link, service).request_cookie(syn)
     connection = connector.request_cookie(syn)
+    connection.send_segment()
+    host.start_server()
     connection.expect_echo(b"request")
     assert len(application.peers) == 1

@@ -125,13 +125,6 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
       } else if (!prepare_half_open_removal(packet, get_socket_address(socket))) {
         return kDrop;
       }
-      if (socket->state == BPF_TCP_TIME_WAIT) {
-        if (is_removed_by_own_syn(packet, get_socket_address(socket), tuple.reset_sequence)) {
-          const int verdict = check_firewall(packet);
-          return verdict == kMayOpen ? kDrop : verdict;
-        }
-        if (try_removing_syn_first(packet, tuple.reset_sequence)) return kPass;
-      }
       return discard_socket(packet, tuple.reset_sequence, true);
     case Reason::kUnknownSegment:
       if (!has_linux_cookie(scratch, socket)) return sample_unknown_segment(packet);

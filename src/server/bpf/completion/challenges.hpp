@@ -4,6 +4,7 @@
 #include "admission/challenge.hpp"
 #include "server/bpf/completion/upcalls.hpp"
 #include "server/bpf/firewall/tracking.hpp"
+#include "server/bpf/packet/backlog.hpp"
 
 namespace syntick::server {
 

@@ -50,7 +50,8 @@ SYNTICK_BPF_FUNCTION int has_forwarded_entry(__sk_buff* packet) {
 SYNTICK_INLINE bool detect_forwarding(__sk_buff* packet, const Context& context) {
   if (context.is_forwarded()) return true;
   uint32_t* flag = find_value(has_forwarding, 0);
-  if (flag == nullptr || (!*flag && (context.scratch->stage != Stage::kSynSent || !may_be_diverted(packet))))
+  if (flag == nullptr ||
+      (!*flag && (context.scratch->stage != Stage::kSynSent || (find_hooks(packet) & kNatHook) == 0)))
       [[likely]]
     return false;
   if (!has_forwarded_entry(packet)) return false;
@@ -65,7 +66,7 @@ SYNTICK_BPF_FUNCTION int forward_probe(__sk_buff* packet) {
   if (!context) return kDrop;
   if (context.is_forwarded()) return kPass;
   if (context.scratch->segment.is_syn() || context.get_observations().translated_port == 0 ||
-      find_redirect(*context.scratch) != nullptr || !may_be_diverted(packet)) {
+      find_redirect(*context.scratch) != nullptr || (find_hooks(packet) & kNatHook) == 0) {
     return kDrop;
   }
   packet->tc_index = kProbeIndex;
@@ -107,8 +108,8 @@ SYNTICK_INLINE int forward_without_entry(__sk_buff* packet, const Context& conte
 SYNTICK_INLINE int track_forwarded_handshake(__sk_buff* packet, const Context& context) {
   const Stage stage = context.scratch->stage;
   if (stage == Stage::kTrackedOnInterface) return forward_without_entry(packet, context);
-  return send_missed_segments(
-      packet, static_cast<uint32_t>(stage == Stage::kTracked ? Stage::kTrackedOnInterface : Stage::kTracked));
+  return send_missed_segments(packet,
+                              stage == Stage::kTracked ? Stage::kTrackedOnInterface : Stage::kTracked);
 }
 
 // Conntrack does not tell how much of the server's stream is acknowledged.
@@ -159,8 +160,7 @@ SYNTICK_INLINE int forward_segment(__sk_buff* packet, const Context& context) {
   if (const int verdict = is_open ? challenge_client(packet) : kMayOpen; verdict != kMayOpen) return verdict;
   const uint32_t hooks = find_hooks(packet);
   if ((hooks & kNatHook) == 0) return pass_to_listener(context);  // the rule is gone
-  const int verdict =
-      stage == Stage::kSynSent ? apply_syn_verdict(packet, hooks) : claim_handshake(packet, hooks);
+  const int verdict = take_firewall_step(packet, hooks, Destination::kOtherHost);
   return verdict == kMayOpen ? pass_to_listener(context) : verdict;
 }
 

@@ -2,12 +2,11 @@
 #pragma once
 
 #include "server/bpf/completion/cookies.hpp"
+#include "server/bpf/completion/firewall_steps.hpp"
 #include "server/bpf/completion/half_open.hpp"
 #include "server/bpf/completion/records.hpp"
 #include "server/bpf/completion/time_wait.hpp"
-#include "server/bpf/completion/time_wait_removal.hpp"
 #include "server/bpf/completion/upcalls.hpp"
-#include "server/bpf/firewall/submission.hpp"
 #include "server/bpf/kernel/accept_queues.hpp"
 #include "server/bpf/packet/backlog.hpp"
 
@@ -48,9 +47,8 @@ SYNTICK_BPF_FUNCTION int prepare_completion(__sk_buff* packet) {
   }
   if (!requeue_copy(packet, *scratch, is_plain ? Stage::kConfirm : Stage::kConfirmAndDeliver))
     return postpone_completion(packet);
-  if (!advance_ecn_echo(*scratch) && is_plain) return kMayOpen;
-  scratch->output = segment;
-  scratch->output.flags = kAck;
+  const bool has_new_echo = advance_ecn_echo(*scratch);
+  if (!apply_opening_method(packet) && !has_new_echo && is_plain) return kMayOpen;
   return substitute_output(packet) ? kMayOpen : kDrop;
 }
 
@@ -80,7 +78,7 @@ SYNTICK_INLINE uint32_t* find_recent_opening(const Flow& flow) {
 SYNTICK_INLINE int open_connection(__sk_buff* packet, const Context& context, tcp_sock* listener) {
   Scratch& scratch = *context.scratch;
   if (scratch.stage == Stage::kResubmit && !scratch.is_self_test) test_handshake_mark(kResubmittedMark, true);
-  if (const int verdict = check_firewall(packet); verdict != kMayOpen) return verdict;
+  if (const int verdict = check_firewall(packet, Destination::kListener); verdict != kMayOpen) return verdict;
   if (const int verdict = prepare_completion(packet); verdict != kMayOpen) return verdict;
   const Handshake& handshake = scratch.handshake;
   const bool has_window_scale = handshake.client_window_scale != kNoWindowScale;
@@ -104,8 +102,7 @@ SYNTICK_INLINE int open_connection(__sk_buff* packet, const Context& context, tc
   if (scratch.socket_mark != 0) packet->mark = scratch.socket_mark;  // for tcp_fwmark_accept
   if (uint32_t* opening = find_recent_opening(scratch.segment.flow))
     *opening = scratch.segment.acknowledgement;
-  // An RST closes the entry, so the next attempt has a reversed one, and a rule's RST then leaves the host.
-  if ((find_hooks(packet) & kConntrackHook) != 0 && !scratch.tracked.is_reply) begin_opening(scratch.segment);
+  record_opening_attempt(packet);
   context.count_packet(Reason::kAccepted);
   return kPass;
 }
@@ -122,6 +119,7 @@ SYNTICK_BPF_PERSISTENT(has_attempts);
 // For a completion whose connection exists.
 SYNTICK_INLINE void record_connection(const Context& context) {
   if (!record_completion(kOpened)) return;
+  update_handshake_flags(0, kHidesReset | kAwaitsOpening);
   const Segment& completion = context.scratch->segment;
   if (uint32_t* opening = find_recent_opening(completion.flow);
       opening && *opening == completion.acknowledgement)
@@ -186,7 +184,7 @@ SYNTICK_BPF_FUNCTION int confirm_connection(__sk_buff* packet) {
     count_linux_connection(context);
   } else {
     record_connection(context);
-    if (end_opening(scratch.segment)) delete_entry(packet, kOpeningZone);
+    finish_opening(packet, scratch, get_handshake_flags());
   }
   if (test_handshake_mark(kAbortMark, false)) {
     scratch.output = {.flow = scratch.segment.flow, .sequence = scratch.segment.sequence, .flags = kRst};
@@ -216,6 +214,7 @@ SYNTICK_INLINE int handle_failed_open(__sk_buff* packet, const Context& context,
   } else if (verify_checksums(packet)) {
     if (uint32_t* flag = find_value(has_attempts, 0); flag != nullptr && *flag == 0) *flag = true;
     if (find_hooks(packet) != 0) pause_rewriting();
+    update_handshake_flags(kOpeningRefused);
     // It may still open, and never send data. `detach` must know that cookies arrive.
     if (record_completion(kAttempted)) __sync_fetch_and_add(&context.state->accepted_count, 1);
     verdict = defer_segment(
@@ -269,13 +268,10 @@ SYNTICK_BPF_FUNCTION int discard_socket(__sk_buff* packet, uint32_t reset_sequen
   if (scratch->stage == Stage::kTupleFreed) {
     // An entry that missed the RST would take the reconstructed SYN past the rules for new connections.
     if (is_time_wait) apply_to_entry(packet, kExpireEntry);
-    if (is_time_wait && substitute_removing_syn(packet, reset_sequence)) return kPass;
     return defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));
   }
-  if (scratch->stage == Stage::kSynSent && reset_sequence == scratch->segment.sequence &&
-      !record_half_open_socket(packet)) {
-    return defer_segment(packet, static_cast<uint32_t>(Reason::kFirewallDropped));
-  }
+  if (scratch->stage == Stage::kSynSent && reset_sequence == scratch->segment.sequence)
+    record_half_open_socket();
   // Behind destination NAT, the old socket may become known only after the SYN.
   if (!is_first_admission(scratch->stage) && scratch->stage != Stage::kWaiting) release_handshake();
   const bool needs_ack = is_time_wait && insert_missing_entry(packet);

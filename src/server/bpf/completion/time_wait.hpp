@@ -9,25 +9,6 @@
 
 namespace syntick::server {
 
-// Returns whether the host tracks connections, and the current packet has had no entry until now.
-SYNTICK_BPF_FUNCTION int insert_missing_entry(__sk_buff* packet) {
-  constexpr uint32_t kTimeoutMs = 100;  // until its first packet
-  const Scratch* scratch = find_value(scratch_map, 0);
-  if (scratch == nullptr || (find_hooks(packet) & kConntrackHook) == 0 ||
-      apply_to_entry(packet, kReadEntry)) {
-    return false;
-  }
-  bpf_ct_opts options;
-  nf_conn* entry = acquire_entry<bpf_skb_ct_alloc>(packet, scratch->segment.flow, 0, options);
-  if (entry == nullptr) return false;
-  bpf_ct_set_timeout(entry, kTimeoutMs);
-  bpf_ct_set_status(entry, IPS_SEEN_REPLY);
-  entry = bpf_ct_insert_entry(entry);
-  if (entry == nullptr) return false;
-  bpf_ct_release(entry);
-  return true;
-}
-
 // Queues the scratch's output, an RST, behind a bare ACK. Conntrack picks the connection up from that ACK,
 // and a TIME_WAIT socket ignores it. Returns the verdict.
 SYNTICK_BPF_FUNCTION int queue_ack_and_reset(__sk_buff* packet) {

@@ -1,16 +1,16 @@
-// The programs that observe the firewall's verdicts on reconstructed SYNs, also without the process.
+// The program that sees the host's replies, and keeps those to reconstructed segments from the client.
 #pragma once
 
 #include "bpf/map_layout.hpp"
 #include "packet/ethernet.hpp"
 #include "server/abi/firewall.hpp"
 #include "server/bpf/completion/aborts.hpp"
-#include "server/bpf/firewall/detached_sockets.hpp"
 #include "server/bpf/firewall/syn_ack_rewrite.hpp"
 #include "server/bpf/firewall/verdicts.hpp"
 #include "server/bpf/kernel/conntrack.hpp"
 #include "server/bpf/kernel/hooks.hpp"
 #include "server/bpf/kernel/sockets.hpp"
+#include "server/bpf/packet/handshake_flags.hpp"
 
 namespace syntick::server {
 
@@ -94,15 +94,7 @@ SYNTICK_BPF_FUNCTION int record_answered_syn(__sk_buff* packet) {
                                        headers.is_quoted ? headers.sequence + 1 : headers.acknowledgement);
   const SynRecord record(*table, hash);
   if (record.get_verdict() != SynVerdict::kPending) return false;
-  const bool is_rejected = headers.is_quoted || (headers.flags & kRst) != 0;
-  return record.set_verdict(is_rejected ? SynVerdict::kRejected : SynVerdict::kAnswered);
-}
-
-// The sentinels' socket filter. It runs after every netfilter hook, and keeps no byte of any packet.
-SYNTICK_BPF_SECTION("socket") int syntick_accept(__sk_buff* packet) {
-  if (SynVerdictTable* table = find_value(syn_verdicts, 0))
-    SynRecord(*table, packet->hash).record_acceptance(SynRecord::kPacketHashBitCount);
-  return 0;
+  return (!headers.is_quoted && (headers.flags & kRst) == 0) || record.set_verdict(SynVerdict::kRejected);
 }
 
 // True if this host's NAT has led the client's `flow` to `socket`.
@@ -152,9 +144,11 @@ SYNTICK_INLINE void record_socket_state(__sk_buff* packet) {
 // For an outgoing packet. True for Linux's RST in answer to a completion that is opening its connection.
 SYNTICK_BPF_FUNCTION int is_reset_of_opening(__sk_buff* packet) {
   HandshakeHeaders headers;
-  return load_handshake_headers(packet, headers) && !headers.is_quoted && headers.flags == kRst &&
-         (find_hooks(packet) & kNatHook) != 0 &&
-         take_opening_reset(headers.flow.destination_port, headers.sequence);
+  if (!load_handshake_headers(packet, headers) || headers.is_quoted || headers.flags != kRst ||
+      (find_hooks(packet) & kNatHook) == 0)
+    return false;
+  const Flow flow = headers.flow.get_reverse();
+  return (update_flow_flags(bpf::get_words(flow), headers.sequence, 0, 0) & kHidesReset) != 0;
 }
 
 // For an outgoing packet.

@@ -77,14 +77,8 @@ SYNTICK_BPF_FUNCTION uint32_t serialize_handshake_segment() {
   return size;
 }
 
-// Replaces the packet with its handshake's SYN. A self-test without one sends a keepalive instead.
-SYNTICK_INLINE bool substitute_syn(__sk_buff* packet, const Context& context) {
-  Scratch& scratch = *context.scratch;
-  if (context.skips_syn()) {
-    scratch.output = scratch.segment;
-    --scratch.output.sequence;
-    return substitute_output(packet);
-  }
+// Replaces the packet with its handshake's SYN.
+SYNTICK_INLINE bool substitute_syn(__sk_buff* packet, Scratch& scratch) {
   reconstruct_segment(kClient, scratch.handshake.has_ecn ? kSyn | kEce | kCwr : kSyn);
   return store_output(packet, serialize_handshake_segment(), false);
 }

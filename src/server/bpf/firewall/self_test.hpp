@@ -35,7 +35,7 @@ SYNTICK_BPF_FUNCTION int report_hooks(__sk_buff* packet) {
   const uint64_t is_ipv4 = make_opaque<uint64_t>(packet->protocol == __builtin_bswap16(kEtherTypeIpv4)) & 1;
   const nf_hook_entries* prerouting = get_ip_hooks<kPrerouting>(packet);
   configuration->self_test.table_hooks[is_ipv4] =
-      ((find_hooks(packet) & kNatHook) != 0 ? kNatTableHook | kUnreadNatHook : 0) |
+      ((find_hooks(packet) & kNatHook) != 0 ? kNatTableHook : 0) |
       (has_module_hook(prerouting, kManglePriority) ? kMangleTableHook : 0) |
       (has_module_hook(prerouting, kRawPriority) ? kRawTableHook : 0) |
       (has_module_hook(get_ip_hooks<kPostrouting>(packet), kSynProxyPriority) ? kSynProxyHook : 0) |

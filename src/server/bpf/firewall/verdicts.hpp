@@ -3,21 +3,9 @@
 
 #include "bpf/helpers.hpp"
 #include "cookie/cookie.hpp"
+#include "server/abi/firewall.hpp"
 
 namespace syntick::server {
-
-enum class SynVerdict : uint8_t {
-  kUnknown,
-  // One packet is taking the handshake through the state machine, and other completions wait for it.
-  kPending,
-  kAccepted,
-  kAnswered,  // by a SYN-ACK
-  // No packet is.
-  kAcceptedEarlier,
-  kAcceptedLate,  // by NFQUEUE, and the completion has not been submitted since
-  kDropped,
-  kRejected,  // netfilter answered with an RST or an ICMP error
-};
 
 // Direct-mapped. An entry has 40 bits of fingerprint, 21 of time in ticks and 3 of SynVerdict.
 struct SynVerdictTable {
@@ -25,6 +13,8 @@ struct SynVerdictTable {
 };
 
 SYNTICK_BPF_MAP bpf::Map<BPF_MAP_TYPE_ARRAY, uint32_t, SynVerdictTable, 1> syn_verdicts{};
+// By ObserverSocket. Linux removes a socket when its last descriptor is closed.
+SYNTICK_BPF_MAP bpf::Map<BPF_MAP_TYPE_SOCKMAP, uint32_t, uint64_t, kObserverSocketCount> observer_socks{};
 
 // `sequence` is the SYN's sequence number plus 1. NAT may rewrite the SYN's destination, so that affects only
 // the lower half, which the SYN carries as its packet hash.

@@ -7,6 +7,7 @@
 #include "bpf/map_layout.hpp"
 #include "server/abi/firewall.hpp"
 #include "server/bpf/kernel/hooks.hpp"
+#include "server/bpf/packet/handshake_flags.hpp"
 
 union nf_inet_addr {
   uint32_t all[4];
@@ -74,8 +75,8 @@ namespace syntick::server {
 // What the program has learned about the host's use of conntrack.
 struct ConntrackState {
   bool has_translated_flows;  // destination NAT has rewritten a reconstructed SYN
-  bool has_reversed_entries;
   // Unused. An upgrade inherits the map only with the same members.
+  bool has_reversed_entries;
   bool has_failed_open;
   uint16_t last_zone;
   uint16_t zones[8];
@@ -84,9 +85,6 @@ struct ConntrackState {
 
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, ConntrackState, 1> conntrack_state{};
 SYNTICK_BPF_PERSISTENT(conntrack_state);
-// Nonzero once a reversed entry has translated a client's port.
-SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, uint32_t, 1> has_port_clash{};
-SYNTICK_BPF_PERSISTENT(has_port_clash);
 
 // See can_edit_conntrack_entries() in server/loader/netfilter_modules.hpp.
 SYNTICK_BPF_SECTION(".rodata.conntrack") const volatile bool kCanEditEntries = true;
@@ -120,7 +118,6 @@ enum EntryAction : uint32_t {
   kExpireEntry,       // the next lookup deletes it
   kShortenEntry,      // to kReversedEntryTimeoutMs
   kMarkEntryReplied,  // its packets are no longer NEW
-  kFindEntry,
   kFindEstablishedEntry,
 };
 
@@ -135,9 +132,8 @@ SYNTICK_BPF_FUNCTION int apply_in_zone(__sk_buff* packet, uint32_t zone, uint32_
   if (entry == nullptr) return false;
   TrackedFlow& tracked = scratch->tracked;
   bool is_found = true;
-  if (action >= kFindEntry) {
-    is_found =
-        action == kFindEntry || SYNTICK_READ_KERNEL(entry->proto.tcp.state) == TCP_CONNTRACK_ESTABLISHED;
+  if (action == kFindEstablishedEntry) {
+    is_found = SYNTICK_READ_KERNEL(entry->proto.tcp.state) == TCP_CONNTRACK_ESTABLISHED;
   } else if (action == kExpireEntry || action == kShortenEntry) {
     bpf_ct_change_timeout(entry, action == kExpireEntry ? 0 : kReversedEntryTimeoutMs);
   } else if (action == kMarkEntryReplied) {
@@ -189,49 +185,46 @@ SYNTICK_BPF_FUNCTION int is_shifted_flow(__sk_buff* packet) {
          apply_to_entry(packet, kReadEntry) && (scratch->tracked.status & IPS_SEQ_ADJUST) != 0;
 }
 
-// Replaces the current packet's entry in `zone` by one for the scratch's `tracked` in which the server is the
-// originator.
-SYNTICK_BPF_FUNCTION int insert_reversed_entry(__sk_buff* packet, uint32_t zone) {
-  const bool is_temporary = zone == kOpeningZone;
-  Scratch* scratch = find_value(scratch_map, 0);
-  ConntrackState* state = find_value(conntrack_state, 0);
-  if (scratch == nullptr || state == nullptr) return false;
-  TrackedFlow& tracked = scratch->tracked;
-  if (!kCanEditEntries && ((tracked.status & IPS_DST_NAT) != 0 || tracked.mark != 0)) return false;
-  if (!state->has_reversed_entries && !scratch->is_self_test && !is_temporary)
-    state->has_reversed_entries = true;
-  delete_entry(packet, zone);
-  const Flow& flow = scratch->segment.flow;
-  // NAT would detach the request socket of a completion whose source address it rewrites.
-  if (!kCanEditEntries || (tracked.local_flow.source != flow.source && (tracked.status & IPS_DST_NAT) == 0))
-    tracked.local_flow.source_port = flow.source_port;
-  tracked.local_flow.source = flow.source;
+// Returns whether the host tracks connections, and the current packet has had no entry until now. Conntrack
+// picks the connection up from the next ACK, and calls it established.
+SYNTICK_BPF_FUNCTION int insert_missing_entry(__sk_buff* packet) {
+  constexpr uint32_t kTimeoutMs = 100;  // until its first packet
+  const Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr || (find_hooks(packet) & kConntrackHook) == 0 || apply_to_entry(packet, kReadEntry))
+    return false;
   bpf_ct_opts options;
-  nf_conn* entry = acquire_entry<bpf_skb_ct_alloc>(packet, tracked.local_flow.get_reverse(), zone, options);
+  nf_conn* entry = acquire_entry<bpf_skb_ct_alloc>(packet, scratch->segment.flow, 0, options);
+  if (entry == nullptr) return false;
+  bpf_ct_set_timeout(entry, kTimeoutMs);
+  bpf_ct_set_status(entry, IPS_SEEN_REPLY);
+  entry = bpf_ct_insert_entry(entry);
+  if (entry == nullptr) return false;
+  bpf_ct_release(entry);
+  return true;
+}
+
+// Copies the scratch's `tracked` to kOpeningZone, with the server as its originator.
+SYNTICK_BPF_FUNCTION int insert_reversed_entry(__sk_buff* packet) {
+  const Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr) return false;
+  const TrackedFlow& tracked = scratch->tracked;
+  const Flow& flow = scratch->segment.flow;
+  delete_entry(packet, kOpeningZone);
+  bpf_ct_opts options;
+  nf_conn* entry =
+      acquire_entry<bpf_skb_ct_alloc>(packet, tracked.local_flow.get_reverse(), kOpeningZone, options);
   if (entry == nullptr) return false;
   bpf_ct_set_timeout(entry, kReversedEntryTimeoutMs);
-  const bool has_other_port = tracked.local_flow.source_port != flow.source_port;
-  if (uint32_t* flag = find_value(has_port_clash, 0); flag != nullptr && has_other_port && !is_temporary)
-    *flag = true;
-  const uint32_t lasting_status = has_other_port && !is_temporary ? IPS_HELPER : 0;  // see is_reversed()
-  bpf_ct_set_status(entry, IPS_SEEN_REPLY | lasting_status);
-  if ((tracked.status & IPS_DST_NAT) != 0 && kCanEditEntries)
+  bpf_ct_set_status(entry, IPS_SEEN_REPLY);
+  if (kCanEditEntries && (tracked.status & IPS_DST_NAT) != 0)
     set_translation(entry, flow.destination, flow.destination_port, NF_NAT_MANIP_SRC);
-  if (has_other_port && kCanEditEntries)
+  if (kCanEditEntries && tracked.local_flow.source_port != flow.source_port)
     set_translation(entry, flow.source, flow.source_port, NF_NAT_MANIP_DST);
   entry = bpf_ct_insert_entry(entry);
   if (entry == nullptr) return false;
   if (kCanEditEntries) SYNTICK_READ_KERNEL(entry->mark) = tracked.mark;
   bpf_ct_release(entry);
-  tracked.is_reply = !is_temporary;
   return true;
-}
-
-// True for an entry from insert_reversed_entry(). Unlike a reply's, it has never been through a NAT chain.
-// Translating the client's port hides that, so such an entry has kPortClashStatus.
-SYNTICK_INLINE bool is_reversed(const TrackedFlow& tracked) {
-  return tracked.is_reply && ((tracked.status & IPS_DST_NAT_DONE) == 0 ||
-                              (tracked.status & kPortClashStatus) == kPortClashStatus);
 }
 
 SYNTICK_INLINE bool has_connection(__sk_buff* packet, const TrackedFlow& tracked) {
@@ -242,20 +235,6 @@ SYNTICK_INLINE bool has_connection(__sk_buff* packet, const TrackedFlow& tracked
   return !is_listener;
 }
 
-// For a reversed entry with NAT. Returns whether it leads to a connection. Such entries outlive the maps at a
-// detach or with the interface, so this restores what the program had learned from their handshakes.
-SYNTICK_BPF_FUNCTION int adopt_reversed_entry(__sk_buff* packet) {
-  const Scratch* scratch = find_value(scratch_map, 0);
-  ConntrackState* state = find_value(conntrack_state, 0);
-  uint32_t* port_clash_flag = find_value(has_port_clash, 0);
-  if (scratch == nullptr || state == nullptr || port_clash_flag == nullptr || scratch->is_self_test)
-    return false;
-  if (!has_connection(packet, scratch->tracked)) return false;
-  state->has_translated_flows = state->has_reversed_entries = true;
-  if ((scratch->tracked.status & kPortClashStatus) == kPortClashStatus) *port_clash_flag = true;
-  return true;
-}
-
 // True if netfilter sends the flow to a socket that the program has not looked up. False for the entry of a
 // reconstructed handshake, whose early segments Linux would reset.
 SYNTICK_BPF_FUNCTION int is_translated_flow(__sk_buff* packet) {
@@ -263,8 +242,8 @@ SYNTICK_BPF_FUNCTION int is_translated_flow(__sk_buff* packet) {
   if (scratch == nullptr || !apply_to_entry(packet, kReadEntry)) return false;
   const TrackedFlow& tracked = scratch->tracked;
   if ((tracked.status & IPS_NAT_MASK) == 0) return false;
-  if (tracked.is_reply) return !is_reversed(tracked) || adopt_reversed_entry(packet);
-  if (apply_in_zone(packet, kOpeningZone, kFindEntry)) return has_connection(packet, tracked);
+  if (tracked.is_reply) return true;
+  if (has_handshake_flag(kAwaitsOpening)) return has_connection(packet, tracked);
   // Conntrack may have picked a connection up again, after it lost the first entry.
   return (tracked.status & IPS_SEEN_REPLY) != 0 || tracked.tcp_state == TCP_CONNTRACK_ESTABLISHED;
 }

@@ -101,6 +101,11 @@ SYNTICK_INLINE uint64_t get_listener_address(const void* request) {
   return reinterpret_cast<uint64_t>(copy_from_kernel(SYNTICK_READ_KERNEL(common->skc_listener)));
 }
 
+// A function that the verifier checks by itself takes no socket, so this turns the pointer into a number.
+SYNTICK_INLINE uint64_t get_socket_address(bpf_sock* socket) {
+  return copy_from_kernel(*reinterpret_cast<const uint64_t*>(&socket));
+}
+
 // Linux 6.12 selects from a reuseport group again after a request socket has been assigned, and crashes if it
 // then takes an MPTCP listener.
 SYNTICK_BPF_FUNCTION int scan_for_mptcp_member(uint64_t group_address, uint32_t member_count) {

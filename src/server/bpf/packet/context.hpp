@@ -6,6 +6,7 @@
 #include "admission/challenge.hpp"
 #include "bpf/helpers.hpp"
 #include "bpf/map_layout.hpp"
+#include "server/abi/firewall.hpp"
 #include "server/abi/settings.hpp"
 
 namespace syntick::server {
@@ -17,6 +18,8 @@ using bpf::Map;
 
 inline constexpr int kPass = TC_ACT_UNSPEC;  // the interface's other programs and filters still run
 inline constexpr int kDrop = TC_ACT_SHOT;
+// Instead of a verdict: the current packet may open its connection.
+inline constexpr int kMayOpen = 100;
 
 // A flow's packets that wait in this CPU's backlog.
 struct PendingFlow {
@@ -53,7 +56,7 @@ struct Scratch : CachedEpoch {
   PendingFlow pending_flows[1024];
   ListenerSample listener_samples[256];
   uint32_t counted_handshakes[256];  // acknowledgement numbers
-  uint64_t sentinel_jiffies[2];      // when can_check_firewall() last succeeded, for IPv6 and IPv4
+  uint64_t observer_jiffies[2];      // when can_check_firewall() last succeeded, for IPv6 and IPv4
   uint64_t clock_jiffies;            // when update_keys_per_tick() last read the clock
   TokenBucket first_sample_bucket;
   TokenBucket repeat_sample_bucket;
@@ -73,6 +76,7 @@ struct Scratch : CachedEpoch {
   bool is_rewritten;   // it completes a handshake that Linux has answered (rewritten_handshakes.hpp)
   bool has_flow_lock;  // or has tried to take it
   Stage stage;
+  OpeningMethod opening_method;
   SynOffer<uint32_t> offer;
   Handshake handshake;
   uint32_t measured_rtt_ms;  // these two are 0 unless `is_rewritten`

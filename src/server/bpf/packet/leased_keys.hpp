@@ -31,9 +31,13 @@ SYNTICK_INLINE bool update_keys_per_tick(const Context& context) {
   return update_keys(context);
 }
 
-SYNTICK_INLINE bool is_process_running(const Context& context) {
+SYNTICK_INLINE bool has_heartbeat(const SharedState& state, int64_t now_ms) {
   constexpr int64_t kMaxHeartbeatAgeMs = 1000;
-  return context.scratch->now_ms - context.state->heartbeat_ms < kMaxHeartbeatAgeMs;
+  return now_ms - state.heartbeat_ms < kMaxHeartbeatAgeMs;
+}
+
+SYNTICK_INLINE bool is_process_running(const Context& context) {
+  return has_heartbeat(*context.state, context.scratch->now_ms);
 }
 
 // Sets the flow that the current packet's cookie covers, which differs from its own behind destination NAT.

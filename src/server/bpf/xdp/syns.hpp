@@ -1,7 +1,7 @@
 // Answers a flood's SYNs in XDP, by the tc program's rules and with the filter's code.
 #pragma once
 
-#include "server/bpf/firewall/verdict_observers.hpp"
+#include "server/bpf/firewall/observer.hpp"
 #include "server/bpf/syn/listener_samples.hpp"
 #include "server/bpf/syn/overload.hpp"
 #include "server/bpf/xdp/context.hpp"
@@ -22,9 +22,8 @@ SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, DeferredSyn, 1> deferre
 SYNTICK_BPF_FUNCTION uint32_t find_frame_hooks(xdp_md* frame) { return inspect_hooks(frame); }
 
 SYNTICK_BPF_FUNCTION int can_check_frame_firewall(xdp_md* frame) {
-  return can_observe_verdicts(
-      frame, [frame]() __attribute__((always_inline)) { return find_frame_hooks(frame); },
-      [frame]() __attribute__((always_inline)) { return detect_input_observer(frame); });
+  return can_observe_verdicts([frame]() __attribute__((always_inline)) { return find_frame_hooks(frame); },
+                              [frame]() __attribute__((always_inline)) { return inspect_observer(frame); });
 }
 
 // For the scratch's flow. Returns XDP_TX if the SYN is due a cookie, and otherwise the verdict.

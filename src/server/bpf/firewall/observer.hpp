@@ -1,0 +1,71 @@
+// Finds out whether the verdict on a reconstructed SYN can be observed (server/bpf/netfilter.bpf.cpp). The tc
+// and the XDP program share this.
+#pragma once
+
+#include "server/bpf/firewall/verdicts.hpp"
+#include "server/bpf/kernel/hooks.hpp"
+#include "server/bpf/packet/leased_keys.hpp"
+
+struct net___generation {
+  struct {
+    uint32_t base_seq;  // older kernels keep it out of reach
+  } nft;
+};
+
+namespace syntick::server {
+
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, FirewallState, 1, BPF_F_MMAPABLE> firewall_state{};
+SYNTICK_BPF_PERSISTENT(firewall_state);
+
+enum class ObserverState : uint8_t {
+  kUnavailable,  // until the next process has started
+  kPending,      // the process attaches it on request
+  kReady,
+};
+
+SYNTICK_BPF_FUNCTION int has_observer_socket(uint32_t key) {
+  auto* socket = reinterpret_cast<bpf_sock*>(find_value(observer_socks, key));
+  if (socket == nullptr) return false;
+  const bool is_listening = socket->state == BPF_TCP_LISTEN;
+  release_socket(socket);
+  return is_listening;
+}
+
+// Without the process, nothing would notice that a new rule makes the host unsupported.
+SYNTICK_INLINE bool has_checked_ruleset(auto* packet, const FirewallState& firewall) {
+  const auto* host = reinterpret_cast<const net___generation*>(get_namespace(packet));
+  return __builtin_preserve_field_info(host->nft.base_seq, /* BPF_CORE_FIELD_EXISTS */ 2) &&
+         SYNTICK_READ_KERNEL(host->nft.base_seq) == firewall.generation;
+}
+
+SYNTICK_INLINE ObserverState inspect_observer(auto* packet) {
+  const SharedState* state = find_value(admission_state, 0);
+  const Scratch* scratch = find_value(scratch_map, 0);
+  const FirewallState* firewall = find_value(firewall_state, 0);
+  if (state == nullptr || scratch == nullptr || firewall == nullptr) return ObserverState::kUnavailable;
+  if (!has_observer_socket(kSynListener)) return ObserverState::kUnavailable;
+  const int64_t now_ms = call_helper<BPF_FUNC_ktime_get_boot_ns, uint64_t>() / 1'000'000;
+  const bool has_process =
+      scratch->is_self_test || (has_heartbeat(*state, now_ms) && has_observer_socket(kProcessSocket));
+  const int priority = firewall->observer_priorities[make_opaque<uint64_t>(is_ipv4_packet(packet)) & 1];
+  if (priority == 0 || !has_hook_with_priority(get_ip_hooks<kInput>(packet), priority))
+    return has_process ? ObserverState::kPending : ObserverState::kUnavailable;
+  return has_process || has_checked_ruleset(packet, *firewall) ? ObserverState::kReady
+                                                               : ObserverState::kUnavailable;
+}
+
+// False if a cookie's completion would have to wait for the next process. `get_hooks()` returns the HookMask
+// of the current packet, and `get_observer()` its inspect_observer().
+SYNTICK_INLINE bool can_observe_verdicts(auto get_hooks, auto get_observer) {
+  Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr) return false;
+  // A flood costs one check per tick and address family.
+  const uint64_t jiffies = call_helper<BPF_FUNC_jiffies64, uint64_t>();
+  uint64_t& checked_jiffies = scratch->observer_jiffies[scratch->segment.flow.is_ipv4() ? 1 : 0];
+  if (checked_jiffies == jiffies) return true;
+  if (get_hooks() != 0 && get_observer() == ObserverState::kUnavailable) return false;
+  checked_jiffies = jiffies;
+  return true;
+}
+
+}  // namespace syntick::server

@@ -1,0 +1,63 @@
+#include "server/host/nftables.hpp"
+
+#include <netinet/in.h>
+
+#include <linux/netfilter.h>
+#include <linux/netfilter/nf_tables.h>
+#include <linux/netfilter/nf_tables_compat.h>
+#include <linux/netfilter/nfnetlink.h>
+
+#include <algorithm>
+#include <system_error>
+
+namespace syntick::server {
+namespace {
+
+bool is_state_match(const nlattr* expression) {
+  NetlinkAttributes attributes = parse_nested_attributes(expression);
+  NetlinkAttributes data = parse_nested_attributes(attributes[NFTA_EXPR_DATA]);
+  std::string_view name = mnl_attr_get_str(attributes[NFTA_EXPR_NAME]);
+  if (name == "ct") return ntohl(mnl_attr_get_u32(data[NFTA_CT_KEY])) == NFT_CT_STATE;
+  if (name != "match") return false;
+  name = mnl_attr_get_str(data[NFTA_MATCH_NAME]);
+  return name == "conntrack" || name == "state";
+}
+
+}  // namespace
+
+void query_nftables(uint16_t type, uint8_t family, const NetlinkSocket::ReplyHandler& handle_reply,
+                    const NetlinkSocket::AttributeWriter& edit_request) {
+  NetlinkSocket socket(NETLINK_NETFILTER);
+  socket.allow_concurrent_changes();  // each leads to another query
+  try {
+    socket.request_dump(NFNL_SUBSYS_NFTABLES << 8 | type, nfgenmsg{family, NFNETLINK_V0, 0},
+                        "list the nftables ruleset", handle_reply, edit_request);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::invalid_argument) throw;  // otherwise the kernel lacks nftables
+  }
+}
+
+uint32_t read_ruleset_generation() {
+  uint32_t generation = 0;
+  query_nftables(
+      NFT_MSG_GETGEN, 0,
+      [&](const nlmsghdr& reply) {
+        generation = ntohl(mnl_attr_get_u32(parse_attributes(reply, sizeof(nfgenmsg))[NFTA_GEN_ID]));
+      },
+      [](nlmsghdr& request) { request.nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK; });
+  return generation;
+}
+
+std::array<bool, 2> find_state_rules() {
+  std::array<bool, 2> has_rules{};
+  query_nftables(NFT_MSG_GETRULE, 0, [&](const nlmsghdr& reply) {
+    const nlattr* expressions = parse_attributes(reply, sizeof(nfgenmsg))[NFTA_RULE_EXPRESSIONS];
+    if (std::ranges::none_of(list_nested_attributes(expressions), is_state_match)) return;
+    const uint8_t family = static_cast<const nfgenmsg*>(mnl_nlmsg_get_payload(&reply))->nfgen_family;
+    has_rules[true] |= family != NFPROTO_IPV6;
+    has_rules[false] |= family != NFPROTO_IPV4;
+  });
+  return has_rules;
+}
+
+}  // namespace syntick::server

@@ -1,0 +1,60 @@
+#include "server/loader/egress_programs.hpp"
+
+#include <functional>
+#include <system_error>
+#include <utility>
+
+#include "base/interface.hpp"
+#include "bpf/inspection.hpp"
+#include "server/abi/firewall.hpp"
+
+namespace syntick::server {
+namespace {
+
+constexpr char kEgressProgramName[] = "syntick_egress";
+
+// Calls `operation`, unless its interface has been deleted meanwhile.
+void ignore_missing_interface(const std::function<void()>& operation) try {
+  operation();
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::no_such_device) throw;
+}
+
+bool is_program_of(const FileDescriptor& program, uint32_t service_interface_index) {
+  const auto maps = open_program_maps(program.get());
+  const auto section = maps.find(SYNTICK_OWNER_SECTION);
+  const uint32_t key = 0;
+  uint32_t index = 0;
+  return section != maps.end() && bpf_map_lookup_elem(section->second.get(), &key, &index) == 0 &&
+         index == service_interface_index;
+}
+
+}  // namespace
+
+void EgressPrograms::attach_programs(const std::set<uint32_t>& interface_indexes) {
+  for (const uint32_t index : interface_indexes) {
+    if (interface_indexes_.contains(index)) continue;
+    ignore_missing_interface(
+        [&] { attach_first(index, object_.get_program_descriptor(kEgressProgramName), TcxHook::kEgress); });
+    interface_indexes_.insert(index);
+  }
+}
+
+AttachedEgressPrograms::AttachedEgressPrograms(uint32_t service_interface_index) {
+  const auto add_programs = [&](uint32_t index, TcxHook hook, const char* name) {
+    for (FileDescriptor& program : open_programs(index, hook, name)) {
+      if (is_program_of(program, service_interface_index))
+        attachments_.push_back({index, hook, std::move(program)});
+    }
+  };
+  for (const Interface& link : list_interfaces())
+    ignore_missing_interface([&] { add_programs(link.index, TcxHook::kEgress, kEgressProgramName); });
+  add_programs(kLoopbackIndex, TcxHook::kIngress, "syntick_proxied");  // of 0.3.0
+}
+
+void AttachedEgressPrograms::detach_programs() {
+  for (const Attachment& entry : std::exchange(attachments_, {}))
+    ignore_missing_interface([&] { detach_program(entry.interface_index, entry.program.get(), entry.hook); });
+}
+
+}  // namespace syntick::server
