@@ -73,3 +73,22 @@ Random ACKs and SYN-ACKs became 0.4 µs dearer over this and the firewall's chan
 - A connection that the server aborts before it has sent data still acknowledges its cookie, so the search called its segments early, and a
   client that missed the RST hung. Timestamps had hidden that from the test, because the echo changes. Revision 3 accepts one changed echo in
   64, which exposed it. A hit for a retransmission now looks up its completion in the replay set.
+
+## No limit resets a client
+
+0.3.0 reset a bare completion that it could not hold, so that a client that waits for a greeting would not hang. But most clients send a request next, and
+Linux would serve them. In a stall of 5 s at 7,000 connections/s, retransmitted requests used up the 20,000 deferrals per second, and 5% of the clients
+were reset although the table had room (X5).
+
+| Option | Result |
+|---|---|
+| A higher limit | Moves the stall at which it happens. |
+| Defer no retransmission | The process needs them to see that a service is still overloaded. |
+| Reset an unheld client if no data follows within seconds | That is another table, and Linux would serve that client too. Not built. |
+| **Limit only repeats, keep half of the queue for first completions, and drop what has no room** | Chosen. |
+
+The same reset was in three more places: a full table, a full table for a reused tuple, and a full conntrack table beside a full share for firewalls. A fourth was
+indirect. When the search had no budget, the program reset any segment at its third transmission, also the keepalive of a held client. The set of deferred
+completions now ignores the sequence number, so the program recognizes every segment of such a client.
+
+The cost: beyond 65,536 held completions, a client that waits for a greeting hangs instead of being reset, as with Linux's own cookies.

@@ -132,7 +132,7 @@ class Challenge {
 
  private:
   static constexpr uint32_t kMinEchoCount = 2;
-  static constexpr uint32_t kMinScore = 30;
+  static constexpr uint32_t kMinScore = 110;
   static constexpr int64_t kMinQuietMs = 50;  // a round ends this long after its last answer
 
   SYNTICK_INLINE bool is_proved() const { return echo_count_ >= kMinEchoCount || score_ >= kMinScore; }
@@ -154,17 +154,20 @@ class Challenge {
     return ChallengeAction::kSend;
   }
 
-  // In bits: whatever a blind sender does, the expected value of 2^score falls. Loss costs a client little.
+  // In quarter bits: whatever a blind sender does, the expected value of 2^(score / 4) falls.
   SYNTICK_INLINE void score_round() {
-    constexpr uint32_t kMaxGain = 3, kPenalty = 4, kMaxQuietShift = 5;
-    const uint32_t missing_count = 1U + plain_count_ - answer_count_;
-    if (missing_count < kMaxGain) {
-      score_ += kMaxGain - missing_count;
-      quiet_shift_ -= missing_count == 0 && quiet_shift_ != 0;
+    constexpr int32_t kMaxGain = 10, kLossPenalty = 3, kMismatchPenalty = 16;
+    constexpr uint32_t kMaxLossCount = 5, kMaxQuietShift = 5;
+    const uint32_t loss_count = 1U + plain_count_ - answer_count_;
+    int32_t score = score_;
+    if (loss_count <= kMaxLossCount) {
+      score += kMaxGain - kLossPenalty * static_cast<int32_t>(loss_count);
+      quiet_shift_ -= loss_count <= 1 && quiet_shift_ != 0;
     } else {
-      score_ = score_ > kPenalty ? score_ - kPenalty : 0;
+      score -= kMismatchPenalty;
       quiet_shift_ += quiet_shift_ < kMaxQuietShift;  // answers may have arrived in the next round
     }
+    score_ = score > 0 ? score : 0;
     is_counted_ = false;
   }
 

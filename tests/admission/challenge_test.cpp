@@ -117,14 +117,14 @@ TEST_F(ChallengeTest, ClientWithDsackNeedsTwoRoundTrips) {
 TEST_F(ChallengeTest, ClientWithoutDsackGetsIn) {
   path.has_sack = false;
   for (const auto& [rtt_ms, max_ms] :
-       {std::pair{1, 1200}, {30, 1200}, {100, 2300}, {300, 9000}, {950, 30'000}}) {
+       {std::pair{1, 1200}, {30, 1200}, {100, 2500}, {300, 9000}, {950, 40'000}}) {
     path.rtt_ms = rtt_ms;
     EXPECT_LE(find_slowest_replacement_ms(), max_ms) << rtt_ms;
   }
 }
 
-TEST_F(ChallengeTest, ClientGetsInDespiteTenPercentLoss) {
-  path.loss = 0.1;
+TEST_F(ChallengeTest, ClientGetsInDespiteTwentyPercentLoss) {
+  path.loss = 0.2;
   EXPECT_LE(find_slowest_replacement_ms(), 3000);
   path.has_sack = false;
   EXPECT_LE(find_slowest_replacement_ms(), 30'000);

@@ -1,0 +1,71 @@
+# A reused tuple is proved by a nonce
+
+## Problem
+
+A valid completion may meet an open connection on its tuple. Either the peer has abandoned that connection, or the completion is stale or
+forged. 0.3.0 sent keepalives to the old peer, and replaced the connection after 1 s of silence and one more segment of the new client.
+
+Silence is also what an outage looks like, and what a keepalive on a wrong route gets. Each such bug got its own patch: four silence timers, a
+comparison of timestamps, a list of every route and multipath leg, and a second method without the process. Eight known issues remained (K5, S6,
+S9, S11, S28, S29, N16, N17), four of which ended a live session. [An earlier entry](bugs/secret-holder-ends-silent-session.md) said that a
+keepalive cannot carry a nonce. It had considered only timestamps.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Longer silence | Any outage can be longer, and every honest client waits. |
+| Never replace; reset the new client | Safe, but breaks P1 for each reused port behind a filter. |
+| A nonce in the timestamp | A TCP does not echo the timestamp of a segment that it discards, and Windows sends none. Not built. |
+| A nonce in the sequence number of a duplicate byte, echoed by D-SACK | **Chosen.** A prototype's figures: 200 of 200 Linux clients behind a strict NAT echoed it, and 0 of 100 for a stale completion. |
+| That alone, and a reset for clients without D-SACK | Breaks P1 for them, and behind a middlebox that shifts sequence numbers but not SACK blocks. |
+| A stateless nonce, from a keyed hash | 14 bits fall to 16,384 guesses. One guess for each nonce needs state. |
+| The time of each challenge as the nonce | Needs an RTT estimate, a bound on jitter and a fine timer. Not built. |
+| One challenge for each answer, up to a secret number | One round trip for each packet, and one loss ends the round. Not built. |
+| **A burst with a secret number of challenges** | **Chosen** as the second proof. Every TCP acknowledges a duplicate byte. |
+
+## The chance of a blind sender
+
+The sender may have the fleet's secret and send anything, but sees no challenge. A stale segment is a special case.
+
+- **Echoes.** A nonce has 14 bits, which keeps the byte within the window that a NAT allows. It allows one guess, and two must be right in a row: 2^-28.
+- **Counts.** A round has 1 + n challenges, with n uniform in 1 to 16. It ends 50 ms after its last answer, never when the count is reached. With m
+  answers missing, it scores 10 - 3m quarter bits up to m = 5, and otherwise -16. For any number of answers, the mean of 2^(score / 4) is 0.87, so it is a
+  supermartingale. The proof needs 110. Solving that Markov chain gives a mean of 7.5 × 10^9 rounds (2^32.8).
+
+A tuple has at most 20 rounds per second, whatever cookies the sender uses. That is 155 days of guessing for the echoes, and 12 years for the counts.
+A blind RST needs 2^32 packets at any rate. State is therefore kept by tuple: by cookie, a holder of the secret could run 16,384 challenges at once.
+
+## Time to the replacement
+
+The model of `tests/admission/challenge_test.cpp`, 1,000 clients for each cell: median (p99) in seconds. Loss is that of a challenge or its answer.
+
+| RTT, loss | D-SACK | Counts, first scoring | Counts |
+|---|---|---|---|
+| 30 ms | 0.06 | 1.1 | 1.2 |
+| 100 ms | 0.2 | 2.2 | 2.4 |
+| 300 ms | 0.6 | 4.4 | 4.8 |
+| 950 ms | 1.9 | 20 (22) | 21 (26) |
+| 30 ms, 10% | 0.06 (0.46) | 2.0 (7.0) | 1.7 (4.1) |
+| 30 ms, 20% | 0.06 (0.66) | 525 not in 59 s | 2.9 (7.1) |
+| 30 ms, 30% | 0.33 (1.0) | none in 59 s | 15, and 46 not in 59 s |
+
+Wrong guess: that credit for up to two lost answers was enough. That first scoring failed half of the clients at 20% loss.
+A proof by counts takes about 105 challenges, and one by echoes 2. 0.3.0 needed over 1 s at any RTT, so clients without D-SACK are slower now on long paths.
+Real Linux clients pass both proofs, with `tcp_sack` on and off. No other TCP was tested.
+
+## Details that mattered
+
+- **The challenge has a byte** because Linux answers only one empty out-of-window segment in 500 ms. For a stale completion, that byte could enter the live
+  stream. So if the cookie lies in the old connection's send window, the byte goes before that window, and no RST is sent.
+- **A proof is bound to the old connection's RCV.NXT.** Otherwise a delayed echo could end a third connection.
+- **An answer follows the client's data,** so it has no valid cookie. The state keeps the completion, and the program turns the last answer into it. That
+  needs no process.
+- **Late answers** would shift into the next round for good. A mismatch doubles the 50 ms, up to 1.6 s.
+- **A client that ignores challenges** cannot be told from a forger, so it is reset. The RST is not recorded, and challenges go on, because an outage loses it too.
+  Three unanswered challenges were the first plan; a failover with direct return would then reset honest clients.
+- **Paths.** A lost challenge is harmless, so the list of routes is gone. Deleting it outright would hang clients on a host that routes replies by a mark and has a
+  dead default route. Unanswered rounds therefore alternate between the route and the neighbour that delivered the packet. Sending on both would double the counts.
+  A host on which neither works, which needs direct return and such rules, served these clients in 0.3.0 and does not now.
+- **A container's host** runs the same challenge against its conntrack entry. Six handshake marks and a map of receive times are gone.
+- The first version needed 528 of the verifier's 512 bytes of stack. The segment is now serialized before `send_reply` is called, not inside it.
