@@ -1,6 +1,7 @@
 """A client is served, or at least reset, if its first completion is corrupted, lost or held."""
 
 import dataclasses
+import signal
 import socket
 import time
 
@@ -13,7 +14,7 @@ from support.known_issues import check_promise
 from support.linux_clients import close_silently, run_clients
 from support.packet_relay import DROP, drop_first_match
 from support.routed_host import load_ruleset
-from support.waiting import wait_until
+from support.waiting import TIMEOUT_S, wait_until
 from test_kernel_discarded_handshakes import discard_handshakes, is_served
 
 pytestmark = pytest.mark.root
@@ -96,11 +97,18 @@ def test_keepalives_after_a_lost_completion_open_and_reset_nothing(relayed_testb
 
 @pytest.mark.slow
 @pytest.mark.parametrize("mode", ["filter"])
-def test_keepalives_do_not_reset_a_held_client(testbed):
+@pytest.mark.parametrize("service", SERVICES)
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_keepalives_do_not_reset_a_held_client(testbed, service, is_paused):
+    """A paused process searches no segment, like one whose budget is used up."""
     listener = testbed.create_listener(backlog=0)
     testbed.start_syntick()
-    clients = [testbed.connect(SERVICES[0], options=KEEPALIVE_OPTIONS) for _ in range(3)]
+    if is_paused:
+        testbed.node.process.send_signal(signal.SIGSTOP)
+    clients = [testbed.connect(service, options=KEEPALIVE_OPTIONS) for _ in range(3)]
     time.sleep(8)
+    testbed.node.process.send_signal(signal.SIGCONT)
+    listener.settimeout(TIMEOUT_S)
     for _ in clients:
         testbed.enter_context(listener.accept()[0]).sendall(GREETING)
     for client in clients:

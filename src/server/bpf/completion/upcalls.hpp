@@ -84,11 +84,13 @@ inline constexpr uint32_t kDeferralBucketCount = 4096;
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, ReplayBucket, kDeferralBucketCount> deferral_set{};
 SYNTICK_BPF_PERSISTENT(deferral_set);
 
-// Returns whether the current packet was in that set, and inserts it if `should_insert`.
+// Returns whether the current packet's handshake was in that set, and inserts it if `should_insert`. The
+// client's later segments match too.
 SYNTICK_BPF_FUNCTION int test_deferral_record(int should_insert) {
   const Context context;
   if (!context) return false;
-  const uint64_t fingerprint = compute_replay_fingerprint(context.state->hash_key, context.scratch->segment);
+  const Segment& segment = context.scratch->segment;
+  const uint64_t fingerprint = hash_flow(context.state->hash_key, segment.flow, segment.acknowledgement);
   ReplayBucket* bucket = find_value(deferral_set, get_replay_bucket_index(fingerprint, kDeferralBucketCount));
   return bucket != nullptr && (should_insert ? !bucket->insert(fingerprint) : bucket->contains(fingerprint));
 }
@@ -168,9 +170,9 @@ SYNTICK_BPF_FUNCTION int sample_unknown_segment(__sk_buff* packet) {
     return kDrop;
   }
   if (is_queued && is_process_running(context)) return kDrop;
-  // Only the process has the key of a held completion that has expired.
-  if (retransmission.is_stream_head && !is_process_running(context) && test_deferral_record(false) &&
-      !is_recorded_completion(kOpened) && !is_recorded_completion(kReleased)) {
+  // Only the process can judge a held client: this may be its keepalive, or its key may have expired.
+  if (retransmission.is_stream_head && test_deferral_record(false) && !is_recorded_completion(kOpened) &&
+      !is_recorded_completion(kReleased)) {
     context.count_packet(Reason::kAwaitingKey);
     return kDrop;
   }
