@@ -92,3 +92,16 @@ indirect. When the search had no budget, the program reset any segment at its th
 completions now ignores the sequence number, so the program recognizes every segment of such a client.
 
 The cost: beyond 65,536 held completions, a client that waits for a greeting hangs instead of being reset, as with Linux's own cookies.
+
+## Greeting clients that hung in an ACK flood
+
+A tester saw 109 clients wait for a greeting for good, under 150,000 forged ACKs/s while a veth dropped frames. To see whether the server had lost them,
+2,000 such clients connected during that flood, with and without slow frames that overflow the receiving CPU's backlog. One run each, on a busy machine:
+
+| Server | Hung, no overflow | Hung, with overflow | Served; valid completions that the program saw |
+|---|---|---|---|
+| Linux with `tcp_syncookies=2` | 0 | 169 | 1,831 |
+| syntick | 0 | 156 | 1,844; 1,844 |
+| syntick with `--xdp` | 0 | 403 | 1,597; 1,597 |
+
+Every completion that reached admission was served, so these clients' last ACKs were lost before it, as with Linux's own cookies (S10). I did not find out why more were lost with XDP.
