@@ -275,14 +275,14 @@ def test_session_of_syn_proxy_outlives_its_rule(testbed):
         check_echo(session, 30_000)
 
 
-UNREACHED_PROXY = "ip saddr 240.1.0.0/16 " + PROXY.replace("tproxy", "tproxy ip")
+SOURCE_PROXY = "ip saddr 240.1.0.0/16 " + PROXY.replace("tproxy", "tproxy ip")
 # Each would be an obstacle if the service's packets met it.
 HARMLESS_TABLES = {
-    "dormant_table": "flags dormant; " + make_chain(PROXY, "prerouting", -150),
-    "tproxy_after_a_verdict_map": make_chain(f"fib daddr type vmap {{ local : accept }}; {PROXY}",
+    "dormant_table": "flags dormant; " + make_chain(SOURCE_PROXY, "prerouting", -150),
+    "tproxy_after_a_verdict_map": make_chain(f"fib daddr type vmap {{ local : accept }}; {SOURCE_PROXY}",
                                              "prerouting"),
     "tproxy_for_dropped_sources": (make_chain("ip saddr 240.1.0.0/16 drop", "prerouting", -300) +
-                                   make_chain(UNREACHED_PROXY, "prerouting", -150)),
+                                   make_chain(SOURCE_PROXY, "prerouting", -150)),
     "zone_of_another_port": make_zone("tcp dport 22", "tcp sport 22", "ct zone set 9"),
     "synproxy_of_another_port": make_syn_proxy("tcp dport 22"),
     "ingress_of_another_device": make_chain(SYN_BAN, "ingress device lo"),
