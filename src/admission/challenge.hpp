@@ -24,7 +24,9 @@ struct OldConnection {
 SYNTICK_INLINE uint32_t find_sack_start(const uint8_t* options, uint32_t size) {
   constexpr uint8_t kOptionSack = 5;
   constexpr uint32_t kMinSackSize = 10;
-  for (uint32_t offset = 0; offset + kMinSackSize <= size && options[offset] != kOptionEnd;) {
+  if (size < kMinSackSize) return 0;
+  // Linux 6.12's verifier derives no bound for `offset` from one for a sum.
+  for (uint32_t offset = 0; offset <= size - kMinSackSize && options[offset] != kOptionEnd;) {
     if (options[offset] == kOptionSack) return load_be32(options + offset + 2);
     offset += options[offset] == kOptionNop || options[offset + 1] == 0 ? 1 : options[offset + 1];
   }
