@@ -1,29 +1,30 @@
-// The state machine of a completion. Freestanding.
+// The stages of a completion. Freestanding.
 //
 // A tc program cannot wait for Linux to handle a packet. Instead it queues a copy behind that packet in the
-// CPU's backlog (backlog.hpp), and continues when the copy comes back with its next Stage.
+// CPU's backlog (bpf/packet/backlog.hpp), and continues when the copy comes back with its next Stage.
 //
 //   kArrived ──(the flow has packets in the backlog)──► kRequeued ────────────────┐
 //      ▼                                                                          │
-//   admission (completion/admission.hpp) ◄─────────────────────────────────────────────────┤
+//   admission (admission/rules.hpp) ◄─────────────────────────────────────────────┤
 //      ├─ the tuple has an old socket: an RST removes it ──► kTupleFreed ─────────┤
 //      ├─ undecided: the process holds it ─┬─► kResubmit or kChallenge ───────────┤
 //      │                                   └─► kDeliver or kRefuse ──► reset      │
 //      ├─ Linux's own cookie ──► kConfirmLinuxCookie                              │
 //      ▼ accepted                                                                 │
-//   the firewall, if there is one (firewall/submission.hpp)                                  │
+//   the firewall, if there is one (bpf/completion/state_machine.hpp)              │
 //      ├─ another CPU has the flow, or another packet the handshake ──► kWaiting ─┘
-//      ▼ netfilter gets the reconstructed SYN
+//      ▼ netfilter gets the reconstructed SYN, unless it has accepted the real one
 //   kSynSent
 //      ├─ dropped: the process holds the completion
 //      ├─ rejected ──► reset
-//      ▼ accepted: conntrack, if it has an entry, gets the SYN-ACK (tracking.hpp)
+//      ▼ accepted: conntrack, if it has an entry, gets the SYN-ACK
 //   kTracked ──(conntrack missed it)──► kTrackedOnInterface ──(again)──► kPickedUp
 //      │◄──────────────────────────────────────┴────────────────────────────┘
-//      ▼ a bare ACK opens the connection (opening.hpp)
+//      ├─ beside NAT, the ACK may need a reversed entry ──► kReversed
+//      ▼ a bare ACK opens the connection ◄───────────────────────┘
 //   kConfirm or kConfirmAndDeliver
 //
-// The stages from kSynSent to kPickedUp repeat admission first, because the sockets may have changed.
+// The stages from kSynSent to kReversed repeat admission first, because the sockets may have changed.
 #pragma once
 
 #include "packet/bytes.hpp"

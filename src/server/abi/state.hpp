@@ -27,7 +27,7 @@ struct SharedState {
   alignas(64) uint64_t accepted_count;
   alignas(64) TokenBucket unknown_segment_bucket;  // of all CPUs; a race only loosens the limit
   alignas(64) KeyLeases leases;
-  alignas(64) uint32_t handshake_marks[1 << 16];  // fingerprints, direct-mapped
+  alignas(64) uint32_t handshake_marks[1 << 16];  // of claim_removal(), direct-mapped
 };
 
 // Lets the submissions of one held completion validate until `end_ms`.

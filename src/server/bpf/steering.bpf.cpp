@@ -26,7 +26,8 @@ SYNTICK_INLINE bool is_untagged_unicast_ip(const __sk_buff* packet) {
           packet->protocol == __builtin_bswap16(kEtherTypeIpv6));
 }
 
-SYNTICK_INLINE int steer_segment(__sk_buff* packet, const Context& context, bpf_sock* socket, Policy policy) {
+SYNTICK_INLINE Verdict steer_segment(__sk_buff* packet, const Context& context, bpf_sock* socket,
+                                     Policy policy) {
   Scratch& scratch = *context.scratch;
   const Tuple tuple = inspect_tuple(socket, scratch.segment);
   if (tuple.state == TupleState::kMatching) [[likely]] {
@@ -52,15 +53,16 @@ SYNTICK_INLINE int steer_segment(__sk_buff* packet, const Context& context, bpf_
   }
   // Linux would reset the completion of a SYN-ACK that was rewritten before the host changed.
   if (policy == Policy::kStock && find_rewritten_handshake(scratch.segment) == nullptr) {
-    if (const int verdict = find_peer_session(packet, false); verdict != kLocal) return verdict;
-    if (const int verdict = hand_off_completion(packet); verdict != kLocal) return verdict;
+    if (const Verdict verdict = find_peer_session(packet, false); verdict != kLocal) return verdict;
+    if (const Verdict verdict = hand_off_completion(packet); verdict != kLocal) return verdict;
     release_completion(scratch);
     context.count_packet(Steering::kUnprotected);
     return kPass;
   }
   if (tuple.state != TupleState::kUnused && has_found_redirected_socket(packet))
     return steer_without_listener(packet, context);
-  if (const int verdict = find_peer_session(packet, socket->state == BPF_TCP_NEW_SYN_RECV); verdict != kLocal)
+  if (const Verdict verdict = find_peer_session(packet, socket->state == BPF_TCP_NEW_SYN_RECV);
+      verdict != kLocal)
     return verdict;
   if (scratch.stage == Stage::kTupleFreed && tuple.state != TupleState::kUnused) report_stale_socket(packet);
   if (is_first_admission(scratch.stage)) context.count_packet(Outcome::kSegment);
@@ -74,7 +76,7 @@ SYNTICK_INLINE void record_reset(__sk_buff* packet, const Segment& reset) {
   if (floods == nullptr || call_helper<BPF_FUNC_jiffies64, uint64_t>() >= floods->segment_flood_end ||
       may_have_socket(*floods, reset.flow)) {
     if (!verify_reset(packet)) return;
-    test_handshake_mark(kAbortMark, true);
+    update_handshake_flags(kAborted);
     abort_rewritten_handshake();
   }
 }
@@ -105,14 +107,14 @@ SYNTICK_INLINE bool parse_headers(__sk_buff* packet, uint32_t link_header_size) 
   return static_cast<ParseStatus>(parse_linear_headers(packet, link_header_size)) == ParseStatus::kOk;
 }
 
-SYNTICK_INLINE int steer_by_socket(__sk_buff* packet, const Context& context) {
+SYNTICK_INLINE Verdict steer_by_socket(__sk_buff* packet, const Context& context) {
   Scratch& scratch = *context.scratch;
   const Segment& segment = scratch.segment;
   if (segment.is_syn()) {
     context.count_packet(TrafficKind::kSyn);
     const FloodState* floods = find_value(flood_state, 0);
     if (floods != nullptr && scratch.stage == Stage::kArrived && try_skip_lookup(scratch, *floods)) {
-      if (const int verdict = answer_syn(packet); verdict != kPass) return verdict;
+      if (const Verdict verdict = answer_syn(packet); verdict != kPass) return verdict;
       mark_tuple_used();
       return kPass;
     }
@@ -124,19 +126,19 @@ SYNTICK_INLINE int steer_by_socket(__sk_buff* packet, const Context& context) {
     return segment.is_syn() ? kPass : forward_segment(packet, context);
   bpf_sock* socket = find_socket(packet, predict_local_flow(packet, scratch));
   if (socket == nullptr) {
-    const int verdict = find_peer_session(packet, false);
+    const Verdict verdict = find_peer_session(packet, false);
     return verdict == kLocal ? steer_without_listener(packet, context) : verdict;
   }
   const Policy policy =
       segment.is_syn() && !can_check_firewall(packet) ? Policy::kAcceptOnly : context.select_policy();
-  const int verdict = segment.is_syn() ? steer_syn(packet, context, socket, policy)
-                                       : steer_segment(packet, context, socket, policy);
+  const Verdict verdict = segment.is_syn() ? steer_syn(packet, context, socket, policy)
+                                           : steer_segment(packet, context, socket, policy);
   release_socket(socket);
   return verdict;
 }
 
 // Runs one step of the state machine (stage.hpp) for the scratch's segment, which is a service's.
-SYNTICK_INLINE int run_stage(__sk_buff* packet, const Context& context) {
+SYNTICK_INLINE Verdict run_stage(__sk_buff* packet, const Context& context) {
   Scratch& scratch = *context.scratch;
   const Flow& flow = scratch.segment.flow;
   if (get_stage_source(scratch.stage) == StageSource::kBacklog && !remove_pending_packet(scratch))
@@ -198,7 +200,7 @@ SYNTICK_BPF_FUNCTION int claim_frame(__sk_buff* packet) {
 }
 
 // Malformed packets and all other traffic go to Linux.
-SYNTICK_INLINE int steer_ip_packet(__sk_buff* packet) {
+SYNTICK_INLINE Verdict steer_ip_packet(__sk_buff* packet) {
   Context context;
   if (!context) return kPass;
   context.scratch->link_header_size = find_link_header_size(packet->ifindex);
@@ -235,7 +237,7 @@ SYNTICK_INLINE int steer_ip_packet(__sk_buff* packet) {
   }
   scratch.is_rewritten = false;
   scratch.measured_rtt_ms = scratch.socket_mark = 0;
-  const int verdict = run_stage(packet, context);
+  const Verdict verdict = run_stage(packet, context);
   if (scratch.stage != Stage::kArrived || scratch.has_flow_lock) unlock_flow();
   scratch.is_self_test = false;
   if (verdict == kMustRefuse) [[unlikely]]
@@ -243,22 +245,22 @@ SYNTICK_INLINE int steer_ip_packet(__sk_buff* packet) {
   return verdict;
 }
 
-SYNTICK_INLINE int steer_packet(__sk_buff* packet) {
+SYNTICK_INLINE Verdict steer_packet(__sk_buff* packet) {
   if (const uint32_t stage = packet->tc_index - kStageBase - kSecondPassFlag; stage < kMaxStageCount)
       [[unlikely]] {
     if (clone_to_backlog(packet, stage)) return kDrop;
     packet->tc_index = kStageBase + static_cast<uint32_t>(Stage::kBacklogFull);
   }
   if (!is_untagged_unicast_ip(packet)) return kPass;
-  return with_scratch_lock([packet]() __attribute__((always_inline)) { return steer_ip_packet(packet); },
-                           [packet]() __attribute__((always_inline)) { return wait_for_scratch(packet); });
+  return Verdict{with_scratch_lock([packet]() __attribute__((always_inline)) { return steer_ip_packet(packet); },
+                           [packet]() __attribute__((always_inline)) { return wait_for_scratch(packet); })};
 }
 
-SYNTICK_BPF_SECTION("tc") int syntick_steer(__sk_buff* packet) { return steer_packet(packet); }
+SYNTICK_BPF_SECTION("tc") Verdict syntick_steer(__sk_buff* packet) { return steer_packet(packet); }
 
 // Moves the frame to the service interface, so that reverse-path filters, netfilter rules and listeners that
 // are bound to a device see it there.
-SYNTICK_BPF_SECTION("tc") int syntick_inject(__sk_buff* packet) {
+SYNTICK_BPF_SECTION("tc") Verdict syntick_inject(__sk_buff* packet) {
   InjectionTrailer trailer{};
   if (call_helper<BPF_FUNC_skb_load_bytes>(packet, packet->len - sizeof(trailer), &trailer,
                                            sizeof(trailer)) != 0)
@@ -266,7 +268,7 @@ SYNTICK_BPF_SECTION("tc") int syntick_inject(__sk_buff* packet) {
   packet->tc_index = kStageBase + trailer.stage;
   // Only the redirect to an Ethernet device reads the frame's destination address again.
   call_helper<BPF_FUNC_skb_change_type>(packet, PACKET_HOST);
-  return call_helper<BPF_FUNC_redirect, int>(trailer.interface_index, uint64_t{BPF_F_INGRESS});
+  return call_helper<BPF_FUNC_redirect, Verdict>(trailer.interface_index, uint64_t{BPF_F_INGRESS});
 }
 
 }  // namespace syntick::server

@@ -2,9 +2,10 @@
 #pragma once
 
 #include "server/bpf/completion/challenges.hpp"
+#include "server/bpf/completion/confirmation.hpp"
 #include "server/bpf/completion/container.hpp"
 #include "server/bpf/completion/cookies.hpp"
-#include "server/bpf/completion/opening.hpp"
+#include "server/bpf/completion/old_sockets.hpp"
 #include "server/bpf/completion/records.hpp"
 
 namespace syntick::server {
@@ -42,17 +43,17 @@ struct AdmissionChecks {
 
 // Resets the client. The record keeps a retransmission from opening the connection after all. Linux's own RST
 // is the second choice, because a stateful firewall may drop an ACK whose SYN it has not seen.
-SYNTICK_BPF_FUNCTION int refuse_completion(__sk_buff* packet) {
+SYNTICK_BPF_FUNCTION Verdict refuse_completion(__sk_buff* packet) {
   const Context context;
   if (!context) return kDrop;
   if (record_completion(kOpened)) context.count_packet(Reason::kRefused);
-  const int verdict = send_reset(packet);
+  const Verdict verdict = send_reset(packet);
   return verdict == kDrop ? kPass : verdict;
 }
 
-// For an RST whose tuple has no socket. Returns the verdict. Its SYN may be just ahead of it, on the way to
+// For an RST whose tuple has no socket. Its SYN may be just ahead of it, on the way to
 // TCP, so only a flood's RSTs are dropped.
-SYNTICK_BPF_FUNCTION int handle_unmatched_reset(__sk_buff* packet) {
+SYNTICK_BPF_FUNCTION Verdict handle_unmatched_reset(__sk_buff* packet) {
   constexpr RateLimit kReceivedResetLimit{1000, 1000};
   Scratch* scratch = find_value(scratch_map, 0);
   if (scratch == nullptr ||
@@ -75,7 +76,8 @@ SYNTICK_BPF_FUNCTION int is_revoked_on_used_tuple(int is_open) {
 }
 
 // For the current packet, which is not a SYN and does not fit `socket`.
-SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_sock* socket, Tuple tuple) {
+SYNTICK_INLINE Verdict admit_segment(__sk_buff* packet, const Context& context, bpf_sock* socket,
+                                     Tuple tuple) {
   Scratch& scratch = *context.scratch;
   const bool is_unused = tuple.state == TupleState::kUnused;
   tcp_sock* full_socket = get_full_socket(socket);
@@ -88,7 +90,7 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
   const bool is_open = tuple.state == TupleState::kOpen && full_socket != nullptr;
   if (is_open) {
     scratch.old_connection = describe_connection(full_socket);
-    if (const int verdict = handle_challenge_answer(packet); verdict != kNoAnswer) return verdict;
+    if (const Verdict verdict = handle_challenge_answer(packet); verdict != kNoAnswer) return verdict;
   }
   AdmissionChecks checks{packet, context, is_unused ? full_socket : nullptr,
                          socket->state == BPF_TCP_NEW_SYN_RECV};
@@ -98,8 +100,7 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
     return kPass;
   }
   // A late copy from an aborted attempt would take the hold of its client's next one.
-  if ((reason == Reason::kServerFull || reason == Reason::kTupleInUse) &&
-      test_handshake_mark(kAbortMark, false)) {
+  if ((reason == Reason::kServerFull || reason == Reason::kTupleInUse) && has_handshake_flag(kAborted)) {
     context.count_packet(Reason::kReplay);
     return kDrop;
   }
@@ -111,7 +112,7 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
   if (reason == Reason::kAccepted || reason == Reason::kReplacedTimeWait || reason == Reason::kServerFull ||
       reason == Reason::kTupleInUse) {
     const Capacity capacity = reason == Reason::kServerFull ? Capacity::kLastResort : Capacity::kAvailable;
-    if (const int verdict = claim_completion(packet, capacity); verdict != kLocal) return verdict;
+    if (const Verdict verdict = claim_completion(packet, capacity); verdict != kLocal) return verdict;
   }
   switch (reason) {
     case Reason::kAccepted:
@@ -119,7 +120,7 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
       if (scratch.stage <= Stage::kWaiting && has_skipped_host_rules(packet)) return reset_client(packet);
       return full_socket == nullptr ? kDrop : open_connection(packet, context, full_socket);
     case Reason::kReplacedTimeWait:
-      if (const int verdict = wait_for_flow_lock(packet); verdict != kMayOpen) return verdict;
+      if (const Verdict verdict = wait_for_flow_lock(packet); verdict != kMayOpen) return verdict;
       if (!scratch.is_rewritten || socket->state != BPF_TCP_NEW_SYN_RECV) {
         context.count_packet(Reason::kReplacedTimeWait);
       } else if (!prepare_half_open_removal(packet, get_socket_address(socket))) {
@@ -133,14 +134,15 @@ SYNTICK_INLINE int admit_segment(__sk_buff* packet, const Context& context, bpf_
       context.count_packet(Steering::kLinuxHandshake);
       return kPass;
     case Reason::kTupleInUse:
-      if (const int verdict = is_open ? challenge_client(packet) : kDrop; verdict != kMayOpen) return verdict;
+      if (const Verdict verdict = is_open ? challenge_client(packet) : kDrop; verdict != kMayOpen)
+        return verdict;
       return discard_socket(packet, tuple.reset_sequence, false);
     case Reason::kServerFull:
       context.count_packet(Reason::kServerFull);
       // `detach` must know that cookies arrive, and ignores this one's later opening.
       if (is_first_admission(scratch.stage) && !scratch.is_rewritten && !test_deferral_record(false))
         __sync_fetch_and_add(&context.state->accepted_count, 1);
-      return defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));
+      return defer_segment(packet, Reason::kServerFull);
     case Reason::kFastOpenConflict:  // Linux resets the client, and no retransmission may open a connection
       record_completion(kOpened);
       context.count_packet(Reason::kFastOpenConflict);

@@ -27,8 +27,8 @@ SYNTICK_INLINE OldConnection describe_connection(const tcp_sock* socket) {
           SYNTICK_READ_KERNEL(socket->write_seq) + 2 * max_window};
 }
 
-SYNTICK_INLINE int send_challenge(__sk_buff* packet, Scratch& scratch, const Challenge& challenge,
-                                  bool has_nonce) {
+SYNTICK_INLINE Verdict send_challenge(__sk_buff* packet, Scratch& scratch, const Challenge& challenge,
+                                      bool has_nonce) {
   challenge.make_segment(has_nonce, scratch.output);
   return send_reply(packet, serialize_output(true), challenge.uses_second_path() ? kSecondPath : kFirstPath);
 }
@@ -51,11 +51,8 @@ SYNTICK_BPF_FUNCTION uint32_t read_sack_start() {
   return size <= kMaxTcpOptionsSize ? find_sack_start(get_tcp_header(*scratch) + kTcpHeaderSize, size) : 0;
 }
 
-// Instead of a verdict: the current packet answers no challenge.
-inline constexpr int kNoAnswer = 102;
-
-// For a segment that does not fit the scratch's `old_connection`. Returns kNoAnswer or the verdict.
-SYNTICK_BPF_FUNCTION int handle_challenge_answer(__sk_buff* packet) {
+// For a segment that does not fit the scratch's `old_connection`.
+SYNTICK_BPF_FUNCTION Verdict handle_challenge_answer(__sk_buff* packet) {
   const Context context;
   if (!context || !is_first_admission(context.scratch->stage)) return kNoAnswer;
   Scratch& scratch = *context.scratch;
@@ -95,7 +92,7 @@ SYNTICK_BPF_FUNCTION int start_challenge(uint64_t key) {
 
 // For a valid completion that does not fit the scratch's `old_connection`. Returns kMayOpen once its client
 // has proved that it has the tuple, or else the verdict.
-SYNTICK_BPF_FUNCTION int challenge_client(__sk_buff* packet) {
+SYNTICK_BPF_FUNCTION Verdict challenge_client(__sk_buff* packet) {
   const Context context;
   if (!context || !verify_checksums(packet)) return kDrop;
   Scratch& scratch = *context.scratch;
@@ -113,7 +110,7 @@ SYNTICK_BPF_FUNCTION int challenge_client(__sk_buff* packet) {
   }
   // Also without a process: the next one finds it in the queue, and times the further rounds.
   scratch.deferral.set_challenge_count(action == ChallengeAction::kSend ? challenge->get_plain_count() : 0);
-  defer_segment(packet, static_cast<uint32_t>(Reason::kTupleInUse));
+  defer_segment(packet, Reason::kTupleInUse);
   if (action == ChallengeAction::kReset) {
     context.count_packet(Reason::kRefused);
     return send_reset(packet);

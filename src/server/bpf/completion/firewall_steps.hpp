@@ -12,19 +12,19 @@
 namespace syntick::server {
 
 // For a completion that cannot take its next step now. Its client may never repeat it, so the process does.
-SYNTICK_BPF_FUNCTION int postpone_completion(__sk_buff* packet) {
+SYNTICK_BPF_FUNCTION Verdict postpone_completion(__sk_buff* packet) {
   release_handshake();
-  return defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));
+  return defer_segment(packet, Reason::kServerFull);
 }
 
 // Has the completion repeat its admission.
-SYNTICK_INLINE int requeue_completion(__sk_buff* packet, Scratch& scratch) {
+SYNTICK_INLINE Verdict requeue_completion(__sk_buff* packet, Scratch& scratch) {
   if (requeue_copy(packet, scratch, Stage::kWaiting)) return kDrop;
-  return defer_segment(packet, static_cast<uint32_t>(Reason::kServerFull));
+  return defer_segment(packet, Reason::kServerFull);
 }
 
 // For a valid completion that is about to change its tuple's socket or conntrack entry.
-SYNTICK_BPF_FUNCTION int wait_for_flow_lock(__sk_buff* packet) {
+SYNTICK_BPF_FUNCTION Verdict wait_for_flow_lock(__sk_buff* packet) {
   const Context context;
   if (!context) return kDrop;
   if ((!context.scratch->is_rewritten && find_hooks(packet) == 0) || try_lock_flow()) return kMayOpen;
@@ -35,7 +35,7 @@ SYNTICK_BPF_FUNCTION int wait_for_flow_lock(__sk_buff* packet) {
   return requeue_completion(packet, *context.scratch);
 }
 
-SYNTICK_BPF_FUNCTION int reset_client(__sk_buff* packet) {
+SYNTICK_BPF_FUNCTION Verdict reset_client(__sk_buff* packet) {
   const Scratch* scratch = find_value(scratch_map, 0);
   if (scratch == nullptr || scratch->is_self_test) return kDrop;
   release_completion(*scratch);
@@ -43,7 +43,7 @@ SYNTICK_BPF_FUNCTION int reset_client(__sk_buff* packet) {
 }
 
 // Queues the completion again with `stage`, behind the segments that conntrack has missed.
-SYNTICK_BPF_FUNCTION int send_missed_segments(__sk_buff* packet, Stage stage, int includes_ack = false) {
+SYNTICK_BPF_FUNCTION Verdict send_missed_segments(__sk_buff* packet, Stage stage, int includes_ack = false) {
   Scratch* scratch = find_value(scratch_map, 0);
   if (scratch == nullptr) return kDrop;
   if (!requeue_copy(packet, *scratch, stage, kSecondPassFlag)) return postpone_completion(packet);
@@ -142,7 +142,7 @@ SYNTICK_BPF_FUNCTION Action select_action(__sk_buff* packet, uint32_t hooks, Des
   if (seen.skips_syn || !follows_own_segments(stage)) {
     seen.can_observe_syn = get_observer_state(packet) == ObserverState::kReady;
   } else if (seen.entry == EntryState::kAbsent) {
-    seen.is_aborted = test_handshake_mark(kAbortMark, false);
+    seen.is_aborted = has_handshake_flag(kAborted);
   }
   if (seen.has_nat) observe_nat(packet, bpf::get_words(seen));
 
@@ -165,7 +165,7 @@ SYNTICK_INLINE void insert_test_entry(__sk_buff* packet) {
 }
 
 // Queues the completion again, and turns the original into its SYN, or into the self-test's keepalive.
-SYNTICK_BPF_FUNCTION int submit_syn(__sk_buff* packet, int is_keepalive) {
+SYNTICK_BPF_FUNCTION Verdict submit_syn(__sk_buff* packet, int is_keepalive) {
   Scratch* scratch = find_value(scratch_map, 0);
   if (scratch == nullptr) return kDrop;
   if (!requeue_copy(packet, *scratch, Stage::kSynSent)) return postpone_completion(packet);
@@ -176,7 +176,7 @@ SYNTICK_BPF_FUNCTION int submit_syn(__sk_buff* packet, int is_keepalive) {
 }
 
 // Takes one step for a completion that admission has accepted, on a host with netfilter hooks.
-SYNTICK_BPF_FUNCTION int take_firewall_step(__sk_buff* packet, uint32_t hooks, Destination destination) {
+SYNTICK_BPF_FUNCTION Verdict take_firewall_step(__sk_buff* packet, uint32_t hooks, Destination destination) {
   const Context context;
   if (!context) return kDrop;
   Scratch& scratch = *context.scratch;
@@ -221,7 +221,7 @@ SYNTICK_BPF_FUNCTION int take_firewall_step(__sk_buff* packet, uint32_t hooks, D
       if (has_sent_syn || scratch.is_self_test)
         context.count_packet(has_sent_syn ? Steering::kFirewallDropped : Steering::kUnprotected);
       release_handshake();
-      return defer_segment(packet, static_cast<uint32_t>(Reason::kFirewallDropped));
+      return defer_segment(packet, Reason::kFirewallDropped);
     case Action::kReset:
       if (has_sent_syn) context.count_packet(Steering::kFirewallRejected);
       return reset_client(packet);
@@ -232,7 +232,7 @@ SYNTICK_BPF_FUNCTION int take_firewall_step(__sk_buff* packet, uint32_t hooks, D
 }
 
 // For a completion that admission has accepted. With kMayOpen, the scratch has its OpeningMethod.
-SYNTICK_BPF_FUNCTION int check_firewall(__sk_buff* packet, Destination destination) {
+SYNTICK_BPF_FUNCTION Verdict check_firewall(__sk_buff* packet, Destination destination) {
   Scratch* scratch = find_value(scratch_map, 0);
   if (scratch == nullptr || (scratch->is_self_test && is_stale_self_test())) return kDrop;
   if (find_host_obstacles(packet) != 0) return reset_client(packet);
@@ -240,7 +240,7 @@ SYNTICK_BPF_FUNCTION int check_firewall(__sk_buff* packet, Destination destinati
   scratch->opening_method = OpeningMethod::kPlain;
   const uint32_t hooks = find_hooks(packet);
   if (hooks == 0) return kMayOpen;
-  const int verdict = wait_for_flow_lock(packet);
+  const Verdict verdict = wait_for_flow_lock(packet);
   return verdict == kMayOpen ? take_firewall_step(packet, hooks, destination) : verdict;
 }
 

@@ -60,8 +60,8 @@ SYNTICK_INLINE bool detect_forwarding(__sk_buff* packet, const Context& context)
 }
 
 // For a probe's completion, which opens no connection but must reach the listener's server. Where NAT has
-// treated clients unlike the self-test, only PREROUTING tells where that is. Returns the verdict.
-SYNTICK_BPF_FUNCTION int forward_probe(__sk_buff* packet) {
+// treated clients unlike the self-test, only PREROUTING tells where that is.
+SYNTICK_BPF_FUNCTION Verdict forward_probe(__sk_buff* packet) {
   const Context context;
   if (!context) return kDrop;
   if (context.is_forwarded()) return kPass;
@@ -90,22 +90,22 @@ SYNTICK_BPF_FUNCTION int fits_local_socket(__sk_buff* packet) {
   return is_matching;
 }
 
-SYNTICK_INLINE int pass_to_listener(const Context& context) {
+SYNTICK_INLINE Verdict pass_to_listener(const Context& context) {
   release_completion(*context.scratch);
   context.count_packet(Steering::kUnprotected);
   return kPass;
 }
 
-// Leaves the completion to conntrack's pickup, whose entry checks no sequence numbers. Returns the verdict.
-SYNTICK_INLINE int forward_without_entry(__sk_buff* packet, const Context& context) {
+// Leaves the completion to conntrack's pickup, whose entry checks no sequence numbers.
+SYNTICK_INLINE Verdict forward_without_entry(__sk_buff* packet, const Context& context) {
   if (apply_to_entry(packet, kExpireEntry)) apply_to_entry(packet, kExpireEntry);  // the lookup deletes it
   record_completion(kAttempted);
   packet->tc_index = kHostCheckedIndex;
   return pass_to_listener(context);
 }
 
-// For a completion whose SYN has left the scratch's `tracked`. Returns the verdict.
-SYNTICK_INLINE int track_forwarded_handshake(__sk_buff* packet, const Context& context) {
+// For a completion whose SYN has left the scratch's `tracked`.
+SYNTICK_INLINE Verdict track_forwarded_handshake(__sk_buff* packet, const Context& context) {
   const Stage stage = context.scratch->stage;
   if (stage == Stage::kTrackedOnInterface) return forward_without_entry(packet, context);
   return send_missed_segments(packet,
@@ -118,9 +118,9 @@ SYNTICK_INLINE OldConnection describe_connection(const TrackedFlow& tracked) {
   return {tracked.client_end, tracked.server_end - kMaxWindow, tracked.server_end + kMaxWindow};
 }
 
-// For a segment other than a SYN. Returns the verdict. The replay set has a forwarded
+// For a segment other than a SYN. The replay set has a forwarded
 // completion under kAttempted, and a refused one under kOpened.
-SYNTICK_INLINE int forward_segment(__sk_buff* packet, const Context& context) {
+SYNTICK_INLINE Verdict forward_segment(__sk_buff* packet, const Context& context) {
   Scratch& scratch = *context.scratch;
   const TrackedFlow& tracked = scratch.tracked;
   const Stage stage = scratch.stage;
@@ -137,7 +137,7 @@ SYNTICK_INLINE int forward_segment(__sk_buff* packet, const Context& context) {
                        tracked.tcp_state <= TCP_CONNTRACK_CLOSE_WAIT;
   if (is_open) {
     scratch.old_connection = describe_connection(tracked);
-    if (const int verdict = handle_challenge_answer(packet); verdict != kNoAnswer) return verdict;
+    if (const Verdict verdict = handle_challenge_answer(packet); verdict != kNoAnswer) return verdict;
   }
   const bool has_only_syn = has_entry && tracked.tcp_state == TCP_CONNTRACK_SYN_SENT;
   // A replay must not replace the entry of a later connection.
@@ -152,15 +152,16 @@ SYNTICK_INLINE int forward_segment(__sk_buff* packet, const Context& context) {
   // Conntrack keeps a SYN's entry only after the last rule has accepted it.
   const bool is_syn_accepted = has_only_syn && tracked.client_end == scratch.segment.sequence;
   // The delayed ACK of an aborted handshake must not replace the entry of a later connection either.
-  if ((stage == Stage::kResubmit || !is_syn_accepted) && test_handshake_mark(kAbortMark, false)) {
+  if ((stage == Stage::kResubmit || !is_syn_accepted) && has_handshake_flag(kAborted)) {
     record_completion(kOpened);
     return kDrop;
   }
   if (is_syn_accepted) return track_forwarded_handshake(packet, context);
-  if (const int verdict = is_open ? challenge_client(packet) : kMayOpen; verdict != kMayOpen) return verdict;
+  if (const Verdict verdict = is_open ? challenge_client(packet) : kMayOpen; verdict != kMayOpen)
+    return verdict;
   const uint32_t hooks = find_hooks(packet);
   if ((hooks & kNatHook) == 0) return pass_to_listener(context);  // the rule is gone
-  const int verdict = take_firewall_step(packet, hooks, Destination::kOtherHost);
+  const Verdict verdict = take_firewall_step(packet, hooks, Destination::kOtherHost);
   return verdict == kMayOpen ? pass_to_listener(context) : verdict;
 }
 

@@ -82,8 +82,8 @@ SYNTICK_BPF_FUNCTION int abort_rewritten_handshake() {
 }
 
 // For a segment that does not fit its half-open socket. Linux would open the connection for any segment in
-// the window, so the first that overtakes the completion is preceded by one. Returns the verdict.
-SYNTICK_BPF_FUNCTION int complete_before_segment(__sk_buff* packet) {
+// the window, so the first that overtakes the completion is preceded by one.
+SYNTICK_BPF_FUNCTION Verdict complete_before_segment(__sk_buff* packet) {
   Scratch* scratch = find_value(scratch_map, 0);
   if (scratch == nullptr) return kDrop;
   const Segment& segment = scratch->segment;
@@ -101,8 +101,8 @@ SYNTICK_BPF_FUNCTION int complete_before_segment(__sk_buff* packet) {
   return substitute_output(packet) ? redirect_to_backlog(packet, Stage::kArrived) : kDrop;
 }
 
-// Turns an RST with kStrayResetIndex into the completion that it answers. Returns the verdict.
-SYNTICK_BPF_FUNCTION int rebuild_completion(__sk_buff* packet) {
+// Turns an RST with kStrayResetIndex into the completion that it answers.
+SYNTICK_BPF_FUNCTION Verdict rebuild_completion(__sk_buff* packet) {
   Scratch* scratch = find_value(scratch_map, 0);
   if (scratch == nullptr) return kDrop;
   Segment& output = scratch->output;

@@ -42,8 +42,8 @@ SYNTICK_BPF_FUNCTION int has_found_redirected_socket(__sk_buff* packet) {
 }
 
 // For a segment whose port has no listener. Destination NAT may lead to one, which only a SYN can reveal.
-// Otherwise Linux resets the client, but a stateful firewall must have seen the SYN. Returns the verdict.
-SYNTICK_INLINE int steer_without_listener(__sk_buff* packet, const Context& context) {
+// Otherwise Linux resets the client, but a stateful firewall must have seen the SYN.
+SYNTICK_INLINE Verdict steer_without_listener(__sk_buff* packet, const Context& context) {
   const Scratch& scratch = *context.scratch;
   AdmissionChecks checks{packet, context, nullptr};
   if (scratch.stage == Stage::kRefuse) return refuse_completion(packet);
@@ -56,8 +56,8 @@ SYNTICK_INLINE int steer_without_listener(__sk_buff* packet, const Context& cont
     }
     if (reason == Reason::kAccepted) {
       const Capacity capacity = find_redirect(scratch) == nullptr ? Capacity::kNone : Capacity::kAvailable;
-      if (const int verdict = claim_completion(packet, capacity); verdict != kLocal) return verdict;
-      if (const int verdict = check_firewall(packet, Destination::kClosedPort); verdict != kMayOpen)
+      if (const Verdict verdict = claim_completion(packet, capacity); verdict != kLocal) return verdict;
+      if (const Verdict verdict = check_firewall(packet, Destination::kClosedPort); verdict != kMayOpen)
         return verdict;
       release_handshake();
     } else if (reason != Reason::kReplay && !may_reset_segment() && !is_translated_flow(packet)) {

@@ -11,7 +11,7 @@
 namespace syntick::server {
 
 using directory::Capacity;
-using directory::kLocal;
+static_assert(kLocal == Verdict{directory::kLocal});
 
 // Null without `peer`, and for the self-test.
 SYNTICK_INLINE Scratch* find_scratch_for_peers() {
@@ -21,11 +21,11 @@ SYNTICK_INLINE Scratch* find_scratch_for_peers() {
 
 // `is_half_open`: Linux has answered a SYN on the tuple. Returns kLocal, or the verdict for a segment of a
 // peer's session.
-SYNTICK_BPF_FUNCTION int find_peer_session(__sk_buff* packet, int is_half_open) {
+SYNTICK_BPF_FUNCTION Verdict find_peer_session(__sk_buff* packet, int is_half_open) {
   const Scratch* scratch = find_scratch_for_peers();
   if (scratch == nullptr || scratch->stage != Stage::kArrived || (scratch->segment.flags & kSyn) != 0)
     return kLocal;
-  return directory::route_segment(packet, scratch->segment.flow, is_half_open);
+  return Verdict{directory::route_segment(packet, scratch->segment.flow, is_half_open)};
 }
 
 // For a handshake that only this server can complete, because it has Linux's own sequence number.
@@ -36,11 +36,11 @@ SYNTICK_BPF_FUNCTION int claim_linux_handshake() {
 
 // For a valid completion that is no replay. Returns the verdict if it must wait or a peer takes it. Otherwise
 // it claims the session, and returns kLocal.
-SYNTICK_BPF_FUNCTION int claim_completion(__sk_buff* packet, Capacity capacity) {
+SYNTICK_BPF_FUNCTION Verdict claim_completion(__sk_buff* packet, Capacity capacity) {
   const Scratch* scratch = find_scratch_for_peers();
   if (scratch == nullptr) return kLocal;
   if (scratch->stage == Stage::kArrived)
-    return directory::route_completion(packet, scratch->segment, capacity);
+    return Verdict{directory::route_completion(packet, scratch->segment, capacity)};
   if (scratch->stage == Stage::kRequeued || scratch->stage == Stage::kResubmit)
     directory::claim_session(scratch->segment.flow);
   return kLocal;
@@ -54,7 +54,7 @@ SYNTICK_BPF_FUNCTION int may_reset_segment() {
 
 // For a service that admits no cookie here. Returns kLocal, or the verdict if a peer takes the current
 // packet.
-SYNTICK_BPF_FUNCTION int hand_off_completion(__sk_buff* packet) {
+SYNTICK_BPF_FUNCTION Verdict hand_off_completion(__sk_buff* packet) {
   const Context context;
   if (!context || find_scratch_for_peers() == nullptr ||
       !context.scratch->segment.is_completion_candidate() || !update_keys(context)) {
@@ -67,7 +67,7 @@ SYNTICK_BPF_FUNCTION int hand_off_completion(__sk_buff* packet) {
 }
 
 // The verdict for a segment that is left to a listener at which no cookie can open a connection.
-SYNTICK_BPF_FUNCTION int pass_to_listener(__sk_buff* packet) {
+SYNTICK_BPF_FUNCTION Verdict pass_to_listener(__sk_buff* packet) {
   const Context context;
   if (!context || find_scratch_for_peers() == nullptr) return kPass;
   Scratch& scratch = *context.scratch;

@@ -95,12 +95,9 @@ SYNTICK_BPF_FUNCTION int test_deferral_record(int should_insert) {
   return bucket != nullptr && (should_insert ? !bucket->insert(fingerprint) : bucket->contains(fingerprint));
 }
 
-// Instead of a verdict: the current packet's client would hang unless it is reset.
-inline constexpr int kMustRefuse = 101;
-
 // For a segment with a valid cookie. Returns kDrop: if the queue has no room, its client may still
 // retransmit.
-SYNTICK_BPF_FUNCTION int defer_segment(__sk_buff* packet, uint32_t reason) {
+SYNTICK_BPF_FUNCTION Verdict defer_segment(__sk_buff* packet, Reason reason) {
   const Context context;
   if (!context) return kDrop;
   mark_tuple_used();  // so that the client's RST is recorded
@@ -109,7 +106,7 @@ SYNTICK_BPF_FUNCTION int defer_segment(__sk_buff* packet, uint32_t reason) {
   const bool is_repeat = scratch.stage != Stage::kResubmit && test_deferral_record(false);
   if ((!is_repeat ||
        (!is_queue_half_full() && take_token(scratch, scratch.completion_bucket, kRepeatedCompletionLimit))) &&
-      send_upcall(packet, context, static_cast<Reason>(reason))) {
+      send_upcall(packet, context, reason)) {
     test_deferral_record(true);
   } else {
     context.count_packet(Steering::kSegmentQueueFull);
@@ -119,7 +116,7 @@ SYNTICK_BPF_FUNCTION int defer_segment(__sk_buff* packet, uint32_t reason) {
 
 // Returns the verdict for a segment that Linux would reset. Without a limit, a flood of them would cost
 // admission's work on top of Linux's.
-SYNTICK_INLINE int request_reset(Scratch& scratch) {
+SYNTICK_INLINE Verdict request_reset(Scratch& scratch) {
   return scratch.sent_reset_bucket.take_tokens(kSentResetLimit, scratch.now_ms) ? kPass : kDrop;
 }
 
@@ -135,8 +132,8 @@ SYNTICK_BPF_FUNCTION int sample_outside_segment(__sk_buff* packet) {
          send_upcall(packet, context, Reason::kOutsideWindow);
 }
 
-// For a segment with neither a socket nor a cookie, which Linux would reset. Returns the verdict.
-SYNTICK_BPF_FUNCTION int sample_unknown_segment(__sk_buff* packet) {
+// For a segment with neither a socket nor a cookie, which Linux would reset.
+SYNTICK_BPF_FUNCTION Verdict sample_unknown_segment(__sk_buff* packet) {
   const Context context;
   if (!context) return kPass;
   Scratch& scratch = *context.scratch;

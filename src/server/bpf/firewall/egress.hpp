@@ -159,7 +159,7 @@ SYNTICK_BPF_FUNCTION int is_reset_of_stray_completion(__sk_buff* packet) {
 }
 
 // Runs wherever replies leave the host. The client is past its handshake, so it gets no answer to the SYN.
-SYNTICK_BPF_SECTION("tc") int syntick_egress(__sk_buff* packet) {
+SYNTICK_BPF_SECTION("tc") Verdict syntick_egress(__sk_buff* packet) {
   if (packet->tc_index == kForwardedSynIndex) return kDrop;
   record_socket_state(packet);
   // The steering program's own RSTs have arrived on an interface.
@@ -167,7 +167,7 @@ SYNTICK_BPF_SECTION("tc") int syntick_egress(__sk_buff* packet) {
     if (is_reset_of_opening(packet)) return kDrop;
     if (is_reset_of_stray_completion(packet)) {
       packet->tc_index = kStrayResetIndex;
-      return call_helper<BPF_FUNC_redirect, int>(kServiceInterfaceIndex, uint64_t{BPF_F_INGRESS});
+      return call_helper<BPF_FUNC_redirect, Verdict>(kServiceInterfaceIndex, uint64_t{BPF_F_INGRESS});
     }
   }
   const uint32_t* is_in_flight = find_value(syn_in_flight, 0);

@@ -51,8 +51,8 @@ SYNTICK_BPF_FUNCTION int is_stale_self_test() {
                          context.configuration->self_test.sequences[context.scratch->service_index];
 }
 
-// Instead of confirming the connection, which the process closes without a segment. Returns the verdict.
-SYNTICK_INLINE int finish_self_test(__sk_buff* packet) {
+// Instead of confirming the connection, which the process closes without a segment.
+SYNTICK_INLINE Verdict finish_self_test(__sk_buff* packet) {
   if (is_stale_self_test()) return kDrop;
   delete_entry(packet, 0);
   delete_entry(packet, kOpeningZone);

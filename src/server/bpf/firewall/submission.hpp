@@ -16,7 +16,7 @@ SYNTICK_BPF_FUNCTION int can_check_firewall(__sk_buff* packet) {
 }
 
 // For the substitute of the current packet. Has its verdict recorded as that on the handshake's SYN.
-SYNTICK_BPF_FUNCTION int observe_syn(__sk_buff* packet) {
+SYNTICK_BPF_FUNCTION Verdict observe_syn(__sk_buff* packet) {
   const Context context;
   if (!context) return kDrop;
   const Segment& completion = context.scratch->segment;

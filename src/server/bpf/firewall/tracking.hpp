@@ -1,16 +1,11 @@
 // Brings conntrack from an accepted SYN to the state in which it expects the completion.
 #pragma once
 
-#include "server/bpf/completion/records.hpp"
 #include "server/bpf/firewall/reconstruction.hpp"
 #include "server/bpf/kernel/conntrack.hpp"
 #include "server/bpf/packet/handshake_flags.hpp"
 
 namespace syntick::server {
-
-// The completion has removed a half-open socket of its own SYN. Another CPU may still be sending that
-// socket's SYN-ACK, which conntrack then takes for the answer to the reconstructed SYN.
-inline constexpr uint32_t kHalfOpenRemovedMark = 0x8000'0040;
 
 // True if the scratch's `tracked` has followed a listener's SYN-ACK, or the RST for its half-open socket.
 SYNTICK_BPF_FUNCTION int needs_resynchronization() {
@@ -20,12 +15,12 @@ SYNTICK_BPF_FUNCTION int needs_resynchronization() {
   return (tracked.tcp_state == TCP_CONNTRACK_CLOSE ||
           (tracked.tcp_state == TCP_CONNTRACK_SYN_RECV &&
            tracked.server_end != scratch->segment.acknowledgement)) &&
-         test_handshake_mark(kHalfOpenRemovedMark, false);
+         has_handshake_flag(kHalfOpenRemoved);
 }
 
 // Turns the completion into the segments that conntrack needs before it comes back with `stage`. With
 // `includes_ack`, the entry of the SYN also gets the ACK, which will open the connection without it.
-SYNTICK_BPF_FUNCTION int substitute_missed_segments(__sk_buff* packet, Stage stage, int includes_ack) {
+SYNTICK_BPF_FUNCTION Verdict substitute_missed_segments(__sk_buff* packet, Stage stage, int includes_ack) {
   const Context context;
   if (!context || !make_broadcast(packet)) return kDrop;
   const Scratch* scratch = context.scratch;
@@ -42,7 +37,7 @@ SYNTICK_BPF_FUNCTION int substitute_missed_segments(__sk_buff* packet, Stage sta
   };
   const auto send_last = [&](Sender sender, uint8_t flags) __attribute__((always_inline)) {
     if (!store_broadcast_segment(packet, sender, flags)) return kDrop;
-    return call_helper<BPF_FUNC_redirect, int>(interface_index, uint64_t{BPF_F_INGRESS});
+    return call_helper<BPF_FUNC_redirect, Verdict>(interface_index, uint64_t{BPF_F_INGRESS});
   };
   if (stage == Stage::kPickedUp) return send_last(kClient, kAck);  // only INPUT confirms its new entry
   packet->tc_index = kConntrackOnlyIndex;

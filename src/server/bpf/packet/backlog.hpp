@@ -59,14 +59,12 @@ SYNTICK_INLINE bool remove_pending_packet(Scratch& scratch) {
   return true;
 }
 
-// Returns the verdict.
-SYNTICK_INLINE int redirect_to_backlog(__sk_buff* packet, Stage stage) {
+SYNTICK_INLINE Verdict redirect_to_backlog(__sk_buff* packet, Stage stage) {
   packet->tc_index = kStageBase + static_cast<uint32_t>(stage);
-  return call_helper<BPF_FUNC_redirect, int>(packet->ifindex, uint64_t{BPF_F_INGRESS});
+  return call_helper<BPF_FUNC_redirect, Verdict>(packet->ifindex, uint64_t{BPF_F_INGRESS});
 }
 
-// Returns the verdict.
-SYNTICK_INLINE int requeue_packet(__sk_buff* packet, Scratch& scratch, Stage stage) {
+SYNTICK_INLINE Verdict requeue_packet(__sk_buff* packet, Scratch& scratch, Stage stage) {
   add_pending_packet(scratch, stage);
   return redirect_to_backlog(packet, stage);
 }

@@ -16,10 +16,18 @@ using bpf::find_value;
 using bpf::make_opaque;
 using bpf::Map;
 
-inline constexpr int kPass = TC_ACT_UNSPEC;  // the interface's other programs and filters still run
-inline constexpr int kDrop = TC_ACT_SHOT;
-// Instead of a verdict: the current packet may open its connection.
-inline constexpr int kMayOpen = 100;
+// What becomes of the current packet.
+enum class Verdict : int {
+  kPass = TC_ACT_UNSPEC,  // the interface's other programs and filters still run
+  kDrop = TC_ACT_SHOT,
+  kRedirect = TC_ACT_REDIRECT,
+  // The caller goes on with it, so Linux never gets these.
+  kMayOpen = 100,  // it may open its connection
+  kMustRefuse,     // its client would hang unless it is reset
+  kNoAnswer,       // it answers no challenge
+  kLocal = 110,    // no peer takes it (directory/bpf/decisions.hpp)
+};
+using enum Verdict;
 
 // A flow's packets that wait in this CPU's backlog.
 struct PendingFlow {

@@ -171,15 +171,15 @@ SYNTICK_INLINE bool prepare_output(__sk_buff* packet, const Context& context, ui
   return true;
 }
 
-// Sends `size` output bytes instead of the packet. Returns the verdict.
-SYNTICK_INLINE int send_output(__sk_buff* packet, const Context& context, uint32_t size,
-                               const ReplyPath& path) {
+// Sends `size` output bytes instead of the packet.
+SYNTICK_INLINE Verdict send_output(__sk_buff* packet, const Context& context, uint32_t size,
+                                   const ReplyPath& path) {
   return prepare_output(packet, context, size) ? redirect_packet(path) : kDrop;
 }
 
 // As send_output(), for a packet that has passed has_finished_checksums().
-SYNTICK_INLINE int send_finished_output(__sk_buff* packet, const Context& context, uint32_t size,
-                                        const ReplyPath& path) {
+SYNTICK_INLINE Verdict send_finished_output(__sk_buff* packet, const Context& context, uint32_t size,
+                                            const ReplyPath& path) {
   const uint32_t frame_size = kEthernetHeaderSize + size;
   if (context.scratch->link_header_size != 0 &&
       (frame_size == packet->len ||
@@ -198,7 +198,7 @@ enum ReplyPaths : uint32_t { kFirstPath, kSecondPath, kBothPaths };
 
 // Sends `size` output bytes to the current packet's source, instead of that packet. Returns the
 // verdict, which is kDrop if the client has no route.
-SYNTICK_BPF_FUNCTION int send_reply(__sk_buff* packet, uint32_t size, uint32_t paths) {
+SYNTICK_BPF_FUNCTION Verdict send_reply(__sk_buff* packet, uint32_t size, uint32_t paths) {
   const Context context;
   const RouteTable* table = find_value(route_table, 0);
   if (!context || table == nullptr) return kDrop;
@@ -216,14 +216,14 @@ SYNTICK_BPF_FUNCTION int send_reply(__sk_buff* packet, uint32_t size, uint32_t p
     __builtin_memcpy(addresses + 2 * kMacAddressSize, addresses, kMacAddressSize);
     call_helper<BPF_FUNC_skb_store_bytes>(packet, 0, addresses + kMacAddressSize, 2 * kMacAddressSize,
                                           uint64_t{0});
-    if (paths != kBothPaths) return call_helper<BPF_FUNC_redirect, int>(packet->ifindex, uint64_t{0});
+    if (paths != kBothPaths) return call_helper<BPF_FUNC_redirect, Verdict>(packet->ifindex, uint64_t{0});
     call_helper<BPF_FUNC_clone_redirect>(packet, packet->ifindex, uint64_t{0});
   }
   return redirect_packet(path);
 }
 
 // Resets the client of the current packet. Returns the verdict of send_reply().
-SYNTICK_BPF_FUNCTION int send_reset(__sk_buff* packet) {
+SYNTICK_BPF_FUNCTION Verdict send_reset(__sk_buff* packet) {
   Scratch* scratch = find_value(scratch_map, 0);
   if (scratch == nullptr) return kDrop;
   const Segment& segment = scratch->segment;

@@ -14,6 +14,14 @@ enum HandshakeFlag : uint32_t {
   kHidesReset = 1 << 3,
   // Its conntrack entry has seen the SYN-ACK, so that entry does not show that a connection exists.
   kAwaitsOpening = 1 << 4,
+  // A client's RST finds no connection if its completion is on another CPU, or is held by the process. It
+  // sets
+  // this before its lookup, so either that finds the socket, or the confirming copy finds the flag.
+  kAborted = 1 << 5,
+  // By the process, so `detach` must not take the completion for a cookie that has just arrived.
+  kResubmitted = 1 << 6,
+  // An RST has removed the half-open socket of its own SYN, whose SYN-ACK conntrack may have seen.
+  kHalfOpenRemoved = 1 << 7,
 };
 
 // Direct-mapped. An entry has 40 bits of fingerprint, and a mask of HandshakeFlag.

@@ -46,12 +46,11 @@ SYNTICK_INLINE ReplyPath select_reply_path(__sk_buff* packet, const Scratch& scr
           next_hop.gateway.family != 0 ? next_hop.gateway : make_neighbour(scratch.segment.flow.source)};
 }
 
-// Returns the verdict.
-SYNTICK_INLINE int redirect_packet(const ReplyPath& path) {
+SYNTICK_INLINE Verdict redirect_packet(const ReplyPath& path) {
   if (path.neighbour.family == 0)
-    return call_helper<BPF_FUNC_redirect_neigh, int>(path.interface_index, nullptr, 0, uint64_t{0});
-  return call_helper<BPF_FUNC_redirect_neigh, int>(path.interface_index, &path.neighbour, sizeof(Neighbour),
-                                                   uint64_t{0});
+    return call_helper<BPF_FUNC_redirect_neigh, Verdict>(path.interface_index, nullptr, 0, uint64_t{0});
+  return call_helper<BPF_FUNC_redirect_neigh, Verdict>(path.interface_index, &path.neighbour,
+                                                       sizeof(Neighbour), uint64_t{0});
 }
 
 }  // namespace syntick::server

@@ -18,11 +18,11 @@ SYNTICK_INLINE bool has_stage(const __sk_buff* packet) {
 }
 
 // For a packet that finds the scratch in use. The backlog's thread has no real-time priority, so the
-// preempted program can finish. Returns the verdict.
-SYNTICK_INLINE int wait_for_scratch(__sk_buff* packet) {
+// preempted program can finish.
+SYNTICK_INLINE Verdict wait_for_scratch(__sk_buff* packet) {
   if (!has_stage(packet) && packet->pkt_type == PACKET_HOST)
     return redirect_to_backlog(packet, Stage::kArrived);
-  return call_helper<BPF_FUNC_redirect, int>(packet->ifindex, uint64_t{BPF_F_INGRESS});
+  return call_helper<BPF_FUNC_redirect, Verdict>(packet->ifindex, uint64_t{BPF_F_INGRESS});
 }
 
 // Returns the verdict of `handle_packet()`, or of `handle_contention()` while the scratch is in use.
@@ -31,8 +31,8 @@ SYNTICK_INLINE int with_scratch_lock(auto handle_packet, auto handle_contention)
   const bool is_preemptible = __builtin_preserve_field_info(
       static_cast<task_struct*>(nullptr)->softirq_disable_cnt, /* BPF_CORE_FIELD_EXISTS */ 2);
   if (lock == nullptr || (is_preemptible ? __sync_lock_test_and_set(lock, 1) : *lock) != 0) [[unlikely]]
-    return handle_contention();
-  const int verdict = handle_packet();
+    return static_cast<int>(handle_contention());
+  const int verdict = static_cast<int>(handle_packet());
   bpf::discard_loaded_values();
   if (is_preemptible) *lock = 0;
   return verdict;

@@ -57,8 +57,8 @@ SYNTICK_BPF_FUNCTION int remove_ip_options(__sk_buff* packet) {
   return call_helper<BPF_FUNC_skb_adjust_room>(packet, size_change, BPF_ADJ_ROOM_NET, uint64_t{0}) == 0;
 }
 
-// Returns the verdict. Whatever gets no cookie goes to Linux, and so fares as on a stock host.
-SYNTICK_BPF_FUNCTION int answer_syn(__sk_buff* packet) {
+// Whatever gets no cookie goes to Linux, and so fares as on a stock host.
+SYNTICK_BPF_FUNCTION Verdict answer_syn(__sk_buff* packet) {
   const Context context;
   const RouteTable* table = find_value(route_table, 0);
   if (!context || table == nullptr) return kPass;
@@ -185,7 +185,7 @@ SYNTICK_BPF_FUNCTION int prepare_rewrite(__sk_buff* packet) {
   return bpf::update_value(rewritten_syns, syn.flow, entry);
 }
 
-SYNTICK_INLINE int steer_syn(__sk_buff* packet, const Context& context, bpf_sock* socket, Policy policy) {
+SYNTICK_INLINE Verdict steer_syn(__sk_buff* packet, const Context& context, bpf_sock* socket, Policy policy) {
   Scratch& scratch = *context.scratch;
   const bool is_probe = policy == Policy::kIssueUnderFlood && is_probe_syn(scratch);
   // Linux then answers the probes too, and their half-open connections must not start a hold.
@@ -195,7 +195,7 @@ SYNTICK_INLINE int steer_syn(__sk_buff* packet, const Context& context, bpf_sock
   if (is_probe) get_listener_sample(scratch).answer_count = 0;
   switch (action) {
     case SynAction::kAnswer:
-      if (const int verdict = answer_syn(packet); verdict != kPass) return verdict;
+      if (const Verdict verdict = answer_syn(packet); verdict != kPass) return verdict;
       break;
     case SynAction::kLeaveToSocket:
       context.count_packet(Steering::kExistingSocket);
