@@ -27,7 +27,7 @@ from support.daemons import write_config
 from support.packet_relay import open_tun_devices
 from support.processes import run_command
 
-# Linux never announces this scale here, so a client can tell a cookie from Linux's own handshake.
+# Linux never announces this scale here, so a client can tell a cookie from Linux's own number.
 COOKIE_WINDOW_SCALE = 3
 VALIDITY_S = 20
 KEY_OPTIONS = ("--validity-s", VALIDITY_S, "--max-clock-skew-s", 2, "--window-scale", COOKIE_WINDOW_SCALE)

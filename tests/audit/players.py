@@ -22,7 +22,7 @@ from linux.network import SERVICE_ADDRESSES
 from audit.application import GREETING_SIZE, PORTS, REQUEST_ID_SIZE, get_negotiation
 from audit.record import Record
 from audit.socket_clients import FLIGHT_SIZE, MESSAGE_INTERVAL_S, RESPONSE_TIMEOUT_S, compute_digest
-from support.linux_clients import RESET_ON_CLOSE
+from support.linux_clients import RESET_ON_CLOSE, has_cookie
 
 ATTEMPT_RATE = 60
 BANNED_ATTEMPT_RATE = 10
@@ -64,6 +64,7 @@ async def send_message(connection, entry, size):
 async def send_request(connection, entry, record):
     await asyncio.get_running_loop().sock_connect(connection, (entry.address, entry.port))
     entry.connected_s, entry.negotiation = record.get_time_s(), get_negotiation(connection)
+    entry.is_stateless = has_cookie(connection)
     if not entry.waits_for_greeting:
         await send_message(connection, entry, entry.size)
     entry.server, entry.server_negotiation = json.loads(await receive_bytes(connection, GREETING_SIZE))

@@ -44,8 +44,13 @@ def is_served(entry):
     return entry.received is not None and entry.received == entry.sent
 
 
-def has_cookie(attempt):
+def has_fleet_number(attempt):
     return attempt.connected_s is not None and attempt.negotiation[1] & 15 == COOKIE_WINDOW_SCALE
+
+
+def has_cookie(attempt):
+    """A stateless one. A cookie in Linux's own SYN-ACK excuses no failure."""
+    return has_fleet_number(attempt) and attempt.is_stateless
 
 
 def assert_none(record, entries, description):
@@ -245,7 +250,7 @@ def check_lease(record):
     [lease] = record.select_entries("expired_lease")
     attempts = [attempt for attempt in record.select_entries("attempt", server=lease.node)
                 if lease.start_s <= attempt.start_s and attempt.end_s <= lease.end_s]
-    assert attempts and not any(map(has_cookie, attempts))
+    assert attempts and not any(map(has_fleet_number, attempts))
     return f"0 of {len(attempts)} handshakes with a cookie"
 
 
@@ -262,11 +267,20 @@ def check_cookie_coverage(record):
 
 
 def check_stock_equivalence(record, stock_record):
-    """P7: without a flood, both ends negotiate as on stock Linux, and only its errors occur."""
+    """P7: without a flood, both ends negotiate as on stock Linux, and only its errors occur.
+
+    The server's own window scale is the exception: it is the keyring's.
+    """
+    def get_result(attempt):
+        client_options, client_scales, client_mss = attempt.negotiation
+        server_options, server_scales, server_mss = attempt.server_negotiation
+        assert client_scales & 15 == server_scales >> 4
+        return (attempt.address, client_options, client_scales >> 4, client_mss,
+                server_options, server_scales & 15, server_mss)
+
     def count_results(source):
-        return collections.Counter(
-            attempt.error or (attempt.address, *attempt.negotiation, *attempt.server_negotiation)
-            for attempt in source.select_entries("attempt"))
+        return collections.Counter(attempt.error or get_result(attempt)
+                                   for attempt in source.select_entries("attempt"))
 
     counts, stock_counts = count_results(record), count_results(stock_record)
     assert counts.keys() == stock_counts.keys(), f"{counts} with syntick, {stock_counts} without"
