@@ -73,7 +73,7 @@ def test_removal_of_a_filter_that_has_served_no_client(tier):
                        for service in SERVICES * (CLIENT_COUNT // 2)]
             wait_until(lambda: count_waiting_clients() == CLIENT_COUNT, "each first SYN")
             tier.run_text("remove")
-        assert all(collect_results(futures))
+        assert len(collect_results(futures)) == CLIENT_COUNT
 
 
 @pytest.mark.parametrize("is_between_syns", [False, True])

@@ -2,7 +2,6 @@
 
 import time
 
-SHORT_SLOT_S = 2.5
 SHORT_SLOT_OPTIONS = ("--validity-s", 1, "--max-clock-skew-s", 1)
 
 

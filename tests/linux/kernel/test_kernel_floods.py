@@ -13,10 +13,8 @@ from support.forged_packets import forge_syns, repeat_packets, send_packets
 from support.kernel_host import SERVICE_PORT, SERVICES, Application, check_echo
 from support.linux_clients import FIRST_CLIENT_PORT, close_silently, get_tcp_info, has_cookie, run_clients
 from support.probe_syns import generate_probe_syns
-from support.processes import run_syntick
 from support.routed_host import (ONLY_IN_GUEST, STATEFUL_FIREWALL, get_network_statistics, load_ruleset,
                                  without_cookies)
-from support.slots import SHORT_SLOT_OPTIONS, SHORT_SLOT_S
 from support.waiting import TIMEOUT_S, wait_until
 
 pytestmark = pytest.mark.root
@@ -27,13 +25,6 @@ DROP_MARK = 1
 DROP_RULES = f"""table inet completions {{ chain output {{
   type filter hook output priority 0; meta mark {DROP_MARK} tcp flags == ack drop
 }}; }}"""
-
-
-@pytest.fixture
-def short_slots(keyring_path):
-    """Cookies end with the slot in which their hold ends."""
-    keyring_path.unlink()
-    run_syntick("keys", "init", "--keyring", keyring_path, *SHORT_SLOT_OPTIONS)
 
 
 def count_half_open_connections(testbed):
@@ -56,10 +47,10 @@ def is_reset(client):
 @pytest.mark.parametrize("mode", ["auto"])
 @pytest.mark.slow
 @pytest.mark.parametrize("uses_xdp", [pytest.param(False, marks=pytest.mark.sanitized), True])
-def test_cookies_last_until_the_end_of_the_floods_slot(short_slots, testbed, uses_xdp):
+def test_cookies_last_until_the_end_of_the_flood(testbed, uses_xdp):
     """No SYN goes to Linux when its half-open connections expire, whatever state the process is in."""
     def check_cookies():
-        deadline = time.monotonic() + 2.5 + SHORT_SLOT_S  # longer than one hold and its slot
+        deadline = time.monotonic() + 5  # longer than two holds
         while time.monotonic() < deadline:
             assert all(run_clients(testbed.request_echo))
             assert count_half_open_connections(testbed) == 0
@@ -79,7 +70,7 @@ def test_cookies_last_until_the_end_of_the_floods_slot(short_slots, testbed, use
         check_cookies()
     probes = generate_probe_syns(testbed.keyring_path)
     with repeat_packets(testbed, probes, 1 / 400):  # as from `syntick watch`
-        time.sleep(2.6 + SHORT_SLOT_S)  # one hold, one sample and one slot
+        time.sleep(3)  # one hold and one sample
         assert not any(run_clients(testbed.request_echo))
 
 
@@ -133,7 +124,7 @@ def test_late_completions_survive_the_onset_of_a_flood(create_routed_host, backl
 
 
 @pytest.mark.parametrize("mode", ["filter"])
-def test_cookies_follow_a_filter_at_once_and_end_without_a_flood(short_slots, testbed):
+def test_linux_answers_at_once_after_a_filter(testbed):
     testbed.start_application()
     testbed.start_syntick()
     load_ruleset(testbed.clients, DROP_RULES)
@@ -143,11 +134,6 @@ def test_cookies_follow_a_filter_at_once_and_end_without_a_flood(short_slots, te
     testbed.remove_filter()
     for client, service in zip(clients, SERVICES):
         check_echo(client)
-        assert testbed.request_echo(service)
-    deadline = time.monotonic() + 2.1 + SHORT_SLOT_S
-    while time.monotonic() < deadline:  # the server's own cookies must not prolong the hold
-        run_clients(testbed.request_echo, 1)
-        time.sleep(0.05)
     assert not any(run_clients(testbed.request_echo))
 
 
@@ -170,12 +156,12 @@ def test_burst_of_real_clients_gets_no_cookie(testbed, backlog, client_count):
 
 
 @pytest.mark.parametrize("mode", ["auto"])
-def test_half_open_connections_that_outlast_a_flood_cause_no_cookie(short_slots, testbed):
+def test_half_open_connections_that_outlast_a_flood_cause_no_cookie(testbed):
     testbed.start_application(backlog=1024)
     testbed.start_syntick()
     send_packets(testbed, forge_syns(600))
     assert all(map(testbed.request_echo, SERVICES))
-    time.sleep(2.6 + SHORT_SLOT_S)
+    time.sleep(3)
     assert not any(run_clients(testbed.request_echo))
     assert 448 <= count_half_open_connections(testbed) <= 512
 

@@ -17,8 +17,6 @@ from support.foreign_programs import libbpf
 from support.forged_packets import repeat_packets, send_packets
 from support.linux_clients import run_clients
 from support.probe_syns import generate_probe_syns, imitate_probe_syns
-from support.processes import run_syntick
-from support.slots import SHORT_SLOT_OPTIONS, SHORT_SLOT_S
 from support.waiting import wait_until
 
 pytestmark = pytest.mark.root
@@ -114,10 +112,7 @@ def test_shedding_lasts_as_long_as_the_flood_that_starves_the_process(testbed):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("mode", ["auto"])
-def test_imitations_keep_a_service_on_cookies(keyring_path, create_testbed):
-    keyring_path.unlink()
-    run_syntick("keys", "init", "--keyring", keyring_path, *SHORT_SLOT_OPTIONS)
-    testbed = create_testbed()
+def test_imitations_keep_a_service_on_cookies(testbed):
     testbed.server.set_sysctl("net.ipv4.tcp_synack_retries", 0)
     testbed.start_application(backlog=4096)
     testbed.start_syntick()
@@ -125,5 +120,5 @@ def test_imitations_keep_a_service_on_cookies(keyring_path, create_testbed):
     send_packets(testbed, imitations)
     # Too slow to start a hold again.
     with repeat_packets(testbed, imitations, 1 / 600):
-        time.sleep(2.6 + SHORT_SLOT_S)
+        time.sleep(5)  # longer than two holds
         assert all(run_clients(testbed.request_echo))

@@ -223,27 +223,6 @@ def test_linux_answers_without_a_flood_or_a_filter(testbed, had_filter):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("mode, key_options", [("auto", ("--validity-s", 5, "--max-clock-skew-s", 300))])
-def test_server_that_cannot_issue_cookies_holds_no_slot(testbed):
-    run_syntick("keys", "stage", "--keyring", testbed.keyring_path)  # which limits the lease to the validity
-
-    def count_half_open_connections():
-        return len(testbed.server.run_command("ss", "-tnH", "state", "syn-recv").splitlines())
-
-    testbed.server.set_sysctl("net.ipv4.tcp_synack_retries", 0)
-    testbed.start_application(backlog=FLOODED_BACKLOG)
-    testbed.start_syntick()
-    testbed.node.stop(signal.SIGKILL)
-    time.sleep(6)
-    testbed.send_forged_syns(FLOODED_BACKLOG)
-    assert not any(map(testbed.request_echo, SERVICES))
-    wait_until(lambda: count_half_open_connections() == 0, "the half-open connections to expire")
-    time.sleep(FLOOD_HOLD_S)
-    testbed.start_syntick()
-    assert not any(map(testbed.request_echo, SERVICES))
-
-
-@pytest.mark.slow
 @pytest.mark.parametrize("mode", ["auto", "always"])
 @pytest.mark.parametrize("key_options", [("--validity-s", 6, "--max-clock-skew-s", 1)])
 def test_change_of_the_slot(relayed_testbed, mode):

@@ -15,7 +15,7 @@ from support.packet_relay import DROP
 from support.processes import run_syntick
 from support.release import get_released_syntick
 from support.routed_host import CLIENT_ADDRESSES, STATEFUL_FIREWALL, get_network_statistics, load_ruleset
-from support.scripted_tcp import WINDOWS_SYN_OPTIONS, Connector, PortDemultiplexer, get_option
+from support.scripted_tcp import WINDOWS_SYN_OPTIONS, Connector, PortDemultiplexer, get_option, get_payload
 from support.slots import make_long_slot_options
 from support.tunnel import LINUX_SYN_OPTIONS
 from support.waiting import TIMEOUT_S, wait_until
@@ -144,6 +144,20 @@ def test_connection_has_what_the_half_open_socket_negotiated(relayed_testbed):
             assert connection.getsockopt(socket.SOL_SOCKET, socket.SO_MARK) == 7
         rtt_us, = struct.unpack("68xI", connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 72))
         assert 0.029 <= rtt_us / 1e6 <= elapsed_s
+
+
+def test_client_without_timestamps_gives_no_first_rtt_sample(host, connectors):
+    """A limit: Linux then repeats a lost first response after 1 s, instead of 0.2 s."""
+    host.start_application()
+    host.start_server()
+    for connector in connectors:
+        connection = connector.request_cookie(options=WINDOWS_SYN_OPTIONS)
+        start_s = time.monotonic()
+        connection.send_segment(b"request")
+        connection.receive_until(lambda: connection.received_bytes, should_acknowledge=False)
+        assert get_payload(connection.receive_segment()) == b"request"
+        assert time.monotonic() - start_s >= 0.9
+        connection.send_segment(flags="R")
 
 
 @in_auto_mode
