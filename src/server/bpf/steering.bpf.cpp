@@ -252,8 +252,9 @@ SYNTICK_INLINE Verdict steer_packet(__sk_buff* packet) {
     packet->tc_index = kStageBase + static_cast<uint32_t>(Stage::kBacklogFull);
   }
   if (!is_untagged_unicast_ip(packet)) return kPass;
-  return Verdict{with_scratch_lock([packet]() __attribute__((always_inline)) { return steer_ip_packet(packet); },
-                           [packet]() __attribute__((always_inline)) { return wait_for_scratch(packet); })};
+  return Verdict{
+      with_scratch_lock([packet]() __attribute__((always_inline)) { return steer_ip_packet(packet); },
+                        [packet]() __attribute__((always_inline)) { return wait_for_scratch(packet); })};
 }
 
 SYNTICK_BPF_SECTION("tc") Verdict syntick_steer(__sk_buff* packet) { return steer_packet(packet); }
