@@ -42,7 +42,7 @@ front of the servers during a flood, and removed afterwards, without disturbing 
 	is at risk.
 
 *insert* [*--dry-run*] [*--exclude* _node_]
-	Check every node, run the inventory's route command, and undo it if probes then fail.
+	Check every node, prove that the router would move no flow, run the inventory's route command, and undo it if probes then fail.
 
 *remove*
 	Withdraw the route, and wait until the filters have drained.

@@ -77,6 +77,8 @@ _/etc/syntick/inventory.toml_, on the operator's machine, has one *[[node]]* tab
 The commands are optional, and run with /bin/sh. With *eject_command*, *restore_command* and *route_status_command*, the
 router keeps each filter's state for *syntick watch*, by the filter's *route_address* (default: that of *admin*).
 *probe_interface* and *probe_namespace* select where probes are sent from, and *probes = false* sends none.
+*probe_ports* lists the ports of port ranges that are probed. With *stable_flow_hash = true*, *syntick insert* does not prove
+that the router keeps each flow on its server.
 
 ```
 publish_command = 'install -m 600 -o www-data "$SYNTICK_KEYRING" /srv/syntick/keyring.toml'

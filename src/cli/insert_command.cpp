@@ -9,17 +9,30 @@
 #include "base/log.hpp"
 #include "cli/commands.hpp"
 #include "cli/route_flags.hpp"
+#include "fleet/probes/flow_proof.hpp"
 #include "fleet/probes/insertion.hpp"
 #include "fleet/probes/prober.hpp"
 #include "fleet/routes/routes.hpp"
 #include "fleet/status/poller.hpp"
 #include "fleet/watch/watch.hpp"
 #include "keyring/file.hpp"
+#include "packet/write.hpp"
 
 namespace syntick {
 namespace {
 
 constexpr int64_t kBaselineIntervalMs = 500;
+// An insertion under a flood waits for the proof, so it polls more often than other probes need.
+constexpr int64_t kProofPollIntervalMs = 100;
+
+std::string relay_syns(const InventoryNode& filter, std::span<const Segment> syns) {
+  std::vector<std::vector<uint8_t>> packets;
+  for (const Segment& syn : syns) {
+    std::vector<uint8_t>& packet = packets.emplace_back(kMaxHeadersSize);
+    packet.resize(write_probe_segment(syn, packet.data()));
+  }
+  return relay_probes(filter, packets, kProbePollTimeoutMs);
+}
 
 class Insertion {
  public:
@@ -34,9 +47,11 @@ class Insertion {
     const FleetView& view = poller_.poll_nodes(master_);
     if (poller_.find_withdrawn_servers(routes_)) poller_.poll_nodes(master_);  // updates `view`
     const FleetHealth health = view.health;
-    const std::vector<NodeProblem> blockers = health.get_problems(Severity::kPlayersAtRisk);
+    std::vector<NodeProblem> blockers = health.get_problems(Severity::kPlayersAtRisk);
+    const bool has_unfit_node = !blockers.empty();
+    if (!has_unfit_node) blockers = prepare_insertion(view);
     std::optional<InsertionResult> result;
-    if (blockers.empty() && !is_dry_run_) result = insert_filters(view);
+    if (blockers.empty() && !is_dry_run_) result = insert_filters();
     const bool has_failed = result && result->kind == InsertionResult::Kind::kFailed;
     const bool is_undone = has_failed && undo_insertion(result->problems);
 
@@ -49,6 +64,12 @@ class Insertion {
                        {"excluded", flags_.fleet.excluded_names},
                        {"share_at_risk", health.share_at_risk},
                        {"problems", result ? result->problems : blockers}});
+    } else if (!blockers.empty() && !has_unfit_node) {
+      fmt::print(
+          "Not inserted: a session that the router moves to another server would be reset.\n{}"
+          "Set `peer` on every server, or make the router hash the 5-tuple alone, without the ingress port.\n"
+          "If it does so and probes cannot prove it, set stable_flow_hash = true in the inventory.\n",
+          format_problems(blockers));
     } else if (!blockers.empty()) {
       fmt::print(
           "Not inserted: {:.1f}% of players would be at risk.\n{}"
@@ -65,28 +86,44 @@ class Insertion {
   }
 
  private:
-  InsertionResult insert_filters(const FleetView& first_view) {
-    // The probes before the insertion show whether this machine can reach the service at all.
-    Prober prober(inventory_, ProbeRate::kBrief);
-    prober.update(first_view, {});
+  // Measures the traffic, and finds the filters that are not in the path yet. Returns those of them that may
+  // move flows. `view` is the poller's.
+  std::vector<NodeProblem> prepare_insertion(const FleetView& view) {
+    const size_t excluded_server_count =
+        inventory_.excluded_nodes.size() - select_filters(inventory_.excluded_nodes).size();
+    const bool needs_proof =
+        !inventory_.has_stable_flow_hash && is_flow_proof_needed(view, excluded_server_count);
+    if (is_dry_run_ && !needs_proof) return {};
+    prober_.emplace(inventory_, ProbeRate::kBrief).update(view, {});
     auto earlier_routes =
         std::async(std::launch::async, [this] { return try_read_routes(Routes(inventory_, true)); });
-    const FleetView& baseline = poller_.poll_nodes(master_, kBaselineIntervalMs);
-    prober.update(baseline, {});
+    prober_->update(poller_.poll_nodes(master_, kBaselineIntervalMs), {});
+    baseline_ = view.traffic;
     // A slow router must not delay the protection.
     const RouteStates routes = earlier_routes.wait_for(std::chrono::seconds(0)) == std::future_status::ready
                                    ? earlier_routes.get()
                                    : RouteStates();
     pending_read_ = std::move(earlier_routes);
-    for (size_t index = 0; index < baseline.statuses.size(); ++index) {
-      const bool is_active = baseline.is_in_path(index, routes_.has_router_state() ? routes : RouteStates());
-      if (baseline.statuses[index].node.is_filter && !is_active)
-        new_filters_.push_back(baseline.statuses[index].node);
+    std::vector<size_t> unproven_indexes;
+    for (size_t index = 0; index < view.statuses.size(); ++index) {
+      const NodeStatus& status = view.statuses[index];
+      if (!status.node.is_filter ||
+          view.is_in_path(index, routes_.has_router_state() ? routes : RouteStates()))
+        continue;
+      new_filters_.push_back(status.node);
+      if (needs_proof && !status.is_tunnel) unproven_indexes.push_back(index);
     }
+    FlowProof proof(unproven_indexes, relay_syns, view.monotonic_ms);
+    while (true) {
+      if (auto problems = proof.update(view, prober_->get_monitor())) return *problems;
+      prober_->update(poller_.poll_nodes(master_, kProofPollIntervalMs, kProbePollTimeoutMs), {});
+    }
+  }
+
+  InsertionResult insert_filters() {
     try {
-      const TrafficSample traffic = baseline.traffic;
       routes_.insert_filters(filters_);
-      return verify_insertion(prober, traffic);
+      return verify_insertion(*prober_, baseline_);
     } catch (const std::runtime_error& error) {
       log_warning("{}", error.what());
       has_command_failed_ = true;
@@ -107,9 +144,7 @@ class Insertion {
     std::vector<NodeProblem> problems;
     for (const InventoryNode& filter : filters_) {
       const RouteState state = get_route_state(routes, filter.name);
-      const bool is_missing = routes_.has_router_state()
-                                  ? state != RouteState::kInPath && state != RouteState::kUnknown
-                                  : state == RouteState::kEjected;
+      const bool is_missing = state != RouteState::kInPath && state != RouteState::kUnknown;
       if (is_missing) problems.push_back({filter.name, fmt::format("its route is {}", get_name(state))});
     }
     return problems.empty() ? *result : InsertionResult{InsertionResult::Kind::kFailed, "", problems};
@@ -143,6 +178,7 @@ class Insertion {
   }
 
   RouteStates try_read_routes(const Routes& routes) const {
+    if (!routes.has_router_state()) return {};
     try {
       return routes.read_states(filters_);
     } catch (const std::runtime_error& error) {
@@ -185,6 +221,8 @@ class Insertion {
   const std::vector<InventoryNode> filters_ = select_filters(inventory_.nodes);
   const Routes routes_{inventory_};
   FleetPoller poller_{inventory_.nodes};
+  std::optional<Prober> prober_;
+  TrafficSample baseline_;  // just before the route command
   std::vector<InventoryNode> new_filters_;
   bool has_command_failed_ = false;
   std::future<RouteStates> pending_read_;  // its destructor waits
@@ -197,7 +235,8 @@ void add_insert_command(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("insert", "Check every node, route traffic through the filters, and verify it");
   flags->add_flags(command, "Announces the route (default: the inventory's insert_command)");
-  const CLI::Option* dry_run = command.add_flag("--dry-run")->description("Only check the nodes");
+  const CLI::Option* dry_run =
+      command.add_flag("--dry-run")->description("Only check the nodes, and that no flow would move");
   command.callback([flags, dry_run] {
     if (!Insertion(*flags, dry_run->count() > 0).run()) throw CLI::RuntimeError(kExitFailure);
   });

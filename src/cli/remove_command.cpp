@@ -30,7 +30,7 @@ class Removal {
 
   // Returns false if a filter is still in use at the timeout.
   bool run(int64_t timeout_s) {
-    const bool is_recorded = routes_.remove_filters(filters_);
+    routes_.remove_filters(filters_);
     read_master_copy();  // second, because its file system may have stalled
     const int64_t deadline_ms = get_monotonic_ms() + timeout_s * 1000;
     poller_.poll_nodes(master_);
@@ -40,12 +40,6 @@ class Removal {
       if (state.busy_filters.empty()) check_router(state);
     } while (!state.busy_filters.empty() && get_monotonic_ms() < deadline_ms);
     print_state(state);
-    if (!is_recorded) {
-      throw std::runtime_error(
-          fmt::format("cannot record the removal in {}.routes; stop `syntick watch` until `remove` succeeds "
-                      "with write access to that directory",
-                      inventory_.path));
-    }
     return state.busy_filters.empty();
   }
 

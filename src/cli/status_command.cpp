@@ -31,7 +31,6 @@ class StatusCommand {
       : flags_(flags), inventory_(flags.fleet.read_inventory()) {}
 
   void run() {
-    prober_.get_monitor().set_new_services(flags_.required_services);
     prober_.update(poller_.poll_nodes(flags_.fleet.read_master_copy()), {});
     const char* separator = isatty(STDOUT_FILENO) != 0 ? "\x1b[H\x1b[2J" : "\n";
     StatusReport report = fetch_report(0);
@@ -95,6 +94,8 @@ class StatusCommand {
   }
 
   StatusReport make_report(FleetView view, const ProbeDiagnosis& probes, PlayerAccess players) const {
+    RouteStates routes = infer_routes(view);
+    view.assess_health(routes);
     std::vector<Finding>& findings = view.health.findings;
     for (const NodeStatus& status : view.statuses) {
       if (status.node.is_filter || !status.has_reply()) continue;
@@ -104,7 +105,8 @@ class StatusCommand {
     for (const NodeProblem& problem : players.problems)
       findings.push_back({problem, Severity::kPromiseAtRisk});
     for (const NodeProblem& problem : probes.idle_servers) findings.push_back({problem, Severity::kWarning});
-    RouteStates routes = infer_routes(view);
+    if (!probes.control_problem.empty())
+      findings.push_back({{"fleet", probes.control_problem}, Severity::kWarning});
     std::string gaps = probes.describe_gaps();
     if (gaps.empty() && probes.unprobed_service)
       gaps = fmt::format("{} is not probed until the other nodes have it", *probes.unprobed_service);

@@ -25,6 +25,8 @@ namespace syntick {
 namespace {
 
 constexpr const char* kDefaultWatchAdminEndpoint = "127.0.0.1:9766";
+// In a rotation, the nodes may get a keyring this long before a second machine does.
+constexpr int64_t kMaxOutdatedMs = 30'000;
 
 struct WatchFlags : FleetFlags {
   std::optional<Endpoint> admin_listen;
@@ -95,6 +97,10 @@ class WatchService {
     prober_.emplace(inventory, ProbeRate::kContinuous);
     watch_.reset_nodes();
     watch_.set_has_router_state(routes_.emplace(inventory, true).has_router_state());
+    if (!routes_->has_router_state())
+      log_warning(
+          "an ejected filter will stay out until `syntick insert`; to have it restored, set eject_command, "
+          "restore_command and route_status_command");
     report_event(
         LogLevel::kInfo, fmt::format("watching {} nodes", inventory.nodes.size()),
         {{"event", "watching"},
@@ -127,6 +133,13 @@ class WatchService {
   void check_master_copy(std::span<const NodeStatus> statuses) {
     record_.update_keyring(master_, get_reports(statuses));
     const bool is_outdated = record_.is_master_outdated(master_);
+    if (!is_outdated) master_current_ms_ = get_monotonic_ms();
+    if (get_monotonic_ms() - master_current_ms_ > kMaxOutdatedMs) {
+      throw std::runtime_error(
+          fmt::format("the master copy is still out of date; copy the current keyring to {}, and have "
+                      "publish_command deliver it there",
+                      flags_.keyring_path));
+    }
     if (std::exchange(is_master_outdated_, is_outdated) == is_outdated) return;
     if (is_outdated) {
       report_error(fmt::format(
@@ -220,6 +233,7 @@ class WatchService {
   std::string keyring_error_;
   KeyringRecord record_{flags_.keyring_path};
   bool is_master_outdated_ = false;
+  int64_t master_current_ms_ = get_monotonic_ms();
   sigset_t signals_{};
   std::optional<KeyringRepublisher> republisher_;
   std::optional<Routes> routes_;

@@ -161,6 +161,10 @@ void Node::add_status_section(std::string name, std::function<nlohmann::json()> 
   runtime_->pages.add_section(std::move(name), std::move(get_section));
 }
 
+void Node::add_admin_page(std::string path, HttpServer::Handler handle_request) {
+  runtime_->pages.add_page(std::move(path), std::move(handle_request));
+}
+
 void Node::add_traffic_source(std::function<void(TrafficCounts&)> add_counts) {
   runtime_->pages.get_flood_monitor().add_source(std::move(add_counts));
 }

@@ -12,6 +12,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "node/http_server.hpp"
 #include "node/metrics.hpp"
 #include "node/node_config.hpp"
 #include "node/worker_context.hpp"
@@ -41,6 +42,8 @@ class Node {
   void add_readiness_check(std::function<std::optional<std::string>()> get_problem);
   // Adds "name": get_section() to /status.
   void add_status_section(std::string name, std::function<nlohmann::json()> get_section);
+  // Serves `path` on the admin endpoint.
+  void add_admin_page(std::string path, HttpServer::Handler handle_request);
   // `add_counts` adds the daemon's cumulative counts to `totals`, four times per second and for each scrape.
   void add_traffic_source(std::function<void(TrafficCounts& totals)> add_counts);
   // Keeps the keys of `log` current, and reports its records in /status.

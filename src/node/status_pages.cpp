@@ -117,6 +117,7 @@ HttpResponse StatusPages::handle_request(const HttpRequest& request) {
   if (request.path == "/ready") return serve_ready();
   if (request.path == "/status") return serve_status(request);
   if (request.path == "/metrics") return serve_metrics();
+  if (const auto page = pages_.find(request.path); page != pages_.end()) return page->second(request);
   return {MHD_HTTP_NOT_FOUND, "not found; the paths are /ready, /status and /metrics\n"};
 }
 

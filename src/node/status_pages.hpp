@@ -27,6 +27,9 @@ class StatusPages {
   void set_services(const ServiceSet& services);
   void add_readiness_check(ReadinessCheck check) { readiness_checks_.push_back(std::move(check)); }
   void add_section(std::string name, Section section) { sections_[std::move(name)] = std::move(section); }
+  void add_page(std::string path, HttpServer::Handler handler) {
+    pages_[std::move(path)] = std::move(handler);
+  }
   void set_probe_log(ProbeLog& log);
   void update_probe_log(const KeyringSnapshot& keyring);
 
@@ -49,6 +52,7 @@ class StatusPages {
   FloodMonitor flood_monitor_;
   std::vector<ReadinessCheck> readiness_checks_;
   std::map<std::string, Section> sections_;
+  std::map<std::string, HttpServer::Handler, std::less<>> pages_;  // by path
   std::optional<ProbeReporter> probe_reporter_;
 };
 

@@ -73,6 +73,9 @@ struct ProbeRecord {
   SYNTICK_INLINE ProbeKind get_kind() const { return static_cast<ProbeKind>(get_id() & 3); }
   SYNTICK_INLINE bool is_completion() const { return (bits >> 29 & 1) != 0; }
   SYNTICK_INLINE uint32_t get_source_hash() const { return bits >> 5 & 0xffffff; }
+  SYNTICK_INLINE bool has_source(const Flow& flow) const {
+    return get_source_hash() == hash_source(flow.source.words[3], flow.source_port);
+  }
 };
 
 }  // namespace syntick

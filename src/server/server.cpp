@@ -199,8 +199,6 @@ void run_server(ServerConfig& config) {
   node.add_readiness_check([&] { return supervisor.get_problem(); });
   node.add_traffic_source([&](TrafficCounts& totals) { add_traffic_counts(programs, totals); });
   add_status_sections(node, config, interfaces, programs.get_state());
-  node.add_status_section("listening_ports",
-                          [&] { return nlohmann::json(supervisor.get_listening_ports()); });
   add_metrics(node.get_metrics(), programs, worker);
   report_drain(node);
   node.run();

@@ -166,29 +166,10 @@ Problems Supervisor::check_host(const LiveKeys& keys) try {
   report.services.resize(present_count);  // a removed service's problems are not reported
   bypass_monitor_.add_problems(config->services, keys, report);
   service_publisher_.publish_services(report.nat_services);
-  publish_listening_ports(report);
   return report.list_all_problems();
 } catch (const std::system_error& error) {
   return {error.what()};
 }
-
-void Supervisor::publish_listening_ports(const HostReport& report) {
-  PortsByService ports_by_service;
-  for (const ServiceReport& service : report.services) {
-    if (service.service.first_port == service.service.last_port) continue;
-    const auto to_public_port = [&](uint16_t port) {
-      return static_cast<uint16_t>(service.public_endpoint.port + port - service.service.first_port);
-    };
-    const std::string name = format_service({service.public_endpoint.address, service.public_endpoint.port,
-                                             to_public_port(service.service.last_port)});
-    std::ranges::transform(self_tests_.front().list_listening_ports(service),
-                           std::back_inserter(ports_by_service[name]), to_public_port);
-  }
-  const std::scoped_lock lock(mutex_);
-  listening_ports_ = std::move(ports_by_service);
-}
-
-Supervisor::PortsByService Supervisor::get_listening_ports() const { return load_shared(listening_ports_); }
 
 void Supervisor::publish_problems(const Problems& problems) {
   const std::scoped_lock lock(mutex_);

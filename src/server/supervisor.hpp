@@ -20,8 +20,6 @@ namespace syntick::server {
 
 class Supervisor {
  public:
-  using PortsByService = std::map<std::string, std::vector<uint16_t>>;
-
   // Requires CAP_SYS_ADMIN.
   Supervisor(const std::vector<Interface>& interfaces, Programs& programs, const Injector& injector,
              const KeyReader& key_reader);
@@ -35,8 +33,6 @@ class Supervisor {
   void follow_devices(WorkerContext& context);
   // For any thread.
   std::optional<std::string> get_problem() const;
-  // For any thread. Of each port range, as its clients address it.
-  PortsByService get_listening_ports() const;
 
  private:
   // The result of check_devices().
@@ -58,7 +54,6 @@ class Supervisor {
   }
   void check_devices();
   Problems check_host(const LiveKeys& keys);
-  void publish_listening_ports(const HostReport& report);
   void publish_problems(const Problems& problems);
 
   std::vector<Interface> interfaces_;
@@ -84,7 +79,6 @@ class Supervisor {
   mutable std::mutex mutex_;
   std::shared_ptr<const ServiceConfig> config_;
   DeviceState device_state_;
-  PortsByService listening_ports_;
   std::shared_ptr<const ServiceConfig> published_config_;  // the one that problem_ describes
   std::optional<std::string> problem_ = "the BPF programs are attached once the keyring has been read";
 };

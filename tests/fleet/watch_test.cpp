@@ -164,6 +164,21 @@ TEST(Watch, NeverRestoresARemovedFilter) {
   EXPECT_EQ(fleet.routes["filter0"], RouteState::kRemoved);
 }
 
+TEST(Watch, RestoresAnAbsentFilterOnlyIfItFellSilentInThePath) {
+  for (const int64_t shutdown_ms : {0, 3000, 20'000}) {
+    WatchedFleet fleet;
+    fleet.run_for(2000);
+    fleet.routes["filter0"] = RouteState::kAbsent;
+    fleet.run_for(shutdown_ms);
+    fleet.nodes[0].error = "timed out";
+    fleet.run_for(60'000);
+    EXPECT_EQ(fleet.routes["filter0"], RouteState::kAbsent);
+    fleet.nodes[0].error.clear();
+    fleet.run_for(3000);
+    EXPECT_EQ(fleet.routes["filter0"], shutdown_ms < 20'000 ? RouteState::kInPath : RouteState::kAbsent);
+  }
+}
+
 TEST(Watch, BacksOffAfterAnEjectionThatItDidNotSee) {
   WatchedFleet fleet;
   fleet.set_routes(RouteState::kEjected);

@@ -24,6 +24,8 @@ FAULTS = {
     "half of forwarding": f"{FORWARDED_SEGMENTS} tcp sport & 1 == 0",
     "a tenth of SYN-ACKs": f"{FILTER_SYN_ACKS} jhash tcp dport mod 10 seed 1 == 0",
 }
+# As configure-router has them for the operator's interface. The workstation shares the clients'.
+CONTROL_RULES = "; ".join(f"iifname clients {family} dscp 3 mark set 0x5c3" for family in ("ip", "ip6"))
 FLOOD_RATE = 30_000
 # As in docs/commands.md.
 EJECTION_DEADLINES_S = {name: 10 if name.startswith("a tenth") else 3 for name in FAULTS}
@@ -58,6 +60,9 @@ def run_fault(tier, seed):
     tier.set_inventory_keys(probe_namespace="" if is_on_router else tier.network.workstation.namespace.path)
     fault = drop_frames(tier, filters[0], fault_name)
     with contextlib.ExitStack() as stack:
+        if not is_on_router and len(filters) == 1:  # several filters are each other's controls
+            stack.enter_context(tier.add_rule(tier.router.namespace, "filter hook prerouting",
+                                              CONTROL_RULES, table="controls"))
         if player_rate:
             stack.callback(tier.start_clients(player_rate).finish_attempts)
         if flood_kind:

@@ -1,7 +1,6 @@
 """The fleet commands on the example routing, with Linux's servers and clients."""
 
 import contextlib
-import select
 import shutil
 import socket
 import struct
@@ -15,13 +14,13 @@ from linux.sessions import Sessions
 from support.echo_fleet import read_log
 from support.filter_tier import FILTER_SYN_ACKS, FORWARDED_SEGMENTS, FilterTier
 from support.fleet import parse_events
-from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
-from support.waiting import TIMEOUT_S, wait_until
+from support.waiting import wait_until
 
 pytestmark = [pytest.mark.root, pytest.mark.slow, pytest.mark.sanitized]
 
 CONNECTION_RATE = 200
-ETH_P_IP = 0x0800
+# Longer than `watch` takes to eject a filter that loses a port.
+DECISION_TIME_S = 5
 TCP_MD5SIG = 14
 
 
@@ -49,8 +48,13 @@ def test_insert_verifies_its_effect_and_undoes_a_failure(lab):
     assert "Filters: filter1 is in the path.\n" in lab.run_text("status")
     assert "The router has no route to filter1. Drained." in lab.run_text("remove")
 
+    addition_count = read_log(lab.launcher, "router-bird").count("> added")
     lab.start_clients()
     sessions = Sessions(lab.network.workstation.namespace, 2)
+    with lab.drop_packets(FORWARDED_SEGMENTS):
+        assert "what it forwards does not reach" in lab.run_text("insert", expected_code=1)
+    assert read_log(lab.launcher, "router-bird").count("> added") == addition_count
+    lab.set_inventory_keys(stable_flow_hash=True)
     for match, reason in [(FORWARDED_SEGMENTS, "what it forwards"), (FILTER_SYN_ACKS, "its SYN-ACKs")]:
         with lab.drop_packets(match):
             start_s = time.monotonic()
@@ -169,6 +173,61 @@ def test_an_unready_server_blocks_an_insertion_only_while_it_is_routed(lab):
     assert lab.run_json("insert")["inserted"] and lab.run_json("status")["healthy"]
 
 
+def test_a_silent_server_blocks_an_insertion_only_while_it_is_routed(tmp_path, tmp_path_factory):
+    with Lab() as lab:
+        lab.start_fleet(tmp_path, tmp_path_factory.mktemp("f"), server_count=3)
+        server = lab.fleet.servers[0]
+        lab.launcher.stop_process(server.daemon)
+        assert not lab.run_json("insert", expected_code=1)["safe"]
+        server.host.namespace.run_command(SERVICE_ROUTE, "withdraw", "--force")
+        lab.router.wait_for_group_size(2)
+        server.host.namespace.run_ip(f"link set {NODE_INTERFACE} down")
+        assert lab.run_json("insert")["verified"]
+        status = lab.run_json("status")
+    assert status["verified"] and status["share_at_risk"] == 0
+    assert [warning["node"] for warning in status["warnings"]] == ["server1"]
+
+
+def test_status_puts_no_player_at_risk_for_a_filter_outside_the_path(lab):
+    lab.fleet.insert_filter()
+    lab.launcher.stop_process(lab.fleet.filter.daemon)
+    assert lab.run_json("status", expected_code=1)["share_at_risk"] == 1
+    lab.network.router.run_command(*lab.router.filter_route, "eject", lab.network.filter.addresses[0])
+    status = lab.run_json("status", expected_code=1)
+    assert (status["share_at_risk"], status["players"]) == (0, "connecting")
+    assert [problem["node"] for problem in status["problems"]] == ["filter1"]
+
+
+@pytest.mark.parametrize("removal", [None, "router", "filter"])
+def test_watch_restores_a_rebooted_filter_unless_it_was_removed(tmp_path, tmp_path_factory, removal):
+    with Lab() as lab:
+        lab.start_fleet(tmp_path, tmp_path_factory.mktemp("f"), filter_arguments=("--standby-rate=100000",))
+        node = lab.fleet.filter
+        lab.fleet.insert_filter()
+        watch = lab.start_watch()
+        assert lab.run_json("status")["verified"]
+        lab.launcher.stop_process(node.daemon)
+        for family in ("-4", "-6"):  # as a reboot does
+            node.host.namespace.run_command("ip", family, "route", "flush", "table", 100)
+        lab.router.wait_for_filter_route(is_expected=False)
+        # `remove` needs only one of the two.
+        if removal == "router":
+            lab.network.router.run_command(*lab.router.filter_route, "remove", node.host.addresses[0])
+        elif removal == "filter":
+            node.host.namespace.run_command(SERVICE_ROUTE, "withdraw")
+        time.sleep(2)  # `watch` reads the routes once a second
+        node.start_daemon()
+        node.wait_until_ready()
+        if removal:
+            time.sleep(DECISION_TIME_S)
+            assert lab.router.count_filter_routes() == 0
+        else:
+            watch.wait_for_event("restored")
+            assert lab.run_json("status")["verified"] and lab.get_route_state() == "in_path"
+        if removal == "filter":
+            assert "filter1: is on standby but not in the path" in lab.run_text("status")
+
+
 def test_withdrawn_unready_servers_do_not_delay_a_restoration(tmp_path, tmp_path_factory):
     with Lab() as lab:
         lab.start_fleet(tmp_path, tmp_path_factory.mktemp("f"), server_count=3)
@@ -200,7 +259,8 @@ def test_an_address_that_only_the_servers_have_yet_blames_no_filter(lab):
     assert lab.run_json("status", "--service", service)["healthy"] and lab.run_json("status")["healthy"]
 
 
-def add_service(lab, *services):
+def add_service(lab, *services, probe_ports=()):
+    lab.set_inventory_keys(probe_ports=list(probe_ports))
     for node in lab.fleet.nodes:
         lab.launcher.stop_process(node.daemon)
         node.arguments = tuple(f"--service={service}" for service in services)
@@ -209,7 +269,6 @@ def add_service(lab, *services):
     lab.router.wait_for_group_size(len(lab.fleet.servers))
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="a lost address looks the same")
 @pytest.mark.parametrize("is_idle", [False, True])
 def test_an_address_that_is_not_routed_yet_blames_no_filter(lab, is_idle):
     lab.network.router.run_ip("route add 192.0.2.0/24 dev clients")  # as a default route would
@@ -220,7 +279,7 @@ def test_an_address_that_is_not_routed_yet_blames_no_filter(lab, is_idle):
     if not is_idle:
         lab.start_clients()
     status = lab.run_json("status", expected_code=None)
-    check_promise(status["healthy"], status["problems"])
+    assert status["healthy"], status["problems"]
     assert "192.0.2.2" in status["unverified_reason"] and lab.run_json("insert")["inserted"]
 
 
@@ -243,42 +302,54 @@ def add_input_rules(lab, rule):
         lab.enter_context(lab.add_rule(server.host.namespace, "filter hook input", rule))
 
 
-@pytest.mark.parametrize("first_port", [2000, 1000])
-def test_status_fails_if_the_firewall_rejects_a_port_range(lab, first_port):
-    open_listeners(lab, 2000)
-    add_service(lab, f"{SERVICE_ADDRESSES[0]}:{first_port}-2000")
-    add_input_rules(lab, "tcp dport 1000-2000 reject with tcp reset")
-    assert not lab.run_json("status", expected_code=None)["healthy"]
+RANGE = f"{SERVICE_ADDRESSES[0]}:1000-2000"
 
 
-def test_status_fails_if_the_firewall_drops_the_first_port_of_a_range(lab):
+@pytest.mark.parametrize("rule", ["tcp dport 1000-2000 reject with tcp reset", "tcp dport 1000 drop",
+                                  "tcp dport 2000 drop", "tcp dport 2000 reject with tcp reset"])
+def test_status_fails_if_the_firewall_closes_a_declared_port(lab, rule):
     for port in (1000, 2000):
         open_listeners(lab, port)
-    add_service(lab, f"{SERVICE_ADDRESSES[0]}:1000-2000")
-    add_input_rules(lab, "tcp dport 1000 drop")
+    add_service(lab, RANGE, probe_ports=(1000, 2000))
+    assert lab.run_json("status")["verified"]
+    add_input_rules(lab, rule)
     assert not lab.run_json("status", expected_code=None)["healthy"]
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="an internal listener looks the same")
 def test_status_fails_if_one_server_lacks_a_listener_of_a_port_range(lab):
     open_listeners(lab, 2000)
     open_listeners(lab, 1000)[0].close()
-    add_service(lab, f"{SERVICE_ADDRESSES[0]}:1000-2000")
-    check_promise(not lab.run_json("status", expected_code=None)["healthy"], "the refused port is missed")
+    add_service(lab, RANGE, probe_ports=(1000, 2000))
+    problem, = lab.run_json("status", expected_code=1)["problems"]
+    assert problem["node"] == "server1" and f"{SERVICE_ADDRESSES[0]}:1000" in problem["reason"]
+
+
+@pytest.mark.parametrize("has_first_listener", [False, True])
+def test_a_port_range_without_probe_ports_is_neither_verified_nor_blamed(lab, has_first_listener):
+    for port in (1000, 2000) if has_first_listener else (2000,):
+        open_listeners(lab, port)
+    add_service(lab, RANGE)
+    add_input_rules(lab, "tcp dport 1000 drop")
+    assert lab.run_json("insert")["inserted"]
+    watch = lab.start_watch()
+    status = lab.run_json("status")
+    assert status["healthy"] and "probe_ports" in status["unverified_reason"]
+    time.sleep(DECISION_TIME_S)
+    assert not watch.get_events("ejected", "probes_failing")
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
-def test_watch_stays_on_a_listener_that_refuses_only_cookies(lab, is_restarted):
+def test_watch_finds_a_declared_listener_that_refuses_only_cookies(lab, is_restarted):
     open_listeners(lab, 2000)
     first_listeners = open_listeners(lab, 1500)
-    add_service(lab, f"{SERVICE_ADDRESSES[0]}:1000-2000")
+    add_service(lab, RANGE, probe_ports=(1500, 2000))
     lab.fleet.insert_filter()
     if is_restarted:
         watch = lab.start_watch()
-        wait_for_probes(lab, 1500)
         for listener in first_listeners:
             listener.shutdown(socket.SHUT_RD)
-        wait_for_probes(lab, 2000)
+        watch.wait_for_event("probes_failing", len(lab.fleet.servers))
+        assert not watch.get_events("ejected")
     for listener in first_listeners:
         add_md5_key(listener)
         listener.listen(4096)
@@ -287,114 +358,21 @@ def test_watch_stays_on_a_listener_that_refuses_only_cookies(lab, is_restarted):
     assert "no connection for its cookies" in watch.wait_for_event("ejected")["reason"]
 
 
-def test_status_verifies_a_port_range_whose_lowest_listener_is_firewalled(lab):
+def test_watch_ejects_no_filter_for_a_port_that_the_router_blocks(lab):
     for port in (1500, 2000):
         open_listeners(lab, port)
-    add_input_rules(lab, "tcp dport 1500 drop")
-    add_service(lab, f"{SERVICE_ADDRESSES[0]}:1000-2000")
-    assert lab.run_json("status")["verified"]
-
-
-def test_watch_follows_the_listeners_of_a_port_range(lab):
-    service = f"{SERVICE_ADDRESSES[0]}:1000-2000"
-
-    def close_listeners(listeners, expected_ports):
-        for listener in listeners:
-            listener.close()
-        wait_until(lambda: all(server.fetch_status()["listening_ports"] == {service: expected_ports}
-                               for server in lab.fleet.servers), f"listening_ports is {expected_ports}")
-
-    first_listeners = open_listeners(lab, 1000)
-    open_listeners(lab, 2000)
-    add_service(lab, service)
-    assert lab.run_json("insert")["inserted"]
-    watch = lab.start_watch()
-    wait_until(lambda: select.select(first_listeners, [], [], 0)[0], "a probe's connection")
-    assert lab.run_json("status")["verified"]
-    close_listeners(first_listeners, [2000])
-    assert lab.run_json("status")["verified"] and not watch.get_events("ejected")
-    # A packet socket for this protocol makes Linux reset the cookie connections.
-    for server in lab.fleet.servers:
-        with server.host.namespace.enter():
-            lab.enter_context(socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(ETH_P_IP)))
-    watch.wait_for_event("ejected")
-
-
-@pytest.mark.parametrize("is_blocked", [False, True])
-def test_watch_returns_to_the_port_of_a_restarted_listener(lab, is_blocked):
-    first_listeners = open_listeners(lab, 1500)
-    for port in range(1990, 2000):
-        open_listeners(lab, port)
-    if is_blocked:
-        lab.enter_context(lab.drop_packets("tcp dport 1990-1999"))
-    add_service(lab, f"{SERVICE_ADDRESSES[0]}:1000-2000")
+    add_service(lab, RANGE, probe_ports=(1500, 2000))
     lab.fleet.insert_filter()
     watch = lab.start_watch()
     assert lab.run_json("status")["verified"]
-    for listener in first_listeners:
-        listener.close()
-    time.sleep(5)  # long enough for an ejection
+    with lab.drop_packets("tcp dport 2000"):
+        watch.wait_for_event("probes_failing")
+        time.sleep(DECISION_TIME_S)
     assert not watch.get_events("ejected")
-    if not is_blocked:
-        open_listeners(lab, 1500)
-        with lab.drop_packets(f"{FORWARDED_SEGMENTS} tcp dport 1500"):
-            watch.wait_for_event("ejected")
-
-
-@contextlib.contextmanager
-def count_probes(lab, port):
-    """A listener's queue is no evidence, because it also has the self-test's connections."""
-    def count_packets():
-        table = lab.router.namespace.run_command("nft", "list table inet fault")
-        return int(table.partition("packets ")[2].split()[0])
-
-    with lab.add_rule(lab.router.namespace, "filter hook forward",
-                      f"{FORWARDED_SEGMENTS} tcp dport {port} counter"):
-        yield count_packets
-
-
-@contextlib.contextmanager
-def expect_probes(lab, port, packet_count):
-    with count_probes(lab, port) as count_packets:
-        yield
-        wait_until(lambda: count_packets() >= packet_count, f"probes on port {port}")
-
-
-def wait_for_probes(lab, port):
-    with expect_probes(lab, port, packet_count=40):
-        pass
 
 
 def check_ejection(watch):
-    deadline = time.monotonic() + 10
-    while not watch.get_events("ejected"):
-        check_promise(time.monotonic() < deadline, "the faulty filter stays in the path")
-        time.sleep(0.1)
-
-
-@pytest.mark.parametrize("has_opened", [False, True])
-def test_watch_leaves_a_dropped_listener_of_a_port_range(lab, has_opened):
-    dropped_port = 1500 if has_opened else 1000
-    dropped_listeners, listeners = open_listeners(lab, dropped_port), open_listeners(lab, 2000)
-    add_service(lab, f"{SERVICE_ADDRESSES[0]}:1000-2000")
-    lab.fleet.insert_filter()
-    if has_opened:
-        watch = lab.start_watch()
-        wait_for_probes(lab, dropped_port)
-        for listener in dropped_listeners:
-            listener.close()
-        wait_for_probes(lab, 2000)
-    add_input_rules(lab, f"tcp dport {dropped_port} drop")
-    with expect_probes(lab, dropped_port, packet_count=1):
-        if has_opened:
-            open_listeners(lab, dropped_port)
-        else:
-            watch = lab.start_watch()
-    wait_for_probes(lab, 2000)
-    assert not watch.get_events("ejected")
-    for listener in listeners:
-        add_md5_key(listener)
-    assert "no connection for its cookies" in watch.wait_for_event("ejected")["reason"]
+    wait_until(lambda: watch.get_events("ejected"), "the faulty filter's ejection", timeout_s=10)
 
 
 def test_watch_finds_refused_cookies_while_another_service_is_dropped(lab):
@@ -411,95 +389,67 @@ def test_watch_finds_refused_cookies_while_another_service_is_dropped(lab):
     check_ejection(watch)
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="bursts go to the dropped services")
-def test_watch_finds_refused_cookies_while_several_services_fail(tmp_path_factory):
-    """The previous test is the control.
-
-    Two dropped services suffice for the bug, but a burst may select port 2000 by chance. With 16, one of the
-    5 bursts before the timeout does so in a quarter of the fleets, so each of 16 must eject its filter.
-    """
-    for _ in range(16):
-        with Lab() as lab:
-            lab.start_fleet(tmp_path_factory.mktemp("logs"), tmp_path_factory.mktemp("f"))
-            listeners = {port: open_listeners(lab, port) for port in [*range(1000, 1016), 2000]}
-            add_service(lab, *(f"{SERVICE_ADDRESSES[0]}:{port}" for port in listeners))
-            lab.fleet.insert_filter()
-            add_input_rules(lab, "tcp dport 1000-1015 drop")
-            watch = lab.start_watch()
-            watch.wait_for_event("probes_failing", len(lab.fleet.servers))
-            for listener in listeners[2000]:
-                add_md5_key(listener)
-            check_ejection(watch)
-
-
-@parametrize_trigger("is_dropped", BrokenPromiseError, "status stays on a range's first port")
-def test_status_reports_connecting_players_beside_an_internal_first_port(lab, is_dropped):
-    for port in (1000, 2000):
-        open_listeners(lab, port)
-    add_service(lab, f"{SERVICE_ADDRESSES[0]}:1000-2000")
-    lab.start_clients()
-    if is_dropped:
-        add_input_rules(lab, "tcp dport 1000 drop")
-    output = lab.run_text("status", expected_code=None)
-    assert "getting in" in output
-    check_promise("Players: getting in" in output, output)
-
-
-@parametrize_trigger("is_rejected", BrokenPromiseError, "status stays on a range's first port")
-def test_status_verifies_a_port_range_with_an_internal_first_port(lab, is_rejected):
-    for port in (1000, 2000):
-        open_listeners(lab, port)
-    add_service(lab, f"{SERVICE_ADDRESSES[0]}:1000-2000")
+def test_watch_finds_refused_cookies_while_several_services_fail(lab):
+    listeners = {port: open_listeners(lab, port) for port in [*range(1000, 1016), 2000]}
+    add_service(lab, *(f"{SERVICE_ADDRESSES[0]}:{port}" for port in listeners))
     lab.fleet.insert_filter()
-    if is_rejected:
-        # A SYN that reached this rule would be reset, and advance the probes' port.
-        add_input_rules(lab, "tcp dport 1000 tcp flags & syn == 0 reject with tcp reset")
-    with count_probes(lab, 2000) as count_packets:
-        status = lab.run_json("status", expected_code=None)
-        assert status["verified"] or count_packets() == 0, "status fails although it probes port 2000"
-    check_promise(status["verified"] and status["healthy"], status["problems"])
-
-
-@parametrize_trigger("has_md5_key", BrokenPromiseError, "a listener that players use looks the same")
-def test_watch_blames_no_filter_for_an_internal_listener_of_a_port_range(lab, has_md5_key):
-    listeners = open_listeners(lab, 1500)
-    open_listeners(lab, 2000)
-    add_service(lab, f"{SERVICE_ADDRESSES[0]}:1000-2000")
-    lab.fleet.insert_filter()
-    if has_md5_key:
-        for listener in listeners:
-            add_md5_key(listener)
+    add_input_rules(lab, "tcp dport 1000-1015 drop")
     watch = lab.start_watch()
-    # 8 s is the documented maximum for an ejection. A slow start must not hide the expected one.
-    deadline = time.monotonic() + (TIMEOUT_S if has_md5_key else 8)
-    while time.monotonic() < deadline:
-        check_promise(not watch.get_events("ejected"), "the filter is ejected")
-        time.sleep(0.1)
+    watch.wait_for_event("probes_failing", len(lab.fleet.servers))
+    for listener in listeners[2000]:
+        add_md5_key(listener)
+    check_ejection(watch)
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="the probes stay on a port that has opened")
-def test_watch_returns_to_the_lowest_listener_of_a_port_range_after_its_failure(lab):
+@pytest.mark.parametrize("rule", ["tcp dport 1000 drop",
+                                  "tcp dport 1000 tcp flags & syn == 0 reject with tcp reset"])
+def test_status_verifies_a_port_range_with_an_internal_first_port(lab, rule):
+    for port in (1000, 2000):
+        open_listeners(lab, port)
+    add_service(lab, RANGE, probe_ports=(2000,))
+    lab.fleet.insert_filter()
+    lab.start_clients()
+    add_input_rules(lab, rule)
+    output = lab.run_text("status")
+    assert "Players: getting in" in output and "\nOK: " in output, output
+
+
+@pytest.mark.parametrize("probe_ports", [(), (2000,)], ids=["undeclared", "declared"])
+def test_watch_blames_no_filter_for_an_internal_listener_of_a_port_range(lab, probe_ports):
+    listeners = open_listeners(lab, 1000) + open_listeners(lab, 1500)
+    open_listeners(lab, 2000)
+    add_service(lab, RANGE, probe_ports=probe_ports)
+    lab.fleet.insert_filter()
+    for listener in listeners:
+        add_md5_key(listener)
+    watch = lab.start_watch()
+    time.sleep(8)  # the documented maximum for an ejection
+    assert not watch.get_events("ejected")
+
+
+def test_watch_finds_a_fault_on_a_port_that_has_failed_before(lab):
     for port in (1500, 2000):
         open_listeners(lab, port)
-    add_service(lab, f"{SERVICE_ADDRESSES[0]}:1000-2000")
+    add_service(lab, RANGE, probe_ports=(1500, 2000))
     lab.fleet.insert_filter()
     with contextlib.ExitStack() as stack:
         for server in lab.fleet.servers:
             stack.enter_context(lab.add_rule(server.host.namespace, "filter hook input",
                                              "tcp dport 1500 drop"))
         watch = lab.start_watch()
-        wait_for_probes(lab, 2000)
+        watch.wait_for_event("probes_failing", len(lab.fleet.servers))
+    assert not watch.get_events("ejected")
     with lab.drop_packets(f"{FORWARDED_SEGMENTS} tcp dport 1500"):
         check_ejection(watch)
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="an ACL on the new port looks the same")
 def test_watch_finds_a_fault_that_starts_as_the_listener_of_a_port_range_moves(lab):
     first_listeners = open_listeners(lab, 1500)
-    add_service(lab, f"{SERVICE_ADDRESSES[0]}:1000-2000")
+    add_service(lab, RANGE, probe_ports=(1500, 2000))
     lab.fleet.insert_filter()
     watch = lab.start_watch()
-    wait_for_probes(lab, 1500)
+    watch.wait_for_event("probes_failing", len(lab.fleet.servers))
+    assert not watch.get_events("ejected")
     with lab.drop_packets(f"{FORWARDED_SEGMENTS} tcp dport 2000"):
         open_listeners(lab, 2000)
         for listener in first_listeners:
@@ -507,14 +457,13 @@ def test_watch_finds_a_fault_that_starts_as_the_listener_of_a_port_range_moves(l
         check_ejection(watch)
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="a missing route looks the same")
 def test_status_fails_if_no_packet_reaches_the_sole_filter(lab):
     lab.start_clients()
     lab.fleet.insert_filter()
     with lab.drop_packets('oifname "filters"'):
         status = lab.run_json("status", expected_code=None)
-    assert not status["verified"]
-    check_promise(not status["healthy"], status["unverified_reason"])
+        assert not status["healthy"] and status["problems"][0]["node"] == "filter1"
+        check_ejection(lab.start_watch())
 
 
 def test_status_does_not_verify_a_port_that_it_has_not_probed(lab):

@@ -180,7 +180,6 @@ def test_stalled_applications_are_named_and_eject_no_filter(tier):
     assert "check its application" in reasons["server1"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no probe reaches a server without the filter")
 def test_overloaded_link_to_the_servers_does_not_eject_a_sole_filter(tmp_path, tmp_path_factory):
     """The link drops half of the service's packets, whether or not they have crossed the filter."""
     with FilterTier() as tier:
@@ -253,6 +252,7 @@ def test_a_draining_server_and_an_idle_one_are_named(tier):
     tier.launcher.wait_for_exit(drain)
     server.host.namespace.run_command(SERVICE_ROUTE, "announce")
     wait_until(lambda: not server.fetch_status()["draining"], "the end of the drain")
+    tier.router.wait_for_group_size(2)  # so that the next wait sees the withdrawal, and not the drain
     tier.launcher.kill_process(server.route_watcher)
     server.host.namespace.run_command(SERVICE_ROUTE, "withdraw", "--force")
     tier.router.wait_for_group_size(1)

@@ -8,7 +8,7 @@ constexpr int64_t kProbeTickMs = 10;
 }  // namespace
 
 Command::Command(Context& context, Fleet& fleet, ProbeRate rate, size_t excluded_server_count)
-    : monitor(rate, excluded_server_count),
+    : monitor(rate, excluded_server_count, {}),
       context_(context),
       fleet_(fleet),
       rate_(rate),
@@ -35,7 +35,7 @@ void Command::poll_nodes(const RouteStates& routes) {
 }
 
 void Command::restart() {
-  monitor = ProbeMonitor(rate_, excluded_server_count_);
+  monitor = ProbeMonitor(rate_, excluded_server_count_, {});
   view_.reset();
   client_.apply_plan({}, context_.get_time_ms());
 }
@@ -45,7 +45,7 @@ bool Command::open_flow(Flow& flow) {
   return true;
 }
 
-void Command::send_packet(const Flow& /*flow*/, PacketView packet) {
+void Command::send_packet(const Segment& /*segment*/, PacketView packet) {
   const Packet copy(packet);
   if (copy.parse().is_syn()) ++syn_count;
   if (!is_cut_off) fleet_.send_to_service(copy);

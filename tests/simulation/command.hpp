@@ -24,7 +24,7 @@ class Command final : private ProbeNetwork {
  private:
   bool open_flow(Flow& flow) override;
   void close_flow(const Flow& /*flow*/) override {}
-  void send_packet(const Flow& flow, PacketView packet) override;
+  void send_packet(const Segment& segment, PacketView packet) override;
 
   Context& context_;
   Fleet& fleet_;

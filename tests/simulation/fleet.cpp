@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/endpoint.hpp"
+#include "fleet/probes/probe_client.hpp"
 #include "keyring/derive.hpp"
 
 namespace syntick::simulation {
@@ -106,7 +107,6 @@ std::vector<NodeStatus> Fleet::fetch_statuses(int64_t clock_offset_ms, std::span
     status.is_ready = node.is_ready();
     status.uptime_ms = now_ms - node.get_start_time_ms();
     status.counts = node.client_counts;
-    if (status.is_filter) status.address_packets = node.address_syn_counts;
     status.services = service_names;
     for (const std::string& service : status.services) {
       if (node.is_server()) status.service_connections[service] = node.service_connection_counts[service];
@@ -159,8 +159,11 @@ void Fleet::transmit_packet(const Packet& packet, Receiver receiver) {
 
 void Fleet::route_packet(Packet packet) {
   if (!cross_hop(Hop::kToRouter, nullptr, packet)) return;
-  const Flow flow = packet.parse().flow;
-  Node* filter = diverts_probes || !is_operator_address(flow.source) ? router.select_filter(flow) : nullptr;
+  const Segment segment = packet.parse();
+  const Flow& flow = segment.flow;
+  const bool is_control = has_control_rule && segment.traffic_class >> 2 == kControlDscp;
+  const bool is_diverted = !is_operator_address(flow.source) || (diverts_probes && !is_control);
+  Node* filter = is_diverted ? router.select_filter(flow) : nullptr;
   if (filter == nullptr || flow.destination == undiverted_address) return deliver_to_server(packet);
   const int64_t delay_ms = std::max<int64_t>(filter->faults.pause_end_ms - context_.get_time_ms(), 1);
   context_.schedule_after(delay_ms, [this, filter, packet] { deliver_to_filter(*filter, packet); });
@@ -175,7 +178,6 @@ Node::Response Fleet::deliver_to_node(Node& node, const Packet& packet) {
   Traffic<uint64_t>& counts = node.client_counts;
   ++counts.service_packets;
   counts.syns += is_syn ? 1 : 0;
-  if (is_syn && !node.is_server()) ++node.address_syn_counts[format_address(packet.parse().flow.destination)];
   counts.shed_syns += is_syn && response.verdict == Verdict::kDrop ? 1 : 0;
   if (acceptance_count > 0 && node.is_server()) {
     const Flow flow = packet.parse().flow;

@@ -62,6 +62,7 @@ class Fleet {
   std::vector<PacketFault> packet_faults;
   std::optional<Address> undiverted_address;
   bool diverts_probes = true;  // to the filters
+  bool has_control_rule = true;
 
  private:
   using Receiver = void (Fleet::*)(Packet);

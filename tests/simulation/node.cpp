@@ -70,7 +70,6 @@ void Node::kill_process() {
   keyring_ = {};
   keyring_.restore_record(record_, name_);
   client_counts = {};
-  address_syn_counts.clear();
   service_connection_counts.clear();
 }
 

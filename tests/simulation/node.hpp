@@ -80,7 +80,6 @@ class Node final : private lab::PacketSink {
   NodeFaults faults;
   std::vector<Flood> floods;
   bool is_draining = false;
-  std::map<std::string, uint64_t> address_syn_counts;
   std::map<std::string, uint64_t> service_connection_counts;
   Traffic<uint64_t> client_counts;  // without the checkers' packets
   std::function<void(Packet)> send_to_client;

@@ -220,18 +220,70 @@ TEST_P(ProbeTest, WatchEjectsNoFilterIfItsOwnRouteIsLostWithoutPlayers) {
   }
 }
 
-// Without other traffic, only an ejection distinguishes this from a dead link to the filter.
-TEST_P(ProbeTest, WatchRestoresASoleFilterForGoodIfItsOwnRouteWasLost) {
+TEST_P(ProbeTest, WatchKeepsASoleFilterIfItsOwnRouteIsLost) {
   ProbeScenario scenario = make_scenario(1);
   scenario.start_watch();
   scenario.run_for(3000);
   scenario.drop_packets(Hop::kToRouter, nullptr, is_from_operator);
-  scenario.run_for(16'000);
-  EXPECT_TRUE(scenario.fleet.is_inserted(scenario.get_filter(0)));
-  scenario.run_for(30'000);
+  scenario.run_for(46'000);
   scenario.fleet.packet_faults.clear();
   scenario.run_for(10'000);
-  EXPECT_LE(scenario.ejections.size(), 1U) << describe_ejections(scenario);
+  EXPECT_EQ(describe_ejections(scenario), "");
+}
+
+TEST_P(ProbeTest, WatchEjectsASoleFilterThatHasReceivedNothingSinceBeforeItsStart) {
+  ProbeScenario scenario = make_scenario(1);
+  scenario.drop_packets(Hop::kToFilter, nullptr);
+  EXPECT_THAT(describe_status(scenario), testing::StartsWith("filter 0: handshakes are lost on the way"));
+  scenario.start_watch();
+  scenario.run_for(3000);
+  EXPECT_EQ(scenario.ejections.size(), 1U);
+}
+
+TEST_P(ProbeTest, WithoutTheControlsRuleWatchEjectsOnlyForFaultsThatNeedNoBypass) {
+  const std::pair<NamedFault, size_t> cases[] = {
+      {kFilterFaults[0], 1},
+      {kFilterFaults[1], 1},
+      {kFilterFaults[3], 1},
+      {{"a dead host", [](auto& scenario, Node& filter) { kill_host(scenario, filter); }}, 1},
+      {{"altered cookies", [](auto&, Node& filter) { filter.faults.path_fault_end_ms = INT64_MAX; }}, 1},
+      {{"a dead server", [](auto& scenario, Node&) { kill_host(scenario, scenario.get_server(0)); }}, 0},
+      {{"overloaded servers", [](auto& scenario, Node&) { scenario.start_ack_flood(0.8); }}, 0},
+      {{"a lost route", [](auto& scenario, Node&) { scenario.drop_packets(Hop::kToRouter, nullptr); }}, 0},
+  };
+  for (const uint32_t filter_count : {1, 3}) {
+    for (auto [fault, ejection_count] : cases) {
+      if (filter_count == 1 && fault.name == kFilterFaults[3].name) ejection_count = 0;  // it has no peer
+      SCOPED_TRACE(fmt::format("{} filters, {}", filter_count, fault.name));
+      ProbeScenario scenario = make_scenario(filter_count);
+      scenario.fleet.has_control_rule = false;
+      scenario.start_watch();
+      scenario.run_for(2000);
+      EXPECT_THAT(scenario.get_watch_command().get_diagnosis().control_problem, HasSubstr("DSCP 3"));
+      fault.apply(scenario, scenario.get_filter(0));
+      scenario.run_for(ejection_count == 0 ? 10'000 : 4000);
+      EXPECT_EQ(scenario.ejections.size(), ejection_count) << describe_ejections(scenario);
+      EXPECT_EQ(scenario.fleet.is_inserted(scenario.get_filter(0)), ejection_count == 0);
+    }
+  }
+}
+
+// Ten times its capacity, which its admin endpoint may share.
+TEST_P(ProbeTest, WatchKeepsAFilterWhoseReceiveQueueOverflows) {
+  for (const auto& [loss_share, is_silent] :
+       {std::pair(0.9, false), std::pair(0.9, true), std::pair(0.99, false)}) {
+    for (const uint32_t filter_count : {1, 3}) {
+      ProbeScenario scenario = make_scenario(filter_count);
+      Node& filter = scenario.get_filter(0);
+      scenario.start_watch();
+      scenario.run_for(2000);
+      if (is_silent) filter.faults.admin_outage_end_ms = INT64_MAX;
+      scenario.context.schedule_periodically(100, [&] { ++filter.client_counts.queue_overflows; });
+      scenario.drop_packets(Hop::kToFilter, &filter, scenario.match_randomly(loss_share));
+      scenario.run_for(30'000);
+      EXPECT_EQ(describe_ejections(scenario), "") << loss_share << " " << is_silent;
+    }
+  }
 }
 
 TEST_P(ProbeTest, WatchEjectsAllFiltersIfPlayersStopReachingThemToo) {
@@ -290,7 +342,8 @@ TEST_P(ProbeTest, WatchEjectsAFilterWithALessCommonFault) {
       scenario.run_for(fault.ejection_deadline_ms);
       EXPECT_EQ(scenario.ejections.size(), 1U) << filter_count << " filters, " << fault.name;
       EXPECT_FALSE(scenario.fleet.is_inserted(scenario.get_filter(0)));
-      EXPECT_EQ(describe_problems(scenario.get_watch_command().get_diagnosis().failing_servers), "");
+      EXPECT_EQ(describe_problems(scenario.get_watch_command().get_diagnosis().failing_servers), "")
+          << fault.name << ": " << describe_ejections(scenario);
     }
   }
 }
@@ -325,13 +378,12 @@ TEST_P(ProbeTest, WatchRetriesABrokenFilterWithExponentialBackoff) {
   EXPECT_TRUE(scenario.fleet.is_inserted(scenario.get_filter(0)));
 }
 
-TEST_P(ProbeTest, WatchDoesNotRepeatAnEjectionThatDidNotHelp) {
+TEST_P(ProbeTest, WatchKeepsASoleFilterIfFlowsAreLostBehindIt) {
   ProbeScenario scenario = make_scenario(1);
   scenario.drop_packets(Hop::kToServer, nullptr, scenario.match_flows(30));
   scenario.start_watch();
   scenario.run_for(60'000);
-  EXPECT_EQ(scenario.ejections.size(), 1U) << describe_ejections(scenario);
-  EXPECT_TRUE(scenario.fleet.is_inserted(scenario.get_filter(0)));
+  EXPECT_EQ(describe_ejections(scenario), "");
   EXPECT_THAT(scenario.get_watch_command().get_diagnosis().unattributed_loss, HasSubstr("probes were lost"));
 }
 
@@ -466,7 +518,7 @@ TEST_P(ProbeTest, WatchAndStatusFindAnAddressThatIsLostAtAllFilters) {
         scenario.drop_packets(Hop::kToFilter, nullptr, matches_family);
         if (is_older_than_watch) {
           EXPECT_THAT(describe_status(scenario),
-                      testing::StartsWith("filter 0: no probe or player's packet"));
+                      testing::StartsWith("filter 0: handshakes are lost on the way"));
           scenario.start_watch();
         }
         scenario.run_for(4000);
@@ -483,7 +535,7 @@ TEST_P(ProbeTest, WatchAndStatusFindALostAddressThatHasHadNoConnection) {
   scenario.drop_packets(Hop::kToFilter, nullptr, is_ipv6);
   scenario.start_players(100);
   scenario.run_for(3000);
-  EXPECT_THAT(describe_status(scenario), testing::StartsWith("filter 0: no probe or player's packet"));
+  EXPECT_THAT(describe_status(scenario), testing::StartsWith("filter 0: handshakes are lost on the way"));
   scenario.start_watch();
   scenario.run_for(4000);
   EXPECT_EQ(scenario.fleet.router.count_filters_in_path(), 0U);
@@ -507,14 +559,13 @@ TEST_P(ProbeTest, OneFilterThatLosesOneAddressIsFoundAmongManyServices) {
   }
 }
 
-TEST_P(ProbeTest, WatchEjectsOnceIfItsOwnRouteToAnAddressWithoutPlayersIsLost) {
+TEST_P(ProbeTest, WatchKeepsASoleFilterIfItsOwnRouteToAnAddressWithoutPlayersIsLost) {
   ProbeScenario scenario = make_scenario(1);
   scenario.start_watch();
   scenario.run_for(3000);
   scenario.drop_packets(Hop::kToRouter, nullptr, is_ipv6);
   scenario.run_for(60'000);
-  EXPECT_EQ(scenario.ejections.size(), 1U) << describe_ejections(scenario);
-  EXPECT_TRUE(scenario.fleet.is_inserted(scenario.get_filter(0)));
+  EXPECT_EQ(describe_ejections(scenario), "");
 }
 
 TEST_P(ProbeTest, StatusBlamesItsOwnRouteIfPlayersReachTheAddress) {
@@ -588,6 +639,41 @@ TEST_P(ProbeTest, ALimitOnTheProbesSourceIsNoFault) {
   }
 }
 
+TEST_P(ProbeTest, ALimitOnTheProbesSourceIsNoFaultAmongManyServices) {
+  for (const uint32_t extra_service_count : {7, 15, 30}) {
+    for (const uint32_t server_count : {1, 2, 4}) {
+      SCOPED_TRACE(fmt::format("{} more services, {} servers", extra_service_count, server_count));
+      Options options = make_options(GetParam(), 1, server_count);
+      options.extra_service_count = extra_service_count;
+      ProbeScenario scenario(options);
+      for (size_t index = 0; index < server_count; ++index)
+        scenario.limit_probe_connections(scenario.get_server(index), 100, 5);
+      scenario.start_watch();
+      scenario.run_for(20'000);
+      for (int count = 0; count < 3; ++count)
+        EXPECT_THAT(describe_insertion(scenario.run_insert()), testing::ContainsRegex("^(un)?verified"));
+      EXPECT_EQ(describe_ejections(scenario), "");
+    }
+  }
+}
+
+TEST_P(ProbeTest, WatchFindsRefusedCookiesOfOneServiceWhileAllOthersFail) {
+  Options options = make_options(GetParam(), 1, 2);
+  options.extra_service_count = 16;
+  ProbeScenario scenario(options);
+  refuse_cookies_at(scenario, 2, true);
+  restrict_faults(scenario, std::not_fn(is_ipv6));
+  scenario.start_watch();
+  scenario.run_for(scenario.context.draw_between(2000, 20'000));
+  EXPECT_EQ(describe_ejections(scenario), "");
+  const auto dead_services = std::exchange(scenario.fleet.packet_faults, {});
+  refuse_cookies_at(scenario, 2);
+  restrict_faults(scenario, is_ipv6);
+  std::ranges::copy(dead_services, std::back_inserter(scenario.fleet.packet_faults));
+  scenario.run_for(10'000);
+  EXPECT_THAT(describe_ejections(scenario), HasSubstr("most servers open no connection for its cookies"));
+}
+
 TEST_P(ProbeTest, StatusTellsAnExcludedServerFromALoss) {
   for (const uint32_t server_count : {2, 3, 10}) {
     ProbeScenario scenario = make_scenario(2, server_count);
@@ -624,17 +710,24 @@ TEST_P(ProbeTest, WatchEjectsOnlyTheFaultyFilterBehindAnOverloadedLink) {
 
 // With the same hash in both tiers, only one filter's flows lead to those servers.
 TEST_P(ProbeTest, WatchEjectsNoFilterWhenDeadHostsReturn) {
-  ProbeScenario scenario = make_scenario(2, 12);
-  scenario.start_watch();
-  for (int count = 0; count < 3; ++count) {
-    scenario.run_for(12'000);
-    for (size_t index = 0; index < 4; ++index)
-      scenario.get_server(index).faults.admin_outage_end_ms = scenario.context.get_time_ms() + 12'000;
-    drop_flows(scenario, Hop::kFilterForward, scenario.get_filter(0), 45);
-    scenario.run_for(12'000);
-    scenario.fleet.packet_faults.clear();
+  for (const bool has_control_rule : {true, false}) {
+    ProbeScenario scenario = make_scenario(2, 12);
+    scenario.fleet.has_control_rule = has_control_rule;
+    scenario.start_watch();
+    for (int count = 0; count < 3; ++count) {
+      scenario.run_for(12'000);
+      for (size_t index = 0; index < 4; ++index)
+        scenario.get_server(index).faults.admin_outage_end_ms = scenario.context.get_time_ms() + 12'000;
+      scenario.drop_packets(
+          Hop::kToServer, nullptr, [&, matches = scenario.match_flows(45)](const Segment& segment) {
+            return scenario.fleet.router.select_filter(segment.flow) == &scenario.get_filter(0) &&
+                   matches(segment);
+          });
+      scenario.run_for(12'000);
+      scenario.fleet.packet_faults.clear();
+    }
+    EXPECT_EQ(describe_ejections(scenario), "") << has_control_rule;
   }
-  EXPECT_EQ(describe_ejections(scenario), "");
 }
 
 TEST_P(ProbeTest, InsertFailsIfSomeCompletionsMissTheServersProgramAndAreReset) {

@@ -107,14 +107,14 @@ class FilterTier(Testbed):
         return WatchProcess(self.make_command("watch"), self.directory, name)
 
     @contextlib.contextmanager
-    def add_rule(self, namespace, hook, rule):
+    def add_rule(self, namespace, hook, rule, table="fault"):
         """`hook` is the type and hook of the rule's chain, such as "filter hook input"."""
-        rules = f"table inet fault {{ chain fault {{ type {hook} priority 0; {rule}; }}; }}\n"
+        rules = f"table inet {table} {{ chain fault {{ type {hook} priority 0; {rule}; }}; }}\n"
         namespace.run_command("nft", "--file", "-", standard_input=rules)
         try:
             yield
         finally:
-            namespace.run_command("nft", "delete table inet fault")
+            namespace.run_command("nft", f"delete table inet {table}")
 
     def drop_packets(self, match):
         return self.add_rule(self.router.namespace, "filter hook forward", f"{match} drop")

@@ -1,4 +1,4 @@
-"""A Fleet behind the lab's router, with players, and with an inventory that has only two route commands."""
+"""A Fleet behind the lab's router, with players, and with route commands that keep their states in files."""
 
 import contextlib
 import json
@@ -15,7 +15,7 @@ SESSION_COUNT = 200
 class RoutedFleet(contextlib.ExitStack):
     """Each route command appends a line to a file, from which a thread drives the router."""
 
-    def __init__(self, fleet, directory):
+    def __init__(self, fleet, directory, has_router_state=False):
         super().__init__()
         self._fleet = fleet
         self._directory = directory
@@ -25,8 +25,22 @@ class RoutedFleet(contextlib.ExitStack):
         for role in ("filter", "server"):
             self._router.run_command(f"set_{role}s", endpoints=[
                 node.tunnel for name, node in fleet.nodes.items() if name.startswith(role)])
-        fleet.commands = {f"{action}_command": f"echo {action} $SYNTICK_FILTERS >> {self._command_path}"
-                          for action in ("insert", "remove")}
+
+        def make_command(action, state, condition="true"):
+            return (f'(cd {directory}; for name in $SYNTICK_FILTERS; do {condition} || continue; '
+                    f'echo {action} $name >> {self._command_path}; '
+                    f'echo {state} > $name.$$; mv $name.$$ $name.route; done)')
+
+        for name in fleet.nodes:
+            (directory / f"{name}.route").write_text("absent" if name.startswith("filter") else "in_path")
+        fleet.commands = {"insert_command": make_command("insert", "in_path"),
+                          "remove_command": make_command("remove", "removed")}
+        if has_router_state:
+            fleet.commands |= {
+                "eject_command": make_command("remove", "ejected", "grep -q in_path $name.route"),
+                "restore_command": make_command("insert", "in_path", "grep -q ejected $name.route"),
+                "route_status_command":
+                    f"for name in $SYNTICK_FILTERS; do echo $name $(cat {directory}/$name.route); done"}
         fleet.write_inventory()
         self._applied_count = 0
         self.enter_context(repeat_in_background(self._apply_commands, 0.01))

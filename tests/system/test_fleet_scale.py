@@ -43,7 +43,12 @@ def test_commands_cover_every_node(tmp_path, nodes, node_count):
 @pytest.mark.slow
 def test_watch_ejects_a_filter_from_600_servers(tmp_path, nodes):
     fleet = Fleet(tmp_path, nodes)
-    fleet.commands = {"insert_command": "true", "remove_command": f"touch {tmp_path}/ejected"}
+    state_path = tmp_path / "state"
+    fleet.commands = {"insert_command": "true", "remove_command": "true",
+                      "eject_command": f"touch {state_path} {tmp_path}/ejected",
+                      "restore_command": f"rm -f {state_path}",
+                      "route_status_command": f"state=in_path; test -e {state_path} && state=ejected; "
+                                              "for name in $SYNTICK_FILTERS; do echo $name $state; done"}
     clock = FakeClock(tmp_path / "clock")
     fleet.start_node("filter1", environment=clock.environment)
     for index in range(600):

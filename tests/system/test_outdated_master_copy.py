@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import subprocess
 import time
 import urllib.request
 
@@ -150,42 +151,18 @@ def test_watch_delivers_a_step_that_reached_no_node(fleet, arguments):
             wait_for_generation(node, 2)
 
 
-def wait_for_decision(watch, condition, description, poll_count):
-    """Counts polls, so that a busy machine cannot shorten the wait."""
-    for _ in range(poll_count // 3):
-        wait_for_polls(watch)
-        if condition():
-            return
-    pytest.fail(f"no {description} in {poll_count} polls")
-
-
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it lacks the fleet's secret")
-def test_watch_with_an_outdated_master_copy_delivers_the_keyring(fleet, tmp_path):
-    fleet.commands = {"insert_command": "true", "remove_command": "true",
-                      "publish_command": fleet.publish_command}
-    second_path = shutil.copy(fleet.master_path, tmp_path / "second.toml")
-    fleet.run_keys("rotate", "--emergency")
-    fleet.nodes["server1"].stop()
-    (source_path := fleet.get_source_path("server1")).write_text("")
-    fleet.start_node("server1", keyring=source_path, wait_for_ready=False)
-    with start_watch(fleet, second_path) as watch:
-        wait_for_decision(watch, source_path.read_text, "delivery", poll_count=18)
-    assert source_path.read_text() == fleet.master_path.read_text()
-
-
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it can authenticate no status reply")
-def test_watch_with_an_outdated_master_copy_restores_a_healthy_filter(fleet, tmp_path):
-    restored_path = tmp_path / "restored"
-    fleet.commands = {"insert_command": "true", "remove_command": "true", "eject_command": "true",
-                      "restore_command": f"touch {restored_path}",
-                      "route_status_command": "echo filter1 ejected"}
+def test_watch_exits_while_its_master_copy_stays_outdated(fleet, tmp_path):
+    """It could deliver no keyring and restore no filter."""
+    fleet.commands = {"insert_command": "true", "remove_command": "true"}
     fleet.write_inventory()
     second_path = shutil.copy(fleet.master_path, tmp_path / "second.toml")
     fleet.run_keys("rotate", "--emergency")
-    with start_watch(fleet, second_path) as watch:
-        wait_for_decision(watch, restored_path.exists, "restoration", poll_count=51)  # its backoff takes 40
+    result = subprocess.run([SYNTICK, "watch", "--keyring", second_path, "--inventory", fleet.inventory_path,
+                             "--admin-listen", "127.0.0.1:0"], capture_output=True, text=True,
+                            timeout=30 + TIMEOUT_S)
+    assert result.returncode == 1
+    assert f"is still out of date; copy the current keyring to {second_path}" in result.stderr
 
 
 @pytest.mark.parametrize("is_same_generation", [False, True], ids=["older", "conflicting"])

@@ -3,24 +3,20 @@
 A fleet on this machine gets no probes; tests/linux/test_probes.py has those.
 """
 
-import contextlib
 import re
 import shutil
 import signal
 import statistics
-import subprocess
 import time
 
 import pytest
 
 from harness.clock import FakeClock
-from harness.errors import LabError
 from support.fleet import Fleet
-from support.known_issues import parametrize_trigger
 from support.lab_programs import SynFlood
 from support.processes import SYNTICK, run_command, run_syntick
 from support.routed_fleet import RoutedFleet
-from support.waiting import TIMEOUT_S, wait_until
+from support.waiting import wait_until
 from support.watch import WatchProcess
 
 # Longer than any delay of a decision that needs no backoff.
@@ -45,9 +41,13 @@ def fleet(tmp_path, nodes, clock):
     return fleet
 
 
+# For a test of restorations, which need route_status_command.
+with_router_state = pytest.mark.parametrize("routed", [True], indirect=True, ids=["router_state"])
+
+
 @pytest.fixture
-def routed(fleet, tmp_path):
-    with RoutedFleet(fleet, tmp_path) as routed:
+def routed(fleet, tmp_path, request):
+    with RoutedFleet(fleet, tmp_path, has_router_state=getattr(request, "param", False)) as routed:
         routed.start_players()
         assert fleet.run_json("insert")[0]["inserted"]
         yield routed
@@ -55,6 +55,7 @@ def routed(fleet, tmp_path):
 
 @pytest.mark.slow
 @pytest.mark.sanitized
+@with_router_state
 def test_wrong_clock_ejects_the_filter_until_it_is_right_or_removed(fleet, routed, clock):
     first, second = routed.start_watch("first"), routed.start_watch("second")
     start_s = time.monotonic()
@@ -81,6 +82,7 @@ def test_wrong_clock_ejects_the_filter_until_it_is_right_or_removed(fleet, route
 
 @pytest.mark.slow
 @pytest.mark.exclusive
+@with_router_state
 def test_incompatible_filter_is_ejected_within_3_s(fleet, routed, clock):
     """The simulation asserts each delay. Here the median decides, so that one stall does not."""
     watch = routed.start_watch()
@@ -98,6 +100,7 @@ def test_incompatible_filter_is_ejected_within_3_s(fleet, routed, clock):
 
 @pytest.mark.slow
 @pytest.mark.sanitized
+@with_router_state
 def test_filter_that_misses_a_new_key_is_ejected(fleet, routed):
     watch = routed.start_watch()
     start_s = time.monotonic()
@@ -190,16 +193,6 @@ def test_watch_needs_route_commands(fleet):
     assert "has no route commands" in run_syntick("watch", *fleet.get_flags(), expected_code=2).stderr
 
 
-def test_removal_on_a_full_disk_leaves_no_ejection_to_restore(fleet):
-    fleet.commands = {"insert_command": "true", "remove_command": "true"}
-    fleet.write_inventory()
-    record_path = fleet.inventory_path.with_suffix(".toml.routes")
-    record_path.write_text("filter1 ejected\n")
-    result = run_command("sh", "-c", 'trap "" XFSZ; ulimit -f 0; exec "$@"', "sh", SYNTICK, "remove",
-                         *fleet.get_flags())
-    assert "File too large" in result.stderr and not record_path.exists()
-
-
 def write_route_record(fleet, state):
     """Return the file to which the route commands append their names."""
     command_path = fleet.inventory_path.with_name("route-commands")
@@ -219,73 +212,33 @@ def make_disk_fault_command(fleet, fault_script, subcommand):
 
 
 @pytest.mark.root
-@pytest.mark.parametrize("state, expected_code", [("ejected", 1), ("in_path", 1), ("removed", 0), (None, 0)])
-def test_removal_on_a_read_only_disk_fails_if_the_record_is_stale(fleet, state, expected_code):
-    command_path = write_route_record(fleet, state)
-    result = run_command(*make_disk_fault_command(fleet, READ_ONLY_DISK, "remove"),
-                         expected_code=expected_code)
-    assert command_path.read_text() == "remove\n"
-    assert ("cannot record the removal" in result.stderr) == bool(expected_code)
-
-
-@pytest.mark.root
-def test_removal_that_is_repeated_after_the_repair_of_the_disk_is_saved(fleet):
-    write_route_record(fleet, "ejected")
-    run_command(*make_disk_fault_command(fleet, READ_ONLY_DISK, "remove"), expected_code=1)
-    run_command(SYNTICK, "remove", *fleet.get_flags())
-    assert fleet.inventory_path.with_suffix(".toml.routes").read_text() == "filter1 removed\n"
-
-
-@pytest.mark.root
 @pytest.mark.slow
-def test_watch_does_not_undo_a_removal_on_a_read_only_disk(fleet, clock, tmp_path):
-    command_path = write_route_record(fleet, "ejected")
-    clock.set_offset(300)
-    with WatchProcess(make_disk_fault_command(fleet, READ_ONLY_DISK, "watch"), tmp_path) as watch:
-        subprocess.run(make_disk_fault_command(fleet, READ_ONLY_DISK + PRIVATE_RUN, "remove"),
-                       timeout=TIMEOUT_S)
-        clock.set_offset(0)
-        wait_until(lambda: "restoring no filter" in watch.read_log() or "insert" in command_path.read_text(),
-                   "the decision to restore the filter")
-    assert command_path.read_text() == "remove\n"
-
-
-@pytest.mark.root
-@pytest.mark.slow
-@parametrize_trigger("is_run_lost", AssertionError, "`remove` has no durable storage")
-def test_watch_does_not_undo_a_removal_once_the_disk_is_writable_again(fleet, clock, tmp_path, is_run_lost):
-    fault_script = READ_ONLY_DISK + PRIVATE_RUN * is_run_lost
+@pytest.mark.parametrize("fault_script", [READ_ONLY_DISK + PRIVATE_RUN, FULL_DISK], ids=["read_only", "full"])
+def test_watch_does_not_undo_a_removal_that_was_not_recorded(fleet, clock, tmp_path, fault_script):
     command_path = write_route_record(fleet, "ejected")
     clock.set_offset(300)
     with WatchProcess([SYNTICK, "watch", *fleet.get_flags()], tmp_path) as watch:
-        subprocess.run(make_disk_fault_command(fleet, fault_script, "remove"), timeout=TIMEOUT_S)
+        result = run_command(*make_disk_fault_command(fleet, fault_script, "remove"))
+        assert "cannot record this route change" in result.stderr
         clock.set_offset(0)
-        with contextlib.suppress(LabError):
-            watch.wait_for_event("restored")
+        time.sleep(DECISION_TIME_S)
+        assert "route_status_command" in watch.read_log()
     assert command_path.read_text() == "remove\n"
 
 
-@pytest.mark.root
 @pytest.mark.slow
-def test_watch_restores_a_filter_on_a_full_disk(fleet, tmp_path):
-    command_path = write_route_record(fleet, "ejected")
-    with WatchProcess(make_disk_fault_command(fleet, FULL_DISK, "watch"), tmp_path) as watch:
-        wait_until(lambda: "No space left" in watch.read_log(), "a failed write of the record")
-    assert "insert" in command_path.read_text()
-
-
-@pytest.mark.root
-@pytest.mark.slow
-@pytest.mark.parametrize("is_disk_full", [False, True])
-def test_watch_ejects_a_restored_filter_again(fleet, clock, tmp_path, is_disk_full):
-    command_path = write_route_record(fleet, "ejected")
-    command = make_disk_fault_command(fleet, FULL_DISK if is_disk_full else "true", "watch")
-    with WatchProcess(command, tmp_path):
-        wait_until(lambda: "insert" in command_path.read_text(), "the restoration")
+def test_watch_ejects_but_does_not_restore_without_the_routers_state(fleet, routed, clock):
+    watch = routed.start_watch()
+    for count in (1, 2):
         clock.set_offset(300)
-        with contextlib.suppress(LabError):
-            wait_until(lambda: "remove" in command_path.read_text(), "the ejection", timeout_s=12)
-    assert command_path.read_text() == "insert\nremove\n"
+        watch.wait_for_event("ejected", count)
+        clock.set_offset(0)
+        time.sleep(DECISION_TIME_S)
+        assert routed.get_commands()[-1] == "remove filter1"
+        assert fleet.run_json("insert")[0]["inserted"]
+        # As after a failed write. The filter's traffic must correct it.
+        fleet.inventory_path.with_suffix(".toml.routes").write_text("filter1 ejected\n")
+    assert routed.get_commands().count("insert filter1") == 3
 
 
 @pytest.mark.slow

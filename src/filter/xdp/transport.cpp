@@ -6,6 +6,7 @@
 #include "filter/transport.hpp"
 #include "filter/xdp/interface_lock.hpp"
 #include "filter/xdp/link_monitor.hpp"
+#include "filter/xdp/probe_relay.hpp"
 #include "filter/xdp/requirements.hpp"
 #include "lease/lease_writer.hpp"
 #include "xdp/attachment.hpp"
@@ -61,11 +62,13 @@ class XdpTransport final : public FilterTransport {
   void set_services(const ServiceSet& services) override {
     program_->set_services(services);
     monitor_->set_services(services);
+    relay_->set_services(services);
   }
 
   void add_workers(Node& node, const NodeConfig& config, std::deque<Filter>& /*filters*/) override {
     KeyringWatcher& watcher = node.get_keyring_watcher();
     monitor_.emplace(initial_topology_, config.services, *program_, watcher.make_reader(), server_mtu_);
+    relay_.emplace(config.services, program_->get_probe_log());
     // A program whose lease has another layout keeps answering until this one has keys.
     const bool is_attachment_deferred = previous_program_.is_open() && !program_->is_lease_reused();
     if (!is_attachment_deferred) attach_program();
@@ -83,6 +86,9 @@ class XdpTransport final : public FilterTransport {
     node.add_status_section("max_mss", [this] { return monitor_->get_report().topology.get_max_mss(); });
     node.add_traffic_source([this](TrafficCounts& totals) { program_->add_traffic_counts(totals); });
     node.set_probe_log(program_->get_probe_log());
+    node.add_admin_page("/relay", [this](const HttpRequest& request) {
+      return relay_->handle_request(request, monitor_->get_report().topology);
+    });
     add_metrics(node.get_metrics());
   }
 
@@ -177,6 +183,7 @@ class XdpTransport final : public FilterTransport {
   FileDescriptor previous_program_;  // until it is replaced
   std::optional<FilterProgram> program_;
   std::optional<LinkMonitor> monitor_;
+  std::optional<ProbeRelay> relay_;
 };
 
 }  // namespace

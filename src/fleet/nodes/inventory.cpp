@@ -17,6 +17,7 @@ namespace syntick {
 namespace {
 
 constexpr size_t kMaxInventorySize = size_t{1024} * 1024;
+constexpr size_t kMaxProbePortCount = 64;
 
 std::string parse_node_name(const std::string& text) {
   const auto is_allowed = [](unsigned char character) {
@@ -94,10 +95,22 @@ std::string parse_namespace_path(const std::string& text) {
   return text.empty() || text.find('/') != std::string::npos ? text : "/run/netns/" + text;
 }
 
+bool get_optional_boolean(const TomlValue& table, std::string_view key, bool default_value) {
+  const TomlValue* value = table.find_member(key);
+  if (value == nullptr) return default_value;
+  if (value->get_type() != TomlValue::Type::kBoolean) value->throw_error("expected true or false");
+  return value->get_scalar_text() == "true";
+}
+
 void read_probe_keys(const TomlValue& root, Inventory& inventory) {
-  if (const TomlValue* value = root.find_member("probes")) {
-    if (value->get_type() != TomlValue::Type::kBoolean) value->throw_error("expected true or false");
-    inventory.allows_probes = value->get_scalar_text() == "true";
+  inventory.allows_probes = get_optional_boolean(root, "probes", true);
+  inventory.has_stable_flow_hash = get_optional_boolean(root, "stable_flow_hash", false);
+  if (const TomlValue* value = root.find_member("probe_ports")) {
+    std::set<uint16_t> ports;
+    for (const TomlValue& port : value->get_elements()) ports.insert(port.get_integer(1, UINT16_MAX));
+    if (ports.size() > kMaxProbePortCount)
+      value->throw_error(fmt::format("expected at most {} ports", kMaxProbePortCount));
+    inventory.probe_ports.assign(ports.begin(), ports.end());
   }
   if (const TomlValue* value = root.find_member("probe_interface"))
     inventory.probe_interface = value->parse_string(parse_interface_name);
@@ -138,7 +151,7 @@ Inventory read_inventory(const std::string& path, const std::vector<std::string>
   const TomlValue root = read_toml_file(path, {.max_size = kMaxInventorySize});
   root.reject_unknown_keys({"node", "publish_command", "insert_command", "remove_command", "eject_command",
                             "restore_command", "route_status_command", "probes", "probe_interface",
-                            "probe_namespace"});
+                            "probe_namespace", "probe_ports", "stable_flow_hash"});
   if (root.find_member("node") == nullptr)
     root.throw_error("no node is listed; add a [[node]] table for each");
   Inventory inventory{.path = std::filesystem::canonical(path),

@@ -30,7 +30,9 @@ struct Inventory {
   std::string route_status_command;
   bool allows_probes = true;
   std::string probe_interface{};
-  std::string probe_namespace{};  // the path of a network namespace
+  std::string probe_namespace{};        // the path of a network namespace
+  std::vector<uint16_t> probe_ports{};  // those of port ranges that are probed
+  bool has_stable_flow_hash = false;    // by the operator's word, so `insert` does not prove it
 };
 
 std::vector<InventoryNode> select_filters(std::span<const InventoryNode> nodes);

@@ -44,6 +44,7 @@ Traffic<uint64_t> parse_counts(const nlohmann::json& counters) {
   }
   const nlohmann::json completions = counters.value("completions", nlohmann::json::object());
   counts.completions = completions.value("valid", uint64_t{0});
+  counts.queue_overflows = counters.value("queue_overflows", uint64_t{0});
   // An older server opens every connection by a cookie.
   counts.connections_opened =
       counters.value("connections_opened", counters.value("connections_accepted", uint64_t{0}));
@@ -84,6 +85,10 @@ void parse_status_body(std::string_view body, NodeStatus& status) try {
   status.is_filter = json.at("role") == "filter";
   status.is_ready = json.at("ready");
   status.is_draining = json.value("draining", false);
+  status.is_on_standby = json.value("on_standby", false);
+  const nlohmann::json peer = json.value("peer", nlohmann::json());
+  status.has_peers = !peer.empty() && peer != false;
+  status.is_tunnel = status.is_filter && !json.contains("max_mss");
   status.readiness_problems = json.value("problems", std::vector<std::string>{});
   json.at("services").get_to(status.services);
   std::ranges::sort(status.services);
@@ -100,9 +105,7 @@ void parse_status_body(std::string_view body, NodeStatus& status) try {
   if (json.contains("floods")) status.floods = parse_floods(json.at("floods"));
   status.excess_rates = json.value("excess_rates", ExcessRates{});
   if (json.contains("probes")) status.probes = json.at("probes").get<ProbeReport>();
-  if (json.contains("address_packets")) json.at("address_packets").get_to(status.address_packets.emplace());
   status.service_connections = json.value("service_connections", std::map<std::string, uint64_t>{});
-  status.listening_ports = json.value("listening_ports", decltype(status.listening_ports){});
   status.counts = parse_counts(json.at("counters"));
   status.report.keyring = keyring;
 } catch (const std::exception&) {

@@ -19,6 +19,7 @@ struct Traffic {
   Value connections_opened{};  // by Linux's handshake or by a cookie
   Value drops{};               // shed or malformed
   Value service_packets{};     // all but those for other addresses and ports, such as the router's probes
+  Value queue_overflows{};     // packets that a filter lost before it saw them
 };
 
 // Applies `combine` to each pair of like fields.
@@ -30,7 +31,8 @@ Traffic<Result> combine_traffic(const Traffic<uint64_t>& left, const Traffic<uin
           combine(left.completions, right.completions),
           combine(left.connections_opened, right.connections_opened),
           combine(left.drops, right.drops),
-          combine(left.service_packets, right.service_packets)};
+          combine(left.service_packets, right.service_packets),
+          combine(left.queue_overflows, right.queue_overflows)};
 }
 
 struct NodeStatus {
@@ -40,7 +42,10 @@ struct NodeStatus {
   bool is_process_stopped = false;     // the host refuses the connection, or accepts it and nothing replies
   bool is_filter = false;
   bool is_ready = false;
-  bool is_draining = false;  // a server that refuses new connections on purpose
+  bool is_draining = false;    // a server that refuses new connections on purpose
+  bool is_on_standby = false;  // a filter that passes SYNs at present
+  bool has_peers = false;      // a server that forwards the segments of other servers' sessions
+  bool is_tunnel = false;      // a filter whose packets reach the router in UDP datagrams
   std::vector<std::string> readiness_problems{};
   std::vector<std::string> services{};  // sorted
   int64_t uptime_ms = 0;
@@ -52,13 +57,11 @@ struct NodeStatus {
   ExcessRates excess_rates{};                  // empty for an older node
   Traffic<uint64_t> counts{};
   std::map<std::string, uint64_t> service_connections{};  // that a server has opened; empty for an older one
-  // Of a server, by port range, best first. Empty for an older one.
-  std::map<std::string, std::vector<uint16_t>> listening_ports{};
-  // Of a filter, by address: its SYNs, RSTs and completions. Empty for an older node.
-  std::optional<std::map<std::string, uint64_t>> address_packets{};
-  std::optional<ProbeReport> probes{};  // empty for an older node
+  std::optional<ProbeReport> probes{};                    // empty for an older node
 
   bool has_reply() const { return report.error.empty(); }
+  // A silent server that the router no longer uses, as during its reboot.
+  bool is_withdrawn() const { return is_draining && !has_reply(); }
   std::optional<uint64_t> get_next_probe_index() const {
     return probes ? std::optional(probes->get_end_index()) : std::nullopt;
   }

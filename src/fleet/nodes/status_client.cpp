@@ -8,6 +8,7 @@
 
 #include "base/capabilities.hpp"
 #include "base/clock.hpp"
+#include "keyring/hex.hpp"
 #include "keyring/http_transfer.hpp"
 
 namespace syntick {
@@ -126,6 +127,18 @@ std::vector<NodeStatus> fetch_statuses(std::span<const InventoryNode> nodes, std
   StatusRound round(nodes, probe_indexes, timeout_ms);
   round.run_transfers();
   return round.take_statuses(keys);
+}
+
+std::string relay_probes(const InventoryNode& filter, std::span<const std::vector<uint8_t>> packets,
+                         long timeout_ms) try {
+  std::vector<std::string> texts;
+  std::ranges::transform(packets, std::back_inserter(texts), format_hex);
+  HttpTransfer transfer(fmt::format("http://{}/relay?packets={}", filter.admin, fmt::join(texts, ",")),
+                        "http", timeout_ms, kMaxStatusSize);
+  transfer.take_body(curl_easy_perform(transfer.get_handle()));
+  return "";
+} catch (const std::runtime_error& error) {
+  return error.what();
 }
 
 }  // namespace syntick

@@ -16,4 +16,8 @@ std::vector<NodeStatus> fetch_statuses(std::span<const InventoryNode> nodes,
                                        long timeout_ms = kStatusTimeoutMs,
                                        std::span<const std::optional<uint64_t>> probe_indexes = {});
 
+// Has `filter` send the probes' IP `packets` to the router. Returns why it has not, or an empty string.
+std::string relay_probes(const InventoryNode& filter, std::span<const std::vector<uint8_t>> packets,
+                         long timeout_ms);
+
 }  // namespace syntick

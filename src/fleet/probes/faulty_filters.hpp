@@ -1,4 +1,4 @@
-// Finds the filters without which players would fare better, from the recent probes. Pure. journal/probes.md
+// Finds the filters through which probes fail while their controls succeed. Pure. journal/control-probes.md
 // gives the reasons for each rule.
 #pragma once
 

@@ -45,6 +45,18 @@ bool has_acceptable_checksums(PacketView packet, const Segment& segment) {
 
 }  // namespace
 
+Segment make_probe_syn(const SipKey& key, uint32_t stamp, ProbeKind kind, const Flow& flow) {
+  Segment syn{
+      .flow = flow, .sequence = make_probe_sequence(key, stamp, kind), .window = kProbeWindow, .flags = kSyn};
+  syn.options.timestamp_value = stamp;
+  syn.options.window_scale = kProbeScale;
+  return syn;
+}
+
+uint32_t write_probe_segment(const Segment& segment, uint8_t* output) {
+  return write_segment(segment, encode_probe_options(segment), nullptr, output);
+}
+
 void ProbeClient::apply_plan(ProbePlan plan, int64_t now_ms) {
   for (const ProbeRequest& request : plan.requests)
     queued_requests_.emplace(now_ms + request.delay_ms, request);
@@ -81,7 +93,7 @@ void ProbeClient::receive_packet(PacketView packet, int64_t now_ms) {
       if (reply.sequence == handshake.segment.acknowledgement)
         finish_handshake(handshake, ProbeReply::kReset);
     } else if (acknowledges_syn && (reply.flags & kSyn) == 0) {
-      if (exchange.request.purpose == ProbePurpose::kTarget) exchange.deadline_ms = now_ms + 1;
+      if (exchange.request.purpose >= ProbePurpose::kTarget) exchange.deadline_ms = now_ms + 1;
       finish_handshake(handshake, ProbeReply::kConfirmed);
     }
   }
@@ -133,7 +145,7 @@ void ProbeClient::start_handshake(ProbeRequest request, int64_t now_ms) {
   const auto [first, end] = handshakes_.equal_range(request.flow.source_port);
   const bool is_port_busy =
       std::any_of(first, end, [](const auto& entry) { return !entry.second.is_finished; });
-  if (is_port_busy && request.purpose == ProbePurpose::kTarget)
+  if (is_port_busy && request.purpose >= ProbePurpose::kTarget)
     queued_requests_.emplace(now_ms + kKeepaliveDelayMs, request);
   if ((is_port_busy && request.purpose != ProbePurpose::kRepeat) || !network_.open_flow(request.flow)) return;
   send_segment(handshakes_.emplace(request.flow.source_port, make_handshake(request, now_ms))->second, kSyn,
@@ -144,11 +156,8 @@ ProbeClient::Handshake ProbeClient::make_handshake(const ProbeRequest& request, 
   const uint32_t stamp = draw_stamp(now_ms);
   Handshake handshake{
       .exchange = {request, ProbeRecord::make_id(stamp, request.kind), now_ms, now_ms + get_timeout_ms()},
-      .segment = {.flow = request.flow,
-                  .sequence = make_probe_sequence(plan_.key, stamp, request.kind),
-                  .window = kProbeWindow}};
-  handshake.segment.options.timestamp_value = stamp;
-  handshake.segment.options.window_scale = kProbeScale;
+      .segment = make_probe_syn(plan_.key, stamp, request.kind, request.flow)};
+  if (request.bypasses_filters) handshake.segment.traffic_class = kControlDscp << 2;
   handshake.completion_offset = make_completion_offset(plan_.key, handshake.segment.sequence);
   return handshake;
 }
@@ -186,8 +195,7 @@ void ProbeClient::send_segment(const Handshake& handshake, uint8_t flags, uint32
   segment.sequence += sequence_offset;
   if (flags != kAck) segment.acknowledgement = 0;
   uint8_t packet[kMaxHeadersSize];
-  network_.send_packet(segment.flow,
-                       {packet, write_segment(segment, encode_probe_options(segment), nullptr, packet)});
+  network_.send_packet(segment, {packet, write_probe_segment(segment, packet)});
 }
 
 // Stamps increase, because a node evicts the lowest. Their random part keeps concurrent commands apart.

@@ -13,10 +13,15 @@
 
 namespace syntick {
 
+// The router diverts no packet from the operator's interface that has this DSCP. It is one for local use
+// (RFC 2474), and no hash includes it, so a control reaches the same server as the probe of its tuple.
+inline constexpr uint8_t kControlDscp = 3;
+
 enum class ProbePurpose : uint8_t {
   kSample,  // a random flow; only these measure a share of the traffic
   kRepeat,  // the flow of a sample that was lost
   kTarget,  // a flow that is known to cross a given node
+  kPair,    // the same, sent together with controls
 };
 
 struct ProbeRequest {
@@ -25,6 +30,7 @@ struct ProbeRequest {
   Flow flow{};               // the client sets its source address
   uint64_t repeated_id = 0;  // for kRepeat
   int64_t delay_ms = 0;
+  bool bypasses_filters = false;  // it is a control, and has kControlDscp
 };
 
 // What to send until the next plan.
@@ -68,8 +74,13 @@ class ProbeNetwork {
   // Sets the source address of `flow`, and receives its replies until close_flow(). False if it cannot.
   virtual bool open_flow(Flow& flow) = 0;
   virtual void close_flow(const Flow& flow) = 0;
-  virtual void send_packet(const Flow& flow, PacketView packet) = 0;
+  virtual void send_packet(const Segment& segment, PacketView packet) = 0;
 };
+
+// The SYN of a probe.
+Segment make_probe_syn(const SipKey& key, uint32_t stamp, ProbeKind kind, const Flow& flow);
+// Returns the size of the packet in `output`, which holds kMaxHeadersSize bytes.
+uint32_t write_probe_segment(const Segment& segment, uint8_t* output);
 
 class ProbeClient {
  public:

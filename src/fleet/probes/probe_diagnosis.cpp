@@ -22,23 +22,23 @@ constexpr uint32_t kMinBypassCount = 10;
 // A limit that is fit for players admits a connection at least this often.
 constexpr int64_t kMaxLimitIntervalMs = 3000;
 constexpr int64_t kPlayerSampleMs = 1250;  // by when a server's counts show players
-constexpr int64_t kSilenceVerdictMs = 3500;
 constexpr size_t kMaxListedNameCount = 5;
 
 void check_services(const ProbeHistory& history, ProbeDiagnosis& diagnosis) {
   std::vector<std::string> unreached_services;
   std::vector<std::string> unanswered_services;
-  const bool has_arrivals = !history.list_filters_in_path().empty() &&
-                            std::ranges::any_of(history.services, &ProbedService::has_reached_fleet);
   for (const ProbedService& service : history.services) {
     diagnosis.is_path_usable |= service.has_reply;
-    // The players' traffic will show whether this machine's route is the cause.
-    diagnosis.has_unexplained_failures |= has_arrivals &&
-                                          service.outage_sample_count >= kMinUnattributedLossCount &&
-                                          history.now_ms - service.outage_start_ms < kSilenceVerdictMs;
+    if (service.control_route == ControlRoute::kCrossesFilter) {
+      diagnosis.control_problem = fmt::format(
+          "control probes to {} cross a filter, so some faults of a filter are not found; have "
+          "the "
+          "router divert nothing with DSCP {} from this machine's interface",
+          format_endpoint(service.endpoint), kControlDscp);
+    }
     if (service.has_reply || service.sample_count < kMinServiceSampleCount) continue;
     (service.has_reached_fleet ? unanswered_services : unreached_services)
-        .push_back(format_endpoint({service.service.address, service.port}));
+        .push_back(format_endpoint(service.endpoint));
   }
   if (!unreached_services.empty()) {
     diagnosis.path_problems.push_back(fmt::format("no probe to {} reaches a node; {}",
@@ -61,15 +61,14 @@ void check_each_service(const ProbeHistory& history, ProbeDiagnosis& diagnosis) 
       diagnosis.path_problems.push_back(
           fmt::format("probes to {} reach the servers without crossing a filter; check that the filters "
                       "announce its address, or {}",
-                      format_service(service.service), kProbePathAdvice));
+                      format_endpoint(service.endpoint), kProbePathAdvice));
+    } else if (!service.has_listener) {
+      diagnosis.path_problems.push_back(
+          fmt::format("no port of {} is in the inventory's probe_ports; add those on which players connect",
+                      format_service(service.service)));
     } else if (!service.has_opened || service.bypass_count > 0) {
-      diagnosis.unverified_services.push_back(format_service(service.service));
-      // A search among the listening ports is short, and a firewall may drop the first one's SYNs.
-      const bool has_untried_port =
-          service.has_reached_fleet && service.refused_port_count + 1 < service.listening_ports.size();
-      const bool is_pending =
-          has_untried_port || (service.has_reply ? !service.is_whole_range_searched()
-                                                 : service.sample_count < kMinServiceSampleCount);
+      diagnosis.unverified_services.push_back(format_endpoint(service.endpoint));
+      const bool is_pending = service.has_reply || service.sample_count < kMinServiceSampleCount;
       if (is_pending && diagnosis.is_path_usable) ++diagnosis.awaited_node_count;
     }
   }
@@ -99,48 +98,65 @@ bool has_opened_each_service(const NodeStatus& status, const ProbedNode& server,
                              const ProbeHistory& history) {
   if (!history.is_each_target_probed()) return server.has_opened();
   return server.has_opened() && std::ranges::all_of(history.services, [&](const ProbedService& service) {
-           const auto target = std::ranges::find(server.targets, service.service, &ProbeTarget::service);
+           const auto target =
+               std::ranges::find(server.targets, service.endpoint, &ProbeTarget::get_endpoint);
            return (target != server.targets.end() && target->has_opened) || !service.has_reply ||
-                  service.is_searched() ||
+                  !service.has_listener ||
                   find_uncovered_service(std::array{format_service(service.service)}, status.services);
          });
 }
 
-void check_connections(const NodeStatus& status, const ProbedNode& server, const ProbeHistory& history,
-                       ProbeDiagnosis& diagnosis) {
-  const std::string& name = status.node.name;
-  const OpenFailures& failures = server.failures;
-  if (failures.cookie_count == 0) {
-    if (!has_opened_each_service(status, server, history)) diagnosis.uncovered_names.push_back(name);
-    diagnosis.has_opened_connection |= server.has_opened();
-    return;
-  }
-  const std::string service = format_service(failures.service);
-  const bool is_repeated = failures.cookie_count >= kMinFailedOpenCount;
-  // A server that opens other connections may only be limiting the probes' source.
-  const bool has_connections = server.has_opened() || server.player_connection_ms > failures.start_ms;
-  const bool may_be_limited =
-      history.now_ms - failures.start_ms < (has_connections ? kMaxLimitIntervalMs : kPlayerSampleMs);
-  if (is_repeated && failures.are_controls_opened()) {
+// Returns false if the failures have no verdict yet.
+bool check_target(const std::string& name, const ProbedNode& server, const ProbeTarget& target,
+                  const ProbeHistory& history, ProbeDiagnosis& diagnosis) {
+  const OpenFailures& failures = target.failures;
+  if (failures.cookie_count < kMinFailedOpenCount) return false;
+  const std::string service = format_endpoint(target.get_endpoint());
+  if (server.opens_only_controls(target, history.now_ms)) {
     diagnosis.cookie_refusing_servers.push_back(
         {name, fmt::format("opens connections, but none for a cookie, on {}", service)});
-  } else if (is_repeated && failures.have_controls_failed() && failures.has_players) {
-    diagnosis.path_problems.push_back(fmt::format(
-        "{} opens players' connections but no probe's; its accept queue is full, or its firewall must allow "
-        "{}",
-        name,
-        format_address(
-            std::ranges::find(server.targets, failures.service, &ProbeTarget::service)->flow.source)));
-  } else if (is_repeated && failures.have_controls_failed() && !may_be_limited) {
-    diagnosis.failing_servers.push_back(
-        {name,
-         fmt::format(
-             "opens no connection, with or without a cookie, on {}; check its application, then its firewall",
-             service)});
-  } else {
-    diagnosis.uncovered_names.push_back(name);
-    diagnosis.has_unexplained_failures = true;
+    return true;
   }
+  if (!failures.have_controls_failed()) return false;
+  // Players are counted for a whole port range, and may be those of another port that admits the probes.
+  const Service& range = history.get_service(target.get_endpoint()).service;
+  const bool has_working_port = std::ranges::any_of(server.targets, [&](const ProbeTarget& other) {
+    return other.has_opened && other.failures.cookie_count == 0 &&
+           history.get_service(other.get_endpoint()).service == range;
+  });
+  if (failures.has_players && !has_working_port) {
+    diagnosis.path_problems.push_back(
+        fmt::format("{} opens players' connections but no probe's; its accept queue is full, or its firewall "
+                    "must allow {}",
+                    name, format_address(target.flow.source)));
+    return true;
+  }
+  // A server that opens other connections may only be limiting the probes' source.
+  const bool has_connections = server.has_opened() || server.player_connection_ms > failures.start_ms;
+  if (history.now_ms - failures.start_ms < (has_connections ? kMaxLimitIntervalMs : kPlayerSampleMs))
+    return false;
+  diagnosis.failing_servers.push_back(
+      {name,
+       fmt::format(
+           "opens no connection, with or without a cookie, on {}; check its application, then its firewall",
+           service)});
+  return true;
+}
+
+void check_connections(const NodeStatus& status, const ProbedNode& server, const ProbeHistory& history,
+                       ProbeDiagnosis& diagnosis) {
+  bool has_failures = false;
+  bool has_verdict = false;
+  for (const ProbeTarget& target : server.targets) {
+    if (target.failures.cookie_count == 0) continue;
+    has_failures = true;
+    has_verdict |= check_target(status.node.name, server, target, history, diagnosis);
+  }
+  if (has_verdict) return;
+  diagnosis.has_unexplained_failures |= has_failures;
+  diagnosis.has_opened_connection |= !has_failures && server.has_opened();
+  if (has_failures || !has_opened_each_service(status, server, history))
+    diagnosis.uncovered_names.push_back(status.node.name);
 }
 
 bool is_idle_share(double own_count, double total, double server_count) {
@@ -192,6 +208,8 @@ void check_losses(const ProbeHistory& history, ProbeDiagnosis& diagnosis) {
   double sample_count = 0;
   double lost_count = 0;
   double persistent_count = 0;
+  bool has_unreached_service = false;
+  double unreached_flow_count = 0;                             // whose controls are known
   std::map<std::optional<size_t>, double> unexplained_counts;  // by filter
   // Only some of the samples that an excluded server receives are repeated, which shows that they arrived.
   const bool are_untested_losses_excluded =
@@ -201,7 +219,16 @@ void check_losses(const ProbeHistory& history, ProbeDiagnosis& diagnosis) {
                outcome.exchange.start_ms >= history.path_change_ms;
       }) >= kMinExcludedSampleCount;
   for (const ProbeOutcome& outcome : history.outcomes) {
-    if (!outcome.is_sample() || outcome.exchange.start_ms < history.path_change_ms) continue;
+    if (!outcome.is_sample()) continue;
+    // This machine or the router may have no route to a service yet. If so, the controls are lost too.
+    const ProbedService& service = history.get_service(get_destination(outcome.exchange.request.flow));
+    if (!service.has_reached_fleet) {
+      diagnosis.has_unexplained_failures |= outcome.is_lost_by_filter();
+      has_unreached_service = true;
+      if (outcome.pattern != LossPattern::kUntested) ++unreached_flow_count;
+      continue;
+    }
+    if (outcome.exchange.start_ms < history.path_change_ms) continue;
     ++sample_count;
     // A restarting daemon loses records, and no packets. So does a server that is not asked.
     const bool is_certain = outcome.exchange.reply == ProbeReply::kNone ||
@@ -212,10 +239,11 @@ void check_losses(const ProbeHistory& history, ProbeDiagnosis& diagnosis) {
     if (!is_certain && outcome.pattern == LossPattern::kUntested && are_untested_losses_excluded) continue;
     if (is_certain) ++lost_count;
     if (outcome.pattern == LossPattern::kPersistent) ++persistent_count;
-    if (outcome.pattern != LossPattern::kTransient && outcome.pattern != LossPattern::kReturnPath)
-      ++unexplained_counts[outcome.filter_index];
+    if (outcome.pattern != LossPattern::kTransient) ++unexplained_counts[outcome.filter_index];
   }
   const auto filter_count = static_cast<double>(history.list_filters_in_path().size());
+  diagnosis.has_unexplained_failures |=
+      has_unreached_service && filter_count > 0 && unreached_flow_count < kMinUnattributedLossCount;
   for (const auto& [filter_index, count] : unexplained_counts) {
     diagnosis.has_unexplained_failures |=
         persistent_count > 0 || count > kMaxNoiseShare * sample_count / (filter_index ? filter_count : 1);

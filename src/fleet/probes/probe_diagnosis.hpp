@@ -19,6 +19,7 @@ struct ProbeDiagnosis {
   std::vector<std::string> path_problems;            // why probes do not take the players' path
   std::vector<std::string> uncovered_names;          // the nodes through which too few probes have succeeded
   std::vector<std::string> bypassed_filter_names;
+  std::string control_problem;  // why losses at a filter cannot be told from those behind it
   std::vector<std::string>
       unverified_services;  // no probe has opened a connection, or the latest crossed no filter
   std::optional<std::string> unprobed_service{};  // that a server has ahead of the filters

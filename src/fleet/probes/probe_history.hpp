@@ -3,7 +3,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <set>
 
 #include "fleet/probes/probe_tracker.hpp"
 #include "fleet/status/view.hpp"
@@ -16,30 +15,28 @@ inline constexpr int64_t kProbeHistoryMs = 9000;
 inline constexpr double kMaxDiscoveredPairCount = 600;
 inline constexpr int64_t kNeverMs = INT64_MIN / 2;
 
-// One service on one server.
-struct ProbeTarget {
-  Service service;
-  Flow flow;                // one that reaches it
-  bool has_opened = false;  // the connection of any probe with a cookie
-};
+inline Endpoint get_destination(const Flow& flow) { return {flow.destination, flow.destination_port}; }
 
 // A server's consecutive failures to open connections for one service.
 struct OpenFailures {
-  Service service{};
   int64_t start_ms = kNeverMs;
   uint32_t cookie_count = 0;
   uint32_t opened_control_count = 0;  // in a row
   uint32_t failed_control_count = 0;  // in a row
   bool has_players = false;           // it has opened others' connections for the service meanwhile
 
-  // A limit on the probes' source lets through a probe of either kind now and then.
-  bool are_controls_opened() const { return opened_control_count >= 3; }
   // One failure may be a lost packet.
   bool have_controls_failed() const { return failed_control_count >= 2; }
-  bool is_for_other_service(const Flow& flow) const {
-    return cookie_count > 0 &&
-           !(service.address == flow.destination && service.has_port(flow.destination_port));
-  }
+};
+
+// One service on one server.
+struct ProbeTarget {
+  Flow flow;                // one that reaches it; while only cookies fail, that of the latest failure
+  bool has_opened = false;  // the connection of any probe with a cookie
+  OpenFailures failures{};
+  int64_t control_ms = kNeverMs;
+
+  Endpoint get_endpoint() const { return get_destination(flow); }
 };
 
 // Times are those at which a probe started.
@@ -49,56 +46,37 @@ struct ProbedNode {
   // Of a filter.
   uint64_t sample_count = 0;
   bool is_in_path = false;
-  int64_t shedding_ms = kNeverMs;        // it last shed SYNs without sparing probes
-  uint32_t syn_poll_count = 0;           // consecutive polls in which it counted SYNs other than probes
-  int64_t steady_traffic_ms = kNeverMs;  // that count last reached kMinSynPollCount
-  std::optional<std::map<std::string, uint64_t>> address_packets{};  // at the last poll
+  int64_t shedding_ms = kNeverMs;  // it last shed SYNs
+  int64_t overflow_ms = kNeverMs;  // it last lost packets to overload without sparing probes
   // Of a server.
   std::vector<ProbeTarget> targets{};
-  int64_t host_reply_ms = kNeverMs;
-  int64_t host_silence_ms = kNeverMs;
+  int64_t silence_ms = kNeverMs;  // the last poll without its reply
   int64_t player_connection_ms = kNeverMs;
+  int64_t control_failure_ms = kNeverMs;                  // for any service
   std::map<std::string, uint64_t> service_connections{};  // at the last poll
-  OpenFailures failures{};
 
   bool has_opened() const { return std::ranges::any_of(targets, &ProbeTarget::has_opened); }
+  // Such a limit lets through a probe of either kind now and then.
+  bool may_limit_source(int64_t now_ms) const { return control_failure_ms > now_ms - kProbeHistoryMs; }
+  bool opens_only_controls(const ProbeTarget& target, int64_t now_ms) const {
+    return target.failures.opened_control_count >= (may_limit_source(now_ms) ? 8 : 3);
+  }
 };
 
+enum class ControlRoute : uint8_t { kUnknown, kBypassesFilters, kCrossesFilter };
+
+// One port of a service. It has a verdict of its own.
 struct ProbedService {
   Service service;
-  uint16_t port;  // an application need not listen on every port of a range
+  Endpoint endpoint;
+  bool has_listener = true;  // not known of a port range without probe_ports, so no probe connects there
   bool has_reached_fleet = false;
   bool has_reply = false;
   bool has_opened = false;
   uint64_t sample_count = 0;
-  bool is_unknown_to_filters = false;   // none of them has its address, so none reports its probes
-  bool was_reached_directly = false;    // before the latest insertion
-  bool is_new = false;                  // added while this command ran, so perhaps not routed yet
-  bool has_had_connections = false;     // a server has counted one, so it was routed
-  int64_t arrival_ms = kNeverMs;        // a probe last reached the fleet
-  int64_t outage_start_ms = INT64_MAX;  // no probe has reached the fleet since
-  int64_t last_loss_ms = kNeverMs;
-  double outage_sample_count = 0;
-  int64_t traffic_ms = kNeverMs;  // a filter last counted a packet for its address, or none could tell
-
-  std::vector<uint16_t> listening_ports{};  // as the servers last reported any; otherwise each port is tried
-  std::set<uint16_t> opened_ports{};
-  // The probes have left a port that replied, and no server has seen one on `port`, which a router may block.
-  bool is_port_unconfirmed = false;
-  uint32_t unconfirmed_sample_count = 0;
-  uint32_t refused_port_count = 0;
-  uint32_t bypass_count = 0;  // samples that a server has answered since one crossed a filter
-
-  // Whether the probes have yet to find the ports of its range on which the application listens.
-  bool is_searched() const {
-    const size_t port_count =
-        listening_ports.empty() ? service.last_port - service.first_port + 1 : listening_ports.size();
-    return !has_opened && refused_port_count > 0 && refused_port_count < port_count;
-  }
-  bool is_whole_range_searched() const { return listening_ports.empty() && is_searched(); }
-  bool is_destination_of(const Flow& flow) const {
-    return service.address == flow.destination && port == flow.destination_port;
-  }
+  bool is_unknown_to_filters = false;  // none of them has its address, so none reports its probes
+  uint32_t bypass_count = 0;           // samples that a server has answered since one crossed a filter
+  ControlRoute control_route = ControlRoute::kUnknown;
 };
 
 // The router spreads each service address over the servers on its own.
@@ -111,20 +89,17 @@ struct AddressSamples {
 struct ProbeHistory {
   ProbeTracker tracker;
   int64_t now_ms = 0;
-  int64_t path_change_ms = kNeverMs;        // of the set of filters in the path
-  int64_t player_connection_ms = kNeverMs;  // a server last opened a connection that was no probe's
-  int64_t overload_ms = kNeverMs;           // a node last shed SYNs
-  size_t excluded_server_count = 0;         // they may receive probes, and are not asked
-  std::vector<ProbeOutcome> outcomes;       // of the last kProbeHistoryMs, without repeats
-  std::vector<ProbedNode> nodes;            // indexed like the statuses
+  int64_t path_change_ms = kNeverMs;   // of the set of filters in the path
+  size_t excluded_server_count = 0;    // they may receive probes, and are not asked
+  std::vector<ProbeOutcome> outcomes;  // of the last kProbeHistoryMs, without repeats
+  std::vector<ProbedNode> nodes;       // indexed like the statuses
   std::vector<ProbedService> services;
   std::vector<AddressSamples> addresses;
-  // The share of samples that failed while no filter was in the path. It lasts until the losses end.
-  double baseline_loss_share = 0;
-  // The last poll without a filter in the path, and the one after it.
-  int64_t unfiltered_ms = kNeverMs;
-  int64_t insertion_ms = INT64_MAX;
-  int64_t direct_arrival_ms = kNeverMs;  // a probe last reached a server before an insertion
+
+  // `endpoint` is that of an outcome or a target.
+  const ProbedService& get_service(const Endpoint& endpoint) const {
+    return *std::ranges::find(services, endpoint, &ProbedService::endpoint);
+  }
 
   std::vector<size_t> list_filters_in_path() const {
     std::vector<size_t> indexes;

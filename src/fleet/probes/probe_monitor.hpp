@@ -15,9 +15,20 @@ inline constexpr int64_t kProbeCoverageTimeoutMs = 5000;
 // Samples per second for each filter in the path.
 enum class ProbeRate : uint16_t { kContinuous = 60, kAfterLosses = 120, kBrief = 300 };
 
+// With what a probe is marked, so that the nodes recognize it.
+struct ProbeCredentials {
+  StatusKey key;         // the one that most nodes hold
+  int64_t unix_time_ms;  // the fleet's, at the start of the poll
+};
+
+// Empty if no node that reports probes is authenticated.
+std::optional<ProbeCredentials> select_probe_credentials(const FleetView& view);
+
 class ProbeMonitor {
  public:
-  explicit ProbeMonitor(ProbeRate rate, size_t excluded_server_count = 0) : rate_(rate) {
+  // `probe_ports` are those of the port ranges on which the application listens.
+  ProbeMonitor(ProbeRate rate, size_t excluded_server_count, std::vector<uint16_t> probe_ports)
+      : rate_(rate), probe_ports_(std::move(probe_ports)) {
     history_.excluded_server_count = excluded_server_count;
   }
 
@@ -27,10 +38,9 @@ class ProbeMonitor {
   // Forgets which nodes the earlier probes covered, but not what they showed about this machine's path.
   void restart_coverage(int64_t now_ms);
   void set_rate(ProbeRate rate) { rate_ = rate; }
-  // The operator is adding `services`, so an address of theirs that no filter has may not be routed yet.
-  void set_new_services(std::vector<std::string> services) { new_services_ = std::move(services); }
 
   const ProbeDiagnosis& get_diagnosis() const { return diagnosis_; }
+  const ProbeHistory& get_history() const { return history_; }
   uint64_t get_success_count() const { return success_count_; }
   uint64_t get_failure_count() const { return failure_count_; }
 
@@ -41,29 +51,22 @@ class ProbeMonitor {
   };
 
   void update_services(const FleetView& view);
-  void update_port(const FleetView& view, ProbedService& service);
-  void change_port(ProbedService& service, uint16_t port);
-  void advance_port(ProbedService& service);
   void update_nodes(const FleetView& view, const RouteStates& routes);
-  void update_address_traffic(const FleetView& view);
-  void update_players(const NodeStatus& status, bool has_any_player, ProbedNode& server) const;
-  bool record_service_outcome(const FleetView& view, const ProbeOutcome& outcome, ProbedService& service);
-  void record_crossing(const ProbeOutcome& outcome, bool have_filters_reported, ProbedService& service) const;
-  void reset_crossings();
-  void record_node_outcome(const ProbeOutcome& outcome, const ProbedService& service,
-                           bool may_have_invalid_cookie);
+  void update_players(const NodeStatus& status, ProbedNode& server) const;
+  bool record_outcome(const FleetView& view, ProbeOutcome& outcome, ProbedService& service);
+  void record_node_outcome(const ProbeOutcome& outcome, bool may_have_invalid_cookie);
   void record_repeat(const ProbeOutcome& outcome);
-  void update_baseline();
+  void restart_path();
   void update_next_hops(const FleetView& view);
   void plan_repeats(std::span<const ProbeOutcome> outcomes, std::vector<ProbeRequest>& requests);
   std::optional<Endpoint> select_suspect_service() const;
   double compute_sample_rate(const FleetView& view) const;
 
   ProbeRate rate_;
+  std::vector<uint16_t> probe_ports_;
   ProbeHistory history_;
   ConnectionProbePlanner planner_;
   std::map<uint64_t, RepeatedFlow> repeated_flows_;  // by the id of the lost sample
-  std::vector<std::string> new_services_;
   int64_t coverage_start_ms_ = kNeverMs;
   int64_t first_delivery_ms_ = INT64_MAX;  // to any server
   std::vector<Address> next_hops_;

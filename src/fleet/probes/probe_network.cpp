@@ -200,14 +200,22 @@ void HostProbeNetwork::close_flow(const Flow& flow) {
 }
 
 // A failure is packet loss, as on any link.
-void HostProbeNetwork::send_packet(const Flow& flow, PacketView packet) {
+void HostProbeNetwork::send_packet(const Segment& segment, PacketView packet) {
+  const Flow& flow = segment.flow;
   const Link* link = find_link(flow.destination);
   if (link == nullptr) return;
   const bool is_raw = link->raw_socket.is_open();
-  if (!is_raw && next_hop_socket_.is_open() && flow.is_ipv4() == next_hops_[0].is_ipv4()) {
+  if (!is_raw && segment.traffic_class == 0 && next_hop_socket_.is_open() &&
+      flow.is_ipv4() == next_hops_[0].is_ipv4()) {
     const SocketAddress next_hop({next_hops_[hash_flow({}, flow, 0) % next_hops_.size()], 0});
     sendto(next_hop_socket_.get(), packet.data, packet.size, 0, next_hop.get(), next_hop.get_size());
     return;
+  }
+  if (is_raw) {
+    const int traffic_class = segment.traffic_class;
+    const auto [level, option] =
+        flow.is_ipv4() ? std::pair(SOL_IP, IP_TOS) : std::pair(SOL_IPV6, IPV6_TCLASS);
+    setsockopt(link->raw_socket.get(), level, option, &traffic_class, sizeof(traffic_class));
   }
   const uint32_t offset = is_raw ? get_ip_header_size(flow.destination) : 0;
   [[maybe_unused]] const ssize_t size =

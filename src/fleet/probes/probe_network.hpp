@@ -25,7 +25,7 @@ class HostProbeNetwork final : public ProbeNetwork {
 
   bool open_flow(Flow& flow) override;
   void close_flow(const Flow& flow) override;
-  void send_packet(const Flow& flow, PacketView packet) override;
+  void send_packet(const Segment& segment, PacketView packet) override;
 
  private:
   struct Link {

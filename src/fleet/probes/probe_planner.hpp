@@ -18,7 +18,11 @@ class ConnectionProbePlanner {
     size_t round_count = 0;
   };
 
+  void plan_server_probes(const ProbeHistory& history, size_t index, bool is_retry);
+  void add_connection(const Flow& flow);
+
   std::vector<NodeSchedule> schedules_;  // indexed like the statuses
+  std::vector<ProbeRequest> requests_;
 };
 
 }  // namespace syntick

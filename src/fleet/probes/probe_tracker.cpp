@@ -20,6 +20,7 @@ std::vector<ProbeOutcome> ProbeTracker::update(std::span<const NodeStatus> statu
     const bool has_same_time =
         std::abs(report.keyring.unix_time_ms - unix_time_ms) < get_max_probe_age_ms(report.keyring) / 2;
     read_log(index, statuses[index], report.is_authenticated_by(fingerprint) && has_same_time, end_ms);
+    if (statuses[index].is_withdrawn()) continue;
     all_complete_since_ms_ = std::max(all_complete_since_ms_, logs_[index].complete_since_ms);
   }
 
@@ -65,10 +66,8 @@ std::vector<ProbeTracker::NodeRecord> ProbeTracker::select_own_records(const Pro
   const auto get_source_hash = [](const NodeRecord& entry) { return entry.record.get_source_hash(); };
   if (std::ranges::adjacent_find(records, std::not_equal_to(), get_source_hash) == records.end())
     return records;
-  const Flow& flow = exchange.request.flow;
-  std::erase_if(records, [&](const NodeRecord& entry) {
-    return get_source_hash(entry) != ProbeRecord::hash_source(flow.source.words[3], flow.source_port);
-  });
+  std::erase_if(records,
+                [&](const NodeRecord& entry) { return !entry.record.has_source(exchange.request.flow); });
   return records;
 }
 
@@ -88,6 +87,7 @@ ProbeOutcome ProbeTracker::classify_exchange(const ProbeExchange& exchange) cons
   outcome.is_rerouted = outcome.filter_index && std::ranges::none_of(records, [&](const NodeRecord& entry) {
                           return entry.node_index == outcome.filter_index && !entry.record.is_completion();
                         });
+  outcome.is_translated = !records.empty() && !records[0].record.has_source(exchange.request.flow);
   const ProbeKind kind = exchange.request.kind;
   // Otherwise the completion missed every server's program, as on an interface that has none.
   const bool is_reset_by_server =

@@ -25,10 +25,12 @@ enum class ProbeResult : uint8_t {
 enum class LossPattern : uint8_t {
   kUntested,
   kTransient,     // the first repeat arrived
-  kIntermittent,  // only a later one did, as under overload
+  kIntermittent,  // only a later one did, or one got further, as under overload
   kPersistent,
-  kReturnPath,  // a server's reply on that flow is lost too, so no filter is the cause
 };
+
+// What became of the controls that were sent between those repeats.
+enum class ControlResult : uint8_t { kLost, kMixed, kArrived };
 
 struct ProbeOutcome {
   ProbeExchange exchange;
@@ -39,13 +41,15 @@ struct ProbeOutcome {
   // Also the only filter in the path that does not reply, if no other can have had the probe.
   std::optional<size_t> crossed_filter_index{};
   bool is_syn_at_server = false;
-  bool is_rerouted = false;  // the filter that reported its completion has not reported its SYN
+  bool is_rerouted = false;    // the filter that reported its completion has not reported its SYN
+  bool is_translated = false;  // the nodes saw another source address or port
   LossPattern pattern = LossPattern::kUntested;
+  ControlResult controls = ControlResult::kLost;
 
   bool is_lost() const { return result >= ProbeResult::kReplyLost; }
   bool is_sample() const { return exchange.request.purpose == ProbePurpose::kSample; }
-  bool has_reached_fleet() const {
-    return filter_index || server_index || exchange.reply != ProbeReply::kNone;
+  bool is_lost_by_filter() const {
+    return is_lost() && pattern == LossPattern::kPersistent && controls == ControlResult::kArrived;
   }
 };
 

@@ -38,7 +38,8 @@ void enter_network_namespace(const std::string& path) {
 
 Prober::Prober(const Inventory& inventory, ProbeRate rate)
     : inventory_(inventory),
-      monitor_(rate, inventory.excluded_nodes.size() - select_filters(inventory.excluded_nodes).size()),
+      monitor_(rate, inventory.excluded_nodes.size() - select_filters(inventory.excluded_nodes).size(),
+               inventory.probe_ports),
       progress_{.error = find_reason_not_to_probe(inventory)} {
   if (progress_.error.empty()) thread_ = std::jthread(std::bind_front(&Prober::run_thread, this));
 }

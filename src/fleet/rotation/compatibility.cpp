@@ -59,7 +59,7 @@ bool holds_for_half_of_servers(std::span<const NodeStatus> statuses, Predicate p
   size_t server_count = 0;
   size_t match_count = 0;
   for (const NodeStatus& status : statuses) {
-    if (status.node.is_filter) continue;
+    if (status.node.is_filter || status.is_withdrawn()) continue;
     ++server_count;
     if (predicate(status)) ++match_count;
   }

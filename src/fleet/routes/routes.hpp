@@ -1,8 +1,8 @@
 // Reads and changes the filters' routes with the inventory's commands. The router keeps each filter's state.
-// For an inventory that has only insert_command and remove_command, the file INVENTORY.routes keeps it.
+// For an inventory that has only insert_command and remove_command, the file INVENTORY.routes records the
+// latest commands. A failed write leaves it out of date, so no filter is restored by it.
 #pragma once
 
-#include "base/file_descriptor.hpp"
 #include "fleet/nodes/inventory.hpp"
 #include "fleet/nodes/shell_command.hpp"
 #include "fleet/routes/route_state.hpp"
@@ -23,21 +23,17 @@ class Routes {
 
   RouteStates read_states(Filters filters) const;
   void insert_filters(Filters filters) const;
-  // Returns false if INVENTORY.routes keeps an earlier state, from which `watch` could restore a filter.
-  bool remove_filters(Filters filters) const;
-  // Neither changes a removed filter's state, whichever command runs first.
+  void remove_filters(Filters filters) const;
+  // Neither changes a removed filter's state, whichever command runs first. Without the router's state, an
+  // ejection is a removal, and a restoration does nothing.
   void eject_filters(Filters filters) const;
   void restore_filters(Filters filters) const;
 
  private:
   ShellCommand make_command(std::string description, const std::string& text, Filters filters) const;
   std::string get_record_path() const { return inventory_.path + ".routes"; }
-  std::string get_volatile_record_path() const;
-  FileDescriptor lock_record() const;
   RouteStates read_record() const;
-  void write_record(const RouteStates& states) const;
-  bool update_record(Filters filters, RouteState state) const;
-  void require_modifiable_record() const;
+  void update_record(Filters filters, RouteState state) const;
 
   Inventory inventory_;
   bool is_unattended_;

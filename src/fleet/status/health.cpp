@@ -44,6 +44,10 @@ class FleetBaseline {
     const auto add_finding = [&](Severity severity, std::optional<std::string> reason) {
       if (reason) findings.push_back({{status.node.name, std::move(*reason)}, severity});
     };
+    if (status.is_withdrawn()) {
+      add_finding(Severity::kWarning, "does not reply, and the router has withdrawn it");
+      return findings;
+    }
     add_finding(Severity::kPlayersAtRisk, find_authentication_problem(master_, status.report));
     if (!findings.empty()) return findings;
     add_finding(Severity::kPlayersAtRisk, find_configuration_problem(status));
@@ -221,7 +225,8 @@ std::vector<NodeProblem> FleetHealth::get_warnings() const {
   return warnings;
 }
 
-FleetHealth assess_fleet(const Keyring& master, std::span<const NodeStatus> statuses) {
+FleetHealth assess_fleet(const Keyring& master, std::span<const NodeStatus> statuses,
+                         const RouteStates& routes) {
   const FleetBaseline baseline(master, statuses);
   FleetHealth health;
   RoleTally filters;
@@ -236,9 +241,19 @@ FleetHealth assess_fleet(const Keyring& master, std::span<const NodeStatus> stat
     if (verdict.compatibility == Compatibility::kIncompatible && is_healthy()) {
       findings.push_back({{status.node.name, verdict.reason}, Severity::kPlayersAtRisk});
     }
-    RoleTally& tally = status.node.is_filter ? filters : servers;
-    ++tally.node_count;
-    if (is_healthy()) ++tally.healthy_node_count;
+    const RouteState route = get_route_state(routes, status.node.name);
+    if (route != RouteState::kInPath && route != RouteState::kUnknown) {
+      // No player crosses it, but the fleet lacks its protection.
+      for (Finding& finding : findings)
+        finding.severity = std::min(finding.severity, Severity::kPromiseAtRisk);
+      if (route == RouteState::kAbsent && status.is_on_standby)
+        findings.push_back({{status.node.name, "is on standby but not in the path; run `syntick insert`"},
+                            Severity::kWarning});
+    } else if (!status.is_withdrawn()) {
+      RoleTally& tally = status.node.is_filter ? filters : servers;
+      ++tally.node_count;
+      if (is_healthy()) ++tally.healthy_node_count;
+    }
     std::ranges::copy(findings, std::back_inserter(health.findings));
   }
   health.share_at_risk = 1 - filters.get_healthy_share() * servers.get_healthy_share();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fleet/rotation/compatibility.hpp"
+#include "fleet/routes/route_state.hpp"
 
 namespace syntick {
 
@@ -29,7 +30,9 @@ struct FleetHealth {
   std::vector<NodeProblem> get_warnings() const;
 };
 
-FleetHealth assess_fleet(const Keyring& master, std::span<const NodeStatus> statuses);
+// A filter counts as in the path unless `routes` says otherwise.
+FleetHealth assess_fleet(const Keyring& master, std::span<const NodeStatus> statuses,
+                         const RouteStates& routes = {});
 
 // Never kPlayersAtRisk: inserting a filter is the remedy for a server that sheds.
 std::optional<Finding> assess_shedding(const InventoryNode& node, const Traffic<double>& rates);

@@ -7,7 +7,8 @@ namespace syntick {
 namespace {
 
 bool is_unready_server(const NodeStatus& status) {
-  return !status.node.is_filter && status.report.is_authenticated() && !status.is_ready;
+  return !status.node.is_filter &&
+         (!status.has_reply() || (status.report.is_authenticated() && !status.is_ready));
 }
 
 RouteStates read_withdrawn_servers(const Routes& routes, const std::vector<InventoryNode>& servers) try {

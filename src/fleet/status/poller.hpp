@@ -16,8 +16,8 @@ class FleetPoller {
   // Polls once `interval_ms` have passed since the start of the previous poll.
   const FleetView& poll_nodes(const Keyring& master, int64_t interval_ms = 0,
                               long timeout_ms = kStatusTimeoutMs);
-  // Asks the router about the latest poll's unready servers, and returns whether it has withdrawn any. Those
-  // count as draining in later polls, because a closed listener drains a server too.
+  // Asks the router about the latest poll's unready and silent servers, and returns whether it has withdrawn
+  // any. Those count as draining in later polls, because a closed listener drains a server too.
   bool find_withdrawn_servers(const Routes& routes);
   // The same without blocking. Call after each poll. Unless `is_needed`, no server counts as withdrawn.
   void track_withdrawn_servers(const Routes& routes, bool is_needed);

@@ -53,26 +53,29 @@ bool FleetView::is_in_path(size_t index, const RouteStates& routes, bool was_in_
          (rates[index] && rates[index]->service_packets > 0);
 }
 
+void FleetView::assess_health(const RouteStates& routes) {
+  health = assess_fleet(master, statuses, routes);
+  for (size_t index = 0; index < statuses.size(); ++index) {
+    if (!rates[index] || !traffic.counts[index]) continue;
+    if (const auto finding = assess_shedding(statuses[index].node, *rates[index]))
+      health.findings.push_back(*finding);
+  }
+}
+
 FleetView make_view(Keyring master, std::vector<NodeStatus> statuses, int64_t monotonic_ms,
                     const FleetView* previous) {
   FleetView view{.master = std::move(master), .statuses = std::move(statuses), .monotonic_ms = monotonic_ms};
-  view.health = assess_fleet(view.master, view.statuses);
   view.rates.resize(view.statuses.size());
   view.traffic.counts.resize(view.statuses.size());
-  if (previous == nullptr) return view;
-
-  view.traffic.duration_ms = monotonic_ms - previous->monotonic_ms;
-  for (size_t index = 0; index < view.statuses.size(); ++index) {
+  if (previous != nullptr) view.traffic.duration_ms = monotonic_ms - previous->monotonic_ms;
+  for (size_t index = 0; previous != nullptr && index < view.statuses.size(); ++index) {
     const NodeStatus& earlier = previous->statuses[index];
     const NodeStatus& later = view.statuses[index];
     view.rates[index] = compute_rates(earlier, later);
     if (!earlier.report.is_authenticated() || !later.report.is_authenticated()) continue;
     view.traffic.counts[index] = subtract_counts(earlier, later);
-    if (!view.rates[index]) continue;
-    if (const auto finding = assess_shedding(later.node, *view.rates[index])) {
-      view.health.findings.push_back(*finding);
-    }
   }
+  view.assess_health({});
   return view;
 }
 

@@ -30,6 +30,8 @@ struct FleetView {
   TrafficSample traffic{};
   std::vector<std::optional<Traffic<double>>> rates{};
 
+  // Sets `health`. make_view() takes every filter to be in the path, as `insert` must.
+  void assess_health(const RouteStates& routes);
   // By the route's state or, where that is out of date or unknown, by the filter's traffic. A filter of
   // unknown state that `was_in_path` stays there through a pause in that traffic.
   bool is_in_path(size_t index, const RouteStates& routes, bool was_in_path = false) const;

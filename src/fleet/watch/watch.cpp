@@ -10,6 +10,10 @@ constexpr int64_t kRestorationDelayMs = 2000;
 constexpr int64_t kMinBackoffMs = 10'000;
 constexpr int64_t kMaxBackoffMs = 320'000;
 constexpr int64_t kBackoffResetMs = 60'000;
+// For this long after a removal, a filter's counts still show its earlier traffic.
+constexpr int64_t kRemovalLagMs = 1000;
+// In an orderly shutdown, a filter may reply for this long after it has withdrawn its route.
+constexpr int64_t kMaxShutdownMs = 5000;
 
 bool do_most_servers_refuse_cookies(const FleetView& view, const ProbeDiagnosis& probes) {
   int64_t balance = 0;
@@ -38,6 +42,8 @@ WatchDecisions Watch::update(const FleetView& view, const RouteStates& routes, c
     const std::string& name = view.statuses[index].node.name;
     const int64_t compatibility_duration_ms = view.monotonic_ms - record.compatibility_start_ms;
     const auto probe_fault = std::ranges::find(probes.faulty_filters, name, &NodeProblem::name);
+    if (record.state == RouteState::kRemoved && view.monotonic_ms - record.routed_ms < kRemovalLagMs)
+      continue;
     if (record.compatibility == Compatibility::kIncompatible) {
       // In a crash loop, every poll may find another process that is starting while its program answers.
       const NodeStatus& status = view.statuses[index];
@@ -51,7 +57,8 @@ WatchDecisions Watch::update(const FleetView& view, const RouteStates& routes, c
       // The cause is visible, and so is its repair.
       record.compatibility_start_ms = view.monotonic_ms;
       record.is_backing_off = false;
-    } else if (record.state == RouteState::kEjected && record.compatibility == Compatibility::kCompatible &&
+    } else if ((record.state == RouteState::kEjected || record.has_lost_route) &&
+               record.compatibility == Compatibility::kCompatible &&
                compatibility_duration_ms >= kRestorationDelayMs &&
                (!record.is_backing_off || view.monotonic_ms - record.route_change_ms >= record.backoff_ms)) {
       decisions.restorations.push_back(name);
@@ -92,6 +99,12 @@ void Watch::update_record(const FleetView& view, size_t index, const RouteStates
   const int64_t uptime_ms = view.statuses[index].uptime_ms;
   const bool has_restarted = uptime_ms < std::exchange(record.uptime_ms, uptime_ms);
   const bool is_silent = !view.statuses[index].has_reply() && !is_cut_off(view.statuses);
+  // A reboot ends a filter's announcement. One that is withdrawn while the filter replies is the operator's.
+  if (state == RouteState::kInPath) record.routed_ms = view.monotonic_ms;
+  if (is_silent && view.monotonic_ms - record.routed_ms <= kMaxShutdownMs) record.has_failed_in_path = true;
+  if (state == RouteState::kRemoved || (state == RouteState::kInPath && !is_silent))
+    record.has_failed_in_path = false;
+  record.has_lost_route = has_router_state_ && record.has_failed_in_path && state == RouteState::kAbsent;
   if (compatibility == Compatibility::kIncompatible || is_silent ||
       (has_restarted && view.statuses[index].has_reply())) {
     record.is_backing_off = false;  // the cause is visible, and so is its repair

@@ -35,6 +35,9 @@ class Watch {
     RouteState state = RouteState::kUnknown;
     uint64_t bypass_flow_count = 0;  // of the other nodes, since the filter's last packet
     int64_t route_change_ms = 0;
+    int64_t routed_ms = kNeverMs;     // the last poll at which the router had its route
+    bool has_failed_in_path = false;  // it fell silent at about that time
+    bool has_lost_route = false;      // since then, without a block
     // No probe reaches a filter outside the path, so one that seems sound returns after a backoff.
     int64_t backoff_ms = 0;
     bool is_backing_off = false;

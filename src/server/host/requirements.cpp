@@ -100,7 +100,6 @@ void check_listeners(const std::vector<Listener>& listeners, const Interface& in
         (listener.device_index != 0 && listener.device_index != interface.index))
       continue;
     report.listening_port = listener.endpoint.port;
-    report.listening_ports.insert(listener.endpoint.port);
     report.has_listener = true;
     has_mptcp_listener |= listener.is_mptcp;
     has_md5_listener |= listener.has_md5_keys;

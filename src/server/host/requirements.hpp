@@ -32,7 +32,6 @@ struct ServiceReport {
   std::optional<MacAddress> mac_address;     // of the macvlan that has the address
   Policy policy = Policy::kIssueUnderFlood;  // the most that is safe, unless the operator asks for more
   Problems problems{};
-  std::set<uint16_t> listening_ports{};
   bool has_listener = false;                 // also one behind NAT, or in a container
   std::map<uint16_t, Endpoint> redirects{};  // by port: the local listener to which NAT sends it
 

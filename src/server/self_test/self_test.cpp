@@ -40,7 +40,6 @@ constexpr int64_t kUnconfirmedObstacleTimeMs = 10'000;
 constexpr int64_t kMaxNewPortsTimeMs = 2000;
 constexpr int64_t kMaxKnownPortsTimeMs = 10;
 // For each range, which bounds the size of /status.
-constexpr size_t kMaxListedPortCount = 16;
 
 bool is_silent_failure(SelfTestResult result) {
   return result == kNotAssigned || result == kCompletionDropped || result == kIntercepted ||
@@ -225,29 +224,6 @@ void SelfTest::add_obstacles(ServiceReport& service, uint32_t tested_obstacles) 
   for (std::string& problem :
        describe_obstacles(tested_obstacles | state.client_obstacles, interface_, service.service))
     service.add_problem(Policy::kStock, std::move(problem));
-}
-
-std::vector<uint16_t> SelfTest::list_listening_ports(const ServiceReport& service) const {
-  std::set<uint16_t> ports = service.listening_ports;
-  std::map<uint16_t, int> scores;  // 0 for a port without a result yet
-  const auto add_result = [&](uint16_t port, const PortState& state) {
-    if (state.result == kUnknown) return;
-    if (state.listener != Endpoint{service.service.address, port}) {
-      ports.insert(port);
-      if (state.result == kNoListener) ports.erase(port);
-    }
-    scores[port] = state.result == kOpened ? 1 : -1;
-  };
-  const ServiceState& state = states_[service.index];
-  // The state is another port's until the next round.
-  if (state.listening_port.translation.port == service.listening_port)
-    add_result(service.listening_port, state.listening_port);
-  for (const auto& [port, other] : state.other_ports) add_result(port, other);
-  std::vector<uint16_t> result(ports.begin(), ports.end());
-  const auto best = std::ranges::max_element(result, {}, [&](uint16_t port) { return scores[port]; });
-  if (best != result.end()) std::rotate(result.begin(), best, best + 1);
-  result.resize(std::min(result.size(), kMaxListedPortCount));
-  return result;
 }
 
 void SelfTest::test_other_ports(const ServiceReport& service, const HostReport& report, const SlotKey& key) {

@@ -23,9 +23,6 @@ class SelfTest {
   // The steering program must be attached, and have the services of `report` and a lease of `keys`.
   // Throws std::system_error.
   void add_problems(HostReport& report, const LiveKeys& keys);
-  // After add_problems(): the lowest ports of `service` that lead to a listener, directly or by NAT. The
-  // first is one that has opened the test's connection, if any has, because a firewall may close the others.
-  std::vector<uint16_t> list_listening_ports(const ServiceReport& service) const;
   // True if NAT may treat the ports of `service` differently.
   bool may_divert(const Service& service) const { return chains_.has_nat[service.address.is_ipv4()]; }
 
