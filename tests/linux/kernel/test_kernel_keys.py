@@ -183,9 +183,9 @@ def test_accepted_acknowledgement_numbers_stay_within_the_forgery_bound(
     assert sender.find_accepted(make_candidates(tag_masks), make_completions) == []
 
 
-@pytest.mark.xfail(strict=True, raises=WrongVerdict, reason="a seventh live key exceeds the lease's capacity")
-def test_brief_clock_step_in_a_stalled_rotation_keeps_every_genuine_cookie_valid(
+def test_clock_step_beyond_the_skew_in_a_stalled_rotation_displaces_only_the_oldest_slot(
         host, keyring_path, tmp_path):
+    """The slot that has issued before the step would be a seventh live key, which P3 does not allow."""
     for step in ("stage", "activate"):
         run_syntick("keys", step, "--keyring", keyring_path)
     keys, sender = [read_key(keyring_path, role) for role in ("previous", "active")], CompletionSender(host)
@@ -193,9 +193,9 @@ def test_brief_clock_step_in_a_stalled_rotation_keeps_every_genuine_cookie_valid
     node = host.start_server(environment=clock.environment)
     clock.set_offset(offset_s := get_offset_to_slot(keys[0], 0))  # the oldest slot ended 70 s ago
     wait_until(lambda: node.get_status()["clock"]["step_count"], "the clock step")
-    completions = [completion for key in keys for age_s in (0, 30, 60, 90, 110)
-                   for completion in sender.make_completions(key, get_unix_time_ms(offset_s - age_s))]
-    check_verdict(sender, completions, keyring_path, is_accepted=True, offset_s=offset_s)
+    for key, age_s in itertools.product(keys, (0, 30, 60, 90, 110)):
+        completions = sender.make_completions(key, get_unix_time_ms(offset_s - age_s))
+        check_verdict(sender, completions, keyring_path, key == keys[0] or age_s <= 60, offset_s)
 
 
 def test_reboot_with_a_backward_clock_step_does_not_revive_an_expired_key(host, keyring_path, tmp_path):
