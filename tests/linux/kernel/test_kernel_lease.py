@@ -62,7 +62,6 @@ def install_keyring(source_path, text):
                 env=os.environ | {"PATH": f"{SYNTICK.parent}:{os.environ['PATH']}"})
 
 
-@pytest.mark.guest
 @pytest.mark.parametrize("mode", ["filter"])
 @pytest.mark.parametrize("application, signal_number, has_firewall", [
     ("echo", signal.SIGKILL, False), ("greeting", signal.SIGKILL, True),
@@ -90,6 +89,7 @@ def test_filter_client_waits_for_the_restart(testbed, application, signal_number
     assert len(peers) == len(clients)
 
 
+@pytest.mark.guest
 @pytest.mark.parametrize("has_linux_cookies", [False, True])
 def test_linux_serves_clients_after_the_lease(host, has_linux_cookies):
     host.server.set_sysctl("net.ipv4.tcp_syncookies", 2 if has_linux_cookies else 1)

@@ -134,9 +134,10 @@ def test_server_is_not_ready_while_connections_bypass_its_interface(testbed, add
     testbed.start_syntick(may_be_unready=True)
     wait_until(is_unready_after_requests, "the server to notice the bypass")
     assert INTERFACE in " ".join(testbed.node.get_status()["problems"])
-    testbed.start_server(interface=TUNNEL)
-    # Without a process there, the problem would last 30 s.
-    wait_until(testbed.node.is_ready, "the server to notice the other interface's process", timeout_s=15)
+    testbed.node.stop()
+    testbed.node = testbed.start_server("--interface", TUNNEL)
+    check_transfers(testbed)
+    assert not is_unready_after_requests()
 
 
 @pytest.mark.slow

@@ -16,6 +16,8 @@ from scapy.layers.inet6 import IPv6, IPv6ExtHdrDestOpt
 
 from cookie_reference.packets import ACK, RST, SYN, encode_packet
 from harness.admin import parse_endpoint
+from harness.frames import prepare_filter_link
+from harness.namespace import add_veth
 from support.background import repeat_in_background
 from support.foreign_programs import attach_xdp_program
 from support.kernel_host import (ETH_P_ALL, GATEWAY_IPV4, GATEWAY_IPV6, INTERFACE, SERVICES, Application,
@@ -294,3 +296,15 @@ def test_foreign_program_stays_and_the_tc_program_protects(testbed, tmp_path):
         assert all(run_clients(testbed.request_echo))
     run_syntick("server", "detach", "--interface", INTERFACE, "--force")
     assert get_xdp_program_name(testbed) == "foreign"
+
+
+def test_second_interface_answers_in_its_driver(testbed):
+    add_veth(testbed.server, "eth1", testbed.gateway, "eth1")
+    prepare_filter_link(testbed.gateway, "eth1", testbed.server, "eth1")
+    testbed.start_application()
+    testbed.start_syntick("--interface", INTERFACE, interface="eth1")
+    with run_flood_on_xdp(testbed):
+        assert all(run_clients(testbed.request_echo))
+    assert testbed.node.get_status()["xdp"] == {"enabled": True, "active": True, "problem": None}
+    run_syntick("server", "detach", "--force", "--interface", "eth1")
+    assert get_xdp_program_name(testbed) is None
