@@ -64,6 +64,7 @@ enum class Steering : uint8_t {
   kSynSubmitted,
   kFirewallDropped,
   kFirewallRejected,
+  kRewritePaused,
   kOpenFailed,
 };
 inline constexpr uint32_t kSteeringCount = static_cast<uint32_t>(Steering::kOpenFailed) + 1;
@@ -72,7 +73,7 @@ inline constexpr uint32_t kSteeringCount = static_cast<uint32_t>(Steering::kOpen
 inline constexpr const char* kSteeringNames[kSteeringCount] = {
     "existing_socket",  "no_listener",       "unprotected",        "linux_handshake", "syn_accept_queue_full",
     "requeued",         "segment_queued",    "segment_queue_full", "not_completion",  "syn_submitted",
-    "firewall_dropped", "firewall_rejected", "open_failed"};
+    "firewall_dropped", "firewall_rejected", "rewrite_paused",     "open_failed"};
 
 struct ServiceCounts {
   uint64_t packets;

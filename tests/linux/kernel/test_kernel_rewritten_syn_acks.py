@@ -243,6 +243,7 @@ def test_rule_that_obstructs_the_opening_delays_only_the_first_client(testbed, m
     testbed.start_application()
     testbed.start_syntick()
     testbed.request_echo(SERVICES[0])
+    assert testbed.node.get_counters()["steering"]["rewrite_paused"] > 0
     testbed.node.stop(signal.SIGKILL)
     reset_count = get_network_statistics(testbed.server)["TcpExtEmbryonicRsts"]
     assert not any(map(testbed.request_echo, SERVICES))

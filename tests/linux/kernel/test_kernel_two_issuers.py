@@ -262,7 +262,7 @@ def test_completions_on_two_cpus_replace_a_half_open_connection_once(host, nodes
     delay_resets(host.server)
     application = host.start_application(options=listener_options)
     host.mode = "auto"
-    host.start_server()
+    node = host.start_server()
     frames = host.open_link()
     link = PortDemultiplexer(frames)
     connector = Connector(PortDemultiplexer(connect_tunnel(nodes.start_filter())), link, service)
@@ -276,6 +276,7 @@ def test_completions_on_two_cpus_replace_a_half_open_connection_once(host, nodes
             list(executor.map(send_frame, [next(cpus), next(cpus)], segments, [0, 0.0005]))
         connection.expect_echo(b"request")
     assert len(application.peers) == connection_count
+    assert node.get_counters()["steering"]["rewrite_paused"] == 0
 
 
 def delay_syn_acks(namespace):

@@ -39,10 +39,12 @@ SYNTICK_BPF_FUNCTION int load_rewritten_handshake(int is_half_open) {
 // would then wait for the process.
 SYNTICK_BPF_FUNCTION int pause_rewriting() {
   constexpr int64_t kPauseMs = 60'000;
-  const Scratch* scratch = find_value(scratch_map, 0);
+  const Context context;
   int64_t* end_ms = find_value(rewrite_pause_end_ms, 0);
-  if (scratch != nullptr && end_ms != nullptr && find_rewritten_handshake(scratch->segment) != nullptr)
-    *end_ms = scratch->now_ms + kPauseMs;
+  if (!context || end_ms == nullptr || find_rewritten_handshake(context.scratch->segment) == nullptr)
+    return 0;
+  *end_ms = context.scratch->now_ms + kPauseMs;
+  context.count_packet(Steering::kRewritePaused);
   return 0;
 }
 
@@ -59,8 +61,8 @@ SYNTICK_BPF_FUNCTION int prepare_half_open_removal(__sk_buff* packet, uint64_t s
     context.count_packet(Reason::kServerFull);
     return false;
   }
-  if (find_hooks(packet) == 0) return true;
   if (scratch.stage == Stage::kTupleFreed) pause_rewriting();  // the socket has outlasted an RST
+  if (find_hooks(packet) == 0) return true;
   // The rules have accepted the real SYN, and would count a reconstructed one as another connection.
   read_syn_record(*table, scratch.segment).claim_entry(SynVerdict::kAcceptedEarlier, scratch.now_ms);
   return true;
