@@ -16,6 +16,7 @@ function(syntick_add_fuzzer name)
 endfunction()
 
 syntick_add_fuzzer(capture syntick_explain)
+syntick_add_fuzzer(feed syntick_directory)
 syntick_add_fuzzer(keyring syntick_keyring)
 syntick_add_fuzzer(packet syntick_responder)
 syntick_add_fuzzer(tunnel syntick_responder)

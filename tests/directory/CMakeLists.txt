@@ -1,0 +1,1 @@
+syntick_add_test(directory_test syntick_directory)
