@@ -46,7 +46,7 @@ class ServerDaemon : public Daemon {
         .set_repeatable();
     options.add_flag("xdp", "Answer floods in the driver; attaching may reset the link", config_.uses_xdp);
     options.add_obsolete_option("key-lease-s", "the key lease is 60 s");
-    directory::declare_directory_options(options, config_.directory);
+    directory::declare_directory_options(options, config_.directory, config_.node.services);
     options.add_validator([this] { server::validate_public_endpoints(config_); });
   }
 

@@ -30,7 +30,7 @@ Endpoint parse_peer(std::string_view text) {
   return peer;
 }
 
-void declare_directory_options(OptionSet& options, DirectoryConfig& config) {
+void declare_directory_options(OptionSet& options, DirectoryConfig& config, const ServiceSet& services) {
   options
       .add_option("peer", "ADDR[:PORT]",
                   "A server of the fleet, which may be this one; enables session forwarding",
@@ -58,6 +58,14 @@ void declare_directory_options(OptionSet& options, DirectoryConfig& config) {
                     }
                   })
       .default_text = std::to_string(config.size_mib);
+  options.add_validator([&config, &services] {
+    for (const Endpoint& peer : config.peers) {
+      if (!services.contains_address(peer.address) || config.peers.size() == 1) continue;
+      throw InputError(
+          fmt::format("peer {} is a service's address, which all servers share; name the server's own",
+                      format_address(peer.address)));
+    }
+  });
 }
 
 }  // namespace syntick::directory

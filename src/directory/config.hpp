@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "node/option_set.hpp"
+#include "packet/service_set.hpp"
 
 namespace syntick::directory {
 
@@ -20,7 +21,7 @@ struct DirectoryConfig {
 // "192.0.2.1", "192.0.2.1:9768", "2001:db8::1" or "[2001:db8::1]:9768". Throws InputError.
 Endpoint parse_peer(std::string_view text);
 
-// Declares --peer, --owner-timeout-s and --directory-size-mib.
-void declare_directory_options(OptionSet& options, DirectoryConfig& config);
+// Declares --peer, --owner-timeout-s and --directory-size-mib. `services` is the target of --service.
+void declare_directory_options(OptionSet& options, DirectoryConfig& config, const ServiceSet& services);
 
 }  // namespace syntick::directory

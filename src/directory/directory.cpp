@@ -62,13 +62,6 @@ void Directory::set_config(const DirectoryConfig& config, const ServiceSet& serv
     if (config.peers.empty()) return;
     throw InputError("the first `peer` needs a restart, which loses no connection");
   }
-  for (const Endpoint& peer : config.peers) {
-    if (services.contains_address(peer.address) && config.peers.size() > 1) {
-      throw InputError(
-          fmt::format("peer {} is a service's address, which all servers share; name the server's own",
-                      format_address(peer.address)));
-    }
-  }
   require_unused_removals(config);
   const std::scoped_lock lock(mutex_);
   settings_ = std::make_shared<const Settings>(Settings{config, services});
@@ -208,18 +201,12 @@ void Directory::run_interval(std::optional<Exchange>& exchange, int64_t now_ms) 
 
 void Directory::store_report(ExchangeReport report, int64_t owner_timeout_ms, int64_t now_ms) {
   is_complete_ = report.is_complete;
-  // A peer that refuses has no feed to wait for.
-  const auto has_answered = [](const auto& item) {
-    return item.second.state == PeerState::kCurrent || item.second.has_refused;
-  };
-  if ((report.is_publishing && std::ranges::all_of(report.peers, has_answered)) ||
-      now_ms - start_ms_ >= owner_timeout_ms)
+  if ((report.is_publishing && have_all_answered(report.peers)) || now_ms - start_ms_ >= owner_timeout_ms)
     has_waited_ = true;
   const std::scoped_lock lock(mutex_);
   for (const auto& [owner, peer] : report.peers) {
     const auto old = report_.peers.find(owner);
     if (old == report_.peers.end() || old->second.state == peer.state) continue;
-    // Each connection passes through kStale.
     if (peer.state == PeerState::kCurrent) {
       log_info("the feed of peer {} is current", format_endpoint(peer.endpoint));
     } else if (old->second.state == PeerState::kCurrent || peer.state == PeerState::kExpired) {
@@ -250,17 +237,20 @@ nlohmann::json Directory::describe_peers() const {
 }
 
 nlohmann::json Directory::describe_directory() const {
-  constexpr size_t kMaxProblemCount = 20;
+  // These keep a large fleet's status small.
+  constexpr size_t kMaxListedPeerCount = 64;
+  constexpr size_t kMaxProblemCount = 10;
   if (!has_peers_) return nullptr;
   const std::scoped_lock lock(mutex_);
   nlohmann::json peers = nlohmann::json::object();
   nlohmann::json notes = nlohmann::json::array();
   for (const auto& [owner, peer] : report_.peers) {
+    if (const auto note = find_mtu_problem(peer, mss_); note && notes.empty()) notes.push_back(*note);
+    if (peer.state == PeerState::kCurrent && report_.peers.size() > kMaxListedPeerCount) continue;
     peers[format_endpoint(peer.endpoint)] = {{"state", kPeerStateNames[static_cast<size_t>(peer.state)]},
                                              {"entries", report_.entry_counts.at(owner)},
                                              {"is_accepting", peer.is_accepting},
                                              {"path_mtu", peer.path_mtu}};
-    if (const auto note = find_mtu_problem(peer, mss_); note && notes.empty()) notes.push_back(*note);
   }
   std::vector<std::string> problems = list_problems();
   problems.resize(std::min(problems.size(), kMaxProblemCount));

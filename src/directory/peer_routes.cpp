@@ -41,6 +41,13 @@ PeerRoutes find_peer_routes(std::span<const Endpoint> peers) {
   return routes;
 }
 
+bool have_all_answered(const std::map<Owner, Peer>& peers) {
+  return std::ranges::all_of(peers, [](const auto& item) {
+    const Peer& peer = item.second;
+    return peer.state == (peer.has_refused ? PeerState::kStale : PeerState::kCurrent);
+  });
+}
+
 std::optional<std::string> find_peer_problem(const Peer& peer, uint32_t interface_index) {
   const std::string name = format_endpoint(peer.endpoint);
   const std::string cause = peer.error.empty() ? "no message arrives" : peer.error;

@@ -25,6 +25,8 @@ struct PeerRoutes {
 // Throws std::system_error.
 PeerRoutes find_peer_routes(std::span<const Endpoint> peers);
 
+// True if each has a current feed, or refuses connections and so has no feed to wait for.
+bool have_all_answered(const std::map<Owner, Peer>& peers);
 // What keeps forwarding to `peer` from working, with the fix.
 std::optional<std::string> find_peer_problem(const Peer& peer, uint32_t interface_index);
 // What makes it slow, for clients that are told `mss`.

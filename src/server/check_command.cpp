@@ -1,6 +1,7 @@
 // `syntick check --host` for a server's configuration.
 #include "base/clock.hpp"
 #include "bpf/links.hpp"
+#include "directory/check.hpp"
 #include "lease/lease_access.hpp"
 #include "server/self_test/self_test.hpp"
 #include "server/server.hpp"
@@ -48,6 +49,8 @@ HostCheck check_server_host(const ServerConfig& config) {
   if (!check.run_step([&] { interfaces = find_server_interfaces(config.interface_names); })) return check;
   if (can_load) check.run_step([&] { require_no_other_steering(interfaces); });
   for (const Interface& interface : interfaces) check_xdp(interface, config.uses_xdp, check);
+
+  directory::check_peers(config.directory, config.node.keyring, check);
 
   const std::optional<ServerOptions> options = check.read_keyring_options(config.node.keyring);
   LiveKeys keys{};

@@ -90,6 +90,11 @@ void parse_status_body(std::string_view body, NodeStatus& status) try {
   status.has_peers = !peer.empty() && peer != false;
   status.is_tunnel = status.is_filter && !json.contains("max_mss");
   status.readiness_problems = json.value("problems", std::vector<std::string>{});
+  if (const auto directory = json.find("directory"); directory != json.end() && directory->is_object()) {
+    for (const char* name : {"problems", "notes"}) {
+      for (const nlohmann::json& text : directory->at(name)) status.directory_problems.push_back(text);
+    }
+  }
   json.at("services").get_to(status.services);
   std::ranges::sort(status.services);
   status.uptime_ms = std::llround(json.value("uptime_seconds", 0.0) * 1000);

@@ -47,7 +47,8 @@ struct NodeStatus {
   bool has_peers = false;      // a server that forwards the segments of other servers' sessions
   bool is_tunnel = false;      // a filter whose packets reach the router in UDP datagrams
   std::vector<std::string> readiness_problems{};
-  std::vector<std::string> services{};  // sorted
+  std::vector<std::string> directory_problems{};  // of a server with `peer`
+  std::vector<std::string> services{};            // sorted
   int64_t uptime_ms = 0;
   int64_t cookie_revision = 1;
   std::optional<int64_t> max_mss{};            // the largest keyring MSS that its interface carries

@@ -65,6 +65,7 @@ class FleetBaseline {
       for (Finding& finding : findings) finding.severity = Severity::kWarning;
       add_finding(Severity::kWarning, "is draining, so it refuses new connections");
     }
+    for (const std::string& problem : status.directory_problems) add_finding(Severity::kWarning, problem);
     const KeyringReport& keyring = status.report.keyring;
     if (keyring.generation != master_.generation) {
       const bool is_stale = keeps_retired_key(keyring);

@@ -1,0 +1,1 @@
+syntick_add_executable(bench-directory syntick_directory)
