@@ -12,12 +12,16 @@ import pytest
 from scapy.layers.inet import IP, TCP
 from scapy.layers.inet6 import IPv6
 
+from harness.inventory import write_inventory
+from harness.namespace import add_veth
+from harness.subnets import configure_subnet, get_subnet_addresses
 from support.foreign_programs import TCX_PASS, attach_tcx_program, list_tcx_programs
 from support.kernel_host import (INTERFACE, SERVICE_PORT, SERVICES, Application, close_listener,
                                  receive_exactly)
 from support.peer_fleet import (CLIENT_ADDRESSES, PEER_PORT, SERVICE_ADDRESSES, STATEFUL_FIREWALL, PeerFleet,
-                                check_sessions)
+                                PeerServer, check_sessions)
 from support.processes import run_syntick
+from support.routed_host import load_ruleset
 from support.waiting import wait_until
 
 pytestmark = pytest.mark.root
@@ -43,7 +47,7 @@ def open_moved_sessions(fleet, count=20):
     owner, forwarder = fleet.servers[:2]
     fleet.set_next_hops(owner)
     sessions = fleet.open_sessions(count)
-    fleet.wait_for_entries(forwarder, owner, count)
+    fleet.wait_for_entries(forwarder, owner, len(owner.application.peers))
     fleet.set_next_hops(forwarder)
     check_sessions(sessions)
     return sessions
@@ -75,7 +79,7 @@ def abort_session(session):
 
 @contextlib.contextmanager
 def drop_client_segments(fleet, match):
-    fleet.router.run_command("nft", "-f", "-", standard_input=f"""table inet loss {{ chain forward {{
+    load_ruleset(fleet.router, f"""table inet loss {{ chain forward {{
         type filter hook forward priority 0; iif clients tcp dport {SERVICE_PORT} {match} drop; }}; }}""")
     yield
     fleet.router.run_command("nft", "delete", "table", "inet", "loss")
@@ -98,7 +102,7 @@ def send_raw_packets(namespace, packets):
 def test_sessions_survive_a_rehash_a_withdrawal_and_a_join(create_fleet, syn_cookies):
     fleet = create_fleet()
     for server in fleet.servers:
-        server.namespace.run_command("nft", "-f", "-", standard_input=STATEFUL_FIREWALL)
+        load_ruleset(server.namespace, STATEFUL_FIREWALL)
     fleet.start_daemons(syn_cookies=syn_cookies)
     first, second, third = fleet.servers
     fleet.set_next_hops(first, second)
@@ -458,3 +462,122 @@ def test_a_reload_adds_a_peer(pair):
     assert "listed twice" in forwarder.reload_options(peer=[owner.addresses[0]] * 2)
     assert forwarder.reload_options() == ""
     open_moved_sessions(pair)
+
+
+def test_a_server_without_a_listener_refuses_no_client_while_a_peer_has_one(create_fleet):
+    fleet = create_fleet()
+    server, other, peer = fleet.servers
+    for stopped in (server, other):
+        close_listener(stopped.listener)
+    for member in fleet.servers:
+        member.start_daemon()
+    fleet.wait_until_complete(peer)
+    wait_until(lambda: server.get_peer(peer).get("is_accepting"), "an accepting peer")
+    fleet.set_next_hops(server)
+    sessions = fleet.open_sessions()
+    assert len(peer.application.peers) == len(sessions)
+    close_listener(peer.listener)
+    wait_until(lambda: not server.get_peer(peer)["is_accepting"], "the last listener's end")
+    for service in SERVICES:
+        with pytest.raises(ConnectionRefusedError):
+            fleet.connect(service)
+    check_sessions(sessions)
+
+
+def test_a_peer_serves_the_completions_that_an_unready_server_gets(pair):
+    unready, peer = pair.servers
+    load_ruleset(unready.namespace, f"""table inet zones {{ chain raw {{
+        type filter hook prerouting priority raw; tcp dport {SERVICE_PORT} ct zone set 5; }}; }}""")
+    load_ruleset(unready.namespace, STATEFUL_FIREWALL)
+    for server in pair.servers:
+        server.start_daemon()
+    wait_until(lambda: unready.get_directory()["is_complete"] and unready.get_peer(peer)["is_accepting"])
+    pair.set_next_hops(peer)
+    with drop_client_segments(pair, "tcp flags & syn == 0"):
+        sessions = [pair.connect(service) for service in SERVICES * 5]
+        pair.set_next_hops(unready)
+    check_sessions(sessions)
+    assert not unready.is_ready()
+    assert [len(server.application.peers) for server in pair.servers] == [0, len(sessions)]
+
+
+@pytest.mark.parametrize("translation", [PeerServer.publish_port, PeerServer.redirect_port])
+def test_translated_sessions_move(pair, translation):
+    for server in pair.servers:
+        translation(server)
+        server.start_daemon()
+        if server.container:
+            server.start_container_daemon()
+    pair.wait_until_complete()
+    owner, forwarder = pair.servers
+    sessions = open_moved_sessions(pair)
+    with drop_client_segments(pair, "tcp flags & syn == 0"):
+        new_sessions = [pair.connect(service) for service in SERVICES * 2]
+        pair.set_next_hops(owner)
+    for server in (owner, forwarder):
+        pair.set_next_hops(server)
+        check_sessions(sessions + new_sessions, 3000)
+    # A restarted process finds them without their completions.
+    owner.kill_daemon()
+    owner.start_daemon()
+    pair.wait_until_complete()
+    time.sleep(1)
+    assert forwarder.get_directory()["moved_sessions"] >= len(sessions)
+    check_sessions(sessions)
+    assert pair.count_connections() == len(sessions + new_sessions)
+
+
+def test_sessions_move_between_servers_with_two_interfaces(pair):
+    owner, forwarder = pair.servers
+    for index, server in enumerate(pair.servers):
+        server.namespace.set_sysctl("net.ipv4.conf.all.rp_filter", 2)
+        add_veth(pair.router, f"second{index}", server.namespace, "eth1")
+        configure_subnet(50 + index, server.namespace, "eth1", pair.router, f"second{index}", False)
+    pair.start_daemons(interface=[INTERFACE, "eth1"])
+    sessions = open_moved_sessions(pair)
+    pair.router.run_ip(*(f"route replace {service} via {address}"
+                         for service, address in zip(SERVICE_ADDRESSES, get_subnet_addresses(51))))
+    check_sessions(sessions, 3000)
+    new_sessions = pair.open_sessions()
+    pair.set_next_hops(owner)
+    check_sessions(sessions + new_sessions)
+
+
+@pytest.mark.parametrize("is_forwarder_running", [True, False])
+def test_forwarding_survives_rotations(pair, tmp_path, is_forwarder_running):
+    pair.start_daemons()
+    owner, forwarder = pair.servers
+    sessions = open_moved_sessions(pair)
+    if not is_forwarder_running:
+        forwarder.kill_daemon()
+    inventory_path = tmp_path / "inventory.toml"
+    write_inventory(inventory_path, [{"name": "owner", "role": "server", "admin": owner.node.admin}])
+    for _ in range(2):
+        owner.run_syntick("keys", "rotate", "--emergency", "--keyring", pair.keyring_path,
+                          "--inventory", inventory_path)
+        check_sessions(sessions)
+    if not is_forwarder_running:
+        forwarder.start_daemon()
+    generation = owner.get_status()["keyring"]["generation"]
+    wait_until(lambda: forwarder.get_status()["keyring"]["generation"] == generation)
+    open_moved_sessions(pair)
+    check_sessions(sessions)
+    assert owner.count_packets("bad_tag") == 0
+
+
+def test_check_and_status_name_a_missing_peer_and_a_small_mtu(create_fleet, tmp_path):
+    fleet = create_fleet()
+    server, peer, missing = fleet.servers
+    fleet.router.run_ip(*(f"route add {address} dev {member.router_interface} mtu lock 1400"
+                          for member in (server, peer) for address in member.addresses))
+    for member in (server, peer):
+        member.start_daemon()
+    wait_until(lambda: server.get_peer(peer).get("path_mtu") == 1400, "the path's MTU")
+    inventory_path = tmp_path / "inventory.toml"
+    write_inventory(inventory_path, [{"name": "server", "role": "server", "admin": server.node.admin}])
+    for arguments in (["check", "--host", server.config_path],
+                      ["status", "--keyring", fleet.keyring_path, "--inventory", inventory_path]):
+        output = server.run_syntick(*arguments, expected_code=None).stdout
+        assert f"peer {missing.addresses[0]}:{PEER_PORT} is missing" in output
+        assert f"the path MTU to peer {peer.addresses[0]}:{PEER_PORT} is 1400" in output
+    check_sessions(open_moved_sessions(fleet), 20_000)

@@ -10,6 +10,7 @@ import os
 import signal
 
 from harness.admin import parse_endpoint
+from harness.daemons import make_daemon_command
 from harness.frames import prepare_filter_link
 from harness.subnets import get_subnet_addresses
 from harness.testbed import Testbed
@@ -18,6 +19,8 @@ from support.foreign_programs import attach_xdp_program
 from support.kernel_host import (INTERFACE, SERVICE_PORT, SERVICES, Application, close_listener, get_family,
                                  open_connection, open_listener, receive_exactly)
 from support.processes import SYNTICK, run_syntick
+from support.routed_host import (CONTAINER_PORT, CONTAINER_SERVICES, CONTAINER_SUBNET, PUBLISHED_PORT,
+                                 load_ruleset)
 from support.waiting import TIMEOUT_S, wait_until
 
 CLIENT_SUBNET = 100
@@ -46,7 +49,7 @@ class PeerServer:
                                                        index + 1)
         self.addresses = get_subnet_addresses(index + 1)
         self.config_path = fleet.directory / f"server{index}.toml"
-        self.node = None
+        self.node = self.container = None
         self.namespace.set_sysctl("net.ipv4.conf.all.rp_filter", 1)
         self.namespace.add_addresses("lo", f"{SERVICE_ADDRESSES[0]}/32", f"{SERVICE_ADDRESSES[1]}/128")
         self.listener = open_listener(fleet, self.namespace, SERVICE_PORT, 1024)
@@ -59,6 +62,26 @@ class PeerServer:
     def replace_listener(self, port=SERVICE_PORT, backlog=1024):
         close_listener(self.listener)
         self.listener = open_listener(self._fleet, self.namespace, port, backlog)
+
+    def redirect_port(self):
+        self.replace_listener(CONTAINER_PORT)
+        self.application = Application(self.listener, "echo")
+        load_ruleset(self.namespace, f"""table inet ports {{ chain translate {{
+            type nat hook prerouting priority dstnat;
+            tcp dport {SERVICE_PORT} redirect to :{CONTAINER_PORT}; }}; }}""")
+
+    def publish_port(self):
+        close_listener(self.listener)
+        self.container = self._fleet.create_routed_namespace(self.namespace, "containers", INTERFACE,
+                                                             CONTAINER_SUBNET)
+        self.application = Application(open_listener(self._fleet, self.container, CONTAINER_PORT), "echo")
+        load_ruleset(self.namespace, PUBLISHED_PORT)
+
+    def start_container_daemon(self):
+        with self.container.enter():
+            self._fleet.nodes.start_command(*make_daemon_command(
+                SYNTICK, "server", INTERFACE, self._fleet.keyring_path, CONTAINER_SERVICES,
+                *(f"--public-address={service}" for service in SERVICES)))
 
     def write_options(self, **options):
         """An empty list removes its key."""
@@ -137,7 +160,8 @@ class PeerFleet(Testbed):
 
     def wait_until_complete(self, *servers):
         for server in servers or self.servers:
-            wait_until(server.is_ready, "a ready server")
+            # A host whose port is published always names its container's server as a problem.
+            wait_until(lambda: server.container or server.is_ready(), "a ready server")
         for server in servers or self.servers:
             wait_until(lambda: server.get_directory()["is_complete"], "a complete directory")
 

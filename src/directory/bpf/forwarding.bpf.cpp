@@ -37,8 +37,9 @@ SYNTICK_BPF_FUNCTION uint64_t compute_tag(uint64_t key_low, uint64_t key_high, c
 }
 
 // The flags for encapsulation leave a mark that outlives a veth, and makes the receiver's helpers refuse the
-// packet. So only an aggregate gets them, whose segments Linux also shortens if `is_too_big`.
-SYNTICK_INLINE bool add_header_room(__sk_buff* packet, bool is_inner_ipv4, bool is_ipv4, bool is_too_big) {
+// packet. So only an aggregate gets them. Its segments become shorter by `excess_size`.
+SYNTICK_INLINE bool add_header_room(__sk_buff* packet, bool is_inner_ipv4, bool is_ipv4,
+                                    uint32_t excess_size) {
   constexpr uint32_t kFamilyDifference = kIpv6HeaderSize - kIpv4HeaderSize;
   const uint32_t size = get_tunnel_overhead(is_ipv4);
   const auto add_room = [packet](uint32_t room_size, uint64_t flags) __attribute__((always_inline)) {
@@ -46,7 +47,10 @@ SYNTICK_INLINE bool add_header_room(__sk_buff* packet, bool is_inner_ipv4, bool 
   };
   if (!store_bytes(packet, kEthernetHeaderSize - 2, get_ether_type(is_ipv4))) return false;
   if (packet->gso_size != 0) {
-    return add_room(size, (is_too_big ? 0 : BPF_F_ADJ_ROOM_FIXED_GSO) | BPF_F_ADJ_ROOM_ENCAP_L4_UDP |
+    // Linux takes added room from each segment, and here gives none back.
+    if (excess_size != 0 && (!add_room(excess_size, 0) || !add_room(-excess_size, BPF_F_ADJ_ROOM_FIXED_GSO)))
+      return false;
+    return add_room(size, BPF_F_ADJ_ROOM_FIXED_GSO | BPF_F_ADJ_ROOM_ENCAP_L4_UDP |
                               (is_ipv4 ? BPF_F_ADJ_ROOM_ENCAP_L3_IPV4 : BPF_F_ADJ_ROOM_ENCAP_L3_IPV6));
   }
   if (is_inner_ipv4 == is_ipv4) return add_room(size, 0);
@@ -104,15 +108,13 @@ SYNTICK_BPF_FUNCTION int send_to_peer(__sk_buff* packet, uint32_t send_index) {
   const uint32_t size = is_aggregate ? inner.payload_offset + packet->gso_size : inner.size;
   const bool is_too_big = size + overhead > route.mtu;
   const uint32_t head_size = (route.mtu - overhead - inner.payload_offset) & ~1U;
-  if (is_too_big &&
-      (is_aggregate ? size > route.mtu
-                    : inner.payload_offset == 0 || route.mtu <= overhead + inner.payload_offset ||
-                          size > inner.payload_offset + 2 * head_size || size > kMaxSplitSize)) {
+  if (is_too_big && (inner.payload_offset == 0 || route.mtu <= overhead + inner.payload_offset ||
+                     size > inner.payload_offset + 2 * head_size || size > kMaxSplitSize)) {
     return drop_packet(PacketEvent::kTooBig);
   }
   const bool must_split = is_too_big && !is_aggregate;
   if (!is_tail) {
-    if (!add_header_room(packet, inner.flow.is_ipv4(), is_ipv4, is_too_big))
+    if (!add_header_room(packet, inner.flow.is_ipv4(), is_ipv4, is_too_big ? size + overhead - route.mtu : 0))
       return drop_packet(PacketEvent::kFailed);
     if (must_split) {
       count_event(PacketEvent::kSplit);

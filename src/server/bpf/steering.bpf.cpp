@@ -53,17 +53,16 @@ SYNTICK_INLINE Verdict steer_segment(__sk_buff* packet, const Context& context, 
   }
   // Linux would reset the completion of a SYN-ACK that was rewritten before the host changed.
   if (policy == Policy::kStock && find_rewritten_handshake(scratch.segment) == nullptr) {
-    if (const Verdict verdict = find_peer_session(packet, false); verdict != kLocal) return verdict;
     if (const Verdict verdict = hand_off_completion(packet); verdict != kLocal) return verdict;
     release_completion(scratch);
     context.count_packet(Steering::kUnprotected);
     return kPass;
   }
-  if (tuple.state != TupleState::kUnused && has_found_redirected_socket(packet))
-    return steer_without_listener(packet, context);
   if (const Verdict verdict = find_peer_session(packet, socket->state == BPF_TCP_NEW_SYN_RECV);
       verdict != kLocal)
     return verdict;
+  if (tuple.state != TupleState::kUnused && has_found_redirected_socket(packet))
+    return steer_without_listener(packet, context);
   if (scratch.stage == Stage::kTupleFreed && tuple.state != TupleState::kUnused) report_stale_socket(packet);
   if (is_first_admission(scratch.stage)) context.count_packet(Outcome::kSegment);
   return admit_segment(packet, context, socket, tuple);
@@ -126,7 +125,7 @@ SYNTICK_INLINE Verdict steer_by_socket(__sk_buff* packet, const Context& context
     return segment.is_syn() ? kPass : forward_segment(packet, context);
   bpf_sock* socket = find_socket(packet, predict_local_flow(packet, scratch));
   if (socket == nullptr) {
-    const Verdict verdict = find_peer_session(packet, false);
+    const Verdict verdict = segment.is_syn() ? answer_for_peer(packet) : find_peer_session(packet, false);
     return verdict == kLocal ? steer_without_listener(packet, context) : verdict;
   }
   const Policy policy =

@@ -125,12 +125,19 @@ SYNTICK_INLINE Verdict forward_segment(__sk_buff* packet, const Context& context
   const TrackedFlow& tracked = scratch.tracked;
   const Stage stage = scratch.stage;
   if (stage == Stage::kSynSent) set_syn_in_flight(false);
-  if (!scratch.segment.is_completion_candidate()) return kPass;
+  if (!scratch.segment.is_completion_candidate()) {
+    const Verdict verdict = find_peer_session(packet, false);
+    return verdict == kLocal ? kPass : verdict;
+  }
   const bool has_entry = apply_to_entry(packet, kReadEntry);
   if (has_entry && fits_entry(tracked, scratch.segment)) [[likely]] {
-    if (tracked.tcp_state == TCP_CONNTRACK_SYN_RECV) record_completion(kAttempted);
+    if (tracked.tcp_state == TCP_CONNTRACK_SYN_RECV) {
+      if (const Verdict verdict = claim_translated_handshake(packet); verdict != kLocal) return verdict;
+      record_completion(kAttempted);
+    }
     return pass_to_listener(context);
   }
+  if (const Verdict verdict = find_peer_session(packet, false); verdict != kLocal) return verdict;
   // Strict rules would end this connection if it lost its entry.
   const bool is_open = has_entry && (tracked.status & IPS_SEEN_REPLY) != 0 &&
                        tracked.tcp_state >= TCP_CONNTRACK_ESTABLISHED &&
@@ -143,6 +150,7 @@ SYNTICK_INLINE Verdict forward_segment(__sk_buff* packet, const Context& context
   // A replay must not replace the entry of a later connection.
   if (AdmissionChecks{packet, context, nullptr}.validate_cookie() != CookieState::kValid ||
       is_recorded_completion(kAttempted)) {
+    if (!has_entry && !may_reset_segment() && !fits_local_socket(packet)) return kDrop;
     // Conntrack would call it invalid, and this host would reset it.
     return has_only_syn || (is_open && is_challenged()) ? kDrop : pass_to_listener(context);
   }
@@ -156,6 +164,8 @@ SYNTICK_INLINE Verdict forward_segment(__sk_buff* packet, const Context& context
     record_completion(kOpened);
     return kDrop;
   }
+  if (const Verdict verdict = claim_completion(packet, Capacity::kAvailable); verdict != kLocal)
+    return verdict;
   if (is_syn_accepted) return track_forwarded_handshake(packet, context);
   if (const Verdict verdict = is_open ? challenge_client(packet) : kMayOpen; verdict != kMayOpen)
     return verdict;

@@ -95,6 +95,8 @@ SYNTICK_BPF_FUNCTION Verdict complete_before_segment(__sk_buff* packet) {
       !verify_checksums(packet)) {
     return kDrop;
   }
+  if (const Verdict verdict = claim_completion(packet, Capacity::kAvailable); verdict != kLocal)
+    return verdict;
   entry->state = RewriteState::kAcknowledged;
   scratch->output = segment;
   scratch->output.sequence = entry->get_sequence();

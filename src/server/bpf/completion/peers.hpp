@@ -52,18 +52,40 @@ SYNTICK_BPF_FUNCTION int may_reset_segment() {
   return scratch == nullptr || directory::is_absence_proven(scratch->segment);
 }
 
-// For a service that admits no cookie here. Returns kLocal, or the verdict if a peer takes the current
-// packet.
-SYNTICK_BPF_FUNCTION Verdict hand_off_completion(__sk_buff* packet) {
+// True if a peer would take a completion.
+SYNTICK_BPF_FUNCTION int has_handoff_peer() {
+  const directory::DirectoryState* state = directory::find_enabled_state();
+  return state != nullptr &&
+         directory::select_handoff_peer(*state, 0, directory::get_time_ms()) != directory::kNoOwner;
+}
+
+// Always false without `peer`.
+SYNTICK_BPF_FUNCTION int is_completion_for_peers(__sk_buff* packet) {
   const Context context;
   if (!context || find_scratch_for_peers() == nullptr ||
       !context.scratch->segment.is_completion_candidate() || !update_keys(context)) {
-    return kLocal;
+    return false;
   }
   set_public_flow(context);
   load_options(packet, context);
-  return has_valid_cookie() && !is_recorded_completion(kOpened) ? claim_completion(packet, Capacity::kNone)
-                                                                : kLocal;
+  return has_valid_cookie() && !is_recorded_completion(kOpened);
+}
+
+// For a service that admits no cookie here. Returns kLocal, or the verdict if a peer takes the current
+// packet.
+SYNTICK_BPF_FUNCTION Verdict hand_off_completion(__sk_buff* packet) {
+  if (const Verdict verdict = find_peer_session(packet, false); verdict != kLocal) return verdict;
+  return is_completion_for_peers(packet) ? claim_completion(packet, Capacity::kNone) : kLocal;
+}
+
+// For a completion whose SYN-ACK came from behind this host's NAT. Returns kLocal or the verdict.
+SYNTICK_BPF_FUNCTION Verdict claim_translated_handshake(__sk_buff* packet) {
+  if (!is_completion_for_peers(packet)) {
+    claim_linux_handshake();
+    return kLocal;
+  }
+  if (const Verdict verdict = find_peer_session(packet, true); verdict != kLocal) return verdict;
+  return claim_completion(packet, Capacity::kAvailable);
 }
 
 // The verdict for a segment that is left to a listener at which no cookie can open a connection.

@@ -112,6 +112,20 @@ SYNTICK_BPF_FUNCTION Verdict answer_syn(__sk_buff* packet) {
                               : send_output(packet, context, size, path);
 }
 
+// For a SYN whose port has no listener. Returns kLocal, or the verdict if it gets a cookie, whose completion
+// a peer will take. Of a range, the peers may not listen on this port either.
+SYNTICK_BPF_FUNCTION Verdict answer_for_peer(__sk_buff* packet) {
+  const Context context;
+  if (!context || !has_handoff_peer()) return kLocal;
+  const Service& service = context.get_service_settings().services.services[context.scratch->service_index];
+  if (service.first_port != service.last_port || context.scratch->stage != Stage::kArrived ||
+      context.select_policy() == Policy::kStock) {
+    return kLocal;
+  }
+  const Verdict verdict = answer_syn(packet);
+  return verdict == kPass ? kLocal : verdict;
+}
+
 // Call once for each packet from the wire, before its socket lookup. Returns true if it is to be dropped: a
 // shed SYN, or a probe's completion that must open no connection.
 SYNTICK_INLINE bool screen_arrival(__sk_buff* packet, const Context& context) {
