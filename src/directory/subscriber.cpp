@@ -183,6 +183,8 @@ void FeedSubscriber::apply_message(Owner owner, const Checkpoint& checkpoint, in
   const int64_t elapsed_s = (now_ms - connection.offset_time_ms) / 1000;
   connection.offset_time_ms += elapsed_s * 1000;
   connection.clock_offset_ms = std::min(*connection.clock_offset_ms + elapsed_s, now_ms - checkpoint.time_ms);
+  // This node's own hello, to that peer, may have discovered a smaller one since.
+  if (elapsed_s != 0) peer.path_mtu = std::min(peer.path_mtu, get_path_mtu(connection.stream.get_socket()));
   if (!std::exchange(connection.has_snapshot, true)) {
     table_.finish_snapshot(owner);
     link.failure_count = 0;
