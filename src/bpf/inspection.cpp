@@ -2,14 +2,13 @@
 
 #include <bpf/libbpf.h>
 
-#include <array>
 #include <numeric>
 #include <vector>
 
 namespace syntick {
 
 std::vector<FileDescriptor> list_program_maps(int program) {
-  std::array<uint32_t, 64> map_ids{};  // the kernel's limit per program
+  std::vector<uint32_t> map_ids(get_object_info<bpf_prog_info>(program).nr_map_ids);
   bpf_prog_info request;
   clear_request(request);
   request.nr_map_ids = map_ids.size();
@@ -17,7 +16,7 @@ std::vector<FileDescriptor> list_program_maps(int program) {
   read_object_info(program, request);
 
   std::vector<FileDescriptor> maps;
-  for (const uint32_t map_id : std::span(map_ids).first(request.nr_map_ids))
+  for (const uint32_t map_id : map_ids)
     maps.emplace_back(
         check_bpf_result(bpf_map_get_fd_by_id(map_id), "open a map of the attached BPF program"));
   return maps;

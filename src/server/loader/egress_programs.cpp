@@ -20,13 +20,15 @@ void ignore_missing_interface(const std::function<void()>& operation) try {
   if (error.code() != std::errc::no_such_device) throw;
 }
 
+// Also if its server's first interface has been deleted, which leaves it no other owner.
 bool is_program_of(const FileDescriptor& program, uint32_t service_interface_index) {
   const auto maps = open_program_maps(program.get());
   const auto section = maps.find(SYNTICK_OWNER_SECTION);
   const uint32_t key = 0;
   uint32_t index = 0;
+  char name[IF_NAMESIZE];
   return section != maps.end() && bpf_map_lookup_elem(section->second.get(), &key, &index) == 0 &&
-         index == service_interface_index;
+         (index == service_interface_index || if_indextoname(index, name) == nullptr);
 }
 
 }  // namespace

@@ -8,7 +8,8 @@ import pytest
 
 from harness.namespace import add_veth
 from support.daemons import write_config
-from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, list_tcx_programs
+from support.foreign_programs import TCX_EGRESS, list_tcx_programs
+from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, check_echo
 from support.processes import SYNTICK, run_command, run_syntick
 from support.release import get_released_syntick
 from support.routed_host import STATEFUL_FIREWALL, configure_subnet, load_ruleset
@@ -201,6 +202,17 @@ def test_second_server_of_a_namespace_is_refused_with_the_fix(host, first_progra
     node.stop()
     assert f"syntick server detach --interface {INTERFACE}" in run_command(*command, expected_code=1).stderr
     host.start_server("--interface", INTERFACE, interface=SECOND_INTERFACE)
+
+
+def test_restart_without_a_deleted_interface_leaves_no_old_program(host):
+    add_uplink(host)
+    host.start_application()
+    node = host.start_server("--interface", INTERFACE, interface=SECOND_INTERFACE)
+    host.server.run_ip(f"link delete {SECOND_INTERFACE}")
+    assert node.process.wait(TIMEOUT_S) == 1
+    host.start_server()
+    assert len(list_tcx_programs(host.server, INTERFACE, TCX_EGRESS)) == 1
+    check_echo(host.connect())
 
 
 def test_problem_of_one_interface_is_named(host, keyring_path, tmp_path):
