@@ -209,7 +209,9 @@ def test_restart_without_a_deleted_interface_leaves_no_old_program(host):
     host.start_application()
     node = host.start_server("--interface", INTERFACE, interface=SECOND_INTERFACE)
     host.server.run_ip(f"link delete {SECOND_INTERFACE}")
-    assert node.process.wait(TIMEOUT_S) == 1
+    wait_until(lambda: not node.is_ready(), "the problem")
+    check_echo(host.connect())
+    node.stop()
     host.start_server()
     assert len(list_tcx_programs(host.server, INTERFACE, TCX_EGRESS)) == 1
     check_echo(host.connect())
