@@ -6,8 +6,6 @@ A model tester sent a filter nine times its capacity. The router's BFD packets s
 down, and the servers got 97% of the flood (X6). In one run of the Linux demo a healthy filter's session also went down while the router's timer had not expired (F7),
 so there too it was the filter that had missed the router's packets for 150 ms. Why it missed them was never found.
 
-The filter's own packets are not at risk: it transmits no more than it reads.
-
 ## Options
 
 Only the last was built.
@@ -20,11 +18,15 @@ Only the last was built.
 | BFD's demand mode | BIRD 2.0 lacks it, and a filter that receives nothing would stay. |
 | **Timers that differ by direction** | Chosen. It is configuration in standard BFD, and needs no hardware. |
 
-In BFD each end announces the multiplier that its peer applies. The filter still announces 3 and sends every 50 ms, so a dead host leaves after 150 ms. The router
+In BFD each end announces the multiplier that its peer applies. The filter announces 15 and sends every 10 ms, so a dead host leaves after 150 ms. The router
 announces 255, the highest value, and sends every 10 ms. At 90% of loss, 255 losses in a row have a probability of 2 × 10^-12. At 99% it is 8%, so this ends
 near 20 times the rate at which the filter reads frames. Both figures assume independent losses.
 
 **Cost.** A filter that sends but receives nothing leaves after 2.55 s instead of 150 ms. At 50 ms between the router's packets that would be 12.75 s.
+
+**Wrong guess:** that the filter's own packets are safe, because it transmits no more than it reads, so that 3 × 50 ms could stay. On a testbed whose return path shares the filter's CPU,
+the ring behind the filter overflows too, and the router's timer expired three times in 75 s of floods. Five times as many packets in the same 150 ms left no expiry in the same 75 s, in one run.
+Servers share the node's file, so the router now asks them for a packet every 200 ms, which keeps their 3 s.
 
 ## BFD was one of four
 
@@ -39,7 +41,7 @@ new MAC address. Permanent entries never would.
 
 ## Results
 
-`tests/linux/test_overloaded_filter.py` polls the filter's ring every 50 ms, sends ten times that capacity for 6 s, and speeds up ARP and NDP. One run of each row for IPv4 and for IPv6:
+`tests/linux/test_overloaded_filter.py` polls the filter's ring every 50 ms, sends ten times that capacity for 6 s, and speeds up ARP and NDP. One run of each row for IPv4 and for IPv6, with the filter still at 3 × 50 ms, as in the next table:
 
 | Variant | Result |
 |---|---|

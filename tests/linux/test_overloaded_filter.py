@@ -21,7 +21,7 @@ RING_SIZE = 256
 POLL_INTERVAL_S = 0.05
 CAPACITY = RING_SIZE / POLL_INTERVAL_S
 FLOOD_DURATION_S = 6
-SHIPPED_RECEIVE_INTERVAL = "rx interval 50 ms"
+SHIPPED_RECEIVE_INTERVAL = "rx interval 10 ms"
 
 
 class FilterBed(Testbed):
@@ -31,7 +31,7 @@ class FilterBed(Testbed):
         self.router, self.host = self.fleet.router, self.network.filter.namespace
         if tolerates_stalls:  # of the filter's BIRD on a busy machine; the other direction stays as shipped
             text = self.router.configuration.read_text()
-            self.router.configuration.write_text(text.replace(SHIPPED_RECEIVE_INTERVAL, "rx interval 500 ms"))
+            self.router.configuration.write_text(text.replace(SHIPPED_RECEIVE_INTERVAL, "rx interval 100 ms"))
             self.run_birdc("configure")
         self.fleet.create_keyring()
         for node in self.fleet.nodes:
@@ -113,6 +113,24 @@ def test_filter_outlasts_a_gap_in_the_routers_bfd_but_leaves_when_it_receives_no
     assert bed.router.count_bfd_failures() == old_failure_count
     bed.network.router.set_link_loss("filters", True)
     bed.router.wait_for_filter_route(is_expected=False)
+
+
+def test_filter_stays_while_its_return_path_loses_four_of_five_bfd_packets(bed):
+    bed.start_fleet(tolerates_stalls=True)
+    old_failure_count = bed.router.count_bfd_failures()
+    bed.network.router.run_command("nft", "--file", "-", standard_input="""table inet loss {
+        chain input {
+          type filter hook input priority 0
+          iifname "filters" udp dport 3784 numgen inc mod 5 != 0 counter drop
+        }
+    }""")
+
+    def count_drops():
+        output = bed.network.router.run_command("nft", "list", "table", "inet", "loss")
+        return int(output.partition("packets ")[2].split()[0])
+
+    wait_until(lambda: count_drops() >= 12, "three runs of losses")
+    assert bed.router.count_bfd_failures() == old_failure_count
 
 
 def test_dead_filter_leaves_after_150_ms(bed):

@@ -72,7 +72,7 @@ class FilterTier(Testbed):
         self.router = self.fleet.router
         # Only the command under test may change a route, and BFD would after a stall of 150 ms.
         configuration = self.router.configuration
-        configuration.write_text(configuration.read_text().replace("rx interval 50 ms", "rx interval 1 s"))
+        configuration.write_text(configuration.read_text().replace("rx interval 10 ms", "rx interval 200 ms"))
         self.router.namespace.run_command("birdc", "-s", self.router.control_socket, "configure")
         wait_until(lambda: self.router.count_bgp_sessions() == len(self.fleet.nodes), "every BGP session")
         self.router.wait_for_group_size(server_count)
