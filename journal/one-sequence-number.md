@@ -72,6 +72,8 @@ Keeping Linux's number for those clients was the alternative. It would have kept
 - **A client that reuses its port and ISN within a slot** gets the same cookie, which the replay memory refuses. The SYN now checks that memory, and such a handshake keeps Linux's number.
 - **A rule that drops RSTs**, common in recipes against floods, would make every connection wait for the process to destroy the socket. After one such failure, or a dropped
   opening ACK, Linux keeps its numbers for 60 s. Whoever can trip such a rule can thus bring back 0.3.0's exposure, but fails no client by that.
+- **`detach --force`, and a restart without a service,** reset the handshakes in flight, which 0.3.0 had left to Linux. I had taken the first for S21's limit, until
+  `test_no_fault_of_syntick_or_bird_moves_a_session` failed. `--force` now waits up to 5 s for those handshakes, and a segment for another port costs one lookup in the table.
 - The prototype took any difference in the header's size for Fast Open. Its option is missing from a retransmission, which then got the cookie. The first SYN-ACK now decides for all.
 
 ## What stays

@@ -91,7 +91,8 @@ void add_detach_command(CLI::App& server) {
                   "Time for which issued cookies are still accepted (default: until they expire)")
       ->type_name("SECONDS")
       ->check(CLI::Range(0.1, 3600.0));
-  detach.add_flag("--force", arguments->is_forced, "Detach at once; handshakes in flight are reset");
+  detach.add_flag("--force", arguments->is_forced,
+                  "Detach within 5 s; stateless handshakes in flight are reset");
   detach.add_flag("--dry-run", arguments->is_dry_run, "Only print whether the interface is attached");
   detach.callback([arguments] { run_detach(*arguments); });
 }

@@ -1,5 +1,6 @@
 #include "server/detach.hpp"
 
+#include <bpf/bpf.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -12,6 +13,7 @@
 #include "bpf/inspection.hpp"
 #include "lease/lease_access.hpp"
 #include "lease/lease_writer.hpp"
+#include "server/abi/rewritten_handshake.hpp"
 #include "server/loader/opening_tables.hpp"
 #include "server/loader/programs.hpp"
 #include "server/loader/replay_memory.hpp"
@@ -74,6 +76,35 @@ class Drain {
   std::vector<SipKey> recorded_keys_;
   bool has_started_ = false;
 };
+
+// True if a SYN-ACK of Linux has had the cookie since `start_ms`, and its connection is not open yet.
+bool has_rewritten_handshake(int map, int64_t start_ms) {
+  Flow flow{};
+  for (const Flow* previous = nullptr; bpf_map_get_next_key(map, previous, &flow) == 0; previous = &flow) {
+    RewrittenHandshake entry{};
+    if (bpf_map_lookup_elem(map, &flow, &entry) == 0 && entry.state != RewriteState::kPrepared &&
+        entry.time_ms >= start_ms) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Stock Linux would have served those clients, but resets them once `program` is gone.
+void wait_for_rewritten_handshakes(int program) {
+  constexpr int64_t kTimeoutMs = 5000;
+  const auto maps = open_program_maps(program);
+  const auto map = maps.find(kRewriteMapName);
+  if (map == maps.end() ||
+      get_object_info<bpf_map_info>(map->second.get()).value_size != sizeof(RewrittenHandshake)) {
+    return;
+  }
+  const int64_t deadline_ms = get_boot_time_ms() + kTimeoutMs;
+  while (get_boot_time_ms() < deadline_ms &&
+         has_rewritten_handshake(map->second.get(), get_boot_time_ms() - kTimeoutMs)) {
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
 
 // The next start must find the replay memory of `program` for as long as it would accept those cookies.
 void retain_program_replay_memory(int program) try {
@@ -174,7 +205,14 @@ void drain_and_detach(const Interface& interface, std::optional<std::chrono::dur
 
 void force_detach(const Interface& interface) {
   const std::vector<FileDescriptor> programs = open_steering_programs(interface.index);
-  if (!programs.empty()) retain_program_replay_memory(programs[0].get());
+  const std::shared_ptr<SharedState> state =
+      programs.empty() ? nullptr : map_program_state(programs[0].get());
+  std::optional<Drain> drain;
+  if (state != nullptr) {
+    drain.emplace(*state).extend_deadline(kFinalDrainStepMs);
+    wait_for_rewritten_handshakes(programs[0].get());
+    retain_program_replay_memory(programs[0].get());
+  }
   detach_programs(interface);
 }
 

@@ -15,8 +15,8 @@ bool is_attached(const Interface& interface);
 // Without `drain_time`, it drains until those cookies have expired, and throws if one arrives after 60 s.
 void drain_and_detach(const Interface& interface, std::optional<std::chrono::duration<double>> drain_time);
 
-// Detaches at once. Linux resets the completion of every cookie in flight. The replay memory remains until
-// its cookies have expired.
+// Waits only for the handshakes that Linux has answered, for up to 5 s. Linux then resets the completion of
+// every other cookie in flight. The replay memory remains until its cookies have expired.
 void force_detach(const Interface& interface);
 
 }  // namespace syntick::server

@@ -219,7 +219,9 @@ SYNTICK_INLINE Verdict steer_ip_packet(__sk_buff* packet) {
   if (!match.is_service) {
     if (match.has_address && scratch.segment.is_syn() && packet->pkt_type == PACKET_HOST)
       context.count_packet(TrafficKind::kOtherPort);
-    return kPass;
+    // Its service may have been removed since its SYN-ACK was rewritten.
+    if (find_rewritten_handshake(scratch.segment) == nullptr) return kPass;
+    scratch.service_index = kMaxServices - 1;
   }
   if (packet->pkt_type != PACKET_HOST && !claim_frame(packet)) return kPass;
   scratch.stage = Stage::kArrived;

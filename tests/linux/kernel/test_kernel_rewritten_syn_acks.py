@@ -53,7 +53,8 @@ def drop_all_but_syns(segment):
     return DROP if segment.is_to_server and not segment.is_syn else 0
 
 
-@pytest.mark.parametrize("has_sack", [1, pytest.param(0, marks=pytest.mark.slow)])
+@pytest.mark.parametrize("has_sack", [pytest.param(1, marks=pytest.mark.guest),
+                                      pytest.param(0, marks=pytest.mark.slow)])
 def test_syn_ack_has_the_filters_cookie(host, connectors, nodes, connect_tunnel, has_sack):
     host.server.set_sysctl("net.ipv4.tcp_sack", has_sack)
     host.start_application()
@@ -162,7 +163,8 @@ def test_client_without_timestamps_gives_no_first_rtt_sample(host, connectors):
 
 @in_auto_mode
 @pytest.mark.parametrize("firewall", [pytest.param("none", marks=pytest.mark.slow),
-                                      pytest.param("stateful", marks=pytest.mark.slow), "nat"])
+                                      pytest.param("stateful", marks=pytest.mark.slow),
+                                      pytest.param("nat", marks=pytest.mark.guest)])
 def test_client_that_loses_its_last_ack_is_greeted_without_the_process(relayed_testbed, firewall):
     testbed = relayed_testbed
     for ruleset in FIREWALLS[firewall]:
@@ -203,7 +205,7 @@ def test_full_accept_queue_delays_a_greeting_without_the_process(relayed_testbed
 @pytest.mark.parametrize("event, key_options", [
     ("revocation", ()),
     *(pytest.param(event, (), marks=pytest.mark.slow)
-      for event in ("restart", "upgrade", "rollback", "detach")),
+      for event in ("restart", "upgrade", "rollback", "detach", "forced_detach", "removal_of_the_service")),
     pytest.param("end_of_lease", SHORT_LEASE_OPTIONS, marks=pytest.mark.slow)])
 def test_handshake_in_flight_survives(relayed_testbed, event):
     testbed = relayed_testbed
@@ -211,7 +213,7 @@ def test_handshake_in_flight_survives(relayed_testbed, event):
         load_ruleset(testbed.server, ruleset)
     application = testbed.start_application()
     testbed.start_syntick(**{"program": get_released_syntick()} if event == "upgrade" else {})
-    if event in ("restart", "upgrade", "rollback"):
+    if event in ("restart", "upgrade", "rollback", "removal_of_the_service"):
         testbed.node.stop()
     testbed.relay.rule = drop_all_but_syns
     clients = [testbed.connect(service, timeout_s=2 * TIMEOUT_S) for service in SERVICES]
@@ -221,9 +223,13 @@ def test_handshake_in_flight_survives(relayed_testbed, event):
     elif event == "end_of_lease":
         testbed.node.stop(signal.SIGKILL)
         time.sleep(SHORT_LEASE_S + 2)
-    elif event == "detach":
+    elif event.endswith("detach"):
         testbed.relay.rule = lambda segment: 1 if drop_all_but_syns(segment) is DROP else 0
-        run_syntick("server", "detach", "--interface", INTERFACE, "--drain-time-s", 5)
+        run_syntick("server", "detach", "--interface", INTERFACE,
+                    "--drain-time-s=5" if event == "detach" else "--force")
+    elif event == "removal_of_the_service":
+        testbed.node = testbed.start_server(services=["192.0.2.77:81"], wait_for_ready=False)
+        wait_until(lambda: "192.0.2.77:81" in testbed.get_problems(), "the new services")
     else:
         testbed.start_syntick(**{"program": get_released_syntick()} if event == "rollback" else {})
     testbed.relay.rule = lambda segment: 0
