@@ -135,6 +135,7 @@ class Fleet:
 
     def insert_filter(self) -> None:
         wait_until(lambda: self.router.has_bgp_session(self.filter.host.addresses[0]), "BGP is up")
+        wait_until(lambda: len(self.router.get_group_sizes()) == len(SERVICES), "the routes for probes")
         self.run_syntick("insert")
         self.router.wait_for_filter_route(is_expected=True)
 

@@ -67,9 +67,9 @@ class Insertion {
     } else if (!blockers.empty() && !has_unfit_node) {
       fmt::print(
           "Not inserted: a session that the router moves to another server would be reset.\n{}"
-          "Set `peer` on every server, or make the router hash the 5-tuple alone, without the ingress port.\n"
+          "{}.\n"
           "If it does so and probes cannot prove it, set stable_flow_hash = true in the inventory.\n",
-          format_problems(blockers));
+          format_problems(blockers), kMovedFlowAdvice);
     } else if (!blockers.empty()) {
       fmt::print(
           "Not inserted: {:.1f}% of players would be at risk.\n{}"

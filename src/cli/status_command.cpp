@@ -9,6 +9,7 @@
 #include "cli/commands.hpp"
 #include "cli/fleet_flags.hpp"
 #include "cli/status_output.hpp"
+#include "fleet/probes/flow_proof.hpp"
 #include "fleet/probes/prober.hpp"
 #include "fleet/routes/routes.hpp"
 #include "fleet/status/poller.hpp"
@@ -107,6 +108,11 @@ class StatusCommand {
     for (const NodeProblem& problem : probes.idle_servers) findings.push_back({problem, Severity::kWarning});
     if (!probes.control_problem.empty())
       findings.push_back({{"fleet", probes.control_problem}, Severity::kWarning});
+    if (probes.do_filters_move_flows && is_flow_proof_needed(view, 0))
+      findings.push_back({{"fleet", fmt::format("the router sends flows to other servers through a filter, "
+                                                "so its removal or failure would reset sessions. {}",
+                                                kMovedFlowAdvice)},
+                          Severity::kPromiseAtRisk});
     std::string gaps = probes.describe_gaps();
     if (gaps.empty() && probes.unprobed_service)
       gaps = fmt::format("{} is not probed until the other nodes have it", *probes.unprobed_service);

@@ -11,6 +11,7 @@ from linux.network import NODE_INTERFACE, SERVICE_ADDRESSES, SERVICE_PORT
 from linux.sessions import Sessions
 from support.echo_fleet import read_log
 from support.filter_tier import FilterTier
+from support.waiting import wait_until
 
 pytestmark = [pytest.mark.root, pytest.mark.slow]
 
@@ -57,6 +58,35 @@ def test_insert_refuses_a_hash_of_the_ingress_port(tier, family, is_on_router):
     assert "Would insert" in tier.run_text("insert", "--dry-run")
     assert "\nVerified: " in tier.run_text("insert")
     assert sessions.finish_sessions().errors == []
+
+
+@pytest.mark.parametrize("family", FAMILIES)
+def test_status_fails_while_an_inserted_filter_moves_flows(tier, family):
+    tier.run_text("insert")
+    with hash_ingress_port(tier, family):
+        assert "its removal or failure would reset sessions" in tier.run_text("status", expected_code=1)
+
+
+def test_insert_needs_no_proof_once_every_server_has_its_peers_feeds(tier):
+    def restart_with_peers(server):
+        tier.launcher.stop_process(server.daemon)
+        server.arguments = tuple(f"--peer={peer.host.addresses[0]}" for peer in tier.fleet.servers)
+        server.start_daemon()
+
+    def has_feed(server):
+        peers = (server.fetch_status().get("directory") or {}).get("peers", {})
+        return server.fetch_status().get("ready") and "current" in str(peers)
+
+    with hash_ingress_port(tier, "ip"):
+        restart_with_peers(tier.fleet.servers[0])
+        tier.fleet.servers[0].wait_until_ready()
+        check_refusal(tier, "flows to another server")
+        restart_with_peers(tier.fleet.servers[1])
+        wait_until(lambda: all(map(has_feed, tier.fleet.servers)), "the feeds")
+        sessions = Sessions(tier.network.workstation.namespace, 2)
+        assert tier.run_json("insert")["verified"] and tier.run_json("status")["verified"]
+        tier.run_text("remove")
+        assert sessions.finish_sessions().errors == []
 
 
 def test_insert_tests_each_new_filter_beside_those_in_the_path(tier):

@@ -97,6 +97,22 @@ def test_filter_at_ten_times_its_capacity_stays_in_the_path_and_answers(bed, ipv
     assert all(monitor.poll() is None for monitor in monitors)
 
 
+@pytest.mark.parametrize("overload_factor", [3, 10])
+def test_watch_keeps_an_overloaded_filter(bed, overload_factor):
+    """The ring has room only just after each poll, so probes are lost in bursts, and nothing counts them."""
+    bed.start_fleet(tolerates_stalls=True)
+    bed.fleet.start_watch()
+    write_device_files(bed.host, NODE_INTERFACE, {"gro_flush_timeout": round(POLL_INTERVAL_S * 1e9),
+                                                  "napi_defer_hard_irqs": 1000})
+    plan = make_flood_plan(SERVICES, 60, {"syn": overload_factor * CAPACITY}, source_prefixes=FLOOD_PREFIXES)
+    with FrameFlood(bed.network.flood.namespace, SYNTICK_LAB, plan, "--interface", GENERATOR_INTERFACE,
+                    "--gateway-mac", bed.network.router.get_mac_address("flood")) as flood:
+        flood.start_flood()
+        wait_until(lambda: "probes_failing" in bed.launcher.get_log_path("watch").read_text(), "lost probes")
+        time.sleep(2 * FLOOD_DURATION_S)
+    assert bed.fleet.count_ejections() == 0, bed.launcher.get_log_path("watch").read_text()
+
+
 def test_bgp_session_of_a_filter_needs_no_keepalive(bed):
     bed.start_fleet(tolerates_stalls=True)
     lines = bed.run_birdc('show protocols all "filter*"').splitlines()

@@ -300,9 +300,10 @@ def test_the_router_alone_removes_a_filter_and_remembers_why(launcher, fleet):
 
 def test_the_example_inventory_leaves_no_insertion_pending_and_needs_one_host_to_remove(launcher, fleet):
     router = fleet.router
+    router.wait_for_group_size(len(fleet.servers))
     launcher.stop_process(fleet.filter.bird)
     result = run_in_namespace(router.namespace, *fleet.get_syntick_command("insert"))
-    assert result.returncode == 1 and "no BGP session" in result.stderr
+    assert result.returncode == 1 and "no BGP session" in result.stderr, result.stdout
     result = run_in_namespace(router.namespace, *router.filter_route, "insert", "198.18.2.1")
     assert result.returncode == 1 and "is absent; removed 198.18.2.1 again" in result.stderr
     fleet.filter.start_bird()

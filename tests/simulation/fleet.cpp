@@ -192,7 +192,7 @@ void Fleet::deliver_to_filter(Node& filter, Packet packet) {
   if (!cross_hop(Hop::kToFilter, &filter, packet)) return;
   const Node::Response response = deliver_to_node(filter, packet);
   if (response.verdict == Verdict::kPass && cross_hop(Hop::kFilterForward, &filter, packet))
-    deliver_to_server(packet);
+    deliver_to_server(packet, true);
   if (!response.syn_ack) return;
   context_.count_event("client SYNs answered by a filter");
   const bool has_path_fault = context_.get_time_ms() < filter.faults.path_fault_end_ms;
@@ -206,9 +206,10 @@ void Fleet::deliver_to_filter(Node& filter, Packet packet) {
   filter.send_to_client(Packet(syn_ack));
 }
 
-void Fleet::deliver_to_server(Packet packet) {
+void Fleet::deliver_to_server(Packet packet, bool is_from_filter) {
   const Segment segment = packet.parse();
-  Node& server = router.select_server(segment.flow);
+  Node& server =
+      router.select_server(hashes_ingress_port && is_from_filter ? segment.flow.get_reverse() : segment.flow);
   if (!cross_hop(Hop::kToServer, &server, packet)) return;
   // Cookies may open connections until the last has ended, which only delays the withdrawal.
   if (!server.has_listener() && (segment.is_syn() || server.get_connection_count() == 0)) {

@@ -63,6 +63,7 @@ class Fleet {
   std::optional<Address> undiverted_address;
   bool diverts_probes = true;  // to the filters
   bool has_control_rule = true;
+  bool hashes_ingress_port = false;
 
  private:
   using Receiver = void (Fleet::*)(Packet);
@@ -75,7 +76,7 @@ class Fleet {
   void route_packet(Packet packet);
   Node::Response deliver_to_node(Node& node, const Packet& packet);
   void deliver_to_filter(Node& filter, Packet packet);
-  void deliver_to_server(Packet packet);
+  void deliver_to_server(Packet packet, bool is_from_filter = false);
   void deliver_to_client(Packet packet);
 
   Context& context_;

@@ -268,6 +268,26 @@ TEST_P(ProbeTest, WithoutTheControlsRuleWatchEjectsOnlyForFaultsThatNeedNoBypass
   }
 }
 
+TEST_P(ProbeTest, WatchTellsAFilterFromAServerIfTheRouterHashesTheIngressPort) {
+  for (const uint32_t filter_count : {1, 3}) {
+    for (const uint32_t server_count : {2, 4, 10}) {
+      SCOPED_TRACE(fmt::format("{} filters, {} servers", filter_count, server_count));
+      ProbeScenario scenario = make_scenario(filter_count, server_count);
+      scenario.fleet.hashes_ingress_port = true;
+      scenario.drop_packets(Hop::kToServer, &scenario.get_server(0));
+      scenario.start_watch();
+      scenario.run_for(20'000);
+      EXPECT_EQ(describe_ejections(scenario), "");
+      scenario.fleet.packet_faults.clear();
+      scenario.run_for(10'000);
+      EXPECT_TRUE(scenario.get_watch_command().get_diagnosis().do_filters_move_flows);
+      drop_flows(scenario, Hop::kFilterForward, scenario.get_filter(0), 50);
+      scenario.run_for(5000);
+      EXPECT_THAT(describe_ejections(scenario), testing::MatchesRegex("[0-9]+ ms: filter 0: [^\n]*\n"));
+    }
+  }
+}
+
 // Ten times its capacity, which its admin endpoint may share.
 TEST_P(ProbeTest, WatchKeepsAFilterWhoseReceiveQueueOverflows) {
   for (const auto& [loss_share, is_silent] :
@@ -282,6 +302,53 @@ TEST_P(ProbeTest, WatchKeepsAFilterWhoseReceiveQueueOverflows) {
       scenario.drop_packets(Hop::kToFilter, &filter, scenario.match_randomly(loss_share));
       scenario.run_for(30'000);
       EXPECT_EQ(describe_ejections(scenario), "") << loss_share << " " << is_silent;
+    }
+  }
+}
+
+TEST_P(ProbeTest, WatchKeepsAFloodedFilterThatLosesPacketsInBursts) {
+  for (const Hop hop : {Hop::kToFilter, Hop::kFilterReply, Hop::kFilterForward}) {
+    for (const int64_t period_ms : {35, 50, 250}) {
+      for (const int64_t loss_percentage : {50, 80}) {
+        ProbeScenario scenario = make_scenario(1);
+        scenario.start_watch();
+        scenario.run_for(2000);
+        scenario.start_syn_flood();
+        scenario.drop_packets(hop, nullptr, [&](const Segment&) {
+          return scenario.context.get_time_ms() % period_ms < period_ms * loss_percentage / 100;
+        });
+        scenario.run_for(12'000);
+        EXPECT_EQ(describe_ejections(scenario), "")
+            << static_cast<int>(hop) << ": " << loss_percentage << "% of " << period_ms << " ms";
+      }
+    }
+  }
+}
+
+TEST_P(ProbeTest, WatchEjectsAFloodedFilterWhosePathFails) {
+  const NamedFault faults[] = {
+      {"a dead host", [](auto& scenario, Node& filter) { kill_host(scenario, filter); }, 4000},
+      {"a dead link",
+       [](auto& scenario, Node& filter) {
+         scenario.drop_packets(Hop::kToFilter, &filter), filter.floods.clear();
+       },
+       4000},
+      {"no IPv6",
+       [](auto& scenario, Node& filter) {
+         scenario.drop_packets(Hop::kToFilter, &filter,
+                               [](const Segment& segment) { return !segment.flow.is_ipv4(); });
+       },
+       4000}};
+  for (const uint32_t filter_count : {1, 3}) {
+    for (const NamedFault& fault : faults) {
+      ProbeScenario scenario = make_scenario(filter_count);
+      scenario.start_syn_flood();
+      scenario.start_watch();
+      scenario.run_for(3000);
+      fault.apply(scenario, scenario.get_filter(0));
+      scenario.run_for(fault.ejection_deadline_ms);
+      EXPECT_THAT(describe_ejections(scenario), testing::MatchesRegex("[0-9]+ ms: filter 0: [^\n]*\n"))
+          << filter_count << " filters, " << fault.name;
     }
   }
 }

@@ -86,8 +86,10 @@ void parse_status_body(std::string_view body, NodeStatus& status) try {
   status.is_ready = json.at("ready");
   status.is_draining = json.value("draining", false);
   status.is_on_standby = json.value("on_standby", false);
-  const nlohmann::json peer = json.value("peer", nlohmann::json());
-  status.has_peers = !peer.empty() && peer != false;
+  if (json.contains("directory") && !json.at("directory").is_null()) {
+    for (const nlohmann::json& peer : json.at("directory").at("peers"))
+      status.current_peer_count += peer.at("state") == "current" ? 1 : 0;
+  }
   status.is_tunnel = status.is_filter && !json.contains("max_mss");
   status.readiness_problems = json.value("problems", std::vector<std::string>{});
   if (const auto directory = json.find("directory"); directory != json.end() && directory->is_object()) {

@@ -42,10 +42,10 @@ struct NodeStatus {
   bool is_process_stopped = false;     // the host refuses the connection, or accepts it and nothing replies
   bool is_filter = false;
   bool is_ready = false;
-  bool is_draining = false;    // a server that refuses new connections on purpose
-  bool is_on_standby = false;  // a filter that passes SYNs at present
-  bool has_peers = false;      // a server that forwards the segments of other servers' sessions
-  bool is_tunnel = false;      // a filter whose packets reach the router in UDP datagrams
+  bool is_draining = false;       // a server that refuses new connections on purpose
+  bool is_on_standby = false;     // a filter that passes SYNs at present
+  size_t current_peer_count = 0;  // the other servers whose sessions a server knows, and would forward
+  bool is_tunnel = false;         // a filter whose packets reach the router in UDP datagrams
   std::vector<std::string> readiness_problems{};
   std::vector<std::string> directory_problems{};  // of a server with `peer`
   std::vector<std::string> services{};            // sorted

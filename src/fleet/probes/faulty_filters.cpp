@@ -19,6 +19,11 @@ constexpr double kMinLostFlowCount = 14;
 constexpr double kIntermittentLossWeight = 8;
 // Without overload, random loss is a fault too, if it lasts and exceeds this share.
 constexpr double kMaxRandomLossShare = 0.15;
+// Servers that lose more than this share also lose too many controls for a filter to be blamed.
+constexpr double kMaxServerLossShare = 0.3;
+// This many may overtake the first sample that a fault loses.
+constexpr double kMaxLateSampleCount = 2;
+constexpr double kMaxLightLossShare = 0.3;
 // A measured share may be this much above the true one.
 constexpr double kShareMargin = 1.5;
 
@@ -32,6 +37,7 @@ constexpr int64_t kMaxReorderingMs = 50;
 struct LossCounts {
   double total = 0;
   double lost = 0;
+  double transient = 0;
   double intermittent = 0;
   double repeatable = 0;        // whatever the controls did
   double persistent = 0;        // although the controls arrived
@@ -48,15 +54,21 @@ struct LossCounts {
     ++(have_controls_arrived ? arrived_controls : failed_controls);
     if (sample.is_lost_by_filter()) ++persistent;
     if (sample.pattern == LossPattern::kPersistent) ++repeatable;
+    if (sample.pattern == LossPattern::kTransient) ++transient;
     if (sample.is_lost_by_filter() || (have_controls_arrived && persistent == 0)) last_loss = &sample;
     if (sample.pattern == LossPattern::kIntermittent ||
         (sample.pattern == LossPattern::kPersistent && sample.controls == ControlResult::kMixed))
       ++intermittent;
   }
 
-  bool has_lost_flows(double min_count) const {
-    return persistent >= min_count + kIntermittentLossWeight * intermittent;
+  // The number of flows that random loss may fail every time. Few transient losses are noise, but among heavy
+  // losses under load they show bursts, in which all repeats of a flow may be lost together.
+  double estimate_random_count(bool may_be_overloaded) const {
+    return kIntermittentLossWeight *
+           (intermittent + (may_be_overloaded && lost > kMaxLightLossShare * total ? transient : 0));
   }
+
+  bool do_controls_arrive() const { return arrived_controls >= kIntermittentLossWeight * failed_controls; }
 
   std::string describe_fault() const {
     const ProbeResult result = last_loss->result;
@@ -92,10 +104,13 @@ class LossAnalysis {
   void find_faults(FaultReasons& reasons) const {
     for (const auto& [index, counts] : filters_) {
       const bool is_overflowing = history_.nodes[index].overflow_ms >= start_ms_;
-      if ((counts.has_lost_flows(kMinLostFlowCount) && !is_overflowing) || has_random_loss(index))
+      if ((counts.persistent >= kMinLostFlowCount + counts.estimate_random_count(may_be_overloaded(index)) &&
+           !is_overflowing && !may_be_lost_at_servers(counts)) ||
+          has_random_loss(index))
         reasons.emplace(index, counts.describe_fault());
-      if (is_overflowing || has_control_rule_) continue;
-      if (has_blackout(index)) reasons.emplace(index, "no probe gets through it, and no control bypasses it");
+      if (is_overflowing || (has_control_rule_ && !history_.may_controls_reach_other_servers())) continue;
+      if (!has_control_rule_ && has_blackout(index))
+        reasons.emplace(index, "no probe gets through it, and no control bypasses it");
       if (loses_more_than_peer(index))
         reasons.emplace(
             index,
@@ -108,6 +123,11 @@ class LossAnalysis {
   }
 
  private:
+  // A filter that does not reply may be too busy to.
+  bool may_be_overloaded(size_t index) const {
+    return std::max(history_.nodes[index].load_ms, history_.nodes[index].silence_ms) >= start_ms_;
+  }
+
   bool has_better_peer(const LossCounts& counts) const {
     return std::ranges::any_of(filters_ | std::views::values, [&](const LossCounts& peer) {
       return exceeds_share(counts.lost, counts.lost + peer.lost,
@@ -115,11 +135,18 @@ class LossAnalysis {
     });
   }
 
-  // For a router without the controls' rule. With one hash for both tiers, a dead server may get the flows of
+  // If a control reaches another server than its probe, it says nothing about that probe's server.
+  bool may_be_lost_at_servers(const LossCounts& counts) const {
+    return history_.may_controls_reach_other_servers() &&
+           counts.last_loss->result != ProbeResult::kReplyLost &&
+           !(counts.do_controls_arrive() && exceeds_share(counts.lost, counts.total, kMaxServerLossShare));
+  }
+
+  // Where the controls cannot decide. With one hash for both tiers, a dead server may get the flows of
   // one filter only.
   bool loses_more_than_peer(size_t index) const {
     const LossCounts& counts = filters_.at(index);
-    return counts.repeatable >= kMinLostFlowCount + kIntermittentLossWeight * counts.intermittent &&
+    return counts.repeatable >= kMinLostFlowCount + counts.estimate_random_count(may_be_overloaded(index)) &&
            has_better_peer(counts) && history_.excluded_server_count == 0 &&
            std::ranges::none_of(history_.nodes, [&](const ProbedNode& node) {
              return !node.is_filter && node.silence_ms >= start_ms_;
@@ -129,14 +156,12 @@ class LossAnalysis {
   // Overload causes random loss, and an ejection would add to the load of the other filters or the servers.
   bool has_random_loss(size_t index) const {
     const LossCounts& counts = filters_.at(index);
-    const ProbedNode& filter = history_.nodes[index];
     if (history_.now_ms - start_ms_ < kProbeHistoryMs || !sum_floods(view_.statuses).empty() ||
-        std::max(filter.shedding_ms, filter.overflow_ms) >= start_ms_ || !view_.statuses[index].has_reply()) {
+        may_be_overloaded(index) || history_.nodes[index].overflow_ms >= start_ms_) {
       return false;
     }
     return (filters_.size() == 1 || has_better_peer(counts)) &&
-           counts.intermittent >= 2 * kMinLostFlowCount &&
-           counts.arrived_controls >= kIntermittentLossWeight * counts.failed_controls &&
+           counts.intermittent >= 2 * kMinLostFlowCount && counts.do_controls_arrive() &&
            exceeds_share(counts.lost, counts.total, kMaxRandomLossShare);
   }
 
@@ -171,8 +196,7 @@ class LossAnalysis {
         unseen.add_sample(*sample);
       }
     }
-    // An overflowing filter that is silent too shows only here, by the randomness of its losses.
-    if (!unseen.has_lost_flows(2 * kMinLostFlowCount)) return;
+    if (unseen.persistent < 2 * kMinLostFlowCount + unseen.estimate_random_count(false)) return;
     const auto filter_count = static_cast<double>(filters_.size());
     std::vector<size_t> owners;
     for (const auto& [index, counts] : filters_) {
@@ -185,7 +209,13 @@ class LossAnalysis {
         unseen.lost * filter_count < (static_cast<double>(owners.size()) - 0.5) * unseen.total)
       return;
     for (const size_t index : owners) {
-      if (history_.nodes[index].overflow_ms < start_ms_) reasons.emplace(index, unseen.describe_fault());
+      // A full receive queue may be uncounted, but it passes some probes, and favours no service.
+      const ProbedNode& filter = history_.nodes[index];
+      const bool is_selective = filters_.at(index).total >= 2 * kMinLostFlowCount && service;
+      const bool may_overflow =
+          may_be_overloaded(index) && (received_counts[index] > kMaxLateSampleCount ||
+                                       (filter.load_ms == history_.now_ms && !is_selective));
+      if (filter.overflow_ms < start_ms_ && !may_overflow) reasons.emplace(index, unseen.describe_fault());
     }
   }
 

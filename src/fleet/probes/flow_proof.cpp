@@ -29,14 +29,14 @@ bool is_family_in_use(const FleetView& view, const ProbeHistory& history, bool i
 }  // namespace
 
 bool is_flow_proof_needed(const FleetView& view, size_t excluded_server_count) {
-  size_t server_count = excluded_server_count;
-  bool have_all_peers = true;
+  size_t server_count = 0;
+  size_t min_peer_count = SIZE_MAX;
   for (const NodeStatus& status : view.statuses) {
     if (status.node.is_filter || status.is_withdrawn()) continue;
     ++server_count;
-    have_all_peers &= status.has_peers;
+    min_peer_count = std::min(min_peer_count, status.current_peer_count);
   }
-  return server_count > 1 && !have_all_peers;
+  return server_count + excluded_server_count > 1 && min_peer_count < std::max<size_t>(server_count, 2) - 1;
 }
 
 FlowProof::FlowProof(std::span<const size_t> filter_indexes, Relay relay, int64_t start_ms)

@@ -6,7 +6,10 @@
 
 namespace syntick {
 
-// Without `peer`, a server resets the segments of another server's session.
+inline constexpr std::string_view kMovedFlowAdvice =
+    "Set `peer` on every server, or make the router hash the 5-tuple alone, without the ingress port";
+
+// A server resets the segments of another server's session, unless it has that server's feed.
 bool is_flow_proof_needed(const FleetView& view, size_t excluded_server_count);
 
 class FlowProof {

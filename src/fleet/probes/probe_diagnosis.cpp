@@ -86,6 +86,12 @@ void check_filters(const FleetView& view, const ProbeHistory& history, ProbeDiag
       diagnosis.uncovered_names.push_back(name);
     }
   }
+  diagnosis.do_filters_move_flows = history.do_filters_move_flows();
+  if (history.idle_control_count < kComparedControlCount &&
+      std::ranges::any_of(
+          history.outcomes,
+          [](const ProbeOutcome& outcome) { return outcome.filter_index && !outcome.is_lost(); }))
+    ++diagnosis.awaited_node_count;
   diagnosis.bypassed_filter_names = bypassed_names;
   if (bypassed_names.empty()) return;
   if (bypassed_names.size() == filters.size()) diagnosis.is_path_usable = false;

@@ -25,6 +25,7 @@ struct ProbeDiagnosis {
   std::optional<std::string> unprobed_service{};  // that a server has ahead of the filters
   size_t awaited_node_count = 0;  // the nodes and services about which more probes would tell more
   bool is_path_usable = false;    // for at least one service
+  bool do_filters_move_flows = false;
   bool has_opened_connection = false;
   bool has_unexplained_failures = false;  // more probes may find a fault
 

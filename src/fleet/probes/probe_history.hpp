@@ -13,6 +13,8 @@ namespace syntick {
 inline constexpr int64_t kProbeHistoryMs = 9000;
 // Up to this many pairs of a server and a service are searched for; beyond it, only each server.
 inline constexpr double kMaxDiscoveredPairCount = 600;
+// A hash that moves a quarter of the flows goes unnoticed in this many once in 25,000 times.
+inline constexpr size_t kComparedControlCount = 64;
 inline constexpr int64_t kNeverMs = INT64_MIN / 2;
 
 inline Endpoint get_destination(const Flow& flow) { return {flow.destination, flow.destination_port}; }
@@ -46,7 +48,7 @@ struct ProbedNode {
   // Of a filter.
   uint64_t sample_count = 0;
   bool is_in_path = false;
-  int64_t shedding_ms = kNeverMs;  // it last shed SYNs
+  int64_t load_ms = kNeverMs;      // it last had a flood or shed SYNs, and so may have been overloaded
   int64_t overflow_ms = kNeverMs;  // it last lost packets to overload without sparing probes
   // Of a server.
   std::vector<ProbeTarget> targets{};
@@ -63,6 +65,8 @@ struct ProbedNode {
   }
 };
 
+// Which server a control reached, compared with its sample.
+enum class ControlServer : uint8_t { kSame, kOther, kNone };
 enum class ControlRoute : uint8_t { kUnknown, kBypassesFilters, kCrossesFilter };
 
 // One port of a service. It has a verdict of its own.
@@ -95,6 +99,17 @@ struct ProbeHistory {
   std::vector<ProbedNode> nodes;       // indexed like the statuses
   std::vector<ProbedService> services;
   std::vector<AddressSamples> addresses;
+  size_t idle_control_count = 0;              // finished controls of samples that had arrived
+  std::deque<ControlServer> control_servers;  // of the latest kComparedControlCount of those
+
+  // Whether the router's choice of a server depends on the filter, as with a hash of the ingress port.
+  bool do_filters_move_flows() const {
+    return std::ranges::count(control_servers, ControlServer::kOther) >= 4;
+  }
+  // The other server may also be one that receives nothing.
+  bool may_controls_reach_other_servers() const {
+    return do_filters_move_flows() || std::ranges::count(control_servers, ControlServer::kNone) >= 12;
+  }
 
   // `endpoint` is that of an outcome or a target.
   const ProbedService& get_service(const Endpoint& endpoint) const {

@@ -17,13 +17,16 @@ constexpr int kMinRediscoveryLossCount = 4;
 // nor the end of an outage favours the controls.
 constexpr bool kIsControlRepeat[] = {false, true, false, false, true, false};
 constexpr int64_t kRepeatSpacingMs = 35;
+constexpr int64_t kMaxRepeatOffsetMs = 100;
 constexpr size_t kMaxRepeatedFlowsPerPoll = 20;  // for each filter
-constexpr size_t kIdleControlsPerPoll = 2;
+constexpr size_t kSamplesPerIdleControl = 8;
+constexpr size_t kMaxIdleControlsPerPoll = 32;
 
 // The connections that a poll newly shows may be this old.
 constexpr int64_t kMaxCountLagMs = 750;
 constexpr size_t kMinBypassSampleCount = 10;
 constexpr uint64_t kMinOverloadShedCount = 25;  // in one poll
+constexpr double kMinFloodSynRate = 2000;
 
 bool has_address(std::span<const std::string> services, const Address& address) {
   return std::ranges::any_of(services,
@@ -211,7 +214,11 @@ void ProbeMonitor::update_nodes(const FleetView& view, const RouteStates& routes
     node.is_filter = status.node.is_filter;
     if (!status.has_reply()) node.silence_ms = history_.now_ms;
     const Traffic<uint64_t> counts = view.traffic.get_counts(index);
-    if (counts.shed_syns >= kMinOverloadShedCount) node.shedding_ms = history_.now_ms;
+    // A node names a flood only after a second or more.
+    const bool has_flood_rate = view.rates[index] && view.rates[index]->syns >= kMinFloodSynRate;
+    if (counts.shed_syns >= kMinOverloadShedCount || has_flood_rate ||
+        (status.floods && !status.floods->empty()))
+      node.load_ms = history_.now_ms;
     // An older release sheds probes like any SYN.
     if (counts.queue_overflows > 0 || (!status.probes && counts.shed_syns > 0))
       node.overflow_ms = history_.now_ms;
@@ -309,7 +316,7 @@ void ProbeMonitor::record_node_outcome(const ProbeOutcome& outcome, bool may_hav
 void ProbeMonitor::record_repeat(const ProbeOutcome& outcome) {
   const uint64_t id = outcome.exchange.request.repeated_id;
   const auto entry = repeated_flows_.find(id);
-  if (entry == repeated_flows_.end()) return;
+  if (entry == repeated_flows_.end()) return record_idle_control(outcome);
   std::vector<ProbeOutcome>& repeats = entry->second.outcomes;
   repeats.push_back(outcome);
   if (repeats.size() < std::size(kIsControlRepeat)) return;
@@ -329,6 +336,21 @@ void ProbeMonitor::record_repeat(const ProbeOutcome& outcome) {
     break;
   }
   repeated_flows_.erase(entry);
+}
+
+void ProbeMonitor::record_idle_control(const ProbeOutcome& control) {
+  ++history_.idle_control_count;
+  const auto samples = std::views::reverse(history_.outcomes);
+  const auto sample = std::ranges::find(samples, control.exchange.request.repeated_id,
+                                        [](const ProbeOutcome& outcome) { return outcome.exchange.id; });
+  // A NAT may give the two different ports.
+  if (sample == samples.end() || !sample->server_index || control.filter_index || sample->is_translated)
+    return;
+  std::deque<ControlServer>& servers = history_.control_servers;
+  servers.push_back(!control.server_index                          ? ControlServer::kNone
+                    : control.server_index == sample->server_index ? ControlServer::kSame
+                                                                   : ControlServer::kOther);
+  if (servers.size() > kComparedControlCount) servers.pop_front();
 }
 
 // A router may divert only what arrives on its uplinks.
@@ -352,12 +374,18 @@ void ProbeMonitor::plan_repeats(std::span<const ProbeOutcome> outcomes, std::vec
   for (const ProbeOutcome& outcome : outcomes) {
     if (!outcome.is_sample()) continue;
     const ProbeRequest& sample = outcome.exchange.request;
-    // These show whether the router has the controls' rule, before a verdict depends on it.
-    if (outcome.filter_index && !outcome.is_lost() && ++control_count <= kIdleControlsPerPoll)
-      requests.push_back({ProbeKind::kServerPath, ProbePurpose::kRepeat, sample.flow, 0, 0, true});
+    // These show whether the router has the controls' rule and keeps flows, before a verdict depends on it.
+    const bool is_selected = history_.idle_control_count < kComparedControlCount ||
+                             sample.flow.source_port % kSamplesPerIdleControl == 0;
+    if (is_selected && outcome.filter_index && !outcome.is_lost() &&
+        ++control_count <= kMaxIdleControlsPerPoll)
+      requests.push_back(
+          {ProbeKind::kServerPath, ProbePurpose::kRepeat, sample.flow, outcome.exchange.id, 0, true});
     if (!outcome.is_lost() || ++flow_counts[outcome.filter_index] > kMaxRepeatedFlowsPerPoll) continue;
     repeated_flows_[outcome.exchange.id] = {history_.now_ms};
-    for (int64_t delay_ms = 0; const bool is_control : kIsControlRepeat) {
+    // A full queue loses packets in bursts, so the flows must not repeat in step.
+    for (int64_t delay_ms = sample.flow.source_port % kMaxRepeatOffsetMs;
+         const bool is_control : kIsControlRepeat) {
       requests.push_back({is_control ? ProbeKind::kServerPath : sample.kind, ProbePurpose::kRepeat,
                           sample.flow, outcome.exchange.id, delay_ms, is_control});
       delay_ms += kRepeatSpacingMs;

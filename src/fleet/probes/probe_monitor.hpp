@@ -56,6 +56,7 @@ class ProbeMonitor {
   bool record_outcome(const FleetView& view, ProbeOutcome& outcome, ProbedService& service);
   void record_node_outcome(const ProbeOutcome& outcome, bool may_have_invalid_cookie);
   void record_repeat(const ProbeOutcome& outcome);
+  void record_idle_control(const ProbeOutcome& control);
   void restart_path();
   void update_next_hops(const FleetView& view);
   void plan_repeats(std::span<const ProbeOutcome> outcomes, std::vector<ProbeRequest>& requests);
