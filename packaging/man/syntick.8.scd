@@ -26,6 +26,10 @@ front of the servers during a flood, and removed afterwards, without disturbing 
 *filter detach*, *server detach* *--interface* _name_
 	Return an interface to stock Linux. A server leaves all of its interfaces.
 
+*server drain* [*--timeout* _seconds_], *server resume*
+	Take no new client and wait for the sessions to end, or end that drain. With *peer*, peers serve the new
+	clients. Without, they are refused.
+
 *reload* _pid_
 	Send SIGHUP to a node or to *watch*, and exit with 1 and the reason if it refuses its file. *systemctl reload* runs this.
 

@@ -33,6 +33,10 @@ underscores or dashes. A flag overrides its key. An unknown key is an error. *sy
 	When a server answers SYNs statelessly: *auto*, the default, under a flood only, or *always*. Otherwise Linux
 	answers, and its SYN-ACKs carry the cookie.
 
+*announce_table*
+	The kernel routing table in which a server keeps a route for each service address that its BGP speaker
+	is to announce. The default is 0, for none.
+
 *xdp*
 	A server answers floods in the driver. The default is false, because attaching may reset the link.
 

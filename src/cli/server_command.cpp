@@ -5,9 +5,11 @@
 
 #include "base/endpoint.hpp"
 #include "base/errors.hpp"
+#include "node/announcement_table.hpp"
 #include "node/daemon_command.hpp"
 #include "server/detach.hpp"
 #include "server/host/requirements.hpp"
+#include "server/routing/drain_command.hpp"
 #include "server/server.hpp"
 
 namespace syntick {
@@ -45,6 +47,7 @@ class ServerDaemon : public Daemon {
             [this](const std::string& text) { config_.public_endpoints.push_back(parse_endpoint(text)); })
         .set_repeatable();
     options.add_flag("xdp", "Answer floods in the driver; attaching may reset the link", config_.uses_xdp);
+    declare_announcement_option(options, config_.announcement_table_id);
     options.add_obsolete_option("key-lease-s", "the key lease is 60 s");
     directory::declare_directory_options(options, config_.directory, config_.node.services);
     options.add_validator([this] { server::validate_public_endpoints(config_); });
@@ -97,6 +100,22 @@ void add_detach_command(CLI::App& server) {
   detach.callback([arguments] { run_detach(*arguments); });
 }
 
+void add_drain_commands(CLI::App& server) {
+  const auto timeout_s = std::make_shared<std::optional<double>>();
+  CLI::App& drain = *server.add_subcommand("drain", "Take no new client, and wait for the sessions to end");
+  drain.add_option("--timeout", *timeout_s, "Fail if sessions remain after this time (default: no limit)")
+      ->type_name("SECONDS")
+      ->check(CLI::Range(0.0, 1e9));
+  drain.callback([timeout_s] {
+    server::require_no_problems(server::check_capabilities());
+    server::drain_server(std::optional<std::chrono::duration<double>>(*timeout_s));
+  });
+  server.add_subcommand("resume", "End a drain")->callback([] {
+    server::require_no_problems(server::check_capabilities());
+    fmt::print("{}\n", server::resume_server() ? "resumed" : "not draining");
+  });
+}
+
 }  // namespace
 
 void add_server_command(CLI::App& app) {
@@ -104,6 +123,7 @@ void add_server_command(CLI::App& app) {
       add_daemon_command(app, "server", "Accept cookies on behalf of this host's TCP listeners",
                          std::make_shared<ServerDaemon>());
   add_detach_command(server);
+  add_drain_commands(server);
 }
 
 }  // namespace syntick

@@ -37,7 +37,7 @@ Directory::Directory(Node& node, const DirectoryConfig& config, const ServiceSet
   node.add_worker("connections", [this](WorkerContext& context) { inspect_host(context); });
   node.add_worker("feeds", [this](WorkerContext& context) { exchange_feeds(context); });
   node.add_readiness_check([this]() -> std::optional<std::string> {
-    if (has_waited_ || !has_peers_) return std::nullopt;
+    if (!awaits_first_feeds()) return std::nullopt;
     return "the session directory is waiting for its peers' feeds, for at most owner_timeout_s";
   });
 }

@@ -32,6 +32,8 @@ class Directory {
 
   // Any thread may call these.
   bool has_peers() const { return has_peers_; }
+  // True from the start until every peer has answered, or for at most owner_timeout_s.
+  bool awaits_first_feeds() const { return has_peers_ && !has_waited_; }
   // True if the table has the sessions of every unexpired peer.
   bool is_complete() const { return is_complete_; }
 

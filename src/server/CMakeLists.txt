@@ -1,5 +1,5 @@
 syntick_add_library(syntick_server syntick_admission syntick_bpf syntick_directory syntick_lease syntick_node syntick_xdp)
-file(GLOB part_sources CONFIGURE_DEPENDS completion/*.cpp host/*.cpp loader/*.cpp self_test/*.cpp syn/*.cpp)
+file(GLOB part_sources CONFIGURE_DEPENDS completion/*.cpp host/*.cpp loader/*.cpp routing/*.cpp self_test/*.cpp syn/*.cpp)
 target_sources(syntick_server PRIVATE ${part_sources})
 syntick_embed_bpf_object(syntick_server server bpf/steering.bpf.cpp)
 syntick_embed_bpf_object(syntick_server bypass bpf/bypass.bpf.cpp)

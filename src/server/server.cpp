@@ -12,6 +12,7 @@
 #include "server/completion/stale_sockets.hpp"
 #include "server/completion/upcall_worker.hpp"
 #include "server/host/drain.hpp"
+#include "server/routing/announcer.hpp"
 #include "server/supervisor.hpp"
 #include "server/syn/syn_path.hpp"
 
@@ -187,6 +188,9 @@ void run_server(ServerConfig& config) {
   node.add_worker("admission", [&](WorkerContext& context) { worker.run(context); });
   node.add_worker("stale-sockets",
                   [&](WorkerContext& context) { destroy_stale_sockets(programs, interfaces, context); });
+  Announcer announcer(node, programs.get_drain_state(), directory,
+                      [&] { return supervisor.list_services_with_listener(); });
+  announcer.set_config(config.announcement_table_id, config.node.services);
   node.set_reload_handler([&](const ServiceSet&) {
     // The two lists pair by position, which a reload does not keep.
     if (!config.public_endpoints.empty()) {
@@ -194,13 +198,14 @@ void run_server(ServerConfig& config) {
     }
     directory.set_config(config.directory, config.node.services);
     supervisor.set_config(make_service_config(config));
+    announcer.set_config(config.announcement_table_id, config.node.services);
   });
-  directory.set_acceptance_check([&] { return !supervisor.get_problem(); });
+  directory.set_acceptance_check([&] { return !supervisor.get_problem() && !announcer.is_draining(); });
   node.add_readiness_check([&] { return supervisor.get_problem(); });
   node.add_traffic_source([&](TrafficCounts& totals) { add_traffic_counts(programs, totals); });
   add_status_sections(node, config, interfaces, programs.get_state());
   add_metrics(node.get_metrics(), programs, worker);
-  report_drain(node);
+  report_drain(node, [&] { return announcer.is_draining(); });
   node.run();
 }
 

@@ -20,6 +20,7 @@ struct ServerConfig {
   // Multiplies a core's flood capacity, but attaching resets most drivers' queues. Turn it on where a server
   // must withstand a flood without a filter (journal/server-xdp.md).
   bool uses_xdp = false;
+  uint32_t announcement_table_id = 0;
 };
 
 // Throws InputError unless `config.public_endpoints` fits the services.

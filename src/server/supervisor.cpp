@@ -166,9 +166,22 @@ Problems Supervisor::check_host(const LiveKeys& keys) try {
   report.services.resize(present_count);  // a removed service's problems are not reported
   bypass_monitor_.add_problems(config->services, keys, report);
   service_publisher_.publish_services(report.nat_services);
+  publish_listeners(report);
   return report.list_all_problems();
 } catch (const std::system_error& error) {
   return {error.what()};
+}
+
+void Supervisor::publish_listeners(const HostReport& report) {
+  const std::scoped_lock lock(mutex_);
+  listening_services_.clear();
+  for (const ServiceReport& service : report.services) {
+    if (service.has_listener) listening_services_.push_back(service.service);
+  }
+}
+
+std::vector<Service> Supervisor::list_services_with_listener() const {
+  return load_shared(listening_services_);
 }
 
 void Supervisor::publish_problems(const Problems& problems) {

@@ -33,6 +33,8 @@ class Supervisor {
   void follow_devices(WorkerContext& context);
   // For any thread.
   std::optional<std::string> get_problem() const;
+  // For any thread.
+  std::vector<Service> list_services_with_listener() const;
 
  private:
   // The result of check_devices().
@@ -54,6 +56,7 @@ class Supervisor {
   }
   void check_devices();
   Problems check_host(const LiveKeys& keys);
+  void publish_listeners(const HostReport& report);
   void publish_problems(const Problems& problems);
 
   std::vector<Interface> interfaces_;
@@ -79,6 +82,7 @@ class Supervisor {
   mutable std::mutex mutex_;
   std::shared_ptr<const ServiceConfig> config_;
   DeviceState device_state_;
+  std::vector<Service> listening_services_;
   std::shared_ptr<const ServiceConfig> published_config_;  // the one that problem_ describes
   std::optional<std::string> problem_ = "the BPF programs are attached once the keyring has been read";
 };

@@ -246,7 +246,7 @@ def test_a_draining_server_and_an_idle_one_are_named(tier):
         drain = server.start_process("drain", SERVICE_ROUTE, "drain")
         wait_until(lambda: server.fetch_status()["draining"], "the drain")
         status = tier.run_json("status")
-        assert get_reasons(status["warnings"]) == {"server1": "is draining, so it refuses new connections"}
+        assert get_reasons(status["warnings"]) == {"server1": "is draining, so it takes no new connection"}
         assert "firewall" not in json.dumps(status)
         assert tier.run_json("insert")["verified"]
     tier.launcher.wait_for_exit(drain)

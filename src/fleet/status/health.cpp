@@ -63,7 +63,7 @@ class FleetBaseline {
     if (status.is_draining) {
       // No new player depends on it.
       for (Finding& finding : findings) finding.severity = Severity::kWarning;
-      add_finding(Severity::kWarning, "is draining, so it refuses new connections");
+      add_finding(Severity::kWarning, "is draining, so it takes no new connection");
     }
     for (const std::string& problem : status.directory_problems) add_finding(Severity::kWarning, problem);
     const KeyringReport& keyring = status.report.keyring;

@@ -10,6 +10,7 @@
 #include "server/bpf/packet/relay.hpp"
 #include "server/bpf/packet/scratch_lock.hpp"
 #include "server/bpf/released_layouts.hpp"
+#include "server/bpf/syn/refusal.hpp"
 #include "server/bpf/syn/reply.hpp"
 
 namespace syntick::server {
@@ -74,7 +75,7 @@ SYNTICK_INLINE void record_reset(__sk_buff* packet, const Segment& reset) {
   const FloodState* floods = find_value(flood_state, 0);
   if (floods == nullptr || call_helper<BPF_FUNC_jiffies64, uint64_t>() >= floods->segment_flood_end ||
       may_have_socket(*floods, reset.flow)) {
-    if (!verify_reset(packet)) return;
+    if (!copy_and_verify(packet)) return;
     update_handshake_flags(kAborted);
     abort_rewritten_handshake();
   }
@@ -111,6 +112,8 @@ SYNTICK_INLINE Verdict steer_by_socket(__sk_buff* packet, const Context& context
   const Segment& segment = scratch.segment;
   if (segment.is_syn()) {
     context.count_packet(TrafficKind::kSyn);
+    if (refuses_new_clients() && !scratch.is_self_test) [[unlikely]]
+      return refuse_syn(packet);
     const FloodState* floods = find_value(flood_state, 0);
     if (floods != nullptr && scratch.stage == Stage::kArrived && try_skip_lookup(scratch, *floods)) {
       if (const Verdict verdict = answer_syn(packet); verdict != kPass) return verdict;

@@ -33,10 +33,11 @@ bool has_drain_table() { return has_inet_table("syntick_drain"); }
 
 bool is_host_unannounced() { return has_inet_table("syntick_unannounced"); }
 
-void report_drain(Node& node) {
-  node.add_status_section("draining", has_drain_table);
-  node.get_metrics().add_gauge("draining", "1 while the host refuses new connections for a drain.",
-                               [] { return has_drain_table() ? 1 : 0; });
+void report_drain(Node& node, const std::function<bool()>& is_draining) {
+  const auto has_drain = [is_draining] { return is_draining() || has_drain_table(); };
+  node.add_status_section("draining", has_drain);
+  node.get_metrics().add_gauge("draining", "1 while the server takes no new connection, for a drain.",
+                               [has_drain] { return has_drain() ? 1 : 0; });
 }
 
 }  // namespace syntick

@@ -27,17 +27,21 @@ constexpr std::string_view kDevicePrefix = "syntick";
 
 }  // namespace
 
+std::vector<Interface> list_injection_devices() {
+  std::vector<Interface> devices = list_interfaces();
+  std::erase_if(devices, [](const Interface& device) {
+    return !device.name.starts_with(kDevicePrefix) ||
+           device.name.find_first_not_of("0123456789", kDevicePrefix.size()) != std::string::npos ||
+           read_link(device.index).kind != "tun";
+  });
+  return devices;
+}
+
 // Release 0.3 names its devices in the same way, so either excludes the other.
 Injector::Injector(const Interface& first_interface) try
     : Injector(fmt::format("{}{}", kDevicePrefix, first_interface.index)) {
   first_interface_index_ = first_interface.index;
-  for (const Interface& device : list_interfaces()) {
-    if (device.name != name_ && device.name.starts_with(kDevicePrefix) &&
-        device.name.find_first_not_of("0123456789", kDevicePrefix.size()) == std::string::npos &&
-        read_link(device.index).kind == "tun") {
-      throw_second_server();
-    }
-  }
+  if (list_injection_devices().size() > 1) throw_second_server();
 } catch (const std::system_error& error) {
   if (error.code() != std::errc::device_or_resource_busy) throw;
   throw_second_server();

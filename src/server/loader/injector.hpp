@@ -7,6 +7,9 @@
 
 namespace syntick::server {
 
+// One for each running `syntick server` process of this network namespace.
+std::vector<Interface> list_injection_devices();
+
 class Injector {
  public:
   // The device is also the lock of the network namespace: throws if another process serves it.

@@ -80,6 +80,10 @@ Programs::Programs(const std::vector<Interface>& interfaces, Purpose purpose,
     check_bpf_result(bpf_prog_bind_map(get_steering_program(), object_.get_map_descriptor(name), nullptr),
                      "bind a map to the steering program");
   }
+  drain_state_ = object_.map_value<DrainState>(kDrainMapName);
+  check_bpf_result(
+      bpf_prog_bind_map(get_injection_program(), object_.get_map_descriptor(kDrainMapName), nullptr),
+      "bind the map that `drain` looks for");
   counts_ = std::static_pointer_cast<CpuCounts>(
       map_bpf_array(object_.get_map_descriptor("counts"), (cpu_count_ + 1) * sizeof(CpuCounts)));
   timespec jiffy{};

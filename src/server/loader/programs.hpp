@@ -8,6 +8,7 @@
 #include "base/interface.hpp"
 #include "bpf/object.hpp"
 #include "directory/program.hpp"
+#include "server/abi/drain.hpp"
 #include "server/abi/settings.hpp"
 #include "server/loader/attachment.hpp"
 #include "server/loader/egress_programs.hpp"
@@ -42,6 +43,7 @@ class Programs {
 
   const InterfaceTable& get_interface_table() const { return settings_->interfaces; }
   SharedState& get_state() const { return *state_; }
+  DrainState& get_drain_state() const { return *drain_state_; }
   ReplaySet get_replay_set() const {
     return {tables_[0].replay_buckets, kReplayBucketCount, state_->hash_key};
   }
@@ -87,6 +89,7 @@ class Programs {
   BpfObject object_;
   EgressPrograms egress_programs_{object_};
   std::shared_ptr<SharedState> state_;
+  std::shared_ptr<DrainState> drain_state_;
   std::shared_ptr<AdmissionTables[]> tables_;
   std::shared_ptr<HeldSegments[]> overflow_segments_;
   std::shared_ptr<KeyHistories> key_histories_;

@@ -111,6 +111,8 @@ SYNTICK_INLINE Verdict admit_segment(__sk_buff* packet, const Context& context, 
   }
   if (reason == Reason::kAccepted || reason == Reason::kReplacedTimeWait || reason == Reason::kServerFull ||
       reason == Reason::kTupleInUse) {
+    if (refuses_new_clients() && !is_open && !scratch.is_rewritten && is_first_admission(scratch.stage))
+      return kMustRefuse;
     const Capacity capacity = reason == Reason::kServerFull ? Capacity::kLastResort : Capacity::kAvailable;
     if (const Verdict verdict = claim_completion(packet, capacity); verdict != kLocal) return verdict;
   }

@@ -164,6 +164,7 @@ SYNTICK_INLINE Verdict forward_segment(__sk_buff* packet, const Context& context
     record_completion(kOpened);
     return kDrop;
   }
+  if (refuses_new_clients() && !is_syn_accepted && !is_open && is_first_admission(stage)) return kMustRefuse;
   if (const Verdict verdict = claim_completion(packet, Capacity::kAvailable); verdict != kLocal)
     return verdict;
   if (is_syn_accepted) return track_forwarded_handshake(packet, context);

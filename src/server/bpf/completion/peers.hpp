@@ -7,6 +7,7 @@
 #include "server/bpf/completion/cookies.hpp"
 #include "server/bpf/completion/records.hpp"
 #include "server/bpf/kernel/sockets.hpp"
+#include "server/bpf/packet/drain.hpp"
 
 namespace syntick::server {
 
@@ -39,6 +40,7 @@ SYNTICK_BPF_FUNCTION int claim_linux_handshake() {
 SYNTICK_BPF_FUNCTION Verdict claim_completion(__sk_buff* packet, Capacity capacity) {
   const Scratch* scratch = find_scratch_for_peers();
   if (scratch == nullptr) return kLocal;
+  if (capacity == Capacity::kAvailable && is_draining()) capacity = Capacity::kLastResort;
   if (scratch->stage == Stage::kArrived)
     return Verdict{directory::route_completion(packet, scratch->segment, capacity)};
   if (scratch->stage == Stage::kRequeued || scratch->stage == Stage::kResubmit)

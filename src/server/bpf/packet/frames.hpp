@@ -81,8 +81,8 @@ SYNTICK_BPF_FUNCTION int verify_checksums(__sk_buff* packet) {
          load_raw<uint16_t>(get_tcp_header(scratch) + kTcpChecksumOffset) == partial_checksum;
 }
 
-// A bit error may have set the RST flag of a segment that its client will retransmit.
-SYNTICK_BPF_FUNCTION int verify_reset(__sk_buff* packet) {
+// For a segment that is not copied yet. A bit error may have set its RST flag, for example.
+SYNTICK_BPF_FUNCTION int copy_and_verify(__sk_buff* packet) {
   const Context context;
   return context && copy_packet(packet, context, context.scratch->segment.payload_offset) &&
          verify_checksums(packet);

@@ -70,7 +70,7 @@ SYNTICK_BPF_FUNCTION Verdict answer_syn(__sk_buff* packet) {
     return kPass;
   }
   const bool has_plain_header = syn.tcp_offset == (syn.flow.is_ipv4() ? kIpv4HeaderSize : kIpv6HeaderSize);
-  if (is_draining(context) || scratch.is_fragment) {
+  if (is_detaching(context) || scratch.is_fragment) {
     context.count_packet(Steering::kLinuxHandshake);
     return kPass;
   }
@@ -203,8 +203,10 @@ SYNTICK_INLINE Verdict steer_syn(__sk_buff* packet, const Context& context, bpf_
   Scratch& scratch = *context.scratch;
   const bool is_probe = policy == Policy::kIssueUnderFlood && is_probe_syn(scratch);
   // Linux then answers the probes too, and their half-open connections must not start a hold.
-  const bool can_issue = update_keys_per_tick(context) && !is_draining(context);
+  const bool can_issue = update_keys_per_tick(context) && !is_detaching(context);
   if (!can_issue && policy == Policy::kIssueUnderFlood) policy = Policy::kAcceptOnly;
+  // A peer will take the completion, so a half-open socket would be left over.
+  if (policy == Policy::kIssueUnderFlood && is_draining()) policy = Policy::kIssueAlways;
   const SynAction action = sample_listener(scratch, socket, is_probe ? Policy::kIssueAlways : policy);
   if (is_probe) get_listener_sample(scratch).answer_count = 0;
   switch (action) {

@@ -89,7 +89,7 @@ SYNTICK_INLINE bool can_carry_syn_ack(const RouteEntry& route, bool is_listener_
 }
 
 // Call after update_keys().
-SYNTICK_INLINE bool is_draining(const Context& context) {
+SYNTICK_INLINE bool is_detaching(const Context& context) {
   const Scratch& scratch = *context.scratch;
   return scratch.now_ms < context.state->drain_deadline_ms ||
          scratch.now_ms >= context.state->leases.leases[scratch.lease_version & 1].issue_end_ms;

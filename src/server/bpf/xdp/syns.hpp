@@ -2,6 +2,7 @@
 #pragma once
 
 #include "server/bpf/firewall/observer.hpp"
+#include "server/bpf/packet/drain.hpp"
 #include "server/bpf/syn/listener_samples.hpp"
 #include "server/bpf/syn/overload.hpp"
 #include "server/bpf/xdp/context.hpp"
@@ -53,7 +54,8 @@ SYNTICK_INLINE int admit_syn(xdp_md* frame, const XdpContext& context, bool is_i
     return XDP_DROP;
   }
   const RouteTable* table = find_value(route_table, 0);
-  if (table == nullptr || !update_keys_per_tick(context) || is_draining(context)) return XDP_PASS;
+  if (table == nullptr || !update_keys_per_tick(context) || is_detaching(context) || refuses_new_clients())
+    return XDP_PASS;
   Scratch& scratch = *context.scratch;
   const RouteEntry& route = find_route(*table, scratch.segment.flow.source, is_ipv4);
   gateway = route.gateway_mac_address;

@@ -1,0 +1,42 @@
+#include "server/routing/route_rules.hpp"
+
+#include <gtest/gtest.h>
+
+namespace syntick::server {
+namespace {
+
+TEST(RouteRules, DecidesEachSituation) {
+  using enum RouteAction;
+  const struct {
+    const char* name;
+    RouteObservations observations;
+    RouteAction expected;
+  } rows[] = {
+      {"booted", {}, kKeep},
+      {"prepared without a listener", {.is_prepared = true}, kKeep},
+      {"listening before the keyring", {.has_listener = true}, kAnnounceWithSessions},
+      {"listening", {.has_listener = true, .is_prepared = true}, kAnnounce},
+      {"restarted in the path", {.is_announced = true, .has_listener = true}, kKeep},
+      {"application restarts", {.is_announced = true, .listener_absence_ms = kListenerTimeoutMs - 1}, kKeep},
+      {"application gone",
+       {.is_announced = true, .listener_absence_ms = kListenerTimeoutMs},
+       kWithdrawWithoutSessions},
+      {"application restarts, with peers",
+       {.is_announced = true, .has_peers = true, .listener_absence_ms = kListenerTimeoutWithPeersMs - 1},
+       kKeep},
+      {"application gone, with peers",
+       {.is_announced = true, .has_peers = true, .listener_absence_ms = kListenerTimeoutWithPeersMs},
+       kWithdraw},
+      {"draining",
+       {.is_announced = true, .is_draining = true, .has_listener = true},
+       kWithdrawWithoutSessions},
+      {"draining, with peers",
+       {.is_announced = true, .is_draining = true, .has_peers = true, .has_listener = true},
+       kWithdraw},
+      {"drained", {.is_draining = true, .has_listener = true, .is_prepared = true}, kKeep},
+  };
+  for (const auto& row : rows) EXPECT_EQ(decide_route(row.observations).action, row.expected) << row.name;
+}
+
+}  // namespace
+}  // namespace syntick::server
