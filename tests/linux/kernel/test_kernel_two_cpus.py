@@ -73,7 +73,6 @@ def create_connection(host, nodes, connect_tunnel):
         else:
             node.process.kill()
             node.process.wait()
-            load_ruleset(host.server, "table inet other { chain unused { }; }")
         return connector.request_cookie(connector.make_syn())
 
     return create_connection
@@ -98,9 +97,8 @@ def send_on_two_cpus(host, connection, payloads):
 
 @pytest.mark.parametrize("service, payloads", zip(SERVICES, [(b"", b"request"), (b"request", b"")]),
                          ids=["ack_first", "data_first"])
-def test_a_second_cpu_leaves_the_socket_of_a_reconstructed_syn(host, create_connection, service, payloads):
-    """Without the process and after a change of the ruleset, that SYN goes to the application's listener.
-    Its half-open socket is the only evidence that the rules have accepted it. The client repeats nothing."""
+def test_a_second_cpu_waits_for_the_verdict_on_the_first_ones_syn(host, create_connection, service, payloads):
+    """The client repeats nothing, and neither does a process."""
     connection = create_connection(service, is_process_running=False)
     send_on_two_cpus(host, connection, payloads).open_gate()
     connection.expect_stream(b"request")

@@ -167,6 +167,7 @@ def test_xdp_issues_no_cookie_while_the_firewall_cannot_be_checked(testbed):
     with run_flood_on_xdp(testbed):
         assert testbed.request_echo(SERVICES[0])
         testbed.node.stop(signal.SIGKILL)
+        load_ruleset(testbed.server, "add table ip other")
         time.sleep(0.1)  # a successful check lasts for one tick
         assert testbed.request_echo(SERVICES[1])
         assert not any(testbed.request_echo(SERVICES[0]) for _ in range(5))

@@ -1,0 +1,67 @@
+# Opening a connection beside NAT
+
+## Problem
+
+With any NAT chain, Linux detaches the request socket of an ACK in the original direction of a conntrack entry ([firewall-enforcement.md](firewall-enforcement.md#nat)).
+0.3.0 gave that ACK a reversed entry in a zone of its own. When the zone's table was missing, before Linux 6.11, after an RST, or with source NAT, it reversed the
+connection's whole entry instead. That broke `SO_ORIGINAL_DST` and bans on `ct original` (N10), counted a SYN flag twice (N15), and needed code for port clashes in
+the steering program and in `detach`. `ct direction reply drop` hung every client (N12). The table kept conntrack on (N11), so the self-test listed 22 kinds of
+expressions, read 17 module use counts, and ran two timers to decide whether it might exist.
+
+## Options
+
+The first two rows are a prototype's figures, of 20 IPv4 clients on Linux 7.3.
+
+| The opening ACK is | Result |
+|---|---|
+| Tracked, in the original direction | Docker, Docker with ufw, firewalld and Shorewall: 0, all reset |
+| Untracked | Those four: 20 each. A port that is open only for `ct state new`: 0 |
+| Untracked, unless the self-test shows that the rules drop it | Built first. It misses an allow list that exempts the self-test, and it counts twice (below). |
+| Tracked as before, and deferred while the table is missing | Not built. It fixes N10 and N15, but not N11 or N12, and Linux 6.9 and 6.10 could serve nobody beside NAT. |
+| Tracked until just before NAT's hook, then untracked | Impossible: `notrack` ignores a packet that has an entry. |
+| **Either, by a default, with a fallback for each handshake** | Chosen. |
+
+An untracked ACK is not translated, so the steering program writes the translation into it. That makes both methods available for nearly every flow. A failed attempt
+sets a flag in the handshake's record, the next attempt uses the other method, and its success becomes the service's preference. A failure alone changes nothing,
+because one banned client would otherwise switch the method for all. The RST that a rule sends for the first attempt is dropped at the egress.
+
+The program requests a table when it selects a method, and defers until the table's hook exists. The process grants requests and never predicts them. After a rule's deletion it
+lets them lapse, and deletes what is not requested again.
+
+## The default
+
+The plan was untracked for all untranslated flows. A test of the self-test then failed: a counter on `ct state != established` had seen its ACK. The common ruleset
+
+```
+ct state established accept
+tcp dport 443 limit rate 100/second accept
+```
+
+would count each connection twice, and serve half of the clients that stock Linux serves. Since the server puts its cookie into Linux's SYN-ACKs, that would apply without a flood too.
+No packet can reveal it, because the ACK is accepted either way.
+
+| Default | Result |
+|---|---|
+| Tracked if INPUT has any chain | Not built. An emptied chain would keep the table, and so conntrack, on for ever. |
+| The same, with a pause after each deletion to see whether conntrack ends | Not built. A ban tool's deletions would keep the host in that pause. |
+| **Tracked if a rule tests `ct state`** | Chosen. Such a rule keeps conntrack on anyway, and without one, an untracked ACK meets the same rules as an established one. It is the only thing that the server still reads from rules, in 20 lines. |
+
+iptables-legacy cannot be read, so its `filter` table counts as such a rule. That keeps a part of N11: conntrack stays on after the last legacy rule while that table and a NAT table exist.
+The alternative was to halve those hosts' limits.
+
+## Wrong guesses
+
+- That the tests' stateful ruleset accepts an untracked ACK. It does not, and so the first run of the whole matrix exercised only the fallback. It passed.
+- That requests could be cleared once after a deletion. The self-test remembers a REDIRECT for 1.5 s, and requested the table again. They now lapse for 3.5 s.
+- That the self-test needs no reconstructed segment once it has no reversed entry. A rule that drops broadcasts in `raw` then left the server ready while its clients hung. It now sends
+  conntrack one ACK, and repeats the test with a real SYN if that is missed. This also made `notrack` on `lo` work (N18).
+- That the segments on `lo` need a tc program there to select their zone. A redirect clears a packet's priority, but keeps its mark.
+
+## Upgrade and rollback
+
+`syntick_opening` keeps its name, priority and first rule, so 0.3.0's program works with the new table and the new program with the old one. The process rewrites it, or deletes it after 5 s.
+The `notrack` rule has a table of its own, because 0.3.0 takes any rule in `syntick_opening` for its own. After a rollback that table is unused.
+
+The upgrade drops the code for port clashes on reversed entries. It concerns a redirected session of 0.3.0 that shares its source port with another and was opened while the table was missing.
+
+Tests: tests/linux/kernel/test_kernel_opening_beside_nat.py, and the ruleset `after_established` in test_kernel_firewall.py.
