@@ -145,7 +145,8 @@ SYNTICK_INLINE Verdict run_stage(__sk_buff* packet, const Context& context) {
   const Flow& flow = scratch.segment.flow;
   if (get_stage_source(scratch.stage) == StageSource::kBacklog && !remove_pending_packet(scratch))
     return redirect_to_backlog(packet, scratch.stage);
-  if (!is_first_admission(scratch.stage)) shorten_opening_entry(packet);
+  if (scratch.stage == Stage::kReversed || (scratch.is_self_test && scratch.stage != Stage::kResubmit))
+    shorten_opening_entry(packet);
   switch (scratch.stage) {
     [[likely]] case Stage::kArrived:
       if (screen_arrival(packet, context)) return forward_probe(packet);

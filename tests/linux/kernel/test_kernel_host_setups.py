@@ -179,7 +179,7 @@ def test_restarts_reset_nobody_while_a_ban_list_grows(testbed):
         thread.join()
 
 
-@pytest.mark.xfail(strict=True, raises=ConnectionError, reason="the program ends with the old device")
+@pytest.mark.xfail(strict=True, raises=ConnectionError, reason="S27: the program ends with the old device")
 @pytest.mark.parametrize("mode", ["filter"])
 def test_recreated_interface_resets_no_client_before_the_restart(testbed):
     testbed.start_application()

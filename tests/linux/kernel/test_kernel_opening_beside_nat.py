@@ -13,10 +13,11 @@ from support.daemons import write_config
 from support.foreign_programs import list_tcx_programs
 from support.kernel_host import (INTERFACE, SELF_TEST_ADDRESSES, SERVICE_IPV4, SERVICE_IPV6, SERVICE_PORT,
                                  SERVICES, receive_exactly)
+from support.known_issues import BrokenPromiseError, check_promise
 from support.linux_clients import run_clients
 from support.processes import run_syntick
 from support.release import get_released_syntick
-from support.routed_host import CLIENT_ADDRESSES, load_ruleset
+from support.routed_host import CLIENT_ADDRESSES, SERVICE_ADDRESSES, load_ruleset
 from support.waiting import TIMEOUT_S, wait_until
 from test_kernel_firewall import (MASQUERADE, NOT_SYN, PORTS, REDIRECT, REDIRECT_PORT, STATEFUL,
                                   check_ban, connect, get_rule_counts, make_ban, make_chain, match_sources,
@@ -142,13 +143,39 @@ def test_allow_list_beside_rules_on_the_entry_leaves_cookies_on(testbed):
         assert all(serve_clients(testbed))
 
 
-def test_translated_source_address_reaches_the_application(testbed):
-    sources = ("198.18.200.1", "2001:db8:200::1")
+def translate_clients(sources):
     rules = "; ".join(f"{protocol} saddr {client} snat {protocol} to {source}"
                       for protocol, client, source in zip(("ip", "ip6"), CLIENT_ADDRESSES, sources))
-    with run_service(testbed, make_chain(rules, "input", 100, "nat") + BAN) as application:
+    return make_chain(rules, "input", 100, "nat")
+
+
+@pytest.mark.parametrize("rules", ["", STATEFUL, STATEFUL + REDIRECT], ids=["untracked", "tracked", "redirected"])
+def test_translated_source_address_reaches_the_application(testbed, rules):
+    sources = ("198.18.200.1", "2001:db8:200::1")
+    port = REDIRECT_PORT if REDIRECT in rules else SERVICE_PORT
+    with run_service(testbed, translate_clients(sources) + rules, port=port) as application:
         assert all(serve_clients(testbed))
+        assert "zone=63993" not in testbed.server.run_command("conntrack", "-L", "-d", sources[0])
     assert {address for address, _ in application.peers} == set(sources)
+
+
+@pytest.mark.parametrize("mode", ["stock", "auto"])
+def test_client_that_is_translated_to_a_local_address_is_served_without_a_flood(testbed):
+    replace_ruleset(testbed, translate_clients(SERVICE_ADDRESSES) + STATEFUL)
+    application = testbed.start_application()
+    testbed.start_syntick()
+    serve_clients(testbed)
+    assert {address for address, _ in application.peers} == set(SERVICE_ADDRESSES)
+
+
+@pytest.mark.parametrize("accepts_local", [True, pytest.param(False, marks=pytest.mark.xfail(
+    strict=True, raises=BrokenPromiseError, reason="N27: the opening ACK has the translated address"))])
+def test_cookie_client_that_is_translated_to_a_local_address_is_served(testbed, accepts_local):
+    testbed.server.set_sysctl(f"net.ipv4.conf.{INTERFACE}.accept_local", int(accepts_local))
+    with run_service(testbed, translate_clients(SERVICE_ADDRESSES) + STATEFUL):
+        assert try_request(testbed, SERVICE_IPV6, CLIENT_ADDRESSES, TIMEOUT_S) == "served"
+        result = try_request(testbed, SERVICE_IPV4, CLIENT_ADDRESSES, TIMEOUT_S if accepts_local else 3)
+        check_promise(result == "served", result)
 
 
 @pytest.mark.parametrize("mode", ["filter"])
@@ -235,6 +262,17 @@ def test_conntrack_ends_with_the_last_rule_that_needs_a_tracked_ack(testbed, rul
             testbed.start_syntick()
         wait_until(lambda: not list_own_tables(testbed) & ZONE_TABLES)
         wait_until(lambda: list_tracked_families(testbed) == set())
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="N11: iptables-legacy's rules are unreadable")
+def test_conntrack_ends_with_the_last_rule_beside_a_legacy_filter_table(testbed):
+    for rule in (NAT_RULE, "-A INPUT -m conntrack --ctstate INVALID -j DROP"):
+        run_iptables(testbed, "iptables-legacy", rule)
+    with run_service(testbed):
+        for table in ("nat", "filter"):
+            run_iptables(testbed, "iptables-legacy", f"-t {table} -F")
+        time.sleep(6)  # the server deletes a needless table after 5 s
+        check_promise(not list_tracked_families(testbed), "`syntick_opening` keeps conntrack on")
 
 
 def test_flushed_table_returns_at_once_beside_a_legacy_rule(testbed):

@@ -113,6 +113,7 @@ SYNTICK_INLINE bool is_aborted(const Segment& segment) {
 // it has lost a race with a SYN or for the accept queue, or Linux had no route, or a rule has dropped it.
 SYNTICK_INLINE Verdict handle_failed_open(__sk_buff* packet, const Context& context, bpf_sock* socket) {
   if (context.scratch->stage == Stage::kConfirmLinuxCookie) return kDrop;
+  shorten_opening_entry(packet);
   const tcp_sock* listener = socket->state == BPF_TCP_LISTEN ? get_full_socket(socket) : nullptr;
   load_options(packet, context);
   update_keys(context);
@@ -141,6 +142,7 @@ SYNTICK_BPF_FUNCTION Verdict check_opening(__sk_buff* packet) {
   const Segment& segment = context.scratch->segment;
   bpf_sock* socket = find_socket(packet, find_local_flow(packet, *context.scratch));
   if (socket == nullptr) {
+    shorten_opening_entry(packet);
     release_completion(*context.scratch);
     context.count_packet(Steering::kNoListener);
     return kPass;

@@ -43,20 +43,21 @@ SYNTICK_BPF_FUNCTION Verdict reset_client(__sk_buff* packet) {
 }
 
 // Queues the completion again with `stage`, behind the segments that conntrack has missed.
-SYNTICK_BPF_FUNCTION Verdict send_missed_segments(__sk_buff* packet, Stage stage, int includes_ack = false) {
+SYNTICK_INLINE Verdict send_missed_segments(__sk_buff* packet, Stage stage, int includes_ack = false) {
   Scratch* scratch = find_value(scratch_map, 0);
   if (scratch == nullptr) return kDrop;
   if (!requeue_copy(packet, *scratch, stage, kSecondPassFlag)) return postpone_completion(packet);
   return substitute_missed_segments(packet, stage, includes_ack);
 }
 
-// Sets the scratch's `tracked`, also if there is no entry.
+// Sets the scratch's `tracked` and `opening_flow`, also if there is no entry.
 SYNTICK_BPF_FUNCTION EntryState read_entry_state(__sk_buff* packet, uint32_t hooks) {
   const Context context;
   ConntrackState* state = find_value(conntrack_state, 0);
   if (!context || state == nullptr) return EntryState::kAbsent;
   TrackedFlow& tracked = context.scratch->tracked;
-  tracked = {.local_flow = context.scratch->segment.flow};
+  Flow& opening_flow = context.scratch->opening_flow = context.scratch->segment.flow;
+  tracked = {.local_flow = opening_flow};
   // The rules in INPUT must see the self-test's completion where NAT sends a client's.
   if (context.skips_syn()) {
     const Endpoint& listener = context.configuration->self_test.listener;
@@ -69,11 +70,22 @@ SYNTICK_BPF_FUNCTION EntryState read_entry_state(__sk_buff* packet, uint32_t hoo
     return apply_to_entry(packet, kFindEstablishedEntry) ? EntryState::kReplied : EntryState::kUnreplied;
   }
   if ((hooks & kConntrackHook) == 0 || !apply_to_entry(packet, kReadEntry)) return EntryState::kAbsent;
+  opening_flow.source = tracked.local_flow.source;
+  opening_flow.source_port = tracked.local_flow.source_port;
   if ((tracked.status & IPS_NAT_MASK) != 0 && !tracked.is_reply && !state->has_translated_flows)
     state->has_translated_flows = true;
   if (needs_resynchronization()) return EntryState::kUnreplied;
   if (tracked.tcp_state == TCP_CONNTRACK_CLOSE) return EntryState::kClosed;
   return (tracked.status & IPS_SEEN_REPLY) != 0 ? EntryState::kReplied : EntryState::kUnreplied;
+}
+
+// For a stage that may follow a packet in kOpeningZone. Each renews its entry for days, and only a confirmed
+// opening deletes it. With IPS_FIXED_TIMEOUT, nothing could.
+SYNTICK_BPF_FUNCTION int shorten_opening_entry(__sk_buff* packet) {
+  const uint32_t hooks = find_hooks(packet);
+  if ((hooks & kNatHook) == 0) return false;
+  read_entry_state(packet, hooks);
+  return apply_in_zone(packet, kOpeningZone, kShortenEntry);
 }
 
 SYNTICK_BPF_FUNCTION int has_prerouting_hook(__sk_buff* packet, int priority) {
@@ -103,13 +115,11 @@ SYNTICK_BPF_FUNCTION int observe_nat(__sk_buff* packet, bpf::Words<Observations>
   seen.preferred_method = firewall->preferred_methods[scratch->service_index];
   seen.refused_method =
       scratch->is_self_test ? firewall->refused_test_method : get_refused_method(get_handshake_flags());
-  const bool needs_editing = (tracked.status & IPS_NAT_MASK) != 0 || tracked.mark != 0;
+  const bool needs_editing = (tracked.status & IPS_DST_NAT) != 0 || tracked.mark != 0;
   // An untracked ACK would miss `ct state established accept`, and a later limit would count it.
   seen.needs_entry = needs_editing || has_legacy_filter(packet) ||
                      firewall->has_state_rules[make_opaque<uint64_t>(is_ipv4_packet(packet)) & 1];
-  // NAT detaches the request socket of any packet whose source address it rewrites.
-  seen.can_reverse_entry =
-      tracked.local_flow.source == scratch->segment.flow.source && (kCanEditEntries || !needs_editing);
+  seen.can_reverse_entry = kCanEditEntries || !needs_editing;
   seen.has_reversed_entry = seen.has_zone_table && apply_in_zone(packet, kOpeningZone, kFindEstablishedEntry);
   return 0;
 }
@@ -121,7 +131,8 @@ SYNTICK_BPF_FUNCTION uint32_t run_state_machine(Stage stage, const bpf::Words<Ob
 }
 
 // Claims the next step's verdict, requests its prerequisite, and stores its method in the scratch.
-SYNTICK_BPF_FUNCTION Action select_action(__sk_buff* packet, uint32_t hooks, Destination destination) {
+SYNTICK_BPF_FUNCTION Action select_action(__sk_buff* packet, uint32_t hooks, Destination destination,
+                                          EntryState entry) {
   Scratch* scratch = find_value(scratch_map, 0);
   SynVerdictTable* table = find_value(syn_verdicts, 0);
   FirewallState* firewall = find_value(firewall_state, 0);
@@ -138,7 +149,7 @@ SYNTICK_BPF_FUNCTION Action select_action(__sk_buff* packet, uint32_t hooks, Des
     if (stage == Stage::kSynSent && seen.verdict == SynVerdict::kPending)
       context.count_packet(Steering::kFirewallDropped);
   }
-  seen.entry = read_entry_state(packet, hooks);
+  seen.entry = entry;
   if (seen.skips_syn || !follows_own_segments(stage)) {
     seen.can_observe_syn = get_observer_state(packet) == ObserverState::kReady;
   } else if (seen.entry == EntryState::kAbsent) {
@@ -188,7 +199,7 @@ SYNTICK_BPF_FUNCTION Verdict take_firewall_step(__sk_buff* packet, uint32_t hook
   }
   if (scratch.stage == Stage::kPickedUp) apply_to_entry(packet, kMarkEntryReplied);
   const bool opens_beside_nat = (hooks & kNatHook) != 0 && destination == Destination::kListener;
-  switch (select_action(packet, hooks, destination)) {
+  switch (select_action(packet, hooks, destination, read_entry_state(packet, hooks))) {
     case Action::kOpen:
       return kMayOpen;
     case Action::kSubmitSyn:
@@ -260,7 +271,7 @@ SYNTICK_BPF_FUNCTION int record_opening_attempt(__sk_buff* packet) {
 
 // For the confirming copy of a completion whose connection exists. `flags` are its handshake's.
 SYNTICK_INLINE void finish_opening(__sk_buff* packet, const Scratch& scratch, uint32_t flags) {
-  if ((flags & kOpenedTracked) != 0) delete_entry(packet, kOpeningZone);
+  if ((flags & kOpenedTracked) != 0 && shorten_opening_entry(packet)) delete_entry(packet, kOpeningZone);
   FirewallState* firewall = find_value(firewall_state, 0);
   if (const OpeningMethod method = get_refused_method(flags);
       method != OpeningMethod::kPlain && firewall != nullptr)

@@ -86,6 +86,7 @@ SYNTICK_INLINE OpeningMethod select_opening_method(const Observations& seen) {
   if (!seen.can_reverse_entry || seen.refused_method == OpeningMethod::kTracked)
     return OpeningMethod::kUntracked;
   if (seen.refused_method == OpeningMethod::kUntracked) return OpeningMethod::kTracked;
+  if (seen.entry == EntryState::kAbsent) return OpeningMethod::kUntracked;  // like its SYN
   if (seen.preferred_method != OpeningMethod::kPlain) return seen.preferred_method;
   return seen.needs_entry ? OpeningMethod::kTracked : OpeningMethod::kUntracked;
 }
@@ -114,8 +115,7 @@ SYNTICK_INLINE Step decide_opening(Stage stage, const Observations& seen) {
 // Once the rules have accepted the SYN. They may drop the segments for conntrack too, so each path is
 // followed by a less exact one.
 SYNTICK_INLINE Step decide_tracking(Stage stage, const Observations& seen) {
-  const bool has_sent_segments =
-      stage == Stage::kTracked || stage == Stage::kTrackedOnInterface || stage == Stage::kReversed;
+  const bool has_sent_segments = stage == Stage::kTracked || stage == Stage::kTrackedOnInterface;
   if (stage == Stage::kPickedUp && seen.has_nat && seen.entry == EntryState::kAbsent)
     return {Action::kHoldAsDropped};
   // The client has reset it, or the table is full. Before those stages, the SYN was untracked.

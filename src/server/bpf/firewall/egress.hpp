@@ -108,6 +108,17 @@ SYNTICK_INLINE bool is_translated_socket(const bpf_sock* socket, const Flow& flo
   return difference != 0;
 }
 
+// True if that NAT has also changed the client's address. The opening ACK would have the new one, which Linux
+// takes for a forgery if it is local.
+SYNTICK_INLINE bool has_translated_peer(const bpf_sock* socket, const Flow& flow) {
+  if (flow.is_ipv4()) return make_opaque(socket->dst_ip4) != flow.source.words[3];
+  uint32_t difference = 0;
+  SYNTICK_UNROLL
+  for (uint32_t index = 0; index < 4; ++index)
+    difference |= make_opaque(socket->dst_ip6[index]) ^ flow.source.words[index];
+  return difference != 0;
+}
+
 // For an outgoing packet of a half-open socket.
 SYNTICK_BPF_FUNCTION int record_syn_ack(__sk_buff* packet) {
   HandshakeHeaders headers;
@@ -116,6 +127,10 @@ SYNTICK_BPF_FUNCTION int record_syn_ack(__sk_buff* packet) {
   ConntrackState* state = find_value(conntrack_state, 0);
   if (socket == nullptr || state == nullptr) return 0;
   const Flow flow = headers.flow.get_reverse();
+  if (has_translated_peer(socket, flow)) {
+    erase_rewritten_handshake(flow);
+    return 0;
+  }
   if (!state->has_translated_flows && is_translated_socket(socket, flow) &&
       find_value(rewritten_syns, flow) != nullptr) {
     state->has_translated_flows = true;

@@ -55,7 +55,6 @@ SYNTICK_BPF_FUNCTION int is_stale_self_test() {
 SYNTICK_INLINE Verdict finish_self_test(__sk_buff* packet) {
   if (is_stale_self_test()) return kDrop;
   delete_entry(packet, 0);
-  delete_entry(packet, kOpeningZone);
   return kDrop;
 }
 

@@ -54,7 +54,7 @@ SYNTICK_BPF_FUNCTION Verdict substitute_missed_segments(__sk_buff* packet, Stage
 }
 
 // Sets the scratch's output to the bare ACK that opens the connection, and gives the packet the priority of
-// the scratch's OpeningMethod. Returns whether the output has another flow than the packet.
+// the scratch's OpeningMethod. Returns whether the output has the translation that NAT will not apply.
 SYNTICK_BPF_FUNCTION int apply_opening_method(__sk_buff* packet) {
   Scratch* scratch = find_value(scratch_map, 0);
   if (scratch == nullptr) return false;
@@ -63,8 +63,8 @@ SYNTICK_BPF_FUNCTION int apply_opening_method(__sk_buff* packet) {
   if (scratch->opening_method == OpeningMethod::kPlain) return false;
   const bool is_tracked = scratch->opening_method == OpeningMethod::kTracked;
   packet->priority = is_tracked ? kTrackedPriority : kUntrackedPriority;
-  if (is_tracked || (scratch->tracked.status & IPS_NAT_MASK) == 0) return false;
-  scratch->output.flow = scratch->tracked.local_flow;  // NAT skips an untracked packet
+  if ((scratch->tracked.status & (is_tracked ? IPS_SRC_NAT : IPS_NAT_MASK)) == 0) return false;
+  scratch->output.flow = is_tracked ? scratch->opening_flow : scratch->tracked.local_flow;
   return true;
 }
 

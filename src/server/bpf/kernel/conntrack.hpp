@@ -128,7 +128,8 @@ SYNTICK_BPF_FUNCTION int apply_in_zone(__sk_buff* packet, uint32_t zone, uint32_
   Scratch* scratch = find_value(scratch_map, 0);
   if (scratch == nullptr) return false;
   bpf_ct_opts options;
-  nf_conn* entry = acquire_entry<bpf_skb_ct_lookup>(packet, scratch->segment.flow, zone, options);
+  const Flow& flow = zone == kOpeningZone ? scratch->opening_flow : scratch->segment.flow;
+  nf_conn* entry = acquire_entry<bpf_skb_ct_lookup>(packet, flow, zone, options);
   if (entry == nullptr) return false;
   TrackedFlow& tracked = scratch->tracked;
   bool is_found = true;
@@ -168,12 +169,6 @@ SYNTICK_INLINE void delete_entry(__sk_buff* packet, uint16_t zone) {
   if (apply_in_zone(packet, zone, kExpireEntry)) apply_in_zone(packet, zone, kExpireEntry);
 }
 
-// Each packet in kOpeningZone renews its entry for days, and only a confirmed opening deletes it. With
-// IPS_FIXED_TIMEOUT, nothing could.
-SYNTICK_INLINE void shorten_opening_entry(__sk_buff* packet) {
-  if ((find_hooks(packet) & kNatHook) != 0) apply_in_zone(packet, kOpeningZone, kShortenEntry);
-}
-
 SYNTICK_INLINE bool apply_to_entry(__sk_buff* packet, uint32_t action) {
   return apply_in_zone(packet, 0, action);
 }
@@ -203,7 +198,8 @@ SYNTICK_BPF_FUNCTION int insert_missing_entry(__sk_buff* packet) {
   return true;
 }
 
-// Copies the scratch's `tracked` to kOpeningZone, with the server as its originator.
+// Inserts the entry of the scratch's `opening_flow` into kOpeningZone, with the server as its originator, and
+// the destination and the mark of its `tracked`.
 SYNTICK_BPF_FUNCTION int insert_reversed_entry(__sk_buff* packet) {
   const Scratch* scratch = find_value(scratch_map, 0);
   if (scratch == nullptr) return false;
@@ -218,8 +214,6 @@ SYNTICK_BPF_FUNCTION int insert_reversed_entry(__sk_buff* packet) {
   bpf_ct_set_status(entry, IPS_SEEN_REPLY);
   if (kCanEditEntries && (tracked.status & IPS_DST_NAT) != 0)
     set_translation(entry, flow.destination, flow.destination_port, NF_NAT_MANIP_SRC);
-  if (kCanEditEntries && tracked.local_flow.source_port != flow.source_port)
-    set_translation(entry, flow.source, flow.source_port, NF_NAT_MANIP_DST);
   entry = bpf_ct_insert_entry(entry);
   if (entry == nullptr) return false;
   if (kCanEditEntries) SYNTICK_READ_KERNEL(entry->mark) = tracked.mark;

@@ -90,6 +90,7 @@ struct Scratch : CachedEpoch {
   uint32_t measured_rtt_ms;  // these two are 0 unless `is_rewritten`
   uint32_t socket_mark;
   TrackedFlow tracked;
+  Flow opening_flow;  // of a tracked opening ACK: after source NAT, which would detach its request socket
   OldConnection old_connection;
   Deferral deferral;
   alignas(8) uint8_t bytes[kMaxPacketSize + 8];  // a copy that starts at the IP header
