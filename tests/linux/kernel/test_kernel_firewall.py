@@ -220,9 +220,7 @@ def test_strict_tracking_serves_everyone_but_the_banned(testbed):
                          ids=["ethernet", "tunnel"])
 def test_answers_of_the_rules_are_observed_on_another_interface(testbed, has_link_header):
     def check_rules():
-        replace_ruleset(testbed, STATEFUL)
         assert any(serve_clients(testbed, size=3000)) or testbed.mode not in COOKIE_MODES
-        replace_ruleset(testbed, RULESETS["reject_with_reset"])
         check_ban(testbed, application, "refused")
 
     if has_link_header:
@@ -232,6 +230,7 @@ def test_answers_of_the_rules_are_observed_on_another_interface(testbed, has_lin
     configure_subnet(REPLY_SUBNET, testbed.server, "replies", testbed.gateway, "replies")
     testbed.server.set_sysctl("net.netfilter.nf_conntrack_tcp_loose", 0)
     with run_service(testbed) as application:
+        replace_ruleset(testbed, STATEFUL + make_chain(make_ban("reject with tcp reset"), priority=-10))
         check_rules()
         if testbed.mode not in COOKIE_MODES:
             return

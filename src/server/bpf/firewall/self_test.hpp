@@ -1,6 +1,7 @@
 // The steering program's part in the self-test.
 #pragma once
 
+#include "server/bpf/firewall/observer.hpp"
 #include "server/bpf/kernel/conntrack.hpp"
 #include "server/bpf/kernel/hooks.hpp"
 
@@ -33,6 +34,9 @@ SYNTICK_BPF_FUNCTION int report_hooks(__sk_buff* packet) {
   Settings* configuration = find_value(settings, 0);
   if (configuration == nullptr) return 0;
   const uint64_t is_ipv4 = make_opaque<uint64_t>(packet->protocol == __builtin_bswap16(kEtherTypeIpv4)) & 1;
+  // A client may need the observer although the test finds no listener, as if NAT forwards only its source.
+  if (FirewallState* firewall = find_value(firewall_state, 0); firewall != nullptr && find_hooks(packet) != 0)
+    firewall->is_requested[is_ipv4][kObserver] = true;
   const nf_hook_entries* prerouting = get_ip_hooks<kPrerouting>(packet);
   configuration->self_test.table_hooks[is_ipv4] =
       ((find_hooks(packet) & kNatHook) != 0 ? kNatTableHook : 0) |
