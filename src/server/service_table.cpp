@@ -5,6 +5,14 @@
 #include "base/services.hpp"
 
 namespace syntick::server {
+namespace {
+
+Policy select_policy(const ServiceReport& service, const ServiceConfig& config) {
+  const bool is_raised = service.policy == Policy::kIssueUnderFlood && config.is_always_issuing;
+  return is_raised ? Policy::kIssueAlways : service.policy;
+}
+
+}  // namespace
 
 ServiceTable::ServiceTable(Programs& programs, std::unique_ptr<ServiceSettings> old_settings)
     : programs_(programs),
@@ -53,8 +61,8 @@ void ServiceTable::update_services(const std::shared_ptr<const ServiceConfig>& c
     // A changed range stays protected, unless the rules may treat its new ports differently.
     const bool is_tested = old_service.overlaps(service.service) && !may_divert(service.service);
     Policy& policy = settings_->policies[service.index];
-    policy =
-        std::min(service.policy, is_tested ? std::max(policy, Policy::kAcceptOnly) : Policy::kAcceptOnly);
+    policy = std::min(select_policy(service, *config),
+                      is_tested ? std::max(policy, Policy::kAcceptOnly) : Policy::kAcceptOnly);
     settings_->mac_addresses[service.index] = service.mac_address.value_or(MacAddress{});
   }
   config->copy_services(*settings_);
@@ -99,8 +107,7 @@ void ServiceTable::add_removed_services(const ServiceSet& present) {
 void ServiceTable::update_policies(const HostReport& report) {
   bool has_changed = false;
   for (const ServiceReport& service : report.services) {
-    const bool is_raised = service.policy == Policy::kIssueUnderFlood && applied_config_->is_always_issuing;
-    const Policy policy = is_raised ? Policy::kIssueAlways : service.policy;
+    const Policy policy = select_policy(service, *applied_config_);
     const MacAddress mac_address = service.mac_address.value_or(MacAddress{});
     has_changed |= std::exchange(settings_->policies[service.index], policy) != policy;
     has_changed |= std::exchange(settings_->mac_addresses[service.index], mac_address) != mac_address;
