@@ -149,7 +149,8 @@ def translate_clients(sources):
     return make_chain(rules, "input", 100, "nat")
 
 
-@pytest.mark.parametrize("rules", ["", STATEFUL, STATEFUL + REDIRECT], ids=["untracked", "tracked", "redirected"])
+@pytest.mark.parametrize("rules", ["", STATEFUL, STATEFUL + REDIRECT],
+                         ids=["untracked", "tracked", "redirected"])
 def test_translated_source_address_reaches_the_application(testbed, rules):
     sources = ("198.18.200.1", "2001:db8:200::1")
     port = REDIRECT_PORT if REDIRECT in rules else SERVICE_PORT
@@ -264,7 +265,7 @@ def test_conntrack_ends_with_the_last_rule_that_needs_a_tracked_ack(testbed, rul
         wait_until(lambda: list_tracked_families(testbed) == set())
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="N11: iptables-legacy's rules are unreadable")
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="N11: legacy rules are unreadable")
 def test_conntrack_ends_with_the_last_rule_beside_a_legacy_filter_table(testbed):
     for rule in (NAT_RULE, "-A INPUT -m conntrack --ctstate INVALID -j DROP"):
         run_iptables(testbed, "iptables-legacy", rule)

@@ -113,8 +113,11 @@ SYNTICK_BPF_FUNCTION int observe_nat(__sk_buff* packet, bpf::Words<Observations>
   seen.has_notrack_table = has_prerouting_hook(packet, kNotrackHookPriority);
   seen.has_zone_table = has_prerouting_hook(packet, kZoneHookPriority);
   seen.preferred_method = firewall->preferred_methods[scratch->service_index];
-  seen.refused_method =
-      scratch->is_self_test ? firewall->refused_test_method : get_refused_method(get_handshake_flags());
+  const bool is_syn_untracked = scratch->stage == Stage::kSynSent && seen.verdict == SynVerdict::kAccepted &&
+                                seen.entry == EntryState::kAbsent;
+  const uint32_t flags = update_handshake_flags(is_syn_untracked ? kSynUntracked : 0);
+  seen.is_syn_untracked = (flags & kSynUntracked) != 0;
+  seen.refused_method = scratch->is_self_test ? firewall->refused_test_method : get_refused_method(flags);
   const bool needs_editing = (tracked.status & IPS_DST_NAT) != 0 || tracked.mark != 0;
   // An untracked ACK would miss `ct state established accept`, and a later limit would count it.
   seen.needs_entry = needs_editing || has_legacy_filter(packet) ||

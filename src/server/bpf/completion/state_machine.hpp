@@ -37,7 +37,8 @@ struct alignas(4) Observations {
   bool is_slot_reserved = false;  // for another handshake's verdict
   uint32_t verdict_age_ms = 0;
   EntryState entry = EntryState::kAbsent;
-  bool needs_entry = false;  // the rules may look at its state, or it has a translation or a mark
+  bool is_syn_untracked = false;  // so it never had an entry
+  bool needs_entry = false;       // the rules may look at its state, or it has a translation or a mark
   bool can_reverse_entry = true;
   bool has_reversed_entry = false;
   OpeningMethod refused_method = OpeningMethod::kPlain;  // at the last attempt
@@ -157,7 +158,8 @@ SYNTICK_INLINE Step decide_claim(Stage stage, const Observations& seen) {
     case SynVerdict::kAcceptedEarlier:
     case SynVerdict::kAcceptedLate: {
       // Only a SYN creates the entry that has the connection's translation.
-      const bool has_lost_entry = seen.entry == EntryState::kAbsent || seen.entry == EntryState::kClosed;
+      const bool has_lost_entry =
+          seen.entry == EntryState::kClosed || (seen.entry == EntryState::kAbsent && !seen.is_syn_untracked);
       if (age_ms >= kAcceptanceTimeoutMs || (seen.has_nat && has_lost_entry)) break;
       Step step = decide_tracking(stage, seen);
       step.new_verdict = SynVerdict::kAccepted;
