@@ -17,7 +17,7 @@ namespace {
 
 // The socket's filter, which drops every segment. Its first map has the hash key, and the others are the
 // shards.
-constexpr std::string_view kRetainerName = "syntick_replays";
+constexpr char kRetainerName[] = "syntick_replays";
 constexpr uint32_t kReplayShardCount = kReplayBucketCount * sizeof(ReplayBucket) / sizeof(bpf::Shard);
 static_assert(offsetof(AdmissionTables, replay_buckets) == 0);
 
@@ -69,7 +69,7 @@ void retain_replay_memory(int steering_program, const SipKey& hash_key, uint32_t
   constexpr bpf_insn kInstructions[] = {{BPF_ALU64 | BPF_MOV, BPF_REG_0, 0, 0, 0},
                                         {BPF_JMP | BPF_EXIT, 0, 0, 0, 0}};
   const FileDescriptor retainer(
-      check_bpf_result(bpf_prog_load(BPF_PROG_TYPE_SOCKET_FILTER, kRetainerName.data(), "MIT", kInstructions,
+      check_bpf_result(bpf_prog_load(BPF_PROG_TYPE_SOCKET_FILTER, kRetainerName, "MIT", kInstructions,
                                      std::size(kInstructions), nullptr),
                        "load a socket filter"));
   const auto bind_map = [&](const FileDescriptor& map) {
@@ -92,7 +92,7 @@ std::optional<ReplayMemory> find_retained_replay_memory() {
     const int descriptor = bpf_prog_get_fd_by_id(id);
     if (descriptor < 0) continue;
     const FileDescriptor retainer(descriptor);
-    if (get_object_info<bpf_prog_info>(descriptor).name != kRetainerName) continue;
+    if (std::string_view(get_object_info<bpf_prog_info>(descriptor).name) != kRetainerName) continue;
     ReplayMemory memory{.shards = list_program_maps(descriptor)};
     const uint32_t key = 0;
     check_bpf_result(bpf_map_lookup_elem(memory.shards.at(0).get(), &key, &memory.hash_key),
