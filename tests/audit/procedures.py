@@ -106,9 +106,13 @@ class Procedures(Operator):
             yield
 
     def _replace_routing_files(self, version):
-        self._apply_operation(self.replace_router_files, version)
+        """The router's BFD intervals need the nodes' multiplier, so it upgrades last and rolls back first."""
+        if version is not CURRENT_VERSION:
+            self._apply_operation(self.replace_router_files, version)
         for node in self._fleet.nodes:
             self._apply_operation(self.replace_node_routing, node, version)
+        if version is CURRENT_VERSION:
+            self._apply_operation(self.replace_router_files, version)
 
     def _count_buckets(self):
         entries = json.loads(self._fleet.network.router.run_command("ip", "-json", "nexthop", "bucket"))

@@ -1,6 +1,7 @@
 // The operator's list of nodes and commands. docs/commands.md describes the file.
 #pragma once
 
+#include <cstdint>
 #include <span>
 #include <string>
 #include <vector>
