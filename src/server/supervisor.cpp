@@ -165,7 +165,7 @@ Problems Supervisor::check_host(const LiveKeys& keys) try {
   programs_.get_netfilter().finish_check();
   report.services.resize(present_count);  // a removed service's problems are not reported
   bypass_monitor_.add_problems(config->services, keys, report);
-  service_publisher_.publish_services(report.nat_services);
+  service_publisher_.publish_services(report.services);
   publish_listeners(report);
   return report.list_all_problems();
 } catch (const std::system_error& error) {

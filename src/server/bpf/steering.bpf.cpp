@@ -37,9 +37,8 @@ SYNTICK_INLINE Verdict steer_segment(__sk_buff* packet, const Context& context, 
       return kDrop;
     }
     // Another interface has opened the connection, and this packet's SYN has replaced its conntrack entry.
-    if (scratch.stage == Stage::kSynSent && !scratch.is_self_test &&
-        (find_hooks(packet) & kConntrackHook) != 0 && apply_to_entry(packet, kReadEntry) &&
-        scratch.tracked.tcp_state == TCP_CONNTRACK_SYN_SENT &&
+    if (scratch.stage == Stage::kSynSent && (find_hooks(packet) & kConntrackHook) != 0 &&
+        apply_to_entry(packet, kReadEntry) && scratch.tracked.tcp_state == TCP_CONNTRACK_SYN_SENT &&
         AdmissionChecks{packet, context, nullptr}.validate_cookie() == CookieState::kValid) {
       return send_missed_segments(packet, Stage::kTracked);
     }

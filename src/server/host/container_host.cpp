@@ -29,10 +29,12 @@ void change_name(uint16_t message_type, const std::string& device_name, const st
 
 }  // namespace
 
-void ServicePublisher::publish_services(const std::vector<Service>& services) {
+void ServicePublisher::publish_services(const std::vector<ServiceReport>& services) {
   std::set<std::string> names;
-  for (const Service& service : services)
-    names.insert({std::string(kNamePrefix), std::string(kNamePrefix) + format_service(service)});
+  for (const ServiceReport& report : services) {
+    if (report.is_beside_nat && report.policy != Policy::kStock)
+      names.insert({std::string(kNamePrefix), std::string(kNamePrefix) + format_service(report.service)});
+  }
   for (const std::string& name : std::set(names_)) {
     if (names.contains(name)) continue;
     names_.erase(name);

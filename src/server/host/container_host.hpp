@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "packet/service_set.hpp"
+#include "server/host/requirements.hpp"
 
 namespace syntick::server {
 
@@ -16,8 +16,8 @@ class ServicePublisher {
  public:
   explicit ServicePublisher(std::string device_name) : device_name_(std::move(device_name)) {}
 
-  // Waits for the kernel's RTNL lock if `services` have changed. Throws std::system_error.
-  void publish_services(const std::vector<Service>& services);
+  // Waits for the kernel's RTNL lock if the names must change. Throws std::system_error.
+  void publish_services(const std::vector<ServiceReport>& services);
 
  private:
   std::string device_name_;

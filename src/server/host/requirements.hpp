@@ -33,6 +33,7 @@ struct ServiceReport {
   Policy policy = Policy::kIssueUnderFlood;  // the most that is safe, unless the operator asks for more
   Problems problems{};
   bool has_listener = false;                 // also one behind NAT, or in a container
+  bool is_beside_nat = false;                // which may forward some of its clients
   std::map<uint16_t, Endpoint> redirects{};  // by port: the local listener to which NAT sends it
 
   void add_problem(Policy max_policy, std::string problem);
@@ -55,8 +56,6 @@ struct HostReport {
   DeviceReport devices;
   Problems problems;  // of every service; the policies already reflect them
   std::vector<ServiceReport> services;
-  std::vector<Service>
-      nat_services;  // whose handshakes the server shows to NAT rules, which may forward them
   std::set<uint32_t> virtual_service_marks;  // the firewall marks that select an IPVS service
 
   Problems list_all_problems() const;

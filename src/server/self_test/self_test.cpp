@@ -142,8 +142,7 @@ void SelfTest::add_problems(HostReport& report, const LiveKeys& keys) {
     // A filter's cookies still open the connections of the ports that work.
     if (worst != &state.listening_port) service.policy = std::min(policy, Policy::kAcceptOnly);
     check_container_host(report, service);
-    if (may_divert(service.service) && service.policy != Policy::kStock)
-      report.nat_services.push_back(service.service);
+    service.is_beside_nat = may_divert(service.service);
   }
   tracer_.finish_round();
 }

@@ -39,10 +39,9 @@ SYNTICK_BPF_FUNCTION int has_forwarded_entry(__sk_buff* packet) {
   const Context context;
   if (!context) return false;
   const Scratch& scratch = *context.scratch;
-  return !scratch.is_self_test && scratch.segment.is_completion_candidate() &&
-         context.select_policy() != Policy::kStock && apply_to_entry(packet, kReadEntry) &&
-         !scratch.tracked.is_reply && (scratch.tracked.status & IPS_DST_NAT) != 0 &&
-         has_forwarding_route(packet);
+  return scratch.segment.is_completion_candidate() && context.select_policy() != Policy::kStock &&
+         apply_to_entry(packet, kReadEntry) && !scratch.tracked.is_reply &&
+         (scratch.tracked.status & IPS_DST_NAT) != 0 && has_forwarding_route(packet);
 }
 
 // True if NAT forwards the current packet. The rules may treat its source unlike the self-test's, so the

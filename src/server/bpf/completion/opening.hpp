@@ -59,7 +59,7 @@ SYNTICK_INLINE uint32_t* find_recent_opening(const Flow& flow) {
 
 SYNTICK_INLINE Verdict open_connection(__sk_buff* packet, const Context& context, tcp_sock* listener) {
   Scratch& scratch = *context.scratch;
-  if (scratch.stage == Stage::kResubmit && !scratch.is_self_test) update_handshake_flags(kResubmitted);
+  if (scratch.stage == Stage::kResubmit) update_handshake_flags(kResubmitted);
   if (const Verdict verdict = check_firewall(packet, Destination::kListener); verdict != kMayOpen)
     return verdict;
   if (const Verdict verdict = prepare_completion(packet); verdict != kMayOpen) return verdict;
