@@ -11,16 +11,18 @@ import pytest
 
 from firewalls import BANNED_ADDRESSES
 from support.daemons import write_config
+from support.filter_tier import FilterTier
 from support.host_features import (IP_TRANSPARENT, PROXY_PORT, move_server_to_bridge, set_bridge_netfilter,
                                    stack_interface)
 from support.kernel_host import INTERFACE, SELF_TEST_ADDRESSES, SERVICE_PORT, SERVICES, check_echo
 from support.linux_clients import run_clients
-from support.processes import run_syntick
+from support.processes import run_command, run_syntick
 from support.routed_host import CLIENT_ADDRESSES, ONLY_IN_GUEST, SERVICE_ADDRESSES, STOCK, load_ruleset
 from support.waiting import wait_until
 from test_kernel_firewall import (MASQUERADE, REDIRECT, REDIRECT_PORT, STATEFUL, SYN, check_ban, connect,
                                   make_ban, make_chain, make_zone, match_sources, replace_ruleset,
                                   run_service, serve_clients, try_request)
+from test_kernel_topologies import TUNNEL, add_vxlan_tunnel
 
 pytestmark = pytest.mark.root
 
@@ -339,3 +341,42 @@ def test_chain_with_the_priority_of_nat_is_not_taken_for_nat(testbed):
                 session.settimeout(0.5)
                 with pytest.raises(TimeoutError):
                     check_echo(session)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mode", ["always"])
+def test_ingress_chain_is_found_among_a_thousand_bridge_ports(testbed):
+    move_server_to_bridge(testbed)
+    testbed.server.run_ip(*(f"link add guest{index} master {INTERFACE} type veth peer peer{index}"
+                            for index in range(1000)))
+    with run_service(testbed):
+        assert all(serve_clients(testbed, size=100))
+        for device in ("guest0", "guest999"):
+            with add_table(make_chain("counter", f"ingress device {device}"), testbed):
+                wait_until(lambda: MOVE_CHAIN in testbed.get_problems(), "the refusal")
+            testbed.node.wait_until_ready()
+
+
+@pytest.mark.parametrize("mode", ["always"])
+def test_ingress_chain_below_a_tunnel_is_harmless(testbed):
+    add_vxlan_tunnel(testbed, f"dev {INTERFACE}")
+    testbed.start_application()
+    with add_table(make_chain(SYN_BAN, f"ingress device {INTERFACE}"), testbed):
+        testbed.start_syntick(interface=TUNNEL)
+        assert all(serve_clients(testbed, size=100))
+
+
+@pytest.mark.slow
+def test_status_names_the_fix_and_insert_refuses(tmp_path, tmp_path_factory):
+    with FilterTier() as tier:
+        tier.start_fleet(tmp_path, tmp_path_factory.mktemp("f"))
+        server = tier.fleet.servers[0]
+        zone = make_chain("iif != lo ct zone set 5", "prerouting", -300)
+        load_ruleset(server.host.namespace, f"table inet obstacle {{ {zone} }}")
+        wait_until(lambda: server.fetch_status()["problems"], "the refusal")
+        for command in ("status", "insert"):
+            result = run_command(*tier.make_command(command), expected_code=1)
+            assert REFUSALS["zone"].fix in result.stdout + result.stderr
+        load_ruleset(server.host.namespace, "delete table inet obstacle")
+        wait_until(lambda: not server.fetch_status()["problems"], "the recovery")
+        assert "\nVerified: " in tier.run_text("insert")

@@ -47,12 +47,12 @@ def add_two_way_ip_tunnel(testbed):
     route_services_into_tunnel(testbed, has_direct_return=False)
 
 
-def add_vxlan_tunnel(testbed):
+def add_vxlan_tunnel(testbed, options=""):
     configure_subnet(UNDERLAY_SUBNET, testbed.server, INTERFACE, testbed.gateway, INTERFACE, False)
     for namespace, remote_number in ((testbed.server, 254), (testbed.gateway, 1)):
         remote_address, _ = get_subnet_addresses(UNDERLAY_SUBNET, remote_number)
         namespace.run_ip(f"link set {INTERFACE} mtu 1600",
-                         f"link add {TUNNEL} type vxlan id 7 remote {remote_address} dstport 4789",
+                         f"link add {TUNNEL} type vxlan id 7 remote {remote_address} dstport 4789 {options}",
                          f"link set {TUNNEL} mtu 1500 up")
     route_services_into_tunnel(testbed, has_direct_return=False)
 
