@@ -187,7 +187,7 @@ std::vector<Service> Supervisor::list_services_with_listener() const {
 void Supervisor::publish_problems(const Problems& problems) {
   const std::scoped_lock lock(mutex_);
   published_config_ = service_table_.get_config();
-  if (!problem_ && !problems.empty()) eventfd_write(device_check_event_.get(), 1);  // to find the obstacles
+  if (!problem_ && !problems.empty()) eventfd_write(device_check_event_.get(), 1);  // to find the causes
   problem_ = problems.empty() ? std::nullopt : std::optional(fmt::to_string(fmt::join(problems, "; ")));
 }
 

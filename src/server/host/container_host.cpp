@@ -12,7 +12,7 @@ namespace syntick::server {
 namespace {
 
 // Finds the device. Each other name has a service after it.
-constexpr std::string_view kNamePrefix = "syntick-serves-";
+constexpr char kNamePrefix[] = "syntick-serves-";
 
 void change_name(uint16_t message_type, const std::string& device_name, const std::string& name) {
   NetlinkSocket(NETLINK_ROUTE)
@@ -33,7 +33,7 @@ void ServicePublisher::publish_services(const std::vector<ServiceReport>& servic
   std::set<std::string> names;
   for (const ServiceReport& report : services) {
     if (report.is_beside_nat && report.policy != Policy::kStock)
-      names.insert({std::string(kNamePrefix), std::string(kNamePrefix) + format_service(report.service)});
+      names.insert({kNamePrefix, kNamePrefix + format_service(report.service)});
   }
   for (const std::string& name : std::set(names_)) {
     if (names.contains(name)) continue;
@@ -54,7 +54,7 @@ std::vector<Service> read_host_services(int32_t namespace_id) try {
          list_nested_attributes(parse_attributes(reply, sizeof(ifinfomsg))[IFLA_PROP_LIST])) {
       const std::string_view name = mnl_attr_get_str(entry);
       if (name.starts_with(kNamePrefix) && name != kNamePrefix)
-        services.push_back(parse_service(name.substr(kNamePrefix.size())));
+        services.push_back(parse_service(name.substr(sizeof(kNamePrefix) - 1)));
     }
   };
   NetlinkSocket(NETLINK_ROUTE)
@@ -62,7 +62,7 @@ std::vector<Service> read_host_services(int32_t namespace_id) try {
                     [&](nlmsghdr& request) {
                       request.nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK;
                       mnl_attr_put_u32(&request, IFLA_TARGET_NETNSID, namespace_id);
-                      mnl_attr_put_strz(&request, IFLA_ALT_IFNAME, kNamePrefix.data());
+                      mnl_attr_put_strz(&request, IFLA_ALT_IFNAME, kNamePrefix);
                     });
   return services;
 } catch (const std::system_error& error) {

@@ -168,7 +168,7 @@ DeviceInspector::DeviceInspector(Interface interface)
       macvlans_(interface_.index),
       ipsec_notifications_(subscribe_to_ipsec_policies()) {}
 
-DeviceReport DeviceInspector::inspect_devices(const ServiceConfig& config, bool needs_obstacles) {
+DeviceReport DeviceInspector::inspect_devices(const ServiceConfig& config, bool needs_causes) {
   constexpr int64_t kHostRestartTimeMs = 2000;
   const ServiceSet& services = config.services;
   const Link link = read_link(interface_.index);
@@ -198,7 +198,7 @@ DeviceReport DeviceInspector::inspect_devices(const ServiceConfig& config, bool 
     checked_services_ = list_services(services);
   }
   report.ipsec_services = ipsec_services_;
-  if (needs_obstacles) report.obstacles = check_later_devices(interface_);
+  if (needs_causes) report.failure_causes = check_later_devices(interface_);
   return report;
 }
 

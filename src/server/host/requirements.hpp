@@ -43,7 +43,7 @@ struct ServiceReport {
 struct DeviceReport {
   MacAddress mac_address{};                                                 // the interface's
   std::array<std::optional<MacAddress>, kMaxServices> macvlan_addresses{};  // by service index
-  Problems obstacles{};                        // the devices that would explain a failed self-test
+  Problems failure_causes{};                   // the devices that would explain a failed self-test
   std::vector<Service> ipsec_services{};       // those that an inbound policy covers
   std::optional<int32_t> host_namespace_id{};  // if the interface may be a container's
   std::vector<Service> host_services{};        // of the server in that namespace
@@ -65,8 +65,8 @@ class DeviceInspector {
  public:
   explicit DeviceInspector(Interface interface);
 
-  // Throws std::system_error. The search for obstacles lists every tc filter, so it runs only on request.
-  DeviceReport inspect_devices(const ServiceConfig& config, bool needs_obstacles);
+  // Throws std::system_error. The search for causes lists every tc filter, so it runs only on request.
+  DeviceReport inspect_devices(const ServiceConfig& config, bool needs_causes);
 
  private:
   Interface interface_;

@@ -23,11 +23,11 @@ Policy get_max_policy(SelfTestResult failure) {
 }
 
 std::string describe_failure(SelfTestResult failure, const Endpoint& listener, const Interface& interface,
-                             const Problems& obstacles, const ServiceReport& report) {
+                             const Problems& device_causes, const ServiceReport& report) {
   using enum SelfTestResult;
   const std::string name = format_service(report.service);
   const auto describe_cause = [&](std::string_view observation) {
-    Problems causes = obstacles;
+    Problems causes = device_causes;
     if (failure == kHandoffLost)
       append_problems(causes, check_packet_sockets(interface, report.service.address.is_ipv4()));
     return fmt::format("the self-test's cookie for {} opened no connection: {}", name,
@@ -56,7 +56,7 @@ std::string describe_failure(SelfTestResult failure, const Endpoint& listener, c
           "change a packet's hash",
           name);
     case kNoListener:
-      if (!obstacles.empty()) return obstacles.front();
+      if (!device_causes.empty()) return device_causes.front();
       return fmt::format("no socket listens on {}; start the application, or correct --service",
                          listener == Endpoint{report.service.address, report.listening_port}
                              ? name
@@ -118,7 +118,8 @@ void add_self_test_problem(SelfTestResult result, const Endpoint& listener, cons
   if (is_success(result)) return;
   report.policy = std::min(report.policy, get_max_policy(result));
   if (host.problems.empty() && report.problems.empty())
-    report.problems.push_back(describe_failure(result, listener, interface, host.devices.obstacles, report));
+    report.problems.push_back(
+        describe_failure(result, listener, interface, host.devices.failure_causes, report));
 }
 
 }  // namespace syntick::server
