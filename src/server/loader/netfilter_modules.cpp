@@ -27,8 +27,9 @@ bool has_unique_conntrack_types() {
         btf__name_by_offset(module_types.get(), btf__type_by_id(module_types.get(), id)->name_off);
     if (name != "nf_conn___init") continue;
     log_info(
-        "this kernel's BTF has duplicate conntrack types, so cookies cannot work with REDIRECT, DNAT, or "
-        "connection marks beside NAT");
+        "this kernel's BTF has duplicate conntrack types, so beside NAT, the ACK that opens a translated or "
+        "marked "
+        "connection is untracked");
     return false;
   }
   return true;

@@ -4,28 +4,6 @@
 
 #include "server/bpf/kernel/hooks.hpp"
 
-struct list_head {
-  list_head* next;
-};
-struct rtnl_link_ops {
-  const char* kind;
-};
-struct net___bridges {
-  struct {
-    nf_hook_entries* hooks_bridge[5];  // depends on the kernel's configuration
-  } nf;
-};
-struct net_device___stacks {
-  const struct rtnl_link_ops* rtnl_link_ops;
-  struct {
-    list_head lower;
-  } adj_list;
-};
-struct netdev_adjacent {
-  net_device* dev;
-  list_head list;
-};
-
 namespace syntick::server {
 
 // A depth-first search of the devices below the interface. The stack has no room for it.
@@ -43,7 +21,7 @@ SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, DeviceSearch, 1> device
 
 // The hook of a chain or a table has an argument, unlike those of br_netfilter.
 SYNTICK_BPF_FUNCTION int has_bridge_chain(uint64_t namespace_address) {
-  const auto* host = SYNTICK_CAST_KERNEL(net___bridges, reinterpret_cast<const void*>(namespace_address));
+  const auto* host = SYNTICK_CAST_KERNEL(net, reinterpret_cast<const void*>(namespace_address));
   const auto has_argument = [](const nf_hook_ops* hook) __attribute__((always_inline)) {
     return copy_from_kernel(SYNTICK_READ_KERNEL(hook->priv)) != nullptr;
   };
@@ -77,7 +55,7 @@ SYNTICK_BPF_FUNCTION int enter_device(uint64_t device_address) {
   constexpr uint32_t kVxlan = __builtin_bswap32(0x7678'6c61);
   constexpr uint32_t kMacsec = __builtin_bswap32(0x6d61'6373);
   DeviceSearch* search = find_value(device_search, 0);
-  const auto* device = reinterpret_cast<const net_device___stacks*>(device_address);
+  const auto* device = reinterpret_cast<const net_device*>(device_address);
   const list_head& devices = SYNTICK_READ_KERNEL(device->adj_list.lower);
   if (search == nullptr || copy_from_kernel(devices.next) == &devices) [[likely]]
     return 0;

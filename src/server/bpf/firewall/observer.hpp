@@ -6,12 +6,6 @@
 #include "server/bpf/kernel/hooks.hpp"
 #include "server/bpf/packet/leased_keys.hpp"
 
-struct net___generation {
-  struct {
-    uint32_t base_seq;  // older kernels keep it out of reach
-  } nft;
-};
-
 namespace syntick::server {
 
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, FirewallState, 1, BPF_F_MMAPABLE> firewall_state{};
@@ -33,7 +27,7 @@ SYNTICK_BPF_FUNCTION int has_observer_socket(uint32_t key) {
 
 // Without the process, nothing would notice that a new rule makes the host unsupported.
 SYNTICK_INLINE bool has_checked_ruleset(auto* packet, const FirewallState& firewall) {
-  const auto* host = reinterpret_cast<const net___generation*>(get_namespace(packet));
+  const auto* host = get_namespace(packet);
   return __builtin_preserve_field_info(host->nft.base_seq, /* BPF_CORE_FIELD_EXISTS */ 2) &&
          SYNTICK_READ_KERNEL(host->nft.base_seq) == firewall.generation;
 }

@@ -6,24 +6,6 @@
 #include "server/bpf/packet/frames.hpp"
 #include "server/bpf/packet/rewritten_handshakes.hpp"
 
-struct request_sock___rewrite {
-  uint16_t mss;
-};
-struct inet_request_sock___rewrite {
-  uint32_t ir_mark;
-};
-struct sock___rewrite {
-  uint32_t sk_mark;
-};
-struct inet_connection_sock___rewrite {
-  struct {
-    uint8_t rskq_defer_accept;
-  } icsk_accept_queue;
-};
-struct tcp_sock___rewrite {
-  uint8_t save_syn : 2;
-};
-
 namespace syntick::server {
 
 SYNTICK_INLINE int64_t read_boot_time_ms() {
@@ -33,11 +15,10 @@ SYNTICK_INLINE int64_t read_boot_time_ms() {
 // A connection that a cookie opens would ignore TCP_DEFER_ACCEPT and TCP_SAVE_SYN.
 SYNTICK_BPF_FUNCTION int needs_linux_opening(uint64_t listener_address) {
   const tcp_sock* listener = SYNTICK_CAST_KERNEL(tcp_sock, reinterpret_cast<const void*>(listener_address));
-  const auto* connection = reinterpret_cast<const inet_connection_sock___rewrite*>(listener);
-  const auto* options = reinterpret_cast<const tcp_sock___rewrite*>(listener);
+  const auto* connection = reinterpret_cast<const inet_connection_sock*>(listener);
   return !can_take_cookies(listener) ||
          SYNTICK_READ_KERNEL(connection->icsk_accept_queue.rskq_defer_accept) != 0 ||
-         SYNTICK_READ_BIT_FIELD(options, save_syn) != 0;
+         SYNTICK_READ_BIT_FIELD(listener, save_syn) != 0;
 }
 
 // For the first SYN-ACK of the half-open `socket`, whose TCP header is `header`. Completes `entry` with what
@@ -45,7 +26,7 @@ SYNTICK_BPF_FUNCTION int needs_linux_opening(uint64_t listener_address) {
 SYNTICK_INLINE bool adopt_half_open_socket(bpf_sock* socket, const uint8_t* header, uint32_t header_size,
                                            bool is_ipv4, RewrittenHandshake& entry) {
   constexpr uint16_t kAccurateEcnFlags = 0x100 | kCwr;
-  const auto* request = call_helper<BPF_FUNC_skc_to_tcp_request_sock, request_sock___rewrite*>(socket);
+  const auto* request = call_helper<BPF_FUNC_skc_to_tcp_request_sock, request_sock*>(socket);
   const int64_t now_ms = read_boot_time_ms();
   if (request == nullptr || header_size < entry.min_header_size || header_size > entry.max_header_size ||
       (load_be16(header + 12) & kAccurateEcnFlags) != 0 ||
@@ -56,9 +37,8 @@ SYNTICK_INLINE bool adopt_half_open_socket(bpf_sock* socket, const uint8_t* head
   const uint64_t listener_address = get_listener_address(request);
   // Linux assigns no socket with a smaller MSS.
   if (mss < get_min_mss(is_ipv4) || needs_linux_opening(listener_address)) return false;
-  const uint32_t mark =
-      SYNTICK_READ_KERNEL(reinterpret_cast<const inet_request_sock___rewrite*>(request)->ir_mark);
-  const auto* listener = reinterpret_cast<const sock___rewrite*>(listener_address);
+  const uint32_t mark = SYNTICK_READ_KERNEL(reinterpret_cast<const inet_request_sock*>(request)->ir_mark);
+  const auto* listener = reinterpret_cast<const sock*>(listener_address);
   entry.mark = mark == 0 || mark == copy_from_kernel(SYNTICK_READ_KERNEL(listener->sk_mark)) ? 0 : mark;
   entry.handshake.client_mss = mss;
   entry.handshake.server.window = get_max(entry.handshake.server.window, load_be16(header + 14));

@@ -3,15 +3,6 @@
 
 #include "server/bpf/kernel/hooks.hpp"
 
-struct sock_reuseport {
-  uint16_t num_socks;
-  struct bpf_prog* prog;
-  sock* socks[];
-};
-struct sock___with_group {  // libbpf ignores the suffix
-  sock_reuseport* sk_reuseport_cb;
-};
-
 namespace syntick::server {
 
 // The application may have accepted some connections since the queue was full.
@@ -23,8 +14,7 @@ SYNTICK_INLINE bool is_half_full(const tcp_sock* listener) {
 // any member may get the connection.
 SYNTICK_INLINE bool is_true_of_any_member(const tcp_sock* listener, auto predicate) {
   constexpr uint64_t kMaxMemberCount = 512;
-  const sock_reuseport* group =
-      SYNTICK_READ_KERNEL(reinterpret_cast<const sock___with_group*>(listener)->sk_reuseport_cb);
+  const sock_reuseport* group = SYNTICK_READ_KERNEL(reinterpret_cast<const sock*>(listener)->sk_reuseport_cb);
   if (group == nullptr) return predicate(listener);
   const uint64_t count = SYNTICK_READ_KERNEL(group->num_socks);
   sock* const* members = SYNTICK_READ_KERNEL(group->socks);
@@ -47,8 +37,7 @@ SYNTICK_BPF_FUNCTION int has_member_with_room(uint64_t listener_address) {
 
 // A lookup has no packet, so it ignores the program that selects TCP's member.
 SYNTICK_INLINE bool has_selector(const tcp_sock* listener) {
-  const sock_reuseport* group =
-      SYNTICK_READ_KERNEL(reinterpret_cast<const sock___with_group*>(listener)->sk_reuseport_cb);
+  const sock_reuseport* group = SYNTICK_READ_KERNEL(reinterpret_cast<const sock*>(listener)->sk_reuseport_cb);
   return group != nullptr && SYNTICK_READ_KERNEL(group->prog) != nullptr;
 }
 

@@ -9,40 +9,6 @@
 #include "server/bpf/kernel/hooks.hpp"
 #include "server/bpf/packet/handshake_flags.hpp"
 
-union nf_inet_addr {
-  uint32_t all[4];
-};
-union nf_conntrack_man_proto {
-  uint16_t all;
-};
-struct nf_conntrack_man {
-  nf_inet_addr u3;
-  nf_conntrack_man_proto u;
-};
-struct nf_conntrack_tuple_hash {
-  struct {
-    nf_conntrack_man src;
-    struct {
-      nf_inet_addr u3;
-      union {
-        uint16_t all;
-      } u;
-    } dst;
-  } tuple;
-};
-struct nf_conn {
-  nf_conntrack_tuple_hash tuplehash[2];
-  unsigned long status;
-  uint32_t mark;
-  union {
-    struct {
-      struct {
-        uint32_t td_end;
-      } seen[2];
-      uint8_t state;
-    } tcp;
-  } proto;
-};
 enum nf_nat_manip_type { NF_NAT_MANIP_SRC, NF_NAT_MANIP_DST };
 struct bpf_ct_opts {
   int32_t netns_id;

@@ -5,44 +5,6 @@
 #include "server/abi/firewall.hpp"
 #include "server/bpf/kernel/sockets.hpp"
 
-struct hlist_node {};
-struct hlist_head {
-  hlist_node* first;
-};
-struct nf_hook_ops {
-  void* priv;
-  uint8_t pf;  // a bit field with the HookType follows it
-  int priority;
-};
-struct nf_hook_entries {
-  uint16_t num_hook_entries;
-};
-struct net_device {
-  struct {
-    struct net* net;
-  } nd_net;
-  nf_hook_entries* nf_hooks_ingress;
-};
-struct net {
-  struct {
-    uint8_t sysctl_tcp_sack;
-  } ipv4;
-  struct {
-    nf_hook_entries* hooks_ipv4[5];
-    nf_hook_entries* hooks_ipv6[5];
-  } nf;
-};
-struct sk_buff {
-  net_device* dev;
-  uint8_t active_extensions;
-};
-struct xdp_rxq_info {
-  net_device* dev;
-};
-struct xdp_buff {
-  xdp_rxq_info* rxq;
-};
-
 namespace syntick::server {
 
 enum HookMask : uint32_t { kAnyHook = 1, kConntrackHook = 2, kNatHook = 4 };

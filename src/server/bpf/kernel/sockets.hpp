@@ -2,57 +2,9 @@
 #pragma once
 
 #include "admission/rules.hpp"
-#include "bpf/kernel_access.hpp"
 #include "server/bpf/kernel/socket_window.hpp"
+#include "server/bpf/kernel/types.hpp"
 #include "server/bpf/packet/context.hpp"
-
-// The members that are read from the kernel's structures. libbpf relocates them by name.
-struct sock_common {
-  uint32_t skc_rcv_saddr;  // also for IPv6, 0 only with a wildcard address
-  uint16_t skc_num;
-  uint16_t skc_family;
-  struct sock* skc_listener;
-  uint32_t skc_tw_rcv_nxt;
-  uint32_t skc_tw_snd_nxt;
-};
-struct sock_reuseport___members {
-  uint16_t num_socks;
-  struct sock* socks[1];
-};
-struct sock {
-  sock_reuseport___members* sk_reuseport_cb;
-  uint32_t sk_ack_backlog;
-  uint32_t sk_max_ack_backlog;
-};
-struct inet_connection_sock {
-  struct {
-    struct {
-      int counter;
-    } qlen;
-  } icsk_accept_queue;
-};
-struct request_sock {};
-struct tcp_md5sig_info {};
-struct tcp_ao_info {};
-struct tcp_sock {
-  inet_connection_sock inet_conn;
-  uint32_t rcv_nxt;
-  uint32_t rcv_wnd;
-  uint32_t snd_una;
-  uint32_t write_seq;
-  uint32_t max_window;
-  uint64_t bytes_received;
-  uint64_t bytes_acked;
-  request_sock* fastopen_rsk;
-  // These depend on the kernel's configuration.
-  bool is_mptcp;
-  tcp_md5sig_info* md5sig_info;
-  tcp_ao_info* ao_info;
-};
-struct tcp_request_sock {
-  uint32_t snt_isn;
-  uint32_t rcv_nxt;
-};
 
 namespace syntick::server {
 
@@ -110,7 +62,7 @@ SYNTICK_INLINE uint64_t get_socket_address(bpf_sock* socket) {
 // then takes an MPTCP listener.
 SYNTICK_BPF_FUNCTION int scan_for_mptcp_member(uint64_t group_address, uint32_t member_count) {
   constexpr uint32_t kMaxMemberCount = 1024;
-  const auto* group = reinterpret_cast<const sock_reuseport___members*>(group_address);
+  const auto* group = reinterpret_cast<const sock_reuseport*>(group_address);
   const tcp_sock* member = nullptr;
   if (!__builtin_preserve_field_info(member->is_mptcp, /* BPF_CORE_FIELD_EXISTS */ 2)) return false;
   const auto* members = reinterpret_cast<const tcp_sock* const*>(&SYNTICK_READ_KERNEL(group->socks));
@@ -132,8 +84,7 @@ inline constexpr uint32_t kGroupScanCount = 64;
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, GroupScan, kGroupScanCount> group_scans{};
 
 SYNTICK_INLINE bool has_mptcp_member(const tcp_sock* listener) {
-  const sock_reuseport___members* group =
-      SYNTICK_READ_KERNEL(reinterpret_cast<const sock*>(listener)->sk_reuseport_cb);
+  const sock_reuseport* group = SYNTICK_READ_KERNEL(reinterpret_cast<const sock*>(listener)->sk_reuseport_cb);
   if (group == nullptr) return false;
   const auto* common = reinterpret_cast<const sock_common*>(listener);
   volatile GroupScan* scan = find_value(

@@ -4,74 +4,8 @@
 #include <linux/netfilter/nf_conntrack_common.h>
 
 #include "bpf/helpers.hpp"
-#include "bpf/kernel_access.hpp"
 #include "packet/parse.hpp"
-
-// The members that are read from the kernel's structures. libbpf relocates them by name.
-struct net {};
-struct net_device {
-  struct {
-    struct net* net;
-  } nd_net;
-};
-struct sock_common {
-  struct {
-    struct net* net;
-  } skc_net;
-  uint16_t skc_dport;
-  uint8_t skc_state;
-};
-struct sock {
-  sock_common __sk_common;  // NOLINT(bugprone-reserved-identifier)
-  uint16_t sk_type;
-};
-struct tcp_sock {
-  uint32_t rcv_nxt;
-  uint32_t snd_una;
-  uint32_t write_seq;
-  uint32_t max_window;
-  uint64_t bytes_acked;
-};
-struct nf_conntrack_zone {
-  uint16_t id;
-};
-union nf_inet_addr {
-  uint32_t all[4];
-};
-struct nf_conntrack_tuple {
-  struct {
-    nf_inet_addr u3;
-    uint16_t l3num;
-  } src;
-  struct {
-    nf_inet_addr u3;
-    union {
-      uint16_t all;
-    } u;
-    uint8_t protonum;
-  } dst;
-};
-struct nf_conntrack_tuple_hash {
-  nf_conntrack_tuple tuple;
-};
-struct nf_conn {
-  nf_conntrack_tuple_hash tuplehash[2];
-  nf_conntrack_zone zone;  // depends on the kernel's configuration
-  unsigned long status;
-};
-struct sk_buff {
-  unsigned long _nfct;
-  net_device* dev;
-  sock* sk;
-  uint32_t skb_iif;
-  uint32_t len;
-  uint32_t mark;
-  uint32_t hash;
-  uint16_t tc_index;
-};
-struct bpf_nf_ctx {
-  sk_buff* skb;
-};
+#include "server/bpf/kernel/types.hpp"
 
 extern "C" __attribute__((section(".ksyms"))) int bpf_dynptr_from_skb(__sk_buff* packet, uint64_t flags,
                                                                       bpf_dynptr* contents);

@@ -1,14 +1,8 @@
 // Finds the route of a reply, and sends the reply by it.
 #pragma once
 
+#include "server/bpf/kernel/types.hpp"
 #include "server/bpf/packet/context.hpp"
-
-// libbpf ignores the suffix, which lets each header declare the members that it reads.
-struct sk_buff___routes {
-  unsigned long _skb_refdst;
-};
-
-extern "C" __attribute__((section(".ksyms"))) void* bpf_cast_to_kern_ctx(void* context);
 
 namespace syntick::server {
 
@@ -38,7 +32,7 @@ SYNTICK_INLINE ReplyPath select_reply_path(__sk_buff* packet, const Scratch& scr
   const NextHop& next_hop = route.next_hop;
   if (route.gateway_mac_address != MacAddress{} && scratch.now_ms < table.expiry_ms) [[likely]]
     return {next_hop.interface_index, next_hop.gateway};
-  const auto* buffer = static_cast<const sk_buff___routes*>(bpf_cast_to_kern_ctx(packet));
+  const auto* buffer = static_cast<const sk_buff*>(bpf_cast_to_kern_ctx(packet));
   if (*__builtin_preserve_access_index(&buffer->_skb_refdst) == 0) return {next_hop.interface_index, {}};
   // Before Linux 6.12.54, that lookup leaks the metadata that a tunnel or a switch port has attached.
   if (!next_hop.is_ethernet) return {};

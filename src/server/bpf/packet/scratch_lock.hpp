@@ -3,11 +3,8 @@
 
 #include <linux/if_packet.h>
 
+#include "server/bpf/kernel/types.hpp"
 #include "server/bpf/packet/backlog.hpp"
-
-struct task_struct {
-  int softirq_disable_cnt;  // only with PREEMPT_RT
-};
 
 namespace syntick::server {
 

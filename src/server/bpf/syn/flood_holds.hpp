@@ -8,14 +8,6 @@
 #include "server/bpf/kernel/sockets.hpp"
 #include "server/bpf/packet/leased_keys.hpp"
 
-struct inet_connection_sock___floods {
-  struct {
-    struct {
-      int counter;
-    } young;
-  } icsk_accept_queue;
-};
-
 namespace syntick::server {
 
 inline constexpr uint32_t kFloodHoldMs = 2000;
@@ -40,7 +32,7 @@ SYNTICK_INLINE uint64_t convert_to_jiffies(const Context& context, uint32_t dura
 // The half-open connections whose SYN-ACK Linux has not repeated yet, which it first does after 1 s.
 SYNTICK_INLINE uint32_t get_young_count(const tcp_sock* listener) {
   return SYNTICK_READ_KERNEL(
-      reinterpret_cast<const inet_connection_sock___floods*>(listener)->icsk_accept_queue.young.counter);
+      reinterpret_cast<const inet_connection_sock*>(listener)->icsk_accept_queue.young.counter);
 }
 
 // Each limit leaves an eighth for the SYNs that the program has passed and Linux has not counted yet.

@@ -9,36 +9,25 @@
 #include "server/bpf/packet/routes.hpp"
 #include "server/bpf/syn/flood_holds.hpp"
 
-struct xfrm_policy {};
-struct sock_common___syns {
-  int skc_bound_dev_if;
-};
-struct tcp_request_sock___syns {
-  uint32_t rcv_isn;
-};
-struct sock___syns {
-  xfrm_policy* sk_policy[2];
-};
-
 namespace syntick::server {
 
 enum class SynAction : uint8_t { kAnswer, kLeaveToSocket, kLeaveToListener, kRefuse };
 
 SYNTICK_INLINE bool has_ipsec_policy(const tcp_sock* listener) {
-  return SYNTICK_IS_KERNEL_MEMBER_SET(reinterpret_cast<const sock___syns*>(listener)->sk_policy[1]);
+  return SYNTICK_IS_KERNEL_MEMBER_SET(reinterpret_cast<const sock*>(listener)->sk_policy[1]);
 }
 
 // Whether a cookie may replace one of the listener's half-open connections.
 SYNTICK_BPF_FUNCTION int can_replace_handshake(uint64_t listener_address) {
   const tcp_sock* listener = SYNTICK_CAST_KERNEL(tcp_sock, reinterpret_cast<const void*>(listener_address));
-  return SYNTICK_READ_KERNEL(reinterpret_cast<const sock_common___syns*>(listener)->skc_bound_dev_if) == 0 &&
+  return SYNTICK_READ_KERNEL(reinterpret_cast<const sock_common*>(listener)->skc_bound_dev_if) == 0 &&
          !is_accept_queue_full(listener) && !has_ipsec_policy(listener) && can_take_cookies(listener);
 }
 
 // A forged SYN may have left a half-open connection on a client's tuple. Linux would send that client only a
 // rate-limited ACK.
 SYNTICK_INLINE bool replaces_handshake(const Scratch& scratch, bpf_sock* socket, Policy policy) {
-  const auto* request = call_helper<BPF_FUNC_skc_to_tcp_request_sock, tcp_request_sock___syns*>(socket);
+  const auto* request = call_helper<BPF_FUNC_skc_to_tcp_request_sock, tcp_request_sock*>(socket);
   if (request == nullptr || SYNTICK_READ_KERNEL(request->rcv_isn) == scratch.segment.sequence ||
       policy < Policy::kIssueUnderFlood || (policy == Policy::kIssueUnderFlood && !has_flood_hold(scratch))) {
     return false;
@@ -71,10 +60,10 @@ SYNTICK_INLINE void record_refusal(const Context& context) {
 }
 
 SYNTICK_INLINE bool is_bound_to_device(bpf_sock* socket) {
-  const auto* common = reinterpret_cast<const sock_common___syns*>(get_full_socket(socket));
+  const auto* common = reinterpret_cast<const sock_common*>(get_full_socket(socket));
   // One instruction may not read through pointers of two kinds.
   if (common != nullptr) return make_opaque(SYNTICK_READ_KERNEL(common->skc_bound_dev_if)) != 0;
-  common = call_helper<BPF_FUNC_skc_to_tcp_timewait_sock, sock_common___syns*>(socket);
+  common = call_helper<BPF_FUNC_skc_to_tcp_timewait_sock, sock_common*>(socket);
   return common != nullptr && SYNTICK_READ_KERNEL(common->skc_bound_dev_if) != 0;
 }
 
