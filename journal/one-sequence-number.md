@@ -74,7 +74,27 @@ Keeping Linux's number for those clients was the alternative. It would have kept
   opening ACK, Linux keeps its numbers for 60 s. Whoever can trip such a rule can thus bring back 0.3.0's exposure, but fails no client by that.
 - **`detach --force`, and a restart without a service,** reset the handshakes in flight, which 0.3.0 had left to Linux. I had taken the first for S21's limit, until
   `test_no_fault_of_syntick_or_bird_moves_a_session` failed. `--force` now waits up to 5 s for those handshakes, and a segment for another port costs one lookup in the table.
+- **`flush ruleset` beside NAT, with a process that has just paused,** hung new clients: their opening needs a table of the process. No SYN-ACK is rewritten while that is missing.
 - The prototype took any difference in the header's size for Fast Open. Its option is missing from a retransmission, which then got the cookie. The first SYN-ACK now decides for all.
+
+## Cost
+
+`bench/run server` needs 14 cores, and four were free, so these are smaller runs on a busy shared machine, with Linux 7.3 and veths.
+
+CPU time of one thread that connects, accepts, sends a request and aborts, both ends included, in µs. Medians of 200 alternating batches of 100, with the quartiles of the excess:
+
+| Ruleset | Stock Linux | 0.3.0, above stock | Rewriting, above stock |
+|---|---|---|---|
+| None | 55 | 9 (6 to 13) | 21 (16 to 26) |
+| Stateful firewall | 58 | 11 (5 to 15) | 35 (27 to 44) |
+| The same with a NAT chain | 65 | 10 (8 to 12) | 47 (44 to 50) |
+
+That machine was about half as fast as the prototype's, so the first two rows agree with its 8 and 13 µs above 0.3.0. With the benchmark's nginx testbed cut down to one server core, in three rounds,
+stock Linux served 16,950 connections/s, 0.3.0 0.98 of that (0.82 to 1.04), and rewriting 0.85 (0.65 to 0.98). **The goal of 0.9 is missed.**
+
+The profile is flat. Without rules, the steering program has 14% of the server's core, in which the largest parts are the RST with its requeued copy (3%) and the SYN's entry (1.7%). The cost is the number
+of passes through the stack: the RST and two copies of the completion, three more segments to move conntrack from Linux's number to the cookie, and more beside NAT. Only a kernel that lets
+BPF set a request socket's ISN would remove them. No optimization was tried.
 
 ## What stays
 

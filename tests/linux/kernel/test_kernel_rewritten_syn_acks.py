@@ -1,5 +1,6 @@
 """Without a flood Linux answers the SYN, its SYN-ACK has the cookie, and clients fare as on stock Linux."""
 
+import select
 import signal
 import socket
 import struct
@@ -8,13 +9,15 @@ import time
 import pytest
 from scapy.layers.inet import TCP
 
+from harness.namespace import add_veth
 from support.admission_suite import GREETING
 from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, check_echo, receive_exactly
 from support.linux_clients import COOKIE_WINDOW, SAVE_SYN, get_tcp_info, make_mss_option, make_scale_option
 from support.packet_relay import DROP
 from support.processes import run_syntick
 from support.release import get_released_syntick
-from support.routed_host import CLIENT_ADDRESSES, STATEFUL_FIREWALL, get_network_statistics, load_ruleset
+from support.routed_host import (CLIENT_ADDRESSES, SERVICE_ADDRESSES, STATEFUL_FIREWALL, configure_subnet,
+                                 get_network_statistics, get_subnet_addresses, load_ruleset)
 from support.scripted_tcp import WINDOWS_SYN_OPTIONS, Connector, PortDemultiplexer, get_option, get_payload
 from support.slots import make_long_slot_options
 from support.tunnel import LINUX_SYN_OPTIONS
@@ -25,7 +28,8 @@ pytestmark = pytest.mark.root
 
 SHORT_LEASE_S = 6
 SHORT_LEASE_OPTIONS = ("--validity-s", SHORT_LEASE_S, "--max-clock-skew-s", 1)
-FIREWALLS = {"none": (), "stateful": (STATEFUL_FIREWALL,), "nat": (STATEFUL_FIREWALL, UNRELATED_NAT)}
+FIREWALLS = {"none": (), "stateful": (STATEFUL_FIREWALL,), "nat": (STATEFUL_FIREWALL, UNRELATED_NAT),
+             "only_nat": (UNRELATED_NAT,)}
 in_auto_mode = pytest.mark.parametrize("mode", ["auto"])
 
 
@@ -53,9 +57,12 @@ def drop_all_but_syns(segment):
     return DROP if segment.is_to_server and not segment.is_syn else 0
 
 
-@pytest.mark.parametrize("has_sack", [pytest.param(1, marks=pytest.mark.guest),
-                                      pytest.param(0, marks=pytest.mark.slow)])
-def test_syn_ack_has_the_filters_cookie(host, connectors, nodes, connect_tunnel, has_sack):
+@pytest.mark.parametrize("has_sack, firewall", [
+    pytest.param(1, "none", marks=pytest.mark.guest), (1, "nat"),
+    *(pytest.param(*row, marks=pytest.mark.slow) for row in [(0, "none"), (1, "stateful"), (1, "only_nat")])])
+def test_syn_ack_has_the_filters_cookie(host, connectors, nodes, connect_tunnel, has_sack, firewall):
+    for ruleset in FIREWALLS[firewall]:
+        load_ruleset(host.server, ruleset)
     host.server.set_sysctl("net.ipv4.tcp_sack", has_sack)
     host.start_application()
     host.start_server()
@@ -179,6 +186,46 @@ def test_client_that_loses_its_last_ack_is_greeted_without_the_process(relayed_t
     for client in clients:
         assert receive_exactly(client, len(GREETING)) == GREETING
         check_echo(client)
+
+
+@in_auto_mode
+@pytest.mark.parametrize("fault", [signal.SIGKILL, pytest.param(signal.SIGSTOP, marks=pytest.mark.slow)],
+                         ids=["killed", "paused"])
+@pytest.mark.parametrize("first_firewall", ["nat", pytest.param("none", marks=pytest.mark.slow)])
+def test_new_firewall_needs_no_process(testbed, first_firewall, fault):
+    for ruleset in FIREWALLS[first_firewall]:
+        load_ruleset(testbed.server, ruleset)
+    testbed.start_application()
+    testbed.start_syntick()
+    testbed.node.process.send_signal(fault)
+    testbed.callback(testbed.node.stop, signal.SIGKILL)
+    load_ruleset(testbed.server, "\n".join(["flush ruleset", *FIREWALLS["nat"]]))
+    assert not any(map(testbed.request_echo, SERVICES))
+
+
+@in_auto_mode
+@pytest.mark.parametrize("firewall", ["none", pytest.param("stateful", marks=pytest.mark.slow)])
+def test_completion_on_an_unlisted_interface(relayed_testbed, firewall):
+    """A limit: conntrack expects Linux's number, so a rule against INVALID leaves no RST to recognize."""
+    testbed = relayed_testbed
+    for ruleset in FIREWALLS[firewall]:
+        load_ruleset(testbed.server, ruleset)
+    add_veth(testbed.server, "eth1", testbed.gateway, "eth1")
+    configure_subnet(7, testbed.server, "eth1", testbed.gateway, "eth1", has_default_route=False)
+    testbed.start_application()
+    testbed.start_syntick()
+    testbed.relay.rule = drop_all_but_syns
+    clients = [testbed.connect(service) for service in SERVICES * 10]
+    routes = list(zip(SERVICE_ADDRESSES, get_subnet_addresses(7)))
+    testbed.gateway.run_ip(*(f"route add {address} via {gateway}" for address, gateway in routes))
+    testbed.relay.rule = lambda segment: 0
+    for client in clients:
+        client.send(b"x")
+    if firewall == "stateful":  # conntrack admits some of the numbers that are behind Linux's
+        time.sleep(1)
+        assert len(select.select(clients, [], [], 0)[0]) < len(clients)
+        testbed.gateway.run_ip(*(f"route del {address}" for address in SERVICE_ADDRESSES))
+    assert [client.recv(10) for client in clients] == [b"x"] * len(clients)
 
 
 @in_auto_mode

@@ -149,6 +149,12 @@ SYNTICK_INLINE bool is_probe_syn(const Scratch& scratch) {
   return state != nullptr && state->is_probe_syn;
 }
 
+// Beside NAT, an opening needs one of the process's tables, which `flush ruleset` deletes.
+SYNTICK_BPF_FUNCTION int lacks_opening_table(__sk_buff* packet) {
+  return (find_hooks(packet) & kNatHook) != 0 && !has_prerouting_hook(packet, kZoneHookPriority) &&
+         !has_prerouting_hook(packet, kNotrackHookPriority);
+}
+
 // For a SYN that may create a half-open socket. Stores the cookie for its SYN-ACKs.
 SYNTICK_BPF_FUNCTION int prepare_rewrite(__sk_buff* packet) {
   constexpr uint32_t kSecondOptionOffset = kTcpHeaderSize + 4;
@@ -158,7 +164,8 @@ SYNTICK_BPF_FUNCTION int prepare_rewrite(__sk_buff* packet) {
   if (!context || pause_end_ms == nullptr || new_entry == nullptr) return 0;
   Scratch& scratch = *context.scratch;
   Segment& syn = scratch.segment;
-  if (scratch.now_ms < *pause_end_ms || !copy_packet(packet, context, syn.payload_offset) || !parse_offer() ||
+  if (scratch.now_ms < *pause_end_ms || lacks_opening_table(packet) ||
+      !copy_packet(packet, context, syn.payload_offset) || !parse_offer() ||
       scratch.offer.mss < get_min_mss(syn.flow.is_ipv4())) {
     return 0;
   }
