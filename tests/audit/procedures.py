@@ -50,7 +50,10 @@ class Procedures(Operator):
     def run_upgrade_and_rollback(self, released_version):
         fleet = self._fleet
         with self._start_protected_fleet():
-            self._replace_routing_files(CURRENT_VERSION)
+            self._replace_nodes_routing(CURRENT_VERSION)
+            self._apply_operation(self.remove_filter)
+            self._apply_operation(self.replace_router_files, CURRENT_VERSION)
+            self._apply_operation(self.insert_filter)
             for server in fleet.servers:
                 self._apply_operation(self.upgrade_node, server)
             self._apply_operation(self.upgrade_operator)
@@ -60,7 +63,8 @@ class Procedures(Operator):
 
             self._apply_operation(self.remove_filter)
             self._apply_operation(self.detach_nodes)
-            self._replace_routing_files(released_version)
+            self._apply_operation(self.replace_router_files, released_version)
+            self._replace_nodes_routing(released_version)
             fleet.install_operator_files(released_version)
             for node in (*fleet.servers, fleet.filter):
                 fleet.install_package(node.name, released_version)
@@ -105,14 +109,9 @@ class Procedures(Operator):
             self._apply_operation(self.insert_filter)
             yield
 
-    def _replace_routing_files(self, version):
-        """The router's BFD intervals need the nodes' multiplier, so it upgrades last and rolls back first."""
-        if version is not CURRENT_VERSION:
-            self._apply_operation(self.replace_router_files, version)
+    def _replace_nodes_routing(self, version):
         for node in self._fleet.nodes:
             self._apply_operation(self.replace_node_routing, node, version)
-        if version is CURRENT_VERSION:
-            self._apply_operation(self.replace_router_files, version)
 
     def _count_buckets(self):
         entries = json.loads(self._fleet.network.router.run_command("ip", "-json", "nexthop", "bucket"))
@@ -141,6 +140,7 @@ class Procedures(Operator):
         fleet.install_router_files(version)
         fleet.launcher.kill_process(fleet.router.group_synchronizer)
         fleet.router.start_group_synchronizer()
+        wait_until(lambda: fleet.router.count_bgp_sessions() == len(fleet.nodes), "every BGP session is up")
 
     def replace_node_routing(self, node, version):
         fleet = self._fleet
