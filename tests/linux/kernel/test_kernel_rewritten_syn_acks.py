@@ -19,10 +19,10 @@ from support.release import get_released_syntick
 from support.routed_host import (CLIENT_ADDRESSES, SERVICE_ADDRESSES, STATEFUL_FIREWALL, configure_subnet,
                                  get_network_statistics, get_subnet_addresses, load_ruleset)
 from support.scripted_tcp import WINDOWS_SYN_OPTIONS, Connector, PortDemultiplexer, get_option, get_payload
-from support.slots import make_long_slot_options
 from support.tunnel import LINUX_SYN_OPTIONS
 from support.waiting import TIMEOUT_S, wait_until
 from test_kernel_discarded_handshakes import UNRELATED_NAT, count_sockets
+from test_kernel_repeated_syns import key_options, keyring_path  # noqa: F401
 
 pytestmark = pytest.mark.root
 
@@ -31,18 +31,6 @@ SHORT_LEASE_OPTIONS = ("--validity-s", SHORT_LEASE_S, "--max-clock-skew-s", 1)
 FIREWALLS = {"none": (), "stateful": (STATEFUL_FIREWALL,), "nat": (STATEFUL_FIREWALL, UNRELATED_NAT),
              "only_nat": (UNRELATED_NAT,)}
 in_auto_mode = pytest.mark.parametrize("mode", ["auto"])
-
-
-@pytest.fixture
-def key_options():
-    return make_long_slot_options()
-
-
-@pytest.fixture
-def keyring_path(tmp_path, key_options):
-    path = tmp_path / "keyring.toml"
-    run_syntick("keys", "init", "--keyring", path, *key_options)
-    return path
 
 
 @pytest.fixture

@@ -38,7 +38,7 @@ SYNTICK_INLINE ObserverState inspect_observer(auto* packet) {
   const FirewallState* firewall = find_value(firewall_state, 0);
   if (state == nullptr || scratch == nullptr || firewall == nullptr) return ObserverState::kUnavailable;
   if (!has_observer_socket(kSynListener)) return ObserverState::kUnavailable;
-  const int64_t now_ms = call_helper<BPF_FUNC_ktime_get_boot_ns, uint64_t>() / 1'000'000;
+  const int64_t now_ms = read_boot_time_ms();
   const bool has_process =
       scratch->is_self_test || (has_heartbeat(*state, now_ms) && has_observer_socket(kProcessSocket));
   const int priority = firewall->observer_priorities[make_opaque<uint64_t>(is_ipv4_packet(packet)) & 1];

@@ -8,10 +8,6 @@
 
 namespace syntick::server {
 
-SYNTICK_INLINE int64_t read_boot_time_ms() {
-  return call_helper<BPF_FUNC_ktime_get_boot_ns, uint64_t>() / 1'000'000;
-}
-
 // A connection that a cookie opens would ignore TCP_DEFER_ACCEPT and TCP_SAVE_SYN.
 SYNTICK_BPF_FUNCTION int needs_linux_opening(uint64_t listener_address) {
   const tcp_sock* listener = SYNTICK_CAST_KERNEL(tcp_sock, reinterpret_cast<const void*>(listener_address));

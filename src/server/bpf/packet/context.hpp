@@ -105,6 +105,10 @@ SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, CpuCounts, 1, BPF_F_MMAPABLE>
     counts{};  // resized on loading
 SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_PERCPU_ARRAY, uint32_t, Scratch, 1> scratch_map{};
 
+SYNTICK_INLINE int64_t read_boot_time_ms() {
+  return call_helper<BPF_FUNC_ktime_get_boot_ns, uint64_t>() / 1'000'000;
+}
+
 struct Context {
   SharedState* state = find_value(admission_state, 0);
   Settings* configuration = find_value(settings, 0);

@@ -16,7 +16,7 @@ SYNTICK_BPF_FUNCTION int load_key_epoch() {
 // Sets the current packet's time and keys. False if there are no keys.
 SYNTICK_INLINE bool update_keys(const Context& context) {
   Scratch& scratch = *context.scratch;
-  scratch.now_ms = call_helper<BPF_FUNC_ktime_get_boot_ns, uint64_t>() / 1'000'000;
+  scratch.now_ms = read_boot_time_ms();
   if (!scratch.is_current(context.state->leases, scratch.now_ms)) load_key_epoch();
   return scratch.epoch.keys.count != 0;
 }

@@ -12,7 +12,7 @@ SYNTICK_INLINE void extend_shedding(const Context& context, FloodState& floods, 
   constexpr int64_t kMaxHeartbeatAgeMs = 60'000;
   if (floods.shedding_end_ns - now_ns > kExtensionNs) [[likely]]
     return;
-  const auto now_ms = static_cast<int64_t>(call_helper<BPF_FUNC_ktime_get_boot_ns, uint64_t>() / 1'000'000);
+  const int64_t now_ms = read_boot_time_ms();
   if (now_ms - context.state->heartbeat_ms < kMaxHeartbeatAgeMs)
     floods.shedding_end_ns = now_ns + 2 * kExtensionNs;
 }
