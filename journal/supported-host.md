@@ -92,6 +92,7 @@ once NAT has translated a client of that service, and the observer drops those t
 
 - A redirected port now gets cookies beside any other NAT rule (N21). If one of those forwards some sources to a container, the container needs its own server, as it always did beside a port that is not redirected.
 - A published port beyond the first 64 of a range was found by reading its rule. It is now found by its first client.
+- Under a flood, a TPROXY rule for some sources costs its first client: 9 of 10 were served in one run. Version 0.3.0 read that rule, if it was simple.
 - An ingress chain that is on both the interface and a lower device used to pass. It is refused, because a rule in it may name the lower device.
 - One guard for SYNPROXY stays. Its sessions keep their shifted numbers after the rule is removed, which is the fix that the server asks for, so they must not be dropped as out of range.
 
