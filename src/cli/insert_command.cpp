@@ -46,6 +46,7 @@ class Insertion {
   bool run() {
     const FleetView& view = poller_.poll_nodes(master_);
     if (poller_.find_withdrawn_servers(routes_)) poller_.poll_nodes(master_);  // updates `view`
+    if (!routes_.has_router_state()) probe_silent_servers(view);
     const FleetHealth health = view.health;
     std::vector<NodeProblem> blockers = health.get_problems(Severity::kPlayersAtRisk);
     const bool has_unfit_node = !blockers.empty();
@@ -86,6 +87,21 @@ class Insertion {
   }
 
  private:
+  // A server that is off blocks nothing if the router sends it no flow. `view` is the poller's.
+  void probe_silent_servers(const FleetView& view) {
+    if (std::ranges::none_of(view.statuses, &NodeStatus::is_silent_server) || is_cut_off(view.statuses))
+      return;
+    Prober prober(inventory_, ProbeRate::kBrief);
+    for (const int64_t end_ms = get_monotonic_ms() + kProbeCoverageTimeoutMs; view.monotonic_ms < end_ms;) {
+      const ProbeDiagnosis& probes = prober.update(view, {});
+      const bool is_unrouted = probes.are_silent_servers_unrouted;
+      if (!is_unrouted && probes.is_conclusive()) return;
+      if (is_unrouted) poller_.withdraw_silent_servers();
+      poller_.poll_nodes(master_, kProbePollIntervalMs, kProbePollTimeoutMs);
+      if (is_unrouted) return;
+    }
+  }
+
   // Measures the traffic, and finds the filters that are not in the path yet. Returns those of them that may
   // move flows. `view` is the poller's.
   std::vector<NodeProblem> prepare_insertion(const FleetView& view) {

@@ -57,11 +57,18 @@ class StatusCommand {
     const Keyring master = read_keyring_file(flags_.fleet.keyring_path);
     poller_.find_withdrawn_servers(routes_);
     TrafficSample traffic;
+    bool has_withdrawn_servers = false;
     while (true) {
       const FleetView& view = poller_.poll_nodes(master, kProbePollIntervalMs);
       traffic.add_sample(view.traffic);
       if (route_query.valid()) store_routes(route_query);
       const ProbeDiagnosis& probes = prober_.update(view, is_from_router_ ? states_ : infer_routes(view));
+      const bool has_new_withdrawal = probes.are_silent_servers_unrouted && !routes_.has_router_state() &&
+                                      !std::exchange(has_withdrawn_servers, true);
+      if (has_new_withdrawal) {
+        poller_.withdraw_silent_servers();
+        continue;
+      }
       PlayerAccess players = assess_player_access(traffic, probes);
       // Without probes, so short a sample may miss sparse connections.
       const bool needs_longer_sample = !players.has_open_path && traffic.count_flows() > 0 &&

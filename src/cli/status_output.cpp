@@ -110,9 +110,8 @@ std::string describe_floods(const FleetView& view) {
     parts.push_back(
         fmt::format("{}, {} packets/s (peak {})", describe_flood(flood), flood.rate, flood.peak_rate));
   }
-  const auto unknown_count = std::ranges::count_if(view.statuses, [](const NodeStatus& status) {
-    return !status.floods || !status.report.is_authenticated();
-  });
+  const auto unknown_count = std::ranges::count_if(
+      view.statuses, [](const NodeStatus& status) { return !status.report.is_authenticated(); });
   if (unknown_count == std::ssize(view.statuses)) return "unknown; no node reports floods";
   const std::string text = parts.empty() ? "none" : fmt::to_string(fmt::join(parts, ";\n         "));
   return unknown_count == 0 ? text

@@ -126,7 +126,6 @@ TEST(PublicationBlockers, NameTheNodesThatCannotCarryOutTheChange) {
   const Keyring master = make_keyring();
   std::vector<NodeStatus> statuses = make_statuses(master, {master});
   statuses[1].max_mss = 1460;
-  statuses[2].is_max_mss_unknown = true;
   statuses[3].report.keyring.unix_time_ms += 3000;
   const auto find_names = [&](uint16_t mss, uint32_t max_clock_skew_s) {
     const FleetParameters parameters{.server = {mss, 16384, 7}, .max_clock_skew_s = max_clock_skew_s};
@@ -138,7 +137,7 @@ TEST(PublicationBlockers, NameTheNodesThatCannotCarryOutTheChange) {
     return names;
   };
   EXPECT_EQ(find_names(1460, 4), "");
-  EXPECT_EQ(find_names(1461, 5), "12");
+  EXPECT_EQ(find_names(1461, 5), "1");
   EXPECT_EQ(find_names(1400, 2), "3");
   statuses[4].report.keyring.generation = 3;
   EXPECT_EQ(find_names(1460, 5), "4");
@@ -177,14 +176,11 @@ TEST(NodeStatus, DescribesAServerThatLacksTheNewerFields) {
   parse_status_body(json.dump(), status);
   EXPECT_EQ(status.counts.connections_opened, 7U);
   EXPECT_EQ(status.cookie_revision, 1);
-  EXPECT_TRUE(status.is_max_mss_unknown);
-  EXPECT_FALSE(status.floods);
 
   json["counters"]["connections_opened"] = 9;
   json["max_mss"] = 1460;
   parse_status_body(json.dump(), status);
   EXPECT_EQ(status.counts.connections_opened, 9U);
-  EXPECT_FALSE(status.is_max_mss_unknown);
 }
 
 TEST(NodeStatus, RefusesOtherDocuments) {

@@ -99,15 +99,6 @@ TEST(InsertionCheck, KeepsAFilterWhileTheServersCountsAreUnknown) {
   EXPECT_EQ(check_insertion(make_fleet(200), replace_keys), "unverified: no probes");
 }
 
-TEST(InsertionCheck, KeepsAnOlderFilterThatCountsProbesAsPlayers) {
-  const auto send_probes = [](FleetModel& fleet, int64_t /*elapsed_ms*/) {
-    fleet.nodes[0].status.counts.service_packets += 20;
-    fleet.nodes[0].status.counts.completions += 10;
-    fleet.nodes[1].status.probes = ProbeReport{.log_id = "", .records = std::vector<ProbeRecord>(10)};
-  };
-  EXPECT_EQ(check_insertion(make_fleet(0), change_nothing, send_probes), "unverified: no probes");
-}
-
 TEST(InsertionCheck, JudgesByConnectionsAndNotByValidCookies) {
   const auto break_servers = [](FleetModel& fleet) {
     for (ModelNode& node : fleet.nodes) node.fails_to_open = true;

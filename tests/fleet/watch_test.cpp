@@ -201,7 +201,7 @@ TEST(Watch, ReportsAFloodOnceWithTheFleetsPeak) {
   fleet.run_for(5000);
   ASSERT_EQ(fleet.flood_events.size(), 1U);
   EXPECT_EQ(describe_flood(fleet.flood_events[0]), "ACK flood on 192.0.2.1:443");
-  for (ModelNode& node : fleet.nodes) node.error.clear(), node.status.floods->clear();
+  for (ModelNode& node : fleet.nodes) node.error.clear(), node.status.floods.clear();
   fleet.run_for(2000);
   ASSERT_EQ(fleet.flood_events.size(), 2U);
   EXPECT_TRUE(fleet.flood_events[1].duration_ms);
@@ -220,7 +220,7 @@ TEST(Watch, ReportsOneFloodAcrossARestartOfTheNodeThatDetectsIt) {
       filter.error = "refused";
       fleet.run_for(downtime_ms);
       filter.error.clear();
-      filter.status.floods->clear();
+      filter.status.floods.clear();
       filter.status.uptime_ms = 0;
       fleet.run_for(4000);
       if (does_flood_continue) filter.status.floods = {kSynFlood};
@@ -242,7 +242,7 @@ TEST(Watch, ReportsOneFloodWhileItIsSpreadOverTheServers) {
   EXPECT_EQ(run_with_server_rate(500), 1U);
   fleet.nodes[0].status.floods = {kSynFlood};
   EXPECT_EQ(run_with_server_rate(0), 1U);
-  fleet.nodes[0].status.floods->clear();
+  fleet.nodes[0].status.floods.clear();
   EXPECT_EQ(run_with_server_rate(1250), 1U);
   EXPECT_EQ(run_with_server_rate(250), 1U);
   EXPECT_EQ(run_with_server_rate(249), 2U);
@@ -257,7 +257,7 @@ TEST(Watch, ReportsOneFloodAcrossAReloadOfTheInventory) {
   fleet.watch.reset_nodes();
   fleet.run_for(1000);
   EXPECT_EQ(fleet.flood_events.size(), 1U);
-  for (ModelNode& node : fleet.nodes) node.status.floods->clear();
+  for (ModelNode& node : fleet.nodes) node.status.floods.clear();
   fleet.run_for(1500);
   EXPECT_EQ(fleet.flood_events.size(), 2U);
 }

@@ -1,6 +1,7 @@
 """The fleet commands on the example routing, with Linux's servers and clients."""
 
 import contextlib
+import re
 import shutil
 import socket
 import struct
@@ -173,9 +174,13 @@ def test_an_unready_server_blocks_an_insertion_only_while_it_is_routed(lab):
     assert lab.run_json("insert")["inserted"] and lab.run_json("status")["healthy"]
 
 
-def test_a_silent_server_blocks_an_insertion_only_while_it_is_routed(tmp_path, tmp_path_factory):
+@pytest.mark.parametrize("has_router_state", [True, False])
+def test_a_silent_server_blocks_only_while_it_is_routed(tmp_path, tmp_path_factory, has_router_state):
     with Lab() as lab:
         lab.start_fleet(tmp_path, tmp_path_factory.mktemp("f"), server_count=3)
+        if not has_router_state:
+            path = lab.fleet.inventory_path
+            path.write_text(re.sub(r"(?m)^(eject|restore|route_status)_command = .*", "", path.read_text()))
         server = lab.fleet.servers[0]
         lab.launcher.stop_process(server.daemon)
         assert not lab.run_json("insert", expected_code=1)["safe"]

@@ -48,8 +48,6 @@ void Node::set_probe_log(std::unique_ptr<ProbeLog> log) {
   if (probe_log_) probe_reporter_.emplace(*probe_log_, std::to_string(start_time_ms_));
 }
 
-void Node::stop_reporting_probes() { set_probe_log(nullptr); }
-
 void Node::update_probe_log() {
   if (probe_reporter_ && get_generation() != 0)
     probe_reporter_->update_log(status_keys_, get_keyring_report());

@@ -41,8 +41,6 @@ class Node final : private lab::PacketSink {
   void publish_keyring(const Keyring& keyring);
   void read_source();
   void run_timers();
-  // As a release without probes.
-  void stop_reporting_probes();
   std::optional<ProbeReport> read_probe_report(std::optional<uint64_t> first_index) const;
   // Offsets outside [0, kMaxClockSkewMs] are faults.
   void set_clock_offset(int64_t offset_ms);

@@ -160,14 +160,6 @@ TEST_P(ProbeTest, WatchEjectsNoFilterForOtherFaults) {
          filter.faults.admin_outage_end_ms = INT64_MAX;
          kill_host(scenario, scenario.get_server(0));
        }},
-      {"a rollback to a release without probes",
-       [](auto& scenario, Node&) {
-         for (Node& node : scenario.fleet.nodes) {
-           if (&node != &scenario.get_server(0)) node.stop_reporting_probes();
-         }
-       }},
-      {"a filter without probes that sheds every SYN",
-       [](auto& scenario, Node& filter) { filter.stop_reporting_probes(), scenario.start_syn_flood(); }},
       {"the operator's route is lost",
        [](auto& scenario, Node&) { scenario.drop_packets(Hop::kToRouter, nullptr, is_from_operator); }},
       {"the operator's IPv6 route is lost",
@@ -487,8 +479,6 @@ TEST_P(ProbeTest, StatusAndInsertReportEachOtherStateAsWhatItIs) {
       {"server 1: is idle", "unverified: too few probes are known to have crossed server 1",
        [](auto& scenario, Node& server) { scenario.fleet.router.withdraw_server(server); }},
       {"fleet: ", "unverified: fleet: ", [](auto& scenario, Node& server) { kill_host(scenario, server); }},
-      {"unverified: server 1 does not report probes", "unverified: server 1 does not report probes",
-       [](auto&, Node& server) { server.stop_reporting_probes(); }},
       {"unverified: no probe to", "unverified: no probe to",
        [](auto& scenario, Node&) { scenario.drop_packets(Hop::kToRouter, nullptr); }},
       {"unverified: probes reach 192.0.2.1:443", "unverified: probes reach 192.0.2.1:443",
@@ -739,6 +729,22 @@ TEST_P(ProbeTest, WatchFindsRefusedCookiesOfOneServiceWhileAllOthersFail) {
   std::ranges::copy(dead_services, std::back_inserter(scenario.fleet.packet_faults));
   scenario.run_for(10'000);
   EXPECT_THAT(describe_ejections(scenario), HasSubstr("most servers open no connection for its cookies"));
+}
+
+TEST_P(ProbeTest, ProbesShowWhetherASilentServerIsRouted) {
+  for (const uint32_t server_count : {2, 6, 60}) {
+    for (const bool is_withdrawn : {false, true}) {
+      for (const bool is_host_dead : {false, true}) {
+        ProbeScenario scenario = make_scenario(1, server_count);
+        Node& server = scenario.get_server(1);
+        server.faults.admin_outage_end_ms = INT64_MAX;
+        if (is_host_dead) kill_host(scenario, server);
+        if (is_withdrawn) scenario.fleet.router.withdraw_server(server);
+        EXPECT_EQ(scenario.run_status().get_diagnosis().are_silent_servers_unrouted, is_withdrawn)
+            << server_count << " servers; dead: " << is_host_dead;
+      }
+    }
+  }
 }
 
 TEST_P(ProbeTest, StatusTellsAnExcludedServerFromALoss) {

@@ -45,7 +45,6 @@ Traffic<uint64_t> parse_counts(const nlohmann::json& counters) {
   const nlohmann::json completions = counters.value("completions", nlohmann::json::object());
   counts.completions = completions.value("valid", uint64_t{0});
   counts.queue_overflows = counters.value("queue_overflows", uint64_t{0});
-  // An older server opens every connection by a cookie.
   counts.connections_opened =
       counters.value("connections_opened", counters.value("connections_accepted", uint64_t{0}));
   return counts;
@@ -104,12 +103,11 @@ void parse_status_body(std::string_view body, NodeStatus& status) try {
   if (const auto max_mss = json.find("max_mss"); max_mss != json.end() && !max_mss->is_null()) {
     status.max_mss = max_mss->get<int64_t>();
   }
-  status.is_max_mss_unknown = !status.max_mss && json.contains("kernel");
   for (const auto& [name, option] : kOptionParameters) {
     if (json.contains("tcp_options") && !json.at("tcp_options").value(name, true))
       status.disabled_tcp_options |= option;
   }
-  if (json.contains("floods")) status.floods = parse_floods(json.at("floods"));
+  status.floods = parse_floods(json.value("floods", nlohmann::json::array()));
   status.excess_rates = json.value("excess_rates", ExcessRates{});
   if (json.contains("probes")) status.probes = json.at("probes").get<ProbeReport>();
   status.service_connections = json.value("service_connections", std::map<std::string, uint64_t>{});

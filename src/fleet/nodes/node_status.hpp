@@ -1,5 +1,4 @@
-// The parts of a node's /status that the operator's commands use. Fields that an older node lacks get the
-// value that describes that node.
+// The parts of a node's /status that the operator's commands use.
 #pragma once
 
 #include <map>
@@ -51,16 +50,16 @@ struct NodeStatus {
   std::vector<std::string> services{};            // sorted
   int64_t uptime_ms = 0;
   int64_t cookie_revision = 1;
-  std::optional<int64_t> max_mss{};            // the largest keyring MSS that its interface carries
-  bool is_max_mss_unknown = false;             // an older server has a limit and does not report it
-  uint8_t disabled_tcp_options = 0;            // by a server's sysctls; 0 for an older one
-  std::optional<std::vector<Flood>> floods{};  // empty for an older node, which detects none
-  ExcessRates excess_rates{};                  // empty for an older node
+  std::optional<int64_t> max_mss{};  // the largest keyring MSS that its interface carries
+  uint8_t disabled_tcp_options = 0;  // by a server's sysctls
+  std::vector<Flood> floods{};
+  ExcessRates excess_rates{};
   Traffic<uint64_t> counts{};
-  std::map<std::string, uint64_t> service_connections{};  // that a server has opened; empty for an older one
-  std::optional<ProbeReport> probes{};                    // empty for an older node
+  std::map<std::string, uint64_t> service_connections{};  // that a server has opened
+  std::optional<ProbeReport> probes{};                    // empty without a reply
 
   bool has_reply() const { return report.error.empty(); }
+  bool is_silent_server() const { return !node.is_filter && !has_reply(); }
   // A silent server that the router no longer uses, as during its reboot.
   bool is_withdrawn() const { return is_draining && !has_reply(); }
   std::optional<uint64_t> get_next_probe_index() const {

@@ -37,6 +37,7 @@ constexpr int64_t kMaxReorderingMs = 50;
 struct LossCounts {
   double total = 0;
   double lost = 0;
+  double mixed_controls = 0;  // persistent losses of which one control arrived
   double transient = 0;
   double intermittent = 0;
   double repeatable = 0;        // whatever the controls did
@@ -54,18 +55,20 @@ struct LossCounts {
     ++(have_controls_arrived ? arrived_controls : failed_controls);
     if (sample.is_lost_by_filter()) ++persistent;
     if (sample.pattern == LossPattern::kPersistent) ++repeatable;
-    if (sample.pattern == LossPattern::kTransient) ++transient;
     if (sample.is_lost_by_filter() || (have_controls_arrived && persistent == 0)) last_loss = &sample;
-    if (sample.pattern == LossPattern::kIntermittent ||
-        (sample.pattern == LossPattern::kPersistent && sample.controls == ControlResult::kMixed))
-      ++intermittent;
+    if (repeatable == 0) return;  // the noise before a fault must not delay its verdict
+    if (sample.pattern == LossPattern::kTransient) ++transient;
+    if (sample.pattern == LossPattern::kIntermittent) ++intermittent;
+    if (sample.pattern == LossPattern::kPersistent && sample.controls == ControlResult::kMixed)
+      ++mixed_controls;
   }
 
   // The number of flows that random loss may fail every time. Few transient losses are noise, but among heavy
   // losses under load they show bursts, in which all repeats of a flow may be lost together.
   double estimate_random_count(bool may_be_overloaded) const {
-    return kIntermittentLossWeight *
-           (intermittent + (may_be_overloaded && lost > kMaxLightLossShare * total ? transient : 0));
+    return 2 * mixed_controls +
+           kIntermittentLossWeight *
+               (intermittent + (may_be_overloaded && lost > kMaxLightLossShare * total ? transient : 0));
   }
 
   bool do_controls_arrive() const { return arrived_controls >= kIntermittentLossWeight * failed_controls; }

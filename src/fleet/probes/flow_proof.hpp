@@ -2,6 +2,8 @@
 // shown, and they must reach the same servers. Pure. journal/flow-proof.md has the alternatives.
 #pragma once
 
+#include <functional>
+
 #include "fleet/probes/probe_monitor.hpp"
 
 namespace syntick {

@@ -55,11 +55,8 @@ std::optional<InsertionResult> InsertionCheck::update(const FleetView& view, con
 // These verify nothing, but no insertion should outlast them.
 std::vector<NodeProblem> InsertionCheck::find_problems_without_probes(const FleetView& view) const {
   uint64_t completion_count = 0;
-  for (size_t index = 0; index < view.statuses.size(); ++index) {
-    // An older release counts probes as players.
-    if (view.statuses[index].probes || probe_record_count_ == 0)
-      completion_count += total_.get_counts(index).completions;
-  }
+  for (size_t index = 0; index < view.statuses.size(); ++index)
+    completion_count += total_.get_counts(index).completions;
   // The network may duplicate a probe's SYN, which then counts as a player's.
   const uint64_t flow_count =
       std::max(total_.count_connections(),

@@ -80,9 +80,14 @@ void check_filters(const FleetView& view, const ProbeHistory& history, ProbeDiag
   for (const size_t index : filters) {
     const ProbedNode& filter = history.nodes[index];
     const std::string& name = view.statuses[index].node.name;
+    // The router diverts each address on its own.
+    const bool lacks_address = std::ranges::any_of(history.services, [&](const ProbedService& service) {
+      return service.has_reply && service.bypass_count == 0 && !service.is_unknown_to_filters &&
+             std::ranges::count(filter.addresses, service.endpoint.address) == 0;
+    });
     if (history.is_bypassed(index, kMinFilterSampleCount)) {
       bypassed_names.push_back(name);
-    } else if (filter.sample_count < kMinFilterSampleCount) {
+    } else if (filter.sample_count < kMinFilterSampleCount || lacks_address) {
       diagnosis.uncovered_names.push_back(name);
     }
   }
@@ -210,6 +215,29 @@ void check_servers(const FleetView& view, const ProbeHistory& history, ProbeDiag
   }
 }
 
+// A server with an even share of one service's flows would have left more samples without a record.
+void check_silent_servers(const FleetView& view, const ProbeHistory& history, ProbeDiagnosis& diagnosis) {
+  if (std::ranges::none_of(view.statuses, &NodeStatus::is_silent_server)) return;
+  double total = 0;
+  double recorded_count = 0;
+  for (const ProbeOutcome& outcome : history.outcomes) {
+    if (!outcome.is_sample()) continue;
+    ++total;
+    if (outcome.server_index || outcome.pattern == LossPattern::kTransient) ++recorded_count;
+  }
+  const auto server_count = std::ranges::count(history.nodes, false, &ProbedNode::is_filter);
+  diagnosis.are_silent_servers_unrouted = exceeds_share(
+      recorded_count, total, 1 - 1 / static_cast<double>(server_count * history.services.size()));
+  // Otherwise some are known to be routed.
+  if (std::ranges::none_of(
+          history.outcomes,
+          [](const ProbeOutcome& outcome) { return outcome.pattern == LossPattern::kPersistent; }) &&
+      diagnosis.path_problems.empty() && std::ranges::any_of(view.statuses, [](const NodeStatus& status) {
+        return status.is_silent_server() && !status.is_withdrawn();
+      }))
+    ++diagnosis.awaited_node_count;
+}
+
 void check_losses(const ProbeHistory& history, ProbeDiagnosis& diagnosis) {
   double sample_count = 0;
   double lost_count = 0;
@@ -310,6 +338,7 @@ ProbeDiagnosis diagnose_probes(const FleetView& view, const ProbeHistory& histor
   check_filters(view, history, diagnosis);
   check_each_service(history, diagnosis);
   check_servers(view, history, diagnosis);
+  check_silent_servers(view, history, diagnosis);
   check_losses(history, diagnosis);
   std::vector<std::string> probed_services;
   for (const ProbedService& service : history.services)
@@ -320,8 +349,6 @@ ProbeDiagnosis diagnose_probes(const FleetView& view, const ProbeHistory& histor
       diagnosis.unprobed_service = find_uncovered_service(status.services, probed_services);
     if (std::ranges::count(diagnosis.uncovered_names, status.node.name) == 0) continue;
     if (history.tracker.has_reported_since(index, history.now_ms)) ++diagnosis.awaited_node_count;
-    if (status.has_reply() && !status.probes)
-      diagnosis.path_problems.push_back(status.node.name + " does not report probes; upgrade it");
   }
   return diagnosis;
 }

@@ -23,8 +23,9 @@ struct ProbeDiagnosis {
   std::vector<std::string>
       unverified_services;  // no probe has opened a connection, or the latest crossed no filter
   std::optional<std::string> unprobed_service{};  // that a server has ahead of the filters
-  size_t awaited_node_count = 0;  // the nodes and services about which more probes would tell more
-  bool is_path_usable = false;    // for at least one service
+  size_t awaited_node_count = 0;             // the nodes and services about which more probes would tell more
+  bool is_path_usable = false;               // for at least one service
+  bool are_silent_servers_unrouted = false;  // the servers that reply receive all probes
   bool do_filters_move_flows = false;
   bool has_opened_connection = false;
   bool has_unexplained_failures = false;  // more probes may find a fault

@@ -47,6 +47,7 @@ struct ProbedNode {
   int64_t seen_ms = kNeverMs;  // it last reported a probe
   // Of a filter.
   uint64_t sample_count = 0;
+  std::vector<Address> addresses{};  // of the probes that it has reported
   bool is_in_path = false;
   int64_t load_ms = kNeverMs;      // it last had a flood or shed SYNs, and so may have been overloaded
   int64_t overflow_ms = kNeverMs;  // it last lost packets to overload without sparing probes

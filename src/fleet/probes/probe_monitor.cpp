@@ -18,7 +18,7 @@ constexpr int kMinRediscoveryLossCount = 4;
 constexpr bool kIsControlRepeat[] = {false, true, false, false, true, false};
 constexpr int64_t kRepeatSpacingMs = 35;
 constexpr int64_t kMaxRepeatOffsetMs = 100;
-constexpr size_t kMaxRepeatedFlowsPerPoll = 20;  // for each filter
+constexpr size_t kMaxRepeatedFlowsPerPoll = 30;  // for each filter
 constexpr size_t kSamplesPerIdleControl = 8;
 constexpr size_t kMaxIdleControlsPerPoll = 32;
 
@@ -216,12 +216,9 @@ void ProbeMonitor::update_nodes(const FleetView& view, const RouteStates& routes
     const Traffic<uint64_t> counts = view.traffic.get_counts(index);
     // A node names a flood only after a second or more.
     const bool has_flood_rate = view.rates[index] && view.rates[index]->syns >= kMinFloodSynRate;
-    if (counts.shed_syns >= kMinOverloadShedCount || has_flood_rate ||
-        (status.floods && !status.floods->empty()))
+    if (counts.shed_syns >= kMinOverloadShedCount || has_flood_rate || !status.floods.empty())
       node.load_ms = history_.now_ms;
-    // An older release sheds probes like any SYN.
-    if (counts.queue_overflows > 0 || (!status.probes && counts.shed_syns > 0))
-      node.overflow_ms = history_.now_ms;
+    if (counts.queue_overflows > 0) node.overflow_ms = history_.now_ms;
     // One may be a probe's, whose record came with the previous poll.
     const bool is_probed = node.seen_ms > history_.now_ms - kRediscoveryDelayMs;
     if (counts.connections_opened > (is_probed ? 1 : 0)) node.player_connection_ms = history_.now_ms;
@@ -291,6 +288,8 @@ void ProbeMonitor::record_node_outcome(const ProbeOutcome& outcome, bool may_hav
     ProbedNode& node = history_.nodes[*index];
     node.seen_ms = std::max(node.seen_ms, outcome.exchange.start_ms);
     if (outcome.is_sample()) ++node.sample_count;
+    const Address& address = outcome.exchange.request.flow.destination;
+    if (node.is_filter && std::ranges::count(node.addresses, address) == 0) node.addresses.push_back(address);
   }
   if (!outcome.server_index || outcome.is_lost()) return;
   first_delivery_ms_ = std::min(first_delivery_ms_, outcome.exchange.start_ms);
@@ -411,8 +410,10 @@ std::optional<Endpoint> ProbeMonitor::select_suspect_service() const {
 
 double ProbeMonitor::compute_sample_rate(const FleetView& view) const {
   double server_count = 0;
+  // A filter's fault is found sooner with more samples. Noise does not count, once repeats have shown it.
   const bool has_losses = std::ranges::count_if(history_.outcomes, [&](const ProbeOutcome& outcome) {
-                            return outcome.is_lost_by_filter() &&
+                            return outcome.is_sample() && outcome.is_lost() &&
+                                   outcome.pattern != LossPattern::kTransient &&
                                    outcome.exchange.start_ms > history_.now_ms - kRediscoveryDelayMs;
                           }) >= kMinRediscoveryLossCount;
   bool needs_discovery = rate_ == ProbeRate::kBrief;

@@ -74,9 +74,7 @@ std::optional<std::string> find_mss_problem(const NodeStatus& status, int64_t ms
         "its interface's MTU carries an MSS of at most {}, not {}; raise the MTU or lower --mss",
         *status.max_mss, mss);
   }
-  if (!status.is_max_mss_unknown || active_key == nullptr) return std::nullopt;
-  return fmt::format("does not report whether its MTU carries an MSS of {}; upgrade it, or keep --mss {}",
-                     mss, active_key->parameters.server.mss);
+  return std::nullopt;
 }
 
 // A server whose present key already offers the option is unready, which must not block a rotation.

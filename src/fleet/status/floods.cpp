@@ -17,7 +17,7 @@ constexpr int64_t kMinFirstReportUptimeMs = 1000;
 constexpr int64_t kMaxFirstReportUptimeMs = 10'000;
 
 std::span<const Flood> get_floods(const NodeStatus& status) {
-  return status.report.is_authenticated() && status.floods ? *status.floods : std::span<const Flood>();
+  return status.report.is_authenticated() ? status.floods : std::span<const Flood>();
 }
 
 std::map<FloodKey, uint64_t> get_excess_rates(const NodeStatus& status) {

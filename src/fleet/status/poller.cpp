@@ -41,6 +41,12 @@ bool FleetPoller::find_withdrawn_servers(const Routes& routes) {
   return !withdrawn_servers_.empty();
 }
 
+void FleetPoller::withdraw_silent_servers() {
+  for (const NodeStatus& status : view_->statuses) {
+    if (status.is_silent_server()) withdrawn_servers_[status.node.name] = RouteState::kWithdrawn;
+  }
+}
+
 void FleetPoller::track_withdrawn_servers(const Routes& routes, bool is_needed) {
   constexpr int64_t kQueryIntervalMs = 2000;
   if (route_query_.valid() && route_query_.wait_for(std::chrono::seconds(0)) == std::future_status::ready)

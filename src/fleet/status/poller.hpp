@@ -19,7 +19,10 @@ class FleetPoller {
   // Asks the router about the latest poll's unready and silent servers, and returns whether it has withdrawn
   // any. Those count as draining in later polls, because a closed listener drains a server too.
   bool find_withdrawn_servers(const Routes& routes);
-  // The same without blocking. Call after each poll. Unless `is_needed`, no server counts as withdrawn.
+  // For a router that cannot be asked: probes have shown that the latest poll's silent servers get no flow.
+  void withdraw_silent_servers();
+  // find_withdrawn_servers() without blocking. Call after each poll. Unless `is_needed`, no server counts as
+  // withdrawn.
   void track_withdrawn_servers(const Routes& routes, bool is_needed);
 
  private:
