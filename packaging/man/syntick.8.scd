@@ -24,7 +24,8 @@ front of the servers during a flood, and removed afterwards, without disturbing 
 	Let this host's listeners accept connections whose SYN any node answered. Needs Linux 6.9.
 
 *filter detach*, *server detach* *--interface* _name_
-	Return an interface to stock Linux. A server leaves all of its interfaces.
+	Return an interface to stock Linux. A server leaves all of its interfaces. Without *--force* it refuses while a moved
+	session depends on its forwarding.
 
 *server drain* [*--timeout* _seconds_], *server resume*
 	Take no new client and wait for the sessions to end, or end that drain. With *peer*, peers serve the new

@@ -43,6 +43,17 @@ underscores or dashes. A flag overrides its key. An unknown key is an error. *sy
 *public_address*
 	For a server behind destination NAT: the address and port that clients connect to, one for each service.
 
+*peer*
+	_ADDRESS_[:_PORT_] of each server, which may include this one. The servers then forward each other the segments of
+	sessions that the router has moved. The default port is 9768, for TCP and UDP. A reload changes the list; the first
+	peer needs a restart.
+
+*owner_timeout_s*
+	The seconds for which a silent peer keeps its sessions. The default is 120.
+
+*directory_size_mib*
+	The size of the table of all peers' sessions, a power of two. The default is 128, which holds 10 million.
+
 *tunnel_listen*, *tunnel_peer*
 	A filter's UDP address, and the prefixes of the routers that it serves. The default peer is loopback.
 

@@ -71,6 +71,16 @@ groups:
           summary: "The previous key {{ $labels.fingerprint }} is still valid on {{ $value }} nodes"
           runbook_url: file:///usr/share/doc/syntick/runbook.md#rotation-unfinished
 
+      - alert: SyntickPeerMissing
+        expr: |
+          syntick_directory_problems > 0
+        for: 3m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} lacks a peer's feed, so moved sessions may stall"
+          runbook_url: file:///usr/share/doc/syntick/runbook.md#peer-missing
+
       - alert: SyntickReloadFailed
         expr: |
           syntick_reload_failed == 1

@@ -130,7 +130,7 @@ def test_without_peer_a_moved_session_is_reset_and_nothing_listens(pair):
 
 @pytest.mark.parametrize("offloads", [(), ("tso", "off", "gso", "off"), ("tx", "off")],
                          ids=["aggregates", "unfinished_checksums", "finished_checksums"])
-@pytest.mark.parametrize("peer_family", [4, 6])
+@pytest.mark.parametrize("peer_family", [pytest.param(4, marks=pytest.mark.guest), 6])
 def test_full_segments_cross_an_mtu_of_1500(create_fleet, peer_family, offloads):
     fleet = create_fleet(server_count=2, peer_family=peer_family)
     owner, forwarder = fleet.servers
@@ -573,6 +573,8 @@ def test_check_and_status_name_a_missing_peer_and_a_small_mtu(create_fleet, tmp_
     for member in (server, peer):
         member.start_daemon()
     wait_until(lambda: server.get_peer(peer).get("path_mtu") == 1400, "the path's MTU")
+    with server.namespace.enter():
+        assert "\nsyntick_directory_problems 1\n" in server.node.request_path("/metrics").body
     inventory_path = tmp_path / "inventory.toml"
     write_inventory(inventory_path, [{"name": "server", "role": "server", "admin": server.node.admin}])
     for arguments in (["check", "--host", server.config_path],

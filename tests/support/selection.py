@@ -5,7 +5,7 @@ import fnmatch
 import zlib
 
 # The tests of the BPF programs, whose results depend on the kernel's release.
-GUEST_PATHS = ("tests/linux/kernel/", "tests/linux/test_xdp_")
+GUEST_PATHS = ("tests/linux/kernel/", "tests/linux/test_xdp_", "tests/linux/test_session_forwarding.py")
 # Each row in these starts its own daemons, which takes up to one CPU second.
 SAMPLED_PATHS = (*GUEST_PATHS, "tests/system/test_admission.py")
 # The rows of these modules differ only in what the BPF programs and the firewall see, which no sanitizer

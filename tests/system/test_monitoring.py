@@ -73,7 +73,8 @@ def test_metrics_pass_promtool_and_include_those_of_the_rules(running_nodes, wat
     for page in pages:
         run_command("promtool", "check", "metrics", input=page)
     names = set(re.findall(r"^# TYPE (\w+)", "".join(pages), re.MULTILINE))
-    assert set(re.findall(r"syntick_\w+", RULES_PATH.read_text())) - names == {"syntick_xdp_active"}
+    kernel_names = {"syntick_directory_problems", "syntick_xdp_active"}
+    assert set(re.findall(r"syntick_\w+", RULES_PATH.read_text())) - names == kernel_names
 
 
 def test_prometheus_answers_every_dashboard_query(running_nodes, query_prometheus, connect_tunnel):
@@ -119,6 +120,7 @@ def make_series(role, **changes):
         "ready": ("syntick_ready", "", [1] * 21),
         "reload_failed": ("syntick_reload_failed", "", [0] * 21),
         "xdp": ("syntick_xdp_active", "", [] if is_filter else [1] * 21),
+        "directory": ("syntick_directory_problems", "", [] if is_filter else [0] * 21),
         "clock": ("syntick_clock_unix_time_seconds", "", [time_s + is_filter for time_s in make_counter(1)]),
         "skew": ("syntick_clock_max_skew_seconds", "", [5] * 21),
         "age": ("syntick_keyring_read_age_seconds", "", [1] * 21),
@@ -197,6 +199,7 @@ PULSE_PEAK = ["_"] * 9 + [9000] * 12
     ({}, {"clock": [4.5 + 15 * step for step in range(21)]}, "SyntickClockMarginLow"),
     ({}, {"age": make_counter(1)}, "SyntickKeyringStale"),
     ({}, {"other_key": []}, "SyntickKeyMismatch"),
+    ({}, {"directory": [1] * 21}, "SyntickPeerMissing"),
     ({}, {"reload_failed": [1] * 21}, "SyntickReloadFailed"),
     ({}, {"xdp": [0] * 21}, "SyntickServerXdpInactive"),
     ({"shed": make_counter(1, 10_000)}, {}, "SyntickShedding"),
