@@ -27,7 +27,7 @@ void check_peers(const DirectoryConfig& config, const KeyringSourceOptions& keyr
   for (int64_t now_ms = start_ms; now_ms - start_ms < kTimeoutMs; now_ms = get_monotonic_ms()) {
     subscriber.maintain_peers(now_ms);
     if (have_all_answered(subscriber.get_peers())) break;
-    if (!subscriber.handle_sockets(now_ms)) sleep_ms(10);
+    if (!subscriber.handle_sockets()) sleep_ms(10);
   }
   for (const auto& [owner, peer] : subscriber.get_peers()) {
     std::optional<std::string> problem = find_peer_problem(peer, routes.find_interface_index(peer.endpoint));

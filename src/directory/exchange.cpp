@@ -69,7 +69,7 @@ void Exchange::apply_listing(const Listing& listing) {
 
 bool Exchange::handle_sockets(int64_t now_ms) {
   const bool has_served = !has_gap() && !keys_.empty() && publisher_.handle_sockets(now_ms);
-  if (!subscriber_.handle_sockets(now_ms)) return has_served;
+  if (!subscriber_.handle_sockets()) return has_served;
   store_completeness(now_ms);
   return true;
 }

@@ -16,6 +16,8 @@ constexpr int64_t kOverflowRetryMs = 60'000;
 constexpr int64_t kRequestIntervalMs = 250;  // between passes over the table
 // The smallest delay of a message so far converts the publisher's clock. This is the assumed bound on it.
 constexpr int64_t kMinDelayBoundMs = 20;
+constexpr int64_t kLateDelayMs = 200;
+constexpr uint32_t kMaxLateCount = 300;  // 30 s, which is more than a new subscriber gets as history
 
 }  // namespace
 
@@ -42,11 +44,11 @@ void FeedSubscriber::set_peers(std::span<const Endpoint> endpoints, int64_t now_
   }
 }
 
-bool FeedSubscriber::handle_sockets(int64_t now_ms) {
+bool FeedSubscriber::handle_sockets() {
   const std::vector<uint64_t> owners = poller_.list_ready_ids();
   for (const Owner owner : owners) {
     try {
-      read_feed(owner, now_ms);
+      read_feed(owner);
     } catch (const std::runtime_error& error) {
       close_connection(owner, error.what());
     }
@@ -128,13 +130,13 @@ void FeedSubscriber::maintain_connection(Owner owner, int64_t now_ms) {
   poller_.watch_socket(link.connection->stream.get_socket(), EPOLLOUT, owner);
 }
 
-void FeedSubscriber::read_feed(Owner owner, int64_t now_ms) {
+void FeedSubscriber::read_feed(Owner owner) {
   Link& link = links_.at(owner);
   Connection& connection = *link.connection;
   if (!connection.is_connected) {
     const int error = take_socket_error(connection.stream.get_socket());
     peers_.at(owner).has_refused = error == ECONNREFUSED;
-    if (error == 0 || error == ECONNREFUSED) link.answer_time_ms = now_ms;
+    if (error == 0 || error == ECONNREFUSED) link.answer_time_ms = read_clock_ms_();
     if (error != 0) throw FeedError(std::generic_category().message(error));
     connection.is_connected = true;
     poller_.watch_socket(connection.stream.get_socket(), EPOLLIN, owner);
@@ -145,6 +147,7 @@ void FeedSubscriber::read_feed(Owner owner, int64_t now_ms) {
     uint8_t buffer[16384];
     const size_t size = connection.stream.read_bytes(buffer);
     if (size == 0) return;
+    const int64_t now_ms = read_clock_ms_();  // an earlier reading would understate the clocks' offset
     link.answer_time_ms = now_ms;
     connection.parser.add_input({buffer, size});
     while (std::optional<Message> message = connection.parser.take_message())
@@ -185,6 +188,10 @@ void FeedSubscriber::apply_message(Owner owner, const Checkpoint& checkpoint, in
   connection.clock_offset_ms = std::min(*connection.clock_offset_ms + elapsed_s, now_ms - checkpoint.time_ms);
   // This node's own hello, to that peer, may have discovered a smaller one since.
   if (elapsed_s != 0) peer.path_mtu = std::min(peer.path_mtu, get_path_mtu(connection.stream.get_socket()));
+  // Only a new connection can tell a delay from a publisher's clock that has paused with its machine.
+  const bool is_late = now_ms - checkpoint.time_ms - *connection.clock_offset_ms > kLateDelayMs;
+  connection.late_count = is_late ? connection.late_count + 1 : 0;
+  if (connection.late_count > kMaxLateCount) throw FeedError("its messages arrive late");
   if (!std::exchange(connection.has_snapshot, true)) {
     table_.finish_snapshot(owner);
     link.failure_count = 0;

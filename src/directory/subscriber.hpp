@@ -2,9 +2,11 @@
 // TLS handshake and uses no BPF. One thread uses it, and nothing blocks.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 
+#include "base/clock.hpp"
 #include "directory/messages.hpp"
 #include "directory/session_table.hpp"
 #include "directory/sockets.hpp"
@@ -37,8 +39,10 @@ struct Peer {
 
 class FeedSubscriber {
  public:
-  // `tls` and `table` must outlive the subscriber.
-  FeedSubscriber(const TlsContext& tls, SessionTable& table) : tls_(tls), table_(table) {}
+  // `tls` and `table` must outlive the subscriber. `read_clock_ms` is the clock of every `now_ms`.
+  FeedSubscriber(const TlsContext& tls, SessionTable& table,
+                 std::function<int64_t()> read_clock_ms = get_monotonic_ms)
+      : tls_(tls), table_(table), read_clock_ms_(std::move(read_clock_ms)) {}
 
   // For a peer whose entries an earlier process has left in the table. Call before set_peers().
   void restore_peer(Owner owner, const Endpoint& endpoint);
@@ -47,7 +51,7 @@ class FeedSubscriber {
   void set_owner_timeout_ms(int64_t timeout_ms) { owner_timeout_ms_ = timeout_ms; }
 
   // Returns false if no socket was ready.
-  bool handle_sockets(int64_t now_ms);
+  bool handle_sockets();
   // Connects, updates the states and applies the table's requests. Call it ten times a second.
   void maintain_peers(int64_t now_ms);
 
@@ -69,6 +73,7 @@ class FeedSubscriber {
     bool has_overflowed = false;
     std::optional<int64_t> clock_offset_ms;  // from the publisher's clock to this one; set by the hello
     int64_t offset_time_ms = 0;              // when that last rose
+    uint32_t late_count = 0;                 // of the checkpoints in a row that seemed delayed
   };
   struct Link {
     std::unique_ptr<Connection> connection;
@@ -79,7 +84,7 @@ class FeedSubscriber {
   };
 
   void maintain_connection(Owner owner, int64_t now_ms);
-  void read_feed(Owner owner, int64_t now_ms);
+  void read_feed(Owner owner);
   void apply_message(Owner owner, const Hello& hello, int64_t now_ms);
   void apply_message(Owner owner, std::vector<Claim>& claims, int64_t now_ms);
   void apply_message(Owner owner, const Checkpoint& checkpoint, int64_t now_ms);
@@ -87,6 +92,7 @@ class FeedSubscriber {
 
   const TlsContext& tls_;
   SessionTable& table_;
+  std::function<int64_t()> read_clock_ms_;
   Poller poller_;
   int64_t owner_timeout_ms_ = INT64_MAX;
   std::map<Owner, Peer> peers_;

@@ -54,10 +54,10 @@ class FeedTest : public testing::Test {
   void run_until(const std::function<bool()>& is_done) {
     for (int count = 0; count < 10'000 && !is_done(); ++count) {
       now_ms += 100;
-      publisher.publish_changes(std::exchange(changes, {}), {now_ms + kClockOffsetMs, true});
+      publisher.publish_changes(std::exchange(changes, {}), {now_ms + clock_offset_ms, true});
       subscriber.maintain_peers(now_ms);
       for (int step = 0; step < 3; ++step) {
-        while (publisher.handle_sockets(now_ms + kClockOffsetMs) | subscriber.handle_sockets(now_ms)) {
+        while (publisher.handle_sockets(now_ms + clock_offset_ms) | subscriber.handle_sockets()) {
         }
         relay.copy_bytes();
         sleep_ms(1);
@@ -73,7 +73,7 @@ class FeedTest : public testing::Test {
     run_until([&] { return get_peer().error.find(text) != std::string::npos; });
   }
 
-  static constexpr int64_t kClockOffsetMs = 7'000'000;  // of the publisher
+  int64_t clock_offset_ms = 7'000'000;  // of the publisher
   const BaseKey old_key{generate_secret()};
   const BaseKey new_key{generate_secret()};
   int64_t now_ms = 100'000;
@@ -85,7 +85,7 @@ class FeedTest : public testing::Test {
   std::vector<Bucket> buckets = std::vector<Bucket>(1 << 16);
   SessionTable table{buckets, {1, 2}};
   FeedPublisher publisher{publisher_tls, [this] { return snapshot; }};
-  FeedSubscriber subscriber{subscriber_tls, table};
+  FeedSubscriber subscriber{subscriber_tls, table, [this] { return now_ms; }};
 };
 
 TEST_F(FeedTest, DeliversALargeSnapshotBeforeItIsCompleteAndThenChanges) {
@@ -93,11 +93,20 @@ TEST_F(FeedTest, DeliversALargeSnapshotBeforeItIsCompleteAndThenChanges) {
   EXPECT_EQ(subscriber.get_complete_until_ms(now_ms), 0);
   run_until([&] { return subscriber.get_complete_until_ms(now_ms) != 0; });
   EXPECT_EQ(table.get_entry_count(kFirstPeer), snapshot.size());
-  changes = {{make_flow(0), true, 0}, {make_flow(300'000), false, now_ms + kClockOffsetMs}};
+  changes = {{make_flow(0), true, 0}, {make_flow(300'000), false, now_ms + clock_offset_ms}};
   run_until_current();
   EXPECT_EQ(table.find_owner(make_flow(0)), kNoOwner);
   EXPECT_EQ(table.find_owner(make_flow(300'000)), kFirstPeer);
   EXPECT_LT(subscriber.get_complete_until_ms(now_ms), now_ms);
+}
+
+TEST_F(FeedTest, BecomesCurrentAgainAfterThePublishersClockHasPaused) {
+  run_until_current();
+  clock_offset_ms -= 3000;
+  run_until([&] { return get_peer().state == PeerState::kStale; });
+  const int64_t start_ms = now_ms;
+  run_until([&] { return get_peer().state == PeerState::kCurrent; });
+  EXPECT_LT(now_ms - start_ms, 60'000);
 }
 
 TEST_F(FeedTest, IsNeverCompleteWithAFullTable) {
@@ -122,7 +131,7 @@ TEST_F(FeedTest, SurvivesEachStepOfARotationOnEitherNodeFirst) {
 TEST_F(FeedTest, EndsForASubscriberWithARetiredKey) {
   run_until_current();
   publisher_tls.set_keys({&new_key, 1});
-  changes = make_claims(100, 1, now_ms + kClockOffsetMs);
+  changes = make_claims(100, 1, now_ms + clock_offset_ms);
   run_until_error("same keyring");
   EXPECT_EQ(table.find_owner(make_flow(100)), kNoOwner);
   EXPECT_EQ(table.get_entry_count(kFirstPeer), snapshot.size());
