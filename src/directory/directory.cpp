@@ -1,5 +1,6 @@
 #include "directory/directory.hpp"
 
+#include <malloc.h>
 #include <net/if_arp.h>
 
 #include <nlohmann/json.hpp>
@@ -140,6 +141,7 @@ void Directory::update_attachments(const Settings& settings) {
 
 // Returns the time until the next one, which keeps listings at 1% of a core where it can.
 int64_t Directory::take_listing(const ServiceSet& services) {
+  malloc_trim(0);  // the last listing and any snapshots have left megabytes
   const int64_t start_ms = get_monotonic_ms();
   Listing listing{list_connections(services, listing_time_ms_ <= gap_time_ms_, start_ms), start_ms};
   listing_time_ms_ = start_ms;

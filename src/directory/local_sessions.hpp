@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <span>
 #include <vector>
 
@@ -21,6 +22,7 @@ class LocalSessions {
   // completion here, closes the missing ones, and forgets the closed ones that are `retention_ms` old.
   void apply_listing(std::span<const Claim> connections, int64_t start_ms, int64_t retention_ms);
 
+  // The closed ones come first, because their tuples may be open again.
   std::vector<Claim> list_claims() const;
   // Since the last call.
   std::vector<Claim> take_changes() { return std::exchange(changes_, {}); }
@@ -31,11 +33,12 @@ class LocalSessions {
     size_t operator()(const Flow& flow) const { return compute_fingerprint(key, flow); }
   };
   struct Session {
-    int64_t open_time_ms;
-    uint8_t miss_count;  // of the listings in a row that lacked it
+    int64_t open_time_ms : 56;
+    int64_t miss_count : 8;  // of the listings in a row that lacked it
   };
 
   absl::flat_hash_map<Flow, Session, FlowHasher> sessions_;
+  std::deque<Claim> closed_sessions_;  // in the order of their closing
   std::vector<Claim> changes_;
 };
 

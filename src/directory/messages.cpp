@@ -14,6 +14,7 @@ enum ClaimFlag : uint8_t { kClosedClaim = 1, kIpv6Claim = 2 };
 constexpr size_t kHeaderSize = 3;
 // Above a forwarded packet of a client with the usual MTU, so that sending it discovers the path's MTU.
 constexpr size_t kHelloSize = 1600;
+constexpr size_t kMinClaimSize = 17;
 constexpr size_t kMaxClaimSize = 41;
 constexpr uint64_t kMaxTimeMs = uint64_t{1} << 48;
 
@@ -38,6 +39,7 @@ class BodyReader {
   BodyReader(std::span<const uint8_t> body, const char* name)
       : rest_(body), name_(name), size_(body.size()) {}
 
+  size_t get_remaining_size() const { return rest_.size(); }
   bool is_done() const { return rest_.empty(); }
 
   const uint8_t* take_bytes(size_t size) {
@@ -83,6 +85,7 @@ Hello parse_hello(BodyReader reader) {
 std::vector<Claim> parse_claims(BodyReader reader) {
   const int64_t time_ms = reader.take_time_ms();
   std::vector<Claim> claims;
+  claims.reserve(reader.get_remaining_size() / kMinClaimSize);
   while (!reader.is_done()) {
     const uint64_t flags = reader.take_bounded(1, "flags", kClosedClaim | kIpv6Claim);
     const bool is_ipv6 = (flags & kIpv6Claim) != 0;

@@ -45,7 +45,7 @@ bool SessionTable::store_claims(Owner owner, std::span<const Claim> claims, int6
       const uint64_t fingerprint = fingerprints[index] =
           compute_fingerprint(key_, claims[start + index].flow);
       __builtin_prefetch(&buckets_[fingerprint & get_mask()]);
-      __builtin_prefetch(&buckets_[get_other_bucket_index(fingerprint, fingerprint, get_mask())]);
+      __builtin_prefetch(&buckets_[get_other_bucket_index(fingerprint & get_mask(), fingerprint)]);
     }
     for (size_t index = 0; index < count; ++index)
       has_stored_all &= store_claim(owner, claims[start + index], fingerprints[index], now_ms);
@@ -100,13 +100,13 @@ void SessionTable::sweep_part(uint32_t part_count, int64_t now_ms) {
 
 Entry* SessionTable::find_slot(uint64_t fingerprint) const {
   if (Entry* slot = find_entry(buckets_[fingerprint & get_mask()], fingerprint)) return slot;
-  return find_entry(buckets_[get_other_bucket_index(fingerprint, fingerprint, get_mask())], fingerprint);
+  return find_entry(buckets_[get_other_bucket_index(fingerprint & get_mask(), fingerprint)], fingerprint);
 }
 
 // Takes the emptier bucket. If both are full, one of their entries moves to its other bucket.
 Entry* SessionTable::allocate_slot(uint64_t fingerprint) {
   const uint32_t indexes[] = {static_cast<uint32_t>(fingerprint & get_mask()),
-                              get_other_bucket_index(fingerprint, fingerprint, get_mask())};
+                              get_other_bucket_index(fingerprint & get_mask(), fingerprint)};
   const auto count_empty_slots = [&](uint32_t index) {
     return std::ranges::count_if(buckets_[index].entries, is_empty);
   };
@@ -114,7 +114,7 @@ Entry* SessionTable::allocate_slot(uint64_t fingerprint) {
   for (const uint32_t index : indexes) {
     for (Entry& slot : buckets_[index].entries) {
       const Entry entry = load_entry(slot);
-      if (Entry* target = find_empty_slot(buckets_[get_other_bucket_index(index, entry, get_mask())])) {
+      if (Entry* target = find_empty_slot(buckets_[get_other_bucket_index(index, entry)])) {
         write_entry(*target, entry);
         return &slot;
       }

@@ -12,7 +12,8 @@ namespace syntick::directory {
 
 class SessionTable {
  public:
-  // The size of `buckets` is a power of two. They may hold an earlier process's entries.
+  // The size of `buckets` is a power of two, from kBucketsPerPage. They may hold an earlier process's
+  // entries.
   SessionTable(std::span<Bucket> buckets, const SipKey& key);
 
   // For how long after its opening a closed session stays, so that a replay reaches the server that knows it.

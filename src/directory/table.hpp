@@ -45,9 +45,13 @@ SYNTICK_INLINE uint64_t compute_fingerprint(const SipKey& key, const Flow& flow)
   return hasher.finish_hash(40);
 }
 
+// A table has a multiple of this many buckets.
+inline constexpr uint32_t kBucketsPerPage = 4096 / sizeof(Bucket);
+
 // An entry is in the bucket of its fingerprint's lowest bits, or in this one. `word` is either of the two.
-SYNTICK_INLINE uint32_t get_other_bucket_index(uint32_t index, uint64_t word, uint32_t bucket_mask) {
-  return (index ^ (word >> kTagShift | 1)) & bucket_mask;
+// Both buckets share a page, because a TLB miss costs more than the rest of an access.
+SYNTICK_INLINE uint32_t get_other_bucket_index(uint32_t index, uint64_t word) {
+  return index ^ (word >> kTagShift | 1) % kBucketsPerPage;
 }
 
 SYNTICK_INLINE Entry* find_entry(Bucket& bucket, uint64_t fingerprint) {

@@ -147,7 +147,8 @@ TEST(LocalSessionsTest, AListingAddsAnUnknownConnectionAndReopensAClosedOne) {
   sessions.apply_listing({}, 5000, kRetentionMs);
   EXPECT_EQ(sessions.take_changes(), make_claims(0, 1, 500, true));
   sessions.apply_listing(make_claims(0, 1, 6000), 6000, kRetentionMs);
-  EXPECT_EQ(sessions.take_changes(), make_claims(0, 1, 500));
+  EXPECT_EQ(sessions.take_changes(), make_claims(0, 1, 6000));
+  EXPECT_FALSE(sessions.list_claims().back().is_closed);
 }
 
 }  // namespace

@@ -27,7 +27,7 @@ std::pair<std::vector<Message>, std::string> parse_stream(std::span<const uint8_
 void check_feed(std::span<const uint8_t> stream, size_t read_size) {
   const auto result = parse_stream(stream, read_size);
   check_property(result == parse_stream(stream, stream.size()), "the division of the stream changes nothing");
-  std::vector<Bucket> buckets(2);
+  std::vector<Bucket> buckets(kBucketsPerPage);
   SessionTable table(buckets, {1, 2});
   table.set_retention_ms(1000);
   for (size_t index = 0; index < result.first.size(); ++index) {

@@ -88,15 +88,14 @@ SYNTICK_BPF_FUNCTION uint32_t look_up_owner(uint64_t fingerprint, int is_moving)
   constexpr uint32_t kCountPerShard = sizeof(bpf::Shard) / sizeof(Bucket);
   const DirectoryState* state = find_value(dir_state, 0);
   if (state == nullptr) return kNoOwner;
-  const auto find_bucket = [](uint32_t index) __attribute__((always_inline)) -> Bucket* {
-    void* shard = find_value(dir_table, index / kCountPerShard);
-    const uint32_t key = 0;
-    auto* buckets = shard == nullptr ? nullptr : call_helper<BPF_FUNC_map_lookup_elem, Bucket*>(shard, &key);
-    return buckets == nullptr ? nullptr : bpf::make_opaque(buckets) + index % kCountPerShard;
-  };
-  Bucket* first = find_bucket(fingerprint & state->bucket_mask);
-  Bucket* second = find_bucket(get_other_bucket_index(fingerprint, fingerprint, state->bucket_mask));
-  if (first == nullptr || second == nullptr) return kNoOwner;
+  const uint32_t index = fingerprint & state->bucket_mask;
+  void* shard = find_value(dir_table, index / kCountPerShard);
+  const uint32_t key = 0;
+  auto* buckets = shard == nullptr ? nullptr : call_helper<BPF_FUNC_map_lookup_elem, Bucket*>(shard, &key);
+  if (buckets == nullptr) return kNoOwner;
+  Bucket* first = bpf::make_opaque(buckets) + index % kCountPerShard;
+  Bucket* second = bpf::make_opaque(buckets) +
+                   bpf::make_opaque(get_other_bucket_index(index, fingerprint)) % kCountPerShard;
   static_cast<void>(*static_cast<volatile Entry*>(second->entries));  // overlaps the two cache misses
   Entry* slot = find_entry(*first, fingerprint);
   if (slot == nullptr) slot = find_entry(*second, fingerprint);
