@@ -441,6 +441,7 @@ def test_detach_and_reload_refuse_while_sessions_are_moved(pair):
     for server in pair.servers:
         assert "4 moved sessions" in server.run_syntick(*detach_arguments, expected_code=1).stderr
         assert "4 moved sessions" in server.reload_options(peer=[])
+        wait_until(lambda: server.get_directory()["moved_sessions"] == 4, "the count in /status")
     check_sessions(sessions)
     for session in sessions:
         abort_session(session)
@@ -522,7 +523,7 @@ def test_translated_sessions_move(pair, translation):
     owner.start_daemon()
     pair.wait_until_complete()
     time.sleep(1)
-    assert forwarder.get_directory()["moved_sessions"] >= len(sessions)
+    assert f"{len(sessions + new_sessions)} moved sessions" in forwarder.reload_options(peer=[])
     check_sessions(sessions)
     assert pair.count_connections() == len(sessions + new_sessions)
 

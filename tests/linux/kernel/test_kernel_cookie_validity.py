@@ -9,7 +9,7 @@ from cookie_reference import reference
 from harness.clock import FakeClock
 from support.fleet import wait_for_generation
 from support.kernel_host import SERVICE_IPV4, KernelHost, check_echo
-from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
+from support.known_issues import check_promise
 from support.linux_clients import has_cookie
 from support.packet_relay import DROP
 from support.processes import run_syntick
@@ -110,8 +110,9 @@ def test_old_cookie_survives_the_correction_of_the_clock(relayed_testbed, keyrin
     check_echo(client)
 
 
-@parametrize_trigger("is_other_server", BrokenPromiseError, "servers do not share their replay memory")
-def test_replayed_request_is_served_once(host, nodes, keyring_path, is_other_server):
+@pytest.mark.parametrize("is_other_server", [False, True])
+def test_without_peer_only_another_server_serves_a_replay(host, nodes, keyring_path, is_other_server):
+    """A limit: without messages, no server knows another's completions."""
     host.start_application()
     host.start_server()
     link = host.open_link()
@@ -122,12 +123,12 @@ def test_replayed_request_is_served_once(host, nodes, keyring_path, is_other_ser
         host = host.enter_context(KernelHost(nodes, keyring_path))
         host.start_application()
         host.start_server()
-    check_promise(not is_request_served(host.open_link(), segment), "the request was served twice")
+    assert is_request_served(host.open_link(), segment) == is_other_server
 
 
-@parametrize_trigger("has_first_session", BrokenPromiseError, "a moved session looks like a lost last ACK")
-def test_moved_session_is_opened_once(host, nodes, keyring_path, has_first_session):
-    """Two servers that both have the session send different bytes with the same sequence numbers."""
+@pytest.mark.parametrize("has_first_session", [False, True])
+def test_without_peer_a_moved_first_request_opens_a_connection(host, nodes, keyring_path, has_first_session):
+    """A limit: without messages, a session that has moved looks like one whose last ACK was lost."""
     first_application = host.start_application()
     host.start_server()
     link = host.open_link()
@@ -138,8 +139,8 @@ def test_moved_session_is_opened_once(host, nodes, keyring_path, has_first_sessi
     second_host = host.enter_context(KernelHost(nodes, keyring_path))
     second_host.start_application()
     second_host.start_server()
-    is_served = is_request_served(second_host.open_link(), make_reply(syn_ack, REQUEST))
-    check_promise(is_served != has_first_session, "the session must be open on exactly one server")
+    assert is_request_served(second_host.open_link(), make_reply(syn_ack, REQUEST))
+    assert len(first_application.peers) == has_first_session
 
 
 def test_zero_echo_draws_an_ack_that_advances_the_paws_reference(host):
