@@ -7,6 +7,8 @@ handed the servers the whole flood. Each start also created a map of 69 MiB, whi
 
 ## The lease
 
+Its length is now the same on servers and filters: see [key-lease.md](key-lease.md).
+
 | Option | Verdict |
 |---|---|
 | A longer heartbeat timeout | The program would keep a stale slot and an expired key, which breaks P1 and P5. |

@@ -14,6 +14,8 @@ class Event {
  public:
   void set_event() const { eventfd_write(descriptor_.get(), 1); }
 
+  int get_descriptor() const { return descriptor_.get(); }
+
   // Clears the event. False after a timeout; a negative `timeout_ms` is none.
   bool wait_for_event(int timeout_ms) const {
     pollfd request{.fd = descriptor_.get(), .events = POLLIN, .revents = 0};

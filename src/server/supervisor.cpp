@@ -1,11 +1,9 @@
 #include "server/supervisor.hpp"
 
 #include <fmt/format.h>
-#include <sys/eventfd.h>
 
 #include "base/log.hpp"
 #include "base/services.hpp"
-#include "base/system_call.hpp"
 
 namespace syntick::server {
 namespace {
@@ -15,24 +13,12 @@ constexpr int64_t kCheckIntervalNs = 500 * kNanosecondsPerMillisecond;
 // In milliseconds. A host that changes all the time may take a tenth of a core in each thread.
 constexpr RateLimit kCheckTimeLimit{100, 20'000};
 
-FileDescriptor create_event() {
-  return FileDescriptor(
-      check_system_call(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot create an eventfd"));
-}
-
-void clear_event(const FileDescriptor& event) {
-  eventfd_t count = 0;
-  eventfd_read(event.get(), &count);
-}
-
 }  // namespace
 
 Supervisor::Supervisor(const std::vector<Interface>& interfaces, Programs& programs, const Injector& injector,
                        const KeyReader& key_reader)
     : interfaces_(interfaces),
       programs_(programs),
-      device_check_event_(create_event()),
-      host_check_event_(create_event()),
       injector_(injector),
       reply_routes_(programs.get_object(), interfaces.front().index),
       key_reader_(key_reader),
@@ -53,7 +39,7 @@ std::string Supervisor::format_interface_names() const {
 void Supervisor::set_config(std::shared_ptr<const ServiceConfig> config) {
   std::unique_lock lock(mutex_);
   config_ = std::move(config);
-  eventfd_write(device_check_event_.get(), 1);
+  device_check_event_.set_event();
   // /status must not list a service early: operators then let the filters answer for it.
   for (int waited_ms = 0; waited_ms < 2000 && published_config_ && published_config_ != config_;
        ++waited_ms) {
@@ -73,22 +59,24 @@ void Supervisor::run(WorkerContext& context) {
     if (key_reader_.get_live_keys(get_unix_time_ms()).count != 0) has_keys_ = true;
     context.wait_for_input(std::span<const int>(), kPollIntervalNs);
   }
-  repeat_check(context, std::array{host_check_event_.get(), self_tests_.front().get_descriptor()}, [&] {
-    if (is_detached()) return false;
-    for (const Interface& interface : interfaces_) require_same_interface(interface);
-    publish_problems(check_host(key_reader_.get_live_keys(get_unix_time_ms())));
-    return true;
-  });
+  repeat_check(context, std::array{host_check_event_.get_descriptor(), self_tests_.front().get_descriptor()},
+               [&] {
+                 if (is_detached()) return false;
+                 for (const Interface& interface : interfaces_) require_same_interface(interface);
+                 publish_problems(check_host(key_reader_.get_live_keys(get_unix_time_ms())));
+                 return true;
+               });
   if (is_detached()) log_info("detached from interface {}", format_interface_names());
 }
 
 void Supervisor::follow_devices(WorkerContext& context) {
   while (context.continue_running() && !has_keys_)
     context.wait_for_input(std::span<const int>(), kPollIntervalNs);
-  repeat_check(context, std::array{reply_routes_.get_descriptor(), device_check_event_.get()}, [&] {
-    check_devices();
-    return true;
-  });
+  repeat_check(context, std::array{reply_routes_.get_descriptor(), device_check_event_.get_descriptor()},
+               [&] {
+                 check_devices();
+                 return true;
+               });
 }
 
 // Calls `run_check` periodically and when one of `descriptors` is readable, until it returns false.
@@ -111,7 +99,7 @@ void Supervisor::repeat_check(WorkerContext& context, std::span<const int> descr
 }
 
 void Supervisor::check_devices() {
-  clear_event(device_check_event_);
+  device_check_event_.wait_for_event(0);
   DeviceState state{.config = load_shared(config_)};
   bool has_new_routes = false;
   try {
@@ -131,13 +119,12 @@ void Supervisor::check_devices() {
     state.problems = {error.what()};
   }
   const std::scoped_lock lock(mutex_);
-  if (std::exchange(device_state_, state) != state || has_new_routes)
-    eventfd_write(host_check_event_.get(), 1);
+  if (std::exchange(device_state_, state) != state || has_new_routes) host_check_event_.set_event();
 }
 
 // If a check cannot be made, the policies stay as they were.
 Problems Supervisor::check_host(const LiveKeys& keys) try {
-  clear_event(host_check_event_);
+  host_check_event_.wait_for_event(0);
   const auto [config, devices, device_problems] = load_shared(device_state_);
   if (!device_problems.empty()) return device_problems;
   std::vector<HostReport> reports;
@@ -187,7 +174,7 @@ std::vector<Service> Supervisor::list_services_with_listener() const {
 void Supervisor::publish_problems(const Problems& problems) {
   const std::scoped_lock lock(mutex_);
   published_config_ = service_table_.get_config();
-  if (!problem_ && !problems.empty()) eventfd_write(device_check_event_.get(), 1);  // to find the causes
+  if (!problem_ && !problems.empty()) device_check_event_.set_event();  // to find the causes
   problem_ = problems.empty() ? std::nullopt : std::optional(fmt::to_string(fmt::join(problems, "; ")));
 }
 

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <optional>
 
+#include "base/event.hpp"
 #include "keyring/reader.hpp"
 #include "node/worker_context.hpp"
 #include "server/host/container_host.hpp"
@@ -61,8 +62,8 @@ class Supervisor {
 
   std::vector<Interface> interfaces_;
   Programs& programs_;
-  FileDescriptor device_check_event_;
-  FileDescriptor host_check_event_;
+  Event device_check_event_;
+  Event host_check_event_;
   std::atomic<bool> has_keys_ = false;
   std::atomic<bool> is_attached_ = false;
 
