@@ -15,8 +15,7 @@ namespace syntick {
 class DeadSessionSearch {
  public:
   // A search costs one hash per live key and byte of the announced window. The default `max_hash_rate` is
-  // about a third of a core. The budget of `burst_ms` may be granted at once. Keeps a reference to
-  // `responder`.
+  // about a third of a core. The budget of `burst_ms` may be granted at once. Refers to `responder`.
   DeadSessionSearch(const Responder& responder, const ReplaySet& replay_set,
                     std::optional<uint32_t> max_hash_rate, uint32_t burst_ms);
 

@@ -6,8 +6,7 @@
 namespace syntick {
 namespace {
 
-// The interval of a challenged completion's submissions is this fraction of its client's silence, within
-// limits.
+// A challenged completion is submitted at this fraction of its client's silence, within limits.
 constexpr int64_t kChallengeBackoffDivisor = 10;
 constexpr int64_t kMinChallengeIntervalMs = 100;
 constexpr int64_t kMaxChallengeIntervalMs = 4000;

@@ -21,8 +21,7 @@ class HeldCompletions {
                   const SipKey& hash_key)
       : replay_set_(replay_set), table_(storage, overflow_storage, hash_key) {}
 
-  // A tuple holds one segment. Another cookie or another kind of reason starts over. Null if there is no
-  // room.
+  // A tuple holds one segment. Another cookie or another kind of reason starts over. Null without room.
   HeldSegment* hold_segment(const Deferral& deferral, int64_t now_ms);
   // For kServerFull and kFirewallDropped. Returns that reason, or kRefused.
   Reason hold_blocked_completion(const Deferral& deferral, int64_t now_ms);

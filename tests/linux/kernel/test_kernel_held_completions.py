@@ -201,22 +201,22 @@ def advance_timestamp(segment, tick_count):
     return dataclasses.replace(segment, packet=bytes(packet))
 
 
-def check_session_survives(testbed, has_outage, stale_request=b"", clock_skew_ms=0):
+def check_session_survives(testbed, has_outage, stale_request=b"", clock_skew_ms=0, service=SERVICES[0]):
     """An earlier attempt's completion arrives, and 2 s later its request, or else a duplicate."""
     completions = []
     application = testbed.start_application()
     testbed.start_syntick()
-    wait_until(lambda: testbed.request_echo(SERVICES[0]), "the filter's cookies")
+    wait_until(lambda: testbed.request_echo(service), "the filter's cookies")
     testbed.relay.rule = lambda segment: (
         completions.append(segment) if not segment.is_syn and segment.client_port == FIRST_CLIENT_PORT
         else 0)
-    client = testbed.connect(SERVICES[0], FIRST_CLIENT_PORT)
+    client = testbed.connect(service, FIRST_CLIENT_PORT)
     client.sendall(stale_request)
     close_silently(client)
     wait_until(lambda: completions and completions[-1].payload_size == len(stale_request), "the completion")
     testbed.relay.rule = lambda segment: 0
-    client = testbed.connect(SERVICES[0], FIRST_CLIENT_PORT)
-    wait_until(lambda: client.getsockname() in application.peers, "the session")
+    client = testbed.connect(service, FIRST_CLIENT_PORT)
+    wait_until(lambda: client.getsockname()[:2] in application.peers, "the session")
     if clock_skew_ms:
         completions = [advance_timestamp(segment, clock_skew_ms) for segment in completions]
     testbed.relay.rule = lambda segment: DROP if has_outage else 0
@@ -246,17 +246,19 @@ def test_session_survives_a_stale_completion_with_a_later_timestamp(relayed_test
 @pytest.mark.slow
 @pytest.mark.parametrize("has_outage", [False, True], ids=["control", "has_outage"])
 @pytest.mark.parametrize("mode", ["filter"])
-def test_session_survives_two_segments_that_the_secret_can_forge(relayed_testbed, has_outage):
+@pytest.mark.parametrize("service", SERVICES)
+def test_session_survives_two_segments_that_the_secret_can_forge(relayed_testbed, has_outage, service):
     """They have a valid cookie, and later timestamps than the session's."""
-    check_session_survives(relayed_testbed, has_outage, b"request", clock_skew_ms=600_000)
+    check_session_survives(relayed_testbed, has_outage, b"request", clock_skew_ms=600_000, service=service)
 
 
 @pytest.mark.slow
 @pytest.mark.parametrize("mode", ["filter"])
 @pytest.mark.parametrize("has_outage, has_timestamps", [(False, False), (True, True), (True, False)])
-def test_session_survives_a_second_stale_segment(relayed_testbed, has_outage, has_timestamps):
+@pytest.mark.parametrize("service", SERVICES)
+def test_session_survives_a_second_stale_segment(relayed_testbed, has_outage, has_timestamps, service):
     relayed_testbed.clients.set_sysctl("net.ipv4.tcp_timestamps", int(has_timestamps))
-    check_session_survives(relayed_testbed, has_outage, b"request")
+    check_session_survives(relayed_testbed, has_outage, b"request", service=service)
 
 
 @pytest.mark.parametrize("mode", ["filter"])

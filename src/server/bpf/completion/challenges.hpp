@@ -33,8 +33,7 @@ SYNTICK_INLINE Verdict send_challenge(__sk_buff* packet, Scratch& scratch, const
   return send_reply(packet, serialize_output(true), challenge.uses_second_path() ? kSecondPath : kFirstPath);
 }
 
-// True if the current packet is from a client whose completion has not replaced the scratch's
-// `old_connection`.
+// True if the current packet's client waits for the tuple of the scratch's `old_connection`.
 SYNTICK_BPF_FUNCTION int is_challenged() {
   const Context context;
   const Challenge* challenge = context ? find_value(challenges, hash_tuple(context)) : nullptr;
