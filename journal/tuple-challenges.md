@@ -29,29 +29,31 @@ keepalive cannot carry a nonce. It had considered only timestamps.
 The sender may have the fleet's secret and send anything, but sees no challenge. A stale segment is a special case.
 
 - **Echoes.** A nonce has 14 bits, which keeps the byte within the window that a NAT allows. It allows one guess, and two must be right in a row: 2^-28.
-- **Counts.** A round has 1 + n challenges, with n uniform in 1 to 16. It ends 50 ms after its last answer, never when the count is reached. With m
-  answers missing, it scores 10 - 3m quarter bits up to m = 5, and otherwise -16. For any number of answers, the mean of 2^(score / 4) is 0.87, so it is a
-  supermartingale. The proof needs 110. Solving that Markov chain gives a mean of 7.5 × 10^9 rounds (2^32.8).
+- **Counts.** A round has 1 + n challenges, with n uniform in 1 to 16. It ends 50 ms after its last answer, never when the count is reached. It scores
+  9 quarter bits, less 3 for each missing answer or 4 for each extra one; a result below -6 counts as -16. For any number of answers, the mean of 2^(score / 4) is
+  at most 0.99, so it is a supermartingale. The proof needs 117. Solving that Markov chain gives a mean of 3.2 × 10^9 rounds (2^31.6).
 
-A tuple has at most 20 rounds per second, whatever cookies the sender uses. That is 155 days of guessing for the echoes, and 12 years for the counts.
+A tuple has at most 20 rounds per second, whatever cookies the sender uses. That is 155 days of guessing for the echoes, and 5 years for the counts.
 A blind RST needs 2^32 packets at any rate. State is therefore kept by tuple: by cookie, a holder of the secret could run 16,384 challenges at once.
 
 ## Time to the replacement
 
 The model of `tests/admission/challenge_test.cpp`, 1,000 clients for each cell: median (p99) in seconds. Loss is that of a challenge or its answer.
 
-| RTT, loss | D-SACK | Counts, first scoring | Counts |
-|---|---|---|---|
-| 30 ms | 0.06 | 1.1 | 1.2 |
-| 100 ms | 0.2 | 2.2 | 2.4 |
-| 300 ms | 0.6 | 4.4 | 4.8 |
-| 950 ms | 1.9 | 20 (22) | 21 (26) |
-| 30 ms, 10% | 0.06 (0.46) | 2.0 (7.0) | 1.7 (4.1) |
-| 30 ms, 20% | 0.06 (0.66) | 525 not in 59 s | 2.9 (7.1) |
-| 30 ms, 30% | 0.33 (1.0) | none in 59 s | 15, and 46 not in 59 s |
+| RTT, fault | D-SACK | Counts: credit for 2 losses | For 3 losses | For losses and duplicates (chosen) |
+|---|---|---|---|---|
+| 30 ms | 0.06 | 1.1 | 1.2 | 1.4 |
+| 100 ms | 0.2 | 2.2 | 2.4 | 2.8 |
+| 300 ms | 0.6 | 4.4 | 4.8 | 5.6 |
+| 950 ms | 1.9 | 20 (22) | 21 (26) | 23 (33) |
+| 30 ms, 10% loss | 0.06 (0.46) | 2.0 (7.0) | 1.7 (4.1) | 2.1 (4.4) |
+| 30 ms, 20% loss | 0.06 (0.66) | 525 not in 59 s | 2.9 (7.1) | 4.0 (10) |
+| 30 ms, 30% loss | 0.33 (1.0) | none in 59 s | 15, and 46 not in 59 s | 426 not in 59 s |
+| 30 ms, 15% duplicates | | | | 4.4 (12) |
 
-Wrong guess: that credit for up to two lost answers was enough. That first scoring failed half of the clients at 20% loss.
-A proof by counts takes about 105 challenges, and one by echoes 2. 0.3.0 needed over 1 s at any RTT, so clients without D-SACK are slower now on long paths.
+Two wrong guesses. Credit for two lost answers failed half of the clients at 20% loss. Then I took an extra answer for a sign of forgery, but seed 2 of the
+simulation, whose network duplicates up to 5% of the packets, reset an honest client after 60 s. Each tolerance is paid for with more rounds.
+A proof by counts takes about 125 challenges, and one by echoes 2. 0.3.0 needed over 1 s at any RTT, so clients without D-SACK are slower now on long paths.
 Real Linux clients pass both proofs, with `tcp_sack` on and off. No other TCP was tested.
 
 ## Details that mattered

@@ -134,7 +134,7 @@ class Challenge {
 
  private:
   static constexpr uint32_t kMinEchoCount = 2;
-  static constexpr uint32_t kMinScore = 110;
+  static constexpr uint32_t kMinScore = 117;
   static constexpr int64_t kMinQuietMs = 50;  // a round ends this long after its last answer
 
   SYNTICK_INLINE bool is_proved() const { return echo_count_ >= kMinEchoCount || score_ >= kMinScore; }
@@ -158,17 +158,15 @@ class Challenge {
 
   // In quarter bits: whatever a blind sender does, the expected value of 2^(score / 4) falls.
   SYNTICK_INLINE void score_round() {
-    constexpr int32_t kMaxGain = 10, kLossPenalty = 3, kMismatchPenalty = 16;
-    constexpr uint32_t kMaxLossCount = 5, kMaxQuietShift = 5;
-    const uint32_t loss_count = 1U + plain_count_ - answer_count_;
-    int32_t score = score_;
-    if (loss_count <= kMaxLossCount) {
-      score += kMaxGain - kLossPenalty * static_cast<int32_t>(loss_count);
-      quiet_shift_ -= loss_count <= 1 && quiet_shift_ != 0;
-    } else {
-      score -= kMismatchPenalty;
-      quiet_shift_ += quiet_shift_ < kMaxQuietShift;  // answers may have arrived in the next round
-    }
+    constexpr int32_t kMaxGain = 9, kLossPenalty = 3, kDuplicatePenalty = 4, kMinGain = -6,
+                      kMismatchGain = -16;
+    constexpr uint32_t kMaxQuietShift = 5;
+    const int32_t loss_count = 1 + plain_count_ - answer_count_;
+    const int32_t gain = kMaxGain - loss_count * (loss_count > 0 ? kLossPenalty : -kDuplicatePenalty);
+    const int32_t score = score_ + (gain < kMinGain ? kMismatchGain : gain);
+    quiet_shift_ +=
+        gain < kMinGain && quiet_shift_ < kMaxQuietShift;  // answers may have arrived a round late
+    quiet_shift_ -= gain >= kMaxGain - kDuplicatePenalty && quiet_shift_ != 0;
     score_ = score > 0 ? score : 0;
     is_counted_ = false;
   }

@@ -20,6 +20,7 @@ struct Path {
   bool has_sack = true;
   int64_t rtt_ms = 30;
   double loss = 0;             // of a challenge or its answer
+  double duplication = 0;      // likewise
   uint32_t sack_shift = 0;     // by a middlebox that translates sequence numbers, but no SACK blocks
   uint32_t window = 1U << 16;  // a NAT drops older bytes
   int64_t outage_end_ms = 0;
@@ -56,7 +57,8 @@ class ChallengeTest : public testing::Test {
       sent_sequences.push_back(segment.sequence);
       if (now_ms - start_ms >= path.outage_end_ms && !std::bernoulli_distribution(path.loss)(random) &&
           completion.acknowledgement - segment.sequence <= path.window) {
-        answers.emplace(now_ms + path.rtt_ms, path.has_sack ? segment.sequence + path.sack_shift : 0);
+        for (int count = std::bernoulli_distribution(path.duplication)(random); count >= 0; --count)
+          answers.emplace(now_ms + path.rtt_ms, path.has_sack ? segment.sequence + path.sack_shift : 0);
       }
     }
   }
@@ -117,7 +119,7 @@ TEST_F(ChallengeTest, ClientWithDsackNeedsTwoRoundTrips) {
 TEST_F(ChallengeTest, ClientWithoutDsackGetsIn) {
   path.has_sack = false;
   for (const auto& [rtt_ms, max_ms] :
-       {std::pair{1, 1200}, {30, 1200}, {100, 2500}, {300, 9000}, {950, 40'000}}) {
+       {std::pair{1, 1400}, {30, 1400}, {100, 2900}, {300, 9000}, {950, 40'000}}) {
     path.rtt_ms = rtt_ms;
     EXPECT_LE(find_slowest_replacement_ms(), max_ms) << rtt_ms;
   }
@@ -130,9 +132,16 @@ TEST_F(ChallengeTest, ClientGetsInDespiteTwentyPercentLoss) {
   EXPECT_LE(find_slowest_replacement_ms(), 30'000);
 }
 
+TEST_F(ChallengeTest, ClientWithoutDsackGetsInDespiteDuplicates) {
+  for (const double loss : {0.0, 0.1}) {
+    path = {.has_sack = false, .loss = loss, .duplication = 0.15};
+    EXPECT_LE(find_slowest_replacement_ms(), 15'000) << loss;
+  }
+}
+
 TEST_F(ChallengeTest, ClientGetsInIfAMiddleboxSpoilsItsEchoes) {
   path.sack_shift = 0x1234'5678;
-  EXPECT_LE(find_slowest_replacement_ms(), 1200);
+  EXPECT_LE(find_slowest_replacement_ms(), 1400);
   path = {.window = 100};
   EXPECT_LE(find_slowest_replacement_ms(), 3000);
 }
