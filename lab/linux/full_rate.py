@@ -56,7 +56,7 @@ def _check_process_faults(testbed: Testbed, rates: Rates) -> None:
     old_syn_count = count_server_syn_acks(testbed.network)
     old_bfd_failure_count = testbed.fleet.router.count_bfd_failures()
     with testbed.apply_load(rates) as load, keep_sessions(testbed, "process faults"):
-        rotate_keys(testbed, "--validity-s", DEFAULT_VALIDITY_S)  # which sets the length of the key lease
+        rotate_keys(testbed, "--validity-s", DEFAULT_VALIDITY_S)
         pause_s = min(MAX_PAUSE_S, 6 * testbed.settings.duration_s)
         testbed.results.print_progress(f"SIGSTOP for {pause_s:g} s")
         node.daemon.send_signal(signal.SIGSTOP)
