@@ -56,9 +56,11 @@ class Procedures(Operator):
             self._apply_operation(self.insert_filter)
             for server in fleet.servers:
                 self._apply_operation(self.upgrade_node, server)
+            self._apply_operation(self.upgrade_node, fleet.filter)
+            self._apply_operation(time.sleep, FILTER_OUTAGE_S)
+            self._apply_operation(self.read_status)
             self._apply_operation(self.upgrade_operator)
             self._apply_operation(time.sleep, FILTER_OUTAGE_S)
-            self._apply_operation(self.upgrade_node, fleet.filter)
             self._apply_operation(self.read_status)
 
             self._apply_operation(self.remove_filter)
