@@ -57,7 +57,8 @@ class FeedTest : public testing::Test {
       publisher.publish_changes(std::exchange(changes, {}), {now_ms + clock_offset_ms, true});
       subscriber.maintain_peers(now_ms);
       for (int step = 0; step < 3; ++step) {
-        while (publisher.handle_sockets(now_ms + clock_offset_ms) | subscriber.handle_sockets()) {
+        while (int{publisher.handle_sockets(now_ms + clock_offset_ms)} + int{subscriber.handle_sockets()} !=
+               0) {
         }
         relay.copy_bytes();
         sleep_ms(1);

@@ -2,7 +2,7 @@
 // the host sends in reply.
 #include "server/abi/observers.hpp"
 #include "server/abi/self_test_flow.hpp"
-#include "server/bpf/completion/aborts.hpp"
+#include "server/bpf/kernel/aborts.hpp"
 #include "server/bpf/observers/lookups.hpp"
 #include "server/bpf/observers/obstacles.hpp"
 

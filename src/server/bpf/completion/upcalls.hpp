@@ -1,10 +1,10 @@
 // Hands the rare cases to the process, at a bounded rate.
 #pragma once
 
-#include "server/bpf/completion/aborts.hpp"
 #include "server/bpf/completion/peers.hpp"
 #include "server/bpf/completion/records.hpp"
 #include "server/bpf/completion/revoked_keys.hpp"
+#include "server/bpf/kernel/aborts.hpp"
 #include "server/bpf/kernel/conntrack.hpp"
 #include "server/bpf/packet/floods.hpp"
 #include "server/bpf/packet/frames.hpp"

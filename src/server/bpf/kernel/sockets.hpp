@@ -2,8 +2,8 @@
 #pragma once
 
 #include "admission/rules.hpp"
+#include "bpf/kernel_types.hpp"
 #include "server/bpf/kernel/socket_window.hpp"
-#include "server/bpf/kernel/types.hpp"
 #include "server/bpf/packet/context.hpp"
 
 namespace syntick::server {

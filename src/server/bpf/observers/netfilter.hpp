@@ -4,8 +4,8 @@
 #include <linux/netfilter/nf_conntrack_common.h>
 
 #include "bpf/helpers.hpp"
+#include "bpf/kernel_types.hpp"
 #include "packet/parse.hpp"
-#include "server/bpf/kernel/types.hpp"
 
 extern "C" __attribute__((section(".ksyms"))) int bpf_dynptr_from_skb(__sk_buff* packet, uint64_t flags,
                                                                       bpf_dynptr* contents);

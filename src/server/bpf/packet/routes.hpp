@@ -1,7 +1,7 @@
 // Finds the route of a reply, and sends the reply by it.
 #pragma once
 
-#include "server/bpf/kernel/types.hpp"
+#include "bpf/kernel_types.hpp"
 #include "server/bpf/packet/context.hpp"
 
 namespace syntick::server {

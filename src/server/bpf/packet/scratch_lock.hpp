@@ -3,7 +3,7 @@
 
 #include <linux/if_packet.h>
 
-#include "server/bpf/kernel/types.hpp"
+#include "bpf/kernel_types.hpp"
 #include "server/bpf/packet/backlog.hpp"
 
 namespace syntick::server {
