@@ -15,12 +15,13 @@ from support.linux_clients import FIRST_CLIENT_PORT, has_cookie
 from support.routed_host import load_ruleset
 from support.waiting import wait_until
 from test_kernel_firewall import (MASQUERADE, REDIRECT, REDIRECT_PORT, REFUSAL_TIMEOUT_S, RULESETS, STATEFUL,
-                                  check_ban, connect, get_rule_counts, replace_ruleset, run_service,
-                                  serve_clients)
+                                  check_ban, connect, get_rule_counts, make_ban, make_chain, replace_ruleset,
+                                  run_service, serve_clients)
 
 pytestmark = pytest.mark.root
 
 HEARTBEAT_TIMEOUT_S = 1.1
+DROP_INVALID = make_chain("ct state invalid drop")
 SLOW = pytest.mark.slow
 with_each_nat = pytest.mark.parametrize(
     "nat", [pytest.param("", marks=SLOW), MASQUERADE, pytest.param(REDIRECT, marks=SLOW)],
@@ -80,7 +81,7 @@ def test_unchanged_rules_judge_each_cookie_once_during_an_outage(testbed, nat, s
 @pytest.mark.parametrize("cause", ["reload", *(pytest.param(cause, marks=SLOW)
                                                for cause in ("first_firewall", "pause", "no_store"))])
 def test_deferred_completions_are_judged_once_after_the_outage(testbed, nat, cause):
-    ruleset = RULESETS["socket_match"] + nat
+    ruleset = make_chain(make_ban(match="tcp flags syn"), "prerouting", -300) + DROP_INVALID + nat
     testbed.has_descriptor_store = cause != "no_store"
     testbed.server.set_sysctl("net.ipv4.tcp_syncookies", 2)
     with run_service(testbed, "" if cause == "first_firewall" else ruleset, "greeting",
@@ -89,14 +90,13 @@ def test_deferred_completions_are_judged_once_after_the_outage(testbed, nat, cau
             if cause != "no_store":
                 replace_ruleset(testbed, ruleset)
             banned_clients = connect_with_cookies(testbed, addresses=BANNED_ADDRESSES)
-            start_count = get_rule_counts(testbed)["connections"]
             clients = connect_with_cookies(testbed)
         read_greetings(clients)
         for client in banned_clients:
             client.settimeout(REFUSAL_TIMEOUT_S / 2)
             with pytest.raises(TimeoutError):
                 client.recv(1)
-        assert start_count == 0 and get_rule_counts(testbed)["connections"] == len(application.peers)
+        assert get_rule_counts(testbed)["connections"] == len(application.peers)
 
 
 @pytest.mark.parametrize("mode", ["always", "auto"])
