@@ -44,7 +44,7 @@ No packet can reveal it, because the ACK is accepted either way.
 |---|---|
 | Tracked if INPUT has any chain | Not built. An emptied chain would keep the table, and so conntrack, on for ever. |
 | The same, with a pause after each deletion to see whether conntrack ends | Not built. A ban tool's deletions would keep the host in that pause. |
-| **Tracked if a rule tests `ct state`** | Chosen. Such a rule keeps conntrack on anyway, and without one, an untracked ACK meets the same rules as an established one. It is the only thing that the server still reads from rules, in 20 lines. |
+| **Tracked if a rule uses `ct state` or `ct mark`** | Chosen. Such a rule keeps conntrack on anyway, and without one, an untracked ACK meets the same rules as an established one. It is the only thing that the server still reads from rules, in 20 lines. |
 
 iptables-legacy cannot be read, so its `filter` table counts as such a rule. That keeps a part of N11: conntrack stays on after the last legacy rule while that table and a NAT table exist.
 The alternative was to halve those hosts' limits.
@@ -56,6 +56,28 @@ The alternative was to halve those hosts' limits.
 - That the self-test needs no reconstructed segment once it has no reversed entry. A rule that drops broadcasts in `raw` then left the server ready while its clients hung. It now sends
   conntrack one ACK, and repeats the test with a real SYN if that is missed. This also made `notrack` on `lo` work (N18).
 - That the segments on `lo` need a tc program there to select their zone. A redirect clears a packet's priority, but keeps its mark.
+
+- That the self-test requests every table. A client with a `ct mark`, or with an untracked SYN, was the first to need one, and waited for the process. An untracked SYN was then also submitted twice.
+  The self-test now requests the `notrack` table on every host with NAT, and the handshake's record remembers that its SYN had no entry.
+
+## Source NAT in INPUT
+
+NAT detaches the request socket of any packet whose source address it changes, in either direction. 0.3.0 dropped that translation, so the application saw the wrong address. Both methods
+now write it into the ACK beforehand. If the new IPv4 address is local, routing drops that ACK unless `accept_local` is set (N27). Without a flood, such a client keeps Linux's number.
+
+## The second SYN and the raw table
+
+Running the ruleset matrix without a flood showed 12 counts for 6 connections in a `raw` chain. Conntrack has seen Linux's SYN-ACK, and adopts another number only after a SYN that it
+ignores. The observer drops that SYN after conntrack, but `raw` comes earlier.
+
+| Option | Result |
+|---|---|
+| A SYN from the server's side instead | Conntrack's state table calls it invalid. |
+| Keep Linux's number on hosts with a `raw` chain | Not built. Docker adds one, so most hosts would lose the single sequence number. |
+| Replace the entry by one that is picked up | Not built. It loses the mark, the labels and the window scale. |
+| **Send it with other flags, and restore them in a rule just ahead of conntrack** | Chosen: 6 for 6. While that table is missing, the SYN is plain. |
+
+`tcp flags set syn` loaded on Linux 7.3, but never took effect. It rewrites the data offset's byte too. The rule now writes only the byte of the flags, and the segment has the SYN's checksum from the start.
 
 ## Upgrade and rollback
 

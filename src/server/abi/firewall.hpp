@@ -21,7 +21,7 @@ enum class SynVerdict : uint8_t {
 };
 
 // What the steering program may need in the host's netfilter, and only the process can add.
-enum Prerequisite : uint8_t { kObserver, kNotrackTable, kZoneTable, kPrerequisiteCount };
+enum Prerequisite : uint8_t { kObserver, kNotrackTable, kZoneTable, kResyncTable, kPrerequisiteCount };
 
 enum ObserverSocket : uint32_t {
   kSynListener,    // discards the reconstructed SYNs that have passed the rules
@@ -41,7 +41,7 @@ enum class OpeningMethod : uint8_t {
 struct FirewallState {
   uint32_t generation;             // of the nftables ruleset that the process has checked
   int32_t observer_priorities[2];  // in INPUT
-  bool has_state_rules[2];         // of nftables, which test the state of a packet in conntrack
+  bool has_state_rules[2];         // of nftables, which use a packet's state or mark in conntrack
   bool is_requested[2][kPrerequisiteCount];
   // By service index: the method that has worked after the rules had refused the other one, or kPlain.
   OpeningMethod preferred_methods[kMaxServices];
@@ -53,6 +53,10 @@ inline constexpr char kFirewallMapName[] = "firewall_state";
 // The tables' chains precede the host's, because the first rule that selects a zone or none wins.
 inline constexpr int kNotrackHookPriority = -63'994;
 inline constexpr int kZoneHookPriority = -63'993;
+// Just ahead of conntrack, it turns a segment with kDefaultZoneMark and kDisguisedSynFlags into a SYN.
+inline constexpr int kResyncHookPriority = -201;
+inline constexpr uint32_t kTcpFlagsOffset = 13;
+inline constexpr uint8_t kDisguisedSynFlags = 0x18;  // PSH and ACK
 inline constexpr uint16_t kOpeningZone = 63'993;
 // The packet priorities of an opening ACK, which no packet from the wire has.
 inline constexpr uint32_t kUntrackedPriority = 0xf9f9'f9f7;

@@ -159,6 +159,7 @@ SYNTICK_INLINE Verdict run_stage(__sk_buff* packet, const Context& context) {
     case Stage::kResubmit:
       if (!scratch.is_self_test) break;
       report_hooks(packet);
+      request_prerequisites(packet);
       find_host_obstacles(packet);
       if (!has_usable_listener(packet)) return kDrop;
       break;

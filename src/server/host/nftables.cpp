@@ -17,10 +17,13 @@ bool is_state_match(const nlattr* expression) {
   NetlinkAttributes attributes = parse_nested_attributes(expression);
   NetlinkAttributes data = parse_nested_attributes(attributes[NFTA_EXPR_DATA]);
   std::string_view name = mnl_attr_get_str(attributes[NFTA_EXPR_NAME]);
-  if (name == "ct") return ntohl(mnl_attr_get_u32(data[NFTA_CT_KEY])) == NFT_CT_STATE;
-  if (name != "match") return false;
-  name = mnl_attr_get_str(data[NFTA_MATCH_NAME]);
-  return name == "conntrack" || name == "state";
+  if (name == "ct") {
+    const uint32_t key = ntohl(mnl_attr_get_u32(data[NFTA_CT_KEY]));
+    return key == NFT_CT_STATE || key == NFT_CT_MARK;
+  }
+  if (name != "match" && name != "target") return false;
+  name = mnl_attr_get_str(data[name == "match" ? uint16_t{NFTA_MATCH_NAME} : uint16_t{NFTA_TARGET_NAME}]);
+  return name == "conntrack" || name == "state" || name == "CONNMARK";
 }
 
 }  // namespace

@@ -14,7 +14,7 @@ void query_nftables(uint16_t type, uint8_t family, const NetlinkSocket::ReplyHan
 // Advances by 1 with each transaction.
 uint32_t read_ruleset_generation();
 
-// By is_ipv4: whether a rule may test `ct state`, also through iptables-nft.
+// By is_ipv4: whether a rule uses `ct state` or `ct mark`, also through iptables-nft.
 std::array<bool, 2> find_state_rules();
 
 inline bool is_own_table(std::string_view name) { return name.starts_with("syntick_"); }

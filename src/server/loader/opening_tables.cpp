@@ -1,13 +1,11 @@
 #include "server/loader/opening_tables.hpp"
 
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include <linux/netfilter.h>
 #include <linux/netfilter/nf_tables.h>
 #include <linux/netfilter/nfnetlink.h>
-
-#include <optional>
-#include <span>
 
 #include "server/host/nftables.hpp"
 
@@ -16,19 +14,33 @@ namespace {
 
 constexpr char kChainName[] = "prerouting";
 
-// Gives a packet whose `key` has `value` a conntrack zone, or else no entry at all.
+enum class Statement : uint8_t { kNotrack, kSetZone, kRestoreSyn };
+
+// For a packet whose `key` has `value`.
 struct Rule {
   nft_meta_keys key;
   uint32_t value;
-  std::optional<uint16_t> zone;
+  Statement statement;
+  uint16_t zone = 0;
 };
-constexpr Rule kNotrackRules[] = {{NFT_META_PRIORITY, kUntrackedPriority, std::nullopt}};
-constexpr Rule kZoneRules[] = {{NFT_META_PRIORITY, kTrackedPriority, kOpeningZone},
-                               {NFT_META_MARK, kOpeningZoneMark, kOpeningZone},
-                               {NFT_META_MARK, kDefaultZoneMark, 0}};
 
-const char* get_table_name(Prerequisite table) {
-  return table == kZoneTable ? "syntick_opening" : "syntick_notrack";
+struct Table {
+  const char* name;
+  int priority;
+  std::vector<Rule> rules;
+};
+
+Table describe_table(Prerequisite table) {
+  using enum Statement;
+  if (table == kNotrackTable)
+    return {"syntick_notrack", kNotrackHookPriority, {{NFT_META_PRIORITY, kUntrackedPriority, kNotrack}}};
+  if (table == kResyncTable)
+    return {"syntick_resync", kResyncHookPriority, {{NFT_META_MARK, kDefaultZoneMark, kRestoreSyn}}};
+  return {"syntick_opening",
+          kZoneHookPriority,
+          {{NFT_META_PRIORITY, kTrackedPriority, kSetZone, kOpeningZone},
+           {NFT_META_MARK, kOpeningZoneMark, kSetZone, kOpeningZone},
+           {NFT_META_MARK, kDefaultZoneMark, kSetZone, 0}}};
 }
 
 uint8_t get_family(bool is_ipv4) { return is_ipv4 ? NFPROTO_IPV4 : NFPROTO_IPV6; }
@@ -91,15 +103,39 @@ void put_expression(nlmsghdr* rule, const char* name,
   });
 }
 
+void put_comparison(nlmsghdr* rule, const auto& value) {
+  put_expression(rule, "cmp", {{NFTA_CMP_SREG, NFT_REG_1}, {NFTA_CMP_OP, NFT_CMP_EQ}}, NFTA_CMP_DATA, &value,
+                 sizeof(value));
+}
+
+void put_immediate(nlmsghdr* rule, const auto& value) {
+  put_expression(rule, "immediate", {{NFTA_IMMEDIATE_DREG, NFT_REG_1}}, NFTA_IMMEDIATE_DATA, &value,
+                 sizeof(value));
+}
+
+// The segment has the SYN's checksum already, so only the byte of the flags is written.
+void put_syn_restoration(nlmsghdr* rule) {
+  const auto put_payload = [&](uint16_t register_type) {
+    put_expression(rule, "payload",
+                   {{register_type, NFT_REG_1},
+                    {NFTA_PAYLOAD_BASE, NFT_PAYLOAD_TRANSPORT_HEADER},
+                    {NFTA_PAYLOAD_OFFSET, kTcpFlagsOffset},
+                    {NFTA_PAYLOAD_LEN, 1}});
+  };
+  put_payload(NFTA_PAYLOAD_DREG);
+  put_comparison(rule, kDisguisedSynFlags);
+  put_immediate(rule, uint8_t{TH_SYN});
+  put_payload(NFTA_PAYLOAD_SREG);
+}
+
 void put_rule(nlmsghdr* message, const Rule& rule) {
   mnl_attr_put_strz(message, NFTA_RULE_CHAIN, kChainName);
   put_nest(message, NFTA_RULE_EXPRESSIONS, [&] {
     put_expression(message, "meta", {{NFTA_META_KEY, rule.key}, {NFTA_META_DREG, NFT_REG_1}});
-    put_expression(message, "cmp", {{NFTA_CMP_SREG, NFT_REG_1}, {NFTA_CMP_OP, NFT_CMP_EQ}}, NFTA_CMP_DATA,
-                   &rule.value, sizeof(rule.value));
-    if (!rule.zone) return put_expression(message, "notrack", {});
-    put_expression(message, "immediate", {{NFTA_IMMEDIATE_DREG, NFT_REG_1}}, NFTA_IMMEDIATE_DATA, &*rule.zone,
-                   sizeof(*rule.zone));
+    put_comparison(message, rule.value);
+    if (rule.statement == Statement::kNotrack) return put_expression(message, "notrack", {});
+    if (rule.statement == Statement::kRestoreSyn) return put_syn_restoration(message);
+    put_immediate(message, rule.zone);
     put_expression(message, "ct", {{NFTA_CT_KEY, NFT_CT_ZONE}, {NFTA_CT_SREG, NFT_REG_1}});
   });
 }
@@ -108,16 +144,16 @@ size_t count_rules(Prerequisite table, bool is_ipv4) {
   size_t rule_count = 0;
   query_nftables(
       NFT_MSG_GETRULE, get_family(is_ipv4), [&](const nlmsghdr&) { ++rule_count; },
-      [&](nlmsghdr& request) { mnl_attr_put_strz(&request, NFTA_RULE_TABLE, get_table_name(table)); });
+      [&](nlmsghdr& request) { mnl_attr_put_strz(&request, NFTA_RULE_TABLE, describe_table(table).name); });
   return rule_count;
 }
 
 }  // namespace
 
 bool OpeningTables::add_table(Prerequisite table, bool is_ipv4) {
-  const std::span<const Rule> rules = table == kZoneTable ? std::span<const Rule>(kZoneRules) : kNotrackRules;
+  const auto [name, priority, rules] = describe_table(table);
   if (count_rules(table, is_ipv4) == rules.size()) return false;
-  Transaction transaction(get_table_name(table) + std::string(is_temporary_ ? "_check" : ""), is_ipv4);
+  Transaction transaction(name + std::string(is_temporary_ ? "_check" : ""), is_ipv4);
   // An owner's table cannot be flushed, so it needs no second version.
   mnl_attr_put_u32(transaction.add_command(NFT_MSG_NEWTABLE, NLM_F_CREATE | (is_temporary_ ? NLM_F_EXCL : 0)),
                    NFTA_TABLE_FLAGS, htonl(is_temporary_ ? NFT_TABLE_F_OWNER : 0));
@@ -125,8 +161,7 @@ bool OpeningTables::add_table(Prerequisite table, bool is_ipv4) {
   mnl_attr_put_strz(chain, NFTA_CHAIN_NAME, kChainName);
   put_nest(chain, NFTA_CHAIN_HOOK, [&] {
     mnl_attr_put_u32(chain, NFTA_HOOK_HOOKNUM, htonl(NF_INET_PRE_ROUTING));
-    mnl_attr_put_u32(chain, NFTA_HOOK_PRIORITY,
-                     htonl(table == kZoneTable ? kZoneHookPriority : kNotrackHookPriority));
+    mnl_attr_put_u32(chain, NFTA_HOOK_PRIORITY, htonl(priority));
   });
   mnl_attr_put_strz(transaction.add_command(NFT_MSG_DELRULE), NFTA_RULE_CHAIN, kChainName);
   for (const Rule& rule : rules)
@@ -136,7 +171,7 @@ bool OpeningTables::add_table(Prerequisite table, bool is_ipv4) {
 
 bool OpeningTables::delete_table(Prerequisite table, bool is_ipv4) {
   if (count_rules(table, is_ipv4) == 0) return false;  // a failed transaction takes milliseconds
-  Transaction transaction(get_table_name(table), is_ipv4);
+  Transaction transaction(describe_table(table).name, is_ipv4);
   transaction.add_command(NFT_MSG_DELTABLE);
   return transaction.commit_commands(socket_);
 }

@@ -1,4 +1,4 @@
-// The nftables tables with which a cookie opens its connection beside NAT (docs/firewalls.md).
+// The nftables tables with which a cookie opens its connection beside conntrack (docs/firewalls.md).
 #pragma once
 
 #include "base/netlink.hpp"
@@ -7,7 +7,7 @@
 namespace syntick::server {
 
 // Each exists once for each address family.
-inline constexpr Prerequisite kOpeningTables[] = {kNotrackTable, kZoneTable};
+inline constexpr Prerequisite kOpeningTables[] = {kNotrackTable, kZoneTable, kResyncTable};
 
 class OpeningTables {
  public:

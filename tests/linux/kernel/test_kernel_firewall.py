@@ -67,6 +67,7 @@ RULESETS = {
     "reject_with_reset": make_chain(make_ban("reject with tcp reset")),
     "reject_with_icmp": make_chain(make_ban("reject")),
     "raw": make_chain(make_ban(), "prerouting", -300),
+    "raw_beside_conntrack": make_chain(make_ban(), "prerouting", -300) + make_chain("ct state invalid drop"),
     "ingress": make_chain(make_ban(), f"ingress device {INTERFACE}"),
     "new_state": make_chain(make_ban(match=f"ct state new tcp dport {SERVICE_PORT}")),
     "syn_options": make_chain(make_ban(match=f"{SYN} tcp ackseq 0 meta length {{ 60, 80 }} "
@@ -170,6 +171,23 @@ def test_rules_judge_and_count_each_connection_once(testbed, nat):
                 check_ban(testbed, application, "refused" if "reject" in name else "timeout")
                 assert get_rule_counts(testbed) == {"connections": len(cookie_flags), "strays": 0}
     assert testbed.mode == "stock" or testbed.node.is_ready()
+
+
+@pytest.mark.slow
+@with_and_without_nat
+@pytest.mark.parametrize("mode", ["auto"])
+@pytest.mark.parametrize("name", RULESETS)
+def test_rules_count_each_connection_once_without_a_flood(testbed, nat, name):
+    replace_ruleset(testbed, RULESETS[name] + nat)
+    testbed.start_application()
+    testbed.start_syntick()
+    saved_ruleset = testbed.server.run_command("nft", "--stateless", "list", "ruleset")
+    client_count = len(serve_clients(testbed))
+    assert get_rule_counts(testbed) == {"connections": client_count, "strays": 0}
+    assert testbed.node.get_counters()["steering"]["segment_queued"] == 0
+    load_ruleset(testbed.server, "flush ruleset\n" + saved_ruleset)
+    serve_clients(testbed)
+    assert get_rule_counts(testbed) == {"connections": client_count, "strays": 0}
 
 
 @pytest.mark.parametrize("name", [pytest.param(name, marks=pytest.mark.slow) if name in ("docker", "ufw")

@@ -70,6 +70,8 @@ SYNTICK_BPF_FUNCTION EntryState read_entry_state(__sk_buff* packet, uint32_t hoo
     return apply_to_entry(packet, kFindEstablishedEntry) ? EntryState::kReplied : EntryState::kUnreplied;
   }
   if ((hooks & kConntrackHook) == 0 || !apply_to_entry(packet, kReadEntry)) return EntryState::kAbsent;
+  if (tracked.tcp_state == TCP_CONNTRACK_NONE)
+    return EntryState::kAbsent;  // insert_missing_entry()'s is unused
   opening_flow.source = tracked.local_flow.source;
   opening_flow.source_port = tracked.local_flow.source_port;
   if ((tracked.status & IPS_NAT_MASK) != 0 && !tracked.is_reply && !state->has_translated_flows)
@@ -86,10 +88,6 @@ SYNTICK_BPF_FUNCTION int shorten_opening_entry(__sk_buff* packet) {
   if ((hooks & kNatHook) == 0) return false;
   read_entry_state(packet, hooks);
   return apply_in_zone(packet, kOpeningZone, kShortenEntry);
-}
-
-SYNTICK_BPF_FUNCTION int has_prerouting_hook(__sk_buff* packet, int priority) {
-  return has_hook_with_priority(get_ip_hooks<kPrerouting>(packet), priority);
 }
 
 // The process cannot read the rules of iptables-legacy.
@@ -113,10 +111,12 @@ SYNTICK_BPF_FUNCTION int observe_nat(__sk_buff* packet, bpf::Words<Observations>
   seen.has_notrack_table = has_prerouting_hook(packet, kNotrackHookPriority);
   seen.has_zone_table = has_prerouting_hook(packet, kZoneHookPriority);
   seen.preferred_method = firewall->preferred_methods[scratch->service_index];
-  const bool is_syn_untracked = scratch->stage == Stage::kSynSent && seen.verdict == SynVerdict::kAccepted &&
-                                seen.entry == EntryState::kAbsent;
+  const bool has_just_accepted = scratch->stage == Stage::kSynSent
+                                     ? seen.verdict == SynVerdict::kAccepted
+                                     : scratch->stage == Stage::kTupleFreed && scratch->is_rewritten;
+  const bool is_syn_untracked = has_just_accepted && seen.entry == EntryState::kAbsent;
   const uint32_t flags = update_handshake_flags(is_syn_untracked ? kSynUntracked : 0);
-  seen.is_syn_untracked = (flags & kSynUntracked) != 0;
+  seen.is_syn_untracked = is_syn_untracked || (flags & kSynUntracked) != 0;
   seen.refused_method = scratch->is_self_test ? firewall->refused_test_method : get_refused_method(flags);
   const bool needs_editing = (tracked.status & IPS_DST_NAT) != 0 || tracked.mark != 0;
   // An untracked ACK would miss `ct state established accept`, and a later limit would count it.

@@ -26,6 +26,25 @@ SYNTICK_BPF_FUNCTION int has_usable_listener(__sk_buff* packet) {
   return is_usable;
 }
 
+// Requests what a client may need although the self-test does not, as if NAT forwards only its source.
+SYNTICK_BPF_FUNCTION int request_prerequisites(__sk_buff* packet) {
+  constexpr int kDefragmentationPriority = -400;
+  FirewallState* firewall = find_value(firewall_state, 0);
+  const uint32_t hooks = find_hooks(packet);
+  if (firewall == nullptr || hooks == 0) return 0;
+  bool* is_requested = firewall->is_requested[make_opaque<uint64_t>(is_ipv4_packet(packet)) & 1];
+  is_requested[kObserver] = true;
+  if ((hooks & kNatHook) != 0) is_requested[kNotrackTable] = true;
+  const auto is_raw_table = [](const nf_hook_ops* hook) __attribute__((always_inline)) {
+    const int priority = SYNTICK_READ_KERNEL(hook->priority);
+    return priority > kZoneHookPriority && priority < kResyncHookPriority &&
+           priority != kDefragmentationPriority;
+  };
+  if ((hooks & kConntrackHook) != 0 && has_hook(get_ip_hooks<kPrerouting>(packet), is_raw_table))
+    is_requested[kResyncTable] = true;
+  return 0;
+}
+
 // Only root can list the tables of iptables-legacy, and SYNPROXY has no chain of its own.
 SYNTICK_BPF_FUNCTION int report_hooks(__sk_buff* packet) {
   constexpr int kRawPriority = -300;
@@ -34,9 +53,6 @@ SYNTICK_BPF_FUNCTION int report_hooks(__sk_buff* packet) {
   Settings* configuration = find_value(settings, 0);
   if (configuration == nullptr) return 0;
   const uint64_t is_ipv4 = make_opaque<uint64_t>(packet->protocol == __builtin_bswap16(kEtherTypeIpv4)) & 1;
-  // A client may need the observer although the test finds no listener, as if NAT forwards only its source.
-  if (FirewallState* firewall = find_value(firewall_state, 0); firewall != nullptr && find_hooks(packet) != 0)
-    firewall->is_requested[is_ipv4][kObserver] = true;
   const nf_hook_entries* prerouting = get_ip_hooks<kPrerouting>(packet);
   configuration->self_test.table_hooks[is_ipv4] =
       ((find_hooks(packet) & kNatHook) != 0 ? kNatTableHook : 0) |

@@ -18,6 +18,19 @@ SYNTICK_BPF_FUNCTION int needs_resynchronization() {
          has_handshake_flag(kHalfOpenRemoved);
 }
 
+SYNTICK_BPF_FUNCTION int has_prerouting_hook(__sk_buff* packet, int priority) {
+  return has_hook_with_priority(get_ip_hooks<kPrerouting>(packet), priority);
+}
+
+// Keeps the `raw` table from counting the handshake's second SYN. A rule restores its flags for conntrack.
+SYNTICK_BPF_FUNCTION int disguise_syn(__sk_buff* packet) {
+  const uint8_t flags = kDisguisedSynFlags;
+  const uint32_t offset =
+      kEthernetHeaderSize + (is_ipv4_packet(packet) ? kIpv4HeaderSize : kIpv6HeaderSize) + kTcpFlagsOffset;
+  return has_prerouting_hook(packet, kResyncHookPriority) &&
+         call_helper<BPF_FUNC_skb_store_bytes>(packet, offset, &flags, sizeof(flags), uint64_t{0}) == 0;
+}
+
 // Turns the completion into the segments that conntrack needs before it comes back with `stage`. With
 // `includes_ack`, the entry of the SYN also gets the ACK, which will open the connection without it.
 SYNTICK_BPF_FUNCTION Verdict substitute_missed_segments(__sk_buff* packet, Stage stage, int includes_ack) {
@@ -47,8 +60,11 @@ SYNTICK_BPF_FUNCTION Verdict substitute_missed_segments(__sk_buff* packet, Stage
   if (context.skips_syn()) return send_last(kClient, kAck);
   // Conntrack adopts the numbers of a SYN-ACK that answers a SYN that it has ignored. A SYN directly after an
   // RST would instead start a new connection, which limits would count.
-  if (needs_resynchronization() && (!send_copy(kServer, kSyn | kAck) || !send_copy(kClient, kSyn)))
-    return kDrop;
+  if (needs_resynchronization()) {
+    if (!send_copy(kServer, kSyn | kAck) || !store_broadcast_segment(packet, kClient, kSyn)) return kDrop;
+    if (stage == Stage::kTracked) disguise_syn(packet);
+    call_helper<BPF_FUNC_clone_redirect>(packet, interface_index, uint64_t{BPF_F_INGRESS});
+  }
   if (!includes_ack) return send_last(kServer, kSyn | kAck);
   return send_copy(kServer, kSyn | kAck) ? send_last(kClient, kAck) : kDrop;
 }
