@@ -37,6 +37,28 @@ void add_path(uint8_t family, uint32_t interface_index, const void* attributes, 
   if (path.interface_index != 0) route.paths.push_back(path);
 }
 
+// `reply` is an RTM_NEWROUTE message.
+Route parse_route(const nlmsghdr& reply) {
+  const auto& header = *static_cast<const rtmsg*>(mnl_nlmsg_get_payload(&reply));
+  Route route{header.rtm_type,
+              {},
+              header.rtm_dst_len,
+              header.rtm_type == RTN_UNICAST && header.rtm_protocol == RTPROT_KERNEL};
+  const nlattr* multipath = parse_attributes(reply, sizeof(header))[RTA_MULTIPATH];
+  if (multipath == nullptr) {
+    add_path(header.rtm_family, 0, &header + 1, mnl_nlmsg_get_payload_len(&reply) - sizeof(header), route);
+    return route;
+  }
+  const auto* hops = static_cast<const uint8_t*>(mnl_attr_get_payload(multipath));
+  for (size_t offset = 0; offset < mnl_attr_get_payload_len(multipath);) {
+    const auto& hop = *reinterpret_cast<const rtnexthop*>(hops + offset);
+    if ((hop.rtnh_flags & (RTNH_F_DEAD | RTNH_F_LINKDOWN)) == 0)
+      add_path(header.rtm_family, hop.rtnh_ifindex, &hop + 1, hop.rtnh_len - sizeof(hop), route);
+    offset += RTNH_ALIGN(hop.rtnh_len);
+  }
+  return route;
+}
+
 Route request_route(NetlinkSocket& socket, const RouteQuery& query, uint32_t flags) {
   const uint32_t size = query.destination.is_ipv4() ? 4 : 16;
   rtmsg request{};
@@ -79,27 +101,6 @@ Prefix load_prefix(int family, const void* address, uint32_t length) {
 
 Prefix load_prefix(int family, const nlattr* address, uint32_t length) {
   return load_prefix(family, address == nullptr ? nullptr : mnl_attr_get_payload(address), length);
-}
-
-Route parse_route(const nlmsghdr& reply) {
-  const auto& header = *static_cast<const rtmsg*>(mnl_nlmsg_get_payload(&reply));
-  Route route{header.rtm_type,
-              {},
-              header.rtm_dst_len,
-              header.rtm_type == RTN_UNICAST && header.rtm_protocol == RTPROT_KERNEL};
-  const nlattr* multipath = parse_attributes(reply, sizeof(header))[RTA_MULTIPATH];
-  if (multipath == nullptr) {
-    add_path(header.rtm_family, 0, &header + 1, mnl_nlmsg_get_payload_len(&reply) - sizeof(header), route);
-    return route;
-  }
-  const auto* hops = static_cast<const uint8_t*>(mnl_attr_get_payload(multipath));
-  for (size_t offset = 0; offset < mnl_attr_get_payload_len(multipath);) {
-    const auto& hop = *reinterpret_cast<const rtnexthop*>(hops + offset);
-    if ((hop.rtnh_flags & (RTNH_F_DEAD | RTNH_F_LINKDOWN)) == 0)
-      add_path(header.rtm_family, hop.rtnh_ifindex, &hop + 1, hop.rtnh_len - sizeof(hop), route);
-    offset += RTNH_ALIGN(hop.rtnh_len);
-  }
-  return route;
 }
 
 Route look_up_route(NetlinkSocket& socket, const RouteQuery& query) {

@@ -43,8 +43,6 @@ uint8_t get_family(const Address& address);
 Prefix load_prefix(int family, const void* address, uint32_t length);
 Prefix load_prefix(int family, const nlattr* address, uint32_t length);
 
-// `reply` is an RTM_NEWROUTE message.
-Route parse_route(const nlmsghdr& reply);
 // The route that the host's rules select. RTN_UNREACHABLE if there is none.
 Route look_up_route(NetlinkSocket& socket, const RouteQuery& query);
 

@@ -110,8 +110,7 @@ void UpcallWorker::handle_upcall(const Deferral& deferral) {
     inject_segment(deferral, Stage::kChallenge);
   // A full conntrack table drops a SYN as a ban does, but its client must not be forgotten without a reply.
   if (reason == Reason::kFirewallDropped && is_bare_ack(deferral.segment) &&
-      held_completions_.has_hold_ended(deferral.segment.flow) &&
-      detect_full_conntrack_table(get_boot_time_ms())) {
+      held_completions_.has_hold_ended(deferral.segment.flow) && is_conntrack_table_full()) {
     return apply_decision(deferral, Reason::kRefused);
   }
   // A revoked or expired completion needs no search, and a client that waits for a greeting never repeats it.
@@ -150,15 +149,6 @@ bool UpcallWorker::detect_ack_flood(int64_t now_ms) {
         1000 * (count - std::exchange(invalid_completion_count_, count)) > kMinFloodRate * elapsed_ms;
   }
   return is_flooded_;
-}
-
-bool UpcallWorker::detect_full_conntrack_table(int64_t now_ms) {
-  constexpr int64_t kSampleIntervalMs = 100;
-  if (now_ms >= next_conntrack_sample_ms_) {
-    next_conntrack_sample_ms_ = now_ms + kSampleIntervalMs;
-    has_full_conntrack_table_ = is_conntrack_table_full();
-  }
-  return has_full_conntrack_table_;
 }
 
 // Returns whether one has run. A heavy flood's first transmissions are nearly all forged, so they wait until

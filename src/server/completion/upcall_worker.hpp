@@ -33,7 +33,6 @@ class UpcallWorker {
   void submit_segment(const Deferral& deferral, int64_t now_ms);
   bool submit_due_segments(int64_t now_ms);
   bool detect_ack_flood(int64_t now_ms);
-  bool detect_full_conntrack_table(int64_t now_ms);
   bool run_search(int64_t now_ms);
   void provide_expired_key(const Deferral& deferral, int64_t now_ms);
   void apply_decision(const Deferral& deferral, Reason reason);
@@ -62,8 +61,6 @@ class UpcallWorker {
   bool is_flooded_ = false;
   bool is_unannounced_ = false;
   int64_t announcement_sample_ms_ = 0;  // when that was read
-  int64_t next_conntrack_sample_ms_ = 0;
-  bool has_full_conntrack_table_ = false;
   Counter decision_counts_[kReasonCount];
   Counter injection_failure_count_;
 };
