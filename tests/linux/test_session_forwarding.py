@@ -180,6 +180,7 @@ def test_dead_daemons_keep_forwarding_and_reset_nothing(pair):
 def test_forwarding_outlasts_the_key_lease(pair):
     pair.keyring_path.unlink()
     run_syntick("keys", "init", "--keyring", pair.keyring_path, "--validity-s", 3, "--max-clock-skew-s", 1)
+    run_syntick("keys", "stage", "--keyring", pair.keyring_path)  # which limits the lease to the validity
     pair.start_daemons()
     sessions = open_moved_sessions(pair)
     for server in pair.servers:

@@ -226,6 +226,22 @@ def test_watch_does_not_undo_a_removal_that_was_not_recorded(fleet, clock, tmp_p
     assert command_path.read_text() == "remove\n"
 
 
+@pytest.mark.root
+@pytest.mark.slow
+def test_watch_restores_and_ejects_a_filter_on_a_full_disk(fleet, clock, tmp_path):
+    write_route_record(fleet, "ejected")
+    (state_path := tmp_path / "state").write_text("ejected")
+    fleet.commands |= {f"{name}_command": f"echo {state} > {state_path}.new; mv {state_path}.new {state_path}"
+                       for name, state in (("eject", "ejected"), ("restore", "in_path"))}
+    fleet.commands["route_status_command"] = f"echo filter1 $(cat {state_path})"
+    fleet.write_inventory()
+    with WatchProcess(make_disk_fault_command(fleet, FULL_DISK, "watch"), tmp_path) as watch:
+        watch.wait_for_event("restored")
+        clock.set_offset(300)
+        watch.wait_for_event("ejected")
+    assert state_path.read_text() == "ejected\n"
+
+
 @pytest.mark.slow
 def test_watch_ejects_but_does_not_restore_without_the_routers_state(fleet, routed, clock):
     watch = routed.start_watch()

@@ -58,6 +58,14 @@ def close_stored_listener(testbed):
         listener.shutdown(socket.SHUT_RDWR)
 
 
+def finish_request(testbed, client, service):
+    with client:
+        check_echo(client)
+        assert client.recv(1) == b""
+    wait_until(lambda: testbed.server.run_command(
+        "ss", "-Htn", "state", "time-wait", "src", service, f"dport = :{FIRST_CLIENT_PORT}"))
+
+
 def read_greetings(clients):
     assert [receive_exactly(client, len(GREETING)) for client in clients] == [GREETING] * len(clients)
 
@@ -120,6 +128,18 @@ def test_linux_answers_while_a_cookie_would_be_deferred(testbed, nat, cause):
         check_ban(testbed, application, "refused")
 
 
+@pytest.mark.parametrize("mode", ["auto"])
+@pytest.mark.parametrize("ruleset", [STATEFUL, pytest.param("", marks=SLOW)], ids=["stateful", "plain"])
+def test_time_wait_tuple_needs_no_process_without_a_flood_despite_rfc1337(testbed, ruleset):
+    testbed.server.set_sysctl("net.ipv4.tcp_rfc1337", 1)
+    with run_service(testbed, ruleset, "echo-once"):
+        for service in SERVICES:
+            finish_request(testbed, connect(testbed, service, FIRST_CLIENT_PORT), service)
+        testbed.node.stop(signal.SIGKILL)
+        for service in SERVICES:
+            check_echo(connect(testbed, service, FIRST_CLIENT_PORT))
+
+
 @pytest.mark.parametrize("mode", ["always"])
 def test_process_restores_and_replaces_its_stored_observer(testbed):
     def list_private_listeners():
@@ -144,22 +164,15 @@ def test_process_restores_and_replaces_its_stored_observer(testbed):
     ids=["control", "rfc1337", "paused_with_nat", "no_process", "new_rules"])
 def test_rules_count_a_connection_on_a_time_wait_tuple_once(testbed, has_rfc1337, nat, signal_number,
                                                             has_new_rules):
-    def finish_request(client, service):
-        with client:
-            check_echo(client)
-            assert client.recv(1) == b""
-        wait_until(lambda: testbed.server.run_command(
-            "ss", "-Htn", "state", "time-wait", "src", service, f"dport = :{FIRST_CLIENT_PORT}"))
-
     testbed.server.set_sysctl("net.ipv4.tcp_rfc1337", int(has_rfc1337))
     with run_service(testbed, STATEFUL + nat, "echo-once") as application:
         for service in SERVICES:
-            finish_request(connect(testbed, service, FIRST_CLIENT_PORT), service)
+            finish_request(testbed, connect(testbed, service, FIRST_CLIENT_PORT), service)
         with run_outage(testbed, signal_number) if signal_number else contextlib.nullcontext():
             if has_new_rules:
                 load_ruleset(testbed.server, "add table inet other")
             clients = [connect(testbed, service, FIRST_CLIENT_PORT) for service in SERVICES]
         wait_until(lambda: len(application.peers) == 2 * len(SERVICES), "connections without a request")
         for client, service in zip(clients, SERVICES):
-            finish_request(client, service)
+            finish_request(testbed, client, service)
         assert get_rule_counts(testbed) == {"connections": 2 * len(SERVICES), "strays": 0}

@@ -150,6 +150,20 @@ def test_dead_server_refuses_the_old_key_from_its_expiry(host, keyring_path, tmp
     check_verdict(sender, completions, keyring_path, is_accepted=False, offset_s=SKEW_S)
 
 
+@pytest.mark.parametrize("step_count", [1, pytest.param(2, marks=slow), pytest.param(3, marks=slow)])
+def test_dead_server_accepts_both_keys_of_a_rotation_within_its_lease(host, tmp_path, step_count):
+    keyring_path = tmp_path / "default.toml"
+    run_syntick("keys", "init", "--keyring", keyring_path)
+    old_key, sender = read_key(keyring_path), CompletionSender(host)
+    for step in STEPS[:step_count]:
+        run_syntick("keys", step, "--keyring", keyring_path)
+    host.start_server(keyring=keyring_path).stop(signal.SIGKILL)
+    for step in STEPS[step_count:3]:
+        run_syntick("keys", step, "--keyring", keyring_path)
+    completions = sender.make_completions(old_key, get_unix_time_ms())
+    check_verdict(sender, completions, keyring_path, is_accepted=True)
+
+
 @slow
 def test_cookies_of_a_stalled_rotation_are_served_after_the_restart(host, tmp_path):
     keyring_path = tmp_path / "short.toml"
