@@ -1,5 +1,7 @@
 """A client on the tuple of an abandoned connection gets in by answering challenges, and nothing else does."""
 
+import collections
+import itertools
 import signal
 import time
 
@@ -53,6 +55,21 @@ def test_client_behind_a_stateful_firewall_replaces_an_abandoned_connection(rela
     abandon_sessions(testbed, kind)
     clients = run_clients(lambda service, port: open_session(testbed, service, port, kind))
     assert count_decisions(testbed, "probe_started") == len(clients)
+    assert count_decisions(testbed, "replaced_abandoned") >= len(clients)
+
+
+@pytest.mark.slow
+def test_client_without_sack_gets_in_although_its_answers_are_duplicated(relayed_testbed):
+    def duplicate_answer(segment):
+        if segment.is_to_server and segment.is_bare_ack and next(counters[segment.client_port]) % 10 == 9:
+            testbed.relay.deliver_segment(segment)
+        return 0
+
+    testbed, counters = relayed_testbed, collections.defaultdict(itertools.count)
+    testbed.clients.set_sysctl("net.ipv4.tcp_sack", 0)
+    abandon_sessions(testbed, "greeting")
+    testbed.relay.rule = duplicate_answer
+    clients = run_clients(lambda service, port: open_session(testbed, service, port, "greeting"))
     assert count_decisions(testbed, "replaced_abandoned") >= len(clients)
 
 
