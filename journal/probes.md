@@ -28,6 +28,8 @@ the filters receive players' SYNs but no probes, the command hands its probes to
 
 ## Judging
 
+[Control probes](control-probes.md) have since replaced these rules and the first limits below. Commit 501e901 has their code.
+
 - **Repeat a lost flow five times.** A fault follows the flow, and overload does not. Ejection needs 14 flows that failed every time,
   plus 2 for each that failed only sometimes, or 8 under a flood. Servers that lose 80% of all packets then eject nothing.
 - **Servers explain losses first.** A server that has received no probe while the losses went on may be their end, unless another
