@@ -96,6 +96,7 @@ class Fleet:
     def __init__(self, network: Network, launcher: Launcher, directory: pathlib.Path,
                  filter_arguments: tuple[object, ...] = ()) -> None:
         self._launcher = launcher
+        self._has_xdp_router = network.has_xdp_router
         self.router = Router(network.router, launcher, directory)
         self.router.start_daemons()
         self.filter = Node("filter1", "filter", network.filter, launcher, directory, filter_arguments)
@@ -148,7 +149,9 @@ class Fleet:
         example = tomllib.loads((EXAMPLE_DIRECTORY / "inventory.toml").read_text())
         commands = {f"{name}_command": example[f"{name}_command"] for name in ROUTE_COMMANDS}
         tables = [{"name": node.name, "role": node.role, "admin": node.admin_endpoint} for node in self.nodes]
-        write_inventory(self.inventory_path, tables, **commands)
+        # The XDP router has one hash for players and filters, but probes from the router itself get Linux's.
+        options = {"stable_flow_hash": True} if self._has_xdp_router else {}
+        write_inventory(self.inventory_path, tables, **commands, **options)
 
     def _write_ssh(self) -> None:
         """Stands in for `ssh -o OPTION HOST COMMAND...`."""

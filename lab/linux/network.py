@@ -69,6 +69,7 @@ class Network(Testbed):
                  has_xdp_router: bool = False) -> None:
         """Without `placement`, every link has one queue and the hosts share all CPUs."""
         super().__init__()
+        self.has_xdp_router = has_xdp_router
         self.router = self.create_namespace()
         self._are_server_replies_blocked = False
         queue_count = 1

@@ -116,24 +116,29 @@ class Insertion {
     prober_->update(poller_.poll_nodes(master_, kBaselineIntervalMs), {});
     baseline_ = view.traffic;
     // A slow router must not delay the protection.
-    const RouteStates routes = earlier_routes.wait_for(std::chrono::seconds(0)) == std::future_status::ready
-                                   ? earlier_routes.get()
-                                   : RouteStates();
+    const bool has_routes = earlier_routes.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+    const RouteStates routes = has_routes ? earlier_routes.get() : RouteStates();
     pending_read_ = std::move(earlier_routes);
     std::vector<size_t> unproven_indexes;
     for (size_t index = 0; index < view.statuses.size(); ++index) {
       const NodeStatus& status = view.statuses[index];
-      if (!status.node.is_filter ||
-          view.is_in_path(index, routes_.has_router_state() ? routes : RouteStates()))
-        continue;
+      if (!status.node.is_filter || view.is_in_path(index, routes)) continue;
       new_filters_.push_back(status.node);
       if (needs_proof && !status.is_tunnel) unproven_indexes.push_back(index);
     }
     FlowProof proof(unproven_indexes, relay_syns, view.monotonic_ms);
-    while (true) {
-      if (auto problems = proof.update(view, prober_->get_monitor())) return *problems;
+    std::optional<std::vector<NodeProblem>> problems;
+    while (!(problems = proof.update(view, prober_->get_monitor())))
       prober_->update(poller_.poll_nodes(master_, kProofPollIntervalMs, kProbePollTimeoutMs), {});
-    }
+    if (has_routes || problems->empty()) return *problems;
+    // A filter that is in the path already moves no flow.
+    const RouteStates late_routes = pending_read_.get();
+    const auto is_in_path = [&](const auto& node) {
+      return get_route_state(late_routes, node.name) == RouteState::kInPath;
+    };
+    std::erase_if(new_filters_, is_in_path);
+    std::erase_if(*problems, is_in_path);
+    return *problems;
   }
 
   InsertionResult insert_filters() {

@@ -119,7 +119,7 @@ class StatusCommand {
       findings.push_back({{"fleet", fmt::format("the router sends flows to other servers through a filter, "
                                                 "so its removal or failure would reset sessions. {}",
                                                 kMovedFlowAdvice)},
-                          Severity::kPromiseAtRisk});
+                          inventory_.has_stable_flow_hash ? Severity::kWarning : Severity::kPromiseAtRisk});
     std::string gaps = probes.describe_gaps();
     if (gaps.empty() && probes.unprobed_service)
       gaps = fmt::format("{} is not probed until the other nodes have it", *probes.unprobed_service);

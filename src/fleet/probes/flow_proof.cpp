@@ -75,10 +75,11 @@ std::optional<std::vector<NodeProblem>> FlowProof::update(const FleetView& view,
                                                 describe_gap(comparison, monitor.get_diagnosis()));
     }
   }
-  if (failures.empty() && !gaps.empty() && view.monotonic_ms - start_ms_ < kProbeCoverageTimeoutMs)
-    return std::nullopt;
+  std::erase_if(gaps, [&](const auto& entry) { return failures.contains(entry.first); });
+  if (!gaps.empty() && view.monotonic_ms - start_ms_ < kProbeCoverageTimeoutMs) return std::nullopt;
   std::vector<NodeProblem> problems;
-  for (auto& [index, reason] : failures.empty() ? gaps : failures)
+  failures.merge(gaps);
+  for (auto& [index, reason] : failures)
     problems.push_back({view.statuses[index].node.name, std::move(reason)});
   return problems;
 }
