@@ -57,6 +57,7 @@ The alternative was to halve those hosts' limits.
   conntrack one ACK, and repeats the test with a real SYN if that is missed. This also made `notrack` on `lo` work (N18).
 - That the segments on `lo` need a tc program there to select their zone. A redirect clears a packet's priority, but keeps its mark.
 
+- That the ACK for the reversed entry can always take `lo`. A tester's `raw` rule dropped it there, which 0.3.0 had survived by reversing the whole entry. It now follows the path that the SYN-ACK needed.
 - That the self-test requests every table. A client with a `ct mark`, or with an untracked SYN, was the first to need one, and waited for the process. An untracked SYN was then also submitted twice.
   The self-test now requests the `notrack` table on every host with NAT, and the handshake's record remembers that its SYN had no entry.
 
@@ -84,6 +85,7 @@ ignores. The observer drops that SYN after conntrack, but `raw` comes earlier.
 `syntick_opening` keeps its name, priority and first rule, so 0.3.0's program works with the new table and the new program with the old one. The process rewrites it, or deletes it after 5 s.
 The `notrack` rule has a table of its own, because 0.3.0 takes any rule in `syntick_opening` for its own. After a rollback that table is unused.
 
-The upgrade drops the code for port clashes on reversed entries. It concerns a redirected session of 0.3.0 that shares its source port with another and was opened while the table was missing.
+I first deleted the code for port clashes on reversed entries, and a review showed that the upgrade then hung such a session of 0.3.0. The 20 lines that assign its socket
+are back. `detach` no longer waits for it.
 
 Tests: tests/linux/kernel/test_kernel_opening_beside_nat.py, and the ruleset `after_established` in test_kernel_firewall.py.

@@ -57,7 +57,7 @@ class Namespace:
 
     def __exit__(self, *exception: object) -> None:
         try:
-            # A stopped server's sentinel sockets would keep the namespace and its BPF maps for 18 minutes.
+            # The orphan sockets of a detached server, or of a stopped 0.3.0, would keep the namespace alive.
             self.run_command("ss", "--kill", "--tcp", "state", "fin-wait-1", "src", "127.0.0.1")
         finally:
             os.close(self._descriptor)

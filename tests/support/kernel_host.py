@@ -225,6 +225,7 @@ class KernelHost(Testbed):
 
     def get_descriptor_store(self):
         """That of the calling thread's network namespace."""
+        self.callback(self._nodes.close_descriptor_stores)  # a store keeps its namespace alive
         return self._nodes.get_descriptor_store(os.readlink("/proc/thread-self/ns/net"))
 
     def open_link(self, interface=INTERFACE):

@@ -12,9 +12,9 @@ from support.admission_suite import GREETING
 from support.daemons import write_config
 from support.foreign_programs import list_tcx_programs
 from support.kernel_host import (INTERFACE, SELF_TEST_ADDRESSES, SERVICE_IPV4, SERVICE_IPV6, SERVICE_PORT,
-                                 SERVICES, receive_exactly)
+                                 SERVICES, check_echo, receive_exactly)
 from support.known_issues import BrokenPromiseError, check_promise
-from support.linux_clients import run_clients
+from support.linux_clients import has_cookie, run_clients
 from support.processes import run_syntick
 from support.release import get_released_syntick
 from support.routed_host import CLIENT_ADDRESSES, SERVICE_ADDRESSES, load_ruleset
@@ -126,6 +126,17 @@ def test_client_reveals_that_the_rules_refuse_an_untracked_ack(testbed, verdict)
         load_ruleset(testbed.server, "add table inet other")
         run_clients(read_greeting)
         assert testbed.node.get_counters()["steering"]["open_failed"] == failure_count > 0
+
+
+@pytest.mark.parametrize("mode", ["auto", "always"])
+@pytest.mark.parametrize("nat", [MASQUERADE, REDIRECT], ids=["masquerade", "redirect"])
+def test_tracked_opening_works_if_the_raw_table_drops_foreign_packets_on_loopback(testbed, nat):
+    raw = make_chain("iif lo ip saddr != 127.0.0.0/8 drop; iif lo ip6 saddr != ::1 drop", "prerouting", -300)
+    replace_ruleset(testbed, nat + STATEFUL + raw)
+    testbed.start_application(port=REDIRECT_PORT if nat == REDIRECT else SERVICE_PORT)
+    testbed.start_syntick()
+    testbed.check_issuer(serve_clients(testbed))
+    assert testbed.node.is_ready() and testbed.node.get_counters()["steering"]["open_failed"] == 0
 
 
 def test_server_is_not_ready_if_the_rules_refuse_both_methods(testbed):
@@ -355,3 +366,27 @@ def test_upgrade_and_rollback_keep_sessions_and_entries(testbed, nat):
             assert list_tcx_programs(testbed.server, "lo") == []
             wait_until(lambda: nat == REDIRECT or list_own_tables(testbed) == NOTRACK_TABLES)
         node.stop()
+
+
+@pytest.mark.parametrize("mode", ["filter"])
+@pytest.mark.parametrize("service", SERVICES)
+def test_upgrade_keeps_a_session_whose_entry_is_reversed_and_whose_port_clashes(testbed, service):
+    second_service = f"{service.rpartition(':')[0]}:80"
+    redirect = f"tcp dport {{ {SERVICE_PORT}, 80 }} redirect to :{REDIRECT_PORT}"
+    replace_ruleset(testbed, make_chain(redirect, "prerouting", -100, "nat") + DROP_INVALID)
+    testbed.start_application(port=REDIRECT_PORT)
+    node = testbed.start_server(f"--service={second_service}", program=get_released_syntick())
+    testbed.start_filter(arguments=[f"--service={second_service}"])
+    testbed.insert_filter()
+    node.stop(signal.SIGKILL)
+    load_ruleset(testbed.server, "delete table ip syntick_opening; delete table ip6 syntick_opening")
+    sessions, is_cookie = [], False
+    while not is_cookie:  # the filter passes SYNs while a busy machine delays its heartbeat
+        port = 20000 + len(sessions)
+        for destination in (service, second_service):
+            sessions.append(testbed.connect(destination, port))
+            is_cookie = has_cookie(sessions[-1])
+            check_echo(sessions[-1])
+    testbed.start_server(f"--service={second_service}")
+    for session in sessions:
+        check_echo(session)

@@ -123,7 +123,6 @@ SYNTICK_BPF_FUNCTION int observe_nat(__sk_buff* packet, bpf::Words<Observations>
   seen.needs_entry = needs_editing || has_legacy_filter(packet) ||
                      firewall->has_state_rules[make_opaque<uint64_t>(is_ipv4_packet(packet)) & 1];
   seen.can_reverse_entry = kCanEditEntries || !needs_editing;
-  seen.has_reversed_entry = seen.has_zone_table && apply_in_zone(packet, kOpeningZone, kFindEstablishedEntry);
   return 0;
 }
 
@@ -159,6 +158,7 @@ SYNTICK_BPF_FUNCTION Action select_action(__sk_buff* packet, uint32_t hooks, Des
     seen.is_aborted = has_handshake_flag(kAborted);
   }
   if (seen.has_nat) observe_nat(packet, bpf::get_words(seen));
+  seen.has_reversed_entry = seen.has_zone_table && apply_in_zone(packet, kOpeningZone, kFindEstablishedEntry);
 
   const auto step = __builtin_bit_cast(Step, run_state_machine(stage, bpf::get_words(seen)));
   if (step.new_verdict != SynVerdict::kUnknown && !record.claim_entry(step.new_verdict, scratch->now_ms))
@@ -212,10 +212,12 @@ SYNTICK_BPF_FUNCTION Verdict take_firewall_step(__sk_buff* packet, uint32_t hook
       return submit_syn(packet, true);
     case Action::kTrackOnLoopback:
       if (context.skips_syn()) insert_test_entry(packet);
-      if (opens_beside_nat && (scratch.tracked.status & IPS_NAT_MASK) != 0)
-        update_handshake_flags(kAwaitsOpening);
+      if (opens_beside_nat)
+        update_handshake_flags((scratch.tracked.status & IPS_NAT_MASK) != 0 ? kAwaitsOpening : 0,
+                               kAvoidsLoopback);
       return send_missed_segments(packet, Stage::kTracked, opens_beside_nat);
     case Action::kTrackOnInterface:
+      update_handshake_flags(kAvoidsLoopback);
       return send_missed_segments(packet, Stage::kTrackedOnInterface, opens_beside_nat);
     case Action::kPickUp:
       apply_to_entry(packet, kExpireEntry);

@@ -41,6 +41,26 @@ SYNTICK_BPF_FUNCTION int has_found_redirected_socket(__sk_buff* packet) {
   return is_redirected;
 }
 
+// Nonzero after an upgrade from a 0.3.0 that has reversed the entry of a connection whose source port NAT
+// changed.
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_ARRAY, uint32_t, uint32_t, 1> has_port_clash{};
+SYNTICK_BPF_PERSISTENT(has_port_clash);
+
+// For a packet that goes to Linux. Early demultiplexing would find the connection with which its port
+// clashed, and NAT corrects that only in an entry's original direction.
+SYNTICK_BPF_FUNCTION int assign_translated_socket(__sk_buff* packet) {
+  const Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr || packet->sk != nullptr || !apply_to_entry(packet, kReadEntry)) return false;
+  const TrackedFlow& tracked = scratch->tracked;
+  if (!tracked.is_reply || (tracked.status & IPS_HELPER) == 0)
+    return false;  // 0.3.0's mark for such an entry
+  bpf_sock* socket = find_socket(packet, tracked.local_flow);
+  if (socket == nullptr) return false;
+  const long error = call_helper<BPF_FUNC_sk_assign>(packet, socket, uint64_t{0});
+  release_socket(socket);
+  return error == 0;
+}
+
 // For a segment whose port has no listener. Destination NAT may lead to one, which only a SYN can reveal.
 // Otherwise Linux resets the client, but a stateful firewall must have seen the SYN.
 SYNTICK_INLINE Verdict steer_without_listener(__sk_buff* packet, const Context& context) {

@@ -40,7 +40,8 @@ SYNTICK_BPF_FUNCTION Verdict substitute_missed_segments(__sk_buff* packet, Stage
   uint32_t interface_index = packet->ifindex;
   // NAT rules depend on the interface, so a pickup on the loopback device would get another translation.
   if (stage != Stage::kTrackedOnInterface &&
-      (stage != Stage::kPickedUp || (scratch->tracked.status & IPS_NAT_MASK) == 0)) {
+      (stage != Stage::kPickedUp || (scratch->tracked.status & IPS_NAT_MASK) == 0) &&
+      (stage != Stage::kReversed || !has_handshake_flag(kAvoidsLoopback))) {
     interface_index = kLoopbackIndex;
     bypass_loopback_rps(packet);
   }

@@ -22,7 +22,8 @@ enum HandshakeFlag : uint32_t {
   kResubmitted = 1 << 6,
   // An RST has removed the half-open socket of its own SYN, whose SYN-ACK conntrack may have seen.
   kHalfOpenRemoved = 1 << 7,
-  kSynUntracked = 1 << 8,  // the rules have accepted its SYN without a conntrack entry
+  kSynUntracked = 1 << 8,    // the rules have accepted its SYN without a conntrack entry
+  kAvoidsLoopback = 1 << 9,  // conntrack has missed its segments there
 };
 
 // Direct-mapped. An entry has 40 bits of fingerprint, and a mask of HandshakeFlag.
