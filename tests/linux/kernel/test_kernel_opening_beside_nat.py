@@ -146,6 +146,16 @@ def test_server_is_not_ready_if_the_rules_refuse_both_methods(testbed):
         assert not any(serve_clients(testbed))
 
 
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="N12: the rules refuse both kinds of ACK")
+@pytest.mark.parametrize("mode", ["filter"])
+def test_filter_client_is_served_if_the_rules_refuse_both_methods(testbed):
+    replace_ruleset(testbed, MASQUERADE + DROP_REPLIES + STATEFUL)
+    testbed.start_application()
+    testbed.start_syntick(may_be_unready=True)
+    results = run_clients(lambda service, _: try_request(testbed, service, CLIENT_ADDRESSES, 3))
+    check_promise(set(results) == {"served"}, results)
+
+
 def test_allow_list_beside_rules_on_the_entry_leaves_cookies_on(testbed):
     rules = (f"ct status dnat accept; {match_sources(CLIENT_ADDRESSES, 'accept')}; "
              f"{match_sources(SELF_TEST_ADDRESSES, 'accept')}; tcp dport {SERVICE_PORT} drop")
