@@ -36,14 +36,15 @@ SessionTable::SessionTable(std::span<Bucket> buckets, const SipKey& key) : bucke
 }
 
 bool SessionTable::store_claims(Owner owner, std::span<const Claim> claims, int64_t now_ms) {
-  constexpr size_t kBatchSize = 16;  // whose cache misses overlap
+  constexpr size_t kBatchSize = 64;
   bool has_stored_all = true;
   for (size_t start = 0; start < claims.size(); start += kBatchSize) {
     const size_t count = std::min(kBatchSize, claims.size() - start);
     uint64_t fingerprints[kBatchSize];
-    for (size_t index = 0; index < count; ++index) {
-      const uint64_t fingerprint = fingerprints[index] =
-          compute_fingerprint(key_, claims[start + index].flow);
+    for (size_t index = 0; index < count; ++index)
+      fingerprints[index] = compute_fingerprint(key_, claims[start + index].flow);
+    // A prefetch waits for its page walk, and the CPU overlaps only those that are close together.
+    for (const uint64_t fingerprint : std::span(fingerprints, count)) {
       __builtin_prefetch(&buckets_[fingerprint & get_mask()]);
       __builtin_prefetch(&buckets_[get_other_bucket_index(fingerprint & get_mask(), fingerprint)]);
     }
