@@ -12,19 +12,24 @@ import pytest
 from scapy.layers.inet import IP, TCP
 from scapy.layers.inet6 import IPv6
 
+from harness.daemons import make_daemon_command
+from harness.frames import prepare_filter_link
 from harness.inventory import write_inventory
 from harness.namespace import add_veth
 from harness.subnets import configure_subnet, get_subnet_addresses
-from support.foreign_programs import TCX_PASS, attach_tcx_program, list_tcx_programs
+from support.foreign_programs import TCX_PASS, attach_tcx_program, attach_xdp_program, list_tcx_programs
 from support.kernel_host import (INTERFACE, SERVICE_PORT, SERVICES, Application, close_listener,
                                  receive_exactly)
+from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.peer_fleet import (CLIENT_ADDRESSES, PEER_PORT, SERVICE_ADDRESSES, STATEFUL_FIREWALL, PeerFleet,
                                 PeerServer, check_sessions)
-from support.processes import run_syntick
+from support.processes import SYNTICK, run_syntick
 from support.routed_host import load_ruleset
 from support.waiting import wait_until
 
 pytestmark = pytest.mark.root
+
+ONLY_ACKS = "tcp flags & (syn | rst) == 0"
 
 
 @pytest.fixture
@@ -279,7 +284,7 @@ def test_setting_peer_on_a_live_fleet_covers_its_open_sessions(pair):
 @pytest.mark.parametrize("syn_cookies", ["auto", "always"])
 def test_handshakes_in_flight_open_once(pair, syn_cookies):
     pair.start_daemons(syn_cookies=syn_cookies)
-    with drop_client_segments(pair, "tcp flags & syn == 0"):
+    with drop_client_segments(pair, ONLY_ACKS):
         sessions = [pair.connect(service) for service in SERVICES * 5]
         pair.set_next_hops(pair.servers[1])
     for server in (pair.servers[1], pair.servers[0]):
@@ -350,6 +355,42 @@ def test_a_reused_port_leads_to_its_newest_session(create_fleet, service):
         check_sessions([session])
 
 
+@pytest.mark.parametrize("service", SERVICES)
+@pytest.mark.parametrize("is_completion_seen", [True, False])
+def test_a_port_is_reused_again_and_again_after_a_move(pair, service, is_completion_seen):
+    """The second server answers each SYN, and the first one, which has claimed the tuple, opens it."""
+    for server in pair.servers:
+        load_ruleset(server.namespace, STATEFUL_FIREWALL)
+    pair.start_daemons()
+    owner, forwarder = pair.servers
+    for _ in range(4):
+        with contextlib.nullcontext() if is_completion_seen else drop_client_segments(pair, ONLY_ACKS):
+            session = pair.connect(service, 20_000)
+            if not is_completion_seen:
+                pair.set_next_hops(owner)
+        check_sessions([session])
+        abort_session(session)
+        pair.wait_for_entries(forwarder, owner, 1)
+        wait_until(lambda: owner.namespace.run_command("ss", "-Htn", "dport = :20000") == "", "the abort")
+        if is_completion_seen:
+            assert forwarder.namespace.run_command("ss", "-Htn", "state", "syn-recv", "dport = :20000") == ""
+        pair.set_next_hops(forwarder)
+    assert [len(server.application.peers) for server in pair.servers] == [4, 0]
+
+
+@parametrize_trigger("reaches_both", BrokenPromiseError, "T2: no bare ACK waits for the feeds")
+def test_a_repeated_bare_ack_opens_one_connection(pair, reaches_both):
+    """The copy stands for the answer to a repeated SYN-ACK, just after a change of routes."""
+    pair.start_daemons()
+    target = pair.servers[reaches_both]
+    load_ruleset(pair.router, f"""table ip copies {{ chain copy {{ type filter hook prerouting priority 0;
+        iif clients tcp flags == ack dup to {target.addresses[0]} device {target.router_interface}; }}; }}""")
+    sessions = [pair.connect(SERVICES[0]) for _ in range(10)]
+    check_sessions(sessions)
+    time.sleep(1)
+    check_promise(pair.count_connections() == len(sessions), "a connection was opened twice")
+
+
 def test_xdp_passes_moved_sessions_in_a_flood_and_nothing_forged_is_forwarded(pair):
     for server in pair.servers:
         server.enable_xdp()
@@ -415,24 +456,27 @@ def test_moved_sessions_depend_on_no_foreign_program_and_no_service_interface(pa
     check_sessions(sessions)
 
 
+@pytest.mark.parametrize("syn_cookies", ["auto", "always"])
 @pytest.mark.parametrize("condition", ["full", "no_listener"])
-def test_a_peer_serves_a_completion_that_this_server_cannot_take(pair, condition):
-    pair.start_daemons(syn_cookies="always")
+def test_a_peer_serves_a_completion_that_this_server_cannot_take(pair, condition, syn_cookies):
+    pair.start_daemons(syn_cookies=syn_cookies)
     server, peer = pair.servers
+    server.replace_listener()  # which nobody accepts from
+    wait_until(server.is_ready)
     wait_until(lambda: server.get_peer(peer)["is_accepting"], "an accepting peer")
-    server.replace_listener(backlog=1)
-    with drop_client_segments(pair, "tcp flags & syn == 0"):
+    queued_sessions = [pair.connect(service) for service in SERVICES] if condition == "full" else []
+    with drop_client_segments(pair, ONLY_ACKS):
         sessions = [pair.connect(service) for service in SERVICES * 5]
-        if condition == "no_listener":
+        if condition == "full":
+            server.listener.listen(1)
+        else:
             close_listener(server.listener)
-    send_requests(sessions)
-    queued_count = 2 if condition == "full" else 0
-    wait_until(lambda: len(peer.application.peers) == len(sessions) - queued_count, "the handoffs")
+    check_sessions(sessions)
+    assert len(peer.application.peers) == len(sessions)
     if condition == "full":
         server.application = Application(server.listener, "echo")
-    check_replies(sessions)
-    check_sessions(sessions)
-    assert pair.count_connections() == len(sessions)
+    check_sessions(sessions + queued_sessions)
+    assert pair.count_connections() == len(sessions + queued_sessions)
 
 
 def test_detach_and_reload_refuse_while_sessions_are_moved(pair):
@@ -495,7 +539,7 @@ def test_a_peer_serves_the_completions_that_an_unready_server_gets(pair):
         server.start_daemon()
     wait_until(lambda: unready.get_directory()["is_complete"] and unready.get_peer(peer)["is_accepting"])
     pair.set_next_hops(peer)
-    with drop_client_segments(pair, "tcp flags & syn == 0"):
+    with drop_client_segments(pair, ONLY_ACKS):
         sessions = [pair.connect(service) for service in SERVICES * 5]
         pair.set_next_hops(unready)
     check_sessions(sessions)
@@ -513,7 +557,7 @@ def test_translated_sessions_move(pair, translation):
     pair.wait_until_complete()
     owner, forwarder = pair.servers
     sessions = open_moved_sessions(pair)
-    with drop_client_segments(pair, "tcp flags & syn == 0"):
+    with drop_client_segments(pair, ONLY_ACKS):
         new_sessions = [pair.connect(service) for service in SERVICES * 2]
         pair.set_next_hops(owner)
     for server in (owner, forwarder):
@@ -575,6 +619,7 @@ def test_check_and_status_name_a_missing_peer_and_a_small_mtu(create_fleet, tmp_
     for member in (server, peer):
         member.start_daemon()
     wait_until(lambda: server.get_peer(peer).get("path_mtu") == 1400, "the path's MTU")
+    wait_until(lambda: len(server.get_directory()["problems"]) == 1, "a current feed")
     with server.namespace.enter():
         assert "\nsyntick_directory_problems 1\n" in server.node.request_path("/metrics").body
     inventory_path = tmp_path / "inventory.toml"
@@ -585,3 +630,25 @@ def test_check_and_status_name_a_missing_peer_and_a_small_mtu(create_fleet, tmp_
         assert f"peer {missing.addresses[0]}:{PEER_PORT} is missing" in output
         assert f"the path MTU to peer {peer.addresses[0]}:{PEER_PORT} is 1400" in output
     check_sessions(open_moved_sessions(fleet), 20_000)
+
+
+def test_sessions_survive_a_filter_behind_a_hash_of_the_ingress_port(pair):
+    """Whatever comes back from the filter goes to the second server."""
+    pair.start_daemons()
+    sessions = pair.open_sessions()
+    filter_host = pair.create_routed_namespace(pair.router, "filters", INTERFACE, 60)
+    prepare_filter_link(pair.router, "filters", filter_host, INTERFACE)
+    attach_xdp_program(pair.router, "filters")
+    with filter_host.enter():
+        command = make_daemon_command(SYNTICK, "filter", INTERFACE, pair.keyring_path, SERVICES)
+        pair.nodes.start_command(*command)
+    for table, next_hops in ((1, get_subnet_addresses(60)), (2, pair.servers[1].addresses)):
+        pair.router.run_ip(*(f"route add {address} via {next_hop} table {table}"
+                             for address, next_hop in zip(SERVICE_ADDRESSES, next_hops)))
+    for action in ("add", "delete"):
+        for family in ("-4", "-6"):
+            for interface, table in (("filters", 2), ("clients", 1))[::1 if action == "add" else -1]:
+                pair.router.run_command("ip", family, "rule", action, "iif", interface, "table", table)
+        check_sessions(sessions, 3000)
+        sessions += pair.open_sessions()
+    assert [len(server.application.peers) for server in pair.servers] == [40, 20]

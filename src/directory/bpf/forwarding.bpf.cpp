@@ -188,7 +188,7 @@ SYNTICK_BPF_FUNCTION uint32_t find_error_owner(__sk_buff* packet) {
 
 SYNTICK_BPF_SECTION("tc") int syntick_forward(__sk_buff* packet) {
   const uint32_t index = packet->tc_index;
-  if (index - kSendIndex < 2 * kTailFlag) return send_to_peer(packet, index);
+  if (is_marked_for_peer(packet)) return send_to_peer(packet, index);
   if (index - kReceivedIndex < kSendIndex - kReceivedIndex) {
     packet->tc_index = 0;
     return TC_ACT_UNSPEC;

@@ -60,6 +60,10 @@ SYNTICK_INLINE uint32_t make_send_index(Owner owner, ForwardingKind kind) {
   return kSendIndex | (kind == ForwardingKind::kHandoff ? kHandoffFlag : 0) | owner;
 }
 
+SYNTICK_INLINE bool is_marked_for_peer(const __sk_buff* packet) {
+  return packet->tc_index - kSendIndex < 2 * kTailFlag;
+}
+
 SYNTICK_INLINE uint32_t make_received_index(ForwardingKind kind) {
   return kReceivedIndex + static_cast<uint32_t>(kind);
 }

@@ -247,6 +247,8 @@ SYNTICK_INLINE Verdict steer_ip_packet(__sk_buff* packet) {
   scratch.is_self_test = false;
   if (verdict == kMustRefuse) [[unlikely]]
     return verify_checksums(packet) ? refuse_completion(packet) : kDrop;
+  if (verdict == kPass && directory::is_marked_for_peer(packet)) [[unlikely]]
+    return release_half_open_socket(packet);
   const uint32_t* may_clash = find_value(has_port_clash, 0);
   if (may_clash != nullptr && *may_clash && verdict == kPass && packet->pkt_type == PACKET_HOST) [[unlikely]]
     assign_translated_socket(packet);

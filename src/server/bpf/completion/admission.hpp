@@ -113,7 +113,8 @@ SYNTICK_INLINE Verdict admit_segment(__sk_buff* packet, const Context& context, 
       reason == Reason::kTupleInUse) {
     if (refuses_new_clients() && !is_open && !scratch.is_rewritten && is_first_admission(scratch.stage))
       return kMustRefuse;
-    const Capacity capacity = reason == Reason::kServerFull ? Capacity::kLastResort : Capacity::kAvailable;
+    Capacity capacity = reason == Reason::kServerFull ? Capacity::kLastResort : Capacity::kAvailable;
+    if (socket->state == BPF_TCP_NEW_SYN_RECV) capacity = find_listener_capacity(get_socket_address(socket));
     if (const Verdict verdict = claim_completion(packet, capacity); verdict != kLocal) return verdict;
   }
   switch (reason) {

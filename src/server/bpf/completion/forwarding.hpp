@@ -149,7 +149,7 @@ SYNTICK_INLINE Verdict forward_segment(__sk_buff* packet, const Context& context
   // A replay must not replace the entry of a later connection.
   if (AdmissionChecks{packet, context, nullptr}.validate_cookie() != CookieState::kValid ||
       is_recorded_completion(kAttempted)) {
-    if (!has_entry && !may_reset_segment() && !fits_local_socket(packet)) return kDrop;
+    if (!is_open && !may_reset_segment() && !fits_local_socket(packet)) return kDrop;
     // Conntrack would call it invalid, and this host would reset it.
     return has_only_syn || (is_open && is_challenged()) ? kDrop : pass_to_listener(context);
   }

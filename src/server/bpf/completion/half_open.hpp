@@ -48,6 +48,36 @@ SYNTICK_BPF_FUNCTION int pause_rewriting() {
   return 0;
 }
 
+// Of a half-open socket's listener, which it may have outlived.
+SYNTICK_BPF_FUNCTION Capacity find_listener_capacity(uint64_t socket_address) {
+  const auto* listener =
+      reinterpret_cast<const void*>(get_listener_address(reinterpret_cast<const void*>(socket_address)));
+  if (SYNTICK_READ_KERNEL(SYNTICK_CAST_KERNEL(sock_common, listener)->skc_state) != BPF_TCP_LISTEN)
+    return Capacity::kNone;
+  return are_accept_queues_full(SYNTICK_CAST_KERNEL(tcp_sock, listener)) ? Capacity::kLastResort
+                                                                         : Capacity::kAvailable;
+}
+
+// For a packet that is to go to a peer. A half-open socket that stayed here would keep the tuple's next
+// client out for a minute, so it gets a copy of an RST, and an RST instead of its completion.
+SYNTICK_BPF_FUNCTION Verdict release_half_open_socket(__sk_buff* packet) {
+  Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr) return kPass;
+  const Segment& segment = scratch->segment;
+  if ((segment.flags & kRst) != 0) {
+    clone_to_backlog(packet, static_cast<uint32_t>(Stage::kDeliver));
+    return kPass;
+  }
+  if (find_rewritten_handshake(segment) == nullptr ||
+      !clone_to_backlog(packet, static_cast<uint32_t>(Stage::kArrived)))
+    return kPass;
+  erase_rewritten_handshake(segment.flow);  // so the copy is forwarded
+  packet->tc_index = 0;
+  call_helper<BPF_FUNC_skb_change_type>(packet, PACKET_HOST);
+  scratch->output = {.flow = segment.flow, .sequence = segment.sequence, .flags = kRst};
+  return substitute_output(packet) ? kPass : kDrop;
+}
+
 // Call before the current packet removes the half-open socket of its rewritten handshake. False if the
 // listener has no room. The socket must then stay and repeat its SYN-ACK, as on stock Linux.
 SYNTICK_BPF_FUNCTION int prepare_half_open_removal(__sk_buff* packet, uint64_t socket_address) {
@@ -55,9 +85,7 @@ SYNTICK_BPF_FUNCTION int prepare_half_open_removal(__sk_buff* packet, uint64_t s
   SynVerdictTable* table = find_value(syn_verdicts, 0);
   if (!context || table == nullptr) return false;
   const Scratch& scratch = *context.scratch;
-  const uint64_t listener_address = get_listener_address(reinterpret_cast<const void*>(socket_address));
-  if (are_accept_queues_full(
-          SYNTICK_CAST_KERNEL(tcp_sock, reinterpret_cast<const void*>(listener_address)))) {
+  if (find_listener_capacity(socket_address) == Capacity::kLastResort) {
     context.count_packet(Reason::kServerFull);
     return false;
   }

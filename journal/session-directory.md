@@ -1,0 +1,104 @@
+# Sessions that survive any router
+
+**Problem.** Behind a switch that hashes the ingress port, inserting a filter reset 684 of 800 sessions. With plain ECMP, a new hash seed lost
+18,810 of 20,000, and a server that withdrew and joined again 9,700. The answer so far was a resilient next-hop group, which only a Linux router
+with our scripts has. Balancers such as GLB and Beamer know a flow's previous server because they own the hash table. Behind an arbitrary
+router nobody does, so the servers must tell each other.
+
+## Three designs
+
+These are prototypes' figures: 16 namespace servers, 20,000 sessions, one run each. Cells are lost sessions.
+
+| | None | Rank the servers, try 3 | Ask the peers | Directory |
+|---|---|---|---|---|
+| New hash seed | 18,810 | 0 | 0 | 0 |
+| Its longest stall | | 4 ms | 224 ms | 3 ms |
+| The fleet doubles | 18,803 | **1,977** | 0 | 0 |
+| New seed in 75,000 forged ACKs/s | 18,770 | 0 | **5,631 stall over 26 s** | 0 |
+| Opened twice, of 1,000 moved before a request | 926 | 0 | 0 | 0 |
+| Packets forwarded in steady state | 0 | **94%** | 0 | 0 |
+| Forwards for each forged ACK | 0 | **2.9** | 0 | 0 |
+
+Ranking makes every session depend on forwarding, and a detach lost 3,532 of 4,000. Asking lets a flood use up the budget of queries. The directory
+costs memory and a steady feed, but a forged segment sends nothing and an unmoved session depends on nothing new. A home node for each flow was
+not built: it forwards every forged ACK, and needs agreed membership.
+
+The prototype's failures became rules. It expired live owners when a daemon was stopped (243 resets) or the judge itself was isolated (437), so
+liveness is the answer of the peer's *kernel*, and silence counts only while a majority is heard. Linux's own handshakes in flight failed (93 of
+about 100), which [one sequence number](one-sequence-number.md) repairs. [The tunnel](forwarding-tunnel.md) has its own entry.
+
+## The table
+
+An entry is one word, so BPF needs no lock: 33 bits of a keyed fingerprint, 10 of the owner, 18 of the claim's second, and three flags. Feeds carry
+tuples, not fingerprints, so each node has its own hash key and a rotation rehashes nothing. Two live sessions share an entry with a probability of
+about 10^-9 for each new one; the older then cannot move.
+
+- **The newest claim wins.** Ages are sent, not wall-clock times. Linux keeps no time of opening, so a restarted process uses the time of
+  the client's last segment, which orders an abandoned connection before its successor just as well. Ages saturate at 36 hours.
+- **A server's own sessions are in its table too.** That settles a conflict the same way everywhere, keeps a held completion from being handed
+  off, and gives the owner a place for the flag that `detach` reads. A count of recent packets was rejected: it misses idle sessions.
+- **The reader keeps a closed entry** until its cookie has expired, and snapshots include such entries. Otherwise a server that has just
+  joined would serve a replay.
+- **A snapshot marks and sweeps.** One pass over the table serves all peers that reconnect together. The prototype made one for each.
+
+## Where the lookup runs
+
+| Option | Result |
+|---|---|
+| A program before the steering program | A second socket lookup, or a hash and a cache miss, for every packet of every session. |
+| A tail call from the steering program | Linux empties a program array when its last descriptor closes, so forwarding would end with the process. |
+| Everything in the steering program | Its stack is full: one inlined hook took the deepest chain to 528 of 512 bytes. |
+| **Look up on the miss path, and mark the packet for a second program behind it** | An unmoved packet pays that program's test of two fields. Chosen. |
+
+A marked packet also becomes `PACKET_OTHERHOST`, so if a foreign program hides it from the second one, Linux drops it instead of resetting its session.
+
+Resets are gated where they are issued, not where segments arrive. An early gate would have hidden first transmissions from the search for
+late keys and from flood detection, and a flood would have evicted its records of arrival.
+
+## Completeness
+
+A reader converts the publisher's clock by the smallest delay so far. The prototype's minimum could only fall, so a slower clock would have made a
+feed look stale within hours. It may now rise by 1 ms a second, and 30 s of late checkpoints start a new connection, for a clock that paused with its
+machine. The first version read its own clock once for a whole batch of sockets, which understates the offset for good; review found it, no test did.
+
+A publisher sends no checkpoint until it has listed its sockets after the steering program was attached, or after its ring buffer overflowed.
+
+A completion with data and no earlier ACK is dropped once instead of held, which costs that client one retransmission timeout. It waits only for
+current feeds, and for at most 0.5 s before a retransmission is admitted, so that one dead daemon does not slow the fleet's handshakes.
+
+## Cost
+
+`bench/run directory`: one real server with 66,666 sockets and 500 connections/s, and 59 synthetic peers. Every new session is short, which is
+the worst case: 10.8 M entries. The machine was fully loaded by other work, so the CPU figures are noisy.
+
+| Step | Feed thread, % of a core | Maps and heap, MiB |
+|---|---|---|
+| Prototype: no TLS, fingerprints in the feed, 4 M entries | 2.7 | 64 for the table |
+| First version | 6.0 (5.4 to 6.1) | 179 |
+| Both buckets in one page; closed claims in a queue; `malloc_trim` | 5.3 (5.1 to 5.4) | 158 (158 to 161) |
+| Hash a batch first, then prefetch it | 4.3 (4.2 to 4.5) | 158 |
+| The same with 599 peers | 20.6 (20.5 to 20.7) | 169 |
+
+The listings add about 1%, so the total of 5.4% is above the goal of 5%. A profile put 37% of the thread at two prefetch instructions, waiting for page walks. I guessed that one page for both
+buckets would halve that, and the share stayed at 36%. The hash between the prefetches had kept the CPU from overlapping the walks; without it the
+share fell to 20%.
+
+## What a model tester found
+
+- **A reused port hung for 63 s after one change of routes** (20 of 20). The new server answered the SYN, forwarded the completion to the tuple's
+  claimant, and kept its half-open socket. That drew a challenge ACK for the next SYN, and the client's RST was forwarded too. We had judged the socket harmless.
+  A forwarded completion now resets it, and a forwarded RST is also delivered locally.
+- **A second bare ACK within the feed's lag opens a second connection** (1 of 15,241 under 42 rehashes). This is open. Only holding every bare ACK
+  for the feeds would close it, which adds 120 ms to each handshake. Holding only those that no local SYN preceded would spare a fleet without filters.
+
+A capture also explained a test that failed one run in four. A host with a published port passed a segment to its container's half-open socket, which
+reset a session that a peer had opened 20 ms before. Only an established conntrack entry now exempts a segment from the wait.
+
+## Tried and removed
+
+A mask of the services for which each peer has a listener, to choose a handoff's target. A server that lacks a listener is unready anyway, so one bit does.
+
+## Not explained
+
+In one early run on a loaded machine, 2 of 8,000 sessions hung in a rolling drain, and 17 handshakes in flight in the next scenario. The firewall there
+drops what Linux would reset, so both fit handshakes that kept Linux's number during a pause of the rewriting. No capture was running, and the runs with one did not repeat it.
