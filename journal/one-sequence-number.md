@@ -75,6 +75,10 @@ Keeping Linux's number for those clients was the alternative. It would have kept
 - **`detach --force`, and a restart without a service,** reset the handshakes in flight, which 0.3.0 had left to Linux. I had taken the first for S21's limit, until
   `test_no_fault_of_syntick_or_bird_moves_a_session` failed. `--force` now waits up to 5 s for those handshakes, and a segment for another port costs one lookup in the table.
 - **`flush ruleset` beside NAT, with a process that has just paused,** hung new clients: their opening needs a table of the process. No SYN-ACK is rewritten while that is missing.
+- **A new ruleset that refuses every opening** hung the clients that connected before the self-test noticed (16 of 16, found by a model tester), because their half-open socket was already gone.
+  Rewriting now waits until the self-test has a final result for the current nftables generation, about 0.5 s after any change, also of a set. Waiting for one round was not enough: it ignores a first silent failure.
+  Linux 6.12 hides the generation, and iptables-legacy has none,
+  so the window remains there, as it does for the handshakes in flight at the change.
 - The prototype took any difference in the header's size for Fast Open. Its option is missing from a retransmission, which then got the cookie. The first SYN-ACK now decides for all.
 
 ## Cost
@@ -106,4 +110,5 @@ BPF set a request socket's ISN would remove them. No optimization was tried.
 ## A rule on the SYN's MSS (X8)
 
 Without timestamps, the cookie's lowest MSS stands for 536 to 1,219, and the reconstructed SYN had 536. The common rule `maxseg size 1-536 drop` thus hung a client with MSS 1,200.
-No node can know the true value, so that SYN now has the range's end. Behind a filter, the rule admits a client without timestamps whose MSS is exactly 536.
+No node can know the true value, so that SYN now has the range's end if the client has SACK. Each choice fails somebody, and both cases are open (G4): the rule admits a client with SACK whose MSS
+is exactly 536, and hangs one without SACK in the range. A cookie profile for exactly 536 would fix both, and needs a new revision of the format.

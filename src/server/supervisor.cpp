@@ -149,7 +149,7 @@ Problems Supervisor::check_host(const LiveKeys& keys) try {
   HostReport report = merge_reports(interfaces_, reports);
   redirect_map_.store_redirects(report.services);
   service_table_.update_policies(report);
-  programs_.get_netfilter().finish_check();
+  programs_.get_netfilter().finish_check(std::ranges::all_of(self_tests_, &SelfTest::has_final_results));
   report.services.resize(present_count);  // a removed service's problems are not reported
   bypass_monitor_.add_problems(config->services, keys, report);
   service_publisher_.publish_services(report.services);

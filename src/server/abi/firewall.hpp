@@ -40,6 +40,7 @@ enum class OpeningMethod : uint8_t {
 // Outlives the process. The arrays of two are indexed by is_ipv4.
 struct FirewallState {
   uint32_t generation;             // of the nftables ruleset that the process has checked
+  uint32_t judged_generation;      // of the last one on which every self-test has a final result
   int32_t observer_priorities[2];  // in INPUT
   bool has_state_rules[2];         // of nftables, which use a packet's state or mark in conntrack
   bool is_requested[2][kPrerequisiteCount];

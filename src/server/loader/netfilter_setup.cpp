@@ -72,9 +72,10 @@ void NetfilterSetup::begin_check() {
   }
 }
 
-void NetfilterSetup::finish_check() {
+void NetfilterSetup::finish_check(bool has_final_results) {
   grant_requests();
   std::atomic_ref(state_->generation).store(generation_);
+  if (has_final_results) std::atomic_ref(state_->judged_generation).store(generation_);
   observer_.store_descriptors();
   // `syntick server detach` may have deleted them just before they were added.
   if (std::atomic_ref(shared_state_.is_detached).load() != 0) tables_.delete_all_tables();

@@ -19,7 +19,7 @@ class NetfilterSetup {
   // These enclose a check of the host. Without the process, the steering program trusts only the ruleset that
   // the last check has begun with.
   void begin_check();
-  void finish_check();
+  void finish_check(bool has_final_results);
 
   // Calls `try_opening`, which returns whether a self-test's completion has opened a connection, until it has
   // or every OpeningMethod has failed. The service's clients then use the method that worked.

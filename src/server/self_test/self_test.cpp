@@ -111,12 +111,14 @@ void SelfTest::add_problems(HostReport& report, const LiveKeys& keys) {
   programs_.get_self_test_settings().source_port = tracer_.get_source_port();  // each interface has its own
   if (keys.count != 0) inspect_hooks(report, keys.keys[0]);
   read_ruleset();
+  has_final_results_ = true;
   for (ServiceReport& service : report.services) {
     ServiceState& state = states_[service.index];
     if (state.service != service.service) state = {.service = service.service};
     uint32_t obstacles = device_obstacles_[service.service.address.is_ipv4()];
-    if (keys.count != 0 && obstacles == 0 &&
-        get_boot_time_ms() - state.listening_port.test_time_ms >= kMinRoundIntervalMs) {
+    const bool is_due = get_boot_time_ms() - state.listening_port.test_time_ms >= kMinRoundIntervalMs;
+    has_final_results_ &= is_due;
+    if (keys.count != 0 && obstacles == 0 && is_due) {
       test_port(make_target(service, service.listening_port, report, keys.keys[0]), report,
                 state.listening_port);
       test_other_ports(service, report, keys.keys[0]);
@@ -260,8 +262,10 @@ void SelfTest::test_port(Target target, const HostReport& report, PortState& sta
   if (result == kUnknown) return;
   state.silent_round_count = is_silent_failure(result) ? state.silent_round_count + 1 : 0;
   if (is_silent_failure(result) && is_success(state.result) &&
-      state.silent_round_count < kMinSilentRoundCount)
+      state.silent_round_count < kMinSilentRoundCount) {
+    has_final_results_ = false;
     return;
+  }
   state.result = result;
   state.listener = target.listener;
 }

@@ -25,6 +25,8 @@ class SelfTest {
   void add_problems(HostReport& report, const LiveKeys& keys);
   // True if NAT may treat the ports of `service` differently.
   bool may_divert(const Service& service) const { return chains_.has_nat[service.address.is_ipv4()]; }
+  // False if the last add_problems() has skipped a test, or has ignored a first failure.
+  bool has_final_results() const { return has_final_results_; }
 
  private:
   // What PREROUTING does to a service's SYN.
@@ -99,6 +101,7 @@ class SelfTest {
   std::array<uint32_t, 2> device_obstacles_{};  // by is_ipv4
   int64_t inspection_time_ms_ = 0;
   std::array<ServiceState, kMaxServices> states_{};
+  bool has_final_results_ = false;
 };
 
 }  // namespace syntick::server

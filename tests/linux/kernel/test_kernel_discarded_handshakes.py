@@ -11,6 +11,7 @@ from cookie_reference.packets import ACK, CWR, ECE
 from harness.namespace import add_veth
 from support.host_features import REDIRECT_PORT
 from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, check_echo
+from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.linux_clients import (FAST_OPEN_CONNECT, FIRST_CLIENT_PORT, RESET_ON_CLOSE, get_tcp_info,
                                    has_cookie, make_mss_option, make_scale_option)
 from support.packet_relay import DROP, drop_first_match
@@ -214,9 +215,8 @@ def test_ban_after_the_syn_refuses_a_late_completion(relayed_testbed, has_nat, i
 
 @pytest.mark.slow
 @pytest.mark.parametrize("mode", ["auto"])
-@pytest.mark.parametrize("is_discarded", [False, True])
-def test_rules_judge_a_late_completion_again_only_after_a_discard(relayed_testbed, is_discarded):
-    """A ban may have been added since the real SYN, and stock Linux would reset that client."""
+@parametrize_trigger("is_discarded", BrokenPromiseError, "N15: a ban may have been added since the real SYN")
+def test_rules_count_a_late_completion_once(relayed_testbed, is_discarded):
     testbed = relayed_testbed
     replace_ruleset(testbed, RULESETS["drop"])
     testbed.start_application()
@@ -228,7 +228,7 @@ def test_rules_judge_a_late_completion_again_only_after_a_discard(relayed_testbe
     syn_count = get_rule_counts(testbed)["connections"]
     check_echo(client)
     assert syn_count > 0
-    assert get_rule_counts(testbed)["connections"] == syn_count + is_discarded
+    check_promise(get_rule_counts(testbed)["connections"] == syn_count, "the rules saw another SYN")
 
 
 @pytest.mark.parametrize("mode", ["auto"])

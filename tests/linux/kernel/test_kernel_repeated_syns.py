@@ -4,6 +4,7 @@ import collections
 import contextlib
 import shutil
 import signal
+import socket
 import time
 
 import pytest
@@ -11,6 +12,7 @@ import pytest
 from harness.admin import parse_endpoint
 from harness.clock import FakeClock
 from support.kernel_host import SERVICE_PORT, SERVICES, check_echo
+from support.known_issues import parametrize_trigger
 from support.packet_relay import DROP
 from support.processes import run_syntick
 from support.routed_host import CLIENT_ADDRESSES, FLOODED_BACKLOG, LIGHT_FLOOD_RATE
@@ -73,8 +75,8 @@ def wait_for_filter_generation(testbed, generation):
                    f"generation {generation} on the filter")
 
 
-def expect_two_numbers(is_expected=True):
-    """The limit for a repeat under another slot key. Each client is served all the same: it has no NAT."""
+def expect_two_numbers(is_expected):
+    """The limit for a repeat in another slot. Each client is served all the same: it has no NAT."""
     return pytest.raises(SequenceMismatchError) if is_expected else contextlib.nullcontext()
 
 
@@ -249,9 +251,10 @@ def test_removal_just_after_the_servers_slot_has_changed(relayed_testbed, tmp_pa
         relayed_testbed.remove_filter()
 
 
+@parametrize_trigger("defers_accept", SequenceMismatchError, "F1: the handshake keeps Linux's number")
 @pytest.mark.parametrize("mode", ["auto"])
-def test_unannounced_insertion(relayed_testbed):
-    relayed_testbed.start_application()
+def test_unannounced_insertion(relayed_testbed, defers_accept):
+    relayed_testbed.start_application(options=[(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, defers_accept)])
     relayed_testbed.start_syntick()
     relayed_testbed.start_filter()
     with check_repeated_syns(relayed_testbed):
@@ -323,6 +326,7 @@ def test_restart_of_a_filter_while_an_activation_is_pending(relayed_testbed, out
 
 
 @pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=SequenceMismatchError, reason="F2: the nodes have different keys")
 @pytest.mark.parametrize("mode, key_options", [("always", SLOT_OPTIONS)])
 def test_loss_of_a_filter_that_reads_an_activation_one_slot_later(relayed_testbed, tmp_path):
     """It keeps its key until the end of that slot."""
@@ -344,10 +348,11 @@ def test_loss_of_a_filter_that_reads_an_activation_one_slot_later(relayed_testbe
     wait_until(has_server_activated, "the server's activation", timeout_s=SLOT_S + TIMEOUT_S)
     deliver_keyring_to_filter()
     wait_for_filter_generation(testbed, 3)
-    with expect_two_numbers(), check_repeated_syns(testbed):
+    with check_repeated_syns(testbed):
         testbed.remove_filter()
 
 
+@pytest.mark.xfail(strict=True, raises=SequenceMismatchError, reason="F2: the nodes have different keys")
 @pytest.mark.parametrize("mode", ["always"])
 def test_loss_of_a_filter_that_has_missed_an_activation(relayed_testbed, tmp_path):
     testbed = relayed_testbed
@@ -359,5 +364,5 @@ def test_loss_of_a_filter_that_has_missed_an_activation(relayed_testbed, tmp_pat
     testbed.start_syntick()
     testbed.start_filter(filter_keyring_path)
     testbed.insert_filter()
-    with expect_two_numbers(), check_repeated_syns(testbed):
+    with check_repeated_syns(testbed):
         testbed.remove_filter()

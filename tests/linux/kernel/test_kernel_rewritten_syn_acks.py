@@ -12,13 +12,14 @@ from scapy.layers.inet import TCP
 from harness.namespace import add_veth
 from support.admission_suite import GREETING
 from support.kernel_host import INTERFACE, SERVICE_PORT, SERVICES, check_echo, receive_exactly
+from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.linux_clients import COOKIE_WINDOW, SAVE_SYN, get_tcp_info, make_mss_option, make_scale_option
 from support.packet_relay import DROP
 from support.processes import run_syntick
 from support.release import get_released_syntick
 from support.routed_host import (CLIENT_ADDRESSES, SERVICE_ADDRESSES, STATEFUL_FIREWALL, configure_subnet,
                                  get_network_statistics, get_subnet_addresses, load_ruleset)
-from support.scripted_tcp import WINDOWS_SYN_OPTIONS, Connector, PortDemultiplexer, get_option, get_payload
+from support.scripted_tcp import WINDOWS_SYN_OPTIONS, Connector, PortDemultiplexer, get_option
 from support.tunnel import LINUX_SYN_OPTIONS
 from support.waiting import TIMEOUT_S, wait_until
 from test_kernel_discarded_handshakes import UNRELATED_NAT, count_sockets
@@ -30,6 +31,9 @@ SHORT_LEASE_S = 6
 SHORT_LEASE_OPTIONS = ("--validity-s", SHORT_LEASE_S, "--max-clock-skew-s", 1)
 FIREWALLS = {"none": (), "stateful": (STATEFUL_FIREWALL,), "nat": (STATEFUL_FIREWALL, UNRELATED_NAT),
              "only_nat": (UNRELATED_NAT,)}
+SMALL_MSS_BAN = """table inet rules { chain prerouting {
+  type filter hook prerouting priority mangle; tcp flags syn tcp option maxseg size 1-536 drop
+}; }"""
 in_auto_mode = pytest.mark.parametrize("mode", ["auto"])
 
 
@@ -142,18 +146,18 @@ def test_connection_has_what_the_half_open_socket_negotiated(relayed_testbed):
         assert 0.029 <= rtt_us / 1e6 <= elapsed_s
 
 
-def test_client_without_timestamps_gives_no_first_rtt_sample(host, connectors):
-    """A limit: Linux then repeats a lost first response after 1 s, instead of 0.2 s."""
+@parametrize_trigger("lacks_timestamps", BrokenPromiseError, "G3: the cookie needs timestamps for these")
+@pytest.mark.parametrize("feature", ["scaling", "ecn", "rtt_sample"])
+def test_connection_has_the_features_of_stock_linux(host, connectors, feature, lacks_timestamps):
     host.start_application()
     host.start_server()
-    for connector in connectors:
-        connection = connector.request_cookie(options=WINDOWS_SYN_OPTIONS)
-        start_s = time.monotonic()
-        connection.send_segment(b"request")
-        connection.receive_until(lambda: connection.received_bytes, should_acknowledge=False)
-        assert get_payload(connection.receive_segment()) == b"request"
-        assert time.monotonic() - start_s >= 0.9
-        connection.send_segment(flags="R")
+    options = [("MSS", 1400), ("WScale", 1), *[("Timestamp", (1000, 0))] * (not lacks_timestamps)]
+    connection = connectors[0].request_cookie(options=options, flags="SEC")
+    connection.send_segment(b"request")
+    connection.receive_until(lambda: connection.received_bytes, should_acknowledge=False)
+    check_promise({"scaling": get_option(connection.syn_ack, "WScale") is not None,
+                   "ecn": connection.syn_ack[TCP].flags.E,
+                   "rtt_sample": "rtt" in host.get_socket_details()}[feature], f"no {feature}")
 
 
 @in_auto_mode
@@ -192,28 +196,41 @@ def test_new_firewall_needs_no_process(testbed, first_firewall, fault):
 
 
 @in_auto_mode
-@pytest.mark.parametrize("firewall", ["none", pytest.param("stateful", marks=pytest.mark.slow)])
-def test_completion_on_an_unlisted_interface(relayed_testbed, firewall):
-    """A limit: conntrack expects Linux's number, so a rule against INVALID leaves no RST to recognize."""
+def test_ruleset_that_refuses_every_opening_fails_no_client(testbed):
+    """Not even before the self-test has made the server unready."""
+    load_ruleset(testbed.server, UNRELATED_NAT)
+    load_ruleset(testbed.server, STATEFUL_FIREWALL.replace("tcp dport", "tcp flags & ack == 0 tcp dport"))
+    testbed.start_application()
+    testbed.start_syntick()
+    load_ruleset(testbed.server, """table inet spoofing { chain prerouting {
+      type filter hook prerouting priority raw
+      iif lo ip saddr != 127.0.0.0/8 drop; iif lo ip6 saddr != ::1 drop
+    }; }""")
+    wait_until(lambda: not any(map(testbed.request_echo, SERVICES)) and not testbed.node.is_ready(),
+               "the server to be unready")
+
+
+@in_auto_mode
+@parametrize_trigger("drops_invalid", BrokenPromiseError, "G6: the rule leaves no RST to recognize")
+def test_completion_on_an_unlisted_interface(relayed_testbed, drops_invalid):
     testbed = relayed_testbed
-    for ruleset in FIREWALLS[firewall]:
-        load_ruleset(testbed.server, ruleset)
+    if drops_invalid:
+        load_ruleset(testbed.server, STATEFUL_FIREWALL)
     add_veth(testbed.server, "eth1", testbed.gateway, "eth1")
     configure_subnet(7, testbed.server, "eth1", testbed.gateway, "eth1", has_default_route=False)
     testbed.start_application()
     testbed.start_syntick()
     testbed.relay.rule = drop_all_but_syns
-    clients = [testbed.connect(service) for service in SERVICES * 10]
+    clients = [testbed.connect(service, timeout_s=5) for service in SERVICES * 10]
     routes = list(zip(SERVICE_ADDRESSES, get_subnet_addresses(7)))
     testbed.gateway.run_ip(*(f"route add {address} via {gateway}" for address, gateway in routes))
     testbed.relay.rule = lambda segment: 0
     for client in clients:
         client.send(b"x")
-    if firewall == "stateful":  # conntrack admits some of the numbers that are behind Linux's
-        time.sleep(1)
-        assert len(select.select(clients, [], [], 0)[0]) < len(clients)
-        testbed.gateway.run_ip(*(f"route del {address}" for address in SERVICE_ADDRESSES))
-    assert [client.recv(10) for client in clients] == [b"x"] * len(clients)
+    try:
+        assert [client.recv(10) for client in clients] == [b"x"] * len(clients)
+    except TimeoutError as error:
+        raise BrokenPromiseError("a client hangs") from error
 
 
 @in_auto_mode
@@ -296,12 +313,27 @@ def test_rule_that_obstructs_the_opening_delays_only_the_first_client(testbed, m
 @pytest.mark.parametrize("mode", ["always", pytest.param("filter", marks=pytest.mark.slow),
                                   pytest.param("auto", marks=pytest.mark.slow)])
 def test_rule_against_a_small_mss_admits_a_client_without_timestamps(testbed):
-    load_ruleset(testbed.server, """table inet rules { chain prerouting {
-      type filter hook prerouting priority mangle; tcp flags syn tcp option maxseg size 1-536 drop
-    }; }""")
+    load_ruleset(testbed.server, SMALL_MSS_BAN)
     testbed.start_application()
     testbed.start_syntick()
     with pytest.raises(TimeoutError):  # with timestamps, the cookie has the exact MSS
         testbed.request_echo(SERVICES[0], options=[make_mss_option(536)], timeout_s=0.5)
     testbed.clients.set_sysctl("net.ipv4.tcp_timestamps", 0)
     testbed.check_issuer([testbed.request_echo(SERVICES[0], options=[make_mss_option(1200)])])
+
+
+@pytest.mark.parametrize("mode", ["always"])
+@pytest.mark.parametrize("has_sack, mss", [(0, 536), *(
+    pytest.param(*row, marks=pytest.mark.xfail(strict=True, raises=BrokenPromiseError,
+                                               reason="G4: a cookie rounds 537 to 1219 down to 536"))
+    for row in [(1, 536), (0, 1200)])])
+def test_rule_against_a_small_mss_is_exact_without_timestamps(testbed, has_sack, mss):
+    load_ruleset(testbed.server, SMALL_MSS_BAN)
+    testbed.clients.set_sysctl("net.ipv4.tcp_timestamps", 0)
+    testbed.clients.set_sysctl("net.ipv4.tcp_sack", has_sack)
+    testbed.start_application()
+    testbed.start_syntick()
+    client = testbed.connect(SERVICES[0], options=[make_mss_option(mss)])
+    client.send(b"x")
+    is_served = bool(select.select([client], [], [], 2)[0])
+    check_promise(is_served == (mss > 536), f"{is_served=}")

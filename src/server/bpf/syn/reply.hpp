@@ -149,9 +149,18 @@ SYNTICK_INLINE bool is_probe_syn(const Scratch& scratch) {
   return state != nullptr && state->is_probe_syn;
 }
 
-// Beside NAT, an opening needs one of the process's tables, which `flush ruleset` deletes.
-SYNTICK_BPF_FUNCTION int lacks_opening_table(__sk_buff* packet) {
-  return (find_hooks(packet) & kNatHook) != 0 && !has_prerouting_hook(packet, kZoneHookPriority) &&
+// True if the rules may keep a cookie from opening a connection that Linux's own number would open. The
+// self-test judges a new ruleset. Older kernels hide its generation, but beside NAT a flush also deletes the
+// table that an opening needs.
+SYNTICK_BPF_FUNCTION int may_obstruct_opening(__sk_buff* packet) {
+  const FirewallState* firewall = find_value(firewall_state, 0);
+  const uint32_t hooks = find_hooks(packet);
+  if (hooks == 0 || firewall == nullptr) return false;
+  const net* host = get_namespace(packet);
+  if (__builtin_preserve_field_info(host->nft.base_seq, /* BPF_CORE_FIELD_EXISTS */ 2) &&
+      SYNTICK_READ_KERNEL(host->nft.base_seq) != firewall->judged_generation)
+    return true;
+  return (hooks & kNatHook) != 0 && !has_prerouting_hook(packet, kZoneHookPriority) &&
          !has_prerouting_hook(packet, kNotrackHookPriority);
 }
 
@@ -164,7 +173,7 @@ SYNTICK_BPF_FUNCTION int prepare_rewrite(__sk_buff* packet) {
   if (!context || pause_end_ms == nullptr || new_entry == nullptr) return 0;
   Scratch& scratch = *context.scratch;
   Segment& syn = scratch.segment;
-  if (scratch.now_ms < *pause_end_ms || lacks_opening_table(packet) ||
+  if (scratch.now_ms < *pause_end_ms || may_obstruct_opening(packet) ||
       !copy_packet(packet, context, syn.payload_offset) || !parse_offer() ||
       scratch.offer.mss < get_min_mss(syn.flow.is_ipv4())) {
     return 0;
