@@ -104,6 +104,8 @@ BPF set a request socket's ISN would remove them. No optimization was tried.
 
 - **A repeat under another slot key** gets two numbers from stateless nodes: across a change of the slot, with skewed clocks, or while a node has missed an activation. It needs over 1 s between
   the client and its NAT. Waiting for a common slot saved at most one such event for each command, where cookies have one every 70 s, so that wait went too.
+- **Open:** a missed activation (F2), a filter's second number for a handshake that keeps Linux's (F1), what a client without timestamps loses (G3), and the unlisted interface behind a rule against
+  INVALID (G6). I had called these limits, and a model reviewer showed that 0.3.0 or stock Linux does better in most.
 - **The activation at a slot's end** keeps a rotation from adding another such event.
 - **The filter's table of known SYNs.** A late copy of a session's SYN hung 100 of 100 sessions behind a NAT even with the same number (prototype), and handshakes that keep Linux's number still need it on standby.
 
