@@ -33,7 +33,7 @@ def check_no_reset(fleet):
         raise BrokenPromiseError("a session was reset") from error
 
 
-@parametrize_trigger("is_rebalanced", BrokenPromiseError, "a router cannot move only new flows")
+@parametrize_trigger("is_rebalanced", BrokenPromiseError, "R2: a router cannot move only new flows")
 def test_sessions_survive_a_rebalance(network, fleet, is_rebalanced):
     network.servers[0].namespace.run_command(SERVICE_ROUTE, "withdraw")
     fleet.router.wait_for_group_size(2)
@@ -88,7 +88,7 @@ def test_an_upgrade_replaces_the_idle_timer_and_moves_no_bucket(network, launche
     assert get_bucket_gateways(fleet.router) == gateways
 
 
-@parametrize_trigger("had_default_policy", BrokenPromiseError, "`configure-router` changes the hash")
+@parametrize_trigger("had_default_policy", BrokenPromiseError, "R2: `configure-router` changes the hash")
 def test_sessions_survive_the_rollout_on_the_router(network, launcher, fleet, had_default_policy):
     launcher.kill_process(fleet.router.group_synchronizer)  # it would restore the policy
     network.router.set_sysctl("net.ipv4.fib_multipath_hash_policy", 0 if had_default_policy else 3)
@@ -108,7 +108,7 @@ def read_seed(network):
     return int(network.router.run_command("sysctl", "--values", SEED_SYSCTL))
 
 
-@parametrize_trigger("had_random_seed", BrokenPromiseError, "Linux does not reveal its own seed")
+@parametrize_trigger("had_random_seed", BrokenPromiseError, "R6: Linux does not reveal its own seed")
 def test_sessions_survive_a_reboot_of_the_router(network, launcher, fleet, directory, had_random_seed):
     router = fleet.router
     if had_random_seed:  # as the previous release left it
@@ -136,7 +136,7 @@ def test_configure_router_keeps_a_seed_that_is_set_or_in_use(network):
     assert read_seed(network) == 0
 
 
-@parametrize_trigger("uses_packet_hash", BrokenPromiseError, "only `filter-route` checks the hash")
+@parametrize_trigger("uses_packet_hash", BrokenPromiseError, "R7: only `filter-route` checks the hash")
 def test_sessions_survive_an_insertion_with_any_hash_policy(network, launcher, fleet, keyring_path,
                                                             uses_packet_hash):
     insert_filter(network, launcher, keyring_path)
@@ -150,7 +150,8 @@ def test_sessions_survive_an_insertion_with_any_hash_policy(network, launcher, f
     check_no_reset(fleet)
 
 
-@parametrize_trigger("exceeds_rate_limit", BrokenPromiseError, "the router broadcasts 1,000 errors a second")
+@parametrize_trigger("exceeds_rate_limit", BrokenPromiseError,
+                     "R8: the router broadcasts 1,000 errors a second")
 def test_packet_too_big_reaches_every_server(network, fleet, exceeds_rate_limit):
     client, service = WORKSTATION_ADDRESSES[0], SERVICE_ADDRESSES[0]
     error = bytes(IP(src=client, dst=service) / ICMP(type=3, code=4, nexthopmtu=1280) /

@@ -412,7 +412,7 @@ def test_a_fragmented_group_of_600_servers_is_restored_updated_and_rebalanced(ru
         assert counts.keys() == members.keys() and max(counts.values()) - min(counts.values()) <= 2
 
 
-@parametrize_trigger("had_traffic", BrokenPromiseError, "a used bucket may have a silent session")
+@parametrize_trigger("had_traffic", BrokenPromiseError, "R9: a used bucket may have a silent session")
 def test_a_server_that_joins_a_quiet_address_gets_buckets(had_traffic):
     read_kernel = runpy.run_path(SYNC_SERVER_GROUPS)["Kernel"]
     old_path, new_path = ("198.18.0.2", "servers"), ("198.18.0.3", "servers")

@@ -147,7 +147,7 @@ def test_rebalance_does_not_add_a_server_again_for_its_new_next_hop(network, lau
 
 
 @pytest.mark.xfail(strict=True, raises=ConnectionResetError,
-                   reason="the router cannot tell a long pause of a server from its death")
+                   reason="R1: the router cannot tell a long pause of a server from its death")
 def test_a_server_that_is_silent_for_three_minutes_keeps_its_sessions(fleet):
     fleet.open_sessions(60)
     namespace = fleet.servers[0].host.namespace
@@ -161,7 +161,7 @@ def test_a_server_that_is_silent_for_three_minutes_keeps_its_sessions(fleet):
 
 @pytest.mark.parametrize("downtime_s, has_boot_unit", [
     (OUTAGE_DURATION_S, False), (0, True), pytest.param(0, False, marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="a fast reboot looks like a restart of BIRD"))])
+        strict=True, raises=AssertionError, reason="R3: a fast reboot looks like a restart of BIRD"))])
 def test_a_server_that_reboots_before_its_removal_gets_no_client_until_it_announces(
         network, launcher, fleet, downtime_s, has_boot_unit):
     node, namespace = fleet.servers[0], fleet.servers[0].host.namespace
@@ -334,7 +334,7 @@ def test_a_daemon_that_was_down_across_the_announcement_opens_no_earlier_complet
         assert not select.select([unannounced_listener], [], [], 3)[0]
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="only `watch` waits for the daemon")
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="R5: only `watch` waits for the daemon")
 def test_a_daemon_that_was_paused_across_a_manual_announcement_opens_no_earlier_completion(
         network, server, unannounced_daemon, unannounced_listener):
     unannounced_daemon.send_signal(signal.SIGSTOP)
@@ -362,7 +362,7 @@ def test_watch_restores_the_table_of_a_suspension_after_a_firewall_reload(launch
         wait_until(lambda: "syntick_unannounced" in server.run_command("nft", "list tables"), "the table")
 
 
-@parametrize_trigger("is_announced_late", BrokenPromiseError, "an unannounced server holds no completion")
+@parametrize_trigger("is_announced_late", BrokenPromiseError, "R4: an unannounced server holds no completion")
 def test_a_booted_server_accepts_a_client_that_waits_for_a_greeting(network, launcher, server,
                                                                     unannounced_listener, is_announced_late):
     if not is_announced_late:

@@ -56,7 +56,7 @@ def drain_server(testbed, _, nodes):
 
 
 @parametrize_trigger("has_filter", (ConnectionResetError, TimeoutError),
-                     "a filter answers a SYN without the server's state")
+                     "S17: a filter answers a SYN without the server's state")
 @pytest.mark.parametrize("refuse_clients", [fill_accept_queue, stop_application, ban_client, drain_server])
 def test_client_is_served_or_refused_outright(testbed, nodes, refuse_clients, has_filter):
     listener = testbed.create_listener()
@@ -153,7 +153,7 @@ def test_rejected_client_whose_reset_is_lost_gets_another(relayed_testbed, has_l
         client.recv(1)
 
 
-@parametrize_trigger("has_packet_socket", ConnectionResetError, "an unready server keeps its route")
+@parametrize_trigger("has_packet_socket", ConnectionResetError, "S18: an unready server keeps its route")
 def test_filter_client_is_served_after_a_change_of_the_host(testbed, has_packet_socket):
     testbed.start_application()
     testbed.start_syntick()
@@ -163,7 +163,7 @@ def test_filter_client_is_served_after_a_change_of_the_host(testbed, has_packet_
     testbed.request_echo(SERVICE_IPV4)
 
 
-@parametrize_trigger("lacks_keyring", ConnectionResetError, "a server without keys validates no cookie")
+@parametrize_trigger("lacks_keyring", ConnectionResetError, "S18: a server without keys validates no cookie")
 def test_filter_client_is_served_after_a_boot(testbed, tmp_path, lacks_keyring):
     testbed.start_application()
     testbed.start_server(keyring=tmp_path / "missing.toml" if lacks_keyring else None,
@@ -173,7 +173,7 @@ def test_filter_client_is_served_after_a_boot(testbed, tmp_path, lacks_keyring):
     testbed.request_echo(SERVICE_IPV4)
 
 
-@parametrize_trigger("has_wrong_clock", ConnectionResetError, "a filter cannot see the servers' clocks")
+@parametrize_trigger("has_wrong_clock", ConnectionResetError, "S18: a filter cannot see the servers' clocks")
 def test_filter_client_is_served_whatever_the_clock(testbed, tmp_path, has_wrong_clock):
     testbed.start_application()
     testbed.start_syntick(environment=FakeClock(tmp_path / "clock", 300 * has_wrong_clock).environment)
@@ -188,7 +188,7 @@ def test_filter_client_is_served_in_any_order_of_upgrades(testbed):
 
 
 @parametrize_trigger("is_paused", (ConnectionResetError, TimeoutError),
-                     "only the next self-test stops the cookies")
+                     "S18: only the next self-test stops the cookies")
 @pytest.mark.parametrize("mode", ["always"])
 def test_client_is_served_between_a_change_of_the_host_and_the_next_self_test(testbed, is_paused):
     """The pause extends the interval of 0.5 s between two self-tests."""
