@@ -15,6 +15,7 @@ from linux.sessions import Sessions
 from support.echo_fleet import read_log
 from support.filter_tier import FILTER_SYN_ACKS, FORWARDED_SEGMENTS, FilterTier
 from support.fleet import parse_events
+from support.known_issues import BrokenPromiseError, check_promise
 from support.waiting import wait_until
 
 pytestmark = [pytest.mark.root, pytest.mark.slow, pytest.mark.sanitized]
@@ -233,6 +234,17 @@ def test_watch_restores_a_rebooted_filter_unless_it_was_removed(tmp_path, tmp_pa
             assert "filter1: is on standby but not in the path" in lab.run_text("status")
 
 
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError, reason="C11: only a running watch saw the route")
+def test_watch_restores_a_filter_that_rebooted_before_its_start(lab):
+    lab.fleet.insert_filter()
+    for family in ("-4", "-6"):  # as a reboot does
+        lab.fleet.filter.host.namespace.run_command("ip", family, "route", "flush", "table", 100)
+    lab.router.wait_for_filter_route(is_expected=False)
+    lab.start_watch()
+    time.sleep(DECISION_TIME_S)
+    check_promise(lab.router.count_filter_routes() > 0, "the filter stays out of the path")
+
+
 def test_withdrawn_unready_servers_do_not_delay_a_restoration(tmp_path, tmp_path_factory):
     with Lab() as lab:
         lab.start_fleet(tmp_path, tmp_path_factory.mktemp("f"), server_count=3)
@@ -288,11 +300,11 @@ def test_an_address_that_is_not_routed_yet_blames_no_filter(lab, is_idle):
     assert "192.0.2.2" in status["unverified_reason"] and lab.run_json("insert")["inserted"]
 
 
-def open_listeners(lab, port):
+def open_listeners(lab, port, family=socket.AF_INET):
     listeners = []
     for server in lab.fleet.servers:
         with server.host.namespace.enter():
-            listeners.append(lab.enter_context(socket.create_server(("", port), backlog=4096)))
+            listeners.append(lab.enter_context(socket.create_server(("", port), family=family, backlog=4096)))
     return listeners
 
 
@@ -430,6 +442,19 @@ def test_watch_blames_no_filter_for_an_internal_listener_of_a_port_range(lab, pr
     watch = lab.start_watch()
     time.sleep(8)  # the documented maximum for an ejection
     assert not watch.get_events("ejected")
+
+
+def test_the_declared_ports_of_an_ipv6_range_have_their_own_verdicts(lab):
+    listeners = {port: open_listeners(lab, port, socket.AF_INET6) for port in (1000, 1500, 2000)}
+    add_service(lab, f"[{SERVICE_ADDRESSES[1]}]:1000-2000", probe_ports=(1500, 2000))
+    add_input_rules(lab, "tcp dport 1000 drop")
+    lab.fleet.insert_filter()
+    assert lab.run_json("status")["verified"]
+    listeners[1500][0].close()
+    problem, = lab.run_json("status", expected_code=1)["problems"]
+    assert problem["node"] == "server1" and f"[{SERVICE_ADDRESSES[1]}]:1500" in problem["reason"]
+    with lab.drop_packets(f"{FORWARDED_SEGMENTS} tcp dport 2000"):
+        check_ejection(lab.start_watch())
 
 
 def test_watch_finds_a_fault_on_a_port_that_has_failed_before(lab):
