@@ -90,6 +90,10 @@ share fell to 20%.
   A forwarded completion now resets it, and a forwarded RST is also delivered locally.
 - **A second bare ACK within the feed's lag opens a second connection** (1 of 15,241 under 42 rehashes). This is open. Only holding every bare ACK
   for the feeds would close it, which adds 120 ms to each handshake. Holding only those that no local SYN preceded would spare a fleet without filters.
+- **A stale feed lets a request be served twice** (20 of 15,517, with daemons killed and links cut). This is open too: waiting for a dead process would fail every
+  handshake whose ACK was lost.
+- **A drained server took the clients of reused ports,** because its own claim stood for a held completion. It now asks the set of held completions.
+- **`detach` does not see a session that has been idle since its move.** No server can, so the manual says to wait.
 
 A capture also explained a test that failed one run in four. A host with a published port passed a segment to its container's half-open socket, which
 reset a session that a peer had opened 20 ms before. Only an established conntrack entry now exempts a segment from the wait.

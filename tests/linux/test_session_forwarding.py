@@ -304,24 +304,47 @@ def test_a_session_that_moves_before_its_first_request_opens_once(pair):
     assert [len(server.application.peers) for server in pair.servers] == [8, 0]
 
 
-@pytest.mark.parametrize("family", [0, 1], ids=["ipv4", "ipv6"])
-def test_a_replayed_request_is_served_by_no_other_server(pair, family):
-    owner, other = pair.servers
-    pair.clients.run_command("ethtool", "-K", INTERFACE, "tx", "off")
-    owner.start_daemon(syn_cookies="always")
-    wait_until(owner.is_ready)
-    with pair.clients.create_socket(socket.AF_PACKET, socket.SOCK_DGRAM) as capture:
+def capture_served_request(fleet, family):
+    """The packet of a session's first request. The session is aborted."""
+    fleet.clients.run_command("ethtool", "-K", INTERFACE, "tx", "off")
+    with fleet.clients.create_socket(socket.AF_PACKET, socket.SOCK_DGRAM) as capture:
         capture.bind((INTERFACE, 3))
-        session = pair.connect(SERVICES[family])
+        session = fleet.connect(SERVICES[family])
         session.sendall(b"request")
         assert receive_exactly(session, 7) == b"request"
         request = next(data for data in iter(lambda: capture.recv(2048), b"") if data.endswith(b"request"))
     abort_session(session)
+    return (IP, IPv6)[family](request)
+
+
+@parametrize_trigger("is_feed_stale", BrokenPromiseError, "T4: no completion waits for a stale feed")
+def test_a_replayed_request_is_served_once_while_a_process_is_down(pair, is_feed_stale):
+    pair.start_daemons()
+    owner, other = pair.servers
+    if is_feed_stale:
+        other.kill_daemon()
+    request = capture_served_request(pair, 0)
+    if not is_feed_stale:
+        pair.wait_for_entries(other, owner, 1)
+        other.kill_daemon()
+    pair.set_next_hops(other)
+    for _ in range(5):
+        send_raw_packets(pair.clients, [request])
+        time.sleep(0.5)
+    check_promise(pair.count_connections() == 1, "the request was served twice")
+
+
+@pytest.mark.parametrize("family", [0, 1], ids=["ipv4", "ipv6"])
+def test_a_replayed_request_is_served_by_no_other_server(pair, family):
+    owner, other = pair.servers
+    owner.start_daemon(syn_cookies="always")
+    wait_until(owner.is_ready)
+    request = capture_served_request(pair, family)
     other.start_daemon()  # so it learns of the session from a snapshot
     pair.wait_until_complete()
     pair.set_next_hops(other)
     for count in (1, 2, 3):
-        send_raw_packets(pair.clients, [(IP, IPv6)[family](request)])
+        send_raw_packets(pair.clients, [request])
         wait_until(lambda: owner.count_packets("received") >= count, "the replay")
         time.sleep(0.3)
     assert pair.count_connections() == 1
@@ -497,6 +520,35 @@ def test_detach_and_reload_refuse_while_sessions_are_moved(pair):
     pair.wait_until_complete()
     owner.run_syntick(*detach_arguments)
     assert list_tcx_programs(owner.namespace, INTERFACE) == []
+
+
+def test_a_session_that_has_been_idle_since_its_move_does_not_count_as_moved(pair):
+    """A limit: no server knows where the router would send a segment."""
+    pair.start_daemons()
+    owner, forwarder = pair.servers
+    sessions = pair.open_sessions(2)
+    wait_until(lambda: "timer" not in owner.namespace.run_command("ss", "-Htno", f"sport = :{SERVICE_PORT}"),
+               "the clients' last ACKs")
+    pair.set_next_hops(forwarder)
+    assert forwarder.reload_options(peer=[]) == ""
+    wait_until(lambda: len(list_tcx_programs(forwarder.namespace, INTERFACE)) == 1, "the program's removal")
+    send_requests(sessions)
+    check_resets(sessions)
+
+
+@pytest.mark.parametrize("service", SERVICES)
+def test_a_drained_server_takes_no_client_on_a_tuple_that_it_has_claimed(pair, service):
+    pair.start_daemons()
+    drained, peer = pair.servers
+    session = pair.connect(service, 20_000)
+    check_sessions([session])
+    abort_session(session)
+    pair.wait_for_entries(peer, drained, 1)
+    wait_until(lambda: drained.get_peer(peer)["is_accepting"], "an accepting peer")
+    drained.run_syntick("server", "drain")
+    pair.set_next_hops(peer)
+    check_sessions([pair.connect(service, 20_000)])
+    assert [len(server.application.peers) for server in pair.servers] == [1, 1]
 
 
 def test_a_reload_adds_a_peer(pair):
