@@ -12,6 +12,7 @@ from harness.testbed import Testbed
 from linux.fleet import Fleet
 from linux.network import FLOOD_PREFIXES, GENERATOR_INTERFACE, NODE_INTERFACE, SERVICES, Network
 from linux.placement import write_device_files
+from support.known_issues import BrokenPromiseError, check_promise
 from support.processes import SYNTICK_LAB
 from support.waiting import wait_until
 
@@ -158,3 +159,16 @@ def test_dead_filter_leaves_after_150_ms(bed):
         bed.router.wait_for_filter_route(is_expected=False)
     finally:
         bed.fleet.filter.bird.send_signal(signal.SIGCONT)
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromiseError,
+                   reason="F7: BFD cannot tell a stall of the filter's BIRD from the death of its host")
+def test_healthy_filter_outlasts_a_stall_of_its_bird(bed):
+    bed.start_fleet(tolerates_stalls=False)
+    wait_until(lambda: bed.get_bfd_timeout_s() == 0.15, "the router's detection time of 150 ms")
+    old_failure_count = bed.router.count_bfd_failures()
+    bed.fleet.filter.bird.send_signal(signal.SIGSTOP)
+    time.sleep(2)
+    bed.fleet.filter.bird.send_signal(signal.SIGCONT)
+    bed.router.wait_for_filter_route(is_expected=True)
+    check_promise(bed.router.count_bfd_failures() == old_failure_count, "the router withdrew the filter")

@@ -16,6 +16,7 @@ from scapy.layers.inet import TCP
 from harness.frames import accept_xdp_frames
 from support.foreign_programs import XDP_DROP, XDP_FLAGS, attach_xdp_program
 from support.frames import FILTER_INTERFACE, ROUTER_INTERFACE, FilterLink
+from support.known_issues import BrokenPromiseError, check_promise, parametrize_trigger
 from support.processes import SYNTICK, NodeLauncher, run_command, run_syntick
 from support.threads import pause_thread
 from support.tunnel import make_syn
@@ -74,7 +75,7 @@ def wait_for_loss_report(link, node, frame):
     link.send_frame(frame)
     deadline_s = node.get_status()["uptime_seconds"] + LOSS_REPORT_TIMEOUT_S
     while (status := node.get_status())["ready"]:
-        assert status["uptime_seconds"] < deadline_s, "the filter still reports ready"
+        check_promise(status["uptime_seconds"] < deadline_s, "the filter still reports ready")
         link.send_frame(frame)
         time.sleep(0.02)
     return "; ".join(status["problems"])
@@ -166,8 +167,9 @@ def test_frames_that_reach_the_hosts_kernel_are_reported(link, destination, tags
     wait_for_recovery(link, node)
 
 
-def test_loss_is_reported_once_another_process_releases_the_rtnl_lock(link):
-    """A limit. A paused thread stands in for the lock, which is global."""
+@parametrize_trigger("is_due_at_once", BrokenPromiseError, "F11: the sampling thread waits for the RTNL lock")
+def test_loss_is_reported_although_another_process_holds_the_rtnl_lock(link, is_due_at_once):
+    """A paused thread stands in for the lock, which is global."""
     def pause_in_ppoll(stack):
         """Elsewhere, the thread may hold the mutex that /status needs."""
         stack.close()
@@ -178,7 +180,10 @@ def test_loss_is_reported_once_another_process_releases_the_rtnl_lock(link):
     frame = link.make_frame(make_segment(), TOO_MANY_TAGS)
     with contextlib.ExitStack() as stack:
         wait_until(lambda: pause_in_ppoll(stack))
-        require_readiness(link, node, frame)
+        if is_due_at_once:
+            wait_for_loss_report(link, node, frame)
+        else:
+            require_readiness(link, node, frame)
         assert link.exchange_packet(make_segment()) == make_segment()
     assert "went to this host's kernel" in wait_for_loss_report(link, node, frame)
 
