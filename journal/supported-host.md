@@ -88,10 +88,28 @@ Both apply only if the namespace at the other end of the veth has NAT hooks. Oth
 A host dropped probes' completions unless its self-test was forwarded. Passing them all through PREROUTING would show stray ACKs to the rules of every Docker host. They now pass only
 once NAT has translated a client of that service, and the observer drops those that it has not translated.
 
+## Two regressions of reading no rule
+
+A model reviewer found both with probes that pass on 0.3.0.
+
+**REDIRECT beside DNAT for some sources (G1).** With the server's own cookies, 5 of 5 forwarded clients were reset, and it stayed ready.
+
+| Option | Verdict |
+|---|---|
+| No cookie on a redirected port beside another NAT rule | That is N21, and counting the rules is reading them. |
+| Stop only after the container's RST | It would spare a container that has a server. But a restart of the application also draws an RST, and nothing announces the repair. Not built. |
+| Refuse the service, like TPROXY | It would also reset a filter's redirected clients, which 0.3.0 served. |
+| **Stop issuing, and be unready, at the first forwarded handshake** | The steering program does it at once, so only the handshakes in flight fail. Each later one renews it. |
+
+The first client stays open, with a strict xfail. A port that is not redirected is unchanged: 0.3.0 also reset those clients, and with a server in the container that setup works.
+
+**A published port beyond a range's first 64 (G2).** The server was ready until that port had reset a filter's client. A whole test of each port would take a millisecond or more, and
+keep state. Beside NAT, the self-test now sends one SYN for each port to the end of PREROUTING, and tests only the first port that is forwarded or meets an obstacle.
+A round ends after 3 lost SYNs, because each costs 10 ms, and because a rate limit in PREROUTING must keep its tokens for clients.
+
 ## What it cost
 
-- A redirected port now gets cookies beside any other NAT rule (N21). If one of those forwards some sources to a container, the container needs its own server, as it always did beside a port that is not redirected.
-- A published port beyond the first 64 of a range was found by reading its rule. It is now found by its first client.
+- A redirected port now gets cookies beside any other NAT rule (N21). If one of those forwards some sources to a container without a server, the first such client is reset (G1).
 - Under a flood, a TPROXY rule for some sources costs its first client: 9 of 10 were served in one run. Version 0.3.0 read that rule, if it was simple.
 - An ingress chain that is on both the interface and a lower device used to pass. It is refused, because a rule in it may name the lower device.
 - One guard for SYNPROXY stays. Its sessions keep their shifted numbers after the rule is removed, which is the fix that the server asks for, so they must not be dropped as out of range.

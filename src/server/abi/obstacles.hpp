@@ -15,12 +15,14 @@ enum Obstacle : uint32_t {
   kTransparentProxy = 8,
   kConntrackZone = 16,
   kSynProxy = 32,
+  // NAT has forwarded a client of a port that it redirects for the self-test (bpf/completion/forwarding.hpp).
+  kForwardedClient = 64,
 };
 inline constexpr uint32_t kDeviceObstacles = kBridgeChain | kBridgeNetfilter | kLowerIngressChain;
 
 // The BPF programs write these, and the process clears them.
 struct ServiceObservations {
-  // Masks of Obstacle. While a client has met one, the service is on stock Linux, whatever its Policy.
+  // Masks of Obstacle. One that a client has met limits the service's Policy at once (get_max_policy()).
   uint32_t client_obstacles;
   uint32_t self_test_obstacles;
   uint16_t translated_port;  // the latest to which destination NAT has applied

@@ -23,6 +23,11 @@ enum class Policy : int8_t {
   kIssueAlways,
 };
 
+// For a nonzero mask of Obstacle. A filter's cookies still serve the clients that NAT does not forward.
+SYNTICK_INLINE Policy get_max_policy(uint32_t obstacles) {
+  return obstacles == kForwardedClient ? Policy::kAcceptOnly : Policy::kStock;
+}
+
 // By service index.
 struct ServiceSettings {
   ServiceSet services;

@@ -76,7 +76,11 @@ Problems describe_obstacles(uint32_t obstacles, const Interface& interface, cons
        "service from `ct zone set` and `-j CT --zone`"},
       {kSynProxy,
        "SYNPROXY answers the SYNs of {0}, which syntick does instead; exempt the service from that rule and "
-       "from its `notrack`"}};
+       "from its `notrack`"},
+      {kForwardedClient,
+       "NAT redirects some clients of {0} to a local listener and forwards others, so Linux answers its "
+       "SYNs; "
+       "give the forwarded clients a port of their own"}};
   const bool is_ipv4 = service.address.is_ipv4();
   Problems problems;
   for (const auto& [obstacle, description] : kDescriptions) {

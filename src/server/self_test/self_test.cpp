@@ -31,7 +31,7 @@ constexpr uint32_t kMaxLostAttemptCount = 3;
 constexpr int64_t kMinTranslationAgeMs = 1500;
 constexpr int64_t kMaxTranslationAgeMs = 30'000;
 // NAT may publish a range's port that has no listener. Of a long range, only the first ones are tested,
-// and those on which clients have met NAT.
+// and those on which a client or find_diverted_port() has met NAT.
 constexpr size_t kMaxUnusedPortCount = 64;
 constexpr size_t kMaxTranslatedPortCount = 1024;
 // An obstacle that only clients meet lasts until the ruleset changes, or this long if no change is announced.
@@ -39,7 +39,8 @@ constexpr int64_t kUnconfirmedObstacleTimeMs = 10'000;
 // For the other ports of one range, in one round.
 constexpr int64_t kMaxNewPortsTimeMs = 2000;
 constexpr int64_t kMaxKnownPortsTimeMs = 10;
-// For each range, which bounds the size of /status.
+constexpr int64_t kMaxFirstScanTimeMs = 2000;
+constexpr int64_t kMaxScanTimeMs = 25;
 
 bool is_silent_failure(SelfTestResult result) {
   return result == kNotAssigned || result == kCompletionDropped || result == kIntercepted ||
@@ -222,9 +223,43 @@ void SelfTest::add_obstacles(ServiceReport& service, uint32_t tested_obstacles) 
       (!is_change_announced && age_ms >= kUnconfirmedObstacleTimeMs)) {
     if (std::exchange(state.client_obstacles, 0) != 0) mask.store(0);
   }
-  for (std::string& problem :
-       describe_obstacles(tested_obstacles | state.client_obstacles, interface_, service.service))
-    service.add_problem(Policy::kStock, std::move(problem));
+  const uint32_t obstacles = tested_obstacles | state.client_obstacles;
+  for (std::string& problem : describe_obstacles(obstacles, interface_, service.service))
+    service.add_problem(get_max_policy(obstacles), std::move(problem));
+}
+
+// Continues a pass over the range with one SYN for each port, which ends after PREROUTING. Returns the first
+// port that needs a whole test.
+std::optional<uint16_t> SelfTest::find_diverted_port(const ServiceReport& service, const HostReport& report,
+                                                     const SlotKey& key) {
+  const Service& range = service.service;
+  const uint32_t port_count = range.last_port - range.first_port + 1;
+  if (port_count <= kMaxUnusedPortCount || !may_divert(range)) return std::nullopt;
+  PortScan& scan = states_[service.index].scan;
+  const int64_t start_ms = get_boot_time_ms();
+  const int64_t deadline_ms = start_ms + (scan.start_ms == 0 ? kMaxFirstScanTimeMs : kMaxScanTimeMs);
+  if (scan.start_ms == 0 || scan.generation != chains_.generation ||
+      (chains_.has_legacy_rules && start_ms - scan.start_ms >= kMaxTranslationAgeMs)) {
+    // The offset stays, or frequent changes would keep the scan from the last ports.
+    scan = {chains_.generation, start_ms, scan.offset, port_count};
+  }
+  Address local_address = range.address;  // the latest, which saves a route lookup for each port
+  for (uint32_t lost_count = 0;
+       scan.remaining_count != 0 && lost_count < kMaxLostAttemptCount && get_boot_time_ms() < deadline_ms;) {
+    --scan.remaining_count;
+    scan.offset = (scan.offset == 0 ? port_count : scan.offset) - 1;
+    const Target target = make_target(service, range.first_port + scan.offset, report, key);
+    const Checkpoint syn = trace_prerouting(target.endpoint, target.mac_address);
+    lost_count += !syn.is_reached;
+    const Address& address = syn.destination.address;
+    const bool is_forwarded = syn.is_reached && address != range.address &&
+                              std::exchange(local_address, address) != address && !is_local_address(address);
+    if (take_test_obstacles(target) != 0 || is_forwarded) {
+      scan.remaining_count = 0;  // its repair changes the ruleset
+      return target.endpoint.port;
+    }
+  }
+  return std::nullopt;
 }
 
 void SelfTest::test_other_ports(const ServiceReport& service, const HostReport& report, const SlotKey& key) {
@@ -241,6 +276,10 @@ void SelfTest::test_other_ports(const ServiceReport& service, const HostReport& 
     const uint16_t port = std::atomic_ref(programs_.get_observations(service.index).translated_port).load();
     if (range.has_port(port) && translated_ports.size() < kMaxTranslatedPortCount)
       translated_ports.insert(port);
+    if (const auto diverted_port = find_diverted_port(service, report, key)) {
+      translated_ports.insert(*diverted_port);
+      states_[service.index].other_ports.erase(*diverted_port);  // so that it is tested in this round
+    }
     ports.insert(translated_ports.begin(), translated_ports.end());
     ports.erase(service.listening_port);
   }
@@ -313,6 +352,13 @@ SelfTestResult SelfTest::test_with_syn(Target target, PortState& state) {
   return control.result;
 }
 
+Checkpoint SelfTest::trace_prerouting(const Endpoint& destination, MacAddress mac_address) {
+  Segment syn = tracer_.make_syn(destination);
+  // NAT rules do not see a packet of the completions' flow, which has a conntrack entry.
+  syn.flow.source_port += kSelfTestPortCount;
+  return tracer_.trace_syn(syn, mac_address, Hook::kAfterPrerouting);
+}
+
 void SelfTest::update_translation(const Target& target, bool needs_syn, Translation& translation) {
   const bool is_ipv4 = target.endpoint.address.is_ipv4();
   const bool has_syn_proxy = (programs_.get_self_test_settings().table_hooks[is_ipv4] & kSynProxyHook) != 0;
@@ -323,18 +369,15 @@ void SelfTest::update_translation(const Target& target, bool needs_syn, Translat
   if (!needs_syn || !is_syn_due(translation.chains_version, translation.time_ms)) return;
   translation.time_ms = get_boot_time_ms();
   translation.chains_version = chains_.version;
-  const auto trace_prerouting = [&](const Endpoint& destination, std::optional<Checkpoint>& result) {
-    Segment syn = tracer_.make_syn(destination);
-    // NAT rules do not see a packet of the completions' flow, which has a conntrack entry.
-    syn.flow.source_port += kSelfTestPortCount;
-    const Checkpoint checkpoint = tracer_.trace_syn(syn, target.mac_address, Hook::kAfterPrerouting);
+  const auto update_checkpoint = [&](const Endpoint& destination, std::optional<Checkpoint>& result) {
+    const Checkpoint checkpoint = trace_prerouting(destination, target.mac_address);
     if (checkpoint.is_reached) result = checkpoint;
     if (!checkpoint.is_reached) translation.chains_version = 0;
   };
   if (!needs_public_syn) translation.public_syn.reset();
-  if (needs_public_syn) trace_prerouting(target.public_endpoint, translation.public_syn);
+  if (needs_public_syn) update_checkpoint(target.public_endpoint, translation.public_syn);
   take_test_obstacles(target);
-  trace_prerouting(target.endpoint, translation.service_syn);
+  update_checkpoint(target.endpoint, translation.service_syn);
   // Its rule may be for another port, which only a SYN in INPUT shows.
   if (has_syn_proxy)
     tracer_.trace_syn(tracer_.make_syn(target.endpoint), target.mac_address, &Trace::listener);

@@ -53,11 +53,19 @@ class SelfTest {
     uint32_t silent_round_count = 0;
     SynControl syn_control{};
   };
+  // A pass over the ports of a range, from the last one down.
+  struct PortScan {
+    uint32_t generation = 0;  // of the ruleset
+    int64_t start_ms = 0;
+    uint32_t offset = 0;  // of the latest port
+    uint32_t remaining_count = 0;
+  };
   struct ServiceState {
     Service service{};
     PortState listening_port{};                   // that of the ServiceReport
     std::map<uint16_t, PortState> other_ports{};  // of a range, which PREROUTING may treat differently
-    std::set<uint16_t> translated_ports{};        // on which clients have met destination NAT
+    std::set<uint16_t> translated_ports{};        // on which a SYN has met destination NAT
+    PortScan scan{};
     uint32_t tested_obstacles = 0;
     uint32_t client_obstacles = 0;
     uint32_t generation = 0;         // of the ruleset, at the last check
@@ -82,10 +90,13 @@ class SelfTest {
   uint32_t take_test_obstacles(const Target& target) const;
   void check_container_host(const HostReport& report, ServiceReport& service) const;
   void add_obstacles(ServiceReport& service, uint32_t tested_obstacles);
+  std::optional<uint16_t> find_diverted_port(const ServiceReport& service, const HostReport& report,
+                                             const SlotKey& key);
   void test_other_ports(const ServiceReport& service, const HostReport& report, const SlotKey& key);
   void test_port(Target target, const HostReport& report, PortState& state);
   SelfTestResult test_service(Target& target, const HostReport& report, PortState& state);
   bool is_syn_due(uint64_t chains_version, int64_t time_ms) const;
+  Checkpoint trace_prerouting(const Endpoint& destination, MacAddress mac_address);
   void update_translation(const Target& target, bool needs_syn, Translation& translation);
   SelfTestResult test_with_syn(Target target, PortState& state);
   SelfTestResult repeat_completion(const Target& target, SelfTestResult last_result);

@@ -348,6 +348,44 @@ def test_source_that_a_rule_forwards_beside_a_redirect_is_never_forged_and_is_se
     assert testbed.request_echo(SERVICES[0]) and len(application.peers) == 1
 
 
+def forward_one_source(testbed, family_index, local_port=REDIRECT_PORT):
+    """NAT forwards the clients to a container without a server, and leaves the self-test on the host."""
+    application = testbed.start_application(port=CONTAINER_PORT, namespace=testbed.create_container())
+    testbed.start_application(port=local_port)
+    family = ("ip", "ip6")[family_index]
+    rule = (f"{family} saddr {CLIENT_ADDRESSES[family_index]} {SYN} "
+            f"dnat {family} to {CONTAINER_SERVICES[family_index]}")
+    redirect = REDIRECT if local_port == REDIRECT_PORT else ""
+    replace_ruleset(testbed, redirect + make_chain(rule, "prerouting", -110, "nat"))
+    testbed.start_syntick()
+    return application
+
+
+@pytest.mark.parametrize("mode", ["always"])
+@pytest.mark.parametrize("family_index", [0, 1], ids=["ipv4", "ipv6"])
+def test_forwarded_client_of_a_redirected_port_ends_its_cookies_until_the_repair(testbed, family_index):
+    service, other_service = SERVICES[family_index], SERVICES[1 - family_index]
+    application = forward_one_source(testbed, family_index)
+    try_request(testbed, service, CLIENT_ADDRESSES, REFUSAL_TIMEOUT_S)
+    old_count = len(application.peers)
+    assert not any(testbed.request_echo(service) for _ in range(5))
+    assert len(application.peers) == old_count + 5
+    wait_until(lambda: "forwards others" in testbed.get_problems())
+    assert not testbed.request_echo(service) and testbed.request_echo(other_service)
+    replace_ruleset(testbed, REDIRECT)
+    testbed.node.wait_until_ready()
+    assert testbed.request_echo(service)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="G1: only the completion of its cookie shows that NAT forwards a source")
+@pytest.mark.parametrize("mode", ["always"])
+@pytest.mark.parametrize("local_port", [REDIRECT_PORT, SERVICE_PORT], ids=["redirect", "plain"])
+def test_first_client_of_a_forwarded_source_is_served_without_a_containers_server(testbed, local_port):
+    forward_one_source(testbed, 0, local_port)
+    assert try_request(testbed, SERVICES[0], CLIENT_ADDRESSES, REFUSAL_TIMEOUT_S) == "served"
+
+
 def abandon_and_reuse_ports(testbed, stop_cookies):
     """The clients of cookie connections vanish, and connect again from the same ports."""
     def open_session(service, port):
@@ -537,15 +575,33 @@ def test_first_nat_chain_resets_no_completion_in_netfilter(testbed):
         testbed.request_echo(SERVICES[0])
 
 
-@pytest.mark.parametrize("mode", ["auto"])
-def test_published_port_at_the_end_of_a_long_range_is_found_by_its_first_client(testbed):
+def make_port_ranges(first_port, last_port):
+    return [f"{service.rpartition(':')[0]}:{first_port}-{last_port}" for service in SERVICES]
+
+
+@pytest.mark.parametrize("mode", ["always"])
+@pytest.mark.parametrize("last_port", [SERVICE_PORT, SERVICE_PORT + 1000])
+def test_published_port_of_a_long_range_is_found_before_its_first_client(testbed, last_port):
     first_port = SERVICE_PORT - 64
     testbed.start_application(port=first_port)
     publish_container_port(testbed)
-    ranges = [f"{service.rpartition(':')[0]}:{first_port}-{SERVICE_PORT}" for service in SERVICES]
-    testbed.start_syntick(services=ranges)
-    run_clients(testbed.request_echo, 1)
-    wait_until(lambda: testbed.get_problems().count("NAT forwards") == len(ranges))
+    testbed.start_syntick(may_be_unready=True, services=make_port_ranges(first_port, last_port))
+    wait_until(lambda: testbed.node.is_ready() or
+               testbed.get_problems().count("NAT forwards") == len(SERVICES))
+    assert not testbed.node.is_ready()
+    assert not any(run_clients(testbed.request_echo, 1))
+
+
+@pytest.mark.parametrize("mode", ["auto"])
+def test_server_follows_a_port_that_is_published_later_in_a_long_range(testbed):
+    first_port = SERVICE_PORT - 64
+    testbed.start_application(port=first_port)
+    add_masquerading(testbed)
+    testbed.start_syntick(services=make_port_ranges(first_port, SERVICE_PORT + 1000))
+    flush_rules = publish_container_port(testbed)
+    wait_until(lambda: testbed.get_problems().count("NAT forwards") == len(SERVICES))
+    flush_rules()
+    testbed.node.wait_until_ready()
 
 
 @pytest.mark.parametrize("mode", ["always"])

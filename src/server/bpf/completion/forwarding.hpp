@@ -39,9 +39,15 @@ SYNTICK_BPF_FUNCTION int has_forwarded_entry(__sk_buff* packet) {
   const Context context;
   if (!context) return false;
   const Scratch& scratch = *context.scratch;
-  return scratch.segment.is_completion_candidate() && context.select_policy() != Policy::kStock &&
-         apply_to_entry(packet, kReadEntry) && !scratch.tracked.is_reply &&
-         (scratch.tracked.status & IPS_DST_NAT) != 0 && has_forwarding_route(packet);
+  if (!scratch.segment.is_completion_candidate() || context.select_policy() == Policy::kStock ||
+      !apply_to_entry(packet, kReadEntry) || scratch.tracked.is_reply ||
+      (scratch.tracked.status & IPS_DST_NAT) == 0 || !has_forwarding_route(packet)) {
+    return false;
+  }
+  // A redirected port gets cookies on the assumption that NAT treats every client like the self-test.
+  if (scratch.tracked.tcp_state <= TCP_CONNTRACK_SYN_RECV && find_redirect(scratch) != nullptr)
+    context.get_observations().add_obstacles(scratch.segment.flow.source, kForwardedClient);
+  return true;
 }
 
 // True if NAT forwards the current packet. The rules may treat its source unlike the self-test's, so the

@@ -137,8 +137,11 @@ struct Context {
   // Of the current packet's service.
   SYNTICK_INLINE Policy select_policy() const {
     if (scratch->is_self_test) return Policy::kAcceptOnly;
-    return get_observations().client_obstacles != 0 ? Policy::kStock
-                                                    : get_service_settings().policies[scratch->service_index];
+    const Policy policy = get_service_settings().policies[scratch->service_index];
+    const uint32_t obstacles = get_observations().client_obstacles;
+    if (obstacles == 0) [[likely]]
+      return policy;
+    return obstacles == kForwardedClient && policy < Policy::kAcceptOnly ? policy : get_max_policy(obstacles);
   }
 
   SYNTICK_INLINE bool is_forwarded() const { return select_policy() == Policy::kForward; }
