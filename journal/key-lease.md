@@ -17,8 +17,8 @@ The lease lasts 60 s, and afterwards the program drops and queues what Linux wou
 | Question | Option | Verdict |
 |---|---|---|
 | Length | 60 s whatever the validity | With `validity_s` = 2, a server that dies after `activate` accepts a purged key for a minute. That breaks P5. |
-| | Never longer than the validity | Built first. With the lab's `validity_s` = 10, 7 outage tests failed: a dead server stopped serving after 10 s. |
-| | **60 s, but at most the old key's validity between `stage` and `retire`** | The earliest expiry is `validity_s` after the stop, on a clock that is the whole skew ahead. |
+| | 60 s, but at most the old key's validity between `stage` and `retire` | Built second, because 7 outage tests with `validity_s` = 10 failed under the next option. A node that stopped before `stage` then outlasted the old key's window, which 0.3.0 did not. |
+| | **60 s, but never longer than the validity** | The earliest expiry is `validity_s` after the stop, on a clock that is the whole skew ahead. The outage tests had a short validity only to cross a slot's end. They now have 60 s, and start the same outage just before one. |
 | Previous key without an expiry | Guess the expiry, as before | Needless now, and it refused the cookies of a stalled rotation. A lease is exactly the keys of a running node. |
 | A server's last SYN-ACK | At the lease's end | The handshakes in flight, rate times round trip, would hang until the restart, although Linux could have served them. |
 | | `validity_s` before the end, as before | Never issues. |
@@ -34,10 +34,10 @@ An earlier `install-keyring` still installs the keyring and exits with 0. It pri
 
 ## Costs
 
-- A daemon that cannot restart serves a filter's clients for 60 s instead of 16 minutes. In a rotation with a short validity it is less: a test that kills a server for
+- A daemon that cannot restart serves a filter's clients for 60 s instead of 16 minutes. With a short validity it is less: a test that kills a server for
   6 s at `validity_s` = 4 in a stalled rotation sees its clients wait for the restart. The server cannot tell that state from a finished rotation, and P5 decides.
 - The queue keeps its oldest entries. A client that waits for a greeting is lost if about 8,000 segments on its CPU came before it.
-- A revoked key works on a stopped node for up to 60 s. So does a retired one, if `validity_s` is below 60, the node stopped before `stage`, and the rotation had no inventory.
+- A revoked key works on a stopped node for up to 60 s.
 
 ## What the first version missed
 

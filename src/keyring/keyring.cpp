@@ -38,8 +38,6 @@ int64_t Keyring::get_max_clock_skew_ms() const {
 }
 
 int64_t Keyring::get_lease_duration_ms() const {
-  if (get_phase() == RotationPhase::kStable || get_phase() == RotationPhase::kRetired)
-    return kMaxLeaseDurationMs;
   constexpr int64_t kMinDurationMs = 2000;  // a shorter lease could end between two renewals on a busy host
   return std::clamp(keys.front().parameters.get_validity_ms(), kMinDurationMs, kMaxLeaseDurationMs);
 }

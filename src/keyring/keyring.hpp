@@ -81,8 +81,8 @@ struct Keyring {
   RotationPhase get_phase() const;
   // The stricter limit, if the two keys differ.
   int64_t get_max_clock_skew_ms() const;
-  // For how long a BPF program keeps these keys without its process. While a key awaits `retire`, no longer
-  // than its validity, so that the lease ends before that key's expiry (journal/key-lease.md).
+  // For how long a BPF program keeps these keys without its process. No longer than the older key's
+  // validity, so that the lease ends before any expiry that `retire` can set (journal/key-lease.md).
   int64_t get_lease_duration_ms() const;
   bool operator==(const Keyring&) const = default;
 };

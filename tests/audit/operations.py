@@ -103,7 +103,7 @@ class Operations(Operator):
         node.wait_until_ready()
 
     def end_lease(self, server):
-        """A staged key limits the lease to the validity. The next rotation resumes from that step."""
+        """The lease lasts VALIDITY_S. The next rotation resumes from the staged key."""
         self._fleet.launcher.wait_for_exit(self._fleet.start_command("stage", "keys", "stage"))
         self._fleet.launcher.kill_process(server.daemon)
         time.sleep(VALIDITY_S + 0.5)

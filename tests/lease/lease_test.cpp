@@ -130,13 +130,14 @@ TEST(LeaseTest, BriefClockStepInARotationKeepsEveryGenuineCookieValid) {
   }
 }
 
-TEST(LeaseTest, LastsAMinuteAndIssuesUntilItsLastSecond) {
-  for (const uint32_t validity_s : {10, 120, 3600}) {
+TEST(LeaseTest, LastsAMinuteOrTheValidityAndIssuesUntilItsLastSecond) {
+  for (const uint32_t validity_s : {10, 60, 120, 3600}) {
+    const int64_t duration_ms = validity_s == 10 ? 10'000 : kLeaseMs;
     const LeasingNode node;
     node.renew_lease(make_keyring(0, 0, {.validity_s = validity_s}), 0);
-    EXPECT_NE(node.get_keys(kLeaseMs - 1).count, 0U);
-    EXPECT_EQ(node.get_keys(kLeaseMs).count, 0U);
-    EXPECT_EQ(node.leases->leases[1].issue_end_ms, node.now_ms + kLeaseMs - 1000);
+    EXPECT_NE(node.get_keys(duration_ms - 1).count, 0U);
+    EXPECT_EQ(node.get_keys(duration_ms).count, 0U);
+    EXPECT_EQ(node.leases->leases[1].issue_end_ms, node.now_ms + duration_ms - 1000);
   }
 }
 

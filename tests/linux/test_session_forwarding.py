@@ -185,7 +185,6 @@ def test_dead_daemons_keep_forwarding_and_reset_nothing(pair):
 def test_forwarding_outlasts_the_key_lease(pair):
     pair.keyring_path.unlink()
     run_syntick("keys", "init", "--keyring", pair.keyring_path, "--validity-s", 3, "--max-clock-skew-s", 1)
-    run_syntick("keys", "stage", "--keyring", pair.keyring_path)  # which limits the lease to the validity
     pair.start_daemons()
     sessions = open_moved_sessions(pair)
     for server in pair.servers:
@@ -597,6 +596,25 @@ def test_a_peer_serves_the_completions_that_an_unready_server_gets(pair):
     check_sessions(sessions)
     assert not unready.is_ready()
     assert [len(server.application.peers) for server in pair.servers] == [0, len(sessions)]
+
+
+def test_a_published_port_is_offered_no_handoff(create_fleet):
+    fleet = create_fleet()
+    server, published, peer = fleet.servers
+    close_listener(server.listener)
+    published.publish_port()
+    for member in fleet.servers:
+        member.start_daemon()
+    published.start_container_daemon()
+    fleet.wait_until_complete(published, peer)
+    wait_until(lambda: server.get_directory()["is_complete"] and server.get_peer(peer)["is_accepting"])
+    assert not server.get_peer(published)["is_accepting"]
+    fleet.set_next_hops(server)
+    sessions = fleet.open_sessions()
+    assert [len(member.application.peers) for member in (published, peer)] == [0, len(sessions)]
+    result = published.run_syntick("server", "--config", published.config_path,
+                                   *(f"--public-address={service}" for service in SERVICES), expected_code=2)
+    assert "--peer does not work with --public-address" in result.stderr
 
 
 @pytest.mark.parametrize("translation", [PeerServer.publish_port, PeerServer.redirect_port])

@@ -78,7 +78,6 @@ def test_syns_are_answered_until_the_lease_ends_and_then_pass(link, tmp_path, si
     validity_s = 3
     keyring_path = tmp_path / "short.toml"
     run_syntick("keys", "init", "--keyring", keyring_path, "--validity-s", validity_s)
-    run_syntick("keys", "stage", "--keyring", keyring_path)  # which limits the lease to the validity
     node = link.start_filter(keyring=keyring_path)
     start_s = time.monotonic()
     remaining_s = node.get_status()["xdp"]["key_lease_remaining_ms"] / 1000
@@ -104,7 +103,6 @@ def test_syns_are_answered_until_the_lease_ends_and_then_pass(link, tmp_path, si
 def test_lease_has_its_length_in_a_time_namespace(link, nodes, tmp_path, offset_s):
     keyring_path = tmp_path / "short.toml"
     run_syntick("keys", "init", "--keyring", keyring_path, "--validity-s", 3)
-    run_syntick("keys", "stage", "--keyring", keyring_path)  # which limits the lease to the validity
     # Without --fork, so that the signal reaches the filter. It enters the namespace at its exec.
     node = nodes.start_command("unshare", "--time", f"--boottime={offset_s}", f"--monotonic={offset_s}",
                                *link.make_filter_command(keyring=keyring_path))

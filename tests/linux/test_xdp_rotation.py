@@ -19,7 +19,6 @@ from support.waiting import wait_until
 pytestmark = [pytest.mark.root, pytest.mark.slow]
 
 VALIDITY_S = 8
-LEASE_S = 60
 # A completion is sent this long before its cookie's window ends, in case the test is descheduled.
 MARGIN_S = 2
 # The steps that the process confirms before it is killed.
@@ -111,7 +110,7 @@ def test_emergency_rotation_ejects_a_dead_filter_whose_cookies_it_voids(fleet, s
     assert fleet.start_keys("rotate", "--emergency", "--timeout", "3").wait() == 1
     assert fleet.route_path.read_text() == "ejected"
     assert not any(map(fleet.is_accepted, completions))
-    wait_until(lambda: fleet.request_completion() is None, "the lease to end", timeout_s=LEASE_S + MARGIN_S)
+    wait_until(lambda: fleet.request_completion() is None, "the lease to end", timeout_s=30)
 
 
 def test_a_paused_filter_drops_the_old_key_by_itself(fleet):

@@ -231,7 +231,6 @@ def test_new_syn_rule_resets_no_handshake_in_flight(relayed_testbed):
 def test_end_of_the_key_lease_resets_no_handshake_in_flight(relayed_testbed, tmp_path):
     testbed, lease_s, keyring_path = relayed_testbed, 3, tmp_path / "short.toml"
     run_syntick("keys", "init", "--keyring", keyring_path, "--validity-s", lease_s)
-    run_syntick("keys", "stage", "--keyring", keyring_path)  # which limits the lease to the validity
     testbed.start_application()
     rate = select_client_rate(testbed, 300)
     testbed.start_syntick(keyring=keyring_path)

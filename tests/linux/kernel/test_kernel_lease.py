@@ -21,7 +21,7 @@ from test_kernel_keys import CompletionSender, check_verdict, get_unix_time_ms, 
 
 pytestmark = pytest.mark.root
 
-VALIDITY_S = 3  # and so the length of the lease, between `stage` and `retire`
+VALIDITY_S = 3  # and so the length of the lease
 SKEW_S = 60  # makes the slots so long that no cookie expires during a test
 slow = pytest.mark.slow
 
@@ -162,6 +162,19 @@ def test_dead_server_accepts_both_keys_of_a_rotation_within_its_lease(host, tmp_
         run_syntick("keys", step, "--keyring", keyring_path)
     completions = sender.make_completions(old_key, get_unix_time_ms())
     check_verdict(sender, completions, keyring_path, is_accepted=True)
+
+
+def test_server_that_died_before_the_rotation_refuses_the_old_key_from_its_expiry(host, tmp_path):
+    keyring_path = tmp_path / "stable.toml"
+    run_syntick("keys", "init", "--keyring", keyring_path, "--validity-s", VALIDITY_S,
+                "--max-clock-skew-s", 1)
+    old_key, sender = read_key(keyring_path), CompletionSender(host)
+    host.start_server(keyring=keyring_path).stop(signal.SIGKILL)
+    for step in STEPS[:3]:
+        run_syntick("keys", step, "--keyring", keyring_path)
+    expiry_ms = read_key_tables(keyring_path)["previous"]["expiry_unix_time_ms"]
+    time.sleep(max(expiry_ms - get_unix_time_ms(), 0) / 1000)
+    check_lease_has_ended(host, sender, sender.make_completions(old_key, get_unix_time_ms()))
 
 
 @slow

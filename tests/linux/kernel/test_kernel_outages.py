@@ -13,19 +13,21 @@ from support.kernel_host import SERVICES, Application, check_echo, receive_exact
 from support.linux_clients import ClientStream, close_silently, run_clients
 from support.processes import run_command, run_syntick
 from support.routed_host import get_network_statistics, with_syntick
+from support.slots import get_remaining_slot_s
 from support.waiting import wait_until
 
 pytestmark = pytest.mark.root
 
-SLOT_LENGTH_S = 7
+OUTAGE_S = 7
+SLOT_LENGTH_S = 32
 CAP_SYS_ADMIN = 21
 
 
 @pytest.fixture
 def keyring_path(tmp_path):
-    """Slots of SLOT_LENGTH_S, so that an outage needs keys that were in the future when it began."""
+    """The shortest validity that has the whole lease, with slots of SLOT_LENGTH_S."""
     path = tmp_path / "keyring.toml"
-    run_syntick("keys", "init", "--keyring", path, "--validity-s", 10, "--max-clock-skew-s", 1)
+    run_syntick("keys", "init", "--keyring", path, "--validity-s", 60, "--max-clock-skew-s", 1)
     return path
 
 
@@ -35,12 +37,12 @@ def wait_for_cookies(testbed):
 
 def kill_process(testbed):
     testbed.node.stop(signal.SIGKILL)
-    time.sleep(SLOT_LENGTH_S)
+    time.sleep(OUTAGE_S)
 
 
 def pause_process(testbed):
     testbed.node.process.send_signal(signal.SIGSTOP)
-    time.sleep(SLOT_LENGTH_S)
+    time.sleep(OUTAGE_S)
 
 
 def crash_repeatedly(testbed):
@@ -62,7 +64,7 @@ def refuse_configurations(testbed):
     missing_path = testbed.keyring_path.with_name("missing.toml")
     run_command(*testbed.get_server_command("--config", missing_path), expected_code=2)
     testbed.node = testbed.start_server(keyring=missing_path, wait_for_ready=False)
-    time.sleep(SLOT_LENGTH_S)
+    time.sleep(OUTAGE_S)
 
 
 @with_syntick
@@ -75,6 +77,8 @@ def test_no_connection_fails_during_an_outage_under_a_flood(testbed, start_outag
     sessions = [testbed.connect(service) for service in SERVICES]
     with testbed.run_flood(1000), ClientStream(testbed.request_echo, 50) as clients:
         wait_for_cookies(testbed)
+        # The outage then needs keys that were in the future when it began.
+        time.sleep((get_remaining_slot_s(SLOT_LENGTH_S) - OUTAGE_S / 2) % SLOT_LENGTH_S)
         start_outage(testbed)
         clients.wait_for_new_clients()
         wait_for_cookies(testbed)

@@ -263,8 +263,6 @@ def test_handshake_in_flight_survives(relayed_testbed, event):
     testbed = relayed_testbed
     for ruleset in FIREWALLS["nat"]:
         load_ruleset(testbed.server, ruleset)
-    if event == "end_of_lease":  # a staged key limits the lease to the validity
-        run_syntick("keys", "stage", "--keyring", testbed.keyring_path)
     application = testbed.start_application()
     testbed.start_syntick(**{"program": get_released_syntick()} if event == "upgrade" else {})
     if event in ("restart", "upgrade", "rollback", "removal_of_the_service"):
