@@ -207,6 +207,8 @@ def test_ban_after_the_syn_refuses_a_late_completion(relayed_testbed, has_nat, i
     clients = [testbed.connect(service, port) for port in (FIRST_CLIENT_PORT, 0) for service in SERVICES]
     load_ruleset(testbed.server, f"add element inet bans ports {{ {FIRST_CLIENT_PORT} }}")
     if is_process_dead:
+        testbed.node.stop()
+        testbed.start_syntick()  # once it is ready, it has checked the new ruleset
         testbed.node.stop(signal.SIGKILL)
     discard_handshakes(testbed)
     testbed.server.run_command("conntrack", "-F")

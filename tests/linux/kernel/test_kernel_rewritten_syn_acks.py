@@ -23,6 +23,8 @@ from support.scripted_tcp import WINDOWS_SYN_OPTIONS, Connector, PortDemultiplex
 from support.tunnel import LINUX_SYN_OPTIONS
 from support.waiting import TIMEOUT_S, wait_until
 from test_kernel_discarded_handshakes import UNRELATED_NAT, count_sockets
+from test_kernel_firewall import MASQUERADE, STATEFUL, replace_ruleset
+from test_kernel_opening_beside_nat import DROP_REPLIES
 from test_kernel_repeated_syns import key_options, keyring_path  # noqa: F401
 
 pytestmark = pytest.mark.root
@@ -198,14 +200,10 @@ def test_new_firewall_needs_no_process(testbed, first_firewall, fault):
 @in_auto_mode
 def test_ruleset_that_refuses_every_opening_fails_no_client(testbed):
     """Not even before the self-test has made the server unready."""
-    load_ruleset(testbed.server, UNRELATED_NAT)
-    load_ruleset(testbed.server, STATEFUL_FIREWALL.replace("tcp dport", "tcp flags & ack == 0 tcp dport"))
+    replace_ruleset(testbed, MASQUERADE + STATEFUL)
     testbed.start_application()
     testbed.start_syntick()
-    load_ruleset(testbed.server, """table inet spoofing { chain prerouting {
-      type filter hook prerouting priority raw
-      iif lo ip saddr != 127.0.0.0/8 drop; iif lo ip6 saddr != ::1 drop
-    }; }""")
+    load_ruleset(testbed.server, f"table inet obstacle {{ {DROP_REPLIES} }}")
     wait_until(lambda: not any(map(testbed.request_echo, SERVICES)) and not testbed.node.is_ready(),
                "the server to be unready")
 
