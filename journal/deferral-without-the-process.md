@@ -51,4 +51,5 @@ it leaves SYNs to Linux, and queues completions. `RestartSec` fell from 2 s to 1
 A recreated interface has no program until the restart, so Linux resets a filter's clients in that time (S27). The time is shorter now. A stored program could drop
 those RSTs, but every host would need that hook, and clients that wait for a greeting would hang instead. It was not built.
 
-Tests: tests/linux/kernel/test_kernel_deferral.py. The lab's `DescriptorStore` plays systemd's part.
+Tests: tests/linux/kernel/test_kernel_deferral.py. The lab's `DescriptorStore` plays systemd's part there. tests/drivers/test_package.py kills the real unit in a guest with
+Debian 13's Linux 6.12.117, which has `nft.base_seq`, and opens a filter's cookies while no process can start.

@@ -20,6 +20,18 @@ table inet host {
 """
 
 
+def check_outage(testbed, system):
+    """The invalid configuration keeps every new process from starting."""
+    def get_property(name):
+        return int(system.run_command("systemctl", "show", "-P", name, "syntick-server"))
+
+    assert get_property("NFileDescriptorStore") == 6  # a listener, a lookup program and two hooks per family
+    system.run_command("systemctl", "kill", "--signal=KILL", "--kill-whom=main", "syntick-server")
+    wait_until(lambda: get_property("NRestarts") >= 2, "a refused start")
+    assert get_property("NFileDescriptorStore") == 6
+    assert testbed.check_connections() > 0
+
+
 def check_unit(testbed, system, role, keyring_path):
     configuration_path = f"/etc/syntick/{role}.toml"
     sources_path = "/etc/syntick/sources.txt"
@@ -50,6 +62,8 @@ def check_unit(testbed, system, role, keyring_path):
     system.run_command("systemctl", "reload", f"syntick-{role}", expected_code=1)
     assert nodes[role].get_counters()["reload_failed"] == 1
     assert system.run_command("systemctl", "show", "-P", "NRestarts", f"syntick-{role}") == "0\n"
+    if role == "server":
+        check_outage(testbed, system)
 
 
 @pytest.mark.parametrize("role", ["server", "filter"])
