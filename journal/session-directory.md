@@ -27,6 +27,9 @@ The prototype's failures became rules. It expired live owners when a daemon was 
 liveness is the answer of the peer's *kernel*, and silence counts only while a majority is heard. Linux's own handshakes in flight failed (93 of
 about 100), which [one sequence number](one-sequence-number.md) repairs. [The tunnel](forwarding-tunnel.md) has its own entry.
 
+A test with a timeout of 1 s once saw an isolated server expire a peer all the same. Its connections had ended a second apart, and the last one passed
+for a majority. Expiry now takes at least 6 s.
+
 ## The table
 
 An entry is one word, so BPF needs no lock: 33 bits of a keyed fingerprint, 10 of the owner, 18 of the claim's second, and three flags. Feeds carry

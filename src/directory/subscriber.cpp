@@ -11,6 +11,8 @@ namespace syntick::directory {
 namespace {
 
 constexpr int64_t kMaxAnswerAgeMs = 2500;  // above the interval of keepalives and of attempts
+// When this node is cut off, its connections end up to 5 s apart, and the last ones pass for a majority.
+constexpr int64_t kMinSilenceMs = 6000;
 constexpr int64_t kConnectTimeoutMs = 2000;
 constexpr int64_t kOverflowRetryMs = 60'000;
 constexpr int64_t kRequestIntervalMs = 250;  // between passes over the table
@@ -85,7 +87,8 @@ void FeedSubscriber::maintain_peers(int64_t now_ms) {
       peer.state = now_ms - peer.complete_until_ms < kMaxFeedLagMs ? PeerState::kCurrent : PeerState::kStale;
     } else if (peer.state != PeerState::kExpired) {
       if (2 * alive_count > peers_.size() + 1) link.silence_ms += interval_ms;
-      peer.state = link.silence_ms < owner_timeout_ms_ ? PeerState::kSilent : PeerState::kExpired;
+      peer.state = link.silence_ms < std::max(owner_timeout_ms_, kMinSilenceMs) ? PeerState::kSilent
+                                                                                : PeerState::kExpired;
       if (peer.state == PeerState::kExpired) table_.request_removal(owner);
     }
   }

@@ -234,7 +234,7 @@ def test_only_a_dead_owners_clients_are_reset(create_fleet):
     check_resets(lost_sessions)
     check_sessions(surviving_sessions)
     wait_until(lambda: owner.get_peer(forwarder)["state"] == "silent", "a silent peer")
-    time.sleep(2)
+    time.sleep(7)
     # Hearing no majority, the isolated server must not conclude that the others have died.
     assert {peer["state"] for peer in owner.get_directory()["peers"].values()} == {"silent"}
 
