@@ -120,8 +120,7 @@ void SelfTest::add_problems(HostReport& report, const LiveKeys& keys) {
     const bool is_due = get_boot_time_ms() - state.listening_port.test_time_ms >= kMinRoundIntervalMs;
     has_final_results_ &= is_due;
     if (keys.count != 0 && obstacles == 0 && is_due) {
-      test_port(make_target(service, service.listening_port, report, keys.keys[0]), report,
-                state.listening_port);
+      test_listening_port(service, report, keys.keys[0]);
       test_other_ports(service, report, keys.keys[0]);
     }
     const PortState* worst = &state.listening_port;
@@ -260,6 +259,36 @@ std::optional<uint16_t> SelfTest::find_diverted_port(const ServiceReport& servic
     }
   }
   return std::nullopt;
+}
+
+// The firewall may close an internal listener of a range, so any listener that passes stands for the range.
+void SelfTest::test_listening_port(ServiceReport& service, const HostReport& report, const SlotKey& key) {
+  ServiceState& state = states_[service.index];
+  const auto list_ports = [&] {
+    std::set<uint16_t> ports;
+    for (const Listener& listener : list_listeners()) {
+      if (listener.can_accept(service.service)) ports.insert(listener.endpoint.port);
+    }
+    return ports;
+  };
+  if (state.open_port != 0 && list_ports().contains(state.open_port))
+    service.listening_port = state.open_port;
+  test_port(make_target(service, service.listening_port, report, key), report, state.listening_port);
+  const SelfTestResult result = state.listening_port.result;
+  if (service.service.first_port == service.service.last_port ||
+      (result != kRefused && result != kAckRefused))
+    return;
+  const int64_t start_ms = get_boot_time_ms();
+  for (const uint16_t port : list_ports()) {
+    if (get_boot_time_ms() - start_ms >= kMaxNewPortsTimeMs) return;
+    if (port == service.listening_port) continue;
+    PortState candidate;
+    test_port(make_target(service, port, report, key), report, candidate);
+    if (!is_success(candidate.result)) continue;
+    state.listening_port = candidate;
+    service.listening_port = state.open_port = port;
+    return;
+  }
 }
 
 void SelfTest::test_other_ports(const ServiceReport& service, const HostReport& report, const SlotKey& key) {

@@ -63,6 +63,7 @@ class SelfTest {
   struct ServiceState {
     Service service{};
     PortState listening_port{};                   // that of the ServiceReport
+    uint16_t open_port = 0;                       // replaces that port, which the firewall has refused
     std::map<uint16_t, PortState> other_ports{};  // of a range, which PREROUTING may treat differently
     std::set<uint16_t> translated_ports{};        // on which a SYN has met destination NAT
     PortScan scan{};
@@ -92,6 +93,7 @@ class SelfTest {
   void add_obstacles(ServiceReport& service, uint32_t tested_obstacles);
   std::optional<uint16_t> find_diverted_port(const ServiceReport& service, const HostReport& report,
                                              const SlotKey& key);
+  void test_listening_port(ServiceReport& service, const HostReport& report, const SlotKey& key);
   void test_other_ports(const ServiceReport& service, const HostReport& report, const SlotKey& key);
   void test_port(Target target, const HostReport& report, PortState& state);
   SelfTestResult test_service(Target& target, const HostReport& report, PortState& state);
