@@ -38,6 +38,8 @@ it leaves SYNs to Linux, and queues completions. `RestartSec` fell from 2 s to 1
 - That a socket map forgets a listener that is shut down. It keeps it until the last descriptor closes, so the program also checks its state. That test showed that a
   SYN which misses the observer is harmless: it leaves a half-open socket, which proves the acceptance, and which the completion removes.
 - That the old priority could be kept. After a rollback the store still has the observer, and 0.3.0 never became ready, because it needs that exact priority. The observer moved 62 lower.
+- That a deferred completion can always be submitted later. On a suspended server, it had not met the rule that drops it, and opened after the announcement, although the router had
+  moved its flow. The process now forgets a completion that has waited for it, if it finds the suspension's table.
 - That a check of the generation could replace the heartbeat. A ban tool changes it with every address, and each change would defer the clients of the next few milliseconds by 300 ms. Not built.
 
 ## Cost

@@ -255,7 +255,8 @@ def test_a_drain_does_not_poll_the_conntrack_table_while_a_session_has_a_socket(
 
 def start_server_daemon(launcher, server, keyring_path):
     admin_endpoint = f"127.0.0.1:{DEFAULT_ADMIN_PORT}"
-    daemon = launcher.start_process("syntick", server, *make_daemon_command(
+    variable = f"NOTIFY_SOCKET={launcher.get_descriptor_store('server').path}"
+    daemon = launcher.start_process("syntick", server, "env", variable, *make_daemon_command(
         SYNTICK, "server", NODE_INTERFACE, keyring_path, SERVICES, admin_endpoint=admin_endpoint))
     launcher.wait_until_ready(server, admin_endpoint)
     return daemon
@@ -300,7 +301,7 @@ def test_a_completion_from_before_the_announcement_opens_no_connection(network, 
 
 @pytest.mark.parametrize("signal_number, reload_time", [
     (signal.SIGSTOP, None), (signal.SIGKILL, None),
-    (signal.SIGKILL, "suspended"), (signal.SIGSTOP, "announced")])
+    (signal.SIGKILL, "suspended"), (signal.SIGSTOP, "announced"), (signal.SIGKILL, "down")])
 def test_a_daemon_that_was_down_across_the_announcement_opens_no_earlier_completion(
         network, launcher, server, keyring_path, tmp_path, unannounced_daemon, unannounced_listener,
         signal_number, reload_time):
@@ -312,10 +313,12 @@ def test_a_daemon_that_was_down_across_the_announcement_opens_no_earlier_complet
         unannounced_daemon.send_signal(signal.SIGSTOP)
     else:
         launcher.kill_process(unannounced_daemon)
+    if reload_time == "down":  # the completions are then deferred before the rules see them
+        server.run_command("nft", "add table inet other")
     with contextlib.ExitStack() as stack:
         for address in SERVICE_ADDRESSES:
             stack.enter_context(open_connection(network.workstation.namespace, (address, SERVICE_PORT)))
-        wait_until(lambda: "elements = { tcp" in read_ruleset(), "a dropped completion")
+        wait_until(lambda: reload_time == "down" or "elements = { tcp" in read_ruleset(), "a dropped ACK")
         network.router.run_ip(*(f"route replace blackhole {address}" for address in SERVICE_ADDRESSES))
         if reload_time == "suspended":
             server.run_command("nft", "flush ruleset")

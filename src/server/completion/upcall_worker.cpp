@@ -95,8 +95,11 @@ bool UpcallWorker::may_flows_move(int64_t now_ms) {
 }
 
 void UpcallWorker::handle_upcall(const Deferral& deferral) {
-  // A later submission could duplicate a connection that another server has opened meanwhile.
-  if (deferral.reason == Reason::kFirewallDropped && may_flows_move(get_boot_time_ms()))
+  // A later submission could duplicate a connection that another server has opened meanwhile. One that has
+  // waited for the process may not have met the suspension's rule.
+  const bool has_waited =
+      deferral.reason == Reason::kServerFull && get_boot_time_ms() - deferral.time_ms >= kMaxSleepMs;
+  if ((deferral.reason == Reason::kFirewallDropped || has_waited) && may_flows_move(get_boot_time_ms()))
     return held_completions_.cancel_hold(deferral.segment.flow);
   if (deferral.reason == Reason::kUnknownSegment && held_completions_.is_held_as_valid(deferral.segment) &&
       former_keys_.find_expired_key(deferral.make_public_segment()) != nullptr) {
