@@ -6,6 +6,7 @@ import ipaddress
 import itertools
 import re
 import signal
+import socket
 import time
 
 import pytest
@@ -19,7 +20,8 @@ from support.echo_fleet import run_in_namespace
 from support.filter_tier import FilterTier
 from support.foreign_programs import TCX_EGRESS, list_tcx_programs
 from support.host_features import add_conntrack_zone, move_server_to_bridge, set_bridge_netfilter
-from support.kernel_host import INTERFACE, SELF_TEST_ADDRESSES, SERVICES, check_echo, get_family
+from support.kernel_host import (INTERFACE, SELF_TEST_ADDRESSES, SERVICES, check_echo, get_family,
+                                 receive_exactly)
 from support.known_issues import BrokenPromiseError
 from support.linux_clients import FIRST_CLIENT_PORT, RESET_ON_CLOSE, close_silently, has_cookie, run_clients
 from support.packet_relay import DROP
@@ -28,7 +30,7 @@ from support.routed_host import (CLIENT_ADDRESSES, CONTAINER_PORT, CONTAINER_SER
                                  PUBLISHED_PORT, get_subnet_addresses, load_ruleset)
 from support.waiting import TIMEOUT_S, wait_until
 from test_kernel_firewall import try_request
-from test_kernel_netfilter import queue_client_packets
+from test_kernel_netfilter import flush_conntrack, make_early_loss_rule, queue_client_packets
 
 pytestmark = [pytest.mark.root, pytest.mark.slow]
 
@@ -105,6 +107,40 @@ def test_port_of_a_connection_from_before_the_insertion_can_be_reused(testbed):
     run_clients(lambda service, port: abort_session(testbed, service, port))
     testbed.insert_filter()
     testbed.check_issuer(run_clients(testbed.request_echo))
+
+
+@pytest.mark.parametrize("is_port_reused", [False, True], ids=["fin", "data_on_a_reused_port"])
+def test_segment_that_overtakes_its_completion_draws_no_reset(create_testbed, is_port_reused):
+    def request_echo(service, port):
+        client = testbed.connect(service, port)
+        is_cookie, message = has_cookie(client), bytes(3000 if is_port_reused else 100)
+        client.sendall(message)
+        if not is_port_reused:
+            client.shutdown(socket.SHUT_WR)
+        assert receive_exactly(client, len(message)) == message
+        return is_cookie
+
+    testbed = publish_port(create_testbed(round_trip_s=0))
+    if is_port_reused:
+        run_clients(functools.partial(abort_session, testbed))
+        wait_until(lambda: "ESTABLISHED" not in list_entry_states(testbed), "the clients' RSTs")
+    testbed.insert_filter()
+    testbed.relay.rule = make_early_loss_rule()
+    testbed.check_issuer(run_clients(request_echo))
+
+
+def test_fin_of_a_session_that_the_host_has_forgotten_draws_a_reset(testbed):
+    def close_session(client):
+        client.shutdown(socket.SHUT_WR)
+        with pytest.raises(ConnectionResetError):
+            client.recv(1)
+
+    clients = [open_session(testbed, service) for service in SERVICES]
+    for client in clients:
+        client.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)  # a later ACK would restore the entry
+    flush_conntrack(testbed.server)
+    for client in clients:
+        close_session(client)
 
 
 def check_refusal(testbed, service, port):

@@ -95,6 +95,18 @@ SYNTICK_BPF_FUNCTION int fits_local_socket(__sk_buff* packet) {
   return is_matching;
 }
 
+// For a segment without a cookie that fits no entry. True if conntrack would not pick it up, and it may have
+// overtaken its completion. A lost session's segment passes once its client has repeated it.
+SYNTICK_BPF_FUNCTION int may_precede_completion(__sk_buff* packet, int has_entry) {
+  const Scratch* scratch = find_value(scratch_map, 0);
+  if (scratch == nullptr || is_bare_ack(scratch->segment)) return false;
+  const bool is_invalid =
+      has_entry ? scratch->tracked.tcp_state >= TCP_CONNTRACK_LAST_ACK : (scratch->segment.flags & kFin) != 0;
+  if (!is_invalid || fits_local_socket(packet)) return false;
+  update_retransmission_record();
+  return !scratch->deferral.retransmission.is_stream_head;
+}
+
 SYNTICK_INLINE Verdict pass_to_listener(const Context& context) {
   release_completion(*context.scratch);
   context.count_packet(Steering::kUnprotected);
@@ -157,7 +169,9 @@ SYNTICK_INLINE Verdict forward_segment(__sk_buff* packet, const Context& context
       is_recorded_completion(kAttempted)) {
     if (!is_open && !may_reset_segment() && !fits_local_socket(packet)) return kDrop;
     // Conntrack would call it invalid, and this host would reset it.
-    return has_only_syn || (is_open && is_challenged()) ? kDrop : pass_to_listener(context);
+    const bool is_early =
+        has_only_syn || (is_open ? is_challenged() : may_precede_completion(packet, has_entry));
+    return is_early ? kDrop : pass_to_listener(context);
   }
   if (fits_local_socket(packet)) return pass_to_listener(context);
   if (stage == Stage::kRefuse) return refuse_completion(packet);
