@@ -36,9 +36,9 @@ struct FloodState {
   // In jiffies. The tc program extends them, and the XDP program reads no frame once both have passed.
   uint64_t syn_flood_end;
   uint64_t segment_flood_end;
-  MacAddress mac_addresses[kMaxInterfaceCount];  // zero while that XDP program must pass every frame
   uint64_t reply_interval_ns;                    // of each CPU, on average; 0 unless SYNs are shed
   uint64_t shedding_end_ns;                      // on CLOCK_MONOTONIC
+  MacAddress mac_addresses[kMaxInterfaceCount];  // zero while that XDP program must pass every frame
   uint32_t tracks_tuples;
   uint32_t tuple_version;  // its lowest bit selects the bitmap in use; the process rebuilds the other
   alignas(64) ServiceFlood services[kMaxServices];

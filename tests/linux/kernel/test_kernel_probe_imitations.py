@@ -40,14 +40,14 @@ def open_map(process_id, name):
 
 @contextlib.contextmanager
 def map_flood_state(process_id):
-    with open(open_map(process_id, b"flood_state"), "r+b", 0) as file, mmap.mmap(file.fileno(), 40) as state:
+    with open(open_map(process_id, b"flood_state"), "r+b", 0) as file, mmap.mmap(file.fileno(), 32) as state:
         yield state
 
 
 def start_shedding(state, end_ns=END_OF_TIME):
     """Write the FloodState of an overloaded server that answers one SYN a minute on each CPU."""
     struct.pack_into("Q", state, 0, END_OF_TIME)
-    struct.pack_into("QQ", state, 24, 60 * 10**9, end_ns)
+    struct.pack_into("QQ", state, 16, 60 * 10**9, end_ns)
 
 
 @pytest.mark.slow
