@@ -10,7 +10,7 @@
 namespace syntick::server {
 
 // By the client's flow on the wire. Cookies begin at 16,384 half-open sockets of a listener.
-SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_LRU_HASH, Flow, RewrittenHandshake, 1 << 16> rewritten_syns{};
+SYNTICK_BPF_MAP Map<BPF_MAP_TYPE_LRU_HASH, Flow, RewrittenHandshake, 1 << 15> rewritten_syns{};
 SYNTICK_BPF_PERSISTENT(rewritten_syns);
 
 // An entry under construction, for which the stack has no room.
