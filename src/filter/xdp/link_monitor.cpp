@@ -69,7 +69,11 @@ void LinkMonitor::run_loop(WorkerContext& context) {
     // The first update may wait seconds for the kernel's RTNL lock, for which `watch` would eject the filter.
     const std::lock_guard lock(mutex_);
     report_.topology.interface.program_id = program_.get_id();
-    report_.problems = find_problems(report_.topology);
+    try {
+      report_.problems = find_problems(report_.topology);
+    } catch (const std::runtime_error& error) {
+      report_.problems = {error.what()};
+    }
   }
   while (context.continue_running()) {
     notifications_.discard_notifications();
