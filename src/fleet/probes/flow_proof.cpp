@@ -14,6 +14,7 @@ constexpr size_t kFlowCount = 32;
 constexpr size_t kMinUnmovedCount = 24;
 // Fewer may be the router's own change of its servers, between a flow's two probes.
 constexpr size_t kMinMovedCount = 3;
+constexpr int64_t kMaxStartMs = 15'000;
 
 // An address family has no sessions to lose while the router has no route for it.
 bool is_family_in_use(const FleetView& view, const ProbeHistory& history, bool is_ipv4) {
@@ -49,8 +50,13 @@ FlowProof::FlowProof(std::span<const size_t> filter_indexes, Relay relay, int64_
 std::optional<std::vector<NodeProblem>> FlowProof::update(const FleetView& view,
                                                           const ProbeMonitor& monitor) {
   const ProbeHistory& history = monitor.get_history();
+  const size_t old_step_count = count_steps();
   add_flows(history);
   read_records(view);
+  // The first probe may wait for the kernel's RTNL lock, which the TUN device needs.
+  const bool is_starting = history.outcomes.empty() && monitor.get_diagnosis().path_problems.empty() &&
+                           view.monotonic_ms - start_ms_ < kMaxStartMs;
+  if (is_starting || count_steps() > old_step_count) progress_ms_ = view.monotonic_ms;
   // Otherwise a flow that arrives nowhere may have moved to a server that does not report.
   const bool do_all_report =
       history.excluded_server_count == 0 && history.tracker.have_all_reported_since(history.now_ms);
@@ -76,12 +82,18 @@ std::optional<std::vector<NodeProblem>> FlowProof::update(const FleetView& view,
     }
   }
   std::erase_if(gaps, [&](const auto& entry) { return failures.contains(entry.first); });
-  if (!gaps.empty() && view.monotonic_ms - start_ms_ < kProbeCoverageTimeoutMs) return std::nullopt;
+  if (!gaps.empty() && view.monotonic_ms - progress_ms_ < kProbeCoverageTimeoutMs) return std::nullopt;
   std::vector<NodeProblem> problems;
   failures.merge(gaps);
   for (auto& [index, reason] : failures)
     problems.push_back({view.statuses[index].node.name, std::move(reason)});
   return problems;
+}
+
+size_t FlowProof::count_steps() const {
+  size_t count = flows_[0].size() + flows_[1].size();
+  for (const Comparison& comparison : comparisons_) count += comparison.is_moved.size();
+  return count;
 }
 
 void FlowProof::add_flows(const ProbeHistory& history) {

@@ -43,6 +43,7 @@ class FlowProof {
     size_t flow_index;
   };
 
+  size_t count_steps() const;
   void add_flows(const ProbeHistory& history);
   void read_records(const FleetView& view);
   void relay_syns(const FleetView& view, size_t comparison_index);
@@ -50,6 +51,7 @@ class FlowProof {
 
   Relay relay_;
   int64_t start_ms_;
+  int64_t progress_ms_ = start_ms_;  // the timeout runs from the last flow that was found or compared
   std::vector<KnownFlow> flows_[2];  // by is_ipv4
   bool has_nat_ = false;
   std::vector<Comparison> comparisons_;
