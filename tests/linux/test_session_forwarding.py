@@ -617,6 +617,32 @@ def test_a_published_port_is_offered_no_handoff(create_fleet):
     assert "--peer does not work with --public-address" in result.stderr
 
 
+def test_a_published_session_is_claimed_if_a_later_segment_overtakes_its_ack(pair):
+    for server in pair.servers:
+        server.publish_port()
+        server.start_daemon()
+        server.start_container_daemon()
+    pair.wait_until_complete()
+    owner, forwarder = pair.servers
+    # The periodic listing would claim the sessions of some rounds.
+    for _ in range(5):
+        pair.set_next_hops(owner)
+        with drop_client_segments(pair, "tcp flags & syn == 0 meta length < 200"):
+            sessions = [pair.connect(service) for service in SERVICES]
+            for session in sessions:
+                session.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                session.sendall(b"a")
+                session.sendall(b"b" * 300)
+            time.sleep(0.15)  # until the feeds show that no peer has the session
+            for session in sessions:
+                session.sendall(b"c" * 300)
+        for session in sessions:
+            assert receive_exactly(session, 601) == b"a" + b"b" * 300 + b"c" * 300
+        time.sleep(0.3)
+        pair.set_next_hops(forwarder)
+        check_sessions(sessions)
+
+
 @pytest.mark.parametrize("translation", [PeerServer.publish_port, PeerServer.redirect_port])
 def test_translated_sessions_move(pair, translation):
     for server in pair.servers:

@@ -155,6 +155,11 @@ SYNTICK_INLINE Verdict forward_segment(__sk_buff* packet, const Context& context
     return pass_to_listener(context);
   }
   if (const Verdict verdict = find_peer_session(packet, false); verdict != kLocal) return verdict;
+  // A later segment that acknowledges the SYN-ACK opens the connection too.
+  if (has_entry && tracked.tcp_state == TCP_CONNTRACK_SYN_RECV &&
+      tracked.server_end == scratch.segment.acknowledgement) {
+    claim_linux_handshake();
+  }
   // Strict rules would end this connection if it lost its entry.
   const bool is_open = has_entry && (tracked.status & IPS_SEEN_REPLY) != 0 &&
                        tracked.tcp_state >= TCP_CONNTRACK_ESTABLISHED &&
