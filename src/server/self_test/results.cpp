@@ -68,9 +68,8 @@ std::string describe_failure(SelfTestResult failure, const Endpoint& listener, c
           name);
     case kNotTracked:
       return describe_cause(
-          "conntrack missed its handshake; let the link-layer broadcasts on lo reach conntrack, keep its "
-          "table "
-          "from filling, and on a host with NAT load the modules nf_tables and nft_ct");
+          "conntrack missed its handshake; let the link-layer broadcasts on lo reach conntrack, and on a "
+          "host with NAT load the modules nf_tables and nft_ct");
     case kNotAssigned:
       return describe_cause(
           "Linux refused its handshake; compare the keyring's TCP options with the sysctls");
@@ -102,6 +101,8 @@ std::string describe_failure(SelfTestResult failure, const Endpoint& listener, c
           "the rules accept its SYN but refuse its ACK; accept {}, and on a host with NAT accept either "
           "`ct state untracked` or `ct direction reply`",
           format_address(get_self_test_address(listener.address.is_ipv4()))));
+    case kConntrackFull:
+      return describe_cause("the conntrack table is full; raise net.netfilter.nf_conntrack_max");
     case kNotOpened:
       return describe_cause(
           "TCP discarded the ACK; look for the reason in `nstat` and in the security modules' logs");

@@ -26,6 +26,7 @@ enum class SelfTestResult : uint8_t {
   kHandoffLost,        // it lost its request socket
   kRefused,            // by the firewall or the routes, which also refuse a SYN from its source
   kAckRefused,         // by the firewall, which has accepted its SYN
+  kConntrackFull,      // which explains a refusal, and passes by itself
   kNotOpened,
 };
 

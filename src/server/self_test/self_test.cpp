@@ -45,7 +45,7 @@ constexpr int64_t kMaxScanTimeMs = 25;
 bool is_silent_failure(SelfTestResult result) {
   return result == kNotAssigned || result == kCompletionDropped || result == kIntercepted ||
          result == kNotOpened || result == kSynNotObserved || result == kNotTracked || result == kRefused ||
-         result == kAckRefused;
+         result == kAckRefused || result == kConntrackFull;
 }
 
 // What the steering program has done with the self-test's completions.
@@ -325,7 +325,14 @@ void SelfTest::test_other_ports(const ServiceReport& service, const HostReport& 
 }
 
 void SelfTest::test_port(Target target, const HostReport& report, PortState& state) {
-  const SelfTestResult result = test_service(target, report, state);
+  const bool was_table_full = is_conntrack_table_full();
+  SelfTestResult result = test_service(target, report, state);
+  // A refused host admits no cookie, so Linux would reset the completions that wait for room in the table.
+  if ((result == kRefused || result == kAckRefused || result == kNotTracked) &&
+      (was_table_full || is_conntrack_table_full())) {
+    result = kConntrackFull;
+    state.syn_control = {};
+  }
   state.test_time_ms = get_boot_time_ms();
   if (result == kUnknown) return;
   state.silent_round_count = is_silent_failure(result) ? state.silent_round_count + 1 : 0;
