@@ -54,8 +54,10 @@ fixes were later deleted with their mechanism.
 
 ## Sessions and routes
 
+- [Sessions that survive any router](session-directory.md)
 - [Draining and announcing from the daemon](drain-and-announcement.md)
 - [Routes that never end a session](routing.md)
+- [The tunnel between servers](forwarding-tunnel.md)
 
 ## The filter
 
@@ -111,3 +113,4 @@ fixes were later deleted with their mechanism.
 - [Deterministic tests](deterministic-tests.md)
 - [Fault tests at their full strictness](restored-tests.md)
 - [The time of `make test`, and invalid runs](test-time.md)
+- [The source layout, and the server's size](source-layout.md)

@@ -47,12 +47,13 @@ def start_with_full_table(testbed, pauses_process=False):
 
 
 @pytest.mark.parametrize("mode", ["filter"])
-@pytest.mark.parametrize("restarts", [False, True])
-def test_tuple_of_an_abandoned_connection_is_reused_with_a_full_table(testbed, restarts):
+@pytest.mark.parametrize("has_sack, restarts", [(True, False), (False, False), (False, True)])
+def test_tuple_of_an_abandoned_connection_is_reused_with_a_full_table(testbed, has_sack, restarts):
     def count_decisions(reason):
         return testbed.node.get_counters()["admission_decisions"][reason]
 
-    testbed.clients.set_sysctl("net.ipv4.tcp_sack", 0)  # so that the challenge needs the process's timer
+    # Without SACK, the challenge needs the process's timer.
+    testbed.clients.set_sysctl("net.ipv4.tcp_sack", int(has_sack))
     testbed.start_application("greeting")
     start_with_full_table(testbed)
     # On a busy machine, a probe may end before the kill, so there are three trials.

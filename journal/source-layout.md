@@ -1,0 +1,36 @@
+# The source layout, and the server's size
+
+## Problem
+
+Fixing one bug at a time had taken `src/server` from 9,500 to 14,812 lines, in two flat directories of 72 and 56 files whose names collided (`records`, `syn_records`,
+`syn_verdicts`). `bpf/` and `self_test/` included each other, and so did `probe` and `responder`. The goal was 11,500 lines.
+
+## Order
+
+| Option | Result |
+|---|---|
+| Delete first, then move what is left | Not tried. The move would have met every open change at once. |
+| **Move first, with no edit** | One scripted commit of 134 files, which built and passed a smoke test at once. Each later change started in its final directory. |
+
+Directories by job did not stay acyclic by themselves: within 75 minutes two new cycles had appeared under `bpf/`. `tests/system/test_source_layout.py` now
+forbids them. It treats `responder/lanes` as part of `responder`, which it includes in both directions.
+
+## The size goal was missed
+
+The estimate counted what each design change deletes, and took what it adds for small. That was the wrong guess. Approximate net lines in `src/server`:
+
+| Change | Expected | Result |
+|---|---|---|
+| [Supported host](supported-host.md) | -1,900 | -800: the refusals need observers, and a container needs its host's server |
+| [Deferral](deferral-without-the-process.md), [opening beside NAT](opening-beside-nat.md) and the [state machine](completion-state-machine.md) | -900 | 0: both opening methods remain, because published ports and stateful firewalls do |
+| [Challenges](tuple-challenges.md) | -500 | -260: the route mirror stays |
+| [Lease](key-lease.md) and [one daemon](one-daemon.md) | -450 | +25 |
+| [Drain and announcement](drain-and-announcement.md) | not planned here | +550, to replace a script |
+
+[One sequence number](one-sequence-number.md) and the hooks of [session forwarding](session-directory.md) added the rest. The server ended at about 14,300 lines.
+
+## What the guests found
+
+A refusal is a state in which the server admits no cookie, so each cause that can imitate one is a new way to reset clients. A full conntrack table looked to the
+self-test like a firewall that refuses its address, and all three tests of that table failed. They run only in emulated guests, so no run on the host had shown it.
+The self-test now has a result of its own for a full table, which keeps the held completions.
