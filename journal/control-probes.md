@@ -45,6 +45,9 @@ search had each caused the next bug. An undeclared range gets path probes on its
 - "All of a window's noise should weigh against a verdict." That delayed 2 of 100 simulated ejections to 3.0 and 3.2 s. Noise before the first persistent
   loss is ignored, and the sample rate doubles before the repeats have finished.
 - "Verified needs enough samples through each filter." With 62 services and 4 filters, one seed missed an address that one filter lost. Each address must now cross each filter.
+- "5 s from the start of `status` suffice for any verdict." A server that opens other connections is named only 3 s after its first failure. On a busy
+  machine that failure came up to 1.7 s after the start in 14 traced runs, and 3 of 22 other runs missed a closed port. While failures have no verdict, the 5 s now count
+  from the first reply to a probe.
 - "This will delete 850 lines." The port search, the baselines and the rules for each address went, but the fallback for routers without the rule, the
   overload rules and the verdict for each service replaced much of them. `faulty_filters.cpp` went from 578 lines to about 345, and `probe_monitor.cpp` from 595 to about 440.
 

@@ -341,6 +341,19 @@ def test_status_fails_if_one_server_lacks_a_listener_of_a_port_range(lab):
     assert problem["node"] == "server1" and f"{SERVICE_ADDRESSES[0]}:1000" in problem["reason"]
 
 
+def test_status_finds_a_missing_listener_after_a_slow_route_query(lab):
+    open_listeners(lab, 2000)
+    open_listeners(lab, 1000)[0].close()
+    add_service(lab, RANGE, probe_ports=(1000, 2000))
+    path = lab.fleet.inventory_path
+    inventory, edit_count = re.subn(r"""(?m)^route_status_command = ['"]+""", r"\g<0>sleep 2; ",
+                                    path.read_text())
+    assert edit_count == 1
+    path.write_text(inventory)
+    problem, = lab.run_json("status", expected_code=1)["problems"]
+    assert problem["node"] == "server1" and f"{SERVICE_ADDRESSES[0]}:1000" in problem["reason"]
+
+
 @pytest.mark.parametrize("has_first_listener", [False, True])
 def test_a_port_range_without_probe_ports_is_neither_verified_nor_blamed(lab, has_first_listener):
     for port in (1000, 2000) if has_first_listener else (2000,):
