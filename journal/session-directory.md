@@ -96,6 +96,9 @@ share fell to 20%.
 - **A stale feed lets a request be served twice** (20 of 15,517, with daemons killed and links cut). This is open too: waiting for a dead process would fail every
   handshake whose ACK was lost.
 - **A drained server took the clients of reused ports,** because its own claim stood for a held completion. It now asks the set of held completions.
+- **A request that awaited the feeds blocked its client's later segments.** Its drop left the rewritten handshake `kAcknowledged`, so only the request's own
+  retransmission could open the connection. The drop now sets `kAwaitingFeeds`, in which any segment in the window completes the handshake; a return to `kSent`
+  would have measured the retransmission timeout as the RTT. A server without the half-open socket still needs the first segment twice.
 - **`detach` does not see a session that has been idle since its move.** No server can, so the manual says to wait.
 
 A capture also explained a test that failed one run in four. A host with a published port passed a segment to its container's half-open socket, which

@@ -86,8 +86,7 @@ def test_insert_needs_no_proof_once_every_server_has_its_peers_feeds(tier):
         sessions = Sessions(tier.network.workstation.namespace, 2)
         assert tier.run_json("insert")["verified"] and tier.run_json("status")["verified"]
         tier.run_text("remove")
-        # With `peer`, a handshake whose ACK is lost may fail if its flow moves: see docs/known-issues.md.
-        assert [error for error in sessions.finish_sessions().errors if "slow_handshake" not in error] == []
+        assert sessions.finish_sessions().errors == []
 
 
 def test_insert_tests_each_new_filter_beside_those_in_the_path(tier):

@@ -83,11 +83,11 @@ def abort_session(session):
 
 
 @contextlib.contextmanager
-def drop_client_segments(fleet, match):
-    load_ruleset(fleet.router, f"""table inet loss {{ chain forward {{
+def drop_client_segments(fleet, match, table="loss"):
+    load_ruleset(fleet.router, f"""table inet {table} {{ chain forward {{
         type filter hook forward priority 0; iif clients tcp dport {SERVICE_PORT} {match} drop; }}; }}""")
     yield
-    fleet.router.run_command("nft", "delete", "table", "inet", "loss")
+    fleet.router.run_command("nft", "delete", "table", "inet", table)
 
 
 def make_segment(source_port, flags):
@@ -290,6 +290,23 @@ def test_handshakes_in_flight_open_once(pair, syn_cookies):
         pair.set_next_hops(server)
         check_sessions(sessions)
     assert pair.count_connections() == len(sessions)
+
+
+@pytest.mark.parametrize("service", SERVICES)
+def test_a_later_segment_opens_a_connection_whose_request_has_awaited_the_feeds(pair, service):
+    """The bare ACK and the request's retransmissions are lost. The ACK of a repeated SYN-ACK is not."""
+    pair.start_daemons()
+    server, peer = pair.servers
+    with drop_client_segments(pair, "tcp flags & psh == psh numgen inc mod 1000000 > 0", "retransmissions"):
+        with drop_client_segments(pair, "tcp flags == ack"):
+            session = pair.connect(service)
+            send_requests([session])
+            wait_until(lambda: server.count_packets("awaiting_feeds") == 1, "the request's drop")
+        wait_until(lambda: pair.count_connections() == 1, "the connection")
+        pair.wait_for_entries(peer, server, 1)
+        pair.set_next_hops(peer)
+    check_replies([session])
+    assert [len(member.application.peers) for member in pair.servers] == [1, 0]
 
 
 def test_a_session_that_moves_before_its_first_request_opens_once(pair):

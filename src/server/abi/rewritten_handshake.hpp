@@ -9,9 +9,10 @@ namespace syntick::server {
 inline constexpr char kRewriteMapName[] = "rewritten_syns";
 
 enum class RewriteState : uint8_t {
-  kPrepared,      // the SYN is on its way to Linux
-  kSent,          // the rules have accepted it, and a SYN-ACK with the cookie has left
-  kAcknowledged,  // a completion has arrived
+  kPrepared,       // the SYN is on its way to Linux
+  kSent,           // the rules have accepted it, and a SYN-ACK with the cookie has left
+  kAcknowledged,   // a completion has arrived
+  kAwaitingFeeds,  // that completion was dropped, because a peer may have its session
 };
 
 struct RewrittenHandshake {

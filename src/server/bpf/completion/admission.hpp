@@ -117,7 +117,8 @@ SYNTICK_INLINE Verdict admit_segment(__sk_buff* packet, const Context& context, 
     if (socket->state == BPF_TCP_NEW_SYN_RECV) capacity = find_listener_capacity(get_socket_address(socket));
     // Even on a tuple that this server has claimed, unless it is holding this completion.
     if (is_draining() && !test_deferral_record(false)) capacity = Capacity::kNone;
-    if (const Verdict verdict = claim_completion(packet, capacity); verdict != kLocal) return verdict;
+    if (const Verdict verdict = claim_completion(packet, capacity); verdict != kLocal)
+      return verdict == kDrop ? drop_unclaimed_completion() : verdict;
   }
   switch (reason) {
     case Reason::kAccepted:
