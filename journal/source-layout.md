@@ -27,7 +27,7 @@ The estimate counted what each design change deletes, and took what it adds for 
 | [Lease](key-lease.md) and [one daemon](one-daemon.md) | -450 | +25 |
 | [Drain and announcement](drain-and-announcement.md) | not planned here | +550, to replace a script |
 
-[One sequence number](one-sequence-number.md) and the hooks of [session forwarding](session-directory.md) added the rest. The server ended at about 14,300 lines.
+[One sequence number](one-sequence-number.md) and the hooks of [session forwarding](session-directory.md) added the rest. The server ended at about 14,250 lines.
 
 ## What the guests found
 
