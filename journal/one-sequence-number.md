@@ -114,3 +114,9 @@ BPF set a request socket's ISN would remove them. No optimization was tried.
 Without timestamps, the cookie's lowest MSS stands for 536 to 1,219, and the reconstructed SYN had 536. The common rule `maxseg size 1-536 drop` thus hung a client with MSS 1,200.
 No node can know the true value, so that SYN now has the range's end if the client has SACK. Each choice fails somebody, and both cases are open (G4): the rule admits a client with SACK whose MSS
 is exactly 536, and hangs one without SACK in the range. A cookie profile for exactly 536 would fix both, and needs a new revision of the format.
+
+## A hold that outlasts Linux's socket
+
+In a busy Linux 6.12 guest, the test of every order and loss reset 2 of 260 clients whose handshakes kept Linux's number. Those two lose their ACK and their data, so only a
+repeated SYN-ACK saves them, and Linux sends the last one after 31 s. With a hold of 34 s on the host, stock Linux reset 9 of 260 in the same way, and the server none once
+`tcp_synack_retries` was 7. The restored handshakes had hidden this for 120 s. The failed run's hold was not recorded; another in a guest took 15 s. The rows with two numbers now raise that sysctl.

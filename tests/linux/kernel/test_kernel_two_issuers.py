@@ -24,6 +24,9 @@ pytestmark = pytest.mark.root
 
 # The clients' timers back off while the test holds their packets.
 CLIENT_TIMEOUT_S = 8 * TIMEOUT_S
+# A handshake with Linux's number needs its half-open socket. With the default of 5, a hold of over 31 s, as
+# in a busy guest, outlasts the last SYN-ACK, and stock Linux resets the client too.
+SYN_ACK_RETRY_COUNT = 8
 LATER_PACKETS = ("other_syn_ack", "ack", "data", "syn")
 # Which SYN-ACK arrives first, and the order of those later packets that are not lost.
 DELIVERY_ORDERS = [(index, order) for index in (0, 1) for count in range(len(LATER_PACKETS) + 1)
@@ -111,7 +114,7 @@ def end_flood(testbed):
     testbed.server.set_sysctl("net.ipv4.tcp_synack_retries", 0)  # the flood's sockets expire within seconds
     wait_until(lambda: not testbed.get_socket_details("syn-recv"), "the half-open queue to empty")
     wait_for_issuer(testbed, is_cookie=False)
-    testbed.server.set_sysctl("net.ipv4.tcp_synack_retries", 5)
+    testbed.server.set_sysctl("net.ipv4.tcp_synack_retries", SYN_ACK_RETRY_COUNT)
     yield
 
 
@@ -169,6 +172,8 @@ def test_client_connects_once_for_every_order_and_loss(create_testbed, change_is
 
     testbed = create_testbed(round_trip_s=0)
     load_ruleset(testbed.server, ruleset)
+    if has_two_numbers:
+        testbed.server.set_sysctl("net.ipv4.tcp_synack_retries", SYN_ACK_RETRY_COUNT)
     application = testbed.start_application(options=[SAVE_SYN] * has_two_numbers)
     testbed.start_syntick()
     ports = range(FIRST_CLIENT_PORT, FIRST_CLIENT_PORT + len(SERVICES) * len(DELIVERY_ORDERS))
