@@ -117,6 +117,20 @@ is exactly 536, and hangs one without SACK in the range. A cookie profile for ex
 
 ## A hold that outlasts Linux's socket
 
-In a busy Linux 6.12 guest, the test of every order and loss reset 2 of 260 clients whose handshakes kept Linux's number. Those two lose their ACK and their data, so only a
+In a busy Linux 6.12 guest, the test of every order and loss reset 2 of 260 clients whose handshakes kept Linux's number. The probable cause: those two lose their ACK and their data, so only a
 repeated SYN-ACK saves them, and Linux sends the last one after 31 s. With a hold of 34 s on the host, stock Linux reset 9 of 260 in the same way, and the server none once
 `tcp_synack_retries` was 7. The restored handshakes had hidden this for 120 s. The failed run's hold was not recorded; another in a guest took 15 s. The rows with two numbers now raise that sysctl.
+
+## Cost on an idle machine
+
+`bench/run server --rounds 2 --seconds 1` with three figures, on an idle 32-vCPU EPYC guest: veth, one frame per packet. 501e901 and ae9529a ran alternately, three times each. One run of ae9529a was
+invalid, because its generator was the limit. The cells are each run's ratio to stock Linux, and include all other changes of this release.
+
+| | 501e901 | ae9529a |
+|---|---|---|
+| Connections/s | 0.95, 0.77, 0.84 | 0.89, 0.92 |
+| With NAT: CPU per connection, without a flood | 1.14, 1.08, 1.07 | 1.32, 1.37 |
+| SYN/s on one core | 1.59, 1.88, 1.90 | 2.12, 1.89 |
+| The same with `--xdp` | 8.29, 7.36, 7.85 | 9.71, 9.94 |
+
+Only the cost beside NAT is clear of the noise: 51 to 54 µs above stock Linux, against 10 to 21.
