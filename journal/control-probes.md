@@ -55,3 +55,9 @@ search had each caused the next bug. An undeclared range gets path probes on its
 
 - Without the rule, a sole filter that forwards only some flows is reported without an owner. Release 0.3.0 ejected it, and also a healthy one behind a bad link.
 - A limit on the probes' source below about 8 connections/s, on a server without players, can still make `status` name that server. It blames no filter.
+
+## Probes that count as players
+
+Under the sanitizers on a busy machine, `insert` twice undid a healthy insertion with "the servers have stopped opening connections", in tests without a player. Its fallback
+takes four connections before the insertion, and none after it, for an outage. A node's counters and its probe log are not read at one instant, so the probable cause is that a few probes counted as players; I did not trace it.
+While probes open connections, the fallback now needs more players than probes. Without such probes it is unchanged.

@@ -84,6 +84,22 @@ TEST(InsertionCheck, FailsIfConnectionsStop) {
               HasSubstr("failed: filter0: the servers have stopped opening connections"));
 }
 
+// The baseline's few connections may be probes that a busy server has counted before it reported them.
+TEST(InsertionCheck, NeedsMorePlayersThanProbesWhileProbesOpenConnections) {
+  constexpr size_t kProbesPerPoll = 20;
+  const auto stop_players = [](FleetModel& fleet) { fleet.player_rate = 0; };
+  const auto open_probes = [](FleetModel& fleet, int64_t /*elapsed_ms*/) {
+    const ProbeRecord completion{(ProbeRecord::make_id(0, ProbeKind::kConnection) << 1 | 1) << 29};
+    NodeStatus& server = fleet.nodes.back().status;
+    server.probes = ProbeReport{"log", 0, std::vector(kProbesPerPoll, completion)};
+    server.counts.completions += kProbesPerPoll;
+    server.counts.connections_opened += kProbesPerPoll;
+  };
+  EXPECT_EQ(check_insertion(make_fleet(30), stop_players, open_probes), "unverified: no probes");
+  EXPECT_THAT(check_insertion(make_fleet(1000), stop_players, open_probes),
+              HasSubstr("stopped opening connections"));
+}
+
 TEST(InsertionCheck, FailsIfOnlyEarlierHandshakesComplete) {
   const auto change_fleet = [](FleetModel& fleet, int64_t elapsed_ms) {
     fleet.nodes[0].drops_syn_acks = elapsed_ms > 1000;
