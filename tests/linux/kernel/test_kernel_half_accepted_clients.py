@@ -84,9 +84,10 @@ def test_rejected_request_is_served_only_from_a_copy_after_the_ban(relayed_testb
 
     testbed, requests = relayed_testbed, []
     listener = testbed.create_listener()
-    testbed.start_syntick()
+    # Before the start: a host's first rule defers a request to its retransmission, which the relay drops.
     add_chain(testbed, "bans", "input",
               f"ip saddr {CLIENT_ADDRESSES[0]} tcp flags syn reject with tcp reset")
+    testbed.start_syntick()
     testbed.relay.rule = delay_request
     client = testbed.connect(SERVICE_IPV4)
     client.sendall(b"request")
