@@ -84,19 +84,23 @@ TEST(InsertionCheck, FailsIfConnectionsStop) {
               HasSubstr("failed: filter0: the servers have stopped opening connections"));
 }
 
-// The baseline's few connections may be probes that a busy server has counted before it reported them.
-TEST(InsertionCheck, NeedsMorePlayersThanProbesWhileProbesOpenConnections) {
-  constexpr size_t kProbesPerPoll = 20;
-  const auto stop_players = [](FleetModel& fleet) { fleet.player_rate = 0; };
-  const auto open_probes = [](FleetModel& fleet, int64_t /*elapsed_ms*/) {
-    const ProbeRecord completion{(ProbeRecord::make_id(0, ProbeKind::kConnection) << 1 | 1) << 29};
-    NodeStatus& server = fleet.nodes.back().status;
-    server.probes = ProbeReport{"log", 0, std::vector(kProbesPerPoll, completion)};
-    server.counts.completions += kProbesPerPoll;
-    server.counts.connections_opened += kProbesPerPoll;
+// The filter counts a quarter of its probes one poll before it reports them.
+TEST(InsertionCheck, TakesNoMiscountedProbesForPlayers) {
+  const auto add_probes = [](FleetModel& fleet, int64_t elapsed_ms) {
+    const bool is_early = elapsed_ms / 250 % 2 == 0;
+    const ProbeRecord completion{(ProbeRecord::make_id(0, ProbeKind::kPath) << 1 | 1) << 29};
+    const ProbeRecord syn{ProbeRecord::make_id(0, ProbeKind::kPath) << 30};
+    std::vector<ProbeRecord> records(is_early ? 60 : 100, completion);
+    records.insert(records.end(), 80, syn);
+    NodeStatus& filter = fleet.nodes[0].status;
+    filter.probes = ProbeReport{"log", 0, records};
+    filter.counts.syns += 80;
+    filter.counts.completions += 80;
+    filter.counts.service_packets += 160;
   };
-  EXPECT_EQ(check_insertion(make_fleet(30), stop_players, open_probes), "unverified: no probes");
-  EXPECT_THAT(check_insertion(make_fleet(1000), stop_players, open_probes),
+  EXPECT_EQ(check_insertion(make_fleet(0), change_nothing, add_probes), "unverified: no probes");
+  const auto drop_segments = [](FleetModel& fleet) { fleet.nodes[0].drops_segments = true; };
+  EXPECT_THAT(check_insertion(make_fleet(30), drop_segments, add_probes),
               HasSubstr("stopped opening connections"));
 }
 

@@ -19,13 +19,8 @@ InsertionResult make_failure(std::vector<NodeProblem> problems) {
 
 std::optional<InsertionResult> InsertionCheck::update(const FleetView& view, const ProbeDiagnosis& probes) {
   total_.add_sample(view.traffic);
-  for (const NodeStatus& status : view.statuses) {
-    if (!status.probes) continue;
-    probe_record_count_ += status.probes->records.size();
-    for (const ProbeRecord record : status.probes->records)
-      probe_connection_count_ +=
-          !status.node.is_filter && record.is_completion() && opens_connection(record.get_kind());
-  }
+  for (const NodeStatus& status : view.statuses)
+    probe_record_count_ += status.probes ? status.probes->records.size() : 0;
   // Servers that have no counts, as after a change of keys, may well be opening connections.
   bool has_server_counts = false;
   for (size_t index = 0; index < view.statuses.size(); ++index)
@@ -62,18 +57,15 @@ std::vector<NodeProblem> InsertionCheck::find_problems_without_probes(const Flee
   uint64_t completion_count = 0;
   for (size_t index = 0; index < view.statuses.size(); ++index)
     completion_count += total_.get_counts(index).completions;
-  // The network may duplicate a probe's SYN, which then counts as a player's.
+  // A probe counts as a player if the network duplicates its SYN, or if a busy node counts it in one poll and
+  // reports it in another.
+  const uint64_t miscounted_probe_count = probe_record_count_ / 10;
   const uint64_t flow_count =
       std::max(total_.count_connections(),
-               total_.count_flows() - std::min(total_.count_flows(), probe_record_count_ / 10));
-  // A busy node reads its counters and its probe log at different times, so some probes count as players.
-  // While probes open connections, only more players than probes are evidence.
-  const uint64_t baseline_probe_count =
-      probe_connection_count_ * baseline_.duration_ms / std::max<int64_t>(total_.duration_ms, 1);
+               total_.count_flows() - std::min(total_.count_flows(), miscounted_probe_count));
   const bool have_connections_stopped =
-      (baseline_.count_connections() >= kMinHandshakeCount + baseline_probe_count &&
-       connectionless_ms_ >= kMinOutageMs) ||
-      (completion_count >= kMinHandshakeCount + probe_connection_count_ &&
+      (baseline_.count_connections() >= kMinHandshakeCount && connectionless_ms_ >= kMinOutageMs) ||
+      (completion_count >= kMinHandshakeCount + miscounted_probe_count &&
        connectionless_ms_ == total_.duration_ms);
   std::vector<NodeProblem> problems;
   for (size_t index = 0; index < view.statuses.size(); ++index) {

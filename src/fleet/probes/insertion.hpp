@@ -30,7 +30,6 @@ class InsertionCheck {
   int64_t start_monotonic_ms_;
   TrafficSample total_;  // since the route command
   uint64_t probe_record_count_ = 0;
-  uint64_t probe_connection_count_ = 0;
   int64_t connectionless_ms_ = 0;  // since a server last opened a connection
 };
 
