@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "flood/derived_sequence.hpp"
 #include "flood/malformed.hpp"
 
 namespace syntick::lab {
@@ -11,8 +12,8 @@ constexpr uint64_t kFirstFieldMask = 0xffffffff;
 constexpr uint64_t kBothFieldsMask = ~uint64_t{0};
 // In an ACK, after two NOPs and the option's kind and length.
 constexpr uint32_t kAckTimestampOffset = 4;
-// With the longest options in kSynLayouts.
-constexpr uint32_t kMaxIpv4PacketSize = 64;
+// With the longest options in kSynLayouts, in the longest shape.
+constexpr uint32_t kMaxIpv4PacketSize = 80;
 
 bool is_syn_kind(FloodKind kind) { return kind == FloodKind::kSyn || kind == FloodKind::kMalformed; }
 
@@ -22,44 +23,48 @@ uint64_t sum_halves(uint64_t value) { return (value & 0xffffffff) + (value >> 32
 uint32_t recover_sum(const uint8_t* checksum_field) { return load_raw<uint16_t>(checksum_field) ^ 0xffffU; }
 
 // Every shape fits kSmallPacketSize.
-std::optional<SynShape> make_shape(const FloodPlan& flood) {
-  if (flood.kind != FloodKind::kSyn) return std::nullopt;
-  if (flood.layout == FloodLayout::kIpOptions) return SynShape(8, 0);
-  if (flood.layout == FloodLayout::kPayload) return SynShape(0, 11);
-  if (flood.layout != FloodLayout::kUnusualOptions) return std::nullopt;
+std::vector<SynShape> make_shapes(const FloodPlan& flood) {
+  const FloodLayout layout = flood.kind == FloodKind::kSyn ? flood.layout : FloodLayout::kClientMix;
+  if (layout != FloodLayout::kUnusualOptions)
+    return {SynShape(layout == FloodLayout::kIpOptions ? 8 : 0, layout == FloodLayout::kPayload ? 11 : 0)};
   // Orders that no common stack uses, odd alignments, an experimental kind (253) and a Fast Open request
   // (34).
-  return SynShape(
-      0, 0,
-      {{{4, 2, 1, 3, 3, 9, 2, 4, 5, 160, 1, 1}, 12},
-       {{1, 2, 4, 5, 180, 253, 6, 1, 2, 3, 4, 3, 3, 2, 4, 2}, 16},
-       {{8, 10, 0, 0, 0, 1, 0, 0, 0, 0, 3, 3, 7, 2, 4, 5, 120, 34, 2, 0}, 20},
-       {{1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 2, 4, 5, 180},
-        32}});
+  constexpr EncodedOptions kLayouts[] = {
+      {{4, 2, 1, 3, 3, 9, 2, 4, 5, 160, 1, 1}, 12},
+      {{1, 2, 4, 5, 180, 253, 6, 1, 2, 3, 4, 3, 3, 2, 4, 2}, 16},
+      {{8, 10, 0, 0, 0, 1, 0, 0, 0, 0, 3, 3, 7, 2, 4, 5, 120, 34, 2, 0}, 20},
+      {{1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 2, 4, 5, 180},
+       32}};
+  std::vector<SynShape> shapes;
+  for (const EncodedOptions& options : kLayouts) shapes.emplace_back(0, 0, std::vector{options});
+  return shapes;
 }
 
 }  // namespace
 
-PacketForger::PacketForger(const Population& population, uint32_t flood_index)
+PacketForger::PacketForger(const Population& population, uint32_t flood_index, Sequences sequences)
     : flood_(population.get_plan().floods[flood_index]),
       tuple_source_(population, flood_index),
-      sequence_mask_(is_syn_kind(flood_.kind) ? kFirstFieldMask : kBothFieldsMask),
-      shape_(make_shape(flood_)) {
+      sequences_(sequences),
+      sequence_mask_(is_syn_kind(flood_.kind) ? kFirstFieldMask : kBothFieldsMask) {
   const ClientsPlan& clients = population.get_plan().clients;
   std::vector<double> weights;
-  for (uint32_t stack = 0; stack < kStackCount; ++stack) {
-    for (const auto [mss, mss_weight] : clients.mss_mix) {
-      weights.push_back(clients.stack_mix[stack] * mss_weight);
-      for (const Family family : {Family::kIpv4, Family::kIpv6}) {
-        templates_[static_cast<size_t>(family)].push_back(
-            make_template(family, static_cast<Stack>(stack), mss));
+  for (const SynShape& shape : make_shapes(flood_)) {
+    for (uint32_t stack = 0; stack < kStackCount; ++stack) {
+      for (const auto [mss, mss_weight] : clients.mss_mix) {
+        weights.push_back(clients.stack_mix[stack] * mss_weight);
+        for (const Family family : {Family::kIpv4, Family::kIpv6}) {
+          templates_[static_cast<size_t>(family)].push_back(
+              make_template(family, static_cast<Stack>(stack), mss, shape));
+        }
       }
     }
   }
   template_sampler_ = WeightedSampler(weights);
 }
 
-PacketForger::Template PacketForger::make_template(Family family, Stack stack, uint16_t mss) const {
+PacketForger::Template PacketForger::make_template(Family family, Stack stack, uint16_t mss,
+                                                   const SynShape& shape) const {
   const bool is_ipv4 = family == Family::kIpv4;
   const Address zero_address{{0, 0, is_ipv4 ? Address::kIpv4Marker : 0, 0}};
   const SynLayout& layout = get_syn_layout(stack);
@@ -67,6 +72,8 @@ PacketForger::Template PacketForger::make_template(Family family, Stack stack, u
   const bool is_syn = is_syn_kind(flood_.kind);
   const bool has_options = flood_.layout != FloodLayout::kNoOptions;
   const bool has_timestamps = has_options && layout.timestamp_offset != 0;
+  const bool has_own_options =
+      flood_.kind == FloodKind::kSyn && flood_.layout == FloodLayout::kUnusualOptions;
 
   Template result{};
   uint8_t* bytes = result.packet.bytes.data();
@@ -79,11 +86,21 @@ PacketForger::Template PacketForger::make_template(Family family, Stack stack, u
     segment.options.has_timestamps = has_timestamps;
     result.packet.size = write_segment(segment, nullptr, bytes);
   }
-  // Without timestamps, zeros are stored past the packet's end.
-  const uint32_t tcp_offset = is_ipv4 ? kIpv4HeaderSize : kIpv6HeaderSize;
+  Segment parsed;
+  Random unused_random(0);
+  parse_segment(result.packet.get_view(), parsed);
+  result.packet.size = shape.write_syn(parsed, bytes, unused_random, bytes);
+  parse_segment(result.packet.get_view(), parsed);
+
+  const uint32_t tcp_offset = parsed.tcp_offset;
   const uint32_t option_offset = is_syn ? layout.timestamp_offset : kAckTimestampOffset;
-  result.timestamp_offset = has_timestamps ? tcp_offset + kTcpHeaderSize + option_offset : result.packet.size;
-  result.timestamp_mask = has_timestamps ? sequence_mask_ : 0;
+  result.tcp_offset = tcp_offset;
+  // Without timestamps, zeros are stored where the sequence numbers will be.
+  result.timestamp_offset = tcp_offset + 4;
+  if (has_timestamps && !has_own_options) {
+    result.timestamp_offset = tcp_offset + kTcpHeaderSize + option_offset;
+    result.timestamp_mask = sequence_mask_;
+  }
   result.ip_sum = recover_sum(bytes + 10);
   result.tcp_sum = recover_sum(bytes + tcp_offset + 16);
   result.initial_ttl = layout.initial_ttl;
@@ -113,13 +130,17 @@ SYNTICK_INLINE void PacketForger::fill_template(const Flow& flow, Random& random
     std::memcpy(bytes + 24, &flow.destination, sizeof(Address));
   }
 
-  uint8_t* tcp = bytes + (kFamily == Family::kIpv4 ? kIpv4HeaderSize : kIpv6HeaderSize);
+  uint8_t* tcp = bytes + source.tcp_offset;
   const uint32_t ports = __builtin_bswap32(uint32_t{flow.source_port} << 16 | flow.destination_port);
-  const uint64_t sequences = random.draw_bits() & sequence_mask_;
+  uint64_t sequences = random.draw_bits() & sequence_mask_;
+  if (sequences_ == Sequences::kDerived) {
+    const uint32_t acknowledgement = __builtin_bswap32(static_cast<uint32_t>(sequences >> 32));
+    sequences = (sequences & ~kFirstFieldMask) | __builtin_bswap32(derive_sequence(flow) + acknowledgement);
+  }
   const uint64_t timestamps = random.draw_bits() & source.timestamp_mask;
   store_raw(tcp, ports);
-  store_raw(tcp + 4, sequences);
   store_raw(bytes + source.timestamp_offset, timestamps);
+  store_raw(tcp + 4, sequences);
   store_raw(tcp + 16, finish_checksum(source.tcp_sum + address_sum + ports + sum_halves(sequences) +
                                       sum_halves(timestamps)));
 }
@@ -135,13 +156,6 @@ SYNTICK_INLINE void PacketForger::fill_templates(GetFamily get_family, GetFlow g
     fill_template<Family::kIpv6>(get_flow(index, Family::kIpv6), random, packets[index]);
 }
 
-[[gnu::noinline]] void PacketForger::reshape_syn(const SynShape& shape, Random& random,
-                                                 ForgedPacket& packet) {
-  Segment syn;
-  if (parse_segment(packet.get_view(), syn) == ParseStatus::kOk)
-    packet.size = shape.write_syn(syn, packet.bytes.data(), random, packet.bytes.data());
-}
-
 [[gnu::flatten]] void PacketForger::forge_packets(uint64_t seed, std::span<ForgedPacket> packets) const {
   // A local generator stays in a register, although packet stores may alias anything.
   Random random(seed);
@@ -154,10 +168,6 @@ SYNTICK_INLINE void PacketForger::fill_templates(GetFamily get_family, GetFlow g
     tuple_source_.draw_flows(Random(random.draw_bits()), std::span(flows).first(packets.size()));
     fill_templates([&](size_t index) { return get_family(flows[index].source); },
                    [&](size_t index, Family) -> const Flow& { return flows[index]; }, random, packets);
-  }
-  if (shape_) {
-    Random shape_random(random.draw_bits());
-    for (ForgedPacket& packet : packets) reshape_syn(*shape_, shape_random, packet);
   }
   if (flood_.kind != FloodKind::kMalformed) return;
   for (ForgedPacket& packet : packets)

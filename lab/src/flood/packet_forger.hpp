@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -18,40 +17,44 @@ struct alignas(64) ForgedPacket {
   PacketView get_view() const { return {bytes.data(), size}; }
 };
 
+// kDerived: as derive_sequence() says.
+enum class Sequences : uint8_t { kRandom, kDerived };
+
 // Builds the packets of one flood entry of any kind but "replay". Immutable, so workers share it.
 class PacketForger {
  public:
   // `population` must outlive the forger.
-  PacketForger(const Population& population, uint32_t flood_index);
+  PacketForger(const Population& population, uint32_t flood_index, Sequences sequences = Sequences::kRandom);
 
   // Fills up to kForgeBatchSize `packets`.
   void forge_packets(uint64_t seed, std::span<ForgedPacket> packets) const;
 
  private:
-  // A packet of one stack, MSS and family whose varying fields are zero, with the checksum of the rest.
+  // A packet of one stack, MSS, shape and family whose varying fields are zero, with the checksum of the
+  // rest.
   struct Template {
     ForgedPacket packet;
     uint64_t timestamp_mask;  // over TSval and TSecr
     uint32_t timestamp_offset;
+    uint32_t tcp_offset;
     uint32_t ip_sum;
     uint32_t tcp_sum;
     uint8_t initial_ttl;
   };
 
-  Template make_template(Family family, Stack stack, uint16_t mss) const;
+  Template make_template(Family family, Stack stack, uint16_t mss, const SynShape& shape) const;
   template <Family kFamily>
   void fill_template(const Flow& flow, Random& random, ForgedPacket& packet) const;
   template <class GetFamily, class GetFlow>
   void fill_templates(GetFamily get_family, GetFlow get_flow, Random& random,
                       std::span<ForgedPacket> packets) const;
-  static void reshape_syn(const SynShape& shape, Random& random, ForgedPacket& packet);
 
   const FloodPlan& flood_;
   TupleSource tuple_source_;
+  Sequences sequences_;
   uint64_t sequence_mask_;                          // over the sequence and acknowledgement numbers
   std::array<std::vector<Template>, 2> templates_;  // by Family
   WeightedSampler template_sampler_;
-  std::optional<SynShape> shape_;
 };
 
 }  // namespace syntick::lab

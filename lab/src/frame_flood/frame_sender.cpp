@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "base/clock.hpp"
-#include "frame_flood/replies_abi.hpp"
 #include "packet/parse.hpp"
 
 namespace syntick::lab {
@@ -13,14 +12,6 @@ namespace {
 constexpr uint32_t kFrameCount = 256;
 constexpr uint32_t kBatchSize = kForgeBatchSize;
 constexpr auto kBurstInterval = std::chrono::microseconds(200);
-
-// Replaces a SYN's sequence number in `packet` with that of `syn` (RFC 1624).
-void set_derived_sequence(const Segment& syn, uint8_t* packet) {
-  uint8_t* tcp = packet + syn.tcp_offset;
-  const uint64_t sum = uint64_t{load_raw<uint16_t>(tcp + 16) ^ 0xffffU} + ~load_raw<uint32_t>(tcp + 4);
-  store_be32(tcp + 4, syn.sequence);
-  store_raw(tcp + 16, finish_checksum(sum + load_raw<uint32_t>(tcp + 4)));
-}
 
 }  // namespace
 
@@ -33,7 +24,8 @@ FrameSender::FrameSender(const FrameFloodContext& context, uint32_t worker_index
       random_(make_random(context.population.get_plan(), RandomStream::kFlood, worker_index)) {
   const std::vector<FloodPlan>& floods = context.population.get_plan().floods;
   for (uint32_t index = 0; index < floods.size(); ++index)
-    streams_.push_back({{context.population, index}, {floods[index], 1.0 / context.worker_count}});
+    streams_.push_back(
+        {{context.population, index, Sequences::kDerived}, {floods[index], 1.0 / context.worker_count}});
   for (uint64_t index = 0; index < kFrameCount; ++index) free_offsets_.push_back(index * kXdpFrameSize);
 }
 
@@ -81,13 +73,9 @@ xdp_desc FrameSender::write_frame(const ForgedPacket& packet) {
   uint8_t* output = frame + kEthernetHeaderSize;
   std::memcpy(output, packet.bytes.data(), packet.bytes.size());
   uint32_t size = packet.size;
-  if (Segment syn; parse_segment(packet.get_view(), syn) == ParseStatus::kOk && syn.is_syn()) {
-    syn.sequence = derive_sequence(syn.flow);  // which the reply checker expects
-    if (const SynShape* shape = context_.shape) {
+  if (const SynShape* shape = context_.shape) {
+    if (Segment syn; parse_segment(packet.get_view(), syn) == ParseStatus::kOk && syn.is_syn())
       size = shape->write_syn(syn, packet.bytes.data(), random_, output);
-    } else {
-      set_derived_sequence(syn, output);
-    }
   }
   return {.addr = offset, .len = kEthernetHeaderSize + size, .options = 0};
 }

@@ -1,4 +1,5 @@
 // Checks, counts and drops every TCP frame that comes back to a frame flood.
+#include "../flood/derived_sequence.hpp"
 #include "bpf/helpers.hpp"
 #include "packet/ethernet.hpp"
 #include "packet/lanes.hpp"

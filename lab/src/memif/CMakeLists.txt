@@ -1,0 +1,2 @@
+syntick_add_library(syntick_lab_memif syntick_lab_flood syntick_keyring)
+syntick_enable_unity_build(syntick_lab_memif)

@@ -1,0 +1,57 @@
+// Empties one of a filter's transmit rings, and checks and counts the replies to the flood. For one thread.
+//
+// The flood has no marker. Its frames are recognized by derive_sequence(), which one real frame in 2^32 also
+// matches.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <span>
+
+#include "base/counter.hpp"
+#include "keyring/reader.hpp"
+#include "memif/sender.hpp"
+
+namespace syntick::lab {
+
+enum class FrameKind : uint8_t {
+  kFloodReply,   // a SYN-ACK for a forged SYN, with the right addresses, sizes and checksums
+  kWrongReply,   // one with a defect
+  kPassedFlood,  // a forged segment, on its way to a server
+  kOther,
+};
+
+struct MemifReceiverCounters {
+  Counter flood_replies;
+  Counter wrong_replies;
+  Counter passed_flood_frames;
+  Counter other_frames;
+  Counter valid_cookies;  // of a sample of the flood's replies
+  Counter invalid_cookies;
+};
+
+class alignas(64) MemifReceiver {
+ public:
+  // `frame` is valid during the call.
+  using FrameHandler = std::function<void(FrameKind kind, std::span<const uint8_t> frame)>;
+
+  // Validates no cookies without `keys`.
+  MemifReceiver(const MemifRing& ring, LinkAddresses addresses, std::optional<KeyReader> keys = std::nullopt);
+
+  // Takes a bounded number of frames, and returns it. Calls `handle_frame` for kPassedFlood and kOther.
+  uint32_t receive_frames(const FrameHandler& handle_frame);
+
+  const MemifReceiverCounters& get_counters() const { return counters_; }
+
+ private:
+  FrameKind classify_frame(const uint8_t* frame, uint32_t size) const;
+  void validate_cookie(PacketView packet);
+
+  MemifRing ring_;
+  LinkAddresses addresses_;
+  std::optional<KeyReader> keys_;
+  uint32_t tail_ = 0;
+  MemifReceiverCounters counters_;
+};
+
+}  // namespace syntick::lab

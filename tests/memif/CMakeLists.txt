@@ -1,0 +1,1 @@
+syntick_add_test(memif_test syntick_lab_memif syntick_responder)

@@ -1,0 +1,124 @@
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <vector>
+
+#include "base/services.hpp"
+#include "generators/test_plan.hpp"
+#include "memif/flood.hpp"
+#include "memif/receiver.hpp"
+#include "responder/responder.hpp"
+
+namespace syntick::lab {
+namespace {
+
+constexpr uint32_t kRingSize = 512;
+constexpr uint32_t kBufferSize = 256;
+constexpr LinkAddresses kAddresses{MacAddress{0x0102}, MacAddress{0x0202}};
+
+// Plays the client, which returns each frame in the buffer that it arrived in.
+class MemifTest : public testing::Test {
+ protected:
+  using FrameEditor = std::function<void(uint8_t* frame, uint32_t& size)>;
+
+  struct RingMemory {
+    MemifRingHeader header{};
+    MemifDescriptor descriptors[kRingSize]{};
+  };
+
+  MemifTest() {
+    plan_.clients.ipv6_fraction = 0.3;
+    plan_.floods = {{.interval = {0, 1}, .rate_pps = 1e6, .source_prefixes = plan_.clients.source_prefixes}};
+    for (uint32_t slot = 0; slot < kRingSize; ++slot)
+      to_client_.descriptors[slot] = {0, 0, kBufferSize, slot * kBufferSize, 0};
+    to_client_.header.head = kRingSize;
+  }
+
+  void answer_syn(uint8_t* frame, uint32_t& size) {
+    const PacketView packet{frame + kEthernetHeaderSize, size - kEthernetHeaderSize};
+    LiveKeys keys{};
+    keys.count = 1;
+    Responder(make_service_set(plan_.service_endpoints)).process_batch({&packet, 1}, keys, 1, result_);
+    ASSERT_EQ(result_.outcomes[0], Outcome::kSynAnswered);
+    std::copy_n(result_.replies[0], result_.reply_sizes[0], frame + kEthernetHeaderSize);
+    size = kEthernetHeaderSize + result_.reply_sizes[0];
+  }
+
+  // Sends a ring of flood frames, and receives them after `edit_frame`. Returns the number of handled frames.
+  uint32_t exchange_frames(const FrameEditor& edit_frame) {
+    const Population population(plan_);
+    EXPECT_EQ(sender_.send_flood({population, 0, Sequences::kDerived}, random_, kRingSize + 1), kRingSize);
+    for (uint32_t slot = 0; slot < kRingSize; ++slot) {
+      MemifDescriptor& descriptor = from_client_.descriptors[slot] = to_client_.descriptors[slot];
+      swap_mac_addresses(region_ + descriptor.offset);
+      edit_frame(region_ + descriptor.offset, descriptor.size);
+    }
+    to_client_.header.head += kRingSize;
+    from_client_.header.head += kRingSize;
+    uint32_t handled_count = 0;
+    while (receiver_.receive_frames([&](FrameKind, std::span<const uint8_t>) { ++handled_count; }) != 0) {
+    }
+    return handled_count;
+  }
+
+  Plan plan_ = make_test_plan();
+  Random random_{1};
+  BatchResult result_{};
+  std::vector<uint8_t> buffers_ = std::vector<uint8_t>(kRingSize * kBufferSize);
+  uint8_t* region_ = buffers_.data();
+  RingMemory to_client_;
+  RingMemory from_client_;
+  MemifSender sender_{{&to_client_.header, kRingSize - 1, &region_}, kAddresses};
+  MemifReceiver receiver_{{&from_client_.header, kRingSize - 1, &region_}, kAddresses};
+  const MemifReceiverCounters& counters_ = receiver_.get_counters();
+};
+
+TEST_F(MemifTest, RecognizesRepliesAndPassedFramesOfEveryLayout) {
+  uint32_t expected_count = 0;
+  for (const FloodLayout layout :
+       {FloodLayout::kClientMix, FloodLayout::kNoOptions, FloodLayout::kUnusualOptions,
+        FloodLayout::kIpOptions, FloodLayout::kPayload}) {
+    plan_.floods[0].layout = layout;
+    expected_count += kRingSize;
+    EXPECT_EQ(exchange_frames([&](uint8_t* frame, uint32_t& size) { answer_syn(frame, size); }), 0U);
+    EXPECT_EQ(counters_.flood_replies.get(), expected_count);
+    EXPECT_EQ(exchange_frames([](uint8_t*, uint32_t&) {}), kRingSize);
+    EXPECT_EQ(counters_.passed_flood_frames.get(), expected_count);
+  }
+  plan_.floods[0].kind = FloodKind::kAck;
+  exchange_frames([](uint8_t*, uint32_t&) {});
+  EXPECT_EQ(counters_.passed_flood_frames.get(), expected_count + kRingSize);
+}
+
+TEST_F(MemifTest, CountsNoCorruptedReplyAsRight) {
+  for (int round = 0; round < 16; ++round) {
+    exchange_frames([&](uint8_t* frame, uint32_t& size) {
+      answer_syn(frame, size);
+      // No checksum covers IPv6's traffic class, flow label and hop limit.
+      const bool is_ipv6 = frame[kEthernetHeaderSize] >> 4 == 6;
+      uint32_t offset = random_.draw_below(size);
+      if (is_ipv6 && offset >= kEthernetHeaderSize && offset < kEthernetHeaderSize + 8) offset = 0;
+      frame[offset] ^= 1 << random_.draw_below(8);
+    });
+  }
+  EXPECT_EQ(counters_.flood_replies.get(), 0U);
+  EXPECT_EQ(counters_.wrong_replies.get() + counters_.other_frames.get(), 16 * kRingSize);
+}
+
+TEST_F(MemifTest, CountsTheFloodThatFindsTheRingFullAndEnds) {
+  const Population population(plan_);
+  MemifFlood flood(population, 0, 4);
+  for (double time_s = 0; !flood.is_finished(time_s); time_s += 1e-4) flood.send_due_frames(time_s, sender_);
+  EXPECT_EQ(flood.get_counters().sent.get(), kRingSize);
+  EXPECT_EQ(flood.get_counters().ring_drops.get(), 250'000 - kRingSize);
+}
+
+TEST_F(MemifTest, RefusesAFrameLargerThanItsBuffer) {
+  EXPECT_FALSE(sender_.send_frame(std::vector<uint8_t>(kBufferSize + 1)));
+  EXPECT_TRUE(sender_.send_frame(std::vector<uint8_t>(kBufferSize, 7)));
+  EXPECT_EQ(to_client_.header.tail, 1);
+  EXPECT_EQ(buffers_[kBufferSize - 1], 7);
+}
+
+}  // namespace
+}  // namespace syntick::lab
