@@ -41,5 +41,8 @@ if(BUILD_TESTING)
   find_package(GTest REQUIRED)
   add_custom_target(test-programs)  # everything but the benchmarks
   add_dependencies(test-programs syntick syntick-lab)
+  if(TARGET syntick-dpdk)
+    add_dependencies(test-programs syntick-dpdk)
+  endif()
   syntick_add_subdirectories(tests)
 endif()

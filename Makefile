@@ -1,5 +1,6 @@
 # Entry points. Each installs its missing Debian packages (packaging/packages.txt) and says so.
 #   make build        build/bin/syntick and build/bin/syntick-lab
+#   make build-dpdk   those and build/bin/syntick-dpdk; only this needs DPDK
 #   make demo         a fleet under a SYN flood, over UDP tunnels; needs no root
 #   make demo-linux   the same with unmodified Linux servers in network namespaces; needs root
 #   make test         unit tests, then tests on real processes
@@ -33,7 +34,7 @@ PYTEST := $(PYTHON) -m pytest --dist loadgroup --durations 10 $(PYTEST_OPTIONS)
 
 export SYNTICK_BIN_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/bin
 
-.PHONY: build demo demo-linux build-benchmark build-tests build-previous test test-unit test-processes test-slow
+.PHONY: build build-dpdk demo demo-linux build-benchmark build-tests build-previous test test-unit test-processes test-slow
 .PHONY: test-unit-simulation test-unit-components
 .PHONY: test-forgery test-simulation test-linux test-system test-exclusive test-audit
 .PHONY: test-drivers fuzz lint package package-bookworm package-trixie clean
@@ -43,6 +44,11 @@ build:
 	@$(INSTALL_PACKAGES) build
 	@test -f $(BUILD_DIRECTORY)/build.ninja || $(CONFIGURE) -DBUILD_TESTING=OFF
 	$(COMPILE) --target syntick syntick-lab
+
+build-dpdk:
+	@$(INSTALL_PACKAGES) build dpdk
+	@$(CONFIGURE) $(if $(wildcard $(BUILD_DIRECTORY)/build.ninja),,-DBUILD_TESTING=OFF)
+	$(COMPILE) --target syntick syntick-lab syntick-dpdk
 
 demo: build
 	@$(INSTALL_PACKAGES) demo
@@ -60,7 +66,7 @@ build-benchmark:
 	  $(if $(wildcard bench/$(BENCHMARK)/CMakeLists.txt),bench-$(BENCHMARK))
 
 build-tests:
-	@$(INSTALL_PACKAGES) build demo demo-linux test
+	@$(INSTALL_PACKAGES) build dpdk demo demo-linux test
 	@$(CONFIGURE) -DBUILD_TESTING=ON
 	$(COMPILE) --target $(TEST_BUILD_TARGET)
 
@@ -120,7 +126,7 @@ fuzz:
 	tests/fuzz/run $(BUILD_DIRECTORY)-fuzz $(FUZZ_SECONDS)
 
 lint:
-	@$(INSTALL_PACKAGES) build demo test lint
+	@$(INSTALL_PACKAGES) build dpdk demo test lint
 	@$(CONFIGURE) -B $(BUILD_DIRECTORY)-lint --fresh -DCMAKE_CXX_COMPILER=clang++-19 -DSYNTICK_UNITY_BUILD=OFF
 	.ci/lint $(BUILD_DIRECTORY)-lint $(JOBS)
 

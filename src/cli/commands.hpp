@@ -7,8 +7,6 @@ class App;
 
 namespace syntick {
 
-// Returns the subcommand.
-CLI::App& add_filter_command(CLI::App& app);
 void add_filter_detach_command(CLI::App& filter);
 void add_server_command(CLI::App& app);
 void add_reload_command(CLI::App& app);

@@ -1,4 +1,5 @@
 #include "cli/commands.hpp"
+#include "filter/command.hpp"
 #include "fleet/nodes/inventory.hpp"
 #include "keyring/file.hpp"
 #include "keyring/wipe.hpp"
@@ -22,7 +23,7 @@ std::vector<FileFormat> get_file_formats() {
 }
 
 void add_commands(CLI::App& app) {
-  add_filter_detach_command(add_filter_command(app));
+  add_filter_detach_command(add_filter_command(app, {make_tunnel_transport, make_xdp_transport}));
   add_server_command(app);
   add_reload_command(app);
   add_keys_command(app);

@@ -28,6 +28,10 @@ class Filter {
   // Recognizes probes, unless `log` is null. It must outlive the filter.
   void set_probe_log(ProbeLog* log) { probe_log_ = log; }
 
+  // See Responder::set_prefetch_queue().
+  void set_prefetch_queue(PrefetchQueue* queue) { responder_.set_prefetch_queue(queue); }
+  const ServiceSet& get_services() const { return responder_.get_services(); }
+
   // Call before the batches of each receive call.
   void update_load(int64_t monotonic_ns, const QueueState& queue);
 

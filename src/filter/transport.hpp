@@ -40,7 +40,4 @@ class FilterTransport {
   virtual uint64_t count_own_overflows() const { return 0; }
 };
 
-std::unique_ptr<FilterTransport> make_tunnel_transport();
-std::unique_ptr<FilterTransport> make_xdp_transport();
-
 }  // namespace syntick

@@ -1,3 +1,4 @@
+#include "filter/command.hpp"
 #include "filter/loss_detector.hpp"
 #include "filter/transport.hpp"
 #include "filter/tunnel_worker.hpp"

@@ -181,8 +181,9 @@ void run_kernels(const LaneKernels& kernels, const LaneJob& job) {
     const PacketList& list = lists[is_ipv4];
     if (list.count < kMinLanePackets) continue;
     BatchResult result;
-    kernels.get_family(is_ipv4).process_packets(
-        make_job({list.packets, list.count}, job.services, job.key, result));
+    LaneJob list_job = make_job({list.packets, list.count}, job.services, job.key, result);
+    list_job.prefetch_queue = job.prefetch_queue;
+    kernels.get_family(is_ipv4).process_packets(list_job);
     list.scatter_results(result, job);
   }
 }
@@ -253,8 +254,10 @@ void Responder::process_range(std::span<const PacketView> packets, uint32_t firs
   const uint32_t count = end - first;
   Outcome* const outcomes = result.outcomes + first;
   if (kernels_ != nullptr && keys.count != 0 && count >= kMinLanePackets) {
-    run_kernels(*kernels_, make_job(packets.subspan(first, count), &services_,
-                                    is_shedding ? nullptr : keys.keys, result, first));
+    LaneJob job =
+        make_job(packets.subspan(first, count), &services_, is_shedding ? nullptr : keys.keys, result, first);
+    job.prefetch_queue = prefetch_queue_;
+    run_kernels(*kernels_, job);
   } else {
     std::fill_n(outcomes, count, kUndecided);
   }

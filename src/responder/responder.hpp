@@ -79,6 +79,9 @@ class Responder {
 
   const ServiceSet& get_services() const { return services_; }
   void set_services(const ServiceSet& services) { services_ = services; }
+  // For packets that do not lie back to back: vector code then prefetches from `queue`, and not the bytes
+  // that follow the batch. `queue` must outlive the responder.
+  void set_prefetch_queue(PrefetchQueue* queue) { prefetch_queue_ = queue; }
   InstructionSet get_instruction_set() const { return instruction_set_; }
 
  private:
@@ -90,6 +93,7 @@ class Responder {
   ServiceSet services_;
   InstructionSet instruction_set_;
   const LaneKernels* kernels_;  // nullptr for kScalar
+  PrefetchQueue* prefetch_queue_ = nullptr;
 };
 
 }  // namespace syntick

@@ -3,6 +3,7 @@
 
 #include "base/errors.hpp"
 #include "base/log.hpp"
+#include "filter/command.hpp"
 #include "filter/transport.hpp"
 #include "filter/xdp/interface_lock.hpp"
 #include "filter/xdp/link_monitor.hpp"

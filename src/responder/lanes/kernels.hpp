@@ -4,6 +4,7 @@
 #include "cookie/keys.hpp"
 #include "packet/segment.hpp"
 #include "packet/service_set.hpp"
+#include "responder/lanes/prefetch_queue.hpp"
 #include "responder/outcome.hpp"
 
 namespace syntick {
@@ -29,6 +30,7 @@ struct LaneJob {
   uint8_t* service_indexes;
   uint8_t* tcp_flags;
   uint8_t* probe_flags;
+  PrefetchQueue* prefetch_queue = nullptr;  // nullptr: the packets lie back to back
 };
 
 struct FamilyKernels {

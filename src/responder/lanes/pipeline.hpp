@@ -73,10 +73,15 @@ class Pipeline {
     }
   }
 
+  SYNTICK_INLINE void prefetch_packets() {
+    if (job_.prefetch_queue == nullptr) return packet_prefetcher_.prefetch_step();
+    job_.prefetch_queue->prefetch_frames(kChunkSize / 10);
+  }
+
   SYNTICK_INLINE void read_group(uint32_t first, PacketGroup& group) {
     const PacketView* packets = job_.packets + first;
     view_prefetcher_.prefetch_step();
-    packet_prefetcher_.prefetch_step();
+    prefetch_packets();
     PacketView padded[Lanes::kCount];
     if (job_.count - first < Lanes::kCount) {
       for (uint32_t lane = 0; lane < Lanes::kCount; ++lane)
@@ -145,7 +150,7 @@ class Pipeline {
     for (int index = 0; index < Identity::kWordCount; ++index) {
       identity.words[index] = {{first.identity.words[index], second.identity.words[index]}};
     }
-    packet_prefetcher_.prefetch_step();
+    prefetch_packets();
     const HashWords<Lanes> hashes = hash_identity(job_.key->hash_key, identity);
     first.hash_low = hashes.get_low_words(0);
     first.hash_high = hashes.get_high_words(0);
@@ -164,7 +169,7 @@ class Pipeline {
     Reply reply;
     build_syn_ack<Lanes>(job_.key->server, group.identity, offer, group.hash_low, group.hash_high, reply);
     Lanes::store_bytes(reply.size, job_.reply_sizes + first);
-    packet_prefetcher_.prefetch_step();
+    prefetch_packets();
     store_words<Lanes, Reply::kWordCount>(reply.words, job_.replies + first);
   }
 

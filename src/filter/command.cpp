@@ -1,9 +1,10 @@
+#include "filter/command.hpp"
+
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
 #include "base/clock.hpp"
 #include "base/errors.hpp"
-#include "cli/commands.hpp"
 #include "filter/transport.hpp"
 #include "node/daemon_command.hpp"
 
@@ -12,9 +13,8 @@ namespace {
 
 class FilterDaemon final : public Daemon {
  public:
-  FilterDaemon() {
-    transports_.push_back(make_tunnel_transport());
-    transports_.push_back(make_xdp_transport());
+  explicit FilterDaemon(std::initializer_list<TransportFactory> factories) {
+    for (const TransportFactory make_transport : factories) transports_.push_back(make_transport());
   }
 
   void declare_options(OptionSet& options) override {
@@ -105,9 +105,9 @@ class FilterDaemon final : public Daemon {
 
 }  // namespace
 
-CLI::App& add_filter_command(CLI::App& app) {
+CLI::App& add_filter_command(CLI::App& app, std::initializer_list<TransportFactory> factories) {
   return add_daemon_command(app, "filter", "Answer SYNs with cookies and pass all other traffic",
-                            std::make_shared<FilterDaemon>());
+                            std::make_shared<FilterDaemon>(factories));
 }
 
 }  // namespace syntick

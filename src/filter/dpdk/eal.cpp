@@ -1,0 +1,122 @@
+#include "filter/dpdk/eal.hpp"
+
+#include <rte_eal.h>
+#include <rte_errno.h>
+#include <rte_ether.h>
+#include <rte_mbuf.h>
+#include <rte_memzone.h>
+#include <sched.h>
+
+#include <algorithm>
+#include <stdexcept>
+
+#include <fmt/format.h>
+
+#include "base/system_call.hpp"
+#include "packet/ethernet.hpp"
+
+namespace syntick {
+namespace {
+
+constexpr uint64_t kBaseMemoryMib = 48;  // for the descriptor rings and the drivers' tables
+constexpr uint32_t kPageSize = 4096;
+constexpr uint32_t kCacheSize = RTE_MEMPOOL_CACHE_MAX_SIZE;
+// Two threads use a pool, and a cache holds up to twice its nominal size.
+constexpr uint32_t kCachedFrameCount = 4 * kCacheSize;
+
+uint32_t get_buffer_size(uint32_t mtu) {
+  // Intel's cards take the buffer size in whole KiB, and want room for two more tags.
+  const uint32_t frame_size = mtu + kMaxLinkHeaderSize + RTE_ETHER_CRC_LEN + 2 * kVlanTagSize;
+  return RTE_PKTMBUF_HEADROOM + RTE_ALIGN_CEIL(frame_size, 1024U);
+}
+
+std::vector<std::string> list_eal_arguments(const EalConfig& config, uint64_t pool_size) {
+  std::vector<std::string> arguments = {"syntick-dpdk", "--no-telemetry", "--log-level=lib.eal:notice",
+                                        fmt::format("--lcores=0@{}", sched_getcpu())};
+  if (config.device.is_virtual()) {
+    // A zero-copy memif port shares the memory as one file.
+    arguments.insert(arguments.end(), {"--no-pci", "--single-file-segments", "--vdev", config.device.text});
+  } else {
+    arguments.insert(arguments.end(), {"--allow", config.device.text});
+  }
+  if (config.uses_hugepages && !config.device.is_virtual()) {
+    arguments.emplace_back("--in-memory");  // needs no hugetlbfs mount, and leaves no file after a crash
+  } else {
+    arguments.insert(arguments.end(),
+                     {"--no-huge", "--no-shconf", "-m", std::to_string(kBaseMemoryMib + (pool_size >> 20))});
+  }
+  arguments.insert(arguments.end(), config.extra_options.begin(), config.extra_options.end());
+  return arguments;
+}
+
+// Without hugepages, rte_pktmbuf_pool_create() puts one mbuf in each page, so all of them share one set of
+// the first-level cache. This lets them cross pages, as they do inside a hugepage
+// (journal/dpdk-transport.md).
+rte_mempool* create_packed_pool(const std::string& name, const PoolConfig& config) {
+  rte_mempool* pool = rte_mempool_create_empty(
+      name.c_str(), config.frame_count + kCachedFrameCount, sizeof(rte_mbuf) + get_buffer_size(config.mtu),
+      kCacheSize, sizeof(rte_pktmbuf_pool_private), SOCKET_ID_ANY, RTE_MEMPOOL_F_NO_IOVA_CONTIG);
+  if (pool == nullptr) return nullptr;
+  rte_pktmbuf_pool_init(pool, nullptr);
+  const size_t size = size_t{pool->size + 1} * (pool->header_size + pool->elt_size + pool->trailer_size);
+  const rte_memzone* zone = rte_memzone_reserve_aligned(name.c_str(), size, SOCKET_ID_ANY, 0, kPageSize);
+  if (zone == nullptr) return nullptr;
+  check_dpdk_result(
+      rte_mempool_populate_iova(pool, static_cast<char*>(zone->addr), zone->iova, size, nullptr, nullptr),
+      "populate the mempool " + name);
+  rte_mempool_obj_iter(pool, rte_pktmbuf_init, nullptr);
+  return pool;
+}
+
+}  // namespace
+
+void check_dpdk_result(int result, std::string_view operation) {
+  if (result < 0) throw std::runtime_error(fmt::format("cannot {}: {}", operation, rte_strerror(-result)));
+}
+
+void initialize_eal(const EalConfig& config, uint64_t pool_size) {
+  static std::vector<std::string> arguments;  // the EAL keeps pointers to them
+  arguments = list_eal_arguments(config, pool_size);
+  const std::string command_line = fmt::format("{}", fmt::join(arguments.begin() + 1, arguments.end(), " "));
+  std::vector<char*> pointers;
+  for (std::string& argument : arguments) pointers.push_back(argument.data());
+  cpu_set_t cpus;
+  check_system_call(sched_getaffinity(0, sizeof(cpus), &cpus), "cannot read the CPU affinity");
+  if (rte_eal_init(static_cast<int>(pointers.size()), pointers.data()) < 0) {
+    throw std::runtime_error(fmt::format("cannot initialize DPDK with `{}`: {}; see the EAL's lines above",
+                                         command_line, rte_strerror(rte_errno)));
+  }
+  check_system_call(sched_setaffinity(0, sizeof(cpus), &cpus), "cannot restore the CPU affinity");
+}
+
+void register_eal_thread(int cpu) {
+  if (cpu >= 0) {
+    cpu_set_t cpus;
+    CPU_ZERO(&cpus);
+    CPU_SET(cpu, &cpus);
+    check_system_call(sched_setaffinity(0, sizeof(cpus), &cpus), "cannot pin a worker to CPU {}", cpu);
+  }
+  if (rte_thread_register() < 0) check_dpdk_result(-rte_errno, "register a thread with DPDK");
+}
+
+uint64_t get_pool_size(const PoolConfig& config) {
+  constexpr uint32_t kMaxOverhead = 384;  // the object's header, its padding, and its entry in the ring
+  constexpr uint64_t kCachesSize = RTE_MAX_LCORE * sizeof(rte_mempool_cache);
+  return kCachesSize + uint64_t{config.frame_count + kCachedFrameCount} *
+                           (sizeof(rte_mbuf) + get_buffer_size(config.mtu) + kMaxOverhead);
+}
+
+rte_mempool* create_pool(const std::string& name, const PoolConfig& config, int numa_node) {
+  const bool has_hugepages = rte_eal_has_hugepages() != 0;
+  rte_mempool* pool = has_hugepages
+                          ? rte_pktmbuf_pool_create(name.c_str(), config.frame_count + kCachedFrameCount,
+                                                    kCacheSize, 0, get_buffer_size(config.mtu), numa_node)
+                          : create_packed_pool(name, config);
+  if (pool != nullptr) return pool;
+  throw std::runtime_error(
+      fmt::format("cannot allocate {} MiB for the mempool {}: {}; {}lower workers or ring_size",
+                  get_pool_size(config) >> 20, name, rte_strerror(rte_errno),
+                  has_hugepages ? "reserve more hugepages on the card's NUMA node, or " : ""));
+}
+
+}  // namespace syntick

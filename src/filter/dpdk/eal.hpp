@@ -1,0 +1,46 @@
+// DPDK's environment abstraction layer (EAL): its start, its threads and its memory.
+#pragma once
+
+#include <rte_mempool.h>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace syntick {
+
+// A device as DPDK names it: a PCI address or a virtual device such as net_memif0, then ",key=value" pairs.
+struct DeviceSpecification {
+  std::string text;
+
+  std::string get_name() const { return text.substr(0, text.find(',')); }
+  bool is_virtual() const { return text.starts_with("net_"); }
+};
+
+struct EalConfig {
+  DeviceSpecification device;
+  bool uses_hugepages = true;  // a virtual device never does
+  std::vector<std::string> extra_options{};
+};
+
+// Throws std::runtime_error if `result` is a negative errno.
+void check_dpdk_result(int result, std::string_view operation);
+
+// Probes only `config.device`. `pool_size` is the sum of get_pool_size() over the pools to come. Leaves the
+// calling thread's CPU affinity unchanged.
+void initialize_eal(const EalConfig& config, uint64_t pool_size);
+
+// Pins the calling thread, unless `cpu` is negative, and gives it an lcore ID for the mempool caches.
+void register_eal_thread(int cpu);
+
+struct PoolConfig {
+  uint32_t frame_count = 0;  // in use at a time; the pool adds what the caches hold
+  uint32_t mtu = 0;          // each frame fits one mbuf
+};
+
+uint64_t get_pool_size(const PoolConfig& config);
+// The pool lasts as long as the process.
+rte_mempool* create_pool(const std::string& name, const PoolConfig& config, int numa_node);
+
+}  // namespace syntick

@@ -1,0 +1,50 @@
+// A started DPDK Ethernet port.
+#pragma once
+
+#include <rte_ethdev.h>
+
+#include <string>
+#include <vector>
+
+#include "filter/dpdk/eal.hpp"
+#include "filter/dpdk/queue_layout.hpp"
+#include "packet/ethernet.hpp"
+
+namespace syntick {
+
+struct PortConfig {
+  QueueLayout layout;
+  uint16_t ring_size = 2048;
+  uint32_t mtu = RTE_ETHER_MTU;
+  uint32_t held_frame_count = 0;  // that the application may hold, for each queue
+
+  // Each queue has its own mempool.
+  PoolConfig get_pool_config() const { return {2U * ring_size + held_frame_count, mtu}; }
+  uint64_t get_memory_size() const { return layout.get_queue_count() * get_pool_size(get_pool_config()); }
+};
+
+class DpdkPort {
+ public:
+  DpdkPort(std::string name, const PortConfig& config);
+  DpdkPort(const DpdkPort&) = delete;
+  DpdkPort& operator=(const DpdkPort&) = delete;
+  ~DpdkPort();
+
+  uint16_t get_id() const { return id_; }
+  const QueueLayout& get_layout() const { return config_.layout; }
+  MacAddress get_mac_address() const;
+  bool is_link_up() const;
+  // Frames that found a receive ring full.
+  uint64_t count_missed_frames() const;
+
+ private:
+  void start_queues();
+
+  std::string name_;
+  PortConfig config_;
+  uint16_t id_ = 0;
+  rte_eth_dev_info device_{};
+  std::vector<rte_mempool*> pools_;
+};
+
+}  // namespace syntick

@@ -1,0 +1,68 @@
+// One filter worker on some queues of a DPDK port. Never allocates or locks, and makes a system call only to
+// sleep.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "filter/dpdk/backlog.hpp"
+#include "filter/dpdk/host_link.hpp"
+#include "filter/dpdk/port.hpp"
+#include "filter/filter.hpp"
+#include "keyring/reader.hpp"
+#include "node/worker_context.hpp"
+
+namespace syntick {
+
+struct DpdkCounters {
+  Counter received_frames;
+  Counter batches;
+  Counter transmit_drops;
+  Counter host_frames;
+  Counter host_drops;
+};
+
+class alignas(64) DpdkWorker {
+ public:
+  static constexpr uint32_t kBatchSize = 128;
+  static constexpr uint32_t kBacklogSize = 2 * kBatchSize;
+  // Of one queue's mempool.
+  static constexpr uint32_t kMaxHeldFrameCount = kBacklogSize + kBatchSize + HostLink::kRingSize;
+
+  // Without `host_link`, frames for the host are dropped.
+  DpdkWorker(uint16_t index, const DpdkPort& port, Filter& filter, KeyReader keys, HostLink* host_link);
+
+  // Returns when the node stops.
+  void run_loop(WorkerContext& context);
+  const DpdkCounters& get_counters() const { return counters_; }
+
+ private:
+  struct FrameList {
+    rte_mbuf* frames[kBatchSize];
+    uint32_t count = 0;
+  };
+
+  // Both return the number of frames.
+  uint32_t serve_queue(Backlog& backlog);
+  uint32_t transmit_host_frames();
+  void prefetch_frames(Backlog& backlog, std::span<rte_mbuf*> batch);
+  void filter_frames(std::span<rte_mbuf*> frames, QueueRole role);
+  bool is_for_service(PacketView packet) const;
+  void pass_to_host(rte_mbuf* frame, QueueRole role);
+  void transmit_frames(uint16_t queue_index);
+
+  const uint16_t index_;
+  const uint16_t port_id_;
+  const MacAddress mac_address_;
+  Filter& filter_;
+  KeyReader keys_;
+  HostLink* const host_link_;
+  std::vector<Backlog> backlogs_;  // by priority
+  const uint8_t* next_frames_[kBatchSize]{};
+  PrefetchQueue prefetch_queue_;
+  FrameList returned_{};
+  FrameList dropped_{};
+  DpdkCounters counters_;
+};
+
+}  // namespace syntick
